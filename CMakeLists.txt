@@ -15,7 +15,8 @@ foreach(folder IN ITEMS
     model/traffic
     cluster/placement
     apps/sandbox apps/launcher apps/api
-    dataplane/frame dataplane/engine dataplane/queue dataplane/access dataplane/io dataplane/edge
+    dataplane/frame dataplane/scheduler dataplane/exchange dataplane/peers dataplane/engine
+    dataplane/queue dataplane/access dataplane/io dataplane/edge
     results/verdict results/merge results/report results/replay
     cluster/transport cluster/store cluster/clock cluster/membership cluster/agreement cluster/mesh cluster/capacity
     cluster/archive cluster/protocol cluster/run cluster/host

@@ -6,7 +6,7 @@
 #include "cluster/placement/load_forecast.hh"
 #include "cluster/placement/plane_survey.hh"
 #include "cluster/placement/slabs.hh"
-#include "dataplane/engine/window.hh"
+#include "dataplane/scheduler/window.hh"
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/timeline.hh"
 

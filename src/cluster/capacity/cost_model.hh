@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cluster/capacity/survey.hh"
-#include "dataplane/engine/thread_plan.hh"
+#include "dataplane/scheduler/thread_plan.hh"
 
 namespace skein {
 

@@ -5,7 +5,7 @@
 #include <future>
 #include <thread>
 
-#include "dataplane/engine/window.hh"
+#include "dataplane/scheduler/window.hh"
 
 namespace skein {
 namespace {

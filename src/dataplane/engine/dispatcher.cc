@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "dataplane/engine/peer_lookahead.hh"
+#include "dataplane/peers/peer_lookahead.hh"
 
 namespace skein {
 namespace {

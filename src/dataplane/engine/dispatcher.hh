@@ -7,8 +7,8 @@
 #include "base/batch.hh"
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/pools.hh"
-#include "dataplane/engine/real_exits.hh"
 #include "dataplane/engine/timing_wheel.hh"
+#include "dataplane/exchange/real_exits.hh"
 #include "dataplane/frame/entry_point.hh"
 #include "model/timeline/timeline.hh"
 

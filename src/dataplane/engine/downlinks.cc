@@ -1,6 +1,6 @@
 #include "dataplane/engine/downlinks.hh"
 
-#include "dataplane/engine/peer_lookahead.hh"
+#include "dataplane/peers/peer_lookahead.hh"
 
 namespace skein {
 

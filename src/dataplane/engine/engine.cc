@@ -4,9 +4,9 @@
 
 #include <thread>
 
-#include "dataplane/engine/border.hh"
 #include "dataplane/engine/scheduler.hh"
 #include "dataplane/engine/worker_slabs.hh"
+#include "dataplane/peers/border.hh"
 
 namespace skein {
 

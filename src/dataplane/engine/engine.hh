@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/task.hh"
-#include "dataplane/engine/engine_setup.hh"
+#include "dataplane/exchange/engine_setup.hh"
 #include "dataplane/frame/peers.hh"
 #include "dataplane/packet/ports.hh"
 #include "model/timeline/timeline.hh"

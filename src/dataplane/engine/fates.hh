@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "base/random.hh"
-#include "dataplane/engine/exchange.hh"
 #include "dataplane/engine/router_counts.hh"
+#include "dataplane/exchange/exchange.hh"
 #include "dataplane/packet/buffer_pool.hh"
 #include "model/traffic/demand.hh"
 #include "results/record/run_records.hh"

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <vector>
 
-#include "dataplane/engine/watermarks.hh"
+#include "dataplane/exchange/watermarks.hh"
 #include "model/topology/epoch.hh"
 #include "results/record/recorder.hh"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "dataplane/engine/engine_setup.hh"
+#include "dataplane/exchange/engine_setup.hh"
 #include "dataplane/packet/buffer_pool.hh"
 
 namespace skein {

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/task.hh"
-#include "dataplane/engine/border.hh"
 #include "dataplane/engine/worker.hh"
+#include "dataplane/peers/border.hh"
 
 namespace skein {
 

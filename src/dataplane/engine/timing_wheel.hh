@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/huge_array.hh"
-#include "dataplane/engine/window.hh"
 #include "dataplane/packet/packet.hh"
+#include "dataplane/scheduler/window.hh"
 
 namespace skein {
 

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "cluster/placement/load_forecast.hh"
-#include "dataplane/engine/engine_setup.hh"
+#include "dataplane/exchange/engine_setup.hh"
 
 namespace skein {
 

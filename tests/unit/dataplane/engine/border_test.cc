@@ -1,10 +1,10 @@
 #include <gtest/gtest.h>
 
 #include "base/random.hh"
-#include "dataplane/engine/payloads.hh"
-#include "dataplane/engine/slip.hh"
 #include "dataplane/engine/test_cluster.hh"
 #include "dataplane/frame/frame.hh"
+#include "dataplane/peers/payloads.hh"
+#include "dataplane/peers/slip.hh"
 #include "model/scenario/load.hh"
 
 namespace skein {

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "dataplane/engine/peer_intake.hh"
 #include "dataplane/engine/test_cluster.hh"
+#include "dataplane/peers/peer_intake.hh"
 #include "model/scenario/load.hh"
 
 namespace skein {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/random.hh"
-#include "dataplane/engine/peer_intake.hh"
 #include "dataplane/engine/scripted_edge.hh"
+#include "dataplane/peers/peer_intake.hh"
 
 namespace skein {
 

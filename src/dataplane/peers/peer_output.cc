@@ -1,4 +1,4 @@
-#include "dataplane/engine/peer_output.hh"
+#include "dataplane/peers/peer_output.hh"
 
 namespace skein {
 namespace {

@@ -3,8 +3,8 @@
 #include <atomic>
 #include <deque>
 
-#include "dataplane/engine/outbox.hh"
-#include "dataplane/engine/watermarks.hh"
+#include "dataplane/exchange/outbox.hh"
+#include "dataplane/exchange/watermarks.hh"
 #include "dataplane/frame/frame.hh"
 #include "dataplane/packet/packet.hh"
 #include "dataplane/packet/real_queue.hh"

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <deque>
 
-#include "dataplane/engine/window.hh"
+#include "dataplane/scheduler/window.hh"
 
 namespace skein {
 

@@ -5,9 +5,9 @@
 #include <map>
 #include <vector>
 
-#include "dataplane/engine/ingress.hh"
-#include "dataplane/engine/payloads.hh"
-#include "dataplane/engine/slip.hh"
+#include "dataplane/exchange/ingress.hh"
+#include "dataplane/peers/payloads.hh"
+#include "dataplane/peers/slip.hh"
 
 namespace skein {
 

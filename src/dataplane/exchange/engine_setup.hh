@@ -3,8 +3,8 @@
 #include "base/fence.hh"
 #include "base/run_clock.hh"
 #include "cluster/placement/placement.hh"
-#include "dataplane/engine/thread_plan.hh"
 #include "dataplane/packet/real_packet.hh"
+#include "dataplane/scheduler/thread_plan.hh"
 #include "results/record/recorder.hh"
 
 namespace skein {

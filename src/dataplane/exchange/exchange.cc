@@ -1,4 +1,4 @@
-#include "dataplane/engine/exchange.hh"
+#include "dataplane/exchange/exchange.hh"
 
 namespace skein {
 

@@ -1,4 +1,4 @@
-#include "dataplane/engine/peer_lookahead.hh"
+#include "dataplane/peers/peer_lookahead.hh"
 
 #include <algorithm>
 

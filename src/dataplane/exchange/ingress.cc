@@ -1,4 +1,4 @@
-#include "dataplane/engine/ingress.hh"
+#include "dataplane/exchange/ingress.hh"
 
 #include <algorithm>
 

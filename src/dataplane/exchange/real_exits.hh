@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "dataplane/engine/engine_setup.hh"
-#include "dataplane/engine/exchange.hh"
+#include "dataplane/exchange/engine_setup.hh"
+#include "dataplane/exchange/exchange.hh"
 #include "dataplane/packet/ports.hh"
 
 namespace skein {

@@ -4,9 +4,9 @@
 #include <deque>
 #include <vector>
 
-#include "dataplane/engine/payloads.hh"
-#include "dataplane/engine/peer_lookahead.hh"
-#include "dataplane/engine/real_exits.hh"
+#include "dataplane/exchange/real_exits.hh"
+#include "dataplane/peers/payloads.hh"
+#include "dataplane/peers/peer_lookahead.hh"
 
 namespace skein {
 

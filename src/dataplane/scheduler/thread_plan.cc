@@ -1,4 +1,4 @@
-#include "dataplane/engine/thread_plan.hh"
+#include "dataplane/scheduler/thread_plan.hh"
 
 #include <fmt/format.h>
 

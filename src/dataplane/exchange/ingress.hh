@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "dataplane/engine/real_exits.hh"
+#include "dataplane/exchange/real_exits.hh"
 #include "model/timeline/timeline.hh"
 
 namespace skein {

@@ -2,9 +2,9 @@
 
 #include <mutex>
 
-#include "dataplane/engine/peer_intake.hh"
-#include "dataplane/engine/peer_output.hh"
 #include "dataplane/frame/peers.hh"
+#include "dataplane/peers/peer_intake.hh"
+#include "dataplane/peers/peer_output.hh"
 
 namespace skein {
 

@@ -1,4 +1,4 @@
-#include "dataplane/engine/real_exits.hh"
+#include "dataplane/exchange/real_exits.hh"
 
 namespace skein {
 

@@ -1,4 +1,4 @@
-#include "dataplane/engine/peer_intake.hh"
+#include "dataplane/peers/peer_intake.hh"
 
 #include "dataplane/frame/entry_point.hh"
 

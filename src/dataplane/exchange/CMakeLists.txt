@@ -1,0 +1,1 @@
+skein_library(exchange skein_scheduler skein_frame)

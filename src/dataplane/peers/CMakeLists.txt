@@ -1,0 +1,1 @@
+skein_library(peers skein_exchange)

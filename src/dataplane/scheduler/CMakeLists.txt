@@ -1,0 +1,1 @@
+skein_library(scheduler skein_placement PkgConfig::highway)
