@@ -101,8 +101,7 @@ class Sweeper {
 
   // A shell is finished while it is in the cache.
   void solve_from_seeds() {
-    std::copy_n(seeds(job_.first_column)[0], rows_[graph_.routers] - rows_[graph_.satellites],
-                rows_[graph_.satellites]);
+    take_seeds();
     for (const SweepGraph::ShellPlanes& shell : graph_.shells) {
       start(first_of(shell), end_of(shell));
       while (sweep(shell)) {
@@ -211,6 +210,18 @@ class Sweeper {
         if (destinations_[lane] == kNoNode) continue;
         Km* const row = seeds(block)[index_of(destinations_[lane]) - graph_.satellites];
         for (size_t at = 0; at < kBlockColumns; ++at) row[at] = tile[at][lane];
+      }
+    }
+  }
+
+  // A gateway that is down has no links and no column, so its seeds are whatever an earlier sweep left there.
+  void take_seeds() {
+    const Rows given = seeds(job_.first_column);
+    for (uint32_t gateway = graph_.satellites; gateway < graph_.routers; ++gateway) {
+      if (graph_.ways[graph_.first_way[gateway]].km == SweepGraph::kFar) {
+        std::fill_n(rows_[gateway], kBlockColumns, kFar);
+      } else {
+        std::copy_n(given[gateway - graph_.satellites], kBlockColumns, rows_[gateway]);
       }
     }
   }

@@ -78,6 +78,40 @@ TEST(Routes, EqualDijkstraInRandomScenarios) {
   EXPECT_GT(overflowing, 5);
 }
 
+// Some nodes go down in each of the first epochs, and half of them come back.
+Scenario with_nodes_down(Scenario scenario, int epochs) {
+  const Network network{scenario};
+  Random random{key_of(scenario.seed, epochs)};
+  for (uint32_t router = 0; router < network.routers(); ++router) {
+    if (random.below(router < network.satellites() ? 8 : 3) != 0) continue;
+    const RunTime at = network.epoch_start(random.below(epochs));
+    scenario.events.push_back({.at = at,
+                               .until = random.below(2) ? at + scenario.time.epoch : kNever,
+                               .names = {network.name(NodeId{router})},
+                               .down = true});
+  }
+  return scenario;
+}
+
+TEST(Routes, EqualDijkstraWithNodesDownOnBothSidesOfSixteenBits) {
+  constexpr int kEpochs = 4;
+  int narrow = 0, turned_wide = 0;
+  for (uint64_t seed = 0; seed < 80; ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario scenario = random_scenario(seed);
+    // With these a single step fits 16 bits, and a path with a few relays may not.
+    scenario.gateway.delay = std::chrono::milliseconds{10 * (seed % 8)};
+    const Network network{with_nodes_down(scenario, kEpochs)};
+    std::vector<uint64_t> longest_km;
+    for (const Epoch& epoch : first_epochs(network, kEpochs))
+      longest_km.push_back(expect_shortest_routes(network, *epoch.slot));
+    narrow += std::ranges::max(longest_km) < UINT16_MAX / 2;
+    turned_wide += longest_km.front() <= UINT16_MAX && std::ranges::max(longest_km) > UINT16_MAX;
+  }
+  EXPECT_GT(narrow, 5);
+  EXPECT_GT(turned_wide, 2);
+}
+
 TEST(Routes, EqualDijkstraWhenShortStepsAddUpPastSixteenBits) {
   Scenario scenario = parse(R"(
     shells = [{ name = "s", altitude = "550 km", inclination = 53, planes = 30, per_plane = 20, isl = "none" }]
