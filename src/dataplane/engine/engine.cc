@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "dataplane/engine/scheduler.hh"
+#include "dataplane/engine/wait_meter.hh"
 #include "dataplane/engine/worker_slabs.hh"
 #include "dataplane/peers/border.hh"
 
@@ -26,7 +27,8 @@ struct Engine::Parts {
         exchange(setup.threads.workers, setup.placement.hosts, pools.real),
         real_exits(setup, pools.real, exchange),
         ledger(setup.threads.workers, setup.recorder),
-        watermarks(setup.threads.workers, setup.placement.hosts) {
+        watermarks(setup.threads.workers, setup.placement.hosts),
+        wait_meter(setup, watermarks, timeline, [this] { return busy_times(); }) {
     if (setup.placement.hosts > 1)
       border.emplace(setup, timeline, pools.real, exchange, watermarks, real_exits);
     const Worker::Shared shared{setup,   timeline, pools,      births, downlinks,
@@ -35,6 +37,12 @@ struct Engine::Parts {
       workers.push_back(std::make_unique<Worker>(shared, number));
     for (unsigned number = 0; number < setup.threads.threads(); ++number)
       scheduler.emplace_back(setup, timeline, births, ledger, workers, number);
+  }
+
+  std::vector<Nanos> busy_times() const {
+    std::vector<Nanos> times;
+    for (const SchedulerThread& thread : scheduler) times.push_back(thread.busy_time());
+    return times;
   }
 
   Totals with_border(Totals totals) const {
@@ -70,6 +78,7 @@ struct Engine::Parts {
   RealExits real_exits;
   Ledger ledger;
   Watermarks watermarks;
+  WaitMeter wait_meter;
   std::optional<Border> border;
   std::deque<EdgeIngress> edge_ports;
   std::vector<std::unique_ptr<Worker>> workers;
@@ -102,6 +111,7 @@ void Engine::start(EdgePort* edge, Sync sync, std::vector<Task*> tasks) {
   parts_->real_exits.connect(edge);
   parts_->tasks = std::move(tasks);
   Border* const border = parts_->border && !parts_->tasks.empty() ? &*parts_->border : nullptr;
+  parts_->tasks.push_back(&parts_->wait_meter);
   parts_->launch(
       [this, border](SchedulerThread& thread) { thread.run(parts_->tasks, border, parts_->finishing); });
 }
@@ -113,6 +123,7 @@ void Engine::finish() {
   parts_->finishing = true;
   parts_->threads.clear();
   for (const std::unique_ptr<Worker>& worker : parts_->workers) worker->finish();
+  parts_->wait_meter.finish();
 }
 
 RunTime Engine::progress() const { return parts_->ledger.reported(); }
@@ -136,6 +147,8 @@ std::vector<Checkpoint> Engine::take_checkpoints() {
   for (Checkpoint& checkpoint : checkpoints) checkpoint.totals = parts_->with_border(checkpoint.totals);
   return checkpoints;
 }
+
+std::vector<Waits> Engine::take_waits() { return parts_->wait_meter.take(); }
 
 std::vector<NodeTotals> Engine::node_totals() const {
   std::vector<NodeTotals> all;

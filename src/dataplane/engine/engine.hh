@@ -9,6 +9,7 @@
 #include "dataplane/packet/ports.hh"
 #include "model/timeline/timeline.hh"
 #include "results/record/run_records.hh"
+#include "results/record/waits.hh"
 
 namespace skein {
 
@@ -50,6 +51,8 @@ class Engine {
   Totals totals() const;
   // The totals at each whole second that every worker has passed since the last call. One thread only.
   std::vector<Checkpoint> take_checkpoints();
+  // Likewise, whom it waited for in each second. After finish() it also gives the unfinished one.
+  std::vector<Waits> take_waits();
   // For routers that have seen a packet. A router's latest busy epoch is missing until finish().
   std::vector<NodeTotals> node_totals() const;
 

@@ -32,7 +32,10 @@ void SchedulerThread::run(std::span<Task* const> tasks, Border* border, const st
   if (!setup_.is_offline() && setup_.threads.rest != Rest::kSpin) shorten_time_slice();
   while (!finishing.load(std::memory_order_relaxed)) {
     cursor_.move_to(workers_[number_ % workers_.size()]->due() - kWindow);
+    const auto start = std::chrono::steady_clock::now();
     setup_.is_offline() ? run_offline() : run_in_real_time();
+    if (!std::exchange(has_rested_, false))
+      busy_time_ = busy_time() + (std::chrono::steady_clock::now() - start);
   }
 }
 
@@ -129,6 +132,7 @@ bool SchedulerThread::cover_for_others(RunTime now) {
 void SchedulerThread::rest(RunTime now, RunTime due) {
   constexpr Nanos kWakeAhead = 20us, kBetweenPolls = 40us, kBeforeTheStart = 10ms;
   const ThreadPlan& plan = setup_.threads;
+  has_rested_ = true;
   if (now < RunTime{-2 * kBeforeTheStart}) return std::this_thread::sleep_for(kBeforeTheStart);
   if (due <= now) return wait_for_others();
   if (plan.rest == Rest::kSpin) return hwy::Pause();
@@ -146,6 +150,7 @@ void SchedulerThread::rest(RunTime now, RunTime due) {
 
 void SchedulerThread::wait_for_others() {
   constexpr unsigned kYields = 100;
+  has_rested_ = true;
   if (setup_.threads.rest == Rest::kSpin) return hwy::Pause();
   if (++fruitless_tries_ < kYields) return std::this_thread::yield();
   std::this_thread::sleep_for(20us);

@@ -29,6 +29,8 @@ class SchedulerThread {
   // Returns once `finishing` is set.
   // `border` is null unless one of the tasks carries its frames.
   void run(std::span<Task* const> tasks, Border* border, const std::atomic<bool>& finishing);
+  // Any thread.
+  Nanos busy_time() const { return busy_time_.load(std::memory_order_relaxed); }
 
  private:
   void run_offline();
@@ -51,6 +53,8 @@ class SchedulerThread {
   EpochCursor cursor_;
   GeneratorScratch scratch_;
   RunTime next_round_{};  // Of the other workers.
+  bool has_rested_ = false;
+  std::atomic<Nanos> busy_time_{};
   unsigned fruitless_tries_ = 0;
 };
 

@@ -61,8 +61,9 @@ struct Watermarks {
   RunTime low_watermark() const { return std::min({workers.least(), edge.least(), peers.get()}); }
 
   Marks workers;
-  Marks edge{0, kFirst};  // One for each share of the endpoints.
-  Mark peers;             // The least of all other hosts'.
+  Marks edge{0, kFirst};                // One for each share of the endpoints.
+  Mark peers;                           // The least of all other hosts'.
+  std::atomic<HostId> hindmost_peer{};  // Whose that is.
 
   // Each worker has run the windows before this.
   Marks progress;

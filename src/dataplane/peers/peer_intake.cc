@@ -111,7 +111,7 @@ void PeerIntake::let_in(Peer& peer) {
   for (; !peer.waiting.empty(); peer.waiting.pop_front()) {
     auto& [packet, bound] = peer.waiting.front();
     if (packet->detached_by && setup_.home_of(*packet) == setup_.host && !payloads_.restore(*packet)) {
-      if (!exchange_.is_lost(*packet->detached_by) && payloads_.may_still_come(*packet)) return;
+      if (!exchange_.is_lost(*packet->detached_by)) return;
       real_exits_.edge().drop(std::move(packet), Fate::kHostLost, Detail::kNone);
     } else if (bound == Bound::kForEndpoint) {
       real_exits_.edge().arrive(std::move(packet));
@@ -129,12 +129,10 @@ void PeerIntake::caught_up(RunTime time) {
     const RunTime limit = std::min(time - kPatience, watermarks_.progress.least() + kGivingUpStride);
     for (Peer& peer : peers_) peer.slip.give_up_until(limit, peer.marks.watermark);
   }
-  if (has_lost_a_peer_) payloads_.forget_old(watermarks_.progress[0].get());
   publish();
 }
 
 void PeerIntake::lose(HostId peer) {
-  has_lost_a_peer_ = true;
   Peer& lost = peers_[index_of(peer)];
   for (auto& [packet, bound] : std::exchange(lost.waiting, {}))
     real_exits_.edge().drop(std::move(packet), Fate::kHostLost, Detail::kNone);
@@ -157,11 +155,14 @@ void PeerIntake::publish() {
   for (Peer& peer : peers_) let_in(peer);
   const RunTime earliest_held = route_held();
   RunTime watermark = kNever;
+  HostId hindmost{};
   for (size_t host = 0; host < peers_.size(); ++host) {
     const Peer& peer = peers_[host];
-    watermark = std::min(watermark, peer.slip.entry_time(peer.marks.watermark));
+    const RunTime peers_own = peer.slip.entry_time(peer.marks.watermark);
+    if (peers_own < watermark) watermark = peers_own, hindmost = static_cast<HostId>(host);
     watermarks_.peer_progress[host].raise_to(peer.marks.progress);
   }
+  watermarks_.hindmost_peer.store(hindmost, std::memory_order_relaxed);
 
   bool all_out = true;
   for (Outbox<Crossing>* outbox : to_worker_) all_out &= outbox->flush();

@@ -62,7 +62,6 @@ class PeerIntake {
   std::vector<Crossing> entering_;
   // Until their slot is in sight, by the millisecond. A host that is behind holds millions.
   std::map<RunTime, std::vector<Crossing>> held_;
-  bool has_lost_a_peer_ = false;
   std::atomic<uint64_t> real_without_room_{0}, slipped_{0};
   std::atomic<Nanos> longest_slip_{Nanos{0}};
 };

@@ -100,7 +100,7 @@ TEST(Border, AHostThatIsFarBehindKeepsWhatItsPeerSendsUntilItGetsThere) {
   EXPECT_LT(receiver.totals().in_flight, received / 2);
 }
 
-TEST(Payloads, GoWhicheverOfTheNewsAndThePayloadComesFirstOrWithAge) {
+TEST(Payloads, GoWhicheverOfTheNewsAndThePayloadComesFirst) {
   Payloads payloads;
   RealPacket packet{.entry = {.id = PacketId{1}, .bytes = 100, .sent = RunTime{1s}}};
   payloads.keep(packet);
@@ -108,13 +108,6 @@ TEST(Payloads, GoWhicheverOfTheNewsAndThePayloadComesFirstOrWithAge) {
   payloads.forget(packet.entry);
   payloads.keep(packet);
   EXPECT_EQ(payloads.size(), 0U);
-
-  payloads.keep(packet);
-  payloads.forget_old(RunTime{8s});
-  EXPECT_EQ(payloads.size(), 1U);
-  payloads.forget_old(RunTime{12s});
-  EXPECT_EQ(payloads.size(), 0U);
-  EXPECT_FALSE(payloads.may_still_come(packet));
 }
 
 TEST(Slip, NeverGoesBackReordersOrEntersBehindTheHost) {

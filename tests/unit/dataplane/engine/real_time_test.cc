@@ -156,6 +156,61 @@ TEST_F(RealTime, APayloadGoesOnceToItsHostAndItsPacketWaitsForIt) {
   EXPECT_EQ(cluster_->finish().in_flight, 0U);
 }
 
+TEST_F(RealTime, APayloadOutlastsALongQueueAfterAHostIsLost) {
+  std::string toml{kSky};
+  start(toml.replace(toml.find("200 ms"), 6, "30 s"), 3, 1);
+  Engine& home = cluster_->engines[1];
+  home.lose(HostId{2});
+  const auto receive = [&](const RealPacket& packet, Bound bound) {
+    std::string frame;
+    begin_frame({}, frame);
+    append_real(packet, bound, frame);
+    seal_frame({RunTime{1h}, RunTime{1h}}, frame);
+    ASSERT_TRUE(home.peer_port().receive(HostId{0}, frame));
+  };
+  RealPacket packet{
+      .entry = {PacketId{1}, network_->terminal_node(0), network_->terminal_node(1), 17, 1, 2, 9}};
+  packet.node = first_satellite_;
+  packet.payload.fill('x');
+  receive(packet, Bound::kPayload);
+
+  for (; clock_.now() < RunTime{20s}; cluster_->listen(clock_.now())) {
+    move_clock(clock_.now() + 500ms);
+    while (home.progress() < clock_.now()) std::this_thread::sleep_for(50us);
+  }
+  packet.detached_by = HostId{0};
+  receive(packet, Bound::kForEndpoint);
+  ASSERT_EQ(sink_.seen().size(), 1U);
+  EXPECT_EQ(sink_.seen().front().fate, Fate::kDelivered);
+  EXPECT_EQ(sink_.seen().front().packet.bytes(), "xxxxxxxxx");
+}
+
+TEST_F(RealTime, AWaitIsPutDownToThePeerOrTheEdgeThatCausedIt) {
+  start(std::string{kSky}, 3, 1);
+  const auto hold_up = [&](const std::function<void()>& meanwhile) {
+    const auto until = std::chrono::steady_clock::now() + 300ms;
+    for (; std::chrono::steady_clock::now() < until; std::this_thread::sleep_for(50us)) meanwhile();
+  };
+  advance_to(RunTime{900ms}, 100ms);
+  cluster_->is_stalled = [](unsigned from, unsigned) { return from == 2; };
+  move_clock(RunTime{950ms});
+  hold_up([&] { cluster_->carry(); });
+  cluster_->is_stalled = [](unsigned, unsigned) { return false; };
+  advance_to(RunTime{1100ms}, 50ms);
+  clock_.time = RunTime{1150ms};
+  hold_up([&] { cluster_->carry(); });
+  advance_to(RunTime{2050ms}, 100ms);
+
+  std::vector<Waits> waits;
+  for (; waits.size() < 2; std::this_thread::sleep_for(1ms))
+    std::ranges::copy(cluster_->engines.front().take_waits(), std::back_inserter(waits));
+  EXPECT_EQ(waits[0].time, RunTime{1s});
+  EXPECT_GT(waits[0].for_peer[2], 100ms);
+  EXPECT_GT(waits[0].behind, 200ms);
+  EXPECT_LT(waits[0].for_edge, waits[1].for_edge);
+  EXPECT_GT(waits[1].for_edge, 100ms);
+}
+
 TEST_F(RealTime, NoWindowRunsPastTheEdgesWatermark) {
   start(std::string{kSky}, 1, 2);
   send(1, RunTime{2ms});
