@@ -21,16 +21,8 @@ constexpr const char* kUnknown =
     "this host lost touch with the others while they agreed; the result's scenario.toml will show whether "
     "the change was made";
 
-// Whether the result would prefer `side` to any group of `others`. A host cannot tell a dead peer from one
-// across a partition, so `others` must include hosts that were lost long ago.
-bool outnumbers(HostSet side, HostSet others) {
-  if (others == 0) return true;
-  const int lead = std::popcount(side) - std::popcount(others);
-  return lead > 0 || (lead == 0 && lowest_of(side) < lowest_of(others));
-}
-
 // Those that did not propose are down. Of a broken link between two that did, the result's rule says which
-// end is, or both.
+// end is.
 HostSet still_up(HostSet up, const std::vector<Proposal>& proposals) {
   HostSet proposers = 0;
   std::vector<HostGroup> cut_off(kMaxHosts);
@@ -38,14 +30,7 @@ HostSet still_up(HostSet up, const std::vector<Proposal>& proposals) {
     proposers |= only(proposal.host);
     cut_off[index_of(proposal.host)] = proposal.cut_off;
   }
-  up &= proposers;
-  if (const HostSet largest = find_sides(up, cut_off).largest_partition.to_ullong()) return largest;
-  HostSet ends = 0;
-  for (const Proposal& proposal : proposals) {
-    if (contains(up, proposal.host) && (proposal.cut_off & up) != 0)
-      ends |= only(proposal.host) | proposal.cut_off;
-  }
-  return up & ~ends;
+  return find_sides(up & proposers, cut_off).largest_partition.to_ullong();
 }
 
 }  // namespace
@@ -80,6 +65,7 @@ HostSet ChangeLog::cut_off_at(Nanos now) const {
 
 void ChangeLog::step(Nanos now, bool is_open) {
   const bool is_ending = !is_open || is_abandoned_;
+  // A host cannot tell a dead peer from one across a partition, so even those lost long ago count against it.
   if (is_ending || !outnumbers(kept_, all_ & ~kept_)) {
     for (const Waiting& waiting : std::exchange(asked_, {}))
       waiting.answer({Kind::kRefused, {}, is_ending ? kEnding : kOutnumbered});

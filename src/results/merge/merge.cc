@@ -46,6 +46,7 @@ PacketTally tally_packets(const ResultSources& sources, const RunHeader& header,
 Summary summarize(const ResultSources& sources, const RunHeader& header, std::span<const Part> parts,
                   PacketTally packets) {
   Evidence evidence{std::move(packets), find_disputed_epoch(parts), std::vector<RunTime>(header.endpoints)};
+  evidence.absent = sources.absent;
   std::vector<HostFacts> hosts;
   for (const Part& part : parts) {
     hosts.push_back(part.facts);

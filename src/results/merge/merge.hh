@@ -18,6 +18,7 @@ struct ResultSources {
   std::vector<std::filesystem::path> parts;
   std::filesystem::path proof;  // From make_proof(), if the run has one.
   unsigned copies = 1;          // Goes into summary.json.
+  HostGroup absent;             // Hosts that had died by the time that the result was made.
 };
 
 // Writes the result's files into `folder`, all but report.html, with summary.json last. The same sources give

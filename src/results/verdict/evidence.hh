@@ -34,6 +34,7 @@ struct Evidence {
   PacketTally packets;
   std::optional<EpochId> disputed_epoch;  // The first whose digest differs between hosts.
   std::vector<RunTime> last_entry;        // For each endpoint, in its own host's part.
+  HostGroup absent;                       // Hosts that had died by the time that the result was made.
 };
 
 // The summary of a run that is over.

@@ -192,7 +192,7 @@ Summary summary_so_far(const RunHeader& header, std::span<const HostFacts> hosts
 }
 
 Summary final_summary(const RunHeader& header, std::span<const HostFacts> hosts, const Evidence& evidence) {
-  return summarize(header, hosts, find_sides(hosts), &evidence);
+  return summarize(header, hosts, find_sides(hosts, evidence.absent), &evidence);
 }
 
 }  // namespace skein

@@ -103,23 +103,17 @@ void LossChecker::poll_status() {
 
 void LossChecker::check_result() {
   std::vector<HostFacts> parts;
+  Evidence evidence;
   for (const auto& host : hosts_) {
+    evidence.absent[index_of(host->self())] = !host->is_alive();
     simulation_.require(!host->is_alive() || host->life().is_over(), "a host never finished");
     if (host->work().has_begun()) parts.push_back(host->work().facts());
-  }
-  // The result is made from what the living hosts have. A dead one's end has reached them only if it kept
-  // one.
-  HostSet living = 0;
-  for (const auto& host : hosts_) living |= host->is_alive() ? only(host->self()) : 0;
-  for (HostFacts& part : parts) {
-    if (living != 0 && (living & ~hosts_[index_of(part.host)]->work().recorded_losses()) == 0)
-      part.ended = false;
   }
   if (parts.empty()) {
     simulation_.require(long_faults_ > 0, "the run did not start");
     return simulation_.count("runs that did not start");
   }
-  const Summary summary = final_summary(*header_, parts, {});
+  const Summary summary = final_summary(*header_, parts, evidence);
   const HostSet down = hosts_down(summary);
   simulation_.note("the result is {}: {}", name_of(summary.verdict), fmt::join(summary.reasons, "; "));
   simulation_.count(fmt::format("runs that were {}", name_of(summary.verdict)));
