@@ -1,5 +1,10 @@
 #pragma once
 
+#include <functional>
+#include <future>
+#include <list>
+#include <mutex>
+
 #include "cluster/store/store_network.hh"
 #include "cluster/transport/greeting.hh"
 
@@ -29,15 +34,19 @@ class TlsNetwork final : public StoreNetwork {
   const std::vector<std::string>& hosts() const override { return names_; }
   HostId self() const override { return cluster_.find(credentials_.name()); }
 
-  std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) override {
-    return std::make_unique<TlsChannel>(
-        skein::dial(credentials_, cluster_[host], {Service::kStore}, after(patience)));
-  }
+  // Takes whichever of several connections is answered or turned away first. TCP waits 1 s and then 2 s more
+  // to repeat the first packets of a connection, so with only one, two lost packets would pass for a dead
+  // host.
+  std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) override;
 
  private:
+  void run_aside(std::function<void()> attempt);
+
   const Cluster cluster_;
   const Credentials credentials_;
   std::vector<std::string> names_;
+  std::mutex mutex_;                       // Guards `attempts_`.
+  std::list<std::future<void>> attempts_;  // One that has lost its race may wait on until its deadline.
 };
 
 }  // namespace skein
