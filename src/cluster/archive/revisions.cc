@@ -103,6 +103,19 @@ bool accounts_for_every_host(const Revision& revision) {
   return true;
 }
 
+HostSet absent_hosts(const Revision& revision, const std::set<std::string>& attendees) {
+  if (attendees.empty()) return 0;
+  const nlohmann::json hosts = nlohmann::json::parse(revision.summary).at("hosts");
+  HostSet absent = 0;
+  bool matters = false;
+  for (size_t host = 0; host < hosts.size(); ++host) {
+    if (attendees.contains(hosts[host].value("name", ""))) continue;
+    absent |= only(static_cast<HostId>(host));
+    matters |= hosts[host].value("state", "") == "up" && !hosts[host].at("lost_by").empty();
+  }
+  return matters ? absent : 0;
+}
+
 std::optional<std::vector<PartPrefix>> parts_for_new_revision(std::span<const ObjectInfo> objects,
                                                               std::span<const Revision> revisions) {
   std::map<std::string, uint64_t> longest;

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "base/ids.hh"
+#include "base/host_set.hh"
 #include "cluster/archive/results.hh"
 
 // The names of a run's objects, and which of them make up its result.
@@ -37,6 +38,10 @@ const Revision* find_saved(std::span<const Revision> revisions, bool all);
 // Whether the revision shows how the run ended for every host: it has some of the host's records, or another
 // host lost it. If not, hosts out of reach may have a better account.
 bool accounts_for_every_host(const Revision& revision);
+
+// The hosts of a revision's run that are not among `attendees`, or none if that cannot change which side is
+// up.
+HostSet absent_hosts(const Revision& revision, const std::set<std::string>& attendees);
 
 // The parts for a new revision, or nothing if `revisions` has one that covers `objects`. A host's whole part
 // stands alone. Without one, all that is left of it counts: the torn part and the mirrors.

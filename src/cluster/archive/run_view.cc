@@ -41,6 +41,7 @@ std::map<std::string, RunView> views_of(const Catalog& catalog) {
   for (auto& [run, view] : views) {
     view.run = run;
     view.unreachable = catalog.unreachable;
+    view.attendees = catalog.attendees;
   }
   return views;
 }

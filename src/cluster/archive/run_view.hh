@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,7 @@ struct RunView {
   std::vector<Holding> holdings;
   std::vector<std::string> lost;         // Objects that are damaged, and sound on no host that answered.
   std::vector<std::string> unreachable;  // Hosts that did not answer.
+  std::set<std::string> attendees;       // As in Catalog.
   bool running = false;
   bool removed = false;
 

@@ -5,6 +5,7 @@ namespace skein {
 void Attendance::enter(const std::string& run) {
   const std::lock_guard lock(mutex_);
   run_ = run;
+  if (!run.empty()) attended_.insert(run);
 }
 
 // Grants the client's right before it ends the run. A host that sees the run ended and then asks this one to
@@ -18,6 +19,11 @@ void Attendance::leave(const std::string& run) {
 std::string Attendance::current_run() const {
   const std::lock_guard lock(mutex_);
   return run_;
+}
+
+bool Attendance::has_attended(std::string_view run) const {
+  const std::lock_guard lock(mutex_);
+  return attended_.contains(run);
 }
 
 void Attendance::claim(const std::string& run) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,7 @@ enum class Author : uint8_t {
   kHost,    // This host, which must then have every other host yield.
 };
 
-// A store's state in memory: the run that its host is in, who may write each run's first revision, and
+// A store's state in memory: the runs that its host has been in, who may write each run's first revision, and
 // whether it has caught up with its peers. None of it is stored: a restart forgets it, and an old disk cannot
 // bring it back. Thread-safe.
 class Attendance {
@@ -28,6 +29,8 @@ class Attendance {
   void enter(const std::string& run);
   void leave(const std::string& run);
   std::string current_run() const;
+  // Whether it has been in that run, and has not restarted since.
+  bool has_attended(std::string_view run) const;
 
   // Both take away whatever right there was, once a write that uses it is over.
   void claim(const std::string& run);
@@ -42,8 +45,9 @@ class Attendance {
  private:
   std::unique_ptr<Mutex> writing_;
   std::map<std::string, Author> rights_;  // Guarded by `writing_`.
-  mutable std::mutex mutex_;              // Guards `run_`.
+  mutable std::mutex mutex_;              // Guards the two below.
   std::string run_;
+  std::set<std::string, std::less<>> attended_;
   std::atomic<bool> caught_up_ = false;
 };
 

@@ -27,6 +27,7 @@ struct Catalog {
   std::set<std::string> running;
   std::vector<HostId> reachable;
   std::vector<std::string> unreachable;
+  std::set<std::string> attendees;  // In a catalog of one run: the hosts that were in it, and still run.
   bool all_caught_up = true;
 
   bool has_every_host() const { return unreachable.empty(); }

@@ -112,6 +112,9 @@ Catalog Replicator::survey(std::string_view run, bool yield) {
     }
   }
   Catalog catalog = combine(inventories);
+  for (const auto& [host, inventory] : inventories) {
+    if (inventory.attended) catalog.attendees.insert(peers_.name_of(host));
+  }
   std::sort(unreachable.begin(), unreachable.end());
   catalog.unreachable = std::move(unreachable);
   return catalog;

@@ -33,7 +33,7 @@ std::string encode(const StoreMessage& message) {
 StoreMessage decode_store_message(std::string_view bytes) {
   FieldReader fields{bytes};
   StoreMessage message{.kind = fields.number<Kind>()};
-  if (message.kind > Kind::kCaughtUp) throw WireError("an unknown kind of store message");
+  if (message.kind > Kind::kAttended) throw WireError("an unknown kind of store message");
   if (ObjectInfo& info = message.info; has_info(message.kind)) {
     info.key.run = fields.text();
     info.key.name = fields.text();
@@ -48,7 +48,7 @@ StoreMessage decode_store_message(std::string_view bytes) {
 
 // A run that ends while the store is being listed must not seem to have ended with only what was listed.
 Inventory take_inventory(Store& store, Attendance& attendance, std::string_view run, bool yield) {
-  Inventory inventory{.caught_up = attendance.is_caught_up()};
+  Inventory inventory{.caught_up = attendance.is_caught_up(), .attended = attendance.has_attended(run)};
   const auto note_running = [&] {
     std::string current = attendance.current_run();
     if (!current.empty() && (run.empty() || current == run)) inventory.running.push_back(std::move(current));
@@ -97,6 +97,9 @@ Inventory Transfer::list(std::string_view run, bool yield) {
       case Kind::kCaughtUp:
         inventory.caught_up = true;
         break;
+      case Kind::kAttended:
+        inventory.attended = true;
+        break;
       default:
         throw WireError("a store message is out of turn");
     }
@@ -109,6 +112,7 @@ void Transfer::send_inventory(const Inventory& inventory) {
   for (const ObjectKey& key : inventory.damaged) send({.kind = Kind::kDamaged, .info = {key}});
   for (const std::string& run : inventory.running) send({.kind = Kind::kRunning, .text = run});
   if (inventory.caught_up) send({.kind = Kind::kCaughtUp});
+  if (inventory.attended) send({.kind = Kind::kAttended});
 }
 
 void Transfer::give(const ObjectInfo& info) {

@@ -25,6 +25,7 @@ struct StoreMessage {
     kDamaged,
     kRunning,  // `text` is the run.
     kCaughtUp,
+    kAttended,
   };
 
   Kind kind = Kind::kDone;
@@ -44,6 +45,7 @@ struct Inventory {
   std::vector<ObjectKey> damaged;
   std::vector<std::string> running;  // Runs that it may yet store more of.
   bool caught_up = false;            // See Attendance.
+  bool attended = false;             // The one run that was asked about.
 };
 
 // With `yield`, the host first gives up its right to write the run's result.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <shared_mutex>
+#include <thread>
 
 #include "base/files.hh"
 #include "support/wire_testing.hh"
@@ -24,6 +25,7 @@ class Stores {
   explicit Stores(unsigned count) : lab_(count), hosts_(count) {
     for (size_t host = 0; host < count; ++host) {
       hosts_[host].listener = lab_.listen(host, [&own = hosts_[host]](Caller& caller) {
+        if (own.calls_to_ignore-- > 0) return std::this_thread::sleep_for(kHostSilence * 5 / 4);
         const std::shared_lock lock{own.mutex};
         if (own.replicator) own.replicator->serve(caller);
       });
@@ -40,6 +42,8 @@ class Stores {
     const std::lock_guard lock{hosts_[host].mutex};
     hosts_[host].replicator.reset();
   }
+  // As if their packets were lost.
+  void ignore_calls(size_t host, int count) { hosts_[host].calls_to_ignore = count; }
   RepairReport restart(size_t host, const std::function<void(const fs::path&)>& change_disk) {
     stop(host);
     change_disk(disk(host));
@@ -64,6 +68,7 @@ class Stores {
 
  private:
   struct Host {
+    std::atomic<int> calls_to_ignore = 0;
     std::shared_mutex mutex;
     std::optional<Store> store;
     std::optional<Replicator> replicator;
@@ -104,6 +109,26 @@ TEST(Replicator, SavedMeansThreeCopiesOrAllThatAreUpButNeverOneOfSeveral) {
     EXPECT_EQ(report.copies, each.copies);
     EXPECT_EQ(stores.copies(), each.copies);
   }
+}
+
+TEST(Replicator, ConnectionsThatStallDoNotMakeAHostDown) {
+  Stores stores{3};
+  stores.ignore_calls(2, 3);
+  EXPECT_EQ(stores.save(0).copies, 3);
+  stores.ignore_calls(1, 3);
+  EXPECT_THAT(stores[0].catalog().unreachable, IsEmpty());
+}
+
+TEST(Replicator, OnlyHostsThatHaveLivedSinceARunAttendIt) {
+  Stores stores{4};
+  for (const size_t host : {0, 1, 2}) {
+    stores[host].attendance().enter(kKey.run);
+    stores[host].attendance().leave(kKey.run);
+  }
+  stores.restart(1, wipe);
+  EXPECT_THAT(stores[3].catalog(kKey.run).attendees, ElementsAre("h0", "h2"));
+  EXPECT_THAT(stores[0].claim(kKey.run).attendees, ElementsAre("h0", "h2"));
+  EXPECT_THAT(stores[0].catalog("run-2").attendees, IsEmpty());
 }
 
 TEST(Replicator, AHostThatCannotWriteIsUpButNoCopy) {
