@@ -1,6 +1,7 @@
 #include "tools/view/history.hh"
 
 #include <algorithm>
+#include <ranges>
 
 #include "results/verdict/names.hh"
 
@@ -10,8 +11,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Nanos kWindow = 60s;
-// Older than this, a host's rates say nothing of the present: it is lost or stalled.
+// Older than this, a host's rates say nothing of the present: it is lost or stalled. An offline run
+// covers any amount of run time between two reports, so the rates also last for a few of their own intervals.
 constexpr Nanos kRatesLast = 3s;
+constexpr int kIntervalsRatesLast = 4;
 
 }  // namespace
 
@@ -26,6 +29,7 @@ void LiveHistory::add(HostId host, Live live) {
   }
   for (const Notice& notice : live.notices) add_notice(notice);
   for (const HostSecond& second : live.seconds) history.seconds[second.time] = second;
+  if (!live.seconds.empty()) history.last_second = live.seconds.back().time;
   history.paths = std::move(live.paths);
   if (live.nodes_time > history.nodes_time) add_nodes(history, live.nodes_time, live.nodes);
 }
@@ -52,7 +56,8 @@ void LiveHistory::add_flow(const FlowRow& row) {
 
 void LiveHistory::add_nodes(HostHistory& host, RunTime time, const std::vector<NodeTotals>& nodes) const {
   const bool follows_one = !host.nodes.empty();
-  const double seconds = to_seconds(time - std::exchange(host.nodes_time, time));
+  host.nodes_interval = time - std::exchange(host.nodes_time, time);
+  const double seconds = to_seconds(host.nodes_interval);
   const auto rate = [&](uint64_t now, uint64_t before) {
     return static_cast<double>(now - before) / seconds;
   };
@@ -67,6 +72,11 @@ void LiveHistory::add_nodes(HostHistory& host, RunTime time, const std::vector<N
 }
 
 void LiveHistory::move_to(RunTime now, RunTime complete) {
+  // Offline, the summary may be more than the whole window ahead of the hosts' last reports.
+  if (header_.offline) {
+    now = std::min(now, std::ranges::max(hosts_ | std::views::transform(&HostHistory::last_second)));
+    complete = std::min(complete, now);
+  }
   now_ = now;
   complete_ = complete;
   const RunTime since{std::chrono::floor<std::chrono::seconds>(now.time_since_epoch() - kWindow)};
@@ -83,7 +93,9 @@ void LiveHistory::move_to(RunTime now, RunTime complete) {
 std::vector<LiveHistory::NodeRates> LiveHistory::busiest_nodes(size_t count) const {
   std::vector<NodeRates> nodes(header_.satellites + header_.gateways);
   for (const HostHistory& host : hosts_) {
-    if (now_ - host.nodes_time > kRatesLast) continue;
+    const Nanos lasts =
+        header_.offline ? std::max(kRatesLast, kIntervalsRatesLast * host.nodes_interval) : kRatesLast;
+    if (now_ - host.nodes_time > lasts) continue;
     for (const NodeRates& more : host.rates) {
       NodeRates& sum = nodes[index_of(more.node)];
       sum = {more.node, sum.packets + more.packets, sum.bytes + more.bytes, sum.queue_full + more.queue_full,

@@ -40,8 +40,10 @@ class LiveHistory {
  private:
   struct HostHistory {
     std::map<RunTime, HostSecond> seconds{{RunTime{}, {}}};
+    RunTime last_second{};
     std::vector<PathSample> paths;
     RunTime nodes_time{};
+    Nanos nodes_interval{0};  // Between its last two samples.
     std::vector<NodeTotals> nodes;
     std::vector<NodeRates> rates;
   };

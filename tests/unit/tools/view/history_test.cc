@@ -104,5 +104,31 @@ TEST(LiveHistory, RatesComeFromTwoSamplesAndLapseWithTheirHost) {
   EXPECT_TRUE(history.busiest_nodes(1).empty());
 }
 
+TEST(LiveHistory, AnOfflineRunShowsItsRatesAndSecondsAtAnySpeed) {
+  for (const int seconds_a_report : {1, 10, 1000}) {
+    RunHeader offline = header();
+    offline.offline = true;
+    LiveHistory history(offline);
+    const auto report = [&](HostId host, int number) {
+      const int end = number * seconds_a_report;
+      Live live{.nodes_time = RunTime{end * 1s}, .nodes = {{kSatellite, 100U * static_cast<unsigned>(end)}}};
+      for (int second = end - seconds_a_report + 1; second <= end; ++second)
+        live.seconds.push_back(
+            {.time = RunTime{second * 1s}, .delivered = 7U * static_cast<unsigned>(second)});
+      history.add(host, live);
+    };
+    for (const int number : {1, 2, 3}) report(kFirst, number);
+    for (const int number : {1, 2}) report(kSecond, number);
+    const RunTime summary{4 * seconds_a_report * 1s};
+    history.move_to(summary, summary);
+    EXPECT_EQ(history.busiest_nodes(1).at(0).packets, 200);
+    EXPECT_EQ(history.traffic()["seconds"][0]["delivered"].back(), 7);
+
+    for (const int number : {4, 5, 6, 7}) report(kFirst, number);
+    history.move_to(summary + 4 * seconds_a_report * 1s, summary);
+    EXPECT_EQ(history.busiest_nodes(1).at(0).packets, 100) << "the second host has fallen silent";
+  }
+}
+
 }  // namespace
 }  // namespace skein
