@@ -9,7 +9,7 @@ namespace skein {
 
 RunningRun::RunningRun(CLI::App& app) {
   add_cluster_option(app, cluster_);
-  app.add_option("--run", run_, "Which run, if this machine has several under way")->type_name("RUN");
+  app.add_option("--run", run_, "Which run, if several are under way")->type_name("RUN");
 }
 
 std::optional<Status> RunningRun::poll() {
@@ -28,6 +28,8 @@ Status RunningRun::require_started() {
        std::this_thread::sleep_for(std::chrono::milliseconds{50})) {
     if (status->is_running()) return *status;
   }
+  if (!run_.empty())
+    throw std::runtime_error("run " + run_ + " is not running; `skein runs` lists those that are");
   throw std::runtime_error(is_on_cluster()
                                ? "no scenario is running"
                                : "no scenario is running; for one on a cluster, add --cluster FILE");

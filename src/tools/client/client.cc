@@ -35,10 +35,7 @@ Client::Client(const fs::path& cluster_file) {
 std::optional<Watcher> Client::watch(const std::string& run) const {
   if (directory_) return Watcher(*directory_, run);
   const std::vector<std::string> runs = private_runs();
-  if (run.empty() && runs.size() > 1) {
-    throw InputError(
-        fmt::format("several runs are under way; choose one with --run: {}", fmt::join(runs, ", ")));
-  }
+  if (run.empty()) refuse_several(runs);
   if (run.empty() ? runs.empty() : !contains(runs, run)) return std::nullopt;
   const std::string& chosen = run.empty() ? runs.front() : run;
   try {

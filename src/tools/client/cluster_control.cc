@@ -159,12 +159,16 @@ std::vector<std::string> bring_up(const HostDirectory& directory, const RemoteSh
 }
 
 std::vector<std::string> bring_down(const HostDirectory& directory) {
-  try {
-    Watcher watcher(directory);
-    stop_and_wait(watcher);
-  } catch (const Unreachable&) {
-    // Hosts on this machine that have stalled are still to be killed.
-  }
+  const std::vector<std::string> runs = runs_among(directory.survey());
+  in_parallel(runs.size(), [&](size_t run) {
+    try {
+      Watcher watcher(directory, runs[run]);
+      stop_and_wait(watcher);
+    } catch (const Unreachable&) {
+      // Hosts on this machine that have stalled are still to be killed.
+    }
+    return true;
+  });
   std::vector<std::string> trouble =
       in_parallel(directory.size(), [&](size_t host) { return bring_down_host(directory, host); });
   std::erase(trouble, "");

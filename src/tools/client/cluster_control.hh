@@ -24,7 +24,7 @@ void start_host_here(const Cluster& cluster, const HostSpec& host);
 // wrong with their stores. Throws if a host cannot be started.
 std::vector<std::string> bring_up(const HostDirectory& directory, const RemoteShell& shell);
 
-// Ends the run, if there is one, then every host. Returns the hosts that could not be told.
+// Ends every run, and then every host. Returns the hosts that could not be told.
 std::vector<std::string> bring_down(const HostDirectory& directory);
 
 // Asks every host to stop the run, and does not wait for its end.

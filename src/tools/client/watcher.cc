@@ -1,6 +1,9 @@
 #include "tools/client/watcher.hh"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <set>
 
 #include "tools/client/cluster_results.hh"
 
@@ -14,6 +17,22 @@ constexpr Nanos kQuickSurvey = std::chrono::milliseconds{400};
 constexpr int kMostSurveys = 3;
 
 }  // namespace
+
+std::vector<std::string> runs_among(const std::vector<Reply>& replies) {
+  std::set<std::string> runs;
+  for (const Reply& reply : replies) {
+    if (reply.status && !reply.status->is_idle() && reply.status->state != Status::State::kLeft)
+      runs.insert(reply.status->run);
+  }
+  return {runs.begin(), runs.end()};
+}
+
+void refuse_several(const std::vector<std::string>& runs) {
+  if (runs.size() > 1) {
+    throw InputError(
+        fmt::format("several runs are under way; choose one with --run: {}", fmt::join(runs, ", ")));
+  }
+}
 
 std::optional<Status> Watcher::poll() {
   if (std::optional<Status> status = ask_present_host()) return status;
@@ -60,6 +79,7 @@ Status Watcher::ask_status() { return channel_->ask<Status>(AskStatus{run_, othe
 // The first that is running it; failing that, one that is starting the run or has left it.
 std::optional<Status> Watcher::choose_host(Nanos patience) {
   replies_ = directory_.survey(patience);
+  if (run_.empty()) refuse_several(runs_among(replies_));
   std::optional<Status> chosen;
   for (size_t host = 0; host < replies_.size() && (!chosen || !chosen->is_running()); ++host) {
     const std::optional<Status>& status = replies_[host].status;

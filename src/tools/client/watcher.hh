@@ -8,11 +8,16 @@
 
 namespace skein {
 
+// The ids of the runs that these hosts are starting or running, in order.
+std::vector<std::string> runs_among(const std::vector<Reply>& replies);
+// Throws InputError if there are several: a command must not guess which one the user means.
+void refuse_several(const std::vector<std::string>& runs);
+
 // Follows a run through one host, and moves to another when that one dies, stalls or leaves the run. For one
 // thread at a time.
 class Watcher {
  public:
-  // With no `run`, it follows whichever it finds first.
+  // With no `run`, it follows the only one, and poll() throws InputError if there are several.
   explicit Watcher(HostDirectory directory, std::string run = {})
       : directory_(std::move(directory)), run_(std::move(run)) {}
 
