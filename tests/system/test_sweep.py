@@ -203,6 +203,60 @@ def test_a_run_whose_only_host_dies_is_done_again_on_another(skein, local_cluste
     assert ["h0"] not in hosts_of_runs(skein) and starts(skein) == 4
 
 
+def test_a_host_that_restarts_in_a_run_is_taken_back(skein, local_cluster):
+    cluster = local_cluster(1)
+    running = start_sweep(skein, skein.write(scenario(apps=[MARK])), "--seeds", "1-2", *cluster.options)
+    wait_until(lambda: starts(skein), "the first run")
+    os.kill(cluster.pid("h0"), signal.SIGKILL)
+    wait_until(lambda: "skein: no host answers" in running.stderr, "the sweep to miss its host")
+    cluster.up()
+    running.wait(FINISHED)
+    assert_all_whole(skein, 2)
+    assert starts(skein) == 3
+
+
+def test_a_run_that_goes_on_out_of_reach_is_not_done_again(skein, machines):
+    lab = machines(1)
+    lab.start()
+    running = start_sweep(skein, skein.write(scenario(duration="20 s", apps=[MARK])), *lab.options)
+    wait_until(lambda: starts(skein), "the run")
+    lab.network.cut(["client"], lab.names)
+    wait_until(lambda: "will try again" in running.stderr, "the sweep to lose sight of its run")
+    lab.network.heal()
+    running.wait(FINISHED)
+    assert_all_whole(skein, 1)
+    assert starts(skein) == 1
+
+
+def test_a_host_with_a_full_disk_costs_no_run(skein, machines):
+    lab = machines(4)
+    lab.use_small_disk("h0")
+    lab.start()
+    lab.fill_disk("h0")
+    done = sweep(skein, skein.write(scenario(duration="1 s")), "--seeds", "1-8", *lab.options)
+    assert "h0: the scenario could not be saved" in done.stderr
+    assert_all_whole(skein, 8)
+
+
+def test_with_several_runs_on_a_cluster_no_command_guesses_and_down_stops_all(skein, local_cluster):
+    cluster = local_cluster(3)
+    file = skein.write(scenario(duration="60 s", apps=[MARK]))
+    running = start_sweep(skein, file, "--seeds", "1-3", *cluster.options)
+    wait_until(lambda: starts(skein) == 3, "a run on every host")
+    runs = sorted(path.read_text().strip() for path in skein.folder.glob("study/.pending/*.id"))
+    for command, *rest in (["status"], ["stop"], ["event", "node=london", "down=true"], ["exec", "london"]):
+        assert ", ".join(runs) in skein(command, *cluster.options, *rest, expect=BAD_INPUT).stderr
+    assert runs[1] in skein("stop", *cluster.options, "--run", runs[1]).stdout
+    assert "is not running" in skein("stop", *cluster.options, "--run", runs[1], expect=1).stderr
+
+    running.signal(signal.SIGKILL)
+    cluster.down()
+    cluster.up()
+    for run in runs:
+        skein("fetch", run, "--out", run, *cluster.options, expect=FINISHED)
+        assert json.loads((skein.folder / run / "summary.json").read_text())["stopped"]["reason"] == "asked"
+
+
 def test_a_sweep_of_release_0_1_0_keeps_the_runs_whose_files_still_mean_the_same(skein):
     """That release did not take `population` as a weight."""
     shutil.copytree(REPOSITORY / "tests/data/sweep-0.1.0", skein.folder, dirs_exist_ok=True)

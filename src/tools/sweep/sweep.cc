@@ -81,20 +81,20 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, bool redo)
   for (size_t at = 0; at < figures_.size(); ++at) {
     const auto result = results.find(plan.runs()[at].name);
     if (result == results.end()) {
-      waiting_.push_back(at);
+      to_do_.push_back(at);
       continue;
     }
     ++finished;
     figures_[at] = figures_in(result->second);
     const bool is_of_other_release = figures_[at].cells.at("version") != SKEIN_VERSION;
     if (redo && (figures_[at].exit_status != 0 || is_of_other_release)) {
-      waiting_.push_back(at);
+      to_do_.push_back(at);
     } else if (is_of_other_release) {
       ++of_other_releases;
     }
   }
-  for (const size_t run : waiting_) folder.check_replaceable(plan.runs()[run].name);
-  ended_ = figures_.size() - waiting_.size();
+  for (const size_t run : to_do_) folder.check_replaceable(plan.runs()[run].name);
+  ended_ = figures_.size() - to_do_.size();
   if (const size_t strangers = results.size() - finished; strangers > 0) {
     fmt::print(stderr, "the scenario or grid has changed: {} of the folder's runs stay out of the table\n",
                strangers);
@@ -109,12 +109,13 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, bool redo)
 
 void Sweep::run(const std::vector<Allocation>& allocations) {
   const Allocation& first = allocations.front();
-  fmt::print(stderr, "{} of {} runs to do, {} at a time{}\n", waiting_.size(), figures_.size(),
+  fmt::print(stderr, "{} of {} runs to do, {} at a time{}\n", to_do_.size(), figures_.size(),
              allocations.size(),
              first.group ? fmt::format(", on {} each", counted(first.group->hosts.size(), "host")) : "");
   folder_.write_table(table_as_csv(plan_, figures_), sweep_report(plan_, figures_));
-  in_parallel(allocations.size(), [&](size_t allocation) {
-    work_at(allocations[allocation]);
+  queue_.emplace(to_do_, allocations.size());
+  in_parallel(allocations.size(), [&](size_t job) {
+    work_at(job, allocations[job]);
     return true;
   });
   folder_.write_table(table_as_csv(plan_, figures_), sweep_report(plan_, figures_));
@@ -128,51 +129,50 @@ int Sweep::exit_status() const {
 
 // A cluster's hosts start their next run while this machine writes the last one's files. Hosts on this
 // machine would share their cores with that work, so they wait for it.
-void Sweep::work_at(const Allocation& allocation) {
+void Sweep::work_at(size_t job, const Allocation& allocation) {
   name_and_pin_thread("sweep", allocation.cores);
   std::future<void> writing;
-  while (const std::optional<size_t> run = take()) {
-    std::promise<bool> promise;
-    std::future<bool> can_go_on = promise.get_future();
-    std::future<void> job = std::async(std::launch::async, [&, run, promise = std::move(promise)]() mutable {
+  while (const std::optional<size_t> run = take(job)) {
+    std::promise<void> promise;
+    const std::future<void> hosts_free = promise.get_future();
+    std::future<void> work = std::async(std::launch::async, [&, run, promise = std::move(promise)]() mutable {
       bool is_released = false;
-      const bool has_hosts = see_through(*run, allocation, [&] {
-        if (!allocation.group) return;
-        is_released = true;
-        promise.set_value(true);
+      see_through(job, *run, allocation, [&] {
+        if (!allocation.group || std::exchange(is_released, true)) return;
+        promise.set_value();
         if (!allocation.options.offline) ::setpriority(PRIO_PROCESS, 0, kWritingNice);
       });
-      if (!is_released) promise.set_value(has_hosts);
+      if (!is_released) promise.set_value();
     });
-    if (!can_go_on.get()) return;
-    writing = std::move(job);  // Waits for the files of the run before.
+    hosts_free.wait();
+    writing = std::move(work);  // Waits for the files of the run before.
   }
 }
 
-std::optional<size_t> Sweep::take() {
-  std::unique_lock lock(mutex_);
-  run_ended_.wait(lock, [&] { return !waiting_.empty() || under_way_ == 0; });
-  if (waiting_.empty() || was_interrupted()) return std::nullopt;
-  const size_t run = waiting_.front();
-  waiting_.pop_front();
-  ++under_way_;
-  return run;
+std::optional<size_t> Sweep::take(size_t job) {
+  for (std::unique_lock lock(mutex_);; run_ended_.wait_for(lock, 100ms)) {
+    const auto now = std::chrono::steady_clock::now();
+    if (was_interrupted() || queue_->is_over(now)) return std::nullopt;
+    if (const std::optional<size_t> run = queue_->take(job, now)) return run;
+  }
 }
 
-// False if the allocation's hosts are gone. It then leaves this run, and the rest, to the others.
-bool Sweep::see_through(size_t run, const Allocation& allocation, const Release& release) {
+void Sweep::see_through(size_t job, size_t run, const Allocation& allocation, const Release& release) {
+  bool has_answered = false;
+  RunFigures figures;
   try {
-    record(run, attempt(plan_.runs()[run], allocation, release));
+    allocation.is_taken();
+    has_answered = true;
+    figures = attempt(plan_.runs()[run], allocation, release);
   } catch (const Unreachable& error) {
-    fmt::print(stderr, "skein: {}\n", error.what());
-    give_back(run);
-    return false;
+    if (!has_answered) return give_back(job, run, error);
+    figures = failure(error, 5);
   } catch (const InputError& error) {
-    record(run, failure(error, 2));
+    figures = failure(error, 2);
   } catch (const std::exception& error) {
-    record(run, failure(error, 1));
+    figures = failure(error, 1);
   }
-  return true;
+  record(job, run, std::move(figures));
 }
 
 RunFigures Sweep::attempt(const PlannedRun& run, const Allocation& allocation, const Release& release) const {
@@ -181,14 +181,15 @@ RunFigures Sweep::attempt(const PlannedRun& run, const Allocation& allocation, c
     return {};
   const std::string id = new_run_id();
   folder_.note_start(run.name, id);
+  allocation.run(id, run.bundle());
+  // Throws if the hosts are out of reach. The run may be going on, so the next try looks for it first.
+  allocation.is_taken();
   Client client = allocation.client();
   StoredRun stored;
   try {
-    allocation.run(id, run.bundle());
     stored = client.conclude(id);
-  } catch (const std::runtime_error&) {
-    allocation.is_taken();  // Throws Unreachable if the run took its hosts with it.
-    throw;
+  } catch (const InputError& error) {  // The id is not the user's input.
+    return failure(error, 5);
   }
   return collect(run, client, stored, release);
 }
@@ -223,26 +224,32 @@ RunFigures Sweep::figures_in(const std::string& name) const {
   return figures;
 }
 
-void Sweep::give_back(size_t run) {
+void Sweep::give_back(size_t job, size_t run, const Unreachable& why) {
   const std::lock_guard lock(mutex_);
-  waiting_.push_front(run);
-  --under_way_;
+  if (queue_->find_absent(job, run, std::chrono::steady_clock::now()))
+    fmt::print(stderr, "skein: {}\n", why.what());
   run_ended_.notify_all();
 }
 
-void Sweep::record(size_t run, RunFigures figures) {
+void Sweep::record(size_t job, size_t run, RunFigures figures) {
   const std::lock_guard lock(mutex_);
-  --under_way_;
+  const auto now = std::chrono::steady_clock::now();
+  bool will_retry = false;
+  if (figures.cells.contains("folder") || figures.verdict == "stopped" || was_interrupted()) {
+    queue_->finish(job);
+  } else {
+    will_retry = queue_->fail(job, run, now);
+  }
   run_ended_.notify_all();
   const std::string& reasons = figures.cells["reasons"];
-  fmt::print(stderr, "[{}/{}] {}: {}{}{}\n", ++ended_, figures_.size(),
+  fmt::print(stderr, "[{}] {}: {}{}{}\n",
+             will_retry ? "will try again" : fmt::format("{}/{}", ++ended_, figures_.size()),
              printable(plan_.describe(plan_.runs()[run])), figures.verdict, reasons.empty() ? "" : "; ",
              printable(reasons));
   // A second try that came to nothing leaves the first in place.
   if (figures.cells.contains("folder") || !figures_[run].cells.contains("folder"))
     figures_[run] = std::move(figures);
   // The longer the table, the less often it is rewritten, so that it costs each run the same.
-  const auto now = std::chrono::steady_clock::now();
   if (now - table_written_ < 1ms * figures_.size()) return;
   table_written_ = now;
   try {

@@ -7,6 +7,7 @@
 
 #include "tools/sweep/allocation.hh"
 #include "tools/sweep/run_figures.hh"
+#include "tools/sweep/run_queue.hh"
 #include "tools/sweep/sweep_folder.hh"
 
 namespace skein {
@@ -30,23 +31,23 @@ class Sweep {
   // Called once a run no longer needs its hosts.
   using Release = std::function<void()>;
 
-  void work_at(const Allocation& allocation);
-  std::optional<size_t> take();
-  bool see_through(size_t run, const Allocation& allocation, const Release& release);
+  void work_at(size_t job, const Allocation& allocation);
+  std::optional<size_t> take(size_t job);
+  void see_through(size_t job, size_t run, const Allocation& allocation, const Release& release);
   RunFigures attempt(const PlannedRun& run, const Allocation& allocation, const Release& release) const;
   bool recover(const PlannedRun& run, const Allocation& allocation) const;
   RunFigures collect(const PlannedRun& run, Client& client, const StoredRun& stored,
                      const Release& release) const;
   RunFigures figures_in(const std::string& name) const;
-  void give_back(size_t run);
-  void record(size_t run, RunFigures figures);
+  void give_back(size_t job, size_t run, const Unreachable& why);
+  void record(size_t job, size_t run, RunFigures figures);
 
   const SweepPlan& plan_;
   const SweepFolder& folder_;
+  std::deque<size_t> to_do_;
 
   std::mutex mutex_;  // Guards all below.
-  std::deque<size_t> waiting_;
-  size_t under_way_ = 0;  // Each may still come back to `waiting_`.
+  std::optional<RunQueue> queue_;
   std::condition_variable run_ended_;
   std::vector<RunFigures> figures_;
   size_t ended_ = 0;

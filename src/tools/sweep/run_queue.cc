@@ -1,0 +1,59 @@
+#include "tools/sweep/run_queue.hh"
+
+#include <algorithm>
+
+namespace skein {
+namespace {
+
+constexpr Nanos kShortestRest = std::chrono::milliseconds{500};
+constexpr int kMostDoublings = 6;
+
+}  // namespace
+
+bool RunQueue::has_hosts(Moment now) const {
+  return std::ranges::any_of(allocations_,
+                             [&](const Health& each) { return !each.absent_since || each.may_return(now); });
+}
+
+bool RunQueue::is_over(Moment now) const { return under_way_ == 0 && (waiting_.empty() || !has_hosts(now)); }
+
+std::optional<size_t> RunQueue::take(size_t allocation, Moment now) {
+  if (waiting_.empty() || now < allocations_[allocation].rests_until || !has_hosts(now)) return std::nullopt;
+  const size_t run = waiting_.front();
+  waiting_.pop_front();
+  ++under_way_;
+  return run;
+}
+
+void RunQueue::finish(size_t allocation) {
+  --under_way_;
+  allocations_[allocation] = {.has_answered = true};
+}
+
+bool RunQueue::find_absent(size_t allocation, size_t run, Moment now) {
+  --under_way_;
+  waiting_.push_front(run);
+  Health& health = allocations_[allocation];
+  health.rests_until = now + kShortestRest;
+  if (health.absent_since) return false;
+  health.absent_since = now;
+  return true;
+}
+
+bool RunQueue::fail(size_t allocation, size_t run, Moment now) {
+  --under_way_;
+  Health& health = allocations_[allocation];
+  const int earlier = health.failures;
+  health = {.has_answered = true, .failures = earlier + 1};
+  const bool others_may_do_better = std::ranges::any_of(
+      allocations_, [&](const Health& each) { return each.is_well() || each.may_return(now); });
+  if (others_may_do_better)
+    health.rests_until = now + kShortestRest * (1 << std::min(earlier, kMostDoublings));
+  // Hosts that fail at everything say nothing about this run.
+  if (earlier == 0 || !others_may_do_better) failed_.push_back(run);
+  if (std::ranges::count(failed_, run) == kTries) return false;
+  waiting_.push_back(run);
+  return true;
+}
+
+}  // namespace skein

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <chrono>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "base/time.hh"
+
+namespace skein {
+
+// Decides which of a sweep's runs each allocation does next, and what a failure costs. A failure may be the
+// run's fault or its hosts', so the run is tried again, and the hosts rest while others may do better.
+// It is given the time and does no I/O.
+class RunQueue {
+ public:
+  using Moment = std::chrono::steady_clock::time_point;
+
+  static constexpr int kTries = 3;
+  // How long a sweep with no other hosts waits for some that have answered before. It allows for a reboot.
+  static constexpr Nanos kLongestAbsence = std::chrono::minutes{3};
+
+  RunQueue(std::deque<size_t> runs, size_t allocations)
+      : waiting_(std::move(runs)), allocations_(allocations) {}
+
+  // Nothing is left to do, or no host to do it.
+  bool is_over(Moment now) const;
+  // Nothing if no run is waiting or the allocation is resting. One of the next three calls must follow.
+  std::optional<size_t> take(size_t allocation, Moment now);
+
+  void finish(size_t allocation);
+  // None of its hosts answered, so the run was not tried. True if they have only now gone.
+  bool find_absent(size_t allocation, size_t run, Moment now);
+  // True if the run will be tried again.
+  bool fail(size_t allocation, size_t run, Moment now);
+
+ private:
+  struct Health {
+    bool has_answered = false;
+    int failures = 0;  // In a row.
+    std::optional<Moment> absent_since;
+    Moment rests_until{};
+
+    bool is_well() const { return failures == 0 && !absent_since; }
+    bool may_return(Moment now) const {
+      return has_answered && absent_since && now - *absent_since < kLongestAbsence;
+    }
+  };
+
+  bool has_hosts(Moment now) const;
+
+  std::deque<size_t> waiting_;
+  std::vector<size_t> failed_;  // A run is here once for each try that counted.
+  std::vector<Health> allocations_;
+  size_t under_way_ = 0;  // Each may still come back to `waiting_`.
+};
+
+}  // namespace skein
