@@ -50,9 +50,10 @@ void Access::admit(Offer offer) {
   const uint64_t key = key_of(index_of(entry.from), index_of(entry.to), to_ns(entry.sent));
   repeats_ = std::exchange(last_key_, key) == key ? repeats_ + 1 : 0;
   offer.waiting.key = key_of(key, repeats_);
+  meet_changes_until(time);
   queue_.advance(time);
   if (loses_link(offer.waiting, time)) return;
-  if (network.epoch_at(time) > network.epoch_at(last_offer_)) end_before_[time] = queue_end(last_offer_);
+  if (network.epoch_at(time) > network.epoch_at(last_offer_)) end_before_[time] = queue_end();
   last_offer_ = std::max(last_offer_, time);
   if (offer.linked_since > linked_since_) {
     linked_since_ = offer.linked_since;
@@ -60,6 +61,18 @@ void Access::admit(Offer offer) {
                                      offer.waiting.route.outage_end, was_cut_);
   }
   queue_.offer(std::move(offer.waiting));
+}
+
+void Access::meet_changes_until(RunTime time) {
+  while (next_epoch_ <= time && !spec_.gateway && !is_abandoned_) {
+    const Epoch& epoch = context_.cursor.at(next_epoch_);
+    next_epoch_ = epoch.end;
+    const Calendar* const before = epoch.slot->version.replaces_in(index_of(epoch.id));
+    if (before == nullptr) continue;
+    context_.cursor.stand_at(epoch);
+    AccessLink link{context_.cursor, endpoint_, direction_, epoch.start};
+    queue_.retime(link, epoch.start, *before);
+  }
 }
 
 // The link is met as it is known at `now`. A cut link gives its waiting packets turns in the past.
@@ -96,31 +109,28 @@ bool Access::loses_link(Waiting& waiting, RunTime now) {
 
 void Access::leave(Waiting waiting, RunTime time) {
   RealPacket& packet = *waiting.packet;
-  const std::optional<RunTime> traced = traced_arrival(waiting, time);
-  const Booking booking = link_->cross(queue_.link, time, waiting.key,
-                                       traced && direction_ == Direction::kDown ? *traced : RunTime{});
+  const Booking booking = link_->cross(queue_.link, time, waiting.key);
   if (booking.detail == Detail::kHandover) {
     was_cut_ |= link_->was_cut();
     return drop(waiting, std::max(packet.time, waiting.route.slot_end), booking.fate, booking.detail);
   }
   if (booking.fate != Fate::kDelivered) return drop(waiting, time, booking.fate, booking.detail);
   packet.jitter += link_->jitter();
-  if (traced && direction_ == Direction::kUp)
-    packet.traced_arrival = last_traced_arrival_ = std::max(*traced, last_traced_arrival_ + 1ns);
+  add_traced_delay(waiting, time);
   cross(std::move(waiting.packet), waiting.epoch, waiting.route.satellite, waiting.route.delay,
         booking.arrival);
 }
 
-// A trace's delay is the whole path's, so the last link makes up what the route falls short of it. What
-// events add comes on top, and so does another traced endpoint's delay.
-std::optional<RunTime> Access::traced_arrival(const Waiting& waiting, RunTime leaves) const {
+// A trace's delay is the whole path's, besides the time in this queue. What events add comes on top, and so
+// does another traced endpoint's delay. Each sender's packets keep their order, but wait for no other's.
+void Access::add_traced_delay(const Waiting& waiting, RunTime leaves) {
   const StepSeries& delays = spec_.trace(direction_).delay_ns;
-  if (delays.empty()) return std::nullopt;
-  const RealPacket& packet = *waiting.packet;
-  // The trace is read for the time at which the path began.
-  const Nanos delay = Nanos{std::llround(delays.at(leaves - packet.propagation).value)} + waiting.added_delay;
-  if (packet.traced_arrival > RunTime{}) return std::max(leaves, packet.traced_arrival) + delay;
-  return leaves + delay - packet.propagation - packet.jitter;
+  if (delays.empty()) return;
+  RealPacket& packet = *waiting.packet;
+  const RunTime begins = std::max(packet.traced_arrival, packet.entry.sent) + (leaves - packet.time);
+  const Nanos delay = Nanos{std::llround(delays.at(begins).value)} + waiting.added_delay;
+  RunTime& last = last_traced_arrival_[packet.entry.from];
+  packet.traced_arrival = last = std::max(begins + delay, last + 1ns);
 }
 
 void Access::overflow(Waiting waiting, RunTime time) {
@@ -146,6 +156,7 @@ void Access::cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway)
 // Jitter, and waiting so as not to overtake, count as time before leaving: a hop's delay is then its fixed
 // part.
 void Access::cross(RealHandle packet, EpochId epoch, NodeId router, Nanos delay, RunTime arrival) {
+  // The last link makes up what the route falls short of a trace's delay.
   if (direction_ == Direction::kDown && arrival < packet->traced_arrival) {
     packet->jitter += packet->traced_arrival - arrival;
     arrival = packet->traced_arrival;
@@ -178,9 +189,21 @@ RunTime Access::next_turn() const {
 // count in the backlog until then.
 Nanos Access::backlog(const Epoch& epoch) {
   end_before_.erase(end_before_.begin(), end_before_.lower_bound(epoch.start));
-  const QueueEnd end = end_before_.empty() ? queue_end(epoch.start) : end_before_.begin()->second;
+  meet_changes_until(epoch.start);
+  const QueueEnd end = end_before_.empty() ? queue_end() : end_before_.begin()->second;
   if (end.is_cut && epoch.slot->linked_since[endpoint_] > end.linked_since) return 0ns;
-  return std::max(end.empty_at - epoch.start, 0ns);
+  TickTime empty_at = end.busy_until;
+  if (end.waiting_bytes > 0) {
+    context_.cursor.stand_at(epoch);
+    empty_at = AccessLink{context_.cursor, endpoint_, direction_, epoch.start}.sent_by(
+        empty_at, static_cast<double>(end.waiting_bytes), epoch.start + kLongestQueueWait);
+  }
+  return std::max(from_ticks(empty_at) - epoch.start, 0ns);
+}
+
+RunTime Access::forget_before(RunTime time) {
+  meet_changes_until(time);
+  return std::min(time, next_turn());
 }
 
 void Access::abandon() {

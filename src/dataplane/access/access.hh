@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <unordered_map>
 #include <vector>
 
 #include "dataplane/access/accounts.hh"
@@ -37,7 +38,7 @@ class Access final : private LinkObserver {
   // The backlog at the epoch's start. Epochs are asked for in order.
   Nanos backlog(const Epoch& epoch);
   // Nothing more will reach the link before `time`. Returns the earliest time whose epoch is still needed.
-  RunTime forget_before(RunTime time) const { return std::min(time, next_turn()); }
+  RunTime forget_before(RunTime time);
   // Drops every waiting packet as host_lost.
   void abandon();
 
@@ -51,7 +52,8 @@ class Access final : private LinkObserver {
     uint32_t linked_since = 0;
   };
   struct QueueEnd {
-    RunTime empty_at{};
+    TickTime busy_until{};
+    int64_t waiting_bytes = 0;
     uint32_t linked_since = 0;
     bool is_cut = false;
   };
@@ -62,10 +64,13 @@ class Access final : private LinkObserver {
   void overflow(Waiting waiting, RunTime time) override;
 
   void stand_at(RunTime now);
-  std::optional<RunTime> traced_arrival(const Waiting& waiting, RunTime leaves) const;
+  void meet_changes_until(RunTime time);
+  void add_traced_delay(const Waiting& waiting, RunTime leaves);
   void admit_until(RunTime time);
   void admit(Offer offer);
-  QueueEnd queue_end(RunTime now) const { return {now + queue_.delay(now), linked_since_, was_cut_}; }
+  QueueEnd queue_end() const {
+    return {queue_.link.busy_until, queue_.waiting_bytes(), linked_since_, was_cut_};
+  }
   void drop(const Waiting& waiting, RunTime time, Fate fate, Detail detail) const;
   void cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway);
   void cross(RealHandle packet, EpochId epoch, NodeId router, Nanos delay, RunTime arrival);
@@ -77,7 +82,8 @@ class Access final : private LinkObserver {
   const Direction direction_;
   const Endpoint& spec_;
   std::vector<RealHandle>& crossed_;
-  RunTime last_ground_arrival_{}, last_traced_arrival_{};
+  RunTime last_ground_arrival_{};
+  std::unordered_map<NodeId, RunTime> last_traced_arrival_;  // By sender.
   bool is_abandoned_ = false;
 
   // One queue serves all the endpoint's links in turn, so a handover adds nothing to its rate.
@@ -90,6 +96,7 @@ class Access final : private LinkObserver {
   std::optional<AccessLink> link_;            // As the packet in hand meets it.
   Limiter limiter_{.until = Limiter::kIdle};  // The last that a packet found.
   uint32_t version_ = 0;                      // Of the sky that gave `limiter_`.
+  RunTime next_epoch_{};                      // The first whose changes the queue has not met.
   uint64_t last_key_ = 0, repeats_ = 0;       // To tell apart packets that were sent at one instant.
 
   RunTime last_offer_{};

@@ -1,6 +1,7 @@
 #include "dataplane/engine/buckets.hh"
 
 #include <bit>
+#include <map>
 #include <memory>
 
 #include "base/errors.hh"
@@ -98,6 +99,39 @@ void Buckets::take_over(const Slot& slot) {
     if (runs(slot, slot.links[uplink].to)) take(uplink);
   }
   last_worker_of_ = slot.worker_of;
+}
+
+// A link is booked as a packet reaches its satellite, so its queue also covers the wait in that one's bucket.
+void Buckets::retime(const Calendar& before, AccessLinks& downlinks) {
+  const Slot& slot = *epoch_->slot;
+  const RunTime now = epoch_->start;
+  std::map<NodeId, TickTime> old_ends;  // Of the satellites' buckets that are sped up.
+  const auto follow = [&](NodeId router, LinkQueue& queue) {
+    if (const auto old_end = old_ends.find(router); old_end != old_ends.end())
+      queue.empty_by(routers_[index_of(router)].busy_until +
+                     std::max(queue.busy_until - old_end->second, Ticks{0}));
+  };
+  for (uint32_t number = 0; number < network_.satellites(); ++number) {
+    if (!runs(slot, NodeId{number})) continue;
+    TickTime& end = routers_[number].busy_until;
+    const TickTime was =
+        std::exchange(end, LinkOutlook{cursor_, NodeId{number}, kNoNode, now}.retimed(end, before));
+    if (end < was) old_ends.emplace(NodeId{number}, was);
+  }
+  for (uint32_t number = 0; number < slot.links.size(); ++number) {
+    const Link& link = slot.links[number];
+    if (!runs(slot, network_.is_satellite(link.from) ? link.from : link.to)) continue;
+    LinkQueue& queue = links_[number].queue;
+    follow(link.from, queue);
+    queue.empty_by(LinkOutlook{cursor_, link.from, link.to, now}.retimed(queue.busy_until, before));
+  }
+  if (old_ends.empty() && slot.version.calendar->areas().empty()) return;
+  for (uint32_t terminal = network_.endpoints(); terminal < network_.terminals(); ++terminal) {
+    const NodeId satellite = slot.satellite_of[terminal];
+    if (satellite == kNoNode || !runs(slot, satellite)) continue;
+    follow(satellite, downlinks.queue_of(terminal));
+    downlinks.retime(cursor_, terminal, now, before);
+  }
 }
 
 // Routers that had packets in the last epoch are likely to have more. Refreshing them in order of memory is

@@ -70,6 +70,9 @@ class Buckets {
 
   // Epochs must come in order.
   void adopt(const Epoch& epoch);
+  // For a change that replaces the calendar `before` in the epoch just adopted: brings forward the end of
+  // each queue that it speeds up, among these buckets and their satellites' downlinks.
+  void retime(const Calendar& before, AccessLinks& downlinks);
   // No packet that reaches one of these buckets gets to another worker's sooner than this.
   Nanos lookahead() const { return lookahead_; }
 

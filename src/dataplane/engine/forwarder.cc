@@ -15,6 +15,8 @@ Forwarder::Forwarder(const Parts& parts)
 void Forwarder::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
   slot_ = epoch.slot.get();
+  if (const Calendar* const before = slot_->version.replaces_in(index_of(epoch.id)))
+    my_.buckets.retime(*before, my_.downlinks);
 }
 
 void Forwarder::forward(std::span<Packet> due, RunTime window_start) {

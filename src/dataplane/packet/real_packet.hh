@@ -22,7 +22,7 @@ struct RealPacket {
   uint8_t hops = 0;     // Links crossed or booked.
   Nanos propagation{0};
   Nanos jitter{0};             // What access_jitter has added so far.
-  RunTime traced_arrival{};    // If its sender's trace has delays: it reaches its destination no sooner.
+  RunTime traced_arrival{};    // If a trace gives its delay: it reaches its destination no sooner.
   Nanos slip{0};               // How far loose order has put it back.
   NodeId bucket_to = kNoNode;  // As in Ending: set when a bucket has no room for it.
 

@@ -41,24 +41,30 @@ void AccessQueue::offer_at_tail(Waiting waiting) {
 
 void AccessQueue::offer_to_backlog(Waiting waiting) {
   const RunTime arrival = waiting.packet->time;
-  const int64_t own_bytes = waiting.packet->entry.bytes, most_packets = waiting.most_packets;
-  const Waiting newcomer{nullptr, waiting.epoch, waiting.route};
+  const int64_t own_bytes = waiting.packet->entry.bytes;
+  const Waiting newcomer{nullptr, waiting.epoch, waiting.route, waiting.most_packets};
   advance(arrival);
   last_arrival_ = std::max(last_arrival_, arrival);
   ++waiting_packets_;
   waiting_bytes_ += own_bytes;
   backlog_->push(std::move(waiting));
   advance(arrival);
-  if (waiting_packets_ == 0) return;
+  if (waiting_packets_ > 0) make_room(newcomer, own_bytes);
+}
 
-  // The same test as under tail drop: what is queued ahead of the new packet must fit the limit.
+// As under tail drop, what is queued ahead of the new packet must fit the limit. It displaces no more than
+// its own size, so a limit that has shrunk does not empty the queue.
+void AccessQueue::make_room(const Waiting& newcomer, int64_t own_bytes) {
+  Tally tally{*this};
+  if (waiting_packets_ > newcomer.most_packets) return tally.overflow(backlog_->evict(), last_arrival_);
   RateSchedule& rates = observer_.rates_for(newcomer, last_arrival_);
-  last_limiter_ = rates.at(last_arrival_);
-  const auto is_over_limit = [&] {
-    return waiting_packets_ > most_packets ||
-           rates.is_full(link.busy_until, last_arrival_, static_cast<double>(waiting_bytes_ - own_bytes));
-  };
-  while (waiting_packets_ > 0 && is_over_limit()) Tally{*this}.overflow(backlog_->evict(), last_arrival_);
+  // It is one packet, even if a change has raised the rate since that was timed.
+  const double being_sent = std::min<double>(rates.capacity(last_arrival_, link.busy_until), kMtu);
+  const int64_t bytes_before = waiting_bytes_ - own_bytes;
+  while (waiting_bytes_ > bytes_before &&
+         rates.overflows(last_arrival_, last_arrival_,
+                         being_sent + static_cast<double>(waiting_bytes_ - own_bytes)))
+    tally.overflow(backlog_->evict(), last_arrival_);
 }
 
 void AccessQueue::advance(RunTime now) {
@@ -67,6 +73,10 @@ void AccessQueue::advance(RunTime now) {
     Waiting next = backlog_->pop(turn, tally);
     count_out(next);
     if (observer_.loses_link(next, turn)) continue;
+    if (turn - next.packet->time > kLongestQueueWait) {
+      observer_.overflow(std::move(next), turn);
+      continue;
+    }
     RateSchedule& rates = observer_.rates_for(next, turn);
     send(std::move(next), rates);
   }
@@ -76,12 +86,16 @@ RunTime AccessQueue::next_turn() const {
   return waiting_packets_ == 0 ? kNever : std::max(from_ticks(link.busy_until), last_arrival_);
 }
 
-Nanos AccessQueue::delay(RunTime now) const {
-  const double bytes =
-      std::min(static_cast<double>(waiting_bytes_), last_limiter_.bytes_in(kLongestQueueWait));
-  const TickTime empty_at =
-      std::max<TickTime>(link.busy_until, last_arrival_) + last_limiter_.time_for(bytes);
-  return std::max(from_ticks(empty_at) - now, Nanos{0});
+void AccessQueue::retime(LinkOutlook& rates, RunTime now, const Calendar& before) {
+  if (backlog_) return;
+  const TickTime was = link.busy_until;
+  link.empty_by(rates.retimed(was, before));
+  if (link.busy_until == was) return;
+  // The packets' sizes are gone, so their turns close up evenly.
+  const double share = std::chrono::duration<double>{link.busy_until - now} / (was - now);
+  for (TickTime& turn : turns_) {
+    if (turn > now) turn = now + std::chrono::duration_cast<Ticks>((turn - now) * share);
+  }
 }
 
 void AccessQueue::send(Waiting waiting, RateSchedule& rates) {

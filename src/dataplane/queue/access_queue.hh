@@ -21,9 +21,11 @@ class AccessQueue {
 
   // When advance() next has something to do, or kNever.
   RunTime next_turn() const;
-  // How long a packet that arrived at `now` would wait behind the others. Those in a Backlog count at the
-  // rate that the last one found.
-  Nanos delay(RunTime now) const;
+  // Of the packets in a Backlog, which the link has not been charged for.
+  int64_t waiting_bytes() const { return waiting_bytes_; }
+  // For a change that becomes known at `now`, with the link's `rates` from then on. Packets in a Backlog are
+  // timed at their turns, and need nothing.
+  void retime(LinkOutlook& rates, RunTime now, const Calendar& before);
 
   LinkQueue link;
 
@@ -32,6 +34,7 @@ class AccessQueue {
 
   void offer_at_tail(Waiting waiting);
   void offer_to_backlog(Waiting waiting);
+  void make_room(const Waiting& newcomer, int64_t own_bytes);
   void send(Waiting waiting, RateSchedule& rates);
   void count_out(const Waiting& waiting);
 
@@ -41,7 +44,6 @@ class AccessQueue {
 
   std::unique_ptr<Backlog> backlog_;  // Null under tail drop.
   int64_t waiting_packets_ = 0, waiting_bytes_ = 0;
-  Limiter last_limiter_{.ticks_per_byte = 1};
   RunTime last_arrival_{};
 };
 

@@ -1,7 +1,7 @@
 #include <cmath>
 #include <deque>
 #include <list>
-#include <unordered_map>
+#include <map>
 
 #include "base/random.hh"
 #include "dataplane/packet/ip_packet.hh"
@@ -139,7 +139,7 @@ class FqCodel final : public Backlog {
     }
   }
 
-  std::unordered_map<uint64_t, Flow> flows_;
+  std::map<uint64_t, Flow> flows_;  // In order, so that evict() breaks a tie the same way on any host.
   std::list<Flow*> new_flows_, old_flows_;
 };
 

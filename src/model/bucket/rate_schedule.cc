@@ -2,14 +2,18 @@
 
 namespace skein {
 
-bool RateSchedule::is_full(TickTime busy_until, TickTime arrival, double more_bytes) {
-  if (busy_until - arrival > kLongestQueueWait) return true;
+bool RateSchedule::overflows(TickTime busy_until, TickTime arrival, double more_bytes) {
   const Stage limiter = stage_at(arrival);
+  // At a low rate the limiter's time no longer tells the queue's size, which counts if the rate then rises.
+  const QueueLimit size = limiter.queue > kLongestQueueWait / 2 ? queue_at(arrival) : QueueLimit{};
+  if (size.unit == QueueLimit::Unit::kPackets) return false;
   if (busy_until > limiter.until) {
-    more_bytes += bytes_between(limiter.until, busy_until);
+    more_bytes += bytes_between(limiter.until, busy_until, last_capacity());
     busy_until = limiter.until;
   }
   if (limiter.is_paused) busy_until = std::min(busy_until, arrival);
+  if (size.unit == QueueLimit::Unit::kBytes)
+    return limiter.bytes_in(busy_until - arrival) + more_bytes > static_cast<double>(size.amount);
   if (more_bytes == 0) return limiter.is_full(busy_until, arrival);
   // After a steep fall in rate, the time for these bytes need not fit in Ticks.
   if (more_bytes > limiter.bytes_in(2 * kLongestQueueWait)) return true;
@@ -30,8 +34,24 @@ TickTime RateSchedule::charge(TickTime& busy_until, TickTime arrival, uint32_t b
   return std::max(arrival, busy_until);
 }
 
-double RateSchedule::bytes_between(TickTime from, TickTime to) {
-  Capacity& sum = last_capacity();
+double RateSchedule::capacity(TickTime from, TickTime to) {
+  Capacity sum{from, from, 0};
+  return to > from ? bytes_between(from, to, sum) : 0;
+}
+
+TickTime RateSchedule::sent_by(TickTime from, double bytes, TickTime latest) {
+  while (from < latest && bytes > 0) {
+    const Stage stage = stage_at(from);
+    const TickTime end = std::min(stage.until, latest);
+    const double room = stage.is_paused ? 0 : stage.bytes_in(end - from);
+    if (bytes <= room) return from + stage.time_for(bytes);
+    bytes -= room;
+    from = end;
+  }
+  return std::min(from, latest);
+}
+
+double RateSchedule::bytes_between(TickTime from, TickTime to, Capacity& sum) {
   if (sum.from != from || sum.to > to) sum = {from, from, 0};
   for (;;) {
     const Stage stage = stage_at(sum.to);

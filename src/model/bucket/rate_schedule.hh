@@ -29,8 +29,13 @@ class RateSchedule {
   // For any time before the present settings end, those.
   Limiter at(TickTime time) { return time < present_.until ? present_ : look_up(time); }
 
-  // Whether the bytes in the bucket, and `more_bytes`, are more than its queue holds at `arrival`.
-  bool is_full(TickTime busy_until, TickTime arrival, double more_bytes = 0);
+  // Whether a packet that arrives then finds no room, or would wait too long.
+  bool is_full(TickTime busy_until, TickTime arrival) {
+    return busy_until - arrival > kLongestQueueWait || overflows(busy_until, arrival);
+  }
+  // Whether the bytes in the bucket, and `more_bytes`, are more than its queue holds at `arrival`. A queue
+  // that is counted in packets holds any number of bytes.
+  bool overflows(TickTime busy_until, TickTime arrival, double more_bytes = 0);
   // Charges for a packet, and returns when it leaves.
   TickTime charge(TickTime& busy_until, TickTime arrival, uint32_t bytes);
   // Both: when a packet leaves, or nothing if it is dropped.
@@ -39,18 +44,25 @@ class RateSchedule {
     return charge(busy_until, arrival, bytes);
   }
 
+  // What the link can send between two times.
+  double capacity(TickTime from, TickTime to);
+  // When a link that starts at `from` has sent so many bytes, or `latest` if that is sooner.
+  TickTime sent_by(TickTime from, double bytes, TickTime latest);
+
  protected:
   virtual Limiter look_up(TickTime time) = 0;
+  // As the scenario gives it. A limiter has it as a time, which stops at kLongestQueueWait.
+  virtual QueueLimit queue_at(TickTime time) = 0;
   // For a link whose rate also changes within its limiters' spans: see set_finely_timed().
-  virtual Stage refine(TickTime /*time*/, const Limiter& limiter) { return {limiter}; }
+  virtual Stage fine_stage_at(TickTime time) { return {at(time)}; }
   void set_finely_timed() { is_finely_timed_ = true; }
   // Where the last sum over this bucket's rates is kept, so that a long queue is not walked for each packet.
   // No answer depends on whether it was kept.
   virtual Capacity& last_capacity() = 0;
 
  private:
-  Stage stage_at(TickTime time) { return is_finely_timed_ ? refine(time, at(time)) : Stage{at(time)}; }
-  double bytes_between(TickTime from, TickTime to);
+  Stage stage_at(TickTime time) { return is_finely_timed_ ? fine_stage_at(time) : Stage{at(time)}; }
+  double bytes_between(TickTime from, TickTime to, Capacity& sum);
 
   Limiter present_;
   bool is_finely_timed_ = false;

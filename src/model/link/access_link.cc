@@ -54,10 +54,10 @@ AccessLink::AccessLink(EpochCursor& cursor, uint32_t terminal, Direction directi
 }
 
 // A packet that has waited in a Backlog is charged from its arrival, but meets the link as it is at its turn.
-RateSchedule::Stage AccessLink::refine(TickTime time, const Limiter& limiter) {
+RateSchedule::Stage AccessLink::fine_stage_at(TickTime time) {
   const RunTime whole = std::max(std::chrono::floor<Nanos>(time), now_);
-  Stage stage{limiter};
-  follow_trace(whole, stage);
+  const std::optional<Stage> traced = traced_stage_at(whole);
+  Stage stage = traced ? *traced : Stage{at(time)};
   if (!settings_.outages.holds()) return stage;
   const Slot& slot = *sky_at(whole).slot;
   if (whole < slot.end) stage.until = std::min<TickTime>(stage.until, slot.end);
@@ -68,32 +68,33 @@ RateSchedule::Stage AccessLink::refine(TickTime time, const Limiter& limiter) {
   return stage;
 }
 
-// The queue and the burst keep the sizes that they have at the trace's mean rate.
-void AccessLink::follow_trace(RunTime time, Stage& stage) {
+// Under a trace, a queue that is given as a time has its size at the mean rate.
+QueueLimit AccessLink::queue_at(TickTime time) {
+  const RunTime whole = std::max(std::chrono::floor<Nanos>(time), now_);
+  const BucketChanges::Settings settings = terminal_settings_at(whole);
+  const BucketSpec& bucket = settings.bucket;
+  if (bucket.queue.unit != QueueLimit::Unit::kNanoseconds ||
+      traced_rates(network_, terminal_, direction_, settings) == nullptr)
+    return bucket.queue;
+  return {QueueLimit::Unit::kBytes,
+          std::llround(to_seconds(Nanos{bucket.queue.amount}) * bucket.rate_bps / 8)};
+}
+
+std::optional<RateSchedule::Stage> AccessLink::traced_stage_at(RunTime time) {
   const StepSeries* const rates = traced_rates_at(time);
-  if (rates == nullptr) return;
+  if (rates == nullptr) return std::nullopt;
   const StepSeries::Step step = rates->at(time);
-  const TickTime until = step.end == kNever
-                             ? stage.until
-                             : std::min<TickTime>(stage.until, std::min(step.end, time + kLongestQueueWait));
-  if (step.value == 0 && !LinkTrace::is_dead(step)) {
-    stage.until = until;
-    stage.is_paused = true;
-    return;
-  }
-  const auto bytes_in = [&](Ticks span) { return std::llround(std::min(stage.bytes_in(span), 1e15)); };
-  const double rate_bps = step.value > 0 ? step.value : stage.rate_bps();
-  stage = {Limiter::of({rate_bps, {QueueLimit::Unit::kBytes, bytes_in(stage.queue)}, bytes_in(stage.burst)},
-                       1, until)};
+  const BucketChanges::Settings settings = terminal_settings_at(time);
+  const uint64_t end_epoch = std::min(settings.end_epoch, network_.epoch_at(time + kLongestQueueWait) + 1);
+  const double rate_bps = step.value > 0 ? step.value : settings.bucket.rate_bps;
+  return Stage{Limiter::of({rate_bps, queue_at(time), settings.bucket.burst_bytes}, 1,
+                           std::min(step.end, network_.epoch_start(end_epoch))),
+               step.value == 0 && !LinkTrace::is_dead(step)};
 }
 
 const StepSeries* AccessLink::traced_rates_at(RunTime time) {
   if (trace_ == nullptr || trace_->rate_bps.empty()) return nullptr;
-  const KnownNetwork known{network_, cursor_.calendar()};
-  const bool names_link = known.calendar.changes().changes_a_link_of(network_.terminal_node(terminal_));
-  const NodeId satellite = names_link ? sky_at(time).slot->satellite_of[terminal_] : kNoNode;
-  return traced_rates(network_, terminal_, direction_,
-                      terminal_changes(known, network_.epoch_at(time), terminal_, satellite, direction_));
+  return traced_rates(network_, terminal_, direction_, terminal_settings_at(time));
 }
 
 bool AccessLink::is_held(uint64_t packet_key, RunTime occasion) const {
@@ -110,7 +111,7 @@ double AccessLink::loss_at(RunTime time) {
                                                     : settings_.noise(direction_).loss;
 }
 
-Booking AccessLink::cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key, RunTime not_before) {
+Booking AccessLink::cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key) {
   was_cut_ = is_cut(route_.slot_end, leaves);
   if (was_cut_ || (settings_.outages.holds() && meets_outage(route_.slot_end, leaves) &&
                    !is_held(packet_key, route_.slot_end)))
@@ -120,7 +121,6 @@ Booking AccessLink::cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key,
     return {Fate::kNoLink, {}, Detail::kLoss};
   jitter_ = jitter_at(key_of(seed_, Purpose::kJitter, terminal_, direction_),
                       settings_.noise(direction_).jitter, leaves);
-  jitter_ = std::max(jitter_, not_before - leaves - route_.delay);
   return {Fate::kDelivered, queue.book_arrival(leaves + route_.delay + jitter_)};
 }
 

@@ -18,6 +18,13 @@ struct LinkQueue {
   // A link never reorders: an arrival is at least 1 ns after the one before.
   RunTime book_arrival(RunTime arrival) { return last_arrival = std::max(arrival, last_arrival + Nanos{1}); }
 
+  // The queue is now known to be sent by then. Later packets do not wait for those that keep later times.
+  void empty_by(TickTime time) {
+    if (time >= busy_until) return;
+    busy_until = time;
+    last_arrival = std::min(last_arrival, from_ticks(time));
+  }
+
   // For a terminal whose new link began at `start`, and has no outage after `outage_end`. Its queue carries
   // on, unless the old link's end cut it. Returns whether a cut is still to come.
   bool hand_over(const Network& network, uint32_t terminal, RunTime start, RunTime outage_end, bool was_cut);
@@ -56,6 +63,9 @@ class AccessLink : public LinkOutlook {
  public:
   AccessLink(EpochCursor& cursor, uint32_t terminal, Direction direction, const AccessRoute& route,
              RunTime now, const Limiter& present);
+  // Only for its rates.
+  AccessLink(EpochCursor& cursor, uint32_t terminal, Direction direction, RunTime now)
+      : AccessLink(cursor, terminal, direction, {.satellite = NodeId{0}}, now, {.until = Limiter::kIdle}) {}
 
   // A packet's chances are drawn from its `packet_key`.
   // Whether a packet that would join the queue at `time` finds no link.
@@ -63,17 +73,17 @@ class AccessLink : public LinkOutlook {
     return (time < route_.outage_end && !is_held(packet_key, route_.outage_end)) ||
            is_cut(route_.slot_end, time);
   }
-  // Takes a packet whose last bit is sent at `leaves` to the far end, where it is no sooner than
-  // `not_before`.
-  Booking cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key, RunTime not_before = {});
+  // Takes a packet whose last bit is sent at `leaves` to the far end.
+  Booking cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key);
   // What cross() added as jitter.
   Nanos jitter() const { return jitter_; }
   // Whether cross() found that the link's end takes the whole queue.
   bool was_cut() const { return was_cut_; }
 
  private:
-  Stage refine(TickTime time, const Limiter& limiter) override;
-  void follow_trace(RunTime time, Stage& stage);
+  Stage fine_stage_at(TickTime time) override;
+  QueueLimit queue_at(TickTime time) override;
+  std::optional<Stage> traced_stage_at(RunTime time);
   bool is_held(uint64_t packet_key, RunTime occasion) const;
   double loss_at(RunTime time);
   const StepSeries* traced_rates_at(RunTime time);

@@ -7,7 +7,7 @@ namespace skein {
 Limiter LinkOutlook::look_up(TickTime time) {
   const RunTime whole = std::chrono::floor<Nanos>(time);
   const uint64_t epoch = network_.epoch_at(whole);
-  const KnownNetwork known{network_, cursor_.calendar()};
+  const KnownNetwork known{network_, *calendar_};
   if (to_ == kNoNode) return satellite_limiter(known, epoch, from_);
   const auto [satellite, station] = std::minmax(from_, to_);
   if (network_.is_satellite(station)) return isl_limiter(known, epoch, from_, to_);
@@ -17,10 +17,44 @@ Limiter LinkOutlook::look_up(TickTime time) {
                           station == from_ ? Direction::kUp : Direction::kDown);
 }
 
+QueueLimit LinkOutlook::queue_at(TickTime time) {
+  const RunTime whole = std::chrono::floor<Nanos>(time);
+  const uint64_t epoch = network_.epoch_at(whole);
+  const Scenario& scenario = network_.scenario();
+  const BucketChanges& changes = calendar_->changes();
+  if (to_ == kNoNode) return changes.in(epoch, scenario.satellite, {from_, kNoNode}).bucket.queue;
+  const BucketChanges::Subject link = std::minmax(from_, to_);
+  if (network_.is_satellite(link.second)) return changes.in(epoch, scenario.isl, link).bucket.queue;
+  if (!network_.is_router(link.second)) return terminal_settings_at(whole).bucket.queue;
+  return changes.in(epoch, scenario.gateway.bucket, {link.second, kNoNode}, link).bucket.queue;
+}
+
+// The sky is read only if it matters which satellite the terminal has.
+BucketChanges::Settings LinkOutlook::terminal_settings_at(RunTime time) {
+  const NodeId node = std::max(from_, to_);
+  const uint32_t terminal = network_.terminal_of(node);
+  const uint64_t epoch = network_.epoch_at(time);
+  const bool names_link = calendar_->changes().changes_a_link_of(node);
+  BucketChanges::Settings settings =
+      terminal_changes({network_, *calendar_}, epoch, terminal,
+                       names_link ? sky_at(time).slot->satellite_of[terminal] : kNoNode,
+                       node == from_ ? Direction::kUp : Direction::kDown);
+  if (names_link) settings.end_epoch = epoch + 1;
+  return settings;
+}
+
+// Both calendars are read under the new sky, so only a change to this bucket's own rates shows.
+TickTime LinkOutlook::retimed(TickTime busy_until, const Calendar& before) {
+  const Calendar* const after = std::exchange(calendar_, &before);
+  const double bytes = capacity(now_, busy_until);
+  calendar_ = after;
+  constexpr double kRounding = 1;
+  return capacity(now_, busy_until) > bytes + kRounding ? sent_by(now_, bytes, busy_until) : busy_until;
+}
+
 bool LinkOutlook::is_cut(RunTime slot_end, RunTime leaves) {
   if (leaves < slot_end) return false;
-  if (cursor_.calendar().is_severed(from_, to_, network_.epoch_at(slot_end), network_.epoch_at(leaves)))
-    return true;
+  if (calendar_->is_severed(from_, to_, network_.epoch_at(slot_end), network_.epoch_at(leaves))) return true;
 
   const HandoverSettings& handover = network_.scenario().handover;
   if (const NodeId station = std::max(from_, to_); !network_.is_router(station)) {

@@ -13,7 +13,15 @@ class LinkOutlook : public RateSchedule {
  public:
   // `to` is kNoNode for a satellite's own bucket. `present` is its limiter at `now`, or at an earlier time.
   LinkOutlook(EpochCursor& cursor, NodeId from, NodeId to, RunTime now, const Limiter& present)
-      : RateSchedule(present), cursor_(cursor), network_(cursor.network()), from_(from), to_(to), now_(now) {}
+      : RateSchedule(present),
+        cursor_(cursor),
+        network_(cursor.network()),
+        calendar_(&cursor.calendar()),
+        from_(from),
+        to_(to),
+        now_(now) {}
+  LinkOutlook(EpochCursor& cursor, NodeId from, NodeId to, RunTime now)
+      : LinkOutlook(cursor, from, to, now, {.until = Limiter::kIdle}) {}
 
   // Whether a packet that took this link in a slot that ends at `slot_end` is lost if it leaves at `leaves`,
   // because the link has ended by then and does not drain: by `in_flight = drop`, an outage or a `down`.
@@ -25,11 +33,18 @@ class LinkOutlook : public RateSchedule {
   // When it is first replaced. Requires that it does.
   RunTime replaced_at(RunTime slot_end);
 
+  // For a change that becomes known now: when the bytes that were timed by the calendar `before` it are sent
+  // at the new rates, or `busy_until` if that is no sooner. Requires an outlook with no `present`.
+  TickTime retimed(TickTime busy_until, const Calendar& before);
+
  protected:
+  QueueLimit queue_at(TickTime time) override;
+  BucketChanges::Settings terminal_settings_at(RunTime time);
   const Epoch& sky_at(RunTime time) { return cursor_.links_at(std::min(time, now_ + kLongestQueueWait)); }
 
   EpochCursor& cursor_;
   const Network& network_;
+  const Calendar* calendar_;
   NodeId from_, to_;
   RunTime now_;
 

@@ -5,6 +5,7 @@
 namespace skein {
 
 void StepSeries::add(Nanos start, double value) {
+  last_added_ = start;
   if (!empty() && value == values_.back()) return;
   if (empty()) start = Nanos{0};
   starts_.push_back(start);
@@ -31,8 +32,8 @@ double StepSeries::mean(RunTime from, RunTime to) const {
   return sum / to_seconds(to - from);
 }
 
-double StepSeries::mean() const {
-  const Nanos length = std::max(period_, starts_.back());
+double StepSeries::mean(Nanos at_least) const {
+  const Nanos length = period_ > Nanos{0} ? period_ : std::max(last_added_, at_least);
   return length > Nanos{0} ? mean(RunTime{}, RunTime{length}) : values_.back();
 }
 

@@ -22,14 +22,14 @@ class StepSeries {
   bool empty() const { return values_.empty(); }
   Step at(RunTime time) const;
   double mean(RunTime from, RunTime to) const;
-  // Over one period, or as far as the last step's start.
-  double mean() const;
+  // Over one period. If it does not repeat, as far as the last value that was added, or `at_least`.
+  double mean(Nanos at_least = {}) const;
   double greatest() const;
 
  private:
   std::vector<Nanos> starts_;
   std::vector<double> values_;
-  Nanos period_{0};
+  Nanos period_{0}, last_added_{0};
 };
 
 // What was measured of one direction of an endpoint's link. An empty series was not measured.

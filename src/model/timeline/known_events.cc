@@ -34,7 +34,9 @@ void KnownEvents::apply(uint64_t epoch, const std::vector<PlannedEvent>& events)
     return planned.end_epoch < epoch || (is_carried && planned.first_epoch < epoch);
   });
   known_.insert(known_.end(), events.begin(), events.end());
-  version_ = {version_.number + 1, std::make_shared<Calendar>(network_, known_)};
+  // A version that is changed again in its first epoch has timed no packet.
+  version_ = {version_.number + 1, std::make_shared<Calendar>(network_, known_), epoch,
+              epoch == version_.first_epoch ? version_.replaced : version_.calendar};
 }
 
 }  // namespace skein

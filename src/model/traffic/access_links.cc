@@ -44,6 +44,12 @@ void AccessLinks::refresh(const Epoch& epoch, uint32_t terminal) {
   link.is_plain &= !changed.loss;
 }
 
+void AccessLinks::retime(EpochCursor& cursor, uint32_t terminal, RunTime now, const Calendar& before) {
+  LinkQueue& queue = queue_of(terminal);
+  if (queue.busy_until > now)
+    queue.empty_by(AccessLink{cursor, terminal, direction_, now}.retimed(queue.busy_until, before));
+}
+
 AccessLinks::Outcome AccessLinks::book_with_care(EpochCursor& cursor, const Slot& slot, uint32_t terminal,
                                                  const Identity& packet, uint32_t bytes, RunTime reached,
                                                  RunTime enters) {

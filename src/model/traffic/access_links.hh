@@ -50,6 +50,10 @@ class AccessLinks {
   // Works out the link's delay and rate in this epoch. book() does so if it must.
   void refresh(const Epoch& epoch, uint32_t terminal);
 
+  // For a change that replaces the calendar `before` at `now`: see LinkOutlook::retimed(). Call it once.
+  void retime(EpochCursor& cursor, uint32_t terminal, RunTime now, const Calendar& before);
+  LinkQueue& queue_of(uint32_t terminal) { return links_[terminal].queue; }
+
   // Books a packet that enters the terminal's link at `enters`. Requires that the terminal has a satellite.
   // For a downlink, `reached` is when the packet reached that.
   [[gnu::always_inline]] Outcome book(EpochCursor& cursor, const Epoch& epoch, uint32_t terminal,

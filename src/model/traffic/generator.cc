@@ -40,12 +40,26 @@ void Generator::share_busy_uplinks(const BusyUplinks& busy, uint32_t first, uint
   }
 }
 
+void Generator::retime_uplinks(EpochCursor& cursor, RunTime now, const Calendar& before, uint32_t first,
+                               uint32_t end) {
+  NodeId sender = kNoNode;
+  for (const Flow& flow : std::span{demand_.flows()}.subspan(first, end - first)) {
+    if (network_.is_router(flow.from)) break;
+    if (std::exchange(sender, flow.from) != flow.from)
+      uplinks_.retime(cursor, network_.terminal_of(sender), now, before);
+  }
+}
+
 void Generator::generate(EpochCursor& cursor, const Epoch& epoch, const Block& block, uint32_t first,
                          uint32_t end, GeneratorScratch& scratch, BirthBins& bins) {
   cursor.stand_at(epoch);
   const Slot& slot = *epoch.slot;
   if (block.start == slot.start && BusyUplinks::may_change(*slot.version.calendar, index_of(epoch.id)))
     share_busy_uplinks({network_, *slot.version.calendar, index_of(epoch.id)}, first, end);
+  // Only events on groups and regions change a synthetic terminal's rate.
+  if (const Calendar* const before = slot.version.replaces_in(index_of(epoch.id));
+      before != nullptr && block.start == epoch.start && !slot.version.calendar->areas().empty())
+    retime_uplinks(cursor, epoch.start, *before, first, end);
   if (local_share_.hosts > 1 && block.start == slot.start && slot.start < slot.earlier_plans_end)
     step_back(epoch, first, end);
   const Job job{cursor, epoch, block, alarms_.ringing(first, end, block.end, scratch.ringing), scratch};

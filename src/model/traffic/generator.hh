@@ -70,6 +70,7 @@ class Generator {
   };
 
   void share_busy_uplinks(const BusyUplinks& busy, uint32_t first, uint32_t end);
+  void retime_uplinks(EpochCursor& cursor, RunTime now, const Calendar& before, uint32_t first, uint32_t end);
   void step_back(const Epoch& epoch, uint32_t first, uint32_t end);
   void wake(const Job& job);
   // Fills in a sender's first router and worker. False if its packets are another host's in this slot.

@@ -87,10 +87,14 @@ class Links {
     if (const StepSeries* const rates =
             traced_rates(network_, terminal, direction, changes(terminal, direction, time))) {
       const StepSeries::Step step = rates->at(time);
-      const auto size = [&](Ticks span) { return std::llround(stage.bytes_in(span)); };
-      if (step.value > 0)
-        stage = {Limiter::of({step.value, {QueueLimit::Unit::kBytes, size(stage.queue)}, size(stage.burst)},
-                             1, stage.until)};
+      const BucketChanges::Settings settings = changes(terminal, direction, time);
+      BucketSpec spec = settings.bucket;
+      if (spec.queue.unit == QueueLimit::Unit::kNanoseconds)
+        spec.queue = {QueueLimit::Unit::kBytes, std::llround(spec.queue.amount / 1e9 * spec.rate_bps / 8)};
+      if (step.value > 0) spec.rate_bps = step.value;
+      const uint64_t end_epoch =
+          std::min(settings.end_epoch, network_.epoch_at(time + kLongestQueueWait) + 1);
+      stage = {Limiter::of(spec, 1, network_.epoch_start(end_epoch))};
       stage.is_paused = step.value == 0;
       if (step.end != kNever) stage.until = std::min<TickTime>(stage.until, step.end);
     }

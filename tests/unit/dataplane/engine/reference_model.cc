@@ -56,7 +56,7 @@ struct EndpointQueue {
   std::deque<TickTime> turns;  // Tail drop: of the packets that had to wait.
   std::deque<Event> waiting;   // Head drop.
   uint64_t last_key = 0, repeats = 0;
-  RunTime last_traced_arrival{};
+  std::map<NodeId, RunTime> last_traced_arrival;  // By sender.
 };
 
 class Model {
@@ -272,17 +272,24 @@ class Model {
     EndpointQueue& queue = queue_of(event);
     queue.waiting.push_back(event);
     give_turns(queue, event.time);
+    const auto drop_head = [&] {
+      Event head = queue.waiting.front();
+      queue.waiting.pop_front();
+      head.time = event.time;
+      end(head, Fate::kQueueFull, Detail::kNone, far_end(head));
+      return head.entry->bytes;
+    };
     const auto is_over_limit = [&] {
       double bytes_ahead = -event.entry->bytes;
       for (const Event& one : queue.waiting) bytes_ahead += one.entry->bytes;
-      return std::ssize(queue.waiting) > most_packets ||
-             queue.bucket.is_full(sky_.rates_of(event.node, far_end(event)), event.time, bytes_ahead);
+      return queue.bucket.is_full(sky_.rates_of(event.node, far_end(event)), event.time, bytes_ahead);
     };
-    for (; !queue.waiting.empty() && is_over_limit(); queue.waiting.pop_front()) {
-      Event head = queue.waiting.front();
-      head.time = event.time;
-      end(head, Fate::kQueueFull, Detail::kNone, far_end(head));
+    if (std::ssize(queue.waiting) > most_packets) {
+      drop_head();
+      return;
     }
+    for (int freed = 0; !queue.waiting.empty() && freed < event.entry->bytes && is_over_limit();)
+      freed += drop_head();
   }
 
   void give_turns(EndpointQueue& queue, RunTime now) {
@@ -312,24 +319,19 @@ class Model {
       event.time = std::max(event.time, slot_of(event).end);
       return end(event, Fate::kNoLink, Detail::kHandover);
     }
-    event.time = leaves;
+    const Nanos in_queue = leaves - std::exchange(event.time, leaves);
     if (is_lost(endpoint, direction, event.key, event.reached, leaves))
       return end(event, Fate::kNoLink, Detail::kLoss);
     const Nanos by_event = sky_.changes(endpoint, direction, event.reached).added_delay;
     const Nanos delay = sky_.at(event.reached).endpoints[endpoint].propagation +
                         network_.terminal_settings(endpoint).access_delay + by_event;
-    Nanos added = jitter(endpoint, direction, leaves);
+    const Nanos added = jitter(endpoint, direction, leaves);
     if (const StepSeries& delays = network_.trace(endpoint, direction)->delay_ns; !delays.empty()) {
-      const Nanos whole = Nanos{std::llround(delays.at(leaves - event.propagation).value)} + by_event;
-      if (is_going_up(event)) {
-        event.traced_arrival = queue.last_traced_arrival =
-            std::max(leaves + whole, queue.last_traced_arrival + Nanos{1});
-      } else {
-        const Nanos taken = event.traced_arrival > RunTime{}
-                                ? std::min(leaves - event.traced_arrival, Nanos{0})
-                                : event.propagation + event.jitter;
-        added = std::max(added, whole - taken - delay);
-      }
+      const RunTime begins =
+          (event.traced_arrival > RunTime{} ? event.traced_arrival : entry.sent) + in_queue;
+      RunTime& last = queue.last_traced_arrival[entry.from];
+      event.traced_arrival = last =
+          std::max(begins + Nanos{std::llround(delays.at(begins).value)} + by_event, last + Nanos{1});
     }
     event.jitter += added;
     event.propagation += delay;

@@ -55,6 +55,7 @@ class Bench final : public LinkObserver, private RateSchedule {
  private:
   // The rate never changes.
   Limiter look_up(TickTime /*time*/) override { std::abort(); }
+  QueueLimit queue_at(TickTime /*time*/) override { return limit_; }
   Capacity& last_capacity() override { std::abort(); }
 
   RealPool pool_{2048};
@@ -86,7 +87,7 @@ TEST(AccessQueue, HeadDropRefusesTheOldestThatWaits) {
     Bench link{Discipline::kHeadDrop, limit};
     for (int packet = 0; packet < 5; ++packet) link.offer(0ms);
     EXPECT_THAT(link.dropped, ElementsAre(1, 2));
-    EXPECT_EQ(link.queue().delay(RunTime{0ms}), 3ms);
+    EXPECT_EQ(link.queue().waiting_bytes(), 2000);
     EXPECT_EQ(link.queue().next_turn(), RunTime{1ms});
     link.drain();
     EXPECT_THAT(link.sent, ElementsAre(0, 3, 4));
