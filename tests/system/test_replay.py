@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import signal
 import time
 
 import pytest
@@ -10,6 +11,7 @@ from support.congestion import congested_scenario
 from support.network import needs_delay_line
 from support.program import BAD_INPUT, DEGRADED, FINISHED, LATE, REPOSITORY, VALID
 from support.scenario import SHELL, background_load, scenario
+from support.waiting import wait_until
 
 DIFFERS = 7
 MODEL_COLUMNS = (
@@ -106,11 +108,10 @@ def check_loose_run(skein, result):
     assert summary["sync"] == "loose"
     slipped = [row for row in result.packets if row["slip_ns"]]
     assert summary["real"]["slipped"] == len(slipped)
-    if summary["proof"] != "replayed":
-        assert summary["real"]["late"] >= len(slipped)
-        assert summary["exact"] or summary["verdict"] != "valid"
+    assert summary["real"]["late"] >= len(slipped)
+    assert summary["exact"] or summary["verdict"] == "late"
     assert summary["exact"] == (not slipped and summary["releases"]["out_of_order"] == 0)
-    report = replay(skein, result.folder, expect=VALID if summary["verdict"] == "valid" else (LATE, DIFFERS))
+    report = replay(skein, result.folder, expect=(LATE, DIFFERS) if summary["verdict"] == "late" else VALID)
     assert report["identical"] or not summary["exact"], report
     return report
 
@@ -167,7 +168,7 @@ def test_a_light_real_time_run_is_valid_and_passes_its_replay(skein, hosts):
         summary = skein.run(settings, "--hosts", hosts, "--sync", "exact").summary
         assert summary["exact"] and summary["real"]["delivered"] == summary["real"]["offered"]
         if summary["verdict"] != "valid":
-            assert replay(skein, "last", expect=LATE)["identical"]
+            assert replay(skein, "last", "--strict", expect=LATE)["identical"]
             continue
         assert summary["real"]["delivered"] == 6
         assert "passed" in skein("replay", "last", expect=VALID).stdout
@@ -210,6 +211,33 @@ def test_a_cluster_replays_its_own_run(skein, local_cluster):
     report = replay(skein, "last", *cluster.options)
     assert report["identical"] and report["real"]["packets"] == len(result.packets) > 0
     assert skein("runs", *cluster.options).stdout == before
+
+
+@pytest.mark.parametrize("on_cluster", [False, True])
+def test_a_replay_whose_client_dies_is_never_the_last_run_nor_valid(skein, local_cluster, on_cluster):
+    where = local_cluster(2).options if on_cluster else []
+    result = skein.run(scenario(duration="1 s", **background_load()), "--offline", *where, expect=VALID)
+    # So long that the replay cannot end by itself.
+    scenario_file = result.folder / "scenario.toml"
+    assert 'duration = "1 s"' in scenario_file.read_text()
+    scenario_file.write_text(scenario_file.read_text().replace('duration = "1 s"', 'duration = "24 h"'))
+    client = skein.start("replay", result.folder, *where)
+    deserted = skein.wait_for_run_time(client, 0.1, *where)["run"]
+    assert "has not ended" in skein("rm", deserted, *where, expect=BAD_INPUT).stderr
+    client.process.send_signal(signal.SIGKILL)
+
+    def last():
+        skein("fetch", "last", "--out", "last", *where)
+        return Result(skein.folder / "last").summary["run"]
+
+    assert last() == result.summary["run"]
+    if on_cluster:
+        assert "has not ended" in skein("rm", deserted, *where, expect=BAD_INPUT).stderr
+        skein("stop", *where, expect=None)
+    wait_until(lambda: skein("status", *where, expect=None).status == 1, "the replay's end")
+    assert last() == result.summary["run"]
+    wait_until(lambda: skein("fetch", deserted, "--out", "cut", *where, expect=None).status == 0, "a result")
+    assert Result(skein.folder / "cut").summary["verdict"] == "incomplete"
 
 
 def test_an_offline_run_replays_to_its_digest(skein):

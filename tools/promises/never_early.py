@@ -84,7 +84,7 @@ def _is_too_late(evidence: Evidence) -> bool:
     endpoints = {each["name"] for each in evidence.result.scenario.get("endpoints", [])}
     return bool(
         summary["epochs"]["late"]
-        or summary.get("proof") in ("missing", "skipped")
+        or (by_pair and not summary.get("exact", True) and summary.get("proof") != "replayed")
         or releases["late"] + releases["out_of_order"] > LATE_SHARE * releases["total"]
         or sum(map(sum, by_pair.values())) > LATE_SHARE * sum(map(len, by_pair.values()))
         or any(

@@ -106,8 +106,10 @@ std::string Archive::last(const std::vector<std::string>& running) {
   throw InputError("no run has been saved yet");
 }
 
-// A replay is stored only until its client has compared it, or for longer if that client has died.
+// A replay is stored only until its client has compared it, or for longer if that client has died. Its id
+// tells even while it has no result. Release 0.2.0 marked only the summary.
 bool Archive::is_replay(const RunView& view) {
+  if (view.run.ends_with(kReplaySuffix)) return true;
   try {
     std::vector<std::string> notes;
     const StoredRun stored = describe(view, notes);
@@ -130,7 +132,6 @@ Listing Archive::settle(const std::string& run, bool or_draft, size_t least_host
 
 Listing Archive::settle(RunView view, bool or_draft) {
   std::vector<Revision> revisions = read_revisions(view);
-  view.running |= revisions.empty() && is_held(view.run);
   if (revisions.empty() && view.has_every_host() && !view.running) {
     conclude_with_every_host(view);
     revisions = read_revisions(view);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <mutex>
-#include <set>
 
 #include "cluster/archive/results.hh"
 #include "cluster/archive/run_view.hh"
@@ -40,7 +39,6 @@ class Archive final : public Results {
   Listing settle(const std::string& run, bool or_draft, size_t least_hosts);
   // A single store always sees all of a run, so concluding is the same as settling.
   Listing conclude(const std::string& run) override { return settle(run, false); }
-  Listing await_draft(const std::string& run) override { return draft(run, 0); }
   void read(const ObjectKey& key, const std::function<void(std::string_view)>& take) override;
   void remove(const std::string& run) override;
 
@@ -71,19 +69,6 @@ class Archive final : public Results {
     std::string run_;
   };
 
-  // While it lasts, only the run's client can have this host conclude the run. That client is making its
-  // proof.
-  class Hold {
-   public:
-    Hold(Archive& archive, const std::string& run);
-    Hold(const Hold&) = delete;
-    ~Hold();
-
-   private:
-    Archive& archive_;
-    std::multiset<std::string>::iterator place_;
-  };
-
  private:
   struct Watched {
     std::vector<ObjectInfo> covered;  // The run's objects when maintain() last found nothing to do for it.
@@ -111,7 +96,6 @@ class Archive final : public Results {
   void conclude_with_every_host(RunView& view);
   void add_late_revision(const RunView& view, std::vector<Revision>& revisions);
   bool needs_revision(RunView view);
-  bool is_held(const std::string& run);
 
   Store& store_;
   const ArchiveOptions options_;
@@ -119,8 +103,6 @@ class Archive final : public Results {
   const std::unique_ptr<Mutex> claiming_;  // Held from a claim until the write that uses it.
   const std::unique_ptr<Mutex> sweeping_;  // Guards `watched_`.
   std::map<std::string, Watched> watched_;
-  std::mutex holding_;  // Guards `held_`.
-  std::multiset<std::string> held_;
 };
 
 // Such as "h1, h2 did not answer".

@@ -27,21 +27,6 @@ Archive::Presence::~Presence() {
   replicator_->survey_soon();  // Its client may have gone.
 }
 
-Archive::Hold::Hold(Archive& archive, const std::string& run) : archive_(archive) {
-  const std::lock_guard lock(archive_.holding_);
-  place_ = archive_.held_.insert(run);
-}
-
-Archive::Hold::~Hold() {
-  const std::lock_guard lock(archive_.holding_);
-  archive_.held_.erase(place_);
-}
-
-bool Archive::is_held(const std::string& run) {
-  const std::lock_guard lock(holding_);
-  return held_.contains(run);
-}
-
 std::string Archive::summarize(const std::string& run, const Revision& revision) {
   if (options_.summarize) return options_.summarize(*this, run, revision);
   const TemporaryFolder folder(store_.folder());
@@ -153,7 +138,7 @@ RepairReport Archive::maintain(bool scrub, bool at_once) {
     if (watched.covered == view.objects()) continue;
     try {
       if (view.running || needs_revision(view)) {
-        const bool can_write = view.has_every_host() && !view.running && !is_held(run);
+        const bool can_write = view.has_every_host() && !view.running;
         if (!can_write || (!at_once && watched.rounds_waited++ <= index_of(replicator_->self()))) {
           replicator_->survey_soon();
           continue;

@@ -77,8 +77,6 @@ class Results {
   // The same for the client that started the run, which may call it once. It alone can fix a result without
   // every host.
   virtual Listing conclude(const std::string& run) = 0;
-  // For that client too: the result if there is one, or else a draft of it. It waits for the run's end.
-  virtual Listing await_draft(const std::string& run) = 0;
   // Gives `take` the object's bytes, in pieces.
   virtual void read(const ObjectKey& key, const std::function<void(std::string_view)>& take) = 0;
   // Throws NotSaved unless every host has recorded it.
@@ -89,8 +87,10 @@ class Results {
 [[noreturn]] void refuse_unended(const std::string& run);
 
 inline constexpr const char* kScenarioObject = "scenario";
-// What a replay has shown of a loose run. Its client stores it before the run's result is made.
+// What a replay showed of a loose run whose parts are of format 2.
 inline constexpr const char* kProofObject = "proof";
+// Ends the id of a replay.
+inline constexpr const char* kReplaySuffix = "-replay";
 
 std::string encode_bundle(const ScenarioBundle& bundle);
 ScenarioBundle decode_bundle(std::string_view bytes);

@@ -51,7 +51,6 @@ class Host {
   void answer(ControlChannel& client, const AskRepair& request);
   void answer(ControlChannel& client, const AskShutDown& request);
   void answer(ControlChannel& client, const AskHoldings& request);
-  void answer(ControlChannel& client, const AskHold& request);
   void answer_from_archive(ControlChannel& client, const ControlMessage& request);
   // checkup_requests.cc
   void answer(ControlChannel& client, const AskCheckup& request);

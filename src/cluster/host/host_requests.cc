@@ -152,13 +152,6 @@ void Host::answer_from_archive(ControlChannel& client, const ControlMessage& req
   answer_about_results(archive_, request, [&](const ControlMessage& answer) { client.send(answer); });
 }
 
-void Host::answer(ControlChannel& client, const AskHold& request) {
-  const Archive::Hold hold(archive_, request.run);
-  client.send(Done{});
-  store_.put({request.run, kProofObject}, ControlChannel::expect<Piece>(client.receive(kNoHurry)).bytes);
-  client.send(Done{});
-}
-
 void Host::answer(ControlChannel& client, const AskHoldings& request) {
   client.send(Holdings{store_.list(request.run)});
 }

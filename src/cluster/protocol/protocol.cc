@@ -47,7 +47,6 @@ inline auto fields(StoredRun& m) { return std::tie(m.run, m.revisions, m.saved, 
 inline auto fields(Listing& m) { return std::tie(m.runs, m.notes); }
 inline auto fields(AskObject& m) { return std::tie(m.key.run, m.key.name); }
 inline auto fields(AskRemove& m) { return std::tie(m.run); }
-inline auto fields(AskHold& m) { return std::tie(m.run); }
 inline auto fields(AskHoldings& m) { return std::tie(m.run); }
 inline auto fields(ObjectInfo& m) { return std::tie(m.key.run, m.key.name, m.bytes, m.digest, m.torn); }
 inline auto fields(Holdings& m) { return std::tie(m.objects); }

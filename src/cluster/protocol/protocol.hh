@@ -136,12 +136,6 @@ struct AskRemove {
   std::string run;
 };
 
-// Keeps the host from concluding a run, until the client's next message or the connection's end. Answer:
-// Done. That message is a Piece with the run's proof, which the host stores. Answer: Done.
-struct AskHold {
-  std::string run;
-};
-
 // Answer: Holdings, from this host's store alone.
 struct AskHoldings {
   std::string run;
@@ -202,7 +196,7 @@ using ControlMessage =
     std::variant<Done, Failure, Reserve, RunPlan, AskStatus, Status, AskLive, Live, AskScene, Scene, AskStop,
                  AskRepair, AskShutDown, AskList, AskSettle, Listing, AskObject, AskRemove, Piece, WindowSize,
                  AskExec, Elsewhere, Signal, Exited, AskCheckup, AskPeerCheckup, AskEcho, Echo, AskHoldings,
-                 Holdings, AskDraft, AskCommit, AskLast, AskHold, AskChange, ChangeMade>;
+                 Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade>;
 
 std::string encode_message(const ControlMessage& message);
 // Throws WireError.

@@ -95,7 +95,10 @@ void LocalWork::build() {
   header_ = describe_network(layout_->network);
   header_.run = plan_.run;
   header_.offline = plan_.offline;
-  if (plan_.replay) header_.replay_of = plan_.replay->run;
+  if (plan_.replay) {
+    header_.replay_of = plan_.replay->run;
+    header_.replay_stop = plan_.replay->stop;
+  }
   header_.hosts = plan_.hosts;
   header_.host_of_satellite = layout_->placement.host_of_satellite;
   header_.host_of_endpoint = layout_->placement.host_of_endpoint;

@@ -1,11 +1,36 @@
 #include "results/merge/exact_endings.hh"
 
+#include <bitset>
+
 #include "results/merge/windows.hh"
+#include "results/record/late_share.hh"
 
 namespace skein {
 
-ExactEndings::ExactEndings(bool run_was_exact, const Part* proof, KeyRange window)
-    : has_proof_(proof != nullptr), known_until_(run_was_exact ? kNever : RunTime::min()) {
+RunTime exact_until(const RunHeader& header, std::span<const Part> parts) {
+  if (!std::ranges::all_of(parts, [](const Part& part) { return is_in_order(part.facts.latest.totals); }))
+    return RunTime::min();
+  if (header.format < 3) return kNever;  // A saved result keeps its bytes.
+  RunTime until = kNever;
+  std::bitset<kMaxHosts> accounted;
+  for (const Part& part : parts) {
+    const HostFacts& facts = part.facts;
+    accounted.set(index_of(facts.host));
+    until = std::min({until, part.first_fault, facts.ended ? kNever : facts.latest.time});
+    for (const PeerLoss& loss : facts.losses) {
+      accounted.set(index_of(loss.peer));
+      until = std::min(until, loss.time - PeerLoss::kWithin);
+    }
+    for (const Stop& stop : facts.stops) {
+      if (stop.reason == Stop::Reason::kMismatch) return RunTime::min();
+      if (stop.time != header.replay_stop) until = std::min(until, stop.time);
+    }
+  }
+  return accounted.count() < header.hosts.size() ? RunTime::min() : until;
+}
+
+ExactEndings::ExactEndings(RunTime exact_until, const Part* proof, KeyRange window)
+    : has_proof_(proof != nullptr), known_until_(exact_until) {
   if (proof == nullptr) return;
   known_until_ = proof->facts.end;
   read_window({proof, 1}, kKinds<Ending>, window, [&](HostId /*host*/, const Record& record) {

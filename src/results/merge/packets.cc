@@ -175,13 +175,12 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
                           const std::filesystem::path* folder, Selection selection) {
   const Cells cells(header);
   const Nanos interval = flow_interval(std::min(header.duration, run_length(parts)));
-  const bool was_exact =
-      std::ranges::all_of(parts, [](const Part& part) { return is_in_order(part.facts.latest.totals); });
+  const RunTime known_until = exact_until(header, parts);
   PacketTally none{.last_packet = std::vector<std::optional<PacketId>>(header.endpoints)};
   if (proof != nullptr) none.proof.emplace();
   const auto merge_window = [&](KeyRange keys) {
     Window window{.tally = none, .flows = Flows(interval)};
-    const ExactEndings exact_endings(was_exact, proof, keys);
+    const ExactEndings exact_endings(known_until, proof, keys);
     join(parts, keys, window.tally, [&](const Ending& packet) {
       const std::optional<Ending> exact = exact_endings.of(packet);
       count(window, header, packet, exact);

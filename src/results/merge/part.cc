@@ -35,6 +35,15 @@ void add_second(Part& part, const Checkpoint& next) {
     part.seconds.back().*count += after.*count - before.*count;
 }
 
+void note_fault(Part& part, const Ending& packet) {
+  if (packet.fate == Fate::kHostLost || packet.detail == Detail::kEmulator)
+    part.first_fault = std::min(part.first_fault, packet.entry.sent);
+}
+
+void note_fault(Part& part, const Checkpoint& next) {
+  if (next.totals.emulator_drops > 0) part.first_fault = std::min(part.first_fault, part.facts.latest.time);
+}
+
 void take_format(Part& part, const PartStart& start) {
   part.format = start.format;
   if (start.format > kPartFormat)
@@ -59,8 +68,12 @@ void absorb(Part& part, Segment& segment, const Record& record) {
                         // In format 1 the engine counted some of them, and the rest stay uncounted.
                         [&](const Ending& packet) {
                           if (part.format > 1) part.real_drops.add(packet);
+                          note_fault(part, packet);
                         },
-                        [&](const Checkpoint& checkpoint) { add_second(part, checkpoint); },
+                        [&](const Checkpoint& checkpoint) {
+                          add_second(part, checkpoint);
+                          note_fault(part, checkpoint);
+                        },
                         [&](const AppliedChange& change) { part.changes.push_back(change); },
                         [&](const NodeTable& table) { part.nodes = table; },
                         [&](const FilePiece&) {

@@ -53,6 +53,8 @@ struct Part {
   std::vector<AppliedChange> changes;
   std::vector<SecondTotals> seconds;
   std::vector<RunTime> last_entry;  // For each endpoint, when its last packet recorded here was sent.
+  // Before this, the host dropped no packet that the model would have carried.
+  RunTime first_fault = kNever;
   std::vector<Segment> segments;
   std::optional<uint64_t> files_offset;  // Of the first segment with a FilePiece.
 };

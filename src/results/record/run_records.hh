@@ -16,7 +16,8 @@ struct Place {
 // Whether hosts wait for each other without limit, or only as long as they can and still keep time.
 enum class Sync : uint8_t { kExact, kLoose };
 
-inline constexpr uint32_t kPartFormat = 2;
+// A result keeps the verdict that it was saved with, so new rules for verdicts need a new format.
+inline constexpr uint32_t kPartFormat = 3;
 
 // Enough to read every other record without the scenario. Every host writes the same one, before run time 0.
 // describe_network() in results/merge/describe.hh fills the second half.
@@ -40,6 +41,7 @@ struct RunHeader {
   Sync sync = Sync::kExact;
   std::string replay_of;              // For a replay: the run whose real packets it was given.
   std::vector<std::string> warnings;  // The scenario's.
+  RunTime replay_stop = kNever;       // For a replay: when that run was stopped, and so this one is to stop.
 
   uint32_t format = kPartFormat;  // Not stored here: a reader copies it from the part's PartStart.
 };
@@ -51,6 +53,9 @@ struct NodeTable {
 
 // This host has cut a peer for good.
 struct PeerLoss {
+  // A host is given up within this long of falling silent, unless its peers stall too.
+  static constexpr Nanos kWithin = std::chrono::seconds{3};
+
   HostId peer{};
   RunTime time{};
   std::string cause;              // Such as "silent for 2 s".

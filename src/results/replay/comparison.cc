@@ -5,21 +5,16 @@
 #include "results/replay/packet_reader.hh"
 
 namespace skein {
-void read_both(const Recording& recording, const std::filesystem::path& replay_folder,
-               const std::function<void(const Ending& recorded, const Ending& replayed)>& visit) {
+
+Comparison::Comparison(const Recording& recording, const std::filesystem::path& replay_folder)
+    : header_(recording.header), run_(recording.facts), replay_(replay_folder) {
   PacketReader in_run(recording.folder, recording.header), in_replay(replay_folder, recording.header);
   while (const std::optional<Ending> recorded = in_run.next()) {
     const std::optional<Ending> replayed = in_replay.next();
     if (!replayed || replayed->entry.id != recorded->entry.id)
       throw std::runtime_error(fmt::format("the replay has no packet {}", index_of(recorded->entry.id)));
-    visit(*recorded, *replayed);
+    add(*recorded, *replayed);
   }
-}
-
-Comparison::Comparison(const Recording& recording, const std::filesystem::path& replay_folder)
-    : header_(recording.header), run_(recording.facts), replay_(replay_folder) {
-  read_both(recording, replay_folder,
-            [this](const Ending& recorded, const Ending& replayed) { add(recorded, replayed); });
   judge_answer();
   if (differences_.empty()) lateness_ = judged_.lateness(header_);
 }
@@ -45,6 +40,7 @@ void Comparison::judge_answer() {
 // A degraded run has said already that its answer is not the model's.
 int Comparison::exit_status() const {
   if (run_.verdict < Verdict::kDegraded && !differences_.empty()) return kDiffersStatus;
+  if (run_.verdict < Verdict::kLate && !has_judged()) return exit_status_of(Verdict::kIncomplete);
   return exit_status_of(std::max(run_.verdict, lateness_.empty() ? Verdict::kValid : Verdict::kLate));
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <string>
 #include <vector>
 
@@ -13,10 +12,6 @@ struct Difference {
   Ending recorded, replayed;
 };
 
-// Visits each real packet as the run and its replay ended it. Throws if the replay lacks one.
-void read_both(const Recording& recording, const std::filesystem::path& replay_folder,
-               const std::function<void(const Ending& recorded, const Ending& replayed)>& visit);
-
 // A run beside its replay.
 class Comparison {
  public:
@@ -25,7 +20,7 @@ class Comparison {
 
   Comparison(const Recording& recording, const std::filesystem::path& replay_folder);
 
-  // 0 if the run is within the verdict's limits, 7 if its answer is not the model's, or else as for its
+  // 7 if the run's answer is not the model's, 5 if nothing of a sound run could be judged, or else as for its
   // verdict.
   int exit_status() const;
   std::string text() const;
@@ -35,7 +30,9 @@ class Comparison {
   void add(const Ending& recorded, const Ending& replayed);
   void judge_answer();
   bool is_digest_comparable() const { return run_.disturbed == kNever; }
+  bool has_judged() const { return judged_.all.packets > 0 || is_digest_comparable(); }
   bool is_identical() const;
+  std::string conclusion() const;
   std::string_view outcome() const;
 
   const RunHeader& header_;

@@ -53,7 +53,22 @@ std::string text_of(const RunHeader& header, const Ending& packet) {
 std::string_view Comparison::outcome() const {
   if (exit_status() == 0) return "passed";
   if (exit_status() == kDiffersStatus) return "differs";
+  if (run_.verdict < Verdict::kLate && !has_judged()) return "not_judged";
   return name_of(std::max(run_.verdict, Verdict::kLate));
+}
+
+std::string Comparison::conclusion() const {
+  if (!differences_.empty()) return "the run's answer is not the model's";
+  if (!has_judged()) return "no packet ended early enough to be judged, so the replay shows nothing";
+  if (judged_.all.packets == 0) {
+    return fmt::format("the run had no real packets, and its synthetic digest is {}the model's",
+                       is_identical() ? "" : "not ");
+  }
+  return fmt::format("{}the run's answer is {}",
+                     is_digest_comparable()
+                         ? ""
+                         : fmt::format("up to {:.3f} s, ", to_seconds(run_.disturbed.time_since_epoch())),
+                     is_identical() ? "the model's, packet for packet" : "within the limits of the model's");
 }
 
 std::string Comparison::text() const {
@@ -78,10 +93,7 @@ std::string Comparison::text() const {
     text += fmt::format("packet {}: {}; in the replay, {}\n", index_of(recorded.entry.id),
                         text_of(header_, recorded), text_of(header_, replayed));
   }
-  text += fmt::format("{}: {}\n", outcome(),
-                      is_identical()         ? "the run's answer is the model's, packet for packet"
-                      : differences_.empty() ? "the run's answer is within the limits of the model's"
-                                             : "the run's answer is not the model's");
+  text += fmt::format("{}: {}\n", outcome(), conclusion());
   for (const auto* reasons : {&differences_, &lateness_, &run_.reasons})
     for (const std::string& reason : *reasons) text += fmt::format("  {}\n", reason);
   return text;
@@ -93,8 +105,8 @@ std::string Comparison::json() const {
                {"sync", run_.sync},
                {"exact", run_.exact},
                {"outcome", outcome()},
-               {"identical", is_identical()},
-               {"agrees", differences_.empty()},
+               {"identical", has_judged() ? Json(is_identical()) : Json()},
+               {"agrees", has_judged() ? Json(differences_.empty()) : Json()},
                {"reasons", Json::array()},
                {"judged_until_ns", is_digest_comparable() ? Json() : Json(to_ns(run_.disturbed))},
                {"real", json_of(judged_.all)},

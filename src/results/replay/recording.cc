@@ -20,8 +20,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kBlockBytes = 256 << 10;
-// A host is given up within this long of falling silent, unless its peers stall too.
-constexpr Nanos kGivenUpWithin = std::chrono::seconds{3};
 
 // Any other setting would make it another run, which proves nothing about this one.
 void check_sets(const std::vector<std::string>& sets) {
@@ -67,7 +65,7 @@ RunFacts::RunFacts(const fs::path& folder) try {
   if (stop >= run_time(summary.at("duration_ns").get<int64_t>())) stop = kNever;
   for (const auto& host : summary.at("hosts")) {
     if (const auto& down = host.at("down_at_ns"); !down.is_null())
-      disturbed = std::min(disturbed, std::max(RunTime{}, run_time(down.get<int64_t>()) - kGivenUpWithin));
+      disturbed = std::min(disturbed, std::max(RunTime{}, run_time(down.get<int64_t>()) - PeerLoss::kWithin));
   }
 } catch (const nlohmann::json::exception& error) {
   throw InputError(fmt::format("{} is damaged ({}); fetch the result again",

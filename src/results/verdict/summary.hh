@@ -20,7 +20,7 @@ std::string_view name_of(Verdict verdict);
 Verdict verdict_named(std::string_view name);
 int exit_status_of(Verdict verdict);
 
-// Whether a replay has measured what hops out of order did to the real packets.
+// Only for parts of format 2: whether a replay measured what hops out of order did to the real packets.
 enum class Proof : uint8_t {
   kNotNeeded,  // There were no such hops, or no real packets.
   kMissing,    // The verdict depends on it.

@@ -128,7 +128,7 @@ std::string to_json(const Summary& summary) {
                {"offline", summary.offline},
                {"sync", name_of(summary.sync)},
                {"exact", summary.exact},
-               {"proof", summary.running || summary.part_format == 1 ? Json() : Json(name_of(summary.proof))},
+               {"proof", summary.part_format == 2 ? Json(name_of(summary.proof)) : Json()},
                {"replay_of", summary.replay_of.empty() ? Json() : Json(summary.replay_of)},
                {"start_unix_ns", summary.start_unix_ns},
                {"duration_ns", summary.duration.count()},

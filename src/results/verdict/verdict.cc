@@ -48,6 +48,16 @@ class Judge {
                                           clock_text(summary_.time)));
   }
 
+  // Part of a replay shows nothing.
+  void check_replay() {
+    if (header_.replay_of.empty() || header_.format < 3) return;
+    for (const HostFacts& host : hosts_)
+      for (const Stop& stop : host.stops)
+        if (stop.reason == Stop::Reason::kAsked && stop.time != header_.replay_stop)
+          return add(Verdict::kIncomplete,
+                     fmt::format("the replay was stopped at {}", clock_text(stop.time)));
+  }
+
   void check_hosts() {
     for (const HostSummary& host : summary_.hosts) {
       if (!host.down) continue;
@@ -121,12 +131,20 @@ class Judge {
       add(Verdict::kLate, fmt::format("{} epochs were not ready in time{}", summary_.epochs_late,
                                       in_seconds(on_any_host(&HostFacts::late_epochs))));
     check_stop(Stop::Reason::kBehind, Verdict::kLate, "because it had fallen 5 s behind");
-    if (evidence != nullptr && !is_mild) check_proof(evidence->packets, has_kept_time);
+    if (evidence != nullptr && header_.format == 2) check_proof(evidence->packets, has_kept_time);
+    if (header_.format > 2) check_order();
   }
 
  private:
   // One packet out of order can change a full queue for the rest of the run, and with it packets that never
-  // slipped. Only a replay tells how far.
+  // slipped.
+  void check_order() {
+    if (summary_.exact || summary_.totals.real.offered == 0) return;
+    add(Verdict::kLate,
+        "hops ran out of order, which can change any real packet's fate; `skein replay` measures how far");
+  }
+
+  // In format 2 such a run could be valid, if it kept a replay that was within the limits.
   void check_proof(const PacketTally& packets, bool has_kept_time) {
     if (summary_.exact || packets.fates.offered == 0) return;
     if (packets.proof) {
@@ -229,6 +247,7 @@ void judge(Summary& summary, const RunHeader& header, std::span<const HostFacts>
            const Evidence* evidence) {
   Judge rules(summary, header, hosts);
   if (evidence != nullptr) rules.check_ended();
+  rules.check_replay();
   rules.check_hosts();
   rules.check_emulator();
   if (evidence != nullptr) rules.check_counts(*evidence);

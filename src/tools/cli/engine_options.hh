@@ -18,7 +18,7 @@ inline void add_core_options(CLI::App& app, RunOptions& options) {
       ->check(CLI::Range(1, 64));
 }
 
-// Those, --offline, --sync and --prove.
+// Those, --offline and --sync.
 inline void add_engine_options(CLI::App& app, RunOptions& options) {
   add_core_options(app, options);
   app.add_flag("--offline", options.offline, "No applications and no pacing: as fast as it goes");
@@ -30,9 +30,6 @@ inline void add_engine_options(CLI::App& app, RunOptions& options) {
          "Whether hosts always wait for each other; by default, exact if their network allows")
       ->option_text("exact|loose")
       ->check(CLI::IsMember({"exact", "loose"}))
-      ->excludes("--offline");
-  app.add_flag("--prove", options.always_prove,
-               "If hops ran out of order, measure each real packet's error even if the run is late anyway")
       ->excludes("--offline");
 }
 

@@ -3,7 +3,6 @@
 #include "cluster/run/core_affinity.hh"
 #include "tools/cli/host_rooms.hh"
 #include "tools/client/follow.hh"
-#include "tools/client/proving.hh"
 
 namespace skein {
 
@@ -16,28 +15,20 @@ void HostChoice::add_to(CLI::App& app) {
 
 void HostChoice::carry_out(Client& client, const std::string& run, const ScenarioBundle& bundle,
                            const RunOptions& options, ProgressLine* progress, const Started& started) const {
-  std::vector<Reply> replies = runner(progress, started).run(run, bundle, options);
-  prove_if_needed(runner(progress), run, replies, options);
-  if (!cluster.empty() && count == 0) client.assume(std::move(replies));
-}
-
-Runner HostChoice::runner(ProgressLine* progress, const Started& started) const {
-  return {cluster,
-          [=, this](const std::string& run, const ScenarioBundle& bundle, const RunOptions& options) {
-            const auto see_through = [&](const auto& hosts, const HostDirectory& directory) {
-              launch(directory, run, bundle, options);
-              const std::shared_ptr<void> kept = started ? started(directory) : nullptr;
-              return follow_run(hosts, run, progress);
-            };
-            if (!cluster.empty()) {
-              const HostDirectory directory(first_hosts_of(load_cluster(cluster), count));
-              return see_through(directory, directory);
-            }
-            const PrivateCluster hosts(run, std::max(count, 1U));
-            const CoreAffinity affinity(options.cores);
-            return see_through(hosts, hosts.directory());
-          },
-          progress};
+  const auto see_through = [&](const auto& hosts, const HostDirectory& directory) {
+    launch(directory, run, bundle, options);
+    const std::shared_ptr<void> kept = started ? started(directory) : nullptr;
+    return follow_run(hosts, run, progress);
+  };
+  if (cluster.empty()) {
+    const PrivateCluster hosts(run, std::max(count, 1U));
+    const CoreAffinity affinity(options.cores);
+    see_through(hosts, hosts.directory());
+    return;
+  }
+  const HostDirectory directory(first_hosts_of(load_cluster(cluster), count));
+  std::vector<Reply> replies = see_through(directory, directory);
+  if (count == 0) client.assume(std::move(replies));
 }
 
 }  // namespace skein

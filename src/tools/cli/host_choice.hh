@@ -7,7 +7,6 @@
 #include "tools/client/client.hh"
 #include "tools/client/launch.hh"
 #include "tools/client/progress.hh"
-#include "tools/client/replay_run.hh"
 
 namespace skein {
 
@@ -17,11 +16,9 @@ struct HostChoice {
   using Started = std::function<std::shared_ptr<void>(const HostDirectory&)>;
 
   void add_to(CLI::App& app);
-  // Starts a run on these hosts and waits for its end, and for its proof if it needs one. Then
-  // `client` can conclude it.
+  // Starts a run on these hosts and waits for its end. Then `client` can conclude it.
   void carry_out(Client& client, const std::string& run, const ScenarioBundle& bundle,
                  const RunOptions& options, ProgressLine* progress, const Started& started = {}) const;
-  Runner runner(ProgressLine* progress, const Started& started = {}) const;
 
   unsigned count = 0;  // 0 means one here, or all of a cluster.
   std::filesystem::path cluster;

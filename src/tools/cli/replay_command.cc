@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "results/replay/comparison.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/engine_options.hh"
@@ -14,6 +16,31 @@ namespace {
 namespace fs = std::filesystem;
 
 static_assert(Comparison::kDiffersStatus == static_cast<int>(ExitStatus::kDiffers));
+
+// Writes as much of a stored run's result as a Recording needs.
+void write_packets(Client& client, const StoredRun& run, const fs::path& folder) {
+  const TemporaryFolder parts(folder.parent_path());
+  merge_result(gather(client.results(), run.run, run.usual(), parts), folder, Selection::all_packets());
+}
+
+void require_sound(const nlohmann::json& summary) {
+  const auto fail = [](const std::string& why) {
+    throw NotSaved("the replay proves nothing, because " + why);
+  };
+  if (was_interrupted()) fail("it was stopped");
+  if (summary.at("verdict") != name_of(Verdict::kValid)) fail(summary.at("reasons").at(0));
+  if (summary.at("exact") != true) fail("it ran hops out of order");
+}
+
+// Anyone who has the run can make its replay again, so the store keeps none.
+void discard(Client& client, const std::string& run) {
+  try {
+    client.remove(run);
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "skein: the replay is still stored; `skein rm {}` removes it: {}\n", run,
+               error.what());
+  }
+}
 
 class ReplayCommand final : public Command {
  public:
@@ -37,7 +64,7 @@ class ReplayCommand final : public Command {
     const TemporaryFolder scratch(data_home());
     const Recording recording(folder_of_run(scratch.path() / "run"), sets_);
     const fs::path replayed = out_.empty() ? scratch.path() / "replay" : out_;
-    replay(recording, replayed);
+    replay(recording, scratch.path() / "entries", replayed);
     const Comparison comparison(recording, replayed);
     fmt::print("{}", json_ ? comparison.json() : comparison.text());
     if (!json_ && !out_.empty()) fmt::print("written to {}\n", out_.string());
@@ -52,10 +79,28 @@ class ReplayCommand final : public Command {
     return spare;
   }
 
-  void replay(const Recording& recording, const fs::path& folder) const {
+  // Writes the replay's result to `folder`: the whole for --out, or else only what a comparison needs.
+  void replay(const Recording& recording, const fs::path& entries, const fs::path& folder) const {
     catch_interrupts(static_cast<int>(ExitStatus::kIncomplete));
+    RunOptions options = options_;
+    options.offline = true;
+    options.replay = {recording.facts.run, recording.facts.stop, entries};
+    recording.write_entries(entries);
+    if (!out_.empty()) make_result_folder(folder);
+
+    const std::string id = new_run_id() + kReplaySuffix;
+    Client client(hosts_.cluster);
     ProgressLine progress;
-    run_replay(hosts_.runner(json_ ? nullptr : &progress), recording, options_, folder, !out_.empty());
+    hosts_.carry_out(client, id, recording.bundle, options, json_ ? nullptr : &progress);
+    const StoredRun stored = client.conclude(id);
+    try {
+      require_sound(nlohmann::json::parse(stored.usual().summary));
+      out_.empty() ? write_packets(client, stored, folder) : client.fetch(stored, stored.usual(), folder);
+    } catch (const std::exception&) {
+      discard(client, id);
+      throw;
+    }
+    discard(client, id);
   }
 
   std::string run_;

@@ -22,7 +22,6 @@ class ClusterResults final : public Results {
   std::string last(const std::vector<std::string>& running) override;
   Listing settle(const std::string& run, bool or_draft) override;
   Listing conclude(const std::string& run) override;
-  Listing await_draft(const std::string& run) override;
   void read(const ObjectKey& key, const std::function<void(std::string_view)>& take) override;
   void remove(const std::string& run) override;
 
@@ -33,6 +32,8 @@ class ClusterResults final : public Results {
   Answer ask(size_t host, const ControlMessage& request);
   template <typename Answer>
   Answer ask_any(const ControlMessage& request);
+  // The result if there is one, or else a draft of it. It waits for the run's end.
+  Listing await_draft(const std::string& run);
   Listing best_answer(const ControlMessage& request);
   // `request` is given the number of hosts that one must reach to answer.
   Listing ask_best_placed(const std::function<ControlMessage(uint32_t)>& request);

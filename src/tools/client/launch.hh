@@ -13,7 +13,6 @@ struct RunOptions {
   bool offline = false;
   std::optional<Sync> sync;
   std::optional<ReplayPlan> replay;
-  bool always_prove = false;  // Even a loose run that is late whatever its replay shows.
   Cores cores;
   unsigned workers = 0;
   std::filesystem::path working_folder;

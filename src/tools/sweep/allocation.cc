@@ -12,7 +12,6 @@
 #include "cluster/run/core_affinity.hh"
 #include "tools/client/follow.hh"
 #include "tools/client/in_parallel.hh"
-#include "tools/client/proving.hh"
 
 namespace skein {
 namespace {
@@ -155,18 +154,17 @@ std::vector<Allocation> allocations_on(const Cluster& cluster, const SweepPlan& 
 }  // namespace
 
 void Allocation::run(const std::string& id, const ScenarioBundle& bundle) const {
-  const auto see_through = [this](const std::string& run, const ScenarioBundle& files, RunOptions fresh) {
-    fresh.asked = std::chrono::steady_clock::now();
-    if (group) {
-      const HostDirectory directory(*group);
-      launch(directory, run, files, fresh);
-      return follow_run(directory, run, nullptr);
-    }
-    const PrivateCluster hosts(run, private_hosts);
-    launch(hosts.directory(), run, files, fresh);
-    return follow_run(hosts, run, nullptr);
-  };
-  prove_if_needed({group ? group->file : "", see_through}, id, see_through(id, bundle, options), options);
+  RunOptions fresh = options;
+  fresh.asked = std::chrono::steady_clock::now();
+  if (group) {
+    const HostDirectory directory(*group);
+    launch(directory, id, bundle, fresh);
+    follow_run(directory, id, nullptr);
+  } else {
+    const PrivateCluster hosts(id, private_hosts);
+    launch(hosts.directory(), id, bundle, fresh);
+    follow_run(hosts, id, nullptr);
+  }
 }
 
 bool Allocation::is_taken() const {

@@ -64,17 +64,17 @@ TEST_F(ArchiveTest, AnIncompleteResultStaysTheAnswerWhenMoreTurnsUp) {
   EXPECT_THAT(names_in(settle().revision("latest")), ElementsAre("part-0"));
 }
 
-TEST_F(ArchiveTest, AHeldRunIsNotConcludedBeforeItsProofIsStored) {
+TEST_F(ArchiveTest, AProofThatWasStoredWithARunIsPartOfItsResult) {
   run_.end_all();
   for (const unsigned host : {0U, 1U}) keep(part_name(static_cast<HostId>(host)), host, false);
-  {
-    const Archive::Hold hold(archive_, "fake");
-    EXPECT_THROW(settle(), InputError);
-    EXPECT_EQ(archive_.await_draft("fake").runs.at(0).standing, Standing::kDraft);
-    run_.proof.emplace();
-    store_.put({"fake", kProofObject}, read_file(run_.sources().proof));
-  }
+  run_.proof.emplace();
+  store_.put({"fake", kProofObject}, read_file(run_.sources().proof));
   EXPECT_THAT(names_in(settle().usual()), ElementsAre("part-0", "part-1", "proof"));
+}
+
+TEST_F(ArchiveTest, LastNeverMeansAReplayEvenIfItHasNoResult) {
+  store_.put({std::string("later") + kReplaySuffix, kScenarioObject}, encode_bundle({}));
+  EXPECT_EQ(archive_.last({}), "fake");
 }
 
 TEST_F(ArchiveTest, ListingWritesNothingAndShowsWhatFetchWillGive) {

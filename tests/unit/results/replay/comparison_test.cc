@@ -1,5 +1,6 @@
 #include "results/replay/comparison.hh"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -25,11 +26,14 @@ using Change = std::function<void(int, Ending&)>;
 
 // `a` sends kBusy packets, and then `b` kQuiet.
 struct Merged {
-  Merged(bool exact, const Change& change, uint64_t digest = 1)
-      : run(1, [](RunHeader& header) {
-          header = describe_network(Network(scenario_from_toml(kScenario)));
-          header.hosts = {"h0"};
-        }) {
+  Merged(bool exact, const Change& change, uint64_t digest = 1, RunTime stop = kNever)
+      : run(
+            1,
+            [](RunHeader& header) {
+              header = describe_network(Network(scenario_from_toml(kScenario)));
+              header.hosts = {"h0"};
+            },
+            exact ? kPartFormat : 2) {
     FakeRun::Host& host = run.hosts[0];
     host.totals = {.synthetic_digest = digest,
                    .releases = {.total = 1'000'000, .out_of_order = exact ? 0U : 1U}};
@@ -48,7 +52,9 @@ struct Merged {
       host.add(ending);
       host.totals.real.add(ending.fate);
     }
-    if (!exact) run.proof.emplace();  // One that found nothing, so that the comparison alone decides.
+    // With a proof that found nothing, a loose run of format 2 is valid, and the comparison alone decides.
+    if (!exact) run.proof.emplace();
+    if (stop != kNever) host.add(Stop{Stop::Reason::kAsked, stop});
     run.end_all();
     ResultSources sources = run.sources();
     sources.scenario = {{"scenario.toml", kScenario}};
@@ -117,6 +123,20 @@ TEST(Comparison, APacketThatEth0RefusedWasDeliveredByTheModel) {
     packet.detail = Detail::kEth0Down;
   };
   EXPECT_EQ(status(true, refuse), 0);
+}
+
+TEST(Comparison, ClaimsOnlyWhatItJudged) {
+  const auto stopped_at = [](RunTime stop, int status) {
+    const Merged run(true, kNone, 1, stop), replay(true, kNone);
+    const Recording recording(run.folder, {});
+    const Comparison comparison(recording, replay.folder);
+    EXPECT_EQ(comparison.exit_status(), status);
+    EXPECT_EQ(nlohmann::json::parse(comparison.json())["identical"].is_null(), status != 0);
+    return comparison.text();
+  };
+  EXPECT_THAT(stopped_at(RunTime{500ms}, 0),
+              testing::HasSubstr("passed: up to 0.500 s, the run's answer is"));
+  EXPECT_THAT(stopped_at(RunTime{10ms}, 5), testing::HasSubstr("not_judged: no packet"));
 }
 
 TEST(Recording, GivesEveryEntryBackInOrder) {

@@ -3,7 +3,6 @@
 #include "results/merge/describe.hh"
 #include "results/replay/comparison.hh"
 #include "results/replay/loose_rig.hh"
-#include "results/replay/proof.hh"
 #include "results/report/result_table.hh"
 #include "support/fake_run.hh"
 
@@ -48,22 +47,12 @@ class MergedRig {
       host.totals.real_late += packet.is_late() ? 1 : 0;
     }
     run_.end_all();
-    merge({});
-  }
-
-  void prove_by(const MergedRig& replay) {
-    write_file(run_.scratch / "proof", make_proof(Recording(folder, {}), replay.folder));
-    merge(run_.scratch / "proof");
-  }
-
- private:
-  void merge(const std::filesystem::path& proof) {
     ResultSources sources = run_.sources();
     sources.scenario = {{"scenario.toml", kCongested}};
-    sources.proof = proof;
     summary = merge_result(sources, folder);
   }
 
+ private:
   FakeRun run_;
 
  public:
@@ -97,48 +86,25 @@ class LooseOrder : public testing::Test {
   std::vector<Entry> entries_;
 };
 
-// Returns how many packets had another fate, or were over 1 ms off, without having slipped.
-int check_marks(const MergedRig& merged, const RigResult& run, const RigResult& exact) {
-  ResultTable rows(merged.folder / "packets.csv", {"off_ns", "exact_fate"});
-  uint64_t wrong = 0;
-  int never_slipped = 0;
-  for (size_t at = 0; rows.next(); ++at) {
-    const Ending &packet = run.endings.at(at), &model = exact.endings.at(at);
-    EXPECT_EQ(rows.has("exact_fate"), packet.fate != model.fate);
-    if (packet.fate == model.fate) {
-      EXPECT_EQ(rows.integer("off_ns"), (packet.due - model.due).count());
-      if (std::chrono::abs(packet.due - model.due) <= 1ms) continue;
-    }
-    ++wrong;
-    never_slipped += packet.slip == 0ns ? 1 : 0;
-  }
-  EXPECT_EQ(merged.summary.totals.real_late, wrong);
-  return never_slipped;
-}
-
-TEST_F(LooseOrder, ARunIsValidOnlyWithAProofAndThenPassesItsReplay) {
+TEST_F(LooseOrder, ARunWithAHopOutOfOrderIsLateAndItsReplayMeasuresIt) {
   const RigResult exact = run_exactly(network_, entries_);
   const MergedRig replay(network_, exact);
-  int valid = 0, never_slipped = 0, hidden_by_slips_alone = 0;
+  int within_limits = 0, hidden_by_slips_alone = 0;
   for (uint64_t seed = 0; seed < 24; ++seed) {
     SCOPED_TRACE(seed);
-    const RigResult run = run_loosely(seed, 2, 16ms);
-    MergedRig merged(network_, run);
+    const MergedRig merged(network_, run_loosely(seed, 2, 16ms));
     if (merged.summary.exact) continue;
     EXPECT_EQ(merged.summary.verdict, Verdict::kLate);
-    EXPECT_EQ(merged.summary.proof, Proof::kMissing);
-    const bool has_few_slips = !late_packets(merged.summary.totals).is_too_large();
+    for (ResultTable rows(merged.folder / "packets.csv", {"off_ns", "exact_fate"}); rows.next();)
+      ASSERT_FALSE(rows.has("off_ns") || rows.has("exact_fate"));
 
-    merged.prove_by(replay);
-    EXPECT_EQ(merged.summary.proof, Proof::kReplayed);
-    never_slipped += check_marks(merged, run, exact);
     const int status = Comparison(Recording(merged.folder, {}), replay.folder).exit_status();
-    EXPECT_EQ(status == 0, merged.summary.verdict == Verdict::kValid);
-    valid += status == 0 ? 1 : 0;
-    hidden_by_slips_alone += has_few_slips && status == Comparison::kDiffersStatus ? 1 : 0;
+    const bool differs = status == Comparison::kDiffersStatus;
+    EXPECT_TRUE(differs || status == exit_status_of(Verdict::kLate));
+    within_limits += differs ? 0 : 1;
+    hidden_by_slips_alone += differs && !late_packets(merged.summary.totals).is_too_large() ? 1 : 0;
   }
-  EXPECT_GE(valid, 4);
-  EXPECT_GE(never_slipped, 10);
+  EXPECT_GE(within_limits, 4);
   EXPECT_GE(hidden_by_slips_alone, 1);
 }
 

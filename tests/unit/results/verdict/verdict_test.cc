@@ -11,8 +11,10 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 // A two-host run in which nothing goes wrong but what `fault` does.
-Summary run_with(const std::function<void(FakeRun&)>& fault, bool offline = false) {
-  FakeRun run(2, [&](RunHeader& header) { header.offline = offline; });
+Summary run_with(const std::function<void(FakeRun&)>& fault, bool offline = false,
+                 uint32_t format = kPartFormat) {
+  FakeRun run(
+      2, [&](RunHeader& header) { header.offline = offline; }, format);
   run.hosts[0].totals.synthetic.offered = run.hosts[0].totals.synthetic_sent[1] = 100;
   run.hosts[1].totals.synthetic.delivered = run.hosts[1].totals.synthetic_received[0] = 100;
   for (FakeRun::Host& host : run.hosts) {
@@ -75,13 +77,15 @@ void deliver_many(FakeRun& run, unsigned from, unsigned to, int count, Nanos err
   for (int packet = 0; packet < count; ++packet) run.deliver(run.enter(from, to, at_ms(1500)), error);
 }
 
-TEST(Verdict, ReleasesOutOfOrderCountWithTheLateOnes) {
+TEST(Verdict, InFormat2ReleasesOutOfOrderCountWithTheLateOnes) {
   const auto with = [](uint64_t out_of_order) {
-    return run_with([&](FakeRun& run) {
-      run.hosts[0].totals.releases.late = 6;
-      run.hosts[1].totals.releases.out_of_order = out_of_order;
-      run.proof.emplace();
-    });
+    return run_with(
+        [&](FakeRun& run) {
+          run.hosts[0].totals.releases.late = 6;
+          run.hosts[1].totals.releases.out_of_order = out_of_order;
+          run.proof.emplace();
+        },
+        false, 2);
   };
   EXPECT_TRUE(with(0).exact);
   EXPECT_FALSE(with(4).exact);
@@ -110,25 +114,68 @@ TEST(Verdict, ASlippedPacketIsLateEvenIfDropped) {
   const Summary summary = run_with([](FakeRun& run) {
     for (const int sent : {1500, 1501}) drop(run, run.enter(0, 1, at_ms(sent)), Nanos{1});
   });
-  EXPECT_THAT(summary.reasons, ElementsAre(HasSubstr("real packets (2 of 1001)"), HasSubstr("not replayed")));
+  EXPECT_THAT(summary.reasons,
+              ElementsAre(HasSubstr("real packets (2 of 1001)"), HasSubstr("hops ran out of order")));
   EXPECT_FALSE(summary.exact);
 }
 
-TEST(Verdict, OneHopOutOfOrderNeedsAProof) {
-  expect(4, "not replayed", [](FakeRun& run) { run.hosts[1].totals.releases.out_of_order = 1; });
+TEST(Verdict, OneHopOutOfOrderMakesARunWithRealPacketsLate) {
+  const auto one_hop = [](FakeRun& run) { run.hosts[1].totals.releases.out_of_order = 1; };
+  expect(4, "hops ran out of order", one_hop);
+  EXPECT_EQ(run_with(one_hop, false, 2).proof, Proof::kMissing);
+
+  FakeRun synthetic_only(2);
+  synthetic_only.hosts[0].totals.releases = {.total = 5000, .out_of_order = 5};
+  synthetic_only.end_all();
+  EXPECT_EQ(synthetic_only.merge().verdict, Verdict::kValid);
 }
 
-TEST(Verdict, AProofCountsErrorsInPlaceOfSlips) {
-  const auto with = [](Nanos off, Fate exact_fate) {
-    return run_with([&](FakeRun& run) {
-      run.hosts[0].totals.releases.out_of_order = 2;
-      run.proof.emplace();
-      for (const int sent : {1500, 1501}) {
-        const Entry entry = run.enter(0, 1, at_ms(sent));
-        drop(run, entry, 5 * kLateAfter);
-        run.proof->push_back({.entry = entry, .fate = exact_fate, .due = RunTime{off}});
-      }
+TEST(Verdict, AReplayThatWasCutShortIsIncomplete) {
+  for (const int stop : {700, 1500}) {
+    FakeRun run(2, [](RunHeader& header) {
+      header.replay_of = "a run";
+      header.replay_stop = at_ms(1500);
     });
+    run.hosts[0].add(Stop{Stop::Reason::kAsked, at_ms(stop)});
+    run.end_all();
+    EXPECT_EQ(run.merge().verdict, stop == 1500 ? Verdict::kValid : Verdict::kIncomplete);
+  }
+}
+
+TEST(Verdict, APacketsErrorIsUnknownOnceTheRunHasBeenDisturbed) {
+  const auto known_with = [](const std::function<void(FakeRun&)>& fault) {
+    FakeRun run(2);
+    for (const int sent : {100, 1100, 1900}) run.deliver(run.enter(0, 1, at_ms(sent)));
+    run.hosts[0].checkpoint(at_ms(1000));
+    fault(run);
+    run.end_all();
+    run.merge();
+    return std::ranges::count_if(run.rows("packets.csv"),
+                                 [](const auto& row) { return !row.ends_with(",,"); });
+  };
+  EXPECT_EQ(known_with([](FakeRun&) {}), 3);
+  EXPECT_EQ(known_with([](FakeRun& run) { run.hosts[1].add(Stop{Stop::Reason::kAsked, at_ms(1500)}); }), 2);
+  EXPECT_EQ(known_with([](FakeRun& run) { run.hosts[0].add(PeerLoss{HostId{1}, at_ms(3500)}); }), 1);
+  EXPECT_EQ(known_with([](FakeRun& run) { run.hosts[0].totals.emulator_drops = 1; }), 1);
+  EXPECT_EQ(known_with([](FakeRun& run) {
+              run.hosts[0].add(Ending{run.enter(0, 1, at_ms(1200)), Fate::kHostLost, {}, {}, at_ms(1201)});
+            }),
+            2);
+}
+
+TEST(Verdict, InFormat2AProofCountsErrorsInPlaceOfSlips) {
+  const auto with = [](Nanos off, Fate exact_fate) {
+    return run_with(
+        [&](FakeRun& run) {
+          run.hosts[0].totals.releases.out_of_order = 2;
+          run.proof.emplace();
+          for (const int sent : {1500, 1501}) {
+            const Entry entry = run.enter(0, 1, at_ms(sent));
+            drop(run, entry, 5 * kLateAfter);
+            run.proof->push_back({.entry = entry, .fate = exact_fate, .due = RunTime{off}});
+          }
+        },
+        false, 2);
   };
   EXPECT_EQ(with(kLateAfter, Fate::kQueueFull).verdict, Verdict::kValid);
   EXPECT_EQ(with(kLateAfter + Nanos{1}, Fate::kQueueFull).totals.real_late, 2U);
@@ -150,7 +197,7 @@ TEST(Verdict, ABusyPairDoesNotHideAQuietOnesLateness) {
 }
 
 TEST(Verdict, AResultOfFormat1KeepsTheRulesThatItWasSavedWith) {
-  for (const uint32_t format : {1U, kPartFormat}) {
+  for (const uint32_t format : {1U, 2U}) {
     FakeRun run(2, {}, format);
     run.hosts[0].totals.releases = {.total = 5000, .out_of_order = 100};
     deliver_many(run, 0, 1, 5, 2 * kLateAfter);
