@@ -70,7 +70,7 @@ def main() -> None:
     if flow.empty:
         sys.exit(f"no packet was sent from {arguments.sender} to {arguments.receiver}")
     figure = draw(flow, handovers)
-    if summary["verdict"] != "valid":
+    if summary["verdict"] not in ("valid", "usable"):
         figure.suptitle(f"This run was {summary['verdict']}", color="tab:red", fontsize="medium")
     figure.savefig(arguments.figure, dpi=300)
 

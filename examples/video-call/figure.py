@@ -62,12 +62,12 @@ def draw_pairs(axes: Any, runs: Any) -> None:
     for seed, pair in runs.groupby("seed"):
         axes.plot([places[seed]] * 2, pair.still_ms, color="0.7", zorder=1)
     for run in runs.itertuples():
-        fill = COLOURS[run.notices] if run.verdict == "valid" else "white"
+        fill = COLOURS[run.notices] if run.verdict in ("valid", "usable") else "white"
         axes.scatter(
             places[run.seed], run.still_ms, color=fill, edgecolors=COLOURS[run.notices], linewidths=1.5
         )
     axes.set_xticks(list(places.values()), list(places))
-    axes.set(title="Each pair of runs", xlabel="seed; hollow if the run was not valid")
+    axes.set(title="Each pair of runs", xlabel="seed; hollow if the run was late or degraded")
     axes.set_ylim(0, 1.1 * runs.still_ms.max())
     axes.set_ylabel("mean longest still picture (ms)")
 

@@ -10,7 +10,7 @@ from support.scenario import background_load, endpoint, scenario
 from support.waiting import wait_until
 
 NAMES = ["london", "new-york"]
-STATUS_OF = {"valid": 0, "late": 4}
+STATUS_OF = {"valid": 0, "usable": 0, "late": 4}
 FILES = {"summary.json", "scenario.toml", "report.html"}
 FILES |= {f"{table}.csv" for table in ("packets", "handovers", "links", "seconds", "nodes", "epochs")}
 
@@ -68,7 +68,7 @@ def test_a_failed_application_shows_in_the_exit_status(skein):
     app = {"on": "london", "name": "bad", "command": "echo said; echo kept > $SKEIN_OUT/file; exit 7"}
     run = skein.start_run(scenario(duration="2 s", apps=[app]))
     result = run.result((APP_FAILED, LATE))
-    assert run.status == (APP_FAILED if result.summary["verdict"] == "valid" else LATE)
+    assert run.status == (LATE if result.summary["verdict"] == "late" else APP_FAILED)
     assert result.app_output("bad") == "said\n"
     assert [path.read_text() for path in (result.folder / "apps").rglob("file")] == ["kept\n"]
 

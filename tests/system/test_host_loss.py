@@ -130,7 +130,7 @@ def test_the_run_outlives_its_client(machines):
     )
     result = trial.fetch()
     trial.check(result)
-    assert result.summary["verdict"] in ("valid", "late")
+    assert result.summary["verdict"] in ("valid", "usable", "late")
     assert max(row["sent_ns"] for row in result.packets) > 3.5e9
 
 

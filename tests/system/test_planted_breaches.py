@@ -106,6 +106,12 @@ def lateness_is_hidden_from_the_rows(evidence):
         trip.received.at += 2 * MS
 
 
+@plant("never early", "verdict is usable")
+def a_long_stall_is_called_usable(evidence):
+    summary = evidence.result.summary
+    summary["verdict"], summary["releases"]["max_late_ns"] = "usable", 101_000_000
+
+
 @plant("never early", "verdict is valid")
 def a_late_run_is_called_valid(evidence):
     summary = evidence.result.summary

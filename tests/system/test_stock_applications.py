@@ -45,7 +45,7 @@ def test_ping_sees_lights_time(skein, hosts):
         assert row["propagation_ns"] / 1e6 == pytest.approx(light_ms / 2, abs=0.02)
     # Where the machine stalled, the rows must own up to it, and ping must see no more than they say.
     excused_ms = 0
-    if result.summary["verdict"] == "late":
+    if result.summary["verdict"] != "valid":
         lateness = [(row["released_ns"] - row["due_ns"]) / 1e6 for row in result.packets]
         excused_ms = 2 * statistics.quantiles(lateness, n=4)[2]
     assert statistics.median(replies.values()) <= light_ms + 0.3 + excused_ms

@@ -12,6 +12,7 @@ LIGHT_M_PER_NS = 0.299792458
 POLAR_RADIUS_M = 6_356_752
 LATE_SHARE = 0.001
 PAIR_LATE_SHARE, PAIR_LATE_PACKETS = 0.01, 3
+USABLE_WITHIN, NOTICE_LATE_AFTER = 100 * MS, 20 * MS
 MAX_DRIFT = 500e-6  # The most that Linux slews a clock.
 
 
@@ -74,9 +75,25 @@ def _is_late(row: dict[str, Any]) -> bool:
     return bool(max(lateness, abs(off), off + lateness) > MS)
 
 
+def _has_late_releases(summary: dict[str, Any]) -> bool:
+    """More than its verdict allows."""
+    releases = summary["releases"]
+    if summary["verdict"] == "usable":
+        is_excused = summary["exact"] and summary["real"]["delivered"] > 0
+        return not (is_excused and releases["max_late_ns"] <= USABLE_WITHIN)
+    return bool(releases["late"] + releases["out_of_order"] > LATE_SHARE * releases["total"])
+
+
+def _has_late_notices(evidence: Evidence) -> bool:
+    summary = evidence.result.summary
+    if summary["offline"] or "notices" not in summary:
+        return False
+    sent = (row for row in evidence.result.table("notices") if row["sent_ns"] is not None)
+    return any(row["sent_ns"] - row["due_ns"] > NOTICE_LATE_AFTER for row in sent)
+
+
 def _is_too_late(evidence: Evidence) -> bool:
     summary = evidence.result.summary
-    releases = summary["releases"]
     by_pair = defaultdict(list)
     for row in evidence.result.packets:
         if row["fate"] == "delivered" or _is_late(row):
@@ -85,7 +102,8 @@ def _is_too_late(evidence: Evidence) -> bool:
     return bool(
         summary["epochs"]["late"]
         or (by_pair and not summary.get("exact", True) and summary.get("proof") != "replayed")
-        or releases["late"] + releases["out_of_order"] > LATE_SHARE * releases["total"]
+        or _has_late_releases(summary)
+        or _has_late_notices(evidence)
         or sum(map(sum, by_pair.values())) > LATE_SHARE * sum(map(len, by_pair.values()))
         or any(
             sum(flags) > max(PAIR_LATE_PACKETS, PAIR_LATE_SHARE * len(flags))
@@ -106,8 +124,8 @@ def _counted(evidence: Evidence) -> Iterator[str]:
     late = sum(_release_error(row) > MS for row in evidence.result.packets)
     if releases["late"] < late and not evidence.result.lost_hosts and summary["verdict"] != "incomplete":
         yield f"{late} rows were released late, but only {releases['late']} releases"
-    if summary["verdict"] == "valid" and _is_too_late(evidence):
-        yield "the verdict is valid, though the run was late"
+    if summary["verdict"] in ("valid", "usable") and _is_too_late(evidence):
+        yield f"the verdict is {summary['verdict']}, though the run was late"
 
 
 def _order(evidence: Evidence) -> Iterator[str]:

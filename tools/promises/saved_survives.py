@@ -7,7 +7,7 @@ from .evidence import Evidence
 from .record import Told
 
 # Exit statuses that say the result is saved.
-SAVED = {0: "valid", 3: "degraded", 4: "late", 6: "valid"}
+SAVED = (0, 3, 4, 6)
 
 
 def _says_saved(told: Told) -> bool:

@@ -78,7 +78,7 @@ inline auto fields(Seconds& r) { return std::tie(r.ranges); }
 inline auto fields(HostFacts& r) {
   return std::tie(r.host, r.latest, r.usage, r.losses, r.stops, r.apps, r.not_stored, r.lost_records,
                   r.epochs_applied, r.epochs_late, r.handovers, r.cross_host_handovers, r.late_releases,
-                  r.late_packets, r.late_epochs, r.ended, r.end, r.platform);
+                  r.late_packets, r.late_epochs, r.ended, r.end, r.platform, r.notices_late, r.late_notices);
 }
 
 // The greatest value that a reader accepts.

@@ -26,6 +26,12 @@ void absorb_epoch(HostFacts& facts, const AppliedEpoch& epoch) {
   facts.late_epochs.add(epoch.due);
 }
 
+void absorb_notice(HostFacts& facts, const Notice& notice) {
+  if (notice.missed || notice.sent - notice.due <= kNoticeLateAfter) return;
+  ++facts.notices_late;
+  facts.late_notices.add(notice.due);
+}
+
 void absorb_usage(HostFacts& facts, const Usage& usage) {
   const Nanos clock_error = std::max(facts.usage.clock_error, usage.clock_error);
   facts.usage = usage;
@@ -64,6 +70,7 @@ void HostFacts::absorb(const Record& record) {
   std::visit(Overloaded{[&](const PartStart& start) { host = start.host; },
                         [&](const Checkpoint& checkpoint) { absorb_checkpoint(*this, checkpoint); },
                         [&](const AppliedEpoch& epoch) { absorb_epoch(*this, epoch); },
+                        [&](const Notice& notice) { absorb_notice(*this, notice); },
                         [&](const Usage& next) { absorb_usage(*this, next); },
                         [&](const Platform& next) { platform = next; },
                         [&](const PeerLoss& loss) { losses.push_back(loss); },

@@ -8,6 +8,11 @@
 // The verdict's limits on lateness.
 namespace skein {
 
+// A run with a release that is later than this is not `usable`.
+inline constexpr Nanos kUsableWithin = std::chrono::milliseconds{100};
+// A handover notice that is sent later than this makes a run `late`.
+inline constexpr Nanos kNoticeLateAfter = std::chrono::milliseconds{20};
+
 struct LateShare {
   uint64_t late = 0, total = 0;
 

@@ -6,8 +6,8 @@
 
 namespace skein {
 
-Comparison::Comparison(const Recording& recording, const std::filesystem::path& replay_folder)
-    : header_(recording.header), run_(recording.facts), replay_(replay_folder) {
+Comparison::Comparison(const Recording& recording, const std::filesystem::path& replay_folder, bool strict)
+    : header_(recording.header), run_(recording.facts), replay_(replay_folder), strict_(strict) {
   PacketReader in_run(recording.folder, recording.header), in_replay(replay_folder, recording.header);
   while (const std::optional<Ending> recorded = in_run.next()) {
     const std::optional<Ending> replayed = in_replay.next();
@@ -41,7 +41,8 @@ void Comparison::judge_answer() {
 int Comparison::exit_status() const {
   if (run_.verdict < Verdict::kDegraded && !differences_.empty()) return kDiffersStatus;
   if (run_.verdict < Verdict::kLate && !has_judged()) return exit_status_of(Verdict::kIncomplete);
-  return exit_status_of(std::max(run_.verdict, lateness_.empty() ? Verdict::kValid : Verdict::kLate));
+  return exit_status_of(std::max(run_.verdict, lateness_.empty() ? Verdict::kValid : Verdict::kLate),
+                        strict_);
 }
 
 bool Comparison::is_identical() const {

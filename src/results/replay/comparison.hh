@@ -18,7 +18,7 @@ class Comparison {
   static constexpr size_t kMostExamples = 10;
   static constexpr int kDiffersStatus = 7;
 
-  Comparison(const Recording& recording, const std::filesystem::path& replay_folder);
+  Comparison(const Recording& recording, const std::filesystem::path& replay_folder, bool strict = false);
 
   // 7 if the run's answer is not the model's, 5 if nothing of a sound run could be judged, or else as for its
   // verdict.
@@ -37,6 +37,7 @@ class Comparison {
 
   const RunHeader& header_;
   RunFacts run_, replay_;
+  bool strict_;
   // Only packets that ended before the run was disturbed can be judged.
   Agreements judged_;
   Agreement after_;

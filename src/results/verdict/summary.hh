@@ -14,11 +14,12 @@ namespace skein {
 inline constexpr int kResultFormat = 1;
 
 // From best to worst.
-enum class Verdict : uint8_t { kValid, kLate, kDegraded, kIncomplete };
+enum class Verdict : uint8_t { kValid, kUsable, kLate, kDegraded, kIncomplete };
 std::string_view name_of(Verdict verdict);
 // Throws InputError.
 Verdict verdict_named(std::string_view name);
-int exit_status_of(Verdict verdict);
+// `strict` takes `usable` for `late`.
+int exit_status_of(Verdict verdict, bool strict = false);
 
 // Only for parts of format 2: whether a replay measured what hops out of order did to the real packets.
 enum class Proof : uint8_t {
@@ -79,7 +80,7 @@ struct Summary {
   uint64_t mean_delay_ns = 0;  // Of delivered synthetic packets.
   Nanos error_p99{0};
   PacketNotes packet_notes;  // Empty while the run is going.
-  uint64_t epochs_applied = 0, epochs_late = 0, handovers = 0, cross_host_handovers = 0;
+  uint64_t epochs_applied = 0, epochs_late = 0, notices_late = 0, handovers = 0, cross_host_handovers = 0;
   uint64_t leaked = 0, lost_records = 0;
   std::vector<HostSummary> hosts;
   std::vector<AppExit> apps;
@@ -92,9 +93,9 @@ Summary summary_so_far(const RunHeader& header, std::span<const HostFacts> hosts
                        const Sides& sides = {});
 
 std::string to_json(const Summary& summary);
-// 0 valid, 3 degraded, 4 late, 5 incomplete, 6 valid but an application failed.
+// 0 valid or usable, 3 degraded, 4 late, 5 incomplete, 6 in place of 0 if an application failed.
 int exit_status(const Summary& summary);
 // The same from the text of a summary.json.
-int exit_status_of_json(std::string_view summary);
+int exit_status_of_json(std::string_view summary, bool strict = false);
 
 }  // namespace skein

@@ -12,10 +12,12 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::array<std::string_view, 4> kVerdictNames = {"valid", "late", "degraded", "incomplete"};
+constexpr std::array<std::string_view, 5> kVerdictNames = {"valid", "usable", "late", "degraded",
+                                                           "incomplete"};
 
-int exit_status(Verdict verdict, bool app_failed) {
-  return verdict == Verdict::kValid && app_failed ? 6 : exit_status_of(verdict);
+int exit_status(Verdict verdict, bool strict, bool app_failed) {
+  const int status = exit_status_of(verdict, strict);
+  return status == 0 && app_failed ? 6 : status;
 }
 
 double rounded_seconds(Nanos span) {
@@ -91,6 +93,7 @@ void add_counts(Json& json, const Summary& summary) {
                       {"max_late_ns", totals.releases.max_late.count()},
                       {"out_of_order", totals.releases.out_of_order}};
   json["epochs"] = {{"applied", summary.epochs_applied}, {"late", summary.epochs_late}};
+  if (summary.part_format > 2) json["notices"] = {{"late", summary.notices_late}};
   json["handovers"] = {{"total", summary.handovers}, {"cross_host", summary.cross_host_handovers}};
   json["pool"] = {{"leaked", summary.leaked}};
   json["emulator"] = {{"dropped_packets", totals.emulator_drops}, {"lost_records", summary.lost_records}};
@@ -110,7 +113,9 @@ std::string_view name_of(Proof proof) {
   return std::array<std::string_view, 4>{"not_needed", "missing", "skipped", "replayed"}.at(index_of(proof));
 }
 
-int exit_status_of(Verdict verdict) { return std::array{0, 4, 3, 5}.at(index_of(verdict)); }
+int exit_status_of(Verdict verdict, bool strict) {
+  return std::array{0, strict ? 4 : 0, 4, 3, 5}.at(index_of(verdict));
+}
 
 std::string to_json(const Summary& summary) {
   Json json = {{"format", kResultFormat},
@@ -153,15 +158,16 @@ std::string to_json(const Summary& summary) {
 }
 
 int exit_status(const Summary& summary) {
-  return exit_status(summary.verdict, std::any_of(summary.apps.begin(), summary.apps.end(),
-                                                  [](const AppExit& app) { return app.failed; }));
+  return exit_status(
+      summary.verdict, false,
+      std::any_of(summary.apps.begin(), summary.apps.end(), [](const AppExit& app) { return app.failed; }));
 }
 
-int exit_status_of_json(std::string_view summary) {
+int exit_status_of_json(std::string_view summary, bool strict) {
   const Json json = Json::parse(summary);
   const Json& apps = json.at("apps");
   return exit_status(
-      verdict_named(json.at("verdict").get<std::string>()),
+      verdict_named(json.at("verdict").get<std::string>()), strict,
       std::any_of(apps.begin(), apps.end(), [](const Json& app) { return app.at("failed") == true; }));
 }
 

@@ -115,13 +115,15 @@ class Judge {
       for (const HostFacts& receiver : hosts_) check_crossings(sender, receiver);
   }
 
+  // A result keeps the verdict that it was saved with, so each format of part has its own rules.
   void check_lateness(const Evidence* evidence) {
     if (header_.offline) return;
     const Totals& totals = summary_.totals;
-    // A result keeps the verdict that it was saved with, and format 1 had milder rules.
     const bool is_mild = header_.format == 1;
-    check_share(is_mild ? LateShare{totals.releases.late, totals.releases.total} : late_releases(totals),
-                "releases", !is_mild && totals.releases.out_of_order > 0, &HostFacts::late_releases);
+    const LateShare releases =
+        is_mild ? LateShare{totals.releases.late, totals.releases.total} : late_releases(totals);
+    check_share(releases, "releases", !is_mild && totals.releases.out_of_order > 0,
+                &HostFacts::late_releases);
     const bool has_kept_time = summary_.verdict == Verdict::kValid && summary_.epochs_late == 0;
     check_share(is_mild ? LateShare{totals.real_late, totals.real.offered} : late_packets(totals),
                 "real packets", totals.real_slipped > 0 || (evidence != nullptr && evidence->packets.proof),
@@ -132,10 +134,34 @@ class Judge {
                                       in_seconds(on_any_host(&HostFacts::late_epochs))));
     check_stop(Stop::Reason::kBehind, Verdict::kLate, "because it had fallen 5 s behind");
     if (evidence != nullptr && header_.format == 2) check_proof(evidence->packets, has_kept_time);
-    if (header_.format > 2) check_order();
+    if (header_.format <= 2) return;
+    check_order();
+    check_notices();
+    if (releases.is_too_large() && summary_.reasons.size() == 1) excuse_late_releases();
   }
 
  private:
+  // In exact order an engine that trails the clock changes no answer, and real packets that were on time show
+  // that no application saw it.
+  void excuse_late_releases() {
+    const Totals& totals = summary_.totals;
+    if (!summary_.exact || totals.real.delivered == 0) return;
+    if (totals.releases.max_late <= kUsableWithin) {
+      summary_.verdict = Verdict::kUsable;
+      summary_.reasons.front() += ", but the real packets kept time";
+    } else {
+      add(Verdict::kLate, fmt::format("a release was {:.1f} ms late, and a usable run has none over 100 ms",
+                                      1e3 * to_seconds(totals.releases.max_late)));
+    }
+  }
+
+  void check_notices() {
+    for (const HostFacts& host : hosts_) summary_.notices_late += host.notices_late;
+    if (summary_.notices_late == 0) return;
+    add(Verdict::kLate, fmt::format("{} handover notices were sent over 20 ms late{}", summary_.notices_late,
+                                    in_seconds(on_any_host(&HostFacts::late_notices))));
+  }
+
   // One packet out of order can change a full queue for the rest of the run, and with it packets that never
   // slipped.
   void check_order() {

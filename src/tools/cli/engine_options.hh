@@ -18,7 +18,11 @@ inline void add_core_options(CLI::App& app, RunOptions& options) {
       ->check(CLI::Range(1, 64));
 }
 
-// Those, --offline and --sync.
+inline void add_strict_option(CLI::App& app, bool& strict) {
+  app.add_flag("--strict", strict, "Take a `usable` run for `late`");
+}
+
+// --cores, --workers, --offline and --sync.
 inline void add_engine_options(CLI::App& app, RunOptions& options) {
   add_core_options(app, options);
   app.add_flag("--offline", options.offline, "No applications and no pacing: as fast as it goes");

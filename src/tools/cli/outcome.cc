@@ -19,7 +19,7 @@ void announce(const StoredRun& run, const Revision& revision) {
 
 // A user who reads "saved" may switch the cluster off, so the parts are downloaded first.
 ExitStatus present(Client& client, const StoredRun& run, const Revision& revision,
-                   const std::filesystem::path& folder) {
+                   const std::filesystem::path& folder, bool strict) {
   if (folder.empty()) {
     announce(run, revision);
   } else {
@@ -31,7 +31,8 @@ ExitStatus present(Client& client, const StoredRun& run, const Revision& revisio
     }
     fmt::print("written to {}\n", folder.string());
   }
-  return run.saved ? static_cast<ExitStatus>(exit_status_of_json(revision.summary)) : ExitStatus::kIncomplete;
+  return run.saved ? static_cast<ExitStatus>(exit_status_of_json(revision.summary, strict))
+                   : ExitStatus::kIncomplete;
 }
 
 }  // namespace skein

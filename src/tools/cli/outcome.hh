@@ -8,6 +8,6 @@ namespace skein {
 // Prints the verdict and whether the result is saved, and writes its files into `folder` unless that is
 // empty. Returns the exit status that goes with the first two.
 ExitStatus present(Client& client, const StoredRun& run, const Revision& revision,
-                   const std::filesystem::path& folder);
+                   const std::filesystem::path& folder, bool strict = false);
 
 }  // namespace skein

@@ -53,6 +53,7 @@ class ReplayCommand final : public Command {
         ->allow_extra_args(false);
     hosts_.add_to(app);
     add_core_options(app, options_);
+    add_strict_option(app, strict_);
   }
 
   ExitStatus run() override {
@@ -65,7 +66,7 @@ class ReplayCommand final : public Command {
     const Recording recording(folder_of_run(scratch.path() / "run"), sets_);
     const fs::path replayed = out_.empty() ? scratch.path() / "replay" : out_;
     replay(recording, scratch.path() / "entries", replayed);
-    const Comparison comparison(recording, replayed);
+    const Comparison comparison(recording, replayed, strict_);
     fmt::print("{}", json_ ? comparison.json() : comparison.text());
     if (!json_ && !out_.empty()) fmt::print("written to {}\n", out_.string());
     return static_cast<ExitStatus>(comparison.exit_status());
@@ -106,7 +107,7 @@ class ReplayCommand final : public Command {
   std::string run_;
   std::vector<std::string> sets_;
   fs::path out_;
-  bool json_ = false;
+  bool json_ = false, strict_ = false;
   HostChoice hosts_;
   RunOptions options_;
 };

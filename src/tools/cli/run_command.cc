@@ -37,6 +37,7 @@ class RunCommand final : public Command {
     app.add_option("--out", out_, "Also write the result's files there")->type_name("DIR");
     hosts_.add_to(app);
     add_engine_options(app, options_);
+    add_strict_option(app, strict_);
     view_options_.add_to(app);
   }
 
@@ -72,13 +73,14 @@ class RunCommand final : public Command {
       throw NotSaved(error.what());
     }
     if (view_) view_->show_end(stored.usual().summary);
-    const ExitStatus status = present(client, stored, stored.usual(), out_);
+    const ExitStatus status = present(client, stored, stored.usual(), out_, strict_);
     advise(nlohmann::json::parse(stored.usual().summary));
     return status;
   }
 
   ScenarioOptions scenario_;
   RunOptions options_;
+  bool strict_ = false;
   ViewOptions view_options_;
   std::unique_ptr<LiveView> view_;
   std::filesystem::path out_;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "results/record/late_share.hh"
 #include "support/fake_run.hh"
 
 namespace skein {
@@ -57,8 +58,10 @@ TEST(Verdict, AFailedApplicationChangesOnlyTheExitStatus) {
 }
 
 TEST(Verdict, Late) {
-  expect(4, "releases (11 of 10000) were over 1 ms late, in second 1",
-         [](FakeRun& run) { run.hosts[0].totals.releases.late = 11; });
+  expect(4, "releases (11 of 10000) were over 1 ms late, in second 1", [](FakeRun& run) {
+    run.hosts[0].totals.releases.late = 11;
+    run.hosts[0].totals.releases.max_late = kUsableWithin + Nanos{1};
+  });
   expect(4, "real packets (2 of 1001)", [](FakeRun& run) {
     for (const int sent : {1500, 1501}) run.deliver(run.enter(0, 1, at_ms(sent)), kLateAfter + Nanos{1});
   });
@@ -91,6 +94,69 @@ TEST(Verdict, InFormat2ReleasesOutOfOrderCountWithTheLateOnes) {
   EXPECT_FALSE(with(4).exact);
   EXPECT_EQ(with(4).verdict, Verdict::kValid);
   EXPECT_THAT(with(5).reasons, ElementsAre(HasSubstr("(11 of 10000) were over 1 ms late or out of order")));
+}
+
+Summary with_a_late_engine(const std::function<void(FakeRun&)>& fault, uint32_t format = kPartFormat) {
+  return run_with(
+      [&](FakeRun& run) {
+        run.hosts[0].totals.releases.late = 4000;
+        run.hosts[0].totals.releases.max_late = std::chrono::milliseconds{100};
+        fault(run);
+      },
+      false, format);
+}
+
+TEST(Verdict, ALateEngineThatNoApplicationSawIsUsable) {
+  const Summary summary =
+      with_a_late_engine([](FakeRun& run) { deliver_many(run, 0, 1, 1, 2 * kLateAfter); });
+  EXPECT_EQ(summary.verdict, Verdict::kUsable);
+  EXPECT_THAT(summary.reasons, ElementsAre(HasSubstr("40% of releases")));
+  EXPECT_EQ(exit_status(summary), 0);
+  EXPECT_EQ(exit_status_of_json(to_json(summary), true), 4);
+
+  const Summary failed = with_a_late_engine([](FakeRun& run) {
+    run.hosts[1].add(AppExit{"app", {}, 1, true});
+  });
+  EXPECT_EQ(exit_status(failed), 6);
+  EXPECT_EQ(exit_status_of_json(to_json(failed), true), 4);
+}
+
+TEST(Verdict, AnyOtherFaultKeepsALateEngineFromBeingUsable) {
+  const std::vector<std::function<void(FakeRun&)>> faults = {
+      [](FakeRun& run) { run.hosts[0].totals.releases.max_late += Nanos{1}; },
+      [](FakeRun& run) { run.hosts[1].totals.releases.out_of_order = 1; },
+      [](FakeRun& run) { run.hosts[1].add(AppliedEpoch{.epoch = EpochId{11}, .late = true}); },
+      [](FakeRun& run) { run.hosts[1].add(Notice{.sent = at_ms(21)}); },
+      [](FakeRun& run) { deliver_many(run, 0, 1, 2, 2 * kLateAfter); },
+      [](FakeRun& run) {
+        deliver_many(run, 0, 1, 10'000);
+        deliver_many(run, 1, 0, 4, 2 * kLateAfter);
+      }};
+  for (const auto& fault : faults) EXPECT_EQ(with_a_late_engine(fault).verdict, Verdict::kLate);
+  EXPECT_EQ(with_a_late_engine([](FakeRun& run) { run.hosts[1].add(LostRecords{1}); }).verdict,
+            Verdict::kDegraded);
+
+  FakeRun none_delivered(2);
+  none_delivered.hosts[0].totals.releases = {.total = 5000, .late = 6};
+  drop(none_delivered, none_delivered.enter(0, 1, at_ms(5)));
+  none_delivered.end_all();
+  EXPECT_EQ(none_delivered.merge().verdict, Verdict::kLate);
+}
+
+TEST(Verdict, ALateNoticeMakesARunLate) {
+  const auto with = [](Notice notice, uint32_t format = kPartFormat) {
+    return run_with([&](FakeRun& run) { run.hosts[1].add(notice); }, false, format);
+  };
+  const Notice late{.due = at_ms(1200), .sent = at_ms(1220) + Nanos{1}};
+  EXPECT_THAT(with(late).reasons, ElementsAre("1 handover notices were sent over 20 ms late, in second 1"));
+  EXPECT_EQ(with(late).verdict, Verdict::kLate);
+  EXPECT_EQ(with({.due = at_ms(1200), .sent = at_ms(1220)}).verdict, Verdict::kValid);
+  EXPECT_EQ(with({.missed = true, .sent = kNever}).verdict, Verdict::kValid);
+  EXPECT_EQ(with(late, 2).verdict, Verdict::kValid);
+}
+
+TEST(Verdict, AResultOfFormat2StaysLate) {
+  EXPECT_EQ(with_a_late_engine([](FakeRun&) {}, 2).verdict, Verdict::kLate);
 }
 
 TEST(Verdict, DropsDoNotHideLateness) {
