@@ -234,10 +234,9 @@ def test_a_replay_whose_client_dies_is_never_the_last_run_nor_valid(skein, local
     if on_cluster:
         assert "has not ended" in skein("rm", deserted, *where, expect=BAD_INPUT).stderr
         skein("stop", *where, expect=None)
-    wait_until(lambda: skein("status", *where, expect=None).status == 1, "the replay's end")
-    assert last() == result.summary["run"]
     wait_until(lambda: skein("fetch", deserted, "--out", "cut", *where, expect=None).status == 0, "a result")
     assert Result(skein.folder / "cut").summary["verdict"] == "incomplete"
+    assert last() == result.summary["run"]
 
 
 def test_an_offline_run_replays_to_its_digest(skein):
