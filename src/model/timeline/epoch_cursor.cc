@@ -71,7 +71,13 @@ const Epoch& EpochCursor::links_at(RunTime time) {
         return found;
     }
     const uint32_t newest = state_.version;
-    if (const Epoch* const old = state_.old_skies.find(version_, epoch)) return *old;
+    if (const Epoch* const old = state_.side_epochs.find_displaced(version_, epoch)) return *old;
+    // The timeline would have to build and keep every epoch up to one that lies past its usual reach.
+    if (const uint64_t built = state_.built.load(std::memory_order_acquire);
+        built > held_ && epoch >= std::max(built, state_.gate.settled() + state_.ahead.links)) {
+      const Epoch& last = *state_.place_of(built - 1).load(std::memory_order_acquire);
+      if (last.slot->version.number == version_) return state_.side_epochs.find_ahead(last, epoch);
+    }
     ensure(epoch < held_ + state_.ring.size(), "a cursor waits for no epoch that it keeps from being built");
     links_wanted_ = epoch + 1;
     ++waits_;

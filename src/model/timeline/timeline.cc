@@ -102,7 +102,7 @@ void Timeline::State::apply_change(EpochBuilder& builder, std::unique_lock<std::
 
   std::deque<std::unique_ptr<Epoch>> displaced;
   for (; oldest + epochs.size() > first; epochs.pop_back()) displaced.push_front(std::move(epochs.back()));
-  old_skies.add(std::move(old), first, before, std::move(displaced));
+  side_epochs.end_version(std::move(old), first, before, std::move(displaced));
   before->cut_at.store(start, std::memory_order_release);
   routed_until = std::min(routed_until, start);
   routed = std::min(routed.load(), first);
@@ -137,7 +137,7 @@ void Timeline::State::retire(EpochBuilder& builder) {
     epochs.front()->slot.reset();
     spares.push_back(std::move(epochs.front()));
   }
-  old_skies.forget_until(oldest);
+  side_epochs.forget_until(oldest);
 }
 
 uint64_t Timeline::State::target(Needs needs) const {

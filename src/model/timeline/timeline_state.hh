@@ -7,14 +7,14 @@
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/epoch_gate.hh"
 #include "model/timeline/known_events.hh"
-#include "model/timeline/old_skies.hh"
+#include "model/timeline/side_epochs.hh"
 #include "model/timeline/timeline.hh"
 
 namespace skein {
 
 // What a timeline's builder thread shares with its cursors. Epochs [oldest, built) are in the ring, and those
 // in [oldest_routed, routed) have their routes. A change lowers `built` and `routed` to its epoch. The epochs
-// that it displaces move to `old_skies`, so a cursor that has just read one from the ring can still use it.
+// that it displaces move to `side_epochs`, so a cursor that has just read one from the ring can still use it.
 struct Timeline::State {
   using Needs = EpochCursor::Needs;
 
@@ -50,7 +50,7 @@ struct Timeline::State {
   std::atomic<uint32_t> version{0};
   std::atomic<Nanos> links_time{}, routes_time{};  // What the latest slot's took to build.
   EpochGate gate;
-  OldSkies old_skies{network};
+  SideEpochs side_epochs{network};
 
   alignas(64) std::mutex mutex;
   std::condition_variable needed, published;
