@@ -187,8 +187,7 @@ bool can_be_held_on(const Network& network, const Calendar& calendar, const Plan
 Calendar::Calendar(const Network& network) : Calendar(network, plan_scenario(network)) {
   const Calendar foreseen = known_outages(network, {}, RunTime{});
   for (const PlannedEvent& planned : events_) {
-    if (planned.handover_to != kNoNode && !planned.event->is_change())
-      check_handover(network, foreseen, planned);
+    if (planned.handover_to != kNoNode) check_handover(network, foreseen, planned);
   }
 }
 

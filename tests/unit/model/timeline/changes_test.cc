@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/errors.hh"
 #include "model/timeline/timeline.hh"
 #include "support/worlds.hh"
 
@@ -71,6 +72,37 @@ TEST_F(Changes, FromBeforeAChangeTheFutureLooksAsItWouldHaveBeen) {
   for (const Epoch& old : unchanged) EXPECT_EQ(cursor.links_at(old.start).digest, old.digest);
   cursor.stand_at(after);
   EXPECT_EQ(&cursor.links_at(at_ms(700)), &after);
+}
+
+TEST_F(Changes, FarEpochsAreTheSameInAnyOrderAndTheTimelineBuildsNoneOfThem) {
+  const std::vector<Epoch> all = first_epochs(network, 500, {.routes = false});
+  timeline.wait_until_ready();
+  const Epoch& before = cursor.at(at_ms(600));
+  cursor.stand_at(before);
+  Random random{key_of(1)};
+  const auto look_far = [&] {
+    for (int look = 0; look < 60; ++look) {
+      const Epoch& expected = all[100 + random.below(400)];
+      EXPECT_EQ(cursor.links_at(expected.start).digest, expected.digest);
+    }
+  };
+  look_far();
+  EXPECT_EQ(EpochCursor(timeline, EpochCursor::Needs::kLinks).peek(all[100].start), nullptr);
+
+  timeline.release(take_satellite(timeline.hold(7)).events);
+  cursor.at(at_ms(700));
+  look_far();
+}
+
+TEST_F(Changes, AWrittenHandoverIsRefusedOutOfReachButNotForAnotherChange) {
+  const auto handover_to = [&](NodeId satellite) {
+    return parse(kStarlink, fmt::format(R"({}changes = [{{ known = "500 ms", node = "{}", down = true }},
+                                             {{ known = "700 ms", node = "a", handover_to = "{}" }}])",
+                                        kTwoEndpoints, network.name(satellite), network.name(satellite)));
+  };
+  EXPECT_NO_THROW(Network{handover_to(unchanged[7].endpoints[0].satellite)});
+  EXPECT_THAT([&] { Network{handover_to(unchanged[7].endpoints[1].satellite)}; },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("a cannot use")));
 }
 
 }  // namespace
