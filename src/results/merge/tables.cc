@@ -60,10 +60,13 @@ class Tables {
         "time_ns,epoch,endpoint,satellite,elevation_deg,delay_ns,up_bps,down_bps,up_queue_ns,down_queue_ns\n",
         [](const LinkSample& link) { return std::tuple(link.epoch, link.endpoint); },
         [&](std::string& rows, HostId /*host*/, const LinkSample& link) {
+          const bool has_satellite = link.satellite != kNoNode;
+          const auto rate = [&](double bps) {
+            return has_satellite ? std::optional{std::llround(bps)} : std::nullopt;
+          };
           append_row(rows, index_of(link.epoch) * header_.epoch, index_of(link.epoch), cells_(link.endpoint),
-                     cells_(link.satellite), link.satellite == kNoNode ? "" : degrees(link.elevation_deg),
-                     link.delay, std::llround(link.up_bps), std::llround(link.down_bps), link.up_queue,
-                     link.down_queue);
+                     cells_(link.satellite), has_satellite ? degrees(link.elevation_deg) : "", link.delay,
+                     rate(link.up_bps), rate(link.down_bps), link.up_queue, link.down_queue);
         });
   }
 
