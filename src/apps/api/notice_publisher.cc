@@ -21,9 +21,11 @@ Notice::Kind outcome_of(const LinkChange& change) {
 
 }  // namespace
 
-NoticePublisher::NoticePublisher(const ApiSetup& setup, const std::vector<EndpointId>& endpoints, Post post)
+NoticePublisher::NoticePublisher(const ApiSetup& setup, const std::vector<EndpointId>& endpoints, Post post,
+                                 Pace pace)
     : setup_(setup),
       post_(std::move(post)),
+      pace_(pace),
       cursor_(setup.timeline, EpochCursor::Needs::kLinks),
       open_(setup.network.endpoints()) {
   forecasters_.reserve(endpoints.size());
@@ -32,7 +34,17 @@ NoticePublisher::NoticePublisher(const ApiSetup& setup, const std::vector<Endpoi
 
 RunTime NoticePublisher::advance() {
   const RunTime now = setup_.clock.now();
-  follow_changes();
+  RunTime next = now + kLongestWait;
+  if (pace_ == Pace::kStepped) {
+    const Epoch* const present = cursor_.try_at(now);
+    if (present == nullptr) return now;
+    cursor_.stand_at(*present);
+    follow_changes(present->slot->version.number, present->end);
+    next = present->end;
+  } else {
+    const RunTime settled = cursor_.settled_until();
+    follow_changes(cursor_.newest_version(), settled);
+  }
   run_due();
   while (read_next_epoch(now)) run_due();
   const RunTime needed = std::min({now, read_until_, cursor_.settled_until() - 1ns,
@@ -40,16 +52,19 @@ RunTime NoticePublisher::advance() {
   cursor_.move_to(std::max(needed, RunTime{}));
   const RunTime due = agenda_.empty() ? kNever : agenda_.begin()->first;
   // What is overdue waits for an epoch.
-  return due <= now || read_until_ < reread_until_ ? now + 1ms : std::min(now + kLongestWait, due);
+  return due <= now || read_until_ < reread_until_ ? now + 1ms : std::min(next, due);
+}
+
+const Epoch* NoticePublisher::read(RunTime time) {
+  return pace_ == Pace::kStepped ? &cursor_.links_at(time) : cursor_.peek(time);
 }
 
 // Reads again from the first epoch that a change has displaced.
-void NoticePublisher::follow_changes() {
-  const RunTime settled = cursor_.settled_until();
-  if (const uint32_t newest = cursor_.newest_version(); std::exchange(version_, newest) != newest) {
-    const auto is_displaced = [this](const Unsettled& read) {
-      const Epoch* const epoch = cursor_.peek(read.start);
-      return epoch == nullptr || epoch->slot->version.number != read.version;
+void NoticePublisher::follow_changes(uint32_t newest, RunTime settled) {
+  if (std::exchange(version_, newest) != newest) {
+    const auto is_displaced = [this](const Unsettled& earlier) {
+      const Epoch* const epoch = read(earlier.start);
+      return epoch == nullptr || epoch->slot->version.number != earlier.version;
     };
     if (const auto first = std::ranges::find_if(unsettled_, is_displaced); first != unsettled_.end()) {
       forecasters_ = std::move(first->before);
@@ -85,12 +100,16 @@ void NoticePublisher::cancel_outdated() {
 bool NoticePublisher::read_next_epoch(RunTime now) {
   const NoticeSettings& settings = setup_.network.scenario().notices;
   if (read_until_ > std::max(now, RunTime{}) + settings.lead + settings.jitter + kReadEarly) return false;
-  const Epoch* const epoch = cursor_.peek(read_until_);
+  const Epoch* const epoch = read(read_until_);
   if (epoch == nullptr) return false;
   unsettled_.push_back({epoch->start, epoch->slot->version.number, forecasters_});
   std::vector<NoticePlan> forecasts;
   for (Forecaster& forecaster : forecasters_) forecaster.look_at(*epoch, forecasts);
-  for (const NoticePlan& forecast : forecasts) schedule(forecast);
+  for (NoticePlan& forecast : forecasts) {
+    // A warning cannot be due before the change that brings it about was made.
+    if (read_until_ < reread_until_) forecast.warn_at = std::clamp(now, forecast.warn_at, forecast.change.at);
+    schedule(forecast);
+  }
   read_until_ = epoch->end;
   cancel_outdated();
   return true;
@@ -130,6 +149,7 @@ void NoticePublisher::run_due() {
 
 // Whether what was read of that time can no longer change.
 bool NoticePublisher::is_certain(RunTime time) {
+  if (pace_ == Pace::kStepped) return true;
   if (time >= cursor_.settled_until() && cursor_.try_at(time) == nullptr) return false;
   return cursor_.newest_version() == version_;
 }

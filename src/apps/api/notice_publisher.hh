@@ -17,13 +17,20 @@ class NoticePublisher {
  public:
   using Post = std::function<void(EndpointId endpoint, std::string_view line)>;
 
-  NoticePublisher(const ApiSetup& setup, const std::vector<EndpointId>& endpoints, Post post);
+  // kStepped is for a clock that stands still during a call, and goes only to the time that advance()
+  // returns. Epochs are then waited for and read as they were known at that time, so nothing depends on
+  // threads' speed.
+  enum class Pace : uint8_t { kRealTime, kStepped };
+
+  NoticePublisher(const ApiSetup& setup, const std::vector<EndpointId>& endpoints, Post post,
+                  Pace pace = Pace::kRealTime);
 
   // Run time 0 on the wall clock. A change leaves the notices already written as they are.
   void set_start(int64_t start_unix_ns) { start_unix_ns_ = start_unix_ns; }
   int64_t start_unix_ns() const { return start_unix_ns_; }
 
-  // Does all that is due by the clock, and returns when to call again.
+  // Does all that is due by the clock, and returns when to call again. With kStepped that is the same time
+  // if its epoch cannot be settled yet.
   RunTime advance();
 
   // Nothing if the present epoch is not built yet.
@@ -48,7 +55,8 @@ class NoticePublisher {
     std::vector<Forecaster> before;
   };
 
-  void follow_changes();
+  const Epoch* read(RunTime time);
+  void follow_changes(uint32_t newest, RunTime settled);
   void forget_from(RunTime time);
   void cancel_outdated();
   bool read_next_epoch(RunTime now);
@@ -62,6 +70,7 @@ class NoticePublisher {
 
   ApiSetup setup_;
   Post post_;
+  Pace pace_;
   EpochCursor cursor_;
   int64_t start_unix_ns_ = 0;
   RunTime read_until_{};

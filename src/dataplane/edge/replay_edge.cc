@@ -27,10 +27,10 @@ ReplayEdge::ReplayEdge(const ReplayEdgeSetup& setup)
               .edge = *this,
               .endpoints = StationMap{setup.network, setup.placement, setup.host}.endpoints_of({})}),
       answers_(setup.open_engine_port()),
-      notices_(std::in_place,
-               ApiSetup{setup.network, setup.placement, setup.timeline, clock_, setup.recorder},
-               StationMap{setup.network, setup.placement, setup.host}.endpoints_of({}),
-               [](EndpointId, std::string_view) {}) {}
+      notices_(
+          std::in_place, ApiSetup{setup.network, setup.placement, setup.timeline, clock_, setup.recorder},
+          StationMap{setup.network, setup.placement, setup.host}.endpoints_of({}),
+          [](EndpointId, std::string_view) {}, NoticePublisher::Pace::kStepped) {}
 
 // The engine passes a router's message on to that router's host.
 bool ReplayEdge::enters_here(const Entry& entry) const {
@@ -54,8 +54,7 @@ RunTime ReplayEdge::turn(RunTime now) {
     const RealHandle packet = std::move(due);
     accounts_.deliver(*packet, packet->time);
   }
-  record_handovers(now);
-  is_spent_ = feed_.is_spent();
+  is_spent_ = record_handovers(now) && feed_.is_spent();
   return kNever;
 }
 
@@ -71,12 +70,16 @@ void ReplayEdge::enter(Entry entry) {
   answers_.inject(std::move(packet));
 }
 
-// The clock stops at each notice, so that it is recorded as sent on time.
-void ReplayEdge::record_handovers(RunTime until) {
-  if (!notices_) return;
-  for (RunTime next; (next = notices_->advance()) <= until;) clock_.time = next;
-  clock_.time = std::max(clock_.time, until);
-  if (until >= setup_.end && feed_.is_spent()) notices_.reset();
+// The clock stops at each notice, so that it is recorded as sent on time. Returns whether it got there.
+bool ReplayEdge::record_handovers(RunTime until) {
+  if (!notices_) return true;
+  const bool is_last = until >= setup_.end && feed_.is_spent();
+  while (clock_.time <= (is_last ? setup_.end : until)) {
+    const RunTime next = notices_->advance();
+    if (std::exchange(clock_.time, next) == next) return false;
+  }
+  if (is_last) notices_.reset();
+  return true;
 }
 
 }  // namespace skein

@@ -55,7 +55,7 @@ class ReplayEdge final : public EdgePort, public Task {
 
   bool enters_here(const Entry& entry) const;
   void enter(Entry entry);
-  void record_handovers(RunTime until);
+  bool record_handovers(RunTime until);
 
   const ReplayEdgeSetup setup_;
   Accounts accounts_;
