@@ -83,6 +83,7 @@ void ChangeLog::step(Nanos now, bool is_open) {
     if (!decision) break;
     carry_out(*decision);
   }
+  confirm_synced();
   answer_confirmed();
 }
 
@@ -129,7 +130,7 @@ void ChangeLog::carry_out(const std::vector<Proposal>& proposals) {
       waiting.decision = consensus_.decisions() - 1;
     }
   }
-  if (std::exchange(is_holding_, false)) target_.release();
+  unconfirmed_.push_back(std::exchange(is_holding_, false) ? target_.release() : 0);
 }
 
 ChangeOutcome ChangeLog::make(const ChangeRequest& request, uint64_t epoch) {
@@ -140,15 +141,21 @@ ChangeOutcome ChangeLog::make(const ChangeRequest& request, uint64_t epoch) {
   }
 }
 
+// An answer must outlast a power cut on every host.
+void ChangeLog::confirm_synced() {
+  for (; !unconfirmed_.empty() && !target_.is_syncing(unconfirmed_.front()); unconfirmed_.pop_front())
+    consensus_.confirm_next();
+}
+
 // This host may have decided on a request that has reached nobody else yet, and could still die with it. So
 // it answers only if its side outnumbers all the hosts that may lack the decision. A refusal needs every
 // host: one that was cut off may have had the request, but not the proposal that made it too late.
 void ChangeLog::answer_confirmed() {
   for (; !decided_.empty(); decided_.pop_front()) {
     Waiting& waiting = decided_.front();
-    const std::optional<HostSet> deciders = consensus_.deciders_of(waiting.decision);
-    if (!deciders) return;
-    const HostSet unconfirmed = all_ & ~*deciders;
+    const std::optional<HostSet> confirmers = consensus_.confirmers_of(waiting.decision);
+    if (!confirmers) return;
+    const HostSet unconfirmed = all_ & ~*confirmers;
     const bool is_certain = outnumbers(up_ & kept_, unconfirmed) && (waiting.must_confirm & unconfirmed) == 0;
     waiting.answer(is_certain ? waiting.outcome : ChangeOutcome{Kind::kUncertain, {}, kUnknown});
   }

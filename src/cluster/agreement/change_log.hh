@@ -19,7 +19,9 @@ class ChangeTarget {
   // Adds to the log, and returns when the change holds. Throws InputError, on every host or none.
   virtual RunTime append(const ChangeRequest& request, uint64_t epoch) = 0;
   virtual void append_loss(HostId host, uint64_t epoch) = 0;
-  virtual void release() = 0;
+  // Also starts to sync what was added, and returns a ticket for that. Ticket 0 needs no sync.
+  virtual uint64_t release() = 0;
+  virtual bool is_syncing(uint64_t ticket) const = 0;
 };
 
 // Keeps this host's log of changes the same as that of every peer that it has not lost: users' requests, and
@@ -56,6 +58,7 @@ class ChangeLog {
   void propose(HostSet cut_off, bool is_open);
   void carry_out(const std::vector<Proposal>& proposals);
   ChangeOutcome make(const ChangeRequest& request, uint64_t epoch);
+  void confirm_synced();
   void answer_confirmed();
   HostSet cut_off_at(Nanos now) const;
 
@@ -70,6 +73,8 @@ class ChangeLog {
   bool is_holding_ = false, is_abandoned_ = false;
   std::map<HostId, Nanos> lost_at_;
   HostSet new_losses_ = 0, proposed_cut_off_ = 0;
+  std::deque<uint64_t>
+      unconfirmed_;  // The target's ticket for each decision that this host has yet to confirm.
   std::deque<Waiting> asked_, proposed_, decided_;
 };
 

@@ -13,15 +13,18 @@ Consensus::Consensus(HostId self, size_t hosts, Broadcast broadcast)
 
 void Consensus::hear(HostId from, Round round) {
   Peer& peer = hosts_[index_of(from)];
-  if (round.number == Round::kDecided) peer.decisions = round.decision + 1;
-  if (round.decision >= decisions_) peer.unread.push_back(std::move(round));
+  if (round.number == Round::kConfirmed) {
+    peer.confirmed = round.decision + 1;
+  } else if (round.decision >= decisions_) {
+    peer.unread.push_back(std::move(round));
+  }
 }
 
 // What it has decided ahead of this host goes unread, and so confirms nothing.
 void Consensus::lose(HostId peer) {
   peers_ &= ~only(peer);
-  uint64_t& decisions = hosts_[index_of(peer)].decisions;
-  decisions = std::min(decisions, decisions_);
+  uint64_t& confirmed = hosts_[index_of(peer)].confirmed;
+  confirmed = std::min(confirmed, decisions_);
 }
 
 bool Consensus::is_awaited() const {
@@ -71,13 +74,15 @@ std::optional<std::vector<Proposal>> Consensus::advance() {
   return std::nullopt;
 }
 
-std::optional<HostSet> Consensus::deciders_of(uint64_t decision) const {
-  HostSet deciders = decision < decisions_ ? only(self_) : 0;
+void Consensus::confirm_next() { broadcast_({hosts_[index_of(self_)].confirmed++, Round::kConfirmed}); }
+
+std::optional<HostSet> Consensus::confirmers_of(uint64_t decision) const {
+  HostSet confirmers = 0;
   for (size_t host = 0; host < hosts_.size(); ++host) {
-    if (decision < hosts_[host].decisions) deciders |= only(static_cast<HostId>(host));
+    if (decision < hosts_[host].confirmed) confirmers |= only(static_cast<HostId>(host));
   }
-  if (((peers_ | only(self_)) & ~deciders) != 0) return std::nullopt;
-  return deciders;
+  if (((peers_ | only(self_)) & ~confirmers) != 0) return std::nullopt;
+  return confirmers;
 }
 
 }  // namespace skein

@@ -22,10 +22,10 @@ struct Proposal {
 
 // One host's message of one round.
 struct Round {
-  static constexpr uint32_t kDecided = UINT32_MAX;
+  static constexpr uint32_t kDecided = UINT32_MAX, kConfirmed = kDecided - 1;
 
   uint64_t decision = 0;
-  uint32_t number = 0;              // From 1, or kDecided.
+  uint32_t number = 0;              // From 1; then kDecided, and later kConfirmed.
   std::vector<Proposal> proposals;  // Those that it has not sent before.
 };
 
@@ -55,13 +55,15 @@ class Consensus {
   std::optional<std::vector<Proposal>> advance();
 
   uint64_t decisions() const { return decisions_; }
-  // The hosts that are known to have made that decision, once none that is left is still making it.
-  std::optional<HostSet> deciders_of(uint64_t decision) const;
+  // Tells the peers that this host has its next decision safe. It must have made that one.
+  void confirm_next();
+  // The hosts that are known to have confirmed that decision, once none that is left has yet to.
+  std::optional<HostSet> confirmers_of(uint64_t decision) const;
 
  private:
   struct Peer {
     std::deque<Round> unread;
-    uint64_t decisions = 0;
+    uint64_t confirmed = 0;  // Decisions.
   };
 
   bool has_round_from_all();

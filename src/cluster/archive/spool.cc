@@ -45,10 +45,10 @@ void Spool::append(std::string_view bytes) {
   changed_.notify_all();
 }
 
-void Spool::sync_soon() {
+uint64_t Spool::sync_soon() {
   const std::lock_guard lock(mutex_);
-  sync_wanted_ = true;
   changed_.notify_all();
+  return ++last_ticket_;
 }
 
 void Spool::seal(bool torn) {
@@ -69,9 +69,11 @@ void Spool::write_until_closed() {
   Deadline next_sync = after(kSyncInterval);
   for (bool last = false; !last;) {
     std::unique_lock lock(mutex_);
-    changed_.wait_until(lock, next_sync, [&] { return closed_ || sync_wanted_ || !waiting_.empty(); });
+    changed_.wait_until(lock, next_sync,
+                        [&] { return closed_ || synced_ < last_ticket_ || !waiting_.empty(); });
     const std::string bytes = std::exchange(waiting_, {});
-    const bool sync = std::exchange(sync_wanted_, false) || std::chrono::steady_clock::now() >= next_sync;
+    const uint64_t ticket = last_ticket_;
+    const bool sync = synced_ < ticket || std::chrono::steady_clock::now() >= next_sync;
     last = closed_;
     lock.unlock();
     changed_.notify_all();
@@ -79,6 +81,7 @@ void Spool::write_until_closed() {
     write(bytes);
     if (!sync) continue;
     writer_->sync();
+    synced_ = ticket;
     next_sync = after(kSyncInterval);
   }
 }

@@ -24,8 +24,10 @@ class Spool {
 
   // Waits only while a slow disk has left kMaxWaiting bytes unwritten.
   void append(std::string_view bytes);
-  // Asks for a sync without waiting for the next second, or for the sync.
-  void sync_soon();
+  // Asks for a sync without waiting for the next second, or for the sync. Returns a ticket.
+  uint64_t sync_soon();
+  // Whether that sync is still to come. It is not while the disk refuses, which it may do for ever.
+  bool is_syncing(uint64_t ticket) const { return synced_ < ticket && !is_refused_; }
 
   // Whether the disk refused the last write.
   bool is_refused() const { return is_refused_; }
@@ -46,11 +48,13 @@ class Spool {
   std::unique_ptr<ObjectWriter> writer_;
   std::exception_ptr error_;
   std::atomic<bool> is_refused_ = false;
+  std::atomic<uint64_t> synced_ = 0;  // The last ticket that has been served.
 
   std::mutex mutex_;
   std::condition_variable changed_;
   std::string waiting_;
-  bool sync_wanted_ = false, closed_ = false;
+  uint64_t last_ticket_ = 0;
+  bool closed_ = false;
   std::chrono::steady_clock::time_point give_up_at_;  // On a full disk, once it is closed.
   std::thread thread_;
 };

@@ -7,12 +7,12 @@
 
 namespace skein {
 
-LiveSky::LiveSky(const RunPlan& plan, const ShardLayout& layout, Engine& engine, PartWriter& writer)
+LiveSky::LiveSky(const RunPlan& plan, const ShardLayout& layout, Engine& engine, OwnPart& part)
     : plan_(plan),
       layout_(layout),
       network_(layout.network),
       engine_(engine),
-      writer_(writer),
+      part_(part),
       reader_(network_.scenario()),
       count_(static_cast<size_t>(std::ranges::count_if(network_.scenario().events, &Event::is_change))) {}
 
@@ -67,9 +67,9 @@ RunTime LiveSky::add(Change change, uint64_t epoch) {
   return network_.epoch_start(plan_event(network_, change.events.front()).first_epoch);
 }
 
-void LiveSky::release() {
+uint64_t LiveSky::release() {
   engine_.timeline().release(std::exchange(events_, {}));
-  if (!records_.empty()) writer_.append_all(std::exchange(records_, {}));
+  return records_.empty() ? 0 : part_.append_durably(std::exchange(records_, {}));
 }
 
 }  // namespace skein

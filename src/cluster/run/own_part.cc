@@ -32,9 +32,9 @@ void OwnPart::open(const RunHeader& header) {
   append_durably(header);
 }
 
-void OwnPart::append_durably(const Record& record) {
-  writer_.append(record);
-  spool_->sync_soon();
+uint64_t OwnPart::append_durably(std::span<const Record> records) {
+  writer_.append_all(records);
+  return spool_->sync_soon();
 }
 
 void OwnPart::save_app_files() {

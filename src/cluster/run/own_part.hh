@@ -22,8 +22,10 @@ class OwnPart {
 
   // Until now nothing was stored, so that a run that fails to start leaves no part.
   void open(const RunHeader& header);
-  // For what must outlive a power cut: it is synced at once, not within the second.
-  void append_durably(const Record& record);
+  // For what must outlive a power cut: it is synced at once, not within the second. Returns a ticket.
+  uint64_t append_durably(std::span<const Record> records);
+  void append_durably(const Record& record) { append_durably({&record, 1}); }
+  bool is_syncing(uint64_t ticket) const { return spool_->is_syncing(ticket); }
   // Saves the applications' files, or records why not. Call it once they have all ended.
   void save_app_files();
   // Ends the part, and returns whether it is saved.

@@ -71,6 +71,8 @@ void RunLife::wind_up() {
   }
   for (const News::Loss& loss : std::exchange(losses_, {})) lost_ |= only(loss.peer);
   if (!peers_have_reached(RunState::kClosed)) return;
+  agree_on_changes();  // Its part is synced, so it can confirm all that is left.
+  changes_.abandon();
   transport_.leave(kPeerPatience);
   state_ = RunState::kEnded;
 }

@@ -112,7 +112,7 @@ void LocalWork::build() {
       .app_cores = application_cores(affinity_.original(), plan_.emulator_cores),
       .apps_folder = part_.app_folder(),
       .request_change = [this](ChangeRequest request) { return peers_.request_change(std::move(request)); }});
-  sky_.emplace(plan_, *layout_, shard_->engine(), part_.writer());
+  sky_.emplace(plan_, *layout_, shard_->engine(), part_);
   affinity_.move_housekeeping(layout_->threads.other_cores);
 }
 

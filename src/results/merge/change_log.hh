@@ -7,8 +7,13 @@
 
 namespace skein {
 
+// Follows the logs, which are in the hosts' order, from their start. Where they part it goes with the most
+// hosts, and of equals with the earliest. So it finds every change that was answered: that was synced on
+// hosts which outnumber the rest. Returns a position in `logs`, which may not be empty.
+size_t most_agreed_log(std::span<const std::span<const AppliedChange>> logs);
+
 // The run's log of changes, as [[changes]] tables to add to its scenario. After a partition each side has its
-// own, and this is that of the hosts that are up.
+// own, and this is that of the hosts that are up, or if none is, the one that most hosts agreed on.
 std::string merge_changes(std::span<const Part> parts, const Summary& summary);
 
 // Whether two hosts had gone their own ways by that epoch: one has lost the other, and the sky had changed.

@@ -73,7 +73,7 @@ class ChangesWorld {
 
   void tick() {
     for (Host& host : hosts_) step(host);
-    if (simulation_.now() <= kChangesRun) simulation_.after(250ms, [this] { tick(); });
+    if (simulation_.now() <= kChangesRun + 3s) simulation_.after(250ms, [this] { tick(); });
   }
 
   // In order after all that `from` has sent to `to`.
@@ -102,8 +102,8 @@ class ChangesWorld {
 
   void strike(Host& from, Host& to, const Round& round) {
     --faults_left_;
-    simulation_.count(round.number == Round::kDecided ? "faults as a decision was announced"
-                                                      : fmt::format("faults in round {}", round.number));
+    simulation_.count(round.number >= Round::kConfirmed ? "faults as a decision was announced or confirmed"
+                                                        : fmt::format("faults in round {}", round.number));
     const uint32_t kind = simulation_.below(4);
     if (kind < 2) return kill(kind == 0 ? from : to);
     has_cut_ = true;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "results/merge/change_log.hh"
+
 namespace skein::sim {
 
 bool LogChecker::have_kept(const std::vector<Host>& hosts, size_t a, size_t b) {
@@ -9,9 +11,9 @@ bool LogChecker::have_kept(const std::vector<Host>& hosts, size_t a, size_t b) {
          !contains(hosts[b].lost, static_cast<HostId>(a));
 }
 
-bool LogChecker::holds(const Host& host, const Asked& asked) {
-  const auto entry = std::ranges::find(host.sky->log(), asked.what, &ToySky::Entry::what);
-  return entry != host.sky->log().end() && ToySky::start_of(entry->epoch) == asked.outcome->from;
+bool LogChecker::holds(std::span<const ToySky::Entry> log, const Asked& asked) {
+  const auto entry = std::ranges::find(log, asked.what, &ToySky::Entry::what);
+  return entry != log.end() && ToySky::start_of(entry->epoch) == asked.outcome->from;
 }
 
 std::pair<ChangeRequest, ChangeLog::Answer> LogChecker::make_request(HostId host) {
@@ -32,24 +34,35 @@ void LogChecker::take_answer(Asked& asked, const ChangeOutcome& outcome) {
   if (outcome.kind != ChangeOutcome::Kind::kMade) return;
   const std::vector<Host> hosts = hosts_();
   for (size_t peer = 0; peer < hosts.size(); ++peer) {
-    simulation_.require(!have_kept(hosts, index_of(asked.host), peer) || holds(hosts[peer], asked),
-                        "a change was said to hold before every peer had it");
+    simulation_.require(
+        !have_kept(hosts, index_of(asked.host), peer) || holds(hosts[peer].sky->synced(), asked),
+        "a change was said to hold before every peer had synced it");
   }
+  check_power_cut(hosts);
+}
+
+bool LogChecker::holds_all(std::span<const ToySky::Entry> log) const {
+  return std::ranges::all_of(asked_, [&](const Asked& asked) {
+    return !asked.outcome || asked.outcome->kind != ChangeOutcome::Kind::kMade || holds(log, asked);
+  });
 }
 
 // The result has one host's log, so only one side of a partition may say that its changes hold.
-void LogChecker::check_one_history(const std::vector<Host>& hosts) const {
-  const auto holds_all = [this](const Host& host) {
-    return std::ranges::all_of(asked_, [&](const Asked& asked) {
-      return !asked.outcome || asked.outcome->kind != ChangeOutcome::Kind::kMade || holds(host, asked);
-    });
-  };
-  simulation_.require(std::ranges::any_of(hosts, holds_all), "no log has every change that was said to hold");
+void LogChecker::check_power_cut(const std::vector<Host>& hosts) const {
+  std::vector<std::vector<AppliedChange>> logs;
+  for (const Host& host : hosts) {
+    std::vector<AppliedChange>& log = logs.emplace_back();
+    for (const ToySky::Entry& entry : host.sky->synced())
+      log.push_back({EpochId{static_cast<uint32_t>(entry.epoch)}, entry.what});
+  }
+  const std::vector<std::span<const AppliedChange>> views(logs.begin(), logs.end());
+  simulation_.require(holds_all(hosts[most_agreed_log(views)].sky->synced()),
+                      "a power cut would lose a change that was said to hold");
 }
 
 void LogChecker::check_end() const {
   const std::vector<Host> hosts = hosts_();
-  check_one_history(hosts);
+  check_power_cut(hosts);
   for (size_t a = 0; a < hosts.size(); ++a) {
     simulation_.require(!hosts[a].is_in_run || !hosts[a].sky->is_held(), "a hold never ended");
     for (size_t b = 0; b < a; ++b) {

@@ -31,8 +31,9 @@ class LogChecker {
   };
 
   static bool have_kept(const std::vector<Host>& hosts, size_t a, size_t b);
-  static bool holds(const Host& host, const Asked& asked);
-  void check_one_history(const std::vector<Host>& hosts) const;
+  static bool holds(std::span<const ToySky::Entry> log, const Asked& asked);
+  bool holds_all(std::span<const ToySky::Entry> log) const;
+  void check_power_cut(const std::vector<Host>& hosts) const;
   void take_answer(Asked& asked, const ChangeOutcome& outcome);
 
   Simulation& simulation_;

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <span>
+
 #include "base/errors.hh"
 #include "cluster/agreement/change_log.hh"
 #include "sim/core/simulation.hh"
@@ -24,6 +27,11 @@ class ToySky final : public ChangeTarget {
       : simulation_(simulation), clock_(std::move(clock)), end_(end) {}
 
   const std::vector<Entry>& log() const { return log_; }
+  // What a power cut would leave of it.
+  std::span<const Entry> synced() const {
+    return {log_.begin(),
+            log_.begin() + (std::ranges::upper_bound(synced_at_, simulation_.now()) - synced_at_.begin())};
+  }
   HostSet down() const { return down_; }
   // The first epoch that no packet has used.
   uint64_t settled() const {
@@ -45,7 +53,14 @@ class ToySky final : public ChangeTarget {
     down_ |= only(host);
     add(epoch, fmt::format("h{} is down", index_of(host)));
   }
-  void release() override { held_from_ = UINT64_MAX; }
+  uint64_t release() override {
+    using namespace std::chrono_literals;
+    held_from_ = UINT64_MAX;
+    const Nanos done = simulation_.now() + simulation_.between(0ms, simulation_.chance(0.1) ? 400ms : 5ms);
+    synced_at_.resize(log_.size(), synced_at_.empty() ? done : std::max(done, synced_at_.back()));
+    return log_.size();
+  }
+  bool is_syncing(uint64_t ticket) const override { return ticket > synced().size(); }
 
   static RunTime start_of(uint64_t epoch) { return RunTime{kEpoch * static_cast<int64_t>(epoch)}; }
 
@@ -61,6 +76,7 @@ class ToySky final : public ChangeTarget {
   RunTime end_;
   uint64_t held_from_ = UINT64_MAX;
   std::vector<Entry> log_;
+  std::vector<Nanos> synced_at_;  // For each entry that has been released.
   HostSet down_ = 0;
 };
 

@@ -53,7 +53,8 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   bool is_in_run(uint64_t /*epoch*/) const override { return true; }
   RunTime append(const ChangeRequest& /*request*/, uint64_t /*epoch*/) override { return {}; }
   void append_loss(HostId /*host*/, uint64_t /*epoch*/) override {}
-  void release() override {}
+  uint64_t release() override { return 0; }
+  bool is_syncing(uint64_t /*ticket*/) const override { return false; }
 
   void broadcast(const PeerMessage& /*message*/) override {}
   void cut(HostId /*peer*/, std::string_view why) override { cut_for_ = why; }

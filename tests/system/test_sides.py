@@ -1,0 +1,69 @@
+"""Which hosts are down, and whose log of changes the result has, after faults that split no clean sides."""
+
+import time
+
+import pytest
+from support.program import DEGRADED
+from support.trial import Trial
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.faults
+
+
+def take_an_event(trial):
+    return trial.ask("event", "--json", "node=s/0/0", "down=true", "for=1s").json()["at_ns"]
+
+
+def events_in(result):
+    return [change["known"] for change in result.scenario["changes"] if change["by"] == "skein event"]
+
+
+def test_two_broken_links_leave_two_hosts_up(machines):
+    trial = Trial(machines(4), 60).wait_for_traffic()
+    holds_from = take_an_event(trial)
+    trial.cut(["h0"], ["h1"])
+    trial.cut(["h2"], ["h3"])
+    assert trial.ask_status_at_deadline() == {"h1", "h3"}
+    trial.machines.network.heal()
+    trial.ask("stop")
+    result = trial.finish(DEGRADED)
+    trial.check(result)
+    assert result.lost_hosts == {"h1", "h3"}
+    assert events_in(result) == [f"{holds_from // 10**6} ms"]
+
+
+@pytest.mark.parametrize("cut_off", [[], ["h0"]], ids=["whole", "split"])
+def test_an_answered_event_outlasts_a_power_cut_on_every_host(machines, cut_off):
+    """A host that is cut off has the longest log: the loss of each of the others."""
+    cluster = machines(4)
+    trial = Trial(cluster, 60).wait_for_traffic()
+    if cut_off:
+        trial.cut(cut_off, ["h1", "h2", "h3"])
+        assert trial.ask_status_at_deadline() == set(cut_off)
+        time.sleep(1)
+    holds_from = take_an_event(trial)
+    cluster.cut_power(cluster.names)
+    trial.run.wait(None)
+    cluster.network.heal()
+    cluster.start()
+    assert events_in(trial.fetch()) == [f"{holds_from // 10**6} ms"]
+
+
+def test_a_lost_host_that_finishes_and_restarts_stays_down(machines):
+    """h0 would win the tie. An application keeps h1 in the run meanwhile."""
+    cluster = machines(2)
+    release = cluster.skein.folder / "release"
+    command = f"trap '' INT; until [ -e {release} ]; do sleep 0.1; done"
+    trial = Trial(cluster, 6, grace="60 s", apps=[{"on": "new-york", "command": command}])
+    assert trial.endpoint_of["h1"] == "new-york"
+    run = cluster.skein.wait_for_run_time(trial.run, 1, *cluster.options)["run"]
+    trial.cut(["h0"], ["h1"])
+    assert trial.ask_status_at_deadline() == {"h1"}
+    cluster.network.heal()
+    wait_until(lambda: any(cluster.disks["h0"].folder.glob(f"**/runs/{run}/part-0")), "h0 to finish")
+    trial.kill(["h0"])
+    assert trial.ask_status_at_deadline() == {"h0"}
+    cluster.start()
+    assert trial.ask_status_at_deadline() == {"h0"}
+    release.touch()
+    assert trial.finish(DEGRADED).lost_hosts == trial.fetch().lost_hosts == {"h0"}
