@@ -34,6 +34,7 @@ bool Consensus::is_awaited() const {
 
 void Consensus::propose(Proposal proposal) {
   proposal.host = self_;
+  proposal.kept = peers_;
   proposers_ = only(self_);
   proposals_ = {std::move(proposal)};
   broadcast_({decisions_, round_ = 1, proposals_});
@@ -44,6 +45,24 @@ bool Consensus::has_round_from_all() {
                               [this](HostId peer) { return hosts_[index_of(peer)].unread.empty(); });
 }
 
+void Consensus::take(Proposal proposal, std::vector<Proposal>& news) {
+  if (index_of(proposal.host) >= hosts_.size()) return;
+  if (contains(proposers_, proposal.host)) {
+    HostSet& kept = std::ranges::find(proposals_, proposal.host, &Proposal::host)->kept;
+    if ((kept & ~proposal.kept) == 0) return;
+    kept &= proposal.kept;
+  } else {
+    proposers_ |= only(proposal.host);
+    proposals_.push_back(proposal);
+  }
+  news.push_back(std::move(proposal));
+}
+
+bool Consensus::has_all_in_reach() const {
+  return std::ranges::all_of(proposals_,
+                             [this](const Proposal& each) { return (each.kept & ~proposers_) == 0; });
+}
+
 // The message that says a host has decided also stands for its next round. Only a host that stops early has
 // a next round, and then that message completes its peers' sets too.
 std::optional<std::vector<Proposal>> Consensus::advance() {
@@ -51,15 +70,11 @@ std::optional<std::vector<Proposal>> Consensus::advance() {
     std::vector<Proposal> news;
     for (const HostId peer : hosts_in(peers_)) {
       std::deque<Round>& unread = hosts_[index_of(peer)].unread;
-      for (Proposal& proposal : unread.front().proposals) {
-        if (index_of(proposal.host) >= hosts_.size() || contains(proposers_, proposal.host)) continue;
-        proposers_ |= only(proposal.host);
-        news.push_back(std::move(proposal));
-      }
+      for (Proposal& proposal : unread.front().proposals) take(std::move(proposal), news);
       unread.pop_front();
     }
-    proposals_.insert(proposals_.end(), news.begin(), news.end());
-    if (++round_ < hosts_.size() && proposals_.size() < hosts_.size()) {
+    take({.host = self_, .kept = peers_}, news);
+    if (++round_ < hosts_.size() && !has_all_in_reach()) {
       broadcast_({decisions_, round_, std::move(news)});
       continue;
     }

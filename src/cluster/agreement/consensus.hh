@@ -18,6 +18,8 @@ struct Proposal {
   uint64_t epoch = kTooLate;  // The first that it can still change. It settles no more until the decision.
   HostSet cut_off = 0;        // Peers that it lost long enough ago for the others to know, had they died.
   std::vector<ChangeRequest> requests;
+  HostSet kept =
+      0;  // Peers that it has not lost. A second proposal only narrows this, so it may differ between hosts.
 };
 
 // One host's message of one round.
@@ -35,7 +37,11 @@ struct Round {
 //
 // In each round a host passes on the proposals that are new to it, and waits for that round's message from
 // every peer that it has not lost. A proposal that first reaches a host in round r has passed r others. So
-// after n - 1 rounds, one that is new has passed every host. A host that has all n stops early.
+// after n - 1 rounds, one that is new has passed every host.
+//
+// A host stops early once it has a proposal from every host that some proposer has kept. The word that a
+// proposer has lost a peer travels behind all that it had from that peer, so no other proposal can reach any
+// of them. A dead host therefore costs one more round while it is being noticed, and then none.
 class Consensus {
  public:
   using Broadcast = std::function<void(const Round&)>;
@@ -67,6 +73,8 @@ class Consensus {
   };
 
   bool has_round_from_all();
+  void take(Proposal proposal, std::vector<Proposal>& news);
+  bool has_all_in_reach() const;
 
   const HostId self_;
   const Broadcast broadcast_;
