@@ -44,7 +44,11 @@ Revision Archive::compose(const RunView& view, Revision revision) {
 }
 
 Revision Archive::compose_first(const RunView& view) {
-  return compose(view, {.number = 1, .parts = parts_for_new_revision(view.objects(), {}).value()});
+  Revision revision =
+      compose(view, {.number = 1, .parts = parts_for_new_revision(view.objects(), {}).value()});
+  revision.absent = absent_hosts(revision, view.attendees);
+  if (revision.absent == 0) return revision;
+  return compose(view, std::move(revision));
 }
 
 // Holds the store's lock, which is all that orders the writes of processes that share a store.
@@ -111,9 +115,11 @@ void Archive::conclude_with_every_host(RunView& view) {
 void Archive::add_late_revision(const RunView& view, std::vector<Revision>& revisions) {
   std::optional<std::vector<PartPrefix>> parts = parts_for_new_revision(view.objects(), revisions);
   if (!parts) return;
+  const Revision& saved = *find_saved(revisions, true);
   const Revision revision = compose(view, {.number = revisions.back().number + 1,
                                            .parts = std::move(*parts),
-                                           .saved_id = find_saved(revisions, true)->id});
+                                           .saved_id = saved.id,
+                                           .absent = saved.absent});
   const ObjectKey key{view.run, revision_name(revision)};
   store_.put(key, encode_revision(revision));
   revisions.push_back(revision);

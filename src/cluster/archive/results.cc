@@ -55,7 +55,10 @@ ScenarioBundle read_bundle(Results& results, const std::string& run) {
 
 ResultSources gather(Results& results, const std::string& run, const Revision& revision,
                      const TemporaryFolder& folder) {
-  ResultSources sources{.run = run, .scenario = read_bundle(results, run), .copies = revision.copies};
+  ResultSources sources{.run = run,
+                        .scenario = read_bundle(results, run),
+                        .copies = revision.copies,
+                        .absent = revision.absent};
   for (const PartPrefix& part : revision.parts) {
     const bool is_proof = part.name == kProofObject;
     const std::filesystem::path path =

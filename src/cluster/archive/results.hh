@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/host_set.hh"
 #include "cluster/archive/folders.hh"
 #include "cluster/store/object.hh"
 #include "results/merge/merge.hh"
@@ -27,6 +28,7 @@ struct Revision {
   std::string summary;  // The text of summary.json.
   // The id of the run's saved result, which is this one's own if it came first. Release 0.1.0 left it empty.
   std::string saved_id;
+  HostSet absent = 0;  // Hosts that had died since the run, if that decides which side is up.
 };
 
 // What is known of a run's result.

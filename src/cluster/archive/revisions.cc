@@ -48,13 +48,14 @@ bool is_revision_name(std::string_view name) { return name.starts_with(kRevision
 std::string revision_name(const Revision& revision) { return std::string(kRevisionPrefix) + revision.id; }
 
 std::string encode_revision(const Revision& revision) {
-  return nlohmann::json{{"format", kResultFormat},
-                        {"number", revision.number},
-                        {"saved", revision.saved_id == revision.id ? "" : revision.saved_id},
-                        {"parts", revision.parts},
-                        {"copies", revision.copies},
-                        {"summary", revision.summary}}
-      .dump(1);
+  nlohmann::json json{{"format", kResultFormat},
+                      {"number", revision.number},
+                      {"saved", revision.saved_id == revision.id ? "" : revision.saved_id},
+                      {"parts", revision.parts},
+                      {"copies", revision.copies},
+                      {"summary", revision.summary}};
+  if (revision.absent != 0) json["absent"] = revision.absent;
+  return json.dump(1);
 }
 
 Revision decode_revision(std::string_view text) {
@@ -66,7 +67,8 @@ Revision decode_revision(std::string_view text) {
           .parts = json.at("parts"),
           .copies = json.at("copies"),
           .summary = json.at("summary"),
-          .saved_id = json.contains("saved") && saved_id.empty() ? id : saved_id};
+          .saved_id = json.contains("saved") && saved_id.empty() ? id : saved_id,
+          .absent = json.value("absent", HostSet{0})};
 }
 
 // Two hosts may make a later revision of the same number. The better-kept one comes first.

@@ -42,7 +42,9 @@ inline auto fields(AskDraft& m) { return std::tie(m.run, m.least_hosts); }
 inline auto fields(AskCommit& m) { return std::tie(m.run, m.draft); }
 inline auto fields(AskLast& m) { return std::tie(m.running); }
 inline auto fields(PartPrefix& m) { return std::tie(m.name, m.bytes); }
-inline auto fields(Revision& m) { return std::tie(m.id, m.number, m.parts, m.copies, m.summary, m.saved_id); }
+inline auto fields(Revision& m) {
+  return std::tie(m.id, m.number, m.parts, m.copies, m.summary, m.saved_id, m.absent);
+}
 inline auto fields(StoredRun& m) { return std::tie(m.run, m.revisions, m.saved, m.copies, m.standing); }
 inline auto fields(Listing& m) { return std::tie(m.runs, m.notes); }
 inline auto fields(AskObject& m) { return std::tie(m.key.run, m.key.name); }
