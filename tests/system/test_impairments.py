@@ -172,6 +172,15 @@ def test_a_traces_delay_is_the_whole_paths_each_way_and_in_a_replay(skein):
     assert "the model's, packet for packet" in skein("replay", result.folder, expect=FINISHED).stdout
 
 
+@pytest.mark.parametrize(("delay_ms", "warnings"), [(1, 1), (80, 0)])
+def test_the_result_warns_of_a_route_that_is_slower_than_its_trace(skein, delay_ms, warnings):
+    (skein.folder / "link.csv").write_text(f"time_s,delay_ms\n0,{delay_ms}\n")
+    apps = [{"on": "london", "command": "ping -q -i 0.02 server"}]
+    result = skein.run(with_server("1 s", apps, trace="link.csv"))
+    assert delivered(result, "london")
+    assert sum("slower than a trace's delay" in line for line in result.summary["warnings"]) == warnings
+
+
 def test_a_moving_endpoint_has_the_path_of_the_place_that_it_is_at(skein):
     def delays_ms(**place):
         ends = [{"name": "plane", **place}, {"name": "server", "gateway": "gw"}]

@@ -5,6 +5,7 @@
 namespace skein {
 
 Ending ending_of(const RealPacket& packet, Fate fate, Detail detail) {
+  const bool is_traced = fate == Fate::kDelivered && packet.traced_arrival > RunTime{};
   return {.entry = packet.entry,
           .fate = fate,
           .detail = detail,
@@ -15,7 +16,8 @@ Ending ending_of(const RealPacket& packet, Fate fate, Detail detail) {
           .wait = packet.time - packet.entry.sent - packet.propagation,
           .jitter = packet.jitter,
           .slip = packet.slip,
-          .bucket_to = packet.bucket_to};
+          .bucket_to = packet.bucket_to,
+          .over_trace = is_traced ? packet.time - packet.traced_arrival : Nanos{0}};
 }
 
 RealPool::RealPool(uint32_t capacity)

@@ -1,5 +1,7 @@
 #include "results/verdict/packet_notes.hh"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "results/verdict/names.hh"
@@ -10,6 +12,10 @@ void PacketNoteTally::add(const Ending& packet) {
   const Entry& entry = packet.entry;
   if (packet.detail == Detail::kTtl) ++expired_;
   if (packet.joined > 0) ++joined_;
+  if (packet.over_trace > kLateAfter) {
+    ++over_trace_;
+    worst_over_trace_ = std::max(worst_over_trace_, {packet.over_trace, entry.from, entry.to});
+  }
   if (entry.to == kNoNode && packet.detail == Detail::kNoRoute)
     ++unaddressed_[{entry.from, entry.protocol, entry.dst_port}];
 }
@@ -17,6 +23,8 @@ void PacketNoteTally::add(const Ending& packet) {
 void PacketNoteTally::add(const PacketNoteTally& more) {
   expired_ += more.expired_;
   joined_ += more.joined_;
+  over_trace_ += more.over_trace_;
+  worst_over_trace_ = std::max(worst_over_trace_, more.worst_over_trace_);
   for (const auto& [group, packets] : more.unaddressed_) unaddressed_[group] += packets;
 }
 
@@ -33,6 +41,16 @@ PacketNotes PacketNoteTally::summarise(const RunHeader& header) const {
                    [](const auto& a, const auto& b) { return a.packets > b.packets; });
   most.resize(std::min(most.size(), kGroupsNamed));
   return notes;
+}
+
+std::optional<std::string> PacketNoteTally::trace_warning(const RunHeader& header) const {
+  if (over_trace_ == 0) return std::nullopt;
+  const auto [by, from, to] = worst_over_trace_;
+  return fmt::format(
+      "routes were over 1 ms slower than a trace's delay for {} of the real packets, by up to {:.1f} ms from "
+      "{} "
+      "to {}; put the two nearer, or ease the queues between them",
+      over_trace_, 1e3 * to_seconds(by), node_name(header, from), node_name(header, to));
 }
 
 }  // namespace skein

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -29,8 +30,19 @@ class PacketNoteTally {
   void add(const Ending& packet);
   void add(const PacketNoteTally& more);
   PacketNotes summarise(const RunHeader& header) const;
+  // If routes were slower than the delays of traces.
+  std::optional<std::string> trace_warning(const RunHeader& header) const;
 
  private:
+  struct Overrun {
+    Nanos by{0};
+    NodeId from = kNoNode, to = kNoNode;
+
+    auto operator<=>(const Overrun&) const = default;
+  };
+
+  uint64_t over_trace_ = 0;
+  Overrun worst_over_trace_;
   uint64_t expired_ = 0, joined_ = 0;
   std::map<std::tuple<NodeId, uint8_t, uint16_t>, uint64_t> unaddressed_;  // By sender, protocol and port.
 };

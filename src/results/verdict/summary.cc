@@ -160,6 +160,8 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
     mark_unended(summary, hosts);
     summary.error_p99 = evidence->packets.error_p99;
     summary.packet_notes = evidence->packets.notes.summarise(header);
+    if (const auto warning = evidence->packets.notes.trace_warning(header))
+      summary.warnings.push_back(*warning);
   }
   for (size_t index = 0; index < summary.hosts.size(); ++index) {
     const auto host = static_cast<HostId>(index);

@@ -16,17 +16,20 @@ using testing::SizeIs;
 class OneWay {
  public:
   explicit OneWay(std::string_view settings, EndpointId endpoint = EndpointId{0},
-                  Direction direction = Direction::kUp)
-      : network(parse(kStarlink, fmt::format(R"(
+                  Direction direction = Direction::kUp, const std::string& trace = "")
+      : network(
+            load_bundle({{"trace.csv", trace},
+                         {"scenario.toml",
+                          fmt::format(R"({}
           gateways = [{{ name = "g", lat = 50, lon = 9 }}]
-          endpoints = [{{ name = "a", lat = 50, lon = 0 }}, {{ name = "server", gateway = "g", ground_delay = "5 ms" }}]
+          endpoints = [{{ name = "a", lat = 50, lon = 0{} }}, {{ name = "server", gateway = "g", ground_delay = "5 ms" }}]
           time.dilation = 30
           record.hops = true
           terminal.up_rate = "8 Mbit/s"
           terminal.down_rate = "8 Mbit/s"
           terminal.queue = "200 ms"
           {})",
-                                             settings))),
+                                      kStarlink, trace.empty() ? "" : ", trace = 'trace.csv'", settings)}})),
         endpoint_(endpoint),
         direction_(direction) {}
 
@@ -338,6 +341,96 @@ TEST(Access, PacketsThatAreSentAtOneInstantAreLostOneByOne) {
   OneWay up{R"(terminal.loss = "50 %")"};
   up.send(RunTime{1ms}, 200);
   EXPECT_NEAR(up.dropped(Detail::kLoss), 100, 30);
+}
+
+OneWay traced(std::string_view settings, const std::string& trace, Direction direction = Direction::kUp) {
+  return OneWay{settings, EndpointId{0}, direction, trace};
+}
+
+// The mean is 8 Mbit/s only if the last row counts, though it changes nothing.
+TEST(Access, AQueueInTimeHasItsSizeAtTheMeanOfTheWholeTrace) {
+  OneWay up = traced("", "time_s,up_mbps\n0,404\n1,4\n100,4\n");
+  up.send(RunTime{2s}, 300);
+  EXPECT_THAT(up.arrived, SizeIs(201));
+}
+
+// At the dip's rate, or at the mean, a minute carries far less than the queue holds.
+TEST(Access, AQueueInBytesOrPacketsKeepsItsSizeAtAnyRate) {
+  for (const char* discipline : {"tail_drop", "head_drop"}) {
+    for (const char* queue : {"500 kB", "500 packets"}) {
+      const auto settings =
+          fmt::format("terminal.discipline = '{}'\nterminal.up_queue = '{}'\n", discipline, queue);
+      const auto count_sent = [](OneWay&& up) {
+        up.send(RunTime{150ms}, 600);
+        up.access.advance(RunTime{2s});
+        return up.arrived.size();
+      };
+      SCOPED_TRACE(settings);
+      EXPECT_EQ(count_sent(traced(settings, "time_ms,up_mbps\n0,8\n100,0.01\n300,8\n")), 501);
+      EXPECT_EQ(count_sent(traced(settings, "time_ms,up_mbps\n0,0\n300,8\n")), 501);
+    }
+  }
+}
+
+TEST_P(Disciplines, AShrunkenQueueLosesOnlyAPacketForEachThatComes) {
+  for (const char* change : {"rate = '400 kbit/s'", "queue = '3 kB'", "queue = '3 packets'"}) {
+    OneWay up{with(fmt::format("events = [{{ at = '100 ms', node = 'a', {} }}]", change))};
+    up.send(RunTime{99ms}, 90);
+    up.send(RunTime{101ms}, 2);
+    EXPECT_THAT(up.records.endings, SizeIs(2)) << change;
+  }
+}
+
+// A packet takes a second from the fade on. Each is a flow of its own, which CoDel leaves alone.
+TEST_P(Disciplines, NoPacketWaitsOverAMinuteForItsTurn) {
+  OneWay up = traced(with("terminal.up_queue = '500 packets'"), "time_ms,up_kbps\n0,8000\n100,8\n");
+  for (uint32_t sender = 0; sender < 200; ++sender) up.send(RunTime{99ms}, 1, NodeId{sender});
+  up.access.advance(RunTime{62s});
+  EXPECT_EQ(up.held(), 0);
+  EXPECT_THAT(up.arrived, SizeIs(61));
+}
+
+TEST_P(Disciplines, ABacklogFollowsTheRatesToCome) {
+  OneWay up = traced(with("terminal.up_queue = '500 packets'"), "time_ms,up_mbps\n0,2\n140,0\n200,8\n");
+  up.send(RunTime{96ms}, 31);
+  EXPECT_EQ(up.access.backlog(up.cursor.at(RunTime{100ms})), 120ms);
+}
+
+TEST(Access, ATracesDelayCoversTheRoutesQueuesButNotTheEndpointsOwn) {
+  OneWay down = traced("", "time_s,delay_ms\n0,50\n", Direction::kDown);
+  down.send(RunTime{10ms}, 2, NodeId{0}, 1000, 20ms);
+  EXPECT_EQ(down.arrived.at(0)->time, RunTime{61ms});
+  EXPECT_EQ(down.arrived.at(1)->time, RunTime{62ms});
+}
+
+TEST(Access, ATracedPacketWaitsOnlyForEarlierOnesOfItsOwnSender) {
+  OneWay down = traced("", "time_ms,delay_ms\n0,90\n20,30\n", Direction::kDown);
+  down.send(RunTime{10ms}, 1, NodeId{1});
+  down.send(RunTime{25ms}, 1, NodeId{2});
+  down.send(RunTime{30ms}, 1, NodeId{1});
+  EXPECT_EQ(down.arrived.at(1)->time, RunTime{56ms});
+  EXPECT_EQ(down.arrived.at(2)->time, RunTime{101ms + 1ns});
+}
+
+// The fade books 100 packets up to 10.1 s. At 300 ms, 98 are left.
+TEST(Access, ALiveFadeEndsWhenItsEndIsKnown) {
+  for (const char* discipline : {"tail_drop", "head_drop"}) {
+    for (const char* queue : {"150 kB", "150 packets"}) {
+      OneWay up{fmt::format(R"(terminal.discipline = "{}"
+        terminal.up_queue = "{}"
+        changes = [{{ known = "100 ms", node = "a", rate = "80 kbit/s" }},
+                   {{ known = "300 ms", node = "a", rate = "8 Mbit/s" }}])",
+                            discipline, queue)};
+      up.send(RunTime{100ms}, 100);
+      up.send(RunTime{310ms}, 1, NodeId{1});
+      up.access.advance(RunTime{11s});
+      ASSERT_THAT(up.arrived, SizeIs(101));
+      const std::vector<RealPacket> packets = up.packets();
+      const RealPacket& next =
+          *std::ranges::find(packets, NodeId{1}, [](const auto& one) { return one.entry.from; });
+      EXPECT_NEAR(to_ns(next.time - next.propagation), 399e6, 1) << discipline << ", " << queue;
+    }
+  }
 }
 
 TEST(Access, ADownEndpointHasNoLink) {
