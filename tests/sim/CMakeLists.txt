@@ -20,3 +20,7 @@ add_test(NAME Simulator.ASeedReplaysExactly COMMAND simulator --seeds 20 --twice
 foreach(seed 2126 20393)
   add_test(NAME Simulator.ARefusalIsCertain${seed} COMMAND simulator --world runs --from ${seed} --seeds 1)
 endforeach()
+# The links of one cut are given up some milliseconds apart.
+foreach(seed 1543 8855)
+  add_test(NAME Simulator.OneCutTakesOneSideDown${seed} COMMAND simulator --world runs --from ${seed} --seeds 1)
+endforeach()

@@ -1,5 +1,6 @@
 #include "cluster/agreement/change_log.hh"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/errors.hh"
@@ -12,6 +13,9 @@ using Kind = ChangeOutcome::Kind;
 
 // Had a lost peer died, or been cut off from all, every other host would have lost it too by now.
 constexpr Nanos kOnlyTheLinkAfter = std::chrono::milliseconds{2500};
+// The links that one fault breaks are given up some way apart. Judged by the first alone, the wrong end may
+// lose its satellites for good.
+constexpr Nanos kRestOfTheFault = std::chrono::milliseconds{250};
 // Keeps a round's message small.
 constexpr size_t kMostRequestsAtOnce = 256;
 constexpr const char* kEnding = "the run is ending";
@@ -30,7 +34,12 @@ HostSet still_up(HostSet up, const std::vector<Proposal>& proposals) {
     proposers |= only(proposal.host);
     cut_off[index_of(proposal.host)] = proposal.cut_off;
   }
-  return find_sides(up & proposers, cut_off).largest_partition.to_ullong();
+  up &= proposers;
+  const auto is_overdue = [up](const Proposal& each) {
+    return contains(up, each.host) && (each.overdue & up) != 0;
+  };
+  if (std::ranges::none_of(proposals, is_overdue)) return up;
+  return find_sides(up, cut_off).largest_partition.to_ullong();
 }
 
 }  // namespace
@@ -71,13 +80,13 @@ void ChangeLog::step(Nanos now, bool is_open) {
       waiting.answer({Kind::kRefused, {}, is_ending ? kEnding : kOutnumbered});
   }
   if (is_abandoned_) return;
-  const HostSet cut_off = cut_off_at(now);
+  const HostSet overdue = cut_off_at(now - kRestOfTheFault);
   for (;;) {
     if (!consensus_.is_deciding()) {
       const bool must_reroute =
-          routes_round_losses_ && is_open && ((new_losses_ | (cut_off & ~proposed_cut_off_)) & up_) != 0;
+          routes_round_losses_ && is_open && ((new_losses_ | (overdue & ~proposed_overdue_)) & up_) != 0;
       if (!must_reroute && asked_.empty() && !consensus_.is_awaited()) break;
-      propose(cut_off, is_open);
+      propose(now, is_open);
     }
     const std::optional<std::vector<Proposal>> decision = consensus_.advance();
     if (!decision) break;
@@ -87,11 +96,13 @@ void ChangeLog::step(Nanos now, bool is_open) {
   answer_confirmed();
 }
 
-void ChangeLog::propose(HostSet cut_off, bool is_open) {
+void ChangeLog::propose(Nanos now, bool is_open) {
   new_losses_ = 0;
-  proposed_cut_off_ = cut_off;
+  proposed_overdue_ = cut_off_at(now - kRestOfTheFault);
   is_holding_ = is_open;
-  Proposal proposal{.epoch = is_open ? target_.hold(last_epoch_) : Proposal::kTooLate, .cut_off = cut_off};
+  Proposal proposal{.epoch = is_open ? target_.hold(last_epoch_) : Proposal::kTooLate,
+                    .cut_off = cut_off_at(now),
+                    .overdue = proposed_overdue_};
   for (; !asked_.empty() && proposed_.size() < kMostRequestsAtOnce; asked_.pop_front()) {
     proposal.requests.push_back(asked_.front().request);
     proposed_.push_back(std::move(asked_.front()));

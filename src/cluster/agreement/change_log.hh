@@ -55,7 +55,7 @@ class ChangeLog {
     HostSet must_confirm = 0;  // Hosts that might make a change that this one did not.
   };
 
-  void propose(HostSet cut_off, bool is_open);
+  void propose(Nanos now, bool is_open);
   void carry_out(const std::vector<Proposal>& proposals);
   ChangeOutcome make(const ChangeRequest& request, uint64_t epoch);
   void confirm_synced();
@@ -72,7 +72,7 @@ class ChangeLog {
   uint64_t last_epoch_ = 0;
   bool is_holding_ = false, is_abandoned_ = false;
   std::map<HostId, Nanos> lost_at_;
-  HostSet new_losses_ = 0, proposed_cut_off_ = 0;
+  HostSet new_losses_ = 0, proposed_overdue_ = 0;
   std::deque<uint64_t>
       unconfirmed_;  // The target's ticket for each decision that this host has yet to confirm.
   std::deque<Waiting> asked_, proposed_, decided_;

@@ -10,7 +10,9 @@ inline auto fields(PartBytes& m) { return std::tie(m.bytes); }
 inline auto fields(PartSaved& /*m*/) { return std::tie(); }
 inline auto fields(HostPower& m) { return std::tie(m.workers, m.worker_speed); }
 inline auto fields(ChangeRequest& m) { return std::tie(m.by, m.keys); }
-inline auto fields(Proposal& m) { return std::tie(m.host, m.epoch, m.cut_off, m.requests, m.kept); }
+inline auto fields(Proposal& m) {
+  return std::tie(m.host, m.epoch, m.cut_off, m.overdue, m.requests, m.kept);
+}
 inline auto fields(Round& m) { return std::tie(m.decision, m.number, m.proposals); }
 
 std::string encode_peer_message(const PeerMessage& message) { return encode_tagged(message); }

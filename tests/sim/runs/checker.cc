@@ -127,19 +127,36 @@ void LossChecker::check_result() {
     }
   }
   if (long_faults_ == 0 && !short_faults_.empty()) simulation_.count("runs with only faults under 2 s");
+  check_sides(down);
   check_statuses(down);
 }
 
-// No status can foresee the next fault, or how one of just over 2 s will turn out. And faults that add up
-// can lose a host, or hold back the news of that, for longer than any of them would alone.
-void LossChecker::check_statuses(HostSet down) {
+void LossChecker::check_sides(HostSet down) {
+  bool has_finisher = false, has_host_up = false;
+  for (const auto& host : hosts_) {
+    has_finisher |= host->is_alive() && host->life().state() == RunState::kEnded;
+    if (contains(down, host->self())) continue;
+    has_host_up = true;
+    simulation_.require(!had_one_clear_fault() || (host->work().sky().down() & ~down) == 0,
+                        "routes avoid a host that the result has up");
+  }
+  simulation_.require(has_host_up || !has_finisher,
+                      "a host saw the run through, and the result has all down");
+}
+
+// Faults that add up can lose a host, or hold back the news of that, for longer than any would alone.
+bool LossChecker::had_one_clear_fault() const {
   // TCP's back-off can make a short fault last twice as long.
   const auto overlaps = [this](const std::pair<Nanos, Nanos>& fault) {
     return fault.first < last_long_fault_ + kShownWithin &&
            fault.first + 2 * fault.second + 300ms > last_long_fault_;
   };
-  const bool one_clear_fault =
-      long_faults_ == 1 && certain_faults_ == 1 && std::ranges::none_of(short_faults_, overlaps);
+  return long_faults_ == 1 && certain_faults_ == 1 && std::ranges::none_of(short_faults_, overlaps);
+}
+
+// No status can foresee the next fault, or how one of just over 2 s will turn out.
+void LossChecker::check_statuses(HostSet down) {
+  const bool one_clear_fault = had_one_clear_fault();
   bool compared = false;
   for (const Shown& shown : shown_) {
     const bool is_settled = shown.time >= last_long_fault_ + kShownWithin &&

@@ -37,6 +37,8 @@ class LossChecker {
   };
 
   static bool answers_as_running(Member& host);
+  bool had_one_clear_fault() const;
+  void check_sides(HostSet down);
   void check_statuses(HostSet down);
 
   Simulation& simulation_;
