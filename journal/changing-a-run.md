@@ -57,3 +57,21 @@ A host that has all n proposals stops after one round. Waiting for a silent host
 | Five hosts: a kill, a silent loss, two kills in a row, a partition of 2 from 3 | Every surviving pair delivers over 99% from 5 s after the fault, and a rerun has the survivors' digests |
 
 **Not measured.** The cost to a run with no changes, which is one more comparison a window and the heap for packets that wait over 50 ms. The machine was too busy to tell.
+
+## An answer outlasts a power cut
+
+Changes were synced with the rest of a part, within a second, so a power cut on every host lost events that had been answered.
+
+| option | |
+|---|---|
+| Sync before announcing the decision | That message is also the next round, so the others' holds would wait for a disk. Not built |
+| Sync only on the host that answers | Its log could not be told from that of a host which was cut off. Not built |
+| **Confirm in a message of its own, once synced** | Only the answer waits. It is then on the disks of hosts that outnumber the rest |
+
+With no host up, the result took the longest log, and a host that is cut off has the longest: the loss of each of the others. It now follows the logs from their start, and where they part goes with the most hosts.
+
+## Rounds after a loss
+
+Once a host was lost, no decision had all n proposals, so each took n - 1 rounds. Counting only the last decision's proposers would mend that, but leaves the decision on the loss itself at n - 1, while packets wait.
+Instead a proposal names the peers that its host has kept, and is narrowed in later rounds. A host stops when it has a proposal from all that are named.
+With 5, 16 or 64 hosts that is one round after a known loss, and two while it is being noticed or round broken links. 30,000 seeds of `changes` and of `runs` pass.

@@ -34,7 +34,30 @@ won a tie for it. So a word that knows nothing of the fault decides nothing.
 
 **Two seeds of 100,000.** In 10872 three hosts that had not started made a majority, and then gave up. Such hosts now take no side. In 20274 one of two hosts lost the other, finished and died.
 The survivor cannot tell that from a plain death, so no `status` could match a result made from both parts. But the dead host's end had reached no live one, so a real result would not have had it. The world
-now leaves such an end out. If that host restarts before the result is saved, the two can still differ.
+then left such an end out, which hid a real difference: see [below](#a-host-that-finished-and-died).
 
 **Limits.** No status can foresee the next fault. A client cannot tell a paused host on the other side from a dead one. And news of a
 loss can wait behind TCP's back-off after another outage.
+
+## Broken links that split nothing
+
+The only groups tried were each host with the peers that it had kept. With h0-h1 and h2-h3 broken, none of those holds together, so all four hosts were down, and the result took the longest log:
+that of a fifth host, cut off earlier, which lacked an answered event. The simulator had such seeds, but never asked that some host be up.
+
+The group is now found exactly, as a maximum independent set of the broken links. A greedy choice was not built, since the manual promises the largest. The search splits into components, branches on the host with the most
+broken links, and remembers its answers. Five random graphs of 64 hosts, with 2 to 75% of the links broken, take 10 ms together.
+
+A new check then failed 2 of 12,000 seeds: routes avoided a host that the result had up. One cut broke three links of h1, and the first to be 2.5 s old was judged alone, which took down its other end. Links now count only
+once one is 2.75 s old, and then all that are 2.5 s old do. Separate faults can still take a host's satellites down and later leave it in the largest group, since satellites never come back.
+
+## A host that finished and died
+
+h0 and h1 lose each other, h0 finishes and dies, and `status` has h0 down. If h0's part turned up in time, by a restart or by a copy made before it died, h0 won the tie in the result.
+
+| option | |
+|---|---|
+| A restarted host gives its last word from its part | `status` is still wrong until the restart. Not built |
+| A restarted host marks its part | Misses the copy made before it died. Not built |
+| **The revision lists the hosts that had died since the run** | The store knows who has been in a run since it started. The list is kept only where it can change the sides, so other revisions keep their bytes |
+
+The price is that the result then has the survivor's log. That is the manual's side that came to be the largest through later losses.
