@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/errors.hh"
+#include "model/link/antenna.hh"
 #include "model/scenario/limits.hh"
 
 namespace skein {
@@ -80,6 +81,10 @@ void Buckets::take_over(const Slot& slot) {
     const Link& link = slot.links[number];
     LinkState& state = links_[number];
     state.queue = link.previous == kNoSuchLink ? LinkQueue{} : before[link.previous].queue;
+    // An antenna's new link starts with no tokens. Otherwise each turn would allow a burst.
+    if (link.previous == kNoSuchLink && slot.number > 0 &&
+        !network_.is_satellite(std::max(link.from, link.to)))
+      state.queue.busy_until = slot.start;
     state.step = Course::step(link.from, link.to);
     state.exit = !network_.is_satellite(link.to) ? Exit::kGateway
                  : runs(slot, link.to)           ? Exit::kHome
@@ -129,6 +134,7 @@ void Buckets::retime(const Calendar& before, AccessLinks& downlinks) {
   for (uint32_t terminal = network_.endpoints(); terminal < network_.terminals(); ++terminal) {
     const NodeId satellite = slot.satellite_of[terminal];
     if (satellite == kNoNode || !runs(slot, satellite)) continue;
+    if (slot.linked_since[terminal] == index_of(epoch_->id)) continue;  // Its queue is being handed off.
     follow(satellite, downlinks.queue_of(terminal));
     downlinks.retime(cursor_, terminal, now, before);
   }
@@ -182,15 +188,20 @@ std::optional<TickTime> Buckets::pass_router(NodeId router, RunTime reached, uin
   return leaves;
 }
 
-Booking Buckets::pass_link(uint32_t link, TickTime enters, uint32_t bytes) {
+Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, uint32_t bytes) {
   LinkState& state = links_[link];
   const Slot& slot = *epoch_->slot;
   LinkOutlook outlook{cursor_, slot.links[link].from, slot.links[link].to, from_ticks(enters),
                       epoch_->link_limiter(link)};
+  const RunTime turn = from_ticks(std::max(enters, state.queue.busy_until));
   const std::optional<TickTime> leaves = outlook.pass(state.queue.busy_until, enters, bytes);
-  if (!leaves) return {Fate::kQueueFull};
-  if (outlook.is_cut(slot.end, from_ticks(*leaves))) return {Fate::kNoLink, {}, Detail::kHandover};
-  return {Fate::kDelivered, state.queue.book_arrival(from_ticks(*leaves) + Nanos{state.delay_ns})};
+  if (!leaves) return {{Fate::kQueueFull}};
+  if (outlook.is_cut(slot.end, from_ticks(*leaves))) return {{Fate::kNoLink, {}, Detail::kHandover}};
+  if (const Link& ends = slot.links[link]; !network_.is_satellite(std::max(ends.from, ends.to))) {
+    if (const auto again = misses_antenna(cursor_, slot, ends, from_ticks(enters), turn, from_ticks(*leaves)))
+      return {{Fate::kDelivered, *again}, true};
+  }
+  return {{Fate::kDelivered, state.queue.book_arrival(from_ticks(*leaves) + Nanos{state.delay_ns})}};
 }
 
 void Buckets::count(uint32_t router) {

@@ -84,8 +84,11 @@ class Buckets {
 
   // When a packet leaves the router's own bucket, or nothing if that is full. Brings the router up to date.
   std::optional<TickTime> pass_router(NodeId router, RunTime reached, uint32_t bytes);
+  struct Outcome : Booking {
+    bool stays = false;  // It is not sent, but looks up its route again at `arrival`.
+  };
   // Takes it on through one of that router's links.
-  Booking pass_link(uint32_t link, TickTime enters, uint32_t bytes);
+  Outcome pass_link(uint32_t link, TickTime enters, uint32_t bytes);
 
   // Otherwise a router's packets are counted when it is next refreshed.
   void count_all();

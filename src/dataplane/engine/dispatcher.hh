@@ -56,6 +56,11 @@ class Dispatcher {
   // Sends on all that were added.
   void dispatch(const Slot& present);
 
+  void send_handoff(const Crossing& handoff, HostId host) {
+    fates_.send_handoff(handoff, host, *to_host_[index_of(host)]);
+  }
+  std::vector<Crossing> handoffs;  // From other hosts, until they are due.
+
  private:
   struct Waiting {
     Packet packet;

@@ -1,30 +1,145 @@
 #include "dataplane/engine/downlinks.hh"
 
+#include "dataplane/peers/handoff.hh"
 #include "dataplane/peers/peer_lookahead.hh"
 
 namespace skein {
 
+Downlinks::Downlinks(const EngineSetup& setup, AccessLinks& links, BufferPool& buffers, EpochCursor& cursor,
+                     TimingWheel& deliveries, Fates& fates, Dispatcher& dispatcher)
+    : setup_(setup),
+      network_(setup.network),
+      links_(links),
+      buffers_(buffers),
+      cursor_(cursor),
+      deliveries_(deliveries),
+      fates_(fates),
+      dispatcher_(dispatcher),
+      handoff_time_(handoff_time(network_)) {}
+
+void Downlinks::adopt(const Epoch& epoch) {
+  if (epoch.start != epoch.slot->start) return;
+  for (const uint32_t flow : watched_) links_.prefetch(terminal_of_flow(flow));
+  std::erase_if(watched_, [&](uint32_t flow) { return hand_off(epoch, flow); });
+}
+
+// Returns whether the terminal needs no more watching here.
+bool Downlinks::hand_off(const Epoch& epoch, uint32_t flow) {
+  const Slot& slot = *epoch.slot;
+  const uint32_t terminal = terminal_of_flow(flow);
+  const NodeId satellite = slot.satellite_of[terminal];
+  if (slot.linked_since[terminal] != index_of(epoch.id) || satellite == kNoNode) return false;
+
+  if (const Calendar* const before = slot.version.replaces_in(index_of(epoch.id)))
+    links_.retime(cursor_, terminal, epoch.start, *before);
+  const AccessLinks::Remains remains = links_.end_link(slot, terminal);
+  const HostId host = setup_.placement.host_of_satellite[index_of(satellite)];
+  if (host == setup_.host) {
+    links_.inherit(epoch, terminal, remains);
+    return !links_.starts_to_outlast(slot, terminal);
+  }
+  const RunTime due = slot.start + handoff_time_;
+  const auto send = [&](Handoff::Kind kind, RunTime value) {
+    dispatcher_.send_handoff(Handoff{kind, value - slot.start}.to_crossing(due, flow, satellite), host);
+  };
+  if (remains.busy_until > slot.start)
+    send(remains.was_cut ? Handoff::Kind::kBusyUntilCut : Handoff::Kind::kBusyUntil, remains.busy_until);
+  if (remains.last_arrival >= due) send(Handoff::Kind::kLastArrival, remains.last_arrival);
+  return true;
+}
+
+void Downlinks::take_handoffs(const Epoch& epoch, RunTime window_start) {
+  const Slot& slot = *epoch.slot;
+  fates_.count_entries(std::erase_if(dispatcher_.handoffs, [&](const Crossing& crossing) {
+    if (crossing.time >= window_start + kWindow) return false;
+    const uint32_t terminal = terminal_of_flow(crossing.flow);
+    // In loose order it may have slipped past the next handover.
+    if (slot.satellite_of[terminal] != NodeId{crossing.entry_point}) return true;
+    const Handoff handoff = Handoff::from(crossing);
+    AccessLinks::Remains remains{.was_cut = handoff.kind == Handoff::Kind::kBusyUntilCut};
+    (handoff.kind == Handoff::Kind::kLastArrival ? remains.last_arrival : remains.busy_until) =
+        network_.epoch_start(slot.linked_since[terminal]) + handoff.value;
+    links_.inherit(epoch, terminal, remains);
+    watch(slot, crossing.flow, Fate::kDelivered);
+    return true;
+  }));
+}
+
+// A lost packet ends at once but still takes its turn, so its queue may be handed off when no packet is left.
+// The host has not drained until all hosts are past that.
+void Downlinks::watch(const Slot& slot, uint32_t flow, Fate fate) {
+  const uint32_t terminal = terminal_of_flow(flow);
+  if (links_.starts_to_outlast(slot, terminal)) watched_.push_back(flow);
+  if (const RunTime end = links_.busy_until(terminal); fate == Fate::kNoLink && end > slot.end)
+    lost_packets_end_ = std::max(lost_packets_end_, end + 2 * PeerLookahead::kLongest);
+}
+
+// Whether the satellite's own bucket has kept the packet until the queue has gone to another.
+bool Downlinks::has_left(const Slot& slot, const Packet& packet, RunTime enters) {
+  LinkOutlook link{cursor_, packet.course.node(), packet.to(), enters, {}};
+  return link.is_replaced(slot.end, enters - handoff_time_) && !link.is_cut(slot.end, enters);
+}
+
+// It may follow more often than a packet may hop, so the count stops short of the limit.
+void Downlinks::follow_terminal(Packet packet, RunTime enters) {
+  const NodeId here = packet.course.node();
+  const NodeId next = cursor_.links_at(enters).slot->satellite_of[network_.terminal_of(packet.to())];
+  const Course::Step step = Course::step(here, next == kNoNode ? here : next);
+  const Course::Step hop = Course::step(NodeId{}, NodeId{});
+  const bool counts = packet.course.hops() < kMaxHops - 1;
+  packet.course.take(counts ? step : Course::Step{index_of(step) - index_of(hop)});
+  dispatcher_.add(std::move(packet), enters, nullptr);
+}
+
 [[gnu::always_inline]] inline void Downlinks::book_one(Packet packet, const Epoch& epoch, RunTime reached,
                                                        RunTime enters) {
-  const AccessLinks::Outcome booking =
-      links_.book(cursor_, epoch, network_.terminal_of(packet.to()), buffers_[packet.buffer()],
-                  fates_.bytes_of(packet), enters, reached);
-  if (booking.fate != Fate::kDelivered) [[unlikely]]
-    return fates_.drop(std::move(packet), reached, booking.fate, Detail::kNone);
-  if (booking.moves_to != kNoNode) [[unlikely]] {
-    static_assert(AccessLinks::kLeastMoveTime >= PeerLookahead::kLongest);
-    // A deep queue may be moved more often than a packet may hop, so the count stops short of the limit.
-    const Course::Step step = Course::step(packet.course.node(), booking.moves_to);
-    const Course::Step hop = Course::step(NodeId{}, NodeId{});
-    const bool counts = packet.course.hops() < kMaxHops - 1;
-    packet.course.take(counts ? step : Course::Step{index_of(step) - index_of(hop)});
-    return dispatcher_.add(std::move(packet), booking.arrival, nullptr);
+  const Slot& slot = *epoch.slot;
+  if (enters >= slot.end && has_left(slot, packet, enters)) [[unlikely]]
+    return follow_terminal(std::move(packet), enters);
+  const Identity& identity = buffers_[packet.buffer()];
+  const Booking booking = links_.book(cursor_, epoch, network_.terminal_of(packet.to()), identity,
+                                      fates_.bytes_of(packet), enters);
+  if (booking.fate != Fate::kDelivered || booking.arrival > slot.end) [[unlikely]] {
+    watch(slot, identity.flow, booking.fate);
+    if (booking.fate != Fate::kDelivered)
+      return fates_.drop(std::move(packet), reached, booking.fate, Detail::kNone);
   }
   packet.course.count_hop();
   deliveries_.add(std::move(packet), booking.arrival);
 }
 
+// Returns the others.
+std::span<TimedPacket> Downlinks::hold_for_new_links(std::span<TimedPacket> packets, const Epoch& epoch,
+                                                     RunTime window_start) {
+  size_t others = 0;
+  for (TimedPacket& one : packets) {
+    if (epoch.slot->linked_since[network_.terminal_of(one.packet.to())] == index_of(epoch.id)) {
+      const RunTime reached = window_start + Nanos{one.packet.course.offset_ns()};
+      held_.push_back({std::move(one.packet), reached, one.time});
+    } else {
+      packets[others++] = std::move(one);
+    }
+  }
+  return packets.first(others);
+}
+
+// Only a satellite that has sunk below all that the run began with could land a packet before `now`.
+void Downlinks::book_held(const Epoch& epoch, RunTime now) {
+  for (Held& one : held_) {
+    links_.inherit(epoch, network_.terminal_of(one.packet.to()), {.last_arrival = now - Nanos{1}});
+    book_one(std::move(one.packet), epoch, one.reached, one.enters);
+  }
+  held_.clear();
+}
+
 void Downlinks::book_all(std::span<TimedPacket> packets, const Epoch& epoch, RunTime window_start) {
+  if (window_start < epoch.slot->start + handoff_time_ && epoch.slot->number > 0) [[unlikely]] {
+    packets = hold_for_new_links(packets, epoch, window_start);
+  } else if (!dispatcher_.handoffs.empty() || !held_.empty()) [[unlikely]] {
+    take_handoffs(epoch, window_start);
+    book_held(epoch, window_start);
+  }
+
   stale_.clear();
   stale_.make_room(packets.size());
   for (const TimedPacket& one : packets) {
@@ -38,6 +153,7 @@ void Downlinks::book_all(std::span<TimedPacket> packets, const Epoch& epoch, Run
     const RunTime reached = window_start + Nanos{one.packet.course.offset_ns()};
     book_one(std::move(one.packet), epoch, reached, one.time);
   }
+  fates_.may_hand_off = window_start < lost_packets_end_;
 }
 
 }  // namespace skein

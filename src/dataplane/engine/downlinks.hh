@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "base/batch.hh"
 #include "dataplane/engine/dispatcher.hh"
@@ -11,27 +12,42 @@
 namespace skein {
 
 // Takes synthetic packets down their terminals' links, once they have passed their last satellite's bucket.
+// One queue serves a terminal's old link and then its new one: see dataplane/peers/handoff.hh.
 class Downlinks {
  public:
-  Downlinks(const Network& network, AccessLinks& links, BufferPool& buffers, EpochCursor& cursor,
-            TimingWheel& deliveries, Fates& fates, Dispatcher& dispatcher)
-      : network_(network),
-        links_(links),
-        buffers_(buffers),
-        cursor_(cursor),
-        deliveries_(deliveries),
-        fates_(fates),
-        dispatcher_(dispatcher) {}
+  Downlinks(const EngineSetup& setup, AccessLinks& links, BufferPool& buffers, EpochCursor& cursor,
+            TimingWheel& deliveries, Fates& fates, Dispatcher& dispatcher);
+
+  // At a slot's start, hands off the queues of terminals that have a new link. Every worker of this host must
+  // have finished the old slot, and none may run the window of the handoff until this one has run its first.
+  void adopt(const Epoch& epoch);
 
   [[gnu::always_inline]] void prefetch(const Packet& packet) const {
     links_.prefetch(network_.terminal_of(packet.to()));
   }
-  // For packets that are on time, in order, as Exit::kDown holds them.
+  // Once for each window, with its packets in order, as Exit::kDown holds them.
   void book_all(std::span<TimedPacket> packets, const Epoch& epoch, RunTime window_start);
 
  private:
-  void book_one(Packet packet, const Epoch& epoch, RunTime reached, RunTime enters);
+  struct Held {
+    Packet packet;
+    RunTime reached{}, enters{};
+  };
 
+  uint32_t terminal_of_flow(uint32_t flow) const {
+    return network_.terminal_of(setup_.demand.flows()[flow].to);
+  }
+  bool hand_off(const Epoch& epoch, uint32_t flow);
+  void take_handoffs(const Epoch& epoch, RunTime window_start);
+  std::span<TimedPacket> hold_for_new_links(std::span<TimedPacket> packets, const Epoch& epoch,
+                                            RunTime window_start);
+  void book_held(const Epoch& epoch, RunTime now);
+  void book_one(Packet packet, const Epoch& epoch, RunTime reached, RunTime enters);
+  bool has_left(const Slot& slot, const Packet& packet, RunTime enters);
+  void follow_terminal(Packet packet, RunTime enters);
+  void watch(const Slot& slot, uint32_t flow, Fate fate);
+
+  const EngineSetup& setup_;
   const Network& network_;
   AccessLinks& links_;
   BufferPool& buffers_;
@@ -39,7 +55,12 @@ class Downlinks {
   TimingWheel& deliveries_;
   Fates& fates_;
   Dispatcher& dispatcher_;
+  const Nanos handoff_time_;
   Batch<uint32_t> stale_{4096};  // Terminals with their first packet of the epoch.
+  // A flow to each terminal whose link is busy past the end of a slot. It stays here until that link ends.
+  std::vector<uint32_t> watched_;
+  std::vector<Held> held_;
+  RunTime lost_packets_end_{};  // No queue is busy with a lost packet after this.
 };
 
 }  // namespace skein

@@ -29,8 +29,14 @@ void Fates::hand_to_host(Packet packet, RunTime time, const Slot& slot, HostId h
   buffers_.give_back(std::move(packet));
 }
 
+void Fates::send_handoff(const Crossing& handoff, HostId host, Outbox<Crossing>& outbox) {
+  if (exchange_.is_lost(host)) return;
+  outbox.append() = handoff;
+  ++totals.synthetic_sent[index_of(host)];
+}
+
 const Totals& Fates::count_in_flight() {
-  totals.in_flight = buffers_.held() - entries_;
+  totals.in_flight = buffers_.held() - entries_ + (may_hand_off ? 1 : 0);
   return totals;
 }
 

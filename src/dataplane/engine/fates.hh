@@ -75,10 +75,14 @@ class Fates {
   // To its next router, on another host. Its column is for `slot`.
   void hand_to_host(Packet packet, RunTime time, const Slot& slot, HostId host, Outbox<Crossing>& outbox);
 
+  // Between hosts a Handoff is counted as a packet.
+  void send_handoff(const Crossing& handoff, HostId host, Outbox<Crossing>& outbox);
+
   // Leaves out those that came from the Border, which adds all that it has received.
   const Totals& count_in_flight();
 
   Totals totals;
+  bool may_hand_off = false;  // A Handoff that may yet be sent counts as in flight.
 
  private:
   const Network& network_;

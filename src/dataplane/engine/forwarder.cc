@@ -1,5 +1,8 @@
 #include "dataplane/engine/forwarder.hh"
 
+#include "dataplane/peers/peer_lookahead.hh"
+#include "model/link/antenna.hh"
+
 namespace skein {
 
 Forwarder::Forwarder(const Parts& parts)
@@ -9,12 +12,13 @@ Forwarder::Forwarder(const Parts& parts)
       at_gateways_(parts.pools.expected_per_worker / 64),
       relayed_(parts.pools.expected_per_worker / 64),
       going_down_(parts.pools.expected_per_worker / 64),
-      downlinks_(parts.setup.network, parts.downlinks, parts.pools.buffers, parts.cursor, parts.deliveries,
+      downlinks_(parts.setup, parts.downlinks, parts.pools.buffers, parts.cursor, parts.deliveries,
                  parts.fates, parts.dispatcher) {}
 
 void Forwarder::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
   slot_ = epoch.slot.get();
+  downlinks_.adopt(epoch);
   if (const Calendar* const before = slot_->version.replaces_in(index_of(epoch.id)))
     my_.buckets.retime(*before, my_.downlinks);
 }
@@ -110,10 +114,14 @@ std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
 }
 
 void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, uint32_t bytes) {
-  const Booking booking = my_.buckets.pass_link(link, enters, bytes);
+  const Buckets::Outcome booking = my_.buckets.pass_link(link, enters, bytes);
   if (booking.fate == Fate::kQueueFull) return overflow(std::move(packet), reached, slot_->links[link].to);
   if (booking.fate != Fate::kDelivered) return drop(std::move(packet), reached, booking.fate, booking.detail);
-  cross(std::move(packet), link, reached, booking.arrival);
+  if (!booking.stays) return cross(std::move(packet), link, reached, booking.arrival);
+  static_assert(kLeastAntennaChange >= PeerLookahead::kLongest);
+  // It is released here twice for one hop, or for none if it was born here.
+  my_.fates.totals.releases.total -= packet.course.hops() != 0 ? 1 : 0;
+  my_.dispatcher.add(std::move(packet), booking.arrival, slot_);
 }
 
 void Forwarder::overflow(Packet packet, RunTime reached, NodeId bucket_to) {

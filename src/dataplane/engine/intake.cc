@@ -1,6 +1,7 @@
 #include "dataplane/engine/intake.hh"
 
 #include "dataplane/frame/entry_point.hh"
+#include "dataplane/peers/handoff.hh"
 
 namespace skein {
 
@@ -62,6 +63,8 @@ void Intake::receive() {
 void Intake::receive_from_hosts() {
   const Demand& demand = setup_.demand;
   queues_.from_hosts.drain([&](const Crossing& crossing) {
+    if (Handoff::is(setup_.network, crossing)) [[unlikely]]
+      return dispatcher_.handoffs.push_back(crossing);
     __builtin_prefetch(&demand.flows()[crossing.flow]);
     crossings_.push_back(crossing);
   });

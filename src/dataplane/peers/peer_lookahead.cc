@@ -2,11 +2,17 @@
 
 #include <algorithm>
 
+#include "dataplane/peers/handoff.hh"
+
 namespace skein {
 
 PeerLookahead::PeerLookahead(const Network& network, const Placement& placement, HostId host,
                              Timeline& timeline)
-    : network_(network), placement_(placement), host_(host), cursor_(timeline, EpochCursor::Needs::kLinks) {}
+    : network_(network),
+      placement_(placement),
+      host_(host),
+      handoff_time_(handoff_time(network)),
+      cursor_(timeline, EpochCursor::Needs::kLinks) {}
 
 void PeerLookahead::move_to(RunTime progress) {
   while (measured_until_ < progress + kLongest && measure_next_epoch()) {
@@ -17,8 +23,11 @@ void PeerLookahead::move_to(RunTime progress) {
 RunTime PeerLookahead::earliest_arrival(HostId peer, RunTime progress) {
   move_to(progress);
   RunTime earliest = std::max(progress, measured_until_) + kMinLinkDelay;
-  for (const Span& epoch : epochs_)
+  for (const Span& epoch : epochs_) {
     earliest = std::min(earliest, std::max(progress, epoch.start) + epoch.to_host[index_of(peer)]);
+    if (epoch.starts_slot && progress <= epoch.start)
+      earliest = std::min(earliest, epoch.start + handoff_time_);
+  }
   return earliest;
 }
 
@@ -34,7 +43,7 @@ bool PeerLookahead::measure_next_epoch() {
   for (const CutLink& cut : cut_links_)
     to_host[index_of(cut.to)] = std::min(to_host[index_of(cut.to)], Nanos{epoch->delay_ns[cut.link]});
 
-  epochs_.push_back({epoch->start, epoch->end, std::move(to_host)});
+  epochs_.push_back({epoch->start, epoch->end, std::move(to_host), epoch->start == epoch->slot->start});
   measured_until_ = epoch->end;
   cursor_.move_to(epoch->start);
   return true;

@@ -9,7 +9,7 @@
 namespace skein {
 
 // How soon a packet that is at one of this host's routers can reach another host's: by the shortest link that
-// is cut between the two, or by way of a gateway. For one thread.
+// is cut between the two, or by way of a gateway. At a slot's start a Handoff can too. For one thread.
 class PeerLookahead {
  public:
   // More would save nothing, and would have to look through more epochs.
@@ -27,6 +27,7 @@ class PeerLookahead {
   struct Span {
     RunTime start{}, end{};
     std::vector<Nanos> to_host;
+    bool starts_slot = false;
   };
 
   struct CutLink {
@@ -40,6 +41,7 @@ class PeerLookahead {
   const Network& network_;
   const Placement& placement_;
   HostId host_;
+  Nanos handoff_time_;
   EpochCursor cursor_;
   RunTime measured_until_{};
   std::deque<Span> epochs_;

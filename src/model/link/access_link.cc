@@ -33,8 +33,8 @@ Nanos jitter_at(uint64_t key, Nanos most, RunTime time) {
   return std::chrono::duration_cast<Nanos>(most * share);
 }
 
-RunTime point_of_no_return(const Slot& slot, uint32_t terminal, RunTime turn, RunTime leaves) {
-  const double share = static_cast<double>((mix(terminal) + slot.number * kGoldenStep) >> 11) * 0x1p-53;
+RunTime point_of_no_return(const Slot& slot, uint32_t gateway, RunTime turn, RunTime leaves) {
+  const double share = static_cast<double>((mix(gateway) + slot.number * kGoldenStep) >> 11) * 0x1p-53;
   return turn + std::chrono::duration_cast<Nanos>((leaves - turn) * share);
 }
 

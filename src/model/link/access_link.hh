@@ -53,10 +53,10 @@ struct AccessRoute {
 // what it is 4 x `most` later. It changes at no more than half of time's pace, so packets keep their order.
 Nanos jitter_at(uint64_t key, Nanos most, RunTime time);
 
-// A synthetic packet that is sent from `turn` to `leaves` still goes down its old link if that lasts until
+// A packet that is sent from `turn` to `leaves` still crosses an antenna's old link if that lasts until
 // this time. The point steps by the golden ratio from slot to slot, so what handovers gain and lose soon
 // cancels.
-RunTime point_of_no_return(const Slot& slot, uint32_t terminal, RunTime turn, RunTime leaves);
+RunTime point_of_no_return(const Slot& slot, uint32_t gateway, RunTime turn, RunTime leaves);
 
 // One direction of a terminal's link, as one packet meets it.
 class AccessLink : public LinkOutlook {

@@ -82,10 +82,4 @@ bool LinkOutlook::meets_outage(RunTime slot_end, RunTime time) {
                                          sky_at(time).slot->outage_end(terminal) > slot_end);
 }
 
-RunTime LinkOutlook::replaced_at(RunTime slot_end) {
-  RunTime time = slot_end;
-  while (!is_replaced(slot_end, time)) time = sky_at(time).slot->end;
-  return time;
-}
-
 }  // namespace skein

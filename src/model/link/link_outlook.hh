@@ -30,8 +30,6 @@ class LinkOutlook : public RateSchedule {
   bool is_replaced(RunTime slot_end, RunTime time);
   // The same, and with an outage between the two.
   bool meets_outage(RunTime slot_end, RunTime time);
-  // When it is first replaced. Requires that it does.
-  RunTime replaced_at(RunTime slot_end);
 
   // For a change that becomes known now: when the bytes that were timed by the calendar `before` it are sent
   // at the new rates, or `busy_until` if that is no sooner. Requires an outlook with no `present`.

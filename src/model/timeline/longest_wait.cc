@@ -84,8 +84,7 @@ Waits longest_waits(const Network& network) {
     if (reads_sky) waits.at_link_that_reads_sky_s = std::max(waits.at_link_that_reads_sky_s, wait_s);
   };
   include(scenario.isl, {}, of_isls, scenario.handover.drop_in_flight);
-  include(scenario.gateway.bucket, scenario.gateway.reach, of_gateways,
-          scenario.handover.drop_in_flight || network.gateway_horizon().rate_varies());
+  include(scenario.gateway.bucket, scenario.gateway.reach, of_gateways, true);
   const auto include_terminal = [&](uint32_t terminal, const Events& events) {
     const TerminalSettings& settings = network.terminal_settings(terminal);
     const OutageSettings& outages = settings.outages;

@@ -24,6 +24,7 @@ void AccessLinks::refresh(const Epoch& epoch, uint32_t terminal) {
     } else {
       // The new link's bucket starts with no tokens. Otherwise each handover would allow a burst.
       link.queue = {.busy_until = start};
+      link.was_cut = false;
     }
   }
   const TerminalSettings& settings = network_.terminal_settings(terminal);
@@ -50,9 +51,30 @@ void AccessLinks::retime(EpochCursor& cursor, uint32_t terminal, RunTime now, co
     queue.empty_by(AccessLink{cursor, terminal, direction_, now}.retimed(queue.busy_until, before));
 }
 
-AccessLinks::Outcome AccessLinks::book_with_care(EpochCursor& cursor, const Slot& slot, uint32_t terminal,
-                                                 const Identity& packet, uint32_t bytes, RunTime reached,
-                                                 RunTime enters) {
+bool AccessLinks::starts_to_outlast(const Slot& slot, uint32_t terminal) {
+  State& link = links_[terminal];
+  return std::max(busy_until(terminal), link.queue.last_arrival) > slot.end &&
+         !std::exchange(link.outlasts_slot, true);
+}
+
+AccessLinks::Remains AccessLinks::end_link(const Slot& slot, uint32_t terminal) {
+  State& link = links_[terminal];
+  link.outlasts_slot = false;
+  const bool was_cut =
+      link.queue.hand_over(network_, terminal, slot.start, slot.outage_end(terminal), link.was_cut);
+  return {busy_until(terminal), link.queue.last_arrival, was_cut && busy_until(terminal) > slot.start};
+}
+
+void AccessLinks::inherit(const Epoch& epoch, uint32_t terminal, const Remains& remains) {
+  if (!is_fresh(epoch, terminal)) refresh(epoch, terminal);
+  State& link = links_[terminal];
+  link.queue.busy_until = std::max<TickTime>(link.queue.busy_until, remains.busy_until);
+  link.queue.last_arrival = std::max(link.queue.last_arrival, remains.last_arrival);
+  link.was_cut |= remains.was_cut;
+}
+
+Booking AccessLinks::book_with_care(EpochCursor& cursor, const Slot& slot, uint32_t terminal,
+                                    const Identity& packet, uint32_t bytes, RunTime enters) {
   State& state = links_[terminal];
   const KnownNetwork known{network_, *slot.version.calendar};
   const std::optional<double> loss =
@@ -62,21 +84,12 @@ AccessLinks::Outcome AccessLinks::book_with_care(EpochCursor& cursor, const Slot
   const uint64_t key = key_of(packet.flow, to_ns(packet.born));
   AccessLink link{cursor, terminal,     direction_, AccessRoute::in(slot, terminal, state.delay, loss),
                   enters, state.limiter};
-  if (link.is_out(enters, key)) return {{Fate::kNoLink}};
-  const RunTime turn = std::max(enters, from_ticks(state.queue.busy_until));
+  if (link.is_out(enters, key)) return {Fate::kNoLink};
   const std::optional<TickTime> passed = link.pass(state.queue.busy_until, enters, bytes);
-  if (!passed) return {{Fate::kQueueFull}};
-  const RunTime leaves = from_ticks(*passed);
-
-  if (direction_ == Direction::kDown && leaves >= slot.end && !link.is_cut(slot.end, leaves) &&
-      link.is_replaced(slot.end, point_of_no_return(slot, terminal, turn, leaves))) {
-    const RunTime arrival = std::max({link.replaced_at(slot.end), enters, reached + kLeastMoveTime});
-    const NodeId next = cursor.links_at(arrival).slot->satellite_of[terminal];
-    return {{Fate::kDelivered, arrival}, next == kNoNode ? slot.satellite_of[terminal] : next};
-  }
-  const Booking booking = link.cross(state.queue, leaves, key);
+  if (!passed) return {Fate::kQueueFull};
+  const Booking booking = link.cross(state.queue, from_ticks(*passed), key);
   state.was_cut |= link.was_cut();
-  return {booking};
+  return booking;
 }
 
 }  // namespace skein

@@ -14,16 +14,14 @@ namespace skein {
 //
 // A terminal's state is kept on its satellite's host, and a handover can change that. The old and the new
 // link together must not exceed the terminal's rate, though the new host lacks the old state. Every host
-// books the uplinks that can be busy: see share_with_all_hosts(). A downlink sends nothing once it is
-// replaced: its queue moves to the new satellite, as packets.
+// books the uplinks that can be busy: see share_with_all_hosts(). A downlink's state is handed off:
+// see end_link() and inherit().
 class AccessLinks {
  public:
-  // A packet reaches the new satellite no sooner than this after it reached the old one, so any host can be
-  // told in time.
-  static constexpr Nanos kLeastMoveTime = std::chrono::milliseconds{10};
-
-  struct Outcome : Booking {
-    NodeId moves_to = kNoNode;  // If set, the packet is not sent, but is at this satellite at `arrival`.
+  // What a downlink leaves to the one that replaces it.
+  struct Remains {
+    RunTime busy_until{}, last_arrival{};
+    bool was_cut = false;
   };
 
   AccessLinks(const Network& network, Direction direction);
@@ -55,10 +53,8 @@ class AccessLinks {
   LinkQueue& queue_of(uint32_t terminal) { return links_[terminal].queue; }
 
   // Books a packet that enters the terminal's link at `enters`. Requires that the terminal has a satellite.
-  // For a downlink, `reached` is when the packet reached that.
-  [[gnu::always_inline]] Outcome book(EpochCursor& cursor, const Epoch& epoch, uint32_t terminal,
-                                      const Identity& packet, uint32_t bytes, RunTime enters,
-                                      RunTime reached = {}) {
+  [[gnu::always_inline]] Booking book(EpochCursor& cursor, const Epoch& epoch, uint32_t terminal,
+                                      const Identity& packet, uint32_t bytes, RunTime enters) {
     State& link = links_[terminal];
     if (!is_fresh(epoch, terminal)) refresh(epoch, terminal);
     TickTime busy_until = link.queue.busy_until;
@@ -66,10 +62,18 @@ class AccessLinks {
     const RunTime leaves = from_ticks(link.limiter.charge(busy_until, enters, bytes));
     if (!link.is_plain || may_be_full || leaves >= link.limiter.until || leaves >= epoch.slot->end)
         [[unlikely]]
-      return book_with_care(cursor, *epoch.slot, terminal, packet, bytes, reached, enters);
+      return book_with_care(cursor, *epoch.slot, terminal, packet, bytes, enters);
     link.queue.busy_until = busy_until;
-    return {{Fate::kDelivered, link.queue.book_arrival(leaves + link.delay)}};
+    return {Fate::kDelivered, link.queue.book_arrival(leaves + link.delay)};
   }
+
+  RunTime busy_until(uint32_t terminal) const { return from_ticks(links_[terminal].queue.busy_until); }
+  // Whether the link has packets queued or in the air past the slot's end. True only once until end_link().
+  bool starts_to_outlast(const Slot& slot, uint32_t terminal);
+  // For a terminal whose new link starts with `slot`, before that is used.
+  Remains end_link(const Slot& slot, uint32_t terminal);
+  // The terminal's link in this epoch is busy for at least that long.
+  void inherit(const Epoch& epoch, uint32_t terminal, const Remains& remains);
 
  private:
   struct alignas(64) State {
@@ -79,11 +83,12 @@ class AccessLinks {
     uint32_t epoch_after = 0;  // One more than the number of its epoch, so that zeros mean never used.
     bool is_plain = false;     // It has no loss, jitter or outage in that epoch.
     bool was_cut = false;      // Its link's end will cut its queue.
+    bool outlasts_slot = false;
   };
   static_assert(sizeof(State) == 64);
 
-  Outcome book_with_care(EpochCursor& cursor, const Slot& slot, uint32_t terminal, const Identity& packet,
-                         uint32_t bytes, RunTime reached, RunTime enters);
+  Booking book_with_care(EpochCursor& cursor, const Slot& slot, uint32_t terminal, const Identity& packet,
+                         uint32_t bytes, RunTime enters);
 
   const Network& network_;
   Direction direction_;

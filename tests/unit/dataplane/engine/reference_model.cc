@@ -7,7 +7,9 @@
 
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/reference_links.hh"
+#include "dataplane/peers/handoff.hh"
 #include "model/link/access_link.hh"
+#include "model/link/antenna.hh"
 #include "model/traffic/busy_uplinks.hh"
 #include "model/traffic/sources.hh"
 
@@ -73,7 +75,7 @@ class Model {
       if (event.kind == Event::Kind::kEnter) enter_link(event);
       if (event.kind == Event::Kind::kTurn) give_turns(queue_of(event), event.time);
     }
-    return {totals_, endings_};
+    return {totals_, endings_, by_downlinks_, by_antennas_};
   }
 
  private:
@@ -141,13 +143,37 @@ class Model {
 
     const uint32_t link = slot.first_link[index_of(event.node)] + port;
     const NodeId next = slot.links[link].to;
-    Bucket& bucket = links_[{event.node, next, first_slot_of(slot, event.node, next)}];
+    const Slot& first = first_slot_of(slot, event.node, next);
+    Bucket& bucket = links_[{event.node, next, first.number}];
+    const bool is_antenna = !network_.is_satellite(std::max(event.node, next));
+    if (is_antenna && first.number > 0)
+      bucket.busy_until = std::max<TickTime>(bucket.busy_until, first.start);
+    const RunTime turn = from_ticks(std::max(time, bucket.busy_until));
     const auto leaves = bucket.pass(sky_.rates_of(event.node, next), time, bytes);
     if (!leaves) return end(event, Fate::kQueueFull, Detail::kNone, next);
     if (sky_.is_cut(slot, event.node, next, from_ticks(*leaves)))
       return end(event, Fate::kNoLink, Detail::kHandover);
+    if (is_antenna && stays_behind(event, slot, next, from_ticks(time), turn, from_ticks(*leaves))) return;
     event.propagation += Nanos{epoch.delay_ns[link]};
     arrive(event, bucket, next, from_ticks(*leaves) + Nanos{epoch.delay_ns[link]});
+    if (is_antenna)
+      by_antennas_.push_back(
+          {std::min(event.node, next), from_ticks(time), from_ticks(*leaves), bucket.last_arrival});
+  }
+
+  // If the antenna turns away too soon, the packet is routed again from where it is.
+  bool stays_behind(Event event, const Slot& slot, NodeId next, RunTime enters, RunTime turn,
+                    RunTime leaves) {
+    const NodeId gateway = std::max(event.node, next);
+    for (RunTime time = slot.end; time <= point_of_no_return(slot, index_of(gateway), turn, leaves);
+         time = sky_.at(time).end) {
+      if (sky_.at(time).slot->find_link(event.node, next) != kNoSuchLink) continue;
+      event.time = event.node == gateway ? std::max(time, enters + std::chrono::milliseconds{10})
+                                         : std::max(enters, time_to_pass_on(network_.scenario(), time, turn));
+      events_.push(event);
+      return true;
+    }
+    return false;
   }
 
   void cross_ground(Event event, const Epoch& epoch, Direction direction, RunTime time, uint32_t bytes) {
@@ -165,11 +191,13 @@ class Model {
     }
 
     const NodeId next = up ? satellite : event.packet.to;
-    Bucket& bucket = terminal_bucket(slot, terminal, direction);
+    if (!up && time - handoff_time_ >= slot.end && !sky_.is_cut(slot, event.node, next, time) &&
+        sky_.linked_since(terminal, time - handoff_time_) != slot.linked_since[terminal])
+      return follow_terminal(event, time);
+    Bucket& bucket = up ? uplink_bucket(slot, terminal) : downlink_bucket(slot, terminal);
     const uint64_t key = key_of(event.packet.flow, to_ns(event.packet.born));
     if (is_lost_in_outage(slot, terminal, direction, key, time) || sky_.is_cut(slot, event.node, next, time))
       return end(event, Fate::kNoLink);
-    const RunTime turn = std::max(time, from_ticks(bucket.busy_until));
     const auto passed = bucket.pass(sky_.rates_of(event.node, next), time, bytes);
     if (!passed) return end(event, Fate::kQueueFull);
     const RunTime leaves = from_ticks(*passed);
@@ -177,10 +205,6 @@ class Model {
       bucket.was_cut = true;
       return end(event, Fate::kNoLink);
     }
-    if (!up && sky_.linked_since(terminal, point_of_no_return(slot, terminal, turn, leaves)) !=
-                   slot.linked_since[terminal])
-      return move_to_new_satellite(event, slot, time);
-
     if (is_lost_in_queue(slot, terminal, direction, key, leaves) ||
         is_lost(terminal, direction, key, event.time, leaves))
       return end(event, Fate::kNoLink);
@@ -189,14 +213,11 @@ class Model {
            leaves + propagation + network_.terminal_settings(terminal).access_delay +
                sky_.changes(terminal, direction, event.time).added_delay +
                jitter(terminal, direction, leaves));
+    if (!up) by_downlinks_.push_back({satellite, time, leaves, bucket.last_arrival});
   }
 
-  void move_to_new_satellite(const Event& event, const Slot& slot, RunTime enters) {
+  void follow_terminal(const Event& event, RunTime arrival) {
     const uint32_t terminal = network_.terminal_of(event.packet.to);
-    RunTime handover = slot.end;
-    while (sky_.linked_since(terminal, handover) == slot.linked_since[terminal])
-      handover = sky_.at(handover).end;
-    const RunTime arrival = std::max({handover, enters, event.time + std::chrono::milliseconds{10}});
     const NodeId next = sky_.at(arrival).slot->satellite_of[terminal];
     events_.push(
         {arrival, event.packet, next == kNoNode ? event.node : next, std::min(event.hops + 1, 254U)});
@@ -373,16 +394,29 @@ class Model {
   }
 
   // A busy uplink's queue lasts through handovers that do not cut it. Any other starts empty, with no tokens.
-  Bucket& terminal_bucket(const Slot& slot, uint32_t terminal, Direction direction) {
-    const bool lasts = direction == Direction::kUp &&
-                       busy_.needs_one_queue(terminal, peak_bps_[network_.terminal_node(terminal)]);
-    Bucket& bucket = terminals_[{terminal, direction}];
+  Bucket& uplink_bucket(const Slot& slot, uint32_t terminal) {
+    const bool lasts = busy_.needs_one_queue(terminal, peak_bps_[network_.terminal_node(terminal)]);
+    Bucket& bucket = terminals_[{terminal, Direction::kUp}];
     const uint32_t since = slot.linked_since[terminal];
     if (std::exchange(bucket.linked_since, since) == since) return bucket;
     const TickTime start = network_.epoch_start(since);
     if (!lasts) bucket = {.busy_until = start, .linked_since = since};
     if (!is_seamless(slot, terminal) && std::exchange(bucket.was_cut, false))
       bucket.busy_until = std::min(bucket.busy_until, start);
+    return bucket;
+  }
+
+  // A downlink's queue lasts through every handover that does not cut it. Its tokens do not.
+  Bucket& downlink_bucket(const Slot& slot, uint32_t terminal) {
+    Bucket& bucket = terminals_[{terminal, Direction::kDown}];
+    for (uint32_t epoch = bucket.linked_since + 1; epoch <= slot.linked_since[terminal]; ++epoch) {
+      const Slot& then = *sky_.at(network_.epoch_start(epoch)).slot;
+      if (then.linked_since[terminal] != epoch || then.satellite_of[terminal] == kNoNode) continue;
+      const bool is_cut = bucket.was_cut && !is_seamless(then, terminal);
+      bucket.busy_until = is_cut ? then.start : std::max(then.start, from_ticks(bucket.busy_until));
+      bucket.was_cut &= bucket.busy_until > then.start;
+    }
+    bucket.linked_since = slot.linked_since[terminal];
     return bucket;
   }
 
@@ -413,17 +447,18 @@ class Model {
   }
 
   // A link keeps its queue for as long as each slot has it.
-  uint32_t first_slot_of(const Slot& slot, NodeId from, NodeId to) {
+  const Slot& first_slot_of(const Slot& slot, NodeId from, NodeId to) {
     const Slot* first = &slot;
     while (first->number > 0) {
       const Slot* const before = sky_.at(first->start - Nanos{1}).slot.get();
       if (before->find_link(from, to) == kNoSuchLink) break;
       first = before;
     }
-    return first->number;
+    return *first;
   }
 
   const Network& network_;
+  Nanos handoff_time_ = handoff_time(network_);
   Demand demand_;
   BusyUplinks busy_{network_};
   reference::Links sky_;
@@ -435,6 +470,7 @@ class Model {
   std::map<std::pair<uint32_t, Direction>, EndpointQueue> endpoints_;
   std::deque<Entry> answers_;
   std::vector<Ending> endings_;
+  std::vector<Passage> by_downlinks_, by_antennas_;
   Totals totals_;
 };
 

@@ -1,15 +1,24 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "model/topology/network.hh"
 #include "results/record/records.hh"
 
 namespace skein {
 
+// A packet on a link between a satellite and the ground.
+struct Passage {
+  NodeId satellite{};
+  RunTime enters{}, leaves{}, lands{};
+};
+
 struct ReferenceRun {
   Totals totals;                // Of synthetic packets.
   std::vector<Ending> endings;  // Of real ones: fate, detail, node, due, hops, jitter and bucket_to.
+  // Over synthetic downlinks, and over antennas either way, in the order in which they came to the link.
+  std::vector<Passage> by_downlinks, by_antennas;
 };
 
 // What stands for a router's ICMP message about a packet whose TTL has ended.

@@ -1,0 +1,110 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "dataplane/engine/reference_model.hh"
+#include "dataplane/engine/test_cluster.hh"
+#include "model/scenario/load.hh"
+
+namespace skein {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Nanos kTimeToSend = 1ms;  // At 10 Mbit/s.
+constexpr int64_t kPacketsInRun = 3000;
+
+// One terminal beside a gateway with one antenna, and ten slots a second. It is offered 40 Mbit/s.
+Network lone_terminal(Direction direction, const Overrides& overrides) {
+  const bool up = direction == Direction::kUp;
+  const std::string toml = fmt::format(R"(
+duration = "3 s"
+shells = [{{name = "s", altitude = "550 km", inclination = 53, planes = 36, per_plane = 22, phasing = 7}}]
+gateways = [{{name = "g", lat = 50, lon = 1}}]
+terminals = [{{name = "u", count = 1, lat = 50, lon = 0, radius = "0 km"}}]
+traffic = [{{from = "{}", to = "{}", rate = "40 Mbit/s", size = "1250 B"}}]
+time = {{dilation = 600}}
+handover = {{slot = "60 s"}}
+gateway = {{antennas = 1, min_elevation = 10, burst = "0 B"}}
+terminal = {{min_elevation = 10, up_rate = "100 Mbit/s", down_rate = "100 Mbit/s", burst = "0 B"}}
+)",
+                                       up ? "u" : "gateway", up ? "gateway" : "u");
+  return Network{resolve_bundle({{"scenario.toml", toml}}, overrides).scenario};
+}
+
+// What the reference model says, having checked that the engine does the same to the nanosecond.
+ReferenceRun run_everywhere(const Network& network) {
+  ReferenceRun run = run_reference_model(network);
+  for (const auto& [hosts, workers] : {std::pair{1U, 2U}, {3U, 1U}}) {
+    const Totals totals = TestCluster{network, hosts, workers}.run_offline();
+    EXPECT_EQ(totals.synthetic_digest, run.totals.synthetic_digest) << hosts << " hosts";
+    EXPECT_EQ(totals.releases.total, run.totals.synthetic_hops);
+    EXPECT_EQ(totals.in_flight, 0U);
+  }
+  return run;
+}
+
+// Returns how often the satellite changed.
+int count_changes(const std::vector<Passage>& passages) {
+  int changes = 0;
+  for (size_t at = 1; at < passages.size(); ++at)
+    changes += passages[at].satellite != passages[at - 1].satellite ? 1 : 0;
+  return changes;
+}
+
+int64_t count_sent_in_run(const std::vector<Passage>& passages) {
+  return std::ranges::count_if(
+      passages, [](const Passage& one) { return one.leaves <= RunTime{kPacketsInRun * kTimeToSend}; });
+}
+
+class QueueMs : public testing::TestWithParam<int> {
+ protected:
+  static std::vector<Passage> through_antenna(Direction of_terminal) {
+    const Overrides slow{{"gateway.rate=10 Mbit/s", fmt::format("gateway.queue={} ms", GetParam())}};
+    const ReferenceRun run = run_everywhere(lone_terminal(of_terminal, slow));
+    const std::vector<Passage>& sent = run.by_antennas;
+    EXPECT_GE(count_changes(sent), 20);
+    // A packet that a turn interrupts is sent whole or not at all, and those roundings cancel.
+    constexpr int64_t kRounding = 2;
+    RunTime soonest{};
+    for (size_t at = 1; at < sent.size() && !HasFailure(); ++at) {
+      soonest = std::max(soonest, sent[at].enters) + kTimeToSend;
+      EXPECT_GE(sent[at].leaves, soonest - kRounding * kTimeToSend) << at;
+      EXPECT_LE(sent[at].leaves, std::max(sent[at].enters, sent[at - 1].leaves) + kTimeToSend) << at;
+    }
+    // Old links hide no more than the last one's queue.
+    EXPECT_LE(std::ssize(sent), kPacketsInRun + GetParam() + 20);
+    return sent;
+  }
+};
+
+// Each packet is sent as soon as it has come and the one before has gone, whichever satellites they came by.
+TEST_P(QueueMs, ADownlinkIsOneQueueThroughHandovers) {
+  const Overrides slow{{"terminal.down_rate=10 Mbit/s", fmt::format("terminal.queue={} ms", GetParam())}};
+  const std::vector<Passage> sent = run_everywhere(lone_terminal(Direction::kDown, slow)).by_downlinks;
+  EXPECT_GE(count_changes(sent), 20);
+  for (size_t at = 1; at < sent.size(); ++at) {
+    ASSERT_EQ(sent[at].leaves, std::max(sent[at].enters, sent[at - 1].leaves) + kTimeToSend) << at;
+    ASSERT_GT(sent[at].lands, sent[at - 1].lands) << at;
+  }
+  // Only the deepest queue outlasts every wait for packets to come by their new route.
+  EXPECT_GE(count_sent_in_run(sent), GetParam() == 500 ? kPacketsInRun - 5 : kPacketsInRun * 95 / 100);
+}
+
+TEST_P(QueueMs, AnAntennaSendsAtItsRateAsItTurns) {
+  const int64_t sent = count_sent_in_run(through_antenna(Direction::kDown));
+  // All of a queue of under 10 ms comes late to the new link, which waits 0.25 ms for another packet.
+  EXPECT_GE(sent, kPacketsInRun - (GetParam() < 10 ? 15 : 2));
+  EXPECT_LE(sent, kPacketsInRun + 2);
+}
+
+// It is idle only while packets are on their way to the new satellite.
+TEST_P(QueueMs, AnAntennaReceivesAtItsRateAsItTurns) {
+  const int64_t sent = count_sent_in_run(through_antenna(Direction::kUp));
+  EXPECT_GE(sent, kPacketsInRun * 9 / 10);
+  EXPECT_LE(sent, kPacketsInRun);
+}
+
+INSTANTIATE_TEST_SUITE_P(Handovers, QueueMs, testing::Values(2, 20, 500));
+
+}  // namespace
+}  // namespace skein
