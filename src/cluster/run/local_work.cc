@@ -24,6 +24,7 @@ bool LocalWork::keep_records(RunTime end) {
 }
 
 bool LocalWork::record_seconds(RunTime end) {
+  record_waits(end);
   bool recorded = false;
   for (const Checkpoint& checkpoint : shard_->engine().take_checkpoints()) {
     if (plan_.offline && checkpoint.time >= end) break;
@@ -36,6 +37,14 @@ bool LocalWork::record_seconds(RunTime end) {
     recorded = true;
   }
   return recorded;
+}
+
+void LocalWork::record_waits(RunTime end) {
+  std::vector<Waits> seconds = shard_->engine().take_waits();
+  if (!steal_) steal_.emplace(plan_.cores.empty() ? affinity_.original() : plan_.cores);
+  steal_->add_to(seconds);
+  for (const Waits& second : seconds)
+    if (!plan_.offline || RunTime{std::chrono::seconds{second.second()}} < end) part_.writer().append(second);
 }
 
 void LocalWork::record_usage() { part_.writer().append(meter_.read(peers_.mesh().clock().error_bound())); }

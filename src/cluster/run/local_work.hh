@@ -67,6 +67,7 @@ class LocalWork final : public RunWork {
   void build();
   void save_scenario();
   bool record_seconds(RunTime end);
+  void record_waits(RunTime end);
   void record_usage();
 
   HostContext host_;
@@ -81,6 +82,7 @@ class LocalWork final : public RunWork {
   OwnPart part_;
   std::optional<Shard> shard_;
   std::optional<LiveSky> sky_;
+  std::optional<StealMeter> steal_;
   std::future<std::vector<AppOutcome>> apps_ending_;
   RunTime finished_at_{};
 };

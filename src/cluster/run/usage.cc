@@ -3,8 +3,10 @@
 #include <ctime>
 #include <fstream>
 #include <string>
+#include <utility>
 
 #include "base/files.hh"
+#include "base/stolen_time.hh"
 
 namespace skein {
 namespace {
@@ -38,6 +40,14 @@ Usage UsageMeter::read(Nanos clock_error) const {
           .cpu = process_cpu() - cpu_before_,
           .peak_rss_bytes = peak_rss_bytes(),
           .clock_error = clock_error};
+}
+
+StealMeter::StealMeter(Cores cores) : cores_(std::move(cores)), stolen_(stolen_time(cores_)) {}
+
+void StealMeter::add_to(std::span<Waits> seconds) {
+  if (seconds.empty()) return;
+  const Nanos before = std::exchange(stolen_, stolen_time(cores_));
+  for (Waits& second : seconds) second.stolen = std::max(Nanos{0}, stolen_ - before) / std::ssize(seconds);
 }
 
 }  // namespace skein

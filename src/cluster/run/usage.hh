@@ -1,7 +1,9 @@
 #pragma once
 
 #include <chrono>
+#include <span>
 
+#include "base/cores.hh"
 #include "results/record/run_records.hh"
 
 namespace skein {
@@ -20,6 +22,19 @@ class UsageMeter {
   std::chrono::steady_clock::time_point asked_;
   Nanos cpu_before_;
   Nanos startup_{0};
+};
+
+// Gives a host's Waits the time that its hypervisor stole during them.
+class StealMeter {
+ public:
+  explicit StealMeter(Cores cores);
+
+  // Shares out what was stolen since the last seconds, or since the meter was made.
+  void add_to(std::span<Waits> seconds);
+
+ private:
+  Cores cores_;
+  Nanos stolen_;
 };
 
 }  // namespace skein

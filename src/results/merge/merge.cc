@@ -8,6 +8,7 @@
 #include "results/merge/packets.hh"
 #include "results/merge/pcap.hh"
 #include "results/merge/tables.hh"
+#include "results/merge/waits_table.hh"
 
 namespace skein {
 namespace {
@@ -71,6 +72,7 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
   auto packets = std::async(std::launch::async,
                             [&] { return tally_packets(sources, header, parts, &folder, selection); });
   write_tables(header, parts, folder, selection);
+  write_waits(header, parts, folder);
   if (selection.is_whole()) {
     if (header.record_pcap) write_captures(header, parts, folder / "pcap");
     for (const Part& part : parts) write_app_files(part, folder / "apps");

@@ -68,6 +68,10 @@ inline auto fields(Usage& r) { return std::tie(r.startup, r.wall, r.cpu, r.peak_
 inline auto fields(Platform& r) { return std::tie(r.kernel, r.congestion_controls); }
 inline auto fields(PathSample& r) { return std::tie(r.time, r.nodes, r.places); }
 inline auto fields(AppliedChange& r) { return std::tie(r.epoch, r.text); }
+inline auto fields(Waits& r) {
+  return std::tie(r.time, r.span, r.for_workers, r.for_edge, r.for_link_state, r.for_peer, r.behind,
+                  r.busiest_load, r.mean_load, r.stolen);
+}
 inline auto fields(PartStart& r) { return std::tie(r.format, r.host); }
 inline auto fields(Capture& r) { return std::tie(r.endpoint, r.time, r.packet); }
 inline auto fields(FilePiece& r) { return std::tie(r.path, r.offset, r.bytes); }
@@ -78,7 +82,8 @@ inline auto fields(Seconds& r) { return std::tie(r.ranges); }
 inline auto fields(HostFacts& r) {
   return std::tie(r.host, r.latest, r.usage, r.losses, r.stops, r.apps, r.not_stored, r.lost_records,
                   r.epochs_applied, r.epochs_late, r.handovers, r.cross_host_handovers, r.late_releases,
-                  r.late_packets, r.late_epochs, r.ended, r.end, r.platform, r.notices_late, r.late_notices);
+                  r.late_packets, r.late_epochs, r.ended, r.end, r.platform, r.notices_late, r.late_notices,
+                  r.waits, r.late_waits);
 }
 
 // The greatest value that a reader accepts.

@@ -32,6 +32,11 @@ void absorb_notice(HostFacts& facts, const Notice& notice) {
   facts.late_notices.add(notice.due);
 }
 
+void absorb_waits(HostFacts& facts, const Waits& second) {
+  facts.waits += second;
+  if (second.behind > Nanos{0}) facts.late_waits += second.while_behind();
+}
+
 void absorb_usage(HostFacts& facts, const Usage& usage) {
   const Nanos clock_error = std::max(facts.usage.clock_error, usage.clock_error);
   facts.usage = usage;
@@ -71,6 +76,7 @@ void HostFacts::absorb(const Record& record) {
                         [&](const Checkpoint& checkpoint) { absorb_checkpoint(*this, checkpoint); },
                         [&](const AppliedEpoch& epoch) { absorb_epoch(*this, epoch); },
                         [&](const Notice& notice) { absorb_notice(*this, notice); },
+                        [&](const Waits& second) { absorb_waits(*this, second); },
                         [&](const Usage& next) { absorb_usage(*this, next); },
                         [&](const Platform& next) { platform = next; },
                         [&](const PeerLoss& loss) { losses.push_back(loss); },

@@ -26,7 +26,7 @@ struct Seconds {
   void add(RunTime time);
 };
 
-// All that the summary needs from one host's records, in about a kilobyte.
+// All that the summary needs from one host's records, in a few kilobytes.
 struct HostFacts {
   HostId host{};
   Checkpoint latest;
@@ -41,6 +41,8 @@ struct HostFacts {
   // Seconds in which over 0.1% of releases or of real packets were late, or an epoch or a notice was.
   Seconds late_releases, late_packets, late_epochs, late_notices;
   uint64_t notices_late = 0;
+  Waits waits;       // Summed over the run.
+  Waits late_waits;  // The share of them that was spent behind the clock, over the seconds that had any.
   bool ended = false;
   RunTime end{};
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "results/record/records.hh"
+#include "results/record/waits.hh"
 
 // What a host writes down about the run itself, away from the time-critical threads.
 namespace skein {
@@ -152,6 +153,6 @@ struct PartEnd {
 // A record's position here is its tag on disk, so add new kinds only at the end.
 using Record = std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
                             AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage,
-                            FilePiece, LostRecords, PathSample, NotStored, Platform, AppliedChange>;
+                            FilePiece, LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits>;
 
 }  // namespace skein

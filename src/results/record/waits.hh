@@ -22,6 +22,16 @@ struct Waits {
   Nanos behind{0};  // How long it was more than kLateAfter behind the clock.
   // The share of `span` for which the scheduler's threads had work.
   double busiest_load = 0, mean_load = 0;
+  Nanos stolen{0};  // By the hypervisor, summed over the host's cores. The engine leaves it 0.
+
+  int64_t second() const { return to_ns(time - Nanos{1}) / std::nano::den; }
+  Nanos for_itself() const { return for_workers + for_edge + for_link_state; }
+  Nanos for_peers() const;
+  Nanos in_all() const { return for_itself() + for_peers(); }
+  // The same, with the waits shrunk alike until they add up to `behind`.
+  Waits while_behind() const;
+  // Loads become means over the whole span.
+  Waits& operator+=(const Waits& later);
 };
 
 }  // namespace skein

@@ -59,6 +59,7 @@ void add_host(Summary& summary, const HostFacts& host) {
   if (index_of(host.host) >= summary.hosts.size()) return;
   summary.hosts[index_of(host.host)].usage = host.usage;
   summary.hosts[index_of(host.host)].platform = host.platform;
+  summary.hosts[index_of(host.host)].waits = host.waits;
 }
 
 void mark_down(Summary& summary, HostId host, RunTime time) {
@@ -175,6 +176,8 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
   // Format 1 did not record all that it did out of order in real time.
   summary.exact = is_in_order(summary.totals) && (header.format > 1 || header.offline);
   judge(summary, header, hosts, evidence);
+  if (header.format > 2 && (summary.verdict == Verdict::kUsable || summary.verdict == Verdict::kLate))
+    summary.blame = find_blame(header, hosts);
   return summary;
 }
 

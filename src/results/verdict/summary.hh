@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "results/record/host_facts.hh"
+#include "results/verdict/blame.hh"
 #include "results/verdict/largest_partition.hh"
 #include "results/verdict/packet_notes.hh"
 
@@ -53,6 +54,7 @@ struct HostSummary {
   std::vector<LostEndpoint> endpoints_down;
   Usage usage;
   Platform platform;
+  Waits waits;
 };
 
 // summary.json. docs/result.md gives each field's meaning.
@@ -68,6 +70,7 @@ struct Summary {
   bool running = false;
   Verdict verdict = Verdict::kIncomplete;
   std::vector<std::string> reasons;
+  std::optional<Blame> blame;         // For a run that is usable or late.
   std::vector<std::string> warnings;  // About the scenario and its files. They change no verdict.
   std::optional<Stop> stop;
   unsigned copies = 0;

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "base/errors.hh"
@@ -57,6 +58,30 @@ Json host_json(const HostSummary& host) {
           {"cpu_s", rounded_seconds(host.usage.cpu)},
           {"peak_rss_bytes", host.usage.peak_rss_bytes},
           {"clock_error_ns", host.usage.clock_error.count()}};
+}
+
+Json waits_json(const Waits& waits, std::span<const HostSummary> hosts) {
+  Json peers = Json::object();
+  for (size_t peer = 0; peer < std::min<size_t>(hosts.size(), kMaxHosts); ++peer)
+    if (waits.for_peer[peer] > Nanos{0}) peers[hosts[peer].name] = waits.for_peer[peer].count();
+  const auto rounded = [](double load) { return std::round(1000 * load) / 1000; };
+  return {{"span_ns", waits.span.count()},
+          {"behind_ns", waits.behind.count()},
+          {"workers_ns", waits.for_workers.count()},
+          {"edge_ns", waits.for_edge.count()},
+          {"link_state_ns", waits.for_link_state.count()},
+          {"peers_ns", waits.for_peers().count()},
+          {"peer_ns", peers},
+          {"busiest_load", rounded(waits.busiest_load)},
+          {"mean_load", rounded(waits.mean_load)},
+          {"stolen_ns", waits.stolen.count()}};
+}
+
+Json blame_json(const std::optional<Blame>& blame) {
+  if (!blame) return nullptr;
+  return {{"cause", name_of(blame->cause)},
+          {"host", blame->host.empty() ? Json() : Json(blame->host)},
+          {"text", blame->text}};
 }
 
 Json stop_json(const std::optional<Stop>& stop) {
@@ -140,6 +165,7 @@ std::string to_json(const Summary& summary) {
                {"time_ns", to_ns(summary.time)},
                {"startup_s", rounded_seconds(summary.startup)},
                {"wall_s", rounded_seconds(summary.wall)}};
+  if (summary.part_format > 2) json["blame"] = blame_json(summary.blame);
   json["nodes"] = {
       {"satellites", summary.satellites}, {"terminals", summary.terminals}, {"gateways", summary.gateways}};
   add_counts(json, summary);
@@ -153,7 +179,10 @@ std::string to_json(const Summary& summary) {
     json["apps"].push_back(std::move(entry));
   }
   json["hosts"] = Json::array();
-  for (const HostSummary& host : summary.hosts) json["hosts"].push_back(host_json(host));
+  for (const HostSummary& host : summary.hosts) {
+    json["hosts"].push_back(host_json(host));
+    if (summary.part_format > 2) json["hosts"].back()["waits"] = waits_json(host.waits, summary.hosts);
+  }
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 

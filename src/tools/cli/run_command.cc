@@ -23,11 +23,6 @@ void advise(const nlohmann::json& summary) {
   const nlohmann::json& real = summary["real"];
   if (2 * real["no_link"].get<uint64_t>() > real["offered"].get<uint64_t>())
     fmt::print(stderr, "skein: most real packets had no link; `skein path SCENARIO FROM TO` says why\n");
-  if (summary["verdict"] == "late") {
-    fmt::print(stderr,
-               "skein: this run did not keep time; `skein doctor` finds timer stalls, and `skein check` too "
-               "much load\n");
-  }
 }
 
 class RunCommand final : public Command {

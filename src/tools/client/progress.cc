@@ -131,6 +131,8 @@ std::string describe_summary(const Json& summary) {
   text += '\n';
   for (const Json& reason : summary.at("reasons"))
     text += fmt::format("  {:<10} {}\n", "because", printable(reason));
+  if (const Json blame = summary.value("blame", Json()); !blame.is_null())
+    text += fmt::format("  {:<10} {}\n", "cause", printable(blame.at("text")));
   for (const Json& warning : summary.value("warnings", Json::array()))
     text += fmt::format("  {:<10} {}\n", "warning", printable(warning));
   text += describe_fates("synthetic", summary.at("synthetic")) + describe_fates("real", summary.at("real"));

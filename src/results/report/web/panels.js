@@ -75,7 +75,8 @@ export function reasons(summary) {
   const hosts = summary.hosts;
   const lost = hosts.filter((host) => endpointsDown(host).length > 0)
                    .map((host) => `lost with ${host.name}: ${endpointsDown(host).join(', ')}`);
-  return [...summary.reasons, ...lost, ...failures, ...killed, ...unused, ...warnings].map(
+  const blame = summary.blame ? [summary.blame.text] : [];
+  return [...summary.reasons, ...blame, ...lost, ...failures, ...killed, ...unused, ...warnings].map(
       (text) => html('li', {}, text));
 }
 

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "results/merge/part.hh"
+
+namespace skein {
+
+// Writes waits.csv, if the parts are of a format that records waits.
+void write_waits(const RunHeader& header, std::span<const Part> parts, const std::filesystem::path& folder);
+
+}  // namespace skein

@@ -1,0 +1,40 @@
+"""A run that did not keep time says why, while it lasts and in its result."""
+
+import time
+
+import pytest
+from support.program import LATE
+from support.scenario import background_load, endpoint, scenario
+
+
+@pytest.mark.faults
+def test_a_paused_host_is_named_and_not_those_that_waited_for_it(skein, local_cluster):
+    """Its pauses add up to far more than a busy machine takes from the others."""
+    cluster = local_cluster(3)
+    settings = scenario(
+        duration="1 h",
+        terminal={"access_delay": "8 ms"},
+        endpoints=[endpoint("london", host="h0"), endpoint("new-york", host="h1")],
+        apps=[{"on": "london", "command": "ping -q -i 0.01 new-york"}],
+        **background_load(2000),
+    )
+    run = skein.start_run(settings, *cluster.options, "--sync", "exact")
+    skein.wait_for_run_time(run, 0.2, *cluster.options)
+    for _ in range(5):
+        with cluster.paused("h2"):
+            time.sleep(0.5)
+        time.sleep(0.2)
+    reached_s = skein.wait_for_run_time(run, 0, *cluster.options)["time_ns"] / 1e9
+    assert skein.wait_for_run_time(run, reached_s + 1.5, *cluster.options)["blame"]["host"] == "h2"
+    skein("stop", *cluster.options)
+    result = run.result(LATE)
+
+    blame = result.summary["blame"]
+    assert blame["host"] == "h2" and blame["text"] in run.stdout
+    assert blame["text"] in (result.folder / "report.html").read_text()
+    for host in result.summary["hosts"]:
+        rows = [row for row in result.table("waits") if row["host"] == host["name"]]
+        for column in ("span_ns", "behind_ns", "workers_ns", "peers_ns", "stolen_ns"):
+            assert sum(row[column] for row in rows) == host["waits"][column]
+        assert sum(row["workers_ns" if host["name"] == "h2" else "peers_ns"] for row in rows) > 2e9
+        assert all(row["peers_ns"] == sum(row[f"peer_{name}_ns"] for name in cluster.names) for row in rows)

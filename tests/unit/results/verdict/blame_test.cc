@@ -1,0 +1,103 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "support/fake_run.hh"
+
+namespace skein {
+namespace {
+
+using namespace std::chrono_literals;
+using Cause = Blame::Cause;
+using testing::HasSubstr;
+
+Waits waiting_for(size_t peer, Nanos span) {
+  Waits waits;
+  waits.for_peer.at(peer) = span;
+  return waits;
+}
+
+// A late run whose hosts spent its first second so, and were behind whenever they waited.
+FakeRun& fill(FakeRun& run, std::vector<Waits> hosts) {
+  run.hosts[0].totals.releases = {.total = 1000, .late = 500};
+  for (size_t host = 0; host < hosts.size(); ++host) {
+    hosts[host].time = at_ms(1000);
+    hosts[host].span = 1s;
+    hosts[host].behind = hosts[host].in_all();
+    run.hosts[host].add(hosts[host]);
+  }
+  return run;
+}
+
+Blame blame_of(
+    const std::vector<Waits>& hosts, const std::function<void(FakeRun&)>& more = [](FakeRun&) {}) {
+  FakeRun run(hosts.size());
+  more(fill(run, hosts));
+  run.end_all();
+  return run.merge().blame.value();
+}
+
+TEST(Blame, PassesOverAHostThatWasItselfWaiting) {
+  Waits go_between = waiting_for(3, 900ms);
+  go_between.for_workers = 100ms;
+  const Blame blame =
+      blame_of({waiting_for(2, 1s), waiting_for(2, 1s), go_between, {.for_workers = 920ms, .stolen = 400ms}});
+  EXPECT_EQ(blame.host, "h3");
+  EXPECT_EQ(blame.text,
+            "h3 held the run up for 92% of the time that it was behind, and lost 0.40 of a core to its "
+            "hypervisor. Leave it out.");
+}
+
+TEST(Blame, TellsAHostsOwnCausesApart) {
+  EXPECT_EQ(blame_of({{.for_workers = 500ms, .busiest_load = 0.97}}).cause, Cause::kLoad);
+  EXPECT_EQ(blame_of({{.for_workers = 500ms, .busiest_load = 0.97, .stolen = 20ms}}).cause, Cause::kLoad);
+  EXPECT_EQ(blame_of({{.for_workers = 500ms, .busiest_load = 0.2}}).cause, Cause::kStalls);
+  EXPECT_EQ(blame_of({{.for_workers = 100ms, .for_edge = 400ms}}).cause, Cause::kEdge);
+  EXPECT_EQ(blame_of({{.for_workers = 100ms, .for_link_state = 400ms}}).cause, Cause::kLinkState);
+  EXPECT_THAT(blame_of({{.for_workers = 50ms, .stolen = 50ms}}).text, HasSubstr("Use another machine"));
+  EXPECT_EQ(blame_of({Waits{}}).cause, Cause::kApplications);
+}
+
+TEST(Blame, HostsThatOnlyWaitForEachOtherHaveASlowNetwork) {
+  Waits first = waiting_for(1, 900ms);
+  first.for_workers = 50ms;
+  const Blame ring = blame_of({first, waiting_for(2, 900ms), waiting_for(0, 900ms)});
+  EXPECT_EQ(std::pair(ring.cause, ring.host), std::pair(Cause::kNetwork, std::string()));
+  const Blame far = blame_of({first, waiting_for(2, 900ms), waiting_for(1, 900ms)});
+  EXPECT_EQ(std::pair(far.cause, far.host), std::pair(Cause::kNetwork, std::string("h1")));
+}
+
+TEST(Blame, WaitsThatMadeNothingLateDoNotCount) {
+  const Blame blame = blame_of({waiting_for(1, 40ms), {.for_workers = 40ms}}, [](FakeRun& run) {
+    run.hosts[0].add(Waits{.time = at_ms(2000), .span = 1s, .for_workers = 900ms, .behind = 2ms});
+  });
+  EXPECT_EQ(blame.host, "h1");
+}
+
+TEST(Blame, ARunThatKeptTimeOrLostAHostHasNone) {
+  FakeRun punctual(1), degraded(2);
+  fill(punctual, {{.for_workers = 500us}}).hosts[0].totals.releases.late = 0;
+  fill(degraded, {waiting_for(1, 1s)}).hosts[0].add(PeerLoss{HostId{1}});
+  for (FakeRun* run : {&punctual, &degraded}) {
+    run->end_all();
+    EXPECT_FALSE(run->merge().blame);
+  }
+}
+
+TEST(Blame, TheResultHasEachSecondsWaitsAndTheirSums) {
+  FakeRun run(2);
+  fill(run, {waiting_for(1, 7ns), {.for_workers = 5ns, .busiest_load = 0.5, .stolen = 3ns}});
+  run.hosts[1].add(Waits{.time = at_ms(1500), .span = 3s, .for_edge = 4ns, .busiest_load = 0.9});
+  run.end_all();
+  const auto waits = nlohmann::json::parse(to_json(run.merge()))["hosts"];
+  EXPECT_THAT(run.rows("waits.csv"), testing::ElementsAre("0,h0,1000000000,7,0,0,0,7,0.000,0.000,0,0,7",
+                                                          "0,h1,1000000000,5,5,0,0,0,0.500,0.000,3,0,0",
+                                                          "1,h1,3000000000,0,0,4,0,0,0.900,0.000,0,0,0"));
+  EXPECT_EQ(waits[0]["waits"]["peer_ns"], nlohmann::json({{"h1", 7}}));
+  EXPECT_EQ(waits[1]["waits"]["edge_ns"], 4);
+  EXPECT_EQ(waits[1]["waits"]["busiest_load"], 0.8);
+}
+
+}  // namespace
+}  // namespace skein
