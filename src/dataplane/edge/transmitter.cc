@@ -41,7 +41,9 @@ Transmitter::Transmitter(const Setup& setup, StationShare share, FileDescriptor 
       sender_(std::move(socket)),
       posted_(setup.pool),
       destinations_(share.size_among(setup.stations.size())),
-      timers_(destinations_.size()) {}
+      timers_(destinations_.size()) {
+  if (!setup.sandbox.is_steered()) sender_.stamp_sends();
+}
 
 void Transmitter::post(RealHandle packet) noexcept {
   if (const RealHandle refused = posted_.post(std::move(packet)))
@@ -87,6 +89,7 @@ bool Transmitter::release_to(size_t place, RunTime due_by) {
   std::deque<RealHandle>& ready = destination.queue.ready(due_by, SegmentRun::kMostSegments);
   SegmentRun run = first_run_of(ready);
   const Detail refusal = refusal_by_interface(place, run.first().size(), due_by);
+  const auto system_now = std::chrono::system_clock::now();  // First, so that any error is toward later.
   const RunTime now = setup_.clock.now();
   if (!setup_.fence.is_open(now)) return false;
   destination.served = now;
@@ -95,7 +98,7 @@ bool Transmitter::release_to(size_t place, RunTime due_by) {
     ready.pop_front();
     destination.refusing_since = kNever;
   } else if (sender_.send(share_.station_at(place), destination.interface.hardware_address, run)) {
-    note_send(ready, run, now);
+    note_send(ready, run, time_handed_over(now, system_now));
     destination.refusing_since = kNever;
   } else {
     retry_or_drop(destination, ready, now);
@@ -118,8 +121,17 @@ Detail Transmitter::refusal_by_interface(size_t place, size_t bytes, RunTime now
   return refusal();
 }
 
-void Transmitter::note_send(std::deque<RealHandle>& ready, const SegmentRun& run, RunTime now) {
-  untaken_.push_back({run.size(), PacketSender::kLeastOverhead + run.bytes(), now, now});
+// The send's start is too soon, since this thread may have been kept from its core on the way to the veth. Its
+// end is too late if the station's network stack ran inside it.
+RunTime Transmitter::time_handed_over(RunTime began, std::chrono::system_clock::time_point system_began) const {
+  const RunTime ended = setup_.clock.now();
+  if (setup_.sandbox.is_steered()) return ended;
+  const std::optional<Nanos> span = sender_.time_to_veth(system_began);
+  return span ? std::min(began + *span, ended) : ended;
+}
+
+void Transmitter::note_send(std::deque<RealHandle>& ready, const SegmentRun& run, RunTime written) {
+  untaken_.push_back({run.size(), PacketSender::kLeastOverhead + run.bytes(), written, written});
   for (size_t left = run.size(); left > 0; --left, ready.pop_front())
     unrecorded_.push_back(std::move(ready.front()));
 }

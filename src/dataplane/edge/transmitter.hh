@@ -60,7 +60,8 @@ class Transmitter final : public Task {
   void keep(RealHandle packet);
   bool release_to(size_t place, RunTime due_by);
   Detail refusal_by_interface(size_t place, size_t bytes, RunTime now);
-  void note_send(std::deque<RealHandle>& ready, const SegmentRun& run, RunTime now);
+  RunTime time_handed_over(RunTime began, std::chrono::system_clock::time_point system_began) const;
+  void note_send(std::deque<RealHandle>& ready, const SegmentRun& run, RunTime written);
   void retry_or_drop(Destination& destination, std::deque<RealHandle>& ready, RunTime now);
   void record_taken();
   void record_releases(size_t sends);

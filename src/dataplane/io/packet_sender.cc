@@ -1,8 +1,10 @@
 #include "dataplane/io/packet_sender.hh"
 
 #include <arpa/inet.h>
+#include <linux/errqueue.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
+#include <linux/net_tstamp.h>
 #include <linux/sockios.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
@@ -34,12 +36,31 @@ Offloads offloads_for(const SegmentRun& run, size_t header_bytes) {
           .checksum_offset = offsetof(tcphdr, th_sum)};
 }
 
+// The oldest of the stamps that the kernel has left on the socket.
+std::optional<std::chrono::system_clock::time_point> take_stamp(const FileDescriptor& socket) {
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(scm_timestamping)) + CMSG_SPACE(sizeof(sock_extended_err))> notes;
+  msghdr message{.msg_control = notes.data(), .msg_controllen = notes.size()};
+  if (recvmsg(socket.get(), &message, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) return std::nullopt;
+  for (cmsghdr* note = CMSG_FIRSTHDR(&message); note != nullptr; note = CMSG_NXTHDR(&message, note)) {
+    if (note->cmsg_level != SOL_SOCKET || note->cmsg_type != SCM_TIMESTAMPING) continue;
+    timespec stamp{};
+    std::memcpy(&stamp, CMSG_DATA(note), sizeof stamp);
+    return std::chrono::system_clock::time_point{std::chrono::seconds{stamp.tv_sec} + Nanos{stamp.tv_nsec}};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 PacketSender::PacketSender(FileDescriptor socket) : socket_(std::move(socket)) {
   set_socket_option(socket_, SOL_PACKET, PACKET_QDISC_BYPASS, 1);
   set_socket_option(socket_, SOL_PACKET, PACKET_VNET_HDR, 1);
   set_socket_option(socket_, SOL_SOCKET, SO_SNDBUF, kBufferBytes);
+}
+
+void PacketSender::stamp_sends() {
+  set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPING,
+                    int{SOF_TIMESTAMPING_TX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_OPT_TSONLY});
 }
 
 bool PacketSender::send(uint32_t station, const HardwareAddress& address, SegmentRun& run) const noexcept {
@@ -64,6 +85,14 @@ bool PacketSender::send(uint32_t station, const HardwareAddress& address, Segmen
   const msghdr message{
       .msg_name = &to, .msg_namelen = sizeof to, .msg_iov = parts.data(), .msg_iovlen = count};
   return sendmsg(socket_.get(), &message, MSG_DONTWAIT) > 0;
+}
+
+// Older stamps are those of refused sends, and of packets that a station passed on to another interface.
+std::optional<Nanos> PacketSender::time_to_veth(std::chrono::system_clock::time_point began) const noexcept {
+  while (const auto stamp = take_stamp(socket_)) {
+    if (*stamp >= began) return *stamp - began;
+  }
+  return std::nullopt;
 }
 
 size_t PacketSender::bytes_waiting() const noexcept {

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <chrono>
+#include <optional>
+
 #include "apps/sandbox/spec.hh"
 #include "base/file_descriptor.hh"
+#include "base/time.hh"
 #include "dataplane/io/segment_run.hh"
 
 namespace skein {
@@ -15,9 +19,15 @@ class PacketSender {
 
   explicit PacketSender(FileDescriptor socket);
 
+  // For time_to_veth(). It adds about 1 us to a send.
+  void stamp_sends();
+
   // False if the kernel has no room, because stations have not kept up, or if the station's interface is
   // down.
   bool send(uint32_t station, const HardwareAddress& address, SegmentRun& run) const noexcept;
+  // How long after `began` the veth took the last send, by the kernel's own stamp. Call it after each
+  // that succeeds. Nothing if the system clock has been set back, or refused sends left no room for the stamp.
+  std::optional<Nanos> time_to_veth(std::chrono::system_clock::time_point began) const noexcept;
   // What the kernel holds for sends that no station's network stack has taken yet.
   size_t bytes_waiting() const noexcept;
 
