@@ -46,6 +46,8 @@ PacketRing::PacketRing(FileDescriptor socket, StationShare share) : socket_(std:
   set_socket_option(socket_, SOL_PACKET, PACKET_VERSION, int{TPACKET_V2});
   set_socket_option(socket_, SOL_PACKET, PACKET_VNET_HDR, 1);
   set_socket_option(socket_, SOL_PACKET, PACKET_IGNORE_OUTGOING, 1);
+  // Frames are then stamped as they leave the veth, and not after a wait for the kernel's receive loop.
+  set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_socket_option(socket_, SOL_PACKET, PACKET_RX_RING,
                     tpacket_req{kBlockBytes, kBlocks, kFrameBytes, kBlocks * kFramesPerBlock});
 
