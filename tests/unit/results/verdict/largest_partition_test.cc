@@ -74,7 +74,8 @@ TEST(LargestPartition, IsTheBestOfEveryGroupThatHoldsTogether) {
     std::mt19937_64 random(seed);
     const size_t hosts = 1 + random() % 9;
     const std::vector<HostGroup> lost = random_losses(random, hosts, 2 + random() % 12);
-    const HostSet members = first_hosts(hosts) & (random() | random());
+    const HostSet some = random();
+    const HostSet members = first_hosts(hosts) & (some | random());
     std::vector<HostId> best;
     for (HostSet group = 0; group <= members; ++group) {
       if ((group & ~members) != 0 || !holds_together(group, lost)) continue;
