@@ -203,13 +203,12 @@ def test_tcp_uses_the_congestion_control_that_the_scenario_names(any_user, algor
     assert result.summary["hosts"][0]["congestion_control"] == [algorithm]
 
 
-def test_the_result_names_the_kernel_and_the_default_congestion_control(skein):
-    result = skein.run(scenario(apps=[app("default", "cat /proc/sys/net/ipv4/tcp_congestion_control")]))
+def test_tcp_is_cubic_by_default_whatever_the_machines_is(any_user):
+    apps = [server(TCP_SINK), app("client", LISTENING + python(TCP_SOURCE))]
+    result = any_user.run(london_and_server(duration="4 s", apps=apps))
+    assert result.app_output("client").split() == result.app_output("server").split()[::2] == ["cubic"] * 2
     (host,) = result.summary["hosts"]
-    assert host["kernel"] == platform.release()
-    assert host["congestion_control"] == result.app_output("default").split()
-    if "cubic" in Path("/proc/sys/net/ipv4/tcp_allowed_congestion_control").read_text().split():
-        assert host["congestion_control"] == ["cubic"]
+    assert (host["kernel"], host["congestion_control"]) == (platform.release(), ["cubic"])
 
 
 def test_a_congestion_control_that_the_kernel_lacks_is_refused(skein):

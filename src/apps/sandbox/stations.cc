@@ -54,22 +54,19 @@ void set_station_options() {
 // allows to everyone, but its routes may name any that is loaded.
 void choose_congestion_control(Station& station) {
   constexpr std::string_view kOption = "ipv4/tcp_congestion_control";
-  const bool is_asked_for = !station.congestion_control.empty();
+  if (station.congestion_control.empty()) station.congestion_control = kDefaultCongestionControl;
+  if (trimmed(read_file(option_file(kOption))) == station.congestion_control) return;
   try {
-    set_option(kOption, is_asked_for ? station.congestion_control : kDefaultCongestionControl);
+    set_option(kOption, station.congestion_control);
   } catch (const std::system_error& error) {
-    if (is_asked_for && error.code() == std::errc::operation_not_permitted) {
-      station.routes_choose_congestion_control = true;
-      return;
-    }
-    if (is_asked_for) {
+    if (error.code() != std::errc::operation_not_permitted) {
       throw std::runtime_error(fmt::format(
           R"({0} asks for congestion_control "{1}", which this kernel has not loaded; choose another, or run )"
           "`modprobe tcp_{1}` as root",
           station.host_name, station.congestion_control));
     }
+    station.routes_choose_congestion_control = true;
   }
-  station.congestion_control = trimmed(read_file(option_file(kOption)));
 }
 
 void bring_up_interfaces(const Station& station) {
