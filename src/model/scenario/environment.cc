@@ -7,6 +7,7 @@
 
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/scenario/layers.hh"
 #include "model/scenario/section.hh"
 
 namespace skein {
@@ -19,13 +20,14 @@ void check_variable(std::string_view name, const toml::node& value) {
   if (name.empty() || (name[0] >= '0' && name[0] <= '9') || !std::ranges::all_of(name, is_allowed))
     refuse("name it with letters, digits and _, and start with no digit");
   if (name.starts_with("SKEIN_")) refuse("skein sets the names that start with SKEIN_; choose another");
-  if (!value.is_string() && !value.is_number() && !value.is_boolean())
+  if (!value.is_string() && !value.is_number() && !value.is_boolean() && !bare_word(value))
     refuse("write text, a number, true or false");
   if (variable_text(value).find('\0') != std::string::npos) refuse("text cannot hold \\u0000; remove it");
 }
 
 std::string variable_text(const toml::node& value) {
   if (const auto* text = value.as_string()) return text->get();
+  if (std::optional<std::string> typed = bare_word(value)) return std::move(*typed);
   if (const auto* whole = value.as_integer()) return fmt::to_string(whole->get());
   if (const auto* flag = value.as_boolean()) return fmt::to_string(flag->get());
   return fmt::to_string(value.value_or(0.0));

@@ -9,6 +9,7 @@
 #include "base/errors.hh"
 #include "base/text.hh"
 #include "base/toml_keys.hh"
+#include "model/scenario/environment.hh"
 #include "model/scenario/presets.hh"
 #include "model/scenario/section.hh"
 #include "model/scenario/suggest.hh"
@@ -162,6 +163,12 @@ void apply_set(toml::table& scenario, const std::string& set) {
   if (parts.size() > 1 && parts[0] == "variables" && !scenario["variables"][parts[1]])
     throw InputError(fmt::format("{}: the scenario has no such variable; add it under [variables]", origin));
   toml::table typed = parse_typed(trimmed(std::string_view{set}.substr(equals + 1)), origin);
+  // Only a variable that is text keeps its spelling: 1e3 for a number is 1000.
+  if (parts.size() == 2 && parts[0] == "variables" && scenario["variables"][parts[1]].is_number() &&
+      typed["value"].is_number()) {
+    const std::string plain = variable_text(*toml::table{typed}.get("value"));
+    typed = parse_typed(plain, fmt::format("{}{}={}", kSetPrefix, key, plain));
+  }
   toml::node* node = &scenario;
   for (const std::string_view& part : parts) {
     const bool is_last = &part == &parts.back();
@@ -200,6 +207,19 @@ std::optional<std::string> typed_value(const toml::node& node) {
   const toml::source_path_ptr& origin = node.source().path;
   if (!origin || !origin->starts_with(kSetPrefix)) return std::nullopt;
   return std::string{trimmed(std::string_view{*origin}.substr(origin->find('=') + 1))};
+}
+
+std::optional<std::string> bare_word(const toml::node& node) {
+  const std::optional<std::string> typed = typed_value(node);
+  return typed && !node.is_string() && typed->find_first_of("[{") != 0 ? typed : std::nullopt;
+}
+
+toml::table copy_of_value(const toml::node& node) {
+  const std::optional<std::string> typed = bare_word(node);
+  if (typed) return parse_typed(*typed, *node.source().path);
+  toml::table copy;
+  copy.insert("value", node);
+  return copy;
 }
 
 }  // namespace skein

@@ -16,5 +16,10 @@ toml::table stack_layers(std::string_view text, const std::string& file_name,
 
 // The VALUE as it was typed, if --set gave this node.
 std::optional<std::string> typed_value(const toml::node& node);
+// The same for a lone number, flag or date, which stays as it was typed wherever text is wanted: 3.10 is
+// not 3.1.
+std::optional<std::string> bare_word(const toml::node& node);
+// A table whose one key, "value", holds a copy that is still that bare word. A plain copy would forget it.
+toml::table copy_of_value(const toml::node& node);
 
 }  // namespace skein

@@ -8,6 +8,7 @@
 #include "base/errors.hh"
 #include "base/text.hh"
 #include "model/scenario/environment.hh"
+#include "model/scenario/layers.hh"
 #include "model/scenario/section.hh"
 #include "model/scenario/suggest.hh"
 
@@ -46,11 +47,13 @@ const toml::node* expand(const toml::table& variables, toml::node& node) {
   if (auto* text = node.as_string()) return expand_text(variables, *text);
   if (toml::array* list = node.as_array()) {
     for (auto entry = list->begin(); entry != list->end(); ++entry)
-      if (const toml::node* value = expand(variables, *entry)) list->replace(entry, *value);
+      if (const toml::node* value = expand(variables, *entry))
+        list->replace(entry, std::move(*copy_of_value(*value).get("value")));
   } else if (toml::table* table = node.as_table()) {
     for (auto&& [key, entry] : *table) {
       if (key == "command") continue;
-      if (const toml::node* value = expand(variables, entry)) table->insert_or_assign(key, *value);
+      if (const toml::node* value = expand(variables, entry))
+        table->insert_or_assign(key, std::move(*copy_of_value(*value).get("value")));
     }
   }
   return nullptr;
