@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 
 #include "base/errors.hh"
@@ -14,6 +15,12 @@ namespace {
 constexpr size_t kMostTitleRows = 50;
 constexpr size_t kMostFields = 16'384;
 constexpr std::string_view kSeparators = ",;\t| ";
+constexpr std::array kSpreadsheetErrors{"#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"};
+
+bool is_total(std::string_view label) {
+  constexpr std::array kTotals{"total", "totals", "grandtotal", "sum", "average"};
+  return !label.empty() && !is_digit(label.front()) && std::ranges::count(kTotals, heading_key(label)) > 0;
+}
 
 // "3,600" or "3.600", but not "0,600" or "3,60". `mark` is the place of the first point or comma.
 bool could_group_thousands(std::string_view digits, size_t mark) {
@@ -35,6 +42,19 @@ std::optional<std::string> ungrouped(std::string_view text, std::string_view sep
   return digits.append(text);
 }
 
+// In "lat (deg) loss %" the spaces before the units part no columns.
+void join_units(std::vector<std::string>& words) {
+  std::vector<std::string> headings;
+  for (std::string& word : words) {
+    if (!headings.empty() && (word == "%" || word.find_first_of("([") == 0)) {
+      headings.back() += " " + word;
+    } else {
+      headings.push_back(std::move(word));
+    }
+  }
+  words = std::move(headings);
+}
+
 }  // namespace
 
 std::string heading_key(std::string_view heading) {
@@ -48,6 +68,7 @@ std::string heading_key(std::string_view heading) {
 }
 
 std::vector<size_t> places_of(const CsvColumn& column, std::span<const std::string> headings) {
+  if (column.find) return column.find(headings);
   std::vector<size_t> places;
   for (const std::string_view heading : column.headings) {
     const std::string key = heading_key(heading);
@@ -113,6 +134,7 @@ bool CsvReader::find_header(std::span<const CsvColumn> columns, std::vector<std:
       };
       if (std::ranges::any_of(headings, is_prose)) return false;
       if (headings.front() == "#") headings.erase(headings.begin());
+      if (file_ != nullptr && file_->format > 2) join_units(headings);
     }
     std::vector<std::string_view> missing, repeated;
     places_.clear();
@@ -182,7 +204,7 @@ bool CsvReader::next() {
     if (quote_left_open_) fail("a quote opens here and never closes");
     while (field_count_ > 0 && fields_[field_count_ - 1].empty()) --field_count_;
     if (field_count_ == 0) continue;
-    if (fields_[0].starts_with('#') && (file_ == nullptr || file_->is_format_1 || field_count_ == 1)) {
+    if (fields_[0].starts_with('#') && (file_ == nullptr || file_->format == 1 || field_count_ == 1)) {
       if (field_count_ < header_width_) continue;
       if (file_ != nullptr && !is_quoted) hash_lines_.push_back(fmt::to_string(row_line_));
     }
@@ -190,6 +212,7 @@ bool CsvReader::next() {
       fail(fmt::format("this row has {} values and the {} has {}; put quotes round a value that holds '{}'",
                        field_count_, header_.empty() ? "first" : "header", header_width_, separator_));
     }
+    total_line_ = file_ != nullptr && is_total(fields_[0]) ? row_line_ : 0;
     const auto past_row = std::ranges::lower_bound(blank_places_, field_count_);
     const auto is_filled = [&](size_t place) {
       return !fields_[place].empty() && parse_number(fields_[place]) != 0.0;
@@ -202,10 +225,13 @@ bool CsvReader::next() {
 }
 
 bool CsvReader::skip_comment() {
-  if (file_ == nullptr || file_->is_format_1) return false;
+  if (file_ == nullptr || file_->format == 1) return false;
   const size_t first = rest_.find_first_not_of(' ');
   if (first == std::string_view::npos || rest_[first] != '#') return false;
   const std::string_view line = take_line(rest_);
+  const auto is_error = [&](std::string_view error) { return line.substr(first).starts_with(error); };
+  if (std::ranges::any_of(kSpreadsheetErrors, is_error))
+    file_->reject(fmt::format("line {} starts with a spreadsheet's error; mend that cell", next_line_), 3);
   // It may be a row whose name starts with #, so the user should know that it does not count.
   size_t numbers = 0;
   for (size_t at = 0; (at = line.find(separator_, at)) != std::string_view::npos;) {
@@ -219,12 +245,14 @@ bool CsvReader::skip_comment() {
 
 void CsvReader::report_doubts() {
   if (file_ == nullptr) return;
-  if (!decimal_mark_is_sure_ && !ambiguity_.empty()) file_->reject(ambiguity_);
+  if (!decimal_mark_is_sure_ && !ambiguity_.empty()) file_->reject(ambiguity_, 2);
+  if (total_line_ != 0)
+    file_->reject(fmt::format("line {} is a total of the rows above; remove it", total_line_), 3);
   if (hash_lines_.empty()) return;
   const std::string lines =
       fmt::format("line{} {}", hash_lines_.size() > 1 ? "s" : "", first_few(hash_lines_));
-  if (file_->is_format_1) {
-    file_->warn_of_format_1(fmt::format("rows that start with # still count ({})", lines));
+  if (file_->format == 1) {
+    file_->warn_of_format(fmt::format("rows that start with # still count ({})", lines));
   } else {
     file_->warn(fmt::format(
         "rows that start with # are left out ({}); if # is part of a name, put it in quotes", lines));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -19,6 +20,8 @@ struct CsvColumn {
   std::optional<size_t> position;
   // Whether a value may pass 999, so that "3,600" might hold a thousands separator.
   bool may_be_large = false;
+  // If given, this says where the column is in a header, and `headings` only name it in messages.
+  std::function<std::vector<size_t>(std::span<const std::string>)> find;
 };
 
 // A heading as it is matched: its letters and digits up to any bracket, in lower case.
@@ -94,6 +97,7 @@ class CsvReader {
   bool decimal_mark_is_sure_ = false;
   // The warning about the first number whose decimal mark might be a thousands separator.
   std::string ambiguity_;
+  size_t total_line_ = 0;                // The latest row's, if that is labelled as a spreadsheet's total.
   std::vector<std::string> hash_lines_;  // Of rows that start with # and have every column.
 };
 

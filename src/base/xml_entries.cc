@@ -27,16 +27,18 @@ class EntryCollector final : public pugi::xml_tree_walker {
     if (local_name(node) == entry_) {
       entries.emplace_back();
       entry_depth_ = depth();
-    } else if (entry_depth_ && !node.text().empty()) {
+    } else if (entry_depth_) {
+      ++entries.back().counts[std::string{local_name(node)}];
+      if (node.text().empty()) return true;
       const std::string label =
           (local_name(node) == "value" ? node.parent() : node).attribute("name").value();
-      entries.back().emplace(label.empty() ? std::string{local_name(node)} : "@" + label,
-                             trimmed(node.text().get()));
+      entries.back().values.emplace(label.empty() ? std::string{local_name(node)} : "@" + label,
+                                    trimmed(node.text().get()));
     }
     return true;
   }
 
-  std::vector<NamedValues> entries;
+  std::vector<XmlEntry> entries;
 
  private:
   std::string_view entry_;
@@ -45,8 +47,7 @@ class EntryCollector final : public pugi::xml_tree_walker {
 
 }  // namespace
 
-std::vector<NamedValues> xml_entries(std::string_view text, std::string_view file_name,
-                                     std::string_view entry) {
+std::vector<XmlEntry> xml_entries(std::string_view text, std::string_view file_name, std::string_view entry) {
   pugi::xml_document document;
   if (const pugi::xml_parse_result parsed = document.load_buffer(text.data(), text.size()); !parsed) {
     throw InputError(

@@ -10,9 +10,14 @@ namespace skein {
 // One entry of a file that labels each value, such as an object of a JSON list.
 using NamedValues = std::map<std::string, std::string, std::less<>>;
 
-// For each element called `entry`, the text of the elements within it, at any depth. Namespaces are ignored.
-// An element with a `name` attribute gives its text the key "@NAME". Throws InputError unless `text` is XML.
-std::vector<NamedValues> xml_entries(std::string_view text, std::string_view file_name,
-                                     std::string_view entry);
+// What is within one element, at any depth. Namespaces are ignored.
+struct XmlEntry {
+  // The text of the first element of each name. One with a `name` attribute has the key "@NAME".
+  NamedValues values;
+  std::map<std::string, size_t, std::less<>> counts;  // Of the elements of each name.
+};
+
+// One for each element called `entry`. Throws InputError unless `text` is XML.
+std::vector<XmlEntry> xml_entries(std::string_view text, std::string_view file_name, std::string_view entry);
 
 }  // namespace skein

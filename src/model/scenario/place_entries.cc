@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "base/errors.hh"
@@ -14,13 +15,36 @@ namespace {
 
 using nlohmann::json;
 
+// The number under one of `headings`.
+std::optional<double> number_under(const NamedValues& values,
+                                   std::initializer_list<std::string_view> headings) {
+  for (const auto& [key, value] : values) {
+    if (std::ranges::count(headings, heading_key(key)) > 0) return parse_number(value);
+  }
+  return std::nullopt;
+}
+
+// False only if both are numbers, and they differ by more than rounding or the size of a town.
+bool may_agree(std::optional<double> degrees, std::optional<double> other) {
+  return !degrees || !other || std::abs(std::remainder(*degrees - *other, 360)) <= 0.1;
+}
+
 struct Found {
   std::vector<std::pair<size_t, NamedValues>> entries;
-  std::vector<std::string> not_points;
+  // The numbers of entries. The last two have properties that contradict their geometry.
+  std::vector<std::string> not_points, swapped, elsewhere;
   size_t count = 0;
 
   // The geometry wins over any properties that repeat it.
   void add_point(NamedValues values, std::string_view lon, std::string_view lat) {
+    const auto said_lat = number_under(values, {"lat", "latitude"});
+    const auto said_lon = number_under(values, {"lon", "longitude", "lng", "long"});
+    const auto says = [&](std::string_view north, std::string_view east) {
+      return may_agree(said_lat, parse_number(trimmed(north))) &&
+             may_agree(said_lon, parse_number(trimmed(east)));
+    };
+    if (!says(lat, lon))
+      (said_lat && said_lon && says(lon, lat) ? swapped : elsewhere).push_back(fmt::to_string(count));
     std::erase_if(values, [](const auto& value) {
       const std::string key = heading_key(value.first);
       return key == "lat" || key == "lon" || key == "latitude" || key == "longitude";
@@ -91,10 +115,20 @@ Found read_json(std::string_view text, std::string_view file_name) {
   return found;
 }
 
-Found read_kml(std::string_view text, std::string_view file_name) {
+Found read_kml(std::string_view text, InputFile& file) {
+  std::vector<std::string> links;
+  for (XmlEntry& link : xml_entries(text, file.name, "NetworkLink")) links.push_back(link.values["href"]);
+  if (!links.empty())
+    file.warn(fmt::format("the files that it links to are left out ({}); name each in the scenario",
+                          listed_excerpts(links)));
   Found found;
-  for (NamedValues& mark : xml_entries(text, file_name, "Placemark")) {
+  for (auto& [mark, counts] : xml_entries(text, file.name, "Placemark")) {
     ++found.count;
+    if (counts["Point"] > 1) {
+      file.reject(fmt::format("entry {} has {} points; give each a placemark of its own", found.count,
+                              counts["Point"]),
+                  3);
+    }
     // A point is "LON,LAT" or "LON,LAT,HEIGHT", and a line or an outline is several of those.
     const std::string_view point = mark["coordinates"], after = point.substr(point.find(',') + 1);
     const std::string_view lat = trimmed(after.substr(0, after.find(',')));
@@ -125,7 +159,7 @@ PlaceEntries::PlaceEntries(InputFile& file, std::span<const CsvColumn> columns, 
     : file_name_(file.name) {
   const std::string_view text = trimmed(plain_text(file.bytes, file.name));
   const bool is_xml = text.starts_with('<');
-  Found found = is_xml ? read_kml(text, file.name) : read_json(text, file.name);
+  Found found = is_xml ? read_kml(text, file) : read_json(text, file.name);
   entries_ = std::move(found.entries);
   if (entries_.empty()) {
     throw InputError(fmt::format("{}: this is {} with no points in it; give points as CSV, GeoJSON or KML",
@@ -134,6 +168,18 @@ PlaceEntries::PlaceEntries(InputFile& file, std::span<const CsvColumn> columns, 
   if (!found.not_points.empty())
     file.warn(
         fmt::format("entries that are not single points are left out ({})", first_few(found.not_points)));
+  if (!found.swapped.empty()) {
+    file.reject(
+        fmt::format("coordinates have the latitude first, by their entries' own properties ({}); write "
+                    "the longitude first",
+                    first_few(found.swapped)),
+        3);
+  }
+  if (!found.elsewhere.empty()) {
+    file.warn(fmt::format(
+        "entries are placed by their coordinates, though their properties give another place ({})",
+        first_few(found.elsewhere)));
+  }
 
   std::set<std::string> distinct;
   for (const auto& [number, values] : entries_) {

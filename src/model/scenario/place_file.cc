@@ -103,7 +103,8 @@ void check_unit(InputFile& file, const std::string& heading) {
     if (unit.starts_with(degrees)) unit.erase(0, degrees.size());
   }
   if (unit.starts_with("rad") || unit == "w" || unit == "west" || unit == "s" || unit == "south")
-    file.reject(fmt::format("the column {} is not in degrees north or east; convert it", excerpt(heading)));
+    file.reject(fmt::format("the column {} is not in degrees north or east; convert it", excerpt(heading)),
+                2);
 }
 
 // Takes "52.1", "52.1°" and "52.1 N". `sides` has the letters of the positive and the negative hemisphere.
@@ -145,8 +146,8 @@ std::vector<Entry> read_rows(InputFile& file, const ColumnRole& own, const Colum
     if (!choice.contains(own.headings.front())) warn_of_unread(file, row, own);
     return entries;
   };
-  const std::array<CsvColumn, 3> columns = columns_for(own, choice, file.is_format_1);
-  if (!file.is_format_1 && PlaceEntries::can_read(file))
+  const std::array<CsvColumn, 3> columns = columns_for(own, choice, file.format == 1);
+  if (file.format > 1 && PlaceEntries::can_read(file))
     return read_all(PlaceEntries{file, columns, kOtherRemedy});
   return read_all(CsvReader{file, columns, kOtherRemedy});
 }

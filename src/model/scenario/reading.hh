@@ -23,7 +23,7 @@ struct Reading {
   template <typename Parse>
   auto read_file(Section& section, std::string_view key, const Parse& parse) {
     InputFile file = inputs.open(section, key);
-    file.is_format_1 = scenario.format == 1;
+    file.format = scenario.format;
     auto parsed = parse(file);
     for (std::string& warning : file.warnings) warn(std::move(warning));
     return parsed;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/input_file.hh"
 #include "base/time.hh"
 #include "model/orbit/earth.hh"
 #include "model/orbit/shell_spec.hh"
@@ -221,9 +222,6 @@ struct TimeSettings {
     return start + offset + Nanos{static_cast<int64_t>(dilation * static_cast<double>(to_ns(time)))};
   }
 };
-
-// Format 1 is how skein 0.1.0 read a scenario's files.
-inline constexpr int kScenarioFormat = 2;
 
 struct Scenario {
   int format = kScenarioFormat;

@@ -3,31 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
+#include <map>
+#include <tuple>
 
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/scenario/heading.hh"
 
 namespace skein {
 namespace {
-
-// How a heading may end, and the unit that this means.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 13> kEndings{{{"ns", "ns"},
-                                                                                  {"us", "us"},
-                                                                                  {"ms", "ms"},
-                                                                                  {"s", "s"},
-                                                                                  {"bps", "bps"},
-                                                                                  {"kbps", "kbps"},
-                                                                                  {"mbps", "Mbps"},
-                                                                                  {"gbps", "Gbps"},
-                                                                                  {"m", "m"},
-                                                                                  {"km", "km"},
-                                                                                  {"deg", "deg"},
-                                                                                  {"percent", "%"},
-                                                                                  {"pct", "%"}}};
-
-std::optional<Quantity> one(std::string_view unit) { return parse_quantity(fmt::format("1 {}", unit)); }
 
 double amount(std::string_view quantity) { return parse_quantity(quantity).value().value; }
 
@@ -36,45 +21,74 @@ std::vector<TimedTable::Column> with_time(std::vector<TimedTable::Column> column
   return columns;
 }
 
+struct HeadingMatch {
+  Heading heading;
+  size_t name = 0;  // Among the column's.
+};
+
+std::optional<HeadingMatch> match_heading(std::string_view heading, const TimedTable::Column& column,
+                                          int format) {
+  const auto read = format > 2 ? read_heading : read_heading_of_format_2;
+  for (size_t name = 0; name < column.names.size(); ++name) {
+    if (const auto found = read(heading, column.names[name], column.range)) return HeadingMatch{*found, name};
+  }
+  return std::nullopt;
+}
+
+// Where the headings are that fit `column` best: those with a unit, then by their name, then the finest.
+std::vector<size_t> best_places(std::span<const std::string> headings, const TimedTable::Column& column,
+                                int format) {
+  std::map<std::tuple<bool, size_t, double>, std::vector<size_t>> ranked;
+  for (size_t place = 0; place < headings.size(); ++place) {
+    const std::optional<HeadingMatch> match = match_heading(headings[place], column, format);
+    if (!match) continue;
+    const std::optional<Quantity>& unit = match->heading.unit;
+    // Format 2 takes first a heading that is only a name, outside its brackets.
+    const bool is_second_best =
+        format > 2 ? !unit : heading_key(headings[place]) != heading_key(column.names[match->name]);
+    ranked[{is_second_best, match->name, unit ? unit->value : 0}].push_back(place);
+  }
+  return ranked.empty() ? std::vector<size_t>{} : ranked.begin()->second;
+}
+
+// `columns` must outlive the answer.
+std::vector<CsvColumn> csv_columns(const std::vector<TimedTable::Column>& columns, int format) {
+  std::vector<CsvColumn> csv;
+  csv.reserve(columns.size());
+  for (const TimedTable::Column& column : columns) {
+    csv.push_back(
+        {.headings = column.names,
+         .required = column.required,
+         .may_be_large = column.range.dimension != Dimension::kAngle,
+         .find = [&column, format](auto headings) { return best_places(headings, column, format); }});
+  }
+  return csv;
+}
+
 }  // namespace
 
 TimedTable::TimedTable(InputFile& file, std::vector<Column> columns)
-    : file_(file), columns_(with_time(std::move(columns))), reader_(file, spell_headings()) {
+    : file_(file),
+      columns_(with_time(std::move(columns))),
+      reader_(file, csv_columns(columns_, file.format)) {
   for (size_t column = 0; column < columns_.size(); ++column)
     units_.push_back(has(column) ? unit_in_heading(column) : std::nullopt);
 }
 
-std::vector<CsvColumn> TimedTable::spell_headings() {
-  std::vector<CsvColumn> spelled;
-  for (const Column& column : columns_) {
-    CsvColumn& csv = spelled.emplace_back(CsvColumn{column.names, column.required});
-    csv.may_be_large = column.range.dimension != Dimension::kAngle;
-    for (const std::string_view name : column.names) {
-      for (const auto& [ending, unit] : kEndings) {
-        if (one(unit).value().dimension == column.range.dimension)
-          csv.headings.emplace_back(headings_.emplace_back(fmt::format("{}_{}", name, ending)));
-      }
-    }
-  }
-  return spelled;
-}
-
-std::optional<Quantity> TimedTable::unit_in_heading(size_t column) const {
-  const std::string& heading = reader_.heading(column);
-  if (const size_t open = heading.find_first_of("(["); open != std::string::npos) {
-    const std::string unit = heading.substr(open + 1, heading.find_first_of(")]", open) - open - 1);
-    if (const std::optional<Quantity> known = one(unit)) return known;
-    throw InputError(fmt::format("{}: the unit in {} is unknown; write {}", file_.name, excerpt(heading),
-                                 how_to_write(columns_[column].range.dimension)));
-  }
-  for (const std::string_view name : columns_[column].names) {
-    for (const auto& [ending, unit] : kEndings) {
-      if (heading_key(heading) == heading_key(name) + std::string{ending}) return one(unit);
-    }
-  }
+std::optional<Quantity> TimedTable::unit_in_heading(size_t column) {
+  const std::string& text = reader_.heading(column);
   const Dimension dimension = columns_[column].range.dimension;
-  if (dimension == Dimension::kAngle || dimension == Dimension::kFraction) return Quantity{1, dimension};
-  return std::nullopt;
+  const Heading heading = match_heading(text, columns_[column], file_.format).value().heading;
+  if (!heading.is_clear) {
+    throw InputError(fmt::format("{}: the unit in {} is unknown, or there are two; write {}", file_.name,
+                                 excerpt(text), how_to_write(dimension)));
+  }
+  if (const auto meant = match_heading(text, columns_[column], kScenarioFormat);
+      !meant || meant->heading != heading)
+    file_.warn_of_format(fmt::format("the heading {} loses its letter case and its signs", excerpt(text)));
+  if (!heading.unit && (dimension == Dimension::kAngle || dimension == Dimension::kFraction))
+    return Quantity{1, dimension};
+  return heading.unit;
 }
 
 std::optional<double> TimedTable::value(size_t column) {

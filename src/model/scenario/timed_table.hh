@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -28,18 +27,17 @@ class TimedTable {
   bool next();
   // Times of over a year are dates, and count from the first row's.
   Nanos time() const { return time_; }
+  size_t line() const { return reader_.line(); }
   bool has(size_t column) const { return reader_.has(column); }
   // Nothing for an empty cell, or a column that the file lacks.
   std::optional<double> value(size_t column);
   [[noreturn]] void fail(std::string_view problem) const { reader_.fail(problem); }
 
  private:
-  std::vector<CsvColumn> spell_headings();
-  std::optional<Quantity> unit_in_heading(size_t column) const;
+  std::optional<Quantity> unit_in_heading(size_t column);
 
   InputFile& file_;
   std::vector<Column> columns_;  // The time is last.
-  std::deque<std::string> headings_;
   CsvReader reader_;
   std::vector<std::optional<Quantity>> units_;
   std::optional<double> origin_ns_;

@@ -19,7 +19,17 @@ struct BothWays {
   LinkTrace up, down;
 };
 
-BothWays parse_csv_trace(InputFile& file) {
+// A file that is timed from midnight or from boot would give the run nothing but its first row.
+void reject_late_start(InputFile& file, Nanos start, Nanos run_end) {
+  if (start < run_end) return;
+  file.reject(
+      fmt::format("this starts at {:g} s, and the run is over at {:g} s; count its times from the run's "
+                  "start, and check their unit",
+                  to_seconds(start), to_seconds(run_end)),
+      3);
+}
+
+BothWays parse_csv_trace(InputFile& file, const TerminalSettings& own, Nanos run_end) {
   if (std::string_view text = plain_text(file.bytes, file.name); parse_number(trimmed(take_line(text)))) {
     throw InputError(fmt::format(
         R"({} has no header; for Mahimahi's format, write trace = {{ up = "FILE", down = "FILE" }})",
@@ -38,19 +48,31 @@ BothWays parse_csv_trace(InputFile& file) {
                     {{"up_loss"}, kShares},
                     {{"down_loss"}, kShares}}};
   BothWays trace;
+  std::optional<Nanos> start;
   while (table.next()) {
-    const auto add = [&](StepSeries LinkTrace::*series, size_t both_ways, double least_above_0) {
-      size_t own = both_ways;
-      for (LinkTrace* const way : {&trace.up, &trace.down}) {
-        ++own;
-        if (const std::optional<double> value = table.value(table.has(own) ? own : both_ways))
-          (way->*series).add(table.time(), *value > 0 ? std::max(*value, least_above_0) : 0);
+    if (!start) start = table.time();
+    const auto add = [&](StepSeries& series, size_t both_ways, size_t one_way, double untraced,
+                         double least_above_0) {
+      const std::optional<double> value = table.value(table.has(one_way) ? one_way : both_ways);
+      if (!value) return;
+      // The cells above were empty, and so changed nothing.
+      if (series.empty() && table.time() > *start) {
+        if (file.format > 2) {
+          series.add(Nanos{0}, untraced);
+        } else {
+          file.warn_of_format(fmt::format("line {} also fills the empty cells above it", table.line()));
+        }
       }
+      series.add(table.time(), *value > 0 ? std::max(*value, least_above_0) : 0);
     };
-    add(&LinkTrace::rate_bps, 0, kMinLinkRateBps);
-    add(&LinkTrace::delay_ns, 3, 0);
-    add(&LinkTrace::loss, 6, 0);
+    add(trace.up.rate_bps, 0, 1, own.up.rate_bps, kMinLinkRateBps);
+    add(trace.down.rate_bps, 0, 2, own.down.rate_bps, kMinLinkRateBps);
+    add(trace.up.delay_ns, 3, 4, 0, 0);
+    add(trace.down.delay_ns, 3, 5, 0, 0);
+    add(trace.up.loss, 6, 7, own.up_noise.loss, 0);
+    add(trace.down.loss, 6, 8, own.down_noise.loss, 0);
   }
+  reject_late_start(file, start.value(), run_end);
   return trace;
 }
 
@@ -76,17 +98,23 @@ void for_each_number(const InputFile& file, double most, const Visit& visit) {
 }
 
 // Each line is a millisecond in which 1,500 B may be sent. The last is the period, and so also millisecond 0.
-StepSeries parse_mahimahi(InputFile& file) {
+StepSeries parse_mahimahi(InputFile& file, Nanos run_end) {
   constexpr double kBpsPerLine = 8e3 * kFullPacketBytes;
   std::vector<std::pair<milliseconds, double>> rates{{milliseconds{0}, 0}};
+  std::optional<double> fraction;
   for_each_number(file, 86'400'000, [&](double number, const auto& refuse) {
+    if (!fraction && number != std::floor(number)) fraction = number;
     const milliseconds time{std::llround(number)};
     if (time < rates.back().first) refuse("is before the line above; a Mahimahi trace is in order of time");
     if (time > rates.back().first) rates.emplace_back(time, 0);
     rates.back().second += kBpsPerLine;
   });
+  if (fraction)
+    file.reject(
+        fmt::format("{} is not whole; a Mahimahi trace is in whole milliseconds, not seconds", *fraction), 3);
   if (rates.size() == 1)
     throw InputError(fmt::format("{} lasts no time; its last line must be over 0", file.name));
+  if (rates.front().second == 0) reject_late_start(file, rates[1].first, run_end);
   const milliseconds period = rates.back().first;
   rates.front().second += rates.back().second;
   StepSeries series;
@@ -108,13 +136,16 @@ StepSeries parse_delays(InputFile& file, Nanos step) {
     time += step;
   });
   series.repeat_after(time);
+  if (series.greatest() > 0 && series.greatest() < 1e6)
+    file.reject("every delay is under 1 ms, which no path is; write milliseconds, not seconds", 3);
   return series;
 }
 
 BothWays read_line_traces(Reading& reading, Section& section) {
   BothWays trace;
-  if (section.has("up")) trace.up.rate_bps = reading.read_file(section, "up", parse_mahimahi);
-  if (section.has("down")) trace.down.rate_bps = reading.read_file(section, "down", parse_mahimahi);
+  const auto parse_rates = [&](InputFile& file) { return parse_mahimahi(file, reading.scenario.duration); };
+  if (section.has("up")) trace.up.rate_bps = reading.read_file(section, "up", parse_rates);
+  if (section.has("down")) trace.down.rate_bps = reading.read_file(section, "down", parse_rates);
   if (!section.has("delay")) {
     section.forbid({"delay_step"}, "this describes a file of delays; add delay, or remove it");
     return trace;
@@ -125,12 +156,60 @@ BothWays read_line_traces(Reading& reading, Section& section) {
   return trace;
 }
 
+// What is wrong with going from one row of a track to the next, if anything.
+std::optional<std::string> doubtful_leg(const Waypoint& from, const Waypoint& to) {
+  constexpr double kEscapeSpeed = 11'200, kAirlinerSpeed = 400;  // In m/s.
+  constexpr double kGpsErrorM = 1000;
+  const auto position = [](const Waypoint& point) {
+    return site_at(EarthModel::kWgs84, point.place).position;
+  };
+  const Vec3 step = position(to) - position(from);
+  const double metres = std::sqrt(dot(step, step)), seconds = to_seconds(to.time - from.time);
+  const auto is_null = [](const Waypoint& point) {
+    return point.place.lat_deg == 0 && point.place.lon_deg == 0;
+  };
+  const bool may_have_no_fix = is_null(from) || is_null(to);
+  if (metres < kGpsErrorM + seconds * (may_have_no_fix ? kAirlinerSpeed : kEscapeSpeed)) return std::nullopt;
+  return fmt::format("is {:.0f} km from the row before, in {:g} s; {}", metres / 1e3, seconds,
+                     may_have_no_fix ? "remove the rows at 0, 0, where a GPS had no fix"
+                                     : "remove the row that is wrong, or check the times' unit");
+}
+
+std::vector<Waypoint> parse_track(InputFile& file, Nanos run_end) {
+  TimedTable table{file,
+                   {{{"lat", "latitude"}, kLatitudes, true},
+                    {{"lon", "longitude", "lng", "long"}, {Dimension::kAngle, "-180 deg", "360 deg"}, true},
+                    {{"altitude", "alt", "height", "elevation"}, {Dimension::kLength, "-500 m", "100 km"}}}};
+  std::vector<Waypoint> track;
+  bool has_doubt = false;
+  while (table.next()) {
+    const LatLon place{table.value(0).value(), wrap_longitude(table.value(1).value())};
+    const Waypoint next{table.time(), place,
+                        table.value(2).value_or(track.empty() ? 0 : track.back().altitude_m)};
+    if (!track.empty()) {
+      if (const std::optional<std::string> doubt = doubtful_leg(track.back(), next); doubt && !has_doubt) {
+        file.reject(fmt::format("line {} {}", table.line(), *doubt), 3);
+        has_doubt = true;
+      }
+      const auto up = [](LatLon where) { return site_at(EarthModel::kWgs84, where).up; };
+      if (dot(up(place), up(track.back().place)) < 0)
+        table.fail("this is over 10,000 km from the row before; add a row between them");
+    }
+    track.push_back(next);
+  }
+  reject_late_start(file, track.front().time, run_end);
+  return track;
+}
+
 }  // namespace
 
 void read_trace(Reading& reading, Section& section, Endpoint& endpoint) {
+  const auto parse_table = [&](InputFile& file) {
+    return parse_csv_trace(file, endpoint.settings, reading.scenario.duration);
+  };
   auto [up, down] =
       section.has_text("trace")
-          ? reading.read_file(section, "trace", parse_csv_trace)
+          ? reading.read_file(section, "trace", parse_table)
           : read_line_traces(reading, section.table("trace", {"up", "down", "delay", "delay_step"}));
   const bool has_rates = !up.rate_bps.empty() || !down.rate_bps.empty();
   const bool has_delays = !up.delay_ns.empty();
@@ -160,23 +239,10 @@ void read_trace(Reading& reading, Section& section, Endpoint& endpoint) {
 
 void read_track(Reading& reading, Section& section, Endpoint& endpoint) {
   section.forbid({"lat", "lon", "city"}, "track gives the place already; keep one or the other");
-  endpoint.track = reading.read_file(section, "track", [](InputFile& file) {
-    TimedTable table{
-        file,
-        {{{"lat", "latitude"}, kLatitudes, true},
-         {{"lon", "longitude", "lng", "long"}, {Dimension::kAngle, "-180 deg", "360 deg"}, true},
-         {{"altitude", "alt", "height", "elevation"}, {Dimension::kLength, "-500 m", "100 km"}}}};
-    std::vector<Waypoint> track;
-    while (table.next()) {
-      const LatLon place{table.value(0).value(), wrap_longitude(table.value(1).value())};
-      const auto up = [](LatLon where) { return site_at(EarthModel::kWgs84, where).up; };
-      if (!track.empty() && dot(up(place), up(track.back().place)) < 0)
-        table.fail("this is over 10,000 km from the row before; add a row between them");
-      track.push_back(
-          {table.time(), place, table.value(2).value_or(track.empty() ? 0 : track.back().altitude_m)});
-    }
-    return track;
-  });
+  const TimeSettings& time = reading.scenario.time;
+  const Nanos run_end = time.orbit_time(RunTime{reading.scenario.duration}) - time.orbit_time(RunTime{});
+  endpoint.track =
+      reading.read_file(section, "track", [&](InputFile& file) { return parse_track(file, run_end); });
   endpoint.place = endpoint.track.front().place;
 }
 

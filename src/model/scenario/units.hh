@@ -13,6 +13,8 @@ enum class Dimension : uint8_t { kTime, kRate, kSize, kPackets, kLength, kAngle,
 struct Quantity {
   double value = 0;
   Dimension dimension = Dimension::kTime;
+
+  bool operator==(const Quantity&) const = default;
 };
 
 // Reads a number and its unit, such as "220 Mbit/s".

@@ -76,6 +76,7 @@ TEST(ElementFile, EveryFormGivesTheSameSet) {
                                   with(with(kCsv, ",", ";"), "\\.(?!980096)", ","),
                                   "Title\n\n" + with(kCsv, ",", "\t"),
                                   with(kCsv, "T19", " 19"),
+                                  with(kCsv, "BSTAR", "B_STAR"),
                                   with(kJson, "[\\[\\]]", "")}) {
     SCOPED_TRACE(text);
     const std::vector<ElementSet> sets = parse_elements(text, "f");
@@ -163,6 +164,10 @@ TEST(ElementFile, RefusalsNameThePlaceAndTheCause) {
       {with(kCsv, "BSTAR", "DRAG"), "no header row names BSTAR"},
       {with(kJson, "BSTAR", "DRAG"), "f: entry 1: BSTAR is"},
       {with(kJson, "6251", "1e10"), "f: entry 1: NORAD_CAT_ID"},
+      {with(kCsv, ",(BSTAR|.12808E-3)", ""), "no header row names BSTAR"},
+      {with(kJson, ",.BSTAR.*8", ""), "f: entry 1: BSTAR"},
+      {with(kXml, "<BSTAR.*BSTAR>", ""), "f: entry 1: BSTAR"},
+      {with(kKvn, "BSTAR.*", ""), "f: entry 1: BSTAR"},
       {kJson.substr(0, 90), "line 2"}};
   for (const auto& each : cases)
     EXPECT_THAT([&] { parse_elements(each.first, "f"); }, is_refused_with(each.second));

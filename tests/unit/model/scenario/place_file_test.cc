@@ -31,8 +31,9 @@ TEST(PlaceFile, TakesOtherHeadingsAndFormats) {
   for (
       const char* text :
       {"id,latitude_degree,longitude_degree,pop\n0,1.5,-2.25,3\n", "Lat|Long|Population\n1.5|-2.25|3\n",
-       "# lat lon weight\n1.5   -2.25 3\n", "[Sites]\nlat,lon,weight\n1.5\u00b0 N,2.25W,3\n",
-       "lat,lon,weight\n1.5,\u22122.25,3\n#4,5,6\n", R"([{"Lat": 1.5, "lng": "-2.25", "weight": 3}])",
+       "# lat lon weight\n1.5   -2.25 3\n", "lat (deg) lon [deg] weight\n1.5 -2.25 3\n",
+       "[Sites]\nlat,lon,weight\n1.5\u00b0 N,2.25W,3\n", "lat,lon,weight\n1.5,\u22122.25,3\n#4,5,6\n",
+       R"([{"Lat": 1.5, "lng": "-2.25", "weight": 3}])",
        R"({"updated": 1, "stations": [{"lat": 1.5, "lon": -2.25, "pop": 3}]})",
        R"({"type": "FeatureCollection", "features": [{"type": "Feature", "properties": {"weight": 3, "LAT": 9},
             "geometry": {"type": "Point", "coordinates": [-2.25, 1.5, 100]}}]})",
@@ -106,12 +107,21 @@ TEST(PlaceFile, WarnsOfWhatItDoesNotUse) {
       {"nmae,lat,lon\nA,1,2\n", R"(nothing reads the column "nmae"; no column gives the name)"},
       {"name,lat,lon,antennas,height\nA,1,2,4,0\n", R"(nothing reads the column "antennas";)"},
       {R"({"features": [{"geometry": {"type": "Point", "coordinates": [1, 2]}}, {"geometry": null}]})",
-       "not single points are left out (2)"}};
+       "not single points are left out (2)"},
+      {"<kml><NetworkLink><Link><href>more.kml</href></Link></NetworkLink>"
+       "<Placemark><Point><coordinates>2,1</coordinates></Point></Placemark></kml>",
+       R"(links to are left out ("more.kml"))"},
+      {R"({"properties": {"lat": 2, "lon": -1}, "geometry": {"type": "Point", "coordinates": [1, 2]}})",
+       "properties give another place (1)"}};
   for (const auto& [text, warning] : cases)
     EXPECT_THAT(load_gateways(text).warnings, testing::ElementsAre(HasSubstr(warning)));
   EXPECT_THAT(load_gateways("id,name,country,lat,lon,elevation_m\n# Europe, 2026\n1,A,DE,1,2,0.0\n").warnings,
               testing::IsEmpty());
   EXPECT_THAT(load_gateways("name,lat,lon,antennas\nA,1,2,4\n", "columns.name = 'name'").warnings,
+              testing::IsEmpty());
+  EXPECT_THAT(load_gateways(R"({"properties": {"lat": 2.01, "lon": 359},
+                                "geometry": {"type": "Point", "coordinates": [-1, 2]}})")
+                  .warnings,
               testing::IsEmpty());
 
   InputFile misspelt{"p.csv", "lat,lon,wieght\n1,2,3\n"};
@@ -140,6 +150,13 @@ TEST(PlaceFile, NamesTheCause) {
       {R"({"a": [{"lat": 1, "lon": 2}], "b": [{}]})", R"(the lists "a", "b")"},
       {R"([{"lat": 1, "lon": 2}, {"lat": 1}])", "p.csv: entry 2: lon is"},
       {R"({"type": "Point", "coordinates": [null, 2]})", "entry 1: lon is \"null\""},
+      {R"({"properties": {"lat": 1, "lng": 2}, "geometry": {"type": "Point", "coordinates": [1, 2]}})",
+       "coordinates have the latitude first"},
+      {"<kml><Placemark><MultiGeometry><Point><coordinates>2,1</coordinates></Point>"
+       "<Point><coordinates>4,3</coordinates></Point></MultiGeometry></Placemark></kml>",
+       "entry 1 has 2 points"},
+      {"city,lat,lon,pop\nA,1,2,3\nB,4,5,6\nTotal,5,7,9\n,,,\n", "line 4 is a total"},
+      {"lat,lon,pop\n1,2,3\n#N/A,#N/A,6\n", "line 3 starts with a spreadsheet's error"},
       {"lat,lon,weight\n1,2,-99\n", "p.csv:2: weight is -99"},
       {"lat,lon,weight\n1,2,0\n", "every weight is 0"}};
   for (const auto& mistake : cases) {

@@ -1,19 +1,20 @@
-#include <gmock/gmock.h>
-
-#include "base/errors.hh"
-#include "model/scenario/load.hh"
+#include "model/scenario/support.hh"
 
 namespace skein {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::Contains;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 // The endpoint has `keys`, and the file "f" holds `text`. It is read again from the resolved scenario.
-Endpoint endpoint_with(const std::string& keys, const std::string& text) {
+Scenario scenario_with(const std::string& keys, const std::string& text, const Overrides& overrides = {}) {
   const std::string toml = "presets = [\"iridium\", \"starlink\"]\n[[endpoints]]\nname = \"a\"\n" + keys;
-  return load_bundle(resolve_bundle({{"scenario.toml", toml}, {"f", text}}).bundle).endpoints[0];
+  return load_bundle(resolve_bundle({{"scenario.toml", toml}, {"f", text}}, overrides).bundle);
+}
+Endpoint endpoint_with(const std::string& keys, const std::string& text) {
+  return scenario_with(keys, text).endpoints[0];
 }
 Endpoint traced(const std::string& text, const std::string& trace = R"("f")") {
   return endpoint_with("city = \"Rome\"\ntrace = " + trace, text);
@@ -36,6 +37,96 @@ TEST(TraceFile, UnitsMayBeInTheHeadingOrTheCell) {
     EXPECT_EQ(endpoint.down_trace.delay_ns.at(RunTime{2s}).value, 30e6);
     EXPECT_DOUBLE_EQ(endpoint.up_trace.loss.at(RunTime{2s}).value, 0.02);
   }
+}
+
+const std::string kTraced = "city = 'Rome'\ntrace = 'f'\n", kTracked = "track = 'f'\n";
+
+TEST(TraceFile, AHeadingsUnitKeepsItsCaseAndItsSigns) {
+  const std::vector<std::pair<std::string, double>> rates{
+      {"rate_MBps", 40e6}, {"rate_Bps", 40},         {"Rate kB/s", 40e3},        {"rate (MB/s)", 40e6},
+      {"rateMbps", 5e6},   {"RATE_MBPS", 5e6},       {"rate (mbps)", 5e6},       {"rate_Mbit/s", 5e6},
+      {"rate_KBps", 40e3}, {"rate_MiB/s", 40 << 20}, {"rate_kbps (kbit/s)", 5e3}};
+  for (const auto& [heading, rate_bps] : rates)
+    EXPECT_EQ(traced("time_s," + heading + "\n0,5000\n").up_trace.rate_bps.greatest(), 1000 * rate_bps)
+        << heading;
+  for (const std::string heading : {"loss_%", "Loss %", "% loss", "loss%", "LOSS_PCT", "loss [percent]"})
+    EXPECT_EQ(traced("time_s," + heading + "\n0,0.5\n").up_trace.loss.greatest(), 0.005) << heading;
+  const std::vector<std::pair<std::string, Nanos>> times{{"time_\u00b5s", 7us},  {"t/\u03bcs", 7us},
+                                                         {"# TimeMs", 7ms},      {"time_stamp_sec", 7s},
+                                                         {"Time (Seconds)", 7s}, {"time_min", 7min}};
+  for (const auto& [heading, time] : times)
+    EXPECT_EQ(traced(heading + ",loss\n0,0\n7,1\n").up_trace.loss.at(RunTime{}).end, RunTime{time})
+        << heading;
+
+  const LinkTrace spaced = traced("time (s) loss % delay (ms)\n0 0.5 20\n").up_trace;
+  EXPECT_EQ(spaced.loss.greatest(), 0.005);
+  EXPECT_EQ(spaced.delay_ns.greatest(), 20e6);
+}
+
+TEST(TraceFile, AHeadingThatMayMeanSomethingElseIsNamed) {
+  for (const std::string heading : {"ts", "times", "time_s (ms)", "time (ticks)"}) {
+    EXPECT_THAT(refusal_of([&] { traced(heading + ",loss\n0,0\n"); }), HasSubstr('"' + heading + '"'));
+  }
+  EXPECT_THAT(refusal_of([] { traced("\u0394t_ms,loss\n0,0\n"); }), HasSubstr("no header row names time"));
+  for (const std::string heading :
+       {"rate_mb/s", "RATE_MB/S", "rate_mBps", "loss_\u2030", "delay_min", "rate (Mbps) up"}) {
+    const Scenario scenario = scenario_with(kTraced, "time_s,delay_ms," + heading + "\n0,20,1\n");
+    EXPECT_THAT(scenario.warnings, Contains(HasSubstr("not used: \"" + heading)));
+    EXPECT_EQ(scenario.endpoints[0].up_trace.delay_ns.greatest(), 20e6);
+  }
+}
+
+const std::string kLateCells = "time_s,up_mbps,delay_ms,loss\n0,,,\n30,1,20,1\n40,,,\n";
+
+TEST(TraceFile, EmptyCellsAboveAColumnsFirstValueLeaveTheLinkAsItIs) {
+  const LinkTrace trace = endpoint_with(kTraced + "up_rate = '7 Mbit/s'\nloss = '2 %'", kLateCells).up_trace;
+  EXPECT_EQ(trace.rate_bps.at(RunTime{29s}).value, 7e6);
+  EXPECT_EQ(trace.loss.at(RunTime{29s}).value, 0.02);
+  EXPECT_EQ(trace.delay_ns.at(RunTime{29s}).value, 0);
+  for (const RunTime time : {RunTime{30s}, RunTime{50s}}) {
+    EXPECT_EQ(trace.rate_bps.at(time).value, 1e6);
+    EXPECT_EQ(trace.loss.at(time).value, 1);
+    EXPECT_EQ(trace.delay_ns.at(time).value, 20e6);
+  }
+}
+
+TEST(TraceFile, Format2KeepsWhatItReadAndSaysSo) {
+  const auto stored = [](const std::string& text) { return scenario_with(kTraced, text, {{"format=2"}}); };
+  const Scenario units = stored("ts,rate_MBps,loss_%\n0,5,0.5\n3,5,0\n");
+  EXPECT_EQ(units.endpoints[0].up_trace.rate_bps.greatest(), 5e6);
+  EXPECT_EQ(units.endpoints[0].up_trace.loss.greatest(), 0.5);
+  EXPECT_EQ(units.endpoints[0].up_trace.loss.at(RunTime{}).end, RunTime{3s});
+  for (const char* heading : {R"("ts")", R"("rate_MBps")", R"("loss_%")"})
+    EXPECT_THAT(units.warnings, Contains(HasSubstr(heading)));
+  const Scenario cells = stored(kLateCells);
+  EXPECT_EQ(cells.endpoints[0].up_trace.loss.at(RunTime{}).value, 1);
+  EXPECT_THAT(cells.warnings, Contains(HasSubstr("line 3 also fills the empty cells")));
+  EXPECT_THAT(stored("time_s,rate_mbps,Delay (ms),loss\n0,5,20,0\n").warnings, testing::IsEmpty());
+}
+
+TEST(TraceFile, WhatCannotBeMeantIsRefusedAndOnlyWarnedOfInFormat2) {
+  const std::string rates = "city = 'Rome'\ntrace.up = 'f'", delays = "city = 'Rome'\ntrace.delay = 'f'";
+  const std::vector<std::array<std::string, 3>> cases{
+      {kTraced, "time_s,rate_mbps\n36000,5\n36001,6\n",
+       "f: this starts at 36000 s, and the run is over at 60 s"},
+      {kTracked, "time_s,lat,lon\n60,1,2\n70,1,2\n", "f: this starts at 60 s"},
+      {rates, "70000\n70001\n", "f: this starts at 70 s"},
+      {rates, "0.1\n0.2\n2.0\n", "f: 0.1 is not whole"},
+      {delays, "0.025\n0.031\n", "f: every delay is under 1 ms"},
+      {kTracked, "time_s,lat,lon\n0,48,9\n600,0,0\n1200,48,9\n", "where a GPS had no fix"},
+      {kTracked, "time_s,lat,lon\n0,0,0\n1,48,9\n", "where a GPS had no fix"},
+      {kTracked, "time_s,lat,lon\n0,48,9\n1,49,9\n", "f: line 3 is 111 km from the row before, in 1 s"}};
+  for (const auto& each : cases) {
+    EXPECT_THAT(refusal_of([&] { scenario_with(each[0], each[1]); }), HasSubstr(each[2]));
+    EXPECT_THAT(scenario_with(each[0], each[1], {{"format=2"}}).warnings, Contains(HasSubstr(each[2])));
+  }
+}
+
+TEST(TrackFile, AFlightMayCrossZeroZeroOrLeaveLateInOrbitTime) {
+  EXPECT_EQ(endpoint_with(kTracked, "time_s,lat,lon\n0,0,-1\n450,0,0\n900,0,1\n").track.size(), 3U);
+  const Scenario dilated =
+      scenario_with(kTracked, "time_s,lat,lon\n300,1,2\n900,1,3\n", {{"time.dilation=10"}});
+  EXPECT_EQ(dilated.endpoints[0].track.front().time, 300s);
 }
 
 TEST(TraceFile, ItReplacesWhatThePresetWouldAddAgain) {
