@@ -48,7 +48,8 @@ The price is that 20 bytes more cross the sender's link for each cut.
 ## Congestion control
 A namespace inherits the machine's default, and may set only an algorithm that the machine allows to everyone. The kernel that this was developed on is built with BBR as its default and
 does not allow CUBIC; a stock one is the other way round. A route's `congctl` has no such limit, but it overrides what a program chose before connecting. So the sysctl is used where it can be, and the route only
-where the scenario asks for an algorithm that the sysctl refuses. With no key and no CUBIC, overriding programs unasked would be worse than keeping the machine's default, which the result records.
+where the sysctl refuses the algorithm. At first the default was not put on routes, so as not to override programs unasked. But then one scenario ran BBR on one machine and CUBIC on the next, for every
+program, while the override reaches only those that choose before connecting, on a machine that restricts CUBIC. A preloaded library would miss static programs, and BPF needs root; neither was tried.
 
 **Wrong guess.** That CUBIC is always allowed.
 
