@@ -17,7 +17,7 @@ Taking every unit has traps of its own: `delay_min` is no delay in minutes, and 
 A stored scenario must open and keep its meaning, so new refusals and readings are format 3. Format 2 warns of each.
 
 ## Lost fixes
-One speed limit does not do. A jump from Europe to 0, 0 in a log with a row every 10 minutes is 9 km/s, and a track in the system tests is as fast. So the limit is escape velocity,
+One speed limit does not do. A jump from Europe to 0, 0 in a log with a row every 10 minutes is 9 km/s, and made-up tracks are faster: the first limit, escape velocity, refused one of 14 km/s in the oracle's tests. So the limit is 20 km/s,
 but an airliner's speed for a leg to or from 0, 0. The first kilometre of a leg is free, for the noise of a fast logger.
 
 ## Other ways to save a file

@@ -158,7 +158,8 @@ BothWays read_line_traces(Reading& reading, Section& section) {
 
 // What is wrong with going from one row of a track to the next, if anything.
 std::optional<std::string> doubtful_leg(const Waypoint& from, const Waypoint& to) {
-  constexpr double kEscapeSpeed = 11'200, kAirlinerSpeed = 400;  // In m/s.
+  // In m/s. A made-up track may outrun any vehicle, so the first is well past a rocket's.
+  constexpr double kTopSpeed = 20'000, kAirlinerSpeed = 400;
   constexpr double kGpsErrorM = 1000;
   const auto position = [](const Waypoint& point) {
     return site_at(EarthModel::kWgs84, point.place).position;
@@ -169,7 +170,7 @@ std::optional<std::string> doubtful_leg(const Waypoint& from, const Waypoint& to
     return point.place.lat_deg == 0 && point.place.lon_deg == 0;
   };
   const bool may_have_no_fix = is_null(from) || is_null(to);
-  if (metres < kGpsErrorM + seconds * (may_have_no_fix ? kAirlinerSpeed : kEscapeSpeed)) return std::nullopt;
+  if (metres < kGpsErrorM + seconds * (may_have_no_fix ? kAirlinerSpeed : kTopSpeed)) return std::nullopt;
   return fmt::format("is {:.0f} km from the row before, in {:g} s; {}", metres / 1e3, seconds,
                      may_have_no_fix ? "remove the rows at 0, 0, where a GPS had no fix"
                                      : "remove the row that is wrong, or check the times' unit");
@@ -231,7 +232,8 @@ void read_trace(Reading& reading, Section& section, Endpoint& endpoint) {
   // A measurement has its own handovers in it.
   if ((has_rates || has_delays) && !section.has("handover")) settings.outages = {};
   for (auto [trace, bucket] : {std::pair{&up, &settings.up}, std::pair{&down, &settings.down}}) {
-    if (!trace->rate_bps.empty()) bucket->rate_bps = std::max(trace->rate_bps.mean(), kMinLinkRateBps);
+    if (!trace->rate_bps.empty())
+      bucket->rate_bps = std::max(trace->rate_bps.mean(reading.scenario.duration), kMinLinkRateBps);
   }
   endpoint.up_trace = std::move(up);
   endpoint.down_trace = std::move(down);

@@ -136,6 +136,10 @@ TEST(TraceFile, ItReplacesWhatThePresetWouldAddAgain) {
   EXPECT_TRUE(traced("time_s,loss\n0,0.1\n").settings.outages.has_outages());
 }
 
+TEST(TraceFile, ItsLastRowWeighsInTheMeanUntilTheRunEnds) {
+  EXPECT_DOUBLE_EQ(traced("time_s,rate_mbps\n0,1\n6,101\n").settings.up.rate_bps, 91e6);
+}
+
 TEST(TraceFile, MahimahisLinesAreChancesToSendThatRepeat) {
   const Endpoint endpoint = traced("2\n2\n5\n10\n", R"({ up = "f", delay = "f" })");
   const StepSeries& rates = endpoint.up_trace.rate_bps;
