@@ -198,7 +198,8 @@ std::vector<Waypoint> parse_track(InputFile& file, Nanos run_end) {
     }
     track.push_back(next);
   }
-  reject_late_start(file, track.front().time, run_end);
+  // Under a frozen sky every track stands still.
+  if (run_end > Nanos{0}) reject_late_start(file, track.front().time, run_end);
   return track;
 }
 
