@@ -1,8 +1,9 @@
 """What a result says of outages, of their notices, and of links that have no satellite."""
 
+import pytest
 from support.scenario import endpoint, scenario
 from test_impairments import with_server
-from test_link_settings import run_offline
+from test_link_settings import PACKET_BITS, run_offline, traffic
 
 
 def test_offline_notices_come_on_time_and_are_the_same_in_every_run(skein):
@@ -27,3 +28,17 @@ def test_links_have_rates_only_with_a_satellite(skein):
     for row in links:
         has_link = row["endpoint"] == "london" and row["time_ns"] < 0.5e9
         assert bool(row["up_bps"]) == bool(row["down_bps"]) == has_link
+
+
+@pytest.mark.parametrize("up", [True, False], ids=["up", "down"])
+def test_a_queued_packet_that_an_outage_loses_still_takes_its_turn(skein, up):
+    settings = {
+        "duration": "40 s",
+        "time": {"dilation": 15},
+        "handover": {"outage": "200 ms", "outage_every_slot": True, "during_outage": "50 %"},
+        "terminal": {"up_rate": "10 Mbit/s", "down_rate": "10 Mbit/s", "queue": "300 ms"},
+        "traffic": traffic("20 Mbit/s", up),
+    }
+    sending_s = run_offline(skein, settings).summary["synthetic"]["delivered"] * PACKET_BITS / 10e6
+    # Each second loses its outage, and half of the queue's turns.
+    assert sending_s == pytest.approx(40 * (1 - 0.2 - 0.3 / 2), rel=0.03)

@@ -1,0 +1,18 @@
+# Epochs far ahead
+
+**Problem.** A packet that joins a paused link is timed at once, up to 60 s ahead. With 288 satellites, 2 ms epochs, held outages that
+outlast their slots and five changes a second, a run with one ping passed 3 GB, where `check` gave 216 MB. The timeline built and kept all
+30,000 epochs up to the one that was asked for, and kept them again for each sky that a change displaced.
+
+| option | result |
+|---|---|
+| Refuse held outages that outlast their slots | Not built. An outage of 99% of a slot has the same cost |
+| Count the 60 s in `check`, and build it ahead | Not built. The figure would be true, but each change would rebuild 30,000 epochs |
+| Look ahead by slots alone | Not built. Rates that follow elevation need the epoch |
+| **Build only the epoch asked for, and the first of each slot before it** | 203 MB at the peak |
+
+An epoch follows from its slot and its number, and a slot from the one before, so nothing in between is needed. The epochs that a change
+displaces were already built on demand by the thread that asks, and the two are now one class, `SideEpochs`.
+
+The price is that a far epoch is built twice: once for the packet, and again when the timeline gets there. Ordinary queues lie within what the
+timeline builds ahead, so only pauses, traces and live fades pay it.
