@@ -99,18 +99,17 @@ bool Access::loses_link(Waiting& waiting, RunTime now) {
     return true;
   }
   stand_at(now);
-  if (!AccessLink{context_.cursor, endpoint_, direction_, waiting.route, now, limiter_}.is_out(now,
-                                                                                               waiting.key))
-    return false;
+  AccessLink link{context_.cursor, endpoint_, direction_, waiting.route, now, limiter_};
+  if (!link.is_out(now, waiting.key)) return false;
   drop(waiting, std::clamp(waiting.route.slot_end, joined, std::max(joined, now)), Fate::kNoLink,
-       Detail::kHandover);
+       link.why_lost(waiting.route.slot_end, now));
   return true;
 }
 
 void Access::leave(Waiting waiting, RunTime time) {
   RealPacket& packet = *waiting.packet;
   const Booking booking = link_->cross(queue_.link, time, waiting.key);
-  if (booking.detail == Detail::kHandover) {
+  if (booking.fate != Fate::kDelivered && booking.detail != Detail::kLoss) {
     was_cut_ |= link_->was_cut();
     return drop(waiting, std::max(packet.time, waiting.route.slot_end), booking.fate, booking.detail);
   }

@@ -196,7 +196,8 @@ Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, uint32_t byt
   const RunTime turn = from_ticks(std::max(enters, state.queue.busy_until));
   const std::optional<TickTime> leaves = outlook.pass(state.queue.busy_until, enters, bytes);
   if (!leaves) return {{Fate::kQueueFull}};
-  if (outlook.is_cut(slot.end, from_ticks(*leaves))) return {{Fate::kNoLink, {}, Detail::kHandover}};
+  if (outlook.is_cut(slot.end, from_ticks(*leaves)))
+    return {{Fate::kNoLink, {}, outlook.why_lost(slot.end, from_ticks(*leaves))}};
   if (const Link& ends = slot.links[link]; !network_.is_satellite(std::max(ends.from, ends.to))) {
     if (const auto again = misses_antenna(cursor_, slot, ends, from_ticks(enters), turn, from_ticks(*leaves)))
       return {{Fate::kDelivered, *again}, true};

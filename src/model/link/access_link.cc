@@ -62,7 +62,8 @@ RateSchedule::Stage AccessLink::fine_stage_at(TickTime time) {
   const Slot& slot = *sky_at(whole).slot;
   if (whole < slot.end) stage.until = std::min<TickTime>(stage.until, slot.end);
   if (const RunTime outage_end = slot.outage_end(terminal_); whole < outage_end) {
-    stage.until = std::min<TickTime>(stage.until, outage_end);
+    // No rate matters until then, so the epochs between are not read.
+    stage.until = whole < slot.end ? std::min(slot.end, outage_end) : outage_end;
     stage.is_paused = true;
   }
   return stage;
@@ -115,7 +116,7 @@ Booking AccessLink::cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key)
   was_cut_ = is_cut(route_.slot_end, leaves);
   if (was_cut_ || (settings_.outages.holds() && meets_outage(route_.slot_end, leaves) &&
                    !is_held(packet_key, route_.slot_end)))
-    return {Fate::kNoLink, {}, Detail::kHandover};
+    return {Fate::kNoLink, {}, why_lost(route_.slot_end, leaves)};
   if (const double loss = loss_at(leaves);
       loss > 0 && Random{key_of(seed_, Purpose::kLoss, direction_, packet_key)}.uniform() < loss)
     return {Fate::kNoLink, {}, Detail::kLoss};

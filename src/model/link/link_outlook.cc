@@ -70,6 +70,17 @@ bool LinkOutlook::is_cut(RunTime slot_end, RunTime leaves) {
   return false;
 }
 
+// It reads no slot before `leaves`, since the cursor may have given those up.
+Detail LinkOutlook::why_lost(RunTime slot_end, RunTime leaves) {
+  if (leaves < slot_end) return Detail::kHandover;
+  if (calendar_->is_severed(from_, to_, network_.epoch_at(slot_end), network_.epoch_at(leaves)))
+    return Detail::kNoRoute;
+  const NodeId station = std::max(from_, to_);
+  const bool is_stranded = !network_.is_router(station) &&
+                           sky_at(leaves).slot->satellite_of[network_.terminal_of(station)] == kNoNode;
+  return is_stranded ? Detail::kNoRoute : Detail::kHandover;
+}
+
 bool LinkOutlook::is_replaced(RunTime slot_end, RunTime time) {
   if (time < slot_end) return false;
   const uint32_t terminal = network_.terminal_of(std::max(from_, to_));

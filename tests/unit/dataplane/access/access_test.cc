@@ -219,6 +219,15 @@ TEST_P(Disciplines, DroppingInFlightCutsWhatWouldLeaveAfterTheHandover) {
   EXPECT_EQ(up.dropped(Detail::kHandover), 40);
 }
 
+TEST_P(Disciplines, AQueueThatAnObstructionCutsIsNotLostToAHandover) {
+  OneWay up{with(R"(handover.outage = "130 ms"
+                    events = [{ at = "200 ms", until = "300 ms", node = "a", down = true }])")};
+  up.send(at_ms(200) - 10500us, 50);
+  up.access.advance(at_ms(1000));
+  EXPECT_THAT(up.arrived, SizeIs(10));
+  EXPECT_EQ(up.dropped(Detail::kNoRoute), 40);
+}
+
 TEST_P(Disciplines, AnOutageLosesJustItsWorth) {
   OneWay up{with(R"(handover.outage = "130 ms")")};
   const RunTime handover = up.first_handover();

@@ -151,6 +151,16 @@ class Links {
     return false;
   }
 
+  Detail why_lost(const Slot& slot, NodeId from, NodeId to, RunTime leaves) {
+    for (uint64_t epoch = network_.epoch_at(slot.end); epoch <= network_.epoch_at(leaves); ++epoch) {
+      if (network_.calendar().is_severed(from, to, epoch, epoch)) return Detail::kNoRoute;
+    }
+    const NodeId outer = std::max(from, to);
+    if (!network_.is_router(outer) && at(leaves).slot->satellite_of[network_.terminal_of(outer)] == kNoNode)
+      return Detail::kNoRoute;
+    return Detail::kHandover;
+  }
+
  private:
   const Network& network_;
   Timeline timeline_;

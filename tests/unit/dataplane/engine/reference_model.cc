@@ -152,7 +152,7 @@ class Model {
     const auto leaves = bucket.pass(sky_.rates_of(event.node, next), time, bytes);
     if (!leaves) return end(event, Fate::kQueueFull, Detail::kNone, next);
     if (sky_.is_cut(slot, event.node, next, from_ticks(*leaves)))
-      return end(event, Fate::kNoLink, Detail::kHandover);
+      return end(event, Fate::kNoLink, sky_.why_lost(slot, event.node, next, from_ticks(*leaves)));
     if (is_antenna && stays_behind(event, slot, next, from_ticks(time), turn, from_ticks(*leaves))) return;
     event.propagation += Nanos{epoch.delay_ns[link]};
     arrive(event, bucket, next, from_ticks(*leaves) + Nanos{epoch.delay_ns[link]});
@@ -247,11 +247,15 @@ class Model {
     return is_going_up(event) ? slot_of(event).satellite_of[endpoint_of(event)] : event.packet.to;
   }
 
+  Detail why_lost(const Event& event, RunTime time) {
+    return sky_.why_lost(slot_of(event), event.node, far_end(event), time);
+  }
+
   // Ends the packet if its link has been cut by `time`.
   bool is_lost_with_link(Event event, RunTime time) {
     if (!sky_.is_cut(slot_of(event), event.node, far_end(event), time)) return false;
     event.time = std::max(event.time, slot_of(event).end);
-    end(event, Fate::kNoLink, Detail::kHandover);
+    end(event, Fate::kNoLink, why_lost(event, time));
     return true;
   }
 
@@ -265,7 +269,7 @@ class Model {
     queue.repeats = std::exchange(queue.last_key, key) == key ? queue.repeats + 1 : 0;
     event.key = key_of(key, queue.repeats);
     if (is_lost_in_outage(slot_of(event), endpoint, direction_of(event), event.key, event.time))
-      return end(event, Fate::kNoLink, Detail::kHandover);
+      return end(event, Fate::kNoLink, why_lost(event, event.time));
     if (is_lost_with_link(event, event.time)) return;
     if (const uint32_t since = slot_of(event).linked_since[endpoint]; since > bucket.linked_since) {
       bucket.linked_since = since;
@@ -338,7 +342,7 @@ class Model {
     const Direction direction = direction_of(event);
     if (is_lost_in_queue(slot_of(event), endpoint, direction, event.key, leaves)) {
       event.time = std::max(event.time, slot_of(event).end);
-      return end(event, Fate::kNoLink, Detail::kHandover);
+      return end(event, Fate::kNoLink, why_lost(event, leaves));
     }
     const Nanos in_queue = leaves - std::exchange(event.time, leaves);
     if (is_lost(endpoint, direction, event.key, event.reached, leaves))
