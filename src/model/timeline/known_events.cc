@@ -1,5 +1,6 @@
 #include "model/timeline/known_events.hh"
 
+#include "model/bucket/limiter.hh"
 #include "model/topology/network.hh"
 
 namespace skein {
@@ -27,11 +28,15 @@ std::vector<PlannedEvent> KnownEvents::take_next() {
 }
 
 // Events that are over are left out, so a long series of changes does not make each one dearer. So are
-// handovers that have begun and have no end: the slots carry those on.
+// handovers that have begun and have no end: the slots carry those on. What went down is kept for as long as
+// a packet that it cut off may still wait, at its satellite and then for its link.
 void KnownEvents::apply(uint64_t epoch, const std::vector<PlannedEvent>& events) {
+  const uint64_t longest_wait = network_.epoch_at(RunTime{3 * kLongestQueueWait});
   std::erase_if(known_, [&](const PlannedEvent& planned) {
     const bool is_carried = planned.handover_to != kNoNode && planned.end_epoch == UINT64_MAX;
-    return planned.end_epoch < epoch || (is_carried && planned.first_epoch < epoch);
+    const bool is_over =
+        planned.end_epoch < epoch && (!planned.event->down || epoch - planned.end_epoch > longest_wait);
+    return is_over || (is_carried && planned.first_epoch < epoch);
   });
   known_.insert(known_.end(), events.begin(), events.end());
   // A version that is changed again in its first epoch has timed no packet.

@@ -442,6 +442,15 @@ TEST(Access, ALiveFadeEndsWhenItsEndIsKnown) {
   }
 }
 
+TEST(Access, AnUnrelatedChangeDoesNotSaveAPacketThatWasCutOff) {
+  OneWay down{R"(events = [{ at = "100 ms", until = "200 ms", node = "a", down = true }]
+                 changes = [{ known = "400 ms", node = "g", rate = "1 Gbit/s" }])",
+              EndpointId{0}, Direction::kDown};
+  down.send_after_waiting(RunTime{50ms}, 400ms);
+  down.access.advance(RunTime{1s});
+  EXPECT_EQ(down.dropped(Detail::kNoRoute), 1);
+}
+
 TEST(Access, ADownEndpointHasNoLink) {
   OneWay up{R"(events = [{ at = "100 ms", node = "a", down = true }])"};
   up.send(RunTime{300ms});
