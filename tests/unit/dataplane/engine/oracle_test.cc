@@ -122,7 +122,7 @@ std::string random_endpoints(Random& random) {
     toml += fmt::format("[[endpoints]]\nname = \"e{}\"\nlat = {}\n", endpoint,
                         static_cast<int>(random.below(110)) - 55);
     toml += fmt::format("lon = {}\n", static_cast<int>(random.below(200)) - 100);
-    toml += fmt::format("discipline = \"{}\"\n", text({"tail_drop", "head_drop"}));
+    toml += fmt::format("discipline = \"{}\"\n", text({"tail_drop", "head_drop", "fq_codel"}));
     toml += text({"", "queue = \"8 packets\"\n", "queue = \"30 ms\"\nburst = \"3 kB\"\n"});
   }
   toml += "[[endpoints]]\nname = \"near\"\ngateway = \"g0\"\n";
@@ -194,6 +194,69 @@ ScenarioBundle impairment_files() {
           {"track.csv", "time_s,lat,lon,altitude_km\n0,30,-40,0\n200,35,-10,11\n500,20,10,3\n"}};
 }
 
+// Its rates dip and pause. It ends at a rate that soon drains a queue, or in a gap that loses every packet.
+std::string random_trace(Random& random) {
+  std::string csv = "time_ms,up_kbps,down_kbps,up_delay_ms,down_delay_ms,loss\n";
+  const auto add_row = [&](uint32_t time_ms, std::initializer_list<int> rates) {
+    csv += fmt::format("{},{},", time_ms, pick(random, rates));
+    csv += fmt::format("{},", pick(random, rates));
+    csv += fmt::format("{},", random.below(150));
+    csv += fmt::format("{},", random.below(150));
+    csv += fmt::format("{}\n", pick(random, {0.0, 0.0, 0.1}));
+  };
+  for (uint32_t time_ms = 0; time_ms < 550; time_ms += 1 + random.below(120))
+    add_row(time_ms, {0, 1, 10, 300, 300, 2000, 20'000});
+  add_row(550, {0, 900, 900, 900, 5000, 5000});
+  return csv;
+}
+
+// Endpoints t0 and on, with the files that they follow.
+std::string random_traced_endpoints(Random& random, ScenarioBundle& bundle) {
+  std::string toml;
+  int number = 0;
+  for (const char* discipline : {"tail_drop", "head_drop", "fq_codel"}) {
+    bundle[fmt::format("t{}.csv", number)] = random_trace(random);
+    toml += fmt::format("[[endpoints]]\nname = 't{0}'\ntrace = 't{0}.csv'\ndiscipline = '{1}'\n", number++,
+                        discipline);
+    toml += fmt::format("lat = 30\nlon = {}\n", random.below(90));
+    toml += fmt::format("queue = '{}'\n", pick(random, {"40 ms", "12 kB", "15 packets"}));
+    toml +=
+        pick(random, {"", "burst = '3 kB'\n", "handover = { outage = '15 ms', during_outage = 'hold' }\n"});
+  }
+  return toml;
+}
+
+// Fades that are ended early, on every kind of bucket, among other changes that nothing foresees.
+std::string random_changes(Random& random) {
+  std::string toml;
+  const auto add = [&](uint32_t known_ms, std::string_view subject, std::string_view change) {
+    toml += fmt::format("[[changes]]\nknown = '{} ms'\n{}\n{}\n", known_ms, subject, change);
+  };
+  // Few different times, since the plain model builds a sky for each.
+  const uint32_t first = 1 + random.below(150), second = first + 70 + random.below(150);
+  const uint32_t third = second + 70 + random.below(100);
+  std::vector<std::string> subjects{"group = 'world'", "region = { lat = 40, lon = 10, radius = '160 km' }",
+                                    "node = 't0'", "node = 't1'", "node = 't2'"};
+  for (int number = 0; number < 5; ++number) {
+    subjects.push_back(fmt::format("node = 'e{}'", number));
+    subjects.push_back(fmt::format("node = 'g{}'", number + 3));
+    for (int place = 0; place < 3; ++place) {
+      subjects.push_back(fmt::format("node = 'a/{}/{}'", number, 3 * place + random.below(3)));
+      subjects.push_back(
+          fmt::format("link = ['a/{0}/{1}', 'a/{0}/{2}']", number + 3, 2 * place, 2 * place + 1));
+    }
+  }
+  for (const std::string& subject : subjects) {
+    if (random.below(4) == 0) continue;
+    add(first, subject, pick(random, {"rate = '250 kbit/s'\nqueue = '12 kB'", "rate = '400 kbit/s'"}));
+    add(pick(random, {second, third}), subject,
+        pick(random, {"rate = '5 Mbit/s'", "rate = '5 Mbit/s'", "rate = '30 Mbit/s'\nfor = '90 ms'",
+                      "queue = '3 kB'", "down = true\nfor = '60 ms'"}));
+  }
+  add(second, "node = 'e4'", "delay = '20 ms'\nloss = '10 %'");
+  return toml;
+}
+
 // In order of time. Bursts fill the endpoints' own queues, and some packets share an instant.
 std::vector<Entry> random_entries(Random& random, const Network& network) {
   std::vector<Entry> entries;
@@ -205,9 +268,12 @@ std::vector<Entry> random_entries(Random& random, const Network& network) {
       entries.push_back({.id = packet_id(HostId{0}, entries.size() + 1),
                          .from = from,
                          .to = to,
+                         .src_port = static_cast<uint16_t>(random.below(2)),
                          .bytes = static_cast<uint16_t>(40 + random.below(pick(random, {100U, 1460U}))),
                          .sent = time,
-                         .ttl = static_cast<uint8_t>(random.below(10) == 0 ? 1 + random.below(6) : 255)});
+                         .ttl = static_cast<uint8_t>(random.below(10) == 0 ? 1 + random.below(6) : 255),
+                         .fragment = random.below(10) == 0,
+                         .ecn = random.below(4) == 0});
     }
   }
   return entries;
@@ -304,6 +370,20 @@ TEST_P(Oracle, HeldOutagesImpairmentsAndTracesEndAsInThePlainModel) {
   ScenarioBundle bundle = impairment_files();
   bundle["scenario.toml"] = toml;
   compare_real_packets(random, Network{resolve_bundle(bundle, overrides).scenario}, hosts, workers);
+}
+
+TEST_P(Oracle, RandomTracesAndLiveChangesEndAsInThePlainModel) {
+  Random random{key_of(GetParam(), 21)};
+  ScenarioBundle bundle;
+  std::string toml = random_scenario(random, 3);
+  toml += random_endpoints(random);
+  toml += random_traced_endpoints(random, bundle);
+  toml += random_changes(random);
+  bundle["scenario.toml"] = toml;
+  const unsigned hosts = 1 + GetParam() % 5;
+  const unsigned workers = pick(random, {1, 2, 4});
+  SCOPED_TRACE(fmt::format("{} hosts x {} workers\n{}", hosts, workers, toml));
+  compare_real_packets(random, Network{load_bundle(bundle)}, hosts, workers);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Oracle, testing::Range(1, 41));

@@ -10,7 +10,9 @@
 namespace skein::reference {
 
 // A bucket's limiter at any time.
-using Stage = RateSchedule::Stage;
+struct Stage : RateSchedule::Stage {
+  QueueLimit size;  // Only for an endpoint's queue, which can be too long for its limiter to tell.
+};
 using Rates = std::function<Stage(TickTime)>;
 
 struct Bucket {
@@ -19,16 +21,23 @@ struct Bucket {
   uint32_t linked_since = 0;  // Only for a terminal's.
   bool was_cut = false;
 
+  bool is_full(const Rates& rates, TickTime time) const {
+    return busy_until - time > kLongestQueueWait || overflows(rates, time);
+  }
+
   // The bytes that are still in it and `more_bytes`, as time at the present rate, must fit its queue.
-  bool is_full(const Rates& rates, TickTime time, double more_bytes = 0) const {
+  bool overflows(const Rates& rates, TickTime time, double more_bytes = 0) const {
     const Stage now = rates(time);
-    if (busy_until - time > kLongestQueueWait) return true;
+    if (now.size.unit == QueueLimit::Unit::kPackets) return false;
     double later_bytes = 0;
     for (TickTime from = now.until; from < busy_until; from = rates(from).until) {
       if (!rates(from).is_paused)
         later_bytes += rates(from).bytes_in(std::min(rates(from).until, busy_until) - from);
     }
     const TickTime sending_until = std::min(busy_until, now.is_paused ? time : now.until);
+    if (now.size.unit == QueueLimit::Unit::kBytes && now.queue > kLongestQueueWait / 2)
+      return now.bytes_in(sending_until - time) + (more_bytes + later_bytes) >
+             static_cast<double>(now.size.amount);
     return sending_until - time + now.time_for(more_bytes + later_bytes) > now.queue;
   }
 
@@ -50,6 +59,27 @@ struct Bucket {
     return charge(rates, time, bytes);
   }
 
+  // What is left in it at `time`.
+  double bytes(const Rates& rates, TickTime time) const {
+    double sum = 0;
+    for (; time < busy_until; time = rates(time).until) {
+      if (!rates(time).is_paused) sum += rates(time).bytes_in(std::min(rates(time).until, busy_until) - time);
+    }
+    return sum;
+  }
+
+  void empty_by(TickTime time) {
+    if (time < busy_until) last_arrival = std::min(last_arrival, from_ticks(busy_until = time));
+  }
+
+  // A change has put the rates `after` in place of those `before`.
+  void retime(const Rates& before, const Rates& after, TickTime now) {
+    const double left = bytes(before, now);
+    if (bytes(after, now) <= left + 1) return;
+    Bucket anew{.busy_until = now};
+    empty_by(left > 0 ? anew.charge(after, now, left) : now);
+  }
+
   RunTime in_order(RunTime arrival) { return last_arrival = std::max(arrival, last_arrival + Nanos{1}); }
 };
 
@@ -59,6 +89,7 @@ class Links {
   explicit Links(const Network& network)
       : network_(network), timeline_(network, {.ahead = Nanos{0}}), cursor_(timeline_) {}
 
+  const Network& network() const { return network_; }
   const Epoch& at(RunTime time) { return cursor_.at(time); }
 
   uint32_t linked_since(uint32_t terminal, RunTime time) {
@@ -66,13 +97,20 @@ class Links {
   }
 
   // Reads each epoch as it was published, where the engine works out those that lie ahead.
-  Rates rates_of(NodeId from, NodeId to) {
-    return [this, from, to](TickTime time) {
-      Stage stage{limiter_of(from, to, time)};
+  Rates rates_of(NodeId from, NodeId to) { return rates_of(from, to, *this); }
+  // By the events that `known` has, but with the satellites that terminals have here.
+  Rates rates_of(NodeId from, NodeId to, Links& known) {
+    return [this, from, to, &known](TickTime time) {
       const NodeId high = std::max(from, to);
-      if (to != kNoNode && !network_.is_router(high))
-        refine(stage, network_.terminal_of(high), high == from ? Direction::kUp : Direction::kDown,
-               std::chrono::floor<Nanos>(time));
+      if (to == kNoNode || network_.is_router(high)) return Stage{{known.limiter_of(from, to, time)}};
+      const uint32_t terminal = network_.terminal_of(high);
+      const Direction direction = high == from ? Direction::kUp : Direction::kDown;
+      const RunTime whole = std::chrono::floor<Nanos>(time);
+      const Epoch& epoch = at(whole);
+      Stage stage{{&known == this
+                       ? terminal_link_in(epoch, terminal, direction)
+                       : terminal_limiter(known.network_, index_of(epoch.id), &epoch, terminal, direction)}};
+      refine(stage, known.changes(terminal, direction, whole), terminal, direction, whole);
       return stage;
     };
   }
@@ -82,20 +120,27 @@ class Links {
                             at(time).slot->satellite_of[terminal], direction);
   }
 
+  // Whether a trace has a gap so long that it loses every packet.
+  bool is_dead(uint32_t terminal, Direction direction, RunTime time) {
+    const StepSeries* const rates =
+        traced_rates(network_, terminal, direction, changes(terminal, direction, time));
+    return rates != nullptr && LinkTrace::is_dead(rates->at(time));
+  }
+
   // Traces, and outages that hold packets.
-  void refine(Stage& stage, uint32_t terminal, Direction direction, RunTime time) {
-    if (const StepSeries* const rates =
-            traced_rates(network_, terminal, direction, changes(terminal, direction, time))) {
+  void refine(Stage& stage, const BucketChanges::Settings& settings, uint32_t terminal, Direction direction,
+              RunTime time) {
+    stage.size = settings.bucket.queue;
+    if (const StepSeries* const rates = traced_rates(network_, terminal, direction, settings)) {
       const StepSeries::Step step = rates->at(time);
-      const BucketChanges::Settings settings = changes(terminal, direction, time);
       BucketSpec spec = settings.bucket;
       if (spec.queue.unit == QueueLimit::Unit::kNanoseconds)
         spec.queue = {QueueLimit::Unit::kBytes, std::llround(spec.queue.amount / 1e9 * spec.rate_bps / 8)};
       if (step.value > 0) spec.rate_bps = step.value;
       const uint64_t end_epoch =
           std::min(settings.end_epoch, network_.epoch_at(time + kLongestQueueWait) + 1);
-      stage = {Limiter::of(spec, 1, network_.epoch_start(end_epoch))};
-      stage.is_paused = step.value == 0;
+      stage = {{Limiter::of(spec, 1, network_.epoch_start(end_epoch))}, spec.queue};
+      stage.is_paused = step.value == 0 && !LinkTrace::is_dead(step);
       if (step.end != kNever) stage.until = std::min<TickTime>(stage.until, step.end);
     }
     if (!network_.terminal_settings(terminal).outages.holds()) return;
@@ -117,9 +162,6 @@ class Links {
     const Epoch& epoch = cursor_.at(std::chrono::floor<Nanos>(time));
     if (to == kNoNode) return epoch.satellite_limiter(from);
     const auto [low, high] = std::minmax(from, to);
-    if (!network_.is_router(high))
-      return terminal_link_in(epoch, network_.terminal_of(high),
-                              high == from ? Direction::kUp : Direction::kDown);
     if (const uint32_t link = epoch.slot->find_link(from, to); link != kNoSuchLink)
       return epoch.link_limiter(link);
     return network_.is_satellite(high) ? isl_limiter(network_, index_of(epoch.id), low, high)

@@ -3,10 +3,12 @@
 #include <deque>
 #include <map>
 #include <queue>
+#include <set>
 #include <tuple>
 
 #include "dataplane/engine/fates.hh"
-#include "dataplane/engine/reference_links.hh"
+#include "dataplane/engine/reference_backlog.hh"
+#include "dataplane/engine/reference_skies.hh"
 #include "dataplane/peers/handoff.hh"
 #include "model/link/access_link.hh"
 #include "model/link/antenna.hh"
@@ -21,6 +23,7 @@ using reference::Bucket;
 // A packet at a node.
 struct Event {
   enum class Kind : uint8_t {
+    kChange,  // Not a packet: a change becomes known.
     kReach,
     kEnter,  // A real packet enters an endpoint's link.
     kTurn,   // Not a packet: the link that this one waits for may be free.
@@ -55,23 +58,27 @@ struct Event {
 // One direction of an endpoint's link.
 struct EndpointQueue {
   Bucket bucket;
-  std::deque<TickTime> turns;  // Tail drop: of the packets that had to wait.
-  std::deque<Event> waiting;   // Head drop.
+  std::deque<TickTime> turns;         // Tail drop: of the packets that had to wait.
+  reference::Backlog<Event> waiting;  // The other disciplines.
+  RunTime last_joined{};
   uint64_t last_key = 0, repeats = 0;
   std::map<NodeId, RunTime> last_traced_arrival;  // By sender.
 };
 
 class Model {
  public:
-  explicit Model(const Network& network) : network_(network), demand_(network), sky_(network) {}
+  explicit Model(const Network& network) : network_(network), demand_(network), skies_(network) {}
 
   ReferenceRun run(std::span<const Entry> entries) {
     for (const Entry& entry : entries) send(entry);
     draw_births();
+    find_busy_uplinks(RunTime{});
+    for (const RunTime start : skies_.starts()) events_.push({.time = start, .kind = Event::Kind::kChange});
     while (!events_.empty()) {
       const Event event = events_.top();
       events_.pop();
-      if (event.kind == Event::Kind::kReach) step(event, sky_.at(event.time));
+      if (event.kind == Event::Kind::kChange) change(event.time);
+      if (event.kind == Event::Kind::kReach) step(event, sky_->at(event.time));
       if (event.kind == Event::Kind::kEnter) enter_link(event);
       if (event.kind == Event::Kind::kTurn) give_turns(queue_of(event), event.time);
     }
@@ -90,6 +97,61 @@ class Model {
         ++totals_.synthetic.offered;
         events_.push({state.next_birth, {state.next_birth, number, flow.to}, flow.from});
       }
+    }
+  }
+
+  // An uplink that a change makes busy starts empty.
+  void find_busy_uplinks(RunTime now) {
+    const BusyUplinks busy{sky_->network(), sky_->network().calendar(), network_.epoch_at(now)};
+    for (const auto& [node, peak_bps] : peak_bps_) {
+      if (network_.is_router(node)) continue;
+      const uint32_t terminal = network_.terminal_of(node);
+      if (busy.needs_one_queue(terminal, peak_bps) && busy_uplinks_.insert(terminal).second)
+        terminals_.erase({terminal, Direction::kUp});
+    }
+  }
+
+  // Each queue that the change speeds up ends sooner, and so does the time for which a satellite's own queue
+  // has booked its links.
+  void change(RunTime now) {
+    reference::Links& before = *std::exchange(sky_, &skies_.known_at(now));
+    const Slot& slot = *sky_->at(now).slot;
+    find_busy_uplinks(now);
+    const auto retime = [&](Bucket& bucket, NodeId from, NodeId to) {
+      bucket.retime(sky_->rates_of(from, to, before), sky_->rates_of(from, to), now);
+    };
+    const auto retime_terminal = [&](Bucket& bucket, uint32_t terminal, Direction direction) {
+      const NodeId node = network_.terminal_node(terminal), any_satellite{0};
+      direction == Direction::kUp ? retime(bucket, node, any_satellite) : retime(bucket, any_satellite, node);
+    };
+    std::map<NodeId, Bucket> nodes_before = nodes_;
+    const auto follow = [&](Bucket& bucket, NodeId router) {
+      const TickTime was = nodes_before[router].busy_until, is = nodes_[router].busy_until;
+      if (is < was) bucket.empty_by(is + std::max(bucket.busy_until - was, Ticks{0}));
+    };
+
+    for (auto& [node, bucket] : nodes_) retime(bucket, node, kNoNode);
+    for (const Link& link : slot.links) {
+      Bucket& bucket = links_[{link.from, link.to, first_slot_of(slot, link.from, link.to).number}];
+      follow(bucket, link.from);
+      retime(bucket, link.from, link.to);
+    }
+    for (auto& [key, bucket] : terminals_) {
+      const auto [terminal, direction] = key;
+      if (direction == Direction::kDown) {
+        if (slot.satellite_of[terminal] == kNoNode) continue;
+        downlink_bucket(*sky_->at(now - Nanos{1}).slot, terminal);
+        if (slot.linked_since[terminal] < network_.epoch_at(now)) follow(bucket, slot.satellite_of[terminal]);
+      }
+      retime_terminal(bucket, terminal, direction);
+    }
+    for (auto& [key, queue] : endpoints_) {
+      if (network_.terminal_settings(key.first).discipline != Discipline::kTailDrop) continue;
+      const TickTime was = queue.bucket.busy_until;
+      retime_terminal(queue.bucket, key.first, key.second);
+      if (queue.bucket.busy_until == was) continue;
+      const double share = std::chrono::duration<double>{queue.bucket.busy_until - now} / (was - now);
+      for (TickTime& turn : queue.turns) turn = now + std::chrono::duration_cast<Ticks>((turn - now) * share);
     }
   }
 
@@ -134,7 +196,7 @@ class Model {
     const uint8_t port = slot.routes.port(event.node, slot.column_of[index_of(to)]);
     if (port == RouteTable::kNoRoute || event.hops == 255) return end(event, Fate::kNoLink, Detail::kNoRoute);
     if (network_.is_satellite(event.node)) {
-      const auto passed = nodes_[event.node].pass(sky_.rates_of(event.node, kNoNode), time, bytes);
+      const auto passed = nodes_[event.node].pass(sky_->rates_of(event.node, kNoNode), time, bytes);
       if (!passed) return end(event, Fate::kQueueFull, Detail::kNone, event.node);
       time = *passed;
     }
@@ -149,10 +211,10 @@ class Model {
     if (is_antenna && first.number > 0)
       bucket.busy_until = std::max<TickTime>(bucket.busy_until, first.start);
     const RunTime turn = from_ticks(std::max(time, bucket.busy_until));
-    const auto leaves = bucket.pass(sky_.rates_of(event.node, next), time, bytes);
+    const auto leaves = bucket.pass(sky_->rates_of(event.node, next), time, bytes);
     if (!leaves) return end(event, Fate::kQueueFull, Detail::kNone, next);
-    if (sky_.is_cut(slot, event.node, next, from_ticks(*leaves)))
-      return end(event, Fate::kNoLink, sky_.why_lost(slot, event.node, next, from_ticks(*leaves)));
+    if (sky_->is_cut(slot, event.node, next, from_ticks(*leaves)))
+      return end(event, Fate::kNoLink, sky_->why_lost(slot, event.node, next, from_ticks(*leaves)));
     if (is_antenna && stays_behind(event, slot, next, from_ticks(time), turn, from_ticks(*leaves))) return;
     event.propagation += Nanos{epoch.delay_ns[link]};
     arrive(event, bucket, next, from_ticks(*leaves) + Nanos{epoch.delay_ns[link]});
@@ -166,8 +228,8 @@ class Model {
                     RunTime leaves) {
     const NodeId gateway = std::max(event.node, next);
     for (RunTime time = slot.end; time <= point_of_no_return(slot, index_of(gateway), turn, leaves);
-         time = sky_.at(time).end) {
-      if (sky_.at(time).slot->find_link(event.node, next) != kNoSuchLink) continue;
+         time = sky_->at(time).end) {
+      if (sky_->at(time).slot->find_link(event.node, next) != kNoSuchLink) continue;
       event.time = event.node == gateway ? std::max(time, enters + std::chrono::milliseconds{10})
                                          : std::max(enters, time_to_pass_on(network_.scenario(), time, turn));
       events_.push(event);
@@ -191,17 +253,17 @@ class Model {
     }
 
     const NodeId next = up ? satellite : event.packet.to;
-    if (!up && time - handoff_time_ >= slot.end && !sky_.is_cut(slot, event.node, next, time) &&
-        sky_.linked_since(terminal, time - handoff_time_) != slot.linked_since[terminal])
+    if (!up && time - handoff_time_ >= slot.end && !sky_->is_cut(slot, event.node, next, time) &&
+        sky_->linked_since(terminal, time - handoff_time_) != slot.linked_since[terminal])
       return follow_terminal(event, time);
     Bucket& bucket = up ? uplink_bucket(slot, terminal) : downlink_bucket(slot, terminal);
     const uint64_t key = key_of(event.packet.flow, to_ns(event.packet.born));
-    if (is_lost_in_outage(slot, terminal, direction, key, time) || sky_.is_cut(slot, event.node, next, time))
+    if (is_lost_in_outage(slot, terminal, direction, key, time) || sky_->is_cut(slot, event.node, next, time))
       return end(event, Fate::kNoLink);
-    const auto passed = bucket.pass(sky_.rates_of(event.node, next), time, bytes);
+    const auto passed = bucket.pass(sky_->rates_of(event.node, next), time, bytes);
     if (!passed) return end(event, Fate::kQueueFull);
     const RunTime leaves = from_ticks(*passed);
-    if (sky_.is_cut(slot, event.node, next, leaves)) {
+    if (sky_->is_cut(slot, event.node, next, leaves)) {
       bucket.was_cut = true;
       return end(event, Fate::kNoLink);
     }
@@ -211,14 +273,14 @@ class Model {
     const Nanos propagation = terminal_link(network_, epoch, terminal, direction).propagation;
     arrive(event, bucket, next,
            leaves + propagation + network_.terminal_settings(terminal).access_delay +
-               sky_.changes(terminal, direction, event.time).added_delay +
+               sky_->changes(terminal, direction, event.time).added_delay +
                jitter(terminal, direction, leaves));
     if (!up) by_downlinks_.push_back({satellite, time, leaves, bucket.last_arrival});
   }
 
   void follow_terminal(const Event& event, RunTime arrival) {
     const uint32_t terminal = network_.terminal_of(event.packet.to);
-    const NodeId next = sky_.at(arrival).slot->satellite_of[terminal];
+    const NodeId next = sky_->at(arrival).slot->satellite_of[terminal];
     events_.push(
         {arrival, event.packet, next == kNoNode ? event.node : next, std::min(event.hops + 1, 254U)});
   }
@@ -242,18 +304,18 @@ class Model {
   EndpointQueue& queue_of(const Event& event) {
     return endpoints_[{endpoint_of(event), direction_of(event)}];
   }
-  const Slot& slot_of(const Event& event) { return *sky_.at(event.reached).slot; }
+  const Slot& slot_of(const Event& event) { return *sky_->at(event.reached).slot; }
   NodeId far_end(const Event& event) {
     return is_going_up(event) ? slot_of(event).satellite_of[endpoint_of(event)] : event.packet.to;
   }
 
   Detail why_lost(const Event& event, RunTime time) {
-    return sky_.why_lost(slot_of(event), event.node, far_end(event), time);
+    return sky_->why_lost(slot_of(event), event.node, far_end(event), time);
   }
 
   // Ends the packet if its link has been cut by `time`.
   bool is_lost_with_link(Event event, RunTime time) {
-    if (!sky_.is_cut(slot_of(event), event.node, far_end(event), time)) return false;
+    if (!sky_->is_cut(slot_of(event), event.node, far_end(event), time)) return false;
     event.time = std::max(event.time, slot_of(event).end);
     end(event, Fate::kNoLink, why_lost(event, time));
     return true;
@@ -279,47 +341,53 @@ class Model {
       }
     }
 
-    const EndpointLink& link = sky_.at(event.reached).endpoints[endpoint];
+    const EndpointLink& link = sky_->at(event.reached).endpoints[endpoint];
     const QueueLimit limit = (is_going_up(event) ? link.up : link.down_link).queue;
     const int64_t most = limit.unit == QueueLimit::Unit::kPackets ? limit.amount : INT64_MAX;
-    if (network_.terminal_settings(endpoint).discipline == Discipline::kHeadDrop)
-      return join_head_drop(event, most);
+    if (network_.terminal_settings(endpoint).discipline != Discipline::kTailDrop)
+      return join_backlog(event, most);
     std::erase_if(queue.turns, [&](TickTime turn) { return turn <= event.time; });
     const bool must_wait = bucket.busy_until > event.time;
-    if (bucket.is_full(sky_.rates_of(event.node, far_end(event)), event.time) ||
+    if (bucket.is_full(sky_->rates_of(event.node, far_end(event)), event.time) ||
         (must_wait && std::ssize(queue.turns) >= most))
       return end(event, Fate::kQueueFull, Detail::kNone, far_end(event));
     if (must_wait) queue.turns.push_back(bucket.busy_until);
     transmit(event, event.time);
   }
 
-  void join_head_drop(const Event& event, int64_t most_packets) {
+  void overflow(Event event, RunTime time) {
+    event.time = time;
+    end(event, Fate::kQueueFull, Detail::kNone, far_end(event));
+  }
+
+  // The newcomer displaces one packet, or at most its own size.
+  void join_backlog(const Event& event, int64_t most_packets) {
     EndpointQueue& queue = queue_of(event);
-    queue.waiting.push_back(event);
     give_turns(queue, event.time);
-    const auto drop_head = [&] {
-      Event head = queue.waiting.front();
-      queue.waiting.pop_front();
-      head.time = event.time;
-      end(head, Fate::kQueueFull, Detail::kNone, far_end(head));
-      return head.entry->bytes;
-    };
+    queue.last_joined = event.time;
+    queue.waiting.push(network_.terminal_settings(endpoint_of(event)).discipline, event);
+    give_turns(queue, event.time);
+    if (queue.waiting.packets() > most_packets) return overflow(queue.waiting.evict(), event.time);
+
+    const reference::Rates rates = sky_->rates_of(event.node, far_end(event));
+    const double being_sent = std::min(queue.bucket.bytes(rates, event.time), 1500.0);
     const auto is_over_limit = [&] {
-      double bytes_ahead = -event.entry->bytes;
-      for (const Event& one : queue.waiting) bytes_ahead += one.entry->bytes;
-      return queue.bucket.is_full(sky_.rates_of(event.node, far_end(event)), event.time, bytes_ahead);
+      const auto ahead = static_cast<double>(queue.waiting.bytes() - event.entry->bytes);
+      return Bucket{.busy_until = event.time}.overflows(rates, event.time, being_sent + ahead);
     };
-    if (std::ssize(queue.waiting) > most_packets) {
-      drop_head();
-      return;
+    for (int freed = 0; queue.waiting.packets() > 0 && freed < event.entry->bytes && is_over_limit();) {
+      const Event evicted = queue.waiting.evict();
+      freed += evicted.entry->bytes;
+      overflow(evicted, event.time);
     }
-    for (int freed = 0; !queue.waiting.empty() && freed < event.entry->bytes && is_over_limit();)
-      freed += drop_head();
   }
 
   void give_turns(EndpointQueue& queue, RunTime now) {
-    for (; !queue.waiting.empty() && queue.bucket.busy_until <= now; queue.waiting.pop_front()) {
-      if (!is_lost_with_link(queue.waiting.front(), now)) transmit(queue.waiting.front(), now);
+    while (queue.waiting.packets() > 0 && queue.bucket.busy_until <= now) {
+      const RunTime turn = std::max(from_ticks(queue.bucket.busy_until), queue.last_joined);
+      const Event next = queue.waiting.pop(turn, [&](const Event& dropped) { overflow(dropped, turn); });
+      if (is_lost_with_link(next, turn)) continue;
+      turn - next.time > kLongestQueueWait ? overflow(next, turn) : transmit(next, turn);
     }
   }
 
@@ -327,7 +395,7 @@ class Model {
     const uint32_t endpoint = endpoint_of(event);
     const Entry& entry = *event.entry;
     EndpointQueue& queue = queue_of(event);
-    const reference::Rates rates = sky_.rates_of(event.node, far_end(event));
+    const reference::Rates rates = sky_->rates_of(event.node, far_end(event));
     const auto from_now = [&](TickTime time) { return rates(std::max<TickTime>(time, now)); };
     const RunTime leaves = from_ticks(queue.bucket.charge(from_now, event.time, entry.bytes));
     Event turn = event;
@@ -347,8 +415,8 @@ class Model {
     const Nanos in_queue = leaves - std::exchange(event.time, leaves);
     if (is_lost(endpoint, direction, event.key, event.reached, leaves))
       return end(event, Fate::kNoLink, Detail::kLoss);
-    const Nanos by_event = sky_.changes(endpoint, direction, event.reached).added_delay;
-    const Nanos delay = sky_.at(event.reached).endpoints[endpoint].propagation +
+    const Nanos by_event = sky_->changes(endpoint, direction, event.reached).added_delay;
+    const Nanos delay = sky_->at(event.reached).endpoints[endpoint].propagation +
                         network_.terminal_settings(endpoint).access_delay + by_event;
     const Nanos added = jitter(endpoint, direction, leaves);
     if (const StepSeries& delays = network_.trace(endpoint, direction)->delay_ns; !delays.empty()) {
@@ -374,7 +442,7 @@ class Model {
   }
   bool is_lost_in_queue(const Slot& slot, uint32_t terminal, Direction direction, uint64_t key,
                         RunTime leaves) {
-    return sky_.meets_outage(slot, terminal, leaves) && !is_held(terminal, direction, key, slot.end);
+    return sky_->meets_outage(slot, terminal, leaves) && !is_held(terminal, direction, key, slot.end);
   }
   // Whether the overlap left the terminal's present link with no outage that could have cut its queue.
   bool is_seamless(const Slot& slot, uint32_t terminal) const {
@@ -384,12 +452,13 @@ class Model {
   }
 
   bool is_lost(uint32_t terminal, Direction direction, uint64_t packet_key, RunTime reached, RunTime leaves) {
+    if (sky_->is_dead(terminal, direction, leaves)) return true;
     double loss = network_.terminal_settings(terminal).noise(direction).loss;
     if (const LinkTrace* const trace = network_.trace(terminal, direction);
         trace != nullptr && !trace->loss.empty())
       loss = trace->loss.at(leaves).value;
     return Random{key_of(network_.scenario().seed, Purpose::kLoss, direction, packet_key)}.uniform() <
-           sky_.changes(terminal, direction, reached).loss.value_or(loss);
+           sky_->changes(terminal, direction, reached).loss.value_or(loss);
   }
 
   Nanos jitter(uint32_t terminal, Direction direction, RunTime leaves) const {
@@ -399,7 +468,7 @@ class Model {
 
   // A busy uplink's queue lasts through handovers that do not cut it. Any other starts empty, with no tokens.
   Bucket& uplink_bucket(const Slot& slot, uint32_t terminal) {
-    const bool lasts = busy_.needs_one_queue(terminal, peak_bps_[network_.terminal_node(terminal)]);
+    const bool lasts = busy_uplinks_.contains(terminal);
     Bucket& bucket = terminals_[{terminal, Direction::kUp}];
     const uint32_t since = slot.linked_since[terminal];
     if (std::exchange(bucket.linked_since, since) == since) return bucket;
@@ -414,7 +483,7 @@ class Model {
   Bucket& downlink_bucket(const Slot& slot, uint32_t terminal) {
     Bucket& bucket = terminals_[{terminal, Direction::kDown}];
     for (uint32_t epoch = bucket.linked_since + 1; epoch <= slot.linked_since[terminal]; ++epoch) {
-      const Slot& then = *sky_.at(network_.epoch_start(epoch)).slot;
+      const Slot& then = *sky_->at(network_.epoch_start(epoch)).slot;
       if (then.linked_since[terminal] != epoch || then.satellite_of[terminal] == kNoNode) continue;
       const bool is_cut = bucket.was_cut && !is_seamless(then, terminal);
       bucket.busy_until = is_cut ? then.start : std::max(then.start, from_ticks(bucket.busy_until));
@@ -454,7 +523,7 @@ class Model {
   const Slot& first_slot_of(const Slot& slot, NodeId from, NodeId to) {
     const Slot* first = &slot;
     while (first->number > 0) {
-      const Slot* const before = sky_.at(first->start - Nanos{1}).slot.get();
+      const Slot* const before = sky_->at(first->start - Nanos{1}).slot.get();
       if (before->find_link(from, to) == kNoSuchLink) break;
       first = before;
     }
@@ -464,8 +533,9 @@ class Model {
   const Network& network_;
   Nanos handoff_time_ = handoff_time(network_);
   Demand demand_;
-  BusyUplinks busy_{network_};
-  reference::Links sky_;
+  std::set<uint32_t> busy_uplinks_;
+  reference::Skies skies_;
+  reference::Links* sky_ = &skies_.known_at(RunTime{});
   std::priority_queue<Event> events_;
   std::map<NodeId, Bucket> nodes_;
   std::map<std::tuple<NodeId, NodeId, uint32_t>, Bucket> links_;

@@ -33,7 +33,7 @@ inline Entry stand_in_answer(const Entry& expired, NodeId router, RunTime time) 
 
 // Runs a scenario's synthetic traffic and some real packets on one thread with one priority queue, as
 // docs/model.md words it. It shares the epochs, the birth times and the random draws with the engine, and
-// nothing of how packets are queued or moved. It has no FQ-CoDel.
+// nothing of how packets are queued or moved.
 ReferenceRun run_reference_model(const Network& network, std::span<const Entry> entries = {});
 
 }  // namespace skein
