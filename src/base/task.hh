@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
+#include <climits>
 #include <thread>
 
 #include "base/time.hh"
@@ -12,22 +14,30 @@ namespace skein {
 // look at every task several times a millisecond.
 class Task {
  public:
+  explicit Task(RunTime due = kNever) : due_(due) {}
   virtual ~Task() = default;
 
   // Any thread may call the rest.
 
   // When it must next have a turn, to the microsecond. It may be kNever.
   RunTime due() const noexcept { return due_.load(std::memory_order_relaxed); }
-  bool has_work(RunTime now) const noexcept { return due() <= now || is_called(now); }
-
-  // Whether it has work that has been left for `span`. Work from outside counts from the last turn.
-  bool is_neglected(RunTime now, Nanos span) const noexcept {
-    return last_turn() < now - span && (due() < now - span || is_called(now));
+  // Since when it has had work, or kNever if it has none or is held. Work from outside counts from its last
+  // turn.
+  RunTime waiting_since(RunTime now) const noexcept {
+    if (is_held()) return kNever;
+    if (due() <= now) return std::max(due(), last_turn());
+    return is_called(now) ? last_turn() : kNever;
   }
+  bool is_held() const noexcept { return is_held_.load(std::memory_order_relaxed); }
+  // The scheduler's thread that ran it last.
+  unsigned owner() const noexcept { return owner_.load(std::memory_order_relaxed); }
+  void give_to(unsigned thread) noexcept { owner_.store(thread, std::memory_order_relaxed); }
 
   // False if another thread has it.
-  bool try_turn(RunTime now) {
+  bool try_turn(RunTime now) { return try_turn(now, owner()); }
+  bool try_turn(RunTime now, unsigned thread) {
     if (!try_hold()) return false;
+    give_to(thread);
     last_turn_.store(now, std::memory_order_relaxed);
     due_.store(turn(now), std::memory_order_relaxed);
     is_held_.store(false, std::memory_order_release);
@@ -50,13 +60,12 @@ class Task {
   }
 
  private:
-  bool try_hold() noexcept {
-    return !is_held_.load(std::memory_order_relaxed) && !is_held_.exchange(true, std::memory_order_acquire);
-  }
+  bool try_hold() noexcept { return !is_held() && !is_held_.exchange(true, std::memory_order_acquire); }
 
   alignas(64) std::atomic<bool> is_held_{false};
   bool is_retired_ = false;
-  std::atomic<RunTime> due_{kNever}, last_turn_{RunTime::min()};
+  std::atomic<unsigned> owner_{UINT_MAX};
+  std::atomic<RunTime> due_, last_turn_{RunTime::min()};
 };
 
 }  // namespace skein

@@ -92,7 +92,7 @@ EngineSpeed measure_engine(const Cores& cores, Nanos duration) {
   ThreadPlan threads = plan_threads(probe.network, probe.demand, probe.placement,
                                     {.cores = cores, .workers = room.workers, .offline = true});
   // So that a worker uses all the processor time that it is given.
-  if (room.cores > 1) threads.rest = Rest::kSpin;
+  if (room.cores > 1) threads.nap = Nanos{0};
   Fence fence;
   NoRecorder recorder;
   Engine engine{{.network = probe.network,

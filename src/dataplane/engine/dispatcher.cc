@@ -11,9 +11,8 @@ constexpr auto kIsDueLater = [](const auto& a, const auto& b) { return a.time > 
 
 }  // namespace
 
-Dispatcher::Dispatcher(const EngineSetup& setup, Pools& pools, Exchange::WorkerQueues& queues,
-                       RealExits& real_exits, unsigned worker, EpochCursor& cursor, TimingWheel& wheel,
-                       Fates& fates)
+Dispatcher::Dispatcher(const EngineSetup& setup, Pools& pools, Post& post, RealExits& real_exits,
+                       unsigned worker, EpochCursor& cursor, TimingWheel& wheel, Fates& fates)
     : setup_(setup),
       real_pool_(pools.real),
       real_exits_(real_exits),
@@ -21,10 +20,8 @@ Dispatcher::Dispatcher(const EngineSetup& setup, Pools& pools, Exchange::WorkerQ
       cursor_(cursor),
       wheel_(wheel),
       fates_(fates),
-      waiting_(pools.expected_per_worker / 8) {
-  for (Outbox<TimedPacket>& outbox : queues.to_worker) to_worker_.push_back(&outbox);
-  for (Outbox<Crossing>& outbox : queues.to_host) to_host_.push_back(&outbox);
-}
+      post_(post),
+      waiting_(pools.expected_per_worker / 8) {}
 
 // The first loop has no branch that depends on a packet, so its chains of reads overlap.
 template <typename Owner>
@@ -52,7 +49,7 @@ void Dispatcher::send_all(std::span<TimedPacket> packets, const Slot& present, O
     } else if (workers[at] == worker_) {
       keep(std::move(one.packet), one.time);
     } else {
-      to_worker_[workers[at]]->append() = std::move(one);
+      post_.to_worker(workers[at]).append(one.time) = std::move(one);
     }
   }
 }

@@ -7,6 +7,7 @@
 #include "base/batch.hh"
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/pools.hh"
+#include "dataplane/engine/post.hh"
 #include "dataplane/engine/timing_wheel.hh"
 #include "dataplane/exchange/real_exits.hh"
 #include "dataplane/frame/entry_point.hh"
@@ -18,8 +19,8 @@ namespace skein {
 // must first look up its destination again; those are taken in batches, so that their reads overlap.
 class Dispatcher {
  public:
-  Dispatcher(const EngineSetup& setup, Pools& pools, Exchange::WorkerQueues& queues, RealExits& real_exits,
-             unsigned worker, EpochCursor& cursor, TimingWheel& wheel, Fates& fates);
+  Dispatcher(const EngineSetup& setup, Pools& pools, Post& post, RealExits& real_exits, unsigned worker,
+             EpochCursor& cursor, TimingWheel& wheel, Fates& fates);
 
   // Call it at the start of each turn. Settles the epochs that packets may now be routed into.
   void look_ahead(const Slot& present) {
@@ -57,7 +58,7 @@ class Dispatcher {
   void dispatch(const Slot& present);
 
   void send_handoff(const Crossing& handoff, HostId host) {
-    fates_.send_handoff(handoff, host, *to_host_[index_of(host)]);
+    fates_.send_handoff(handoff, host, post_.to_host(host));
   }
   std::vector<Crossing> handoffs;  // From other hosts, until they are due.
 
@@ -90,13 +91,13 @@ class Dispatcher {
       if (packet.is_real()) {
         real_exits_.send_to_host(real_exits_.unwrap(std::move(packet), time), host, Bound::kForRouter);
       } else {
-        fates_.hand_to_host(std::move(packet), time, slot, host, *to_host_[index_of(host)]);
+        fates_.hand_to_host(std::move(packet), time, slot, host, post_.to_host(host));
       }
       return true;
     }
     const unsigned worker = slot.worker_of[index_of(satellite)];
     if (worker == worker_) return false;
-    TimedPacket& timed = to_worker_[worker]->append();
+    TimedPacket& timed = post_.to_worker(worker).append(time);
     timed.packet = std::move(packet);
     timed.time = time;
     return true;
@@ -109,8 +110,7 @@ class Dispatcher {
   EpochCursor& cursor_;
   TimingWheel& wheel_;
   Fates& fates_;
-  std::vector<Outbox<TimedPacket>*> to_worker_;
-  std::vector<Outbox<Crossing>*> to_host_;
+  Post& post_;
   Batch<Waiting> waiting_;
   Batch<uint8_t> workers_{4096};  // Of the packets in send_all().
   RunTime in_sight_until_{}, present_until_{};

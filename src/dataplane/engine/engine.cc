@@ -4,14 +4,36 @@
 
 #include <thread>
 
-#include "dataplane/engine/scheduler.hh"
+#include "dataplane/engine/birth_drawer.hh"
 #include "dataplane/engine/wait_meter.hh"
+#include "dataplane/engine/worker.hh"
 #include "dataplane/engine/worker_slabs.hh"
 #include "dataplane/peers/border.hh"
+#include "dataplane/scheduler/scheduler.hh"
 
 namespace skein {
 
 struct Engine::Parts {
+  // One of the scheduler's threads, with what it needs of the engine.
+  struct Thread final : Groundwork {
+    Thread(Parts& all, unsigned number)
+        : parts(all),
+          drawer(all.timeline, all.births, all.ledger),
+          scheduler({all.setup.threads, all.setup.clock, all.worker_tasks, number}, *this) {}
+
+    RunTime low_watermark(RunTime now) override {
+      if (!parts.setup.is_offline() && parts.setup.fence.is_open(now) && parts.carries_frames)
+        parts.border->wait_no_longer(now);
+      return parts.watermarks.low_watermark();
+    }
+    bool work_ahead() override { return drawer.draw(); }
+    void keep_up(RunTime time) override { drawer.move_to(time); }
+
+    Parts& parts;
+    BirthDrawer drawer;
+    SchedulerThread scheduler;
+  };
+
   explicit Parts(const EngineSetup& given)
       : setup(given),
         slabs(setup),
@@ -21,27 +43,27 @@ struct Engine::Parts {
                                  .assign_workers = [this](const Slot& slot) { return slabs.cut(slot); }}),
         pools(setup),
         births(setup.network, setup.demand,
-               {setup.placement.host_of_satellite, setup.placement.hosts, setup.host, setup.threads.workers}),
+               {setup.placement.host_of_satellite, setup.placement.hosts, setup.host, setup.threads.slabs()}),
         downlinks(setup.network, Direction::kDown),
-        buckets(setup.network, setup.threads.workers),
-        exchange(setup.threads.workers, setup.placement.hosts, pools.real),
+        buckets(setup.network, setup.threads.slabs()),
+        exchange(setup.threads.slabs(), setup.placement.hosts, pools.real),
         real_exits(setup, pools.real, exchange),
-        ledger(setup.threads.workers, setup.recorder),
-        watermarks(setup.threads.workers, setup.placement.hosts),
+        ledger(setup.threads.slabs(), setup.recorder),
+        watermarks(setup.threads.slabs(), setup.placement.hosts),
         wait_meter(setup, watermarks, timeline, [this] { return busy_times(); }) {
     if (setup.placement.hosts > 1)
       border.emplace(setup, timeline, pools.real, exchange, watermarks, real_exits);
     const Worker::Shared shared{setup,   timeline, pools,      births, downlinks,
                                 buckets, exchange, real_exits, ledger, watermarks};
-    for (unsigned number = 0; number < setup.threads.workers; ++number)
-      workers.push_back(std::make_unique<Worker>(shared, number));
+    for (unsigned number = 0; number < setup.threads.slabs(); ++number)
+      worker_tasks.push_back(workers.emplace_back(std::make_unique<Worker>(shared, number)).get());
     for (unsigned number = 0; number < setup.threads.threads(); ++number)
-      scheduler.emplace_back(setup, timeline, births, ledger, workers, number);
+      scheduler.emplace_back(*this, number);
   }
 
   std::vector<Nanos> busy_times() const {
     std::vector<Nanos> times;
-    for (const SchedulerThread& thread : scheduler) times.push_back(thread.busy_time());
+    for (const Thread& thread : scheduler) times.push_back(thread.scheduler.busy_time());
     return times;
   }
 
@@ -51,16 +73,15 @@ struct Engine::Parts {
   }
 
   // Starts each of the scheduler's threads, on its core.
-  void launch(const std::function<void(SchedulerThread&)>& job) {
+  void launch(const std::function<void(Thread&)>& job) {
     const ThreadPlan& plan = setup.threads;
     for (unsigned number = 0; number < plan.threads(); ++number) {
       threads.emplace_back([this, &plan, job, number] {
         name_and_pin_thread("skein-worker",
                             plan.own_cores.empty() ? plan.other_cores : Cores{plan.own_cores[number]});
-        // The thread that sends frames wakes the kernel's own, often on its core, and must not keep them
-        // waiting.
-        const bool sends_frames = number >= plan.workers && plan.rest == Rest::kNap;
-        if (!plan.own_cores.empty() && !setup.is_offline() && !sends_frames) hurry_thread();
+        static const int hurry = std::getenv("HURRY") ? std::atoi(std::getenv("HURRY")) : -1;
+        if (hurry >= 0 ? hurry : !plan.own_cores.empty() && !setup.is_offline()) hurry_thread();
+        if (!setup.is_offline() && plan.nap > Nanos{0}) shorten_time_slice();
         ::prctl(PR_SET_TIMERSLACK, 1);
         job(scheduler[number]);
       });
@@ -82,15 +103,20 @@ struct Engine::Parts {
   std::optional<Border> border;
   std::deque<EdgeIngress> edge_ports;
   std::vector<std::unique_ptr<Worker>> workers;
-  std::deque<SchedulerThread> scheduler;
+  std::vector<Task*> worker_tasks;
+  std::deque<Thread> scheduler;
   std::vector<Task*> tasks;
+  bool carries_frames = false;  // One of the tasks does.
   std::atomic<bool> finishing{false};
   std::vector<std::jthread> threads;
 };
 
 Engine::Engine(const EngineSetup& setup) : parts_(std::make_unique<Parts>(setup)) {
   parts_->timeline.wait_until_ready();
-  parts_->launch(&SchedulerThread::prepare);
+  parts_->launch([](Parts::Thread& thread) {
+    while (thread.drawer.draw()) {
+    }
+  });
   parts_->threads.clear();
 }
 
@@ -110,10 +136,9 @@ void Engine::start(EdgePort* edge, Sync sync, std::vector<Task*> tasks) {
   parts_->exchange.sync = sync;
   parts_->real_exits.connect(edge);
   parts_->tasks = std::move(tasks);
-  Border* const border = parts_->border && !parts_->tasks.empty() ? &*parts_->border : nullptr;
+  parts_->carries_frames = parts_->border && !parts_->tasks.empty();
   parts_->tasks.push_back(&parts_->wait_meter);
-  parts_->launch(
-      [this, border](SchedulerThread& thread) { thread.run(parts_->tasks, border, parts_->finishing); });
+  parts_->launch([this](Parts::Thread& thread) { thread.scheduler.run(parts_->tasks, parts_->finishing); });
 }
 
 void Engine::stop_traffic(RunTime time) { parts_->births.stop_at(time); }

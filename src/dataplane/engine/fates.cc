@@ -15,23 +15,18 @@ void Fates::drop(Packet packet, RunTime time, Fate fate, Detail detail) {
 
 void Fates::hand_to_host(Packet packet, RunTime time, const Slot& slot, HostId host,
                          Outbox<Crossing>& outbox) {
-  // 100 MB: more than a worker sends to a peer in the 2 s before that peer counts as lost. In exact order
-  // the host stops to wait for the peer instead.
-  constexpr size_t kLongestBacklog = 1 << 22;
   if (exchange_.is_lost(host)) return drop(std::move(packet), time, Fate::kHostLost, Detail::kNone);
-  if (outbox.backlog() >= kLongestBacklog && exchange_.sync == Sync::kLoose) {
-    return drop(std::move(packet), time, Fate::kQueueFull, Detail::kEmulator);
-  }
+  if (exchange_.is_choked(host)) return drop(std::move(packet), time, Fate::kQueueFull, Detail::kEmulator);
   const Identity& identity = pool_[packet.buffer()];
-  outbox.append() = {time, identity.born, identity.flow, entry_point_of(network_, slot, packet.course),
-                     packet.course.hops()};
+  outbox.append(time) = {time, identity.born, identity.flow, entry_point_of(network_, slot, packet.course),
+                         packet.course.hops()};
   ++totals.synthetic_sent[index_of(host)];
   buffers_.give_back(std::move(packet));
 }
 
 void Fates::send_handoff(const Crossing& handoff, HostId host, Outbox<Crossing>& outbox) {
   if (exchange_.is_lost(host)) return;
-  outbox.append() = handoff;
+  outbox.append(handoff.time) = handoff;
   ++totals.synthetic_sent[index_of(host)];
 }
 

@@ -6,7 +6,7 @@
 namespace skein {
 
 Intake::Intake(const EngineSetup& setup, BirthSupply& births, Exchange& exchange, RealExits& real_exits,
-               unsigned worker, TimingWheel& arrivals, Fates& fates, Dispatcher& dispatcher)
+               unsigned worker, TimingWheel& arrivals, Fates& fates, Dispatcher& dispatcher, Post& post)
     : setup_(setup),
       births_(births),
       real_exits_(real_exits),
@@ -14,12 +14,8 @@ Intake::Intake(const EngineSetup& setup, BirthSupply& births, Exchange& exchange
       queues_(exchange.queues_of(worker)),
       arrivals_(arrivals),
       fates_(fates),
-      dispatcher_(dispatcher) {
-  for (unsigned other = 0; other < setup.threads.workers; ++other) {
-    if (other != worker) from_workers_.push_back(&exchange.queues_of(other).to_worker[worker]);
-  }
-  crossings_.reserve(Exchange::kRingCapacity);
-}
+      dispatcher_(dispatcher),
+      post_(post) {}
 
 void Intake::take_births(EpochCursor& cursor) {
   const RunTime start = births_.next_tranche(worker_);
@@ -48,11 +44,11 @@ void Intake::take_births(EpochCursor& cursor) {
 }
 
 void Intake::receive() {
-  for (const Outbox<TimedPacket>* outbox : from_workers_) outbox->prefetch();
-  for (Outbox<TimedPacket>* outbox : from_workers_) {
-    outbox->drain([&](TimedPacket&& timed) { dispatcher_.keep(std::move(timed.packet), timed.time); });
-  }
-  if (setup_.placement.hosts > 1) receive_from_hosts();
+  queues_.from_workers.drain(post_.packet_spares, [&](std::span<TimedPacket> parcel) {
+    for (TimedPacket& timed : parcel) dispatcher_.keep(std::move(timed.packet), timed.time);
+  });
+  queues_.from_hosts.drain(post_.crossing_spares,
+                           [&](std::span<Crossing> parcel) { receive_from_hosts(parcel); });
 
   queues_.mailbox.drain([&](RealHandle real) {
     const RunTime time = real->time;
@@ -60,23 +56,21 @@ void Intake::receive() {
   });
 }
 
-void Intake::receive_from_hosts() {
+void Intake::receive_from_hosts(std::span<const Crossing> crossings) {
   const Demand& demand = setup_.demand;
-  queues_.from_hosts.drain([&](const Crossing& crossing) {
-    if (Handoff::is(setup_.network, crossing)) [[unlikely]]
-      return dispatcher_.handoffs.push_back(crossing);
-    __builtin_prefetch(&demand.flows()[crossing.flow]);
-    crossings_.push_back(crossing);
-  });
-  for (const Crossing& crossing : crossings_) {
+  for (const Crossing& crossing : crossings) __builtin_prefetch(&demand.flows()[crossing.flow]);
+  for (const Crossing& crossing : crossings) {
+    if (Handoff::is(setup_.network, crossing)) [[unlikely]] {
+      dispatcher_.handoffs.push_back(crossing);
+      continue;
+    }
+    fates_.count_entries(1);
     std::optional<Packet> packet = fates_.admit(
         {crossing.born, crossing.flow, demand.flows()[crossing.flow].to},
         demand.packet_bytes(crossing.flow, crossing.born),
         {router_at(setup_.network, crossing.entry_point), RouteTable::kUnreachable, crossing.hops});
     if (packet) dispatcher_.add(std::move(*packet), crossing.time, nullptr);
   }
-  fates_.count_entries(crossings_.size());
-  crossings_.clear();
 }
 
 }  // namespace skein

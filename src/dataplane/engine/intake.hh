@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <span>
 
 #include "dataplane/engine/dispatcher.hh"
 #include "model/traffic/birth_supply.hh"
@@ -12,7 +12,7 @@ namespace skein {
 class Intake {
  public:
   Intake(const EngineSetup& setup, BirthSupply& births, Exchange& exchange, RealExits& real_exits,
-         unsigned worker, TimingWheel& arrivals, Fates& fates, Dispatcher& dispatcher);
+         unsigned worker, TimingWheel& arrivals, Fates& fates, Dispatcher& dispatcher, Post& post);
 
   // Whether a tranche of births starts with the wheel's present window.
   bool is_birth_due() const {
@@ -25,7 +25,7 @@ class Intake {
   void receive();
 
  private:
-  void receive_from_hosts();
+  void receive_from_hosts(std::span<const Crossing> crossings);
 
   const EngineSetup& setup_;
   BirthSupply& births_;
@@ -35,8 +35,7 @@ class Intake {
   TimingWheel& arrivals_;
   Fates& fates_;
   Dispatcher& dispatcher_;
-  std::vector<Outbox<TimedPacket>*> from_workers_;
-  std::vector<Crossing> crossings_;
+  Post& post_;
 };
 
 }  // namespace skein

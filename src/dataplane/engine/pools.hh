@@ -17,7 +17,7 @@ struct PoolSizes {
 struct Pools {
   explicit Pools(const EngineSetup& setup)
       : sizes(PoolSizes::of(setup)),
-        expected_per_worker(sizes.expected / setup.threads.workers),
+        expected_per_worker(sizes.expected / setup.threads.slabs()),
         buffers(sizes.expected, sizes.synthetic),
         real(sizes.real) {}
 

@@ -8,28 +8,28 @@
 namespace skein {
 
 Worker::Worker(const Shared& shared, unsigned number)
-    : setup_(shared.setup),
+    : Task(RunTime{kWindow}),
+      setup_(shared.setup),
       buffers_(shared.pools.buffers),
       births_(shared.births),
-      exchange_(shared.exchange),
       ledger_(shared.ledger),
       watermarks_(shared.watermarks),
       number_(number),
-      queues_(shared.exchange.queues_of(number)),
       cursor_(shared.timeline),
       arrivals_(2 * shared.pools.expected_per_worker, shared.pools.capacity()),
       deliveries_(shared.pools.expected_per_worker, shared.pools.capacity()),
       buckets_(setup_.network, setup_.placement, setup_.host, number, shared.buckets, cursor_),
-      fates_(setup_.network, setup_.demand, buffers_, exchange_, shared.buckets.counts[number].data()),
-      dispatcher_(setup_, shared.pools, queues_, shared.real_exits, number, cursor_, arrivals_, fates_),
+      fates_(setup_.network, setup_.demand, buffers_, shared.exchange, shared.buckets.counts[number].data()),
+      post_(setup_, shared.exchange, watermarks_, number),
+      dispatcher_(setup_, shared.pools, post_, shared.real_exits, number, cursor_, arrivals_, fates_),
       intake_(setup_, shared.births, shared.exchange, shared.real_exits, number, arrivals_, fates_,
-              dispatcher_),
+              dispatcher_, post_),
       due_(shared.pools),
       forwarder_({setup_, shared.pools, shared.downlinks, shared.real_exits, cursor_, buckets_, arrivals_,
                   deliveries_, fates_, dispatcher_, prefetcher_}),
       lateness_(fates_.totals.releases) {}
 
-void Worker::turn() {
+void Worker::run_window() {
   const RunTime start = arrivals_.now();
   if (start == epoch_end_) adopt_epoch(start);
   dispatcher_.look_ahead(*epoch_->slot);
@@ -49,13 +49,11 @@ void Worker::turn() {
   report(start + kWindow);
 }
 
-bool Worker::take_turn() {
-  if (taken_.load(std::memory_order_relaxed) || taken_.exchange(true, std::memory_order_acquire))
-    return false;
-  const bool runs = is_ready();
-  if (runs) turn();
-  taken_.store(false, std::memory_order_release);
-  return runs;
+RunTime Worker::turn(RunTime horizon) {
+  const RunTime due = arrivals_.now() + kWindow;
+  if (horizon < due || !is_ready()) return due;
+  run_window();
+  return due + kWindow;
 }
 
 // False once the host has been paused.
@@ -67,13 +65,7 @@ bool Worker::read_clock() {
 
 bool Worker::is_ready() {
   const RunTime start = arrivals_.now();
-  if (!read_clock() || now_.value_or(kNever) < start + kWindow) return false;
-  if (low_watermark_ < start + kWindow && (low_watermark_ = watermarks_.low_watermark()) < start + kWindow) {
-    // Others may be held up by a full queue to or from this worker.
-    if (epoch_ != nullptr) receive();
-    flush();
-    return false;
-  }
+  if (!read_clock()) return false;
   if (!intake_.is_birth_due() || births_.is_ready(number_)) return true;
   cursor_.at(start);  // Births cannot be drawn without their epoch, and a wait for one must be counted.
   return false;
@@ -131,25 +123,13 @@ void Worker::deliver(RunTime start) {
 // The next epoch's delays are not known here, only that none is shorter than a window.
 void Worker::flush() {
   const RunTime now = arrivals_.now();
-  bool all_out = true;
-  for (Outbox<TimedPacket>& outbox : queues_.to_worker) all_out &= outbox.flush();
-  if (all_out) {
-    const RunTime watermark = std::min(now + buckets_.lookahead(), epoch_end_ + kWindow);
-    const RunTime slot_end = dispatcher_.present_until();
-    watermarks_.workers[number_].raise_to(now < slot_end ? std::min(watermark, slot_end) : watermark);
-  }
-
-  uint64_t backlogged = 0;
-  for (unsigned host = 0; host < setup_.placement.hosts; ++host) {
-    if (exchange_.is_lost(static_cast<HostId>(host))) queues_.to_host[host].discard_backlog();
-    if (!queues_.to_host[host].flush()) backlogged |= uint64_t{1} << host;
-  }
-  queues_.backlogged.store(backlogged, std::memory_order_release);
+  const RunTime watermark = std::min({post_.flush(now), now + buckets_.lookahead(), epoch_end_ + kWindow});
+  const RunTime slot_end = dispatcher_.present_until();
+  watermarks_.workers[number_].raise_to(now < slot_end ? std::min(watermark, slot_end) : watermark);
   watermarks_.progress[number_].raise_to(now);
 }
 
 void Worker::report(RunTime now) {
-  due_at_.store(now + kWindow, std::memory_order_relaxed);
   if (!due_.packets().empty()) last_busy_ = now;
   if (now.time_since_epoch() % std::chrono::milliseconds{1} != Nanos{0}) return;
   // Once traffic has stopped, is_drained() relies on the totals being as new as the progress.

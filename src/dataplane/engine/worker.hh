@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/task.hh"
 #include "dataplane/engine/forwarder.hh"
 #include "dataplane/engine/intake.hh"
 #include "dataplane/engine/lateness_meter.hh"
@@ -7,8 +8,10 @@
 
 namespace skein {
 
-// A slab of the constellation, with its part of the release area. Any thread may run it, one at a time.
-class Worker {
+// A slab of the constellation, with its part of the release area. Any thread may run it, one at a time. Its
+// turn is one window, and is due at that window's end. It is given the scheduler's horizon for
+// the time.
+class Worker final : public Task {
  public:
   // What it shares with the host's other workers. It gives each of its own parts only some of them.
   struct Shared {
@@ -26,18 +29,15 @@ class Worker {
 
   Worker(const Shared& shared, unsigned number);
 
-  // The end of its next window.
-  RunTime due() const { return due_at_.load(std::memory_order_relaxed); }
-  // Runs one window. False if it cannot yet, or another thread has the worker.
-  bool take_turn();
-
   // Makes its counts exact, once no thread runs it.
   void finish();
 
  private:
+  bool is_called(RunTime /*now*/) const noexcept override { return false; }
+  RunTime turn(RunTime horizon) override;
   bool read_clock();
   bool is_ready();
-  void turn();
+  void run_window();
   void adopt_epoch(RunTime start);
   void receive();
   void plan_prefetch();
@@ -48,11 +48,9 @@ class Worker {
   const EngineSetup& setup_;
   BufferPool& buffers_;
   const BirthSupply& births_;
-  const Exchange& exchange_;
   Ledger& ledger_;
   Watermarks& watermarks_;
   unsigned number_;
-  Exchange::WorkerQueues& queues_;
   EpochCursor cursor_;
   const Epoch* epoch_ = nullptr;
   RunTime epoch_end_{};
@@ -61,6 +59,7 @@ class Worker {
   TimingWheel arrivals_, deliveries_;
   Buckets buckets_;
   Fates fates_;
+  Post post_;
   Dispatcher dispatcher_;
   Intake intake_;
   DueList due_;
@@ -68,12 +67,8 @@ class Worker {
   Forwarder forwarder_;
   LatenessMeter lateness_;
 
-  RunTime low_watermark_{};  // Every packet due before this has been handed over.
   RunTime last_busy_{};
   std::optional<RunTime> now_;  // As last read.
-
-  alignas(64) std::atomic<bool> taken_{false};
-  std::atomic<RunTime> due_at_{RunTime{kWindow}};
 };
 
 }  // namespace skein

@@ -2,14 +2,12 @@
 
 namespace skein {
 
-Exchange::WorkerQueues::WorkerQueues(unsigned workers, unsigned hosts, RealPool& pool)
-    : from_hosts(kRingCapacity), mailbox(pool) {
-  for (unsigned worker = 0; worker < workers; ++worker) to_worker.emplace_back(kRingCapacity / 8);
-  for (unsigned host = 0; host < hosts; ++host) to_host.emplace_back(kRingCapacity);
-}
-
-Exchange::Exchange(unsigned workers, unsigned hosts, RealPool& pool) {
-  for (unsigned worker = 0; worker < workers; ++worker) worker_queues_.emplace_back(workers, hosts, pool);
+// A worker has its spares, and about two parcels on their way to each other worker or host.
+Exchange::Exchange(unsigned workers, unsigned hosts, RealPool& pool)
+    : packet_parcels(workers > 1 ? workers * (SpareParcels<TimedPacket>::kMost + 2 * workers) : 0),
+      crossing_parcels(hosts > 1 ? (workers + 2) * (SpareParcels<Crossing>::kMost + 16 * hosts) : 0),
+      synthetic_to_(hosts) {
+  for (unsigned worker = 0; worker < workers; ++worker) worker_queues_.emplace_back(pool);
   for (unsigned queue = 0; queue < kQueued.size() * hosts; ++queue) real_to_.emplace_back(pool);
 }
 

@@ -3,7 +3,8 @@
 #include <atomic>
 #include <deque>
 
-#include "dataplane/exchange/outbox.hh"
+#include "base/host_set.hh"
+#include "dataplane/exchange/parcels.hh"
 #include "dataplane/exchange/watermarks.hh"
 #include "dataplane/frame/frame.hh"
 #include "dataplane/packet/packet.hh"
@@ -15,19 +16,14 @@ namespace skein {
 // The queues between a host's workers, its edge and its network thread.
 class Exchange {
  public:
-  static constexpr size_t kRingCapacity = 8192;
-
   // Payloads are sent only by the thread that makes frames, and need no queue.
   static constexpr std::array kQueued{Bound::kForRouter, Bound::kForEndpoint, Bound::kDropped};
 
   struct WorkerQueues {
-    WorkerQueues(unsigned workers, unsigned hosts, RealPool& pool);
+    explicit WorkerQueues(RealPool& pool) : mailbox(pool) {}
 
-    std::deque<Outbox<TimedPacket>> to_worker;
-    std::deque<Outbox<Crossing>> to_host;
-    Outbox<Crossing> from_hosts;
-    // The hosts for which `to_host` had a backlog, as of the worker's progress. One bit each.
-    std::atomic<uint64_t> backlogged{0};
+    Inbox<TimedPacket> from_workers;
+    Inbox<Crossing> from_hosts;
     RealQueue mailbox;  // From any thread. It is never closed.
   };
 
@@ -35,22 +31,32 @@ class Exchange {
 
   WorkerQueues& queues_of(unsigned worker) { return worker_queues_[worker]; }
 
+  // Synthetic packets on their way to another host.
+  Inbox<Crossing>& synthetic_to(HostId host) { return synthetic_to_[index_of(host)]; }
   // Real packets on their way to another host. Closed once that host is lost.
   RealQueue& real_to(HostId host, Bound bound) {
     return real_to_[kQueued.size() * index_of(host) + index_of(bound)];
   }
 
-  void lose(HostId peer) { lost_ |= uint64_t{1} << index_of(peer); }
-  bool is_lost(HostId peer) const {
-    return (lost_.load(std::memory_order_relaxed) >> index_of(peer) & 1) != 0;
-  }
+  void lose(HostId peer) { lost_ |= only(peer); }
+  bool is_lost(HostId peer) const { return has(lost_, peer); }
+  // In loose order, these peers have not taken their frames for so long that no more packets can wait.
+  void set_choked(HostSet peers) { choked_.store(peers, std::memory_order_relaxed); }
+  bool is_choked(HostId peer) const { return has(choked_, peer); }
 
   Sync sync = Sync::kExact;  // Set before any thread starts.
+  ParcelPool<TimedPacket> packet_parcels;
+  ParcelPool<Crossing> crossing_parcels;
 
  private:
+  static bool has(const std::atomic<HostSet>& set, HostId peer) {
+    return (set.load(std::memory_order_relaxed) & only(peer)) != 0;
+  }
+
   std::deque<WorkerQueues> worker_queues_;
+  std::deque<Inbox<Crossing>> synthetic_to_;
   std::deque<RealQueue> real_to_;
-  std::atomic<uint64_t> lost_{0};
+  std::atomic<HostSet> lost_{0}, choked_{0};
 };
 
 }  // namespace skein

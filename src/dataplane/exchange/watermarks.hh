@@ -56,6 +56,7 @@ struct Watermarks {
       : workers(worker_count, kFirst),
         peers(hosts > 1 ? kFirst : kNever),
         progress(worker_count, RunTime{}),
+        posted(worker_count, RunTime{}),
         peer_progress(hosts, RunTime{}) {}
 
   RunTime low_watermark() const { return std::min({workers.least(), edge.least(), peers.get()}); }
@@ -67,7 +68,9 @@ struct Watermarks {
 
   // Each worker has run the windows before this.
   Marks progress;
-  // The same of each other host, as far as its frames have said.
+  // And has posted what the windows before this sent to other hosts.
+  Marks posted;
+  // The progress of each other host, as far as its frames have said.
   Marks peer_progress;
 };
 

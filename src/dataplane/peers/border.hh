@@ -14,6 +14,7 @@ class Border final : public PeerPort {
   Border(const EngineSetup& setup, Timeline& timeline, RealPool& real_pool, Exchange& exchange,
          Watermarks& watermarks, RealExits& real_exits)
       : exchange_(exchange),
+        watermarks_(watermarks),
         intake_(setup, timeline, real_pool, exchange, watermarks, real_exits, payloads_),
         output_(setup, timeline, real_pool, exchange, watermarks, real_exits, payloads_) {}
 
@@ -43,7 +44,9 @@ class Border final : public PeerPort {
   // Calls caught_up() for a worker that waits, in loose order. The network's own call may be held up with its
   // thread, and then it is better that a few packets slip than that every worker is late.
   void wait_no_longer(RunTime now) {
-    if (exchange_.sync != Sync::kLoose || now < next_look_.load(std::memory_order_relaxed)) return;
+    if (exchange_.sync != Sync::kLoose || now < next_look_.load(std::memory_order_relaxed) ||
+        watermarks_.peers.get() > now - PeerIntake::kPatience)
+      return;
     next_look_.store(now + std::chrono::microseconds{25}, std::memory_order_relaxed);
     if (const std::unique_lock lock{mutex_, std::try_to_lock}) intake_.caught_up(now);
   }
@@ -55,6 +58,7 @@ class Border final : public PeerPort {
 
  private:
   Exchange& exchange_;
+  const Watermarks& watermarks_;
   alignas(64) std::atomic<RunTime> next_look_{};
   std::mutex mutex_;
   Payloads payloads_;

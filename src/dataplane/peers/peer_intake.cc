@@ -19,11 +19,12 @@ PeerIntake::PeerIntake(const EngineSetup& setup, Timeline& timeline, RealPool& r
       real_exits_(real_exits),
       payloads_(payloads),
       ingress_(setup, timeline, exchange, watermarks, real_exits),
-      peers_(setup.placement.hosts) {
+      peers_(setup.placement.hosts),
+      spares_(exchange.crossing_parcels) {
   Peer& self = peers_[index_of(setup.host)];
   self.marks = self.latest = {kNever, kNever};
-  for (unsigned worker = 0; worker < setup.threads.workers; ++worker)
-    to_worker_.push_back(&exchange.queues_of(worker).from_hosts);
+  for (unsigned worker = 0; worker < setup.threads.slabs(); ++worker)
+    to_worker_.emplace_back(exchange.queues_of(worker).from_hosts, spares_);
 }
 
 bool PeerIntake::receive(HostId from, std::string_view frame) {
@@ -79,7 +80,7 @@ void PeerIntake::route(Crossing crossing) {
     const NodeId satellite = owner_of(network, *slot, router_at(network, crossing.entry_point), column);
     if (satellite != kNoNode) worker = slot->worker_of[index_of(satellite)];
   }
-  to_worker_[worker]->append() = crossing;
+  to_worker_[worker].append(crossing.time) = crossing;
 }
 
 bool PeerIntake::take_real(Peer& peer, std::string_view& frame) {
@@ -164,9 +165,8 @@ void PeerIntake::publish() {
   }
   watermarks_.hindmost_peer.store(hindmost, std::memory_order_relaxed);
 
-  bool all_out = true;
-  for (Outbox<Crossing>* outbox : to_worker_) all_out &= outbox->flush();
-  if (all_out) watermarks_.peers.raise_to(std::min(watermark, earliest_held));
+  for (Outbox<Crossing>& outbox : to_worker_) outbox.post();
+  watermarks_.peers.raise_to(std::min(watermark, earliest_held));
 }
 
 void PeerIntake::add_counts(Totals& totals) const {

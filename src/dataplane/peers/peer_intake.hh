@@ -58,7 +58,8 @@ class PeerIntake {
   Payloads& payloads_;
   Ingress ingress_;
   std::vector<Peer> peers_;
-  std::vector<Outbox<Crossing>*> to_worker_;
+  SpareParcels<Crossing> spares_;
+  std::vector<Outbox<Crossing>> to_worker_;
   std::vector<Crossing> entering_;
   // Until their slot is in sight, by the millisecond. A host that is behind holds millions.
   std::map<RunTime, std::vector<Crossing>> held_;

@@ -26,44 +26,60 @@ PeerOutput::PeerOutput(const EngineSetup& setup, Timeline& timeline, RealPool& r
       real_exits_(real_exits),
       payloads_(payloads),
       lookahead_(setup.network, setup.placement, setup.host, timeline),
-      peers_(setup.placement.hosts) {}
+      peers_(setup.placement.hosts),
+      spares_(exchange.crossing_parcels) {}
 
 void PeerOutput::collect(HostId to, std::string& frame) {
   if (exchange_.is_lost(to)) return;
   Peer& peer = peers_[index_of(to)];
 
   // The marks are read before the queues that they cover.
-  const RunTime progress = watermarks_.progress.least();
+  const RunTime progress = watermarks_.posted.least();
   const RunTime from_workers = lookahead_.earliest_arrival(to, progress);
   const RunTime watermark = round_down(std::min(from_workers, watermarks_.edge.least()));
   // A loose peer needs no watermark from the edge: it has the edge's packets at once.
   const RunTime paced = exchange_.sync == Sync::kExact ? watermark : round_down(from_workers);
   gather_real(to);
-  bool is_due = paced >= peer.paced + step_for(paced - progress, setup_.placement.hosts) || is_urgent(peer);
-  bool has_all = true;
-  for (unsigned worker = 0; worker < setup_.threads.workers; ++worker) {
-    const Exchange::WorkerQueues& queues = exchange_.queues_of(worker);
-    has_all &= (queues.backlogged.load(std::memory_order_acquire) >> index_of(to) & 1) == 0;
-    is_due |= queues.to_host[index_of(to)].is_half_full();
-  }
+  // A peer holds back a third host's watermark until it has the payloads of that host's packets.
+  const bool may_be_awaited =
+      watermarks_.peers.get() < progress + kWindow &&
+      std::ranges::any_of(peer.real, [](const auto& each) { return each.second == Bound::kPayload; });
+  const bool is_due = paced >= peer.paced + step_for(paced - progress, setup_.placement.hosts) ||
+                      is_urgent(peer) || may_be_awaited;
+  if (!is_due) return;
 
-  leaving_.clear();
-  if (is_due) has_all &= gather_crossings(to);
-  if (is_due && (has_all || !leaving_.empty() || !peer.real.empty())) {
-    begin_frame(leaving_, frame);
-    for (; !peer.real.empty() && frame.size() < kFullFrame; peer.real.pop_front()) {
-      const auto& [packet, bound] = peer.real.front();
-      append_real(*packet, bound, frame);
-      if (bound <= Bound::kForEndpoint) ++peer.real_sent;
-    }
-    if (has_all && peer.real.empty()) {
-      peer.sent = {std::max(watermark, peer.sent.watermark), progress};
-      peer.paced = paced;
-      peer.earliest_real = kNever;
-    }
-    if (!setup_.is_offline()) peer.sent_at = setup_.clock->now();
-    seal_frame(peer.sent, frame);
+  gather_synthetic(to);
+  const size_t batch = std::min(peer.synthetic.size(), kMaxBatch);
+  begin_frame(std::span{peer.synthetic}.last(batch), frame);
+  peer.synthetic.resize(peer.synthetic.size() - batch);
+  for (; !peer.real.empty() && frame.size() < kFullFrame; peer.real.pop_front()) {
+    const auto& [packet, bound] = peer.real.front();
+    append_real(*packet, bound, frame);
+    if (bound <= Bound::kForEndpoint) ++peer.real_sent;
   }
+  if (peer.synthetic.empty() && peer.real.empty()) {
+    peer.sent = {std::max(watermark, peer.sent.watermark), progress};
+    peer.paced = paced;
+    peer.earliest_real = kNever;
+  }
+  if (!setup_.is_offline()) peer.sent_at = setup_.clock->now();
+  seal_frame(peer.sent, frame);
+}
+
+// In exact order a host stops to wait for a peer that takes nothing. In loose order its packets pile up.
+void PeerOutput::keep_up() {
+  // 400 MB: more than a host sends to a peer in the 2 s before that peer counts as lost.
+  constexpr size_t kLongestBacklog = 1 << 24;
+  const RunTime progress = watermarks_.posted.least();
+  lookahead_.move_to(progress);
+  if (exchange_.sync != Sync::kLoose || progress < next_audit_) return;
+  next_audit_ = progress + PeerLookahead::kLongest;
+  HostSet choked = 0;
+  for (size_t host = 0; host < peers_.size(); ++host) {
+    gather_synthetic(static_cast<HostId>(host));
+    if (peers_[host].synthetic.size() > kLongestBacklog) choked |= only(static_cast<HostId>(host));
+  }
+  exchange_.set_choked(choked);
 }
 
 void PeerOutput::gather_real(HostId to) {
@@ -100,20 +116,15 @@ bool PeerOutput::is_urgent(const Peer& peer) const {
   return peer.earliest_real < now + kSoon && now >= peer.sent_at + kShortestGap;
 }
 
-// False if a batch has no room for them all.
-bool PeerOutput::gather_crossings(HostId to) {
-  unsigned& worker = peers_[index_of(to)].next_worker;
-  for (unsigned turn = 0; turn < setup_.threads.workers; ++turn) {
-    if (leaving_.size() + Exchange::kRingCapacity > kMaxBatch) return false;
-    exchange_.queues_of(worker).to_host[index_of(to)].drain(
-        [&](const Crossing& crossing) { leaving_.push_back(crossing); });
-    worker = (worker + 1) % setup_.threads.workers;
-  }
-  return true;
+void PeerOutput::gather_synthetic(HostId to) {
+  std::vector<Crossing>& all = peers_[index_of(to)].synthetic;
+  exchange_.synthetic_to(to).drain(
+      spares_, [&](std::span<Crossing> parcel) { all.insert(all.end(), parcel.begin(), parcel.end()); });
 }
 
 void PeerOutput::lose(HostId peer) {
   Peer& lost = peers_[index_of(peer)];
+  lost.synthetic = std::vector<Crossing>{};
   for (const Bound bound : Exchange::kQueued) {
     exchange_.real_to(peer, bound).close([&](RealHandle packet) {
       lost.real.emplace_back(std::move(packet), bound);

@@ -21,8 +21,8 @@ class PeerOutput {
   // As PeerPort::collect.
   void collect(HostId to, std::string& frame);
 
-  // Lets go of old epochs, also when no peer is left.
-  void keep_up() { lookahead_.move_to(watermarks_.progress.least()); }
+  // Call it often, also when no peer is left or takes its frames.
+  void keep_up();
 
   // Drops the real packets for this peer, and all that follow. Call once Exchange::is_lost.
   void lose(HostId peer);
@@ -36,7 +36,7 @@ class PeerOutput {
     RunTime paced{};    // The watermark that the next frame is paced from.
     RunTime sent_at{};  // On the clock.
     RunTime earliest_real = kNever;
-    unsigned next_worker = 0;
+    std::vector<Crossing> synthetic;
     std::deque<std::pair<RealHandle, Bound>> real;
     std::atomic<uint64_t> real_sent{0};
   };
@@ -44,7 +44,7 @@ class PeerOutput {
   void gather_real(HostId to);
   void detach_payload(RealPacket& packet, HostId to);
   bool is_urgent(const Peer& peer) const;
-  bool gather_crossings(HostId to);
+  void gather_synthetic(HostId to);
 
   const EngineSetup& setup_;
   RealPool& real_pool_;
@@ -54,7 +54,8 @@ class PeerOutput {
   Payloads& payloads_;
   PeerLookahead lookahead_;
   std::vector<Peer> peers_;
-  std::vector<Crossing> leaving_;
+  SpareParcels<Crossing> spares_;
+  RunTime next_audit_{};
 };
 
 }  // namespace skein

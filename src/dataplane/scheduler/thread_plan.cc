@@ -6,6 +6,7 @@
 
 #include "base/cgroup.hh"
 #include "base/errors.hh"
+#include "dataplane/scheduler/choice.hh"
 #include "model/timeline/build_ahead.hh"
 
 namespace skein {
@@ -78,9 +79,15 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.support_cores = plan.builders + plan.io_threads;
 
   // A thread that spins keeps the kernel's own from its core, and between machines those carry the frames.
-  const bool has_room = plan.threads() < cores;
+  bool has_room = plan.threads() < cores;
   if (!request.offline && (pinned || packets_per_s > kPacketsWorthSpinning))
-    plan.rest = has_room && !request.has_network ? Rest::kSpin : Rest::kNap;
+    plan.nap = has_room && !request.has_network ? Nanos{0} : kWindow;
+  if (const char* v = std::getenv("EACH")) plan.slabs_each = std::atoi(v);
+  if (const char* v = std::getenv("NAP")) plan.nap = Nanos{1000 * std::atoi(v)};
+  if (const char* v = std::getenv("IO")) plan.io_threads = std::atoi(v);
+  if (const char* v = std::getenv("OWNER")) kLeftToOwner = Nanos{1000 * std::atoi(v)};
+  if (const char* v = std::getenv("IDLE")) kLeftToIdle = Nanos{1000 * std::atoi(v)};
+  has_room = plan.threads() < cores;
 
   plan.steers = has_edge && has_fast_endpoint(network.scenario());
   plan.other_cores = request.cores;

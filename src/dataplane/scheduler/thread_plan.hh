@@ -4,26 +4,22 @@
 
 #include "base/cores.hh"
 #include "cluster/placement/placement.hh"
+#include "dataplane/scheduler/window.hh"
 
 namespace skein {
 
 inline constexpr unsigned kMaxWorkers = 128;
 
-// What the scheduler's threads do between two pieces of work.
-enum class Rest : uint8_t {
-  kDoze,  // Sleep for two windows. For a light load.
-  kNap,   // Sleep until the next window.
-  kSpin,
-};
-
 // How a host spends its cores.
 struct ThreadPlan {
   unsigned threads() const { return workers + io_threads; }
+  unsigned slabs() const { return workers == 1 ? 1 : std::min(workers * slabs_each, kMaxWorkers); }
+  unsigned slabs_each = 2;
 
   unsigned workers = 1;
   unsigned io_threads = 0;  // The scheduler's threads that have no worker.
   Cores own_cores;          // One for each of its threads, or empty if they share cores with everything else.
-  Rest rest = Rest::kDoze;
+  Nanos nap = 2 * kWindow;  // How long a thread with nothing to do sleeps at most. With 0 it polls.
   bool steers = false;    // Endpoints receive on an application core, which spares the edge but adds a wait.
   unsigned builders = 1;  // Link-state threads.
   Cores other_cores;      // Empty, or where builders, heartbeats and the recorder run.

@@ -9,4 +9,7 @@ namespace skein {
 inline constexpr Nanos kWindow{125'000};
 static_assert(kWindow <= kMinLinkDelay && std::chrono::milliseconds{1} % kWindow == Nanos{0});
 
+// Workers post their packets for other hosts at multiples of this.
+inline constexpr Nanos kPostEvery = 2 * kWindow;
+
 }  // namespace skein

@@ -1,0 +1,34 @@
+#include "dataplane/engine/post.hh"
+
+namespace skein {
+
+Post::Post(const EngineSetup& setup, Exchange& exchange, Watermarks& watermarks, unsigned worker)
+    : packet_spares(exchange.packet_parcels),
+      crossing_spares(exchange.crossing_parcels),
+      watermarks_(watermarks),
+      worker_(worker) {
+  for (unsigned other = 0; other < setup.threads.slabs(); ++other)
+    to_worker_.emplace_back(exchange.queues_of(other).from_workers, packet_spares);
+  for (unsigned host = 0; setup.placement.hosts > 1 && host < setup.placement.hosts; ++host)
+    to_host_.emplace_back(exchange.synthetic_to(static_cast<HostId>(host)), crossing_spares);
+}
+
+RunTime Post::flush(RunTime now) {
+  // How far one worker may trail the others before they have to wait. By then it is late in any case.
+  static const Nanos kLeeway =
+      std::chrono::microseconds{std::getenv("LEEWAY") ? std::atoi(std::getenv("LEEWAY")) : 2000};
+  RunTime earliest = kNever;
+  for (Outbox<TimedPacket>& outbox : to_worker_) {
+    if (outbox.earliest() < now + kLeeway) outbox.post();
+    earliest = std::min(earliest, outbox.earliest());
+  }
+
+  // A worker that is about to wait for a peer posts at once, since that peer may be waiting for it.
+  if (now.time_since_epoch() % kPostEvery == Nanos{0} || now + kPostEvery > watermarks_.peers.get()) {
+    for (Outbox<Crossing>& outbox : to_host_) outbox.post();
+    watermarks_.posted[worker_].raise_to(now);
+  }
+  return earliest;
+}
+
+}  // namespace skein

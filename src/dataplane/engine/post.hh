@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "dataplane/exchange/engine_setup.hh"
+#include "dataplane/exchange/exchange.hh"
+
+namespace skein {
+
+// One worker's parcels for the other workers and hosts. Posting one costs several cache misses at each end,
+// so it stays open for as long as its packets' links allow.
+class Post {
+ public:
+  Post(const EngineSetup& setup, Exchange& exchange, Watermarks& watermarks, unsigned worker);
+
+  Outbox<TimedPacket>& to_worker(unsigned worker) { return to_worker_[worker]; }
+  Outbox<Crossing>& to_host(HostId host) { return to_host_[index_of(host)]; }
+
+  // Posts what cannot wait, once the worker has run the windows before `now`. Returns when the first packet
+  // that it still holds for another worker is due.
+  RunTime flush(RunTime now);
+
+  SpareParcels<TimedPacket> packet_spares;
+  SpareParcels<Crossing> crossing_spares;
+
+ private:
+  Watermarks& watermarks_;
+  unsigned worker_;
+  std::vector<Outbox<TimedPacket>> to_worker_;
+  std::vector<Outbox<Crossing>> to_host_;
+};
+
+}  // namespace skein

@@ -1,0 +1,121 @@
+#include "dataplane/scheduler/scheduler.hh"
+
+#include <hwy/cache_control.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "dataplane/scheduler/window.hh"
+
+namespace skein {
+
+using namespace std::chrono_literals;
+
+SchedulerThread::SchedulerThread(const Setup& setup, Groundwork& groundwork)
+    : setup_(setup), groundwork_(groundwork), slabs_(setup.slabs.size()) {
+  for (size_t slab = 0; slab < slabs_.size(); ++slab) {
+    if (slab * setup.plan.workers / slabs_.size() == setup.number) setup.slabs[slab]->give_to(setup.number);
+    look_at_slab(slab);
+  }
+}
+
+void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>& finishing) {
+  tasks_ = tasks;
+  tasks_waiting_since_.resize(tasks.size());
+  while (!finishing.load(std::memory_order_relaxed)) {
+    const auto start = std::chrono::steady_clock::now();
+    if (const Sight sight = look(); work(sight)) {
+      busy_time_.store(busy_time() + (std::chrono::steady_clock::now() - start), std::memory_order_relaxed);
+      fruitless_tries_ = 0;
+    } else {
+      rest(sight);
+    }
+  }
+}
+
+void SchedulerThread::look_at_slab(size_t slab) {
+  const Task& task = *setup_.slabs[slab];
+  slabs_[slab] = {task.due(), task.owner() == setup_.number, task.is_held()};
+}
+
+// Reading what another thread writes slows them both, so it reads only what could change its choice.
+Sight SchedulerThread::look() {
+  RunTime hindmost = kNever;
+  own_due_ = kNever;
+  for (size_t slab = 0; slab < slabs_.size(); ++slab) {
+    if (slabs_[slab].is_own) look_at_slab(slab);
+    if (slabs_[slab].is_own) own_due_ = std::min(own_due_, slabs_[slab].due);
+    hindmost = std::min(hindmost, slabs_[slab].due);
+  }
+  const RunTime next_due = own_due_ == kNever ? hindmost : own_due_;
+  groundwork_.keep_up(next_due - kWindow);
+
+  // Offline, it is always time for the next window.
+  Sight sight{.now = setup_.clock != nullptr ? setup_.clock->now() : next_due,
+              .last_window = last_window_,
+              .left_to_owner = setup_.clock != nullptr ? kLeftToOwner + setup_.plan.nap : 0ns,
+              .slabs = slabs_,
+              .tasks = tasks_waiting_since_};
+  if (low_watermark_ < sight.now) low_watermark_ = groundwork_.low_watermark(sight.now);
+  sight.horizon = std::min(sight.now, low_watermark_);
+  if (own_due_ > sight.horizon) {
+    const RunTime overdue = std::min(sight.horizon, sight.now - sight.left_to_owner);
+    for (size_t slab = 0; slab < slabs_.size(); ++slab) {
+      if (slabs_[slab].due <= overdue) look_at_slab(slab);
+    }
+  }
+  for (size_t task = 0; task < tasks_.size(); ++task)
+    tasks_waiting_since_[task] = tasks_[task]->waiting_since(sight.now);
+  return sight;
+}
+
+bool SchedulerThread::work(const Sight& sight) {
+  const std::optional<Choice> choice = choose(sight);
+  if (!choice) return groundwork_.work_ahead();
+  if (choice->kind == Choice::Kind::kTask) {
+    tasks_[choice->index]->try_turn(sight.now, setup_.number);
+    return true;
+  }
+  // Offline no window is late, so it is better to work ahead than to take a slab from its cache.
+  if (setup_.clock == nullptr && !slabs_[choice->index].is_own && groundwork_.work_ahead()) return true;
+  return run_window(choice->index, sight.horizon) || groundwork_.work_ahead();
+}
+
+// False if the window needs work that should have been done ahead, or the host is fenced.
+bool SchedulerThread::run_window(size_t slab, RunTime horizon) {
+  const RunTime due = slabs_[slab].due;
+  setup_.slabs[slab]->try_turn(horizon, setup_.number);
+  look_at_slab(slab);
+  last_window_ = setup_.clock != nullptr ? setup_.clock->now() : horizon;
+  return slabs_[slab].due > due || slabs_[slab].is_taken;
+}
+
+// A nap leaves the core to the kernel's network stack and to applications. A thread wakes early for the tasks
+// that it ran last, and polls through their last moments.
+void SchedulerThread::rest(const Sight& sight) {
+  constexpr Nanos kWakeAhead = 20us, kBeforeTheStart = 10ms;
+  const RunTime now = sight.now;
+  if (setup_.clock == nullptr) {
+    for (Task* const task : tasks_) task->try_turn(now, setup_.number);
+    return wait_for_others();
+  }
+  if (now < RunTime{-2 * kBeforeTheStart}) return std::this_thread::sleep_for(kBeforeTheStart);
+  const Nanos nap = setup_.plan.nap;
+  if (nap == 0ns || own_due_ <= now) return wait_for_others();
+
+  RunTime wake = now + nap - (now.time_since_epoch() % nap + nap) % nap;
+  for (const Task* const task : tasks_) {
+    if (task->owner() == setup_.number) wake = std::min(wake, std::max(task->due(), now) - kWakeAhead);
+  }
+  wake <= now ? hwy::Pause() : std::this_thread::sleep_for(wake - now);
+}
+
+void SchedulerThread::wait_for_others() {
+  static const unsigned kYields = std::getenv("YIELDS") ? std::atoi(std::getenv("YIELDS")) : 100;
+  static const Nanos kBlocked = 1us * (std::getenv("BLOCKED") ? std::atoi(std::getenv("BLOCKED")) : 20);
+  if (setup_.plan.nap == 0ns) return hwy::Pause();
+  if (++fruitless_tries_ < kYields) return std::this_thread::yield();
+  std::this_thread::sleep_for(kBlocked);
+}
+
+}  // namespace skein

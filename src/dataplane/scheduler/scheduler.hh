@@ -1,0 +1,65 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/run_clock.hh"
+#include "base/task.hh"
+#include "dataplane/scheduler/choice.hh"
+#include "dataplane/scheduler/thread_plan.hh"
+
+namespace skein {
+
+// What a scheduler's thread needs of the engine, besides slabs and tasks.
+class Groundwork {
+ public:
+  // No packet that is due before this is still to be handed over.
+  virtual RunTime low_watermark(RunTime now) = 0;
+  // Does a short piece of work that is not yet needed. False if there is none.
+  virtual bool work_ahead() = 0;
+  // Some slab has run every window before `time`.
+  virtual void keep_up(RunTime time) = 0;
+
+ protected:
+  ~Groundwork() = default;
+};
+
+// One of the threads that do all of a host's time-critical work. They are all alike: each does what choose()
+// says, or else works ahead, or else rests. A slab is a task whose turn is one window, and is due at that
+// window's end. It belongs to the thread that ran it last, so slabs drift away from a core that has slowed.
+class SchedulerThread {
+ public:
+  struct Setup {
+    const ThreadPlan& plan;
+    const RunClock* clock = nullptr;  // Null offline.
+    std::span<Task* const> slabs;
+    unsigned number = 0;
+  };
+
+  SchedulerThread(const Setup& setup, Groundwork& groundwork);
+
+  // Returns once `finishing` is set.
+  void run(std::span<Task* const> tasks, const std::atomic<bool>& finishing);
+  // Any thread. How long it has had work so far.
+  Nanos busy_time() const { return busy_time_.load(std::memory_order_relaxed); }
+
+ private:
+  Sight look();
+  void look_at_slab(size_t slab);
+  bool work(const Sight& sight);
+  bool run_window(size_t slab, RunTime horizon);
+  void rest(const Sight& sight);
+  void wait_for_others();
+
+  const Setup setup_;
+  Groundwork& groundwork_;
+  std::span<Task* const> tasks_;
+  // A slab's due time only rises, so an old sight of it is never too late.
+  std::vector<SlabSight> slabs_;
+  std::vector<RunTime> tasks_waiting_since_;
+  RunTime own_due_{}, low_watermark_{}, last_window_{};
+  unsigned fruitless_tries_ = 0;
+  alignas(64) std::atomic<Nanos> busy_time_{};
+};
+
+}  // namespace skein
