@@ -100,6 +100,19 @@ Lines clocks(const Json& hosts) {
                       milliseconds(apart_ns))};
 }
 
+Lines order(const Json& found) {
+  Lines lines;
+  for (const Json& test : found["tests"]) {
+    lines.push_back(
+        fmt::format("{} at {} of lookahead: over 1 ms behind for {} of the time, over 7 ms for {}",
+                    counted(test["hosts"].size(), "host"), milliseconds(test["lookahead_ns"]),
+                    percent(test["over_1ms"]), percent(test["over_7ms"])));
+  }
+  lines.push_back(fmt::format("a run would use {} order", found["sync"].get<std::string>()));
+  for (const Json& note : found["notes"]) lines.push_back(note);
+  return lines;
+}
+
 }  // namespace
 
 std::string checkup_text(const Json& report) {
@@ -107,6 +120,7 @@ std::string checkup_text(const Json& report) {
   for (const Json& machine : report["machines"]) text += machine_text(machine);
   if (!report["network"].empty())
     text += headed("network", network(report["network"])) + headed("clocks", clocks(report["network"]));
+  if (!report["order"].is_null()) text += headed("order", order(report["order"]));
   return text + headed("trouble", report["trouble"]);
 }
 

@@ -84,6 +84,8 @@ void Host::serve(Caller& caller) {
     }
     case Service::kStore:
       return replicator_ ? replicator_->serve(caller) : caller.refuse("this host keeps no copies");
+    case Service::kLockstep:
+      return admit_to_lockstep(caller);
     case Service::kMesh: {
       const std::shared_lock lock(mutex_);
       if (run_ != nullptr && run_->id() == caller.greeting().run) return run_->adopt(caller);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <shared_mutex>
 
+#include "cluster/lockstep/rendezvous.hh"
 #include "cluster/protocol/control_channel.hh"
 #include "cluster/run/run.hh"
 
@@ -57,6 +58,9 @@ class Host {
   void answer(ControlChannel& client, const AskPeerCheckup& request);
   static void answer(ControlChannel& client, const AskEcho& request);
   void refuse_if_busy() const;
+  // lockstep_requests.cc
+  void answer(ControlChannel& client, const LockstepPlan& plan);
+  void admit_to_lockstep(Caller& caller);
 
   void take_part(ControlChannel& client, RunPlan plan);
   HostRun& started_run();
@@ -82,6 +86,7 @@ class Host {
   std::optional<RunSnapshot> last_snapshot_;  // From when that run is put away until the next.
   HostRun* run_ = nullptr;                    // Valid while `mutex_` is held.
 
+  Rendezvous lockstep_peers_;
   Listener listener_;
 };
 

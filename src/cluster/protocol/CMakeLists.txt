@@ -1,1 +1,1 @@
-skein_library(protocol skein_placement skein_agreement skein_archive)
+skein_library(protocol skein_placement skein_agreement skein_archive skein_lockstep)

@@ -9,6 +9,7 @@
 
 #include "base/cores.hh"
 #include "cluster/archive/results.hh"
+#include "cluster/lockstep/lockstep.hh"
 #include "cluster/protocol/live.hh"
 #include "cluster/protocol/peer_protocol.hh"
 #include "results/record/run_records.hh"
@@ -196,7 +197,7 @@ using ControlMessage =
     std::variant<Done, Failure, Reserve, RunPlan, AskStatus, Status, AskLive, Live, AskScene, Scene, AskStop,
                  AskRepair, AskShutDown, AskList, AskSettle, Listing, AskObject, AskRemove, Piece, WindowSize,
                  AskExec, Elsewhere, Signal, Exited, AskCheckup, AskPeerCheckup, AskEcho, Echo, AskHoldings,
-                 Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade>;
+                 Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade, LockstepPlan, LockstepReport>;
 
 std::string encode_message(const ControlMessage& message);
 // Throws WireError.

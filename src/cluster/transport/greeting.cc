@@ -30,7 +30,7 @@ Greeting decode_greeting(std::string_view message) {
   greeting.run = fields.text();
   greeting.stream = fields.number<uint8_t>();
   fields.expect_end();
-  if (greeting.service > Service::kMesh) throw WireError("a greeting asks for an unknown service");
+  if (greeting.service > Service::kLockstep) throw WireError("a greeting asks for an unknown service");
   return greeting;
 }
 

@@ -12,15 +12,15 @@
 namespace skein {
 
 // Raise it whenever any message between processes changes.
-inline constexpr uint32_t kProtocol = 4;
+inline constexpr uint32_t kProtocol = 5;
 
 // Which part of a host a connection is for.
-enum class Service : uint8_t { kControl, kStore, kMesh };
+enum class Service : uint8_t { kControl, kStore, kMesh, kLockstep };
 
 // The first message on a connection. The answer is empty, or the reason for a refusal.
 struct Greeting {
   Service service = Service::kControl;
-  std::string run;     // For kMesh.
+  std::string run;     // For kMesh. For kLockstep, the test.
   uint8_t stream = 0;  // For kMesh.
   uint32_t protocol = kProtocol;
   std::string version = SKEIN_VERSION;

@@ -5,14 +5,38 @@
 #include "cluster/capacity/checkup.hh"
 #include "cluster/host/own_checkup.hh"
 #include "tools/cli/command.hh"
+#include "tools/cli/engine_options.hh"
 #include "tools/cli/host_rooms.hh"
 #include "tools/cli/options.hh"
 #include "tools/client/in_parallel.hh"
+#include "tools/client/lockstep_tester.hh"
 
 namespace skein {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+Json order_json(const OrderChoice& choice, const LockstepTester& tester) {
+  Json tests = Json::array(), left_out = Json::array();
+  for (const LockstepRound& round : tester.rounds()) {
+    Json hosts = Json::array();
+    for (const LockstepReport& host : round)
+      hosts.push_back({{"name", host.host}, {"stolen_cores", host.stolen_cores}});
+    const Trail trail = trail_of(round);
+    tests.push_back({{"hosts", hosts},
+                     {"lookahead_ns", tester.lookaheads()[tests.size()].count()},
+                     {"over_1ms", trail.over_1ms},
+                     {"over_7ms", trail.over_7ms},
+                     {"longest_ns", trail.worst.count()},
+                     {"drift", trail.drift},
+                     {"keeps_pace", keeps_pace(round)}});
+  }
+  for (const Laggard& laggard : choice.left_out) left_out.push_back(laggard.host);
+  return {{"sync", choice.is_exact ? "exact" : "loose"},
+          {"left_out", left_out},
+          {"notes", describe(choice, tester)},
+          {"tests", tests}};
+}
 
 // Has a cluster's hosts measure their machines, and then the network between them.
 class ClusterCheckup {
@@ -72,6 +96,19 @@ class ClusterCheckup {
     }
   }
 
+  void check_order(std::optional<Scenario> scenario, const RunOptions& options, Nanos duration) {
+    if (hosts_.size() < 2) return;
+    try {
+      LockstepTester tester(directory_, std::move(scenario), options, duration);
+      const OrderChoice choice = tester.choose(hosts_);
+      report_["order"] = order_json(choice, tester);
+    } catch (const InputError&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      report_["trouble"].push_back(fmt::format("the lockstep test failed: {}", error.what()));
+    }
+  }
+
  private:
   // A host that fails gives null, and a line of trouble.
   template <typename MakeRequest>
@@ -112,9 +149,13 @@ HardwareNotes notes_of(const Json& report) {
 class DoctorCommand final : public Command {
  public:
   explicit DoctorCommand(CLI::App& app) {
-    add_cluster_option(app, cluster_);
-    app.add_option("--cores", cores_, "Measure these cores, as `skein run --cores` would use them")
-        ->type_name("0-15");
+    CLI::Option* const cluster = add_cluster_option(app, cluster_);
+    add_scenario_options(app, scenario_);
+    CLI::Option* const scenario = app.get_option("SCENARIO")->required(false)->needs(cluster);
+    scenario->description("Test exact order at this scenario's lookahead and load");
+    for (const char* name : {"--set", "--scale"}) app.get_option(name)->needs(scenario);
+    app.add_flag("--order", order_only_, "Test only whether the hosts can keep exact order")->needs(cluster);
+    add_core_options(app, options_);
     app.add_option("--seconds", seconds_,
                    "How long each measurement lasts; rare stalls need longer than the default of 2")
         ->type_name("S")
@@ -129,21 +170,29 @@ class DoctorCommand final : public Command {
       fmt::print("{}", apparmor_profile(own_program()));
       return ExitStatus::kOk;
     }
-    const AskCheckup request{cores_.empty() ? Cores{} : parse_cores(cores_),
-                             Nanos{std::llround(seconds_ * 1e9)}};
-    Json report{
-        {"format", 1}, {"machines", Json::array()}, {"network", Json::array()}, {"trouble", Json::array()}};
+    const AskCheckup request{options_.cores, Nanos{std::llround(seconds_ * 1e9)}};
+    Json report{{"format", 1},
+                {"machines", Json::array()},
+                {"network", Json::array()},
+                {"order", nullptr},
+                {"trouble", Json::array()}};
     if (cluster_.empty()) {
       Json& machine = report["machines"].emplace_back(check_own_machine(request));
       machine["address"] = machine_of(hosts_of({}, 1).front());
       machine["hosts"].push_back(machine["address"].get<std::string>());
+      add_hardware_notes(hardware_notes_file(), notes_of(report));
     } else {
+      std::optional<Scenario> scenario;
+      if (!scenario_.file.empty()) scenario = scenario_.load_and_warn().scenario;
       ClusterCheckup cluster{cluster_, report};
-      cluster.check_machines(request);
-      cluster.check_network(request.duration);
+      if (!order_only_) {
+        cluster.check_machines(request);
+        cluster.check_network(request.duration);
+        add_hardware_notes(hardware_notes_file(), notes_of(report));
+      }
+      cluster.check_order(std::move(scenario), options_, request.duration);
     }
     fmt::print("{}", json_ ? report.dump(2) + "\n" : checkup_text(report));
-    add_hardware_notes(hardware_notes_file(), notes_of(report));
 
     const auto can_run = [](const Json& machine) { return machine["sandbox_trouble"].is_null(); };
     const bool is_well = report["trouble"].empty() && std::ranges::all_of(report["machines"], can_run);
@@ -152,9 +201,10 @@ class DoctorCommand final : public Command {
 
  private:
   std::filesystem::path cluster_;
-  std::string cores_;
+  ScenarioOptions scenario_;
+  RunOptions options_;
   double seconds_ = 2;
-  bool json_ = false, profile_only_ = false;
+  bool json_ = false, profile_only_ = false, order_only_ = false;
 };
 
 const Registration<DoctorCommand> kDoctor{"doctor",

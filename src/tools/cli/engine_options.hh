@@ -31,7 +31,7 @@ inline void add_engine_options(CLI::App& app, RunOptions& options) {
          [&options](const std::string& mode) {
            options.sync = mode == "exact" ? Sync::kExact : Sync::kLoose;
          },
-         "Whether hosts always wait for each other; by default, exact if their network allows")
+         "Whether hosts always wait for each other; by default, exact unless it cannot keep pace")
       ->option_text("exact|loose")
       ->check(CLI::IsMember({"exact", "loose"}))
       ->excludes("--offline");

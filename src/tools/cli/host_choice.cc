@@ -16,7 +16,9 @@ void HostChoice::add_to(CLI::App& app) {
 void HostChoice::carry_out(Client& client, const std::string& run, const ScenarioBundle& bundle,
                            const RunOptions& options, ProgressLine* progress, const Started& started) const {
   const auto see_through = [&](const auto& hosts, const HostDirectory& directory) {
-    launch(directory, run, bundle, options);
+    RunOptions chosen = options;
+    chosen.keeps_hosts = count > 0;
+    launch(directory, run, bundle, chosen);
     const std::shared_ptr<void> kept = started ? started(directory) : nullptr;
     return follow_run(hosts, run, progress);
   };

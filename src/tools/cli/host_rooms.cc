@@ -5,22 +5,9 @@
 #include "base/errors.hh"
 #include "cluster/capacity/host_count.hh"
 #include "cluster/capacity/preview.hh"
-#include "tools/client/private_cluster.hh"
 
 namespace skein {
 namespace {
-
-constexpr const char* kThisMachine = "localhost";
-
-Hardware hardware_of(const HostSpec& host, const HardwareNotes& notes) {
-  Hardware here = local_hardware();
-  const auto noted = notes.find(machine_of(host));
-  if (noted == notes.end()) return here;
-  if (!host.is_loopback()) return noted->second;
-  // A home folder may be shared between machines.
-  if (noted->second.processor == here.processor) here.hop_ns = noted->second.hop_ns;
-  return here;
-}
 
 // Too small to trouble any machine, however long its paths.
 bool is_slight(const Scenario& scenario) {
@@ -35,10 +22,6 @@ bool is_slight(const Scenario& scenario) {
 }
 
 }  // namespace
-
-std::filesystem::path hardware_notes_file() { return data_home() / "hardware.json"; }
-
-std::string machine_of(const HostSpec& host) { return host.is_loopback() ? kThisMachine : host.address; }
 
 Cluster first_hosts_of(Cluster cluster, unsigned count) {
   if (count > cluster.hosts.size()) {
@@ -57,38 +40,12 @@ std::vector<HostSpec> hosts_of(const std::filesystem::path& cluster_file, unsign
   return hosts;
 }
 
-std::vector<HostRoom> rooms_of(const std::vector<HostSpec>& hosts, const RunOptions& options) {
-  const HardwareNotes notes = read_hardware_notes(hardware_notes_file());
-  const std::vector<RunPlan> shares = split_cores(hosts, options.cores);
-  std::vector<HostRoom> rooms;
-  for (const HostSpec& host : hosts) {
-    const Hardware hardware = hardware_of(host, notes);
-    const RunPlan& share = shares[rooms.size()];
-    const auto neighbours = static_cast<double>(std::ranges::count(hosts, machine_of(host), machine_of));
-    const size_t cores = share.cores.empty() ? hardware.cores : share.cores.size();
-    rooms.push_back({.name = host.name,
-                     .cores = std::max(static_cast<unsigned>(cores) / share.hosts_sharing_cores, 1U),
-                     .is_pinned = !share.cores.empty() && share.hosts_sharing_cores == 1,
-                     .workers = options.workers,
-                     .offline = options.offline,
-                     .has_network = neighbours<static_cast<double>(hosts.size()), .hop_ns = hardware.hop_ns> 0
-                                        ? hardware.hop_ns
-                                        : kUsualHopNs,
-                     .is_measured = hardware.hop_ns > 0,
-                     .memory_bytes = hardware.memory_bytes / neighbours,
-                     .network_bytes_per_s = hardware.network_bytes_per_s / neighbours});
-  }
-  return rooms;
-}
-
 // Hosts on one machine only divide its cores. Unpaced, a heavy run gains from every machine.
 std::optional<size_t> fewer_hosts(const Scenario& scenario, const std::vector<HostSpec>& hosts,
                                   const RunOptions& options, size_t most) {
   constexpr double kModelsError = 1.25;
   if (hosts.size() == 1 || names_a_host(scenario)) return std::nullopt;
-  if (is_slight(scenario) ||
-      std::ranges::count(hosts, machine_of(hosts.front()), machine_of) == std::ssize(hosts))
-    return 1;
+  if (is_slight(scenario) || share_one_machine(hosts)) return 1;
   if (options.offline) return std::nullopt;
   return fewer_hosts_that_fit(scenario, std::min(hosts.size(), most + 1), kModelsError, [&](size_t count) {
     return rooms_of({hosts.begin(), hosts.begin() + static_cast<ptrdiff_t>(count)}, options);

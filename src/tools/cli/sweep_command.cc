@@ -39,6 +39,7 @@ class SweepCommand final : public Command {
     const SweepPlan plan(scenario_.file, scenario_.overrides, parse_axes(varied_),
                          seeds_ ? parse_seeds(*seeds_) : std::vector<uint64_t>{}, request_.options.offline);
     print_warnings({plan.warnings().begin(), plan.warnings().end()});
+    request_.options.keeps_hosts = request_.hosts > 0;
     request_.rooms =
         rooms_of(hosts_of(request_.cluster, request_.cluster.empty() ? request_.hosts : 0), request_.options);
     const std::vector<Allocation> allocations = make_allocations(plan, request_);

@@ -9,7 +9,10 @@
 
 #include "base/mapped_file.hh"
 #include "base/process.hh"
+#include "model/scenario/load.hh"
 #include "tools/client/in_parallel.hh"
+#include "tools/client/lockstep_tester.hh"
+#include "tools/client/rooms.hh"
 
 namespace skein {
 namespace {
@@ -19,19 +22,55 @@ struct Reserved {
   std::vector<std::unique_ptr<ControlChannel>> channels;
 };
 
-// In the file's order, so that of two clients one gets every host.
-Reserved reserve_hosts(const HostDirectory& directory, const std::string& run) {
+struct Lineup {
+  std::vector<HostSpec> hosts;
+  Sync sync = Sync::kExact;
+};
+
+std::vector<HostSpec> hosts_that_answer(const HostDirectory& directory) {
   const std::vector<Reply> replies = directory.survey();
   directory.require_answer(replies);
-  Reserved reserved;
+  std::vector<HostSpec> hosts;
   for (size_t host = 0; host < replies.size(); ++host) {
     if (replies[host].refused) throw Refused(replies[host].trouble);
     const HostSpec& spec = directory.cluster().hosts[host];
-    if (!replies[host].status) {
+    if (replies[host].status) {
+      hosts.push_back(spec);
+    } else {
       fmt::print(stderr, "skein: running without {}: {}\n", spec.name, replies[host].trouble);
-      continue;
     }
-    reserved.channels.push_back(directory.connect(host));
+  }
+  return hosts;
+}
+
+Lineup choose_lineup(const HostDirectory& directory, const ScenarioBundle& bundle,
+                     const RunOptions& options) {
+  constexpr Nanos kTestLength = std::chrono::milliseconds{1200};
+  Lineup lineup{hosts_that_answer(directory), options.sync.value_or(Sync::kExact)};
+  const bool is_settled = options.sync == Sync::kLoose || (options.sync && options.keeps_hosts);
+  if (options.offline || is_settled || share_one_machine(lineup.hosts)) return lineup;
+  try {
+    LockstepTester tester(directory, load_bundle(bundle), options, kTestLength);
+    const OrderChoice choice = tester.choose(lineup.hosts);
+    for (const std::string& line : describe(choice, tester)) fmt::print(stderr, "skein: {}\n", line);
+    for (const Laggard& laggard : choice.left_out)
+      std::erase_if(lineup.hosts, [&](const HostSpec& host) { return host.name == laggard.host; });
+    if (!options.sync && !choice.is_exact) lineup.sync = Sync::kLoose;
+  } catch (const InputError&) {
+    // The hosts will say what is wrong with the scenario, and may have memory that this machine lacks.
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "skein: the hosts' lockstep test failed: {}\n", error.what());
+    lineup.hosts = hosts_that_answer(directory);
+  }
+  return lineup;
+}
+
+// In the file's order, so that of two clients one gets every host.
+Reserved reserve_hosts(const HostDirectory& directory, const std::vector<HostSpec>& hosts,
+                       const std::string& run) {
+  Reserved reserved;
+  for (const HostSpec& spec : hosts) {
+    reserved.channels.push_back(directory.connect(index_of(directory.cluster().find(spec.name))));
     auto answer = std::async(std::launch::async,
                              [&] { directory.ask_patiently<Done>(*reserved.channels.back(), Reserve{run}); });
     if (answer.wait_for(std::chrono::seconds{2}) == std::future_status::timeout)
@@ -102,7 +141,8 @@ std::vector<RunPlan> split_cores(const std::vector<HostSpec>& hosts, const Cores
 
 void launch(const HostDirectory& directory, const std::string& run, const ScenarioBundle& bundle,
             const RunOptions& options) {
-  const Reserved reserved = reserve_hosts(directory, run);
+  const Lineup lineup = choose_lineup(directory, bundle, options);
+  const Reserved reserved = reserve_hosts(directory, lineup.hosts, run);
   if (options.replay) send_to_all(reserved, options.replay->entries);
   const std::vector<RunPlan> shares = split_cores(reserved.hosts, options.cores);
   RunPlan common{.run = run,
@@ -112,7 +152,7 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
                  .workers = options.workers,
                  .working_folder = options.working_folder,
                  .elapsed = std::chrono::steady_clock::now() - options.asked,
-                 .sync = options.sync,
+                 .sync = lineup.sync,
                  .replay = options.replay};
   for (const HostSpec& host : reserved.hosts) common.hosts.push_back(host.name);
 

@@ -1,0 +1,1 @@
+skein_library(lockstep skein_transport skein_scheduler)

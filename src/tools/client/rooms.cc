@@ -1,0 +1,56 @@
+#include "tools/client/rooms.hh"
+
+#include <algorithm>
+
+#include "tools/client/private_cluster.hh"
+
+namespace skein {
+namespace {
+
+constexpr const char* kThisMachine = "localhost";
+
+Hardware hardware_of(const HostSpec& host, const HardwareNotes& notes) {
+  Hardware here = local_hardware();
+  const auto noted = notes.find(machine_of(host));
+  if (noted == notes.end()) return here;
+  if (!host.is_loopback()) return noted->second;
+  // A home folder may be shared between machines.
+  if (noted->second.processor == here.processor) here.hop_ns = noted->second.hop_ns;
+  return here;
+}
+
+}  // namespace
+
+std::filesystem::path hardware_notes_file() { return data_home() / "hardware.json"; }
+
+std::string machine_of(const HostSpec& host) { return host.is_loopback() ? kThisMachine : host.address; }
+
+bool share_one_machine(const std::vector<HostSpec>& hosts) {
+  return std::ranges::count(hosts, machine_of(hosts.front()), machine_of) == std::ssize(hosts);
+}
+
+std::vector<HostRoom> rooms_of(const std::vector<HostSpec>& hosts, const RunOptions& options) {
+  const HardwareNotes notes = read_hardware_notes(hardware_notes_file());
+  const std::vector<RunPlan> shares = split_cores(hosts, options.cores);
+  std::vector<HostRoom> rooms;
+  for (const HostSpec& host : hosts) {
+    const Hardware hardware = hardware_of(host, notes);
+    const RunPlan& share = shares[rooms.size()];
+    const auto neighbours = static_cast<double>(std::ranges::count(hosts, machine_of(host), machine_of));
+    const size_t cores = share.cores.empty() ? hardware.cores : share.cores.size();
+    const bool has_network = neighbours < static_cast<double>(hosts.size());
+    rooms.push_back({.name = host.name,
+                     .cores = std::max(static_cast<unsigned>(cores) / share.hosts_sharing_cores, 1U),
+                     .is_pinned = !share.cores.empty() && share.hosts_sharing_cores == 1,
+                     .workers = options.workers,
+                     .offline = options.offline,
+                     .has_network = has_network,
+                     .hop_ns = hardware.hop_ns > 0 ? hardware.hop_ns : kUsualHopNs,
+                     .is_measured = hardware.hop_ns > 0,
+                     .memory_bytes = hardware.memory_bytes / neighbours,
+                     .network_bytes_per_s = hardware.network_bytes_per_s / neighbours});
+  }
+  return rooms;
+}
+
+}  // namespace skein
