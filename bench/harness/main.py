@@ -18,7 +18,9 @@ from harness import (
 )
 from harness.settings import ROOT, BenchError, Settings, format_cores, parse_cores
 
-PARTS = "machine honest-load real-error real-load offline scenarios predictions torus full-scan".split()
+PARTS = (
+    "machine honest-load usable-load real-error real-load offline scenarios predictions torus full-scan"
+).split()
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -33,12 +35,23 @@ def _parser() -> argparse.ArgumentParser:
     add("--cores", type=parse_cores, default=half, metavar="0-15", help="the emulator's; by default half")
     where = parser.add_mutually_exclusive_group()
     where.add_argument("--hosts", type=int, default=1, metavar="N", help="as for skein run")
-    where.add_argument("--cluster", type=Path, metavar="FILE", help="as for skein run")
+    where.add_argument(
+        "--cluster",
+        type=Path,
+        action="append",
+        default=[],
+        metavar="FILE",
+        help="one, or one for each --skein",
+    )
     add("--workers", type=int, metavar="N", help="as for skein run")
+    add("--sync", choices=("exact", "loose"), help="as for skein run")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="as for skein run")
     add("--duration", type=float, metavar="SECONDS", help="of each run; by default 60")
     add("--seeds", type=int, metavar="N", help="runs at each scale; by default 3")
     add("--scale", type=float, action="append", default=[], metavar="K", help="no search; repeatable")
+    add("--probe", type=float, default=8, metavar="SECONDS", help="of a search's first runs; 0 for none")
+    add("--from", type=float, default=1, metavar="K", dest="first", help="the scale where a search starts")
+    add("--step", type=float, default=0.05, metavar="K", help="between the scales that a search tries")
     add("--scenario", action="append", default=[], choices=names, help="only this; repeatable")
     add("--elements", type=Path, metavar="PATH", help="a TLE or OMM file of Starlink, for `catalogue`")
     add("--out", type=Path, default=ROOT / "out/bench", metavar="DIR", help="for each run's result and log")
@@ -54,13 +67,17 @@ def _parse() -> tuple[list[str], Settings]:
     for program in programs:
         if not os.access(program, os.X_OK):
             parser.error(f"cannot run {program}; scripts/build makes build/skein")
-    if any(number is not None and number <= 0 for number in (given.duration, given.seeds, *given.scale)):
-        parser.error("--duration, --seeds and --scale must be above 0")
+    numbers = given.duration, given.seeds, given.first, given.step, *given.scale
+    if any(number is not None and number <= 0 for number in numbers):
+        parser.error("--duration, --seeds, --scale, --from and --step must be above 0")
+    clusters = [cluster.resolve() for cluster in given.cluster]
+    if len(clusters) not in (0, 1, len(programs)):
+        parser.error("give one --cluster, or one for each --skein")
     settings = Settings(
         programs=programs,
         cores=given.cores,
         hosts=given.hosts,
-        cluster=given.cluster and given.cluster.resolve(),
+        cluster=clusters[0] if clusters else None,
         workers=given.workers,
         duration_s=given.duration or (5 if given.short else honest_load.FULL_DURATION_S),
         seeds=list(range(1, 1 + (given.seeds or (1 if given.short else honest_load.FULL_SEEDS)))),
@@ -70,6 +87,11 @@ def _parse() -> tuple[list[str], Settings]:
         elements=given.elements and given.elements.resolve(),
         short=given.short,
         out=given.out.resolve(),
+        clusters=dict(zip(programs, clusters)),
+        sync=given.sync,
+        probe_s=given.probe,
+        first_scale=given.first,
+        step=given.step,
     )
     return [part for part in PARTS if part in given.parts or not given.parts], settings
 
@@ -82,9 +104,10 @@ def main() -> int:
     print(f"The emulator has cores {format_cores(settings.cores)}. Results and logs go to {settings.out}")
 
     honest_scales: dict[Path, float] = {}
-    actions: dict[str, Callable[[], None]] = {
+    actions: dict[str, Callable[[], object]] = {
         "machine": lambda: machine.measure(settings),
         "honest-load": lambda: honest_scales.update(honest_load.measure(settings)),
+        "usable-load": lambda: honest_load.measure(settings, honest_load.USABLE),
         "real-error": lambda: real_error.measure(settings, honest_scales),
         "real-load": lambda: real_load.measure(settings),
         "offline": lambda: variations.measure_offline(settings),

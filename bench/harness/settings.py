@@ -2,7 +2,7 @@
 
 import os
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -43,6 +43,15 @@ class Settings:
     elements: Path | None
     short: bool
     out: Path
+    clusters: dict[Path, Path] = field(default_factory=dict)  # For programs whose hosts are not `cluster`'s.
+    sync: str | None = None
+    probe_s: float = 0  # The length of a search's first runs. 0 for none.
+    first_scale: float = 1
+    step: float = 0.05
+
+    def of(self, program: Path) -> "Settings":
+        """A client talks only to hosts of its own version."""
+        return replace(self, cluster=self.clusters.get(program, self.cluster))
 
     def placement(self) -> list[str]:
         """The options of `skein run` that say where it runs."""

@@ -74,7 +74,7 @@ def _fetch(settings: Settings, program: Path, store: Path, log: Path, status: in
 
 def replay(settings: Settings, program: Path, trial: Trial) -> str:
     """The outcome of `skein replay`, on the run's own hosts. The whole comparison goes to replay.json."""
-    command = [str(program), "replay", str(trial.folder), "--json", *settings.placement()]
+    command = [str(program), "replay", str(trial.folder), "--json", *settings.of(program).placement()]
     with tempfile.TemporaryDirectory(dir=settings.out) as store:
         done = subprocess.run(command, env=environment(Path(store)), capture_output=True, text=True)
     if not done.stdout:
@@ -85,12 +85,15 @@ def replay(settings: Settings, program: Path, trial: Trial) -> str:
 
 def run_trial(settings: Settings, program: Path, file: Path, name: str, *options: str) -> Trial:
     """Raises BenchError if the run leaves no result. `options` win over those of the settings."""
+    settings = settings.of(program)
     folder = settings.out / f"{name}-{settings.label(program)}"
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     command = [str(program), "run", str(file), *settings.placement()]
     for override in (f"duration={settings.duration_s}s", *settings.overrides):
         command += ["--set", override]
+    if settings.sync and "--offline" not in options:
+        command += ["--sync", settings.sync]
     log = folder / "run.log"
     with tempfile.TemporaryDirectory(dir=settings.out) as store, log.open("w") as output:
         launched_ns = time.time_ns()

@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 import pytest
-from harness import honest_load, scenario, scenario_files
+from harness import floor, honest_load, scenario, scenario_files
 from harness.settings import Settings
 from harness.trial import Trial
 from harness.watch import Sample, Watch
@@ -67,6 +67,53 @@ def test_the_search_takes_turns_and_goes_by_the_worst_seed(monkeypatch, capsys, 
     assert programs[:6] == ["a", "b"] * 3
     output = capsys.readouterr().out
     assert output.count("| counts") + output.count("| late    |") == len(programs)
+
+
+@pytest.mark.parametrize("short_runs_reach", [0.01, 1.2, 2.1, 2.12, 3.7])
+def test_short_runs_only_guide_the_search(monkeypatch, tmp_path, short_runs_reach):
+    full_runs = []
+
+    def run_trial(given, _program, _file, _name, *options):
+        scale = float(options[1])
+        full_runs.extend([scale] * (given.duration_s == 60))
+        return trial(
+            tmp_path, "valid" if scale <= (2.12 if given.duration_s == 60 else short_runs_reach) else "late"
+        )
+
+    monkeypatch.setattr(honest_load, "run_trial", run_trial)
+    monkeypatch.setattr(honest_load, "replay", lambda *_: "passed")
+    assert honest_load.measure(settings(programs=[Path("a")], probe_s=8, out=tmp_path)) == {Path("a"): 2.1}
+    assert full_runs.count(2.1) == 3
+    assert (len(full_runs) == 4) == (short_runs_reach in (2.1, 2.12))
+
+
+def test_only_usable_load_has_access_delay_and_counts_usable_runs(monkeypatch, capsys, tmp_path):
+    overrides = []
+
+    def run_trial(given, _program, _file, _name, *options):
+        overrides.append(given.overrides)
+        return trial(tmp_path, ["valid", "usable", "late"][(float(options[1]) > 1) + (float(options[1]) > 3)])
+
+    monkeypatch.setattr(honest_load, "run_trial", run_trial)
+    monkeypatch.setattr(honest_load, "replay", lambda *_: "passed")
+    chosen = settings(programs=[Path("a")], out=tmp_path)
+    assert honest_load.measure(chosen) == {Path("a"): 1} and not any(overrides)
+    assert honest_load.measure(chosen, honest_load.USABLE) == {Path("a"): 3}
+    assert overrides[-1] == ["terminal.access_delay=6ms"]
+    assert "Usable load of A: scale 3, 0.001 M packets/s and 0.010 M hops/s." in capsys.readouterr().out
+
+
+def test_the_floor_is_that_of_the_hosts_that_the_run_had():
+    def lockstep(names, late):
+        hosts = [{"name": name, "stolen_cores": 0.5 * (name == "b")} for name in names]
+        return {"hosts": hosts, "over_1ms": late, "over_7ms": late / 10}
+
+    run = trial()
+    run.summary["hosts"] = [{"name": "a"}, {"name": "b"}]
+    tests = [lockstep("abc", 0.3), lockstep("ab", 0.02)]
+    assert floor.cells(run, tests) == (2, "0.50 (b, before)", "2.0%, 0.2%")
+    run.summary["hosts"][0]["waits"] = {"span_ns": 100, "stolen_ns": 25}
+    assert floor.cells(run, []) == (2, "0.25 (a)", "-")
 
 
 def test_a_valid_run_whose_replay_differs_does_not_count(monkeypatch, capsys, tmp_path):
