@@ -3,7 +3,7 @@
 import pytest
 from support.network import needs_delay_line
 from support.program import LATE
-from support.scenario import background_load, endpoint, scenario
+from support.scenario import SHELL, background_load, endpoint, scenario
 
 PING = {"on": "london", "command": "ping -i 0.1 new-york"}
 LIGHT = scenario(duration="2 s", apps=[PING], **background_load(2000, 200))
@@ -68,6 +68,6 @@ def test_doctor_tests_at_the_scenarios_lookahead(skein, machines):
     dense = order(skein.write(LIGHT))
     assert (dense["sync"], dense["left_out"]) == ("exact", ["h3"])
     assert [test["keeps_pace"] for test in dense["tests"]] == [False, True]
-    sparse = order(skein.write(LIGHT), "--set", "shells.s.planes=24")
+    sparse = order(skein.write(LIGHT | {"shells": [SHELL | {"planes": 24, "inclination": 30}]}))
     assert sparse["tests"][0]["lookahead_ns"] > 1.5 * dense["tests"][0]["lookahead_ns"]
     assert "leaving h3 out" in skein("doctor", *lab.options, "--order", skein.write(LIGHT)).stdout

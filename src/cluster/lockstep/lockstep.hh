@@ -3,7 +3,6 @@
 #include <memory>
 #include <span>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "base/cores.hh"
@@ -40,14 +39,6 @@ struct LockstepReport {
   std::vector<Nanos> waited_for;  // For each host: how long its watermark held this one over 1 ms behind.
   double stolen_cores = 0;
 };
-
-inline auto fields(LockstepPlan& m) {
-  return std::tie(m.id, m.hosts, m.lookahead, m.duration, m.cores, m.workers, m.busy, m.bytes_per_s, m.dozes);
-}
-inline auto fields(Trail& m) { return std::tie(m.over_1ms, m.over_7ms, m.worst, m.drift); }
-inline auto fields(LockstepReport& m) {
-  return std::tie(m.host, m.machine, m.trail, m.waited_for, m.stolen_cores);
-}
 
 // `done` has the time at which each window was run, for those that were.
 Trail trail_of(std::span<const Nanos> done, Nanos window, Nanos duration);

@@ -30,7 +30,6 @@ HeartbeatHandler::HeartbeatHandler(PeerRoster& roster, SharedClock& clock, Probe
       renewer_(renewer),
       membership_(roster.self(), roster.size(), silence),
       sync_(roster.self(), roster.size(), kernel_identity()),
-      round_trips_(roster.size()),
       peers_(roster.size()) {}
 
 Nanos HeartbeatHandler::period() const {
@@ -58,8 +57,6 @@ bool HeartbeatHandler::fill(HostId to, Connection& connection, Occasion occasion
 void HeartbeatHandler::handle(HostId from, std::string_view message) {
   const Nanos now = own_time();
   const Heartbeat beat = decode_heartbeat(message);
-  // The offset between the two clocks cancels.
-  if (beat.echo) round_trips_.note(from, beat.echo->received - beat.echo->sent + now - beat.sent);
   membership_.hear_heartbeat(from, beat, now);
   sync_.hear(from, beat, now);
   heard_ |= only(from);

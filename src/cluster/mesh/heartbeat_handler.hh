@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "cluster/clock/round_trips.hh"
 #include "cluster/clock/shared_clock.hh"
 #include "cluster/membership/membership.hh"
 #include "cluster/membership/prober.hh"
@@ -23,7 +22,6 @@ class HeartbeatHandler final : public MessageHandler {
   // Any thread. Peers that have sent a heartbeat, and those that Membership suspects.
   HostSet heard() const { return heard_; }
   HostSet suspected() const { return suspected_; }
-  NetworkDelay network_delay() const { return round_trips_.worst(); }
   // Any thread. A probe between the two hosts has just been answered, whichever of them made it.
   void hear_probe(HostId peer) { peers_[index_of(peer)].probed = own_time(); }
   // Any thread. The streams to that peer have just moved to new sockets.
@@ -52,7 +50,6 @@ class HeartbeatHandler final : public MessageHandler {
   Prober& renewer_;
   Membership membership_;
   ClockSync sync_;
-  RoundTrips round_trips_;
   std::vector<Peer> peers_;
   std::atomic<bool> settled_{false};
   std::atomic<bool> apart_{false};

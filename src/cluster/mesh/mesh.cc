@@ -240,7 +240,6 @@ Nanos Mesh::shared_time() const noexcept { return state_->clock.shared_time(); }
 void Mesh::set_zero(Nanos shared_time) noexcept { state_->clock.set_zero(shared_time); }
 const RunClock& Mesh::clock() const noexcept { return state_->clock; }
 
-NetworkDelay Mesh::network_delay() const { return state_->heartbeats.network_delay(); }
 bool Mesh::is_one_machine() const noexcept { return !state_->heartbeats.is_apart(); }
 
 void Mesh::start(PeerPort& port) {

@@ -11,7 +11,6 @@
 #include "base/host_set.hh"
 #include "base/run_clock.hh"
 #include "base/task.hh"
-#include "cluster/clock/round_trips.hh"
 #include "cluster/transport/listener.hh"
 #include "dataplane/frame/peers.hh"
 
@@ -66,7 +65,6 @@ class Mesh {
   const RunClock& clock() const noexcept;
 
   // By the heartbeats since connect().
-  NetworkDelay network_delay() const;
   bool is_one_machine() const noexcept;
 
   // Starts moving packets. `port` is used until leave() returns or the Mesh is destroyed.

@@ -64,6 +64,13 @@ inline auto fields(AskCheckup& m) { return std::tie(m.cores, m.duration); }
 inline auto fields(AskPeerCheckup& m) { return std::tie(m.peers, m.flood, m.duration); }
 inline auto fields(AskEcho& m) { return std::tie(m.ballast); }
 inline auto fields(Echo& m) { return std::tie(m.unix_ns); }
+inline auto fields(LockstepPlan& m) {
+  return std::tie(m.id, m.hosts, m.lookahead, m.duration, m.cores, m.workers, m.busy, m.bytes_per_s, m.dozes);
+}
+inline auto fields(Trail& m) { return std::tie(m.over_1ms, m.over_7ms, m.worst, m.drift); }
+inline auto fields(LockstepReport& m) {
+  return std::tie(m.host, m.machine, m.trail, m.waited_for, m.stolen_cores);
+}
 
 std::string encode_message(const ControlMessage& message) { return encode_tagged(message); }
 

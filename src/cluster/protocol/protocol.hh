@@ -55,8 +55,8 @@ struct RunPlan {
   std::string working_folder;
   std::vector<std::string> environment;  // For applications. If empty, the host's own.
   Nanos elapsed{0};                      // Since the user asked for the run.
-  std::optional<Sync> sync;              // From --sync. If empty, the hosts choose.
-  std::optional<ReplayPlan> replay;      // Only with `offline`.
+  Sync sync = Sync::kExact;
+  std::optional<ReplayPlan> replay;  // Only with `offline`.
 };
 
 // Answer: Status.

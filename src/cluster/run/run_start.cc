@@ -28,14 +28,6 @@ MeshSettings mesh_settings(const Cluster& cluster, const RunPlan& plan, HostId s
   return settings;
 }
 
-Sync choose_sync(const RunPlan& plan, const Mesh& mesh) {
-  if (plan.offline || plan.hosts.size() == 1) return Sync::kExact;
-  const NetworkDelay delay = mesh.network_delay();
-  spdlog::info("run {}: round trips to the slowest peer take {:.2f} ms at best, and {:.2f} ms at p90",
-               plan.run, 1e3 * to_seconds(delay.quickest), 1e3 * to_seconds(delay.slow));
-  return plan.sync.value_or(suits_exact_order(delay, mesh.is_one_machine()) ? Sync::kExact : Sync::kLoose);
-}
-
 // The cores that the emulator leaves, or all of them if it leaves none.
 Cores application_cores(const Cores& all, const Cores& emulator) {
   Cores rest;
@@ -82,7 +74,7 @@ RunRules LocalWork::prepare() {
           .stop_on_host_loss = scenario.stop_on_host_loss,
           .is_replay = plan_.replay.has_value(),
           .longest_hop = longest_hop(layout_->network),
-          .sync = choose_sync(plan_, peers_.mesh())};
+          .sync = plan_.offline || plan_.hosts.size() == 1 ? Sync::kExact : plan_.sync};
 }
 
 void LocalWork::build() {
