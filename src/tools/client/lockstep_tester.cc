@@ -6,6 +6,7 @@
 
 #include "cluster/capacity/preview.hh"
 #include "dataplane/peers/peer_lookahead.hh"
+#include "dataplane/scheduler/window.hh"
 #include "tools/client/in_parallel.hh"
 #include "tools/client/rooms.hh"
 
@@ -20,15 +21,15 @@ constexpr double kBusiest = 0.7, kMostBytesPerS = 1e8;
 constexpr Nanos kUsualLookahead = 3600us;
 constexpr double kUsualBytesPerS = 6e6;
 
-// As the run's first epoch has them.
+// As the run's first epoch has them, once past its start: at a slot's first instant they are shorter.
 void set_lookaheads(const Preview& preview, std::vector<LockstepPlan>& plans) {
   Timeline timeline(preview.network, {.ahead = 2 * PeerLookahead::kLongest});
   timeline.wait_until_ready();
   for (size_t from = 0; from < plans.size(); ++from) {
     PeerLookahead lookahead(preview.network, preview.placement, static_cast<HostId>(from), timeline);
     for (size_t to = 0; to < plans.size(); ++to) {
-      const RunTime arrival = lookahead.earliest_arrival(static_cast<HostId>(to), RunTime{});
-      plans[from].lookahead[to] = std::min(arrival.time_since_epoch(), PeerLookahead::kLongest);
+      const RunTime arrival = lookahead.earliest_arrival(static_cast<HostId>(to), RunTime{kWindow});
+      plans[from].lookahead[to] = std::min(arrival - RunTime{kWindow}, PeerLookahead::kLongest);
     }
   }
 }
