@@ -8,7 +8,9 @@ from test_link_settings import PACKET_BITS, run_offline, traffic
 
 def test_offline_notices_come_on_time_and_are_the_same_in_every_run(skein):
     change = {"known": "10.3 s", "for": "2 s", "node": "london", "down": True}
-    settings = scenario(duration="60 s", time={"dilation": 30}, endpoints=[endpoint("london")], changes=[change])
+    settings = scenario(
+        duration="60 s", time={"dilation": 30}, endpoints=[endpoint("london")], changes=[change]
+    )
     notices = run_offline(skein, settings).table("notices")
     assert run_offline(skein, settings, "--hosts", 2).table("notices") == notices
 
