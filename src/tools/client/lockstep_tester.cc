@@ -39,7 +39,7 @@ void set_loads(const Preview& preview, std::vector<LockstepPlan>& plans) {
   for (size_t host = 0; host < plans.size(); ++host) {
     const HostNeeds& needs = preview.needs[host];
     plans[host].workers = needs.plan.workers;
-    plans[host].dozes = needs.plan.rest == Rest::kDoze;
+    plans[host].dozes = needs.plan.nap >= 2 * kWindow;
     plans[host].busy = std::min(needs.busy, kBusiest);
     plans[host].bytes_per_s = std::min(needs.network_bytes_per_s.total() / peers, kMostBytesPerS);
   }
