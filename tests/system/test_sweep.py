@@ -49,7 +49,7 @@ def starts(skein):
 def assert_all_whole(skein, count):
     assert len(table(skein)) == count
     for row in table(skein):
-        assert row["verdict"] in ("valid", "late")
+        assert row["verdict"] in ("valid", "usable", "late")
         assert summary(skein, row)["stopped"] is None
 
 
@@ -361,3 +361,18 @@ def test_a_folder_takes_one_sweep_at_a_time(skein):
     assert "another sweep" in sweep(skein, file, expect=BAD_INPUT).stderr
     first.signal(signal.SIGINT)
     first.wait(INCOMPLETE)
+
+
+def test_a_usable_run_counts_unless_the_sweep_is_strict(skein):
+    file = skein.write(loaded())
+    options = (*RATES, "--seeds", "1-2", "--offline")
+    sweep(skein, file, *options, expect=VALID)
+    saved = skein.folder / "study" / table(skein)[0]["folder"] / "summary.json"
+    saved.write_text(saved.read_text().replace('"verdict": "valid"', '"verdict": "usable"'))
+    page = skein.folder / "study/sweep.html"
+
+    assert "leaves out" not in sweep(skein, file, *options, "--redo", expect=VALID).stdout
+    assert "4 of 4 runs count" in page.read_text() and "1 usable; 1 valid<td>\n" in page.read_text()
+    output = sweep(skein, file, *options, "--strict", expect=LATE).stdout
+    assert "1 Mbit/s: sweep.html leaves out seed 1 (usable)" in output
+    assert "3 of 4 runs count" in page.read_text() and "<td>seed 1 (usable)" in page.read_text()

@@ -74,10 +74,10 @@ std::optional<double> RunFigures::mean_delay_ms(const std::string& kind) const {
   return number(kind == "real" ? "real_mean_delay_ns" : "synthetic.mean_delay_ns").value_or(0) / 1e6;
 }
 
-RunFigures read_figures(const std::filesystem::path& result) {
+RunFigures read_figures(const std::filesystem::path& result, bool strict) {
   const std::string text = read_file(result / "summary.json");
   const Json summary = Json::parse(text);
-  RunFigures figures{.verdict = summary.at("verdict"), .exit_status = exit_status_of_json(text)};
+  RunFigures figures{.verdict = summary.at("verdict"), .exit_status = exit_status_of_json(text, strict)};
   for (const std::string_view column : kFigureColumns) {
     if (const size_t dot = column.find('.'); dot != std::string_view::npos)
       figures.cells[column] =

@@ -41,13 +41,17 @@ struct RunFigures {
   int exit_status = 5;                            // As `skein run` would have ended.
   std::map<std::string_view, std::string> cells;  // By column. A missing one is unknown.
 
+  // Whether it goes into the comparison of arms.
+  bool counts() const { return exit_status == 0; }
+  // The verdict, and whether an application failed.
+  std::string outcome() const { return exit_status == 6 ? verdict + ", app failed" : verdict; }
   std::optional<double> number(std::string_view column) const;
   // `kind` is "real" or "synthetic". Nothing if there were no such packets.
   std::optional<double> percent_lost(const std::string& kind) const;
   std::optional<double> mean_delay_ms(const std::string& kind) const;
 };
 
-// Reads a result's files. It leaves the `folder` cell out.
-RunFigures read_figures(const std::filesystem::path& result);
+// Reads a result's files. It leaves the `folder` cell out. `strict` takes `usable` for `late`.
+RunFigures read_figures(const std::filesystem::path& result, bool strict);
 
 }  // namespace skein

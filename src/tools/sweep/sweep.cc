@@ -74,8 +74,8 @@ std::map<std::string, std::string> results_by_present_name(const SweepPlan& plan
 
 }  // namespace
 
-Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, bool redo)
-    : plan_(plan), folder_(folder), figures_(plan.runs().size()) {
+Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, bool redo, bool strict)
+    : plan_(plan), folder_(folder), strict_(strict), figures_(plan.runs().size()) {
   const std::map<std::string, std::string> results = results_by_present_name(plan, folder);
   size_t finished = 0, of_other_releases = 0;
   for (size_t at = 0; at < figures_.size(); ++at) {
@@ -87,7 +87,7 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, bool redo)
     ++finished;
     figures_[at] = figures_in(result->second);
     const bool is_of_other_release = figures_[at].cells.at("version") != SKEIN_VERSION;
-    if (redo && (figures_[at].exit_status != 0 || is_of_other_release)) {
+    if (redo && (!figures_[at].counts() || is_of_other_release)) {
       to_do_.push_back(at);
     } else if (is_of_other_release) {
       ++of_other_releases;
@@ -219,7 +219,7 @@ RunFigures Sweep::collect(const PlannedRun& run, Client& client, const StoredRun
 }
 
 RunFigures Sweep::figures_in(const std::string& name) const {
-  RunFigures figures = read_figures(folder_.result(name));
+  RunFigures figures = read_figures(folder_.result(name), strict_);
   figures.cells["folder"] = SweepFolder::relative_result(name);
   return figures;
 }

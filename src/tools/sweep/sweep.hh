@@ -15,9 +15,9 @@ namespace skein {
 // Does the runs of a plan that its folder lacks, one thread to an allocation, and reports on stderr.
 class Sweep {
  public:
-  // With `redo`, finished runs are done again unless they were valid, their applications succeeded, and this
-  // release made them.
-  Sweep(const SweepPlan& plan, const SweepFolder& folder, bool redo);
+  // With `redo`, finished runs are done again unless they count and this release made them. With `strict`, a
+  // usable run does not count.
+  Sweep(const SweepPlan& plan, const SweepFolder& folder, bool redo, bool strict = false);
 
   // Returns once each run has been tried, or after an interrupt. The folder then has the table.
   void run(const std::vector<Allocation>& allocations);
@@ -44,6 +44,7 @@ class Sweep {
 
   const SweepPlan& plan_;
   const SweepFolder& folder_;
+  const bool strict_;
   std::deque<size_t> to_do_;
 
   std::mutex mutex_;  // Guards all below.

@@ -6,12 +6,12 @@
 #include <array>
 #include <boost/math/distributions/students_t.hpp>
 #include <cmath>
-#include <map>
 #include <numeric>
 #include <optional>
 #include <vector>
 
 #include "results/report/page.hh"
+#include "tools/sweep/arms.hh"
 
 namespace skein {
 namespace {
@@ -30,12 +30,6 @@ constexpr std::array<Measure, 5> kMeasures{{
     {"Handovers", "all terminals", [](const RunFigures& run) { return run.number("handovers.total"); }},
 }};
 
-// One choice of the varied settings, and its valid runs by seed.
-struct Arm {
-  std::string name;
-  std::map<uint64_t, const RunFigures*> runs;
-};
-
 // A mean, and half the width of its 95% confidence interval, which takes two values or more.
 struct Estimate {
   double mean = 0;
@@ -50,19 +44,6 @@ struct Estimate {
     margin = quantile(boost::math::students_t(count - 1), 0.975) * std::sqrt(squares / (count - 1) / count);
   }
 };
-
-std::vector<Arm> arms_of(const SweepPlan& plan, std::span<const RunFigures> figures) {
-  std::vector<Arm> arms;
-  std::map<std::vector<std::string>, size_t> places;
-  for (size_t at = 0; at < figures.size(); ++at) {
-    const PlannedRun& run = plan.runs()[at];
-    const auto [place, is_new] = places.emplace(run.values, arms.size());
-    if (is_new)
-      arms.push_back({run.values.empty() ? "all runs" : fmt::to_string(fmt::join(run.values, ", ")), {}});
-    if (figures[at].exit_status == 0) arms[place->second].runs[run.seed] = &figures[at];
-  }
-  return arms;
-}
 
 // With `base`, each is less the value of its run of the same seed.
 std::vector<double> values_of(const Measure& measure, const Arm& arm, const Arm* base = nullptr) {
@@ -128,16 +109,32 @@ std::string section(const Measure& measure, const std::vector<Arm>& arms, const 
       measure.title, measure.unit, keys, least, most, rows);
 }
 
+// An arm that lost more runs than another may have lost its hardest ones.
+std::string verdicts_section(const std::vector<Arm>& arms, const std::string& keys) {
+  std::string rows;
+  for (const Arm& arm : arms) {
+    std::vector<std::string> verdicts;
+    for (const auto& [outcome, count] : arm.outcomes)
+      verdicts.push_back(fmt::format("{} {}", count, outcome));
+    rows += fmt::format("<tr><td>{}<td>{}<td>{}\n", html_text(arm.name),
+                        html_text(fmt::to_string(fmt::join(verdicts, "; "))),
+                        html_text(fmt::to_string(fmt::join(arm.left_out, ", "))));
+  }
+  return fmt::format(
+      "<section><h2>Verdicts</h2><table><thead><tr><th>{}<th>runs<th>left out<tbody>\n{}</table></section>\n",
+      keys, rows);
+}
+
 }  // namespace
 
 std::string sweep_report(const SweepPlan& plan, std::span<const RunFigures> figures) {
   const std::vector<Arm> arms = arms_of(plan, figures);
   std::vector<std::string> keys;
   for (const GridAxis& axis : plan.axes()) keys.push_back(html_text(axis.key));
-  std::string sections;
-  for (const Measure& measure : kMeasures)
-    sections += section(measure, arms, fmt::to_string(fmt::join(keys, ", ")));
-  const auto valid = std::ranges::count(figures, 0, &RunFigures::exit_status);
+  const std::string heading = fmt::to_string(fmt::join(keys, ", "));
+  std::string sections = verdicts_section(arms, heading);
+  for (const Measure& measure : kMeasures) sections += section(measure, arms, heading);
+  const auto valid = std::ranges::count_if(figures, &RunFigures::counts);
   return fill_page(web_assets().at("sweep.html"), {{"state", valid == std::ssize(figures) ? "valid" : "late"},
                                                    {"valid", fmt::to_string(valid)},
                                                    {"runs", fmt::to_string(figures.size())},

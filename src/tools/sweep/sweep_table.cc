@@ -7,6 +7,7 @@
 #include "base/csv_writer.hh"
 #include "base/text.hh"
 #include "tools/client/progress.hh"
+#include "tools/sweep/arms.hh"
 
 namespace skein {
 namespace {
@@ -94,13 +95,18 @@ std::string table_as_text(const SweepPlan& plan, std::span<const RunFigures> fig
                  {"real", "lost", "delay", "synthetic", "lost", "delay", "handovers", "folder"});
   for (size_t at = 0; at < figures.size(); ++at) {
     TableRow& row = rows.emplace_back(first_cells(plan.runs()[at], figures[at]));
-    if (figures[at].exit_status == 6) row.back() += ", app failed";
+    row.back() = figures[at].outcome();
     append_traffic(row, figures[at], "real");
     append_traffic(row, figures[at], "synthetic");
     row.push_back(cell(figures[at], "handovers.total"));
     row.push_back(cell(figures[at], "folder"));
   }
-  return aligned(rows);
+  std::string text = aligned(rows);
+  for (const Arm& arm : arms_of(plan, figures)) {
+    if (!arm.left_out.empty())
+      text += fmt::format("{}: sweep.html leaves out {}\n", arm.name, fmt::join(arm.left_out, ", "));
+  }
+  return text;
 }
 
 }  // namespace skein

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "tools/sweep/run_figures.hh"
+#include "tools/sweep/sweep_plan.hh"
+
+namespace skein {
+
+// One choice of the varied settings.
+struct Arm {
+  std::string name;
+  std::map<uint64_t, const RunFigures*> runs;  // Those that count, by seed.
+  std::map<std::string, size_t> outcomes;      // Of all its runs.
+  std::vector<std::string> left_out;           // Such as "seed 3 (late)".
+};
+
+// `figures` has one for each of the plan's runs.
+std::vector<Arm> arms_of(const SweepPlan& plan, std::span<const RunFigures> figures);
+
+}  // namespace skein
