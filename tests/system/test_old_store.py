@@ -1,4 +1,4 @@
-"""A store that release 0.1.0 wrote opens whole, with the verdicts that it was saved with."""
+"""Stores that earlier releases wrote open whole, with the verdicts that they were saved with."""
 
 import csv
 import json
@@ -55,3 +55,13 @@ def test_it_opens_whole(skein, local_cluster, hosts):
     assert {row["run"]: (row["verdict"], row["revisions"]) for row in listed} == SAVED
     assert {row["state"] for row in listed} == {"saved"}
     skein("fetch", REMOVED, "--out", "removed", *where, expect=BAD_INPUT)
+
+
+def test_a_run_that_was_saved_with_a_proof_opens_whole(skein):
+    proved = REPOSITORY / "tests/data/proof-0.2.0"
+    shutil.copytree(proved / "runs", skein.folder / "data/skein/store/runs")
+    skein("fetch", "last", "--out", "result")
+    result = Result(skein.folder / "result")
+    assert result.summary["proof"] == "replayed" and any(row["off_ns"] for row in result.packets)
+    assert_keeps(result.summary, json.loads((proved / "told/summary.json").read_text()))
+    assert_keeps(rows_of(result.folder), rows_of(proved / "told"))

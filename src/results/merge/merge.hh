@@ -16,7 +16,7 @@ struct ResultSources {
   // Files that hold a part or any prefix of one, in any order; there may be none. Of several for one host,
   // the one that is intact for longest is used. They may not change during the merge.
   std::vector<std::filesystem::path> parts;
-  std::filesystem::path proof;  // From make_proof(), if the run has one.
+  std::filesystem::path proof;  // Only a loose run of format 2 may have one.
   unsigned copies = 1;          // Goes into summary.json.
   HostGroup absent;             // Hosts that had died by the time that the result was made.
 };

@@ -26,7 +26,7 @@ struct PacketTally {
   PacketNoteTally notes;
   std::map<NodePair, LateShare> pairs;               // Of endpoints.
   std::vector<std::optional<PacketId>> last_packet;  // That each endpoint sent.
-  std::optional<Agreements> proof;                   // Against a replay, if the run has had one.
+  std::optional<Agreements> proof;                   // Against the replay that format 2 could keep.
 };
 
 // What only the whole parts show, beyond their hosts' facts.
