@@ -33,7 +33,8 @@ def open_report(browser, result):
         for host in result.summary["hosts"]
         if host["endpoints_down"]
     ]
-    assert [item.text for item in browser.all("#reasons li")] == result.summary["reasons"] + lost
+    blame = [result.summary["blame"]["text"]] if result.summary.get("blame") else []
+    assert [item.text for item in browser.all("#reasons li")] == result.summary["reasons"] + blame + lost
 
 
 def texts(svg):
