@@ -38,3 +38,6 @@ Not foreseen: a link is booked as a packet reaches its satellite, so a fade of t
 The reference model has FQ-CoDel from the RFCs' pseudocode, and builds a separate scenario for what is known after each change, so it shares nothing with `OldSkies`. Traces and changes are drawn at random.
 
 One seed of 40 differed, and the engine was wrong. Each change dropped the events that were over, so a packet that had waited through a `down` was no longer lost to it. A `down` is now kept for three minutes more.
+
+Two of the next 60 differed, and the reference was wrong: it lost a waiting packet to a change that came after the packet had joined. All of 200 seeds now agree. Leaving the retiming out of the reference,
+for satellites' links, for endpoints or for synthetic terminals, fails 10, 7 and 4 of ten seeds.

@@ -34,15 +34,8 @@ class PacketNoteTally {
   std::optional<std::string> trace_warning(const RunHeader& header) const;
 
  private:
-  struct Overrun {
-    Nanos by{0};
-    NodeId from = kNoNode, to = kNoNode;
-
-    auto operator<=>(const Overrun&) const = default;
-  };
-
   uint64_t over_trace_ = 0;
-  Overrun worst_over_trace_;
+  std::tuple<Nanos, NodeId, NodeId> worst_over_trace_{};  // By how much, from and to.
   uint64_t expired_ = 0, joined_ = 0;
   std::map<std::tuple<NodeId, uint8_t, uint16_t>, uint64_t> unaddressed_;  // By sender, protocol and port.
 };

@@ -33,7 +33,7 @@ TEST_P(LiveFade, LosesNothingOnceItsEndIsKnown) {
   const Totals totals = TestCluster{network, 1, 1}.run_offline();
   EXPECT_EQ(totals.synthetic.delivered, totals.synthetic.offered);
   // Only the tenth that came during the fade waits, for 2.5 s on average. The path takes 135 ms.
-  EXPECT_NEAR(static_cast<double>(totals.synthetic_delay_ns / totals.synthetic.delivered), 385e6, 100e6);
+  EXPECT_NEAR(1.0 * totals.synthetic_delay_ns / totals.synthetic.delivered, 385e6, 100e6);
 }
 
 INSTANTIATE_TEST_SUITE_P(Buckets, LiveFade,

@@ -387,6 +387,8 @@ TEST_P(Oracle, RandomTracesAndLiveChangesEndAsInThePlainModel) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Oracle, testing::Range(1, 41));
+// In these, a change takes a link down while packets wait in its Backlog.
+INSTANTIATE_TEST_SUITE_P(RareSeeds, Oracle, testing::Values(46, 95));
 
 }  // namespace
 }  // namespace skein

@@ -151,10 +151,15 @@ class Links {
         std::min<TickTime>(stage.until, is_out ? std::min(slot.end, slot.outage_end(terminal)) : slot.end);
   }
 
+  // A packet that took its link in this slot is timed without the changes that cut the slot short.
+  bool is_replaced(const Slot& slot, uint32_t terminal, RunTime time) {
+    return network_.epoch_start(linked_since(terminal, time)) >= slot.end;
+  }
+
   // Whether an outage parts the terminal's link in this slot from its link at `time`.
   bool meets_outage(const Slot& slot, uint32_t terminal, RunTime time) {
     const OutageSettings& outages = network_.terminal_settings(terminal).outages;
-    return outages.has_outages() && linked_since(terminal, time) != slot.linked_since[terminal] &&
+    return outages.has_outages() && is_replaced(slot, terminal, time) &&
            (outages.overlap == Nanos{0} || at(time).slot->outage_end(terminal) > slot.end);
   }
 
@@ -184,7 +189,7 @@ class Links {
       if (network_.is_router(outer)) {
         if (handover.drop_in_flight && epoch.slot->find_link(from, to) == kNoSuchLink) return true;
       } else if (const uint32_t terminal = network_.terminal_of(outer);
-                 handover.drop_in_flight ? linked_since(terminal, time) != slot.linked_since[terminal]
+                 handover.drop_in_flight ? is_replaced(slot, terminal, time)
                                          : network_.terminal_settings(terminal).outages.drops() &&
                                                meets_outage(slot, terminal, time)) {
         return true;
