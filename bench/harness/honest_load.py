@@ -1,4 +1,4 @@
-"""Honest and usable load: packets delivered a second on Halyard, at the highest scale where every run counts."""
+"""Honest and usable load: packets a second on Halyard, at the highest scale at which every run counts."""
 
 from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass, field, replace
@@ -100,7 +100,7 @@ class LoadTable(Table):
 def highest_step(
     passes: Callable[[int], Generator[None, None, bool]], first: int, stride: int
 ) -> Generator[None, None, int]:
-    """Leaves `first` in strides that double, until the outcome changes, and then bisects. 0 if none passes."""
+    """Leaves `first` in doubling strides until the outcome changes, and then bisects. 0 if none passes."""
     good, bad, step = 0, None, first
     while bad is None or bad - good > 1:
         if (yield from passes(step)):
@@ -199,6 +199,8 @@ def _conclusion(search: Search) -> str:
         or len(settings.seeds) < FULL_SEEDS,
         "changed by --set": bool(settings.overrides),
         "under the verdict of 0.1.0, and not replayed": not worst.can_be_replayed(),
+        "by a program with no verdict `usable`, so only `valid` runs count": search.goal == USABLE
+        and worst.summary.get("part_format", 1) < 3,
         "hosts' threads not checked in /proc": not all(map(threads_were_seen, search.passed[scale])),
     }
     return (

@@ -24,6 +24,7 @@ def trial(folder=Path("none"), verdict="valid", offered=1000, delivered=990, fai
     summary = {
         "verdict": verdict,
         "sync": "exact",
+        "part_format": 3,
         "stopped": None,
         "duration_ns": 10**9,
         "synthetic": {"offered": offered, "delivered": delivered, "hops": 10 * offered},

@@ -1,7 +1,6 @@
 #include "tools/view/history.hh"
 
 #include <algorithm>
-#include <ranges>
 
 #include "results/verdict/names.hh"
 
@@ -74,7 +73,7 @@ void LiveHistory::add_nodes(HostHistory& host, RunTime time, const std::vector<N
 void LiveHistory::move_to(RunTime now, RunTime complete) {
   // Offline, the summary may be more than the whole window ahead of the hosts' last reports.
   if (header_.offline) {
-    now = std::min(now, std::ranges::max(hosts_ | std::views::transform(&HostHistory::last_second)));
+    now = std::min(now, std::ranges::max_element(hosts_, {}, &HostHistory::last_second)->last_second);
     complete = std::min(complete, now);
   }
   now_ = now;
