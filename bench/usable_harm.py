@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Compares what applications get in `valid` and in `usable` runs: TCP's throughput, and the video call's figures.
+"""Compares TCP's throughput and the video call's figures between `valid` and `usable` runs.
 
 Each seed runs on three hosts with 8 ms of access delay, once in peace, and once while a host that has no
 endpoint is paused again and again. It needs an idle machine, or the runs in peace will not be valid.
@@ -24,7 +24,7 @@ from harness.trial import environment
 
 CALL = ROOT / "examples/video-call"
 sys.path.insert(0, str(CALL))
-import measure  # noqa: E402
+import measure  # type: ignore[import]  # noqa: E402
 
 PAUSED_HOST = "h2"
 PAUSE_EVERY_S = 0.1
@@ -60,7 +60,9 @@ def run(arguments: argparse.Namespace, file: Path, seed: int, pause_s: float, fo
     command += ["--cores", arguments.cores] if arguments.cores else []
     log = folder.with_suffix(".log")
     store = environment(arguments.out / "store")
-    with log.open("w") as output, subprocess.Popen(command, stdout=output, stderr=output, env=store) as client:
+    with log.open("w") as output, subprocess.Popen(
+        command, stdout=output, stderr=output, env=store
+    ) as client:
         while client.poll() is None and "has started" not in log.read_text():
             time.sleep(0.05)
         if client.poll() is None and pause_s:
@@ -83,7 +85,11 @@ def pause_repeatedly(process: int, pause_s: float, seconds: float) -> None:
 def figures(application: str, folder: Path, seed: int) -> dict[str, Any]:
     summary = json.loads((folder / "summary.json").read_text())
     releases = summary["releases"]
-    row = {"seed": seed, "verdict": summary["verdict"], "late_hops_pct": 100 * releases["late"] / releases["total"]}
+    row = {
+        "seed": seed,
+        "verdict": summary["verdict"],
+        "late_hops_pct": 100 * releases["late"] / releases["total"],
+    }
     if application == "call":
         call = measure.figures(measure.load_call(folder, seed, "use", summary["verdict"]))
         return row | {name: value for name, value in call.items() if name not in ("notices", "handovers")}
@@ -103,7 +109,11 @@ def report(application: str, runs: Any) -> None:
     if change.empty:
         print("no seed has both a valid and a usable run")
         return
-    table = {"valid": valid.loc[change.index].mean(), "usable - valid": change.mean(), "standard error": change.sem()}
+    table = {
+        "valid": valid.loc[change.index].mean(),
+        "usable - valid": change.mean(),
+        "standard error": change.sem(),
+    }
     print(f"\nover {len(change)} seeds\n{pd.DataFrame(table).to_string(float_format='%.2f')}")
 
 

@@ -17,31 +17,33 @@ std::vector<Record> one_of_each_kind() {
   const Entry entry{packet_id(HostId{3}, 77), NodeId{5}, kNoNode, 17, 5000, 65535, 1500, run_time(-4)};
   Checkpoint checkpoint{run_time(1'000'000'000), {.synthetic_digest = UINT64_MAX, .in_flight = 9}};
   checkpoint.totals.real_received[kMaxHosts - 1] = 12;
-  return {PartStart{.host = HostId{63}},
-          PartEnd{kNever},
-          RunHeader{
-              .run = "r", .hosts = {"a", ""}, .host_of_satellite = {HostId{1}}, .ground_places = {{-1.5, 2}}},
-          entry,
-          Ending{entry, Fate::kNoLink, Detail::kTtl, NodeId{2}, run_time(9), run_time(8), 255, Nanos{1},
-                 Nanos{2}},
-          Hop{entry.id, 1, NodeId{1}, NodeId{2}, EpochId{3}, run_time(4), run_time(5), Nanos{6}},
-          Handover{run_time(1), EndpointId{2}, NodeId{3}, NodeId{4}, Nanos{5}, kNever, true},
-          Notice{EndpointId{1}, Notice::Kind::kCancelled, true, true},
-          LinkSample{.elevation_deg = 33.3, .up_bps = 2e7},
-          AppliedEpoch{.digest = 1ULL << 63, .late = true},
-          Capture{EndpointId{1}, run_time(2), std::string("\0\xff", 2)},
-          checkpoint,
-          NodeTable{{{NodeId{1}, 2, 3, 4, 5}}},
-          PeerLoss{HostId{1}, run_time(2), "silent", 3},
-          Stop{Stop::Reason::kFailed, run_time(1), "why"},
-          AppExit{"app", EndpointId{1}, -1, true},
-          Usage{.peak_rss_bytes = 1ULL << 40},
-          FilePiece{"a/b", 7, "bytes"},
-          LostRecords{3},
-          PathSample{run_time(1), {NodeId{1}}, {{1, 2}}},
-          NotStored{"full", "/apps"},
-          Platform{"6.1"},
-          AppliedChange{EpochId{4}, "[[changes]]"}};
+  return {
+      PartStart{.host = HostId{63}},
+      PartEnd{kNever},
+      RunHeader{
+          .run = "r", .hosts = {"a", ""}, .host_of_satellite = {HostId{1}}, .ground_places = {{-1.5, 2}}},
+      entry,
+      Ending{entry, Fate::kNoLink, Detail::kTtl, NodeId{2}, run_time(9), run_time(8), 255, Nanos{1},
+             Nanos{2}},
+      Hop{entry.id, 1, NodeId{1}, NodeId{2}, EpochId{3}, run_time(4), run_time(5), Nanos{6}},
+      Handover{run_time(1), EndpointId{2}, NodeId{3}, NodeId{4}, Nanos{5}, kNever, true},
+      Notice{EndpointId{1}, Notice::Kind::kCancelled, true, true},
+      LinkSample{.elevation_deg = 33.3, .up_bps = 2e7},
+      AppliedEpoch{.digest = 1ULL << 63, .late = true},
+      Capture{EndpointId{1}, run_time(2), std::string("\0\xff", 2)},
+      checkpoint,
+      NodeTable{{{NodeId{1}, 2, 3, 4, 5}}},
+      PeerLoss{HostId{1}, run_time(2), "silent", 3},
+      Stop{Stop::Reason::kFailed, run_time(1), "why"},
+      AppExit{"app", EndpointId{1}, -1, true},
+      Usage{.peak_rss_bytes = 1ULL << 40},
+      FilePiece{"a/b", 7, "bytes"},
+      LostRecords{3},
+      PathSample{run_time(1), {NodeId{1}}, {{1, 2}}},
+      NotStored{"full", "/apps"},
+      Platform{"6.1"},
+      AppliedChange{EpochId{4}, "[[changes]]"},
+      Waits{.time = run_time(9), .for_peer = {Nanos{1}, Nanos{2}}, .busiest_load = 0.5, .stolen = Nanos{3}}};
 }
 
 std::string plain_bytes(const std::vector<Record>& records) {
