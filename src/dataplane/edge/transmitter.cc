@@ -121,9 +121,10 @@ Detail Transmitter::refusal_by_interface(size_t place, size_t bytes, RunTime now
   return refusal();
 }
 
-// The send's start is too soon, since this thread may have been kept from its core on the way to the veth. Its
-// end is too late if the station's network stack ran inside it.
-RunTime Transmitter::time_handed_over(RunTime began, std::chrono::system_clock::time_point system_began) const {
+// The send's start is too soon, since this thread may have been kept from its core on the way to the veth.
+// Its end is too late if the station's network stack ran inside it.
+RunTime Transmitter::time_handed_over(RunTime began,
+                                      std::chrono::system_clock::time_point system_began) const {
   const RunTime ended = setup_.clock.now();
   if (setup_.sandbox.is_steered()) return ended;
   const std::optional<Nanos> span = sender_.time_to_veth(system_began);

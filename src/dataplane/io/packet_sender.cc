@@ -38,7 +38,9 @@ Offloads offloads_for(const SegmentRun& run, size_t header_bytes) {
 
 // The oldest of the stamps that the kernel has left on the socket.
 std::optional<std::chrono::system_clock::time_point> take_stamp(const FileDescriptor& socket) {
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(scm_timestamping)) + CMSG_SPACE(sizeof(sock_extended_err))> notes;
+  alignas(cmsghdr)
+      std::array<char, CMSG_SPACE(sizeof(scm_timestamping)) + CMSG_SPACE(sizeof(sock_extended_err))>
+          notes;
   msghdr message{.msg_control = notes.data(), .msg_controllen = notes.size()};
   if (recvmsg(socket.get(), &message, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) return std::nullopt;
   for (cmsghdr* note = CMSG_FIRSTHDR(&message); note != nullptr; note = CMSG_NXTHDR(&message, note)) {
@@ -59,8 +61,9 @@ PacketSender::PacketSender(FileDescriptor socket) : socket_(std::move(socket)) {
 }
 
 void PacketSender::stamp_sends() {
-  set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPING,
-                    int{SOF_TIMESTAMPING_TX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_OPT_TSONLY});
+  set_socket_option(
+      socket_, SOL_SOCKET, SO_TIMESTAMPING,
+      int{SOF_TIMESTAMPING_TX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_OPT_TSONLY});
 }
 
 bool PacketSender::send(uint32_t station, const HardwareAddress& address, SegmentRun& run) const noexcept {

@@ -26,7 +26,8 @@ class PacketSender {
   // down.
   bool send(uint32_t station, const HardwareAddress& address, SegmentRun& run) const noexcept;
   // How long after `began` the veth took the last send, by the kernel's own stamp. Call it after each
-  // that succeeds. Nothing if the system clock has been set back, or refused sends left no room for the stamp.
+  // that succeeds. Nothing if the system clock has been set back, or refused sends left no room for the
+  // stamp.
   std::optional<Nanos> time_to_veth(std::chrono::system_clock::time_point began) const noexcept;
   // What the kernel holds for sends that no station's network stack has taken yet.
   size_t bytes_waiting() const noexcept;
