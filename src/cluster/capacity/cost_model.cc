@@ -181,8 +181,7 @@ double fixed_bytes(const Network& network, const Demand& demand, const Survey& f
   const auto kept = static_cast<uint64_t>(edge ? kHostSilence / network.scenario().time.epoch : 0);
   BuildAhead epochs = epochs_ahead(network, TimelineOptions{}.ahead);
   epochs.links += kept;
-  return kProcessBytes + kWorkerBytes * plan.workers +
-         (edge ? kEdgeThreadBytes * std::max(plan.io_threads, 1U) : 0) +
+  return kProcessBytes + kWorkerBytes * plan.workers + (edge ? kEdgeThreadBytes * plan.edge_shares : 0) +
          wheel_bytes(found.flows, network.scenario().duration, plan.workers) +
          kRouterBytes * network.routers() + kTerminalBytes * network.terminals() +
          kFlowBytes * static_cast<double>(demand.flows().size()) +

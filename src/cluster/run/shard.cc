@@ -91,7 +91,7 @@ Shard::Shard(const ShardSetup& setup)
                           .recorder = setup.recorder,
                           .clock = setup.clock,
                           .fence = fence_,
-                          .shares = std::max(layout_.threads.io_threads, 1U),
+                          .shares = layout_.threads.edge_shares,
                           .cores = layout_.threads.steers ? layout_.threads.own_cores : Cores{},
                           .app_cores = setup.app_cores,
                           .apps_folder = setup.apps_folder,

@@ -12,7 +12,6 @@
 namespace skein {
 namespace {
 
-constexpr double kPacketsPerBusyWorker = 2.5e6;
 constexpr double kFlowsPerWorker = 1e7;  // A thin flow costs more for each packet.
 // Below this, a worker that sleeps between windows keeps time as well as one that polls.
 constexpr double kPacketsWorthSpinning = 2e5;
@@ -34,6 +33,11 @@ bool has_fast_endpoint(const Scenario& scenario) {
   });
 }
 
+unsigned edge_shares_for(const Network& network, unsigned hosts, unsigned cores) {
+  if (cores < 6 || !has_fast_endpoint(network.scenario())) return 1;
+  return std::clamp(network.endpoints() / hosts, 1U, cores < 8 ? 2U : 4U);
+}
+
 }  // namespace
 
 ThreadPlan plan_threads(const Network& network, const Demand& demand, const Placement& placement,
@@ -53,10 +57,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   const bool has_tasks = has_edge || (!request.offline && placement.hosts > 1);
   const unsigned app_cores = has_edge && !pinned ? application_cores(cores) : 0;
   const unsigned network_cores = request.has_network && !pinned ? cores / 8 : 0;
-  const bool is_fast = has_edge && cores >= 6 && network.endpoints() > placement.hosts &&
-                       has_fast_endpoint(network.scenario());
-  const unsigned least_io = is_fast ? 2 : has_tasks && request.has_network && cores >= 5 ? 1 : 0;
-  const unsigned reserved = plan.builders + app_cores + network_cores + least_io;
+  const unsigned reserved = plan.builders + app_cores + network_cores;
 
   // Hosts on one machine share what is left over, and their other threads mostly sleep.
   const unsigned at_least = std::max(!pinned && request.hosts_on_machine > 1 ? cores * 3 / 4 : 0, 1U);
@@ -66,16 +67,11 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.workers = request.workers > 0 ? request.workers
                                      : static_cast<unsigned>(std::min<double>(wanted, plan.most_workers));
 
-  // A thread with no worker keeps real packets more exact, and is worth a core unless the workers need them
-  // all.
-  if (request.workers == 0 && has_tasks && least_io == 0 && plan.workers == plan.most_workers &&
-      plan.workers >= 8 && packets_per_s < kPacketsPerBusyWorker * (plan.workers - 1))
-    --plan.workers;
+  // Any thread serves the edge and the network, but one with nothing else to do keeps real packets more
+  // exact.
+  plan.edge_shares = has_edge ? edge_shares_for(network, placement.hosts, cores) : 1;
   const unsigned spare = plan.most_workers - std::min(plan.workers, plan.most_workers);
-  const unsigned most_io = is_fast && pinned && network.endpoints() >= 4 * placement.hosts ? 4
-                           : has_edge && pinned && cores >= 6 && !request.has_network      ? 2
-                                                                                           : 1;
-  plan.io_threads = has_tasks ? std::max(least_io, std::min(least_io + spare, most_io)) : 0;
+  plan.io_threads = has_tasks ? std::min(spare, plan.edge_shares) : 0;
   plan.support_cores = plan.builders + plan.io_threads;
 
   // A thread that spins keeps the kernel's own from its core, and between machines those carry the frames.

@@ -17,7 +17,8 @@ struct ThreadPlan {
   unsigned slabs_each = 2;
 
   unsigned workers = 1;
-  unsigned io_threads = 0;  // The scheduler's threads that have no worker.
+  unsigned io_threads = 0;  // Further threads, which start with no slab.
+  unsigned edge_shares = 1;
   Cores own_cores;          // One for each of its threads, or empty if they share cores with everything else.
   Nanos nap = 2 * kWindow;  // How long a thread with nothing to do sleeps at most. With 0 it polls.
   bool steers = false;    // Endpoints receive on an application core, which spares the edge but adds a wait.
