@@ -50,10 +50,13 @@ Acknowledgements due from 1.7 to 2 s, about 3,500 a run, in turns:
 |---|---|---|
 | one edge thread | 1,936, 109, 0, 651 | 26,895, 359, 160, 4,251 |
 | two | 0, 0, 15, 0 | 24, 36, 43, 40 |
-| one edge thread, again | 723, 0, 0 | 6,764, 75, 150 |
-| the same five cores, and any thread takes any task | 3, 2, 41 | 25, 20, 81 |
+| one edge thread, later | 1,606, 1,567, 0, 0, 0 | 14,658, 17,847, 97, 39, 38 |
+| the same five cores, and any thread takes any task (652f924) | 0, 13, 0, 0, 0 | 77, 114, 33, 13, 23 |
 
-In the last row other endpoints had as many late (1, 0 and 58), which is the busy machine.
+No other endpoint had a late packet in the last two rows. The five pairs before them are left out: the cores were shared, and in nine of those ten runs other endpoints were late too.
+Two runs of 10 s then had none of 548,470 real packets late. One of 20 s on shared cores had 2.7%, with 1.9% of releases. Halyard's full load could not be timed on this machine.
+
+All of this is with BBR, which this kernel gave endpoints before 44bd602. With CUBIC the download does not overshoot at its start, and four runs had no late acknowledgement.
 
 **Chosen.** Keep no thread for the edge, so that the server's transmitter can have a whole one while it needs it. An endpoint whose TCP needs more than a whole core still falls behind, and that is counted.
 
