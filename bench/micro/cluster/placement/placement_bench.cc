@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "../../scenarios.hh"
 #include "cluster/placement/plane_cut.hh"
@@ -76,25 +77,32 @@ void balance(benchmark::State& state, Method method) {
   }
   std::ranges::sort(in_slots);
   Nanos shortest = Nanos::max();
+  std::set<std::pair<HostId, HostId>> share_a_cut;
   for (const PlaneSurvey::Neighbours& pair : run.every_slot.neighbours) {
-    if (host_of[pair.a] != host_of[pair.b]) shortest = std::min(shortest, pair.delay);
+    if (host_of[pair.a] == host_of[pair.b]) continue;
+    shortest = std::min(shortest, pair.delay);
+    share_a_cut.insert(std::minmax(host_of[pair.a], host_of[pair.b]));
   }
   state.counters["run"] = std::ranges::max(in_run);
   state.counters["slot_median"] = in_slots[in_slots.size() / 2];
   state.counters["slot_p95"] = in_slots[in_slots.size() * 95 / 100];
   state.counters["slot_worst"] = in_slots.back();
   state.counters["busiest"] = busiest;
-  state.counters["crossings"] = crossings;
+  state.counters["crossings"] = crossings / run.demand.packets_per_s();
+  state.counters["pairs"] = static_cast<double>(share_a_cut.size());
   state.counters["shortest_ms"] = 1e3 * to_seconds(shortest);
 }
 
 void clusters(benchmark::internal::Benchmark* benchmark) {
   benchmark->Unit(benchmark::kMillisecond)->Iterations(1)->MeasureProcessCPUTime();
   for (const int64_t seconds : {20, 600})
-    benchmark->Args({seconds, 4, 100})
+    benchmark->Args({seconds, 2, 100})
+        ->Args({seconds, 4, 100})
         ->Args({seconds, 8, 100})
         ->Args({seconds, 8, 50})
-        ->Args({seconds, 16, 100});
+        ->Args({seconds, 16, 100})
+        ->Args({seconds, 32, 100})
+        ->Args({seconds, 64, 100});
 }
 
 BENCHMARK_CAPTURE(balance, runs_by_first_slot, Method::kRunsByFirstSlot)->Apply(clusters);
