@@ -7,6 +7,8 @@
 
 #include "base/random.hh"
 #include "cluster/placement/plane_groups.hh"
+#include "cluster/placement/shell_runs.hh"
+#include "model/orbit/linked_groups.hh"
 #include "model/traffic/logarithm.hh"
 
 namespace skein {
@@ -43,6 +45,7 @@ struct Group {
   double mean = 0;
   // The groups that it trades packets with, and what parting from each would cost either host.
   std::vector<std::pair<uint32_t, double>> partners;
+  std::vector<uint32_t> linked;  // The groups that it has links to.
 };
 
 std::vector<Group> make_groups(const PlaneSurvey& survey, const Weights& weights,
@@ -63,30 +66,38 @@ std::vector<Group> make_groups(const PlaneSurvey& survey, const Weights& weights
   }
   for (size_t group = 0; group < groups.size(); ++group)
     groups[group].partners.assign(costs[group].begin(), costs[group].end());
+  for (const PlaneSurvey::Neighbours& pair : survey.neighbours) {
+    const uint32_t a = group_of[pair.a], b = group_of[pair.b];
+    if (a == b || std::ranges::count(groups[a].linked, b) > 0) continue;
+    groups[a].linked.push_back(b);
+    groups[b].linked.push_back(a);
+  }
   return groups;
 }
 
-// Gives each host one run of groups in proportion to its speed.
-std::vector<uint32_t> deal_runs(std::span<const Group> groups, std::span<const double> speeds) {
-  double total = 0;
-  for (const Group& group : groups) total += group.mean;
-  const double per_speed = total / sum_of(speeds);
-  std::vector<uint32_t> host_of;
-  uint32_t host = 0;
-  double before = 0, run_end = per_speed * speeds[0];
-  for (const Group& group : groups) {
-    const size_t left = groups.size() - host_of.size();
-    const bool is_full = before + group.mean / 2 > run_end || host + left < speeds.size();
-    if (is_full && !host_of.empty() && host + 1 < speeds.size()) run_end += per_speed * speeds[++host];
-    host_of.push_back(host);
-    before += group.mean;
+ShellRuns runs_of(std::span<const Group> groups, std::span<const double> speeds) {
+  LinkedGroups shells{groups.size()};
+  for (uint32_t group = 0; group < groups.size(); ++group) {
+    for (const uint32_t other : groups[group].linked) shells.merge(group, other);
   }
-  return host_of;
+  std::vector<uint32_t> shell_of;
+  std::vector<double> weights;
+  for (uint32_t group = 0; group < groups.size(); ++group) {
+    shell_of.push_back(shells.leader(group));
+    weights.push_back(groups[group].mean);
+  }
+  return {shell_of, weights, speeds};
+}
+
+double eighth_power(double value) {
+  for (int squaring = 0; squaring < 3; ++squaring) value *= value;
+  return value;
 }
 
 // A way to deal the groups out, and its cost: the sum, over slots and hosts, of the eighth power of the
 // host's load. That follows the busiest host, but unlike the maximum it also rewards relieving the next
-// busiest.
+// busiest. Each cut between linked groups adds to all loads, since it ties two hosts closer in time than a
+// gateway does.
 class Cut {
  public:
   Cut(std::span<const Group> groups, std::span<const double> speeds, std::vector<uint32_t> host_of)
@@ -98,8 +109,10 @@ class Cut {
     for (uint32_t group = 0; group < groups.size(); ++group) {
       for (const auto& [partner, cost] : groups[group].partners) parting_cost_[group] += cost;
       shift(group, hosts_[host_of_[group]], 1);
+      cuts_ += cuts_at(group);
     }
-    for (Host& host : hosts_) host.cost = cost_after(host, kNone, kNone);
+    cuts_ /= 2;
+    for (Host& host : hosts_) load_cost_ += host.cost = cost_after(host, kNone, kNone);
   }
 
   // Simulated annealing. A group joins the host of a neighbour or of any other group, or changes places with
@@ -107,30 +120,36 @@ class Cut {
   void improve(Random& random) {
     const auto count = static_cast<uint32_t>(groups_.size());
     const uint32_t tries = std::min(600 * count, 200'000U);
-    const double hottest = 0.01 * cost();
+    const double hottest = 0.02 * cost() / static_cast<double>(hosts_.size());
     for (uint32_t left = tries; left > 0; --left) {
       const uint32_t group = random.below(count), kind = random.below(6);
-      const uint32_t other = kind < 4 ? (group + (kind < 2 ? 1 : count - 1)) % count : random.below(count);
-      Host &from = hosts_[host_of_[group]], &to = hosts_[host_of_[other]];
-      if (&from == &to) continue;
+      const std::vector<uint32_t>& linked = groups_[group].linked;
+      const uint32_t other = kind < 4 && !linked.empty()
+                                 ? linked[random.below(static_cast<uint32_t>(linked.size()))]
+                                 : random.below(count);
+      const uint32_t home = host_of_[group], away = host_of_[other];
+      if (home == away) continue;
+      Host &from = hosts_[home], &to = hosts_[away];
       const uint32_t back = kind == 5 || from.groups == 1 ? other : kNone;
       const double from_cost = cost_after(from, back, group), to_cost = cost_after(to, group, back);
+      const double load_cost = load_cost_ + from_cost + to_cost - from.cost - to.cost;
+      const int cuts = cuts_ + relabel(group, away) + relabel(back, home);
       const double warmth = static_cast<double>(left) / tries;
-      if (from_cost + to_cost - from.cost - to.cost >= hottest * warmth * warmth * exponential(random.bits()))
+      if (cost_of(load_cost, cuts) - cost() >= hottest * warmth * warmth * exponential(random.bits())) {
+        relabel(group, home);
+        relabel(back, away);
         continue;
-      const uint32_t home = host_of_[group];
-      move(group, host_of_[other]);
-      if (back != kNone) move(back, home);
+      }
+      move(group, from, to);
+      if (back != kNone) move(back, to, from);
       from.cost = from_cost;
       to.cost = to_cost;
+      load_cost_ = load_cost;
+      cuts_ = cuts;
     }
   }
 
-  double cost() const {
-    double sum = 0;
-    for (const Host& host : hosts_) sum += host.cost;
-    return sum;
-  }
+  double cost() const { return cost_of(load_cost_, cuts_); }
   uint32_t host_of(uint32_t group) const { return host_of_[group]; }
 
  private:
@@ -144,6 +163,24 @@ class Cut {
   };
 
   static constexpr uint32_t kNone = UINT32_MAX;
+
+  double cost_of(double load_cost, int cuts) const {
+    constexpr double kCutPrice = 0.07;  // As a share of the load, with as many cuts as hosts.
+    return load_cost * eighth_power(1 + kCutPrice * cuts / static_cast<double>(hosts_.size()));
+  }
+
+  int cuts_at(uint32_t group) const {
+    const auto is_away = [&](uint32_t other) { return host_of_[other] != host_of_[group]; };
+    return static_cast<int>(std::ranges::count_if(groups_[group].linked, is_away));
+  }
+
+  // Returns how many cuts that adds.
+  int relabel(uint32_t group, uint32_t host) {
+    if (group == kNone) return 0;
+    const int before = cuts_at(group);
+    host_of_[group] = host;
+    return cuts_at(group) - before;
+  }
 
   // What a group adds to a host's crossings, or takes from them by going.
   double crossings_of(uint32_t group, const Host& host) const {
@@ -160,16 +197,14 @@ class Cut {
     double sum = 0;
     for (size_t slot = 0; slot < host.work.size(); ++slot) {
       const auto work_of = [&](uint32_t group) { return group == kNone ? 0 : groups_[group].work[slot]; };
-      double load = (host.work[slot] + work_of(comes) - work_of(goes) + crossings) * host.slowness;
-      for (int squaring = 0; squaring < 3; ++squaring) load *= load;
-      sum += load;
+      sum += eighth_power((host.work[slot] + work_of(comes) - work_of(goes) + crossings) * host.slowness);
     }
     return sum / host.slowness;
   }
 
-  void move(uint32_t group, uint32_t to) {
-    shift(group, hosts_[std::exchange(host_of_[group], to)], -1);
-    shift(group, hosts_[to], 1);
+  void move(uint32_t group, Host& from, Host& to) {
+    shift(group, from, -1);
+    shift(group, to, 1);
   }
 
   // `sign` is 1 for a group that comes and -1 for one that goes.
@@ -185,6 +220,8 @@ class Cut {
   std::vector<double> parting_cost_ = std::vector<double>(groups_.size());  // From all its partners.
   std::vector<Host> hosts_;
   std::vector<uint32_t> host_of_;
+  double load_cost_ = 0;
+  int cuts_ = 0;
 };
 
 }  // namespace
@@ -195,14 +232,20 @@ std::vector<HostId> cut_planes(const PlaneSurvey& survey, std::span<const double
   const std::vector<uint32_t> group_of = group_planes(survey.neighbours, weights.mean, speeds, easy_share);
   const std::vector<Group> groups = make_groups(survey, weights, group_of);
 
-  constexpr int kAttempts = 3;
-  const Cut runs{groups, speeds, deal_runs(groups, speeds)};
-  Cut best = runs;
+  // Annealing shifts cuts but cannot move a shell, so each attempt starts from the best of many rows.
+  constexpr int kAttempts = 4, kRows = 400;
+  const ShellRuns runs = runs_of(groups, speeds);
+  Cut best{groups, speeds, runs.in_order()};
   Random random{0};
+  const auto keep_better = [](Cut& kept, Cut other) {
+    if (other.cost() < kept.cost() * (1 - 1e-9)) kept = std::move(other);
+  };
   for (int attempt = 0; attempt < kAttempts && !survey.slots.empty(); ++attempt) {
-    Cut cut = runs;
+    Cut cut{groups, speeds, runs.shuffled(random)};
+    for (int row = 1; row < kRows; ++row) keep_better(cut, {groups, speeds, runs.shuffled(random)});
+    keep_better(best, cut);
     cut.improve(random);
-    if (cut.cost() < best.cost()) best = std::move(cut);
+    keep_better(best, std::move(cut));
   }
   std::vector<HostId> host_of;
   host_of.reserve(group_of.size());

@@ -51,6 +51,36 @@ TEST(PlaneCut, KeepsPlanesThatTradePacketsTogether) {
   EXPECT_EQ(host_of[1], host_of[3]);
 }
 
+// Shells of these many planes, each a ring, with the same work in every plane.
+PlaneSurvey rings(const std::vector<uint32_t>& shells) {
+  PlaneSurvey survey = survey_of({std::vector<double>(std::accumulate(shells.begin(), shells.end(), 0U), 1)});
+  uint32_t first = 0;
+  for (const uint32_t planes : shells) {
+    for (uint32_t plane = 0; plane < planes; ++plane)
+      survey.neighbours.push_back({first + plane, first + (plane + 1) % planes, 4ms});
+    first += planes;
+  }
+  return survey;
+}
+
+int64_t cuts_of(const PlaneSurvey& survey, const std::vector<HostId>& host_of) {
+  return std::ranges::count_if(survey.neighbours,
+                               [&](auto pair) { return host_of[pair.a] != host_of[pair.b]; });
+}
+
+TEST(PlaneCut, CutsOnlyTheShellsThatNoHostCanHold) {
+  const PlaneSurvey survey = rings({6, 40, 12, 20, 14, 8});
+  EXPECT_EQ(cuts_of(survey, cut_planes(survey, std::vector<double>{1, 2, 2}, 0)), 0);
+  EXPECT_EQ(cuts_of(survey, cut_planes(survey, std::vector<double>(5, 1), 0)), 2);
+  EXPECT_THAT(planes_of_hosts(survey, std::vector<double>(5, 1)), testing::Each(20));
+}
+
+TEST(PlaneCut, GivesEachOfManyHostsOneRunOfAShell) {
+  const PlaneSurvey survey = rings({256});
+  EXPECT_EQ(cuts_of(survey, cut_planes(survey, std::vector<double>(64, 1), 0)), 64);
+  EXPECT_THAT(planes_of_hosts(survey, std::vector<double>(64, 1)), testing::Each(4));
+}
+
 TEST(PlaneCut, CutsAShortLinkOnlyToSpareAHostThatCouldNotCope) {
   PlaneSurvey survey = survey_of({std::vector<double>(6, 1)});
   for (uint32_t plane = 0; plane < 4; ++plane) survey.neighbours.push_back({plane, plane + 1, 2ms});
