@@ -7,6 +7,7 @@
 #include <future>
 #include <mutex>
 
+#include "base/switches.hh"
 #include "cluster/mesh/control_handler.hh"
 #include "cluster/mesh/frame_handler.hh"
 #include "cluster/mesh/heartbeat_handler.hh"
@@ -166,7 +167,7 @@ class Mesh::State {
 
   void start_threads() {
     for (const HostId peer : peers) tune_for_frames(roster.connection(peer, Stream::kFrames)->descriptor());
-    if (settings.detours.value_or(heartbeats.is_apart() && peers.size() > 1 && !settings.offline))
+    if (settings.detours.value_or(heartbeats.is_apart() && peers.size() > 1 && !settings.offline && SWITCH("DETOURS", 1)))
       frames.enable_detours();
     frame_thread.start("mesh-frames", settings.cores);
     running = true;

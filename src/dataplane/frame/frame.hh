@@ -21,6 +21,7 @@ inline constexpr size_t kFullFrame = size_t{1} << 20;
 struct FrameMarks {
   RunTime watermark{};  // No later frame holds a packet that reaches its router before this.
   RunTime progress{};   // Nor one for an endpoint that reached its last satellite before this.
+  RunTime made{};
 
   bool operator==(const FrameMarks&) const = default;
 };

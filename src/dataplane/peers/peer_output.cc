@@ -1,5 +1,7 @@
 #include "dataplane/peers/peer_output.hh"
 
+#include "base/switches.hh"
+
 namespace skein {
 namespace {
 
@@ -44,7 +46,15 @@ void PeerOutput::collect(HostId to, std::string& frame) {
   const bool may_be_awaited =
       watermarks_.peers.get() < progress + kWindow &&
       std::ranges::any_of(peer.real, [](const auto& each) { return each.second == Bound::kPayload; });
-  const bool is_due = paced >= peer.paced + step_for(paced - progress, setup_.placement.hosts) ||
+  Nanos step = step_for(paced - progress, setup_.placement.hosts);
+  if (SWITCH("STEP", 50) > 0) {
+    const Nanos lookahead = paced - progress;
+    const RunTime theirs = watermarks_.peer_progress[index_of(to)].get();
+    const Nanos ahead = std::max(theirs + Nanos{1000 * SWITCH("AHEAD", 500)} - progress, Nanos{0});
+    step = std::max(lookahead * SWITCH("STEP", 50) / 100 - ahead, lookahead * SWITCH("LEAST", 25) / 100);
+    step = std::max(step / kWindow * kWindow, kWindow);
+  }
+  const bool is_due = paced >= peer.paced + step ||
                       is_urgent(peer) || may_be_awaited;
   if (!is_due) return;
 
@@ -63,6 +73,7 @@ void PeerOutput::collect(HostId to, std::string& frame) {
     peer.earliest_real = kNever;
   }
   if (!setup_.is_offline()) peer.sent_at = setup_.clock->now();
+  peer.sent.made = peer.sent_at;
   seal_frame(peer.sent, frame);
 }
 
@@ -87,7 +98,13 @@ void PeerOutput::gather_real(HostId to) {
   for (const Bound bound : Exchange::kQueued) {
     exchange_.real_to(to, bound).drain([&](RealHandle packet) {
       if (bound == Bound::kForRouter) detach_payload(*packet, to);
-      if (bound != Bound::kDropped) peer.earliest_real = std::min(peer.earliest_real, packet->time);
+      if (exchange_.sync == Sync::kLoose || SWITCH("URGENT", 0)) {
+        if (bound != Bound::kDropped) peer.earliest_real = std::min(peer.earliest_real, packet->time);
+      } else if (bound == Bound::kForEndpoint) {
+        const Endpoint& endpoint = setup_.network.scenario().endpoints[setup_.network.terminal_of(packet->entry.to)];
+        peer.earliest_real = std::min(peer.earliest_real, packet->time + Nanos{1000 * SWITCH("SOON", 3000)} +
+            (endpoint.gateway ? endpoint.ground_delay : endpoint.settings.access_delay + Nanos{1'750'000}));
+      }
       peer.real.emplace_back(std::move(packet), bound);
     });
   }
