@@ -60,6 +60,7 @@ class Dispatcher {
   void send_handoff(const Crossing& handoff, HostId host) {
     fates_.send_handoff(handoff, host, post_.to_host(host));
   }
+  unsigned worker() const { return worker_; }
   std::vector<Crossing> handoffs;  // From other hosts, until they are due.
 
  private:

@@ -19,17 +19,29 @@ Downlinks::Downlinks(const EngineSetup& setup, AccessLinks& links, BufferPool& b
 
 void Downlinks::adopt(const Epoch& epoch) {
   if (epoch.start != epoch.slot->start) return;
-  for (const uint32_t flow : watched_) links_.prefetch(terminal_of_flow(flow));
-  std::erase_if(watched_, [&](uint32_t flow) { return hand_off(epoch, flow); });
+  if (epoch.start < epoch.slot->earlier_plans_end) return hand_off_unforeseen(epoch);
+  for (const uint32_t terminal : watched_) links_.prefetch(terminal);
+  std::erase_if(watched_, [&](uint32_t terminal) {
+    return has_new_link(epoch, terminal) && hand_off(epoch, terminal);
+  });
+}
+
+// A change has cut a slot short, so a link can be busy though it was not to outlast that slot, and is not
+// watched. Few terminals move then, and the host's first worker looks at them all.
+void Downlinks::hand_off_unforeseen(const Epoch& epoch) {
+  std::erase_if(watched_, [&](uint32_t terminal) { return has_new_link(epoch, terminal); });
+  if (dispatcher_.worker() != 0 || setup_.demand.flows().empty()) return;
+  for (uint32_t terminal = network_.endpoints(); terminal < network_.terminals(); ++terminal) {
+    if (has_new_link(epoch, terminal) && links_.has_remains(terminal, epoch.start) &&
+        !hand_off(epoch, terminal))
+      watched_.push_back(terminal);
+  }
 }
 
 // Returns whether the terminal needs no more watching here.
-bool Downlinks::hand_off(const Epoch& epoch, uint32_t flow) {
+bool Downlinks::hand_off(const Epoch& epoch, uint32_t terminal) {
   const Slot& slot = *epoch.slot;
-  const uint32_t terminal = terminal_of_flow(flow);
   const NodeId satellite = slot.satellite_of[terminal];
-  if (slot.linked_since[terminal] != index_of(epoch.id) || satellite == kNoNode) return false;
-
   if (const Calendar* const before = slot.version.replaces_in(index_of(epoch.id)))
     links_.retime(cursor_, terminal, epoch.start, *before);
   const AccessLinks::Remains remains = links_.end_link(slot, terminal);
@@ -39,6 +51,7 @@ bool Downlinks::hand_off(const Epoch& epoch, uint32_t flow) {
     return !links_.starts_to_outlast(slot, terminal);
   }
   const RunTime due = slot.start + handoff_time_;
+  const uint32_t flow = setup_.demand.flow_to(terminal);
   const auto send = [&](Handoff::Kind kind, RunTime value) {
     dispatcher_.send_handoff(Handoff{kind, value - slot.start}.to_crossing(due, flow, satellite), host);
   };
@@ -52,7 +65,7 @@ void Downlinks::take_handoffs(const Epoch& epoch, RunTime window_start) {
   const Slot& slot = *epoch.slot;
   fates_.count_entries(std::erase_if(dispatcher_.handoffs, [&](const Crossing& crossing) {
     if (crossing.time >= window_start + kWindow) return false;
-    const uint32_t terminal = terminal_of_flow(crossing.flow);
+    const uint32_t terminal = network_.terminal_of(setup_.demand.flows()[crossing.flow].to);
     // In loose order it may have slipped past the next handover.
     if (slot.satellite_of[terminal] != NodeId{crossing.entry_point}) return true;
     const Handoff handoff = Handoff::from(crossing);
@@ -60,17 +73,16 @@ void Downlinks::take_handoffs(const Epoch& epoch, RunTime window_start) {
     (handoff.kind == Handoff::Kind::kLastArrival ? remains.last_arrival : remains.busy_until) =
         network_.epoch_start(slot.linked_since[terminal]) + handoff.value;
     links_.inherit(epoch, terminal, remains);
-    watch(slot, crossing.flow, Fate::kDelivered);
+    watch(epoch, terminal, Fate::kDelivered);
     return true;
   }));
 }
 
 // A lost packet ends at once but still takes its turn, so its queue may be handed off when no packet is left.
 // The host has not drained until all hosts are past that.
-void Downlinks::watch(const Slot& slot, uint32_t flow, Fate fate) {
-  const uint32_t terminal = terminal_of_flow(flow);
-  if (links_.starts_to_outlast(slot, terminal)) watched_.push_back(flow);
-  if (const RunTime end = links_.busy_until(terminal); fate == Fate::kNoLink && end > slot.end)
+void Downlinks::watch(const Epoch& epoch, uint32_t terminal, Fate fate) {
+  if (links_.starts_to_outlast(*epoch.slot, terminal)) watched_.push_back(terminal);
+  if (const RunTime end = links_.busy_until(terminal); fate == Fate::kNoLink && end > epoch.end)
     lost_packets_end_ = std::max(lost_packets_end_, end + 2 * PeerLookahead::kLongest);
 }
 
@@ -100,7 +112,7 @@ void Downlinks::follow_terminal(Packet packet, RunTime enters) {
   const Booking booking = links_.book(cursor_, epoch, network_.terminal_of(packet.to()), identity,
                                       fates_.bytes_of(packet), enters);
   if (booking.fate != Fate::kDelivered || booking.arrival > slot.end) [[unlikely]] {
-    watch(slot, identity.flow, booking.fate);
+    watch(epoch, network_.terminal_of(packet.to()), booking.fate);
     if (booking.fate != Fate::kDelivered)
       return fates_.drop(std::move(packet), reached, booking.fate, Detail::kNone);
   }

@@ -34,10 +34,12 @@ class Downlinks {
     RunTime reached{}, enters{};
   };
 
-  uint32_t terminal_of_flow(uint32_t flow) const {
-    return network_.terminal_of(setup_.demand.flows()[flow].to);
+  static bool has_new_link(const Epoch& epoch, uint32_t terminal) {
+    return epoch.slot->linked_since[terminal] == index_of(epoch.id) &&
+           epoch.slot->satellite_of[terminal] != kNoNode;
   }
-  bool hand_off(const Epoch& epoch, uint32_t flow);
+  void hand_off_unforeseen(const Epoch& epoch);
+  bool hand_off(const Epoch& epoch, uint32_t terminal);
   void take_handoffs(const Epoch& epoch, RunTime window_start);
   std::span<TimedPacket> hold_for_new_links(std::span<TimedPacket> packets, const Epoch& epoch,
                                             RunTime window_start);
@@ -45,7 +47,7 @@ class Downlinks {
   void book_one(Packet packet, const Epoch& epoch, RunTime reached, RunTime enters);
   bool has_left(const Slot& slot, const Packet& packet, RunTime enters);
   void follow_terminal(Packet packet, RunTime enters);
-  void watch(const Slot& slot, uint32_t flow, Fate fate);
+  void watch(const Epoch& epoch, uint32_t terminal, Fate fate);
 
   const EngineSetup& setup_;
   const Network& network_;
@@ -57,7 +59,7 @@ class Downlinks {
   Dispatcher& dispatcher_;
   const Nanos handoff_time_;
   Batch<uint32_t> stale_{4096};  // Terminals with their first packet of the epoch.
-  // A flow to each terminal whose link is busy past the end of a slot. It stays here until that link ends.
+  // Each terminal whose link is busy past the end of a slot. It stays here until that link ends.
   std::vector<uint32_t> watched_;
   std::vector<Held> held_;
   RunTime lost_packets_end_{};  // No queue is busy with a lost packet after this.

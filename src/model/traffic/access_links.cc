@@ -62,7 +62,9 @@ AccessLinks::Remains AccessLinks::end_link(const Slot& slot, uint32_t terminal) 
   link.outlasts_slot = false;
   const bool was_cut =
       link.queue.hand_over(network_, terminal, slot.start, slot.outage_end(terminal), link.was_cut);
-  return {busy_until(terminal), link.queue.last_arrival, was_cut && busy_until(terminal) > slot.start};
+  const LinkQueue left = std::exchange(link.queue, {});
+  const RunTime end = from_ticks(left.busy_until);
+  return {end, left.last_arrival, was_cut && end > slot.start};
 }
 
 void AccessLinks::inherit(const Epoch& epoch, uint32_t terminal, const Remains& remains) {

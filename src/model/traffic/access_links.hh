@@ -70,7 +70,12 @@ class AccessLinks {
   RunTime busy_until(uint32_t terminal) const { return from_ticks(links_[terminal].queue.busy_until); }
   // Whether the link has packets queued or in the air past the slot's end. True only once until end_link().
   bool starts_to_outlast(const Slot& slot, uint32_t terminal);
-  // For a terminal whose new link starts with `slot`, before that is used.
+  // Whether end_link() has anything to do for a link that ends at `time`.
+  bool has_remains(uint32_t terminal, RunTime time) const {
+    const State& link = links_[terminal];
+    return link.outlasts_slot || std::max(busy_until(terminal), link.queue.last_arrival) > time;
+  }
+  // For a terminal whose new link starts with `slot`, before that is used. It leaves the old link empty.
   Remains end_link(const Slot& slot, uint32_t terminal);
   // The terminal's link in this epoch is busy for at least that long.
   void inherit(const Epoch& epoch, uint32_t terminal, const Remains& remains);

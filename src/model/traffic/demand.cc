@@ -101,7 +101,12 @@ Demand::Demand(const Network& network) : scenario_(network.scenario()) {
                          [&](const Flow& a, const Flow& b) { return order(a) < order(b); });
     }
   }
-  for (const Flow& flow : flows_) packets_per_s_ += flow.packets_per_s;
+  flow_to_.resize(network.terminals());
+  for (uint32_t number = 0; number < flows_.size(); ++number) {
+    const Flow& flow = flows_[number];
+    packets_per_s_ += flow.packets_per_s;
+    if (!network.is_router(flow.to)) flow_to_[network.terminal_of(flow.to)] = number;
+  }
 }
 
 uint32_t Demand::draw_bytes(uint32_t flow, RunTime born) const {

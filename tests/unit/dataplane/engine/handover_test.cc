@@ -14,7 +14,7 @@ constexpr Nanos kTimeToSend = 1ms;  // At 10 Mbit/s.
 constexpr int64_t kPacketsInRun = 3000;
 
 // One terminal beside a gateway with one antenna, and ten slots a second. It is offered 40 Mbit/s.
-Network lone_terminal(Direction direction, const Overrides& overrides) {
+Network lone_terminal(Direction direction, const Overrides& overrides, std::string_view more = "") {
   const bool up = direction == Direction::kUp;
   const std::string toml = fmt::format(R"(
 duration = "3 s"
@@ -26,8 +26,8 @@ time = {{dilation = 600}}
 handover = {{slot = "60 s"}}
 gateway = {{antennas = 1, min_elevation = 10, burst = "0 B"}}
 terminal = {{min_elevation = 10, up_rate = "100 Mbit/s", down_rate = "100 Mbit/s", burst = "0 B"}}
-)",
-                                       up ? "u" : "gateway", up ? "gateway" : "u");
+{})",
+                                       up ? "u" : "gateway", up ? "gateway" : "u", more);
   return Network{resolve_bundle({{"scenario.toml", toml}}, overrides).scenario};
 }
 
@@ -88,6 +88,20 @@ TEST_P(QueueMs, ADownlinkIsOneQueueThroughHandovers) {
   }
   // Only the deepest queue outlasts every wait for packets to come by their new route.
   EXPECT_GE(count_sent_in_run(sent), GetParam() == 500 ? kPacketsInRun - 5 : kPacketsInRun * 95 / 100);
+}
+
+// The sky stands still, so no queue was to outlast its slot. Each change takes the terminal's satellite down.
+TEST_P(QueueMs, ADownlinkIsOneQueueThroughHandoversThatNothingForesaw) {
+  const Overrides slow{{"time.dilation=0", "duration=1 s", "terminal.down_rate=10 Mbit/s",
+                        fmt::format("terminal.queue={} ms", GetParam())}};
+  std::string changes;
+  for (const int known_ms : {200, 400, 600, 800}) {
+    const Network network = lone_terminal(Direction::kDown, slow, changes);
+    const NodeId satellite = run_reference_model(network).by_downlinks.back().satellite;
+    changes += fmt::format("[[changes]]\nknown = '{} ms'\nat = '{} ms'\nnode = '{}'\ndown = true\n", known_ms,
+                           known_ms + (known_ms == 600 ? 100 : 0), network.name(satellite));
+  }
+  EXPECT_EQ(count_changes(run_everywhere(lone_terminal(Direction::kDown, slow, changes)).by_downlinks), 4);
 }
 
 TEST_P(QueueMs, AnAntennaSendsAtItsRateAsItTurns) {
