@@ -147,7 +147,7 @@ Json preview_json(const Preview& preview, double scale) {
       {"apps", scenario.apps.size()},
       {"shells", shells_json(network.constellation())},
       {"left_out", left_out_json(network.constellation())},
-      {"warnings", scenario.warnings},
+      {"warnings", header.warnings},
       {"surveyed", {{"slots", found.slots}, {"until_ns", to_ns(found.end)}}},
       {"coverage",
        {{"terminals", shares_json(scenario.terminal_groups, found.coverage.groups)},

@@ -170,6 +170,26 @@ void check_change(const Network& network, std::span<const Event> earlier, const 
   check_handover(network, calendar, planned);
 }
 
+std::vector<std::string> spoiled_handovers(const Network& network) {
+  constexpr size_t kMostNamed = 10;
+  const Calendar& calendar = network.calendar();
+  std::vector<std::string> warnings;
+  size_t count = 0;
+  for (const PlannedEvent& planned : calendar.events()) {
+    const uint64_t epoch = planned.first_epoch;
+    if (planned.handover_to == kNoNode ||
+        !calendar.is_severed(planned.node, planned.handover_to, epoch, epoch) || ++count > kMostNamed)
+      continue;
+    warnings.push_back(
+        fmt::format("{}: {} is not handed over to {} at {:g} s: one of them, or their link, is down",
+                    planned.event->where, network.name(planned.node), planned.event->handover_to,
+                    to_seconds(network.epoch_start(epoch).time_since_epoch())));
+  }
+  if (count > kMostNamed)
+    warnings.push_back(fmt::format("{} later handovers fail so too", count - kMostNamed));
+  return warnings;
+}
+
 bool can_be_held_on(const Network& network, const Calendar& calendar, const PlannedEvent& planned,
                     NodeId satellite, uint64_t epoch) {
   const uint32_t terminal = network.terminal_of(planned.node);

@@ -110,6 +110,10 @@ Calendar known_outages(const Network& network, std::span<const Event> changes, R
 // Throws InputError unless the event can happen in a run that has had the changes `earlier`.
 void check_change(const Network& network, std::span<const Event> earlier, const Event& event);
 
+// A warning for each of the scenario's handovers that will not happen, because its satellite, endpoint or
+// link is down by then. It cannot be refused: a run's own log may have been the cause, and must replay.
+std::vector<std::string> spoiled_handovers(const Network& network);
+
 // Whether the endpoint of a handover_to event can use `satellite` from `epoch` until the event or the stretch
 // ends.
 bool can_be_held_on(const Network& network, const Calendar& calendar, const PlannedEvent& planned,

@@ -29,6 +29,7 @@ RunHeader describe_network(const Network& network) {
                    .endpoints = network.endpoints(),
                    .terminals = network.terminals()};
   header.warnings = scenario.warnings;
+  std::ranges::move(spoiled_handovers(network), std::back_inserter(header.warnings));
   for (uint32_t node = 0; node < network.routers() + network.endpoints(); ++node)
     header.node_names.push_back(network.name(NodeId{node}));
   for (const Gateway& gateway : scenario.gateways)

@@ -1,6 +1,7 @@
 #include "results/merge/describe.hh"
 
-#include <gtest/gtest.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
 
 #include "model/scenario/load.hh"
 #include "model/timeline/epoch_builder.hh"
@@ -33,6 +34,37 @@ TEST(Describe, RecordsTheRoutesOfPairsThatSent) {
   EXPECT_NEAR(paths[0].places.front().lat_deg, 50, 1e-6);
   EXPECT_NEAR(paths[0].places.back().lon_deg, -70, 1e-6);
   EXPECT_NEAR(paths[0].places[1].lat_deg, 50, 10);
+}
+
+TEST(Describe, WarnsOfAHandoverThatWillNotHappen) {
+  const std::string sky = R"(
+    shells = [{name = "s", altitude = "550 km", inclination = 53, planes = 72, per_plane = 22, phasing = 5}]
+    endpoints = [{name = "a", lat = 50, lon = 0}]
+  )";
+  const Network plain{scenario_from_toml(sky)};
+  Epoch epoch;
+  EpochBuilder{plain, {}}.build_next(epoch);
+  const std::string satellite = plain.name(epoch.endpoints[0].satellite);
+  const std::string handover = fmt::format("node = 'a', handover_to = '{}'", satellite);
+  const auto warnings = [&](const std::string& rest) {
+    return describe_network(Network{scenario_from_toml(sky + rest)}).warnings;
+  };
+  const auto is_named =
+      testing::ElementsAre(testing::HasSubstr("a is not handed over to " + satellite + " at 0.7 s"));
+  for (const std::string& subject : {fmt::format("node = '{}'", satellite), std::string{"node = 'a'"},
+                                     fmt::format("link = ['a', '{}']", satellite)}) {
+    const auto down = [&](int ms) {
+      return fmt::format("{{ known = '500 ms', for = '{} ms', {}, down = true }}", ms, subject);
+    };
+    const auto as_change = [&](int ms) {
+      return fmt::format("changes = [{}, {{ known = '700 ms', {} }}]", down(ms), handover);
+    };
+    EXPECT_THAT(warnings(as_change(300)), is_named);
+    EXPECT_THAT(warnings(as_change(200)), testing::IsEmpty());
+    EXPECT_THAT(
+        warnings(fmt::format("changes = [{}]\nevents = [{{ at = '700 ms', {} }}]", down(300), handover)),
+        is_named);
+  }
 }
 
 }  // namespace
