@@ -56,7 +56,7 @@ void LiveSky::append_loss(HostId host, uint64_t epoch) {
   const RunTime start = network_.epoch_start(epoch);
   spdlog::warn("run {}: routes avoid {}'s satellites from {:g} s", plan_.run, name,
                to_seconds(start.time_since_epoch()));
-  add(reader_.read(take_down("the loss of " + name, satellites), start), epoch);
+  add(reader_.read(take_down(name, satellites), start), epoch);
 }
 
 RunTime LiveSky::add(Change change, uint64_t epoch) {

@@ -10,6 +10,8 @@
 namespace skein {
 namespace {
 
+constexpr std::string_view kLossOf = "the loss of ";
+
 Words change_keys() {
   Words keys = event_keys();
   keys.insert(keys.end(), {"known", "by", "for", "satellites"});
@@ -112,10 +114,14 @@ ChangeOutcome wait_for_outcome(std::future<ChangeOutcome>& outcome) {
   }
 }
 
-ChangeRequest take_down(std::string by, const std::vector<std::string>& satellites) {
+ChangeRequest take_down(std::string_view host, const std::vector<std::string>& satellites) {
   std::vector<std::string> quoted;
   std::ranges::transform(satellites, std::back_inserter(quoted), toml_string);
-  return {std::move(by), {fmt::format("satellites=[{}]", fmt::join(quoted, ", "))}};
+  return {fmt::format("{}{}", kLossOf, host), {fmt::format("satellites=[{}]", fmt::join(quoted, ", "))}};
+}
+
+bool is_loss_of_host(std::string_view change_text) {
+  return change_text.find(fmt::format("\nby = \"{}", kLossOf)) != std::string_view::npos;
 }
 
 }  // namespace skein

@@ -56,6 +56,8 @@ class ChangeReader {
 };
 
 // The request that takes these satellites down for good.
-ChangeRequest take_down(std::string by, const std::vector<std::string>& satellites);
+ChangeRequest take_down(std::string_view host, const std::vector<std::string>& satellites);
+// Whether a Change::text was made by that.
+bool is_loss_of_host(std::string_view change_text);
 
 }  // namespace skein

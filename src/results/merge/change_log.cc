@@ -1,7 +1,13 @@
 #include "results/merge/change_log.hh"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
+#include <set>
+
+#include "base/text.hh"
+#include "model/scenario/changes.hh"
 
 namespace skein {
 
@@ -19,7 +25,9 @@ size_t most_agreed_log(std::span<const std::span<const AppliedChange>> logs) {
   }
 }
 
-std::string merge_changes(std::span<const Part> parts, const Summary& summary) {
+namespace {
+
+std::span<const AppliedChange> log_of_result(std::span<const Part> parts, const Summary& summary) {
   const auto is_up = [&](const Part& part) {
     const size_t host = index_of(part.facts.host);
     return host < summary.hosts.size() && !summary.hosts[host].down;
@@ -30,11 +38,41 @@ std::string merge_changes(std::span<const Part> parts, const Summary& summary) {
     if (is_up(part) == is_any_up) logs.emplace_back(part.changes);
   }
   if (logs.empty()) return {};
-  const std::span<const AppliedChange> log = logs[most_agreed_log(logs)];
-  if (log.empty()) return {};
-  std::string text = "\n# The changes that were made during the run. Without them, this is how it began.\n";
-  for (const AppliedChange& change : log) text += change.text;
+  return logs[most_agreed_log(logs)];
+}
+
+// That each side has the loss of the other is no news.
+std::vector<std::string_view> requests_of_other_sides(std::span<const Part> parts, const Summary& summary) {
+  std::set<std::string_view> seen;
+  for (const AppliedChange& change : log_of_result(parts, summary)) seen.insert(change.text);
+  std::vector<std::string_view> requests;
+  for (const Part& part : parts) {
+    for (const AppliedChange& change : part.changes) {
+      if (!is_loss_of_host(change.text) && seen.insert(change.text).second) requests.push_back(change.text);
+    }
+  }
+  return requests;
+}
+
+}  // namespace
+
+std::string merge_changes(std::span<const Part> parts, const Summary& summary) {
+  std::string text;
+  for (const AppliedChange& change : log_of_result(parts, summary)) text += change.text;
+  if (!text.empty())
+    text.insert(0, "\n# The changes that were made during the run. Without them, this is how it began.\n");
+  for (std::string_view request : requests_of_other_sides(parts, summary)) {
+    text += "\n# This one held only on hosts that are down.\n";
+    for (request = trimmed(request); !request.empty();) text += fmt::format("# {}\n", take_line(request));
+  }
   return text;
+}
+
+std::optional<std::string> warn_of_other_sides(std::span<const Part> parts, const Summary& summary) {
+  const size_t count = requests_of_other_sides(parts, summary).size();
+  if (count == 0) return std::nullopt;
+  return fmt::format(
+      "{} of the changes asked for held only on hosts that are down: see the end of scenario.toml", count);
 }
 
 bool have_parted(const Part& a, const Part& b, EpochId epoch) {

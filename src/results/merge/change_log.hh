@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "results/merge/part.hh"
@@ -14,7 +15,10 @@ size_t most_agreed_log(std::span<const std::span<const AppliedChange>> logs);
 
 // The run's log of changes, as [[changes]] tables to add to its scenario. After a partition each side has its
 // own, and this is that of the hosts that are up, or if none is, the one that most hosts agreed on.
+// What only another side was asked for follows as comments, since it did not happen to this side's packets.
 std::string merge_changes(std::span<const Part> parts, const Summary& summary);
+// If there are any such.
+std::optional<std::string> warn_of_other_sides(std::span<const Part> parts, const Summary& summary);
 
 // Whether two hosts had gone their own ways by that epoch: one has lost the other, and the sky had changed.
 bool have_parted(const Part& a, const Part& b, EpochId epoch);

@@ -57,6 +57,7 @@ Summary summarize(const ResultSources& sources, const RunHeader& header, std::sp
   }
   Summary summary = final_summary(header, hosts, evidence);
   summary.copies = sources.copies;
+  if (const auto warning = warn_of_other_sides(parts, summary)) summary.warnings.push_back(*warning);
   return summary;
 }
 

@@ -4,6 +4,8 @@
 #include <random>
 #include <set>
 
+#include "model/scenario/changes.hh"
+#include "model/scenario/load.hh"
 #include "results/merge/error_histogram.hh"
 #include "results/merge/windows.hh"
 #include "support/fake_run.hh"
@@ -55,6 +57,30 @@ TEST(Merge, DeliveryOutweighsAnotherHostsLoss) {
   run.end_all();
   EXPECT_EQ(run.merge().verdict, Verdict::kDegraded);
   EXPECT_THAT(run.rows("packets.csv"), ElementsAre(HasSubstr("delivered")));
+}
+
+// h0 and h1 take an event while h2 is cut off, and die. Only h2 finishes.
+TEST(Merge, AnEventOfASideThatDiedIsNamedButIsNotInTheLog) {
+  const ChangeReader reader{scenario_from_toml(R"(
+    shells = [{name = "s", altitude = "550 km", inclination = 53, planes = 3, per_plane = 3}])")};
+  const auto change = [&](const ChangeRequest& request, uint32_t epoch) {
+    return AppliedChange{EpochId{epoch}, reader.read(request, at_ms(100 * epoch)).text};
+  };
+  FakeRun run(3);
+  for (FakeRun::Host& host : run.hosts) host.add(change({"skein event", {"node=s/1/0", "down=true"}}, 1));
+  for (const unsigned host : {0, 1}) {
+    run.hosts[host].add(change(take_down("h2", {"s/0/2"}), 5));
+    run.hosts[host].add(change({"skein event", {"node=s/2/2", "down=true"}}, 7));
+    run.hosts[host].checkpoint(at_ms(800));
+    run.hosts[2].add(change(take_down(fmt::format("h{}", host), {fmt::format("s/0/{}", host)}), 5));
+  }
+  run.hosts[2].end();
+  EXPECT_THAT(run.merge().warnings, ElementsAre(HasSubstr("1 of the changes asked for")));
+  const std::string scenario = read_file(run.scratch / "out" / "scenario.toml");
+  EXPECT_THAT(scenario, HasSubstr("\nnode = \"s/1/0\""));
+  EXPECT_THAT(scenario, HasSubstr("\nby = \"the loss of h1\""));
+  EXPECT_THAT(scenario, HasSubstr("\n# node = \"s/2/2\""));
+  EXPECT_THAT(scenario, testing::Not(testing::AnyOf(HasSubstr("\nnode = \"s/2/2\""), HasSubstr("of h2"))));
 }
 
 // Packets end out of order and up to seconds after they enter, in parts that span several windows.
