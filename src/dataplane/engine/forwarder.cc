@@ -164,7 +164,9 @@ Detail Forwarder::why_no_route(const Packet& packet) const {
   const Network& network = my_.setup.network;
   if (!packet.is_real() || !network.scenario().handover.drop_in_flight) return Detail::kNoRoute;
   const RealPacket& real = my_.pools.real[packet.buffer()];
-  const NodeId serving = slot_->satellite_of[network.terminal_of(real.entry.to)];
+  const uint32_t endpoint = network.terminal_of(real.entry.to);
+  if (slot_->stranded_at[endpoint] > real.entry.sent) return Detail::kNoRoute;
+  const NodeId serving = slot_->satellite_of[endpoint];
   return serving != kNoNode && serving != real.bound_for ? Detail::kHandover : Detail::kNoRoute;
 }
 

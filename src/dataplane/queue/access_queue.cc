@@ -35,8 +35,8 @@ void AccessQueue::offer_at_tail(Waiting waiting) {
   const bool must_wait = link.busy_until > arrival;
   if (rates.is_full(link.busy_until, arrival) || (must_wait && std::ssize(turns_) >= waiting.most_packets))
     return observer_.overflow(std::move(waiting), arrival);
-  if (must_wait) turns_.push_back(link.busy_until);
-  send(std::move(waiting), rates);
+  const TickTime turn = link.busy_until;
+  if (send(std::move(waiting), rates, arrival) && must_wait) turns_.push_back(turn);
 }
 
 void AccessQueue::offer_to_backlog(Waiting waiting) {
@@ -78,7 +78,7 @@ void AccessQueue::advance(RunTime now) {
       continue;
     }
     RateSchedule& rates = observer_.rates_for(next, turn);
-    send(std::move(next), rates);
+    send(std::move(next), rates, turn);
   }
 }
 
@@ -98,9 +98,15 @@ void AccessQueue::retime(LinkOutlook& rates, RunTime now, const Calendar& before
   }
 }
 
-void AccessQueue::send(Waiting waiting, RateSchedule& rates) {
-  const TickTime leaves = rates.charge(link.busy_until, waiting.packet->time, waiting.packet->entry.bytes);
-  observer_.leave(std::move(waiting), from_ticks(leaves));
+bool AccessQueue::send(Waiting waiting, RateSchedule& rates, RunTime now) {
+  const std::optional<TickTime> leaves =
+      rates.charge(link.busy_until, waiting.packet->time, waiting.packet->entry.bytes);
+  if (leaves) {
+    observer_.leave(std::move(waiting), from_ticks(*leaves));
+  } else {
+    observer_.overflow(std::move(waiting), now);
+  }
+  return leaves.has_value();
 }
 
 void AccessQueue::count_out(const Waiting& waiting) {

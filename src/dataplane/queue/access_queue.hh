@@ -35,7 +35,8 @@ class AccessQueue {
   void offer_at_tail(Waiting waiting);
   void offer_to_backlog(Waiting waiting);
   void make_room(const Waiting& newcomer, int64_t own_bytes);
-  void send(Waiting waiting, RateSchedule& rates);
+  // False if the link cannot send it in time, and it has overflowed.
+  bool send(Waiting waiting, RateSchedule& rates, RunTime now);
   void count_out(const Waiting& waiting);
 
   LinkObserver& observer_;

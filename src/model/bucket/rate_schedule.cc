@@ -20,7 +20,7 @@ bool RateSchedule::overflows(TickTime busy_until, TickTime arrival, double more_
   return limiter.is_full(busy_until + limiter.time_for(more_bytes), arrival);
 }
 
-TickTime RateSchedule::charge(TickTime& busy_until, TickTime arrival, uint32_t bytes) {
+std::optional<TickTime> RateSchedule::charge(TickTime& busy_until, TickTime arrival, uint32_t bytes) {
   Stage stage = stage_at(arrival);
   TickTime from = std::max(busy_until, stage.is_paused ? arrival : arrival - stage.burst);
   if (from >= stage.until) stage = stage_at(from);
@@ -30,6 +30,7 @@ TickTime RateSchedule::charge(TickTime& busy_until, TickTime arrival, uint32_t b
     from = stage.until;
     stage = stage_at(from);
   }
+  if (from + stage.time_for(left) > deadline_) return std::nullopt;
   busy_until = from + stage.time_for(left);
   return std::max(arrival, busy_until);
 }

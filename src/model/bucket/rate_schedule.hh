@@ -36,8 +36,8 @@ class RateSchedule {
   // Whether the bytes in the bucket, and `more_bytes`, are more than its queue holds at `arrival`. A queue
   // that is counted in packets holds any number of bytes.
   bool overflows(TickTime busy_until, TickTime arrival, double more_bytes = 0);
-  // Charges for a packet, and returns when it leaves.
-  TickTime charge(TickTime& busy_until, TickTime arrival, uint32_t bytes);
+  // Charges for a packet, and returns when it leaves. One that would miss the deadline costs nothing.
+  std::optional<TickTime> charge(TickTime& busy_until, TickTime arrival, uint32_t bytes);
   // Both: when a packet leaves, or nothing if it is dropped.
   std::optional<TickTime> pass(TickTime& busy_until, TickTime arrival, uint32_t bytes) {
     if (is_full(busy_until, arrival)) return std::nullopt;
@@ -56,6 +56,8 @@ class RateSchedule {
   // For a link whose rate also changes within its limiters' spans: see set_finely_timed().
   virtual Stage fine_stage_at(TickTime time) { return {at(time)}; }
   void set_finely_timed() { is_finely_timed_ = true; }
+  // For a link that is not known to send anything after this time.
+  void set_deadline(TickTime time) { deadline_ = time; }
   // Where the last sum over this bucket's rates is kept, so that a long queue is not walked for each packet.
   // No answer depends on whether it was kept.
   virtual Capacity& last_capacity() = 0;
@@ -65,6 +67,7 @@ class RateSchedule {
   double bytes_between(TickTime from, TickTime to, Capacity& sum);
 
   Limiter present_;
+  TickTime deadline_ = Limiter::kForever;
   bool is_finely_timed_ = false;
 };
 

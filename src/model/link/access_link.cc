@@ -51,6 +51,8 @@ AccessLink::AccessLink(EpochCursor& cursor, uint32_t terminal, Direction directi
       direction_(direction),
       route_(route) {
   if (settings_.outages.holds() || (trace_ != nullptr && !trace_->rate_bps.empty())) set_finely_timed();
+  // Later outages are not followed, and they might never let a packet through.
+  if (settings_.outages.holds()) set_deadline(now + kLongestQueueWait);
 }
 
 // A packet that has waited in a Backlog is charged from its arrival, but meets the link as it is at its turn.

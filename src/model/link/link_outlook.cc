@@ -76,8 +76,11 @@ Detail LinkOutlook::why_lost(RunTime slot_end, RunTime leaves) {
   if (calendar_->is_severed(from_, to_, network_.epoch_at(slot_end), network_.epoch_at(leaves)))
     return Detail::kNoRoute;
   const NodeId station = std::max(from_, to_);
-  const bool is_stranded = !network_.is_router(station) &&
-                           sky_at(leaves).slot->satellite_of[network_.terminal_of(station)] == kNoNode;
+  if (network_.is_router(station)) return Detail::kHandover;
+  const Slot& slot = *sky_at(leaves).slot;
+  const uint32_t terminal = network_.terminal_of(station);
+  const bool is_stranded = slot.satellite_of[terminal] == kNoNode ||
+                           (terminal < network_.endpoints() && slot.stranded_at[terminal] >= slot_end);
   return is_stranded ? Detail::kNoRoute : Detail::kHandover;
 }
 

@@ -27,8 +27,8 @@ class LinkOutlook : public RateSchedule {
   // Whether a packet that took this link in a slot that ends at `slot_end` is lost if it leaves at `leaves`,
   // because the link has ended by then and does not drain: by `in_flight = drop`, an outage or a `down`.
   bool is_cut(RunTime slot_end, RunTime leaves);
-  // Why such a packet is lost: kNoRoute for a `down`, or a terminal with no satellite then, or else
-  // kHandover.
+  // Why such a packet is lost: kNoRoute for a `down`, or an endpoint that has been without a satellite,
+  // or else kHandover.
   Detail why_lost(RunTime slot_end, RunTime leaves);
   // For a terminal's link: whether another has taken its place between those times.
   bool is_replaced(RunTime slot_end, RunTime time);

@@ -119,12 +119,14 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
   if (!last_) {
     slot.satellite_of.assign(network_.terminals(), kNoNode);
     slot.linked_since.assign(network_.terminals(), 0);
+    slot.stranded_at.assign(network_.endpoints(), RunTime{});
     slot.outage_ends.assign(network_.has_outages() ? network_.terminals() : 0, RunTime{});
     slot.forced.clear();
     return selector_.choose(sky_, epoch, slot.satellite_of, slot.forced);
   }
   slot.satellite_of = last_->satellite_of;
   slot.linked_since = last_->linked_since;
+  slot.stranded_at = last_->stranded_at;
   slot.outage_ends = last_->outage_ends;
   slot.forced = last_->forced;
   selector_.choose(sky_, epoch, slot.satellite_of, slot.forced);
@@ -136,6 +138,8 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
     if (from == to && !(may_pause && pauses_every_slot(network_.terminal_settings(terminal).outages)))
       continue;
     slot.linked_since[terminal] = static_cast<uint32_t>(epoch);
+    if (from != kNoNode && to == kNoNode && terminal < network_.endpoints())
+      slot.stranded_at[terminal] = slot.start;
     if (from == kNoNode || to == kNoNode) continue;
     slot.handovers += from != to;
     slot.cross_host_handovers += !hosts.empty() && hosts[index_of(from)] != hosts[index_of(to)];

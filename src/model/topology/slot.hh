@@ -79,6 +79,8 @@ struct Slot {
   // outage begins a new link, even to the same satellite.
   std::vector<NodeId> satellite_of;
   std::vector<uint32_t> linked_since;
+  // For each endpoint, when it last lost its satellite and found no other. Zero if it never has.
+  std::vector<RunTime> stranded_at;
 
   // For each satellite, the worker that runs it: see TimelineOptions::assign_workers.
   std::vector<uint8_t> worker_of;

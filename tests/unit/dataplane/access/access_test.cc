@@ -228,6 +228,32 @@ TEST_P(Disciplines, AQueueThatAnObstructionCutsIsNotLostToAHandover) {
   EXPECT_EQ(up.dropped(Detail::kNoRoute), 40);
 }
 
+// The packet takes 9 s to send, by when the endpoint has a satellite again.
+TEST_P(Disciplines, AQueueThatAShortGapInCoverageCutsIsNotLostToAHandover) {
+  OneWay up{with(R"(handover.in_flight = "drop"
+                    terminal.min_elevation = 62
+                    events = [{ at = "0 s", node = "a", rate = "1 kbit/s" }])")};
+  const auto is_covered = [&](RunTime time) { return up.link_at(time).satellite != kNoNode; };
+  RunTime gap = at_ms(500);
+  while (!is_covered(gap - 1ms) || is_covered(gap) || !is_covered(gap + 9s)) {
+    ASSERT_LT(gap += 500ms, RunTime{40s});
+  }
+  up.send(gap - 1ms, 1, NodeId{0}, 1126);
+  up.access.advance(gap + 10s);
+  EXPECT_EQ(up.dropped(Detail::kNoRoute), 1);
+}
+
+// Slots last 500 ms. The third packet is half sent when the outages begin.
+TEST_P(Disciplines, OutagesThatNeverEndLetNothingThrough) {
+  OneWay up{with("handover = { outage = '600 ms', during_outage = 'hold', outage_every_slot = true }")};
+  up.send(RunTime{497500us}, 4);
+  up.send(at_ms(2000));
+  up.access.advance(at_ms(2000));
+  EXPECT_THAT(up.arrived, SizeIs(2));
+  EXPECT_EQ(std::ranges::count(up.records.endings, Fate::kQueueFull, &Ending::fate), 3);
+  EXPECT_EQ(up.held(), 0);
+}
+
 TEST_P(Disciplines, AnOutageLosesJustItsWorth) {
   OneWay up{with(R"(handover.outage = "130 ms")")};
   const RunTime handover = up.first_handover();

@@ -203,9 +203,17 @@ class Links {
       if (network_.calendar().is_severed(from, to, epoch, epoch)) return Detail::kNoRoute;
     }
     const NodeId outer = std::max(from, to);
-    if (!network_.is_router(outer) && at(leaves).slot->satellite_of[network_.terminal_of(outer)] == kNoNode)
-      return Detail::kNoRoute;
-    return Detail::kHandover;
+    if (network_.is_router(outer)) return Detail::kHandover;
+    return why_moved(network_.terminal_of(outer), slot.end - Nanos{1}, leaves);
+  }
+
+  // kNoRoute if the terminal has no satellite at `time`, or has gone without since it had one after `since`.
+  Detail why_moved(uint32_t terminal, RunTime since, RunTime time) {
+    const auto is_linked = [&](RunTime when) { return at(when).slot->satellite_of[terminal] != kNoNode; };
+    for (RunTime start = at(since).end; start <= time; start = at(start).end) {
+      if (!is_linked(start) && is_linked(start - Nanos{1})) return Detail::kNoRoute;
+    }
+    return is_linked(time) ? Detail::kHandover : Detail::kNoRoute;
   }
 
  private:

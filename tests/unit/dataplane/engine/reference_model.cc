@@ -187,7 +187,9 @@ class Model {
       const NodeId serving = slot.satellite_of[network_.terminal_of(to)];
       const bool moved = event.bound_for != kNoNode && event.bound_for != serving;
       if (moved && network_.scenario().handover.drop_in_flight)
-        return end(event, Fate::kNoLink, serving == kNoNode ? Detail::kNoRoute : Detail::kHandover);
+        return end(event, Fate::kNoLink,
+                   sky_->why_moved(network_.terminal_of(to), event.entry ? event.entry->sent : event.time,
+                                   event.time));
       event.bound_for = serving;
     }
 
