@@ -40,13 +40,7 @@ struct Weights {
   std::vector<double> mean;
 };
 
-struct Group {
-  std::vector<double> work;  // For each slot.
-  double mean = 0;
-  // The groups that it trades packets with, and what parting from each would cost either host.
-  std::vector<std::pair<uint32_t, double>> partners;
-  std::vector<uint32_t> linked;  // The groups that it has links to.
-};
+using Group = PlaneCutter::Group;
 
 std::vector<Group> make_groups(const PlaneSurvey& survey, const Weights& weights,
                                std::span<const uint32_t> group_of) {
@@ -97,11 +91,12 @@ double eighth_power(double value) {
 // A way to deal the groups out, and its cost: the sum, over slots and hosts, of the eighth power of the
 // host's load. That follows the busiest host, but unlike the maximum it also rewards relieving the next
 // busiest. Each cut between linked groups adds to all loads, since it ties two hosts closer in time than a
-// gateway does.
+// gateway does. So does each group that is away from its host in `homes`, if those are given.
 class Cut {
  public:
-  Cut(std::span<const Group> groups, std::span<const double> speeds, std::vector<uint32_t> host_of)
-      : groups_(groups), hosts_(speeds.size()), host_of_(std::move(host_of)) {
+  Cut(std::span<const Group> groups, std::span<const double> speeds, std::vector<uint32_t> host_of,
+      std::span<const uint32_t> homes = {})
+      : groups_(groups), homes_(homes), hosts_(speeds.size()), host_of_(std::move(host_of)) {
     for (size_t host = 0; host < hosts_.size(); ++host) {
       hosts_[host] = {sum_of(speeds) / speeds[host], std::vector<double>(groups[0].work.size()),
                       std::vector<double>(groups.size())};
@@ -109,9 +104,8 @@ class Cut {
     for (uint32_t group = 0; group < groups.size(); ++group) {
       for (const auto& [partner, cost] : groups[group].partners) parting_cost_[group] += cost;
       shift(group, hosts_[host_of_[group]], 1);
-      cuts_ += cuts_at(group);
+      price_ += price_of_cuts(group) / 2 + price_of_moving(group);
     }
-    cuts_ /= 2;
     for (Host& host : hosts_) load_cost_ += host.cost = cost_after(host, kNone, kNone);
   }
 
@@ -133,9 +127,10 @@ class Cut {
       const uint32_t back = kind == 5 || from.groups == 1 ? other : kNone;
       const double from_cost = cost_after(from, back, group), to_cost = cost_after(to, group, back);
       const double load_cost = load_cost_ + from_cost + to_cost - from.cost - to.cost;
-      const int cuts = cuts_ + relabel(group, away) + relabel(back, home);
+      double price = price_ + relabel(group, away);
+      price += relabel(back, home);
       const double warmth = static_cast<double>(left) / tries;
-      if (cost_of(load_cost, cuts) - cost() >= hottest * warmth * warmth * exponential(random.bits())) {
+      if (cost_of(load_cost, price) - cost() >= hottest * warmth * warmth * exponential(random.bits())) {
         relabel(group, home);
         relabel(back, away);
         continue;
@@ -145,12 +140,21 @@ class Cut {
       from.cost = from_cost;
       to.cost = to_cost;
       load_cost_ = load_cost;
-      cuts_ = cuts;
+      price_ = price;
     }
   }
 
-  double cost() const { return cost_of(load_cost_, cuts_); }
+  double cost() const { return cost_of(load_cost_, price_); }
   uint32_t host_of(uint32_t group) const { return host_of_[group]; }
+
+  // Each host's mean work over its speed.
+  std::vector<double> loads() const {
+    std::vector<double> loads;
+    for (const Host& host : hosts_)
+      loads.push_back((sum_of(host.work) / static_cast<double>(host.work.size()) + host.crossings) *
+                      host.slowness);
+    return loads;
+  }
 
  private:
   struct Host {
@@ -164,22 +168,26 @@ class Cut {
 
   static constexpr uint32_t kNone = UINT32_MAX;
 
-  double cost_of(double load_cost, int cuts) const {
-    constexpr double kCutPrice = 0.07;  // As a share of the load, with as many cuts as hosts.
-    return load_cost * eighth_power(1 + kCutPrice * cuts / static_cast<double>(hosts_.size()));
-  }
+  // As shares of the load: with as many cuts as hosts, and with every group away from home.
+  static constexpr double kCutPrice = 0.07, kMovePrice = 0.1;
 
-  int cuts_at(uint32_t group) const {
+  static double cost_of(double load_cost, double price) { return load_cost * eighth_power(1 + price); }
+
+  double price_of_cuts(uint32_t group) const {
     const auto is_away = [&](uint32_t other) { return host_of_[other] != host_of_[group]; };
-    return static_cast<int>(std::ranges::count_if(groups_[group].linked, is_away));
+    const auto cuts = static_cast<double>(std::ranges::count_if(groups_[group].linked, is_away));
+    return kCutPrice * cuts / static_cast<double>(hosts_.size());
+  }
+  double price_of_moving(uint32_t group) const {
+    return homes_.empty() || homes_[group] == host_of_[group] ? 0 : kMovePrice * groups_[group].mean;
   }
 
-  // Returns how many cuts that adds.
-  int relabel(uint32_t group, uint32_t host) {
+  // Returns what that adds to the price.
+  double relabel(uint32_t group, uint32_t host) {
     if (group == kNone) return 0;
-    const int before = cuts_at(group);
+    const double before = price_of_cuts(group) + price_of_moving(group);
     host_of_[group] = host;
-    return cuts_at(group) - before;
+    return price_of_cuts(group) + price_of_moving(group) - before;
   }
 
   // What a group adds to a host's crossings, or takes from them by going.
@@ -217,40 +225,102 @@ class Cut {
   }
 
   std::span<const Group> groups_;
+  std::span<const uint32_t> homes_;
   std::vector<double> parting_cost_ = std::vector<double>(groups_.size());  // From all its partners.
   std::vector<Host> hosts_;
   std::vector<uint32_t> host_of_;
-  double load_cost_ = 0;
-  int cuts_ = 0;
+  double load_cost_ = 0, price_ = 0;
 };
+
+void keep_better(Cut& kept, Cut other) {
+  if (other.cost() < kept.cost() * (1 - 1e-9)) kept = std::move(other);
+}
+
+// Annealing seldom opens a new cut, since the first plane does not pay for it. This gives a run of the
+// busiest host's groups to the less busy of two other hosts.
+std::vector<uint32_t> shed_a_run(std::span<const Group> groups, std::span<const double> speeds,
+                                 std::span<const double> loads, std::vector<uint32_t> host_of,
+                                 Random& random) {
+  const auto hosts = static_cast<uint32_t>(loads.size());
+  const auto from = static_cast<uint32_t>(std::ranges::max_element(loads) - loads.begin());
+  const uint32_t one = random.below(hosts), other = random.below(hosts),
+                 to = loads[one] < loads[other] ? one : other;
+  std::vector<uint32_t> own;
+  for (uint32_t group = 0; group < groups.size(); ++group) {
+    if (host_of[group] == from) own.push_back(group);
+  }
+  if (own.empty()) return host_of;
+  double left =
+      (loads[from] - loads[to]) / sum_of(speeds) / (1 / speeds[from] + 1 / speeds[to]) * random.uniform();
+  std::ranges::rotate(own, own.begin() + random.below(static_cast<uint32_t>(own.size())));
+  for (size_t at = 1; at < own.size() && left > 0; left -= groups[own[at++]].mean) host_of[own[at]] = to;
+  return host_of;
+}
+
+std::vector<HostId> hosts_of_satellites(const Cut& cut, std::span<const uint32_t> group_of) {
+  std::vector<HostId> host_of;
+  host_of.reserve(group_of.size());
+  for (const uint32_t group : group_of) host_of.push_back(static_cast<HostId>(cut.host_of(group)));
+  return host_of;
+}
 
 }  // namespace
 
-std::vector<HostId> cut_planes(const PlaneSurvey& survey, std::span<const double> speeds, double easy_share) {
-  if (survey.sizes.empty()) return {};
+PlaneCutter::PlaneCutter(const PlaneSurvey& survey, std::span<const double> speeds, double easy_share)
+    : speeds_(speeds.begin(), speeds.end()), has_traffic_(!survey.slots.empty()) {
+  if (survey.sizes.empty()) return;
   const Weights weights{survey};
   const std::vector<uint32_t> group_of = group_planes(survey.neighbours, weights.mean, speeds, easy_share);
-  const std::vector<Group> groups = make_groups(survey, weights, group_of);
+  groups_ = make_groups(survey, weights, group_of);
+  for (const uint32_t plane : survey.plane_of) group_of_.push_back(group_of[plane]);
+}
 
-  // Annealing shifts cuts but cannot move a shell, so each attempt starts from the best of many rows.
+// Annealing shifts cuts but cannot move a shell, so each attempt starts from the best of many rows.
+std::vector<HostId> PlaneCutter::cut() const {
   constexpr int kAttempts = 4, kRows = 400;
-  const ShellRuns runs = runs_of(groups, speeds);
-  Cut best{groups, speeds, runs.in_order()};
+  if (groups_.empty()) return {};
+  const ShellRuns runs = runs_of(groups_, speeds_);
+  Cut best{groups_, speeds_, runs.in_order()};
   Random random{0};
-  const auto keep_better = [](Cut& kept, Cut other) {
-    if (other.cost() < kept.cost() * (1 - 1e-9)) kept = std::move(other);
-  };
-  for (int attempt = 0; attempt < kAttempts && !survey.slots.empty(); ++attempt) {
-    Cut cut{groups, speeds, runs.shuffled(random)};
-    for (int row = 1; row < kRows; ++row) keep_better(cut, {groups, speeds, runs.shuffled(random)});
+  for (int attempt = 0; attempt < kAttempts && has_traffic_; ++attempt) {
+    Cut cut{groups_, speeds_, runs.shuffled(random)};
+    for (int row = 1; row < kRows; ++row) keep_better(cut, {groups_, speeds_, runs.shuffled(random)});
     keep_better(best, cut);
     cut.improve(random);
     keep_better(best, std::move(cut));
   }
-  std::vector<HostId> host_of;
-  host_of.reserve(group_of.size());
-  for (const uint32_t group : group_of) host_of.push_back(static_cast<HostId>(best.host_of(group)));
-  return host_of;
+  return hosts_of_satellites(best, group_of_);
+}
+
+std::vector<HostId> PlaneCutter::recut(std::span<const HostId> host_of,
+                                       std::span<const double> speeds) const {
+  constexpr int kAttempts = 3, kRuns = 100;
+  const std::vector<uint32_t> homes = hosts_of_groups(host_of);
+  Cut best{groups_, speeds, homes, homes};
+  Random random{0};
+  for (int attempt = 0; attempt < kAttempts; ++attempt) {
+    const std::vector<uint32_t> start = hosts_of_groups(hosts_of_satellites(best, group_of_));
+    const std::vector<double> loads = best.loads();
+    Cut cut = best;
+    for (int run = 0; run < kRuns; ++run)
+      keep_better(cut, {groups_, speeds, shed_a_run(groups_, speeds, loads, start, random), homes});
+    keep_better(best, cut);
+    cut.improve(random);
+    keep_better(best, std::move(cut));
+  }
+  return hosts_of_satellites(best, group_of_);
+}
+
+std::vector<double> PlaneCutter::loads(std::span<const HostId> host_of,
+                                       std::span<const double> speeds) const {
+  return Cut{groups_, speeds, hosts_of_groups(host_of)}.loads();
+}
+
+std::vector<uint32_t> PlaneCutter::hosts_of_groups(std::span<const HostId> host_of) const {
+  std::vector<uint32_t> hosts(groups_.size());
+  for (size_t satellite = 0; satellite < host_of.size(); ++satellite)
+    hosts[group_of_[satellite]] = index_of(host_of[satellite]);
+  return hosts;
 }
 
 }  // namespace skein

@@ -31,15 +31,24 @@ struct Run {
 
 enum class Method : uint8_t { kRunsByFirstSlot, kWholeRun, kEachSlot };
 
+// Each plane's host.
+std::vector<HostId> cut_planes(const PlaneSurvey& survey, std::span<const double> speeds) {
+  const std::vector<HostId> of_satellite = PlaneCutter{survey, speeds, 0}.cut();
+  std::vector<HostId> host_of(survey.sizes.size());
+  for (size_t satellite = 0; satellite < of_satellite.size(); ++satellite)
+    host_of[survey.plane_of[satellite]] = of_satellite[satellite];
+  return host_of;
+}
+
 std::vector<HostId> cut_for(Method method, const Run& run, size_t slot, std::span<const double> speeds) {
   const auto hosts = static_cast<unsigned>(speeds.size());
   if (method == Method::kWholeRun) {
     const std::vector<uint64_t> epochs = slots_to_survey(run.network, run.demand);
-    return cut_planes(survey_planes(run.network, run.demand, hosts, epochs, kThreads), speeds, 0);
+    return cut_planes(survey_planes(run.network, run.demand, hosts, epochs, kThreads), speeds);
   }
   const PlaneSurvey& all = run.every_slot;
   if (method == Method::kEachSlot)
-    return cut_planes({all.plane_of, all.sizes, {all.slots[slot]}, all.neighbours}, speeds, 0);
+    return cut_planes({all.plane_of, all.sizes, {all.slots[slot]}, all.neighbours}, speeds);
   std::vector<HostId> host_of;
   for (const uint8_t slab : cut_slabs(all.slots[slot].work, hosts)) host_of.push_back(HostId{slab});
   return host_of;

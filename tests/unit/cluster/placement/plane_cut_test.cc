@@ -25,6 +25,10 @@ PlaneSurvey survey_of(const std::vector<std::vector<double>>& slots) {
   return survey;
 }
 
+std::vector<HostId> cut_planes(const PlaneSurvey& survey, std::span<const double> speeds, double easy_share) {
+  return PlaneCutter{survey, speeds, easy_share}.cut();
+}
+
 std::vector<int> planes_of_hosts(const PlaneSurvey& survey, const std::vector<double>& speeds,
                                  double easy_share = 0) {
   std::vector<int> counts(speeds.size());
@@ -79,6 +83,26 @@ TEST(PlaneCut, GivesEachOfManyHostsOneRunOfAShell) {
   const PlaneSurvey survey = rings({256});
   EXPECT_EQ(cuts_of(survey, cut_planes(survey, std::vector<double>(64, 1), 0)), 64);
   EXPECT_THAT(planes_of_hosts(survey, std::vector<double>(64, 1)), testing::Each(4));
+}
+
+TEST(PlaneCut, ShiftsCutsAndMovesLittleWhenAHostSlows) {
+  const PlaneSurvey survey = rings({60, 60});
+  const PlaneCutter cutter{survey, std::vector<double>(4, 1), 0};
+  const std::vector<HostId> before = cutter.cut();
+  EXPECT_EQ(cutter.recut(before, std::vector<double>(4, 1)), before);
+  const std::vector<HostId> after = cutter.recut(before, std::vector<double>{1, 0.75, 1, 1});
+  EXPECT_EQ(cuts_of(survey, after), 4);
+  EXPECT_EQ(std::ranges::count(after, HostId{1}), 26);
+  for (size_t plane = 0; plane < before.size(); ++plane)
+    EXPECT_TRUE(after[plane] == before[plane] || before[plane] == HostId{1});
+}
+
+TEST(PlaneCut, OpensACutForASlowHostThatHasNone) {
+  const PlaneSurvey survey = rings({60, 60});
+  const PlaneCutter cutter{survey, std::vector<double>(2, 1), 0};
+  const std::vector<HostId> after = cutter.recut(cutter.cut(), std::vector<double>{1, 0.5});
+  EXPECT_EQ(cuts_of(survey, after), 2);
+  EXPECT_NEAR(static_cast<double>(std::ranges::count(after, HostId{1})), 40, 1);
 }
 
 TEST(PlaneCut, CutsAShortLinkOnlyToSpareAHostThatCouldNotCope) {
