@@ -50,7 +50,7 @@ class ReplayEdge final : public EdgePort, public Task {
     RunTime time{};
   };
 
-  bool is_called(RunTime /*now*/) const noexcept override { return true; }
+  bool is_called(RunTime now) const noexcept override { return last_turn() < now; }
   RunTime turn(RunTime now) override;
 
   bool enters_here(const Entry& entry) const;
