@@ -47,6 +47,20 @@ void DueList::fill(TimingWheel& wheel) {
                 [&](uint32_t bin) { sort_bin(bin); });
 }
 
+void DueList::put_off_gateways(const Network& network, RunTime start, TimingWheel& wheel) {
+  size_t kept = 0;
+  for (Packet& packet : packets()) {
+    const Course course = packet.course;
+    if (network.is_satellite(course.node())) {
+      packets_[kept++] = std::move(packet);
+    } else {
+      newborn_ -= course.hops() == 0 ? 1 : 0;
+      wheel.add(std::move(packet), start + Nanos{course.offset_ns()});
+    }
+  }
+  size_ = kept;
+}
+
 void DueList::sort_bin(uint32_t bin) {
   const auto first = packets_.begin() + (bin == 0 ? 0 : bin_ends_[bin - 1]);
   std::sort(first, packets_.begin() + bin_ends_[bin], [&](const Packet& a, const Packet& b) {

@@ -21,6 +21,8 @@ class DueList {
 
   // Takes the wheel's present window.
   void fill(TimingWheel& wheel);
+  // Moves those at gateways to `wheel`. The window starts at `start`.
+  void put_off_gateways(const Network& network, RunTime start, TimingWheel& wheel);
 
   // Courses and times may still be read here after the packets have been moved on.
   std::span<Packet> packets() { return {packets_.data(), size_}; }

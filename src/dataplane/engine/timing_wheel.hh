@@ -21,7 +21,8 @@ class TimingWheel {
   static constexpr auto kWindowNs = static_cast<uint32_t>(kWindow.count());
 
   // Memory for `expected` packets is made ready now. There must never be more than `capacity`.
-  TimingWheel(size_t expected, size_t capacity);
+  // Packets that come after their window go to `trailing`.
+  TimingWheel(size_t expected, size_t capacity, TimingWheel* trailing = nullptr);
 
   // The start of the window that turn() gives next.
   RunTime now() const { return now_; }
@@ -96,6 +97,7 @@ class TimingWheel {
   void add_outside(Packet packet, RunTime time);
   void pull_near();
 
+  TimingWheel* trailing_;
   RunTime now_{}, lap_start_{};
   uint32_t position_ = 0;
   uint32_t free_chunks_ = 0;  // A stack, so that the chunk just read is the next written.

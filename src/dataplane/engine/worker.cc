@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/errors.hh"
 #include "model/routing/next_hop.hh"
 
 namespace skein {
@@ -16,7 +17,8 @@ Worker::Worker(const Shared& shared, unsigned number)
       watermarks_(shared.watermarks),
       number_(number),
       cursor_(shared.timeline),
-      arrivals_(2 * shared.pools.expected_per_worker, shared.pools.capacity()),
+      uplinks_(0, shared.pools.capacity()),
+      arrivals_(2 * shared.pools.expected_per_worker, shared.pools.capacity(), &uplinks_),
       deliveries_(shared.pools.expected_per_worker, shared.pools.capacity()),
       buckets_(setup_.network, setup_.placement, setup_.host, number, shared.buckets, cursor_),
       fates_(setup_.network, setup_.demand, buffers_, shared.exchange, shared.buckets.counts[number].data()),
@@ -34,9 +36,16 @@ void Worker::run_window() {
   if (start == epoch_end_) adopt_epoch(start);
   dispatcher_.look_ahead(*epoch_->slot);
   intake_.take_births(cursor_);
+  const RunTime at_gateways = watermarks_.gateways.get();
   receive();
+  if (!run_uplinks(std::min(at_gateways, start))) return;
 
   due_.fill(arrivals_);
+  if (at_gateways < start + kWindow) {
+    due_.put_off_gateways(setup_.network, start, uplinks_);
+  } else {
+    uplinks_.turn([](std::span<Packet>) { ensure(false, "no packet is put off before its window"); });
+  }
   plan_prefetch();
   forwarder_.forward(due_.packets(), start);
   dispatcher_.dispatch(*epoch_->slot);
@@ -47,6 +56,24 @@ void Worker::run_window() {
 
   flush();
   report(start + kWindow);
+}
+
+// A gateway's uplink feeds one satellite, which this worker runs too. So satellites need not wait for packets
+// that other hosts may yet send to a gateway: those land an uplink's delay later, and only the gateways' own
+// windows are put off. The watermarks let them trail by no more than that, and never into another epoch. This
+// runs those that end by `until`. False once the host has been paused.
+bool Worker::run_uplinks(RunTime until) {
+  while (uplinks_.now() + kWindow <= until) {
+    const RunTime start = uplinks_.now();
+    due_.fill(uplinks_);
+    if (due_.packets().empty()) continue;
+    prefetcher_.clear();
+    forwarder_.forward(due_.packets(), start);
+    dispatcher_.dispatch(*epoch_->slot);
+    if (!read_clock()) return false;
+    lateness_.stop(due_, start, now_);
+  }
+  return true;
 }
 
 RunTime Worker::turn(RunTime horizon) {

@@ -40,6 +40,7 @@ class Worker final : public Task {
   void run_window();
   void adopt_epoch(RunTime start);
   void receive();
+  bool run_uplinks(RunTime until);
   void plan_prefetch();
   void deliver(RunTime start);
   void flush();
@@ -56,6 +57,7 @@ class Worker final : public Task {
   RunTime epoch_end_{};
   uint64_t epoch_waits_ = 0;
 
+  TimingWheel uplinks_;  // Packets at gateways whose windows `arrivals_` has passed.
   TimingWheel arrivals_, deliveries_;
   Buckets buckets_;
   Fates fates_;

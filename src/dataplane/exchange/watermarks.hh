@@ -55,6 +55,7 @@ struct Watermarks {
   Watermarks(unsigned worker_count, unsigned hosts)
       : workers(worker_count, kFirst),
         peers(hosts > 1 ? kFirst : kNever),
+        gateways(peers.get()),
         progress(worker_count, RunTime{}),
         posted(worker_count, RunTime{}),
         peer_progress(hosts, RunTime{}) {}
@@ -65,6 +66,9 @@ struct Watermarks {
   Marks edge{0, kFirst};                // One for each share of the endpoints.
   Mark peers;                           // The least of all other hosts'.
   std::atomic<HostId> hindmost_peer{};  // Whose that is.
+  // Packets for gateways may come from as early as this: see Worker::run_uplinks. It is raised before
+  // `peers`.
+  Mark gateways;
 
   // Each worker has run the windows before this.
   Marks progress;

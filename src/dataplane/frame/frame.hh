@@ -19,10 +19,13 @@ namespace skein {
 inline constexpr size_t kFullFrame = size_t{1} << 20;
 
 struct FrameMarks {
-  RunTime watermark{};  // No later frame holds a packet that reaches its router before this.
+  RunTime watermark{};  // No later frame holds a packet that reaches a satellite before this.
   RunTime progress{};   // Nor one for an endpoint that reached its last satellite before this.
+  // Nor one that reaches a gateway before this. It is earlier by at most an uplink's delay.
+  RunTime at_gateways = watermark;
   RunTime made{};
 
+  RunTime at(bool is_gateway) const { return is_gateway ? at_gateways : watermark; }
   bool operator==(const FrameMarks&) const = default;
 };
 

@@ -1,13 +1,20 @@
 #include "dataplane/peers/peer_intake.hh"
 
-#include "dataplane/frame/entry_point.hh"
-
 #include <cstdio>
+
+#include "dataplane/frame/entry_point.hh"
+#include "dataplane/peers/peer_lookahead.hh"
 namespace skein {
 namespace {
 
 // A host that is behind gives up on its peers only this far past where it has got to.
 constexpr Nanos kGivingUpStride = std::chrono::milliseconds{2};
+
+bool follows(const FrameMarks& marks, const FrameMarks& last) {
+  return marks.watermark >= last.watermark && marks.at_gateways >= last.at_gateways &&
+         marks.watermark >= marks.at_gateways &&
+         marks.watermark - marks.at_gateways <= PeerLookahead::kLongestTrail;
+}
 
 }  // namespace
 
@@ -32,7 +39,7 @@ bool PeerIntake::receive(HostId from, std::string_view frame) {
   if (exchange_.is_lost(from)) return true;
   Peer& peer = peers_[index_of(from)];
   const std::optional<FrameMarks> marks = open_frame(frame, entering_);
-  if (!marks || marks->watermark < peer.latest.watermark || !take_crossings(peer)) return false;
+  if (!marks || !follows(*marks, peer.latest) || !take_crossings(peer)) return false;
   while (!frame.empty()) {
     if (!take_real(peer, frame)) return false;
   }
@@ -42,8 +49,11 @@ bool PeerIntake::receive(HostId from, std::string_view frame) {
     trips.push_back((setup_.clock->now() - marks->made).count() / 1000);
     if (marks->made > RunTime{setup_.network.scenario().duration} && !std::exchange(said, true)) {
       std::ranges::sort(trips);
-      const auto at = [&](double q) { return trips[static_cast<size_t>(q * static_cast<double>(trips.size()))]; };
-      std::fprintf(stderr, "trips %zu p50 %ld p90 %ld p99 %ld p999 %ld\n", trips.size(), at(.5), at(.9), at(.99), at(.999));
+      const auto at = [&](double q) {
+        return trips[static_cast<size_t>(q * static_cast<double>(trips.size()))];
+      };
+      std::fprintf(stderr, "trips %zu p50 %ld p90 %ld p99 %ld p999 %ld\n", trips.size(), at(.5), at(.9),
+                   at(.99), at(.999));
     }
   }
   peer.latest = *marks;
@@ -53,7 +63,7 @@ bool PeerIntake::receive(HostId from, std::string_view frame) {
 
 // A loose peer breaks its own watermark when a packet slips into a slot that routes it onward.
 RunTime PeerIntake::entry_time(const Peer& peer, RunTime time) {
-  const RunTime enters = peer.slip.entry_time(std::max(time, peer.marks.watermark));
+  const RunTime enters = peer.slip.entry_time(std::max(time, peer.marks.at_gateways));
   if (enters != time) [[unlikely]] {
     slipped_.store(slipped_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
     if (enters - time > longest_slip_.load(std::memory_order_relaxed)) longest_slip_ = enters - time;
@@ -63,10 +73,11 @@ RunTime PeerIntake::entry_time(const Peer& peer, RunTime time) {
 
 bool PeerIntake::take_crossings(Peer& peer) {
   const uint32_t entry_points = entry_point_count(setup_.network);
-  const RunTime earliest = exchange_.sync == Sync::kExact ? peer.marks.watermark : RunTime{};
+  const uint32_t satellites = setup_.network.satellites();
+  const FrameMarks earliest = exchange_.sync == Sync::kExact ? peer.marks : FrameMarks{};
   const auto is_sound = [&](const Crossing& crossing) {
     return crossing.entry_point < entry_points && crossing.flow < setup_.demand.flows().size() &&
-           crossing.time >= earliest;
+           crossing.time >= earliest.at(crossing.entry_point >= satellites);
   };
   if (!std::all_of(entering_.begin(), entering_.end(), is_sound)) return false;
 
@@ -101,7 +112,8 @@ bool PeerIntake::take_real(Peer& peer, std::string_view& frame) {
   const std::optional<Bound> bound = skein::take_real(frame, setup_.network, decoded);
   if (!bound) return false;
   const bool is_sound = *bound == Bound::kForRouter
-                            ? exchange_.sync == Sync::kLoose || decoded.time >= peer.latest.watermark
+                            ? exchange_.sync == Sync::kLoose ||
+                                  decoded.time >= peer.latest.at(!setup_.network.is_satellite(decoded.node))
                             : setup_.home_of(decoded) == setup_.host;
   if (!is_sound || index_of(decoded.detached_by.value_or(HostId{})) >= peers_.size()) return false;
 
@@ -166,17 +178,19 @@ RunTime PeerIntake::route_held() {
 void PeerIntake::publish() {
   for (Peer& peer : peers_) let_in(peer);
   const RunTime earliest_held = route_held();
-  RunTime watermark = kNever;
+  RunTime watermark = kNever, at_gateways = kNever;
   HostId hindmost{};
   for (size_t host = 0; host < peers_.size(); ++host) {
     const Peer& peer = peers_[host];
     const RunTime peers_own = peer.slip.entry_time(peer.marks.watermark);
     if (peers_own < watermark) watermark = peers_own, hindmost = static_cast<HostId>(host);
+    at_gateways = std::min(at_gateways, peer.slip.entry_time(peer.marks.at_gateways));
     watermarks_.peer_progress[host].raise_to(peer.marks.progress);
   }
   watermarks_.hindmost_peer.store(hindmost, std::memory_order_relaxed);
 
   for (Outbox<Crossing>& outbox : to_worker_) outbox.post();
+  watermarks_.gateways.raise_to(std::min(at_gateways, earliest_held));
   watermarks_.peers.raise_to(std::min(watermark, earliest_held));
 }
 

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/switches.hh"
 #include "dataplane/peers/handoff.hh"
+#include "dataplane/scheduler/window.hh"
 
 namespace skein {
 
@@ -21,8 +23,7 @@ void PeerLookahead::move_to(RunTime progress) {
 }
 
 RunTime PeerLookahead::earliest_arrival(HostId peer, RunTime progress) {
-  move_to(progress);
-  RunTime earliest = std::max(progress, measured_until_) + kMinLinkDelay;
+  RunTime earliest = past_uplinks(earliest_at_gateways(progress));
   for (const Span& epoch : epochs_) {
     earliest = std::min(earliest, std::max(progress, epoch.start) + epoch.to_host[index_of(peer)]);
     if (epoch.starts_slot && progress <= epoch.start)
@@ -31,19 +32,40 @@ RunTime PeerLookahead::earliest_arrival(HostId peer, RunTime progress) {
   return earliest;
 }
 
+RunTime PeerLookahead::earliest_at_gateways(RunTime progress) {
+  move_to(progress);
+  RunTime earliest = std::max(progress, measured_until_) + kMinLinkDelay;
+  for (const Span& epoch : epochs_)
+    earliest = std::min(earliest, std::max(progress, epoch.start) + epoch.to_gateways);
+  return earliest;
+}
+
+// Gateways catch up in the last window of each epoch, and of each second, whose counts are recorded.
+RunTime PeerLookahead::past_uplinks(RunTime time) const {
+  const auto epoch = std::ranges::upper_bound(epochs_, time, {}, &Span::end);
+  if (epoch == epochs_.end() || time < epoch->start || !SWITCH("TRAIL", 1)) return time;
+  const RunTime second = std::chrono::floor<std::chrono::seconds>(time) + std::chrono::seconds{1};
+  return std::min(round_to_window(time) + epoch->shortest_uplink, std::min(epoch->end, second) - kWindow);
+}
+
 bool PeerLookahead::measure_next_epoch() {
   const Epoch* const epoch = cursor_.try_at(measured_until_);
   if (epoch == nullptr) return false;
   if (epoch->start == epoch->slot->start) find_cut_links(*epoch->slot);
 
-  Nanos by_gateway = kLongest;
+  // A packet that misses its antenna reaches its gateway again kLongest after it did first.
+  Nanos to_gateways = kLongest - kLongestTrail, shortest_uplink = kLongestTrail;
   for (const uint32_t link : gateway_links_)
-    by_gateway = std::min(by_gateway, Nanos{epoch->delay_ns[link]} + network_.scenario().gateway.delay);
-  std::vector<Nanos> to_host(placement_.hosts, by_gateway);
+    to_gateways = std::min(to_gateways, Nanos{epoch->delay_ns[link]} + network_.scenario().gateway.delay);
+  const Slot& slot = *epoch->slot;
+  for (uint32_t uplink = slot.first_link[network_.satellites()]; uplink < slot.links.size(); ++uplink)
+    shortest_uplink = std::min(shortest_uplink, Nanos{epoch->delay_ns[uplink]});
+  std::vector<Nanos> to_host(placement_.hosts, kLongest);
   for (const CutLink& cut : cut_links_)
     to_host[index_of(cut.to)] = std::min(to_host[index_of(cut.to)], Nanos{epoch->delay_ns[cut.link]});
 
-  epochs_.push_back({epoch->start, epoch->end, std::move(to_host), epoch->start == epoch->slot->start});
+  epochs_.push_back({epoch->start, epoch->end, std::move(to_host), to_gateways, shortest_uplink,
+                     epoch->start == slot.start});
   measured_until_ = epoch->end;
   cursor_.move_to(epoch->start);
   return true;

@@ -14,19 +14,26 @@ class PeerLookahead {
  public:
   // More would save nothing, and would have to look through more epochs.
   static constexpr Nanos kLongest = std::chrono::milliseconds{10};
+  // By which a worker's gateways trail its satellites.
+  static constexpr Nanos kLongestTrail = kLongest / 4;
 
   PeerLookahead(const Network& network, const Placement& placement, HostId host, Timeline& timeline);
 
   // `progress` never goes back.
   void move_to(RunTime progress);
 
-  // For packets that reach this host's routers at `progress` or later.
+  // At the peer's satellites, for packets that reach this host's at `progress` or later.
   RunTime earliest_arrival(HostId peer, RunTime progress);
+  // The same at gateways.
+  RunTime earliest_at_gateways(RunTime progress);
+  // How far a host's satellites may run while packets may still reach its gateways from `time` on.
+  RunTime past_uplinks(RunTime time) const;
 
  private:
   struct Span {
     RunTime start{}, end{};
     std::vector<Nanos> to_host;
+    Nanos to_gateways{}, shortest_uplink{};
     bool starts_slot = false;
   };
 
@@ -45,7 +52,7 @@ class PeerLookahead {
   EpochCursor cursor_;
   RunTime measured_until_{};
   std::deque<Span> epochs_;
-  // Of the latest slot. A gateway may pass a packet on to any host.
+  // Of the latest slot.
   std::vector<CutLink> cut_links_;
   std::vector<uint32_t> gateway_links_;
 };

@@ -5,16 +5,26 @@
 namespace skein {
 namespace {
 
-// Only whole windows matter to the receiver.
-RunTime round_down(RunTime time) { return time - time.time_since_epoch() % kWindow; }
+using namespace std::chrono_literals;
 
-// A frame for each third of the lookahead leaves the network the other two. With many peers up to half goes
-// by, since each frame delays those behind it. Either way a waiting peer has a watermark at least a window
-// past this host's progress, so two hosts never wait for each other.
-Nanos step_for(Nanos lookahead, unsigned hosts) {
-  constexpr Nanos kUsualStep = std::chrono::milliseconds{1};
-  const Nanos step = std::max(std::min(lookahead / 3, kUsualStep), std::min(lookahead / 2, hosts * kWindow));
-  return std::max(step / kWindow * kWindow, kWindow);
+// What a frame needs from one host's workers to another's, nearly always, between virtual machines.
+#define kTrip \
+  Nanos { 1000 * SWITCH("TRIP", 2500) }
+// In loose order whatever comes late has slipped, so packets do not wait long for their frame.
+constexpr Nanos kLooseStep = 1ms;
+
+// How far a watermark moves between frames. What is left of the lookahead covers the frame's trip. With many
+// peers up to half goes by even so, since each frame delays those behind it. Either way a waiting peer has a
+// watermark at least a window past this host's progress, so two hosts never wait for each other.
+Nanos step_for(Nanos lookahead, Nanos longest, unsigned hosts) {
+  const Nanos wanted = std::min(std::max(lookahead / 3, lookahead - kTrip), longest);
+  return std::max(std::min(std::max(wanted, hosts * kWindow), lookahead / 2) / kWindow * kWindow, kWindow);
+}
+
+// From an endpoint's last router, at least.
+Nanos last_link(const Endpoint& endpoint) {
+  constexpr Nanos kFromLowOrbit = 1750us;
+  return endpoint.gateway ? endpoint.ground_delay : kFromLowOrbit + endpoint.settings.access_delay;
 }
 
 }  // namespace
@@ -29,7 +39,14 @@ PeerOutput::PeerOutput(const EngineSetup& setup, Timeline& timeline, RealPool& r
       payloads_(payloads),
       lookahead_(setup.network, setup.placement, setup.host, timeline),
       peers_(setup.placement.hosts),
-      spares_(exchange.crossing_parcels) {}
+      spares_(exchange.crossing_parcels) {
+  // A packet leaves an endpoint's queue only once its satellite's host has said that it is past that time.
+  const std::vector<Endpoint>& endpoints = setup.network.scenario().endpoints;
+  for (size_t at = 0; at < endpoints.size() && !setup.is_offline(); ++at) {
+    Nanos& longest = peers_[index_of(setup.placement.host_of_endpoint[at])].longest_step;
+    if (!endpoints[at].gateway) longest = std::min(longest, last_link(endpoints[at]) * 3 / 5);
+  }
+}
 
 void PeerOutput::collect(HostId to, std::string& frame) {
   if (exchange_.is_lost(to)) return;
@@ -37,25 +54,22 @@ void PeerOutput::collect(HostId to, std::string& frame) {
 
   // The marks are read before the queues that they cover.
   const RunTime progress = watermarks_.posted.least();
-  const RunTime from_workers = lookahead_.earliest_arrival(to, progress);
-  const RunTime watermark = round_down(std::min(from_workers, watermarks_.edge.least()));
-  // A loose peer needs no watermark from the edge: it has the edge's packets at once.
-  const RunTime paced = exchange_.sync == Sync::kExact ? watermark : round_down(from_workers);
+  const RunTime from_edge = watermarks_.edge.least();
+  const RunTime at_gateways = round_to_window(std::min(lookahead_.earliest_at_gateways(progress), from_edge));
+  RunTime from_workers = lookahead_.earliest_arrival(to, progress);
+  // A loose peer's gateways do not trail. It needs no watermark from the edge, whose packets it has at once.
+  const bool is_exact = exchange_.sync == Sync::kExact;
+  if (!is_exact) from_workers = std::min(from_workers, lookahead_.earliest_at_gateways(progress));
+  const RunTime watermark = round_to_window(std::min(from_workers, from_edge));
+  const RunTime paced = is_exact ? watermark : round_to_window(from_workers);
   gather_real(to);
   // A peer holds back a third host's watermark until it has the payloads of that host's packets.
   const bool may_be_awaited =
       watermarks_.peers.get() < progress + kWindow &&
       std::ranges::any_of(peer.real, [](const auto& each) { return each.second == Bound::kPayload; });
-  Nanos step = step_for(paced - progress, setup_.placement.hosts);
-  if (SWITCH("STEP", 50) > 0) {
-    const Nanos lookahead = paced - progress;
-    const RunTime theirs = watermarks_.peer_progress[index_of(to)].get();
-    const Nanos ahead = std::max(theirs + Nanos{1000 * SWITCH("AHEAD", 500)} - progress, Nanos{0});
-    step = std::max(lookahead * SWITCH("STEP", 50) / 100 - ahead, lookahead * SWITCH("LEAST", 25) / 100);
-    step = std::max(step / kWindow * kWindow, kWindow);
-  }
-  const bool is_due = paced >= peer.paced + step ||
-                      is_urgent(peer) || may_be_awaited;
+  const Nanos step =
+      step_for(paced - progress, is_exact ? peer.longest_step : kLooseStep, setup_.placement.hosts);
+  const bool is_due = paced >= peer.paced + step || is_urgent(peer, progress) || may_be_awaited;
   if (!is_due) return;
 
   gather_synthetic(to);
@@ -68,9 +82,10 @@ void PeerOutput::collect(HostId to, std::string& frame) {
     if (bound <= Bound::kForEndpoint) ++peer.real_sent;
   }
   if (peer.synthetic.empty() && peer.real.empty()) {
-    peer.sent = {std::max(watermark, peer.sent.watermark), progress};
+    peer.sent = {std::max(watermark, peer.sent.watermark), progress,
+                 std::max(std::min(at_gateways, watermark), peer.sent.at_gateways)};
     peer.paced = paced;
-    peer.earliest_real = kNever;
+    while (!peer.awaited.empty() && peer.awaited.top().needs_progress <= progress) peer.awaited.pop();
   }
   if (!setup_.is_offline()) peer.sent_at = setup_.clock->now();
   peer.sent.made = peer.sent_at;
@@ -98,13 +113,7 @@ void PeerOutput::gather_real(HostId to) {
   for (const Bound bound : Exchange::kQueued) {
     exchange_.real_to(to, bound).drain([&](RealHandle packet) {
       if (bound == Bound::kForRouter) detach_payload(*packet, to);
-      if (exchange_.sync == Sync::kLoose || SWITCH("URGENT", 0)) {
-        if (bound != Bound::kDropped) peer.earliest_real = std::min(peer.earliest_real, packet->time);
-      } else if (bound == Bound::kForEndpoint) {
-        const Endpoint& endpoint = setup_.network.scenario().endpoints[setup_.network.terminal_of(packet->entry.to)];
-        peer.earliest_real = std::min(peer.earliest_real, packet->time + Nanos{1000 * SWITCH("SOON", 3000)} +
-            (endpoint.gateway ? endpoint.ground_delay : endpoint.settings.access_delay + Nanos{1'750'000}));
-      }
+      if (!setup_.is_offline()) note_deadline(peer, *packet, bound);
       peer.real.emplace_back(std::move(packet), bound);
     });
   }
@@ -125,12 +134,21 @@ void PeerOutput::detach_payload(RealPacket& packet, HostId to) {
   packet.detached_by = setup_.host;
 }
 
-// A real packet that is due soon does not wait for the next frame. A fast flow still shares its frames.
-bool PeerOutput::is_urgent(const Peer& peer) const {
-  constexpr Nanos kSoon = std::chrono::milliseconds{5}, kShortestGap = std::chrono::microseconds{300};
-  if (peer.earliest_real == kNever || setup_.is_offline()) return false;
-  const RunTime now = setup_.clock->now();
-  return peer.earliest_real < now + kSoon && now >= peer.sent_at + kShortestGap;
+// In exact order a router runs no packet before the frame with its watermark, so only endpoints wait.
+void PeerOutput::note_deadline(Peer& peer, const RealPacket& packet, Bound bound) const {
+  if (bound == Bound::kForEndpoint) {
+    const Endpoint& to = setup_.network.scenario().endpoints[setup_.network.terminal_of(packet.entry.to)];
+    peer.awaited.push({packet.time + last_link(to) - kTrip, to.gateway ? RunTime{} : packet.time + 1ns});
+  } else if (bound == Bound::kForRouter && exchange_.sync == Sync::kLoose) {
+    peer.awaited.push({packet.time - 2 * kTrip, RunTime{}});
+  }
+}
+
+// A real packet that is due soon does not wait for the next step. A fast flow still shares its frames.
+bool PeerOutput::is_urgent(const Peer& peer, RunTime progress) const {
+  constexpr Nanos kShortestGap = 300us;
+  return !peer.awaited.empty() && peer.awaited.top().needs_progress <= progress &&
+         setup_.clock->now() >= std::max(peer.awaited.top().send_by, peer.sent_at + kShortestGap);
 }
 
 void PeerOutput::gather_synthetic(HostId to) {

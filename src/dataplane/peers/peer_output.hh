@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <queue>
 #include <vector>
 
 #include "dataplane/exchange/real_exits.hh"
@@ -31,11 +32,20 @@ class PeerOutput {
   void add_counts(Totals& totals) const;
 
  private:
+  // A real packet that a peer will wait for.
+  struct Awaited {
+    RunTime send_by{};
+    RunTime needs_progress{};  // Without which the peer cannot use it.
+
+    bool operator<(const Awaited& other) const { return send_by > other.send_by; }
+  };
+
   struct Peer {
     FrameMarks sent{Watermarks::kFirst};
     RunTime paced{};    // The watermark that the next frame is paced from.
     RunTime sent_at{};  // On the clock.
-    RunTime earliest_real = kNever;
+    Nanos longest_step = PeerLookahead::kLongest;
+    std::priority_queue<Awaited> awaited;
     std::vector<Crossing> synthetic;
     std::deque<std::pair<RealHandle, Bound>> real;
     std::atomic<uint64_t> real_sent{0};
@@ -43,7 +53,8 @@ class PeerOutput {
 
   void gather_real(HostId to);
   void detach_payload(RealPacket& packet, HostId to);
-  bool is_urgent(const Peer& peer) const;
+  void note_deadline(Peer& peer, const RealPacket& packet, Bound bound) const;
+  bool is_urgent(const Peer& peer, RunTime progress) const;
   void gather_synthetic(HostId to);
 
   const EngineSetup& setup_;

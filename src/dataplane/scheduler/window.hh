@@ -9,6 +9,8 @@ namespace skein {
 inline constexpr Nanos kWindow{125'000};
 static_assert(kWindow <= kMinLinkDelay && std::chrono::milliseconds{1} % kWindow == Nanos{0});
 
+inline RunTime round_to_window(RunTime time) { return time - time.time_since_epoch() % kWindow; }
+
 // Workers post their packets for other hosts at multiples of this.
 inline constexpr Nanos kPostEvery = 2 * kWindow;
 
