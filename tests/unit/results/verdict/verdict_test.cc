@@ -189,11 +189,15 @@ TEST(Verdict, OneHopOutOfOrderMakesARunWithRealPacketsLate) {
   const auto one_hop = [](FakeRun& run) { run.hosts[1].totals.releases.out_of_order = 1; };
   expect(4, "hops ran out of order", one_hop);
   EXPECT_EQ(run_with(one_hop, false, 2).proof, Proof::kMissing);
+}
 
-  FakeRun synthetic_only(2);
-  synthetic_only.hosts[0].totals.releases = {.total = 5000, .out_of_order = 5};
-  synthetic_only.end_all();
-  EXPECT_EQ(synthetic_only.merge().verdict, Verdict::kValid);
+TEST(Verdict, WithoutRealPacketsReleasesOutOfOrderCountWithTheLateOnes) {
+  for (const uint64_t late : {0, 1}) {
+    FakeRun run(2);
+    run.hosts[0].totals.releases = {.total = 5000, .late = late, .out_of_order = 5};
+    run.end_all();
+    EXPECT_EQ(run.merge().verdict, late == 0 ? Verdict::kValid : Verdict::kLate);
+  }
 }
 
 TEST(Verdict, AReplayThatWasCutShortIsIncomplete) {
