@@ -16,3 +16,13 @@ displaces were already built on demand by the thread that asks, and the two are 
 
 The price is that a far epoch is built twice: once for the packet, and again when the timeline gets there. Ordinary queues lie within what the
 timeline builds ahead, so only pauses, traces and live fades pay it.
+
+## Outages that never end
+
+Past 60 s the sky is frozen, so the last outage in sight ended and the packet was delivered, over a link that was never up. The run above then took 123 s to end.
+
+| option | |
+|---|---|
+| Refuse outages that outlast their slots | Not built. It would refuse runs in which only some slots have one, and handovers can chain outages too |
+| Lose the packet, and let it take its turn | Not built. Under `head_drop` the packets behind it would wait for two minutes |
+| **Drop it at once as `queue_full`, uncharged** | It is the rule for a wait of 60 s, applied to the packet's last bit. Each such packet reads 60 s of slots |

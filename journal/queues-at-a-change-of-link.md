@@ -60,3 +60,11 @@ Offline, scale 1, 5 s, 97,752,122 packets. One host and three give the same dige
 | mean delay | 28.762 ms | 28.769 ms |
 | `queue_full` | 913,515 (0.935%) | 916,942 (0.938%) |
 | `no_link` | 0 | 0 |
+
+## Handovers that nothing foresaw
+
+Only links that were busy past their slot's planned end were watched. A change cuts a slot short, so a terminal whose satellite it took down got an empty queue. 200 random seeds had not shown it;
+a frozen sky, where no queue outlasts a slot, does.
+
+Watching every link that is busy past its epoch would put the cost on runs with no changes. Instead, in a slot that starts before an earlier one was to end, one worker a host looks at every terminal that has a new link.
+That reads 4 B a terminal, and was not timed.

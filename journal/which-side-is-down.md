@@ -61,3 +61,6 @@ h0 and h1 lose each other, h0 finishes and dies, and `status` has h0 down. If h0
 | **The revision lists the hosts that had died since the run** | The store knows who has been in a run since it started. The list is kept only where it can change the sides, so other revisions keep their bytes |
 
 The price is that the result then has the survivor's log. That is the manual's side that came to be the largest through later losses.
+
+Adding the dead side's answered events to that log was not built: the survivor's packets never met them, so the result would not replay. They are comments in `scenario.toml`, with a warning.
+If no part of that side can be reached, nothing knows of them.
