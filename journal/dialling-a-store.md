@@ -12,4 +12,4 @@
 
 **After.** 0 of 182 fetches under the same loss had two copies, in the same 150 s.
 
-**Limit.** A client still dials each host once.
+A client judges hosts in the same way, so it shares this code (`cluster/transport/dialer.hh`). That was not measured under loss.

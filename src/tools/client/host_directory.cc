@@ -2,16 +2,17 @@
 
 #include <fmt/format.h>
 
-#include "cluster/transport/greeting.hh"
 #include "tools/client/in_parallel.hh"
 
 namespace skein {
 
 HostDirectory::HostDirectory(Cluster cluster)
-    : cluster_(std::move(cluster)), credentials_(cluster_.credentials, kClientName) {}
+    : cluster_(std::move(cluster)),
+      dialer_(std::make_shared<Dialer>(Credentials{cluster_.credentials, kClientName})) {}
 
 std::unique_ptr<ControlChannel> HostDirectory::connect(size_t host, Nanos patience) const {
-  return std::make_unique<ControlChannel>(dial(credentials_, cluster_.hosts[host], {}, after(patience)));
+  return std::make_unique<ControlChannel>(
+      dialer_->dial(cluster_.hosts[host], Service::kControl, after(patience)));
 }
 
 Reply HostDirectory::ask(size_t host, Nanos patience) const {

@@ -7,7 +7,7 @@
 
 #include "cluster/protocol/control_channel.hh"
 #include "cluster/transport/cluster.hh"
-#include "cluster/transport/credentials.hh"
+#include "cluster/transport/dialer.hh"
 
 namespace skein {
 
@@ -47,7 +47,7 @@ class HostDirectory {
 
  private:
   Cluster cluster_;
-  Credentials credentials_;
+  std::shared_ptr<Dialer> dialer_;
 };
 
 // No host of a cluster answers.

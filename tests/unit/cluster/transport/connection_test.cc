@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "cluster/transport/dialer.hh"
 #include "cluster/transport/socket.hh"
 #include "cluster/transport/tls_stream.hh"
 #include "support/wire_testing.hh"
@@ -79,6 +80,23 @@ TEST_F(EchoHost, ADeadlineEndsAWait) {
   const HostSpec paused{"h1", "127.0.0.1", bound_port(mute.get())};
   EXPECT_THAT([&] { dial(client_, paused, {}, after(20ms)); },
               ThrowsMessage<WireError>(HasSubstr("host h1")));
+}
+
+TEST_F(EchoHost, ADialerDoesNotWaitForAConnectionThatIsStuck) {
+  std::promise<void> unstick;
+  const std::shared_future<void> is_unstuck = unstick.get_future();
+  std::atomic_flag has_been_called;
+  const auto stuck_once = lab_.listen(1, [&](Caller& caller) {
+    if (!has_been_called.test_and_set()) is_unstuck.wait();
+    echo(caller);
+  });
+  Dialer dialer{client_};
+  std::shared_ptr<Connection> connection;
+  EXPECT_NO_THROW(connection = dialer.dial(lab_.cluster.hosts[1], Service::kControl, patiently()));
+  unstick.set_value();
+  ASSERT_NE(connection, nullptr);
+  connection->send("heard", patiently());
+  EXPECT_EQ(connection->receive(patiently()), "heard");
 }
 
 TEST_F(EchoHost, ClosingTheListenerEndsItsConnections) {

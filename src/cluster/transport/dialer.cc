@@ -1,4 +1,4 @@
-#include "cluster/store/tls_network.hh"
+#include "cluster/transport/dialer.hh"
 
 #include <atomic>
 
@@ -14,15 +14,13 @@ struct DialRace {
 
 }  // namespace
 
-std::unique_ptr<MessageChannel> TlsNetwork::dial(HostId host, Nanos patience) {
-  const Deadline deadline = after(patience);
+std::shared_ptr<Connection> Dialer::dial(const HostSpec& host, Service service, Deadline deadline) {
   const auto race = std::make_shared<DialRace>();
   std::future<std::shared_ptr<Connection>> outcome = race->outcome.get_future();
   do {
-    run_aside([this, host, deadline, race] {
+    run_aside([this, host, service, deadline, race] {
       try {
-        std::shared_ptr<Connection> connection =
-            skein::dial(credentials_, cluster_[host], {Service::kStore}, deadline);
+        std::shared_ptr<Connection> connection = skein::dial(self_, host, {service}, deadline);
         if (!race->is_won.test_and_set()) race->outcome.set_value(std::move(connection));
       } catch (const std::exception&) {
         if (!race->is_won.test_and_set()) race->outcome.set_exception(std::current_exception());
@@ -30,10 +28,10 @@ std::unique_ptr<MessageChannel> TlsNetwork::dial(HostId host, Nanos patience) {
     });
   } while (outcome.wait_for(kDialAgainAfter) != std::future_status::ready &&
            std::chrono::steady_clock::now() < deadline);
-  return std::make_unique<TlsChannel>(outcome.get());
+  return outcome.get();
 }
 
-void TlsNetwork::run_aside(std::function<void()> attempt) {
+void Dialer::run_aside(std::function<void()> attempt) {
   const std::lock_guard lock(mutex_);
   attempts_.remove_if([](const auto& each) { return each.wait_for(Nanos{0}) == std::future_status::ready; });
   attempts_.push_back(std::async(std::launch::async, std::move(attempt)));

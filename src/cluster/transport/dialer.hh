@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <list>
+#include <mutex>
+
+#include "cluster/transport/greeting.hh"
+
+namespace skein {
+
+// For callers that judge a host by whether it answers. TCP waits 1 s and then 2 s more to repeat the first
+// packets of a connection, so with only one, two lost packets would pass for a dead host. Thread-safe.
+class Dialer {
+ public:
+  explicit Dialer(Credentials self) : self_(std::move(self)) {}
+
+  const Credentials& credentials() const { return self_; }
+  // As skein::dial(), but takes whichever of several connections is answered or turned away first.
+  std::shared_ptr<Connection> dial(const HostSpec& host, Service service, Deadline deadline);
+
+ private:
+  void run_aside(std::function<void()> attempt);
+
+  const Credentials self_;
+  std::mutex mutex_;                       // Guards `attempts_`.
+  std::list<std::future<void>> attempts_;  // One that has lost its race may wait on until its deadline.
+};
+
+}  // namespace skein
