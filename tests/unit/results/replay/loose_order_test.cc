@@ -111,7 +111,7 @@ TEST_F(LooseOrder, ARunWithAHopOutOfOrderIsLateAndItsReplayMeasuresIt) {
 TEST_F(LooseOrder, NoLinkPassesItsRateAndNoFlowIsReordered) {
   constexpr Nanos kOnALink{kBytes * 8'000 / 6 - 1}, kOnTheSlowDownlink{kBytes * 8'000 / 2 - 1};
   for (uint64_t seed = 0; seed < 3; ++seed) {
-    RigResult run = run_loosely(seed, 20, 60ms);
+    RigResult run = run_loosely(seed, 40, 60ms);
     ASSERT_GT(std::ranges::count_if(run.endings, [](const Ending& each) { return each.slip > 1ms; }), 300);
 
     std::map<NodePair, RunTime> last;
