@@ -17,19 +17,34 @@ def test_a_replay_ignores_where_endpoints_were_pinned(skein):
         assert report["real"]["packets"] == len(result.packets) > 0
 
 
+def host_of_londons_satellite(result):
+    def plane(satellite):
+        return int(satellite.split("/")[1])
+
+    londons = plane(next(row["satellite"] for row in result.table("links") if row["endpoint"] == "london"))
+    (name,) = (
+        host["name"]
+        for host in result.summary["hosts"]
+        if any(plane(span["first"]) <= londons <= plane(span["last"]) for span in host["satellites"])
+    )
+    return name
+
+
 @pytest.mark.faults
-@pytest.mark.parametrize("silent", ["h0", "h1"])
+@pytest.mark.parametrize("silent", ["bystander", "receiver"])
 def test_nothing_is_judged_from_when_a_host_fell_silent(skein, local_cluster, silent):
     cluster = local_cluster(3)
-    settings = scenario(
-        duration="6 s", apps=PINGS, endpoints=PINNED, isl={"rate": "1 Mbit/s"}, **background_load(5000)
-    )
+    settings = scenario(duration="6 s", isl={"rate": "1 Mbit/s"}, **background_load(5000))
+    carrier = host_of_londons_satellite(skein.run(settings, "--offline", *cluster.options))
+    hosts = dict(zip(["bystander", "receiver"], sorted(set(cluster.names) - {carrier})))
+    settings["apps"] = PINGS
+    settings["endpoints"] = [endpoint("london", host=carrier), endpoint("new-york", host=hosts["receiver"])]
     run = skein.start_run(settings, *cluster.options, "--sync", "exact")
     skein.wait_for_run_time(run, 2, *cluster.options)
-    with cluster.paused(silent):
+    with cluster.paused(hosts[silent]):
         result = run.result(DEGRADED)
     report = skein("replay", result.folder, "--json", expect=DEGRADED).json()
     lost = [row["sent_ns"] for row in result.packets if row["fate"] == "host_lost"]
-    assert bool(lost) == (silent == "h1"), "only synthetic packets cross h0"
+    assert bool(lost) == (silent == "receiver"), "only synthetic packets cross the bystander"
     assert all(report["judged_until_ns"] <= sent for sent in lost)
     assert report["identical"] and report["real"]["packets"] > 50, report
