@@ -6,8 +6,8 @@
 #include "base/cores.hh"
 #include "base/file_descriptor.hh"
 #include "base/run_clock.hh"
-#include "cluster/placement/placement.hh"
 #include "model/scenario/changes.hh"
+#include "model/topology/network.hh"
 #include "results/record/recorder.hh"
 
 namespace skein {
@@ -23,7 +23,6 @@ struct ApiListener {
 
 struct ApiSetup {
   const Network& network;
-  const Placement& placement;
   Timeline& timeline;
   const RunClock& clock;  // Not read before start().
   Recorder& recorder;

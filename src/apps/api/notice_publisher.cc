@@ -49,7 +49,7 @@ RunTime NoticePublisher::advance() {
   while (read_next_epoch(now)) run_due();
   const RunTime needed = std::min({now, read_until_, cursor_.settled_until() - 1ns,
                                    unsettled_.empty() ? kNever : unsettled_.front().start});
-  cursor_.move_to(std::max(needed, RunTime{}));
+  cursor_.move_to(passed_ = std::max(needed, passed_));
   const RunTime due = agenda_.empty() ? kNever : agenda_.begin()->first;
   // What is overdue waits for an epoch.
   return due <= now || read_until_ < reread_until_ ? now + 1ms : std::min(next, due);
@@ -163,9 +163,8 @@ void NoticePublisher::record_handover(const Item& item) {
   const LinkChange& change = item.forecast.change;
   const NodeId to = change.next.satellite;
   if (change.false_alarm || change.from == kNoNode || to == kNoNode) return;
-  const std::vector<HostId>& host_of = setup_.placement.host_of_satellite;
-  const bool cross_host =
-      setup_.placement.hosts > 1 && host_of[index_of(change.from)] != host_of[index_of(to)];
+  const Slot& slot = *cursor_.at(std::max(change.at, passed_)).slot;
+  const bool cross_host = slot.host_before(change.from) != slot.host_of[index_of(to)];
   setup_.recorder.write(
       Handover{change.at, change.endpoint, change.from, to, change.outage, item.warned, cross_host});
 }

@@ -72,6 +72,7 @@ class NoticePublisher {
   Post post_;
   Pace pace_;
   EpochCursor cursor_;
+  RunTime passed_{};  // The cursor has moved to this.
   int64_t start_unix_ns_ = 0;
   RunTime read_until_{};
   RunTime reread_until_{};  // How far it had read before the last change.

@@ -195,11 +195,12 @@ void Shard::sample_live(LiveFeed& feed) {
 }
 
 uint64_t Shard::terminals_served_by(HostId host) {
-  const std::vector<NodeId>& satellite_of = cursor_.at(present_).slot->satellite_of;
+  const Slot& slot = *cursor_.at(present_).slot;
+  const std::vector<NodeId>& satellite_of = slot.satellite_of;
   uint64_t count = 0;
   for (size_t terminal = layout_.network.endpoints(); terminal < satellite_of.size(); ++terminal) {
     const NodeId satellite = satellite_of[terminal];
-    if (satellite != kNoNode && layout_.placement.host_of_satellite[index_of(satellite)] == host) ++count;
+    if (satellite != kNoNode && slot.host_of[index_of(satellite)] == host) ++count;
   }
   return count;
 }

@@ -107,8 +107,7 @@ bool EndpointLinks::serve_downlink(size_t place, RunTime everywhere) {
              downlink.complete_until < limit ? cursor_.try_at(downlink.complete_until) : nullptr) {
     const NodeId satellite = epoch->slot->satellite_of[index_of(attachments_[place].endpoint)];
     const RunTime progress =
-        satellite == kNoNode ? kNever
-                             : progress_[index_of(setup_.placement.host_of_satellite[index_of(satellite)])];
+        satellite == kNoNode ? kNever : progress_[index_of(epoch->slot->host_of[index_of(satellite)])];
     in_order_until = cursor_.sure_until(*epoch->slot);
     downlink.complete_until = std::max(downlink.complete_until, std::min({progress, in_order_until, limit}));
     if (downlink.complete_until < in_order_until) break;

@@ -67,8 +67,8 @@ struct Edge::Parts {
     std::vector<ApiListener> listeners;
     for (uint32_t station = 0; station < stations.size(); ++station)
       listeners.push_back({stations.endpoint_at(station), sandbox->take_listener(station)});
-    api.emplace(ApiSetup{setup.network, setup.placement, setup.timeline, setup.clock, setup.recorder,
-                         setup.api_cores, setup.request_change},
+    api.emplace(ApiSetup{setup.network, setup.timeline, setup.clock, setup.recorder, setup.api_cores,
+                         setup.request_change},
                 std::move(listeners));
   }
 

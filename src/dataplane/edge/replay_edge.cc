@@ -28,7 +28,7 @@ ReplayEdge::ReplayEdge(const ReplayEdgeSetup& setup)
               .endpoints = StationMap{setup.network, setup.placement, setup.host}.endpoints_of({})}),
       answers_(setup.open_engine_port()),
       notices_(
-          std::in_place, ApiSetup{setup.network, setup.placement, setup.timeline, clock_, setup.recorder},
+          std::in_place, ApiSetup{setup.network, setup.timeline, clock_, setup.recorder},
           StationMap{setup.network, setup.placement, setup.host}.endpoints_of({}),
           [](EndpointId, std::string_view) {}, NoticePublisher::Pace::kStepped) {}
 

@@ -66,8 +66,7 @@ void Buckets::adopt(const Epoch& epoch) {
 }
 
 bool Buckets::runs(const Slot& slot, NodeId satellite) const {
-  return slot.worker_of[index_of(satellite)] == worker_ &&
-         placement_.host_of_satellite[index_of(satellite)] == host_;
+  return slot.worker_of[index_of(satellite)] == worker_ && slot.host_of[index_of(satellite)] == host_;
 }
 
 void Buckets::take_over(const Slot& slot) {

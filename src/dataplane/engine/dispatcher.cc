@@ -28,7 +28,7 @@ template <typename Owner>
 void Dispatcher::send_all(std::span<TimedPacket> packets, const Slot& present, Owner&& owner) {
   constexpr uint8_t kNotPlain = UINT8_MAX;
   static_assert(kMaxWorkers < kNotPlain);
-  const HostId* const host_of = setup_.placement.host_of_satellite.data();
+  const HostId* const host_of = present.host_of.data();
   const uint8_t* const worker_of = present.worker_of.data();
   const HostId host = setup_.host;
   const RunTime until = present_until_;

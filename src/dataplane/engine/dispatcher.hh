@@ -87,7 +87,7 @@ class Dispatcher {
     if (satellite == kNoNode || course.column() == RouteTable::kUnreachable) [[unlikely]]
       return false;
 
-    const HostId host = setup_.placement.host_of_satellite[index_of(satellite)];
+    const HostId host = slot.host_of[index_of(satellite)];
     if (host != setup_.host) {
       if (packet.is_real()) {
         real_exits_.send_to_host(real_exits_.unwrap(std::move(packet), time), host, Bound::kForRouter);

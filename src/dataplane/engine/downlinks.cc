@@ -19,11 +19,25 @@ Downlinks::Downlinks(const EngineSetup& setup, AccessLinks& links, BufferPool& b
 
 void Downlinks::adopt(const Epoch& epoch) {
   if (epoch.start != epoch.slot->start) return;
+  if (epoch.slot->moves.gainers != 0) follow_moves(epoch);
   if (epoch.start < epoch.slot->earlier_plans_end) return hand_off_unforeseen(epoch);
   for (const uint32_t terminal : watched_) links_.prefetch(terminal);
   std::erase_if(watched_, [&](uint32_t terminal) {
     return has_new_link(epoch, terminal) && hand_off(epoch, terminal);
   });
+}
+
+// A link that goes on is watched by its satellite's new host.
+void Downlinks::follow_moves(const Epoch& epoch) {
+  const Slot& slot = *epoch.slot;
+  const std::vector<uint32_t>& moved = slot.moves.terminals;
+  std::erase_if(watched_, [&](uint32_t terminal) { return std::ranges::binary_search(moved, terminal); });
+  for (const uint32_t terminal : moved) {
+    const uint32_t satellite = index_of(slot.satellite_of[terminal]);
+    if (slot.host_of[satellite] == setup_.host && slot.worker_of[satellite] == dispatcher_.worker() &&
+        links_.has_outlasted(terminal))
+      watched_.push_back(terminal);
+  }
 }
 
 // A change has cut a slot short, so a link can be busy though it was not to outlast that slot, and is not
@@ -45,7 +59,7 @@ bool Downlinks::hand_off(const Epoch& epoch, uint32_t terminal) {
   if (const Calendar* const before = slot.version.replaces_in(index_of(epoch.id)))
     links_.retime(cursor_, terminal, epoch.start, *before);
   const AccessLinks::Remains remains = links_.end_link(slot, terminal);
-  const HostId host = setup_.placement.host_of_satellite[index_of(satellite)];
+  const HostId host = slot.host_of[index_of(satellite)];
   if (host == setup_.host) {
     links_.inherit(epoch, terminal, remains);
     return !links_.starts_to_outlast(slot, terminal);

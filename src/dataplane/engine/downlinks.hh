@@ -38,6 +38,7 @@ class Downlinks {
     return epoch.slot->linked_since[terminal] == index_of(epoch.id) &&
            epoch.slot->satellite_of[terminal] != kNoNode;
   }
+  void follow_moves(const Epoch& epoch);
   void hand_off_unforeseen(const Epoch& epoch);
   bool hand_off(const Epoch& epoch, uint32_t terminal);
   void take_handoffs(const Epoch& epoch, RunTime window_start);

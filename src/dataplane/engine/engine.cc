@@ -1,12 +1,13 @@
 #include "dataplane/engine/engine.hh"
 
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include <thread>
 
-#include <sys/resource.h>
 #include "base/switches.hh"
 #include "dataplane/engine/birth_drawer.hh"
+#include "dataplane/engine/plane_mover.hh"
 #include "dataplane/engine/wait_meter.hh"
 #include "dataplane/engine/worker.hh"
 #include "dataplane/engine/worker_slabs.hh"
@@ -44,17 +45,21 @@ struct Engine::Parts {
                                  .host_of_satellite = setup.placement.host_of_satellite,
                                  .assign_workers = [this](const Slot& slot) { return slabs.cut(slot); }}),
         pools(setup),
-        births(setup.network, setup.demand,
-               {setup.placement.host_of_satellite, setup.placement.hosts, setup.host, setup.threads.slabs()}),
+        births(
+            setup.network, setup.demand,
+            {setup.placement.hosts, setup.host, setup.threads.slabs(),
+             [this](const Slot& slot, AccessLinks& uplinks) { return mover.move_uplinks(slot, uplinks); }}),
         downlinks(setup.network, Direction::kDown),
         buckets(setup.network, setup.threads.slabs()),
+        transit(setup.placement.hosts),
+        mover(setup, buckets, downlinks, transit),
         exchange(setup.threads.slabs(), setup.placement.hosts, pools.real),
         real_exits(setup, pools.real, exchange),
         ledger(setup.threads.slabs(), setup.recorder),
         watermarks(setup.threads.slabs(), setup.placement.hosts),
         wait_meter(setup, watermarks, timeline, [this] { return busy_times(); }) {
     if (setup.placement.hosts > 1)
-      border.emplace(setup, timeline, pools.real, exchange, watermarks, real_exits);
+      border.emplace(setup, timeline, pools.real, exchange, watermarks, real_exits, transit);
     const Worker::Shared shared{setup,   timeline, pools,      births, downlinks,
                                 buckets, exchange, real_exits, ledger, watermarks};
     for (unsigned number = 0; number < setup.threads.slabs(); ++number)
@@ -83,9 +88,12 @@ struct Engine::Parts {
                             plan.own_cores.empty() ? plan.other_cores : Cores{plan.own_cores[number]});
         static const int hurry = std::getenv("HURRY") ? std::atoi(std::getenv("HURRY")) : -1;
         if (hurry >= 0 ? hurry : !plan.own_cores.empty() && !setup.is_offline()) hurry_thread();
-        if (const int first = SWITCH("PIN", -1); first >= 0) name_and_pin_thread("skein-worker", Cores{first + number});
-        if (SWITCH("NICE", 0) != 0) ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), SWITCH("NICE", 0));
-        if (const sched_param none{}; SWITCH("POLICY", 0) != 0) ::sched_setscheduler(0, SWITCH("POLICY", 0), &none);
+        if (const int first = SWITCH("PIN", -1); first >= 0)
+          name_and_pin_thread("skein-worker", Cores{first + number});
+        if (SWITCH("NICE", 0) != 0)
+          ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), SWITCH("NICE", 0));
+        if (const sched_param none{}; SWITCH("POLICY", 0) != 0)
+          ::sched_setscheduler(0, SWITCH("POLICY", 0), &none);
         if (!setup.is_offline() && plan.nap > Nanos{0} && SWITCH("SLICE", 1)) shorten_time_slice();
         ::prctl(PR_SET_TIMERSLACK, 1);
         job(scheduler[number]);
@@ -100,6 +108,8 @@ struct Engine::Parts {
   BirthSupply births;
   AccessLinks downlinks;
   BucketStore buckets;
+  Transit transit;
+  PlaneMover mover;
   Exchange exchange;
   RealExits real_exits;
   Ledger ledger;

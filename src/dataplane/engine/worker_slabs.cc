@@ -5,7 +5,7 @@
 namespace skein {
 
 std::vector<uint8_t> WorkerSlabs::cut(const Slot& slot) const {
-  const std::vector<HostId>& host_of = setup_.placement.host_of_satellite;
+  const std::vector<HostId>& host_of = slot.host_of;
   std::vector<uint8_t> worker_of(host_of.size());
   if (setup_.threads.slabs() == 1) return worker_of;
 

@@ -31,7 +31,7 @@ void Ingress::route(RealHandle packet) {
       owner_of(setup_.network, *slot, packet->node, slot->column_of[index_of(packet->entry.to)]);
   unsigned worker = 0;
   if (satellite != kNoNode) {
-    const HostId host = setup_.placement.host_of_satellite[index_of(satellite)];
+    const HostId host = slot->host_of[index_of(satellite)];
     if (host != setup_.host) return real_exits_.send_to_host(std::move(packet), host, Bound::kForRouter);
     worker = slot->worker_of[index_of(satellite)];
   }

@@ -5,6 +5,7 @@
 #include "dataplane/frame/peers.hh"
 #include "dataplane/peers/peer_intake.hh"
 #include "dataplane/peers/peer_output.hh"
+#include "dataplane/peers/transit.hh"
 
 namespace skein {
 
@@ -12,18 +13,21 @@ namespace skein {
 class Border final : public PeerPort {
  public:
   Border(const EngineSetup& setup, Timeline& timeline, RealPool& real_pool, Exchange& exchange,
-         Watermarks& watermarks, RealExits& real_exits)
+         Watermarks& watermarks, RealExits& real_exits, Transit& transit)
       : exchange_(exchange),
         watermarks_(watermarks),
+        transit_(transit),
         intake_(setup, timeline, real_pool, exchange, watermarks, real_exits, payloads_),
         output_(setup, timeline, real_pool, exchange, watermarks, real_exits, payloads_) {}
 
   void collect(HostId to, std::string& frame) override {
+    if (transit_.collect(to, frame)) return;
     const std::lock_guard lock{mutex_};
     output_.collect(to, frame);
   }
 
   bool receive(HostId from, std::string_view frame) override {
+    if (Transit::is_its(frame)) return transit_.receive(from, frame);
     const std::lock_guard lock{mutex_};
     return intake_.receive(from, frame);
   }
@@ -37,6 +41,7 @@ class Border final : public PeerPort {
   void lose(HostId peer) {
     const std::lock_guard lock{mutex_};
     exchange_.lose(peer);
+    transit_.lose(peer);
     intake_.lose(peer);
     output_.lose(peer);
   }
@@ -59,6 +64,7 @@ class Border final : public PeerPort {
  private:
   Exchange& exchange_;
   const Watermarks& watermarks_;
+  Transit& transit_;
   alignas(64) std::atomic<RunTime> next_look_{};
   std::mutex mutex_;
   Payloads payloads_;

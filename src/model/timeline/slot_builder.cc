@@ -22,7 +22,10 @@ SlotBuilder::SlotBuilder(const Network& network, BuildOptions options)
       selector_(network, pool_),
       columns_(network, options_.only_to),
       route_builder_(network, columns_, pool_),
-      version_(whole_sky(network)) {}
+      version_(whole_sky(network)) {
+  std::vector<HostId>& first = placements_[RunTime{}] = std::move(options_.host_of_satellite);
+  first.resize(network.satellites());
+}
 
 void SlotBuilder::resume(SkyVersion version, RunTime start, std::shared_ptr<const Slot> before) {
   version_ = std::move(version);
@@ -47,6 +50,7 @@ std::shared_ptr<Slot> SlotBuilder::begin(uint64_t epoch, std::span<const Vec3> a
   slot->start = network_.epoch_start(epoch);
   slot->end = network_.epoch_start(sky_.calendar->slot_end(epoch));
   slot->first_link.clear();
+  slot->host_of.clear();
   attach_terminals(epoch, *slot);
   return slot;
 }
@@ -61,6 +65,7 @@ std::shared_ptr<const Slot> SlotBuilder::build(uint64_t epoch, std::span<const V
   const std::shared_ptr<Slot> slot = begin(epoch, at_start, at_end);
   router_links_.connect(sky_, epoch, last_ && !last_->first_link.empty() ? last_.get() : nullptr, *slot);
   columns_.assign(sky_, epoch, *slot);
+  place(*slot, last_ && !last_->host_of.empty() ? last_.get() : nullptr);
   if (options_.routes && !last_) check_timeline_fits(network_, {}, size_of(network_, *slot));
   // The digest covers the route table's inputs, not the table, which is many times larger and follows from
   // them by integer arithmetic.
@@ -74,6 +79,41 @@ std::shared_ptr<const Slot> SlotBuilder::build(uint64_t epoch, std::span<const V
     route(*slot);
   }
   return last_ = slot;
+}
+
+void SlotBuilder::place(Slot& slot, const Slot* before) const {
+  slot.host_of = std::prev(placements_.upper_bound(slot.start))->second;
+  slot.moves = {};
+  slot.cross_host_handovers = 0;
+  const auto is_first = [](HostId host) { return host == HostId{0}; };
+  if (before == nullptr || (std::ranges::all_of(slot.host_of, is_first) && slot.host_of == before->host_of))
+    return;
+  for (size_t satellite = 0; satellite < slot.host_of.size(); ++satellite) {
+    if (slot.host_of[satellite] != before->host_of[satellite])
+      slot.moves.gainers |= only(slot.host_of[satellite]);
+  }
+  if (slot.moves.gainers != 0) slot.moves.host_before = before->host_of;
+  const uint64_t epoch = network_.epoch_at(slot.start);
+  for (uint32_t terminal = 0; terminal < network_.terminals(); ++terminal) {
+    const NodeId from = before->satellite_of[terminal], to = slot.satellite_of[terminal];
+    if (from == kNoNode || to == kNoNode) continue;
+    const bool changes_host = before->host_of[index_of(from)] != slot.host_of[index_of(to)];
+    slot.cross_host_handovers += changes_host && from != to;
+    if (slot.moves.gainers != 0 && changes_host && slot.linked_since[terminal] != epoch)
+      slot.moves.terminals.push_back(terminal);
+  }
+}
+
+void SlotBuilder::place_from(RunTime start, std::vector<HostId> host_of, const Slot* before) {
+  placements_.erase(placements_.lower_bound(start), placements_.end());
+  placements_.emplace(start, std::move(host_of));
+  for (const auto* slots : {&routed_, &unrouted_}) {
+    for (const std::shared_ptr<Slot>& slot : *slots) {
+      if (slot->start < start) continue;
+      place(*slot, std::exchange(before, slot.get()));
+      if (slots == &routed_ && options_.assign_workers) slot->worker_of = options_.assign_workers(*slot);
+    }
+  }
 }
 
 void SlotBuilder::route(Slot& slot) {
@@ -92,6 +132,7 @@ RunTime SlotBuilder::route_next() {
 void SlotBuilder::drop_routes_until(RunTime time) {
   for (; !routed_.empty() && routed_.front()->actual_end() <= time; routed_.pop_front())
     route_builder_.take_back_table(*routed_.front());
+  placements_.erase(placements_.begin(), std::prev(placements_.upper_bound(time)));
 }
 
 // SGP4 can give a position again after it has called an object decayed, so failure is remembered.
@@ -113,7 +154,7 @@ void SlotBuilder::survey_sky(uint64_t epoch, Slot& slot) {
 }
 
 void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
-  slot.handovers = slot.cross_host_handovers = 0;
+  slot.handovers = 0;
   reserve_huge(slot.satellite_of, network_.terminals());
   reserve_huge(slot.linked_since, network_.terminals());
   if (!last_) {
@@ -132,7 +173,6 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
   selector_.choose(sky_, epoch, slot.satellite_of, slot.forced);
 
   const bool may_pause = !slot.outage_ends.empty() && network_.calendar().starts_regular_slot(epoch);
-  const std::vector<HostId>& hosts = options_.host_of_satellite;
   for (uint32_t terminal = 0; terminal < network_.terminals(); ++terminal) {
     const NodeId from = last_->satellite_of[terminal], to = slot.satellite_of[terminal];
     if (from == to && !(may_pause && pauses_every_slot(network_.terminal_settings(terminal).outages)))
@@ -142,7 +182,6 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
       slot.stranded_at[terminal] = slot.start;
     if (from == kNoNode || to == kNoNode) continue;
     slot.handovers += from != to;
-    slot.cross_host_handovers += !hosts.empty() && hosts[index_of(from)] != hosts[index_of(to)];
     if (slot.outage_ends.empty()) continue;
     slot.outage_ends[terminal] = std::max(slot.outage_ends[terminal], draw_outage_end(terminal, epoch));
   }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "model/handover/satellite_selector.hh"
@@ -53,9 +54,13 @@ class SlotBuilder {
   RunTime route_next();
   // Takes the ports from slots that end at or before `time`.
   void drop_routes_until(RunTime time);
+  // For routes_on_request: see Timeline::place_from(). `before` is the slot that ends at `start`, if the next
+  // is built.
+  void place_from(RunTime start, std::vector<HostId> host_of, const Slot* before);
 
  private:
   std::shared_ptr<Slot> begin(uint64_t epoch, std::span<const Vec3> at_start, std::span<const Vec3> at_end);
+  void place(Slot& slot, const Slot* before) const;
   void route(Slot& slot);
   void survey_sky(uint64_t epoch, Slot& slot);
   void attach_terminals(uint64_t epoch, Slot& slot);
@@ -73,6 +78,7 @@ class SlotBuilder {
   std::shared_ptr<const Slot> last_;
   std::shared_ptr<Slot> newest_;  // The last that was built here.
   std::deque<std::shared_ptr<Slot>> unrouted_, routed_;
+  std::map<RunTime, std::vector<HostId>> placements_;  // By their starts.
   Sky sky_;
 };
 

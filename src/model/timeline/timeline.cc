@@ -47,6 +47,7 @@ void Timeline::State::keep_ahead(EpochBuilder& builder) {
   std::unique_lock lock{mutex};
   while (!stopping) {
     retire(builder);
+    while (!placements.empty()) apply_placement(builder, lock);
     if (is_change_due()) apply_change(builder, lock);
     const bool must_route = routed < std::min(built.load(), target(Needs::kRoutes));
     if (!must_route && built >= target(Needs::kLinks)) {
@@ -112,9 +113,22 @@ void Timeline::State::apply_change(EpochBuilder& builder, std::unique_lock<std::
   move_gate();
 }
 
+void Timeline::State::apply_placement(EpochBuilder& builder, std::unique_lock<std::mutex>& lock) {
+  const uint64_t first = placements.front().first;
+  std::vector<HostId> host_of = std::move(placements.front().second);
+  lock.unlock();
+  builder.slots().place_from(network.epoch_start(first), std::move(host_of),
+                             first < built ? epochs[first - 1 - oldest]->slot.get() : nullptr);
+  lock.lock();
+  placements.pop_front();
+  move_gate();
+}
+
 uint64_t Timeline::State::move_gate() {
-  const uint64_t limit = gate.stop_at(
-      std::min(held_from, is_changing ? last_change : events.next_change().value_or(EpochGate::kOpen)));
+  uint64_t first =
+      std::min(held_from, is_changing ? last_change : events.next_change().value_or(EpochGate::kOpen));
+  for (const auto& placement : placements) first = std::min(first, placement.first);
+  const uint64_t limit = gate.stop_at(first);
   published.notify_all();
   return limit;
 }
@@ -177,6 +191,15 @@ uint64_t Timeline::hold(uint64_t epoch) {
   const std::lock_guard lock{state.mutex};
   state.held_from = std::max(epoch, state.last_change);
   return state.held_from = std::max(state.held_from, state.move_gate());
+}
+
+void Timeline::place_from(uint64_t epoch, std::vector<HostId> host_of) {
+  State& state = *state_;
+  const std::lock_guard lock{state.mutex};
+  ensure(epoch >= state.held_from && epoch == state.network.calendar().stretch_start(epoch),
+         "satellites move as a stretch starts that is not settled");
+  ensure(host_of.size() == state.network.satellites(), "a placement has every satellite");
+  state.placements.emplace_back(epoch, std::move(host_of));
 }
 
 void Timeline::release(std::vector<Event> events) {

@@ -16,9 +16,9 @@ struct TimelineOptions {
   // Epochs are built this far past the foremost cursor, and further on demand. The timeline adds what the
   // scenario needs: for links but not routes, its longest wait or the notices' lead.
   Nanos ahead = std::chrono::seconds{2};
-  // For each satellite, its host. Used only to count Slot::cross_host_handovers; empty for one host.
+  // For each satellite, its host at the start. It may be empty for one host.
   std::vector<HostId> host_of_satellite;
-  // Called on a builder thread, once for each slot and in order, to give Slot::worker_of. May be empty.
+  // Called on a builder thread, to give Slot::worker_of once Slot::host_of is set. May be empty.
   std::function<std::vector<uint8_t>(const Slot&)> assign_workers;
 };
 
@@ -36,6 +36,9 @@ class Timeline {
   // A change is made in two steps, between which hosts agree on it. hold() keeps cursors out of the epochs
   // from `epoch` on, or from the first that no cursor has had if that is later, and returns which that is.
   uint64_t hold(uint64_t epoch);
+  // During a hold, gives satellites these hosts from a held epoch on, in place of any later placement. That
+  // epoch must be the first of a stretch, so that no change can take its slot's start away.
+  void place_from(uint64_t epoch, std::vector<HostId> host_of);
   // Ends the hold. Epochs are built again from the one in which the events become known, which must not be
   // before that of the hold. Each must have passed check_change().
   void release(std::vector<Event> events);

@@ -36,6 +36,7 @@ struct Timeline::State {
   void keep_ahead(EpochBuilder& builder);
   void build_next(EpochBuilder& builder);
   void apply_change(EpochBuilder& builder, std::unique_lock<std::mutex>& lock);
+  void apply_placement(EpochBuilder& builder, std::unique_lock<std::mutex>& lock);
 
   // These need `mutex`.
   void retire(EpochBuilder& builder);
@@ -61,6 +62,8 @@ struct Timeline::State {
   uint64_t held_from = EpochGate::kOpen;  // See Timeline::hold().
   uint64_t last_change = 1;
   bool is_changing = false;  // At `last_change`.
+  // Those of Timeline::place_from() that the slots do not show yet, with their epochs.
+  std::deque<std::pair<uint64_t, std::vector<HostId>>> placements;
   bool stopping = false;
 
   // The builder's own.

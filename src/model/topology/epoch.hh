@@ -40,7 +40,7 @@ struct Epoch {
   EpochId id{};
   RunTime start{}, end{};
   std::shared_ptr<const Slot> slot;
-  // Covers this epoch and its slot, except Slot::worker_of and cross_host_handovers.
+  // Covers this epoch and its slot, except for who runs what.
   uint64_t digest = 0;
 
   std::vector<Vec3> positions;  // Of satellites, at `start`.

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/host_set.hh"
 #include "base/huge_array.hh"
 #include "base/ids.hh"
 #include "base/time.hh"
@@ -55,6 +56,13 @@ struct RouteTable {
   uint8_t port(NodeId router, uint32_t column) const { return *view().entry(router, column); }
 };
 
+// The satellites that change host as a slot starts.
+struct Moves {
+  HostSet gainers = 0;              // None in most slots, and the rest is then empty.
+  std::vector<HostId> host_before;  // For each satellite.
+  std::vector<uint32_t> terminals;  // Those that keep their link to one of them.
+};
+
 // A slot is the span between two handovers, a whole number of epochs. This holds its links and routes.
 // Immutable once published.
 struct Slot {
@@ -82,14 +90,21 @@ struct Slot {
   // For each endpoint, when it last lost its satellite and found no other. Zero if it never has.
   std::vector<RunTime> stranded_at;
 
-  // For each satellite, the worker that runs it: see TimelineOptions::assign_workers.
+  // For each satellite, the host and the worker that run it: see TimelineOptions. Until the slot is settled,
+  // Timeline::place_from() may change them, and the members that follow from them.
+  std::vector<HostId> host_of;
   std::vector<uint8_t> worker_of;
+  Moves moves;
 
   // Terminals that changed satellite at `start`, and those of them whose satellite is on another host.
   uint64_t handovers = 0, cross_host_handovers = 0;
 
   // As far as is known yet.
   RunTime actual_end() const { return std::min(end, cut_at.load(std::memory_order_acquire)); }
+
+  HostId host_before(NodeId satellite) const {
+    return (moves.gainers == 0 ? host_of : moves.host_before)[index_of(satellite)];
+  }
 
   // When a terminal's outage ends. No later than `start` if it has none in this slot. Cheap enough to call
   // for each terminal in each epoch.

@@ -75,6 +75,19 @@ void AccessLinks::inherit(const Epoch& epoch, uint32_t terminal, const Remains& 
   link.was_cut |= remains.was_cut;
 }
 
+std::optional<AccessLinks::Memory> AccessLinks::give_up(const Slot& slot, uint32_t terminal) {
+  if (is_shared(terminal) || links_[terminal].epoch_after <= slot.linked_since[terminal]) return std::nullopt;
+  const State link = std::exchange(links_[terminal], {});
+  return Memory{link.queue, link.was_cut, link.outlasts_slot};
+}
+
+void AccessLinks::take_over(const Slot& slot, uint32_t terminal, const Memory& memory) {
+  links_[terminal] = {.queue = memory.queue,
+                      .epoch_after = static_cast<uint32_t>(network_.epoch_at(slot.start)),
+                      .was_cut = memory.was_cut,
+                      .outlasts_slot = memory.outlasts_slot};
+}
+
 Booking AccessLinks::book_with_care(EpochCursor& cursor, const Slot& slot, uint32_t terminal,
                                     const Identity& packet, uint32_t bytes, RunTime enters) {
   State& state = links_[terminal];

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -15,13 +16,19 @@ namespace skein {
 // A terminal's state is kept on its satellite's host, and a handover can change that. The old and the new
 // link together must not exceed the terminal's rate, though the new host lacks the old state. Every host
 // books the uplinks that can be busy: see share_with_all_hosts(). A downlink's state is handed off:
-// see end_link() and inherit().
+// see end_link() and inherit(). When the satellite itself changes host, see give_up() and take_over().
 class AccessLinks {
  public:
   // What a downlink leaves to the one that replaces it.
   struct Remains {
     RunTime busy_until{}, last_arrival{};
     bool was_cut = false;
+  };
+
+  // All that a link remembers from one epoch to the next.
+  struct Memory {
+    LinkQueue queue;
+    bool was_cut = false, outlasts_slot = false;
   };
 
   AccessLinks(const Network& network, Direction direction);
@@ -79,6 +86,12 @@ class AccessLinks {
   Remains end_link(const Slot& slot, uint32_t terminal);
   // The terminal's link in this epoch is busy for at least that long.
   void inherit(const Epoch& epoch, uint32_t terminal, const Remains& remains);
+
+  // For one of the slot's Moves::terminals, before the slot uses it. Empty if the new host needs nothing.
+  std::optional<Memory> give_up(const Slot& slot, uint32_t terminal);
+  void take_over(const Slot& slot, uint32_t terminal, const Memory& memory);
+  // Whether starts_to_outlast() has been true of its link.
+  bool has_outlasted(uint32_t terminal) const { return links_[terminal].outlasts_slot; }
 
  private:
   struct alignas(64) State {

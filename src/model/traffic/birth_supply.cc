@@ -97,7 +97,7 @@ bool BirthSupply::work(EpochCursor& cursor, GeneratorScratch& scratch) {
   const Block block = blocks_[block_number];
   if (block.start >= stop_time()) return false;
   const Epoch* const epoch = cursor.try_at(block.start);
-  if (epoch == nullptr) return false;
+  if (epoch == nullptr || (chunk_number == 0 && !generator_.is_ready_for(*epoch->slot, block))) return false;
   if (!claimed_.compare_exchange_strong(task, task + 1, std::memory_order_acq_rel)) return true;
 
   const Chunk& chunk = chunks_[chunk_number];

@@ -85,7 +85,7 @@ void Generator::generate(EpochCursor& cursor, const Epoch& epoch, const Block& b
     return index_of(flow.from) % local_share_.hosts == index_of(local_share_.host);
   }
   sender.worker = slot.worker_of[index_of(satellite)];
-  return local_share_.host_of_satellite[index_of(satellite)] == local_share_.host;
+  return slot.host_of[index_of(satellite)] == local_share_.host;
 }
 
 // A flow that was another host's may have been passed over to the planned end of a slot that a change has

@@ -2,6 +2,7 @@
 
 #include <hwy/contrib/sort/vqsort.h>
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -18,10 +19,12 @@ class BusyUplinks;
 
 // Which packets are born on this host: those whose first satellite is here.
 struct LocalShare {
-  std::span<const HostId> host_of_satellite;
   unsigned hosts = 1;
   HostId host{};
   unsigned workers = 1;
+  // Before the births of a slot with Moves are drawn, trades the uplinks' state with other hosts. It is
+  // called until it returns true.
+  std::function<bool(const Slot&, AccessLinks& uplinks)> move_uplinks;
 };
 
 // A thread's working space for the generator.
@@ -55,6 +58,10 @@ class Generator {
   Generator(const Network& network, const Demand& demand, const Sources& sources,
             const LocalShare& local_share);
 
+  // Whether a block has what it needs from other hosts. Ask once the one before is drawn.
+  bool is_ready_for(const Slot& slot, const Block& block) {
+    return slot.moves.gainers == 0 || block.start != slot.start || local_share_.move_uplinks(slot, uplinks_);
+  }
   // Draws one block for flows [first, end), which must not split a terminal's flows. Each flow's blocks must
   // be drawn in order; threads may draw different flows at once.
   void generate(EpochCursor& cursor, const Epoch& epoch, const Block& block, uint32_t first, uint32_t end,

@@ -36,10 +36,10 @@ void births(benchmark::State& state, const Scenario& scenario, unsigned hosts, u
   const auto slabs = [&](const Slot&) {
     return deal<uint8_t>(network, workers, network.satellites() / (hosts * workers) + 1);
   };
-  Timeline timeline{network, {.threads = 2, .assign_workers = slabs}};
+  Timeline timeline{network, {.threads = 2, .host_of_satellite = host_of, .assign_workers = slabs}};
   EpochCursor cursor{timeline};
   cursor.at(RunTime{kLength + kLength / 2});
-  BirthSupply supply{network, demand, {host_of, hosts, HostId{}, workers}};
+  BirthSupply supply{network, demand, {hosts, HostId{}, workers}};
   GeneratorScratch scratch = supply.make_scratch();
   std::vector<Nanos> tasks;
   Nanos drawing{0}, taking{0}, worst_block{0};

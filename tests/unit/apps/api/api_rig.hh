@@ -27,15 +27,18 @@ class ApiRig final : public RunClock, public Recorder {
           handover.slot = "{} ms"
           {})",
                                                dilation, dilation * 500, settings))),
-        timeline(network, {}),
+        timeline(network, {.host_of_satellite = two_hosts(network)}),
         truth(timeline) {
     truth.at(RunTime{std::chrono::seconds{13}});  // The test's clock outruns the builder.
-    placement.hosts = 2;
-    for (uint32_t at = 0; at < network.satellites(); ++at)
-      placement.host_of_satellite.push_back(static_cast<HostId>(at % 2));
   }
 
-  ApiSetup setup() { return {network, placement, timeline, *this, *this}; }
+  static std::vector<HostId> two_hosts(const Network& of) {
+    std::vector<HostId> host_of(of.satellites());
+    for (size_t at = 1; at < host_of.size(); at += 2) host_of[at] = HostId{1};
+    return host_of;
+  }
+
+  ApiSetup setup() { return {network, timeline, *this, *this}; }
 
   RunTime now() const noexcept override { return time; }
   Nanos error_bound() const noexcept override { return {}; }
@@ -50,7 +53,6 @@ class ApiRig final : public RunClock, public Recorder {
   void capture(EndpointId, RunTime, std::string_view) noexcept override {}
 
   Network network;
-  Placement placement;
   Timeline timeline;
   EpochCursor truth;
   std::atomic<RunTime> time{};

@@ -26,14 +26,15 @@ Scenario mixed_crowd(const std::string& epoch) {
     ])");
 }
 
-void take_all(const Network& network, const Demand& demand, const LocalShare& local_share, Births& births) {
+void take_all(const Network& network, const Demand& demand, const std::vector<HostId>& host_of,
+              const LocalShare& local_share, Births& births) {
   const auto deal = [&](const Slot& slot) {
     std::vector<uint8_t> worker_of(network.satellites());
     for (size_t at = 0; at < worker_of.size(); ++at)
       worker_of[at] = static_cast<uint8_t>((at + slot.number) % local_share.workers);
     return worker_of;
   };
-  Timeline timeline{network, {.assign_workers = deal}};
+  Timeline timeline{network, {.host_of_satellite = host_of, .assign_workers = deal}};
   EpochCursor cursor{timeline};
   cursor.at(RunTime{network.scenario().duration});
   BirthSupply supply{network, demand, local_share};
@@ -60,7 +61,7 @@ void expect_the_sources_births(const std::string& epoch, unsigned hosts, unsigne
   for (size_t at = 0; at < host_of.size(); ++at) host_of[at] = static_cast<HostId>(at % hosts);
   Births taken;
   for (unsigned host = 0; host < hosts; ++host)
-    take_all(network, demand, {host_of, hosts, static_cast<HostId>(host), workers}, taken);
+    take_all(network, demand, host_of, {hosts, static_cast<HostId>(host), workers}, taken);
   std::ranges::sort(taken);
 
   const Network plain{mixed_crowd("100 ms")};
