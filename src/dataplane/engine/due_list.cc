@@ -31,15 +31,7 @@ void DueList::fill(TimingWheel& wheel) {
   const int shift = std::bit_width(kWindowNs / size_ / 2);
   uint32_t* const bins = bin_ends_.data();
   const uint32_t bin_count = (kWindowNs >> shift) + 1;
-  std::fill_n(bins, bin_count, 0);
-  for (const std::span<Packet> due : spans_) {
-    for (const Packet& packet : due) ++bins[packet.course.offset_ns() >> shift];
-  }
-  sum_counts({bins, bin_count});
-  Packet* const sorted = packets_.data();
-  for (const std::span<Packet> due : spans_) {
-    for (Packet& packet : due) sorted[bins[packet.course.offset_ns() >> shift]++] = std::move(packet);
-  }
+  sort_into_bins(spans_, shift, {bins, bin_count}, packets_.data());
 
   unsettled_.clear();
   newborn_ = find_shared_bins(packets(), shift, unsettled_);

@@ -7,11 +7,9 @@ namespace skein {
 
 Forwarder::Forwarder(const Parts& parts)
     : my_(parts),
-      plain_hops_(parts.buckets, parts.arrivals, *this),
-      away_(parts.pools.expected_per_worker / 64),
-      at_gateways_(parts.pools.expected_per_worker / 64),
+      leavers_(parts.pools.expected_per_worker / 64),
+      plain_hops_(parts.buckets, parts.arrivals, leavers_, parts.prefetcher, *this),
       relayed_(parts.pools.expected_per_worker / 64),
-      going_down_(parts.pools.expected_per_worker / 64),
       downlinks_(parts.setup, parts.downlinks, parts.pools.buffers, parts.cursor, parts.deliveries,
                  parts.fates, parts.dispatcher) {}
 
@@ -24,39 +22,18 @@ void Forwarder::adopt(const Epoch& epoch) {
 }
 
 void Forwarder::forward(std::span<Packet> due, RunTime window_start) {
-  plain_hops_.begin(due, window_start, slot_->routes, my_.dispatcher.present_until());
-  for (size_t left = (due.size() + PlainHops::kBlock - 1) / PlainHops::kBlock; left > 0; --left) {
-    my_.prefetcher.fetch_share(left - 1);
-    plain_hops_.run_block();
-    collect_leavers();
-  }
+  plain_hops_.run(due, window_start, slot_->routes, my_.dispatcher.present_until());
   send_leavers(window_start);
 }
 
-// Also starts fetching what send_leavers() will read.
-void Forwarder::collect_leavers() {
-  const bool may_leave_host = my_.setup.placement.hosts > 1;
-  const auto collect = [&](Exit exit, Batch<TimedPacket>& leavers, auto&& prefetch) {
-    leavers.make_room(PlainHops::kBlock);
-    plain_hops_.for_each(exit, [&](Packet packet, RunTime time) {
-      prefetch(packet);
-      TimedPacket& one = leavers.append_in_room();
-      one.packet = std::move(packet);
-      one.time = time;
-    });
-  };
-  collect(
-      Exit::kAway, away_, [&](const Packet& packet) __attribute__((always_inline)) {
-        if (may_leave_host) __builtin_prefetch(&my_.pools.buffers[packet.buffer()]);
-      });
-  collect(
-      Exit::kGateway, at_gateways_, [&](const Packet& packet) __attribute__((always_inline)) {
-        prefetch_port(*slot_, packet.course.node(), packet.course.column());
-        if (may_leave_host) __builtin_prefetch(&my_.pools.buffers[packet.buffer()]);
-      });
-  collect(
-      Exit::kDown,
-      going_down_, [&](const Packet& packet) __attribute__((always_inline)) { downlinks_.prefetch(packet); });
+[[gnu::always_inline]] inline void Forwarder::prefetch_for_leavers() {
+  for (const TimedPacket& one : leavers_.at_gateways)
+    prefetch_port(*slot_, one.packet.course.node(), one.packet.course.column());
+  if (my_.setup.placement.hosts > 1) {
+    for (const TimedPacket& one : leavers_.away) __builtin_prefetch(&my_.pools.buffers[one.packet.buffer()]);
+    for (const TimedPacket& one : leavers_.at_gateways) __builtin_prefetch(&my_.pools.buffers[one.packet.buffer()]);
+  }
+  for (const TimedPacket& one : leavers_.going_down) downlinks_.prefetch(one.packet);
 }
 
 [[gnu::always_inline]] inline void Forwarder::reach_gateway(Packet packet, RunTime arrival) {
@@ -65,24 +42,26 @@ void Forwarder::collect_leavers() {
 }
 
 void Forwarder::send_leavers(RunTime window_start) {
-  my_.dispatcher.send_to_satellites(away_, *slot_);
-  relayed_.make_room(at_gateways_.size());
+  auto& [away, at_gateways, going_down] = leavers_;
+  prefetch_for_leavers();
+  my_.dispatcher.send_to_satellites(away, *slot_);
+  relayed_.make_room(at_gateways.size());
   const Nanos relay_delay = my_.setup.network.scenario().gateway.delay;
   size_t arrived = 0;
-  for (TimedPacket& one : at_gateways_) {
+  for (TimedPacket& one : at_gateways) {
     // It is written to both lists, and stays in one.
     const bool relays = one.packet.to() != one.packet.course.node();
     TimedPacket& relayed = relayed_.append_if(relays);
     relayed.packet = std::move(one.packet);
     relayed.time = one.time + relay_delay;
-    at_gateways_[arrived] = std::move(one);
+    at_gateways[arrived] = std::move(one);
     arrived += relays ? 0 : 1;
   }
   my_.dispatcher.send_from_gateways(relayed_, *slot_);
-  for (TimedPacket& one : std::span{at_gateways_}.first(arrived))
+  for (TimedPacket& one : std::span{at_gateways}.first(arrived))
     my_.deliveries.add(std::move(one.packet), one.time);
-  downlinks_.book_all(going_down_, *epoch_, window_start);
-  for (Batch<TimedPacket>* leavers : {&away_, &at_gateways_, &relayed_, &going_down_}) leavers->clear();
+  downlinks_.book_all(going_down, *epoch_, window_start);
+  for (Batch<TimedPacket>* leavers : {&away, &at_gateways, &relayed_, &going_down}) leavers->clear();
 }
 
 void Forwarder::drop(Packet packet, RunTime time, Fate fate, Detail detail) {

@@ -5,7 +5,6 @@
 #include "dataplane/engine/dispatcher.hh"
 #include "dataplane/engine/downlinks.hh"
 #include "dataplane/engine/plain_hops.hh"
-#include "dataplane/engine/prefetcher.hh"
 
 namespace skein {
 
@@ -35,7 +34,7 @@ class Forwarder final : CarefulHops {
   void forward(std::span<Packet> due, RunTime window_start);
 
  private:
-  void collect_leavers();
+  void prefetch_for_leavers();
   void send_leavers(RunTime window_start);
 
   void drop(Packet packet, RunTime time, Fate fate, Detail detail);
@@ -51,9 +50,9 @@ class Forwarder final : CarefulHops {
   Parts my_;
   const Epoch* epoch_ = nullptr;
   const Slot* slot_ = nullptr;
+  Leavers leavers_;
   PlainHops plain_hops_;
-  // The window's packets that have left the plain hops, by their exit.
-  Batch<TimedPacket> away_, at_gateways_, relayed_, going_down_;
+  Batch<TimedPacket> relayed_;
   Downlinks downlinks_;
 };
 

@@ -125,28 +125,6 @@ HWY_INLINE void load_packets(D d, const Packet* packets, hn::Vec<D>& course, hn:
   hn::LoadInterleaved2(d, reinterpret_cast<const int64_t*>(packets), course, cargo);
 }
 
-template <typename D>
-HWY_INLINE void store_low_bytes(D, hn::Vec<D> value, uint8_t* bytes) {
-  const hn::Rebind<uint8_t, D> narrow;
-  hn::StoreU(hn::TruncateTo(narrow, hn::BitCast(hn::RebindToUnsigned<D>{}, value)), narrow, bytes);
-}
-
-// Whether two lanes are equal.
-template <typename D>
-HWY_INLINE bool has_twins(D d, hn::Vec<D> value) {
-  constexpr int64_t kLanes = hn::MaxLanes(D{});
-  if constexpr (kLanes == 1) {
-    return false;
-  } else {
-    auto twins = hn::FirstN(d, 0);
-    for (int64_t turn = 1; turn <= kLanes / 2; ++turn) {
-      const auto turned = IndicesFromVec(d, hn::And(hn::Iota(d, turn), hn::Set(d, kLanes - 1)));
-      twins = hn::Or(twins, hn::Eq(value, TableLookupLanes(value, turned)));
-    }
-    return !hn::AllFalse(d, twins);
-  }
-}
-
 }  // namespace skein::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 #endif

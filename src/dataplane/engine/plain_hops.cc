@@ -16,38 +16,40 @@ namespace skein::HWY_NAMESPACE {
 namespace {
 
 using Loop = PlainHops::Loop;
-constexpr auto kEnded = static_cast<uint8_t>(kExitCount);
+constexpr size_t kBlock = PlainHops::kBlock;
+using Addresses = PlainHops::Addresses;
+constexpr auto kEnded = static_cast<int64_t>(kExitCount);
+static_assert(kGroup <= PlainHops::kOverrun);
 
-// The first stage, for packets from `at` on.
-HWY_INLINE void fetch_routes(Loop& loop, size_t at) {
+// The first stage, for the block that starts with loop.due[first]. Places past the last packet get addresses
+// that are harmless to read.
+HWY_INLINE void find_routes(Loop& loop, size_t first, Addresses& block) {
   const Group d;
-  hn::Vec<Group> course, cargo;
-  load_packets(d, loop.due.data() + at, course, cargo);
-  const auto node = bits<0, Course::kIndexBits>(d, course);
-  const auto entry = hn::Add(times_32(d, node, static_cast<uint32_t>(loop.routes.stride)),
-                             bits<Course::kColumnAt, Course::kIndexBits>(d, course));
-  const size_t place = at % Loop::kRing;
-  static_assert(sizeof(RouterState) == 1 << 6);
-  hn::Store(hn::Add(hn::Set(d, address_of(loop.routers)), hn::ShiftLeft<6>(node)), d, &loop.router_of[place]);
-  hn::Store(hn::Add(hn::Set(d, address_of(loop.routes.ports)), entry), d, &loop.route_of[place]);
+  const auto routers = hn::Set(d, address_of(loop.routers)), ports = hn::Set(d, address_of(loop.routes.ports));
+  const auto stride = static_cast<uint32_t>(loop.routes.stride);
+  const Packet* const due = loop.due.data();
+  const size_t count = loop.due.size();
+  for (size_t place = 0; place < kBlock; place += kGroup) {
+    hn::Vec<Group> course = hn::Zero(d), cargo;
+    if (first + place < count) load_packets(d, due + first + place, course, cargo);
+    const auto node = bits<0, Course::kIndexBits>(d, course);
+    const auto entry = hn::Add(times_32(d, node, stride), bits<Course::kColumnAt, Course::kIndexBits>(d, course));
+    static_assert(sizeof(RouterState) == 1 << 6);
+    hn::Store(hn::Add(routers, hn::ShiftLeft<6>(node)), d, &block.router[place]);
+    hn::Store(hn::Add(ports, entry), d, &block.route[place]);
+  }
 }
 
-HWY_INLINE void prefetch_routes(Loop& loop, size_t at) {
-  for (size_t lane = 0; lane < kGroup; ++lane) {
-    __builtin_prefetch(at_address<uint8_t>(loop.route_of[at % Loop::kRing + lane]));
-    __builtin_prefetch(at_address<RouterState>(loop.router_of[at % Loop::kRing + lane]));
-  }
+HWY_INLINE void fetch_route(const Addresses& block, size_t place) {
+  __builtin_prefetch(at_address<uint8_t>(block.route[place]));
 }
 
 // The second stage.
-HWY_INLINE void fetch_links(Loop& loop, size_t at) {
-  for (size_t lane = 0; lane < kGroup; ++lane) {
-    const size_t place = at % Loop::kRing + lane;
-    const uint8_t port = *at_address<uint8_t>(loop.route_of[place]);
-    const int64_t links = address_of(at_address<RouterState>(loop.router_of[place])->links);
-    loop.link_of[place] = (links & loop.port_mask[port]) + loop.port_offset[port];
-    __builtin_prefetch(at_address<LinkState>(loop.link_of[place]));
-  }
+HWY_INLINE void fetch_link(const Loop& loop, Addresses& block, size_t place) {
+  const uint8_t port = *at_address<uint8_t>(block.route[place]);
+  const int64_t links = address_of(at_address<RouterState>(block.router[place])->links);
+  block.link[place] = (links & loop.port_mask[port]) + loop.port_offset[port];
+  __builtin_prefetch(at_address<LinkState>(block.link[place]));
 }
 
 // Limiter::is_full() and charge(), for the limiter that lies `kAt` bytes into each lane's state. Returns when
@@ -66,38 +68,23 @@ HWY_INLINE V charge(D d, const int64_t* states, V& busy_until, V arrival, V byte
   return leaves;
 }
 
-// Notes where packets go next. For those that stay, it also does the arithmetic of TimingWheel::add().
-template <typename D, typename V = hn::Vec<D>>
-HWY_INLINE void note_exits(D d, Loop& loop, size_t place, V course, V time, V exit) {
-  constexpr int kShift = 47;
-  constexpr uint64_t kReciprocal = (uint64_t{1} << kShift) / TimingWheel::kWindowNs + 1;
-  static_assert(kReciprocal <= UINT32_MAX && kReciprocal * TimingWheel::kWindowNs - (uint64_t{1} << kShift) <
-                                                 uint64_t{1} << (kShift - 32));
-  static_assert(index_of(Exit::kHome) == 0 && index_of(Exit::kAway) == 1);
-  const auto is_home = hn::Eq(exit, hn::Zero(d));
-  const auto stays = hn::And(is_home, hn::Lt(time, hn::Set(d, to_ns(loop.files_until))));
-  const V into_lap = hn::Sub(time, hn::Set(d, to_ns(loop.arrivals.lap_start())));
-  const V window = shift_right<kShift>(d, times_32(d, into_lap, kReciprocal));
-  const V offset = hn::Sub(into_lap, times_32(d, window, TimingWheel::kWindowNs));
-  const V filed = hn::Or(hn::AndNot(hn::Set(d, Course::kMaxOffset << Course::kOffsetAt), course),
-                         hn::ShiftLeft<Course::kOffsetAt>(offset));
-  hn::Store(hn::IfThenElse(stays, filed, course), d, &loop.courses[place]);
-  hn::Store(time, d, &loop.times[place]);
-  hn::Store(hn::And(window, hn::Set(d, TimingWheel::kWindows - 1)), d, &loop.lists[place]);
-  store_low_bytes(d, hn::IfThenElse(hn::Xor(is_home, stays), hn::Set(d, 1), exit), &loop.exits[place]);
-}
-
-// The last stage: the hops of the packets from `at` on, one for each lane. False, with nothing changed, if
-// any needs care or two are at one router.
-template <typename D, typename V = hn::Vec<D>>
-HWY_INLINE bool hop(D d, Loop& loop, size_t at) {
-  const int64_t* const routers = &loop.router_of[at % Loop::kRing];
-  const int64_t* const links = &loop.link_of[at % Loop::kRing];
-  if (has_twins(d, hn::Load(d, routers))) [[unlikely]]
-    return false;
+// The last stage: the hops of the block's packets from `place` on, one for each lane. False, with nothing
+// changed, if any needs care or two are at one router.
+HWY_INLINE bool hop_together(Loop& loop, const Addresses& block, size_t place) {
+  using V = hn::Vec<Group>;
+  const Group d;
+  int64_t routers[kGroup], links[kGroup];
+  for (size_t lane = 0; lane < kGroup; ++lane) {
+    routers[lane] = block.router[place + lane];
+    links[lane] = block.link[place + lane];
+    for (size_t other = 0; other < lane; ++other) {
+      if (routers[other] == routers[lane]) [[unlikely]]
+        return false;
+    }
+  }
 
   V course, cargo, router_busy, counts, link_busy, last_arrival, step, delay_and_exit;
-  load_packets(d, loop.due.data() + at, course, cargo);
+  load_packets(d, loop.due.data() + place, course, cargo);
   load_pairs<offsetof(RouterState, busy_until)>(d, routers, router_busy, counts);
   load_pairs<offsetof(LinkState, queue)>(d, links, link_busy, last_arrival);
   const V bytes = hn::And(cargo, hn::Set(d, Packet::kMaxPlainBytes));
@@ -122,69 +109,161 @@ HWY_INLINE bool hop(D d, Loop& loop, size_t at) {
 
   const V exit = shift_right<32>(d, delay_and_exit);
   const V time = hn::IfThenElse(hn::Eq(exit, hn::Set(d, index_of(Exit::kDown))), leaves, arrival);
-  note_exits(d, loop, at % PlainHops::kBlock, hn::Add(course, step), time, exit);
+  hn::Store(hn::Add(course, step), d, &loop.courses[place]);
+  hn::Store(time, d, &loop.times[place]);
+  hn::Store(exit, d, &loop.exits[place]);
   return true;
 }
 
-HWY_NOINLINE void hop_one_by_one(Loop& loop, size_t first, size_t end) {
-  for (size_t at = first; at < end; ++at) {
-    if (hop(hn::CappedTag<int64_t, 1>{}, loop, at)) [[likely]]
+HWY_INLINE void note_exit(Loop& loop, size_t place, Course course, RunTime time, int64_t exit) {
+  loop.courses[place] = std::bit_cast<int64_t>(course);
+  loop.times[place] = to_ns(time);
+  loop.exits[place] = exit;
+}
+
+// The same for one packet, which it takes in half the time of a vector.
+HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
+  RouterState& router = *at_address<RouterState>(block.router[place]);
+  LinkState& link = *at_address<LinkState>(block.link[place]);
+  Course course = loop.due[place].course;
+  const uint32_t bytes = loop.due[place].plain_bytes();
+  const TickTime reached = loop.window_start + Nanos{course.offset_ns()};
+  TickTime router_busy = router.busy_until, link_busy = link.queue.busy_until;
+  if (!course.is_plain() || router.counts >> 63 != 0 || router.limiter.until == RouterState::kNoPlainHops ||
+      link.limiter.until == RouterState::kNoPlainHops || router.limiter.is_full(router_busy, reached))
+    return false;
+  const TickTime enters = router.limiter.charge(router_busy, reached, bytes);
+  if (enters > router.limiter.until || link.limiter.is_full(link_busy, enters)) return false;
+  const TickTime passed = link.limiter.charge(link_busy, enters, bytes);
+  if (passed > link.limiter.until) return false;
+
+  router.busy_until = router_busy;
+  router.counts += RouterState::kOnePacket + bytes;
+  link.queue.busy_until = link_busy;
+  const std::array times{link.queue.book_arrival(from_ticks(passed) + Nanos{link.delay_ns}), from_ticks(passed)};
+  course.take(link.step);
+  note_exit(loop, place, course, times[link.exit == Exit::kDown ? 1 : 0], index_of(link.exit));
+  return true;
+}
+
+HWY_NOINLINE void hop_one_by_one(Loop& loop, const Addresses& block, size_t first, size_t end) {
+  for (size_t place = first; place < end; ++place) {
+    if (hop_alone(loop, block, place)) [[likely]]
       continue;
-    Packet& packet = loop.due[at];
+    Packet& packet = loop.due[place];
     const std::optional<RunTime> goes_down =
         loop.careful.careful_hop(packet, loop.window_start + Nanos{packet.course.offset_ns()});
-    const size_t place = at % PlainHops::kBlock;
-    loop.exits[place] = goes_down ? index_of(Exit::kDown) : kEnded;
-    loop.courses[place] = std::bit_cast<int64_t>(packet.course);
-    loop.times[place] = to_ns(goes_down.value_or(RunTime{}));
+    note_exit(loop, place, packet.course, goes_down.value_or(RunTime{}),
+              goes_down ? index_of(Exit::kDown) : kEnded);
   }
 }
 
-HWY_INLINE void sort_by_exit(Loop& loop) {
-  const hn::CappedTag<uint8_t, PlainHops::kBlock> d;
-  const uint64_t in_block = ~uint64_t{0} >> (PlainHops::kBlock - (loop.end - loop.first));
-  for (uint8_t exit = 0; exit < kExitCount; ++exit) {
-    uint64_t took = 0;
-    for (size_t at = 0; at < PlainHops::kBlock; at += hn::Lanes(d)) {
-      std::array<uint8_t, 8> lanes{};
-      hn::StoreMaskBits(d, hn::Eq(hn::Load(d, &loop.exits[at]), hn::Set(d, exit)), lanes.data());
-      took |= std::bit_cast<uint64_t>(lanes) << at;
+template <bool kRouters>
+HWY_NOINLINE void hop_block(Loop& loop, size_t count, const Addresses& block, Addresses& next, const Addresses& last) {
+  size_t place = 0;
+  for (; place + kGroup <= count; place += kGroup) {
+    for (size_t lane = place; lane < place + kGroup; ++lane) {
+      fetch_link(loop, next, lane);
+      fetch_route(last, lane);
+      if (kRouters) __builtin_prefetch(at_address<RouterState>(last.router[lane]));
     }
-    loop.took[exit] = took & in_block;
+    if (!hop_together(loop, block, place)) [[unlikely]]
+      hop_one_by_one(loop, block, place, place + kGroup);
+  }
+  if (place < count) hop_one_by_one(loop, block, place, count);
+}
+
+// Does the arithmetic of TimingWheel::add() for the block. Returns a bit for each packet that stays.
+HWY_INLINE uint64_t find_lists(Loop& loop) {
+  constexpr int kShift = 47;
+  constexpr uint64_t kReciprocal = (uint64_t{1} << kShift) / TimingWheel::kWindowNs + 1;
+  static_assert(kReciprocal <= UINT32_MAX && kReciprocal * TimingWheel::kWindowNs - (uint64_t{1} << kShift) <
+                                                 uint64_t{1} << (kShift - 32));
+  const Group d;
+  const auto until = hn::Set(d, to_ns(loop.files_until)), lap_start = hn::Set(d, to_ns(loop.arrivals.lap_start()));
+  uint64_t stay = 0;
+  for (size_t place = 0; place < kBlock; place += kGroup) {
+    const auto time = hn::Load(d, &loop.times[place]);
+    const auto into_lap = hn::Sub(time, lap_start);
+    const auto window = shift_right<kShift>(d, times_32(d, into_lap, kReciprocal));
+    const auto offset = hn::Sub(into_lap, times_32(d, window, TimingWheel::kWindowNs));
+    const auto course = hn::AndNot(hn::Set(d, Course::kMaxOffset << Course::kOffsetAt), hn::Load(d, &loop.courses[place]));
+    hn::Store(hn::Or(course, hn::ShiftLeft<Course::kOffsetAt>(offset)), d, &loop.filed[place]);
+    hn::Store(hn::And(window, hn::Set(d, TimingWheel::kWindows - 1)), d, &loop.lists[place]);
+    const auto is_home = hn::Eq(hn::Load(d, &loop.exits[place]), hn::Set(d, index_of(Exit::kHome)));
+    std::array<uint8_t, 8> stays{};
+    hn::StoreMaskBits(d, hn::And(is_home, hn::Lt(time, until)), stays.data());
+    stay |= uint64_t{stays[0]} << place;
+  }
+  return stay;
+}
+
+HWY_NOINLINE void file_block(Loop& loop, size_t count) {
+  const uint64_t in_block = ~uint64_t{0} >> (kBlock - count), stay = find_lists(loop);
+  TimingWheel& arrivals = loop.arrivals;
+  Packet* const block = loop.due.data();
+  const int two = SWITCH("TWO", 2);
+  if (two == 0) {
+  for (uint64_t left = in_block & stay; left != 0; left &= left - 1) {
+    const auto place = static_cast<size_t>(std::countr_zero(left));
+    Packet& filed = arrivals.append_to(static_cast<size_t>(loop.lists[place]));
+    __builtin_prefetch(&filed + 8, 1);
+    filed = std::move(block[place]);
+    filed.course = std::bit_cast<Course>(loop.filed[place]);
+  }
+  } else {
+    Packet junk;
+    std::fill(loop.places.begin(), loop.places.end(), &junk);
+    const size_t ahead = SWITCH("PAST", 8);
+    if (two == 1)
+    for (uint64_t left = in_block & stay; left != 0; left &= left - 1) {
+      const auto place = static_cast<size_t>(std::countr_zero(left));
+      loop.places[place] = &arrivals.append_to(static_cast<size_t>(loop.lists[place]));
+    }
+    else
+    for (uint64_t left = in_block & stay; left != 0; left &= left - 1) {
+      const auto place = static_cast<size_t>(std::countr_zero(left));
+      loop.places[place] = &arrivals.append_to(static_cast<size_t>(loop.lists[place]));
+      __builtin_prefetch(loop.places[place] + ahead, 1);
+    }
+#pragma GCC unroll 4
+    for (size_t place = 0; place < count; ++place) {
+      Packet packet = std::move(block[place]);
+      packet.course = std::bit_cast<Course>(loop.filed[place]);
+      *loop.places[place] = std::move(packet);
+    }
+  }
+
+  Leavers& leavers = loop.leavers;
+  const std::array<Batch<TimedPacket>*, kExitCount> by_exit{&leavers.away, &leavers.away, &leavers.at_gateways, &leavers.going_down};
+  for (uint64_t left = in_block & ~stay; left != 0; left &= left - 1) {
+    const auto place = static_cast<size_t>(std::countr_zero(left));
+    if (loop.exits[place] == kEnded) [[unlikely]]
+      continue;
+    TimedPacket& leaver = by_exit[static_cast<size_t>(loop.exits[place])]->append();
+    leaver.packet = std::move(block[place]);
+    leaver.packet.course = std::bit_cast<Course>(loop.courses[place]);
+    leaver.time = run_time(loop.times[place]);
   }
 }
 
 }  // namespace
 
-void fill_pipeline(Loop& loop) {
-  const size_t count = std::min(PlainHops::kLookAhead, loop.due.size());
-  for (size_t at = 0; at < count; at += kGroup) {
-    fetch_routes(loop, at);
-    prefetch_routes(loop, at);
+void run_blocks(Loop& loop) {
+  const size_t depth = SWITCH("DEPTH", 2);
+  const auto stage = [&](size_t block) -> Addresses& { return loop.pipeline[block % PlainHops::kStages]; };
+  for (size_t block = 0; block < depth; ++block) {
+    find_routes(loop, block * kBlock, stage(block));
+    for (size_t place = 0; place < kBlock; ++place) fetch_route(stage(block), place);
   }
-  for (size_t at = 0; at < std::min(PlainHops::kLookAhead / 2, count); at += kGroup) fetch_links(loop, at);
-}
-
-void run_one_block(Loop& loop) {
-  const size_t end = loop.end, count = loop.due.size();
-  size_t at = loop.first;
-  for (; at + kGroup <= end; at += kGroup) {
-    if (at + PlainHops::kLookAhead < count) fetch_routes(loop, at + PlainHops::kLookAhead);
-    if (at + PlainHops::kLookAhead / 2 < count) fetch_links(loop, at + PlainHops::kLookAhead / 2);
-    prefetch_routes(loop, at + PlainHops::kLookAhead);
-    if (!hop(Group{}, loop, at)) [[unlikely]]
-      hop_one_by_one(loop, at, at + kGroup);
-  }
-  if (at < end) hop_one_by_one(loop, at, end);
-
-  sort_by_exit(loop);
-  TimingWheel& arrivals = loop.arrivals;
-  Packet* const block = &loop.due[loop.first];
-  for (uint64_t stay = loop.took[index_of(Exit::kHome)]; stay != 0; stay &= stay - 1) {
-    const auto place = static_cast<size_t>(std::countr_zero(stay));
-    Packet& filed = arrivals.append_to(static_cast<size_t>(loop.lists[place]));
-    filed = std::move(block[place]);
-    filed.course = std::bit_cast<Course>(loop.courses[place]);
+  for (size_t place = 0; place < kBlock; ++place) fetch_link(loop, stage(0), place);
+  for (size_t block = 0; !loop.due.empty(); ++block) {
+    const size_t count = std::min(kBlock, loop.due.size());
+    find_routes(loop, depth * kBlock, stage(block + depth));
+    loop.prefetcher.fetch_share((loop.due.size() - 1) / kBlock);
+    (SWITCH("ROUTERS", 1) ? hop_block<true> : hop_block<false>)(loop, count, stage(block), stage(block + 1), stage(block + depth));
+    file_block(loop, count);
+    loop.due = loop.due.subspan(count);
   }
 }
 
@@ -194,34 +273,27 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace skein {
 
-HWY_EXPORT(fill_pipeline);
-HWY_EXPORT(run_one_block);
+HWY_EXPORT(run_blocks);
 
-PlainHops::PlainHops(Buckets& buckets, TimingWheel& arrivals, CarefulHops& careful)
-    : buckets_(buckets), loop_{arrivals, careful} {
+PlainHops::PlainHops(Buckets& buckets, TimingWheel& arrivals, Leavers& leavers, Prefetcher& prefetcher, CarefulHops& careful)
+    : buckets_(buckets), loop_{arrivals, leavers, prefetcher, careful} {
   for (size_t port = 0; port < RouteTable::kHere; ++port) {
     loop_.port_mask[port] = -1;
     loop_.port_offset[port] = static_cast<int64_t>(port * sizeof(LinkState));
   }
 }
 
-void PlainHops::begin(std::span<Packet> due, RunTime window_start, const RouteTable& routes,
+void PlainHops::run(std::span<Packet> due, RunTime window_start, const RouteTable& routes,
                       RunTime routes_end) {
+  if (due.empty()) return;
   loop_.routes = routes.view();
   loop_.routers = buckets_.routers();
   loop_.port_offset[RouteTable::kHere] = std::bit_cast<int64_t>(buckets_.stand_ins());
   loop_.port_offset[RouteTable::kNoRoute] = std::bit_cast<int64_t>(buckets_.stand_ins() + 1);
   loop_.due = due;
-  loop_.end = 0;
   loop_.window_start = window_start;
   loop_.files_until = std::min(routes_end, loop_.arrivals.rim());
-  HWY_DYNAMIC_DISPATCH(fill_pipeline)(loop_);
-}
-
-void PlainHops::run_block() {
-  loop_.first = loop_.end;
-  loop_.end = std::min(loop_.first + kBlock, loop_.due.size());
-  HWY_DYNAMIC_DISPATCH(run_one_block)(loop_);
+  HWY_DYNAMIC_DISPATCH(run_blocks)(loop_);
 }
 
 }  // namespace skein

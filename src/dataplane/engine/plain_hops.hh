@@ -1,13 +1,15 @@
 #pragma once
 
 #include <array>
-#include <bit>
 #include <optional>
 #include <span>
 
+#include "base/batch.hh"
 #include "dataplane/engine/buckets.hh"
+#include "dataplane/engine/prefetcher.hh"
 #include "dataplane/engine/timing_wheel.hh"
 
+#include "base/switches.hh"
 namespace skein {
 
 // Takes the hops that are not plain.
@@ -21,58 +23,57 @@ class CarefulHops {
   ~CarefulHops() = default;
 };
 
+// A window's packets that do not go back into their worker's wheel, in order, with their times at the far end.
+struct Leavers {
+  explicit Leavers(size_t expected) : away(expected), at_gateways(expected), going_down(expected) {}
+
+  Batch<TimedPacket> away;  // Also those that stay, but arrive in a later slot or past the wheel's rim.
+  Batch<TimedPacket> at_gateways;
+  Batch<TimedPacket> going_down;  // Their time is when they have passed their satellite's bucket.
+};
+
 // The engine's inner loop. It takes several packets at once in vectors, with no branch that depends on a
-// route. It is a pipeline: a packet's route is fetched kLookAhead packets before its hop, and its link half
-// as many before.
+// route. It is a pipeline: a packet's route is fetched a block before its hop, and its link half a block
+// before.
 //
 // A hop needs care if its packet is not plain, has no route, is its router's first in the epoch, finds a
 // queue full, or leaves after a change of rate or the slot's end.
 class PlainHops {
  public:
-  static constexpr size_t kBlock = 64, kLookAhead = 64;
+  static constexpr size_t kBlock = 64;
   // How many packets it reads past the last that is due. They may be stale.
-  static constexpr size_t kOverrun = kLookAhead + 8;
+  static constexpr size_t kOverrun = 4;
 
-  PlainHops(Buckets& buckets, TimingWheel& arrivals, CarefulHops& careful);
+  PlainHops(Buckets& buckets, TimingWheel& arrivals, Leavers& leavers, Prefetcher& prefetcher, CarefulHops& careful);
 
   // The routes hold for packets that reach a router before `routes_end`.
-  void begin(std::span<Packet> due, RunTime window_start, const RouteTable& routes, RunTime routes_end);
-  // Runs the next kBlock packets, or all that are left. Those that stay with the worker go into its wheel.
-  void run_block();
+  void run(std::span<Packet> due, RunTime window_start, const RouteTable& routes, RunTime routes_end);
 
-  // Gives `take` each packet of that block that took this exit, in order, with its time at the far end. For
-  // Exit::kDown that is when it has passed its satellite's bucket. Exit::kAway also has those that stay, but
-  // arrive in a later slot or past the wheel's rim.
-  template <typename Take>
-  [[gnu::always_inline]] void for_each(Exit exit, Take&& take) {
-    for (uint64_t bits = loop_.took[index_of(exit)]; bits != 0; bits &= bits - 1) {
-      const auto at = static_cast<size_t>(std::countr_zero(bits));
-      Packet packet = std::move(loop_.due[loop_.first + at]);
-      packet.course = std::bit_cast<Course>(loop_.courses[at]);
-      take(std::move(packet), run_time(loop_.times[at]));
-    }
-  }
+  // Of what a block's packets will read.
+  struct alignas(64) Addresses {
+    std::array<int64_t, kBlock> route{}, router{}, link{};
+  };
+  static constexpr size_t kStages = 4;
 
   // The state of the loop, which is compiled once for each instruction set.
   struct Loop {
-    static constexpr size_t kRing = 2 * kLookAhead;
-
     TimingWheel& arrivals;
+    Leavers& leavers;
+    Prefetcher& prefetcher;
     CarefulHops& careful;
     RouteTable::View routes;
     RouterState* routers = nullptr;
-    std::span<Packet> due;
-    size_t first = 0, end = 0;  // Of the block.
+    std::span<Packet> due;  // From the present block on.
     RunTime window_start{}, files_until{};
 
+    std::array<Addresses, kStages> pipeline{};
+    // What became of each packet of the block.
+    alignas(64) std::array<int64_t, kBlock> courses{}, times{}, exits{};
+    // For those that stay: their courses in the wheel, and their lists there.
+    alignas(64) std::array<int64_t, kBlock> filed{}, lists{};
+    std::array<Packet*, kBlock> places{};
     // By port, so that a link's address is (RouterState::links & port_mask) + port_offset.
     std::array<int64_t, 256> port_mask{}, port_offset{};
-    // Addresses, for the packets in the pipeline.
-    alignas(64) std::array<int64_t, kRing> route_of{}, router_of{}, link_of{};
-    // What became of each packet of the block.
-    alignas(64) std::array<int64_t, kBlock> courses{}, times{}, lists{};
-    alignas(64) std::array<uint8_t, kBlock> exits{};
-    std::array<uint64_t, kExitCount> took{};  // A bit for each packet.
   };
 
  private:

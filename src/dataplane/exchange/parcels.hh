@@ -124,6 +124,7 @@ class Outbox {
     if (next_ == end_) [[unlikely]]
       open_another();
     earliest_ = std::min(earliest_, time);
+    __builtin_prefetch(reinterpret_cast<const char*>(next_) + 192, 1);
     return *next_++;
   }
   // Of the items that it still holds, or kNever.
