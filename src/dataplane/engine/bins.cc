@@ -35,10 +35,12 @@ HWY_INLINE void sum_counts(std::span<uint32_t> counts) {
 #endif
 }
 
-void deal_into_bins(std::span<const std::span<Packet>> parts, int shift, std::span<uint32_t> ends, Packet* sorted) {
+void deal_into_bins(std::span<const std::span<Packet>> parts, int shift, std::span<uint32_t> ends,
+                    Packet* sorted) {
   constexpr size_t kPerLine = kCacheLine / sizeof(Packet);
   uint32_t* const bins = ends.data();
-  const auto bin_of = [by = Course::kOffsetAt + shift, mask = Course::kMaxOffset >> shift](const Packet& packet) {
+  const auto bin_of = [by = Course::kOffsetAt + shift,
+                       mask = Course::kMaxOffset >> shift](const Packet& packet) {
     return std::bit_cast<uint64_t>(packet.course) >> by & mask;
   };
   // Most packets leave the cache between two hops, so each part is fetched while the one before is counted.
@@ -66,8 +68,10 @@ size_t scan_bins(std::span<const Packet> packets, int shift, Batch<uint32_t>& bi
   const hn::CappedTag<uint32_t, 16> tag;
   std::array<uint32_t, kStretch + kVectorSlack> names;
   // A name is the low half of a course: its router, and enough of its bin to tell it from its neighbours'.
-  const auto name_bits = hn::Set(tag, static_cast<uint32_t>(Course::kMaxIndex | ~uint64_t{0} << (Course::kOffsetAt + shift)));
-  const auto hop_bits = hn::Set(tag, 511U << (Course::kHopsAt - 32)), no_hops = hn::Set(tag, 1U << (Course::kHopsAt - 32));
+  const auto name_bits =
+      hn::Set(tag, static_cast<uint32_t>(Course::kMaxIndex | ~uint64_t{0} << (Course::kOffsetAt + shift)));
+  const auto hop_bits = hn::Set(tag, 511U << (Course::kHopsAt - 32)),
+             no_hops = hn::Set(tag, 1U << (Course::kHopsAt - 32));
   size_t newborn = 0;
   for (size_t first = 0; first < packets.size(); first += kStretch) {
     const Packet* const stretch = &packets[first];
@@ -109,7 +113,8 @@ namespace skein {
 HWY_EXPORT(deal_into_bins);
 HWY_EXPORT(scan_bins);
 
-void sort_into_bins(std::span<const std::span<Packet>> parts, int shift, std::span<uint32_t> ends, Packet* sorted) {
+void sort_into_bins(std::span<const std::span<Packet>> parts, int shift, std::span<uint32_t> ends,
+                    Packet* sorted) {
   HWY_DYNAMIC_DISPATCH(deal_into_bins)(parts, shift, ends, sorted);
 }
 

@@ -13,7 +13,8 @@ namespace skein {
 inline constexpr size_t kVectorSlack = 64;
 
 // Moves the packets to `sorted`, in order of bin, and leaves where each bin ends in `ends`.
-void sort_into_bins(std::span<const std::span<Packet>> parts, int shift, std::span<uint32_t> ends, Packet* sorted);
+void sort_into_bins(std::span<const std::span<Packet>> parts, int shift, std::span<uint32_t> ends,
+                    Packet* sorted);
 
 // For packets that are in order of bin: appends to `bins`, in order, every bin in which one router has two
 // packets. Some come more than once, and a few others come too. Returns how many packets have crossed no

@@ -55,6 +55,11 @@ void DueList::put_off_gateways(const Network& network, RunTime start, TimingWhee
 
 void DueList::sort_bin(uint32_t bin) {
   const auto first = packets_.begin() + (bin == 0 ? 0 : bin_ends_[bin - 1]);
+  // Packets that have waited for a slot's start tie in hundreds.
+  constexpr uint32_t kMany = 16;
+  if (const std::span all{first, packets_.begin() + bin_ends_[bin]}; all.size() >= kMany) {
+    for (const Packet& packet : all) __builtin_prefetch(&pools_.buffers[packet.buffer()]);
+  }
   std::sort(first, packets_.begin() + bin_ends_[bin], [&](const Packet& a, const Packet& b) {
     if (a.course.offset_ns() != b.course.offset_ns()) return a.course.offset_ns() < b.course.offset_ns();
     return a.course.node() != b.course.node() ? a.course.node() < b.course.node() : goes_first(a, b);

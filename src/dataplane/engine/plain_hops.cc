@@ -1,6 +1,7 @@
 // Highway compiles this file once for each instruction set.
 #include "dataplane/engine/plain_hops.hh"
 
+#include <bit>
 #include <cstddef>
 
 #undef HWY_TARGET_INCLUDE
@@ -25,7 +26,8 @@ static_assert(kGroup <= PlainHops::kOverrun);
 // that are harmless to read.
 HWY_INLINE void find_routes(Loop& loop, size_t first, Addresses& block) {
   const Group d;
-  const auto routers = hn::Set(d, address_of(loop.routers)), ports = hn::Set(d, address_of(loop.routes.ports));
+  const auto routers = hn::Set(d, address_of(loop.routers)),
+             ports = hn::Set(d, address_of(loop.routes.ports));
   const auto stride = static_cast<uint32_t>(loop.routes.stride);
   const Packet* const due = loop.due.data();
   const size_t count = loop.due.size();
@@ -33,7 +35,8 @@ HWY_INLINE void find_routes(Loop& loop, size_t first, Addresses& block) {
     hn::Vec<Group> course = hn::Zero(d), cargo;
     if (first + place < count) load_packets(d, due + first + place, course, cargo);
     const auto node = bits<0, Course::kIndexBits>(d, course);
-    const auto entry = hn::Add(times_32(d, node, stride), bits<Course::kColumnAt, Course::kIndexBits>(d, course));
+    const auto entry =
+        hn::Add(times_32(d, node, stride), bits<Course::kColumnAt, Course::kIndexBits>(d, course));
     static_assert(sizeof(RouterState) == 1 << 6);
     hn::Store(hn::Add(routers, hn::ShiftLeft<6>(node)), d, &block.router[place]);
     hn::Store(hn::Add(ports, entry), d, &block.route[place]);
@@ -42,6 +45,7 @@ HWY_INLINE void find_routes(Loop& loop, size_t first, Addresses& block) {
 
 HWY_INLINE void fetch_route(const Addresses& block, size_t place) {
   __builtin_prefetch(at_address<uint8_t>(block.route[place]));
+  __builtin_prefetch(at_address<RouterState>(block.router[place]));
 }
 
 // The second stage.
@@ -73,7 +77,8 @@ HWY_INLINE V charge(D d, const int64_t* states, V& busy_until, V arrival, V byte
 HWY_INLINE bool hop_together(Loop& loop, const Addresses& block, size_t place) {
   using V = hn::Vec<Group>;
   const Group d;
-  int64_t routers[kGroup], links[kGroup];
+  std::array<int64_t, kGroup> router_of, link_of;
+  int64_t *const routers = router_of.data(), *const links = link_of.data();
   for (size_t lane = 0; lane < kGroup; ++lane) {
     routers[lane] = block.router[place + lane];
     links[lane] = block.link[place + lane];
@@ -121,7 +126,7 @@ HWY_INLINE void note_exit(Loop& loop, size_t place, Course course, RunTime time,
   loop.exits[place] = exit;
 }
 
-// The same for one packet, which it takes in half the time of a vector.
+// The same for one packet. A vector with one lane would take twice as long.
 HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
   RouterState& router = *at_address<RouterState>(block.router[place]);
   LinkState& link = *at_address<LinkState>(block.link[place]);
@@ -140,7 +145,8 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
   router.busy_until = router_busy;
   router.counts += RouterState::kOnePacket + bytes;
   link.queue.busy_until = link_busy;
-  const std::array times{link.queue.book_arrival(from_ticks(passed) + Nanos{link.delay_ns}), from_ticks(passed)};
+  const std::array times{link.queue.book_arrival(from_ticks(passed) + Nanos{link.delay_ns}),
+                         from_ticks(passed)};
   course.take(link.step);
   note_exit(loop, place, course, times[link.exit == Exit::kDown ? 1 : 0], index_of(link.exit));
   return true;
@@ -158,14 +164,13 @@ HWY_NOINLINE void hop_one_by_one(Loop& loop, const Addresses& block, size_t firs
   }
 }
 
-template <bool kRouters>
-HWY_NOINLINE void hop_block(Loop& loop, size_t count, const Addresses& block, Addresses& next, const Addresses& last) {
+HWY_NOINLINE void hop_block(Loop& loop, size_t count, const Addresses& block, Addresses& next,
+                            const Addresses& last) {
   size_t place = 0;
   for (; place + kGroup <= count; place += kGroup) {
     for (size_t lane = place; lane < place + kGroup; ++lane) {
       fetch_link(loop, next, lane);
       fetch_route(last, lane);
-      if (kRouters) __builtin_prefetch(at_address<RouterState>(last.router[lane]));
     }
     if (!hop_together(loop, block, place)) [[unlikely]]
       hop_one_by_one(loop, block, place, place + kGroup);
@@ -180,14 +185,16 @@ HWY_INLINE uint64_t find_lists(Loop& loop) {
   static_assert(kReciprocal <= UINT32_MAX && kReciprocal * TimingWheel::kWindowNs - (uint64_t{1} << kShift) <
                                                  uint64_t{1} << (kShift - 32));
   const Group d;
-  const auto until = hn::Set(d, to_ns(loop.files_until)), lap_start = hn::Set(d, to_ns(loop.arrivals.lap_start()));
+  const auto until = hn::Set(d, to_ns(loop.files_until)),
+             lap_start = hn::Set(d, to_ns(loop.arrivals.lap_start()));
   uint64_t stay = 0;
   for (size_t place = 0; place < kBlock; place += kGroup) {
     const auto time = hn::Load(d, &loop.times[place]);
     const auto into_lap = hn::Sub(time, lap_start);
     const auto window = shift_right<kShift>(d, times_32(d, into_lap, kReciprocal));
     const auto offset = hn::Sub(into_lap, times_32(d, window, TimingWheel::kWindowNs));
-    const auto course = hn::AndNot(hn::Set(d, Course::kMaxOffset << Course::kOffsetAt), hn::Load(d, &loop.courses[place]));
+    const auto course =
+        hn::AndNot(hn::Set(d, Course::kMaxOffset << Course::kOffsetAt), hn::Load(d, &loop.courses[place]));
     hn::Store(hn::Or(course, hn::ShiftLeft<Course::kOffsetAt>(offset)), d, &loop.filed[place]);
     hn::Store(hn::And(window, hn::Set(d, TimingWheel::kWindows - 1)), d, &loop.lists[place]);
     const auto is_home = hn::Eq(hn::Load(d, &loop.exits[place]), hn::Set(d, index_of(Exit::kHome)));
@@ -202,40 +209,16 @@ HWY_NOINLINE void file_block(Loop& loop, size_t count) {
   const uint64_t in_block = ~uint64_t{0} >> (kBlock - count), stay = find_lists(loop);
   TimingWheel& arrivals = loop.arrivals;
   Packet* const block = loop.due.data();
-  const int two = SWITCH("TWO", 2);
-  if (two == 0) {
   for (uint64_t left = in_block & stay; left != 0; left &= left - 1) {
     const auto place = static_cast<size_t>(std::countr_zero(left));
     Packet& filed = arrivals.append_to(static_cast<size_t>(loop.lists[place]));
-    __builtin_prefetch(&filed + 8, 1);
     filed = std::move(block[place]);
     filed.course = std::bit_cast<Course>(loop.filed[place]);
   }
-  } else {
-    Packet junk;
-    std::fill(loop.places.begin(), loop.places.end(), &junk);
-    const size_t ahead = SWITCH("PAST", 8);
-    if (two == 1)
-    for (uint64_t left = in_block & stay; left != 0; left &= left - 1) {
-      const auto place = static_cast<size_t>(std::countr_zero(left));
-      loop.places[place] = &arrivals.append_to(static_cast<size_t>(loop.lists[place]));
-    }
-    else
-    for (uint64_t left = in_block & stay; left != 0; left &= left - 1) {
-      const auto place = static_cast<size_t>(std::countr_zero(left));
-      loop.places[place] = &arrivals.append_to(static_cast<size_t>(loop.lists[place]));
-      __builtin_prefetch(loop.places[place] + ahead, 1);
-    }
-#pragma GCC unroll 4
-    for (size_t place = 0; place < count; ++place) {
-      Packet packet = std::move(block[place]);
-      packet.course = std::bit_cast<Course>(loop.filed[place]);
-      *loop.places[place] = std::move(packet);
-    }
-  }
 
   Leavers& leavers = loop.leavers;
-  const std::array<Batch<TimedPacket>*, kExitCount> by_exit{&leavers.away, &leavers.away, &leavers.at_gateways, &leavers.going_down};
+  const std::array<Batch<TimedPacket>*, kExitCount> by_exit{&leavers.away, &leavers.away,
+                                                            &leavers.at_gateways, &leavers.going_down};
   for (uint64_t left = in_block & ~stay; left != 0; left &= left - 1) {
     const auto place = static_cast<size_t>(std::countr_zero(left));
     if (loop.exits[place] == kEnded) [[unlikely]]
@@ -250,20 +233,21 @@ HWY_NOINLINE void file_block(Loop& loop, size_t count) {
 }  // namespace
 
 void run_blocks(Loop& loop) {
-  const size_t depth = SWITCH("DEPTH", 2);
-  const auto stage = [&](size_t block) -> Addresses& { return loop.pipeline[block % PlainHops::kStages]; };
-  for (size_t block = 0; block < depth; ++block) {
-    find_routes(loop, block * kBlock, stage(block));
-    for (size_t place = 0; place < kBlock; ++place) fetch_route(stage(block), place);
-  }
-  for (size_t place = 0; place < kBlock; ++place) fetch_link(loop, stage(0), place);
-  for (size_t block = 0; !loop.due.empty(); ++block) {
+  auto [block, next, last] = std::array{&loop.pipeline[0], &loop.pipeline[1], &loop.pipeline[2]};
+  find_routes(loop, 0, *block);
+  find_routes(loop, kBlock, *next);
+  const size_t first_count = std::min(kBlock, loop.due.size());
+  for (size_t place = 0; place < first_count; ++place) fetch_route(*block, place);
+  for (size_t place = 0; place < first_count; ++place) fetch_route(*next, place);
+  for (size_t place = 0; place < first_count; ++place) fetch_link(loop, *block, place);
+  while (!loop.due.empty()) {
     const size_t count = std::min(kBlock, loop.due.size());
-    find_routes(loop, depth * kBlock, stage(block + depth));
+    find_routes(loop, 2 * kBlock, *last);
     loop.prefetcher.fetch_share((loop.due.size() - 1) / kBlock);
-    (SWITCH("ROUTERS", 1) ? hop_block<true> : hop_block<false>)(loop, count, stage(block), stage(block + 1), stage(block + depth));
+    hop_block(loop, count, *block, *next, *last);
     file_block(loop, count);
     loop.due = loop.due.subspan(count);
+    last = std::exchange(block, std::exchange(next, last));
   }
 }
 
@@ -275,7 +259,8 @@ namespace skein {
 
 HWY_EXPORT(run_blocks);
 
-PlainHops::PlainHops(Buckets& buckets, TimingWheel& arrivals, Leavers& leavers, Prefetcher& prefetcher, CarefulHops& careful)
+PlainHops::PlainHops(Buckets& buckets, TimingWheel& arrivals, Leavers& leavers, Prefetcher& prefetcher,
+                     CarefulHops& careful)
     : buckets_(buckets), loop_{arrivals, leavers, prefetcher, careful} {
   for (size_t port = 0; port < RouteTable::kHere; ++port) {
     loop_.port_mask[port] = -1;
@@ -284,7 +269,7 @@ PlainHops::PlainHops(Buckets& buckets, TimingWheel& arrivals, Leavers& leavers, 
 }
 
 void PlainHops::run(std::span<Packet> due, RunTime window_start, const RouteTable& routes,
-                      RunTime routes_end) {
+                    RunTime routes_end) {
   if (due.empty()) return;
   loop_.routes = routes.view();
   loop_.routers = buckets_.routers();

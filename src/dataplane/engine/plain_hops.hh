@@ -9,7 +9,6 @@
 #include "dataplane/engine/prefetcher.hh"
 #include "dataplane/engine/timing_wheel.hh"
 
-#include "base/switches.hh"
 namespace skein {
 
 // Takes the hops that are not plain.
@@ -23,7 +22,8 @@ class CarefulHops {
   ~CarefulHops() = default;
 };
 
-// A window's packets that do not go back into their worker's wheel, in order, with their times at the far end.
+// A window's packets that do not go back into their worker's wheel, in order, with their times at the far
+// end.
 struct Leavers {
   explicit Leavers(size_t expected) : away(expected), at_gateways(expected), going_down(expected) {}
 
@@ -33,8 +33,8 @@ struct Leavers {
 };
 
 // The engine's inner loop. It takes several packets at once in vectors, with no branch that depends on a
-// route. It is a pipeline: a packet's route is fetched a block before its hop, and its link half a block
-// before.
+// route. It is a pipeline: a packet's route and router are fetched two blocks before its hop, and its link
+// one block before.
 //
 // A hop needs care if its packet is not plain, has no route, is its router's first in the epoch, finds a
 // queue full, or leaves after a change of rate or the slot's end.
@@ -44,7 +44,8 @@ class PlainHops {
   // How many packets it reads past the last that is due. They may be stale.
   static constexpr size_t kOverrun = 4;
 
-  PlainHops(Buckets& buckets, TimingWheel& arrivals, Leavers& leavers, Prefetcher& prefetcher, CarefulHops& careful);
+  PlainHops(Buckets& buckets, TimingWheel& arrivals, Leavers& leavers, Prefetcher& prefetcher,
+            CarefulHops& careful);
 
   // The routes hold for packets that reach a router before `routes_end`.
   void run(std::span<Packet> due, RunTime window_start, const RouteTable& routes, RunTime routes_end);
@@ -53,7 +54,6 @@ class PlainHops {
   struct alignas(64) Addresses {
     std::array<int64_t, kBlock> route{}, router{}, link{};
   };
-  static constexpr size_t kStages = 4;
 
   // The state of the loop, which is compiled once for each instruction set.
   struct Loop {
@@ -66,12 +66,11 @@ class PlainHops {
     std::span<Packet> due;  // From the present block on.
     RunTime window_start{}, files_until{};
 
-    std::array<Addresses, kStages> pipeline{};
+    std::array<Addresses, 3> pipeline{};  // A ring: this block and the next two.
     // What became of each packet of the block.
     alignas(64) std::array<int64_t, kBlock> courses{}, times{}, exits{};
     // For those that stay: their courses in the wheel, and their lists there.
     alignas(64) std::array<int64_t, kBlock> filed{}, lists{};
-    std::array<Packet*, kBlock> places{};
     // By port, so that a link's address is (RouterState::links & port_mask) + port_offset.
     std::array<int64_t, 256> port_mask{}, port_offset{};
   };

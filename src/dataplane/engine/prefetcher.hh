@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/batch.hh"
+#include "base/prefetch.hh"
 
 namespace skein {
 
@@ -14,9 +15,8 @@ class Prefetcher {
   void add(const void* address) { lines_.append() = address; }
   template <typename T>
   void add_all(std::span<T> items) {
-    constexpr size_t kLine = 64;
-    lines_.make_room(items.size_bytes() / kLine + 1);
-    for (size_t at = 0; at < items.size_bytes(); at += kLine)
+    lines_.make_room(items.size_bytes() / kCacheLine + 1);
+    for (size_t at = 0; at < items.size_bytes(); at += kCacheLine)
       lines_.append_in_room() = reinterpret_cast<const char*>(items.data()) + at;
   }
 

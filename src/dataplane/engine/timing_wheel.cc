@@ -30,6 +30,7 @@ Packet* TimingWheel::extend(size_t list) {
     ensure(chunk < next_chunk_.size(), "the release area can hold every packet of the pools");
   }
   __builtin_prefetch(&packets_[size_t{free_chunks_} * kChunk], 1);
+  __builtin_prefetch(&packets_[size_t{chunk} * kChunk + kWrittenAhead / 2], 1);
   (heads_[list] == 0 ? heads_[list] : next_chunk_[chunk_before(tails_[list])]) = chunk;
   return &packets_[size_t{chunk} * kChunk];
 }

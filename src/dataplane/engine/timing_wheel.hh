@@ -50,6 +50,7 @@ class TimingWheel {
     if (is_chunk_end(tail)) [[unlikely]]
       tail = extend(list);
     tails_[list] = tail + 1;
+    __builtin_prefetch(tail + kWrittenAhead, 1);
     return *tail;
   }
 
@@ -81,6 +82,8 @@ class TimingWheel {
 
  private:
   static constexpr uint32_t kChunk = 256;
+  // A chunk has usually left the cache before it is full, and stores that miss would soon stall.
+  static constexpr uint32_t kWrittenAhead = 8;
   static constexpr uint64_t kRim = uint64_t{kWindows} * kWindowNs;
 
   static_assert(2 * kRim <= UINT32_MAX && kWindowNs <= Course::kMaxOffset);

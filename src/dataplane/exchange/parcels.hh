@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.hh"
 #include "base/time.hh"
 
 // Packets pass between threads in parcels. A sender fills one in its own cache and gives it away whole, and
@@ -124,7 +125,7 @@ class Outbox {
     if (next_ == end_) [[unlikely]]
       open_another();
     earliest_ = std::min(earliest_, time);
-    __builtin_prefetch(reinterpret_cast<const char*>(next_) + 192, 1);
+    __builtin_prefetch(reinterpret_cast<const char*>(next_) + 3 * kCacheLine, 1);
     return *next_++;
   }
   // Of the items that it still holds, or kNever.
