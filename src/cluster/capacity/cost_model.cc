@@ -6,6 +6,7 @@
 #include "cluster/placement/load_forecast.hh"
 #include "cluster/placement/plane_survey.hh"
 #include "cluster/placement/slabs.hh"
+#include "dataplane/peers/frame_pace.hh"
 #include "dataplane/scheduler/window.hh"
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/timeline.hh"
@@ -19,9 +20,9 @@ namespace {
 constexpr double kDrawCost = 0.6, kPassOverCost = 0.05, kFlowWakingCost = 2.5, kLinkWakingCost = 4.5;
 // For each second of each flow, whose alarm every host scans, and for each window of each worker.
 constexpr double kFlowCost = 1, kWindowCost = 100;
-// Each host sends each other a frame for every third of their lookahead. These are for a frame each way, and
-// for packing or unpacking one packet.
-constexpr double kFramesPerS = 1500, kFrameCost = 500, kPackingCost = 2;
+// Each host sends each other a frame for every third to half of their lookahead. These are for a frame each
+// way, and for packing or unpacking one packet.
+constexpr double kFramesPerS = 500, kFrameCost = 1500, kPackingCost = 2;
 constexpr double kFrameBytes = 200, kCrossingBytes = 12;
 
 constexpr double kProcessBytes = 55e6, kWorkerBytes = 16e6, kEdgeThreadBytes = 53e6, kRouterBytes = 2e3,
@@ -141,7 +142,8 @@ bool has_edge(const Network& network, const HostRoom& room) {
 // and the kernel's network stack leave.
 ThreadRequest thread_request(const Network& network, const HostRoom& room, double share) {
   const unsigned app_cores = has_edge(network, room) ? application_cores(room.cores) : 0;
-  const unsigned left = room.is_pinned ? 0 : app_cores + (room.has_network ? room.cores / 8 : 0);
+  const unsigned left =
+      room.is_pinned ? 0 : app_cores + (room.has_network && room.cores >= 8 ? room.cores / 8 - 1 : 0);
   Cores cores(std::max(room.cores - left, 1U));
   std::iota(cores.begin(), cores.end(), 0);
   return {.cores = cores,
@@ -207,7 +209,8 @@ std::vector<HostNeeds> estimate_needs(const Network& network, const Demand& dema
     needs.cores = is_light ? 1 : needs.workers + needs.plan.support_cores;
     needs.work_cores = load.cores(needs.plan.workers);
     needs.frame_cores = load.frames.total();
-    if (placement.hosts > 1) needs.frame_headroom = load.frames.headroom(kMostBusy);
+    if (placement.hosts > 1)
+      needs.frame_headroom = load.frames.headroom(kMostBusy * std::min(placement.hosts - 1, kFrameLanes));
     needs.busy = load.busy(std::min(needs.plan.workers, needs.plan.most_workers));
     needs.work_headroom = load.headroom(needs.plan.most_workers);
     needs.memory_bytes = {fixed_bytes(network, demand, found, needs.plan, has_edge(network, room)),

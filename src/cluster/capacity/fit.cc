@@ -80,11 +80,9 @@ class Judge {
     const size_t host = tightest([&](size_t at) { return needs_[at].frame_headroom; });
     limit(needs_[host].frame_headroom);
     if (needs_[host].frame_headroom >= 1) return;
-    complain(
-        host,
-        fmt::format(
-            "the thread that talks to the other hosts would be {:.0f}% busy, and keeps time up to {:.0f}%",
-            100 * needs_[host].frame_cores, 100 * kMostBusy));
+    complain(host, fmt::format("talking to the other hosts would take {:.1f} cores, and can be shared "
+                               "between only a few threads",
+                               needs_[host].frame_cores));
   }
 
   void judge_memory() {

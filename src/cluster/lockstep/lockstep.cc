@@ -12,7 +12,7 @@
 #include "base/stolen_time.hh"
 #include "cluster/transport/codec.hh"
 #include "cluster/transport/socket.hh"
-#include "dataplane/scheduler/window.hh"
+#include "dataplane/peers/frame_pace.hh"
 
 namespace skein {
 namespace {
@@ -148,10 +148,9 @@ class Lockstep {
     }
   }
 
-  // A frame goes for each third of the lookahead.
   void send(Peer& peer, Nanos progress, Nanos time, bool is_waiting) {
     const Nanos lookahead = std::max(plan_.lookahead[peer.host], kWindow);
-    const Nanos step = std::max(lookahead / 3 / kWindow * kWindow, kWindow);
+    const Nanos step = frame_step(lookahead, static_cast<unsigned>(plan_.hosts.size()));
     const Nanos reached = progress == 0ns ? std::min(time, 0ns) : progress;
     if (reached >= peer.sent_progress + step || (is_waiting && time >= peer.sent_at + kWaitingInterval)) {
       const Nanos covered = std::clamp(reached - std::exchange(peer.sent_progress, reached), 0ns, lookahead);

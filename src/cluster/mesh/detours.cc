@@ -35,6 +35,7 @@ void Detours::start_frame(Kind kind, HostId to, uint64_t number) {
 }
 
 void Detours::post(HostId to, std::string_view message, Nanos now) {
+  const std::lock_guard lock{mutex_};
   Peer& peer = peers_[index_of(to)];
   if (peer.closed) return;
   send_receipts(to);
@@ -43,7 +44,7 @@ void Detours::post(HostId to, std::string_view message, Nanos now) {
   send_(to, frame_);
   debt_ -= std::min(debt_, frame_.size() / kPostedPerCopied);
   if (debt_ > kMostDebt) peer.relay.reset();
-  if (has_way_round(to)) copy(*peer.relay, frame_);
+  if (peer.relay && has_room(peer)) copy(*peer.relay, frame_);
   if (!interval_) return;
   peer.unconfirmed.push_back({now, frame_});
   peer.unconfirmed_bytes += frame_.size();
@@ -66,16 +67,25 @@ void Detours::receive(HostId neighbour, std::string_view frame, Nanos now) {
     throw WireError("it sent a malformed frame");
   }
 
+  Peer& peer = peers_[index_of(from)];
+  const std::lock_guard taking{peer.taking};
+  std::unique_lock lock{mutex_};
   if (to != self_) {
     const Peer& onward = peers_[index_of(to)];
     if (!onward.closed && !is_stalled(onward, now)) send_(to, frame);
     return;
   }
-  Peer& peer = peers_[index_of(from)];
   if (kind == Kind::kReceipt) return note_receipt(peer, number, fields.number<uint64_t>(), now);
   if (direct && number != peer.came_directly++) throw WireError("it sent a message out of turn");
-  if (number == peer.taken && take_(from, fields.rest())) ++peer.taken;
-  if (kind == Kind::kMessageForReceipt) peer.receipt_by_way_of |= only(neighbour);
+  if (kind == Kind::kMessageForReceipt) {
+    if (peer.receipt_by_way_of == 0) peer.receipt_owed_since = now;
+    peer.receipt_by_way_of |= only(neighbour);
+  }
+  if (number != peer.taken) return;
+  lock.unlock();
+  if (!take_(from, fields.rest())) return;
+  lock.lock();
+  ++peer.taken;
 }
 
 void Detours::note_receipt(Peer& peer, uint64_t taken, uint64_t came_directly, Nanos now) {
@@ -93,11 +103,12 @@ void Detours::note_receipt(Peer& peer, uint64_t taken, uint64_t came_directly, N
 }
 
 void Detours::tick(Nanos now) {
+  const std::lock_guard lock{mutex_};
   for (size_t host = 0; host < peers_.size(); ++host) {
-    // Unless a relay is being tried, a receipt waits one tick so that it can share a write with a message.
+    // Unless a relay is being tried, a receipt waits so that it can share a write with a message.
     Peer& peer = peers_[host];
     const bool only_direct = peer.receipt_by_way_of == only(static_cast<HostId>(host));
-    if (!only_direct || std::exchange(peer.receipt_has_waited, true))
+    if (!only_direct || now >= peer.receipt_owed_since + interval_.value_or(Nanos{0}))
       send_receipts(static_cast<HostId>(host));
     steer(static_cast<HostId>(host), now);
   }
@@ -108,7 +119,6 @@ void Detours::send_receipts(HostId to) {
   Peer& peer = peers_[index_of(to)];
   const HostSet ways = std::exchange(peer.receipt_by_way_of, 0);
   if (ways == 0) return;
-  peer.receipt_has_waited = false;
   start_frame(Kind::kReceipt, to, peer.taken);
   frame_.append(bytes_of(peer.came_directly));
   for (size_t host = 0; host < peers_.size(); ++host) {
@@ -127,7 +137,7 @@ void Detours::steer(HostId to, Nanos now) {
     return;
   }
   const auto untaken = peer.unconfirmed.begin() + static_cast<ptrdiff_t>(peer.known_taken - peer.confirmed());
-  if (untaken == peer.unconfirmed.end() || !has_room_for(to) || debt_ > kMostDebt / 2) return;
+  if (untaken == peer.unconfirmed.end() || !has_room(peer) || debt_ > kMostDebt / 2) return;
   const Nanos allowed = std::max(patience(peer), (peer.tried_at - untaken->time) / 3);
   if (peer.relay && now - std::max(untaken->time, peer.tried_at) < allowed) return;
 
@@ -159,13 +169,22 @@ bool Detours::is_stalled(const Peer& peer, Nanos now) const {
   return now - std::max(oldest, peer.moved_at) > patience(peer);
 }
 
-bool Detours::has_way_round(HostId peer) const { return peers_[index_of(peer)].relay && has_room_for(peer); }
+bool Detours::has_way_round(HostId peer) const {
+  const std::lock_guard lock{mutex_};
+  return peers_[index_of(peer)].relay && has_room(peers_[index_of(peer)]);
+}
 
 bool Detours::has_room_for(HostId peer) const {
-  return interval_ && peers_[index_of(peer)].unconfirmed_bytes < kMostUnconfirmed;
+  const std::lock_guard lock{mutex_};
+  return has_room(peers_[index_of(peer)]);
+}
+
+bool Detours::has_room(const Peer& peer) const {
+  return interval_ && peer.unconfirmed_bytes < kMostUnconfirmed;
 }
 
 void Detours::close(HostId peer) {
+  const std::lock_guard lock{mutex_};
   Peer& gone = peers_[index_of(peer)];
   if (std::exchange(gone.closed, true)) return;
   gone.unconfirmed.clear();

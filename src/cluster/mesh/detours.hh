@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -14,7 +15,8 @@ namespace skein {
 
 // Keeps one stream's messages moving while the connection between two hosts is stalled, by sending copies
 // through a third. Every message still goes the direct way, which alone is relied on; the receiver takes
-// whichever comes first, once and in order. For one thread.
+// whichever comes first, once and in order. Any thread may call it, and messages
+// from different peers are taken side by side.
 //
 //   sender ──── 7, 8, 9 (stalled) ────► receiver
 //      └── 7, 8, 9 ──► relay ── 7, 8, 9 ──┘
@@ -27,7 +29,8 @@ class Detours {
 
   Detours(HostId self, size_t hosts, Send send, Take take);
 
-  // Until this is called, this host's own messages go only the direct way. `interval` is that of tick().
+  // Until this is called, this host's own messages go only the direct way. A receipt waits up to
+  // `interval` for a message to go with, and tick() is called at least as often.
   void enable(Nanos interval);
 
   void post(HostId to, std::string_view message, Nanos now);
@@ -65,15 +68,17 @@ class Detours {
     Nanos tried_at{};
 
     // Messages from it.
+    std::mutex taking;  // Locked before `mutex_`.
     uint64_t taken = 0, came_directly = 0;
     HostSet receipt_by_way_of = 0;
-    bool receipt_has_waited = false;
+    Nanos receipt_owed_since{};
 
     uint64_t confirmed() const { return posted - unconfirmed.size(); }
   };
 
   void start_frame(Kind kind, HostId to, uint64_t number);
   void copy(HostId relay, std::string_view frame);
+  bool has_room(const Peer& peer) const;
   void note_receipt(Peer& peer, uint64_t taken, uint64_t came_directly, Nanos now);
   void send_receipts(HostId to);
   void steer(HostId to, Nanos now);
@@ -84,6 +89,7 @@ class Detours {
   const HostId self_;
   const Send send_;
   const Take take_;
+  mutable std::mutex mutex_;  // Guards the rest.
   std::optional<Nanos> interval_;
   size_t debt_ = 0;  // Bytes copied, less a share of those posted since.
   std::vector<Peer> peers_;

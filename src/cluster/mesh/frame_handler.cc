@@ -11,11 +11,13 @@ FrameHandler::FrameHandler(PeerRoster& roster, const RunClock& clock)
       detours_(
           roster.self(), roster.size(),
           [this](HostId to, std::string_view frame) { connection_to(to).queue(frame); },
-          [this](HostId from, std::string_view frame) { return take(from, frame); }) {}
+          [this](HostId from, std::string_view frame) { return take(from, frame); }),
+      frames_(roster.size()) {}
 
 // The engine's threads poll the stream thread, so this only paces receipts and detours.
 Nanos FrameHandler::interval() const { return std::chrono::milliseconds{1}; }
 
+// Only `detours_` calls it, one thread at a time.
 Connection& FrameHandler::connection_to(HostId peer) {
   Connection*& connection = connections_[index_of(peer)];
   if (connection == nullptr) connection = roster_.connection(peer, Stream::kFrames);
@@ -25,12 +27,13 @@ Connection& FrameHandler::connection_to(HostId peer) {
 bool FrameHandler::fill(HostId to, Connection&, Occasion occasion) {
   // After a frame this long, more may be waiting.
   constexpr size_t kLongFrame = 64 << 10;
-  frame_.clear();
-  if (PeerPort* const port = port_for(to)) port->collect(to, frame_);
-  if (!frame_.empty()) detours_.post(to, frame_, own_time());
+  std::string& frame = frames_[index_of(to)];
+  frame.clear();
+  if (PeerPort* const port = port_for(to)) port->collect(to, frame);
+  if (!frame.empty()) detours_.post(to, frame, own_time());
   if (occasion == Occasion::kLast) detours_.close(to);
   // The relay's connection may have had its turn already.
-  return frame_.size() > kLongFrame || (!frame_.empty() && detours_.has_way_round(to));
+  return frame.size() > kLongFrame || (!frame.empty() && detours_.has_way_round(to));
 }
 
 void FrameHandler::handle(HostId from, std::string_view frame) { detours_.receive(from, frame, own_time()); }

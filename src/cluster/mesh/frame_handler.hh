@@ -10,13 +10,14 @@
 
 namespace skein {
 
-// Carries the engine's frames, directly and by detours. The engine says when one is due.
+// Carries the engine's frames, directly and by detours. The engine says when one is due. Several stream
+// threads share it, each with peers of its own.
 class FrameHandler final : public MessageHandler {
  public:
   FrameHandler(PeerRoster& roster, const RunClock& clock);
 
-  // Before the stream thread starts.
-  void enable_detours() { detours_.enable(interval()); }
+  // Before the stream threads start. Frames are seldom further apart than this, so receipts need no message.
+  void enable_detours() { detours_.enable(std::chrono::milliseconds{3}); }
   // Until then, frames wait in the kernel.
   void set_port(PeerPort& port) { port_ = &port; }
 
@@ -39,7 +40,7 @@ class FrameHandler final : public MessageHandler {
   std::vector<Connection*> connections_;  // The roster's, which takes a lock to ask.
   std::atomic<PeerPort*> port_{nullptr};
   Detours detours_;
-  std::string frame_;
+  std::vector<std::string> frames_;  // Room for each peer's next.
 };
 
 }  // namespace skein

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <future>
 #include <mutex>
 
@@ -12,6 +13,7 @@
 #include "cluster/mesh/frame_handler.hh"
 #include "cluster/mesh/heartbeat_handler.hh"
 #include "cluster/transport/socket.hh"
+#include "dataplane/peers/frame_pace.hh"
 
 namespace skein {
 namespace {
@@ -36,18 +38,22 @@ bool poll_until(Deadline deadline, Done done) {
   return true;
 }
 
-class Polling final : public Task {
+// The frames of some of the peers.
+class Lane final : public Task {
  public:
-  explicit Polling(StreamThread& thread) : thread_(thread) {}
+  Lane(PeerRoster& roster, FrameHandler& handler, const std::vector<HostId>& peers)
+      : thread(roster, Stream::kFrames, handler, peers) {}
+
+  StreamThread thread;
 
  private:
-  bool is_called(RunTime now) const noexcept override { return last_turn() <= now - 40us; }
+  bool is_called(RunTime now) const noexcept override {
+    return last_turn() <= now - 1us * SWITCH("POLL", 40);
+  }
   RunTime turn(RunTime /*now*/) override {
-    thread_.poll();
+    thread.poll();
     return kNever;
   }
-
-  StreamThread& thread_;
 };
 
 }  // namespace
@@ -58,6 +64,9 @@ class Mesh::State {
       : credentials(std::move(own)), settings(std::move(given)), messages(roster, events) {
     ensure(settings.hosts.size() <= kMaxHosts && index_of(settings.self) < settings.hosts.size(),
            "a mesh has this host among at most kMaxHosts");
+    std::vector<std::vector<HostId>> shares(std::min<size_t>(peers.size(), SWITCH("LANES", kFrameLanes)));
+    for (size_t at = 0; at < peers.size(); ++at) shares[at % shares.size()].push_back(peers[at]);
+    for (const std::vector<HostId>& share : shares) lanes.emplace_back(roster, frames, share);
   }
 
   const std::string& name_of(HostId host) const { return settings.hosts[index_of(host)].name; }
@@ -167,16 +176,19 @@ class Mesh::State {
 
   void start_threads() {
     for (const HostId peer : peers) tune_for_frames(roster.connection(peer, Stream::kFrames)->descriptor());
-    if (settings.detours.value_or(heartbeats.is_apart() && peers.size() > 1 && !settings.offline && SWITCH("DETOURS", 1)))
+    if (settings.detours.value_or(heartbeats.is_apart() && peers.size() > 1 && !settings.offline &&
+                                  SWITCH("DETOURS", 1)))
       frames.enable_detours();
-    frame_thread.start("mesh-frames", settings.cores);
+    for (Lane& lane : lanes) lane.thread.start("mesh-frames", settings.cores);
     running = true;
     message_thread.start("mesh-events", settings.cores);
   }
 
   template <typename Act>
   void for_each_thread(Act act) {
-    for (StreamThread* const thread : {&message_thread, &frame_thread, &heartbeat_thread}) act(*thread);
+    act(message_thread);
+    for (Lane& lane : lanes) act(lane.thread);
+    act(heartbeat_thread);
   }
 
   const Credentials credentials;
@@ -193,8 +205,7 @@ class Mesh::State {
   FrameHandler frames{roster, clock};
   StreamThread heartbeat_thread{roster, Stream::kHeartbeats, heartbeats, peers};
   StreamThread message_thread{roster, Stream::kMessages, messages, peers};
-  StreamThread frame_thread{roster, Stream::kFrames, frames, peers};
-  Polling frame_task{frame_thread};
+  std::deque<Lane> lanes;
   std::mutex lifecycle;  // Held through connect and leave.
   bool running = false;
 };
@@ -248,7 +259,11 @@ void Mesh::start(PeerPort& port) {
   state_->for_each_thread([](StreamThread& thread) { thread.wake(); });
 }
 
-Task& Mesh::frame_task() { return state_->frame_task; }
+std::vector<Task*> Mesh::frame_tasks() {
+  std::vector<Task*> tasks;
+  for (Lane& lane : state_->lanes) tasks.push_back(&lane);
+  return tasks;
+}
 
 bool Mesh::send(HostId to, std::string_view message) {
   if (!state_->is_open(to) || !state_->messages.post(to, message)) return false;

@@ -69,8 +69,8 @@ class Mesh {
 
   // Starts moving packets. `port` is used until leave() returns or the Mesh is destroyed.
   void start(PeerPort& port);
-  // Sends and receives frames. While no thread runs it, the mesh does so once a millisecond.
-  Task& frame_task();
+  // They send and receive frames. While no thread runs them, the mesh does so once a millisecond.
+  std::vector<Task*> frame_tasks();
 
   // Reliable and ordered; 1 to kMaxMessage bytes. Never waits: false if the peer is gone or 64 MiB behind.
   bool send(HostId to, std::string_view message);

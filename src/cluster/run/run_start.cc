@@ -139,7 +139,7 @@ void LocalWork::begin(const AgreedStart& start) {
   if (layout_->end < RunTime{header_.duration}) record(Stop{Stop::Reason::kAsked, layout_->end});
   record_usage();
   const bool has_peers = plan_.hosts.size() > 1;
-  shard_->start(start.unix_ns, start.sync, has_peers ? &mesh.frame_task() : nullptr);
+  shard_->start(start.unix_ns, start.sync, mesh.frame_tasks());
   if (has_peers) mesh.start(shard_->engine().peer_port());
 }
 

@@ -103,9 +103,9 @@ Shard::Shard(const ShardSetup& setup)
 
 Shard::~Shard() { finish(); }
 
-void Shard::start(int64_t agreed_unix_ns, Sync sync, Task* network) {
+void Shard::start(int64_t agreed_unix_ns, Sync sync, std::span<Task* const> network) {
   std::vector<Task*> tasks = edge_ ? edge_->tasks() : std::vector<Task*>{};
-  if (network != nullptr) tasks.push_back(network);
+  tasks.insert(tasks.end(), network.begin(), network.end());
   EdgePort* edge = edge_ ? &*edge_ : nullptr;
   if (replay_edge_) {
     edge = &*replay_edge_;

@@ -11,7 +11,7 @@ namespace skein {
 // How packets travel between hosts. Each ordered pair has one reliable, ordered stream of frames: see
 // frame.hh.
 
-// The engine, as the network sees it. For one thread at a time.
+// The engine, as the network sees it. Calls about different peers may overlap.
 class PeerPort {
  public:
   virtual ~PeerPort() = default;
@@ -23,7 +23,8 @@ class PeerPort {
   // False if the frame is malformed: cut that peer.
   virtual bool receive(HostId from, std::string_view frame) = 0;
 
-  // Every frame that had reached this host by `time` has been received.
+  // Call it after receiving: only then do the frames' watermarks count. The caller has received every frame
+  // that had reached it by `time`.
   virtual void caught_up(RunTime time) = 0;
 };
 

@@ -22,14 +22,15 @@ class Border final : public PeerPort {
 
   void collect(HostId to, std::string& frame) override {
     if (transit_.collect(to, frame)) return;
-    const std::lock_guard lock{mutex_};
-    output_.collect(to, frame);
+    std::unique_lock lock{mutex_};
+    output_.collect(to, frame, lock);
   }
 
   bool receive(HostId from, std::string_view frame) override {
     if (Transit::is_its(frame)) return transit_.receive(from, frame);
-    const std::lock_guard lock{mutex_};
-    return intake_.receive(from, frame);
+    const std::lock_guard receiving{receiving_[index_of(from)]};
+    std::unique_lock lock{mutex_, std::defer_lock};
+    return intake_.receive(from, frame, lock);
   }
 
   void caught_up(RunTime time) override {
@@ -39,6 +40,7 @@ class Border final : public PeerPort {
   }
 
   void lose(HostId peer) {
+    const std::lock_guard receiving{receiving_[index_of(peer)]};
     const std::lock_guard lock{mutex_};
     exchange_.lose(peer);
     transit_.lose(peer);
@@ -66,7 +68,8 @@ class Border final : public PeerPort {
   const Watermarks& watermarks_;
   Transit& transit_;
   alignas(64) std::atomic<RunTime> next_look_{};
-  std::mutex mutex_;
+  std::array<std::mutex, kMaxHosts> receiving_;  // A frame is taken whole before its peer is lost.
+  std::mutex mutex_;  // For what peers share. Packets are encoded and decoded without it.
   Payloads payloads_;
   PeerIntake intake_;
   PeerOutput output_;

@@ -27,19 +27,37 @@ PeerIntake::PeerIntake(const EngineSetup& setup, Timeline& timeline, RealPool& r
       real_exits_(real_exits),
       payloads_(payloads),
       ingress_(setup, timeline, exchange, watermarks, real_exits),
-      peers_(setup.placement.hosts),
       spares_(exchange.crossing_parcels) {
+  while (peers_.size() < setup.placement.hosts) peers_.emplace_back(exchange, setup.threads.slabs());
   Peer& self = peers_[index_of(setup.host)];
   self.marks = self.latest = {kNever, kNever};
   for (unsigned worker = 0; worker < setup.threads.slabs(); ++worker)
     to_worker_.emplace_back(exchange.queues_of(worker).from_hosts, spares_);
 }
 
-bool PeerIntake::receive(HostId from, std::string_view frame) {
+PeerIntake::Peer::Peer(Exchange& exchange, unsigned workers) : spares(exchange.crossing_parcels) {
+  for (unsigned worker = 0; worker < workers; ++worker)
+    to_worker.emplace_back(exchange.queues_of(worker).from_hosts, spares);
+}
+
+bool PeerIntake::receive(HostId from, std::string_view frame, std::unique_lock<std::mutex>& lock) {
   if (exchange_.is_lost(from)) return true;
   Peer& peer = peers_[index_of(from)];
-  const std::optional<FrameMarks> marks = open_frame(frame, entering_);
-  if (!marks || !follows(*marks, peer.latest) || !take_crossings(peer)) return false;
+  const std::optional<FrameMarks> marks = open_frame(frame, peer.entering);
+  const std::optional<FrameMarks> earliest = marks ? check_crossings(peer) : std::nullopt;
+  lock.lock();
+  if (!earliest || !follows(*marks, peer.latest)) return false;
+  const bool is_exact = exchange_.sync == Sync::kExact;
+  if (is_exact &&
+      (earliest->watermark < peer.latest.watermark || earliest->at_gateways < peer.latest.at_gateways))
+    return false;
+
+  peer.synthetic_received += peer.entering.size();
+  if (is_exact && !peer.entering.empty()) route_in_slot(peer, earliest->at_gateways, lock);
+  for (Crossing& crossing : peer.entering) {
+    crossing.time = entry_time(peer, crossing.time);
+    route(crossing);
+  }
   while (!frame.empty()) {
     if (!take_real(peer, frame)) return false;
   }
@@ -57,7 +75,7 @@ bool PeerIntake::receive(HostId from, std::string_view frame) {
     }
   }
   peer.latest = *marks;
-  publish();
+  let_in(peer);
   return true;
 }
 
@@ -71,22 +89,37 @@ RunTime PeerIntake::entry_time(const Peer& peer, RunTime time) {
   return enters;
 }
 
-bool PeerIntake::take_crossings(Peer& peer) {
-  const uint32_t entry_points = entry_point_count(setup_.network);
+// When the first of them reach satellites and gateways. Empty if any is malformed.
+std::optional<FrameMarks> PeerIntake::check_crossings(const Peer& peer) const {
   const uint32_t satellites = setup_.network.satellites();
-  const FrameMarks earliest = exchange_.sync == Sync::kExact ? peer.marks : FrameMarks{};
-  const auto is_sound = [&](const Crossing& crossing) {
-    return crossing.entry_point < entry_points && crossing.flow < setup_.demand.flows().size() &&
-           crossing.time >= earliest.at(crossing.entry_point >= satellites);
-  };
-  if (!std::all_of(entering_.begin(), entering_.end(), is_sound)) return false;
-
-  peer.synthetic_received += entering_.size();
-  for (Crossing& crossing : entering_) {
-    crossing.time = entry_time(peer, crossing.time);
-    route(crossing);
+  FrameMarks earliest{kNever};
+  uint32_t last_entry_point = 0, last_flow = 0;
+  for (const Crossing& crossing : peer.entering) {
+    const bool at_gateway = crossing.entry_point >= satellites;
+    earliest.watermark = std::min(earliest.watermark, at_gateway ? kNever : crossing.time);
+    earliest.at_gateways = std::min(earliest.at_gateways, crossing.time);
+    last_entry_point = std::max<uint32_t>(last_entry_point, crossing.entry_point);
+    last_flow = std::max(last_flow, crossing.flow);
   }
-  return true;
+  const bool is_sound = peer.entering.empty() || (last_entry_point < entry_point_count(setup_.network) &&
+                                                  last_flow < setup_.demand.flows().size());
+  return is_sound ? std::optional{earliest} : std::nullopt;
+}
+
+// Leaves those that enter after the slot of `earliest`. That slot is kept meanwhile, since no worker can pass
+// this peer's watermark.
+void PeerIntake::route_in_slot(Peer& peer, RunTime earliest, std::unique_lock<std::mutex>& lock) {
+  const Slot* const slot = ingress_.slot_at(earliest);
+  if (slot == nullptr) return;
+  const RunTime until = ingress_.found_until();
+  lock.unlock();
+  std::erase_if(peer.entering, [&](const Crossing& crossing) {
+    if (crossing.time >= until) return false;
+    peer.to_worker[worker_at(setup_.network, *slot, crossing.entry_point)].append(crossing.time) = crossing;
+    return true;
+  });
+  for (Outbox<Crossing>& outbox : peer.to_worker) outbox.post();
+  lock.lock();
 }
 
 void PeerIntake::route(Crossing crossing) {

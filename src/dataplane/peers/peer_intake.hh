@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <map>
+#include <mutex>
 #include <vector>
 
 #include "dataplane/exchange/ingress.hh"
@@ -22,8 +23,9 @@ class PeerIntake {
   PeerIntake(const EngineSetup& setup, Timeline& timeline, RealPool& real_pool, Exchange& exchange,
              Watermarks& watermarks, RealExits& real_exits, Payloads& payloads);
 
-  // These two are PeerPort's.
-  bool receive(HostId from, std::string_view frame);
+  // These two are PeerPort's. `lock` is not held. It keeps other threads out, and is taken only for what
+  // peers share, so one peer's synthetic packets are decoded and routed beside another's.
+  bool receive(HostId from, std::string_view frame, std::unique_lock<std::mutex>& lock);
   void caught_up(RunTime time);
 
   // Waits for this peer no more. Call once Exchange::is_lost.
@@ -34,6 +36,12 @@ class PeerIntake {
 
  private:
   struct Peer {
+    Peer(Exchange& exchange, unsigned workers);
+
+    std::vector<Crossing> entering;
+    SpareParcels<Crossing> spares;
+    std::vector<Outbox<Crossing>> to_worker;
+
     FrameMarks marks{Watermarks::kFirst};
     Slip slip;
     // Real packets behind one whose payload has not come, and the marks that hold once they are all in.
@@ -42,7 +50,8 @@ class PeerIntake {
     std::atomic<uint64_t> synthetic_received{0}, real_received{0};
   };
 
-  bool take_crossings(Peer& peer);
+  std::optional<FrameMarks> check_crossings(const Peer& peer) const;
+  void route_in_slot(Peer& peer, RunTime earliest, std::unique_lock<std::mutex>& lock);
   bool take_real(Peer& peer, std::string_view& frame);
   void let_in(Peer& peer);
   RunTime entry_time(const Peer& peer, RunTime time);
@@ -57,10 +66,9 @@ class PeerIntake {
   RealExits& real_exits_;
   Payloads& payloads_;
   Ingress ingress_;
-  std::vector<Peer> peers_;
+  std::deque<Peer> peers_;
   SpareParcels<Crossing> spares_;
   std::vector<Outbox<Crossing>> to_worker_;
-  std::vector<Crossing> entering_;
   // Until their slot is in sight, by the millisecond. A host that is behind holds millions.
   std::map<RunTime, std::vector<Crossing>> held_;
   std::atomic<uint64_t> real_without_room_{0}, slipped_{0};

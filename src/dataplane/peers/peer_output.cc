@@ -1,25 +1,14 @@
 #include "dataplane/peers/peer_output.hh"
 
-#include "base/switches.hh"
+#include "dataplane/peers/frame_pace.hh"
 
 namespace skein {
 namespace {
 
 using namespace std::chrono_literals;
 
-// What a frame needs from one host's workers to another's, nearly always, between virtual machines.
-#define kTrip \
-  Nanos { 1000 * SWITCH("TRIP", 2500) }
 // In loose order whatever comes late has slipped, so packets do not wait long for their frame.
 constexpr Nanos kLooseStep = 1ms;
-
-// How far a watermark moves between frames. What is left of the lookahead covers the frame's trip. With many
-// peers up to half goes by even so, since each frame delays those behind it. Either way a waiting peer has a
-// watermark at least a window past this host's progress, so two hosts never wait for each other.
-Nanos step_for(Nanos lookahead, Nanos longest, unsigned hosts) {
-  const Nanos wanted = std::min(std::max(lookahead / 3, lookahead - kTrip), longest);
-  return std::max(std::min(std::max(wanted, hosts * kWindow), lookahead / 2) / kWindow * kWindow, kWindow);
-}
 
 // From an endpoint's last router, at least.
 Nanos last_link(const Endpoint& endpoint) {
@@ -37,9 +26,8 @@ PeerOutput::PeerOutput(const EngineSetup& setup, Timeline& timeline, RealPool& r
       watermarks_(watermarks),
       real_exits_(real_exits),
       payloads_(payloads),
-      lookahead_(setup.network, setup.placement, setup.host, timeline),
-      peers_(setup.placement.hosts),
-      spares_(exchange.crossing_parcels) {
+      lookahead_(setup.network, setup.placement, setup.host, timeline) {
+  while (peers_.size() < setup.placement.hosts) peers_.emplace_back(exchange);
   // A packet leaves an endpoint's queue only once its satellite's host has said that it is past that time.
   const std::vector<Endpoint>& endpoints = setup.network.scenario().endpoints;
   for (size_t at = 0; at < endpoints.size() && !setup.is_offline(); ++at) {
@@ -48,7 +36,7 @@ PeerOutput::PeerOutput(const EngineSetup& setup, Timeline& timeline, RealPool& r
   }
 }
 
-void PeerOutput::collect(HostId to, std::string& frame) {
+void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<std::mutex>& lock) {
   if (exchange_.is_lost(to)) return;
   Peer& peer = peers_[index_of(to)];
 
@@ -68,20 +56,19 @@ void PeerOutput::collect(HostId to, std::string& frame) {
       watermarks_.peers.get() < progress + kWindow &&
       std::ranges::any_of(peer.real, [](const auto& each) { return each.second == Bound::kPayload; });
   const Nanos step =
-      step_for(paced - progress, is_exact ? peer.longest_step : kLooseStep, setup_.placement.hosts);
+      frame_step(paced - progress, setup_.placement.hosts, is_exact ? peer.longest_step : kLooseStep);
   const bool is_due = paced >= peer.paced + step || is_urgent(peer, progress) || may_be_awaited;
   if (!is_due) return;
 
-  gather_synthetic(to);
-  const size_t batch = std::min(peer.synthetic.size(), kMaxBatch);
-  begin_frame(std::span{peer.synthetic}.last(batch), frame);
-  peer.synthetic.resize(peer.synthetic.size() - batch);
+  lock.unlock();
+  const bool has_all_synthetic = encode_synthetic(to, frame);
+  lock.lock();
   for (; !peer.real.empty() && frame.size() < kFullFrame; peer.real.pop_front()) {
     const auto& [packet, bound] = peer.real.front();
     append_real(*packet, bound, frame);
     if (bound <= Bound::kForEndpoint) ++peer.real_sent;
   }
-  if (peer.synthetic.empty() && peer.real.empty()) {
+  if (has_all_synthetic && peer.real.empty()) {
     peer.sent = {std::max(watermark, peer.sent.watermark), progress,
                  std::max(std::min(at_gateways, watermark), peer.sent.at_gateways)};
     peer.paced = paced;
@@ -102,6 +89,7 @@ void PeerOutput::keep_up() {
   next_audit_ = progress + PeerLookahead::kLongest;
   HostSet choked = 0;
   for (size_t host = 0; host < peers_.size(); ++host) {
+    const std::lock_guard lock{peers_[host].mutex};
     gather_synthetic(static_cast<HostId>(host));
     if (peers_[host].synthetic.size() > kLongestBacklog) choked |= only(static_cast<HostId>(host));
   }
@@ -138,9 +126,9 @@ void PeerOutput::detach_payload(RealPacket& packet, HostId to) {
 void PeerOutput::note_deadline(Peer& peer, const RealPacket& packet, Bound bound) const {
   if (bound == Bound::kForEndpoint) {
     const Endpoint& to = setup_.network.scenario().endpoints[setup_.network.terminal_of(packet.entry.to)];
-    peer.awaited.push({packet.time + last_link(to) - kTrip, to.gateway ? RunTime{} : packet.time + 1ns});
+    peer.awaited.push({packet.time + last_link(to) - kFrameTrip, to.gateway ? RunTime{} : packet.time + 1ns});
   } else if (bound == Bound::kForRouter && exchange_.sync == Sync::kLoose) {
-    peer.awaited.push({packet.time - 2 * kTrip, RunTime{}});
+    peer.awaited.push({packet.time - 2 * kFrameTrip, RunTime{}});
   }
 }
 
@@ -151,14 +139,27 @@ bool PeerOutput::is_urgent(const Peer& peer, RunTime progress) const {
          setup_.clock->now() >= std::max(peer.awaited.top().send_by, peer.sent_at + kShortestGap);
 }
 
+// Begins the frame. False if some are left for the next.
+bool PeerOutput::encode_synthetic(HostId to, std::string& frame) {
+  Peer& peer = peers_[index_of(to)];
+  const std::lock_guard lock{peer.mutex};
+  gather_synthetic(to);
+  const size_t batch = std::min(peer.synthetic.size(), kMaxBatch);
+  begin_frame(std::span{peer.synthetic}.last(batch), frame);
+  peer.synthetic.resize(peer.synthetic.size() - batch);
+  return peer.synthetic.empty();
+}
+
 void PeerOutput::gather_synthetic(HostId to) {
   std::vector<Crossing>& all = peers_[index_of(to)].synthetic;
-  exchange_.synthetic_to(to).drain(
-      spares_, [&](std::span<Crossing> parcel) { all.insert(all.end(), parcel.begin(), parcel.end()); });
+  exchange_.synthetic_to(to).drain(peers_[index_of(to)].spares, [&](std::span<Crossing> parcel) {
+    all.insert(all.end(), parcel.begin(), parcel.end());
+  });
 }
 
 void PeerOutput::lose(HostId peer) {
   Peer& lost = peers_[index_of(peer)];
+  const std::lock_guard lock{lost.mutex};
   lost.synthetic = std::vector<Crossing>{};
   for (const Bound bound : Exchange::kQueued) {
     exchange_.real_to(peer, bound).close([&](RealHandle packet) {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <mutex>
 #include <queue>
 #include <vector>
 
@@ -19,8 +20,8 @@ class PeerOutput {
   PeerOutput(const EngineSetup& setup, Timeline& timeline, RealPool& real_pool, Exchange& exchange,
              const Watermarks& watermarks, RealExits& real_exits, Payloads& payloads);
 
-  // As PeerPort::collect.
-  void collect(HostId to, std::string& frame);
+  // As PeerPort::collect. `lock` keeps other threads out, and is let go while synthetic packets are encoded.
+  void collect(HostId to, std::string& frame, std::unique_lock<std::mutex>& lock);
 
   // Call it often, also when no peer is left or takes its frames.
   void keep_up();
@@ -41,12 +42,17 @@ class PeerOutput {
   };
 
   struct Peer {
+    explicit Peer(Exchange& exchange) : spares(exchange.crossing_parcels) {}
+
+    std::mutex mutex;  // Guards these two.
+    SpareParcels<Crossing> spares;
+    std::vector<Crossing> synthetic;
+
     FrameMarks sent{Watermarks::kFirst};
     RunTime paced{};    // The watermark that the next frame is paced from.
     RunTime sent_at{};  // On the clock.
     Nanos longest_step = PeerLookahead::kLongest;
     std::priority_queue<Awaited> awaited;
-    std::vector<Crossing> synthetic;
     std::deque<std::pair<RealHandle, Bound>> real;
     std::atomic<uint64_t> real_sent{0};
   };
@@ -55,6 +61,7 @@ class PeerOutput {
   void detach_payload(RealPacket& packet, HostId to);
   void note_deadline(Peer& peer, const RealPacket& packet, Bound bound) const;
   bool is_urgent(const Peer& peer, RunTime progress) const;
+  bool encode_synthetic(HostId to, std::string& frame);
   void gather_synthetic(HostId to);
 
   const EngineSetup& setup_;
@@ -64,8 +71,7 @@ class PeerOutput {
   RealExits& real_exits_;
   Payloads& payloads_;
   PeerLookahead lookahead_;
-  std::vector<Peer> peers_;
-  SpareParcels<Crossing> spares_;
+  std::deque<Peer> peers_;
   RunTime next_audit_{};
 };
 

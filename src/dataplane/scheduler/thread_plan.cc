@@ -56,8 +56,9 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   const bool has_edge = !request.offline && network.endpoints() > 0;
   const bool has_tasks = has_edge || (!request.offline && placement.hosts > 1);
   const unsigned app_cores = has_edge && !pinned ? application_cores(cores) : 0;
+  // Between machines the threads nap, so a builder shares a core with the kernel's network stack.
   const unsigned network_cores = request.has_network && !pinned ? cores / 8 : 0;
-  const unsigned reserved = plan.builders + app_cores + network_cores;
+  const unsigned reserved = std::max(plan.builders, network_cores) + app_cores;
 
   // Hosts on one machine share what is left over, and their other threads mostly sleep.
   const unsigned at_least = std::max(!pinned && request.hosts_on_machine > 1 ? cores * 3 / 4 : 0, 1U);

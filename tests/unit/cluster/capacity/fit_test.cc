@@ -39,11 +39,11 @@ TEST(Fit, SuggestsTheScaleThatTheNetworkCarries) {
   expect_scale_is_the_limit(10, rooms, "on far, traffic between hosts");
 }
 
-TEST(Fit, FramesCannotBeSharedBetweenThreads) {
+TEST(Fit, FramesAreSharedBetweenOnlyAFewThreads) {
   HostRoom room = room_with(100);
   room.has_network = true;
   const Preview preview = preview_of({.scale = 1000}, std::vector(4, room));
-  EXPECT_THAT(preview.fit.problems, testing::Contains(HasSubstr("talks to the other hosts")));
+  EXPECT_THAT(preview.fit.problems, testing::Contains(HasSubstr("talking to the other hosts")));
   for (const HostNeeds& needs : preview.needs) EXPECT_LE(preview.fit.headroom, needs.frame_headroom);
 }
 

@@ -32,6 +32,7 @@ TEST(Border, NoPacketComesBehindAWatermarkAndLongLinksNeedFewFrames) {
   begin_frame({}, frame);
   seal_frame({RunTime{1h}, RunTime{1h}}, frame);
   ASSERT_TRUE(sender.peer_port().receive(HostId{1}, frame));
+  sender.peer_port().caught_up(RunTime{});
 
   uint64_t frames = 0, collected = 0;
   RunTime watermark{};

@@ -167,6 +167,7 @@ TEST_F(RealTime, APayloadOutlastsALongQueueAfterAHostIsLost) {
     append_real(packet, bound, frame);
     seal_frame({RunTime{1h}, RunTime{1h}}, frame);
     ASSERT_TRUE(home.peer_port().receive(HostId{0}, frame));
+    cluster_->listen(clock_.now());
   };
   RealPacket packet{
       .entry = {PacketId{1}, network_->terminal_node(0), network_->terminal_node(1), 17, 1, 2, 9}};

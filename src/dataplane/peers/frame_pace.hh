@@ -1,0 +1,24 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/switches.hh"
+#include "dataplane/scheduler/window.hh"
+
+namespace skein {
+
+// What a frame needs from one host's workers to another's, nearly always, between virtual machines.
+#define kFrameTrip Nanos{1000 * SWITCH("TRIP", 2500)}
+
+// A frame costs about 0.1 ms at each end, so the peers are shared out between this many tasks.
+inline constexpr unsigned kFrameLanes = 4;
+
+// How far a watermark moves between frames. What is left of the lookahead covers the frame's trip. With many
+// peers up to half goes by even so, since each frame delays those behind it. Either way a waiting peer has a
+// watermark at least a window past this host's progress, so two hosts never wait for each other.
+inline Nanos frame_step(Nanos lookahead, unsigned hosts, Nanos longest = Nanos::max()) {
+  const Nanos wanted = std::min(std::max(lookahead / 3, lookahead - kFrameTrip), longest);
+  return std::max(std::min(std::max(wanted, hosts * kWindow), lookahead / 2) / kWindow * kWindow, kWindow);
+}
+
+}  // namespace skein
