@@ -21,10 +21,21 @@ void Downlinks::adopt(const Epoch& epoch) {
   if (epoch.start != epoch.slot->start) return;
   if (epoch.slot->moves.gainers != 0) follow_moves(epoch);
   if (epoch.start < epoch.slot->earlier_plans_end) return hand_off_unforeseen(epoch);
-  for (const uint32_t terminal : watched_) links_.prefetch(terminal);
-  std::erase_if(watched_, [&](uint32_t terminal) {
-    return has_new_link(epoch, terminal) && hand_off(epoch, terminal);
-  });
+  // Nothing of these terminals is in the cache, and every worker waits for this one.
+  constexpr size_t kAtOnce = 64;
+  size_t kept = 0;
+  for (size_t first = 0; first < watched_.size(); first += kAtOnce) {
+    const auto some = std::span{watched_}.subspan(first, std::min(kAtOnce, watched_.size() - first));
+    for (const uint32_t terminal : some) {
+      links_.prefetch(terminal);
+      links_.prefetch_geometry(epoch, terminal);
+    }
+    for (const uint32_t terminal : some) links_.prefetch_satellite(epoch, terminal);
+    for (const uint32_t terminal : some) {
+      if (!has_new_link(epoch, terminal) || !hand_off(epoch, terminal)) watched_[kept++] = terminal;
+    }
+  }
+  watched_.resize(kept);
 }
 
 // A link that goes on is watched by its satellite's new host.
@@ -62,7 +73,7 @@ bool Downlinks::hand_off(const Epoch& epoch, uint32_t terminal) {
   const HostId host = slot.host_of[index_of(satellite)];
   if (host == setup_.host) {
     links_.inherit(epoch, terminal, remains);
-    return !links_.starts_to_outlast(slot, terminal);
+    return !links_.starts_to_outlast(slot, terminal, handoff_time_);
   }
   const RunTime due = slot.start + handoff_time_;
   const uint32_t flow = setup_.demand.flow_to(terminal);
@@ -95,7 +106,7 @@ void Downlinks::take_handoffs(const Epoch& epoch, RunTime window_start) {
 // A lost packet ends at once but still takes its turn, so its queue may be handed off when no packet is left.
 // The host has not drained until all hosts are past that.
 void Downlinks::watch(const Epoch& epoch, uint32_t terminal, Fate fate) {
-  if (links_.starts_to_outlast(*epoch.slot, terminal)) watched_.push_back(terminal);
+  if (links_.starts_to_outlast(*epoch.slot, terminal, handoff_time_)) watched_.push_back(terminal);
   if (const RunTime end = links_.busy_until(terminal); fate == Fate::kNoLink && end > epoch.end)
     lost_packets_end_ = std::max(lost_packets_end_, end + 2 * PeerLookahead::kLongest);
 }
@@ -173,6 +184,7 @@ void Downlinks::book_all(std::span<TimedPacket> packets, const Epoch& epoch, Run
     stale_.append_if(!links_.is_fresh(epoch, terminal)) = terminal;
   }
   for (const uint32_t terminal : stale_) links_.prefetch_geometry(epoch, terminal);
+  for (const uint32_t terminal : stale_) links_.prefetch_satellite(epoch, terminal);
   for (const uint32_t terminal : stale_) links_.refresh(epoch, terminal);
 
   for (TimedPacket& one : packets) {

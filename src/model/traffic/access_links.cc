@@ -51,9 +51,9 @@ void AccessLinks::retime(EpochCursor& cursor, uint32_t terminal, RunTime now, co
     queue.empty_by(AccessLink{cursor, terminal, direction_, now}.retimed(queue.busy_until, before));
 }
 
-bool AccessLinks::starts_to_outlast(const Slot& slot, uint32_t terminal) {
+bool AccessLinks::starts_to_outlast(const Slot& slot, uint32_t terminal, Nanos least_delay) {
   State& link = links_[terminal];
-  return std::max(busy_until(terminal), link.queue.last_arrival) > slot.end &&
+  return (busy_until(terminal) > slot.end || link.queue.last_arrival >= slot.end + least_delay) &&
          !std::exchange(link.outlasts_slot, true);
 }
 

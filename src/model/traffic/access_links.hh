@@ -50,6 +50,12 @@ class AccessLinks {
     __builtin_prefetch(&network_.terminal_site(terminal).up.z);
     __builtin_prefetch(&epoch.slot->satellite_of[terminal]);
     __builtin_prefetch(&epoch.slot->linked_since[terminal]);
+    __builtin_prefetch(&is_shared_[terminal]);
+  }
+  // And what it reads once it has that.
+  [[gnu::always_inline]] void prefetch_satellite(const Epoch& epoch, uint32_t terminal) const {
+    if (const NodeId satellite = epoch.slot->satellite_of[terminal]; satellite != kNoNode)
+      __builtin_prefetch(&epoch.positions[index_of(satellite)].y);
   }
 
   // Works out the link's delay and rate in this epoch. book() does so if it must.
@@ -75,8 +81,9 @@ class AccessLinks {
   }
 
   RunTime busy_until(uint32_t terminal) const { return from_ticks(links_[terminal].queue.busy_until); }
-  // Whether the link has packets queued or in the air past the slot's end. True only once until end_link().
-  bool starts_to_outlast(const Slot& slot, uint32_t terminal);
+  // Whether the link has packets queued past the slot's end, or in the air for so long that a new link's
+  // could overtake them. True only once until end_link().
+  bool starts_to_outlast(const Slot& slot, uint32_t terminal, Nanos least_delay);
   // Whether end_link() has anything to do for a link that ends at `time`.
   bool has_remains(uint32_t terminal, RunTime time) const {
     const State& link = links_[terminal];

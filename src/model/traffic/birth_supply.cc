@@ -79,12 +79,12 @@ GeneratorScratch BirthSupply::make_scratch() const {
   return scratch;
 }
 
-// Block n may start once block n - 1 is drawn, since flows keep state, and block n - 2 is taken, since n
+// Block n may start once block n - 1 is drawn, since flows keep state, and block n - 2 is released, since n
 // reuses its buffers.
 bool BirthSupply::may_start(uint64_t block_number) const {
   return done_.load(std::memory_order_acquire) == block_number * chunks_.size() &&
          std::all_of(readers_.begin(), readers_.end(), [&](const Reader& reader) {
-           return reader.blocks_taken.load(std::memory_order_acquire) + 1 >= block_number;
+           return reader.blocks_released.load(std::memory_order_acquire) + 1 >= block_number;
          });
 }
 
@@ -107,13 +107,20 @@ bool BirthSupply::work(EpochCursor& cursor, GeneratorScratch& scratch) {
   return true;
 }
 
+// Epochs and slots start with a block, and windows are longest then. So a block is released only some way
+// into the next, and no thread is in the middle of a task when all wait for it.
 void BirthSupply::step(Reader& reader) const {
+  constexpr int kRestingShare = 12;
   reader.next += kTranche;
-  if (reader.next < reader.block.end) return;
-  const uint64_t taken = reader.block_number() + 1;
-  reader.block = blocks_[taken];
-  reader.next = reader.block.start;
-  reader.blocks_taken.store(taken, std::memory_order_release);
+  if (reader.next >= reader.block.end) {
+    const uint64_t taken = reader.block_number() + 1;
+    reader.block = blocks_[taken];
+    reader.next = reader.block.start;
+    reader.blocks_taken.store(taken, std::memory_order_release);
+  }
+  const Nanos rest = (reader.block.end - reader.block.start) / kRestingShare / kTranche * kTranche;
+  if (reader.next == reader.block.start + rest)
+    reader.blocks_released.store(reader.block_number(), std::memory_order_release);
 }
 
 }  // namespace skein

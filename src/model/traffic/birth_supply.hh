@@ -63,6 +63,7 @@ class BirthSupply {
     RunTime next{};
     size_t chunks_taken = 0;  // Of that tranche.
     alignas(64) std::atomic<uint64_t> blocks_taken{0};
+    std::atomic<uint64_t> blocks_released{0};  // To be drawn over.
 
     uint64_t block_number() const { return blocks_taken.load(std::memory_order_relaxed); }
   };
