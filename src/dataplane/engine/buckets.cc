@@ -46,7 +46,10 @@ Buckets::Buckets(const Network& network, const Placement& placement, HostId host
       routers_(store.routers[worker].data()),
       refreshed_(network.routers() / 64 + 1),
       last_worker_of_(network.satellites()) {
-  border_.reserve(store.links.front().size());
+  border_.reserve(store.most_links);
+  coming_.border.reserve(store.most_links);
+  coming_.links.reserve(store.most_links);
+  coming_.satellites.reserve(network.satellites());
   for (HugeArray<LinkState>& side : store.links) {
     side[first_stand_in()] = {.limiter = {.queue = Ticks::max(), .burst = -Limiter::kIdle.time_since_epoch()},
                               .exit = Exit::kDown};
@@ -57,7 +60,7 @@ Buckets::Buckets(const Network& network, const Placement& placement, HostId host
 void Buckets::adopt(const Epoch& epoch) {
   ensure(index_of(epoch.id) == stamp_++, "epochs apply in order");
   epoch_ = &epoch;
-  if (epoch.start == epoch.slot->start) take_over(*epoch.slot);
+  if (epoch.start == epoch.slot->start) take_over(epoch);
   refresh_busy_routers();
   lookahead_ = epoch.end - epoch.start;
   for (const BorderLink& border : border_) {
@@ -69,40 +72,75 @@ bool Buckets::runs(const Slot& slot, NodeId satellite) const {
   return slot.worker_of[index_of(satellite)] == worker_ && slot.host_of[index_of(satellite)] == host_;
 }
 
-void Buckets::take_over(const Slot& slot) {
-  const HugeArray<LinkState>& before = store_.links[(slot.number + 1) % 2];
+// Every worker waits for the last at a slot's start, and a new slot's tables are in no cache. So all but the
+// queues is set up beforehand. Other workers may still be reading those, from the slot before the present
+// one.
+bool Buckets::prepare(const Epoch& first) {
+  constexpr size_t kMostLinks = 32;
+  constexpr uint32_t kMostSatellites = 1024, kMostGateways = 16;
+  const Slot& slot = *first.slot;
   ensure(slot.links.size() <= store_.most_links, "a slot has no more links than the scenario allows");
-  links_ = store_.links[slot.number % 2].data();
-  border_.clear();
+  const size_t enough = coming_.links.size() + kMostLinks;
+  uint32_t& router = coming_.next_router;
+  const uint32_t end = router < network_.satellites()
+                           ? std::min(router + kMostSatellites, network_.satellites())
+                           : std::min(router + kMostGateways, network_.routers());
+  for (; router < end && coming_.links.size() < enough; ++router) {
+    const bool is_satellite = network_.is_satellite(NodeId{router});
+    if (is_satellite && !runs(slot, NodeId{router})) continue;
+    if (is_satellite) coming_.satellites.push_back(router);
+    for (uint32_t link = slot.first_link[router]; link < slot.first_link[router + 1]; ++link) {
+      if (is_satellite || runs(slot, slot.links[link].to)) prepare_link(first, link);
+    }
+  }
+  return router < network_.routers();
+}
+
+void Buckets::prepare_link(const Epoch& first, uint32_t number) {
+  const Slot& slot = *first.slot;
+  const Link& link = slot.links[number];
+  LinkState& state = store_.links[slot.number % 2][number];
+  state.step = Course::step(link.from, link.to);
+  state.exit = !network_.is_satellite(link.to) ? Exit::kGateway
+               : runs(slot, link.to)           ? Exit::kHome
+                                               : Exit::kAway;
+  coming_.links.push_back(number);
   const auto relay_ns =
       static_cast<uint32_t>(std::min<int64_t>(network_.scenario().gateway.delay.count(), UINT32_MAX));
-  const auto take = [&](uint32_t number) {
+  if (state.exit != Exit::kHome)
+    coming_.border.push_back({number, state.exit == Exit::kGateway ? relay_ns : 0});
+  __builtin_prefetch(&first.delay_ns[number]);
+  __builtin_prefetch(&first.limiter_of_link[number]);
+}
+
+void Buckets::take_over(const Epoch& first) {
+  while (prepare(first)) {
+  }
+  const Slot& slot = *first.slot;
+  const HugeArray<LinkState>& before = store_.links[(slot.number + 1) % 2];
+  links_ = store_.links[slot.number % 2].data();
+  for (const uint32_t number : coming_.links) {
     const Link& link = slot.links[number];
-    LinkState& state = links_[number];
-    state.queue = link.previous == kNoSuchLink ? LinkQueue{} : before[link.previous].queue;
+    LinkQueue& queue = links_[number].queue;
+    queue = link.previous == kNoSuchLink ? LinkQueue{} : before[link.previous].queue;
     // An antenna's new link starts with no tokens. Otherwise each turn would allow a burst.
     if (link.previous == kNoSuchLink && slot.number > 0 &&
         !network_.is_satellite(std::max(link.from, link.to)))
-      state.queue.busy_until = slot.start;
-    state.step = Course::step(link.from, link.to);
-    state.exit = !network_.is_satellite(link.to) ? Exit::kGateway
-                 : runs(slot, link.to)           ? Exit::kHome
-                                                 : Exit::kAway;
-    if (state.exit != Exit::kHome) border_.push_back({number, state.exit == Exit::kGateway ? relay_ns : 0});
-  };
-  for (uint32_t satellite = 0; satellite < network_.satellites(); ++satellite) {
-    if (!runs(slot, NodeId{satellite})) continue;
+      queue.busy_until = slot.start;
+  }
+  for (const uint32_t satellite : coming_.satellites) {
     routers_[satellite].busy_until = store_.routers[last_worker_of_[satellite]][satellite].busy_until;
     routers_[satellite].links = links_ + slot.first_link[satellite];
-    for (uint32_t link = slot.first_link[satellite]; link < slot.first_link[satellite + 1]; ++link)
-      take(link);
   }
   for (uint32_t gateway = network_.satellites(); gateway < network_.routers(); ++gateway)
     routers_[gateway].links = links_ + slot.first_link[gateway];
-  for (uint32_t uplink = slot.first_link[network_.satellites()]; uplink < slot.links.size(); ++uplink) {
-    if (runs(slot, slot.links[uplink].to)) take(uplink);
-  }
   last_worker_of_ = slot.worker_of;
+
+  border_.swap(coming_.border);
+  coming_.next_router = 0;
+  coming_.satellites.clear();
+  coming_.links.clear();
+  coming_.border.clear();
 }
 
 // A link is booked as a packet reaches its satellite, so its queue also covers the wait in that one's bucket.

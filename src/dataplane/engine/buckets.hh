@@ -68,6 +68,9 @@ class Buckets {
   Buckets(const Network& network, const Placement& placement, HostId host, unsigned worker,
           BucketStore& store, EpochCursor& cursor);
 
+  // Does a little of the work of adopting the next slot, which `first` starts. It must be settled. False once
+  // none is left.
+  bool prepare(const Epoch& first);
   // Epochs must come in order.
   void adopt(const Epoch& epoch);
   // For a change that replaces the calendar `before` in the epoch just adopted: brings forward the end of
@@ -96,7 +99,8 @@ class Buckets {
  private:
   uint32_t first_stand_in() const { return store_.most_links + 2 * worker_; }
   Limiter limiter_of(NodeId router) const;
-  void take_over(const Slot& slot);
+  void prepare_link(const Epoch& first, uint32_t number);
+  void take_over(const Epoch& first);
   bool runs(const Slot& slot, NodeId satellite) const;
   void refresh_busy_routers();
   void refresh(NodeId router);
@@ -106,6 +110,12 @@ class Buckets {
   struct BorderLink {
     uint32_t link = 0;
     uint32_t extra_ns = 0;
+  };
+  // What it will run in the next slot, as far as prepare() has got.
+  struct Coming {
+    uint32_t next_router = 0;
+    std::vector<uint32_t> satellites, links;
+    std::vector<BorderLink> border;
   };
 
   const Network& network_;
@@ -119,6 +129,7 @@ class Buckets {
   std::vector<uint64_t> refreshed_;  // A bit for each router that has this epoch's stamp.
   std::vector<uint8_t> last_worker_of_;
   std::vector<BorderLink> border_;
+  Coming coming_;
   const Epoch* epoch_ = nullptr;
   uint32_t stamp_ = 0;
   Nanos lookahead_{0};

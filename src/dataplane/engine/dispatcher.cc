@@ -25,17 +25,16 @@ Dispatcher::Dispatcher(const EngineSetup& setup, Pools& pools, Post& post, RealE
 
 // The first loop has no branch that depends on a packet, so its chains of reads overlap.
 template <typename Owner>
-void Dispatcher::send_all(std::span<TimedPacket> packets, const Slot& present, Owner&& owner) {
+void Dispatcher::send_within(std::span<TimedPacket> packets, const Slot& slot, RunTime until, Owner&& owner) {
   constexpr uint8_t kNotPlain = UINT8_MAX;
   static_assert(kMaxWorkers < kNotPlain);
-  const HostId* const host_of = present.host_of.data();
-  const uint8_t* const worker_of = present.worker_of.data();
+  const HostId* const host_of = slot.host_of.data();
+  const uint8_t* const worker_of = slot.worker_of.data();
   const HostId host = setup_.host;
-  const RunTime until = present_until_;
   workers_.make_room(packets.size());
   uint8_t* const workers = workers_.begin();
   for (size_t at = 0; at < packets.size(); ++at) {
-    const NodeId satellite = owner(packets[at].packet.course);
+    const NodeId satellite = owner(slot, packets[at].packet.course);
     workers[at] = kNotPlain;
     if (satellite == kNoNode || packets[at].time >= until) [[unlikely]]
       continue;
@@ -45,7 +44,7 @@ void Dispatcher::send_all(std::span<TimedPacket> packets, const Slot& present, O
   for (size_t at = 0; at < packets.size(); ++at) {
     TimedPacket& one = packets[at];
     if (workers[at] == kNotPlain) {
-      send(std::move(one.packet), one.time, present);
+      send(std::move(one.packet), one.time, slot);
     } else if (workers[at] == worker_) {
       keep(std::move(one.packet), one.time);
     } else {
@@ -54,13 +53,39 @@ void Dispatcher::send_all(std::span<TimedPacket> packets, const Slot& present, O
   }
 }
 
+// Every packet in flight crosses into the next slot within a few milliseconds, so that has a path of its own.
+template <typename Owner>
+void Dispatcher::send_all(std::span<TimedPacket> packets, const Slot& present, Owner&& owner) {
+  if (coming_ == nullptr || setup_.network.scenario().handover.drop_in_flight)
+    return send_within(packets, present, present_until_, owner);
+
+  const Slot& next = *coming_->slot;
+  const RunTime from = present_until_, until = std::min(in_sight_until_, next.actual_end());
+  const uint32_t* const column_of = next.column_of.data();
+  into_coming_.clear();
+  into_coming_.make_room(packets.size());
+  size_t others = 0;
+  for (TimedPacket& one : packets) {
+    const bool crosses = one.time >= from && one.time < until;
+    __builtin_prefetch(&column_of[crosses ? index_of(one.packet.to()) : 0]);
+    std::swap(one, crosses ? into_coming_.append_in_room() : packets[others++]);
+  }
+  send_within(packets.first(others), present, from, owner);
+  for (TimedPacket& one : into_coming_) {
+    Course& course = one.packet.course;
+    course.aim_at(column_of[index_of(one.packet.to())]);
+    if (!setup_.network.is_satellite(course.node())) prefetch_port(next, course.node(), course.column());
+  }
+  send_within(into_coming_, next, until, owner);
+}
+
 void Dispatcher::send_to_satellites(std::span<TimedPacket> packets, const Slot& present) {
-  send_all(packets, present, [](Course course) { return course.node(); });
+  send_all(packets, present, [](const Slot&, Course course) { return course.node(); });
 }
 
 void Dispatcher::send_from_gateways(std::span<TimedPacket> packets, const Slot& present) {
   send_all(packets, present,
-           [&](Course course) { return next_router(present, course.node(), course.column()); });
+           [](const Slot& slot, Course course) { return next_router(slot, course.node(), course.column()); });
 }
 
 // With in_flight = drop, a packet whose terminal has moved gets the unreachable column, and so is dropped at

@@ -28,7 +28,11 @@ class Dispatcher {
     if (now + kSettleAhead >= in_sight_until_) [[unlikely]]
       extend_sight(now);
     present_until_ = std::min(in_sight_until_, present.actual_end());
+    const bool is_near = now + kPrepareAhead >= present_until_ && present_until_ < in_sight_until_;
+    coming_ = is_near ? &cursor_.at(present_until_) : nullptr;
   }
+  // The next slot's first epoch, once that is near.
+  const Epoch* coming() const { return coming_; }
   // The present slot is certain to last until then. If that is within a few windows, it ends there.
   RunTime present_until() const { return present_until_; }
 
@@ -64,6 +68,8 @@ class Dispatcher {
   std::vector<Crossing> handoffs;  // From other hosts, until they are due.
 
  private:
+  static constexpr Nanos kPrepareAhead = std::chrono::milliseconds{20};
+
   struct Waiting {
     Packet packet;
     RunTime time{};
@@ -74,6 +80,8 @@ class Dispatcher {
 
   template <typename Owner>
   void send_all(std::span<TimedPacket> packets, const Slot& present, Owner&& owner);
+  template <typename Owner>
+  void send_within(std::span<TimedPacket> packets, const Slot& slot, RunTime until, Owner&& owner);
   void extend_sight(RunTime now);
   void aim(Waiting& waiting);
   void look_up_slots(const Slot& present);
@@ -114,6 +122,8 @@ class Dispatcher {
   Post& post_;
   Batch<Waiting> waiting_;
   Batch<uint8_t> workers_{4096};  // Of the packets in send_all().
+  const Epoch* coming_ = nullptr;
+  Batch<TimedPacket> into_coming_{4096};
   RunTime in_sight_until_{}, present_until_{};
   // A heap of the packets that are due so far ahead that a change may still come before them.
   std::vector<Waiting> held_;

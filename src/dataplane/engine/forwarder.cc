@@ -24,6 +24,7 @@ void Forwarder::adopt(const Epoch& epoch) {
 void Forwarder::forward(std::span<Packet> due, RunTime window_start) {
   plain_hops_.run(due, window_start, slot_->routes, my_.dispatcher.present_until());
   send_leavers(window_start);
+  if (const Epoch* const coming = my_.dispatcher.coming()) my_.buckets.prepare(*coming);
 }
 
 [[gnu::always_inline]] inline void Forwarder::prefetch_for_leavers() {
