@@ -60,8 +60,8 @@ struct Engine::Parts {
         wait_meter(setup, watermarks, timeline, [this] { return busy_times(); }) {
     if (setup.placement.hosts > 1)
       border.emplace(setup, timeline, pools.real, exchange, watermarks, real_exits, transit);
-    const Worker::Shared shared{setup,   timeline, pools,      births, downlinks,
-                                buckets, exchange, real_exits, ledger, watermarks};
+    const Worker::Shared shared{setup,    timeline,   pools,  births,     downlinks, buckets,
+                                exchange, real_exits, ledger, watermarks, mover};
     for (unsigned number = 0; number < setup.threads.slabs(); ++number)
       worker_tasks.push_back(workers.emplace_back(std::make_unique<Worker>(shared, number)).get());
     for (unsigned number = 0; number < setup.threads.threads(); ++number)

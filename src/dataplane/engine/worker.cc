@@ -15,6 +15,7 @@ Worker::Worker(const Shared& shared, unsigned number)
       births_(shared.births),
       ledger_(shared.ledger),
       watermarks_(shared.watermarks),
+      mover_(shared.mover),
       number_(number),
       cursor_(shared.timeline),
       uplinks_(0, shared.pools.capacity()),
@@ -92,10 +93,15 @@ bool Worker::read_clock() {
 
 bool Worker::is_ready() {
   const RunTime start = arrivals_.now();
-  if (!read_clock()) return false;
+  if (!read_clock() || (start == epoch_end_ && !has_moved_in(start))) return false;
   if (!intake_.is_birth_due() || births_.is_ready(number_)) return true;
   cursor_.at(start);  // Births cannot be drawn without their epoch, and a wait for one must be counted.
   return false;
+}
+
+bool Worker::has_moved_in(RunTime start) {
+  const Slot& slot = *cursor_.at(start).slot;
+  return slot.moves.gainers == 0 || slot.start != start || mover_.move_the_rest(*epoch_->slot, slot);
 }
 
 void Worker::finish() {
@@ -108,6 +114,7 @@ void Worker::adopt_epoch(RunTime start) {
   cursor_.move_to(start);
   epoch_end_ = epoch_->end;
   cursor_.stand_at(*epoch_);
+  if (epoch_->slot->moves.gainers != 0) mover_.finish(*epoch_->slot);
   buckets_.adopt(*epoch_);
   forwarder_.adopt(*epoch_);
 

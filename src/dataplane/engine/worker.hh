@@ -5,6 +5,7 @@
 #include "dataplane/engine/intake.hh"
 #include "dataplane/engine/lateness_meter.hh"
 #include "dataplane/engine/ledger.hh"
+#include "dataplane/engine/plane_mover.hh"
 
 namespace skein {
 
@@ -25,6 +26,7 @@ class Worker final : public Task {
     RealExits& real_exits;
     Ledger& ledger;
     Watermarks& watermarks;
+    PlaneMover& mover;
   };
 
   Worker(const Shared& shared, unsigned number);
@@ -37,6 +39,7 @@ class Worker final : public Task {
   RunTime turn(RunTime horizon) override;
   bool read_clock();
   bool is_ready();
+  bool has_moved_in(RunTime start);
   void run_window();
   void adopt_epoch(RunTime start);
   void receive();
@@ -51,6 +54,7 @@ class Worker final : public Task {
   const BirthSupply& births_;
   Ledger& ledger_;
   Watermarks& watermarks_;
+  PlaneMover& mover_;
   unsigned number_;
   EpochCursor cursor_;
   const Epoch* epoch_ = nullptr;

@@ -28,6 +28,8 @@ RunTime PeerLookahead::earliest_arrival(HostId peer, RunTime progress) {
     earliest = std::min(earliest, std::max(progress, epoch.start) + epoch.to_host[index_of(peer)]);
     if (epoch.starts_slot && progress <= epoch.start)
       earliest = std::min(earliest, epoch.start + handoff_time_);
+    // Any link that a packet is still on may end at one of the peer's new satellites.
+    if (progress < epoch.start && contains(epoch.gainers, peer)) earliest = std::min(earliest, epoch.start);
   }
   return earliest;
 }
@@ -65,7 +67,7 @@ bool PeerLookahead::measure_next_epoch() {
     to_host[index_of(cut.to)] = std::min(to_host[index_of(cut.to)], Nanos{epoch->delay_ns[cut.link]});
 
   epochs_.push_back({epoch->start, epoch->end, std::move(to_host), to_gateways, shortest_uplink,
-                     epoch->start == slot.start});
+                     epoch->start == slot.start, epoch->start == slot.start ? slot.moves.gainers : 0});
   measured_until_ = epoch->end;
   cursor_.move_to(epoch->start);
   return true;
@@ -74,7 +76,7 @@ bool PeerLookahead::measure_next_epoch() {
 void PeerLookahead::find_cut_links(const Slot& slot) {
   cut_links_.clear();
   gateway_links_.clear();
-  const std::vector<HostId>& host_of = placement_.host_of_satellite;
+  const std::vector<HostId>& host_of = slot.host_of;
   for (uint32_t satellite = 0; satellite < network_.satellites(); ++satellite) {
     if (host_of[satellite] != host_) continue;
     for (uint32_t link = slot.first_link[satellite]; link < slot.first_link[satellite + 1]; ++link) {

@@ -35,6 +35,7 @@ class PeerLookahead {
     std::vector<Nanos> to_host;
     Nanos to_gateways{}, shortest_uplink{};
     bool starts_slot = false;
+    HostSet gainers = 0;  // Of satellites, at its start.
   };
 
   struct CutLink {

@@ -307,7 +307,9 @@ TEST_P(Oracle, EngineEqualsThePlainModelPacketForPacket) {
 
   const Totals expected = run_reference_model(network).totals;
   ASSERT_GT(expected.synthetic.delivered, 1000U);
-  const Totals totals = TestCluster{network, hosts, workers}.run_offline();
+  TestCluster cluster{network, hosts, workers};
+  cluster.move_at_random(network, random);
+  const Totals totals = cluster.run_offline();
 
   EXPECT_EQ(totals.synthetic.offered, expected.synthetic.offered);
   EXPECT_EQ(totals.synthetic.delivered, expected.synthetic.delivered);
@@ -327,6 +329,7 @@ void compare_real_packets(Random& random, const Network& network, unsigned hosts
   ASSERT_GT(std::ranges::count(expected.endings, Fate::kDelivered, &Ending::fate), 20);
 
   TestCluster cluster{network, hosts, workers};
+  cluster.move_at_random(network, random);
   const Totals totals = run_with_entries(cluster, network, entries);
   std::vector<Ending> endings;
   for (const KeptRecords& records : cluster.records)

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/random.hh"
 #include "dataplane/engine/engine.hh"
 #include "support/kept_records.hh"
 
@@ -29,6 +30,25 @@ class TestCluster {
     }
   }
   ~TestCluster() { finish(); }
+
+  // At most slots' starts from 200 ms on, runs of satellites go to random hosts. Call it before start().
+  void move_at_random(const Network& network, Random random) {
+    const Calendar& calendar = network.calendar();
+    const uint64_t first = network.epoch_at(RunTime{std::chrono::milliseconds{200}});
+    const RunTime end = RunTime{network.scenario().duration} + std::chrono::seconds{1};
+    for (Engine& engine : engines) engine.timeline().hold(first);
+    std::vector<HostId> host_of = placement.host_of_satellite;
+    for (uint64_t epoch = calendar.stretch_end(first); epoch < network.epoch_at(end);
+         epoch = calendar.stretch_end(epoch)) {
+      for (uint32_t runs = random.below(4); runs > 0; --runs) {
+        const uint32_t from = random.below(network.satellites());
+        const uint32_t count = 1 + random.below(network.satellites() - from);
+        std::fill_n(host_of.begin() + from, count, static_cast<HostId>(random.below(placement.hosts)));
+      }
+      for (Engine& engine : engines) engine.timeline().place_from(epoch, host_of);
+    }
+    for (Engine& engine : engines) engine.timeline().release({});
+  }
 
   void start(EdgePort* edge = nullptr, Sync sync = Sync::kExact) {
     for (Engine& engine : engines) engine.start(edge, sync);
