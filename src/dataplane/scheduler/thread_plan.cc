@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/cgroup.hh"
 #include "base/errors.hh"
@@ -12,6 +13,7 @@
 namespace skein {
 namespace {
 
+constexpr double kPacketsPerBusyWorker = 1.8e6;
 constexpr double kFlowsPerWorker = 1e7;  // A thin flow costs more for each packet.
 // Below this, a worker that sleeps between windows keeps time as well as one that polls.
 constexpr double kPacketsWorthSpinning = 2e5;
@@ -64,7 +66,15 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   const unsigned at_least = std::max(!pinned && request.hosts_on_machine > 1 ? cores * 3 / 4 : 0, 1U);
   plan.most_workers = std::min(std::max(cores > reserved ? cores - reserved : 0, at_least), kMaxWorkers);
   const double flows = static_cast<double>(demand.flows().size()) * share;
-  const double wanted = 1 + packets_per_s / kPacketsPerWorker + flows / kFlowsPerWorker;
+  const auto workers_at = [&](double packets_each) {
+    return 1 + packets_per_s / packets_each + flows / kFlowsPerWorker;
+  };
+  // Past half of a machine's cores, threads that poll share physical cores and crowd out all else, and each
+  // is one more that can stall. So it takes more of those only if it must, or was given them.
+  const bool is_free = !pinned && !request.offline && !request.has_network;
+  const double wanted =
+      std::min(workers_at(kPacketsPerWorker),
+               is_free ? std::max(cores / 2.0, workers_at(kPacketsPerBusyWorker)) : INFINITY);
   plan.workers = request.workers > 0 ? request.workers
                                      : static_cast<unsigned>(std::min<double>(wanted, plan.most_workers));
 
