@@ -24,41 +24,12 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
   tasks_waiting_since_.resize(tasks.size());
   while (!finishing.load(std::memory_order_relaxed)) {
     const auto start = std::chrono::steady_clock::now();
-    if (static const bool edges = std::getenv("EDGES") != nullptr; edges) move_edges(start);
     if (const Sight sight = look(); work(sight)) {
       busy_time_.store(busy_time() + (std::chrono::steady_clock::now() - start), std::memory_order_relaxed);
       fruitless_tries_ = 0;
     } else {
       rest(sight);
     }
-  }
-}
-
-// The alternative to taking overdue slabs: each thread has a run of thin ones, and gives the slab at its edge
-// to a neighbour whose windows have lately taken less time.
-void SchedulerThread::move_edges(std::chrono::steady_clock::time_point now) {
-  static std::array<std::atomic<double>, kMaxWorkers> loads;
-  if (now < next_sight_) return;
-  next_sight_ = now + 100us;
-  for (size_t slab = 0; slab < slabs_.size(); ++slab)
-    slabs_[slab].is_own = setup_.slabs[slab]->owner() == setup_.number;
-  if (now - measured_at_ < 5ms) return;
-  const double load =
-      to_seconds(std::exchange(window_time_, 0ns)) / to_seconds(now - std::exchange(measured_at_, now));
-  loads[setup_.number] = load;
-  std::vector<size_t> own;
-  for (size_t slab = 0; slab < slabs_.size(); ++slab) {
-    if (slabs_[slab].is_own) own.push_back(slab);
-  }
-  if (own.size() < 2) return;
-  const double each = load / static_cast<double>(own.size());
-  for (const auto& [edge, next] :
-       {std::pair{own.front(), own.front() - 1}, std::pair{own.back(), own.back() + 1}}) {
-    if (next >= slabs_.size()) continue;
-    const unsigned neighbour = setup_.slabs[next]->owner();
-    if (load - loads[neighbour] < 1.2 * each) continue;
-    loads[neighbour] = loads[neighbour] + each;
-    return setup_.slabs[edge]->give_to(neighbour);
   }
 }
 
@@ -113,14 +84,7 @@ bool SchedulerThread::work(const Sight& sight) {
 // False if the window needs work that should have been done ahead, or the host is fenced.
 bool SchedulerThread::run_window(size_t slab, RunTime horizon) {
   const RunTime due = slabs_[slab].due;
-  static const bool edges = std::getenv("EDGES") != nullptr;
-  if (edges) {
-    const auto start = std::chrono::steady_clock::now();
-    setup_.slabs[slab]->try_turn(horizon);
-    window_time_ += std::chrono::steady_clock::now() - start;
-  } else {
-    setup_.slabs[slab]->try_turn(horizon, setup_.number);
-  }
+  setup_.slabs[slab]->try_turn(horizon, setup_.number);
   look_at_slab(slab);
   last_window_ = setup_.clock != nullptr ? setup_.clock->now() : horizon;
   return slabs_[slab].due > due || slabs_[slab].is_taken;

@@ -44,7 +44,6 @@ class SchedulerThread {
   Nanos busy_time() const { return busy_time_.load(std::memory_order_relaxed); }
 
  private:
-  void move_edges(std::chrono::steady_clock::time_point now);
   Sight look();
   void look_at_slab(size_t slab);
   bool work(const Sight& sight);
@@ -59,8 +58,6 @@ class SchedulerThread {
   std::vector<SlabSight> slabs_;
   std::vector<RunTime> tasks_waiting_since_;
   RunTime own_due_{}, low_watermark_{}, last_window_{};
-  std::chrono::steady_clock::time_point next_sight_, measured_at_;
-  Nanos window_time_{};
   unsigned fruitless_tries_ = 0;
   alignas(64) std::atomic<Nanos> busy_time_{};
 };
