@@ -22,12 +22,14 @@ bool BufferCache::refill() {
     std::iota(bottom, bottom + count_, pool_.first_unused_);
     pool_.first_unused_ += count_;
   }
+  from_pool_ += count_;
   return count_ > 0;
 }
 
 void BufferCache::spill() {
   const std::lock_guard lock{pool_.mutex_};
   count_ -= kBatch;
+  from_pool_ -= kBatch;
   std::copy_n(&free_[kLookAhead + count_], kBatch, &pool_.returned_[pool_.returned_count_]);
   pool_.returned_count_ += kBatch;
 }

@@ -50,7 +50,6 @@ class BufferCache {
     __builtin_prefetch(&pool_[free_[count_]], 1);
     const uint32_t buffer = free_[kLookAhead + count_];
     pool_[buffer] = identity;
-    ++held_;
     return buffer;
   }
 
@@ -58,11 +57,10 @@ class BufferCache {
     if (count_ == 2 * kBatch) [[unlikely]]
       spill();
     free_[kLookAhead + count_++] = packet.buffer();
-    --held_;
   }
 
   // Taken less given back. Only the sum over a pool's caches, modulo 2^64, has a meaning.
-  uint64_t held() const { return held_; }
+  uint64_t held() const { return from_pool_ - count_; }
 
   static constexpr uint32_t kBatch = 4096;
 
@@ -75,7 +73,7 @@ class BufferCache {
   BufferPool& pool_;
   std::vector<uint32_t> free_;  // A stack above kLookAhead entries of padding.
   uint32_t count_ = 0;
-  uint64_t held_ = 0;
+  uint64_t from_pool_ = 0;  // Less those returned to it.
 };
 
 }  // namespace skein

@@ -38,7 +38,9 @@ class AccessLinks {
   void share_with_all_hosts(uint32_t terminal) {
     if (std::exchange(is_shared_[terminal], 1) == 0) links_[terminal] = {};
   }
-  bool is_shared(uint32_t terminal) const { return is_shared_[terminal] != 0; }
+  bool is_shared(uint32_t terminal) const {
+    return direction_ == Direction::kUp && is_shared_[terminal] != 0;
+  }
 
   [[gnu::always_inline]] void prefetch(uint32_t terminal) const { __builtin_prefetch(&links_[terminal], 1); }
   bool is_fresh(const Epoch& epoch, uint32_t terminal) const {
@@ -50,7 +52,7 @@ class AccessLinks {
     __builtin_prefetch(&network_.terminal_site(terminal).up.z);
     __builtin_prefetch(&epoch.slot->satellite_of[terminal]);
     __builtin_prefetch(&epoch.slot->linked_since[terminal]);
-    __builtin_prefetch(&is_shared_[terminal]);
+    if (direction_ == Direction::kUp) __builtin_prefetch(&is_shared_[terminal]);
   }
   // And what it reads once it has that.
   [[gnu::always_inline]] void prefetch_satellite(const Epoch& epoch, uint32_t terminal) const {

@@ -65,9 +65,7 @@ void Generator::generate(EpochCursor& cursor, const Epoch& epoch, const Block& b
   const Job job{cursor, epoch, block, alarms_.ringing(first, end, block.end, scratch.ringing), scratch};
   wake(job);
   const std::span<uint64_t> drawn = draw(job);
-  // An uplink takes its terminal's packets by time, and then by flow.
-  if (!network_.is_router(demand_.flows()[first].from))
-    scratch.sorter(drawn.data(), drawn.size(), hwy::SortAscending{});
+  if (!network_.is_router(demand_.flows()[first].from)) order_for_uplinks(job, drawn);
   refresh_uplinks(job);
   book(job, drawn, bins);
 }
@@ -133,6 +131,8 @@ void Generator::wake(const Job& job) {
     const Flow& flow = flows[job.flows[at]];
     GeneratorScratch::Sender& sender = scratch.senders[at];
     sender = {.from = flow.from, .to = flow.to, .flow = job.flows[at], .bytes = demand_.only_size(flow)};
+    if (at > 0 && scratch.senders[at - 1].from == flow.from)
+      sender.shares_uplink = scratch.senders[at - 1].shares_uplink = true;
     sender.is_here = locate(job.epoch, flow, sender);
     if (!is_booked(sender)) {
       add_elsewhere(job, at);
@@ -237,6 +237,19 @@ std::span<uint64_t> Generator::draw(const Job& job) {
     scratch.here.for_each_flow(keep);
   } while (!scratch.skips.is_empty());
   return {scratch.drawn.data(), count};
+}
+
+// An uplink takes its terminal's packets by time, and then by flow. A flow's own are drawn in order, so only
+// those that share an uplink are sorted.
+void Generator::order_for_uplinks(const Job& job, std::span<uint64_t> drawn) {
+  const GeneratorScratch::Sender* const senders = job.scratch.senders.data();
+  size_t alone = 0;
+  for (uint64_t& birth : drawn) {
+    const bool shares = senders[Rounds::name_of(birth)].shares_uplink;
+    std::swap(birth, drawn[alone]);
+    alone += shares ? 0 : 1;
+  }
+  job.scratch.sorter(drawn.data() + alone, drawn.size() - alone, hwy::SortAscending{});
 }
 
 void Generator::put_to_sleep(const Job& job, uint32_t flow, const FlowState& state) {

@@ -37,7 +37,8 @@ struct GeneratorScratch {
     uint32_t flow = 0;
     uint16_t bytes = 0;  // 0 if they differ.
     uint8_t worker = 0;
-    bool is_here = false;  // If not, its packets are only booked, to keep its uplink's queue.
+    bool is_here = false;        // If not, its packets are only booked, to keep its uplink's queue.
+    bool shares_uplink = false;  // With another flow that is ringing.
   };
 
   std::vector<uint32_t> ringing;
@@ -89,6 +90,7 @@ class Generator {
   void add_elsewhere(const Job& job, uint32_t at);
   void add_skip(const Job& job, uint32_t at, RunTime time);
   std::span<uint64_t> draw(const Job& job);
+  void order_for_uplinks(const Job& job, std::span<uint64_t> drawn);
   void put_to_sleep(const Job& job, uint32_t flow, const FlowState& state);
   void refresh_uplinks(const Job& job);
   void book(const Job& job, std::span<const uint64_t> drawn, BirthBins& bins);
