@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dataplane/access/packet_entry.hh"
+#include "dataplane/scheduler/uplink_trail.hh"
 
 namespace skein {
 namespace {
@@ -62,7 +63,7 @@ std::span<RealHandle> EndpointLinks::advance(RunTime entered) {
   at_endpoints_.clear();
   serve_uplinks(entered);
   inject_crossed();
-  setup_.engine.advance(earliest_arrival(entered));
+  setup_.engine.advance(marks_after(entered));
 
   // Progress is read before the queue of arrivals, so every packet that it covers is in the queue.
   setup_.engine.read_progress(progress_);
@@ -140,17 +141,59 @@ void EndpointLinks::begin_epoch(const Epoch& epoch) {
   cursor_.move_to(needed);
 }
 
-RunTime EndpointLinks::earliest_arrival(RunTime entered) {
-  while (measured_until_ < entered + least_delay_) {
+EdgeMarks EndpointLinks::marks_after(RunTime entered) {
+  while (measured_until_ < entered + std::min(to_satellites_, to_gateways_ + trail_)) {
     const Epoch* const epoch = cursor_.try_at(measured_until_);
     if (epoch == nullptr) break;
-    for (const Attachment& attachment : attachments_) {
-      if (epoch->endpoints[index_of(attachment.endpoint)].propagation > Nanos{0})
-        least_delay_ = std::min(least_delay_, attachment.up.fixed_delay(*epoch));
-    }
-    measured_until_ = epoch->end;
+    measure(*epoch);
   }
-  return std::min(entered + least_delay_, std::max(entered, measured_until_) + kMinLinkDelay);
+  const RunTime unmeasured = std::max(entered, measured_until_) + kMinLinkDelay;
+  EdgeMarks marks{std::min(entered + to_satellites_, unmeasured)};
+  if (const RunTime at_gateways = std::max(entered + to_gateways_, RunTime{});
+      at_gateways < marks.watermark) {
+    const Nanos trail = at_gateways < measured_until_ ? trail_ : Nanos{0};
+    marks = {std::clamp(past_uplinks(setup_.network, at_gateways, trail), at_gateways, marks.watermark),
+             at_gateways};
+  }
+  if (setup_.placement.hosts > 1) narrow(marks, entered);
+  return marks;
+}
+
+void EndpointLinks::measure(const Epoch& epoch) {
+  for (const Attachment& attachment : attachments_) {
+    if (epoch.endpoints[index_of(attachment.endpoint)].propagation == Nanos{0}) continue;
+    const bool is_server = setup_.network.is_server(setup_.network.endpoint_node(attachment.endpoint));
+    Nanos& least = is_server ? to_gateways_ : to_satellites_;
+    least = std::min(least, attachment.up.fixed_delay(epoch));
+    if (is_server) trail_ = std::min(trail_, trail_in(setup_.network, epoch));
+  }
+  measured_until_ = epoch.end;
+}
+
+// Until the slot ends, only the hosts of these endpoints' satellites need wait for them.
+void EndpointLinks::narrow(EdgeMarks& marks, RunTime entered) {
+  const Epoch* const epoch =
+      entered >= RunTime{} && entered < measured_until_ ? cursor_.try_at(entered) : nullptr;
+  if (epoch == nullptr) return;
+  const Slot& slot = *epoch->slot;
+  if (first_hosts_slot_ != slot.number) {
+    if (up_turns_.first().time != kNever) return;
+    first_hosts_slot_ = slot.number;
+    first_hosts_ = 0;
+    const auto add = [&](NodeId satellite) { first_hosts_ |= only(slot.host_of[index_of(satellite)]); };
+    for (const Attachment& attachment : attachments_) {
+      const uint32_t endpoint = index_of(attachment.endpoint);
+      if (const auto gateway = setup_.network.scenario().endpoints[endpoint].gateway) {
+        const uint32_t node = index_of(setup_.network.gateway_node(*gateway));
+        for (uint32_t link = slot.first_link[node]; link < slot.first_link[node + 1]; ++link)
+          add(slot.links[link].to);
+      } else if (slot.satellite_of[endpoint] != kNoNode) {
+        add(slot.satellite_of[endpoint]);
+      }
+    }
+  }
+  marks.hosts = first_hosts_;
+  marks.elsewhere = cursor_.sure_until(slot);
 }
 
 void EndpointLinks::abandon() {

@@ -59,7 +59,9 @@ class EndpointLinks {
   bool serve_downlink(size_t place, RunTime everywhere);
   void sample_until(RunTime time);
   void begin_epoch(const Epoch& epoch);
-  RunTime earliest_arrival(RunTime entered);
+  EdgeMarks marks_after(RunTime entered);
+  void measure(const Epoch& epoch);
+  void narrow(EdgeMarks& marks, RunTime entered);
 
   const Setup setup_;
   EpochCursor cursor_;
@@ -72,10 +74,14 @@ class EndpointLinks {
   std::vector<size_t> busy_downlinks_;
   std::vector<RunTime> progress_;  // Of each host.
   RunTime next_epoch_{};
-  // The least delay of any uplink before `measured_until_`. It never rises, so it holds for packets that have
-  // waited since an earlier epoch.
-  Nanos least_delay_ = std::chrono::milliseconds{10};
+  // The least delays before `measured_until_`. They never rise, so they hold for packets that have waited
+  // since an earlier epoch.
+  Nanos to_satellites_ = std::chrono::milliseconds{10}, to_gateways_ = to_satellites_,
+        trail_ = to_satellites_;
   RunTime measured_until_{};
+  // The hosts that packets can enter by, from when no packet of an earlier slot waits.
+  HostSet first_hosts_ = 0;
+  std::optional<uint32_t> first_hosts_slot_;
   bool is_abandoned_ = false;
 };
 

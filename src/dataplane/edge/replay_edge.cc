@@ -49,7 +49,7 @@ RunTime ReplayEdge::turn(RunTime now) {
   entered_ = std::max(entered_, now + kAhead);
   if (is_closed_) feed_.close();
   while (const std::optional<Entry> entry = feed_.take_before(entered_)) enter(*entry);
-  answers_.advance(entered_);
+  answers_.advance({entered_});
   for (RealHandle& due : links_.advance(entered_)) {
     const RealHandle packet = std::move(due);
     accounts_.deliver(*packet, packet->time);

@@ -38,7 +38,7 @@ RunTime WaitMeter::turn(RunTime now) {
 Nanos& WaitMeter::cause_of_wait(RunTime progress) {
   // A worker needs the epochs that its packets will reach, as well as the present one.
   constexpr Nanos kNeededAhead = std::chrono::milliseconds{12};
-  const RunTime edge = watermarks_.edge.least(), peers = watermarks_.peers.get();
+  const RunTime edge = watermarks_.edge.satellites.least(), peers = watermarks_.peers.get();
   if (cursor_.peek(progress + kNeededAhead) == nullptr) return present_.for_link_state;
   if (std::min(edge, peers) >= progress + kWindow) return present_.for_workers;
   return edge <= peers ? present_.for_edge : present_.for_peer[index_of(watermarks_.hindmost_peer.load())];

@@ -37,7 +37,7 @@ void Worker::run_window() {
   if (start == epoch_end_) adopt_epoch(start);
   dispatcher_.look_ahead(*epoch_->slot);
   intake_.take_births(cursor_);
-  const RunTime at_gateways = watermarks_.gateways.get();
+  const RunTime at_gateways = watermarks_.at_gateways();
   receive();
   if (!run_uplinks(std::min(at_gateways, start))) return;
 
@@ -59,10 +59,8 @@ void Worker::run_window() {
   report(start + kWindow);
 }
 
-// A gateway's uplink feeds one satellite, which this worker runs too. So satellites need not wait for packets
-// that other hosts may yet send to a gateway: those land an uplink's delay later, and only the gateways' own
-// windows are put off. The watermarks let them trail by no more than that, and never into another epoch. This
-// runs those that end by `until`. False once the host has been paused.
+// Runs the gateways' windows that were put off, and end by `until`: see uplink_trail.hh. False once the host
+// has been paused.
 bool Worker::run_uplinks(RunTime until) {
   while (uplinks_.now() + kWindow <= until) {
     const RunTime start = uplinks_.now();

@@ -55,8 +55,22 @@ RunTime Ingress::retry() {
   return held_.empty() ? kNever : held_.front()->time;
 }
 
-void EdgeIngress::advance(RunTime watermark) noexcept {
-  watermark_.raise_to(std::min(watermark, ingress_.retry()));
+EdgeIngress::EdgeIngress(const EngineSetup& setup, Timeline& timeline, Exchange& exchange,
+                         Watermarks& watermarks, RealExits& real_exits)
+    : host_(setup.host),
+      watermarks_(watermarks),
+      ingress_(setup, timeline, exchange, watermarks, real_exits),
+      share_(watermarks.add_edge_share()) {}
+
+void EdgeIngress::advance(const EdgeMarks& marks) noexcept {
+  const RunTime held = ingress_.retry();
+  const auto raise = [&](Watermarks::FromEdge& to, bool is_near) {
+    to.gateways[share_].raise_to(std::min(is_near ? marks.at_gateways : marks.elsewhere, held));
+    to.satellites[share_].raise_to(std::min(is_near ? marks.watermark : marks.elsewhere, held));
+  };
+  raise(watermarks_.edge, true);
+  for (size_t host = 0; host < watermarks_.edge_to.size(); ++host)
+    raise(watermarks_.edge_to[host], contains(marks.hosts, static_cast<HostId>(host)));
 }
 
 void EdgeIngress::read_progress(std::span<RunTime> hosts) const noexcept {

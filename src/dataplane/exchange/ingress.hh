@@ -54,21 +54,17 @@ class Ingress {
 class EdgeIngress final : public EnginePort {
  public:
   EdgeIngress(const EngineSetup& setup, Timeline& timeline, Exchange& exchange, Watermarks& watermarks,
-              RealExits& real_exits)
-      : host_(setup.host),
-        watermarks_(watermarks),
-        ingress_(setup, timeline, exchange, watermarks, real_exits),
-        watermark_(watermarks.edge.add()) {}
+              RealExits& real_exits);
 
   void inject(RealHandle packet) noexcept override { ingress_.route(std::move(packet)); }
-  void advance(RunTime watermark) noexcept override;
+  void advance(const EdgeMarks& marks) noexcept override;
   void read_progress(std::span<RunTime> hosts) const noexcept override;
 
  private:
   HostId host_;
-  const Watermarks& watermarks_;
+  Watermarks& watermarks_;
   Ingress ingress_;
-  Mark& watermark_;
+  size_t share_;
 };
 
 }  // namespace skein

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <deque>
+#include <vector>
 
 #include "dataplane/scheduler/window.hh"
 
@@ -30,7 +31,11 @@ class Marks {
     while (marks_.size() < sources) add();
   }
 
-  Mark& add() { return marks_.emplace_back(initial_); }
+  // Returns its number.
+  size_t add() {
+    marks_.emplace_back(initial_);
+    return marks_.size() - 1;
+  }
   Mark& operator[](size_t source) { return marks_[source]; }
   const Mark& operator[](size_t source) const { return marks_[source]; }
 
@@ -52,23 +57,37 @@ struct Watermarks {
   // No link is shorter than a window, so the first needs nothing from anyone.
   static constexpr RunTime kFirst{kWindow};
 
+  // The edge's marks for one host. Each has one for each share of the endpoints.
+  struct FromEdge {
+    Marks satellites{0, kFirst}, gateways{0, kFirst};
+  };
+
   Watermarks(unsigned worker_count, unsigned hosts)
       : workers(worker_count, kFirst),
+        edge_to(hosts),
         peers(hosts > 1 ? kFirst : kNever),
         gateways(peers.get()),
         progress(worker_count, RunTime{}),
         posted(worker_count, RunTime{}),
         peer_progress(hosts, RunTime{}) {}
 
-  RunTime low_watermark() const { return std::min({workers.least(), edge.least(), peers.get()}); }
+  // Before any thread reads. Returns its number.
+  size_t add_edge_share() {
+    for (FromEdge& to : edge_to) to.satellites.add(), to.gateways.add();
+    edge.gateways.add();
+    return edge.satellites.add();
+  }
+
+  RunTime low_watermark() const { return std::min({workers.least(), edge.satellites.least(), peers.get()}); }
+  // Packets for gateways may come from as early as this. Read it after low_watermark().
+  RunTime at_gateways() const { return std::min(edge.gateways.least(), gateways.get()); }
 
   Marks workers;
-  Marks edge{0, kFirst};                // One for each share of the endpoints.
+  FromEdge edge;
+  std::vector<FromEdge> edge_to;        // Each other host.
   Mark peers;                           // The least of all other hosts'.
   std::atomic<HostId> hindmost_peer{};  // Whose that is.
-  // Packets for gateways may come from as early as this: see Worker::run_uplinks. It is raised before
-  // `peers`.
-  Mark gateways;
+  Mark gateways;                        // The same for gateways. It is raised first.
 
   // Each worker has run the windows before this.
   Marks progress;

@@ -2,11 +2,20 @@
 
 #include <span>
 
+#include "base/host_set.hh"
 #include "dataplane/packet/real_packet.hh"
 
 namespace skein {
 
 // The two interfaces between the edge, where applications attach, and the engine.
+
+// When, at the earliest, the packets that one share of the endpoints has yet to inject reach their routers.
+struct EdgeMarks {
+  RunTime watermark{};              // At satellites.
+  RunTime at_gateways = watermark;  // Earlier by at most an uplink's delay: see uplink_trail.hh.
+  HostSet hosts = ~HostSet{0};      // Those two are for these hosts, and for this one.
+  RunTime elsewhere = watermark;
+};
 
 // The engine, as one share of the endpoints sees it. For one thread at a time. No call waits.
 class EnginePort {
@@ -17,9 +26,8 @@ class EnginePort {
   // edge has booked the first link, set `hops`, `propagation` and `bound_for`, and checked the TTL.
   virtual void inject(RealHandle packet) noexcept = 0;
 
-  // No packet that is injected after this call reaches its router before `watermark`. The engine runs no
-  // window past it.
-  virtual void advance(RunTime watermark) noexcept = 0;
+  // The engine runs no window past these.
+  virtual void advance(const EdgeMarks& marks) noexcept = 0;
 
   // For each host, a time. Every packet that reached its last satellite on that host before then has been
   // given to EdgePort::arrive. A lost host's is kNever.

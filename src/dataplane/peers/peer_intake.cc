@@ -3,7 +3,7 @@
 #include <cstdio>
 
 #include "dataplane/frame/entry_point.hh"
-#include "dataplane/peers/peer_lookahead.hh"
+#include "dataplane/scheduler/uplink_trail.hh"
 namespace skein {
 namespace {
 
@@ -12,8 +12,7 @@ constexpr Nanos kGivingUpStride = std::chrono::milliseconds{2};
 
 bool follows(const FrameMarks& marks, const FrameMarks& last) {
   return marks.watermark >= last.watermark && marks.at_gateways >= last.at_gateways &&
-         marks.watermark >= marks.at_gateways &&
-         marks.watermark - marks.at_gateways <= PeerLookahead::kLongestTrail;
+         marks.watermark >= marks.at_gateways && marks.watermark - marks.at_gateways <= kLongestTrail;
 }
 
 }  // namespace

@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
-#include "base/switches.hh"
 #include "dataplane/peers/handoff.hh"
-#include "dataplane/scheduler/window.hh"
+#include "dataplane/scheduler/uplink_trail.hh"
 
 namespace skein {
 
@@ -23,7 +22,9 @@ void PeerLookahead::move_to(RunTime progress) {
 }
 
 RunTime PeerLookahead::earliest_arrival(HostId peer, RunTime progress) {
-  RunTime earliest = past_uplinks(earliest_at_gateways(progress));
+  RunTime earliest = earliest_at_gateways(progress);
+  if (const auto epoch = std::ranges::upper_bound(epochs_, earliest, {}, &Span::end); epoch != epochs_.end())
+    earliest = past_uplinks(network_, earliest, epoch->trail);
   for (const Span& epoch : epochs_) {
     earliest = std::min(earliest, std::max(progress, epoch.start) + epoch.to_host[index_of(peer)]);
     if (epoch.starts_slot && progress <= epoch.start)
@@ -42,31 +43,21 @@ RunTime PeerLookahead::earliest_at_gateways(RunTime progress) {
   return earliest;
 }
 
-// Gateways catch up in the last window of each epoch, and of each second, whose counts are recorded.
-RunTime PeerLookahead::past_uplinks(RunTime time) const {
-  const auto epoch = std::ranges::upper_bound(epochs_, time, {}, &Span::end);
-  if (epoch == epochs_.end() || time < epoch->start || !SWITCH("TRAIL", 1)) return time;
-  const RunTime second = std::chrono::floor<std::chrono::seconds>(time) + std::chrono::seconds{1};
-  return std::min(round_to_window(time) + epoch->shortest_uplink, std::min(epoch->end, second) - kWindow);
-}
-
 bool PeerLookahead::measure_next_epoch() {
   const Epoch* const epoch = cursor_.try_at(measured_until_);
   if (epoch == nullptr) return false;
   if (epoch->start == epoch->slot->start) find_cut_links(*epoch->slot);
 
   // A packet that misses its antenna reaches its gateway again kLongest after it did first.
-  Nanos to_gateways = kLongest - kLongestTrail, shortest_uplink = kLongestTrail;
+  Nanos to_gateways = kLongest - kLongestTrail;
   for (const uint32_t link : gateway_links_)
     to_gateways = std::min(to_gateways, Nanos{epoch->delay_ns[link]} + network_.scenario().gateway.delay);
   const Slot& slot = *epoch->slot;
-  for (uint32_t uplink = slot.first_link[network_.satellites()]; uplink < slot.links.size(); ++uplink)
-    shortest_uplink = std::min(shortest_uplink, Nanos{epoch->delay_ns[uplink]});
   std::vector<Nanos> to_host(placement_.hosts, kLongest);
   for (const CutLink& cut : cut_links_)
     to_host[index_of(cut.to)] = std::min(to_host[index_of(cut.to)], Nanos{epoch->delay_ns[cut.link]});
 
-  epochs_.push_back({epoch->start, epoch->end, std::move(to_host), to_gateways, shortest_uplink,
+  epochs_.push_back({epoch->start, epoch->end, std::move(to_host), to_gateways, trail_in(network_, *epoch),
                      epoch->start == slot.start, epoch->start == slot.start ? slot.moves.gainers : 0});
   measured_until_ = epoch->end;
   cursor_.move_to(epoch->start);

@@ -14,8 +14,6 @@ class PeerLookahead {
  public:
   // More would save nothing, and would have to look through more epochs.
   static constexpr Nanos kLongest = std::chrono::milliseconds{10};
-  // By which a worker's gateways trail its satellites.
-  static constexpr Nanos kLongestTrail = kLongest / 4;
 
   PeerLookahead(const Network& network, const Placement& placement, HostId host, Timeline& timeline);
 
@@ -26,14 +24,12 @@ class PeerLookahead {
   RunTime earliest_arrival(HostId peer, RunTime progress);
   // The same at gateways.
   RunTime earliest_at_gateways(RunTime progress);
-  // How far a host's satellites may run while packets may still reach its gateways from `time` on.
-  RunTime past_uplinks(RunTime time) const;
 
  private:
   struct Span {
     RunTime start{}, end{};
     std::vector<Nanos> to_host;
-    Nanos to_gateways{}, shortest_uplink{};
+    Nanos to_gateways{}, trail{};
     bool starts_slot = false;
     HostSet gainers = 0;  // Of satellites, at its start.
   };

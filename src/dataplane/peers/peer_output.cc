@@ -42,13 +42,18 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<std::mu
 
   // The marks are read before the queues that they cover.
   const RunTime progress = watermarks_.posted.least();
-  const RunTime from_edge = watermarks_.edge.least();
-  const RunTime at_gateways = round_to_window(std::min(lookahead_.earliest_at_gateways(progress), from_edge));
-  RunTime from_workers = lookahead_.earliest_arrival(to, progress);
+  const Watermarks::FromEdge& edge = watermarks_.edge_to[index_of(to)];
+  RunTime from_edge = edge.satellites.least(), from_workers = lookahead_.earliest_arrival(to, progress);
+  const RunTime edge_at_gateways = edge.gateways.least(),
+                workers_at_gateways = lookahead_.earliest_at_gateways(progress);
   // A loose peer's gateways do not trail. It needs no watermark from the edge, whose packets it has at once.
   const bool is_exact = exchange_.sync == Sync::kExact;
-  if (!is_exact) from_workers = std::min(from_workers, lookahead_.earliest_at_gateways(progress));
+  if (!is_exact) {
+    from_edge = std::min(from_edge, edge_at_gateways);
+    from_workers = std::min(from_workers, workers_at_gateways);
+  }
   const RunTime watermark = round_to_window(std::min(from_workers, from_edge));
+  const RunTime at_gateways = round_to_window(std::min(workers_at_gateways, edge_at_gateways));
   const RunTime paced = is_exact ? watermark : round_to_window(from_workers);
   gather_real(to);
   // A peer holds back a third host's watermark until it has the payloads of that host's packets.

@@ -105,7 +105,7 @@ class EdgeTest : public testing::Test, public EnginePort {
     injected_.push_back(std::move(packet));
   }
 
-  void advance(RunTime watermark) noexcept override { watermark_ = watermark; }
+  void advance(const EdgeMarks& marks) noexcept override { watermark_ = marks.at_gateways; }
   void read_progress(std::span<RunTime> hosts) const noexcept override {
     std::ranges::fill(hosts, progress_);
   }

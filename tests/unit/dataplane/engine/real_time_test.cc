@@ -69,7 +69,7 @@ class RealTime : public testing::Test {
 
   void move_clock(RunTime time) {
     clock_.time = time;
-    port_->advance(time);
+    port_->advance({time});
   }
 
   // Moves the clock in steps, and lets every worker catch up after each.
