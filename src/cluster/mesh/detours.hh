@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/brief_mutex.hh"
 #include "base/time.hh"
 #include "cluster/clock/heartbeat.hh"
 
@@ -89,7 +90,7 @@ class Detours {
   const HostId self_;
   const Send send_;
   const Take take_;
-  mutable std::mutex mutex_;  // Guards the rest.
+  mutable BriefMutex mutex_;  // Guards the rest.
   std::optional<Nanos> interval_;
   size_t debt_ = 0;  // Bytes copied, less a share of those posted since.
   std::vector<Peer> peers_;

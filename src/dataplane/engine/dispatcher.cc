@@ -14,6 +14,7 @@ constexpr auto kIsDueLater = [](const auto& a, const auto& b) { return a.time > 
 Dispatcher::Dispatcher(const EngineSetup& setup, Pools& pools, Post& post, RealExits& real_exits,
                        unsigned worker, EpochCursor& cursor, TimingWheel& wheel, Fates& fates)
     : setup_(setup),
+      buffers_(pools.buffers),
       real_pool_(pools.real),
       real_exits_(real_exits),
       worker_(worker),
@@ -161,6 +162,9 @@ void Dispatcher::dispatch(const Slot& present) {
       keep(std::move(waiting.packet), waiting.time);
   }
   waiting_.clear();
+  for (Leaving& one : leaving_)
+    fates_.hand_to_host(std::move(one.packet), one.time, *one.slot, one.host, post_.to_host(one.host));
+  leaving_.clear();
 }
 
 }  // namespace skein

@@ -78,6 +78,14 @@ class Dispatcher {
     NodeId bound_for = kNoNode;  // Without `aimed_in`: the satellite that its terminal had then, if known.
   };
 
+  // A synthetic packet for another host. It waits until dispatch(), while its buffer is fetched.
+  struct Leaving {
+    Packet packet;
+    RunTime time{};
+    const Slot* slot = nullptr;
+    HostId host{};
+  };
+
   template <typename Owner>
   void send_all(std::span<TimedPacket> packets, const Slot& present, Owner&& owner);
   template <typename Owner>
@@ -100,7 +108,12 @@ class Dispatcher {
       if (packet.is_real()) {
         real_exits_.send_to_host(real_exits_.unwrap(std::move(packet), time), host, Bound::kForRouter);
       } else {
-        fates_.hand_to_host(std::move(packet), time, slot, host, post_.to_host(host));
+        __builtin_prefetch(&buffers_[packet.buffer()]);
+        Leaving& leaving = leaving_.append();
+        leaving.packet = std::move(packet);
+        leaving.time = time;
+        leaving.slot = &slot;
+        leaving.host = host;
       }
       return true;
     }
@@ -113,6 +126,7 @@ class Dispatcher {
   }
 
   const EngineSetup& setup_;
+  BufferPool& buffers_;
   RealPool& real_pool_;
   RealExits& real_exits_;
   unsigned worker_;
@@ -121,6 +135,7 @@ class Dispatcher {
   Fates& fates_;
   Post& post_;
   Batch<Waiting> waiting_;
+  Batch<Leaving> leaving_{1024};
   Batch<uint8_t> workers_{4096};  // Of the packets in send_all().
   const Epoch* coming_ = nullptr;
   Batch<TimedPacket> into_coming_{4096};

@@ -40,17 +40,23 @@ void DueList::fill(TimingWheel& wheel) {
 }
 
 void DueList::put_off_gateways(const Network& network, RunTime start, TimingWheel& wheel) {
-  size_t kept = 0;
+  const NodeId first_gateway{network.satellites()};
+  at_gateways_.clear();
+  at_gateways_.make_room(size_);
+  Packet* kept = packets_.data();
   for (Packet& packet : packets()) {
-    const Course course = packet.course;
-    if (network.is_satellite(course.node())) {
-      packets_[kept++] = std::move(packet);
-    } else {
-      newborn_ -= course.hops() == 0 ? 1 : 0;
-      wheel.add(std::move(packet), start + Nanos{course.offset_ns()});
-    }
+    // It is written to both lists, and stays in one.
+    const bool is_put_off = packet.course.node() >= first_gateway;
+    at_gateways_.append_if(is_put_off) = std::move(packet);
+    *kept = std::move(packet);
+    kept += is_put_off ? 0 : 1;
   }
-  size_ = kept;
+  size_ -= at_gateways_.size();
+  for (Packet& packet : at_gateways_) {
+    const Course course = packet.course;
+    newborn_ -= course.hops() == 0 ? 1 : 0;
+    wheel.add(std::move(packet), start + Nanos{course.offset_ns()});
+  }
 }
 
 void DueList::sort_bin(uint32_t bin) {

@@ -39,6 +39,7 @@ class DueList {
   std::vector<Packet> packets_;
   std::vector<uint32_t> bin_ends_;
   Batch<uint32_t> unsettled_{1024};
+  Batch<Packet> at_gateways_{1024};
   size_t size_ = 0, newborn_ = 0;
 };
 

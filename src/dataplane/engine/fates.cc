@@ -1,5 +1,7 @@
 #include "dataplane/engine/fates.hh"
 
+#include <cstring>
+
 #include "dataplane/frame/entry_point.hh"
 
 namespace skein {
@@ -18,8 +20,10 @@ void Fates::hand_to_host(Packet packet, RunTime time, const Slot& slot, HostId h
   if (exchange_.is_lost(host)) return drop(std::move(packet), time, Fate::kHostLost, Detail::kNone);
   if (exchange_.is_choked(host)) return drop(std::move(packet), time, Fate::kQueueFull, Detail::kEmulator);
   const Identity& identity = pool_[packet.buffer()];
-  outbox.append(time) = {time, identity.born, identity.flow, entry_point_of(network_, slot, packet.course),
-                         packet.course.hops()};
+  const Crossing crossing{time, identity.born, identity.flow, entry_point_of(network_, slot, packet.course),
+                          packet.course.hops()};
+  // Assigning bit fields would first read the parcel, from another core's cache.
+  std::memcpy(&outbox.append(time), &crossing, sizeof crossing);
   ++totals.synthetic_sent[index_of(host)];
   buffers_.give_back(std::move(packet));
 }

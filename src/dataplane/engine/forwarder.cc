@@ -30,11 +30,6 @@ void Forwarder::forward(std::span<Packet> due, RunTime window_start) {
 [[gnu::always_inline]] inline void Forwarder::prefetch_for_leavers() {
   for (const TimedPacket& one : leavers_.at_gateways)
     prefetch_port(*slot_, one.packet.course.node(), one.packet.course.column());
-  if (my_.setup.placement.hosts > 1) {
-    for (const TimedPacket& one : leavers_.away) __builtin_prefetch(&my_.pools.buffers[one.packet.buffer()]);
-    for (const TimedPacket& one : leavers_.at_gateways)
-      __builtin_prefetch(&my_.pools.buffers[one.packet.buffer()]);
-  }
   for (const TimedPacket& one : leavers_.going_down) downlinks_.prefetch(one.packet);
 }
 

@@ -16,7 +16,7 @@ class LatenessMeter {
   void stop(DueList& due, RunTime window_start, std::optional<RunTime> now);
 
  private:
-  void judge(std::span<const Packet> packets, RunTime window_start, RunTime now);
+  void judge(DueList& due, RunTime window_start, RunTime now);
 
   ReleaseCounts& counts_;
   Batch<RunTime> others_{4096};

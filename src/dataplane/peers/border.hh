@@ -69,7 +69,7 @@ class Border final : public PeerPort {
   Transit& transit_;
   alignas(64) std::atomic<RunTime> next_look_{};
   std::array<std::mutex, kMaxHosts> receiving_;  // A frame is taken whole before its peer is lost.
-  std::mutex mutex_;  // For what peers share. Packets are encoded and decoded without it.
+  BriefMutex mutex_;  // For what peers share. Packets are encoded and decoded without it.
   Payloads payloads_;
   PeerIntake intake_;
   PeerOutput output_;

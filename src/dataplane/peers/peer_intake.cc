@@ -39,7 +39,7 @@ PeerIntake::Peer::Peer(Exchange& exchange, unsigned workers) : spares(exchange.c
     to_worker.emplace_back(exchange.queues_of(worker).from_hosts, spares);
 }
 
-bool PeerIntake::receive(HostId from, std::string_view frame, std::unique_lock<std::mutex>& lock) {
+bool PeerIntake::receive(HostId from, std::string_view frame, std::unique_lock<BriefMutex>& lock) {
   if (exchange_.is_lost(from)) return true;
   Peer& peer = peers_[index_of(from)];
   const std::optional<FrameMarks> marks = open_frame(frame, peer.entering);
@@ -107,7 +107,7 @@ std::optional<FrameMarks> PeerIntake::check_crossings(const Peer& peer) const {
 
 // Leaves those that enter after the slot of `earliest`. That slot is kept meanwhile, since no worker can pass
 // this peer's watermark.
-void PeerIntake::route_in_slot(Peer& peer, RunTime earliest, std::unique_lock<std::mutex>& lock) {
+void PeerIntake::route_in_slot(Peer& peer, RunTime earliest, std::unique_lock<BriefMutex>& lock) {
   const Slot* const slot = ingress_.slot_at(earliest);
   if (slot == nullptr) return;
   const RunTime until = ingress_.found_until();

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/brief_mutex.hh"
 #include "dataplane/exchange/ingress.hh"
 #include "dataplane/peers/payloads.hh"
 #include "dataplane/peers/slip.hh"
@@ -25,7 +26,7 @@ class PeerIntake {
 
   // These two are PeerPort's. `lock` is not held. It keeps other threads out, and is taken only for what
   // peers share, so one peer's synthetic packets are decoded and routed beside another's.
-  bool receive(HostId from, std::string_view frame, std::unique_lock<std::mutex>& lock);
+  bool receive(HostId from, std::string_view frame, std::unique_lock<BriefMutex>& lock);
   void caught_up(RunTime time);
 
   // Waits for this peer no more. Call once Exchange::is_lost.
@@ -51,7 +52,7 @@ class PeerIntake {
   };
 
   std::optional<FrameMarks> check_crossings(const Peer& peer) const;
-  void route_in_slot(Peer& peer, RunTime earliest, std::unique_lock<std::mutex>& lock);
+  void route_in_slot(Peer& peer, RunTime earliest, std::unique_lock<BriefMutex>& lock);
   bool take_real(Peer& peer, std::string_view& frame);
   void let_in(Peer& peer);
   RunTime entry_time(const Peer& peer, RunTime time);

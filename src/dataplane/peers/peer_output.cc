@@ -36,7 +36,7 @@ PeerOutput::PeerOutput(const EngineSetup& setup, Timeline& timeline, RealPool& r
   }
 }
 
-void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<std::mutex>& lock) {
+void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMutex>& lock) {
   if (exchange_.is_lost(to)) return;
   Peer& peer = peers_[index_of(to)];
 
@@ -59,6 +59,7 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<std::mu
   // A peer holds back a third host's watermark until it has the payloads of that host's packets.
   const bool may_be_awaited =
       watermarks_.peers.get() < progress + kWindow &&
+      (setup_.is_offline() || setup_.clock->now() >= peer.sent_at + kFrameTrip / 2) &&
       std::ranges::any_of(peer.real, [](const auto& each) { return each.second == Bound::kPayload; });
   const Nanos step =
       frame_step(paced - progress, setup_.placement.hosts, is_exact ? peer.longest_step : kLooseStep);

@@ -6,6 +6,7 @@
 #include <queue>
 #include <vector>
 
+#include "base/brief_mutex.hh"
 #include "dataplane/exchange/real_exits.hh"
 #include "dataplane/peers/payloads.hh"
 #include "dataplane/peers/peer_lookahead.hh"
@@ -21,7 +22,7 @@ class PeerOutput {
              const Watermarks& watermarks, RealExits& real_exits, Payloads& payloads);
 
   // As PeerPort::collect. `lock` keeps other threads out, and is let go while synthetic packets are encoded.
-  void collect(HostId to, std::string& frame, std::unique_lock<std::mutex>& lock);
+  void collect(HostId to, std::string& frame, std::unique_lock<BriefMutex>& lock);
 
   // Call it often, also when no peer is left or takes its frames.
   void keep_up();
