@@ -48,7 +48,7 @@ class Lane final : public Task {
 
  private:
   bool is_called(RunTime now) const noexcept override {
-    return last_turn() <= now - 1us * SWITCH("POLL", 40);
+    return last_turn() <= now - 1us * SWITCH("POLL", 110);
   }
   RunTime turn(RunTime /*now*/) override {
     thread.poll();

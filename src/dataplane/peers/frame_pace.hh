@@ -11,7 +11,7 @@ namespace skein {
 #define kFrameTrip Nanos{1000 * SWITCH("TRIP", 2500)}
 
 // A frame costs about 0.1 ms at each end, so the peers are shared out between this many tasks.
-inline constexpr unsigned kFrameLanes = 4;
+inline constexpr unsigned kFrameLanes = 3;
 
 // How far a watermark moves between frames. What is left of the lookahead covers the frame's trip. With many
 // peers up to half goes by even so, since each frame delays those behind it. Either way a waiting peer has a

@@ -63,7 +63,10 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
       std::ranges::any_of(peer.real, [](const auto& each) { return each.second == Bound::kPayload; });
   const Nanos step =
       frame_step(paced - progress, setup_.placement.hosts, is_exact ? peer.longest_step : kLooseStep);
-  const bool is_due = paced >= peer.paced + step || is_urgent(peer, progress) || may_be_awaited;
+  const bool is_behind = setup_.is_offline() || setup_.clock->now() > progress + 1us * SWITCH("LAG", 1000);
+  const bool is_held_up = watermarks_.peers.get() < progress + kWindow;
+  const bool is_needed = SWITCH("NEED", 0) == 1 ? is_behind : SWITCH("NEED", 0) == 2 ? is_held_up : SWITCH("NEED", 0) == 3 && is_behind && watermarks_.peer_progress[index_of(to)].get() + 1ms > progress;
+  const bool is_due = (is_needed && paced >= peer.paced + std::max(step / 2, kWindow)) || paced >= peer.paced + step || is_urgent(peer, progress) || may_be_awaited;
   if (!is_due) return;
 
   lock.unlock();
