@@ -85,7 +85,7 @@ void ChangeLog::step(Nanos now, bool is_open) {
     if (!consensus_.is_deciding()) {
       const bool must_reroute =
           routes_round_losses_ && is_open && ((new_losses_ | (overdue & ~proposed_overdue_)) & up_) != 0;
-      if (!must_reroute && asked_.empty() && !consensus_.is_awaited()) break;
+      if (!must_reroute && asked_.empty() && placement_.empty() && !consensus_.is_awaited()) break;
       propose(now, is_open);
     }
     const std::optional<std::vector<Proposal>> decision = consensus_.advance();
@@ -102,7 +102,8 @@ void ChangeLog::propose(Nanos now, bool is_open) {
   is_holding_ = is_open;
   Proposal proposal{.epoch = is_open ? target_.hold(last_epoch_) : Proposal::kTooLate,
                     .cut_off = cut_off_at(now),
-                    .overdue = proposed_overdue_};
+                    .overdue = proposed_overdue_,
+                    .placement = std::exchange(placement_, {})};
   for (; !asked_.empty() && proposed_.size() < kMostRequestsAtOnce; asked_.pop_front()) {
     proposal.requests.push_back(asked_.front().request);
     proposed_.push_back(std::move(asked_.front()));
@@ -124,6 +125,9 @@ void ChangeLog::carry_out(const std::vector<Proposal>& proposals) {
     last_epoch_ = epoch;
     if (routes_round_losses_) up_ = still_up(up, proposals);
     for (const HostId host : hosts_in(up & ~up_)) target_.append_loss(host, epoch);
+    for (const Proposal& proposal : proposals) {
+      if (!proposal.placement.empty() && (up_ & proposers) == all_) target_.move(proposal.placement, epoch);
+    }
   }
   for (const Proposal& proposal : proposals) {
     for (const ChangeRequest& request : proposal.requests) {

@@ -18,14 +18,17 @@ class ChangeTarget {
   virtual bool is_in_run(uint64_t epoch) const = 0;
   // Adds to the log, and returns when the change holds. Throws InputError, on every host or none.
   virtual RunTime append(const ChangeRequest& request, uint64_t epoch) = 0;
+  // It also calls off a move that has not happened by then.
   virtual void append_loss(HostId host, uint64_t epoch) = 0;
+  // Gives satellites these hosts, from a slot that starts in that epoch or later.
+  virtual void move(const std::vector<HostId>& placement, uint64_t epoch) = 0;
   // Also starts to sync what was added, and returns a ticket for that. Ticket 0 needs no sync.
   virtual uint64_t release() = 0;
   virtual bool is_syncing(uint64_t ticket) const = 0;
 };
 
-// Keeps this host's log of changes the same as that of every peer that it has not lost: users' requests, and
-// which hosts' satellites are down. It does no I/O and never waits.
+// Keeps this host's log of changes the same as that of every peer that it has not lost: users' requests,
+// which hosts' satellites are down, and where satellites move. It does no I/O and never waits.
 class ChangeLog {
  public:
   using Answer = std::function<void(const ChangeOutcome&)>;
@@ -36,6 +39,8 @@ class ChangeLog {
 
   // `answer` is called once, from step() or the destructor.
   void request(ChangeRequest request, Answer answer);
+  // It is made only if no host is down, and every one takes part in the decision.
+  void ask_to_move(std::vector<HostId> placement) { placement_ = std::move(placement); }
   void hear(HostId from, Round round) { consensus_.hear(from, std::move(round)); }
   void lose(HostId peer, Nanos now);
 
@@ -74,7 +79,8 @@ class ChangeLog {
   std::map<HostId, Nanos> lost_at_;
   HostSet new_losses_ = 0, proposed_overdue_ = 0;
   std::deque<uint64_t>
-      unconfirmed_;  // The target's ticket for each decision that this host has yet to confirm.
+      unconfirmed_;                // The target's ticket for each decision that this host has yet to confirm.
+  std::vector<HostId> placement_;  // To be proposed.
   std::deque<Waiting> asked_, proposed_, decided_;
 };
 

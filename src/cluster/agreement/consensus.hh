@@ -21,6 +21,7 @@ struct Proposal {
   std::vector<ChangeRequest> requests;
   HostSet kept =
       0;  // Peers that it has not lost. A second proposal only narrows this, so it may differ between hosts.
+  std::vector<HostId> placement;  // If it asks for satellites to move: each one's host.
 };
 
 // One host's message of one round.

@@ -11,7 +11,7 @@ inline auto fields(PartSaved& /*m*/) { return std::tie(); }
 inline auto fields(HostPower& m) { return std::tie(m.workers, m.worker_speed); }
 inline auto fields(ChangeRequest& m) { return std::tie(m.by, m.keys); }
 inline auto fields(Proposal& m) {
-  return std::tie(m.host, m.epoch, m.cut_off, m.overdue, m.requests, m.kept);
+  return std::tie(m.host, m.epoch, m.cut_off, m.overdue, m.requests, m.kept, m.placement);
 }
 inline auto fields(Round& m) { return std::tie(m.decision, m.number, m.proposals); }
 

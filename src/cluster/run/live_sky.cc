@@ -14,7 +14,8 @@ LiveSky::LiveSky(const RunPlan& plan, const ShardLayout& layout, Engine& engine,
       engine_(engine),
       part_(part),
       reader_(network_.scenario()),
-      count_(static_cast<size_t>(std::ranges::count_if(network_.scenario().events, &Event::is_change))) {}
+      count_(static_cast<size_t>(std::ranges::count_if(network_.scenario().events, &Event::is_change))),
+      placements_{{0, layout.placement.host_of_satellite}} {}
 
 // The epoch is far enough ahead to be agreed on and built before a worker needs it. If that takes longer, the
 // workers wait.
@@ -46,10 +47,13 @@ RunTime LiveSky::append(const ChangeRequest& request, uint64_t epoch) {
 }
 
 void LiveSky::append_loss(HostId host, uint64_t epoch) {
+  if (const auto pending = placements_.lower_bound(epoch); pending != placements_.end()) {
+    engine_.timeline().place_from(pending->first, std::prev(pending)->second);
+    placements_.erase(pending, placements_.end());
+  }
   std::vector<std::string> satellites;
   for (uint32_t satellite = 0; satellite < network_.satellites(); ++satellite) {
-    if (layout_.placement.host_of_satellite[satellite] == host)
-      satellites.push_back(network_.name(NodeId{satellite}));
+    if (placement()[satellite] == host) satellites.push_back(network_.name(NodeId{satellite}));
   }
   if (satellites.empty()) return;
   const std::string& name = plan_.hosts[index_of(host)];
@@ -57,6 +61,35 @@ void LiveSky::append_loss(HostId host, uint64_t epoch) {
   spdlog::warn("run {}: routes avoid {}'s satellites from {:g} s", plan_.run, name,
                to_seconds(start.time_since_epoch()));
   add(reader_.read(take_down(name, satellites), start), epoch);
+}
+
+std::optional<uint64_t> LiveSky::next_chance(uint64_t epoch) const {
+  const uint64_t next = network_.calendar().stretch_end(epoch - 1);
+  return next <= network_.epoch_at(layout_.end - Nanos{1}) ? std::optional{next} : std::nullopt;
+}
+
+void LiveSky::move(const std::vector<HostId>& placement, uint64_t epoch) {
+  const std::optional<uint64_t> first = next_chance(epoch);
+  const auto is_host = [&](HostId host) { return index_of(host) < plan_.hosts.size(); };
+  if (!first || placement.size() != network_.satellites() || !std::ranges::all_of(placement, is_host)) return;
+  spdlog::info("run {}: planes will move at {:g} s", plan_.run,
+               to_seconds(network_.epoch_start(*first).time_since_epoch()));
+  placements_[*first] = placement;
+  engine_.timeline().place_from(*first, placement);
+}
+
+void LiveSky::record_moves(RunTime time) {
+  for (; placements_.size() > 1; placements_.erase(placements_.begin())) {
+    const std::vector<HostId>& before = placements_.begin()->second;
+    const auto& [epoch, after] = *std::next(placements_.begin());
+    if (network_.epoch_start(epoch) >= time) return;
+    for (uint32_t first = 0, end = 0; first < after.size(); first = end) {
+      while (end < after.size() && before[end] == before[first] && after[end] == after[first]) ++end;
+      if (before[first] != after[first])
+        part_.writer().append(
+            Move{network_.epoch_start(epoch), NodeId{first}, end - first, before[first], after[first]});
+    }
+  }
 }
 
 RunTime LiveSky::add(Change change, uint64_t epoch) {

@@ -15,8 +15,17 @@ class LiveSky final : public ChangeTarget {
   bool is_in_run(uint64_t epoch) const override { return network_.epoch_start(epoch) < layout_.end; }
   RunTime append(const ChangeRequest& request, uint64_t epoch) override;
   void append_loss(HostId host, uint64_t epoch) override;
+  void move(const std::vector<HostId>& placement, uint64_t epoch) override;
   uint64_t release() override;
   bool is_syncing(uint64_t ticket) const override { return part_.is_syncing(ticket); }
+
+  // Each satellite's host once the latest move has happened, and when that is.
+  const std::vector<HostId>& placement() const { return placements_.rbegin()->second; }
+  RunTime placed_at() const { return network_.epoch_start(placements_.rbegin()->first); }
+  // The first epoch, from this one on, in which satellites could move before the run ends.
+  std::optional<uint64_t> next_chance(uint64_t epoch) const;
+  // Writes down the moves that have happened before `time`.
+  void record_moves(RunTime time);
 
  private:
   RunTime add(Change change, uint64_t epoch);
@@ -30,6 +39,8 @@ class LiveSky final : public ChangeTarget {
   size_t count_;
   std::vector<Event> outages_;  // Of all the changes so far.
   std::vector<Area> areas_;
+  // By their first epochs: the latest that is recorded, and those that follow.
+  std::map<uint64_t, std::vector<HostId>> placements_;
   // Since the hold began.
   std::vector<Event> events_;
   std::vector<Record> records_;

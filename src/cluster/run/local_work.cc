@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/switches.hh"
+
 namespace skein {
 namespace {
 
@@ -18,9 +20,20 @@ RunTime LocalWork::now() const {
 }
 
 bool LocalWork::keep_records(RunTime end) {
+  sky_->record_moves(std::min(progress(), end));
   const bool recorded = record_seconds(end);
   shard_->sample_live(part_.live());
   return recorded;
+}
+
+// In loose order a host does not wait for a moved plane's queues. Under a light load no host is too slow.
+std::optional<std::vector<HostId>> LocalWork::better_placement(std::span<const Progress> hosts) {
+  if (!layout_->placement.cutter || header_.sync != Sync::kExact ||
+      layout_->demand.packets_per_s() <= kPacketsPerWorker || !SWITCH("MOVES", 1) ||
+      !sky_->next_chance(layout_->network.epoch_at(progress()) + 1))
+    return std::nullopt;
+  if (!balance_) balance_.emplace(*layout_->placement.cutter, layout_->placement.hosts, plan_.offline);
+  return balance_->look(hosts, sky_->placement(), sky_->placed_at());
 }
 
 bool LocalWork::record_seconds(RunTime end) {

@@ -3,6 +3,7 @@
 #include <future>
 #include <optional>
 
+#include "cluster/run/balance_watch.hh"
 #include "cluster/run/core_affinity.hh"
 #include "cluster/run/live_sky.hh"
 #include "cluster/run/own_part.hh"
@@ -52,6 +53,7 @@ class LocalWork final : public RunWork {
   void record(const News::Loss& loss) override;
   void lose(HostId peer) override { shard_->engine().lose(peer); }
   ChangeTarget& sky() override { return *sky_; }
+  std::optional<std::vector<HostId>> better_placement(std::span<const Progress> hosts) override;
 
   // run_end.cc
   void stop_traffic(RunTime time) override { shard_->stop_traffic(time); }
@@ -82,6 +84,7 @@ class LocalWork final : public RunWork {
   OwnPart part_;
   std::optional<Shard> shard_;
   std::optional<LiveSky> sky_;
+  std::optional<BalanceWatch> balance_;
   std::optional<StealMeter> steal_;
   std::future<std::vector<AppOutcome>> apps_ending_;
   RunTime finished_at_{};

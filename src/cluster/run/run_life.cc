@@ -108,7 +108,14 @@ void RunLife::look_after_run() {
 
 void RunLife::agree_on_changes() {
   for (const News::Loss& loss : losses_) changes_.lose(loss.peer, now_);
-  changes_.step(now_, state_ == RunState::kRunning && !is_stopped() && !rules_.is_replay);
+  const bool is_open = state_ == RunState::kRunning && !is_stopped() && !rules_.is_replay;
+  // The forecast by which planes are dealt out knows nothing of satellites that are down.
+  if (is_open && rules_.self == HostId{0} &&
+      std::ranges::all_of(hosts_, std::logical_not{}, &Progress::failing)) {
+    if (std::optional<std::vector<HostId>> placement = work_.better_placement(hosts_))
+      changes_.ask_to_move(std::move(*placement));
+  }
+  changes_.step(now_, is_open);
 }
 
 void RunLife::check_own_health() {
@@ -188,7 +195,10 @@ void RunLife::report() {
          .failing = failing_ | lost_,
          .totals = state_ == RunState::kIdle ? look_.totals : work_.totals(),
          .facts = work_.facts()};
+  // Every host has these already, and a long run can make many.
+  std::vector<Move> moves = std::exchange(own.facts.moves, {});
   transport_.broadcast(own);
+  own.facts.moves = std::move(moves);
 }
 
 }  // namespace skein

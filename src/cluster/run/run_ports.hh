@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -66,6 +67,8 @@ class RunWork {
   // Packets for that host are dropped from now on.
   virtual void lose(HostId peer) = 0;
   virtual ChangeTarget& sky() = 0;
+  // Given every host's latest Progress, at each step of one host. Returns at once.
+  virtual std::optional<std::vector<HostId>> better_placement(std::span<const Progress> hosts) = 0;
 
   virtual void stop_traffic(RunTime time) = 0;
   // Returns at once.

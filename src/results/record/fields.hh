@@ -72,6 +72,7 @@ inline auto fields(Waits& r) {
   return std::tie(r.time, r.span, r.for_workers, r.for_edge, r.for_link_state, r.for_peer, r.behind,
                   r.busiest_load, r.mean_load, r.stolen);
 }
+inline auto fields(Move& r) { return std::tie(r.time, r.first, r.count, r.from, r.to); }
 inline auto fields(PartStart& r) { return std::tie(r.format, r.host); }
 inline auto fields(Capture& r) { return std::tie(r.endpoint, r.time, r.packet); }
 inline auto fields(FilePiece& r) { return std::tie(r.path, r.offset, r.bytes); }
@@ -83,7 +84,7 @@ inline auto fields(HostFacts& r) {
   return std::tie(r.host, r.latest, r.usage, r.losses, r.stops, r.apps, r.not_stored, r.lost_records,
                   r.epochs_applied, r.epochs_late, r.handovers, r.cross_host_handovers, r.late_releases,
                   r.late_packets, r.late_epochs, r.ended, r.end, r.platform, r.notices_late, r.late_notices,
-                  r.waits, r.late_waits);
+                  r.waits, r.late_waits, r.moves);
 }
 
 // The greatest value that a reader accepts.

@@ -80,6 +80,7 @@ void HostFacts::absorb(const Record& record) {
                         [&](const Usage& next) { absorb_usage(*this, next); },
                         [&](const Platform& next) { platform = next; },
                         [&](const PeerLoss& loss) { losses.push_back(loss); },
+                        [&](const Move& move) { moves.push_back(move); },
                         [&](const Stop& stop) { stops.push_back(stop); },
                         [&](const AppExit& app) { absorb_exit(*this, app); },
                         [&](const NotStored& fault) { not_stored.push_back(fault); },

@@ -43,6 +43,7 @@ struct HostFacts {
   uint64_t notices_late = 0;
   Waits waits;       // Summed over the run.
   Waits late_waits;  // The share of them that was spent behind the clock, over the seconds that had any.
+  std::vector<Move> moves;
   bool ended = false;
   RunTime end{};
 

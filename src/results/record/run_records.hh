@@ -120,6 +120,14 @@ struct AppliedChange {
   std::string text;  // A [[changes]] table.
 };
 
+// Satellites with consecutive numbers have changed host.
+struct Move {
+  RunTime time{};
+  NodeId first{};
+  uint32_t count = 0;
+  HostId from{}, to{};
+};
+
 // PartWriter makes the rest itself.
 
 struct PartStart {
@@ -151,8 +159,9 @@ struct PartEnd {
 };
 
 // A record's position here is its tag on disk, so add new kinds only at the end.
-using Record = std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
-                            AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage,
-                            FilePiece, LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits>;
+using Record =
+    std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
+                 AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage, FilePiece,
+                 LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits, Move>;
 
 }  // namespace skein

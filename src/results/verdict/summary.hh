@@ -44,6 +44,12 @@ struct SatelliteRun {
   uint32_t count = 0;
 };
 
+struct MoveSummary {
+  RunTime time{};
+  std::string from, to;
+  SatelliteRun satellites;
+};
+
 struct HostSummary {
   std::string name;
   std::vector<SatelliteRun> satellites;
@@ -86,6 +92,7 @@ struct Summary {
   uint64_t epochs_applied = 0, epochs_late = 0, notices_late = 0, handovers = 0, cross_host_handovers = 0;
   uint64_t leaked = 0, lost_records = 0;
   std::vector<HostSummary> hosts;
+  std::vector<MoveSummary> moves;
   std::vector<AppExit> apps;
 };
 

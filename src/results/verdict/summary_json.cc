@@ -35,6 +35,19 @@ Json fates_json(const FateCounts& fates, const Json& more) {
   return json;
 }
 
+Json moves_json(std::span<const MoveSummary> moves) {
+  Json json = Json::array();
+  for (const MoveSummary& move : moves) {
+    json.push_back({{"time_ns", to_ns(move.time)},
+                    {"from", move.from},
+                    {"to", move.to},
+                    {"first", move.satellites.first},
+                    {"last", move.satellites.last},
+                    {"count", move.satellites.count}});
+  }
+  return json;
+}
+
 Json host_json(const HostSummary& host) {
   Json endpoints = Json::array();
   for (const LostEndpoint& endpoint : host.endpoints_down)
@@ -178,6 +191,7 @@ std::string to_json(const Summary& summary) {
     if (app.never_started) entry["never_started"] = true;
     json["apps"].push_back(std::move(entry));
   }
+  if (summary.part_format > 2) json["moves"] = moves_json(summary.moves);
   json["hosts"] = Json::array();
   for (const HostSummary& host : summary.hosts) {
     json["hosts"].push_back(host_json(host));

@@ -142,8 +142,7 @@ Json Board::scene() const {
           {"names", header.node_names},
           {"places", places},
           {"servers", sky_->servers()},
-          {"shells", shells},
-          {"host_of_satellite", header.host_of_satellite}};
+          {"shells", shells}};
 }
 
 }  // namespace skein

@@ -20,6 +20,12 @@ class ChangesWorld {
                                               : 1s * simulation.below(4) + simulation.between(0ms, 5ms);
       simulation.after(at, [this] { ask(any_host()); });
     }
+    for (uint32_t moves = simulation.below(4); moves > 0; --moves) {
+      simulation.after(1s * simulation.below(4) + simulation.between(0ms, 5ms), [this] {
+        hosts_.front().log->ask_to_move({any_host().self});
+        step(hosts_.front());
+      });
+    }
     if (simulation.chance(0.3)) simulation.after(simulation.between(0s, 3s), [this] { kill(any_host()); });
     tick();
   }

@@ -53,6 +53,11 @@ class ToySky final : public ChangeTarget {
     down_ |= only(host);
     add(epoch, fmt::format("h{} is down", index_of(host)));
   }
+  void move(const std::vector<HostId>& placement, uint64_t epoch) override {
+    simulation_.require(down_ == 0, "a satellite moved after a loss");
+    simulation_.count("moves");
+    add(epoch, fmt::format("a satellite moves to h{}", index_of(placement.front())));
+  }
   uint64_t release() override {
     using namespace std::chrono_literals;
     held_from_ = UINT64_MAX;

@@ -31,8 +31,8 @@ export class Globe {
     this.traffic = {pairs: [], busiest: []};
     /** @type {LivePair|undefined} */
     this.chosen = undefined;
-    /** @type {boolean[]} By host. */
-    this.lost = [];
+    /** @type {Set<string>} The names of the nodes that are down with their hosts. */
+    this.lost = new Set();
   }
 
   shellSigns() {
@@ -44,7 +44,7 @@ export class Globe {
   signs() {
     return [
       sign(ENDPOINT, 'endpoint'), sign(GATEWAY, 'gateway'), sign(ROUTE, 'path'), sign(HOT, 'hot spot'),
-      sign(DROPPING, 'queue full'), ...(this.lost.includes(true) ? [sign(LOST, 'host lost')] : [])
+      sign(DROPPING, 'queue full'), ...(this.lost.size > 0 ? [sign(LOST, 'host lost')] : [])
     ];
   }
 
@@ -72,7 +72,7 @@ export class Globe {
     const size = Math.sqrt(this.camera.zoom) * (scene.satellites > 4000 ? 1.5 : 2.2);
     const draw = (/** @type {number} */ first, /** @type {number} */ count, /** @type {boolean} */ down) => {
       for (let node = first; node < first + count; ++node) {
-        if (screen[3 * node + 2] && lost[scene.host_of_satellite[node]] === down)
+        if (screen[3 * node + 2] && lost.has(scene.names[node]) === down)
           context.fillRect(screen[3 * node] - size / 2, screen[3 * node + 1] - size / 2, size, size);
       }
     };

@@ -19,7 +19,6 @@ interface Scene {
   /** The endpoints that have no satellite. */
   servers: string[];
   shells: {name: string, first: number, count: number}[];
-  host_of_satellite: number[];
 }
 
 /** One row, for the whole minute. */

@@ -83,7 +83,7 @@ async function followState() {
 
 /** @param {Globe} shown */
 function animate(shown) {
-  shown.lost = state.summary.hosts.map((/** @type {any} */ host) => host.state === 'down');
+  shown.lost = new Set(state.summary.hosts.flatMap((/** @type {any} */ host) => host.nodes_down));
   shown.draw(clock.now());
   requestAnimationFrame(() => animate(shown));
 }

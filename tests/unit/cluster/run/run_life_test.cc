@@ -40,6 +40,10 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   void record(const News::Loss& /*loss*/) override {}
   void lose(HostId /*peer*/) override {}
   ChangeTarget& sky() override { return *this; }
+  std::optional<std::vector<HostId>> better_placement(std::span<const Progress> /*hosts*/) override {
+    return {};
+  }
+  void move(const std::vector<HostId>& /*placement*/, uint64_t /*epoch*/) override {}
   void stop_traffic(RunTime /*time*/) override {}
   void stop_applications() override {}
   bool applications_have_ended() const override { return true; }

@@ -43,7 +43,8 @@ std::vector<Record> one_of_each_kind() {
       NotStored{"full", "/apps"},
       Platform{"6.1"},
       AppliedChange{EpochId{4}, "[[changes]]"},
-      Waits{.time = run_time(9), .for_peer = {Nanos{1}, Nanos{2}}, .busiest_load = 0.5, .stolen = Nanos{3}}};
+      Waits{.time = run_time(9), .for_peer = {Nanos{1}, Nanos{2}}, .busiest_load = 0.5, .stolen = Nanos{3}},
+      Move{run_time(1), NodeId{2}, 3, HostId{4}, HostId{5}}};
 }
 
 std::string plain_bytes(const std::vector<Record>& records) {

@@ -1,0 +1,80 @@
+"""Planes move away from a host that has slowed, and hosts fail as they do."""
+
+import re
+import signal
+import time
+
+import pytest
+from support.program import DEGRADED, FINISHED
+from support.scenario import SHELL, background_load
+from support.trial import Trial
+
+pytestmark = pytest.mark.faults
+
+# No planes move under a lighter load.
+LOAD = background_load(packets_per_s=750_000, terminals=20_000)
+SKY = {"shells": [{**SHELL, "planes": 24, "per_plane": 12, "altitude": "1400 km"}]}
+SLOW = "h2"
+
+
+def slow_until_planes_are_to_move(trial):
+    """Returns the Unix time of the move, in seconds."""
+    first = trial.machines.hosts["h0"]
+    while not (agreed := re.search(r"planes will move at ([\d.]+) s", first.output)):
+        assert trial.run.status is None, "the run ended with no move"
+        trial.machines.signal([SLOW], signal.SIGSTOP)
+        time.sleep(0.03)
+        trial.machines.signal([SLOW], signal.SIGCONT)
+        time.sleep(0.015)
+    return trial.summary["start_unix_ns"] / 1e9 + float(agreed[1])
+
+
+def satellites_of(host):
+    def number(name):
+        _, plane, place = name.split("/")
+        return int(plane) * 12 + int(place)
+
+    numbers = (at for run in host["satellites"] for at in range(number(run["first"]), number(run["last"]) + 1))
+    return {f"s/{at // 12}/{at % 12}" for at in numbers}
+
+
+def count_at_start(trial, name):
+    return sum(len(satellites_of(host)) for host in trial.summary["hosts"] if host["name"] == name)
+
+
+@pytest.mark.parametrize("pause_s", [0, 1])
+def test_planes_leave_a_slow_host_and_no_packet_changes(machines, pause_s):
+    trial = Trial(machines(3), 10, **LOAD, **SKY).wait_for_traffic()
+    before = count_at_start(trial, SLOW)
+    move = slow_until_planes_are_to_move(trial)
+    if pause_s:
+        time.sleep(max(0, move - 0.03 - time.time()))
+        trial.pause([SLOW], pause_s)
+        trial.resume()
+    result = trial.finish()
+    trial.check(result)
+    moves = result.summary["moves"]
+    assert SLOW in {each["from"] for each in moves if each["time_ns"] == moves[0]["time_ns"]}
+    gained = sum(each["count"] * ((each["to"] == SLOW) - (each["from"] == SLOW)) for each in moves)
+    assert len(satellites_of(result.hosts[SLOW])) == before + gained
+    replay = trial.skein("replay", trial.run.out, expect=FINISHED).stdout
+    assert "synthetic digest: identical" in replay and re.search(r"real packets: (\d+) of \1 identical", replay)
+
+
+@pytest.mark.parametrize("early_s", [5, 0.03, -0.3], ids=["once-agreed", "between-shipments", "after"])
+@pytest.mark.parametrize("victim, fault", [(SLOW, "kill"), ("h1", "kill"), (SLOW, "cut"), ("h1", "cut")])
+def test_a_host_is_lost_at_a_move(machines, victim, fault, early_s):
+    trial = Trial(machines(3), 11, **LOAD, **SKY).wait_for_traffic()
+    move = slow_until_planes_are_to_move(trial)
+    time.sleep(max(0, move - early_s - time.time()))
+    if fault == "kill":
+        trial.kill([victim])
+    else:
+        trial.cut([victim], [name for name in [*trial.machines.names, "client"] if name != victim])
+    result = trial.finish(DEGRADED)
+    trial.check(result)
+    assert result.lost_hosts == {victim}
+    (loss,) = result.scenario["changes"]
+    down = {node for node in result.hosts[victim]["nodes_down"] if node.startswith("s/")}
+    assert down == set(loss["satellites"]) == satellites_of(result.hosts[victim])
+    assert result.summary["stopped"] is None
