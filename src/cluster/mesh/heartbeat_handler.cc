@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/files.hh"
+#include "base/switches.hh"
 
 namespace skein {
 namespace {
@@ -82,7 +83,7 @@ void HeartbeatHandler::watch_peers(Nanos now) {
                                              to_seconds(membership_.longest_stall())));
   }
   prober_.probe(actions.probe);
-  renewer_.probe(actions.renew);
+  if (SWITCH("RENEW", 1)) renewer_.probe(actions.renew);
   suspected_ = membership_.suspected(now);
 }
 
