@@ -36,7 +36,7 @@ void Worker::run_window() {
   const RunTime start = arrivals_.now();
   if (start == epoch_end_) adopt_epoch(start);
   dispatcher_.look_ahead(*epoch_->slot);
-  intake_.take_births(cursor_);
+  if (intake_.is_birth_due()) intake_.take_births(cursor_);
   const RunTime at_gateways = watermarks_.at_gateways();
   receive();
   if (!run_uplinks(std::min(at_gateways, start))) return;
@@ -49,8 +49,9 @@ void Worker::run_window() {
   }
   plan_prefetch();
   forwarder_.forward(due_.packets(), start);
-  dispatcher_.dispatch(*epoch_->slot);
   deliver(start);
+  if (!intake_.is_birth_due()) intake_.take_births(cursor_);  // Into the buffers that were just freed.
+  dispatcher_.dispatch(*epoch_->slot);
 
   if (!read_clock()) return;
   lateness_.stop(due_, start, now_);
