@@ -15,6 +15,7 @@ struct Effort {
   double work = 0;       // In the hops of load_forecast.hh.
   double busy_s = 0;     // For which its mean thread had work.
   double holding_s = 0;  // For which its engine waited for nothing but its own threads.
+  double behind_s = 0;   // For which it was late.
 };
 
 // Says when hosts' speeds call for another cut of the planes. It does no I/O and reads no clock.
@@ -27,7 +28,7 @@ class Balancer {
   Balancer(unsigned hosts, bool offline) : efforts_(hosts), offline_(offline) {}
 
   void note(HostId host, const Effort& effort);
-  // What hosts did before this time no longer counts.
+  // For a move at this time. What hosts did before it no longer counts.
   void start_afresh(RunTime time);
 
   // Every host's speed, if some host is short of time. Each answer is from seconds that the last did not

@@ -20,7 +20,8 @@ Effort effort_of(const HostFacts& facts) {
                   kGatewayCost * static_cast<double>(totals.synthetic.delivered) +
                   kCrossingCost * static_cast<double>(crossings),
           .busy_s = facts.waits.mean_load * to_seconds(facts.waits.span),
-          .holding_s = to_seconds(facts.waits.for_workers)};
+          .holding_s = to_seconds(facts.waits.for_workers),
+          .behind_s = to_seconds(facts.waits.behind)};
 }
 
 }  // namespace

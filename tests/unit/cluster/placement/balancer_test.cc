@@ -58,10 +58,19 @@ TEST_F(Balancing, CountsTheTimeForWhichAHostsThreadsWereNotRun) {
   EXPECT_THAT(pass_second({0.2, 0.2, 0.2}), speeds_of({1, 1, 0.25}));
 }
 
-TEST_F(Balancing, JudgesAMoveOnlyByTheSecondsAfterIt) {
+TEST_F(Balancing, RestsAfterAMoveWhileAllKeepTime) {
   balancer.start_afresh(RunTime{3500ms});
-  for (int second = 2; second < 6; ++second) EXPECT_FALSE(pass_second({0.4, 0.8, 0.4}));
+  for (int second = 2; second < 24; ++second) EXPECT_FALSE(pass_second({0.4, 0.8, 0.4}));
   EXPECT_TRUE(pass_second({0.4, 0.8, 0.4}));
+}
+
+TEST_F(Balancing, MovesAgainForALateHostButOnlyByTheSecondsAfterTheLastMove) {
+  balancer.start_afresh(RunTime{3500ms});
+  for (int second = 2; second <= 6; ++second) {
+    efforts[1].holding_s += 0.4;
+    efforts[1].behind_s += 0.3;
+    EXPECT_EQ(pass_second({0.2, 0.2, 0.2}).has_value(), second == 6);
+  }
 }
 
 TEST(BetterPlacement, IgnoresNoiseAndSettlesAfterOneMove) {
