@@ -69,3 +69,5 @@ The network's own delay is not used. It is measured noisily, and the longest cut
 Before they build, the hosts run a short probe on as many threads as they have workers, and exchange the results. It goes by the wall clock, so it sees other programs and quotas.
 Hosts within 20% of the median count as equal. The first probe was a single 0.2 s, trusted up to eightfold. With four hosts on a machine whose load came and went, it gave one of them 117 M of 200 M hops.
 Now the better of two probes counts, and a host counts for at most 1.5 times the median. Nothing follows a speed that changes during the run.
+
+[placing-by-shell.md](placing-by-shell.md) and [moving-planes.md](moving-planes.md) have what came next.

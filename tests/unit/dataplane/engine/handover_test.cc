@@ -35,7 +35,9 @@ terminal = {{min_elevation = 10, up_rate = "100 Mbit/s", down_rate = "100 Mbit/s
 ReferenceRun run_everywhere(const Network& network) {
   ReferenceRun run = run_reference_model(network);
   for (const auto& [hosts, workers] : {std::pair{1U, 2U}, {3U, 1U}}) {
-    const Totals totals = TestCluster{network, hosts, workers}.run_offline();
+    TestCluster cluster{network, hosts, workers};
+    cluster.move_at_random(network, Random{hosts});
+    const Totals totals = cluster.run_offline();
     EXPECT_EQ(totals.synthetic_digest, run.totals.synthetic_digest) << hosts << " hosts";
     EXPECT_EQ(totals.releases.total, run.totals.synthetic_hops);
     EXPECT_EQ(totals.in_flight, 0U);
