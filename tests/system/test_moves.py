@@ -34,7 +34,9 @@ def satellites_of(host):
         _, plane, place = name.split("/")
         return int(plane) * 12 + int(place)
 
-    numbers = (at for run in host["satellites"] for at in range(number(run["first"]), number(run["last"]) + 1))
+    numbers = (
+        at for run in host["satellites"] for at in range(number(run["first"]), number(run["last"]) + 1)
+    )
     return {f"s/{at // 12}/{at % 12}" for at in numbers}
 
 
@@ -58,7 +60,9 @@ def test_planes_leave_a_slow_host_and_no_packet_changes(machines, pause_s):
     gained = sum(each["count"] * ((each["to"] == SLOW) - (each["from"] == SLOW)) for each in moves)
     assert len(satellites_of(result.hosts[SLOW])) == before + gained
     replay = trial.skein("replay", trial.run.out, expect=FINISHED).stdout
-    assert "synthetic digest: identical" in replay and re.search(r"real packets: (\d+) of \1 identical", replay)
+    assert "synthetic digest: identical" in replay and re.search(
+        r"real packets: (\d+) of \1 identical", replay
+    )
 
 
 @pytest.mark.parametrize("early_s", [5, 0.03, -0.3], ids=["once-agreed", "between-shipments", "after"])

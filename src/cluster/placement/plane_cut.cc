@@ -252,7 +252,7 @@ std::vector<uint32_t> shed_a_run(std::span<const Group> groups, std::span<const 
   if (own.empty()) return host_of;
   double left =
       (loads[from] - loads[to]) / sum_of(speeds) / (1 / speeds[from] + 1 / speeds[to]) * random.uniform();
-  std::ranges::rotate(own, own.begin() + random.below(static_cast<uint32_t>(own.size())));
+  std::rotate(own.begin(), own.begin() + random.below(static_cast<uint32_t>(own.size())), own.end());
   for (size_t at = 1; at < own.size() && left > 0; left -= groups[own[at++]].mean) host_of[own[at]] = to;
   return host_of;
 }

@@ -36,7 +36,8 @@ std::vector<uint32_t> ShellRuns::shuffled(Random& random) const {
   Shells shells = shells_;
   shuffle(shells, random);
   for (std::vector<uint32_t>& shell : shells)
-    std::ranges::rotate(shell, shell.begin() + random.below(static_cast<uint32_t>(shell.size())));
+    std::rotate(shell.begin(), shell.begin() + random.below(static_cast<uint32_t>(shell.size())),
+                shell.end());
   std::vector<uint32_t> hosts = hosts_;
   shuffle(hosts, random);
   return deal(shells, hosts, kMostSlack * random.uniform());

@@ -34,7 +34,9 @@ class Transit {
     RunTime slot_start{};
     Cargo cargo{};
 
-    auto operator<=>(const Shipment&) const = default;
+    bool operator<(const Shipment& other) const {
+      return std::pair{slot_start, cargo} < std::pair{other.slot_start, other.cargo};
+    }
   };
 
   explicit Transit(unsigned hosts) : outgoing_(hosts) {}
