@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/files.hh"
-#include "base/switches.hh"
 
 namespace skein {
 namespace {
@@ -83,7 +82,7 @@ void HeartbeatHandler::watch_peers(Nanos now) {
                                              to_seconds(membership_.longest_stall())));
   }
   prober_.probe(actions.probe);
-  if (SWITCH("RENEW", 1)) renewer_.probe(actions.renew);
+  renewer_.probe(actions.renew);
   suspected_ = membership_.suspected(now);
 }
 

@@ -8,7 +8,6 @@
 #include <future>
 #include <mutex>
 
-#include "base/switches.hh"
 #include "cluster/mesh/control_handler.hh"
 #include "cluster/mesh/frame_handler.hh"
 #include "cluster/mesh/heartbeat_handler.hh"
@@ -47,9 +46,10 @@ class Lane final : public Task {
   StreamThread thread;
 
  private:
-  bool is_called(RunTime now) const noexcept override {
-    return last_turn() <= now - 1us * SWITCH("POLL", 110);
-  }
+  // About once a window. Each look is a system call.
+  static constexpr Nanos kLookEvery = 110us;
+
+  bool is_called(RunTime now) const noexcept override { return last_turn() <= now - kLookEvery; }
   RunTime turn(RunTime /*now*/) override {
     thread.poll();
     return kNever;
@@ -64,7 +64,7 @@ class Mesh::State {
       : credentials(std::move(own)), settings(std::move(given)), messages(roster, events) {
     ensure(settings.hosts.size() <= kMaxHosts && index_of(settings.self) < settings.hosts.size(),
            "a mesh has this host among at most kMaxHosts");
-    std::vector<std::vector<HostId>> shares(std::min<size_t>(peers.size(), SWITCH("LANES", kFrameLanes)));
+    std::vector<std::vector<HostId>> shares(std::min<size_t>(peers.size(), kFrameLanes));
     for (size_t at = 0; at < peers.size(); ++at) shares[at % shares.size()].push_back(peers[at]);
     for (const std::vector<HostId>& share : shares) lanes.emplace_back(roster, frames, share);
   }
@@ -176,8 +176,7 @@ class Mesh::State {
 
   void start_threads() {
     for (const HostId peer : peers) tune_for_frames(roster.connection(peer, Stream::kFrames)->descriptor());
-    if (settings.detours.value_or(heartbeats.is_apart() && peers.size() > 1 && !settings.offline &&
-                                  SWITCH("DETOURS", 1)))
+    if (settings.detours.value_or(heartbeats.is_apart() && peers.size() > 1 && !settings.offline))
       frames.enable_detours();
     for (Lane& lane : lanes) lane.thread.start("mesh-frames", settings.cores);
     running = true;

@@ -1,11 +1,9 @@
 #include "dataplane/engine/engine.hh"
 
 #include <sys/prctl.h>
-#include <sys/resource.h>
 
 #include <thread>
 
-#include "base/switches.hh"
 #include "dataplane/engine/birth_drawer.hh"
 #include "dataplane/engine/plane_mover.hh"
 #include "dataplane/engine/wait_meter.hh"
@@ -86,15 +84,8 @@ struct Engine::Parts {
       threads.emplace_back([this, &plan, job, number] {
         name_and_pin_thread("skein-worker",
                             plan.own_cores.empty() ? plan.other_cores : Cores{plan.own_cores[number]});
-        static const int hurry = std::getenv("HURRY") ? std::atoi(std::getenv("HURRY")) : -1;
-        if (hurry >= 0 ? hurry : !plan.own_cores.empty() && !setup.is_offline()) hurry_thread();
-        if (const int first = SWITCH("PIN", -1); first >= 0)
-          name_and_pin_thread("skein-worker", Cores{first + number});
-        if (SWITCH("NICE", 0) != 0)
-          ::setpriority(PRIO_PROCESS, static_cast<id_t>(::gettid()), SWITCH("NICE", 0));
-        if (const sched_param none{}; SWITCH("POLICY", 0) != 0)
-          ::sched_setscheduler(0, SWITCH("POLICY", 0), &none);
-        if (!setup.is_offline() && plan.nap > Nanos{0} && SWITCH("SLICE", 1)) shorten_time_slice();
+        if (plan.hurries) hurry_thread();
+        if (!setup.is_offline() && plan.nap > Nanos{0}) shorten_time_slice();
         ::prctl(PR_SET_TIMERSLACK, 1);
         job(scheduler[number]);
       });

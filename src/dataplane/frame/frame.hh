@@ -23,7 +23,6 @@ struct FrameMarks {
   RunTime progress{};   // Nor one for an endpoint that reached its last satellite before this.
   // Nor one that reaches a gateway before this. It is earlier by at most an uplink's delay.
   RunTime at_gateways = watermark;
-  RunTime made{};
 
   RunTime at(bool is_gateway) const { return is_gateway ? at_gateways : watermark; }
   bool operator==(const FrameMarks&) const = default;

@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
-#include "base/switches.hh"
 #include "dataplane/scheduler/window.hh"
 
 namespace skein {
 
 // What a frame needs from one host's workers to another's, nearly always, between virtual machines.
-#define kFrameTrip Nanos{1000 * SWITCH("TRIP", 2500)}
+inline constexpr Nanos kFrameTrip = std::chrono::microseconds{2500};
 
 // A frame costs about 0.1 ms at each end, so the peers are shared out between this many tasks.
 inline constexpr unsigned kFrameLanes = 3;

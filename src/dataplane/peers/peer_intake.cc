@@ -1,7 +1,5 @@
 #include "dataplane/peers/peer_intake.hh"
 
-#include <cstdio>
-
 #include "dataplane/frame/entry_point.hh"
 #include "dataplane/scheduler/uplink_trail.hh"
 namespace skein {
@@ -59,19 +57,6 @@ bool PeerIntake::receive(HostId from, std::string_view frame, std::unique_lock<B
   }
   while (!frame.empty()) {
     if (!take_real(peer, frame)) return false;
-  }
-  if (!setup_.is_offline() && marks->made > RunTime{}) {
-    static std::vector<int64_t> trips;
-    static bool said = false;
-    trips.push_back((setup_.clock->now() - marks->made).count() / 1000);
-    if (marks->made > RunTime{setup_.network.scenario().duration} && !std::exchange(said, true)) {
-      std::ranges::sort(trips);
-      const auto at = [&](double q) {
-        return trips[static_cast<size_t>(q * static_cast<double>(trips.size()))];
-      };
-      std::fprintf(stderr, "trips %zu p50 %ld p90 %ld p99 %ld p999 %ld\n", trips.size(), at(.5), at(.9),
-                   at(.99), at(.999));
-    }
   }
   peer.latest = *marks;
   let_in(peer);

@@ -1,5 +1,6 @@
 #include "dataplane/peers/peer_output.hh"
 
+#include "base/switches.hh"
 #include "dataplane/peers/frame_pace.hh"
 
 namespace skein {
@@ -56,18 +57,7 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
   const RunTime at_gateways = round_to_window(std::min(workers_at_gateways, edge_at_gateways));
   const RunTime paced = is_exact ? watermark : round_to_window(from_workers);
   gather_real(to);
-  // A peer holds back a third host's watermark until it has the payloads of that host's packets.
-  const bool may_be_awaited =
-      watermarks_.peers.get() < progress + kWindow &&
-      (setup_.is_offline() || setup_.clock->now() >= peer.sent_at + kFrameTrip / 2) &&
-      std::ranges::any_of(peer.real, [](const auto& each) { return each.second == Bound::kPayload; });
-  const Nanos step =
-      frame_step(paced - progress, setup_.placement.hosts, is_exact ? peer.longest_step : kLooseStep);
-  const bool is_behind = setup_.is_offline() || setup_.clock->now() > progress + 1us * SWITCH("LAG", 1000);
-  const bool is_held_up = watermarks_.peers.get() < progress + kWindow;
-  const bool is_needed = SWITCH("NEED", 0) == 1 ? is_behind : SWITCH("NEED", 0) == 2 ? is_held_up : SWITCH("NEED", 0) == 3 && is_behind && watermarks_.peer_progress[index_of(to)].get() + 1ms > progress;
-  const bool is_due = (is_needed && paced >= peer.paced + std::max(step / 2, kWindow)) || paced >= peer.paced + step || is_urgent(peer, progress) || may_be_awaited;
-  if (!is_due) return;
+  if (!is_due(peer, paced, progress)) return;
 
   lock.unlock();
   const bool has_all_synthetic = encode_synthetic(to, frame);
@@ -84,7 +74,6 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
     while (!peer.awaited.empty() && peer.awaited.top().needs_progress <= progress) peer.awaited.pop();
   }
   if (!setup_.is_offline()) peer.sent_at = setup_.clock->now();
-  peer.sent.made = peer.sent_at;
   seal_frame(peer.sent, frame);
 }
 
@@ -141,11 +130,25 @@ void PeerOutput::note_deadline(Peer& peer, const RealPacket& packet, Bound bound
   }
 }
 
+// A host that is late halves its steps, since its peers are then waiting for it or soon will be.
+bool PeerOutput::is_due(const Peer& peer, RunTime paced, RunTime progress) const {
+  const bool is_offline = setup_.is_offline();
+  const RunTime now = is_offline ? kNever : setup_.clock->now();
+  const Nanos longest = exchange_.sync == Sync::kExact ? peer.longest_step : kLooseStep;
+  const Nanos step = frame_step(paced - progress, setup_.placement.hosts, longest);
+  const bool is_late = (!is_offline || SWITCH("HALF", 0)) && now > progress + kLateAfter;
+  if (paced >= peer.paced + (is_late ? std::max(step / 2, kWindow) : step)) return true;
+  if (is_urgent(peer, progress, now)) return true;
+  // A peer holds back a third host's watermark until it has the payloads of that host's packets.
+  return watermarks_.peers.get() < progress + kWindow && now >= peer.sent_at + kFrameTrip / 2 &&
+         std::ranges::any_of(peer.real, [](const auto& each) { return each.second == Bound::kPayload; });
+}
+
 // A real packet that is due soon does not wait for the next step. A fast flow still shares its frames.
-bool PeerOutput::is_urgent(const Peer& peer, RunTime progress) const {
+bool PeerOutput::is_urgent(const Peer& peer, RunTime progress, RunTime now) const {
   constexpr Nanos kShortestGap = 300us;
   return !peer.awaited.empty() && peer.awaited.top().needs_progress <= progress &&
-         setup_.clock->now() >= std::max(peer.awaited.top().send_by, peer.sent_at + kShortestGap);
+         now >= std::max(peer.awaited.top().send_by, peer.sent_at + kShortestGap);
 }
 
 // Begins the frame. False if some are left for the next.

@@ -61,7 +61,8 @@ class PeerOutput {
   void gather_real(HostId to);
   void detach_payload(RealPacket& packet, HostId to);
   void note_deadline(Peer& peer, const RealPacket& packet, Bound bound) const;
-  bool is_urgent(const Peer& peer, RunTime progress) const;
+  bool is_due(const Peer& peer, RunTime paced, RunTime progress) const;
+  bool is_urgent(const Peer& peer, RunTime progress, RunTime now) const;
   bool encode_synthetic(HostId to, std::string& frame);
   void gather_synthetic(HostId to);
 

@@ -7,6 +7,7 @@
 
 #include "base/cgroup.hh"
 #include "base/errors.hh"
+#include "base/switches.hh"
 #include "dataplane/scheduler/choice.hh"
 #include "model/timeline/build_ahead.hh"
 
@@ -98,10 +99,18 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
 
   plan.steers = has_edge && has_fast_endpoint(network.scenario());
   plan.other_cores = request.cores;
-  if (pinned && has_room) {
-    CoreShares shares = dedicate_cores(physical_cores(request.cores), plan.threads(), plan.builders);
+  // Threads that nap are moved from core to core as they wake, which costs them a tenth of their time. So a
+  // host that takes most of a whole machine pins them unasked. It leaves all else where it is.
+  const Cores own = pinned ? request.cores : allowed_cores();
+  const bool takes_machine =
+      request.has_network && own.size() == cores && plan.threads() > cores / 2 && SWITCH("PIN", 1);
+  if (has_room && (pinned || takes_machine)) {
+    CoreShares shares = dedicate_cores(physical_cores(own), plan.threads(), plan.builders);
+    if (SWITCH("PIN", 1) == 2) shares = {{0, 1, 2, 3, 4, 5, 6}, {6, 7}};
+    if (SWITCH("PIN", 1) == 2) shares.dedicated.resize(plan.threads());
     plan.own_cores.assign(shares.dedicated.rbegin(), shares.dedicated.rend());
-    plan.other_cores = std::move(shares.shared);
+    if (pinned || SWITCH("APART", 0)) plan.other_cores = std::move(shares.shared);
+    plan.hurries = pinned && !request.offline;
   }
   return plan;
 }
