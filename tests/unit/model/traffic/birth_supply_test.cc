@@ -89,5 +89,28 @@ TEST(BirthSupply, GivesTheSameBirthsWithEveryInstructionSet) {
   hwy::SetSupportedTargetsForTest(0);
 }
 
+TEST(BirthSupply, StartsNoBlockWhileAnEpochStarts) {
+  using std::chrono::milliseconds;
+  const Network network{mixed_crowd("100 ms")};
+  const Demand demand{network};
+  const std::vector<HostId> host_of(network.satellites());
+  const auto one_worker = [&](const Slot&) { return std::vector<uint8_t>(network.satellites()); };
+  Timeline timeline{network, {.host_of_satellite = host_of, .assign_workers = one_worker}};
+  EpochCursor cursor{timeline};
+  cursor.at(RunTime{milliseconds{400}});
+  BirthSupply supply{network, demand, {}};
+  GeneratorScratch scratch = supply.make_scratch();
+  std::vector<RunTime> drawn_after;  // The starts of the tranches that were taken just before.
+  for (RunTime taken{}; taken < RunTime{milliseconds{190}};) {
+    if (supply.work(cursor, scratch)) drawn_after.push_back(taken);
+    while (supply.work(cursor, scratch)) {
+    }
+    taken = supply.next_tranche(0);
+    supply.take_tranche(0, [](const Birth&, RunTime) {});
+  }
+  EXPECT_EQ(drawn_after, (std::vector{RunTime{}, RunTime{milliseconds{52}}, RunTime{milliseconds{102}},
+                                      RunTime{milliseconds{152}}}));
+}
+
 }  // namespace
 }  // namespace skein
