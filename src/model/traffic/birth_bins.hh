@@ -39,20 +39,17 @@ class BirthBins {
     return births_[starts_[bin_of(worker, since_block) + 1]++];
   }
 
+  // A worker's, tranche by tranche.
+  std::span<const Birth> of_worker(unsigned worker) const {
+    return {births_.data() + starts_[worker * tranches_], births_.data() + starts_[(worker + 1) * tranches_]};
+  }
+  size_t tranches() const { return tranches_; }
+
+ private:
   size_t bin_of(unsigned worker, Nanos since_block) const {
     return worker * tranches_ + static_cast<uint32_t>(since_block.count()) / uint32_t{kTranche.count()};
   }
-  std::span<const Birth> bin(size_t at) const {
-    return {births_.data() + starts_[at], births_.data() + starts_[at + 1]};
-  }
-  // GCC deletes a call to a function that only prefetches, unless it is inlined first.
-  [[gnu::always_inline]] void prefetch_bounds(size_t at) const { __builtin_prefetch(&starts_[at]); }
-  [[gnu::always_inline]] void prefetch(size_t at) const {
-    for (uint32_t birth = starts_[at]; birth < starts_[at + 1]; birth += 2)
-      __builtin_prefetch(births_.data() + birth);
-  }
 
- private:
   size_t tranches_;
   std::span<Birth> births_;
   std::vector<uint32_t> starts_;

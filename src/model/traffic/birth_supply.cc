@@ -20,6 +20,7 @@ BirthSupply::BirthSupply(const Network& network, const Demand& demand, const Loc
   for (Reader& reader : readers_) reader.block = blocks_[0];
   cut_chunks(network, demand, local_share.hosts);
   make_bins();
+  for (Reader& reader : readers_) reader.rows.resize(chunks_.size());
 }
 
 void BirthSupply::cut_chunks(const Network& network, const Demand& demand, unsigned hosts) {
@@ -105,6 +106,19 @@ bool BirthSupply::work(EpochCursor& cursor, GeneratorScratch& scratch) {
                       drawn_[block_number % 2][chunk_number]);
   done_.fetch_add(1, std::memory_order_release);
   return true;
+}
+
+// The first loop has no branch, so that its cache misses overlap.
+void BirthSupply::find_rows(unsigned worker) {
+  Reader& reader = readers_[worker];
+  reader.rows_block = reader.block_number();
+  const std::vector<BirthBins>& drawn = drawn_[reader.rows_block % 2];
+  reader.rows.resize(drawn.size());
+  for (size_t at = 0; at < drawn.size(); ++at) {
+    const std::span<const Birth> births = drawn[at].of_worker(worker);
+    reader.rows[at] = {births.data(), births.data() + births.size(), births.size() / drawn[at].tranches() + 4};
+  }
+  std::erase_if(reader.rows, [](const Row& row) { return row.next == row.end; });
 }
 
 // Epochs and slots start with a block, and windows are longest then. So a block is released only some way

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <vector>
 
+#include "base/prefetch.hh"
 #include "model/traffic/generator.hh"
 
 namespace skein {
@@ -41,15 +42,22 @@ class BirthSupply {
   template <typename Take>
   void take_tranche(unsigned worker, Take&& take, Nanos early = Nanos{0}) {
     Reader& reader = readers_[worker];
-    const std::vector<BirthBins>& drawn = drawn_[reader.block_number() % 2];
-    const auto end = static_cast<size_t>(std::ssize(drawn) * (kTranche - early) / kTranche);
-    for (size_t at = reader.chunks_taken; at < end; ++at) {
-      const size_t bin = drawn[at].bin_of(worker, reader.next - reader.block.start);
-      if (at + 12 < drawn.size()) drawn[at + 12].prefetch_bounds(bin);
-      if (at + 4 < drawn.size()) drawn[at + 4].prefetch(bin);
-      for (const Birth& birth : drawn[at].bin(bin)) take(birth, reader.block.start);
+    if (reader.rows_block != reader.block_number()) [[unlikely]]
+      find_rows(worker);
+    constexpr size_t kAhead = 4;
+    const std::span<Row> rows = reader.rows;
+    const RunTime block_start = reader.block.start;
+    const Nanos until = reader.next + kTranche - block_start;
+    const auto end = static_cast<size_t>(std::ssize(rows) * (kTranche - early) / kTranche);
+    for (size_t at = reader.rows_taken; at < end; ++at) {
+      const Row& ahead = rows[at + kAhead < rows.size() ? at + kAhead : (at + kAhead) % rows.size()];
+      prefetch_all(std::span{ahead.next, ahead.usual});
+      const Birth* birth = rows[at].next;
+      for (const Birth* const last = rows[at].end; birth != last && birth->since_block() < until; ++birth)
+        take(*birth, block_start);
+      rows[at].next = birth;
     }
-    reader.chunks_taken = early == Nanos{0} ? 0 : end;
+    reader.rows_taken = early == Nanos{0} ? 0 : end;
     if (early == Nanos{0}) step(reader);
   }
 
@@ -58,10 +66,17 @@ class BirthSupply {
     uint32_t first_flow = 0, end_flow = 0;
     size_t room = 0;  // For its births in one block.
   };
+  // What a worker has yet to take of one chunk's block.
+  struct Row {
+    const Birth *next = nullptr, *end = nullptr;
+    size_t usual = 0;  // How many births to fetch for a tranche.
+  };
   struct Reader {
     alignas(64) Block block;
     RunTime next{};
-    size_t chunks_taken = 0;  // Of that tranche.
+    std::vector<Row> rows;  // Most chunks have no births for most workers, and are left out.
+    uint64_t rows_block = UINT64_MAX;
+    size_t rows_taken = 0;  // Of that tranche.
     alignas(64) std::atomic<uint64_t> blocks_taken{0};
     std::atomic<uint64_t> blocks_released{0};  // To be drawn over.
 
@@ -71,6 +86,7 @@ class BirthSupply {
   void cut_chunks(const Network& network, const Demand& demand, unsigned hosts);
   void make_bins();
   bool may_start(uint64_t block_number) const;
+  void find_rows(unsigned worker);
   void step(Reader& reader) const;
 
   Sources sources_;
