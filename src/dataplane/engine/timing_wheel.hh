@@ -70,13 +70,6 @@ class TimingWheel {
     if (position_ == 0) lap_start_ = now_;
   }
 
-  template <typename Look>
-  void peek_tails(uint32_t count, Look&& look) {
-    for (uint32_t ahead = 0; ahead < count; ++ahead) {
-      if (Packet* const tail = tails_[(position_ + ahead) % kWindows]) look(tail);
-    }
-  }
-
   // Shows what the window `ahead` of the present one holds so far.
   template <typename Look>
   void peek(uint32_t ahead, Look&& look) {

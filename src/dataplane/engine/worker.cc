@@ -6,7 +6,6 @@
 #include "base/errors.hh"
 #include "model/routing/next_hop.hh"
 
-#include "base/switches.hh"
 namespace skein {
 
 Worker::Worker(const Shared& shared, unsigned number)
@@ -135,9 +134,8 @@ void Worker::receive() {
 // comes last, or it would be evicted before its use.
 void Worker::plan_prefetch() {
   prefetcher_.clear();
-  arrivals_.peek_tails(SWITCH("TAILS", 0), [&](Packet* tail) __attribute__((always_inline)) { __builtin_prefetch(tail, 1); asm volatile(""); });
   deliveries_.peek(1, [&](std::span<Packet> next) { prefetcher_.add_all(next); });
-  if (SWITCH("NEXT", 1)) arrivals_.peek(0, [&](std::span<Packet> next) { prefetcher_.add_all(next); });
+  arrivals_.peek(0, [&](std::span<Packet> next) { prefetcher_.add_all(next); });
   deliveries_.peek(0, [&](std::span<Packet> due) {
     for (const Packet& packet : due) prefetcher_.add(&buffers_[packet.buffer()]);
   });
