@@ -169,13 +169,6 @@ void Downlinks::book_held(const Epoch& epoch, RunTime now) {
   held_.clear();
 }
 
-void Downlinks::book_each(std::span<TimedPacket* const> packets, const Epoch& epoch, RunTime window_start) {
-  for (TimedPacket* const one : packets) {
-    const RunTime reached = window_start + Nanos{one->packet.course.offset_ns()};
-    book_one(std::move(one->packet), epoch, reached, one->time);
-  }
-}
-
 void Downlinks::book_all(std::span<TimedPacket> packets, const Epoch& epoch, RunTime window_start) {
   if (window_start < epoch.slot->start + handoff_time_ && epoch.slot->number > 0) [[unlikely]] {
     packets = hold_for_new_links(packets, epoch, window_start);
@@ -184,23 +177,20 @@ void Downlinks::book_all(std::span<TimedPacket> packets, const Epoch& epoch, Run
     book_held(epoch, window_start);
   }
 
-  // Only the order on each link matters, so fresh links are booked while the others' geometry is fetched.
-  for (Batch<TimedPacket*>* list : {&fresh_, &stale_}) {
-    list->clear();
-    list->make_room(packets.size());
+  stale_.clear();
+  stale_.make_room(packets.size());
+  for (const TimedPacket& one : packets) {
+    const uint32_t terminal = network_.terminal_of(one.packet.to());
+    stale_.append_if(!links_.is_fresh(epoch, terminal)) = terminal;
   }
-  const auto terminal_of = [&](const TimedPacket* one) { return network_.terminal_of(one->packet.to()); };
+  for (const uint32_t terminal : stale_) links_.prefetch_geometry(epoch, terminal);
+  for (const uint32_t terminal : stale_) links_.prefetch_satellite(epoch, terminal);
+  for (const uint32_t terminal : stale_) links_.refresh(epoch, terminal);
+
   for (TimedPacket& one : packets) {
-    const bool is_fresh = links_.is_fresh(epoch, terminal_of(&one));
-    fresh_.append_if(is_fresh) = stale_.append_if(!is_fresh) = &one;
+    const RunTime reached = window_start + Nanos{one.packet.course.offset_ns()};
+    book_one(std::move(one.packet), epoch, reached, one.time);
   }
-  for (const TimedPacket* const one : stale_) {
-    links_.prefetch_geometry(epoch, terminal_of(one));
-    __builtin_prefetch(&epoch.positions[index_of(one->packet.course.node())].y);
-  }
-  book_each(fresh_, epoch, window_start);
-  for (const TimedPacket* const one : stale_) links_.refresh(epoch, terminal_of(one));
-  book_each(stale_, epoch, window_start);
   fates_.may_hand_off = window_start < lost_packets_end_;
 }
 

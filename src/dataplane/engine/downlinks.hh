@@ -45,7 +45,6 @@ class Downlinks {
   std::span<TimedPacket> hold_for_new_links(std::span<TimedPacket> packets, const Epoch& epoch,
                                             RunTime window_start);
   void book_held(const Epoch& epoch, RunTime now);
-  void book_each(std::span<TimedPacket* const> packets, const Epoch& epoch, RunTime window_start);
   void book_one(Packet packet, const Epoch& epoch, RunTime reached, RunTime enters);
   bool has_left(const Slot& slot, const Packet& packet, RunTime enters);
   void follow_terminal(Packet packet, RunTime enters);
@@ -60,8 +59,7 @@ class Downlinks {
   Fates& fates_;
   Dispatcher& dispatcher_;
   const Nanos handoff_time_;
-  // A window's packets, by whether their terminals have had one in this epoch.
-  Batch<TimedPacket*> fresh_{4096}, stale_{4096};
+  Batch<uint32_t> stale_{4096};  // Terminals with their first packet of the epoch.
   // Each terminal whose link is busy past the end of a slot. It stays here until that link ends.
   std::vector<uint32_t> watched_;
   std::vector<Held> held_;

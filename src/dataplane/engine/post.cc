@@ -17,9 +17,6 @@ RunTime Post::flush(RunTime now) {
   // How far one worker may trail the others before they have to wait. By then it is late in any case.
   static const Nanos kLeeway =
       std::chrono::microseconds{std::getenv("LEEWAY") ? std::atoi(std::getenv("LEEWAY")) : 2000};
-  for (const Outbox<TimedPacket>& outbox : to_worker_) {
-    if (outbox.earliest() < now + kLeeway) outbox.prefetch_post();
-  }
   RunTime earliest = kNever;
   for (Outbox<TimedPacket>& outbox : to_worker_) {
     if (outbox.earliest() < now + kLeeway) outbox.post();

@@ -23,8 +23,7 @@ namespace skein {
 template <typename T>
 struct alignas(64) Parcel {
   Parcel* next = nullptr;
-  uint32_t size = 0;
-  uint32_t number = 0;  // In its pool.
+  size_t size = 0;
   std::array<T, (2048 - 16) / sizeof(T)> items{};
 };
 
@@ -48,10 +47,7 @@ class ParcelPool {
 
  private:
   void make(size_t count) {
-    for (; count > 0; --count) {
-      free_.push_back(&parcels_.emplace_back());
-      parcels_.back().number = static_cast<uint32_t>(parcels_.size());
-    }
+    for (; count > 0; --count) free_.push_back(&parcels_.emplace_back());
   }
   static void move_batch(std::vector<Parcel<T>*>& from, std::vector<Parcel<T>*>& to) {
     to.insert(to.end(), from.end() - kBatch, from.end());
@@ -87,53 +83,35 @@ class SpareParcels {
   std::vector<Parcel<T>*> spares_;
 };
 
-// Parcels from any number of threads to one reader at a time, in no particular order. Each parcel of a list
-// costs the reader a cache miss before it knows the next, so there are several lists, to be read side by side.
+// Parcels from any number of threads to one reader at a time, in no particular order.
 template <typename T>
 class Inbox {
  public:
-  // Makes a post() that follows soon cheaper.
-  [[gnu::always_inline]] void prefetch() const { __builtin_prefetch(&newest_, 1); }
-
   void post(Parcel<T>* parcel) noexcept {
-    std::atomic<Parcel<T>*>& newest = newest_[parcel->number % kLists];
-    parcel->next = nullptr;
-    while (!newest.compare_exchange_weak(parcel->next, parcel, std::memory_order_release,
-                                         std::memory_order_relaxed)) {
+    parcel->next = newest_.load(std::memory_order_relaxed);
+    while (!newest_.compare_exchange_weak(parcel->next, parcel, std::memory_order_release,
+                                          std::memory_order_relaxed)) {
     }
   }
 
   // Gives `take` the items of each parcel, as a span.
   template <typename Take>
   void drain(SpareParcels<T>& spares, Take&& take) {
-    std::array<Parcel<T>*, kLists> taken;
-    size_t count = 0;
-    for (std::atomic<Parcel<T>*>& newest : newest_) {
-      if (newest.load(std::memory_order_relaxed) != nullptr)
-        taken[count++] = newest.exchange(nullptr, std::memory_order_acquire);
-    }
-    const auto lists = std::span{taken}.first(count);
+    if (newest_.load(std::memory_order_relaxed) == nullptr) return;
+    Parcel<T>* const newest = newest_.exchange(nullptr, std::memory_order_acquire);
     // They are in other cores' caches, and will be written here next.
-    for (const Parcel<T>* const newest : lists) __builtin_prefetch(newest, 1);
-    for (const Parcel<T>* parcel : lists) {
-      for (; parcel != nullptr; parcel = parcel->next) {
-        const auto* const items = reinterpret_cast<const char*>(parcel->items.data());
-        for (size_t at = 0; at < parcel->size * sizeof(T); at += kCacheLine)
-          __builtin_prefetch(items + at + kCacheLine, 1);
-      }
+    for (const Parcel<T>* parcel = newest; parcel != nullptr; parcel = parcel->next) {
+      const auto* const items = reinterpret_cast<const char*>(parcel->items.data());
+      for (size_t at = 0; at < parcel->size * sizeof(T); at += 64) __builtin_prefetch(items + at + 64, 1);
     }
-    for (Parcel<T>* parcel : lists) {
-      while (parcel != nullptr) {
-        take(std::span{parcel->items.data(), parcel->size});
-        spares.keep(std::exchange(parcel, parcel->next));
-      }
+    for (Parcel<T>* parcel = newest; parcel != nullptr;) {
+      take(std::span{parcel->items.data(), parcel->size});
+      spares.keep(std::exchange(parcel, parcel->next));
     }
   }
 
  private:
-  static constexpr size_t kLists = kCacheLine / sizeof(Parcel<T>*);
-
-  alignas(kCacheLine) std::array<std::atomic<Parcel<T>*>, kLists> newest_{};
+  alignas(64) std::atomic<Parcel<T>*> newest_{nullptr};
 };
 
 // One thread's open parcel for one inbox. A parcel goes when it is full, or at post().
@@ -153,10 +131,9 @@ class Outbox {
   // Of the items that it still holds, or kNever.
   RunTime earliest() const { return earliest_; }
 
-  [[gnu::always_inline]] void prefetch_post() const { inbox_.prefetch(); }
   void post() {
     if (open_ == nullptr) return;
-    open_->size = static_cast<uint32_t>(next_ - open_->items.data());
+    open_->size = static_cast<size_t>(next_ - open_->items.data());
     inbox_.post(std::exchange(open_, nullptr));
     next_ = end_ = nullptr;
     earliest_ = kNever;

@@ -116,7 +116,8 @@ void BirthSupply::find_rows(unsigned worker) {
   reader.rows.resize(drawn.size());
   for (size_t at = 0; at < drawn.size(); ++at) {
     const std::span<const Birth> births = drawn[at].of_worker(worker);
-    reader.rows[at] = {births.data(), births.data() + births.size(), births.size() / drawn[at].tranches() + 4};
+    reader.rows[at] = {births.data(), births.data() + births.size(),
+                       births.size() / drawn[at].tranches() + 4};
   }
   std::erase_if(reader.rows, [](const Row& row) { return row.next == row.end; });
 }

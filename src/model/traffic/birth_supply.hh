@@ -50,7 +50,8 @@ class BirthSupply {
     const Nanos until = reader.next + kTranche - block_start;
     const auto end = static_cast<size_t>(std::ssize(rows) * (kTranche - early) / kTranche);
     for (size_t at = reader.rows_taken; at < end; ++at) {
-      const Row& ahead = rows[at + kAhead < rows.size() ? at + kAhead : (at + kAhead) % rows.size()];
+      // The last rows fetch for the next tranche.
+      const Row& ahead = rows[static_cast<uint32_t>(at + kAhead) % static_cast<uint32_t>(rows.size())];
       prefetch_all(std::span{ahead.next, ahead.usual});
       const Birth* birth = rows[at].next;
       for (const Birth* const last = rows[at].end; birth != last && birth->since_block() < until; ++birth)
@@ -74,7 +75,7 @@ class BirthSupply {
   struct Reader {
     alignas(64) Block block;
     RunTime next{};
-    std::vector<Row> rows;  // Most chunks have no births for most workers, and are left out.
+    std::vector<Row> rows;  // Only those that have births.
     uint64_t rows_block = UINT64_MAX;
     size_t rows_taken = 0;  // Of that tranche.
     alignas(64) std::atomic<uint64_t> blocks_taken{0};
