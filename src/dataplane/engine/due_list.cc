@@ -48,7 +48,7 @@ void DueList::put_off_gateways(const Network& network, RunTime start, TimingWhee
     // It is written to both lists, and stays in one.
     const bool is_put_off = packet.course.node() >= first_gateway;
     at_gateways_.append_if(is_put_off) = std::move(packet);
-    *kept = std::move(packet);
+    *kept = std::move(packet);  // NOLINT(bugprone-use-after-move): a move leaves the handle as it was.
     kept += is_put_off ? 0 : 1;
   }
   size_ -= at_gateways_.size();

@@ -73,8 +73,6 @@ void add_host(Summary& summary, const HostFacts& host) {
   summary.cross_host_handovers = std::max(summary.cross_host_handovers, host.cross_host_handovers);
   if (host.ended && own_failure(host) == nullptr) summary.leaked += host.latest.totals.in_flight;
   summary.apps.insert(summary.apps.end(), host.apps.begin(), host.apps.end());
-  for (const Stop& stop : host.stops)
-    if (&stop != own_failure(host) && (!summary.stop || stop.time < summary.stop->time)) summary.stop = stop;
   if (index_of(host.host) >= summary.hosts.size()) return;
   summary.hosts[index_of(host.host)].usage = host.usage;
   summary.hosts[index_of(host.host)].platform = host.platform;
@@ -182,6 +180,12 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
     if (const auto warning = evidence->packets.notes.trace_warning(header))
       summary.warnings.push_back(*warning);
   }
+  for (const HostFacts& host : hosts) {
+    for (const Stop& stop : host.stops) {
+      if (ends_the_run(summary, host, stop) && (!summary.stop || stop.time < summary.stop->time))
+        summary.stop = stop;
+    }
+  }
   const std::vector<HostId> host_of = list_moves(summary, header, hosts);
   list_satellites(summary, header, host_of);
   for (size_t index = 0; index < summary.hosts.size(); ++index) {
@@ -202,6 +206,14 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
 }
 
 }  // namespace
+
+// A host that is cut off is left with the whole load, and soon falls behind while the others go on.
+bool ends_the_run(const Summary& summary, const HostFacts& host, const Stop& stop) {
+  const bool is_cut_off = index_of(host.host) < summary.hosts.size() &&
+                          summary.hosts[index_of(host.host)].down &&
+                          !std::ranges::all_of(summary.hosts, &HostSummary::down);
+  return &stop != own_failure(host) && !(is_cut_off && stop.reason == Stop::Reason::kBehind);
+}
 
 const Stop* own_failure(const HostFacts& host) {
   for (const Stop& stop : host.stops)

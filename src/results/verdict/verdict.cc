@@ -241,7 +241,7 @@ class Judge {
   void check_stop(Stop::Reason reason, Verdict verdict, std::string_view why) {
     for (const HostFacts& host : hosts_)
       for (const Stop& stop : host.stops)
-        if (stop.reason == reason)
+        if (stop.reason == reason && ends_the_run(summary_, host, stop))
           return add(verdict, with_cause(fmt::format("the run stopped at {} {}", clock_text(stop.time), why),
                                          stop.message));
   }

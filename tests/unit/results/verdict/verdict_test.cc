@@ -339,6 +339,21 @@ TEST(Verdict, APausedHostTakesNoOtherDown) {
   EXPECT_TRUE(summary.hosts[1].down);
 }
 
+TEST(Verdict, AHostThatFallsBehindOnceCutOffDoesNotStopTheRun) {
+  const auto with_stop_on = [](size_t host) {
+    return run_with([&](FakeRun& run) {
+      run.hosts[0].add(PeerLoss{HostId{1}, at_ms(1000)});
+      run.hosts[1].add(PeerLoss{HostId{0}, at_ms(1000)});
+      run.hosts[host].add(Stop{Stop::Reason::kBehind, at_ms(1900)});
+    });
+  };
+  const Summary summary = with_stop_on(1);
+  EXPECT_TRUE(summary.hosts[1].down);
+  EXPECT_FALSE(summary.stop);
+  EXPECT_THAT(summary.reasons, testing::Not(Contains(HasSubstr("5 s behind"))));
+  EXPECT_TRUE(with_stop_on(0).stop);
+}
+
 TEST(Verdict, IncompleteUnlessAHostSawTheEnd) {
   FakeRun run(2);
   run.hosts[0].checkpoint(at_ms(1000));
