@@ -47,5 +47,7 @@ void judge(Summary& summary, const RunHeader& header, std::span<const HostFacts>
 
 // The stop that took this host alone out of the run, or null.
 const Stop* own_failure(const HostFacts& host);
+// False if only that host stopped, or only a side that is down.
+bool ends_the_run(const Summary& summary, const HostFacts& host, const Stop& stop);
 
 }  // namespace skein
