@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/switches.hh"
-
 namespace skein {
 namespace {
 
@@ -16,8 +14,6 @@ constexpr double kLateShare = 0.25;
 constexpr Nanos kRest = std::chrono::seconds{20};
 // Of the median host's speed. A host that stalls seems slower the less work it has.
 constexpr double kSlowest = 0.125;
-// Windows, frames and the edge cost a host about this share of the mean host's work, whatever its planes.
-#define kOverhead (SWITCH("OVERHEAD", 50) / 100.0)
 // Measured speeds are noisy by about this much.
 constexpr double kLeastGain = 1.1;
 
@@ -36,21 +32,15 @@ void Balancer::start_afresh(RunTime time) {
 }
 
 std::optional<std::vector<double>> Balancer::take_speeds() {
-  double overhead_per_s = 0;
-  for (const std::deque<Effort>& efforts : efforts_) {
-    if (efforts.size() <= kSecondsKept) return std::nullopt;
-    overhead_per_s += kOverhead * (efforts.back().work - efforts.front().work) /
-                      to_seconds(efforts.back().time - efforts.front().time) / static_cast<double>(efforts_.size());
-  }
   std::vector<double> speeds;
   bool is_short_of_time = offline_;
   for (const std::deque<Effort>& efforts : efforts_) {
+    if (efforts.size() <= kSecondsKept) return std::nullopt;
     double speed = 0, least_share = 1, least_late = 1;
     for (size_t at = 1; at < efforts.size(); ++at) {
       const Effort &before = efforts[at - 1], &after = efforts[at];
       const double needed_s = std::max(after.busy_s - before.busy_s, after.holding_s - before.holding_s);
-      const double work = after.work - before.work + overhead_per_s * to_seconds(after.time - before.time);
-      if (needed_s > 0) speed = std::max(speed, work / needed_s);
+      if (needed_s > 0) speed = std::max(speed, (after.work - before.work) / needed_s);
       const double late_s = std::min(after.holding_s - before.holding_s, after.behind_s - before.behind_s);
       least_share = std::min(least_share, needed_s / to_seconds(after.time - before.time));
       least_late = std::min(least_late, late_s / to_seconds(after.time - before.time));
@@ -72,9 +62,9 @@ std::optional<std::vector<HostId>> better_placement(const PlaneCutter& cutter,
                                                     std::span<const HostId> host_of,
                                                     std::span<const double> speeds) {
   const auto busiest = [&](std::span<const HostId> hosts) {
-    return std::ranges::max(cutter.loads(hosts, speeds, kOverhead));
+    return std::ranges::max(cutter.loads(hosts, speeds));
   };
-  std::vector<HostId> other = cutter.recut(host_of, speeds, kOverhead);
+  std::vector<HostId> other = cutter.recut(host_of, speeds);
   if (busiest(host_of) < kLeastGain * busiest(other)) return std::nullopt;
   return other;
 }

@@ -95,10 +95,10 @@ double eighth_power(double value) {
 class Cut {
  public:
   Cut(std::span<const Group> groups, std::span<const double> speeds, std::vector<uint32_t> host_of,
-      std::span<const uint32_t> homes = {}, double overhead = 0)
+      std::span<const uint32_t> homes = {})
       : groups_(groups), homes_(homes), hosts_(speeds.size()), host_of_(std::move(host_of)) {
     for (size_t host = 0; host < hosts_.size(); ++host) {
-      hosts_[host] = {sum_of(speeds) / speeds[host], std::vector<double>(groups[0].work.size(), overhead / static_cast<double>(speeds.size())),
+      hosts_[host] = {sum_of(speeds) / speeds[host], std::vector<double>(groups[0].work.size()),
                       std::vector<double>(groups.size())};
     }
     for (uint32_t group = 0; group < groups.size(); ++group) {
@@ -293,17 +293,17 @@ std::vector<HostId> PlaneCutter::cut() const {
 }
 
 std::vector<HostId> PlaneCutter::recut(std::span<const HostId> host_of,
-                                       std::span<const double> speeds, double overhead) const {
+                                       std::span<const double> speeds) const {
   constexpr int kAttempts = 3, kRuns = 100;
   const std::vector<uint32_t> homes = hosts_of_groups(host_of);
-  Cut best{groups_, speeds, homes, homes, overhead};
+  Cut best{groups_, speeds, homes, homes};
   Random random{0};
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
     const std::vector<uint32_t> start = hosts_of_groups(hosts_of_satellites(best, group_of_));
     const std::vector<double> loads = best.loads();
     Cut cut = best;
     for (int run = 0; run < kRuns; ++run)
-      keep_better(cut, {groups_, speeds, shed_a_run(groups_, speeds, loads, start, random), homes, overhead});
+      keep_better(cut, {groups_, speeds, shed_a_run(groups_, speeds, loads, start, random), homes});
     keep_better(best, cut);
     cut.improve(random);
     keep_better(best, std::move(cut));
@@ -312,8 +312,8 @@ std::vector<HostId> PlaneCutter::recut(std::span<const HostId> host_of,
 }
 
 std::vector<double> PlaneCutter::loads(std::span<const HostId> host_of,
-                                       std::span<const double> speeds, double overhead) const {
-  return Cut{groups_, speeds, hosts_of_groups(host_of), {}, overhead}.loads();
+                                       std::span<const double> speeds) const {
+  return Cut{groups_, speeds, hosts_of_groups(host_of)}.loads();
 }
 
 std::vector<uint32_t> PlaneCutter::hosts_of_groups(std::span<const HostId> host_of) const {

@@ -28,10 +28,9 @@ class PlaneCutter {
   // Each satellite's host.
   std::vector<HostId> cut() const;
   // The same for other speeds, moving little from an earlier answer.
-  // Every host also has the work `overhead`, as a share of the mean host's.
-  std::vector<HostId> recut(std::span<const HostId> host_of, std::span<const double> speeds, double overhead = 0) const;
+  std::vector<HostId> recut(std::span<const HostId> host_of, std::span<const double> speeds) const;
   // Each host's mean work over its speed. It is 1 for a fair share with no crossings.
-  std::vector<double> loads(std::span<const HostId> host_of, std::span<const double> speeds, double overhead = 0) const;
+  std::vector<double> loads(std::span<const HostId> host_of, std::span<const double> speeds) const;
 
  private:
   std::vector<uint32_t> hosts_of_groups(std::span<const HostId> host_of) const;
