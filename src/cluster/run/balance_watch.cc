@@ -1,8 +1,5 @@
 #include "cluster/run/balance_watch.hh"
 
-#include <fmt/ranges.h>
-#include <spdlog/spdlog.h>
-
 #include <numeric>
 
 #include "cluster/placement/load_forecast.hh"
@@ -40,9 +37,6 @@ std::optional<std::vector<HostId>> BalanceWatch::look(std::span<const Progress> 
     return searched_for_ == placed_at ? found : std::nullopt;
   }
   if (std::optional<std::vector<double>> speeds = balancer_.take_speeds()) {
-    spdlog::info("at {:g} s speeds are {:.2f}; loads {:.2f}",
-                 to_seconds(hosts[0].facts.latest.time.time_since_epoch()), fmt::join(*speeds, " "),
-                 fmt::join(cutter_.loads(placement, *speeds), " "));
     searched_for_ = placed_at;
     search_ = std::async(std::launch::async, [this, placement, speeds = std::move(*speeds)] {
       return better_placement(cutter_, placement, speeds);
