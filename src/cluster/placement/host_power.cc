@@ -6,7 +6,6 @@
 #include <latch>
 
 #include "base/random.hh"
-#include "base/switches.hh"
 #include "base/time.hh"
 
 namespace skein {
@@ -56,7 +55,7 @@ double probe_speed(unsigned workers) {
 }  // namespace
 
 // What disturbs only one of two probes will not last through the run.
-double measure_worker_speed(unsigned workers) { return SWITCH("PROBE", 1) == 0 ? 0 : std::max(probe_speed(workers), probe_speed(workers)); }
+double measure_worker_speed(unsigned workers) { return std::max(probe_speed(workers), probe_speed(workers)); }
 
 std::vector<double> host_speeds(std::span<const HostPower> powers) {
   // A host that is wrongly taken for fast is overloaded, but one taken for slow only costs its share.

@@ -1,6 +1,5 @@
 #include "dataplane/peers/peer_output.hh"
 
-#include "base/switches.hh"
 #include "dataplane/peers/frame_pace.hh"
 
 namespace skein {
@@ -130,13 +129,13 @@ void PeerOutput::note_deadline(Peer& peer, const RealPacket& packet, Bound bound
   }
 }
 
-// A host that is late halves its steps, since its peers are then waiting for it or soon will be.
+// A host that is late halves its steps, since its peers are then waiting for it or soon will be. Offline,
+// every host is late.
 bool PeerOutput::is_due(const Peer& peer, RunTime paced, RunTime progress) const {
-  const bool is_offline = setup_.is_offline();
-  const RunTime now = is_offline ? kNever : setup_.clock->now();
+  const RunTime now = setup_.is_offline() ? kNever : setup_.clock->now();
   const Nanos longest = exchange_.sync == Sync::kExact ? peer.longest_step : kLooseStep;
   const Nanos step = frame_step(paced - progress, setup_.placement.hosts, longest);
-  const bool is_late = (!is_offline || SWITCH("HALF", 0)) && now > progress + kLateAfter;
+  const bool is_late = now > progress + kLateAfter;
   if (paced >= peer.paced + (is_late ? std::max(step / 2, kWindow) : step)) return true;
   if (is_urgent(peer, progress, now)) return true;
   // A peer holds back a third host's watermark until it has the payloads of that host's packets.

@@ -7,7 +7,6 @@
 
 #include "base/cgroup.hh"
 #include "base/errors.hh"
-#include "base/switches.hh"
 #include "dataplane/scheduler/choice.hh"
 #include "model/timeline/build_ahead.hh"
 
@@ -86,6 +85,9 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.io_threads = has_tasks ? std::min(spare, plan.edge_shares) : 0;
   plan.support_cores = plan.builders + plan.io_threads;
 
+  // Between machines the hosts wait for frames more than for one slab, so a second each only adds work.
+  if (request.has_network) plan.slabs_each = 1;
+
   // A thread that spins keeps the kernel's own from its core, and between machines those carry the frames.
   bool has_room = plan.threads() < cores;
   if (!request.offline && (pinned || packets_per_s > kPacketsWorthSpinning))
@@ -103,13 +105,11 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   // host that takes most of a whole machine pins them unasked. It leaves all else where it is.
   const Cores own = pinned ? request.cores : allowed_cores();
   const bool takes_machine =
-      request.has_network && own.size() == cores && plan.threads() > cores / 2 && SWITCH("PIN", 1);
+      request.has_network && own.size() == cores && plan.threads() > cores / 2 && !request.offline;
   if (has_room && (pinned || takes_machine)) {
     CoreShares shares = dedicate_cores(physical_cores(own), plan.threads(), plan.builders);
-    if (SWITCH("PIN", 1) == 2) shares = {{0, 1, 2, 3, 4, 5, 6}, {6, 7}};
-    if (SWITCH("PIN", 1) == 2) shares.dedicated.resize(plan.threads());
     plan.own_cores.assign(shares.dedicated.rbegin(), shares.dedicated.rend());
-    if (pinned || SWITCH("APART", 0)) plan.other_cores = std::move(shares.shared);
+    if (pinned) plan.other_cores = std::move(shares.shared);
     plan.hurries = pinned && !request.offline;
   }
   return plan;

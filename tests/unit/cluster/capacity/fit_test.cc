@@ -42,7 +42,7 @@ TEST(Fit, SuggestsTheScaleThatTheNetworkCarries) {
 TEST(Fit, FramesAreSharedBetweenOnlyAFewThreads) {
   HostRoom room = room_with(100);
   room.has_network = true;
-  const Preview preview = preview_of({.scale = 1000}, std::vector(4, room));
+  const Preview preview = preview_of({.scale = 3000}, std::vector(4, room));
   EXPECT_THAT(preview.fit.problems, testing::Contains(HasSubstr("talking to the other hosts")));
   for (const HostNeeds& needs : preview.needs) EXPECT_LE(preview.fit.headroom, needs.frame_headroom);
 }
