@@ -23,7 +23,8 @@ constexpr double kUsualBytesPerS = 6e6;
 
 // As the run's first epoch has them, once past its start: at a slot's first instant they are shorter.
 void set_lookaheads(const Preview& preview, std::vector<LockstepPlan>& plans) {
-  Timeline timeline(preview.network, {.ahead = 2 * PeerLookahead::kLongest});
+  Timeline timeline(preview.network, {.ahead = 2 * PeerLookahead::kLongest,
+                                      .host_of_satellite = preview.placement.host_of_satellite});
   timeline.wait_until_ready();
   for (size_t from = 0; from < plans.size(); ++from) {
     PeerLookahead lookahead(preview.network, preview.placement, static_cast<HostId>(from), timeline);
