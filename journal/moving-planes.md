@@ -44,7 +44,7 @@ That left it a half to a third of its speed, as skein measured it. Runs were mad
 | `82bdd93`, 1.3 | on, with fixed work | 13, 2.5, 0.18 | 344, 50, 24 | 0.01, 0.02, 0.02 |
 | | off | 30, 0.61, 0.22 | 142, 19, 23 | 0.01, 0.02, 0.01 |
 
-Four more runs were stopped part of the way, to change the program.
+Three more runs were stopped part of the way, to change the program.
 
 Scale 1.3 is half of the target load for seven machines. There, in all six runs with moves, the first move away from the slow host came within 5 s. Five runs then had 1 to 3% of releases late in most seconds,
 against 1 to 2% before the slowdown. The sixth stayed at 2 to 18%. Without moves, two runs of six ended with every release late, and four limped on at 1 to 26%. None of the twelve was `usable` as a whole:
