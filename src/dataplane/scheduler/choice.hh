@@ -9,9 +9,9 @@ namespace skein {
 
 // A slab is left to the thread that ran it last, whose cache holds it, until it is this far overdue. That is
 // longer than a piece of drawing births, and leaves most of kLateAfter.
-inline Nanos kLeftToOwner = std::chrono::microseconds{200};
+inline constexpr Nanos kLeftToOwner = std::chrono::microseconds{200};
 // A task is left this long to the threads that have no window to run.
-inline Nanos kLeftToIdle = std::chrono::microseconds{100};
+inline constexpr Nanos kLeftToIdle = std::chrono::microseconds{100};
 
 // What one thread knows of a slab.
 struct SlabSight {

@@ -7,7 +7,6 @@
 
 #include "base/cgroup.hh"
 #include "base/errors.hh"
-#include "dataplane/scheduler/choice.hh"
 #include "model/timeline/build_ahead.hh"
 
 namespace skein {
@@ -89,15 +88,9 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   if (request.has_network) plan.slabs_each = 1;
 
   // A thread that spins keeps the kernel's own from its core, and between machines those carry the frames.
-  bool has_room = plan.threads() < cores;
+  const bool has_room = plan.threads() < cores;
   if (!request.offline && (pinned || packets_per_s > kPacketsWorthSpinning))
     plan.nap = has_room && !request.has_network ? Nanos{0} : kWindow;
-  if (const char* v = std::getenv("EACH")) plan.slabs_each = std::atoi(v);
-  if (const char* v = std::getenv("NAP")) plan.nap = Nanos{1000 * std::atoi(v)};
-  if (const char* v = std::getenv("IO")) plan.io_threads = std::atoi(v);
-  if (const char* v = std::getenv("OWNER")) kLeftToOwner = Nanos{1000 * std::atoi(v)};
-  if (const char* v = std::getenv("IDLE")) kLeftToIdle = Nanos{1000 * std::atoi(v)};
-  has_room = plan.threads() < cores;
 
   plan.steers = has_edge && has_fast_endpoint(network.scenario());
   plan.other_cores = request.cores;
@@ -111,6 +104,8 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
     plan.own_cores.assign(shares.dedicated.rbegin(), shares.dedicated.rend());
     if (pinned) plan.other_cores = std::move(shares.shared);
     plan.hurries = pinned && !request.offline;
+    plan.draws_aside = pinned && !request.has_network && request.workers == 0 &&
+                       wanted > plan.most_workers + 1 && !std::getenv("NOASIDE");
   }
   return plan;
 }
