@@ -11,10 +11,10 @@ class BirthDrawer {
   BirthDrawer(Timeline& timeline, BirthSupply& births, Ledger& ledger)
       : births_(births), ledger_(ledger), cursor_(timeline), scratch_(births.make_scratch()) {}
 
-  // One short piece, of births that are not needed before `from`. False if there is none to do now.
-  bool draw(RunTime from = {}) {
+  // One short piece. False if there is none to do now.
+  bool draw() {
     const uint64_t waits = cursor_.waits();
-    const bool drew = births_.work(cursor_, scratch_, from);
+    const bool drew = births_.work(cursor_, scratch_);
     if (cursor_.waits() != waits) ledger_.count_births_wait();
     return drew;
   }

@@ -64,7 +64,6 @@ struct Engine::Parts {
       worker_tasks.push_back(workers.emplace_back(std::make_unique<Worker>(shared, number)).get());
     for (unsigned number = 0; number < setup.threads.threads(); ++number)
       scheduler.emplace_back(*this, number);
-    if (setup.threads.draws_aside) side_drawer.emplace(timeline, births, ledger);
   }
 
   std::vector<Nanos> busy_times() const {
@@ -93,18 +92,6 @@ struct Engine::Parts {
     }
   }
 
-  // The builders' core is idle most of the time. A thread that shares it can be kept waiting for some time
-  // slices, so it draws only births that will not be needed for a while.
-  void draw_aside() {
-    constexpr Nanos kMargin = std::chrono::milliseconds{12}, kRest = std::chrono::milliseconds{1};
-    name_and_pin_thread("skein-births", setup.threads.other_cores);
-    while (!finishing.load(std::memory_order_relaxed)) {
-      const RunTime progress = watermarks.progress[0].get();
-      side_drawer->move_to(progress);
-      if (!side_drawer->draw(progress + kMargin)) std::this_thread::sleep_for(kRest);
-    }
-  }
-
   const EngineSetup setup;
   WorkerSlabs slabs;
   Timeline timeline;
@@ -124,7 +111,6 @@ struct Engine::Parts {
   std::vector<std::unique_ptr<Worker>> workers;
   std::vector<Task*> worker_tasks;
   std::deque<Thread> scheduler;
-  std::optional<BirthDrawer> side_drawer;
   std::vector<Task*> tasks;
   bool carries_frames = false;  // One of the tasks does.
   std::atomic<bool> finishing{false};
@@ -159,7 +145,6 @@ void Engine::start(EdgePort* edge, Sync sync, std::vector<Task*> tasks) {
   parts_->carries_frames = parts_->border && !parts_->tasks.empty();
   parts_->tasks.push_back(&parts_->wait_meter);
   parts_->launch([this](Parts::Thread& thread) { thread.scheduler.run(parts_->tasks, parts_->finishing); });
-  if (parts_->side_drawer) parts_->threads.emplace_back([this] { parts_->draw_aside(); });
 }
 
 void Engine::stop_traffic(RunTime time) { parts_->births.stop_at(time); }

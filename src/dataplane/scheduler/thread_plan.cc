@@ -104,8 +104,6 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
     plan.own_cores.assign(shares.dedicated.rbegin(), shares.dedicated.rend());
     if (pinned) plan.other_cores = std::move(shares.shared);
     plan.hurries = pinned && !request.offline;
-    plan.draws_aside = pinned && !request.has_network && request.workers == 0 &&
-                       wanted > plan.most_workers + 1 && !std::getenv("NOASIDE");
   }
   return plan;
 }

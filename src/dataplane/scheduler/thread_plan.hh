@@ -25,7 +25,6 @@ struct ThreadPlan {
   bool steers = false;    // Endpoints receive on an application core, which spares the edge but adds a wait.
   unsigned builders = 1;  // Link-state threads.
   Cores other_cores;      // Empty, or where builders, heartbeats and the recorder run.
-  bool draws_aside = false;    // One more thread draws births there.
   unsigned support_cores = 1;  // For the builders and the threads with no worker.
   unsigned most_workers = 1;   // That would each have a core.
 };

@@ -89,14 +89,14 @@ bool BirthSupply::may_start(uint64_t block_number) const {
          });
 }
 
-bool BirthSupply::work(EpochCursor& cursor, GeneratorScratch& scratch, RunTime from) {
+bool BirthSupply::work(EpochCursor& cursor, GeneratorScratch& scratch) {
   if (chunks_.empty()) return false;
   uint64_t task = claimed_.load(std::memory_order_acquire);
   const uint64_t block_number = task / chunks_.size();
   const size_t chunk_number = task % chunks_.size();
   if (chunk_number == 0 && !may_start(block_number)) return false;
   const Block block = blocks_[block_number];
-  if (block.start < from || block.start >= stop_time()) return false;
+  if (block.start >= stop_time()) return false;
   const Epoch* const epoch = cursor.try_at(block.start);
   if (epoch == nullptr || (chunk_number == 0 && !generator_.is_ready_for(*epoch->slot, block))) return false;
   if (!claimed_.compare_exchange_strong(task, task + 1, std::memory_order_acq_rel)) return true;

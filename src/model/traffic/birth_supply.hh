@@ -22,8 +22,8 @@ class BirthSupply {
 
   // A scratch space that will not have to grow.
   GeneratorScratch make_scratch() const;
-  // Does one task, unless its block starts before `from`. False if there is none to do now.
-  bool work(EpochCursor& cursor, GeneratorScratch& scratch, RunTime from = {});
+  // Does one task. False if there is none to do now.
+  bool work(EpochCursor& cursor, GeneratorScratch& scratch);
 
   // No tranche that starts at or after this is offered.
   RunTime stop_time() const { return stop_.load(std::memory_order_relaxed); }
