@@ -53,6 +53,8 @@ With 27, single windows took 8 to 15 ms. So a run now takes over half of the cor
 
 ## What failed
 
+- **Drawing births on the builders' core** (95431ae), which is idle nine tenths of the time. On three 8-core Zen 5 guests, nine runs each way, it made 370 M hops a second (308 to 446) against 365 (326 to 419), where a ninth more was expected.
+  Those guests' cores may be SMT siblings. It was not tried on 16 cores.
 - **A task that always has work.** A replay's edge said so, as it was only ever called when a thread had nothing else. Under the new rule an offline host that waited for a peer served it for ever, and never read its frames. Five hosts ran at a seventieth of their speed.
 - **A stall inside a window** still stops all slabs within 2 ms. One of 4 ms makes 0.08% of a 6 s run late.
 
