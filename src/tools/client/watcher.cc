@@ -13,7 +13,7 @@ namespace {
 // Short enough that a client whose own host is lost still shows the loss within 3 s.
 constexpr Nanos kQuickly = std::chrono::milliseconds{600};
 // One silent host makes a survey take all of this.
-constexpr Nanos kQuickSurvey = std::chrono::milliseconds{400};
+constexpr Nanos kBriefSurvey = std::chrono::milliseconds{400};
 constexpr int kMostSurveys = 3;
 
 }  // namespace
@@ -54,7 +54,7 @@ std::optional<Status> Watcher::poll() {
 }
 
 std::optional<Status> Watcher::survey() {
-  std::optional<Status> status = choose_host(kQuickSurvey);
+  std::optional<Status> status = choose_host(kBriefSurvey);
   const auto answered = [](const Reply& reply) { return reply.status.has_value(); };
   if (!status && !std::all_of(replies_.begin(), replies_.end(), answered))
     status = choose_host(HostDirectory::kAnswerWithin);
