@@ -278,7 +278,6 @@ void Mesh::cut(HostId peer, std::string_view why) { state_->roster.cut(peer, why
 bool Mesh::is_lost(HostId peer) const noexcept { return state_->roster.is_lost(peer); }
 HostSet Mesh::lost() const noexcept { return state_->roster.lost(); }
 HostSet Mesh::suspected() const noexcept { return state_->heartbeats.suspected(); }
-void Mesh::on_cut(std::function<void(HostId)> callback) { state_->roster.on_cut(std::move(callback)); }
 bool Mesh::was_paused() const noexcept { return state_->roster.was_paused(); }
 
 void Mesh::leave(Deadline deadline) {

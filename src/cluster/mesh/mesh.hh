@@ -83,10 +83,6 @@ class Mesh {
   HostSet lost() const noexcept;
   // Peers that are not lost, but have shown no sign of life for a second.
   HostSet suspected() const noexcept;
-  // `callback` hears of each cut peer once, those cut already too. It runs at once on whichever thread cuts,
-  // ahead of MeshEvents::lost, so it must not wait, cut or adopt. Packets that had arrived may still follow.
-  // An empty one takes the last one back.
-  void on_cut(std::function<void(HostId)> callback);
   // True from the first instant after a long pause, before any mesh thread has run. Costs one clock reading.
   bool was_paused() const noexcept;
 

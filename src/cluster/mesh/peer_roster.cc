@@ -29,15 +29,7 @@ void PeerRoster::cut(HostSet peers, std::string_view why) {
     for (const std::shared_ptr<Connection>& each : host.connections) {
       if (each) each->shut_down();
     }
-    if (on_cut_) on_cut_(peer);
   }
-}
-
-void PeerRoster::on_cut(std::function<void(HostId)> callback) {
-  const std::lock_guard lock{mutex_};
-  on_cut_ = std::move(callback);
-  if (!on_cut_) return;
-  for (const HostId peer : hosts_in(lost_)) on_cut_(peer);
 }
 
 std::string PeerRoster::why_lost(HostId peer) const {

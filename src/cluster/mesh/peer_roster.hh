@@ -34,8 +34,6 @@ class PeerRoster {
 
   void cut(HostSet peers, std::string_view why);
   void cut(HostId peer, std::string_view why) { cut(only(peer), why); }
-  // As in Mesh.
-  void on_cut(std::function<void(HostId)> callback);
   HostSet lost() const noexcept { return lost_; }
   bool is_lost(HostId peer) const noexcept { return (lost() & only(peer)) != 0; }
   std::string why_lost(HostId peer) const;
@@ -58,9 +56,8 @@ class PeerRoster {
   };
 
   const HostId self_;
-  mutable std::mutex mutex_;  // Guards connections, why_lost and on_cut_.
+  mutable std::mutex mutex_;  // Guards connections and why_lost.
   std::vector<Host> hosts_;
-  std::function<void(HostId)> on_cut_;
   std::atomic<HostSet> lost_{0};
   std::atomic<HostSet> parting_{0};
   std::array<std::atomic<HostSet>, kStreamCount> closed_{};

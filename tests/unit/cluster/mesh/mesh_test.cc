@@ -169,17 +169,6 @@ TEST(Mesh, ADeadHostIsLostOnceByEveryOther) {
   EXPECT_EQ(run.hosts[0].notes("left", 2).size(), 1);
 }
 
-TEST(Mesh, ACutIsCalledBackAtOnceAndOnlyOnce) {
-  TestRun run{3};
-  run.connect();
-  std::vector<HostId> cut;
-  run.meshes[0]->cut(HostId{2}, "before");
-  run.meshes[0]->on_cut([&](HostId peer) { cut.push_back(peer); });
-  for (int time = 0; time < 2; ++time) run.meshes[0]->cut(kSecond, "after");
-  run.meshes[0]->on_cut({});
-  EXPECT_THAT(cut, ElementsAre(HostId{2}, kSecond));
-}
-
 TEST(Mesh, AMalformedPacketCutsOnlyThatPair) {
   TestRun run{3};
   run.connect();
