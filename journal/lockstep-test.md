@@ -14,7 +14,7 @@ and for 12 to 35% with one such machine. It steals from cores that sleep and wak
 | Record each host's stalls and delays once, and simulate any subset | One measurement, but its answer is a model's. Not built |
 | Run empty windows in lockstep, and again without a suspect | Chosen. 1.2 s when all is well, and leaving a host out is checked, not guessed. It is also the benchmarks' floor |
 
-The client decides, since only it can change the list of hosts. The limit of 6% lies between the two ranges above. It has not been tuned on real machines.
+The client decides, since only it can change the list of hosts. The limit of 6% lies between the two ranges above.
 
 A lag is not a reason for loose order; only drift is. Progress divided by time would take a stall near the end for drift. So the test takes the closest approach to the clock in each third, and both steps must grow.
 
@@ -26,4 +26,12 @@ A lag is not a reason for loose order; only drift is. Progress divided by time w
 
 ## What it misses
 
-It takes the first epoch's lookahead, and the cost model's load, capped at 70%. A machine that turns bad during the run is not left out. It was tried only in network namespaces of one machine, with added delay.
+It takes the first epoch's lookahead, and the cost model's load, capped at 70%. A machine that turns bad during the run is not left out.
+
+## On real machines
+
+Of ten 8-core guests it picked out each that was losing 0.37 to 1.0 of a core. Those sets were over 1 ms behind for 15 to 58% of the time, and quiet sets of five to eight for 0.03 to 0.7%: that is the floor at 3.8 ms of lookahead.
+skein itself had 1.1 to 1.4% of its releases late on quiet machines at scales 1 and 2, and 4.7 and 6.1% in turns with two tests that gave 15 and 45%.
+
+It also blamed the client's machine, whichever that was, in 6 of 8 tests. That machine stalls once, for 30 to 50 ms. The cause is not known; the client has just freed its forecast's memory, which these guests hand back to their hypervisor.
+A second limit, of 2% of the time over 7 ms behind (221d005), made that worse and was taken back. Now each host forgives each peer its longest wait. In three more tests of ten machines it then left out the bad one each time, and once the client's too.

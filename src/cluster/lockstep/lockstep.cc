@@ -58,6 +58,8 @@ class Lockstep {
       done.resize(std::min(done.size(), worker.done.size()));
       for (size_t at = 0; at < done.size(); ++at) done[at] = std::max(done[at], worker.done[at]);
     }
+    // Any machine may stall once, as the client's often does. A bad one does so again and again.
+    for (const Peer& peer : peers_) waited_for_[peer.host] -= peer.longest_wait;
     return {
         .trail = trail_of(done, kWindow, plan_.duration), .waited_for = waited_for_, .stolen_cores = stolen};
   }
@@ -69,7 +71,8 @@ class Lockstep {
     Nanos watermark{0};
     Nanos was_waiting = -kUnknown;  // When it sent its last frame, if it was waiting then.
     Nanos sent_progress = -kUnknown, sent_at{0};
-    Nanos least_gap = kUnknown;  // From its clock at a frame's sending to this host's at the arrival.
+    Nanos least_gap = kUnknown;      // From its clock at a frame's sending to this host's at the arrival.
+    Nanos wait{0}, longest_wait{0};  // For this peer, without a break.
     bool has_ended = false;
   };
   struct alignas(64) Worker {
@@ -134,6 +137,9 @@ class Lockstep {
     const Nanos time = now(), since = time - std::exchange(exchanged_, time);
     const bool is_waiting = least < progress + kWindow && time - progress > 1ms + kWindow;
     if (is_waiting) blame(progress, time, since);
+    for (Peer& peer : peers_) {
+      if (peer.watermark >= progress + kWindow) peer.wait = 0ns;
+    }
     for (Peer& peer : peers_) send(peer, progress, time, is_waiting);
   }
 
@@ -143,8 +149,10 @@ class Lockstep {
       return peer.watermark < progress + kWindow && time - peer.was_waiting > 3 * kWaitingInterval;
     };
     const int64_t count = std::ranges::count_if(peers_, is_at_fault);
-    for (const Peer& peer : peers_) {
-      if (is_at_fault(peer)) waited_for_[peer.host] += span / count;
+    for (Peer& peer : peers_) {
+      if (!is_at_fault(peer)) continue;
+      waited_for_[peer.host] += span / count;
+      peer.longest_wait = std::max(peer.longest_wait, peer.wait += span / count);
     }
   }
 

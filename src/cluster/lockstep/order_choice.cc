@@ -9,8 +9,6 @@ namespace {
 constexpr double kMostDrift = 0.01;
 // Quiet guests are over 1 ms behind for up to 2.4% of the time, and with one bad machine for 12% or more.
 constexpr double kOftenBehind = 0.06;
-// No access delay hides 7 ms. Quiet guests are that far behind for up to 0.3% of the time.
-constexpr double kOftenFarBehind = 0.02;
 // A laggard is waited for this many times as long as the others are on average.
 constexpr double kStandsOut = 2;
 constexpr size_t kMostRounds = 3;
@@ -39,10 +37,7 @@ Trail trail_of(const LockstepRound& round) {
 bool keeps_pace(const LockstepRound& round) { return trail_of(round).drift <= kMostDrift; }
 
 std::optional<Laggard> laggard_of(const LockstepRound& round) {
-  const Trail trail = trail_of(round);
-  const bool is_quiet =
-      keeps_pace(round) && trail.over_1ms < kOftenBehind && trail.over_7ms < kOftenFarBehind;
-  if (round.size() < 2 || is_quiet) return std::nullopt;
+  if (round.size() < 2 || (keeps_pace(round) && trail_of(round).over_1ms < kOftenBehind)) return std::nullopt;
   std::vector<double> blame(round.size());
   for (const LockstepReport& report : round) {
     for (size_t host = 0; host < round.size(); ++host) blame[host] += to_seconds(report.waited_for.at(host));

@@ -116,10 +116,5 @@ TEST(OrderChoice, HostsOfOneMachineStallTogetherSoOnlyDriftCountsAgainstOne) {
   }
 }
 
-TEST(Laggard, LongStallsCountThoughTheyAreRare) {
-  EXPECT_FALSE(laggard_of(round_of("abcd", {.over_1ms = 0.05}, "c")));
-  EXPECT_EQ(laggard_of(round_of("abcd", {.over_1ms = 0.05, .over_7ms = 0.04}, "c")).value().host, "c");
-}
-
 }  // namespace
 }  // namespace skein
