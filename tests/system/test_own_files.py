@@ -38,30 +38,15 @@ CHANGES = {
 }
 
 
-def as_first_release_wrote(result, folder):
-    """With no list, in its order, and moved into place."""
-    draft = folder / "draft"
-    last = ["summary.json", "report.html"]
-    shutil.copytree(result, draft, ignore=shutil.ignore_patterns(LIST, *last), copy_function=shutil.copyfile)
-    for name in last:
-        time.sleep(0.02)
-        shutil.copyfile(result / name, draft / name)
-    for entry in sorted(draft.iterdir(), key=lambda entry: entry.name == "summary.json"):
-        entry.rename(folder / entry.name)
-    draft.rmdir()
-    time.sleep(0.02)
-
-
-@pytest.mark.parametrize("release", ["this", "first"])
-def test_a_changed_result_is_refused_before_the_run_starts(skein, release):
+def test_a_changed_result_is_refused_before_the_run_starts(skein):
     first = skein.run(SHORT, "--offline").folder
     for number, (name, change) in enumerate(CHANGES.items()):
         folder = skein.folder / f"out-{number}"
-        shutil.copytree(first, folder) if release == "this" else as_first_release_wrote(first, folder)
+        shutil.copytree(first, folder)
         change(folder)
         before = file_digests(folder)
         refusal = skein("run", skein.write(SHORT), "--offline", "--out", folder, expect=BAD_INPUT).stderr
-        assert release == "first" or name in refusal
+        assert name in refusal
         skein("fetch", "last", "--out", folder, expect=BAD_INPUT)
         assert file_digests(folder) == before
     assert len(skein("runs", "--json").json()) == 1
@@ -79,17 +64,12 @@ def test_an_unchanged_result_is_replaced_whole_and_files_beside_it_stay(skein):
     assert file_digests(folder) == file_digests(second)
 
 
-def test_a_result_of_the_first_release_is_replaced_only_where_it_was_written(skein):
-    result = skein.run(SHORT, "--offline").folder
-    old, edited = skein.folder / "old", skein.folder / "edited"
-    as_first_release_wrote(result, old)
-    as_first_release_wrote(result, edited)
-    append_to(edited / "scenario.toml")
-    for option in ("-r", "-a"):
-        skein.spawn(["cp", option, edited, f"copy{option}"], "cp").wait(0)
-        skein("fetch", "last", "--out", f"copy{option}", expect=BAD_INPUT)
-    skein("fetch", "last", "--out", old)
-    assert file_digests(old) == file_digests(result)
+def test_a_result_with_no_list_is_not_replaced(skein):
+    folder = skein.run(SHORT, "--offline").folder
+    (folder / LIST).unlink()
+    before = file_digests(folder)
+    assert "no record" in skein("fetch", "last", "--out", folder, expect=BAD_INPUT).stderr
+    assert file_digests(folder) == before
 
 
 def test_a_file_added_during_the_run_stays_and_the_run_is_saved(skein):

@@ -7,7 +7,7 @@ import shutil
 import signal
 
 import pytest
-from support.program import APP_FAILED, BAD_INPUT, FINISHED, INCOMPLETE, LATE, REPOSITORY, VALID
+from support.program import APP_FAILED, BAD_INPUT, FINISHED, INCOMPLETE, LATE, PROGRAM, REPOSITORY, VALID
 from support.scenario import background_load, endpoint, scenario
 from support.waiting import wait_until
 
@@ -257,15 +257,45 @@ def test_with_several_runs_on_a_cluster_no_command_guesses_and_down_stops_all(sk
         assert json.loads((skein.folder / run / "summary.json").read_text())["stopped"]["reason"] == "asked"
 
 
-def test_a_sweep_of_release_0_1_0_keeps_the_runs_whose_files_still_mean_the_same(skein):
-    """That release did not take `population` as a weight."""
-    shutil.copytree(REPOSITORY / "tests/data/sweep-0.1.0", skein.folder, dirs_exist_ok=True)
+def test_a_sweep_of_release_0_2_0_keeps_its_runs(skein):
+    shutil.copytree(REPOSITORY / "tests/data/sweep-0.2.0", skein.folder, dirs_exist_ok=True)
     old = {json.loads(file.read_text())["run"] for file in skein.folder.glob("study/runs/*/summary.json")}
     options = ("--offline", "--scale", 0.5, "--vary", "terminals.users.file=places.csv,weighed.csv")
-    resumed = sweep(skein, "study.toml", *options, "--seeds", "1-3")
-    assert "4 of 6 runs to do" in resumed.stderr
-    assert [run in old for run in column(skein, "run")] == [True, False, True, False, False, False]
-    assert column(skein, "version")[0] == "0.1.0"
+    resumed = sweep(skein, "study.toml", *options, "--seeds", "1-2")
+    assert "2 of 4 runs to do" in resumed.stderr
+    assert [run in old for run in column(skein, "run")] == [True, True, False, False]
+    assert column(skein, "version")[0] == "0.2.0"
+
+
+@pytest.mark.parametrize("redirection", ["2>/dev/full", "2>&1 >/dev/null | true"])
+def test_progress_that_cannot_be_written_costs_no_run(skein, redirection):
+    file = skein.write(loaded(duration="100 ms", apps=[{**PING, "start": "9 s"}]))  # That is warned of.
+    for command in (f"sweep {file} --seeds 1-3 --jobs 1 --out study", f"run {file}"):
+        shell = ["bash", "-o", "pipefail", "-c", f"{PROGRAM} {command} --offline {redirection}"]
+        skein.spawn(shell, "bash").wait(VALID)
+    assert_all_whole(skein, 3)
+
+
+def test_a_quota_bounds_the_runs_at_a_time(skein):
+    quota = "mount -t tmpfs none /sys/fs/cgroup && echo 100000 100000 > /sys/fs/cgroup/cpu.max"
+    command = f"{PROGRAM} sweep {skein.write(loaded())} --offline --seeds 1-4 --out study"
+    done = skein.spawn(["unshare", "-rm", "sh", "-c", f"{quota} && {command}"], "sh").wait(VALID)
+    assert "1 at a time" in done.stderr
+
+
+def test_a_results_scenario_finds_its_applications_files_again(skein):
+    scripts = skein.folder / "my scripts"
+    scripts.mkdir()
+    (scripts / "say.sh").write_text("echo first")
+    file = skein.write(scenario(duration="1 s", apps=[{"on": "london", "name": "a", "command": "sh say.sh"}]))
+    second = skein.run(skein.run(file.rename(scripts / "s.toml")).folder / "scenario.toml")
+    assert second.app_output("a") == "first\n"
+    sweep(skein, second.folder / "scenario.toml")
+    assert [out.read_text() for out in skein.folder.glob("study/runs/*/apps/a.out")] == ["first\n"]
+
+    shutil.rmtree(scripts)
+    (second.folder / "say.sh").write_text("echo moved")
+    assert skein.run(second.folder / "scenario.toml").app_output("a") == "moved\n"
 
 
 def test_redo_repeats_the_runs_of_another_release(skein):

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/remark.hh"
 #include "cluster/capacity/preview.hh"
 #include "cluster/run/core_affinity.hh"
 #include "model/timeline/build_ahead.hh"
@@ -19,10 +20,10 @@ void ignore_host_names(Scenario& scenario) {
   for (Endpoint& endpoint : scenario.endpoints) names.insert(std::exchange(endpoint.host, {}));
   names.erase("");
   if (names.empty()) return;
-  fmt::print(stderr,
-             "skein: endpoints ask for {}; this previews one host, so add --hosts or --cluster to check "
-             "those names\n",
-             fmt::join(names, ", "));
+  remark(
+      "skein: endpoints ask for {}; this previews one host, so add --hosts or --cluster to check "
+      "those names\n",
+      fmt::join(names, ", "));
 }
 
 class CheckCommand final : public Command {

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/remark.hh"
 #include "tools/cli/command.hh"
 #include "tools/client/cluster_control.hh"
 
@@ -7,7 +8,7 @@ namespace skein {
 namespace {
 
 void warn(const std::vector<std::string>& trouble) {
-  for (const std::string& line : trouble) fmt::print(stderr, "skein: {}\n", line);
+  for (const std::string& line : trouble) remark("skein: {}\n", line);
 }
 
 class ClusterCommand final : public Command {

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/remark.hh"
 #include "tools/cli/options.hh"
 #include "tools/cli/outcome.hh"
 
@@ -22,7 +23,7 @@ class FetchCommand final : public Command {
     const Revision& revision = stored.revision(revision_);
     present(client, stored, revision, out_);
     if (revision_.empty() && revision.id != stored.revisions.back().id) {
-      fmt::print(stderr, "skein: more of this run has turned up since; `--revision latest` includes it\n");
+      remark("skein: more of this run has turned up since; `--revision latest` includes it\n");
     }
     return stored.standing == Standing::kDraft ? ExitStatus::kIncomplete : ExitStatus::kOk;
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/errors.hh"
+#include "base/remark.hh"
 #include "cluster/capacity/host_count.hh"
 #include "cluster/capacity/preview.hh"
 
@@ -60,12 +61,12 @@ std::future<void> warn_if_unfit(Scenario scenario, double scale, const std::vect
     if (!is_slight(scenario)) {
       const Preview preview{scenario, rooms_of(hosts, options), kQuickSurvey};
       if (!preview.fit.fits()) {
-        fmt::print(stderr, "skein: this scenario is unlikely to fit: {}. Trying anyway; {}\n",
-                   fmt::join(preview.fit.problems, "; "), preview.fit.remedy(scale));
+        remark("skein: this scenario is unlikely to fit: {}. Trying anyway; {}\n",
+               fmt::join(preview.fit.problems, "; "), preview.fit.remedy(scale));
       }
     }
     if (const std::optional<size_t> count = fewer.get())
-      fmt::print(stderr, "skein: {}\n", fewer_hosts_advice(*count, hosts.size()));
+      remark("skein: {}\n", fewer_hosts_advice(*count, hosts.size()));
   });
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/remark.hh"
+
 namespace skein {
 
 LoadedScenario ScenarioOptions::load_and_warn() const {
@@ -11,7 +13,7 @@ LoadedScenario ScenarioOptions::load_and_warn() const {
 }
 
 void print_warnings(const std::vector<std::string>& warnings) {
-  for (const std::string& warning : warnings) fmt::print(stderr, "skein: warning: {}\n", warning);
+  for (const std::string& warning : warnings) remark("skein: warning: {}\n", warning);
 }
 
 void add_scenario_options(CLI::App& app, ScenarioOptions& options) {

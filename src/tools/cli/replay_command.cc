@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/remark.hh"
 #include "results/replay/comparison.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/engine_options.hh"
@@ -37,8 +38,7 @@ void discard(Client& client, const std::string& run) {
   try {
     client.remove(run);
   } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "skein: the replay is still stored; `skein rm {}` removes it: {}\n", run,
-               error.what());
+    remark("skein: the replay is still stored; `skein rm {}` removes it: {}\n", run, error.what());
   }
 }
 

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/remark.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/options.hh"
 #include "tools/client/client.hh"
@@ -21,7 +22,7 @@ class RemoveCommand final : public Command {
       try {
         client.remove(run);
       } catch (const NotSaved& error) {  // The hosts that do answer can still free the other runs' room.
-        fmt::print(stderr, "skein: {}\n", error.what());
+        remark("skein: {}\n", error.what());
         status = ExitStatus::kIncomplete;
       }
     }

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/remark.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/engine_options.hh"
 #include "tools/cli/host_choice.hh"
@@ -13,6 +14,7 @@
 #include "tools/client/interrupts.hh"
 #include "tools/client/launch.hh"
 #include "tools/client/progress.hh"
+#include "tools/client/working_folder.hh"
 
 namespace skein {
 namespace {
@@ -22,7 +24,7 @@ void advise(const nlohmann::json& summary) {
   std::fflush(stdout);
   const nlohmann::json& real = summary["real"];
   if (2 * real["no_link"].get<uint64_t>() > real["offered"].get<uint64_t>())
-    fmt::print(stderr, "skein: most real packets had no link; `skein path SCENARIO FROM TO` says why\n");
+    remark("skein: most real packets had no link; `skein path SCENARIO FROM TO` says why\n");
 }
 
 class RunCommand final : public Command {
@@ -38,7 +40,7 @@ class RunCommand final : public Command {
 
   ExitStatus run() override {
     auto [scenario, bundle] = scenario_.load_and_warn();
-    options_.working_folder = std::filesystem::absolute(scenario_.file).parent_path();
+    options_.working_folder = working_folder_of(scenario_.file);
     if (!out_.empty()) make_result_folder(out_);
 
     Client client(hosts_.cluster);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/remark.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/options.hh"
 #include "tools/client/client.hh"
@@ -59,7 +60,7 @@ class RunsCommand final : public Command {
     for (const StoredRun& stored : listing.runs) rows.push_back(row_of(stored));
     for (const Status& status : running) rows.push_back(row_of(status.run, "running", status.summary));
     json_ ? fmt::print("{}\n", rows.dump(2)) : print_table(rows);
-    for (const std::string& note : listing.notes) fmt::print(stderr, "skein: {}\n", note);
+    for (const std::string& note : listing.notes) remark("skein: {}\n", note);
     return ExitStatus::kOk;
   }
 

@@ -5,6 +5,7 @@
 #include "tools/cli/host_rooms.hh"
 #include "tools/cli/options.hh"
 #include "tools/client/interrupts.hh"
+#include "tools/client/working_folder.hh"
 #include "tools/sweep/sweep.hh"
 #include "tools/sweep/sweep_table.hh"
 
@@ -36,7 +37,7 @@ class SweepCommand final : public Command {
   }
 
   ExitStatus run() override {
-    request_.options.working_folder = std::filesystem::absolute(scenario_.file).parent_path();
+    request_.options.working_folder = working_folder_of(scenario_.file);
     const SweepPlan plan(scenario_.file, scenario_.overrides, parse_axes(varied_),
                          seeds_ ? parse_seeds(*seeds_) : std::vector<uint64_t>{}, request_.options.offline);
     print_warnings({plan.warnings().begin(), plan.warnings().end()});

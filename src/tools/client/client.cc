@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/remark.hh"
 #include "cluster/archive/app_folder.hh"
 #include "cluster/archive/revisions.hh"
 #include "results/report/report.hh"
@@ -22,7 +23,7 @@ bool contains(const std::vector<std::string>& runs, const std::string& run) {
 }
 
 StoredRun only_run_of(Listing listing) {
-  for (const std::string& note : listing.notes) fmt::print(stderr, "skein: {}\n", note);
+  for (const std::string& note : listing.notes) remark("skein: {}\n", note);
   return std::move(listing.runs.front());
 }
 
@@ -110,7 +111,7 @@ Results& Client::results() {
   } else {
     results_ = std::make_unique<Archive>(store_.emplace(local_store_folder()),
                                          ArchiveOptions{.running = private_runs});
-    for (const std::string& unsaved : rescue_app_folders(*store_)) fmt::print(stderr, "skein: {}\n", unsaved);
+    for (const std::string& unsaved : rescue_app_folders(*store_)) remark("skein: {}\n", unsaved);
   }
   return *results_;
 }

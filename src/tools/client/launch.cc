@@ -9,10 +9,12 @@
 
 #include "base/mapped_file.hh"
 #include "base/process.hh"
+#include "base/remark.hh"
 #include "model/scenario/load.hh"
 #include "tools/client/in_parallel.hh"
 #include "tools/client/lockstep_tester.hh"
 #include "tools/client/rooms.hh"
+#include "tools/client/working_folder.hh"
 
 namespace skein {
 namespace {
@@ -37,7 +39,7 @@ std::vector<HostSpec> hosts_that_answer(const HostDirectory& directory) {
     if (replies[host].status) {
       hosts.push_back(spec);
     } else {
-      fmt::print(stderr, "skein: running without {}: {}\n", spec.name, replies[host].trouble);
+      remark("skein: running without {}: {}\n", spec.name, replies[host].trouble);
     }
   }
   return hosts;
@@ -52,14 +54,14 @@ Lineup choose_lineup(const HostDirectory& directory, const ScenarioBundle& bundl
   try {
     LockstepTester tester(directory, load_bundle(bundle), options, kTestLength);
     const OrderChoice choice = tester.choose(lineup.hosts);
-    for (const std::string& line : describe(choice, tester)) fmt::print(stderr, "skein: {}\n", line);
+    for (const std::string& line : describe(choice, tester)) remark("skein: {}\n", line);
     for (const Laggard& laggard : choice.left_out)
       std::erase_if(lineup.hosts, [&](const HostSpec& host) { return host.name == laggard.host; });
     if (!options.sync && !choice.is_exact) lineup.sync = Sync::kLoose;
   } catch (const InputError&) {
     // The hosts will say what is wrong with the scenario, and may have memory that this machine lacks.
   } catch (const std::runtime_error& error) {
-    fmt::print(stderr, "skein: the hosts' lockstep test failed: {}\n", error.what());
+    remark("skein: the hosts' lockstep test failed: {}\n", error.what());
     lineup.hosts = hosts_that_answer(directory);
   }
   return lineup;
@@ -74,7 +76,7 @@ Reserved reserve_hosts(const HostDirectory& directory, const std::vector<HostSpe
     auto answer = std::async(std::launch::async,
                              [&] { directory.ask_patiently<Done>(*reserved.channels.back(), Reserve{run}); });
     if (answer.wait_for(std::chrono::seconds{2}) == std::future_status::timeout)
-      fmt::print(stderr, "skein: waiting for {}, which is repairing its store or ending a run\n", spec.name);
+      remark("skein: waiting for {}, which is repairing its store or ending a run\n", spec.name);
     answer.get();
     reserved.hosts.push_back(spec);
   }
@@ -145,8 +147,10 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
   const Reserved reserved = reserve_hosts(directory, lineup.hosts, run);
   if (options.replay) send_to_all(reserved, options.replay->entries);
   const std::vector<RunPlan> shares = split_cores(reserved.hosts, options.cores);
+  ScenarioBundle stored = bundle;
+  if (!options.working_folder.empty()) stored[kWorkingFolderFile] = options.working_folder.string() + '\n';
   RunPlan common{.run = run,
-                 .bundle = encode_bundle(bundle),
+                 .bundle = encode_bundle(stored),
                  .offline = options.offline,
                  .emulator_cores = options.cores,
                  .workers = options.workers,

@@ -60,8 +60,8 @@ bool is_report_as_written(const fs::path& path) {
 
 }  // namespace
 
-OwnFiles::OwnFiles(fs::path folder) : folder_(std::move(folder)), has_list_(fs::exists(folder_ / kListFile)) {
-  if (!has_list_) return;
+OwnFiles::OwnFiles(fs::path folder) : folder_(std::move(folder)) {
+  if (!fs::exists(folder_ / kListFile)) return;
   const std::string list = read_file(folder_ / kListFile);
   if (!list.starts_with(kHeading))
     throw InputError(fmt::format("{} is not skein's list of files; move it away, or choose another folder",
@@ -72,13 +72,6 @@ OwnFiles::OwnFiles(fs::path folder) : folder_(std::move(folder)), has_list_(fs::
     if (const size_t gap = line.find(kSeparator); gap != std::string_view::npos)
       lines_.emplace(line.substr(gap + kSeparator.size()), line.substr(0, gap));
   }
-}
-
-void OwnFiles::adopt(std::span<const std::string> entries) {
-  for (const std::string& path : paths_under(folder_, entries))
-    lines_.emplace(path, digest_of(folder_ / path));
-  write_list();
-  has_list_ = true;
 }
 
 void OwnFiles::check(std::span<const std::string> entries, std::string_view remedy) const {
@@ -119,7 +112,6 @@ void OwnFiles::replace(std::span<const std::string> entries, const fs::path& dra
            std::ranges::count(replaced, line.first.substr(0, line.first.find('/'))) > 0;
   };
   if (std::erase_if(lines_, is_stale) > 0) write_list();
-  has_list_ = true;
 }
 
 void OwnFiles::write_list() const {

@@ -16,10 +16,6 @@ class OwnFiles {
 
   explicit OwnFiles(std::filesystem::path folder);
 
-  bool has_list() const { return has_list_; }
-  // Lists these entries as they are, for a caller that has other proof that they are skein's.
-  void adopt(std::span<const std::string> entries);
-
   // Throws InputError, ending in `remedy`, unless all that there is of these entries is as skein wrote it.
   void check(std::span<const std::string> entries, std::string_view remedy) const;
   // Removes `entries`, in that order, and moves in all that `draft` holds, with the first of `entries` last.
@@ -34,7 +30,6 @@ class OwnFiles {
 
   std::filesystem::path folder_;
   Lines lines_;
-  bool has_list_ = false;
 };
 
 // The names in a folder, but for skein's list and temporary folders.

@@ -9,7 +9,7 @@
 #include "cluster/store/file_lock.hh"
 #include "results/report/report.hh"
 #include "tools/client/own_files.hh"
-#include "tools/client/unlisted_files.hh"
+#include "tools/client/working_folder.hh"
 
 namespace skein {
 namespace {
@@ -24,14 +24,8 @@ const std::vector<std::string>& result_entries() {
       "summary.json",  "scenario.toml", "inputs",      "apps",        "pcap",
       "report.html",   "delays.csv",    "epochs.csv",  "flows.csv",   "hops.csv",
       "handovers.csv", "links.csv",     "nodes.csv",   "notices.csv", "packets.csv",
-      "places.csv",    "paths.csv",     "seconds.csv", "waits.csv"};
+      "places.csv",    "paths.csv",     "seconds.csv", "waits.csv",   kWorkingFolderFile};
   return entries;
-}
-
-OwnFiles own_files_of(const fs::path& folder) {
-  OwnFiles own(folder);
-  if (!own.has_list() && is_untouched_old_result(folder, result_entries())) own.adopt(result_entries());
-  return own;
 }
 
 }  // namespace
@@ -40,7 +34,7 @@ void check_result_folder(const fs::path& folder) {
   if (!fs::exists(folder)) return;
   if (!fs::is_directory(folder)) throw InputError(fmt::format("{} is not a folder", folder.string()));
   const FileLock exclusive{folder, O_RDONLY};
-  own_files_of(folder).check(result_entries(), kFolderRemedy);
+  OwnFiles(folder).check(result_entries(), kFolderRemedy);
 }
 
 void make_result_folder(const fs::path& folder) {
@@ -59,7 +53,7 @@ void write_result_folder(const fs::path& folder, const std::function<void(const 
   const TemporaryFolder draft(folder);
   write(draft.path());
   const FileLock exclusive{folder, O_RDONLY};
-  own_files_of(folder).replace(result_entries(), draft.path(), kFolderRemedy);
+  OwnFiles(folder).replace(result_entries(), draft.path(), kFolderRemedy);
 }
 
 void write_report_file(const fs::path& file, std::string_view page) {
@@ -67,7 +61,7 @@ void write_report_file(const fs::path& file, std::string_view page) {
   if (fs::exists(file) && (!fs::is_regular_file(file) || fs::is_empty(file))) return write_file(file, page);
   const fs::path target = fs::weakly_canonical(fs::absolute(file));
   if (fs::exists(target) && !is_unchanged_report(read_file(target))) {
-    own_files_of(target.parent_path())
+    OwnFiles(target.parent_path())
         .check(std::vector<std::string>{target.filename()}, "remove it, or name another file with --out");
     // Any other file that skein lists is part of a result.
     if (target.filename() != "report.html")

@@ -105,7 +105,9 @@ std::vector<Allocation> allocations_here(const SweepPlan& plan, const Allocation
   const RunNeeds needs = needs_of(plan, request);
   const Cores& pinned = request.options.cores;
   const Cores others = without(CoreAffinity(pinned).original(), pinned);
-  size_t fit = (pinned.size() + others.size()) / (needs.emulator_cores + needs.app_cores);
+  const auto allowed = static_cast<double>(pinned.size() + others.size());
+  const double cores = std::min(allowed, cgroup_limits().cores.value_or(allowed));
+  size_t fit = static_cast<size_t>(cores) / (needs.emulator_cores + needs.app_cores);
   if (!pinned.empty()) fit = std::min(fit, pinned.size() / needs.emulator_cores);
   fit = std::min(fit, static_cast<size_t>(local_hardware().memory_bytes / needs.memory_bytes));
 

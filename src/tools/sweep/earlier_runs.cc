@@ -2,9 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "base/files.hh"
 #include "tools/sweep/sweep_plan.hh"
@@ -22,24 +20,6 @@ ScenarioBundle bundle_in(const fs::path& result) {
   return bundle;
 }
 
-bool shares_numbers(const ShellSpec& shell) {
-  const auto* const orbits = std::get_if<ElementOrbits>(&shell.orbits);
-  std::set<std::pair<uint32_t, OrbitTime>> seen;
-  return orbits != nullptr && std::ranges::any_of(orbits->objects, [&](const ElementSet& object) {
-           return !seen.emplace(object.catalogue_number, object.epoch).second;
-         });
-}
-
-// An earlier format warns wherever it reads a file differently, except of weights and of shared numbers.
-bool are_read_alike(const Scenario& earlier, const Scenario& present) {
-  const auto weigh_alike = [](const TerminalGroup& a, const TerminalGroup& b) {
-    return std::ranges::equal(a.places, b.places, {}, &WeightedPlace::weight, &WeightedPlace::weight);
-  };
-  return earlier.warnings == present.warnings &&
-         std::ranges::equal(earlier.terminal_groups, present.terminal_groups, weigh_alike) &&
-         std::ranges::none_of(earlier.shells, shares_numbers);
-}
-
 }  // namespace
 
 std::optional<std::string> present_name_of(const fs::path& result) {
@@ -50,7 +30,9 @@ std::optional<std::string> present_name_of(const fs::path& result) {
     if (as_run.scenario.format == kScenarioFormat) return run_name(as_run, offline);
     const LoadedScenario present =
         resolve_bundle(stored, {.sets = {fmt::format("format={}", kScenarioFormat)}});
-    if (!are_read_alike(as_run.scenario, present.scenario)) return std::nullopt;
+    // Since format 2, an earlier format warns wherever it reads a file differently.
+    if (as_run.scenario.format < 2 || as_run.scenario.warnings != present.scenario.warnings)
+      return std::nullopt;
     return run_name(present, offline);
   } catch (const std::exception&) {
     return std::nullopt;

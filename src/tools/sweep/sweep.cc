@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/remark.hh"
 #include "cluster/capacity/amounts.hh"
 #include "tools/client/client.hh"
 #include "tools/client/in_parallel.hh"
@@ -27,7 +28,7 @@ constexpr int kWritingNice = 10;
 // False if an interrupt came first.
 bool wait_while(const std::function<bool()>& holds, const std::string& notice) {
   for (bool told = false; !was_interrupted() && holds(); std::this_thread::sleep_for(250ms)) {
-    if (!std::exchange(told, true)) fmt::print(stderr, "{}\n", notice);
+    if (!std::exchange(told, true)) remark("{}\n", notice);
   }
   return !was_interrupted();
 }
@@ -96,22 +97,20 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, bool redo, bool s
   for (const size_t run : to_do_) folder.check_replaceable(plan.runs()[run].name);
   ended_ = figures_.size() - to_do_.size();
   if (const size_t strangers = results.size() - finished; strangers > 0) {
-    fmt::print(stderr, "the scenario or grid has changed: {} of the folder's runs stay out of the table\n",
-               strangers);
+    remark("the scenario or grid has changed: {} of the folder's runs stay out of the table\n", strangers);
   }
   if (of_other_releases > 0) {
-    fmt::print(stderr,
-               "another release made {} of the runs, and its model may differ: the table's `version` shows "
-               "which, and --redo repeats them\n",
-               of_other_releases);
+    remark(
+        "another release made {} of the runs, and its model may differ: the table's `version` shows "
+        "which, and --redo repeats them\n",
+        of_other_releases);
   }
 }
 
 void Sweep::run(const std::vector<Allocation>& allocations) {
   const Allocation& first = allocations.front();
-  fmt::print(stderr, "{} of {} runs to do, {} at a time{}\n", to_do_.size(), figures_.size(),
-             allocations.size(),
-             first.group ? fmt::format(", on {} each", counted(first.group->hosts.size(), "host")) : "");
+  remark("{} of {} runs to do, {} at a time{}\n", to_do_.size(), figures_.size(), allocations.size(),
+         first.group ? fmt::format(", on {} each", counted(first.group->hosts.size(), "host")) : "");
   folder_.write_table(table_as_csv(plan_, figures_), sweep_report(plan_, figures_));
   queue_.emplace(to_do_, allocations.size());
   in_parallel(allocations.size(), [&](size_t job) {
@@ -136,17 +135,20 @@ void Sweep::work_at(size_t job, const Allocation& allocation) {
     std::promise<void> promise;
     const std::future<void> hosts_free = promise.get_future();
     std::future<void> work = std::async(std::launch::async, [&, run, promise = std::move(promise)]() mutable {
+      std::promise<void> hosts_freed = std::move(promise);  // An exception breaks it, which ends the wait.
       bool is_released = false;
       see_through(job, *run, allocation, [&] {
         if (!allocation.group || std::exchange(is_released, true)) return;
-        promise.set_value();
+        hosts_freed.set_value();
         if (!allocation.options.offline) ::setpriority(PRIO_PROCESS, 0, kWritingNice);
       });
-      if (!is_released) promise.set_value();
+      if (!is_released) hosts_freed.set_value();
     });
     hosts_free.wait();
-    writing = std::move(work);  // Waits for the files of the run before.
+    if (writing.valid()) writing.get();  // The files of the run before.
+    writing = std::move(work);
   }
+  if (writing.valid()) writing.get();
 }
 
 std::optional<size_t> Sweep::take(size_t job) {
@@ -226,8 +228,7 @@ RunFigures Sweep::figures_in(const std::string& name) const {
 
 void Sweep::give_back(size_t job, size_t run, const Unreachable& why) {
   const std::lock_guard lock(mutex_);
-  if (queue_->find_absent(job, run, std::chrono::steady_clock::now()))
-    fmt::print(stderr, "skein: {}\n", why.what());
+  if (queue_->find_absent(job, run, std::chrono::steady_clock::now())) remark("skein: {}\n", why.what());
   run_ended_.notify_all();
 }
 
@@ -242,10 +243,9 @@ void Sweep::record(size_t job, size_t run, RunFigures figures) {
   }
   run_ended_.notify_all();
   const std::string& reasons = figures.cells["reasons"];
-  fmt::print(stderr, "[{}] {}: {}{}{}\n",
-             will_retry ? "will try again" : fmt::format("{}/{}", ++ended_, figures_.size()),
-             printable(plan_.describe(plan_.runs()[run])), figures.verdict, reasons.empty() ? "" : "; ",
-             printable(reasons));
+  remark("[{}] {}: {}{}{}\n", will_retry ? "will try again" : fmt::format("{}/{}", ++ended_, figures_.size()),
+         printable(plan_.describe(plan_.runs()[run])), figures.verdict, reasons.empty() ? "" : "; ",
+         printable(reasons));
   // A second try that came to nothing leaves the first in place.
   if (figures.cells.contains("folder") || !figures_[run].cells.contains("folder"))
     figures_[run] = std::move(figures);

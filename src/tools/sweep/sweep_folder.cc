@@ -7,7 +7,6 @@
 #include "base/files.hh"
 #include "base/temporary_folder.hh"
 #include "tools/client/own_files.hh"
-#include "tools/client/unlisted_files.hh"
 
 namespace skein {
 namespace {
@@ -31,9 +30,7 @@ const fs::path& prepared(const fs::path& path) {
 SweepFolder::SweepFolder(const fs::path& path) : path_(prepared(path)), lock_(path_, O_RDONLY, LOCK_NB) {
   if (!lock_.is_held())
     throw InputError(fmt::format("another sweep is using {}; wait for it to end", path_.string()));
-  OwnFiles own(path_);
-  if (!own.has_list() && is_untouched_old_table(path_)) own.adopt(std::vector<std::string>{"sweep.csv"});
-  own.check(table_entries(), kTableRemedy);
+  OwnFiles(path_).check(table_entries(), kTableRemedy);
   fs::create_directories(path_ / kPending);
   fs::create_directories(path_ / "runs");
   sync_path(path_);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/remark.hh"
 #include "tools/client/interrupts.hh"
 #include "tools/client/private_cluster.hh"
 #include "tools/view/background.hh"
@@ -23,7 +24,7 @@ bool has_private_hosts(const std::string& run) {
 }  // namespace
 
 LiveView::LiveView(const std::string& address) : server_(board_, address) {
-  fmt::print(stderr, "skein: the live view is at {}\n", server_.url());
+  remark("skein: the live view is at {}\n", server_.url());
 }
 
 LiveView::~LiveView() {

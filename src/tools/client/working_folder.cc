@@ -1,0 +1,17 @@
+#include "tools/client/working_folder.hh"
+
+#include "base/files.hh"
+
+namespace skein {
+
+std::filesystem::path working_folder_of(const std::filesystem::path& scenario) {
+  std::filesystem::path own = std::filesystem::absolute(scenario).parent_path();
+  if (!is_regular_file(own / kWorkingFolderFile)) return own;
+  std::string recorded = read_file(own / kWorkingFolderFile);
+  if (recorded.ends_with('\n')) recorded.pop_back();
+  std::error_code out_of_reach;
+  const bool is_of_result = scenario.filename() == "scenario.toml";
+  return is_of_result && std::filesystem::is_directory(recorded, out_of_reach) ? recorded : own.string();
+}
+
+}  // namespace skein
