@@ -10,7 +10,7 @@ foreach(folder IN ITEMS
     base
     model/orbit model/scenario
     results/record
-    model/bucket model/topology model/handover model/routing model/timeline model/link
+    model/bucket model/topology model/routing model/handover model/timeline model/link
     dataplane/packet
     model/traffic
     cluster/placement

@@ -53,10 +53,12 @@ void note_hot_spots(const Epoch& epoch, const EpochLoad& load, Survey& found) {
 
 void add_coverage(const Network& network, const Slot& slot, double weight, Coverage& coverage) {
   const Scenario& scenario = network.scenario();
+  const auto has_antenna = [&](NodeId gateway) {
+    return slot.first_link[index_of(gateway)] < slot.first_link[index_of(gateway) + 1];
+  };
   const auto has_satellite = [&](NodeId node) {
-    const NodeId router = router_of(network, slot, node);
-    return router != kNoNode && (network.is_satellite(router) ||
-                                 slot.first_link[index_of(router)] < slot.first_link[index_of(router) + 1]);
+    if (network.is_server(node)) return std::ranges::any_of(network.gateways_of(node), has_antenna);
+    return network.is_router(node) ? has_antenna(node) : router_of(network, slot, node) != kNoNode;
   };
   coverage.groups.resize(scenario.terminal_groups.size());
   coverage.gateways.resize(network.gateways());

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/random.hh"
+#include "model/routing/ground_routes.hh"
 
 namespace skein {
 
@@ -146,10 +147,19 @@ void Access::drop(const Waiting& waiting, RunTime time, Fate fate, Detail detail
 // gateway, so they are not forced into order here. A constant delay reorders nothing. Only a server's own
 // packets, whose timestamps can be equal, are moved apart.
 void Access::cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway) {
+  const bool is_up = direction_ == Direction::kUp;
+  std::optional<Nanos> fibre = 0ns;
+  if (spec_.pop) {
+    const Network& network = context_.network;
+    const NodeId server = network.terminal_node(endpoint_),
+                 peer = is_up ? packet->entry.to : packet->entry.from;
+    gateway = is_up ? best_gateway(network, *epoch.slot, server, peer) : packet->node;
+    fibre = fibre_delay(network, *epoch.slot, server, peer, gateway);
+    if (!fibre) return context_.accounts.drop(*packet, Fate::kNoLink, Detail::kNoRoute);
+  }
   RunTime arrival = packet->time + fixed_delay(epoch);
-  if (direction_ == Direction::kUp)
-    arrival = last_ground_arrival_ = std::max(arrival, last_ground_arrival_ + 1ns);
-  cross(std::move(packet), epoch.id, gateway, fixed_delay(epoch), arrival);
+  if (is_up) arrival = last_ground_arrival_ = std::max(arrival, last_ground_arrival_ + 1ns);
+  cross(std::move(packet), epoch.id, gateway, fixed_delay(epoch) + *fibre, arrival + *fibre);
 }
 
 // Jitter, and waiting so as not to overtake, count as time before leaving: a hop's delay is then its fixed

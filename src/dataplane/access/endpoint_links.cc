@@ -183,10 +183,12 @@ void EndpointLinks::narrow(EdgeMarks& marks, RunTime entered) {
     const auto add = [&](NodeId satellite) { first_hosts_ |= only(slot.host_of[index_of(satellite)]); };
     for (const Attachment& attachment : attachments_) {
       const uint32_t endpoint = index_of(attachment.endpoint);
-      if (const auto gateway = setup_.network.scenario().endpoints[endpoint].gateway) {
-        const uint32_t node = index_of(setup_.network.gateway_node(*gateway));
-        for (uint32_t link = slot.first_link[node]; link < slot.first_link[node + 1]; ++link)
-          add(slot.links[link].to);
+      if (const NodeId node = setup_.network.terminal_node(endpoint); setup_.network.is_server(node)) {
+        for (const NodeId gateway : setup_.network.gateways_of(node)) {
+          for (uint32_t link = slot.first_link[index_of(gateway)];
+               link < slot.first_link[index_of(gateway) + 1]; ++link)
+            add(slot.links[link].to);
+        }
       } else if (slot.satellite_of[endpoint] != kNoNode) {
         add(slot.satellite_of[endpoint]);
       }

@@ -110,7 +110,7 @@ void Forwarder::cross(Packet packet, uint32_t link, RunTime reached, RunTime arr
   const NodeId to = slot_->links[link].to;
   packet.course.take(Course::step(packet.course.node(), to));
   const bool to_satellite = my_.setup.network.is_satellite(to);
-  const bool relays = !to_satellite && packet.course.column() != slot_->column_of[index_of(to)];
+  const bool relays = !to_satellite && slot_->routes.port(to, packet.course.column()) != RouteTable::kHere;
   if (packet.is_real() && packet.course.hops() >= my_.pools.real[packet.buffer()].entry.hop_limit())
     return expire(std::move(packet), arrival, relays);
   if (to_satellite) return my_.dispatcher.send(std::move(packet), arrival, *slot_);
@@ -151,7 +151,8 @@ void Forwarder::note_real_hop(const Packet& packet, uint32_t link, RunTime reach
   const Network& network = my_.setup.network;
   const NodeId to = slot_->links[link].to;
   const Nanos delay{epoch_->delay_ns[link]};
-  const bool relays = !network.is_satellite(to) && packet.course.column() != slot_->column_of[index_of(to)];
+  const bool relays =
+      !network.is_satellite(to) && slot_->routes.port(to, packet.course.column()) != RouteTable::kHere;
   real.propagation += delay + (relays ? network.scenario().gateway.delay : Nanos{0});
   if (!network.scenario().record_hops) return;
   my_.setup.recorder.write(Hop{real.entry.id, static_cast<uint8_t>(packet.course.hops() + 1),

@@ -1,1 +1,1 @@
-skein_library(handover skein_topology TESTS_USE skein_timeline)
+skein_library(handover skein_routing TESTS_USE skein_timeline)

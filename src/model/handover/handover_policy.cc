@@ -1,6 +1,7 @@
 #include "model/handover/handover_policy.hh"
 
 #include "base/random.hh"
+#include "model/routing/ground_routes.hh"
 
 namespace skein {
 namespace {
@@ -9,23 +10,28 @@ using Kind = HandoverSettings::Policy;
 
 constexpr double kRounding = 1e-6;
 
-// The rule for picking a new satellite. `sticky` picks as `highest` does. So does `longest` at dilation 0,
-// where every satellite stays in view for ever.
+// `longest` picks as `highest` does at dilation 0, where every satellite stays in view for ever.
 Kind kind_of(const Scenario& scenario) {
   const Kind kind = scenario.handover.policy;
-  return kind == Kind::kSticky || (kind == Kind::kLongest && scenario.time.dilation == 0) ? Kind::kHighest
-                                                                                          : kind;
+  return kind == Kind::kLongest && scenario.time.dilation == 0 ? Kind::kSticky : kind;
 }
 
-// Whether terminals keep their satellite in this slot, if it is still usable. `sticky` and `longest` always
-// do. `spread` picks afresh at each regular slot. `highest` picks afresh throughout a regular slot's first
-// stretch: positions are the same there, so it picks the same satellite again, or one that an event has just
-// restored.
+// Whether terminals keep their satellite in this slot, if it is still usable.
 bool is_loyal(const Network& network, uint64_t epoch) {
   const Calendar& calendar = network.calendar();
-  const Kind kind = network.scenario().handover.policy;
-  if (kind == Kind::kHighest) return !calendar.starts_regular_slot(calendar.stretch_start(epoch));
-  return kind != Kind::kSpread || !calendar.starts_regular_slot(epoch);
+  switch (network.scenario().handover.policy) {
+    case Kind::kSticky:
+    case Kind::kLongest:
+      return true;
+    case Kind::kSpread:
+    case Kind::kGround:
+      return !calendar.starts_regular_slot(epoch);
+    case Kind::kHighest:
+      // Positions are the same throughout a regular slot's first stretch. So it picks the same satellite
+      // again, or one that an event has just restored.
+      return !calendar.starts_regular_slot(calendar.stretch_start(epoch));
+  }
+  __builtin_unreachable();
 }
 
 // The distance between two unit vectors, straight up and towards an elevation. Unlike the sine, it obeys the
@@ -34,7 +40,7 @@ double zenith_chord(double sine) { return std::sqrt(std::max(0.0, 2 - 2 * sine))
 
 // Bounds on a satellite's zenith chord and range, over all the sites of a patch.
 struct Bounds {
-  double least_chord, most_chord, most_range_m;
+  double least_chord, most_chord, least_range_m, most_range_m;
 
   Bounds(const Patch& patch, Vec3 satellite) {
     const Look look{patch.centre, satellite};
@@ -44,6 +50,7 @@ struct Bounds {
         2 * patch.radius_m / std::max(2 * range - patch.radius_m, range) + patch.tilt + kRounding;
     least_chord = chord - doubt;
     most_chord = chord + doubt;
+    least_range_m = range - patch.radius_m - 1;
     most_range_m = range + patch.radius_m + 1;
   }
 
@@ -77,25 +84,77 @@ HandoverPolicy::HandoverPolicy(const Network& network, const Sky& sky, const Hor
       spread_key_(key_of(network.scenario().seed, Purpose::kSpread, network.calendar().regular_slot(epoch))) {
 }
 
-// Drops a candidate if its best score in the patch is below the worst score of another that is in reach of
-// the whole patch.
+bool HandoverPolicy::needs_links(const Scenario& scenario) {
+  switch (scenario.handover.policy) {
+    case Kind::kHighest:
+    case Kind::kSticky:
+    case Kind::kLongest:
+    case Kind::kSpread:
+      return false;
+    case Kind::kGround:
+      return true;
+  }
+  __builtin_unreachable();
+}
+
+void HandoverPolicy::survey(const Network& network, const Slot& slot, Sky& sky) {
+  const Scenario& scenario = network.scenario();
+  switch (kind_of(scenario)) {
+    case Kind::kHighest:
+    case Kind::kSticky:
+    case Kind::kSpread:
+      return;
+    case Kind::kLongest:
+      sky.tracks.resize(network.satellites());
+      for (const uint32_t satellite : sky.up)
+        sky.tracks[satellite] = {scenario.earth, sky.at_start[satellite], sky.at_end[satellite]};
+      return;
+    case Kind::kGround: {
+      GroundRoutes routes{ways_off_the_sky(scenario)};
+      find_ground_routes(network, slot, routes);
+      sky.km_to_ground = std::move(routes.km);
+      return;
+    }
+  }
+}
+
 size_t HandoverPolicy::prune(const Patch& patch, std::span<uint32_t> candidates) const {
   constexpr double kWidestWorthPruningM = 220e3;
-  if (kind_ == Kind::kSpread || patch.radius_m > kWidestWorthPruningM) return candidates.size();
-  const double patch_angle = patch.tilt * 1.01 + kRounding;  // An arc is a little longer than its chord.
+  if (patch.radius_m > kWidestWorthPruningM) return candidates.size();
+  switch (kind_) {
+    case Kind::kHighest:
+    case Kind::kSticky:
+      return prune_by(patch, candidates, [](uint32_t, const Bounds& bounds, bool at_best) {
+        return -(at_best ? bounds.least_chord : bounds.most_chord);
+      });
+    case Kind::kLongest:
+      return prune_by(patch, candidates, [&](uint32_t satellite, const Bounds&, bool at_best) {
+        const double angle = patch.tilt * 1.01 + kRounding;  // An arc is a little longer than its chord.
+        return sky_.tracks[satellite].slots_in_view(patch.centre.up, horizon_, at_best ? angle : -angle);
+      });
+    case Kind::kGround:
+      return prune_by(patch, candidates, [&](uint32_t satellite, const Bounds& bounds, bool at_best) {
+        return ground_score(satellite, at_best ? bounds.least_range_m : bounds.most_range_m);
+      });
+    case Kind::kSpread:
+      return candidates.size();
+  }
+  __builtin_unreachable();
+}
+
+// Drops a candidate if its best score in the patch is below the worst score of another that is in reach of
+// the whole patch.
+template <typename Score>
+size_t HandoverPolicy::prune_by(const Patch& patch, std::span<uint32_t> candidates, Score score_of) const {
   thread_local std::vector<double> best_scores;
   best_scores.resize(candidates.size());
   double to_beat = -std::numeric_limits<double>::infinity();
   for (size_t at = 0; at < candidates.size(); ++at) {
     const uint32_t satellite = candidates[at];
     const Bounds bounds{patch, sky_.at_start[satellite]};
-    const auto score = [&](double chord, double slack) {
-      return kind_ == Kind::kHighest ? -chord
-                                     : sky_.tracks[satellite].slots_in_view(patch.centre.up, horizon_, slack);
-    };
-    best_scores[at] = score(bounds.least_chord, patch_angle);
+    best_scores[at] = score_of(satellite, bounds, true);
     if (best_scores[at] <= to_beat) continue;
-    const double worst_score = score(bounds.most_chord, -patch_angle);
+    const double worst_score = score_of(satellite, bounds, false);
     if (worst_score > to_beat && bounds.is_surely_within(horizon_) &&
         Bounds{patch, sky_.at_end[satellite]}.is_surely_within(horizon_))
       to_beat = worst_score;
@@ -109,8 +168,25 @@ size_t HandoverPolicy::prune(const Patch& patch, std::span<uint32_t> candidates)
 }
 
 NodeId HandoverPolicy::pick(uint32_t terminal, const Site& site, std::span<const uint32_t> candidates) const {
-  if (kind_ == Kind::kHighest) return highest(site, candidates);
-  return kind_ == Kind::kLongest ? longest(site, candidates) : any(terminal, site, candidates);
+  switch (kind_) {
+    case Kind::kHighest:
+    case Kind::kSticky:
+      return highest(site, candidates);
+    case Kind::kLongest:
+      return longest(site, candidates);
+    case Kind::kSpread:
+      return any(terminal, site, candidates);
+    case Kind::kGround:
+      return best_of(candidates, sky_, site, horizon_, [&](uint32_t satellite) {
+        return ground_score(satellite, Look{site, sky_.at_start[satellite]}.range_m());
+      });
+  }
+  __builtin_unreachable();
+}
+
+// Of satellites with no way to the ground, the nearest scores best.
+double HandoverPolicy::ground_score(uint32_t satellite, double range_m) const {
+  return -(range_m + 1000.0 * sky_.km_to_ground[satellite]);
 }
 
 // The highest satellite nearly always stays in reach for the slot. So it is found first, without branches,

@@ -3,13 +3,19 @@
 #include <span>
 
 #include "model/topology/network.hh"
+#include "model/topology/slot.hh"
 
 namespace skein {
 
 // How terminals with one horizon pick a satellite for one slot. Candidates are always in ascending order.
+// Whatever differs between policies is a `switch`, so the compiler names each place that a new one must fill.
 class HandoverPolicy {
  public:
   HandoverPolicy(const Network& network, const Sky& sky, const Horizon& horizon, uint64_t epoch);
+
+  // Adds to `sky` what the scenario's policy reads. The slot must have its links if needs_links() says so.
+  static void survey(const Network& network, const Slot& slot, Sky& sky);
+  static bool needs_links(const Scenario& scenario);
 
   // Whether a terminal stays with the satellite that it has.
   bool keeps(const Site& site, NodeId satellite) const {
@@ -22,6 +28,9 @@ class HandoverPolicy {
   NodeId pick(uint32_t terminal, const Site& site, std::span<const uint32_t> candidates) const;
 
  private:
+  template <typename Score>
+  size_t prune_by(const Patch& patch, std::span<uint32_t> candidates, Score score_of) const;
+  double ground_score(uint32_t satellite, double range_m) const;
   NodeId highest(const Site& site, std::span<const uint32_t> candidates) const;
   NodeId longest(const Site& site, std::span<const uint32_t> candidates) const;
   NodeId any(uint32_t terminal, const Site& site, std::span<const uint32_t> candidates) const;

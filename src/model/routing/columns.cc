@@ -28,7 +28,9 @@ Columns::Columns(const Network& network, NodeId only_to)
 }
 
 size_t Columns::widest_stride() const {
-  return stride_for(first_seeded_ + std::min(network_.satellites(), network_.terminals()));
+  const auto is_at_pop = [](const Endpoint& endpoint) { return endpoint.pop.has_value(); };
+  return stride_for(first_seeded_ + std::min(network_.satellites(), network_.terminals()) +
+                    static_cast<size_t>(std::ranges::count_if(network_.scenario().endpoints, is_at_pop)));
 }
 
 void Columns::assign(const Sky& sky, uint64_t epoch, Slot& slot) {
@@ -38,12 +40,20 @@ void Columns::assign(const Sky& sky, uint64_t epoch, Slot& slot) {
   std::fill_n(slot.column_of.begin(), routers, RouteTable::kUnreachable);
   if (only_to_ != kNoNode) {
     const NodeId router = router_of(network_, slot, only_to_);
-    if (router != kNoNode) add_columns(std::array{index_of(router)}, 1, slot);
+    if (network_.pop_of(only_to_) != nullptr) {
+      slot.ground_routes[slot.ground_routes_of[network_.terminal_of(only_to_)]].column = 1;
+    } else if (router != kNoNode) {
+      add_columns(std::array{index_of(router)}, 1, slot);
+    }
     slot.routes.stride = stride_for(first_seeded_);
   } else {
     add_columns(gateways_, 1, slot);
     find_serving(sky, slot);
-    slot.routes.stride = stride_for(add_columns(serving_, first_seeded_, slot));
+    size_t column = add_columns(serving_, first_seeded_, slot);
+    for (GroundRoutes& routes : slot.ground_routes) {
+      if (!routes.fibres.empty()) routes.column = static_cast<uint32_t>(column++);
+    }
+    slot.routes.stride = stride_for(column);
   }
 
   const Calendar& calendar = *sky.calendar;
@@ -56,9 +66,12 @@ void Columns::assign(const Sky& sky, uint64_t epoch, Slot& slot) {
   std::ranges::transform(slot.satellite_of, slot.column_of.begin() + routers, column_of);
   for (uint32_t endpoint = 0; endpoint < network_.endpoints(); ++endpoint) {
     const NodeId node = network_.terminal_node(endpoint);
-    if (network_.is_server(node) &&
-        !calendar.is_severed(node, network_.gateway_of_server(node), epoch, epoch))
+    if (network_.pop_of(node) != nullptr) {
+      slot.column_of[index_of(node)] = slot.ground_routes[slot.ground_routes_of[endpoint]].column;
+    } else if (network_.is_server(node) &&
+               !calendar.is_severed(node, network_.gateway_of_server(node), epoch, epoch)) {
       slot.column_of[index_of(node)] = column_of(network_.gateway_of_server(node));
+    }
   }
 }
 
@@ -83,6 +96,8 @@ void Columns::find_destinations(const Slot& slot, std::vector<NodeId>& destinati
       destinations.resize(whole_blocks(columns[router] + 1), kNoNode);
     destinations[columns[router]] = NodeId{router};
   }
+  for (const GroundRoutes& routes : slot.ground_routes)
+    destinations.resize(std::max(destinations.size(), whole_blocks(routes.column + 1)), kNoNode);
 }
 
 }  // namespace skein

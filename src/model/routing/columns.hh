@@ -12,15 +12,15 @@ inline constexpr size_t kBlockColumns = 64;
 
 // Gives each destination in use a column of the route table:
 //
-//   | unreachable, gateways | satellites that serve a terminal |      each in whole blocks
+//   | unreachable, gateways | satellites that serve a terminal, PoPs |      each in whole blocks
 class Columns {
  public:
   // With `only_to`, no other node is reachable, and a slot costs next to nothing.
   Columns(const Network& network, NodeId only_to);
 
-  // Fills column_of and the table's stride. Requires satellite_of.
+  // Fills column_of and the table's stride. Requires satellite_of and ground_routes.
   void assign(const Sky& sky, uint64_t epoch, Slot& slot);
-  // The router that each of a slot's columns leads to, or kNoNode.
+  // The router that each of a slot's columns leads to. kNoNode for one that is unused, or leads to a PoP.
   void find_destinations(const Slot& slot, std::vector<NodeId>& destinations) const;
 
   // Where the satellites' columns begin.

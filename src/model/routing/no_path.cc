@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "model/routing/ground_routes.hh"
+
 namespace skein {
 namespace {
 
@@ -38,6 +40,11 @@ std::string explain_if_down(const Network& network, const Epoch& epoch, NodeId n
   };
   if (is_down(node, kNoNode)) return fmt::format("{} is down", network.name(node));
   if (!network.is_server(node)) return {};
+  if (const Pop* const pop = network.pop_of(node)) {
+    if (!epoch.endpoints[network.terminal_of(node)].down) return {};
+    return fmt::format("every gateway of the PoP {}, or its link to {}, is down", pop->name,
+                       network.name(node));
+  }
   const NodeId gateway = network.gateway_of_server(node);
   if (is_down(node, gateway))
     return fmt::format("the link from {} to {} is down", network.name(node), network.name(gateway));
@@ -79,8 +86,14 @@ std::string explain_no_path(const Network& network, const Epoch& epoch, NodeId f
     if (std::string reason = explain_if_down(network, epoch, end); !reason.empty()) return reason;
     if (router_of(network, slot, end) == kNoNode) return explain_no_satellite(network, epoch, end);
   }
-  const NodeId first = router_of(network, slot, from), last = router_of(network, slot, to);
+  const NodeId first = first_router(network, slot, from, to), last = router_of(network, slot, to);
   if (slot.routes.port(first, slot.column_of[index_of(to)]) != RouteTable::kNoRoute) return {};
+  for (const NodeId end : {from, to}) {
+    if (const Pop* const pop = network.pop_of(end)) {
+      return fmt::format("no route joins {} to any gateway of the PoP {}",
+                         network.name(end == from ? to : from), pop->name);
+    }
+  }
   for (const NodeId router : {first, last}) {
     if (!network.is_satellite(router) && !has_links(slot, router))
       return explain_no_satellite(network, epoch, router);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "model/routing/ground_routes.hh"
 #include "model/routing/no_path.hh"
 #include "model/topology/link_rates.hh"
 
@@ -59,7 +60,12 @@ Path trace_path(const Network& network, const Epoch& epoch, NodeId from, NodeId 
     path.nodes.push_back(from);
     add_access(network, epoch, from, Direction::kUp, path);
   }
-  add_route(network, epoch, router_of(network, *epoch.slot, from), epoch.slot->column_of[index_of(to)], path);
+  const Slot& slot = *epoch.slot;
+  const NodeId first = first_router(network, slot, from, to);
+  add_route(network, epoch, first, slot.column_of[index_of(to)], path);
+  if (network.pop_of(from) != nullptr) path.delay += fibre_delay(network, slot, from, to, first).value();
+  if (network.pop_of(to) != nullptr)
+    path.delay += fibre_delay(network, slot, to, from, path.nodes.back()).value();
   if (!network.is_router(to)) {
     path.nodes.push_back(to);
     add_access(network, epoch, to, Direction::kDown, path);

@@ -1,6 +1,17 @@
 #include "model/routing/route_builder.hh"
 
 namespace skein {
+namespace {
+
+void copy_ground_routes(Slot& slot, ColumnRange columns) {
+  for (const GroundRoutes& routes : slot.ground_routes) {
+    if (routes.column == RouteTable::kUnreachable || !columns.contains(routes.column)) continue;
+    for (size_t router = 0; router < routes.ports.size(); ++router)
+      slot.routes.ports[router * slot.routes.stride + routes.column] = routes.ports[router];
+  }
+}
+
+}  // namespace
 
 // Seeds and tables have room for the most there can be, since pages that are never touched cost nothing.
 RouteBuilder::RouteBuilder(const Network& network, const Columns& columns, ThreadPool& pool)
@@ -38,6 +49,7 @@ void RouteBuilder::solve(Slot& slot, const VisitColumns& visit) {
     const size_t seeded = std::clamp(first_seeded, first, end);
     const SweepJob job{destinations_, 0, wide_, first_seeded, seeds_.data(), &slot.routes};
     if (sweep_columns(first, seeded, job) && sweep_columns(seeded, end, job)) {
+      copy_ground_routes(slot, {first, end});
       if (first == visited) visit({first, visited = end});
       first = end;
     } else {

@@ -2,10 +2,17 @@
 
 namespace skein {
 
-SweepGraph::SweepGraph(const Network& network)
-    : satellites(network.satellites()), routers(network.routers()) {
+uint32_t relay_km_of(const GatewaySettings& gateway) {
   // More than any path without a relay, so a higher cost would choose the same routes.
   constexpr double kDearestRelayKm = 4e6;
+  const double km = std::min(to_seconds(gateway.delay) * kLightSpeed / 1000, kDearestRelayKm);
+  return gateway.relay ? static_cast<uint32_t>(std::lround(km)) : SweepGraph::kFar;
+}
+
+SweepGraph::SweepGraph(const Network& network)
+    : satellites(network.satellites()),
+      routers(network.routers()),
+      relay_km(relay_km_of(network.scenario().gateway)) {
   for (const Shell& shell : network.constellation().shells()) {
     const auto first_plane = static_cast<uint32_t>(planes.size());
     for (const uint32_t size : shell.plane_sizes) {
@@ -15,9 +22,6 @@ SweepGraph::SweepGraph(const Network& network)
     }
     if (shell.count > 0) shells.push_back({first_plane, static_cast<uint32_t>(planes.size())});
   }
-  const GatewaySettings& gateway = network.scenario().gateway;
-  const double km = std::min(to_seconds(gateway.delay) * kLightSpeed / 1000, kDearestRelayKm);
-  if (gateway.relay) relay_km = static_cast<uint32_t>(std::lround(km));
 }
 
 void SweepGraph::lay_out(const Slot& slot) {

@@ -64,4 +64,7 @@ struct SweepGraph {
   void add_pull(const ShellPlanes& shell, uint32_t satellite, Way way);
 };
 
+// What passing through a gateway costs, or SweepGraph::kFar if gateways do not relay.
+uint32_t relay_km_of(const GatewaySettings& gateway);
+
 }  // namespace skein

@@ -12,6 +12,7 @@ inline constexpr uint32_t kMaxFlows = 32'000'000;
 inline constexpr uint32_t kMaxEndpoints = 4'000;
 inline constexpr uint32_t kMaxApps = 16'000;
 inline constexpr uint32_t kMaxAntennas = 250;
+inline constexpr uint32_t kMaxPops = 250;
 inline constexpr uint32_t kMaxShells = 250;
 inline constexpr uint32_t kMaxTerminalGroups = 4'000;
 inline constexpr uint32_t kMaxTrafficEntries = 4'000;

@@ -130,7 +130,7 @@ HandoverSettings read_handover(Section& section) {
   HandoverSettings handover;
   handover.slot = section.time("slot", {Dimension::kTime, "1 ms", "365 d"}, "15 s");
   handover.policy = static_cast<HandoverSettings::Policy>(
-      section.choice("policy", {"highest", "sticky", "longest", "spread"}));
+      section.choice("policy", {"highest", "sticky", "longest", "spread", "ground"}));
   read_outages(section, handover, Role::kDefaults);
   handover.drop_in_flight = section.choice("in_flight", {"forward", "drop"}) == 1;
   handover.by_apps = section.flag("by_apps", false);

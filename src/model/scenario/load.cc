@@ -73,7 +73,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
       table, "", {"format",   "name",      "seed",      "duration",  "grace",   "on_host_loss", "presets",
                   "time",     "earth",     "shells",    "satellite", "isl",     "gateway",      "terminal",
                   "gateways", "terminals", "endpoints", "apps",      "traffic", "handover",     "notices",
-                  "events",   "record",    "endpoint",  "changes"}};
+                  "events",   "record",    "endpoint",  "changes",   "pops"}};
   Reading reading{top, inputs, overrides.scale};
   reading.scenario.format =
       static_cast<int>(top.integer("format", 1, kScenarioFormat, implied_format(table)));

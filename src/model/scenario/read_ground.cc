@@ -60,17 +60,11 @@ ColumnChoice read_columns(Section& entry, std::string_view own) {
 }
 
 void read_gateways(Reading& reading, Section& section) {
+  std::vector<ListedGateway> rows = read_sites(reading, section);
   if (!section.has("file")) {
-    section.forbid({"columns"}, "this describes a file; add file, or remove it");
     count_routers(reading, 1, section, "name");
-    add_gateway(reading, {section.text("name"), read_place(section)}, section.origin("name"));
-    return;
+    return add_gateway(reading, std::move(rows[0].gateway), rows[0].origin);
   }
-  section.forbid({"name", "lat", "lon", "city"},
-                 "the file gives names and places; remove this, or give it its own entry");
-  const ColumnChoice columns = read_columns(section, "name");
-  std::vector<ListedGateway> rows =
-      reading.read_file(section, "file", [&](InputFile& file) { return parse_gateways(file, columns); });
   count_routers(reading, rows.size(), section, "file");
   for (auto& [gateway, origin] : rows) {
     if (gateway.name.empty()) gateway.name = fmt::format("gateway{}", reading.scenario.gateways.size());
@@ -131,21 +125,37 @@ TerminalGroup read_group(Reading& reading, Section& section) {
   return group;
 }
 
+void place_server(const Reading& reading, Section& section, Endpoint& server) {
+  if (!section.has("pop")) {
+    server.gateway = reading.gateways.require(section.text("gateway"), section, "gateway");
+    server.place = reading.scenario.gateways[*server.gateway].place;
+    return;
+  }
+  section.forbid({"gateway"}, "a server at a PoP uses all its gateways; keep gateway or pop");
+  if (reading.scenario.pops.empty())
+    section.refuse("pop", R"(there are no PoPs; add [[pops]], or the preset "starlink-pops")");
+  server.pop = reading.pops.require(section.text("pop"), section, "pop");
+  const Pop& pop = reading.scenario.pops[*server.pop];
+  server.gateway = pop.fibres.front().gateway;
+  server.place = pop.place;
+}
+
 Endpoint read_endpoint(Reading& reading, Section& section, Names& host_names) {
   Endpoint endpoint;
   endpoint.name = read_name(section, "name", NameUse::kHost);
   reading.gateways.check_unused(endpoint.name, section.origin("name"));
   host_names.add(lower_case(endpoint.name), section.origin("name"));
   reading.endpoints.add(endpoint.name, section.origin("name"));
-  if (section.has("gateway")) {
+  if (section.has("gateway") || section.has("pop")) {
     section.forbid(with_terminal_keys({"lat", "lon", "city", "track", "trace", "handover"}),
-                   "a server sits behind its gateway and has no terminal; remove this, or gateway");
-    endpoint.gateway = reading.gateways.require(section.text("gateway"), section, "gateway");
-    endpoint.place = reading.scenario.gateways[*endpoint.gateway].place;
+                   section.has("pop")
+                       ? "a server sits at its PoP and has no terminal; remove this, or pop"
+                       : "a server sits behind its gateway and has no terminal; remove this, or gateway");
+    place_server(reading, section, endpoint);
     endpoint.ground_delay = section.time("ground_delay", kDelays, "0 ms");
     endpoint.settings = reading.terminal;
   } else {
-    section.forbid({"ground_delay"}, "only a server has this; add gateway, or use access_delay");
+    section.forbid({"ground_delay"}, "only a server has this; add gateway or pop, or use access_delay");
     if (section.has("track")) read_track(reading, section, endpoint);
     if (endpoint.track.empty()) endpoint.place = read_place(section);
     endpoint.settings = read_endpoint_settings(section, reading.terminal);
@@ -156,6 +166,17 @@ Endpoint read_endpoint(Reading& reading, Section& section, Names& host_names) {
 }
 
 }  // namespace
+
+std::vector<ListedGateway> read_sites(Reading& reading, Section& section) {
+  if (!section.has("file")) {
+    section.forbid({"columns"}, "this describes a file; add file, or remove it");
+    return {{{section.text("name"), read_place(section)}, section.origin("name")}};
+  }
+  section.forbid({"name", "lat", "lon", "city"},
+                 "the file gives names and places; remove this, or give it its own entry");
+  const ColumnChoice columns = read_columns(section, "name");
+  return reading.read_file(section, "file", [&](InputFile& file) { return parse_gateways(file, columns); });
+}
 
 LatLon read_place(Section& section) {
   if (!section.has("city")) {
@@ -194,9 +215,11 @@ void read_ground(Reading& reading) {
        reading.top.tables("gateways", {"name", "lat", "lon", "city", "file", "columns"}, kMaxRouters)) {
     read_gateways(reading, *section);
   }
+  read_pops(reading);
   Names host_names{"endpoint"};  // They resolve in any letter case.
-  const Words endpoint_keys = with_stack_keys(with_terminal_keys(
-      {"name", "lat", "lon", "city", "gateway", "ground_delay", "host", "track", "trace", "handover"}));
+  const Words endpoint_keys =
+      with_stack_keys(with_terminal_keys({"name", "lat", "lon", "city", "gateway", "pop", "ground_delay",
+                                          "host", "track", "trace", "handover"}));
   const std::vector<Section*> endpoints = reading.top.tables("endpoints", endpoint_keys, kMaxEndpoints);
   for (Section* section : endpoints)
     scenario.endpoints.push_back(read_endpoint(reading, *section, host_names));

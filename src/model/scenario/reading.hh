@@ -4,6 +4,7 @@
 
 #include "model/scenario/inputs.hh"
 #include "model/scenario/names.hh"
+#include "model/scenario/place_file.hh"
 #include "model/scenario/scenario.hh"
 #include "model/scenario/section.hh"
 
@@ -16,7 +17,8 @@ struct Reading {
   double scale = 1;
   Scenario scenario;
   TerminalSettings terminal;  // What groups and endpoints inherit.
-  Names shells{"shell"}, gateways{"gateway"}, groups{"group of terminals"}, endpoints{"endpoint"};
+  Names shells{"shell"}, gateways{"gateway"}, pops{"PoP"}, groups{"group of terminals"},
+      endpoints{"endpoint"};
   size_t routers = 0;
 
   // Returns what `parse` makes of the file that `key` names, and keeps its warnings.
@@ -37,6 +39,7 @@ struct Reading {
 void read_sky(Reading& reading);
 void read_links(Reading& reading);
 void read_ground(Reading& reading);
+void read_pops(Reading& reading);  // A part of read_ground.
 void read_apps(Reading& reading);
 void read_traffic(Reading& reading);
 void read_events(Reading& reading);
@@ -46,6 +49,8 @@ Words event_keys();
 // Without `usual_start`, `at` is required.
 Event read_event(const Reading& reading, Section& section, std::optional<RunTime> usual_start = {});
 
+// The named places of an entry of gateways or PoPs: its own, or those of its file, which may give no names.
+std::vector<ListedGateway> read_sites(Reading& reading, Section& section);
 // From `city`, or `lat` and `lon`.
 LatLon read_place(Section& section);
 // Refuses `key` if it brings satellites and gateways past their limit.

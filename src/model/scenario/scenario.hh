@@ -86,6 +86,21 @@ struct Gateway {
   LatLon place;
 };
 
+// Between a PoP and a gateway. It has no bucket.
+struct Fibre {
+  uint32_t gateway = 0;
+  Nanos delay{0};
+
+  auto operator<=>(const Fibre&) const = default;
+};
+
+// A point of presence: where the operator's network meets the Internet.
+struct Pop {
+  std::string name;
+  LatLon place;
+  std::vector<Fibre> fibres;  // At least one, and the shortest first.
+};
+
 struct WeightedPlace {
   LatLon place;
   double weight = 1;
@@ -121,9 +136,10 @@ struct Waypoint {
 
 struct Endpoint {
   std::string name;
-  LatLon place;                     // A server has its gateway's.
+  LatLon place;                     // A server has its gateway's, or its PoP's.
   TerminalSettings settings;        // Unused by a server.
   std::optional<uint32_t> gateway;  // Makes it a server, behind this entry of Scenario::gateways.
+  std::optional<uint32_t> pop;      // A server there uses all the PoP's gateways. `gateway` is the nearest.
   Nanos ground_delay{0};
   std::string host;  // Empty lets skein choose.
   StackSettings stack;
@@ -164,7 +180,7 @@ struct Traffic {
 
 // Its OutageSettings are what terminals inherit.
 struct HandoverSettings : OutageSettings {
-  enum class Policy : uint8_t { kHighest, kSticky, kLongest, kSpread };
+  enum class Policy : uint8_t { kHighest, kSticky, kLongest, kSpread, kGround };
   Nanos slot{0};  // Orbit time.
   Policy policy = Policy::kHighest;
   bool drop_in_flight = false;
@@ -239,6 +255,7 @@ struct Scenario {
   BucketSpec satellite, isl;
   GatewaySettings gateway;
   std::vector<Gateway> gateways;
+  std::vector<Pop> pops;
   std::vector<TerminalGroup> terminal_groups;
   std::vector<Endpoint> endpoints;
   std::vector<App> apps;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/cgroup.hh"
 #include "base/errors.hh"
 #include "model/timeline/longest_wait.hh"
@@ -37,7 +39,12 @@ uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size
   constexpr uint64_t kNumber = sizeof(uint32_t), kBytesPerSeed = 2;
   const bool has_outage_ends = network.has_outages();
   const bool rates_differ = network.scenario().gateway.reach.rate_at_min_elevation < 1;
-  const uint64_t slot_bytes = network.routers() * 2 * kNumber + size.links * (sizeof(Link) + kNumber) +
+  std::set<uint32_t> pops_in_use;
+  for (const Endpoint& endpoint : network.scenario().endpoints) {
+    if (endpoint.pop) pops_in_use.insert(*endpoint.pop);
+  }
+  const uint64_t slot_bytes = network.routers() * (2 * kNumber + pops_in_use.size() * (1 + 2 * kNumber)) +
+                              size.links * (sizeof(Link) + kNumber) +
                               network.terminals() * (3 * kNumber + (has_outage_ends ? sizeof(RunTime) : 0));
   const uint64_t epoch_bytes =
       sizeof(Epoch) + network.satellites() * (sizeof(Vec3) + kNumber) + size.links * 2 * kNumber +

@@ -1,6 +1,7 @@
 #include "model/timeline/epoch_builder.hh"
 
 #include "base/random.hh"
+#include "model/routing/ground_routes.hh"
 #include "model/timeline/digest.hh"
 #include "model/topology/link_rates.hh"
 
@@ -86,7 +87,7 @@ void EpochBuilder::find_route() {
   route_links_.clear();
   route_satellites_.clear();
   const uint32_t column = slot_->column_of[index_of(only_to_)];
-  NodeId router = router_of(network_, *slot_, only_from_);
+  NodeId router = first_router(network_, *slot_, only_from_, only_to_);
   if (router == kNoNode || slot_->routes.port(router, column) == RouteTable::kNoRoute) return;
   for (;; router = slot_->links[route_links_.back()].to) {
     if (network_.is_satellite(router)) route_satellites_.push_back(index_of(router));
@@ -186,7 +187,9 @@ void EpochBuilder::measure_endpoints(Epoch& epoch) const {
     link.added_delay = up.added_delay;
     link.loss = up.loss;
     if (endpoint.gateway) {
-      link.down = calendar.is_severed(node, network_.gateway_of_server(node), number_, number_);
+      link.down = std::ranges::all_of(network_.gateways_of(node), [&](NodeId gateway) {
+        return calendar.is_severed(node, gateway, number_, number_);
+      });
       link.propagation = std::max(endpoint.ground_delay, kMinLinkDelay);
       continue;
     }

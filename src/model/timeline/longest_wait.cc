@@ -133,7 +133,8 @@ Nanos longest_hop(const Network& network) {
   double traced_ns = 0;
   for (const Endpoint& endpoint : scenario.endpoints) {
     include(endpoint.settings);
-    added = std::max(added, endpoint.ground_delay);
+    added = std::max(added, endpoint.ground_delay +
+                                (endpoint.pop ? scenario.pops[*endpoint.pop].fibres.back().delay : Nanos{0}));
     traced_ns =
         std::max({traced_ns, endpoint.up_trace.delay_ns.greatest(), endpoint.down_trace.delay_ns.greatest()});
   }

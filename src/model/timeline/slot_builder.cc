@@ -1,6 +1,8 @@
 #include "model/timeline/slot_builder.hh"
 
 #include "base/random.hh"
+#include "model/handover/handover_policy.hh"
+#include "model/routing/ground_routes.hh"
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/digest.hh"
 
@@ -36,7 +38,7 @@ void SlotBuilder::resume(SkyVersion version, RunTime start, std::shared_ptr<cons
 }
 
 std::shared_ptr<Slot> SlotBuilder::begin(uint64_t epoch, std::span<const Vec3> at_start,
-                                         std::span<const Vec3> at_end) {
+                                         std::span<const Vec3> at_end, bool with_links) {
   sky_.at_start = at_start;
   sky_.at_end = at_end;
   sky_.calendar = version_.calendar.get();
@@ -51,19 +53,22 @@ std::shared_ptr<Slot> SlotBuilder::begin(uint64_t epoch, std::span<const Vec3> a
   slot->end = network_.epoch_start(sky_.calendar->slot_end(epoch));
   slot->first_link.clear();
   slot->host_of.clear();
+  if (with_links)
+    router_links_.connect(sky_, epoch, last_ && !last_->first_link.empty() ? last_.get() : nullptr, *slot);
+  HandoverPolicy::survey(network_, *slot, sky_);
   attach_terminals(epoch, *slot);
   return slot;
 }
 
 std::shared_ptr<const Slot> SlotBuilder::pass_over(uint64_t epoch, std::span<const Vec3> at_start,
                                                    std::span<const Vec3> at_end) {
-  return last_ = begin(epoch, at_start, at_end);
+  return last_ = begin(epoch, at_start, at_end, HandoverPolicy::needs_links(network_.scenario()));
 }
 
 std::shared_ptr<const Slot> SlotBuilder::build(uint64_t epoch, std::span<const Vec3> at_start,
                                                std::span<const Vec3> at_end) {
-  const std::shared_ptr<Slot> slot = begin(epoch, at_start, at_end);
-  router_links_.connect(sky_, epoch, last_ && !last_->first_link.empty() ? last_.get() : nullptr, *slot);
+  const std::shared_ptr<Slot> slot = begin(epoch, at_start, at_end, true);
+  route_to_pops(network_, *slot);
   columns_.assign(sky_, epoch, *slot);
   place(*slot, last_ && !last_->host_of.empty() ? last_.get() : nullptr);
   if (options_.routes && !last_) check_timeline_fits(network_, {}, size_of(network_, *slot));
@@ -73,6 +78,7 @@ std::shared_ptr<const Slot> SlotBuilder::build(uint64_t epoch, std::span<const V
   slot->digest =
       digest_of(key_of(slot->number, to_ns(slot->end), gateway.relay, gateway.delay.count()), slot->links,
                 slot->length_km, slot->column_of, slot->satellite_of, slot->linked_since, slot->outage_ends);
+  for (const GroundRoutes& routes : slot->ground_routes) slot->digest = digest_of(slot->digest, routes.km);
   if (options_.routes_on_request) {
     unrouted_.push_back(slot);
   } else {
@@ -147,10 +153,6 @@ void SlotBuilder::survey_sky(uint64_t epoch, Slot& slot) {
         !slot.has_failed[satellite] && !sky_.calendar->is_down(NodeId{satellite}, epoch, epoch);
     if (sky_.is_up[satellite]) sky_.up.push_back(satellite);
   }
-  if (network_.scenario().handover.policy != HandoverSettings::Policy::kLongest) return;
-  sky_.tracks.resize(network_.satellites());
-  for (const uint32_t satellite : sky_.up)
-    sky_.tracks[satellite] = {network_.scenario().earth, sky_.at_start[satellite], sky_.at_end[satellite]};
 }
 
 void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {

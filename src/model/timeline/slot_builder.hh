@@ -41,7 +41,7 @@ class SlotBuilder {
                                     std::span<const Vec3> at_end);
 
   // In place of build(), for a slot that nobody will read. Only terminals' satellites are chosen, since later
-  // choices depend on them. The next slot's links are all new.
+  // choices depend on them. The next slot's links may all be new.
   std::shared_ptr<const Slot> pass_over(uint64_t epoch, std::span<const Vec3> at_start,
                                         std::span<const Vec3> at_end);
 
@@ -59,7 +59,8 @@ class SlotBuilder {
   void place_from(RunTime start, std::vector<HostId> host_of, const Slot* before);
 
  private:
-  std::shared_ptr<Slot> begin(uint64_t epoch, std::span<const Vec3> at_start, std::span<const Vec3> at_end);
+  std::shared_ptr<Slot> begin(uint64_t epoch, std::span<const Vec3> at_start, std::span<const Vec3> at_end,
+                              bool with_links);
   void place(Slot& slot, const Slot* before) const;
   void route(Slot& slot);
   void survey_sky(uint64_t epoch, Slot& slot);

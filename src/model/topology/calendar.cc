@@ -52,7 +52,7 @@ SatellitePairs grid_of(const Network& network) {
 }
 
 bool can_link(const Network& network, const SatellitePairs& grid, NodeId low, NodeId high) {
-  if (network.is_server(high)) return low == network.gateway_of_server(high);
+  if (network.is_server(high)) return std::ranges::count(network.gateways_of(high), low) > 0;
   return network.is_satellite(high) ? grid.contains({low, high}) : network.is_satellite(low);
 }
 

@@ -59,8 +59,24 @@ class Network {
   bool is_server(NodeId node) const {
     return terminal_of(node) < endpoints() && scenario_.endpoints[terminal_of(node)].gateway;
   }
+  // For one at a PoP, the nearest.
   NodeId gateway_of_server(NodeId server) const {
     return gateway_node(*scenario_.endpoints[terminal_of(server)].gateway);
+  }
+  // Null unless the node is a server at a PoP.
+  const Pop* pop_of(NodeId node) const {
+    if (scenario_.pops.empty() || !is_server(node)) return nullptr;
+    const std::optional<uint32_t>& pop = scenario_.endpoints[terminal_of(node)].pop;
+    return pop ? &scenario_.pops[*pop] : nullptr;
+  }
+  // All that a server is joined to.
+  std::vector<NodeId> gateways_of(NodeId server) const {
+    const Pop* const pop = pop_of(server);
+    if (pop == nullptr) return {gateway_of_server(server)};
+    std::vector<NodeId> joined;
+    joined.reserve(pop->fibres.size());
+    for (const Fibre& fibre : pop->fibres) joined.push_back(gateway_node(fibre.gateway));
+    return joined;
   }
 
   // A synthetic terminal is GROUP/NUMBER.

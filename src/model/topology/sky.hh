@@ -15,9 +15,10 @@ class Calendar;
 struct Sky {
   std::span<const Vec3> at_start, at_end;
   const Calendar* calendar = nullptr;
-  std::vector<uint8_t> is_up;       // Flying, and not taken down.
-  std::vector<uint32_t> up;         // The same, as an ascending list.
-  std::vector<GroundTrack> tracks;  // Only for the policy `longest`.
+  std::vector<uint8_t> is_up;          // Flying, and not taken down.
+  std::vector<uint32_t> up;            // The same, as an ascending list.
+  std::vector<GroundTrack> tracks;     // Only for the policy `longest`.
+  std::vector<uint32_t> km_to_ground;  // For each router. Only for the policy `ground`.
 
   // Whether the satellite is in the site's reach at both ends of the stretch.
   bool holds(const Site& site, const Horizon& horizon, uint32_t satellite) const {

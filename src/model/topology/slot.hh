@@ -31,7 +31,7 @@ struct ColumnRange {
 
 // The way from every router to every destination: one byte for each pair.
 struct RouteTable {
-  // The packet is at its destination's satellite, or at its destination gateway.
+  // The packet is at its destination's satellite, at its destination gateway, or at one whose fibre it takes.
   static constexpr uint8_t kHere = 254;
   static constexpr uint8_t kNoRoute = 255;
   // The column of a destination that has no link. It holds kNoRoute for every router.
@@ -54,6 +54,17 @@ struct RouteTable {
   };
   View view() const { return {ports.data(), stride}; }
   uint8_t port(NodeId router, uint32_t column) const { return *view().entry(router, column); }
+};
+
+// Each router's shortest way to the far end of any of some fibres.
+struct GroundRoutes {
+  static constexpr uint32_t kNoWay = UINT32_MAX;
+
+  std::vector<Fibre> fibres;
+  std::vector<uint8_t> ports;        // As in a column of the route table.
+  std::vector<uint32_t> km;          // A gateway's includes the cost of relaying, unless it takes its fibre.
+  std::vector<NodeId> last_gateway;  // kNoNode if there is no way.
+  uint32_t column = RouteTable::kUnreachable;
 };
 
 // The satellites that change host as a slot starts.
@@ -82,6 +93,9 @@ struct Slot {
   RouteTable routes;
   // For every node, the column that leads to it. A terminal has its satellite's, and a server its gateway's.
   std::vector<uint32_t> column_of;
+  // Servers at PoPs have columns of their own. Those whose working fibres are the same share one.
+  std::vector<GroundRoutes> ground_routes;
+  std::vector<uint32_t> ground_routes_of;  // For each endpoint that is such a server, a position in those.
 
   // For each terminal: its satellite or kNoNode, and the number of the epoch in which that link began. An
   // outage begins a new link, even to the same satellite.

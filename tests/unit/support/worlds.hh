@@ -87,4 +87,31 @@ inline Scenario random_scenario(uint64_t seed) {
   return parse(text);
 }
 
+// Adds two PoPs, if there are gateways, with the server p0 at one, and p1 and p2 at the other. In the second
+// epoch a gateway goes down, and in the third one of p2's fibres.
+inline Scenario with_random_pops(Scenario scenario) {
+  if (scenario.gateways.empty()) return scenario;
+  Random random{key_of(scenario.seed, 2)};
+  for (Pop& pop : scenario.pops = std::vector<Pop>(2)) {
+    for (uint32_t gateway = 0; gateway < scenario.gateways.size(); ++gateway) {
+      if (gateway == 0 || random.below(4) == 0)
+        pop.fibres.push_back({gateway, Nanos{random.below(60'000'000)}});
+    }
+    std::ranges::sort(pop.fibres, {}, &Fibre::delay);
+  }
+  for (uint32_t server = 0; server < 3; ++server) {
+    const uint32_t pop = std::min(server, 1U);
+    scenario.endpoints.push_back({.name = fmt::format("p{}", server),
+                                  .settings = scenario.endpoints[0].settings,
+                                  .gateway = scenario.pops[pop].fibres[0].gateway,
+                                  .pop = pop});
+  }
+  const auto nearest = [&](size_t pop) {
+    return scenario.gateways[scenario.pops[pop].fibres[0].gateway].name;
+  };
+  scenario.events.push_back({.at = at_ms(100), .names = {nearest(0)}, .down = true});
+  scenario.events.push_back({.at = at_ms(200), .names = {"p2", nearest(1)}, .down = true});
+  return scenario;
+}
+
 }  // namespace skein

@@ -389,6 +389,54 @@ TEST_P(Oracle, RandomTracesAndLiveChangesEndAsInThePlainModel) {
   compare_real_packets(random, Network{load_bundle(bundle)}, hosts, workers);
 }
 
+constexpr const char* kPops = R"(
+[[pops]]
+name = "wide"
+lat = 30
+lon = 0
+radius = "20000 km"
+detour = "0 %"
+[[pops]]
+name = "narrow"
+lat = -10
+lon = 80
+gateways = ["g0", "g2", "g3", "g4"]
+[[endpoints]]
+name = "p0"
+pop = "wide"
+[[endpoints]]
+name = "p1"
+pop = "wide"
+ground_delay = "3 ms"
+[[endpoints]]
+name = "p2"
+pop = "narrow"
+[[events]]
+at = "120 ms"
+until = "300 ms"
+link = ["p2", "g3"]
+down = true
+[[changes]]
+known = "210 ms"
+node = "g4"
+down = true
+for = "150 ms"
+)";
+
+TEST_P(Oracle, ServersAtPopsAndThePolicyGroundEndAsInThePlainModel) {
+  Random random{key_of(GetParam(), 33)};
+  std::string toml = random_scenario(random, 3);
+  toml += random_endpoints(random) + kPops;
+  const Overrides overrides{
+      {pick(random, {"handover.policy=ground", "handover.policy=ground", "seed=1"}),
+       pick(random, {"gateway.relay=true", "gateway.relay=true", "gateway.relay=false"})}};
+  const unsigned hosts = 1 + GetParam() % 5;
+  const unsigned workers = pick(random, {1, 2, 4});
+  SCOPED_TRACE(
+      fmt::format("{} hosts x {} workers\n{}\n{}", hosts, workers, fmt::join(overrides.sets, "\n"), toml));
+  compare_real_packets(random, Network{scenario_from_toml(toml, overrides)}, hosts, workers);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Oracle, testing::Range(1, 41));
 // In these, a change takes a link down while packets wait in its Backlog.
 INSTANTIATE_TEST_SUITE_P(RareSeeds, Oracle, testing::Values(46, 95));

@@ -12,6 +12,7 @@
 #include "dataplane/peers/handoff.hh"
 #include "model/link/access_link.hh"
 #include "model/link/antenna.hh"
+#include "model/routing/ground_routes.hh"
 #include "model/traffic/busy_uplinks.hh"
 #include "model/traffic/sources.hh"
 
@@ -41,6 +42,7 @@ struct Event {
   Nanos jitter{0}, propagation{0};
   RunTime traced_arrival{};
   uint64_t key = 0;
+  bool takes_fibre = false;  // It was sent down to a gateway for that, whatever a later slot would choose.
 
   // At one time and node, synthetic packets go first.
   auto rank() const {
@@ -195,6 +197,7 @@ class Model {
 
     TickTime time = event.time;
     if (!network_.is_router(event.node)) return cross_ground(event, epoch, Direction::kUp, event.time, bytes);
+    if (event.takes_fibre) return cross_ground(event, epoch, Direction::kDown, event.time, bytes);
     const uint8_t port = slot.routes.port(event.node, slot.column_of[index_of(to)]);
     if (port == RouteTable::kNoRoute || event.hops == 255) return end(event, Fate::kNoLink, Detail::kNoRoute);
     if (network_.is_satellite(event.node)) {
@@ -290,10 +293,29 @@ class Model {
   void cross_to_or_from_server(Event event, const Epoch& epoch, uint32_t server) {
     const EndpointLink& link = epoch.endpoints[server];
     if (link.down) return end(event, Fate::kNoLink, Detail::kNoRoute);
+    if (network_.pop_of(network_.terminal_node(server)) != nullptr) return cross_fibre(event, epoch, server);
     event.propagation += link.propagation;
     if (!is_going_up(event)) return reach(event, event.packet.to, event.time + link.propagation);
     arrive(event, queue_of(event).bucket, network_.gateway_of_server(event.node),
            event.time + link.propagation);
+  }
+
+  // The choice of gateway is compared with a search of its own in ground_routes_test.cc.
+  void cross_fibre(Event event, const Epoch& epoch, uint32_t endpoint) {
+    const bool up = is_going_up(event);
+    const NodeId server = network_.terminal_node(endpoint), peer = up ? event.packet.to : event.entry->from;
+    const NodeId gateway = up ? best_gateway(network_, *epoch.slot, server, peer) : event.node;
+    if (epoch.slot->version.calendar->is_severed(server, gateway, index_of(epoch.id), index_of(epoch.id)))
+      return end(event, Fate::kNoLink, Detail::kNoRoute);
+    Nanos fibre{0};
+    for (const Fibre& one : network_.pop_of(server)->fibres) {
+      if (network_.gateway_node(one.gateway) == gateway && network_.pop_of(peer) != network_.pop_of(server))
+        fibre = one.delay;
+    }
+    const Nanos ground = epoch.endpoints[endpoint].propagation;
+    event.propagation += ground + fibre;
+    const RunTime at_pop = up ? queue_of(event).bucket.in_order(event.time + ground) : event.time + ground;
+    reach(event, up ? gateway : server, at_pop + fibre);
   }
 
   bool is_going_up(const Event& event) const { return !network_.is_router(event.node); }
@@ -502,7 +524,14 @@ class Model {
   void reach(Event event, NodeId next, RunTime time) {
     const NodeId to = event.packet.to;
     const bool is_relayed = network_.is_router(event.node) && !network_.is_satellite(next);
-    const bool is_last = network_.is_server(to) && network_.gateway_of_server(to) == next;
+    const auto takes_fibre = [&] {
+      const Slot& slot = *sky_->at(event.time).slot;
+      return slot.routes.port(next, slot.column_of[index_of(to)]) == RouteTable::kHere;
+    };
+    const bool is_last = network_.pop_of(to) != nullptr
+                             ? is_relayed && takes_fibre()
+                             : network_.is_server(to) && network_.gateway_of_server(to) == next;
+    event.takes_fibre = is_last && network_.pop_of(to) != nullptr;
     event.kind = Event::Kind::kReach;
     event.time = time;
     event.node = next;

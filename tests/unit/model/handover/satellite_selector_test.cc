@@ -14,6 +14,7 @@ using Policy = HandoverSettings::Policy;
 struct PlainSky {
   const Network& network;
   const std::vector<Vec3>&at_start, &at_end;
+  std::vector<double> km_to_ground;
 
   static double elevation_deg(const Site& site, Vec3 satellite) {
     const Vec3 line = satellite - site.position;
@@ -49,6 +50,12 @@ struct PlainSky {
     if (options.empty()) return kNoNode;
     if (policy == Policy::kHighest) return options.front();
     if (policy == Policy::kSpread) return std::ranges::count(options, actual) ? actual : options.front();
+    if (policy == Policy::kGround) {
+      std::ranges::sort(options);
+      return std::ranges::min(options, {}, [&](NodeId satellite) {
+        return Look{site, at_start[index_of(satellite)]}.range_m() + 1000 * km_to_ground[index_of(satellite)];
+      });
+    }
     if (std::ranges::count(options, before)) return before;
     if (policy == Policy::kSticky) return options.front();
     std::ranges::sort(options);
@@ -76,10 +83,36 @@ struct PlainSky {
   }
 };
 
+// By Bellman and Ford. A satellite with no way has UINT32_MAX.
+std::vector<double> plain_km_to_ground(const Network& network, const Slot& slot) {
+  const Scenario& scenario = network.scenario();
+  const auto light_km = [](Nanos delay) { return std::round(to_seconds(delay) * kLightSpeed / 1000); };
+  std::vector<double> km(network.routers(), UINT32_MAX);
+  if (scenario.handover.policy != Policy::kGround) return km;
+  if (scenario.pops.empty()) std::fill(km.begin() + network.satellites(), km.end(), 0);
+  for (const Pop& pop : scenario.pops) {
+    for (const Fibre& fibre : pop.fibres) {
+      double& least = km[network.satellites() + fibre.gateway];
+      least = std::min(least, light_km(fibre.delay));
+    }
+  }
+  for (std::vector<double> before; std::exchange(before, km) != km;) {
+    for (size_t link = 0; link < slot.links.size(); ++link) {
+      const NodeId from = slot.links[link].from;
+      if (!network.is_satellite(from) && !scenario.gateway.relay) continue;
+      const double toll = network.is_satellite(from) ? 0 : light_km(scenario.gateway.delay);
+      km[index_of(from)] =
+          std::min(km[index_of(from)], toll + slot.length_km[link] + km[index_of(slot.links[link].to)]);
+    }
+  }
+  return km;
+}
+
 void expect_plain_choices(const Network& network, size_t slots, uint32_t step) {
   const std::vector<Epoch> epochs = first_epochs(network, slots + 1, {.threads = 2, .routes = false});
   for (size_t at = 0; at < slots; ++at) {
-    const PlainSky sky{network, epochs[at].positions, epochs[at + 1].positions};
+    const PlainSky sky{network, epochs[at].positions, epochs[at + 1].positions,
+                       plain_km_to_ground(network, *epochs[at].slot)};
     const Slot& slot = *epochs[at].slot;
     for (uint32_t terminal = 0; terminal < network.terminals(); terminal += step) {
       if (network.is_server(network.terminal_node(terminal))) continue;
@@ -100,8 +133,19 @@ TEST(Choice, EqualsAPlainSearchInRandomScenarios) {
   }
 }
 
+TEST(Choice, ByThePathToTheGroundEqualsAPlainSearch) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    Scenario scenario = seed % 2 == 0 ? random_scenario(seed) : with_random_pops(random_scenario(seed));
+    scenario.events.clear();
+    scenario.handover.policy = Policy::kGround;
+    expect_plain_choices(Network{scenario}, 3, 1);
+  }
+}
+
 TEST(Choice, EqualsAPlainSearchInHalyard) {
-  for (const char* policy : {"handover.policy=highest", "handover.policy=longest"}) {
+  for (const char* policy :
+       {"handover.policy=highest", "handover.policy=longest", "handover.policy=ground"}) {
     const Overrides overrides{{policy, "time.epoch=1500ms", "earth.model=wgs84"}};
     Scenario scenario = load_scenario(SKEIN_SOURCE_DIR "/examples/halyard/halyard.toml", overrides).scenario;
     scenario.terminal_groups.front().count = 60'000;

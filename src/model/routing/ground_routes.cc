@@ -1,0 +1,115 @@
+#include "model/routing/ground_routes.hh"
+
+#include <map>
+#include <queue>
+
+#include "model/routing/sweep_graph.hh"
+
+namespace skein {
+namespace {
+
+uint32_t km_of(const Fibre& fibre) {
+  return static_cast<uint32_t>(std::lround(to_seconds(fibre.delay) * kLightSpeed / 1000));
+}
+
+const GroundRoutes& routes_to(const Network& network, const Slot& slot, NodeId server) {
+  return slot.ground_routes[slot.ground_routes_of[network.terminal_of(server)]];
+}
+
+}  // namespace
+
+// Of equally short ways a fibre wins, and then the lowest port.
+void find_ground_routes(const Network& network, const Slot& slot, GroundRoutes& routes) {
+  const uint32_t relay_km = relay_km_of(network.scenario().gateway);
+  routes.km.assign(network.routers(), GroundRoutes::kNoWay);
+  routes.ports.assign(network.routers(), RouteTable::kNoRoute);
+  routes.last_gateway.assign(network.routers(), kNoNode);
+  using Reached = std::pair<uint32_t, uint32_t>;  // A distance and a router.
+  std::priority_queue<Reached, std::vector<Reached>, std::greater<>> open;
+  const auto reach = [&](uint32_t router, uint32_t km, uint8_t port, NodeId gateway) {
+    if (km < routes.km[router]) open.emplace(routes.km[router] = km, router);
+    routes.ports[router] = port;
+    routes.last_gateway[router] = gateway;
+  };
+  for (const Fibre& fibre : routes.fibres) {
+    const NodeId gateway = network.gateway_node(fibre.gateway);
+    if (km_of(fibre) < routes.km[index_of(gateway)])
+      reach(index_of(gateway), km_of(fibre), RouteTable::kHere, gateway);
+  }
+  while (!open.empty()) {
+    const auto [km, router] = open.top();
+    open.pop();
+    const bool relays = router >= network.satellites() && routes.ports[router] != RouteTable::kHere;
+    if (km > routes.km[router] || (relays && relay_km == SweepGraph::kFar)) continue;
+    for (uint32_t link = slot.first_link[router]; link < slot.first_link[router + 1]; ++link) {
+      const NodeId neighbour = slot.links[link].to;
+      const uint32_t from = index_of(neighbour);
+      const bool is_gateway = !network.is_satellite(neighbour), may_relay = relay_km != SweepGraph::kFar;
+      const uint32_t total = km + slot.length_km[link] + (is_gateway && may_relay ? relay_km : 0);
+      if (total > routes.km[from]) continue;
+      if (routes.ports[from] == RouteTable::kHere && (!may_relay || total == routes.km[from])) continue;
+      const auto port =
+          static_cast<uint8_t>(slot.find_link(neighbour, NodeId{router}) - slot.first_link[from]);
+      if (total < routes.km[from] || port < routes.ports[from])
+        reach(from, total, port, routes.last_gateway[router]);
+    }
+  }
+}
+
+void route_to_pops(const Network& network, Slot& slot) {
+  const uint64_t epoch = network.epoch_at(slot.start);
+  slot.ground_routes.clear();
+  slot.ground_routes_of.assign(network.scenario().pops.empty() ? 0 : network.endpoints(), 0);
+  std::map<std::vector<Fibre>, uint32_t> solved;
+  for (uint32_t endpoint = 0; endpoint < slot.ground_routes_of.size(); ++endpoint) {
+    const NodeId server = network.terminal_node(endpoint);
+    const Pop* const pop = network.pop_of(server);
+    if (pop == nullptr) continue;
+    std::vector<Fibre> fibres = pop->fibres;
+    std::erase_if(fibres, [&](const Fibre& fibre) {
+      return slot.version.calendar->is_severed(server, network.gateway_node(fibre.gateway), epoch, epoch);
+    });
+    const auto [found, is_new] = solved.try_emplace(fibres, solved.size());
+    slot.ground_routes_of[endpoint] = found->second;
+    if (is_new) find_ground_routes(network, slot, slot.ground_routes.emplace_back(std::move(fibres)));
+  }
+}
+
+std::vector<Fibre> ways_off_the_sky(const Scenario& scenario) {
+  std::vector<Fibre> fibres;
+  for (const Pop& pop : scenario.pops) fibres.insert(fibres.end(), pop.fibres.begin(), pop.fibres.end());
+  for (uint32_t gateway = 0; scenario.pops.empty() && gateway < scenario.gateways.size(); ++gateway)
+    fibres.push_back({gateway});
+  return fibres;
+}
+
+// Links are as long both ways, so the best way out is the best way in.
+NodeId best_gateway(const Network& network, const Slot& slot, NodeId server, NodeId to) {
+  const GroundRoutes& own = routes_to(network, slot, server);
+  if (own.fibres.empty()) return network.gateway_of_server(server);
+  const NodeId nearest = network.gateway_node(own.fibres.front().gateway);
+  if (network.pop_of(to) != nullptr) {
+    const GroundRoutes& onward = routes_to(network, slot, to);
+    const uint32_t relay_km = relay_km_of(network.scenario().gateway);
+    const auto whole_km = [&](const Fibre& fibre) {
+      // A packet that starts at a gateway is not relayed by it.
+      const uint32_t gateway = index_of(network.gateway_node(fibre.gateway));
+      const bool is_charged = onward.ports[gateway] < RouteTable::kHere && relay_km != SweepGraph::kFar;
+      return uint64_t{onward.km[gateway]} - (is_charged ? relay_km : 0) + km_of(fibre);
+    };
+    return network.gateway_node(std::ranges::min(own.fibres, {}, whole_km).gateway);
+  }
+  const NodeId last = router_of(network, slot, to);
+  return last == kNoNode || own.last_gateway[index_of(last)] == kNoNode ? nearest
+                                                                        : own.last_gateway[index_of(last)];
+}
+
+std::optional<Nanos> fibre_delay(const Network& network, const Slot& slot, NodeId server, NodeId peer,
+                                 NodeId gateway) {
+  const std::vector<Fibre>& fibres = routes_to(network, slot, server).fibres;
+  const auto fibre = std::ranges::find(fibres, index_of(gateway) - network.satellites(), &Fibre::gateway);
+  if (fibre == fibres.end()) return std::nullopt;
+  return network.pop_of(peer) == network.pop_of(server) ? Nanos{0} : fibre->delay;
+}
+
+}  // namespace skein

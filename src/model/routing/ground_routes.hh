@@ -1,0 +1,33 @@
+#pragma once
+
+#include "model/topology/epoch.hh"
+
+// Ways to the ground, which end at any of several gateways, and ways from it. Like all routes they are
+// measured in kilometres of light's flight, so a fibre counts by its delay.
+namespace skein {
+
+// Fills the rest of `routes` from its fibres, by Dijkstra's search. Requires the slot's links.
+void find_ground_routes(const Network& network, const Slot& slot, GroundRoutes& routes);
+
+// Fills the slot's ground_routes and ground_routes_of, for the servers that are at PoPs. Requires its links.
+void route_to_pops(const Network& network, Slot& slot);
+
+// The fibres of every PoP; or, if there is none, one of no length at each gateway.
+std::vector<Fibre> ways_off_the_sky(const Scenario& scenario);
+
+// The gateway from which a server at a PoP sends to `to`: that of the shortest whole path, or the nearest if
+// there is no path.
+NodeId best_gateway(const Network& network, const Slot& slot, NodeId server, NodeId to);
+
+// The router at which a packet from `from` to `to` starts.
+inline NodeId first_router(const Network& network, const Slot& slot, NodeId from, NodeId to) {
+  return network.pop_of(from) != nullptr ? best_gateway(network, slot, from, to)
+                                         : router_of(network, slot, from);
+}
+
+// What a packet between a server at a PoP and `peer` spends in the fibre to `gateway`, or nothing if the
+// slot has no such fibre. Servers at one PoP spend none on each other.
+std::optional<Nanos> fibre_delay(const Network& network, const Slot& slot, NodeId server, NodeId peer,
+                                 NodeId gateway);
+
+}  // namespace skein
