@@ -83,7 +83,7 @@ Both pay, and stay. Receipts had been a message of their own for most frames, 10
 
 ## Where it ends
 
-At 221d005 or just before it, with no `--cores`:
+From aa5b5c6 to feab868, with no `--cores`:
 
 | run | verdict | late releases | late | stolen |
 |---|---|---|---|---|
@@ -95,10 +95,14 @@ At 221d005 or just before it, with no `--cores`:
 | scale 2.5, 20 s | `late` | 30% | 8.3% | 0.52 |
 | scale 3, 20 s | `late` | 93% | 85% | 0.50 |
 | scale 3, 15 s; 70% of the late packets follow the slot start at 4.5 s, when planes first move | `late` | 6.3% | 0.36% | 0.02 |
+| scale 2.5, 30 s | `late` | 5.0% | 0.83% | 0.03 |
+| scale 3, 30 s | `late` | 11% | 2.7% | 0.02 |
 | scale 1, no access delay, 5 s | `late` | 2.9% | 0.46% | 0.06 |
 | scale 1, a server with no `ground_delay`, 4 s | `late` | 5.5% | 0.50% | 0.05 |
 
 **Scale 3 is a miss.** Two runs of 4 and 5 s were `usable` at 3 and 3.3, out of about sixty. The busiest host is then 60 to 70% busy. For 80 ms after a slot's start a window takes a quarter longer, so the hosts fall 10 ms behind, which is more than the access delay hides.
+
+The runs of 30 s failed on a few episodes, 40 and 100 ms deep, the worst of them at no slot's start, with little stolen time. Their cause was not found.
 
 **Catching up is slow,** at 1.5 to 1.8 times the clock even at scale 1.5 or 2, because a cut's 3.75 ms of lookahead must cover a step and a trip. A halo would raise that to the gateways' 5.5 ms. It was not built.
 
