@@ -18,14 +18,14 @@ namespace {
 // and the sizes below were fitted.
 // Any worker that is free draws births. Every host passes over the other hosts' bursts too.
 constexpr double kDrawCost = 0.6, kPassOverCost = 0.05, kFlowWakingCost = 2.5, kLinkWakingCost = 4.5;
-// For each second of each flow, whose alarm every host scans, and for each window of each worker.
-constexpr double kFlowCost = 1, kWindowCost = 100;
+// For each second of each flow, whose alarm every host scans, and for each window of a lone slab.
+constexpr double kFlowCost = 1, kWindowCost = 90;
 // Each host sends each other a frame for every third to half of their lookahead. These are for a frame each
 // way, and for packing or unpacking one packet.
 constexpr double kFramesPerS = 500, kFrameCost = 1500, kPackingCost = 2;
 constexpr double kFrameBytes = 200, kCrossingBytes = 12;
 
-constexpr double kProcessBytes = 55e6, kWorkerBytes = 16e6, kEdgeThreadBytes = 53e6, kRouterBytes = 2e3,
+constexpr double kProcessBytes = 55e6, kSlabBytes = 19e6, kEdgeThreadBytes = 53e6, kRouterBytes = 2e3,
                  kTerminalBytes = 140, kFlowBytes = 42, kPacketBytes = 145, kQueuedPacketBytes = 90;
 
 // Below this, a host's threads mostly sleep, and can share one core.
@@ -44,8 +44,9 @@ double hop_seconds(const Network& network, const HostRoom& room) {
 class Workload {
  public:
   Workload(const Demand& demand, const Survey& found, const Placement& placement, HostId host, double hop_s,
-           bool workers_make_frames)
-      : wakeups_(found.wakeups), hop_s_(hop_s) {
+           const ThreadPlan& fullest)
+      : wakeups_(found.wakeups), fullest_(fullest), hop_s_(hop_s), most_busy_(most_busy(placement.hosts)) {
+    const bool workers_make_frames = fullest.io_threads == 0;
     const auto slots = static_cast<double>(found.workloads.size());
     double births = 0;
     for (const std::vector<SatelliteWorkload>& workloads : found.workloads) {
@@ -75,13 +76,13 @@ class Workload {
     present_ = shared_cores(1);
   }
 
-  double cores(unsigned workers) const { return present_ + elsewhere_ + window_cores() * workers; }
+  double cores(unsigned workers) const { return present_ + elsewhere_ + window_cores(workers) * workers; }
   double busy(unsigned workers) const {
-    return std::max(present_ / workers, heaviest_slab(workers)) + window_cores();
+    return std::max(present_ / workers, heaviest_slab(workers)) + window_cores(workers);
   }
 
   double headroom(unsigned workers) const {
-    const double each = kMostBusy - window_cores();
+    const double each = most_busy_ - window_cores(workers);
     if (packets_.scaled == 0) return packets_.headroom(each * workers);
     // Wakeups are not in proportion to the scale, so the limit is found by halving.
     double enough = 0, too_much = std::min(packets_.headroom(each * workers), each / heaviest_slab(workers));
@@ -93,9 +94,9 @@ class Workload {
   }
 
   unsigned fewest_workers() const {
-    const double least = std::clamp<double>(present_ / kMostBusy, 1, kMaxWorkers);
+    const double least = std::clamp<double>(present_ / most_busy_, 1, kMaxWorkers);
     for (auto workers = static_cast<unsigned>(least); workers <= kMaxWorkers; ++workers) {
-      if (busy(workers) <= kMostBusy) return workers;
+      if (busy(workers) <= most_busy_) return workers;
     }
     return 0;
   }
@@ -104,7 +105,17 @@ class Workload {
   Need frames;                    // In cores.
 
  private:
-  double window_cores() const { return hop_s_ * kWindowCost / to_seconds(kWindow); }
+  unsigned slabs_of(unsigned workers) const {
+    ThreadPlan plan = fullest_;
+    plan.workers = workers;
+    return plan.slabs();
+  }
+
+  // For each worker. Among more slabs, each has more neighbours to trade packets with.
+  double window_cores(unsigned workers) const {
+    const double slabs = slabs_of(workers);
+    return hop_s_ * kWindowCost * std::sqrt(slabs) * slabs / workers / to_seconds(kWindow);
+  }
 
   // What the workers share, if --scale were multiplied by `factor`.
   double shared_cores(double factor) const {
@@ -115,10 +126,11 @@ class Workload {
 
   // In the mean over slots. A satellite cannot be shared, so one slab may be far heavier than the rest.
   double heaviest_slab(unsigned workers) const {
+    const unsigned count = slabs_of(workers);
     double sum = 0;
     for (const std::vector<double>& work : work_) {
-      std::vector<double> slabs(workers);
-      const std::vector<uint8_t> slab_of = cut_slabs(work, workers);
+      std::vector<double> slabs(count);
+      const std::vector<uint8_t> slab_of = cut_slabs(work, count);
       for (size_t satellite = 0; satellite < work.size(); ++satellite)
         slabs[slab_of[satellite]] += work[satellite];
       sum += std::ranges::max(slabs);
@@ -127,7 +139,8 @@ class Workload {
   }
 
   const Wakeups& wakeups_;
-  double hop_s_;
+  ThreadPlan fullest_;  // With a worker on every free core.
+  double hop_s_, most_busy_;
   Need packets_;  // All but the wakeups.
   double share_of_births_ = 0, present_ = 0;
   double elsewhere_ = 0;                   // On a thread that has no worker.
@@ -183,7 +196,7 @@ double fixed_bytes(const Network& network, const Demand& demand, const Survey& f
   const auto kept = static_cast<uint64_t>(edge ? kHostSilence / network.scenario().time.epoch : 0);
   BuildAhead epochs = epochs_ahead(network, TimelineOptions{}.ahead);
   epochs.links += kept;
-  return kProcessBytes + kWorkerBytes * plan.workers + (edge ? kEdgeThreadBytes * plan.edge_shares : 0) +
+  return kProcessBytes + kSlabBytes * plan.slabs() + (edge ? kEdgeThreadBytes * plan.edge_shares : 0) +
          wheel_bytes(found.flows, network.scenario().duration, plan.workers) +
          kRouterBytes * network.routers() + kTerminalBytes * network.terminals() +
          kFlowBytes * static_cast<double>(demand.flows().size()) +
@@ -202,15 +215,15 @@ std::vector<HostNeeds> estimate_needs(const Network& network, const Demand& dema
     ThreadRequest request = thread_request(network, room, placement.shares[index_of(host)]);
     needs.plan = plan_threads(network, demand, placement, request);
     request.workers = needs.plan.most_workers;
-    const bool workers_make_frames = plan_threads(network, demand, placement, request).io_threads == 0;
-    const Workload load{demand, found, placement, host, hop_seconds(network, room), workers_make_frames};
+    const ThreadPlan fullest = plan_threads(network, demand, placement, request);
+    const Workload load{demand, found, placement, host, hop_seconds(network, room), fullest};
     needs.workers = load.fewest_workers();
     const bool is_light = load.cores(1) + found.link_state_cores < kLightCores;
     needs.cores = is_light ? 1 : needs.workers + needs.plan.support_cores;
     needs.work_cores = load.cores(needs.plan.workers);
     needs.frame_cores = load.frames.total();
     if (placement.hosts > 1)
-      needs.frame_headroom = load.frames.headroom(kMostBusy * std::min(placement.hosts - 1, kFrameLanes));
+      needs.frame_headroom = load.frames.headroom(most_busy(placement.hosts) * std::min(placement.hosts - 1, kFrameLanes));
     needs.busy = load.busy(std::min(needs.plan.workers, needs.plan.most_workers));
     needs.work_headroom = load.headroom(needs.plan.most_workers);
     needs.memory_bytes = {fixed_bytes(network, demand, found, needs.plan, has_edge(network, room)),

@@ -30,12 +30,6 @@ traffic = [
 ]
 )";
 
-// Unpaced workers spend some of their time waiting for each other, which is no cost of a hop.
-double working_share(unsigned workers) {
-  constexpr double kWaitingOfMany = 0.08;  // From 0.03 to 0.25, as other work comes and goes.
-  return 1 - kWaitingOfMany * (1 - 1.0 / workers);
-}
-
 class NoRecorder final : public Recorder {
  public:
   void write(const Entry& /*record*/) noexcept override {}
@@ -104,7 +98,7 @@ EngineSpeed measure_engine(const Cores& cores, Nanos duration) {
   const Sprint timed = sprint(engine, duration);
 
   const FlowTotals& flows = probe.found.flows;
-  room.hop_ns *= working_share(room.workers) * flows.hops / timed.hops_per_s / probe.needs.front().busy;
+  room.hop_ns *= flows.hops / timed.hops_per_s / probe.needs.front().busy;
   const double scale = estimate_needs(probe.network, probe.demand, probe.placement, probe.found, {&room, 1})
                            .front()
                            .work_headroom;

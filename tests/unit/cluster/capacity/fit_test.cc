@@ -72,7 +72,7 @@ TEST(Fit, OneSatelliteCannotBeSharedBetweenWorkers) {
       {{"terminals.0.lat_range=[0, 0.001]", "gateway.antennas=1", "terminal.up_rate=1 Gbit/s"}, 2000},
       {room_with(100)});
   EXPECT_EQ(crowd.needs[0].workers, 0);
-  EXPECT_LT(crowd.needs[0].work_cores, 100 * kMostBusy);
+  EXPECT_LT(crowd.needs[0].work_cores, 100 * most_busy(1));
 }
 
 TEST(Fit, AnOfflineRunIsNeverTooSlow) {
