@@ -71,6 +71,8 @@ Sight SchedulerThread::look() {
 
 bool SchedulerThread::work(const Sight& sight) {
   const std::optional<Choice> choice = choose(sight);
+  static const bool spare = std::getenv("SPARE") != nullptr;
+  if (spare && setup_.number >= setup_.plan.workers && (!choice || choice->kind == Choice::Kind::kSlab)) return false;
   if (!choice) return groundwork_.work_ahead();
   if (choice->kind == Choice::Kind::kTask) {
     tasks_[choice->index]->try_turn(sight.now, setup_.number);
