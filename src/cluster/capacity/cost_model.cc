@@ -44,8 +44,8 @@ double hop_seconds(const Network& network, const HostRoom& room) {
 class Workload {
  public:
   Workload(const Demand& demand, const Survey& found, const Placement& placement, HostId host, double hop_s,
-           const ThreadPlan& fullest)
-      : wakeups_(found.wakeups), fullest_(fullest), hop_s_(hop_s), most_busy_(most_busy(placement.hosts)) {
+           double window_s, const ThreadPlan& fullest)
+      : wakeups_(found.wakeups), fullest_(fullest), hop_s_(hop_s), window_s_(window_s), most_busy_(most_busy(placement.hosts)) {
     const bool workers_make_frames = fullest.io_threads == 0;
     const auto slots = static_cast<double>(found.workloads.size());
     double births = 0;
@@ -114,7 +114,7 @@ class Workload {
   // For each worker. Among more slabs, each has more neighbours to trade packets with.
   double window_cores(unsigned workers) const {
     const double slabs = slabs_of(workers);
-    return hop_s_ * kWindowCost * std::sqrt(slabs) * slabs / workers / to_seconds(kWindow);
+    return window_s_ * std::sqrt(slabs) * slabs / workers / to_seconds(kWindow);
   }
 
   // What the workers share, if --scale were multiplied by `factor`.
@@ -140,7 +140,7 @@ class Workload {
 
   const Wakeups& wakeups_;
   ThreadPlan fullest_;  // With a worker on every free core.
-  double hop_s_, most_busy_;
+  double hop_s_, window_s_, most_busy_;
   Need packets_;  // All but the wakeups.
   double share_of_births_ = 0, present_ = 0;
   double elsewhere_ = 0;                   // On a thread that has no worker.
@@ -216,7 +216,7 @@ std::vector<HostNeeds> estimate_needs(const Network& network, const Demand& dema
     needs.plan = plan_threads(network, demand, placement, request);
     request.workers = needs.plan.most_workers;
     const ThreadPlan fullest = plan_threads(network, demand, placement, request);
-    const Workload load{demand, found, placement, host, hop_seconds(network, room), fullest};
+    const Workload load{demand, found, placement, host, hop_seconds(network, room), kWindowCost * room.hop_ns / 1e9, fullest};
     needs.workers = load.fewest_workers();
     const bool is_light = load.cores(1) + found.link_state_cores < kLightCores;
     needs.cores = is_light ? 1 : needs.workers + needs.plan.support_cores;
