@@ -33,6 +33,12 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
   }
 }
 
+// A window or a piece of drawing would keep a real packet waiting, and a host has such a thread only if it has
+// cores to spare. One that naps is no quicker for being idle.
+bool SchedulerThread::only_serves_tasks() const {
+  return setup_.number >= setup_.plan.workers && setup_.plan.nap == 0ns;
+}
+
 void SchedulerThread::look_at_slab(size_t slab) {
   const Task& task = *setup_.slabs[slab];
   slabs_[slab] = {task.due(), task.owner() == setup_.number, task.is_held()};
@@ -54,7 +60,7 @@ Sight SchedulerThread::look() {
   Sight sight{.now = setup_.clock != nullptr ? setup_.clock->now() : next_due,
               .last_window = last_window_,
               .left_to_owner = setup_.clock != nullptr ? kLeftToOwner + setup_.plan.nap : 0ns,
-              .slabs = slabs_,
+              .slabs = std::span{slabs_}.first(only_serves_tasks() ? 0 : slabs_.size()),
               .tasks = tasks_waiting_since_};
   if (low_watermark_ < sight.now) low_watermark_ = groundwork_.low_watermark(sight.now);
   sight.horizon = std::min(sight.now, low_watermark_);
@@ -71,9 +77,7 @@ Sight SchedulerThread::look() {
 
 bool SchedulerThread::work(const Sight& sight) {
   const std::optional<Choice> choice = choose(sight);
-  static const bool spare = std::getenv("SPARE") != nullptr;
-  if (spare && setup_.number >= setup_.plan.workers && (!choice || choice->kind == Choice::Kind::kSlab)) return false;
-  if (!choice) return groundwork_.work_ahead();
+  if (!choice) return !only_serves_tasks() && groundwork_.work_ahead();
   if (choice->kind == Choice::Kind::kTask) {
     tasks_[choice->index]->try_turn(sight.now, setup_.number);
     return true;

@@ -45,6 +45,7 @@ class SchedulerThread {
 
  private:
   Sight look();
+  bool only_serves_tasks() const;
   void look_at_slab(size_t slab);
   bool work(const Sight& sight);
   bool run_window(size_t slab, RunTime horizon);
