@@ -46,20 +46,23 @@ void Timeline::State::run(TimelineOptions options, std::promise<void> fits) {
   }
   built = 1;
   fits.set_value();
-  keep_ahead(builder);
+  keep_ahead(builder, options.stagger);
 }
 
-void Timeline::State::keep_ahead(EpochBuilder& builder) {
+void Timeline::State::keep_ahead(EpochBuilder& builder, Nanos stagger) {
   std::unique_lock lock{mutex};
+  Clock::time_point last_idle;
   while (!stopping) {
     retire(builder);
     while (!placements.empty()) apply_placement(builder, lock);
     if (is_change_due()) apply_change(builder, lock);
-    const bool must_route = routed < std::min(built.load(), target(Needs::kRoutes));
-    if (!must_route && built >= target(Needs::kLinks)) {
+    const bool is_idle = is_ahead(0);
+    if (is_idle) last_idle = Clock::now();
+    if (is_idle || (is_ahead(1) && Clock::now() < last_idle + stagger)) {
       needed.wait_for(lock, kPollInterval);
       continue;
     }
+    const bool must_route = routed < std::min(built.load(), target(Needs::kRoutes, 0));
     lock.unlock();
     if (must_route) {
       const Clock::time_point start = Clock::now();
@@ -160,8 +163,14 @@ void Timeline::State::retire(EpochBuilder& builder) {
   side_epochs.forget_until(oldest);
 }
 
-uint64_t Timeline::State::target(Needs needs) const {
-  const uint64_t lead = needs == Needs::kRoutes ? ahead.routes : ahead.links;
+bool Timeline::State::is_ahead(uint64_t slack) const {
+  return built >= target(Needs::kLinks, slack) &&
+         routed >= std::min(built.load(), target(Needs::kRoutes, slack));
+}
+
+// `slack` epochs come off the usual lead, but not off what a cursor has asked for.
+uint64_t Timeline::State::target(Needs needs, uint64_t slack) const {
+  const uint64_t lead = (needs == Needs::kRoutes ? ahead.routes : ahead.links) - slack;
   uint64_t end = lead;
   for (const EpochCursor* cursor : cursors) {
     end = std::max(end, cursor->held_ + lead);

@@ -16,6 +16,8 @@ struct TimelineOptions {
   // Epochs are built this far past the foremost cursor, and further on demand. The timeline adds what the
   // scenario needs: for links but not routes, its longest wait or the notices' lead.
   Nanos ahead = std::chrono::seconds{2};
+  // The furthest of those is put off for this long, so that hosts which share cores do not all build at once.
+  Nanos stagger{};
   // For each satellite, its host at the start. It may be empty for one host.
   std::vector<HostId> host_of_satellite;
   // Called on a builder thread, to give Slot::worker_of once Slot::host_of is set. May be empty.

@@ -33,14 +33,15 @@ struct Timeline::State {
 
   // The builder's thread.
   void run(TimelineOptions options, std::promise<void> fits);
-  void keep_ahead(EpochBuilder& builder);
+  void keep_ahead(EpochBuilder& builder, Nanos stagger);
   void build_next(EpochBuilder& builder);
   void apply_change(EpochBuilder& builder, std::unique_lock<std::mutex>& lock);
   void apply_placement(EpochBuilder& builder, std::unique_lock<std::mutex>& lock);
 
   // These need `mutex`.
   void retire(EpochBuilder& builder);
-  uint64_t target(Needs needs) const;
+  uint64_t target(Needs needs, uint64_t slack) const;
+  bool is_ahead(uint64_t slack) const;
   bool is_change_due() const;
   uint64_t move_gate();
 
