@@ -41,14 +41,7 @@ void ThreadPool::serve(unsigned thread) {
 }
 
 void ThreadPool::take_tasks(unsigned thread) {
-  for (size_t task = next_++; task < count_; task = next_++) {
-    (*task_)(task, thread);
-    static const int rest = std::getenv("REST") ? std::atoi(std::getenv("REST")) : 0;
-    static thread_local auto rested = std::chrono::steady_clock::now();
-    if (rest == 0 || std::chrono::steady_clock::now() - rested < std::chrono::microseconds{100}) continue;
-    rest == 1 ? std::this_thread::yield() : std::this_thread::sleep_for(std::chrono::microseconds{rest});
-    rested = std::chrono::steady_clock::now();
-  }
+  for (size_t task = next_++; task < count_; task = next_++) (*task_)(task, thread);
 }
 
 }  // namespace skein

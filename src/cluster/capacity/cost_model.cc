@@ -45,7 +45,11 @@ class Workload {
  public:
   Workload(const Demand& demand, const Survey& found, const Placement& placement, HostId host, double hop_s,
            double window_s, const ThreadPlan& fullest)
-      : wakeups_(found.wakeups), fullest_(fullest), hop_s_(hop_s), window_s_(window_s), most_busy_(most_busy(placement.hosts)) {
+      : wakeups_(found.wakeups),
+        fullest_(fullest),
+        hop_s_(hop_s),
+        window_s_(window_s),
+        most_busy_(most_busy(placement.hosts)) {
     const bool workers_make_frames = fullest.io_threads == 0;
     const auto slots = static_cast<double>(found.workloads.size());
     double births = 0;
@@ -216,14 +220,16 @@ std::vector<HostNeeds> estimate_needs(const Network& network, const Demand& dema
     needs.plan = plan_threads(network, demand, placement, request);
     request.workers = needs.plan.most_workers;
     const ThreadPlan fullest = plan_threads(network, demand, placement, request);
-    const Workload load{demand, found, placement, host, hop_seconds(network, room), kWindowCost * room.hop_ns / 1e9, fullest};
+    const Workload load{
+        demand, found, placement, host, hop_seconds(network, room), kWindowCost * room.hop_ns / 1e9, fullest};
     needs.workers = load.fewest_workers();
     const bool is_light = load.cores(1) + found.link_state_cores < kLightCores;
     needs.cores = is_light ? 1 : needs.workers + needs.plan.support_cores;
     needs.work_cores = load.cores(needs.plan.workers);
     needs.frame_cores = load.frames.total();
     if (placement.hosts > 1)
-      needs.frame_headroom = load.frames.headroom(most_busy(placement.hosts) * std::min(placement.hosts - 1, kFrameLanes));
+      needs.frame_headroom =
+          load.frames.headroom(most_busy(placement.hosts) * std::min(placement.hosts - 1, kFrameLanes));
     needs.busy = load.busy(std::min(needs.plan.workers, needs.plan.most_workers));
     needs.work_headroom = load.headroom(needs.plan.most_workers);
     needs.memory_bytes = {fixed_bytes(network, demand, found, needs.plan, has_edge(network, room)),

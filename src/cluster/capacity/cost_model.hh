@@ -11,8 +11,8 @@ namespace skein {
 
 // A worker's time for one plain hop among 12,000 satellites, where `skein doctor` has not measured it.
 inline constexpr double kUsualHopNs = 20;
-// A busier worker is too slow to catch up after a burst or a stall. Workers cannot help those of another host,
-// but must wait for them, so several hosts need more slack.
+// A busier worker is too slow to catch up after a burst or a stall. Workers cannot help those of another
+// host, but must wait for them, so several hosts need more slack.
 constexpr double most_busy(size_t hosts) { return hosts == 1 ? 0.7 : 0.6; }
 
 // The resources that one host may use.

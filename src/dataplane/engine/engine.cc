@@ -40,7 +40,7 @@ struct Engine::Parts {
         slabs(setup),
         timeline(setup.network, {.threads = setup.threads.builders,
                                  .cores = setup.threads.other_cores,
-                                 .stagger = std::getenv("NOSTAG") ? Nanos{0} : setup.network.scenario().time.epoch * index_of(setup.host) / setup.placement.hosts,
+                                 .stagger = setup.threads.stagger * index_of(setup.host),
                                  .host_of_satellite = setup.placement.host_of_satellite,
                                  .assign_workers = [this](const Slot& slot) { return slabs.cut(slot); }}),
         pools(setup),

@@ -33,8 +33,8 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
   }
 }
 
-// A window or a piece of drawing would keep a real packet waiting, and a host has such a thread only if it has
-// cores to spare. One that naps is no quicker for being idle.
+// A window or a piece of drawing would keep a real packet waiting, and a host has such a thread only if it
+// has cores to spare. One that naps is no quicker for being idle.
 bool SchedulerThread::only_serves_tasks() const {
   return setup_.number >= setup_.plan.workers && setup_.plan.nap == 0ns;
 }
@@ -117,8 +117,8 @@ void SchedulerThread::rest(const Sight& sight) {
 }
 
 void SchedulerThread::wait_for_others() {
-  static const unsigned kYields = std::getenv("YIELDS") ? std::atoi(std::getenv("YIELDS")) : 100;
-  static const Nanos kBlocked = 1us * (std::getenv("BLOCKED") ? std::atoi(std::getenv("BLOCKED")) : 20);
+  constexpr unsigned kYields = 100;
+  constexpr Nanos kBlocked = 20us;
   if (setup_.plan.nap == 0ns) return hwy::Pause();
   if (++fruitless_tries_ < kYields) return std::this_thread::yield();
   std::this_thread::sleep_for(kBlocked);

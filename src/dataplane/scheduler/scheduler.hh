@@ -24,7 +24,7 @@ class Groundwork {
   ~Groundwork() = default;
 };
 
-// One of the threads that do all of a host's time-critical work. They are all alike: each does what choose()
+// One of the threads that do all of a host's time-critical work. Each does what choose()
 // says, or else works ahead, or else rests. A slab is a task whose turn is one window, and is due at that
 // window's end. It belongs to the thread that ran it last, so slabs drift away from a core that has slowed.
 class SchedulerThread {

@@ -54,6 +54,9 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
 
   ThreadPlan plan;
   plan.builders = std::min(builders_needed(network), std::max(cores / 2, 1U));
+  // Builders that start together can take every core that the hosts share, for milliseconds.
+  if (!pinned && !request.offline && request.hosts_on_machine > 1)
+    plan.stagger = network.scenario().time.epoch / placement.hosts;
   const bool has_edge = !request.offline && network.endpoints() > 0;
   const bool has_tasks = has_edge || (!request.offline && placement.hosts > 1);
   const unsigned app_cores = has_edge && !pinned ? application_cores(cores) : 0;

@@ -24,6 +24,7 @@ struct ThreadPlan {
   Nanos nap = 2 * kWindow;  // How long a thread with nothing to do sleeps at most. With 0 it polls.
   bool steers = false;    // Endpoints receive on an application core, which spares the edge but adds a wait.
   unsigned builders = 1;  // Link-state threads.
+  Nanos stagger{};        // How much later each host builds an epoch than the one before it.
   Cores other_cores;      // Empty, or where builders, heartbeats and the recorder run.
   unsigned support_cores = 1;  // For the builders and the threads with no worker.
   unsigned most_workers = 1;   // That would each have a core.

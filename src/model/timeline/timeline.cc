@@ -5,8 +5,6 @@
 #include "base/errors.hh"
 #include "model/timeline/timeline_state.hh"
 
-#include <sys/resource.h>
-
 namespace skein {
 namespace {
 
@@ -28,10 +26,6 @@ Timeline::State::State(const Network& of, const TimelineOptions& options)
 // not fit in memory.
 void Timeline::State::run(TimelineOptions options, std::promise<void> fits) {
   name_and_pin_thread("skein-linkstate", options.cores);
-  const int way = std::getenv("LS") ? std::atoi(std::getenv("LS")) : 0;
-  if (way & 1) shorten_time_slice();
-  if (way & 2) setpriority(PRIO_PROCESS, 0, 19);
-  if (const sched_param none{}; way & 4) sched_setscheduler(0, SCHED_IDLE, &none);
   EpochBuilder builder{network,
                        {.threads = options.threads,
                         .host_of_satellite = std::move(options.host_of_satellite),
