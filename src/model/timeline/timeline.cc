@@ -45,7 +45,7 @@ void Timeline::State::run(TimelineOptions options, std::promise<void> fits) {
 
 void Timeline::State::keep_ahead(EpochBuilder& builder, Nanos stagger) {
   std::unique_lock lock{mutex};
-  Clock::time_point last_idle;
+  Clock::time_point last_idle = Clock::time_point::min();
   while (!stopping) {
     retire(builder);
     while (!placements.empty()) apply_placement(builder, lock);
