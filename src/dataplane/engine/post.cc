@@ -15,8 +15,7 @@ Post::Post(const EngineSetup& setup, Exchange& exchange, Watermarks& watermarks,
 
 RunTime Post::flush(RunTime now) {
   // How far one worker may trail the others before they have to wait. By then it is late in any case.
-  static const Nanos kLeeway =
-      std::chrono::microseconds{std::getenv("LEEWAY") ? std::atoi(std::getenv("LEEWAY")) : 2000};
+  constexpr Nanos kLeeway = std::chrono::milliseconds{2};
   RunTime earliest = kNever;
   for (Outbox<TimedPacket>& outbox : to_worker_) {
     if (outbox.earliest() < now + kLeeway) outbox.post();
