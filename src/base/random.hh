@@ -32,6 +32,12 @@ enum class Purpose : uint8_t {
   kOutage,
   kNotice,
   kSpread,
+  kSlotRate,
+  kSlotDelay,
+  kLossBurst,
+  kPhase,
+  kFileOffset,
+  kCellRate,
 };
 
 // A counter-based generator: its nth draw is a function of its key and n, the same on every host.

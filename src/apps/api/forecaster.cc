@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "apps/api/trace_gaps.hh"
 #include "base/random.hh"
 #include "model/topology/epoch.hh"
 
@@ -47,8 +48,10 @@ void Forecaster::look_at(const Epoch& epoch, std::vector<NoticePlan>& out) {
     out.push_back(forecast({endpoint_, epoch.start, before.satellite, link_, outage}));
     out.back().missed |=
         is_unannounced(epoch, network_.endpoint_node(endpoint_), before.satellite, link_.satellite);
+    out.back().is_silent = notices_gaps(network_, endpoint_) && !outage_begins && before.is_up && link_.is_up;
   }
   if (outage_begins) last_outage_ = outage;
+  if (notices_gaps(network_, endpoint_) && link_.is_up) look_for_gaps(epoch, out);
 
   if (epoch.start == epoch.slot->start) draw_false_alarm(*epoch.slot, changes || epoch.start == RunTime{});
   if (false_alarm_at_ >= epoch.end) return;
@@ -56,6 +59,18 @@ void Forecaster::look_at(const Epoch& epoch, std::vector<NoticePlan>& out) {
   if (link_.satellite == kNoNode) return;
   out.push_back(forecast({endpoint_, at, link_.satellite, likely_successor(epoch),
                           std::max(last_outage_, outages.outage - outages.overlap), true}));
+}
+
+// As for handovers, there is no notice of a gap that the run starts in.
+void Forecaster::look_for_gaps(const Epoch& epoch, std::vector<NoticePlan>& out) {
+  const TraceGaps gaps{network_, epoch, endpoint_};
+  for (RunTime start = gaps.next(std::max(epoch.start, gap_end_)); start != kNever;
+       start = gaps.next(gap_end_)) {
+    gap_end_ = gaps.end_of(start);
+    if (start == RunTime{}) continue;
+    last_outage_ = gap_end_ - start;
+    out.push_back(forecast({endpoint_, start, link_.satellite, link_, last_outage_}));
+  }
 }
 
 // A false alarm names the slot's start, where real handovers happen, unless a real one is there already.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "apps/api/messages.hh"
+#include "apps/api/trace_gaps.hh"
 
 namespace skein {
 namespace {
@@ -122,6 +123,10 @@ void NoticePublisher::schedule(const NoticePlan& forecast) {
   const auto item = std::make_shared<Item>(
       Item{forecast, notice_message(setup_.network, start_unix_ns_, Notice::Kind::kPlanned, told),
            notice_message(setup_.network, start_unix_ns_, outcome_of(change), change)});
+  if (forecast.is_silent) {
+    agenda_.insert({change.at, {Step::kHappen, item}});
+    return;
+  }
   const auto same = std::ranges::find(in_doubt_, item->warning, [&](const ItemPointer& doubted) {
     return doubted->forecast.change.endpoint == change.endpoint ? doubted->warning : std::string{};
   });
@@ -197,8 +202,10 @@ std::optional<std::string> NoticePublisher::present_link(EndpointId endpoint) {
   const RunTime now = setup_.clock.now();
   const Epoch* const epoch = cursor_.try_at(std::max(now, RunTime{}));
   if (epoch == nullptr) return std::nullopt;
-  return link_message(setup_.network, start_unix_ns_, endpoint, view_link(setup_.network, *epoch, endpoint),
-                      now);
+  LinkView link = view_link(setup_.network, *epoch, endpoint);
+  if (notices_gaps(setup_.network, endpoint))
+    link.outage_end = std::max(link.outage_end, TraceGaps{setup_.network, *epoch, endpoint}.end_of(now));
+  return link_message(setup_.network, start_unix_ns_, endpoint, link, now);
 }
 
 std::string NoticePublisher::open_notices(EndpointId endpoint) const {

@@ -38,7 +38,7 @@ uint32_t usual_in_flight(const Scenario& scenario) {
   constexpr double kSeconds = 0.5, kFewest = 1 << 13, kMost = 1 << 17;
   double fastest_bps = 0;
   for (const Endpoint& endpoint : scenario.endpoints)
-    fastest_bps = std::max({fastest_bps, endpoint.settings.up.rate_bps, endpoint.settings.down.rate_bps});
+    fastest_bps = std::max(fastest_bps, endpoint.settings.top_rate_bps());
   return static_cast<uint32_t>(std::clamp(kSeconds * fastest_bps / (8 * kMtu), kFewest, kMost));
 }
 

@@ -114,13 +114,21 @@ double AccessLink::loss_at(RunTime time) {
                                                     : settings_.noise(direction_).loss;
 }
 
+// Bursts are spans of time, so the link keeps no state for them, and any host draws the same.
+double AccessLink::draw_loss(RunTime leaves, uint64_t packet_key) const {
+  const Nanos burst = settings_.noise(direction_).loss_burst;
+  if (burst == Nanos{0} || route_.loss)
+    return Random{key_of(seed_, Purpose::kLoss, direction_, packet_key)}.uniform();
+  return Random{key_of(seed_, Purpose::kLossBurst, terminal_, direction_, leaves.time_since_epoch() / burst)}
+      .uniform();
+}
+
 Booking AccessLink::cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key) {
   was_cut_ = is_cut(route_.slot_end, leaves);
   if (was_cut_ || (settings_.outages.holds() && meets_outage(route_.slot_end, leaves) &&
                    !is_held(packet_key, route_.slot_end)))
     return {Fate::kNoLink, {}, why_lost(route_.slot_end, leaves)};
-  if (const double loss = loss_at(leaves);
-      loss > 0 && Random{key_of(seed_, Purpose::kLoss, direction_, packet_key)}.uniform() < loss)
+  if (const double loss = loss_at(leaves); loss > 0 && draw_loss(leaves, packet_key) < loss)
     return {Fate::kNoLink, {}, Detail::kLoss};
   jitter_ = jitter_at(key_of(seed_, Purpose::kJitter, terminal_, direction_),
                       settings_.noise(direction_).jitter, leaves);

@@ -40,7 +40,7 @@ struct Booking {
 // What a packet takes from the epoch in which it reaches the link's near end, however long it then waits.
 struct AccessRoute {
   NodeId satellite = kNoNode;
-  Nanos delay{0};  // With access_delay, and what events add.
+  Nanos delay{0};  // With access_delay, and what events and the slot's draw add.
   RunTime outage_end{}, slot_end{};
   std::optional<double> loss;  // If an event sets it.
 
@@ -86,6 +86,7 @@ class AccessLink : public LinkOutlook {
   std::optional<Stage> traced_stage_at(RunTime time);
   bool is_held(uint64_t packet_key, RunTime occasion) const;
   double loss_at(RunTime time);
+  double draw_loss(RunTime leaves, uint64_t packet_key) const;
   const StepSeries* traced_rates_at(RunTime time);
 
   const TerminalSettings& settings_;

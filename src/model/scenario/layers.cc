@@ -22,7 +22,7 @@ constexpr std::string_view kSetPrefix = "--set ";
 constexpr size_t kMostKeyParts = 8;
 
 // Giving the first key in a higher layer withdraws the second from the layers below.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 16> kSupersedes{{
+constexpr std::array<std::pair<std::string_view, std::string_view>, 26> kSupersedes{{
     {"pattern", "raan_spread"},
     {"queue", "up_queue"},
     {"queue", "down_queue"},
@@ -30,6 +30,16 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 16> kSuperse
     {"access_jitter", "down_jitter"},
     {"loss", "up_loss"},
     {"loss", "down_loss"},
+    {"loss", "loss_burst"},
+    {"loss", "up_loss_burst"},
+    {"loss", "down_loss_burst"},
+    {"loss_burst", "up_loss_burst"},
+    {"loss_burst", "down_loss_burst"},
+    {"up_loss", "up_loss_burst"},
+    {"down_loss", "down_loss_burst"},
+    {"up_rate", "up_rate_max"},
+    {"down_rate", "down_rate_max"},
+    {"access_delay", "access_delay_max"},
     {"min_elevation", "max_range"},
     {"max_range", "min_elevation"},
     {"outage", "outage_max"},

@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "base/random.hh"
+#include "model/scenario/drawn_time.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/reading.hh"
 
@@ -74,6 +76,36 @@ void read_noise(Section& section, TerminalSettings& settings, Role role) {
   if (section.has("down_loss")) down.loss = section.quantity("down_loss", kShares);
 }
 
+// A share of loss that is given alone is drawn for each packet.
+void read_loss_bursts(Section& section, TerminalSettings& settings) {
+  for (auto [noise, loss, burst] : {std::tuple{&settings.up_noise, "up_loss", "up_loss_burst"},
+                                    std::tuple{&settings.down_noise, "down_loss", "down_loss_burst"}}) {
+    if (section.has("loss") || section.has(loss)) noise->loss_burst = Nanos{0};
+    if (section.has("loss_burst")) noise->loss_burst = section.time("loss_burst", kDelays);
+    if (section.has(burst)) noise->loss_burst = section.time(burst, kDelays);
+  }
+}
+
+// How far KEY_max is above `least`, which is KEY's value. A KEY that is given alone is constant.
+double read_spread(Section& section, const std::string& key, const Range& range, double least,
+                   double inherited) {
+  const std::string most_key = key + "_max";
+  if (!section.has(most_key)) return section.has(key) ? 0 : inherited;
+  const double most = section.quantity(most_key, range);
+  if (most < least)
+    section.refuse(most_key, fmt::format("this is less than {0}; raise it, or lower {0}", key));
+  return most - least;
+}
+
+void read_slot_spreads(Section& section, TerminalSettings& settings) {
+  double &up = settings.up_noise.rate_spread_bps, &down = settings.down_noise.rate_spread_bps;
+  up = read_spread(section, "up_rate", kLinkRates, settings.up.rate_bps, up);
+  down = read_spread(section, "down_rate", kLinkRates, settings.down.rate_bps, down);
+  settings.delay_spread = Nanos{std::llround(
+      read_spread(section, "access_delay", kDelays, static_cast<double>(settings.access_delay.count()),
+                  static_cast<double>(settings.delay_spread.count())))};
+}
+
 Words outage_keys(Words own) {
   own.insert(own.end(), {"outage", "outage_max", "outage_every_slot", "during_outage", "overlap"});
   return own;
@@ -110,6 +142,8 @@ TerminalSettings read_terminal(Section& section, TerminalSettings settings, Role
   check_low_elevation(settings.down, settings.reach, section);
   if (reads("access_delay")) settings.access_delay = section.time("access_delay", kDelays, "0 ms");
   read_noise(section, settings, role);
+  read_loss_bursts(section, settings);
+  read_slot_spreads(section, settings);
   if (role != Role::kDefaults && section.has("handover"))
     read_outages(section.table("handover", outage_keys({})), settings.outages, role);
   return settings;
@@ -126,9 +160,14 @@ GatewaySettings read_gateway(Section& section, double scale) {
   return gateway;
 }
 
-HandoverSettings read_handover(Section& section) {
+HandoverSettings read_handover(Section& section, uint64_t seed) {
   HandoverSettings handover;
   handover.slot = section.time("slot", {Dimension::kTime, "1 ms", "365 d"}, "15 s");
+  if (section.has("phase")) {
+    handover.phase =
+        read_drawn_time(section, "phase", {Dimension::kTime, "0 s", "365 d"}, key_of(seed, Purpose::kPhase))
+            .time;
+  }
   handover.policy = static_cast<HandoverSettings::Policy>(
       section.choice("policy", {"highest", "sticky", "longest", "spread", "ground"}));
   read_outages(section, handover, Role::kDefaults);
@@ -196,9 +235,12 @@ void check_bucket(const BucketSpec& bucket, const Section& section, std::string_
 }
 
 Words with_terminal_keys(Words own) {
-  own.insert(own.end(), {"up_rate", "down_rate", "queue", "up_queue", "down_queue", "burst", "discipline",
-                         "min_elevation", "max_range", "rate_at_min_elevation", "access_delay",
-                         "access_jitter", "up_jitter", "down_jitter", "loss", "up_loss", "down_loss"});
+  own.insert(own.end(),
+             {"up_rate",      "down_rate",     "queue",           "up_queue",      "down_queue",
+              "burst",        "discipline",    "min_elevation",   "max_range",     "rate_at_min_elevation",
+              "access_delay", "access_jitter", "up_jitter",       "down_jitter",   "loss",
+              "up_loss",      "down_loss",     "loss_burst",      "up_loss_burst", "down_loss_burst",
+              "up_rate_max",  "down_rate_max", "access_delay_max"});
   return own;
 }
 
@@ -231,8 +273,8 @@ void read_links(Reading& reading) {
                                          "max_range", "rate_at_min_elevation", "relay"}),
                    reading.scale);
   reading.terminal = read_terminal(top.table("terminal", with_terminal_keys({})), {}, Role::kDefaults);
-  scenario.handover =
-      read_handover(top.table("handover", outage_keys({"slot", "policy", "in_flight", "by_apps"})));
+  scenario.handover = read_handover(
+      top.table("handover", outage_keys({"slot", "phase", "policy", "in_flight", "by_apps"})), scenario.seed);
   reading.terminal.outages = scenario.handover;
   scenario.notices =
       read_notices(top.table("notices", {"lead", "jitter", "miss", "false_alarm", "outage_error"}));

@@ -13,10 +13,10 @@ void StepSeries::add(Nanos start, double value) {
 }
 
 StepSeries::Step StepSeries::at(RunTime time) const {
-  const Nanos since_start = std::max(time.time_since_epoch(), Nanos{0});
-  const RunTime round{period_ > Nanos{0} ? since_start - since_start % period_ : Nanos{0}};
-  const auto next = static_cast<size_t>(
-      std::ranges::upper_bound(starts_, since_start - round.time_since_epoch()) - starts_.begin());
+  const Nanos since_start = std::max(time.time_since_epoch() + offset_, Nanos{0});
+  const Nanos in_round = period_ > Nanos{0} ? since_start % period_ : since_start;
+  const RunTime round{since_start - in_round - offset_};
+  const auto next = static_cast<size_t>(std::ranges::upper_bound(starts_, in_round) - starts_.begin());
   const RunTime last_end = period_ > Nanos{0} ? round + period_ : kNever;
   return {values_[next - 1], round + starts_[next - 1],
           next < starts_.size() ? round + starts_[next] : last_end};
@@ -33,8 +33,8 @@ double StepSeries::mean(RunTime from, RunTime to) const {
 }
 
 double StepSeries::mean(Nanos at_least) const {
-  const Nanos length = period_ > Nanos{0} ? period_ : std::max(last_added_, at_least);
-  return length > Nanos{0} ? mean(RunTime{}, RunTime{length}) : values_.back();
+  const Nanos length = period_ > Nanos{0} ? period_ : std::max(last_added_, offset_ + at_least);
+  return length > Nanos{0} ? mean(RunTime{-offset_}, RunTime{length - offset_}) : values_.back();
 }
 
 double StepSeries::greatest() const { return empty() ? 0 : std::ranges::max(values_); }

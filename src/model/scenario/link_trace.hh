@@ -18,18 +18,23 @@ class StepSeries {
   void add(Nanos start, double value);
   // Otherwise the last value holds for ever.
   void repeat_after(Nanos period) { period_ = period; }
+  // Run time 0 is then so far into the series.
+  void start_at(Nanos offset) { offset_ = offset; }
 
   bool empty() const { return values_.empty(); }
   Step at(RunTime time) const;
   double mean(RunTime from, RunTime to) const;
-  // Over one period. If it does not repeat, as far as the last value that was added, or `at_least`.
+  // Over one period. If it does not repeat, from its first value to the last that was added, or until run
+  // time `at_least`.
   double mean(Nanos at_least = {}) const;
   double greatest() const;
+  // When the last value was added, or never if it repeats.
+  Nanos length() const { return period_ > Nanos{0} ? Nanos::max() : last_added_; }
 
  private:
   std::vector<Nanos> starts_;
   std::vector<double> values_;
-  Nanos period_{0}, last_added_{0};
+  Nanos period_{0}, last_added_{0}, offset_{0};
 };
 
 // What was measured of one direction of an endpoint's link. An empty series was not measured.

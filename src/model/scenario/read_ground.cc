@@ -146,6 +146,9 @@ Endpoint read_endpoint(Reading& reading, Section& section, Names& host_names) {
   reading.gateways.check_unused(endpoint.name, section.origin("name"));
   host_names.add(lower_case(endpoint.name), section.origin("name"));
   reading.endpoints.add(endpoint.name, section.origin("name"));
+  if (!section.has("track")) section.forbid({"track_offset"}, "this is for a track; add track, or remove it");
+  if (!section.has("trace"))
+    section.forbid({"trace_offset", "notice_gaps"}, "this is for a trace; add trace, or remove it");
   if (section.has("gateway") || section.has("pop")) {
     section.forbid(with_terminal_keys({"lat", "lon", "city", "track", "trace", "handover"}),
                    section.has("pop")
@@ -217,9 +220,9 @@ void read_ground(Reading& reading) {
   }
   read_pops(reading);
   Names host_names{"endpoint"};  // They resolve in any letter case.
-  const Words endpoint_keys =
-      with_stack_keys(with_terminal_keys({"name", "lat", "lon", "city", "gateway", "pop", "ground_delay",
-                                          "host", "track", "trace", "handover"}));
+  const Words endpoint_keys = with_stack_keys(
+      with_terminal_keys({"name", "lat", "lon", "city", "gateway", "pop", "ground_delay", "host", "track",
+                          "track_offset", "trace", "trace_offset", "notice_gaps", "handover"}));
   const std::vector<Section*> endpoints = reading.top.tables("endpoints", endpoint_keys, kMaxEndpoints);
   for (Section* section : endpoints)
     scenario.endpoints.push_back(read_endpoint(reading, *section, host_names));

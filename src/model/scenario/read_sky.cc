@@ -8,6 +8,7 @@
 #include "model/orbit/element_file.hh"
 #include "model/orbit/element_warnings.hh"
 #include "model/orbit/listed_grid.hh"
+#include "model/scenario/drawn_time.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/reading.hh"
 #include "model/scenario/suggest.hh"
@@ -167,22 +168,13 @@ OrbitTime standard_start(const std::vector<ShellSpec>& shells) {
   return objects.empty() ? kStandardStart : median_epoch(objects);
 }
 
-// Of a range, the resolved scenario has only what was drawn.
-Nanos read_offset(Section& section, uint64_t seed) {
-  constexpr Range kOffsets{Dimension::kTime, "-3650 d", "3650 d"};
-  if (!section.is_list("offset")) return section.time("offset", kOffsets, "0 s");
-  constexpr uint64_t kSky = UINT64_MAX;  // No group of terminals has this number.
-  const auto [least, most] = section.interval("offset", kOffsets);
-  const double drawn_ns = least + (most - least) * Random(key_of(seed, Purpose::kPlacement, kSky)).uniform();
-  const std::string drawn = fmt::format("{} ms", std::llround(drawn_ns / 1e6));
-  section.resolve("offset", toml_string(drawn));
-  return Nanos{std::llround(parse_quantity(drawn).value().value)};
-}
-
 TimeSettings read_time(Section& section, const Scenario& scenario) {
   TimeSettings time;
   time.start = section.date_time("start", standard_start(scenario.shells));
-  time.offset = read_offset(section, scenario.seed);
+  constexpr uint64_t kSky = UINT64_MAX;  // No group of terminals has this number.
+  time.offset = read_drawn_time(section, "offset", {Dimension::kTime, "-3650 d", "3650 d"},
+                                key_of(scenario.seed, Purpose::kPlacement, kSky))
+                    .time;
   time.dilation = section.number("dilation", 0, 100'000, 1);
   if (time.dilation * to_seconds(scenario.duration) > to_seconds(kLongestOrbitSpan)) {
     section.refuse("dilation",

@@ -52,6 +52,8 @@ enum class Direction : uint8_t { kUp, kDown };
 struct LinkNoise {
   Nanos jitter{0};  // Each packet gets a further delay, uniform in [0, jitter].
   double loss = 0;
+  Nanos loss_burst{0};         // Unless 0, loss is drawn for spans of this length, not for packets.
+  double rate_spread_bps = 0;  // Each regular slot adds up to this much to the bucket's rate.
 };
 
 // What a handover does to a terminal's link.
@@ -71,6 +73,7 @@ struct TerminalSettings {
   BucketSpec up, down;
   Reach reach;
   Nanos access_delay{0};
+  Nanos delay_spread{0};  // Each regular slot adds up to this much to that.
   LinkNoise up_noise, down_noise;
   Discipline discipline = Discipline::kTailDrop;
   OutageSettings outages;
@@ -78,6 +81,15 @@ struct TerminalSettings {
   const BucketSpec& bucket(Direction direction) const { return direction == Direction::kUp ? up : down; }
   const LinkNoise& noise(Direction direction) const {
     return direction == Direction::kUp ? up_noise : down_noise;
+  }
+  bool varies_by_slot() const {
+    return delay_spread > Nanos{0} || up_noise.rate_spread_bps > 0 || down_noise.rate_spread_bps > 0;
+  }
+  double top_rate_bps(Direction direction) const {
+    return bucket(direction).rate_bps + noise(direction).rate_spread_bps;
+  }
+  double top_rate_bps() const {
+    return std::max(top_rate_bps(Direction::kUp), top_rate_bps(Direction::kDown));
   }
 };
 
@@ -146,6 +158,7 @@ struct Endpoint {
   std::vector<Waypoint> track;  // Empty unless it moves.
   // Where one has rates, `settings` has their mean, at which a queue that is given as a time gets its size.
   LinkTrace up_trace, down_trace;
+  Nanos least_noticed_gap{0};  // Unless 0, its notices are of its trace's gaps.
 
   const LinkTrace& trace(Direction direction) const {
     return direction == Direction::kUp ? up_trace : down_trace;
@@ -181,7 +194,7 @@ struct Traffic {
 // Its OutageSettings are what terminals inherit.
 struct HandoverSettings : OutageSettings {
   enum class Policy : uint8_t { kHighest, kSticky, kLongest, kSpread, kGround };
-  Nanos slot{0};  // Orbit time.
+  Nanos slot{0}, phase{0};  // Orbit time.
   Policy policy = Policy::kHighest;
   bool drop_in_flight = false;
   bool by_apps = false;  // Whether applications may choose their endpoint's satellite.

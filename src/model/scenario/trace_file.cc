@@ -5,7 +5,10 @@
 #include <cmath>
 
 #include "base/errors.hh"
+#include "base/random.hh"
 #include "base/text.hh"
+#include "model/scenario/drawn_time.hh"
+#include "model/scenario/endpoint_track.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/place_file.hh"
 #include "model/scenario/timed_table.hh"
@@ -18,6 +21,30 @@ using std::chrono::milliseconds;
 struct BothWays {
   LinkTrace up, down;
 };
+
+// One draw serves an endpoint's trace and its track, so that equal ranges keep them in step.
+DrawnTime read_offset(const Scenario& scenario, Section& section, std::string_view key) {
+  if (!section.has(key)) return {};
+  return read_drawn_time(section, key, {Dimension::kTime, "0 s", "365 d"},
+                         key_of(scenario.seed, Purpose::kFileOffset, scenario.endpoints.size()));
+}
+
+// A range is judged by its end, so that no seed of a sweep is refused alone.
+void check_offset(const Section& section, std::string_view key, const DrawnTime& offset, Nanos length) {
+  if (offset.most <= length) return;
+  section.refuse(key, fmt::format("the file ends at {:g} s; start no later than that", to_seconds(length)));
+}
+
+void shift_trace(const Section& section, const DrawnTime& offset, BothWays& trace) {
+  Nanos length{0};
+  for (LinkTrace* const way : {&trace.up, &trace.down}) {
+    for (StepSeries* const series : {&way->rate_bps, &way->delay_ns, &way->loss}) {
+      series->start_at(offset.time);
+      length = std::max(length, series->length());
+    }
+  }
+  check_offset(section, "trace_offset", offset, length);
+}
 
 // A file that is timed from midnight or from boot would give the run nothing but its first row.
 void reject_late_start(InputFile& file, Nanos start, Nanos run_end) {
@@ -65,8 +92,8 @@ BothWays parse_csv_trace(InputFile& file, const TerminalSettings& own, Nanos run
       }
       series.add(table.time(), *value > 0 ? std::max(*value, least_above_0) : 0);
     };
-    add(trace.up.rate_bps, 0, 1, own.up.rate_bps, kMinLinkRateBps);
-    add(trace.down.rate_bps, 0, 2, own.down.rate_bps, kMinLinkRateBps);
+    add(trace.up.rate_bps, 0, 1, own.up.rate_bps + own.up_noise.rate_spread_bps / 2, kMinLinkRateBps);
+    add(trace.down.rate_bps, 0, 2, own.down.rate_bps + own.down_noise.rate_spread_bps / 2, kMinLinkRateBps);
     add(trace.up.delay_ns, 3, 4, 0, 0);
     add(trace.down.delay_ns, 3, 5, 0, 0);
     add(trace.up.loss, 6, 7, own.up_noise.loss, 0);
@@ -141,9 +168,9 @@ StepSeries parse_delays(InputFile& file, Nanos step) {
   return series;
 }
 
-BothWays read_line_traces(Reading& reading, Section& section) {
+BothWays read_line_traces(Reading& reading, Section& section, Nanos run_end) {
   BothWays trace;
-  const auto parse_rates = [&](InputFile& file) { return parse_mahimahi(file, reading.scenario.duration); };
+  const auto parse_rates = [&](InputFile& file) { return parse_mahimahi(file, run_end); };
   if (section.has("up")) trace.up.rate_bps = reading.read_file(section, "up", parse_rates);
   if (section.has("down")) trace.down.rate_bps = reading.read_file(section, "down", parse_rates);
   if (!section.has("delay")) {
@@ -206,13 +233,14 @@ std::vector<Waypoint> parse_track(InputFile& file, Nanos run_end) {
 }  // namespace
 
 void read_trace(Reading& reading, Section& section, Endpoint& endpoint) {
-  const auto parse_table = [&](InputFile& file) {
-    return parse_csv_trace(file, endpoint.settings, reading.scenario.duration);
-  };
-  auto [up, down] =
+  const DrawnTime offset = read_offset(reading.scenario, section, "trace_offset");
+  const Nanos run_end = offset.time + reading.scenario.duration;
+  const auto parse_table = [&](InputFile& file) { return parse_csv_trace(file, endpoint.settings, run_end); };
+  BothWays both =
       section.has_text("trace")
           ? reading.read_file(section, "trace", parse_table)
-          : read_line_traces(reading, section.table("trace", {"up", "down", "delay", "delay_step"}));
+          : read_line_traces(reading, section.table("trace", {"up", "down", "delay", "delay_step"}), run_end);
+  auto& [up, down] = both;
   const bool has_rates = !up.rate_bps.empty() || !down.rate_bps.empty();
   const bool has_delays = !up.delay_ns.empty();
   if (has_delays == down.delay_ns.empty())
@@ -223,18 +251,29 @@ void read_trace(Reading& reading, Section& section, Endpoint& endpoint) {
                    "this has nothing to follow; give a CSV file columns of rate, delay or loss, or "
                    "name files for up, down or delay");
   }
+  shift_trace(section, offset, both);
+  if (section.has("notice_gaps")) {
+    if (!has_rates && up.loss.empty() && down.loss.empty())
+      section.refuse("notice_gaps",
+                     "a trace of delays alone has no gaps; give it rates or loss, or remove this");
+    endpoint.least_noticed_gap = section.time("notice_gaps", {Dimension::kTime, "1 ms", "60 s"});
+  }
 
   TerminalSettings& settings = endpoint.settings;
   if (has_delays) {
-    section.forbid({"access_delay", "access_jitter", "up_jitter", "down_jitter"},
+    section.forbid({"access_delay", "access_delay_max", "access_jitter", "up_jitter", "down_jitter"},
                    "the trace gives the delay; remove this");
-    settings.access_delay = settings.up_noise.jitter = settings.down_noise.jitter = Nanos{0};
+    settings.access_delay = settings.delay_spread = settings.up_noise.jitter = settings.down_noise.jitter =
+        Nanos{0};
   }
   // A measurement has its own handovers in it.
   if ((has_rates || has_delays) && !section.has("handover")) settings.outages = {};
-  for (auto [trace, bucket] : {std::pair{&up, &settings.up}, std::pair{&down, &settings.down}}) {
-    if (!trace->rate_bps.empty())
-      bucket->rate_bps = std::max(trace->rate_bps.mean(reading.scenario.duration), kMinLinkRateBps);
+  for (auto [trace, bucket, noise] : {std::tuple{&up, &settings.up, &settings.up_noise},
+                                      std::tuple{&down, &settings.down, &settings.down_noise}}) {
+    if (!trace->loss.empty()) noise->loss_burst = Nanos{0};
+    if (trace->rate_bps.empty()) continue;
+    bucket->rate_bps = std::max(trace->rate_bps.mean(reading.scenario.duration), kMinLinkRateBps);
+    noise->rate_spread_bps = 0;
   }
   endpoint.up_trace = std::move(up);
   endpoint.down_trace = std::move(down);
@@ -244,9 +283,16 @@ void read_track(Reading& reading, Section& section, Endpoint& endpoint) {
   section.forbid({"lat", "lon", "city"}, "track gives the place already; keep one or the other");
   const TimeSettings& time = reading.scenario.time;
   const Nanos run_end = time.orbit_time(RunTime{reading.scenario.duration}) - time.orbit_time(RunTime{});
-  endpoint.track =
-      reading.read_file(section, "track", [&](InputFile& file) { return parse_track(file, run_end); });
+  const DrawnTime offset = read_offset(reading.scenario, section, "track_offset");
+  endpoint.track = reading.read_file(section, "track", [&](InputFile& file) {
+    return parse_track(file, run_end > Nanos{0} ? offset.time + run_end : run_end);
+  });
   endpoint.place = endpoint.track.front().place;
+  check_offset(section, "track_offset", offset, endpoint.track.back().time);
+  if (offset.time == Nanos{0}) return;
+  for (Waypoint& point : endpoint.track) point.time -= offset.time;
+  const EarthModel earth = reading.scenario.earth;
+  endpoint.place = place_below(earth, site_on_track(earth, endpoint.track, Nanos{0}).position);
 }
 
 }  // namespace skein

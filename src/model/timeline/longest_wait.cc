@@ -1,5 +1,6 @@
 #include "model/timeline/longest_wait.hh"
 
+#include <cmath>
 #include <map>
 
 #include "model/scenario/limits.hh"
@@ -37,6 +38,17 @@ double longest_wait_s(const BucketSpec& usual, double least_fraction, double pac
   const double service_s = 8 * packet_bytes / least_fraction / slowest;
   return std::min(
       {bits / slowest, bits / usual.rate_bps + eventful_s, to_seconds(kLongestQueueWait) + service_s});
+}
+
+// A queue that is given as a time may fill at one slot's rate, and drain at the next one's.
+BucketSpec with_top_queue(const TerminalSettings& settings, Direction direction) {
+  BucketSpec bucket = settings.bucket(direction);
+  if (bucket.queue.unit == QueueLimit::Unit::kNanoseconds) {
+    const double stretched =
+        static_cast<double>(bucket.queue.amount) * (settings.top_rate_bps(direction) / bucket.rate_bps);
+    bucket.queue.amount = std::llround(std::min(stretched, static_cast<double>(kLongestQueueWait.count())));
+  }
+  return bucket;
 }
 
 double largest_packet_bytes(const Scenario& scenario) {
@@ -91,8 +103,9 @@ Waits longest_waits(const Network& network) {
     const bool reads_sky = scenario.handover.drop_in_flight || outages.has_outages() ||
                            rate_follows_the_sky(network, network.terminal_node(terminal));
     const Nanos pause = outages.holds() ? outages.outage_max : Nanos{0};
-    include(settings.up, settings.reach, events, reads_sky, pause);
-    include(settings.down, settings.reach, events, reads_sky || terminal >= network.endpoints(), pause);
+    include(with_top_queue(settings, Direction::kUp), settings.reach, events, reads_sky, pause);
+    include(with_top_queue(settings, Direction::kDown), settings.reach, events,
+            reads_sky || terminal >= network.endpoints(), pause);
     // Pauses and traces can stretch a wait to the limit, but so seldom that the sky is not built ahead for
     // it.
     const auto has_rates = [&](Direction direction) {
@@ -126,8 +139,8 @@ Nanos longest_hop(const Network& network) {
   const Scenario& scenario = network.scenario();
   Nanos added = scenario.gateway.delay;
   const auto include = [&](const TerminalSettings& settings) {
-    added = std::max(added,
-                     settings.access_delay + std::max(settings.up_noise.jitter, settings.down_noise.jitter));
+    added = std::max(added, settings.access_delay + settings.delay_spread +
+                                std::max(settings.up_noise.jitter, settings.down_noise.jitter));
   };
   for (const TerminalGroup& group : scenario.terminal_groups) include(group.settings);
   double traced_ns = 0;

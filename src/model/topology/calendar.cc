@@ -17,12 +17,21 @@ namespace {
 // Outlasts any run, and still fits a bucket's ticks.
 constexpr Nanos kLongestSlot = std::chrono::hours{30};
 
+uint64_t count_epochs(const TimeSettings& time, Nanos orbit_span) {
+  const double most = static_cast<double>(kLongestSlot / time.epoch);
+  if (time.dilation == 0) return static_cast<uint64_t>(most);
+  const double epochs =
+      static_cast<double>(orbit_span.count()) / time.dilation / static_cast<double>(time.epoch.count());
+  return static_cast<uint64_t>(std::min(std::round(epochs), most));
+}
+
 uint64_t count_epochs_per_slot(const Scenario& scenario) {
-  const double most = static_cast<double>(kLongestSlot / scenario.time.epoch);
-  if (scenario.time.dilation == 0) return static_cast<uint64_t>(most);
-  const double epochs = static_cast<double>(scenario.handover.slot.count()) / scenario.time.dilation /
-                        static_cast<double>(scenario.time.epoch.count());
-  return static_cast<uint64_t>(std::clamp(std::round(epochs), 1.0, most));
+  return std::max<uint64_t>(count_epochs(scenario.time, scenario.handover.slot), 1);
+}
+
+uint64_t count_epochs_before_run(const Scenario& scenario, uint64_t epochs_per_slot) {
+  const HandoverSettings& handover = scenario.handover;
+  return (epochs_per_slot - count_epochs(scenario.time, handover.phase % handover.slot)) % epochs_per_slot;
 }
 
 // In more than a few minutes a satellite can set and rise again, or cross a pole, between a slot's two ends.
@@ -214,6 +223,7 @@ Calendar::Calendar(const Network& network) : Calendar(network, plan_scenario(net
 Calendar::Calendar(const Network& network, std::vector<PlannedEvent> events)
     : epochs_per_regular_slot_(count_epochs_per_slot(network.scenario())),
       epochs_per_stretch_(count_epochs_per_stretch(network.scenario(), epochs_per_regular_slot_)),
+      epochs_before_run_(count_epochs_before_run(network.scenario(), epochs_per_regular_slot_)),
       events_(std::move(events)) {
   areas_ = Areas{network, events_};
   std::ranges::stable_sort(events_, {}, &PlannedEvent::first_epoch);
@@ -235,8 +245,8 @@ void Calendar::add_down(const PlannedEvent& planned) {
 }
 
 uint64_t Calendar::stretch_end(uint64_t epoch) const {
-  return std::min(stretch_start(epoch) + epochs_per_stretch_,
-                  (regular_slot(epoch) + 1) * epochs_per_regular_slot_);
+  return std::min(epoch + epochs_per_stretch_ - into_regular_slot(epoch) % epochs_per_stretch_,
+                  regular_slot_end(epoch));
 }
 
 uint64_t Calendar::slot_end(uint64_t epoch) const {

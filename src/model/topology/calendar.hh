@@ -47,10 +47,15 @@ class Calendar {
 
   // In a whole stretch.
   uint64_t epochs_per_slot() const { return epochs_per_stretch_; }
-  uint64_t regular_slot(uint64_t epoch) const { return epoch / epochs_per_regular_slot_; }
-  bool starts_regular_slot(uint64_t epoch) const { return epoch % epochs_per_regular_slot_ == 0; }
+  uint64_t regular_slot(uint64_t epoch) const {
+    return (epoch + epochs_before_run_) / epochs_per_regular_slot_;
+  }
+  bool starts_regular_slot(uint64_t epoch) const { return epoch == 0 || into_regular_slot(epoch) == 0; }
+  uint64_t regular_slot_end(uint64_t epoch) const {
+    return epoch + epochs_per_regular_slot_ - into_regular_slot(epoch);
+  }
   uint64_t stretch_start(uint64_t epoch) const {
-    return epoch - epoch % epochs_per_regular_slot_ % epochs_per_stretch_;
+    return epoch - std::min(epoch, into_regular_slot(epoch) % epochs_per_stretch_);
   }
   uint64_t stretch_end(uint64_t epoch) const;
   // The first epoch of the next slot, regular or extra.
@@ -76,9 +81,13 @@ class Calendar {
   }
 
  private:
+  uint64_t into_regular_slot(uint64_t epoch) const {
+    return (epoch + epochs_before_run_) % epochs_per_regular_slot_;
+  }
   void add_down(const PlannedEvent& planned);
 
   uint64_t epochs_per_regular_slot_ = 1, epochs_per_stretch_ = 1;
+  uint64_t epochs_before_run_ = 0;  // Of the first regular slot, which handover.phase cuts short.
   std::vector<PlannedEvent> events_;
   Areas areas_;
   BucketChanges changes_;

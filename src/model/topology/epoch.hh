@@ -30,7 +30,7 @@ struct EndpointLink {
   bool down = false;           // By an event; for a server, also if its gateway is.
   double elevation_deg = 0;
   Nanos propagation{0};  // Without access_delay. For a server, its ground_delay, at least kMinLinkDelay.
-  Nanos added_delay{0};  // By events.
+  Nanos added_delay{0};  // By events, and by the slot's draw.
   std::optional<double> loss;  // If an event sets it.
   BucketSpec up, down_link;    // Rates are those at this elevation, or a trace's mean over the epoch.
 };
@@ -66,7 +66,7 @@ inline NodeId router_of(const Network& network, const Slot& slot, NodeId node) {
 }
 
 // Works out a synthetic terminal's link on demand. Workers call it millions of times a second.
-// Requires that the terminal has a satellite.
+// It has neither events nor the slot's draws. Requires that the terminal has a satellite.
 inline TerminalLink terminal_link(const Network& network, const Epoch& epoch, uint32_t terminal,
                                   Direction direction) {
   const Look look{network.terminal_site(terminal),

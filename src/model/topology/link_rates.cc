@@ -1,5 +1,7 @@
 #include "model/topology/link_rates.hh"
 
+#include "base/random.hh"
+
 namespace skein {
 namespace {
 
@@ -16,6 +18,22 @@ BucketChanges::Settings ground_settings(KnownNetwork known, uint64_t epoch, cons
       known.calendar.changes().in(epoch, usual, {station, kNoNode}, {satellite, station});
   if (sky != nullptr && index_of(sky->id) == epoch) settings.end_epoch = epoch + 1;
   return settings;
+}
+
+// Adds the link's draws for the regular slot. An event's rate wins over the drawn one.
+void vary_by_slot(KnownNetwork known, uint64_t epoch, uint32_t terminal, Direction direction,
+                  BucketChanges::Settings& settings) {
+  const TerminalSettings& usual = known.network.terminal_settings(terminal);
+  const auto draw = [&](auto... purpose) {
+    return Random{
+        key_of(known.network.scenario().seed, purpose..., terminal, known.calendar.regular_slot(epoch))}
+        .uniform();
+  };
+  settings.added_delay += std::chrono::duration_cast<Nanos>(usual.delay_spread * draw(Purpose::kSlotDelay));
+  const double spread_bps = usual.noise(direction).rate_spread_bps;
+  if (spread_bps == 0 || settings.new_rate_bps) return;
+  settings.bucket.rate_bps += spread_bps * draw(Purpose::kSlotRate, direction);
+  settings.end_epoch = std::min(settings.end_epoch, known.calendar.regular_slot_end(epoch));
 }
 
 }  // namespace
@@ -74,9 +92,12 @@ Limiter terminal_limiter(KnownNetwork known, uint64_t epoch, const Epoch* sky, u
 BucketChanges::Settings terminal_changes(KnownNetwork known, uint64_t epoch, uint32_t terminal,
                                          NodeId satellite, Direction direction) {
   const NodeId node = known.network.terminal_node(terminal);
-  return known.calendar.changes().of_terminal(
-      epoch, known.network.terminal_settings(terminal).bucket(direction), direction, node, satellite,
-      known.calendar.areas().around(node));
+  const TerminalSettings& usual = known.network.terminal_settings(terminal);
+  BucketChanges::Settings settings = known.calendar.changes().of_terminal(
+      epoch, usual.bucket(direction), direction, node, satellite, known.calendar.areas().around(node));
+  if (usual.varies_by_slot() && !known.network.is_server(node))
+    vary_by_slot(known, epoch, terminal, direction, settings);
+  return settings;
 }
 
 const StepSeries* traced_rates(const Network& network, uint32_t terminal, Direction direction,

@@ -30,7 +30,7 @@ Limiter antenna_limiter(KnownNetwork known, uint64_t epoch, const Epoch* sky, No
 Limiter terminal_limiter(KnownNetwork known, uint64_t epoch, const Epoch* sky, uint32_t terminal,
                          Direction direction);
 
-// What events make of one direction of a terminal's link to `satellite`.
+// What events and the slot's draws make of one direction of a terminal's link to `satellite`.
 BucketChanges::Settings terminal_changes(KnownNetwork known, uint64_t epoch, uint32_t terminal,
                                          NodeId satellite, Direction direction);
 // The rates that an endpoint's link follows in place of its usual one: null if it has no trace of them, or an

@@ -6,8 +6,8 @@
 
 #include "base/huge_array.hh"
 #include "base/text.hh"
+#include "model/scenario/endpoint_track.hh"
 #include "model/scenario/suggest.hh"
-#include "model/topology/endpoint_track.hh"
 #include "model/topology/terminal_placement.hh"
 
 namespace skein {

@@ -36,7 +36,8 @@ void AccessLinks::refresh(const Epoch& epoch, uint32_t terminal) {
   link.is_plain =
       noise.loss == 0 && noise.jitter == Nanos{0} && epoch.slot->outage_end(terminal) <= epoch.start;
   const KnownNetwork known{network_, *epoch.slot->version.calendar};
-  if (known.calendar.areas().around(network_.terminal_node(terminal)).empty()) [[likely]]
+  if (!settings.varies_by_slot() && known.calendar.areas().around(network_.terminal_node(terminal)).empty())
+      [[likely]]
     return;
   const BucketChanges::Settings changed =
       terminal_changes(known, index_of(epoch.id), terminal, kNoNode, direction_);

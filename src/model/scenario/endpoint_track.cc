@@ -1,4 +1,4 @@
-#include "model/topology/endpoint_track.hh"
+#include "model/scenario/endpoint_track.hh"
 
 #include <algorithm>
 #include <cmath>

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "model/topology/epoch.hh"
+
+namespace skein {
+
+inline bool notices_gaps(const Network& network, EndpointId endpoint) {
+  return network.scenario().endpoints[index_of(endpoint)].least_noticed_gap > Nanos{0};
+}
+
+// When an endpoint's trace has no rate, or loses everything, either way and for long enough to be noticed.
+// What an event replaces in this epoch has no gaps. Gaps that overlap are one, and all end with the run.
+class TraceGaps {
+ public:
+  TraceGaps(const Network& network, const Epoch& epoch, EndpointId endpoint);
+
+  // The first time in a gap, from `time` to the epoch's end, or kNever.
+  RunTime next(RunTime time) const;
+  // The first time from `time` on that is in no gap.
+  RunTime end_of(RunTime time) const;
+
+ private:
+  struct Column {
+    const StepSeries* series = nullptr;
+    double in_gap = 0;
+  };
+
+  bool is_gap(const Column& column, const StepSeries::Step& step) const {
+    return step.value == column.in_gap && step.start + least_ <= step.end;
+  }
+
+  std::vector<Column> columns_;
+  Nanos least_;
+  RunTime epoch_end_, run_end_;
+};
+
+}  // namespace skein
