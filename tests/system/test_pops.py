@@ -1,0 +1,88 @@
+"""Servers at points of presence, and the policy that chooses satellites by their path to the ground."""
+
+import csv
+import io
+import re
+import statistics
+
+import pytest
+from support.program import FINISHED
+from support.scenario import background_load
+
+# 300 km west of Warsaw.
+HOME = {"name": "home", "lat": 52.41, "lon": 16.6}
+SERVER = {"name": "server", "pop": "Warsaw, Poland"}
+
+
+def starlink(generation="gen1", **settings):
+    presets = [f"starlink-{generation}", "starlink-gateways", "starlink-pops", "starlink"]
+    return {"presets": presets, "endpoints": [HOME, SERVER], **settings}
+
+
+def rows_of_path(skein, settings, *ends):
+    text = skein("path", skein.write(settings), *ends, "--step", "15.1 s").stdout
+    return [row for row in csv.DictReader(io.StringIO(text)) if row["delay_ns"]]
+
+
+def delivered(result, sender):
+    return [row for row in result.packets if (row["from"], row["fate"]) == (sender, "delivered")]
+
+
+@pytest.mark.parametrize("generation", ["gen1", "gen2"])
+def test_a_terminal_300_km_from_its_pop_has_starlinks_round_trip(skein, generation):
+    ping = {"on": "home", "command": "ping -q -i 0.01 server"}
+    result = skein.run(starlink(generation, duration="6 s", time={"dilation": 10}, apps=[ping]))
+    each_way = [[row["due_ns"] - row["sent_ns"] for row in delivered(result, end)] for end in ("home", "server")]
+    assert min(map(len, each_way)) > 100
+    assert 25e6 <= sum(map(statistics.median, each_way)) <= 40e6
+
+
+@pytest.mark.parametrize("generation", ["gen1", "gen2"])
+@pytest.mark.parametrize("antennas", [8, 24])
+def test_by_the_policy_ground_one_satellite_joins_a_terminal_to_its_pop(skein, generation, antennas):
+    settings = starlink(generation, duration="20 min", handover={"policy": "ground"}, gateway={"antennas": antennas})
+    rows = rows_of_path(skein, settings, "home", "server")
+    assert len(rows) > 70 and all(len(row["path"].split(">")) == 4 for row in rows)
+    assert max(int(row["delay_ns"]) for row in rows) < 12.5e6  # Of which 6 ms is access_delay.
+
+
+@pytest.mark.parametrize("generation", ["gen1", "gen2"])
+def test_berlin_reaches_aerzen_through_no_other_gateway(skein, generation):
+    endpoints = [{"name": "home", "city": "Berlin"}, {"name": "server", "gateway": "Aerzen, Germany"}]
+    rows = rows_of_path(skein, starlink(generation, duration="20 min", endpoints=endpoints), "home", "server")
+    assert len(rows) > 70 and all(len(row["path"].split(">")) == 4 for row in rows)
+
+
+def test_a_pop_outlasts_a_gateway_on_three_hosts_and_replays_on_one(skein):
+    trace = "traceroute -q 1 -m 8"
+    settings = starlink(
+        duration="4 s",
+        time={"dilation": 0},
+        handover={"policy": "ground"},
+        terminal={"loss": "0 %"},
+        endpoints=[{**HOME, "host": "h0"}, {**SERVER, "host": "h2"}],
+        events=[{"at": "3 s", "node": "Wola Krobowska, Poland", "down": True}],
+        apps=[
+            {"name": "ping", "on": "home", "command": "ping -q -i 0.02 server"},
+            {"name": "up", "on": "home", "command": f"{trace} server"},
+            {"name": "down", "on": "server", "command": f"{trace} home"},
+        ],
+        record={"hops": True},
+        **background_load(2000),
+    )
+    result = skein.run(settings, "--hosts", 3, "--sync", "exact")
+    up, down = (re.findall(r"^ *\d+ +(\S+)", result.app_output(name), re.M) for name in ("up", "down"))
+    assert up[1:] == ["Wola-Krobowska-Poland", "server"] and down == [up[1], up[0], "home"]
+
+    for ends in (("home", "server"), ("server", "home")):
+        text = skein("path", skein.write(settings), *ends).stdout
+        paths = list(csv.DictReader(io.StringIO(text)))
+        pings = [row for row in delivered(result, ends[0]) if row["bytes"] == 84]
+        before, after = pings[0], pings[-1]
+        assert before["propagation_ns"] == int(paths[0]["delay_ns"])
+        assert after["propagation_ns"] == int(paths[-1]["delay_ns"]) > before["propagation_ns"]
+        assert "Wola" in skein("explain", result.folder, before["id"]).stdout
+        assert "Wola" not in skein("explain", result.folder, after["id"]).stdout
+
+    report = skein("replay", result.folder, "--json", "--hosts", 1, expect=FINISHED).json()
+    assert report["identical"] and report["real"]["packets"] == len(result.packets)
