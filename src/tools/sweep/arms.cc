@@ -11,8 +11,10 @@ std::vector<Arm> arms_of(const SweepPlan& plan, std::span<const RunFigures> figu
     const PlannedRun& run = plan.runs()[at];
     const auto [place, is_new] = places.emplace(run.values, arms.size());
     if (is_new)
-      arms.push_back({.name = run.values.empty() ? "all runs" : fmt::to_string(fmt::join(run.values, ", "))});
+      arms.push_back({.name = run.values.empty() ? "all runs" : fmt::to_string(fmt::join(run.values, ", ")),
+                      .values = run.values});
     Arm& arm = arms[place->second];
+    arm.all_runs[run.seed] = &figures[at];
     ++arm.outcomes[figures[at].outcome()];
     if (figures[at].counts()) {
       arm.runs[run.seed] = &figures[at];

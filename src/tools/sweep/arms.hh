@@ -13,9 +13,11 @@ namespace skein {
 // One choice of the varied settings.
 struct Arm {
   std::string name;
+  std::vector<std::string> values;             // One for each axis.
   std::map<uint64_t, const RunFigures*> runs;  // Those that count, by seed.
-  std::map<std::string, size_t> outcomes;      // Of all its runs.
-  std::vector<std::string> left_out;           // Such as "seed 3 (late)".
+  std::map<uint64_t, const RunFigures*> all_runs;
+  std::map<std::string, size_t> outcomes;  // Of all its runs.
+  std::vector<std::string> left_out;       // Such as "seed 3 (late)".
 };
 
 // `figures` has one for each of the plan's runs.

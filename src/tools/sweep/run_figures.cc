@@ -9,6 +9,8 @@
 #include "base/files.hh"
 #include "base/text.hh"
 #include "results/verdict/summary.hh"
+#include "tools/sweep/app_measures.hh"
+#include "tools/sweep/pair_measures.hh"
 
 namespace skein {
 namespace {
@@ -55,6 +57,20 @@ std::string reasons_of(const Json& summary) {
   return fmt::format("{}", fmt::join(reasons, "; "));
 }
 
+Measurements measure_totals(const RunFigures& run) {
+  using enum Measure::Kind;
+  Measurements measurements;
+  const auto add = [&](Measure measure, std::optional<double> value) {
+    if (value) measurements.emplace(std::move(measure), *value);
+  };
+  add({kAllPairs, kQuality, "packets lost", "%"}, run.percent_lost("real"));
+  add({kAllPairs, kQuality, "mean delay", "ms"}, run.mean_delay_ms("real"));
+  add({"whole run", kWholeRun, "synthetic packets lost", "%"}, run.percent_lost("synthetic"));
+  add({"whole run", kWholeRun, "synthetic packets' mean delay", "ms"}, run.mean_delay_ms("synthetic"));
+  add({"whole run", kWholeRun, "terminals' handovers", ""}, run.number("handovers.total"));
+  return measurements;
+}
+
 }  // namespace
 
 std::optional<double> RunFigures::number(std::string_view column) const {
@@ -74,7 +90,7 @@ std::optional<double> RunFigures::mean_delay_ms(const std::string& kind) const {
   return number(kind == "real" ? "real_mean_delay_ns" : "synthetic.mean_delay_ns").value_or(0) / 1e6;
 }
 
-RunFigures read_figures(const std::filesystem::path& result, bool strict) {
+RunFigures read_figures(const std::filesystem::path& result, bool strict, MeasurePool& pool) {
   const std::string text = read_file(result / "summary.json");
   const Json summary = Json::parse(text);
   RunFigures figures{.verdict = summary.at("verdict"), .exit_status = exit_status_of_json(text, strict)};
@@ -89,6 +105,12 @@ RunFigures read_figures(const std::filesystem::path& result, bool strict) {
   figures.cells["version"] = summary.at("version");
   figures.cells["run"] = summary.at("run");
   figures.cells["reasons"] = reasons_of(summary);
+
+  auto [measurements, unread] = measure_apps(result);
+  measurements.merge(measure_pairs(result));
+  measurements.merge(measure_totals(figures));
+  figures.values = pool.share(measurements);
+  figures.unread = std::move(unread);
   return figures;
 }
 

@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "tools/sweep/measure.hh"
+
 namespace skein {
 
 // The table's columns after the seed, the varied settings and the verdict. A name with a dot is a key of
@@ -40,6 +42,8 @@ struct RunFigures {
   std::string verdict = "not_run";
   int exit_status = 5;                            // As `skein run` would have ended.
   std::map<std::string_view, std::string> cells;  // By column. A missing one is unknown.
+  std::vector<MeasuredValue> values;              // What arms are compared on.
+  std::vector<std::string> unread;                // Applications' files that gave no values, and why.
 
   // Whether it goes into the comparison of arms.
   bool counts() const { return exit_status == 0; }
@@ -52,6 +56,6 @@ struct RunFigures {
 };
 
 // Reads a result's files. It leaves the `folder` cell out. `strict` takes `usable` for `late`.
-RunFigures read_figures(const std::filesystem::path& result, bool strict);
+RunFigures read_figures(const std::filesystem::path& result, bool strict, MeasurePool& pool);
 
 }  // namespace skein

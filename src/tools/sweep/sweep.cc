@@ -111,13 +111,13 @@ void Sweep::run(const std::vector<Allocation>& allocations) {
   const Allocation& first = allocations.front();
   remark("{} of {} runs to do, {} at a time{}\n", to_do_.size(), figures_.size(), allocations.size(),
          first.group ? fmt::format(", on {} each", counted(first.group->hosts.size(), "host")) : "");
-  folder_.write_table(table_as_csv(plan_, figures_), sweep_report(plan_, figures_));
+  write_tables();
   queue_.emplace(to_do_, allocations.size());
   in_parallel(allocations.size(), [&](size_t job) {
     work_at(job, allocations[job]);
     return true;
   });
-  folder_.write_table(table_as_csv(plan_, figures_), sweep_report(plan_, figures_));
+  write_tables();
 }
 
 int Sweep::exit_status() const {
@@ -221,7 +221,7 @@ RunFigures Sweep::collect(const PlannedRun& run, Client& client, const StoredRun
 }
 
 RunFigures Sweep::figures_in(const std::string& name) const {
-  RunFigures figures = read_figures(folder_.result(name), strict_);
+  RunFigures figures = read_figures(folder_.result(name), strict_, measures_);
   figures.cells["folder"] = SweepFolder::relative_result(name);
   return figures;
 }
@@ -249,14 +249,24 @@ void Sweep::record(size_t job, size_t run, RunFigures figures) {
   // A second try that came to nothing leaves the first in place.
   if (figures.cells.contains("folder") || !figures_[run].cells.contains("folder"))
     figures_[run] = std::move(figures);
-  // The longer the table, the less often it is rewritten, so that it costs each run the same.
-  if (now - table_written_ < 1ms * figures_.size()) return;
-  table_written_ = now;
+  // The larger the tables, the less often they are rewritten, so that they cost each run the same.
+  if (now < next_tables_) return;
+  next_tables_ = now;
+  for (const RunFigures& each : figures_) next_tables_ += 1ms + 20us * each.values.size();
   try {
-    folder_.write_table(table_as_csv(plan_, figures_), sweep_report(plan_, figures_));
+    write_tables();
   } catch (const std::exception&) {
     // The user has edited the table, or the disk is full. The runs go on, and the last write says so.
   }
+}
+
+void Sweep::write_tables() const {
+  const std::vector<Arm> arms = arms_of(plan_, figures_);
+  const std::vector<ComparedSubject> subjects = compare_arms(arms);
+  folder_.write_tables({.runs = table_as_csv(plan_, figures_),
+                        .values = values_as_csv(plan_, figures_),
+                        .means = means_as_csv(plan_, arms, subjects),
+                        .page = sweep_report(plan_, figures_, arms, subjects)});
 }
 
 }  // namespace skein

@@ -41,18 +41,20 @@ class Sweep {
   RunFigures figures_in(const std::string& name) const;
   void give_back(size_t job, size_t run, const Unreachable& why);
   void record(size_t job, size_t run, RunFigures figures);
+  void write_tables() const;
 
   const SweepPlan& plan_;
   const SweepFolder& folder_;
   const bool strict_;
   std::deque<size_t> to_do_;
+  mutable MeasurePool measures_;
 
   std::mutex mutex_;  // Guards all below.
   std::optional<RunQueue> queue_;
   std::condition_variable run_ended_;
   std::vector<RunFigures> figures_;
   size_t ended_ = 0;
-  std::chrono::steady_clock::time_point table_written_;
+  std::chrono::steady_clock::time_point next_tables_;
 };
 
 }  // namespace skein

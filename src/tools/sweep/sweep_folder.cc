@@ -16,7 +16,10 @@ namespace fs = std::filesystem;
 constexpr const char* kPending = ".pending";
 constexpr std::string_view kTableRemedy = "move it away, and the same command writes the table again";
 
-std::vector<std::string> table_entries() { return {"sweep.csv", "sweep.html"}; }
+// In the order of SweepTables.
+std::vector<std::string> table_entries() {
+  return {"sweep.csv", "sweep-values.csv", "sweep-means.csv", "sweep.html"};
+}
 
 const fs::path& prepared(const fs::path& path) {
   if (fs::exists(path) && !fs::is_directory(path))
@@ -87,13 +90,15 @@ void SweepFolder::keep(const std::string& name) const {
   fs::remove_all(pending(name + ".old"));
 }
 
-void SweepFolder::write_table(std::string_view csv, std::string_view report) const {
+void SweepFolder::write_tables(const SweepTables& tables) const {
   const TemporaryFolder draft(path_ / kPending);
-  write_file(draft.path() / table().filename(), csv);
-  sync_path(draft.path() / table().filename());
-  write_file(draft.path() / "sweep.html", report);
-  sync_path(draft.path() / "sweep.html");
-  OwnFiles(path_).replace(table_entries(), draft.path(), kTableRemedy);
+  const std::vector<std::string> entries = table_entries();
+  auto entry = entries.begin();
+  for (const std::string* text : {&tables.runs, &tables.values, &tables.means, &tables.page}) {
+    write_file(draft.path() / *entry, *text);
+    sync_path(draft.path() / *entry++);
+  }
+  OwnFiles(path_).replace(entries, draft.path(), kTableRemedy);
 }
 
 }  // namespace skein

@@ -9,12 +9,16 @@
 
 namespace skein {
 
+struct SweepTables {
+  std::string runs, values, means, page;
+};
+
 // A sweep's folder, which is all that resuming needs. Threads may work on different runs at once.
 //
 //   runs/NAME/         a finished run's result, which appears whole or not at all
 //   .pending/NAME.id   the id under which a run was started, written before it starts
 //   .pending/NAME/     a result that is being written
-//   sweep.csv, sweep.html
+//   sweep.csv, sweep-values.csv, sweep-means.csv, sweep.html
 class SweepFolder {
  public:
   // Throws InputError if it holds something else, or another sweep is using it.
@@ -37,8 +41,8 @@ class SweepFolder {
   void keep(const std::string& name) const;
 
   std::filesystem::path table() const { return path_ / "sweep.csv"; }
-  // Throws InputError if the user has changed the last one. For one thread at a time.
-  void write_table(std::string_view csv, std::string_view report) const;
+  // Throws InputError if the user has changed the last ones. For one thread at a time.
+  void write_tables(const SweepTables& tables) const;
 
  private:
   std::filesystem::path pending(const std::string& entry) const;

@@ -40,7 +40,10 @@ ScenarioBundle PlannedRun::bundle() const {
 
 SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& overrides,
                      std::vector<GridAxis> axes, const std::vector<uint64_t>& seeds, bool offline)
-    : axes_(std::move(axes)) {
+    : origin_(scenario.filename()), axes_(std::move(axes)) {
+  for (const std::string& set : overrides.sets) origin_ += " --set " + set;
+  if (overrides.scale != 1) origin_ += fmt::format(" --scale {}", overrides.scale);
+  if (offline) origin_ += " --offline";
   const size_t rounds = std::max<size_t>(seeds.size(), 1);
   const std::vector<std::vector<std::string>> choices = combinations(axes_, rounds);
   for (size_t round = 0; round < rounds; ++round) {
@@ -63,6 +66,7 @@ void SweepPlan::add(const LoadedScenario& loaded, const std::vector<std::string>
   }
   for (const auto& [path, text] : loaded.bundle) run.files[path] = &*texts_.insert(text).first;
   warnings_.insert(loaded.scenario.warnings.begin(), loaded.scenario.warnings.end());
+  if (runs_.empty()) name_ = loaded.scenario.name;
   runs_.push_back(std::move(run));
 }
 

@@ -31,6 +31,10 @@ class SweepPlan {
             const std::vector<uint64_t>& seeds, bool offline);
   SweepPlan(const SweepPlan&) = delete;
 
+  // Its first scenario's.
+  const std::string& name() const { return name_; }
+  // The scenario's file, with the overrides that all runs share.
+  const std::string& origin() const { return origin_; }
   const std::vector<GridAxis>& axes() const { return axes_; }
   // A seed at a time, so that an unfinished sweep has whole pairs.
   const std::vector<PlannedRun>& runs() const { return runs_; }
@@ -42,6 +46,7 @@ class SweepPlan {
  private:
   void add(const LoadedScenario& loaded, const std::vector<std::string>& values, bool offline);
 
+  std::string name_, origin_;
   std::vector<GridAxis> axes_;
   std::vector<PlannedRun> runs_;
   std::set<std::string> warnings_;

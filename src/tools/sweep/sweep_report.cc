@@ -3,142 +3,201 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
-#include <boost/math/distributions/students_t.hpp>
-#include <cmath>
-#include <numeric>
-#include <optional>
-#include <vector>
 
 #include "results/report/page.hh"
-#include "tools/sweep/arms.hh"
 
 namespace skein {
 namespace {
 
-struct Measure {
-  std::string_view title, unit;
-  std::optional<double> (*of)(const RunFigures&);
-};
+// The tables have the rest.
+constexpr size_t kMostPairsShown = 12, kMostAppMeasuresShown = 100;
+constexpr size_t kPairsUnfolded = 2, kMostMeasuresUnfolded = 12;
 
-constexpr std::array<Measure, 5> kMeasures{{
-    {"Real packets lost", "%", [](const RunFigures& run) { return run.percent_lost("real"); }},
-    {"Real packets' mean delay", "ms", [](const RunFigures& run) { return run.mean_delay_ms("real"); }},
-    {"Synthetic packets lost", "%", [](const RunFigures& run) { return run.percent_lost("synthetic"); }},
-    {"Synthetic packets' mean delay", "ms",
-     [](const RunFigures& run) { return run.mean_delay_ms("synthetic"); }},
-    {"Handovers", "all terminals", [](const RunFigures& run) { return run.number("handovers.total"); }},
-}};
-
-// A mean, and half the width of its 95% confidence interval, which takes two values or more.
-struct Estimate {
-  double mean = 0;
-  std::optional<double> margin;
-
-  explicit Estimate(const std::vector<double>& values) {
-    const auto count = static_cast<double>(values.size());
-    mean = std::accumulate(values.begin(), values.end(), 0.0) / count;
-    if (values.size() < 2) return;
-    double squares = 0;
-    for (const double value : values) squares += (value - mean) * (value - mean);
-    margin = quantile(boost::math::students_t(count - 1), 0.975) * std::sqrt(squares / (count - 1) / count);
-  }
-};
-
-// With `base`, each is less the value of its run of the same seed.
-std::vector<double> values_of(const Measure& measure, const Arm& arm, const Arm* base = nullptr) {
-  std::vector<double> values;
-  for (const auto& [seed, run] : arm.runs) {
-    std::optional<double> less = 0;
-    if (base != nullptr) less = base->runs.contains(seed) ? measure.of(*base->runs.at(seed)) : std::nullopt;
-    if (const std::optional<double> value = measure.of(*run); value && less) values.push_back(*value - *less);
-  }
-  return values;
+std::string link_to(const RunFigures& run, std::string_view content) {
+  const auto folder = run.cells.find("folder");
+  if (folder == run.cells.end()) return std::string(content);
+  return fmt::format(R"(<a href="{}/report.html">{}</a>)", html_text(folder->second), content);
 }
 
-std::string estimate_text(const std::vector<double>& values, bool is_difference) {
-  if (values.empty()) return "";
-  const Estimate estimate(values);
-  const int decimals = std::abs(estimate.mean) >= 1000 ? 0 : 3;
-  std::string text =
-      fmt::format("{}{:.{}f}", is_difference && estimate.mean > 0 ? "+" : "", estimate.mean, decimals);
-  if (!estimate.margin) return text;
-  const bool is_clear = is_difference && std::abs(estimate.mean) > *estimate.margin;
-  return fmt::format("<{0}>{1} ± {2:.{3}f}</{0}>", is_clear ? "b" : "span", text, *estimate.margin, decimals);
+std::string difference_text(std::span<const double> differences) {
+  if (differences.empty()) return "";
+  const Estimate estimate(differences);
+  return fmt::format("<{0}>{1}{2}</{0}>", estimate.leaves_out_zero() ? "b" : "span",
+                     estimate.mean > 0 ? "+" : "", estimate.text());
 }
 
-// A dot for each run, and the mean with its interval, on a scale from `least` to `most`.
-std::string picture(const std::vector<double>& values, double least, double most) {
-  if (values.empty()) return "";
-  const auto x = [&](double value) {
-    return most > least ? 10 + 380 * (value - least) / (most - least) : 200;
-  };
-  std::string shapes;
-  for (const double value : values)
-    shapes += fmt::format(R"(<circle cx="{:.1f}" cy="10" r="3" fill="#e69f00" opacity="0.6"/>)", x(value));
-  const Estimate estimate(values);
-  const double margin = estimate.margin.value_or(0);
-  return fmt::format(
-      R"(<svg width="400" height="20">{}<path d="M{:.1f},6v8m0,-4H{:.1f}m0,-4v8M{:.1f},2v16" stroke="#0072b2" stroke-width="1.5"/></svg>)",
-      shapes, x(estimate.mean - margin), x(estimate.mean + margin), x(estimate.mean));
-}
-
-std::string section(const Measure& measure, const std::vector<Arm>& arms, const std::string& keys) {
+// It holds every run and interval of a measure. That of a throughput starts at 0 or below.
+struct Scale {
   double least = INFINITY, most = -INFINITY;
-  for (const Arm& arm : arms) {
-    std::vector<double> values = values_of(measure, arm);
-    if (values.empty()) continue;
-    const Estimate estimate(values);
-    values.insert(values.end(),
-                  {estimate.mean - estimate.margin.value_or(0), estimate.mean + estimate.margin.value_or(0)});
-    least = std::min(least, std::ranges::min(values));
-    most = std::max(most, std::ranges::max(values));
+
+  explicit Scale(const ComparedMeasure& compared) {
+    if (compared.measure->kind == Measure::Kind::kThroughput) least = 0;
+    for (const auto& [arm, sample] : compared.arms) {
+      const Estimate estimate(sample.values);
+      const auto [lowest, highest] = std::ranges::minmax(sample.values);
+      least = std::min({least, lowest, estimate.mean - estimate.margin.value_or(0)});
+      most = std::max({most, highest, estimate.mean + estimate.margin.value_or(0)});
+    }
   }
-  if (least > most) return "";
-  std::string rows;
-  for (const Arm& arm : arms) {
-    const std::vector<double> values = values_of(measure, arm);
-    const std::string difference =
-        &arm == arms.data() ? "" : estimate_text(values_of(measure, arm, arms.data()), true);
-    rows += fmt::format("<tr><td>{}<td>{}<td>{}<td>{}<td>{}\n", html_text(arm.name), values.size(),
-                        estimate_text(values, false), difference, picture(values, least, most));
+
+  double x(double value) const { return most > least ? 10 + 380 * (value - least) / (most - least) : 200; }
+};
+
+// A dot for each run, and the mean with its interval.
+std::string picture(const ArmSample& sample, const Arm& arm, const Scale& scale) {
+  const Estimate estimate(sample.values);
+  const double margin = estimate.margin.value_or(0);
+  std::string shapes =
+      fmt::format(R"(<path d="M{:.1f},6v8m0,-4H{:.1f}m0,-4v8M{:.1f},2v16"/>)",
+                  scale.x(estimate.mean - margin), scale.x(estimate.mean + margin), scale.x(estimate.mean));
+  for (size_t at = 0; at < sample.seeds.size(); ++at) {
+    shapes +=
+        link_to(*arm.runs.at(sample.seeds[at]),
+                fmt::format(R"(<circle cx="{:.1f}" cy="10" r="3"><title>seed {}: {}</title></circle>)",
+                            scale.x(sample.values[at]), sample.seeds[at], significant(sample.values[at], 4)));
   }
-  return fmt::format(
-      "<section><h2>{} <span>({})</span></h2><table><thead><tr><th>{}<th>runs<th>mean<th>less the first arm"
-      "<th class=\"scale\"><span>{:.5g}</span>{:.5g}<tbody>\n{}</table></section>\n",
-      measure.title, measure.unit, keys, least, most, rows);
+  return fmt::format(R"(<svg width="400" height="20">{}</svg>)", shapes);
 }
 
-// An arm that lost more runs than another may have lost its hardest ones.
-std::string verdicts_section(const std::vector<Arm>& arms, const std::string& keys) {
-  std::string rows;
-  for (const Arm& arm : arms) {
-    std::vector<std::string> verdicts;
-    for (const auto& [outcome, count] : arm.outcomes)
-      verdicts.push_back(fmt::format("{} {}", count, outcome));
-    rows += fmt::format("<tr><td>{}<td>{}<td>{}\n", html_text(arm.name),
-                        html_text(fmt::to_string(fmt::join(verdicts, "; "))),
-                        html_text(fmt::to_string(fmt::join(arm.left_out, ", "))));
+bool is_constant(const ComparedMeasure& compared, std::span<const Arm> arms) {
+  const Scale scale(compared);
+  size_t without_value = 0;
+  for (const Arm& arm : arms) without_value += arm.runs.size();
+  for (const auto& [arm, sample] : compared.arms) without_value -= sample.values.size();
+  const bool is_alone = compared.arms.size() == 1 && compared.arms.begin()->second.values.size() == 1;
+  return scale.least == scale.most && without_value == 0 && !is_alone;
+}
+
+class SweepPage {
+ public:
+  SweepPage(const SweepPlan& plan, std::span<const Arm> arms) : arms_(arms) {
+    std::vector<std::string> keys;
+    for (const GridAxis& axis : plan.axes()) keys.push_back(html_text(axis.key));
+    keys_ = fmt::to_string(fmt::join(keys, ", "));
   }
-  return fmt::format(
-      "<section><h2>Verdicts</h2><table><thead><tr><th>{}<th>runs<th>left out<tbody>\n{}</table></section>\n",
-      keys, rows);
+
+  std::string subjects(std::span<const ComparedSubject> subjects) {
+    std::string html;
+    for (const ComparedSubject& each : subjects) html += subject(each);
+    if (not_shown_ > 0)
+      html += fmt::format(R"(<p class="note">{} more measures are in sweep-means.csv.</p>)", not_shown_);
+    return html;
+  }
+
+  // An arm that lost more runs than another may have lost its hardest ones.
+  std::string verdicts() const {
+    std::string rows;
+    for (const Arm& arm : arms_) {
+      std::vector<std::string> verdicts, links;
+      for (const auto& [outcome, count] : arm.outcomes)
+        verdicts.push_back(fmt::format("{} {}", count, outcome));
+      for (const auto& [seed, run] : arm.all_runs) links.push_back(link_to(*run, fmt::to_string(seed)));
+      rows += fmt::format("<tr><td>{}<td>{}<td>{}<td>{}\n", html_text(arm.name), fmt::join(links, " "),
+                          html_text(fmt::to_string(fmt::join(verdicts, "; "))),
+                          html_text(fmt::to_string(fmt::join(arm.left_out, ", "))));
+    }
+    return fmt::format(
+        R"(<section id="runs"><h2>Runs</h2><table><thead><tr><th>{}<th>report, by seed<th>verdicts)"
+        "<th>left out<tbody>\n{}</table></section>\n",
+        keys_, rows);
+  }
+
+ private:
+  std::string subject(const ComparedSubject& subject) {
+    const Measure& first = *subject.front().measure;
+    const bool is_pair = first.kind == Measure::Kind::kThroughput;
+    if (is_pair && ++pairs_ > kMostPairsShown && first.subject != kAllPairs) {
+      not_shown_ += subject.size();
+      return "";
+    }
+    // An application's settings, which it may print beside its results, go last.
+    std::vector<const ComparedMeasure*> measures;
+    for (const ComparedMeasure& compared : subject) measures.push_back(&compared);
+    if (first.kind == Measure::Kind::kApplication) {
+      if (app_measures_ < kMostAppMeasuresShown)
+        std::ranges::stable_partition(measures, [&](const auto* each) { return !is_constant(*each, arms_); });
+      measures.resize(
+          std::min({measures.size(), kMostAppMeasuresShown - app_measures_, kMostAppMeasuresShown / 2}));
+      app_measures_ += measures.size();
+      not_shown_ += subject.size() - measures.size();
+    }
+    if (measures.empty()) return "";
+    std::string sections;
+    for (const ComparedMeasure* compared : measures) {
+      const bool needs_throughput = is_pair && compared->measure->kind == Measure::Kind::kQuality;
+      sections += section(*compared, needs_throughput ? &subject.front() : nullptr);
+    }
+    const bool is_open = is_pair ? pairs_ <= kPairsUnfolded : measures.size() <= kMostMeasuresUnfolded;
+    return fmt::format("<details{}><summary><h2>{}</h2></summary>\n{}</details>\n", is_open ? " open" : "",
+                       html_text(first.subject), sections);
+  }
+
+  // An arm that sends less fills queues less, so its delay and loss are never shown without its throughput.
+  std::string section(const ComparedMeasure& compared, const ComparedMeasure* throughput) const {
+    const Scale scale(compared);
+    std::string rows;
+    for (size_t at = 0; at < arms_.size(); ++at) {
+      const auto found = compared.arms.find(at);
+      const size_t count = found == compared.arms.end() ? 0 : found->second.values.size();
+      rows += fmt::format("<tr><td>{}", html_text(arms_[at].name));
+      rows += count == arms_[at].all_runs.size()
+                  ? fmt::format("<td>{}", count)
+                  : fmt::format(R"(<td class="bad">{} of {})", count, arms_[at].all_runs.size());
+      if (count == 0) {
+        rows += "<td colspan=\"4\">\n";
+        continue;
+      }
+      const ArmSample& sample = found->second;
+      rows += fmt::format("<td>{}<td>{}<td>{}<td>{}\n", Estimate(sample.values).text(),
+                          difference_text(sample.differences), throughput ? rate_text(*throughput, at) : "",
+                          picture(sample, arms_[at], scale));
+    }
+    const Measure& measure = *compared.measure;
+    return fmt::format(
+        "<section><h3>{} <span>{}</span></h3><table><thead><tr><th>{}<th>runs<th>mean<th>less {}<th>{}"
+        "<th class=\"scale\"><span>{}</span>{}<tbody>\n{}</table></section>\n",
+        html_text(measure.name), measure.unit.empty() ? "" : fmt::format("({})", html_text(measure.unit)),
+        keys_, html_text(arms_.front().name), throughput ? "while carrying" : "", significant(scale.least, 4),
+        significant(scale.most, 4), rows);
+  }
+
+  static std::string rate_text(const ComparedMeasure& throughput, size_t arm) {
+    return fmt::format("{} {}", significant(Estimate(throughput.arms.at(arm).values).mean, 3),
+                       throughput.measure->unit);
+  }
+
+  std::span<const Arm> arms_;
+  std::string keys_;
+  size_t pairs_ = 0, app_measures_ = 0, not_shown_ = 0;
+};
+
+std::string unread_notes(std::span<const RunFigures> figures) {
+  constexpr size_t kMostNotes = 20;
+  std::map<std::string_view, size_t> runs_with;
+  for (const RunFigures& run : figures) {
+    for (const std::string& note : run.unread) {
+      if (runs_with.size() < kMostNotes || runs_with.contains(note)) ++runs_with[note];
+    }
+  }
+  std::string html;
+  for (const auto& [note, runs] : runs_with)
+    html += fmt::format(R"(<p class="note bad">Not read in {} of the runs: {}</p>)", runs, html_text(note));
+  return html;
 }
 
 }  // namespace
 
-std::string sweep_report(const SweepPlan& plan, std::span<const RunFigures> figures) {
-  const std::vector<Arm> arms = arms_of(plan, figures);
-  std::vector<std::string> keys;
-  for (const GridAxis& axis : plan.axes()) keys.push_back(html_text(axis.key));
-  const std::string heading = fmt::to_string(fmt::join(keys, ", "));
-  std::string sections = verdicts_section(arms, heading);
-  for (const Measure& measure : kMeasures) sections += section(measure, arms, heading);
+std::string sweep_report(const SweepPlan& plan, std::span<const RunFigures> figures,
+                         std::span<const Arm> arms, std::span<const ComparedSubject> subjects) {
+  SweepPage page(plan, arms);
   const auto valid = std::ranges::count_if(figures, &RunFigures::counts);
   return fill_page(web_assets().at("sweep.html"), {{"state", valid == std::ssize(figures) ? "valid" : "late"},
+                                                   {"name", html_text(plan.name())},
+                                                   {"origin", html_text(plan.origin())},
                                                    {"valid", fmt::to_string(valid)},
                                                    {"runs", fmt::to_string(figures.size())},
-                                                   {"sections", sections}});
+                                                   {"unread", unread_notes(figures)},
+                                                   {"sections", page.verdicts() + page.subjects(subjects)}});
 }
 
 }  // namespace skein

@@ -3,12 +3,12 @@
 #include <span>
 #include <string>
 
-#include "tools/sweep/run_figures.hh"
-#include "tools/sweep/sweep_plan.hh"
+#include "tools/sweep/comparison.hh"
 
 namespace skein {
 
 // sweep.html, which compares the arms over their seeds. It takes one RunFigures for each of the plan's runs.
-std::string sweep_report(const SweepPlan& plan, std::span<const RunFigures> figures);
+std::string sweep_report(const SweepPlan& plan, std::span<const RunFigures> figures,
+                         std::span<const Arm> arms, std::span<const ComparedSubject> subjects);
 
 }  // namespace skein

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "base/csv_writer.hh"
 #include "base/text.hh"
 #include "tools/client/progress.hh"
-#include "tools/sweep/arms.hh"
 
 namespace skein {
 namespace {
@@ -44,8 +44,46 @@ std::string csv_line(TableRow row) {
 void append_traffic(TableRow& row, const RunFigures& figures, const std::string& kind) {
   const std::optional<double> lost = figures.percent_lost(kind), delay = figures.mean_delay_ms(kind);
   row.push_back(figures.number(kind + ".offered") > 0 ? cell(figures, kind + ".offered") : "");
-  row.push_back(lost ? fmt::format("{:.2f} %", *lost) : "");
+  row.push_back(lost ? significant(*lost, 2) + " %" : "");
   row.push_back(delay ? fmt::format("{:.2f} ms", *delay) : "");
+}
+
+// Without its line's end, so that more cells can follow.
+std::string leading_cells(TableRow row) {
+  std::string cells = csv_line(std::move(row));
+  cells.back() = ',';
+  return cells;
+}
+
+std::string measure_cells(const Measure& measure) {
+  return leading_cells({measure.subject, measure.name, measure.unit});
+}
+
+// The number of values, their mean and its margin.
+std::string estimate_cells(std::span<const double> values) {
+  if (values.empty()) return "0,,";
+  const Estimate estimate(values);
+  return fmt::format("{},{},{}", values.size(), estimate.mean,
+                     estimate.margin ? fmt::to_string(*estimate.margin) : "");
+}
+
+// The throughput of the busiest pair, or nothing if there is no pair.
+const Measure* main_throughput(std::span<const RunFigures> figures) {
+  MeasuredValue most;
+  for (const RunFigures& run : figures) {
+    for (const MeasuredValue& each : run.values) {
+      const bool is_throughput =
+          each.measure->kind == Measure::Kind::kThroughput && each.measure->name == kThroughputName;
+      if (is_throughput && each.measure->subject != kAllPairs && each.value > most.value) most = each;
+    }
+  }
+  return most.measure;
+}
+
+std::string throughput_cell(const RunFigures& run, const Measure* throughput) {
+  const auto found = std::ranges::find(run.values, throughput, &MeasuredValue::measure);
+  return found == run.values.end() ? ""
+                                   : fmt::format("{} {}", significant(found->value, 3), throughput->unit);
 }
 
 size_t letters_in(std::string_view utf8) {
@@ -89,13 +127,48 @@ std::string table_as_csv(const SweepPlan& plan, std::span<const RunFigures> figu
   return csv;
 }
 
+std::string values_as_csv(const SweepPlan& plan, std::span<const RunFigures> figures) {
+  std::string csv = leading_cells(first_headings(plan)) + "counts,subject,measure,unit,value\n";
+  std::unordered_map<const Measure*, std::string> labels;
+  for (size_t at = 0; at < figures.size(); ++at) {
+    const std::string run = leading_cells(first_cells(plan.runs()[at], figures[at]));
+    for (const auto& [measure, value] : figures[at].values) {
+      std::string& label = labels[measure];
+      if (label.empty()) label = measure_cells(*measure);
+      csv += fmt::format("{}{:d},{}{}\n", run, figures[at].counts(), label, value);
+    }
+  }
+  return csv;
+}
+
+std::string means_as_csv(const SweepPlan& plan, std::span<const Arm> arms,
+                         std::span<const ComparedSubject> subjects) {
+  TableRow headings{"subject", "measure", "unit"};
+  for (const GridAxis& axis : plan.axes()) headings.push_back(axis.key);
+  std::string csv = leading_cells(headings) + "planned,runs,mean,margin,pairs,difference,difference_margin\n";
+  for (const ComparedSubject& subject : subjects) {
+    for (const ComparedMeasure& compared : subject) {
+      const std::string label = measure_cells(*compared.measure);
+      for (const auto& [arm, sample] : compared.arms) {
+        TableRow settings = arms[arm].values;
+        settings.push_back(std::to_string(arms[arm].all_runs.size()));
+        csv += fmt::format("{}{}{},{}\n", label, leading_cells(std::move(settings)),
+                           estimate_cells(sample.values), estimate_cells(sample.differences));
+      }
+    }
+  }
+  return csv;
+}
+
 std::string table_as_text(const SweepPlan& plan, std::span<const RunFigures> figures) {
+  const Measure* const throughput = main_throughput(figures);
   std::vector<TableRow> rows{first_headings(plan)};
-  rows[0].insert(rows[0].end(),
-                 {"real", "lost", "delay", "synthetic", "lost", "delay", "handovers", "folder"});
+  rows[0].insert(rows[0].end(), {throughput ? throughput->subject : "", "real", "lost", "delay", "synthetic",
+                                 "lost", "delay", "handovers", "folder"});
   for (size_t at = 0; at < figures.size(); ++at) {
     TableRow& row = rows.emplace_back(first_cells(plan.runs()[at], figures[at]));
     row.back() = figures[at].outcome();
+    row.push_back(throughput_cell(figures[at], throughput));
     append_traffic(row, figures[at], "real");
     append_traffic(row, figures[at], "synthetic");
     row.push_back(cell(figures[at], "handovers.total"));

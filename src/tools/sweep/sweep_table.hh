@@ -2,14 +2,19 @@
 
 #include <span>
 
-#include "tools/sweep/run_figures.hh"
-#include "tools/sweep/sweep_plan.hh"
+#include "tools/sweep/comparison.hh"
 
 namespace skein {
 
-// Both take one RunFigures for each of the plan's runs.
+// These take one RunFigures for each of the plan's runs.
 std::string table_as_csv(const SweepPlan& plan, std::span<const RunFigures> figures);
+// A row for each run and measure.
+std::string values_as_csv(const SweepPlan& plan, std::span<const RunFigures> figures);
 // The main figures only, in aligned columns, without those that no run has.
 std::string table_as_text(const SweepPlan& plan, std::span<const RunFigures> figures);
+
+// A row for each measure and arm.
+std::string means_as_csv(const SweepPlan& plan, std::span<const Arm> arms,
+                         std::span<const ComparedSubject> subjects);
 
 }  // namespace skein

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+namespace skein {
+
+// Something of which each run of a sweep may have a number.
+struct Measure {
+  // In the order that a comparison shows them.
+  enum class Kind {
+    kThroughput,  // Of a pair. A run that lacks one of these sent nothing there, so its number is 0.
+    kQuality,     // Of what a pair's packets met, which depends on how many they were.
+    kApplication,
+    kWholeRun
+  };
+
+  std::string subject;  // "home → server", an application's file, or "whole run".
+  Kind kind = Kind::kWholeRun;
+  std::string name, unit;
+
+  auto operator<=>(const Measure&) const = default;
+};
+
+inline constexpr const char* kThroughputName = "throughput";
+// The subject that sums the pairs, and has the kinds of measure that they have.
+inline constexpr const char* kAllPairs = "all pairs";
+
+using Measurements = std::map<Measure, double>;
+
+struct MeasuredValue {
+  const Measure* measure = nullptr;
+  double value = 0;
+};
+
+// Holds each measure once, since thousands of runs may have the same thousands of them. Any thread may call
+// it.
+class MeasurePool {
+ public:
+  // In the same order. The pointers last as long as the pool.
+  std::vector<MeasuredValue> share(const Measurements& measurements) {
+    const std::lock_guard lock(mutex_);
+    std::vector<MeasuredValue> values;
+    values.reserve(measurements.size());
+    for (const auto& [measure, value] : measurements)
+      values.push_back({&*measures_.insert(measure).first, value});
+    return values;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::set<Measure> measures_;
+};
+
+}  // namespace skein

@@ -1,0 +1,89 @@
+#include "tools/sweep/pair_measures.hh"
+
+#include <fmt/format.h>
+
+#include "results/report/result_table.hh"
+
+namespace skein {
+namespace {
+
+using Direction = std::pair<std::string, std::string>;
+
+struct DirectionTotals {
+  double packets = 0, delivered = 0, arrived_bytes = 0;
+  int64_t begin_ns = INT64_MAX, end_ns = 0;
+};
+
+std::string subject_of(const Direction& direction) {
+  return fmt::format("{} → {}", direction.first, direction.second);
+}
+
+std::map<Direction, DirectionTotals> totals_in(const std::filesystem::path& flows) {
+  std::map<Direction, DirectionTotals> totals;
+  for (ResultTable table(flows,
+                         {"time_ns", "interval_ns", "from", "to", "packets", "delivered", "arrived_bytes"});
+       table.next();) {
+    if (!table.has("to")) continue;
+    DirectionTotals& sums = totals[{table.text("from"), table.text("to")}];
+    sums.packets += table.number("packets");
+    sums.delivered += table.number("delivered");
+    sums.arrived_bytes += table.number("arrived_bytes");
+    sums.begin_ns = std::min(sums.begin_ns, table.integer("time_ns"));
+    sums.end_ns = std::max(sums.end_ns, table.integer("time_ns") + table.integer("interval_ns"));
+  }
+  return totals;
+}
+
+// Over the run's length, every transfer of a fixed size would have one throughput, and the transport that
+// resent most would lead. So the time is that for which either end was sending, stalls included.
+void add_flows(const std::filesystem::path& flows, Measurements& measurements) {
+  const std::map<Direction, DirectionTotals> totals = totals_in(flows);
+  const auto add_throughput = [&](const std::string& subject, double bytes, int64_t span_ns) {
+    measurements[{subject, Measure::Kind::kThroughput, kThroughputName, "Mbit/s"}] =
+        8e3 * bytes / static_cast<double>(span_ns);
+  };
+  DirectionTotals all;
+  for (const auto& [direction, sums] : totals) {
+    all.arrived_bytes += sums.arrived_bytes;
+    all.begin_ns = std::min(all.begin_ns, sums.begin_ns);
+    all.end_ns = std::max(all.end_ns, sums.end_ns);
+    const auto reverse = totals.find({direction.second, direction.first});
+    const DirectionTotals& back = reverse == totals.end() ? sums : reverse->second;
+    const int64_t span_ns = std::max(sums.end_ns, back.end_ns) - std::min(sums.begin_ns, back.begin_ns);
+    const std::string subject = subject_of(direction);
+    add_throughput(subject, sums.arrived_bytes, span_ns);
+    measurements[{subject, Measure::Kind::kThroughput, "volume delivered", "MB"}] = sums.arrived_bytes / 1e6;
+    if (sums.packets > 0) {
+      measurements[{subject, Measure::Kind::kQuality, "packets lost", "%"}] =
+          100 * (sums.packets - sums.delivered) / sums.packets;
+    }
+  }
+  if (!totals.empty()) add_throughput(kAllPairs, all.arrived_bytes, all.end_ns - all.begin_ns);
+}
+
+void add_percentiles(const std::filesystem::path& delays, Measurements& measurements) {
+  std::map<Direction, std::map<int64_t, int64_t>> histograms;
+  for (ResultTable table(delays, {"from", "to", "delay_ns", "packets"}); table.next();)
+    histograms[{table.text("from"), table.text("to")}][table.integer("delay_ns")] += table.integer("packets");
+  for (const auto& [direction, histogram] : histograms) {
+    int64_t total = 0, seen = 0;
+    for (const auto& [delay_ns, packets] : histogram) total += packets;
+    auto bin = histogram.begin();
+    for (const int percent : {50, 95, 99}) {
+      while (100 * (seen + bin->second) < percent * total) seen += bin++->second;
+      measurements[{subject_of(direction), Measure::Kind::kQuality, fmt::format("delay p{}", percent),
+                    "ms"}] = static_cast<double>(bin->first) / 1e6;
+    }
+  }
+}
+
+}  // namespace
+
+Measurements measure_pairs(const std::filesystem::path& result) {
+  Measurements measurements;
+  add_flows(result / "flows.csv", measurements);
+  add_percentiles(result / "delays.csv", measurements);
+  return measurements;
+}
+
+}  // namespace skein

@@ -1,0 +1,135 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "base/files.hh"
+#include "support/scratch_folder.hh"
+#include "tools/sweep/app_measures.hh"
+#include "tools/sweep/comparison.hh"
+#include "tools/sweep/pair_measures.hh"
+
+namespace skein {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Numbers = std::map<std::string, double>;
+
+Numbers by_label(const Measurements& measurements) {
+  Numbers numbers;
+  for (const auto& [measure, value] : measurements)
+    numbers[fmt::format("{}|{}|{}", measure.subject, measure.name, measure.unit)] = value;
+  return numbers;
+}
+
+class Measures : public testing::Test {
+ protected:
+  AppMeasurements of_file(const std::string& name, std::string_view bytes) {
+    std::filesystem::remove_all(result_.path() / "apps");
+    std::filesystem::create_directories(result_.path() / "apps/a");
+    write_file(result_.path() / "apps/a.out", "printed 1\n");
+    write_file(result_.path() / "apps/a" / name, bytes);
+    return measure_apps(result_.path());
+  }
+
+  Numbers numbers_in(const std::string& name, std::string_view bytes) {
+    const AppMeasurements found = of_file(name, bytes);
+    EXPECT_THAT(found.unread, testing::IsEmpty());
+    return by_label(found.measurements);
+  }
+
+  Numbers of_pairs(const std::string& flows, const std::string& delays) {
+    write_file(result_.path() / "flows.csv",
+               "time_ns,interval_ns,from,to,packets,delivered,arrived_bytes\n" + flows);
+    write_file(result_.path() / "delays.csv", "from,to,delay_ns,packets\n" + delays);
+    return by_label(measure_pairs(result_.path()));
+  }
+
+  ScratchFolder result_;
+};
+
+TEST_F(Measures, APairsDirectionsAreApartAndShareTheirTime) {
+  const Numbers numbers = of_pairs(
+      "1000000000,100000000,b,a,1,1,250\n1500000000,100000000,a,b,60,50,250000\n"
+      "2900000000,100000000,a,b,65,50,250000\n2900000000,100000000,a,,7,0,0\n",
+      "a,b,10000000,50\na,b,20000000,45\na,b,30000000,3\na,b,40000000,2\nb,a,5000000,1\n");
+  EXPECT_EQ(numbers, (Numbers{{"all pairs|throughput|Mbit/s", 2.001},
+                              {"a → b|throughput|Mbit/s", 2},
+                              {"a → b|volume delivered|MB", 0.5},
+                              {"a → b|packets lost|%", 20},
+                              {"a → b|delay p50|ms", 10},
+                              {"a → b|delay p95|ms", 20},
+                              {"a → b|delay p99|ms", 40},
+                              {"b → a|throughput|Mbit/s", 0.001},
+                              {"b → a|volume delivered|MB", 0.00025},
+                              {"b → a|packets lost|%", 0},
+                              {"b → a|delay p50|ms", 5},
+                              {"b → a|delay p95|ms", 5},
+                              {"b → a|delay p99|ms", 5}}));
+}
+
+TEST_F(Measures, ATransferThatTakesLongerIsSlowerThoughItSendsMore) {
+  const auto rate = [&](const std::string& last_row) {
+    return of_pairs("0,100000000,a,b,1,1,1000\n" + last_row, "").at("a → b|throughput|Mbit/s");
+  };
+  EXPECT_GT(rate("100000000,100000000,a,b,1,1,1000\n"), rate("900000000,100000000,a,b,2,2,2000\n"));
+}
+
+TEST_F(Measures, JsonGivesEachNumberByItsPath) {
+  EXPECT_EQ(numbers_in("r.json",
+                       R"({"end": {"bps": 5e6, "ok": true, "id": "7"}, "steps": [{"ms": 1}, {"ms": 4}]})"),
+            (Numbers{{"a/r.json|end.bps|", 5e6}, {"a/r.json|steps.ms|", 2.5}}));
+  EXPECT_EQ(numbers_in("r.jsonl", "\xef\xbb\xbf{\"x\": 1}\r\n{\"x\": 2}\r\n"),
+            (Numbers{{"a/r.jsonl|x|", 1.5}}));
+  EXPECT_EQ(numbers_in("r.json", "12"), (Numbers{{"a/r.json|value|", 12}}));
+}
+
+TEST_F(Measures, ATableGivesTheMeanOfEachColumnOfNumbers) {
+  const Numbers expected{{"a/t.csv|ms|", 2}, {"a/t.csv|size (B)|", 10}};
+  EXPECT_EQ(numbers_in("t.csv", "host,ms,size (B)\n1,1.5,10\nh2,2.5,nan\n"), expected);
+  EXPECT_EQ(numbers_in("t.csv", "\xef\xbb\xbfhost;ms;size (B)\r\nh1;1,5;10\r\nh2;2,5;\r\n"), expected);
+  EXPECT_EQ(numbers_in("t.tsv", "# made by a\n\nhost\tms\tsize (B)\nh1\t2\t10\n").size(), 2);
+  EXPECT_EQ(numbers_in("t.csv", "load time\n1\n2\n"), (Numbers{{"a/t.csv|load time|", 1.5}}));
+}
+
+TEST_F(Measures, TextGivesEachLineThatIsANameAndANumber) {
+  EXPECT_EQ(
+      numbers_in("s.txt", "stalls=3\nstalls = 5\nload time: 1.5 s\np99 -2e-3\n64 bytes from a: 3 ms\ndone\n"),
+      (Numbers{{"a/s.txt|stalls|", 4}, {"a/s.txt|load time|s", 1.5}, {"a/s.txt|p99|", -0.002}}));
+  EXPECT_EQ(numbers_in("score", "0.5\n"), (Numbers{{"a/score|value|", 0.5}}));
+  EXPECT_EQ(numbers_in("x.pcap", "1\n"), Numbers{});
+}
+
+TEST_F(Measures, AFileThatCannotBeReadWholeGivesOnlyItsReason) {
+  std::string many_names;
+  for (size_t at = 0; at <= kMostMeasuresInFile; ++at) many_names += fmt::format("n{} 1\n", at);
+  for (const auto& [name, bytes, reason] : std::vector<std::array<std::string, 3>>{
+           {"r.jsonl", "{\"x\": 1}\n{\"x\":", "cut short"},
+           {"r.json", std::string(100'000, '[') + std::string(100'000, ']'), "nested"},
+           {"t.csv", "1,2\n3,4\n", "name its columns"},
+           {"s.txt", many_names, "over 500 names"},
+           {"s.txt", std::string(kLargestMeasuredFile + 1, '1'), "over 32 MiB"}}) {
+    const AppMeasurements found = of_file(name, bytes);
+    EXPECT_TRUE(found.measurements.empty());
+    EXPECT_THAT(found.unread, ElementsAre(testing::AllOf(HasSubstr(name), HasSubstr(reason))));
+  }
+}
+
+TEST(Comparison, ARunThatCarriedNothingHasNoThroughputButNoDelayOfZero) {
+  MeasurePool pool;
+  const auto run = [&](double rate, double delay) {
+    return RunFigures{.values =
+                          pool.share({{{"a → b", Measure::Kind::kThroughput, kThroughputName, ""}, rate},
+                                      {{"a → b", Measure::Kind::kQuality, "delay", ""}, delay}})};
+  };
+  const RunFigures first = run(10, 30), second = run(20, 40), slow = run(4, 35), silent;
+  const std::vector<Arm> arms{{.runs = {{1, &first}, {2, &second}}},
+                              {.runs = {{1, &silent}, {2, &slow}, {3, &slow}}}};
+  const ComparedSubject pair = compare_arms(arms).at(0);
+  EXPECT_THAT(pair.at(0).arms.at(1).values, ElementsAre(0, 4, 4));
+  EXPECT_THAT(pair.at(0).arms.at(1).differences, ElementsAre(-10, -16));
+  EXPECT_THAT(pair.at(1).arms.at(1).values, ElementsAre(35, 35));
+  EXPECT_THAT(pair.at(1).arms.at(1).differences, ElementsAre(-5));
+}
+
+}  // namespace
+}  // namespace skein
