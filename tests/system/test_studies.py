@@ -3,10 +3,11 @@
 import csv
 import re
 import tomllib
+from pathlib import Path
 from statistics import mean, stdev
 
 import pytest
-from support.program import BAD_INPUT
+from support.program import BAD_INPUT, FINISHED, PROGRAM, REPOSITORY
 from support.scenario import background_load, endpoint, scenario
 
 AWKWARD = 'it\'s $(echo no) `x` "y" \\ ${z\nsecond line'
@@ -14,6 +15,11 @@ AWKWARD = 'it\'s $(echo no) `x` "y" \\ ${z\nsecond line'
 
 def resolved(result):
     return tomllib.loads((result.folder / "scenario.toml").read_text())
+
+
+def means_of(skein, subject, measure):
+    with (skein.folder / "study/sweep-means.csv").open(newline="") as file:
+        return [row for row in csv.DictReader(file) if (row["subject"], row["measure"]) == (subject, measure)]
 
 
 def test_variables_reach_settings_and_commands_as_text(skein):
@@ -71,8 +77,75 @@ def test_a_sweep_compares_its_arms_over_several_skies(skein, browser):
     t = 4.3027  # For 2 degrees of freedom.
     samples = (first, second, [b - a for a, b in zip(first, second)])
     expected = [figure for each in samples for figure in (mean(each), t * stdev(each) / 3**0.5)]
-    shown = [float(figure) for pair in re.findall(r"([\d.]+) ± ([\d.]+)", table) for figure in pair]
-    assert shown == pytest.approx(expected, abs=0.002) and shown[4] == pytest.approx(20, abs=0.5)
+    one, other = means_of(skein, "whole run", "synthetic packets' mean delay")
+    written = [one["mean"], one["margin"], other["mean"], other["margin"]]
+    written += [other["difference"], other["difference_margin"]]
+    assert list(map(float, written)) == pytest.approx(expected, abs=0.002, rel=1e-4)
+    shown = [figure for pair in re.findall(r"([\d.]+) ± ([\d.]+)", table) for figure in pair]
+    assert shown == [f"{float(exact):.{len(text.partition('.')[2])}f}" for exact, text in zip(written, shown)]
+    assert len(shown) == 6 and float(shown[4]) == pytest.approx(20, abs=0.5)
+    assert all(len(margin.lstrip("0.")) >= 2 for margin in shown[1::2])
+
+
+def count_late_runs(skein):
+    """A busy machine makes runs late, and these tests are of what is done with those that count."""
+    for saved in skein.folder.glob("study/runs/*/summary.json"):
+        saved.write_text(saved.read_text().replace('"verdict": "late"', '"verdict": "valid"'))
+
+
+def test_a_sweep_compares_throughput_and_applications_numbers_and_links_to_its_runs(skein, browser):
+    command = """echo "<i>score: $((SKEIN_SEED * rate)) ms" > $SKEIN_OUT/s.txt; echo { > $SKEIN_OUT/cut.json
+        ping -q -i 0.01 -l 20 -s 1200 new-york"""
+    settings = scenario(
+        name="<b>rates",
+        duration="2 s",
+        variables={"rate": 1},
+        endpoints=[endpoint("london", up_rate="${rate} kbit/s"), endpoint("new-york")],
+        apps=[{"on": "london", "name": "a", "command": command}],
+    )
+    sweep = ("sweep", skein.write(settings), "--vary", "variables.rate=400,200", "--seeds", "1-2")
+    skein(*sweep, "--out", "study", expect=FINISHED)
+    count_late_runs(skein)
+    assert "london → new-york" in skein(*sweep, "--out", "study").stdout
+    quick, slow = means_of(skein, "london → new-york", "throughput")
+    assert [float(quick["mean"]), float(slow["difference"])] == pytest.approx([0.4, -0.2], rel=0.2)
+    assert [row["difference"] for row in means_of(skein, "a/s.txt", "<i>score")] == ["", "-300"]
+
+    browser.open((skein.folder / "study/sweep.html").as_uri())
+    assert browser.text("h1") == "<b>rates: 4 of 4 runs count"
+    assert "4 of the runs: a/cut.json: it is not JSON" in browser.text("header")
+    assert browser.all("h3")[0].text == "throughput (Mbit/s)" and "<i>score (ms)" in browser.text("h3")
+    delays = next(each.text for each in browser.all("section") if "delay p95" in each.text)
+    assert len(re.findall(r"[\d.]+ Mbit/s", delays)) == 2
+    browser.all("#runs a")[-1].click()
+    with (skein.folder / "study/sweep.csv").open(newline="") as file:
+        last = list(csv.DictReader(file))[-1]
+    assert browser.driver.current_url.endswith(f"{last['folder']}/report.html") and browser.all("#verdict")
+
+
+def test_one_command_takes_three_transports_over_five_skies_to_a_figure(skein):
+    if "bbr" not in Path("/proc/sys/net/ipv4/tcp_available_congestion_control").read_text():
+        pytest.skip("needs the module tcp_bbr")
+    study = [REPOSITORY / "examples/transports/study.py", "--skein", PROGRAM, "--out", "study"]
+    study += ["--set", "duration=3s", "--set", "terminal.down_rate=20 Mbit/s", "--jobs", 3]
+    skein.spawn(study, "study").wait((*FINISHED, 1))
+    count_late_runs(skein)
+    assert "0 of 15 runs to do" in skein.spawn(study, "study").wait(0).stderr
+    assert (skein.folder / "study/figure.pdf").read_bytes().startswith(b"%PDF")
+
+    seen = means_of(skein, "server → home", "throughput")
+    assert [(row["endpoint.congestion_control"], row["runs"], row["pairs"]) for row in seen] == [
+        ("cubic", "5", "0"),
+        ("bbr", "5", "5"),
+        ("reno", "5", "5"),
+    ]
+    assert all(float(row["margin"]) > 0 for row in seen)
+    received = means_of(skein, "download/iperf3.json", "end.sum_received.bytes")
+    delivered = means_of(skein, "server → home", "volume delivered")
+    assert len(received) == 3
+    assert all(
+        0 < float(ours["mean"]) / 1e6 < float(whole["mean"]) for ours, whole in zip(received, delivered)
+    )
 
 
 @pytest.mark.parametrize("dilation", [1, 10])
