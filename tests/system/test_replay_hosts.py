@@ -31,12 +31,12 @@ def host_of_londons_satellite(result):
 
 
 @pytest.mark.faults
-@pytest.mark.parametrize("silent", ["bystander", "receiver"])
+@pytest.mark.parametrize("silent", ["bystander", "receiver", "sender"])
 def test_nothing_is_judged_from_when_a_host_fell_silent(skein, local_cluster, silent):
     cluster = local_cluster(3)
     settings = scenario(duration="6 s", isl={"rate": "1 Mbit/s"}, **background_load(5000))
     carrier = host_of_londons_satellite(skein.run(settings, "--offline", *cluster.options))
-    hosts = dict(zip(["bystander", "receiver"], sorted(set(cluster.names) - {carrier})))
+    hosts = dict(zip(["bystander", "receiver"], sorted(set(cluster.names) - {carrier})), sender=carrier)
     settings["apps"] = PINGS
     settings["endpoints"] = [endpoint("london", host=carrier), endpoint("new-york", host=hosts["receiver"])]
     run = skein.start_run(settings, *cluster.options, "--sync", "exact")
@@ -45,6 +45,7 @@ def test_nothing_is_judged_from_when_a_host_fell_silent(skein, local_cluster, si
         result = run.result(DEGRADED)
     report = skein("replay", result.folder, "--json", expect=DEGRADED).json()
     lost = [row["sent_ns"] for row in result.packets if row["fate"] == "host_lost"]
-    assert bool(lost) == (silent == "receiver"), "only synthetic packets cross the bystander"
+    if silent != "sender":
+        assert bool(lost) == (silent == "receiver"), "only synthetic packets cross the bystander"
     assert all(report["judged_until_ns"] <= sent for sent in lost)
     assert report["identical"] and report["real"]["packets"] > 50, report
