@@ -8,6 +8,7 @@ import sys
 import pytest
 from promises.check import find_breaches
 from promises.evidence import MS, SECOND, Evidence
+from promises.record import Told
 from support.machines import Machines
 from support.program import DEGRADED, FINISHED, REPOSITORY, Skein
 from support.trial import Trial
@@ -26,6 +27,7 @@ def trials(tmp_path_factory):
         clean.fetch()
         clean.ask("runs", "--json")
         killed = Trial(cluster, 6).wait_for_traffic()
+        killed.ask("event", "--json", "node=s/3/4", "down=true", expect=0)
         killed.kill(["h1"])
         killed.ask_status_at_deadline()
         killed.result = killed.finish(DEGRADED)
@@ -104,6 +106,28 @@ def a_late_row_is_not_counted(evidence):
 def lateness_is_hidden_from_the_rows(evidence):
     for trip in evidence.trips[::10]:
         trip.received.at += 2 * MS
+
+
+@plant("never early", "not counted")
+def a_few_late_packets_are_hidden_between_machines(evidence):
+    for trip in sorted(evidence.trips, key=lambda trip: trip.row["released_ns"] - trip.row["due_ns"])[:3]:
+        trip.received.at, trip.received.exact = trip.received.at + 3 * MS, True
+    move_to_separate_machines(evidence)
+
+
+@plant("never early", "its replay differs")
+def an_exact_run_is_not_its_replay(evidence):
+    evidence.record.told.append(Told(["replay"], 0, 0, 7, '{"identical": false}', ""))
+
+
+@plant("never early", "late run exited 0")
+def the_exit_status_hides_lateness(evidence):
+    evidence.result.summary["verdict"], told(evidence, "run").status = "late", 0
+
+
+@plant("never early", "has the blame None")
+def a_usable_run_gives_no_cause(evidence):
+    evidence.result.summary["verdict"], evidence.result.summary["blame"] = "usable", None
 
 
 @plant("never early", "verdict is usable")
@@ -234,6 +258,29 @@ def a_packet_loops(evidence):
     hops.append({**hops[0], "hop": 200})
 
 
+@plant("one epoch a hop", "had it")
+def a_plane_runs_on_two_hosts(evidence):
+    hop = next(hop for hop in evidence.result.table("hops") if hop["hop"] == 3)
+    hop["host"] = "h1" if hop["host"] == "h0" else "h0"
+
+
+@plant("one epoch a hop", "had it")
+def a_plane_moves_before_its_time(evidence):
+    for name, other in (("h0", "h1"), ("h1", "h0")):
+        for run in evidence.result.hosts[name]["satellites"]:
+            evidence.result.summary["moves"].append({**run, "time_ns": SECOND, "from": other, "to": name})
+
+
+@plant("saved survives", "was to hold", run="killed")
+def an_event_is_forgotten(evidence):
+    del evidence.result.scenario["changes"][0]
+
+
+@plant("saved survives", "but was refused", run="killed")
+def a_refused_event_happens(evidence):
+    told(evidence, "event").status = 1
+
+
 @plant("saved survives", "other bytes in packets.csv")
 def a_saved_file_changes(evidence):
     told(evidence, "fetch").files["packets.csv"] = "0" * 64
@@ -285,6 +332,27 @@ def the_exit_status_hides_the_loss(evidence):
 @plant("loss is reported", "its endpoint", run="killed")
 def a_lost_hosts_nodes_are_not_listed(evidence):
     evidence.result.hosts["h1"]["nodes_down"] = []
+
+
+@plant("loss is reported", "no host or several")
+def a_plane_is_lost_in_a_move(evidence):
+    evidence.result.hosts["h0"]["satellites"].pop()
+
+
+@plant("loss is reported", "that are down with h1", run="killed")
+def a_lost_hosts_satellite_is_not_listed(evidence):
+    host = evidence.result.hosts["h1"]
+    host["nodes_down"].remove(host["satellites"][0]["first"])
+
+
+@plant("loss is reported", "that left the sky", run="killed")
+def a_lost_hosts_satellite_flies_on(evidence):
+    evidence.result.scenario["changes"][-1]["satellites"].pop()
+
+
+@plant("loss is reported", "both up")
+def two_sides_are_up(evidence):
+    evidence.result.hosts["h0"]["lost_by"] = ["h2"]
 
 
 @plant("loss is reported", "nothing happened", run="killed")

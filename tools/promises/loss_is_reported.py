@@ -3,6 +3,7 @@
 import json
 from collections.abc import Iterator
 
+from . import moves
 from .evidence import MS, SECOND, SILENCE_NS, Evidence
 from .record import Fault, Told
 
@@ -12,12 +13,13 @@ HARMLESS_NS = SILENCE_NS - 200 * MS
 
 
 def _fatal_faults(evidence: Evidence) -> list[Fault]:
-    """Those that began during the run, and lasted well past the silence that hosts put up with."""
+    """Those that hit the run while it went on, and lasted well past the silence that hosts put up with."""
     result = evidence.result
     return [
         fault
         for fault in evidence.record.faults
         if 0 < result.run_time(fault.unix_ns) < result.summary["duration_ns"]
+        and result.hosts.keys() >= {*fault.hosts, *fault.others}
         and (fault.kind == "kill" or fault.seconds * SECOND > REPORTED_WITHIN_NS)
     ]
 
@@ -69,6 +71,15 @@ def _nodes(evidence: Evidence) -> Iterator[str]:
         yield f"a host is down, yet the verdict is {result.summary['verdict']}"
 
 
+def _one_side(evidence: Evidence) -> Iterator[str]:
+    """The hosts that are up have all kept each other."""
+    result = evidence.result
+    up = result.hosts.keys() - result.lost_hosts
+    for name in sorted(up):
+        if others := up.intersection(result.hosts[name]["lost_by"]):
+            yield f"{name} and {min(others)} are both up, though they parted"
+
+
 def _false_alarms(evidence: Evidence) -> Iterator[str]:
     harmed = {
         host
@@ -107,6 +118,8 @@ def _stale(evidence: Evidence, fault: Fault) -> Iterator[str]:
 
 def check(evidence: Evidence) -> Iterator[str]:
     yield from _nodes(evidence)
+    yield from _one_side(evidence)
+    yield from moves.check_owners(evidence)
     incomplete = evidence.result.summary["verdict"] == "incomplete"
     faults = _fatal_faults(evidence)
     killed = {host for fault in faults if fault.kind == "kill" for host in fault.hosts}

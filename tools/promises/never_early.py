@@ -1,6 +1,7 @@
 """Promise 1: no packet is released before its time, and releases more than 1 ms late are counted."""
 
 import bisect
+import json
 import math
 from collections import defaultdict
 from collections.abc import Iterator
@@ -13,6 +14,9 @@ POLAR_RADIUS_M = 6_356_752
 LATE_SHARE = 0.001
 PAIR_LATE_SHARE, PAIR_LATE_PACKETS = 0.01, 3
 USABLE_WITHIN, NOTICE_LATE_AFTER = 100 * MS, 20 * MS
+HIDDEN_SHARE = LATE_SHARE / 10
+RUN_CLOCK_SLEW = 1e-3
+EXIT_STATUS = {"valid": (0, 6), "usable": (0, 6), "late": (4,), "degraded": (3,), "incomplete": (5,)}
 MAX_DRIFT = 500e-6  # The most that Linux slews a clock.
 
 
@@ -145,23 +149,54 @@ def _order(evidence: Evidence) -> Iterator[str]:
             yield f"hosts were to wait for each other, yet {disorder}"
 
 
+def _exact_answers(evidence: Evidence) -> Iterator[str]:
+    """However late it was and wherever its planes moved, an exact run is its replay."""
+    for told in evidence.record.told:
+        if told.subcommand == "replay" and told.stdout.startswith("{"):
+            if evidence.result.summary["exact"] and json.loads(told.stdout)["identical"] is False:
+                yield "the run is called exact, but its replay differs"
+
+
+def _told(evidence: Evidence) -> Iterator[str]:
+    """The exit status follows the verdict, and a run that trailed the clock says why."""
+    summary = evidence.result.summary
+    verdict = summary["verdict"]
+    for told in evidence.record.told:
+        allowed = (4,) if verdict == "usable" and "--strict" in told.arguments else EXIT_STATUS[verdict]
+        # 1 and 5 say that the client could not finish or save, whatever the verdict.
+        if told.subcommand == "run" and told.status in (0, 3, 4, 6) and told.status not in allowed:
+            yield f"the client of a {verdict} run exited {told.status}"
+    if summary.get("part_format", 1) > 2 and bool(summary["blame"]) != (verdict in ("usable", "late")):
+        yield f"a {verdict} run has the blame {summary['blame']}"
+
+
+def least_lateness(evidence: Evidence) -> Iterator[tuple[Trip, float]]:
+    """How late each trip surely was, by its probes. A receiver's own sends date another machine's clock."""
+    sends = defaultdict(list)
+    for each in evidence.datagrams:
+        if each.sent and each.rows:
+            left_ns = each.rows[0]["sent_ns"] - (each.rows[0].get("lag_ns") or 0)
+            sends[each.sender].append((each.sent.after, left_ns))
+    for times in sends.values():
+        times.sort()
+    for trip in (trip for trip in evidence.trips if trip.received.exact):
+        at = trip.received.at
+        if evidence.share_a_clock(trip.datagram.sender, trip.sent.to):
+            yield trip, at - trip.sent.after - trip.model_ns
+        elif own := sends.get(trip.sent.to):
+            probe_ns, run_ns = own[max(0, bisect.bisect(own, (at,)) - 1)]
+            yield trip, run_ns + at - probe_ns - RUN_CLOCK_SLEW * abs(at - probe_ns) - trip.row["due_ns"]
+
+
 def _hidden(evidence: Evidence) -> Iterator[str]:
     """Lateness that a probe saw and the row does not admit."""
-    timed = [
-        trip
-        for trip in evidence.trips
-        if trip.received.exact and evidence.share_a_clock(trip.datagram.sender, trip.sent.to)
-    ]
-    hidden = [
-        trip
-        for trip in timed
-        if not _is_late(trip.row) and trip.received.at - trip.sent.after - trip.model_ns > 1.2 * MS
-    ]
-    # A machine can stall between handing a packet over and the kernel's stamp on it, but rarely does.
-    if len(hidden) > 2 + 0.005 * len(timed):
+    timed = list(least_lateness(evidence))
+    hidden = [trip for trip, lateness in timed if lateness > 1.2 * MS and not _is_late(trip.row)]
+    # An endpoint's kernel can stall between taking a packet and its socket's stamp, but rarely does.
+    if len(hidden) > 1 + HIDDEN_SHARE * len(timed):
         yield f"{len(hidden)} of {len(timed)} were late but are not counted, such as {hidden[0].datagram}"
 
 
 def check(evidence: Evidence) -> Iterator[str]:
-    for part in (_rows, _measured, _counted, _order, _hidden):
+    for part in (_rows, _measured, _counted, _order, _exact_answers, _told, _hidden):
         yield from part(evidence)

@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
+from . import moves
 from .evidence import Evidence
 from .result import Row
 
@@ -109,3 +110,4 @@ def check(evidence: Evidence) -> Iterator[str]:
     if (evidence.result.folder / "hops.csv").exists():
         yield from _epoch_in_force(evidence)
         yield from _hops(evidence)
+        yield from moves.check_hops(evidence)

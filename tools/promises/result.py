@@ -46,8 +46,12 @@ class Result:
         return self.table("packets")
 
     @cached_property
+    def scenario_text(self) -> str:
+        return (self.folder / "scenario.toml").read_text()
+
+    @cached_property
     def scenario(self) -> dict[str, Any]:
-        return tomllib.loads((self.folder / "scenario.toml").read_text())
+        return tomllib.loads(self.scenario_text)
 
     @cached_property
     def hosts(self) -> dict[str, dict[str, Any]]:

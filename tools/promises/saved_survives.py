@@ -3,6 +3,7 @@
 import json
 from collections.abc import Iterator
 
+from . import events
 from .evidence import Evidence
 from .record import Told
 
@@ -58,3 +59,4 @@ def _bytes(evidence: Evidence) -> Iterator[str]:
 def check(evidence: Evidence) -> Iterator[str]:
     yield from _bytes(evidence)
     yield from _listings(evidence)
+    yield from events.check(evidence)
