@@ -324,6 +324,13 @@ def status_hides_the_loss(evidence):
     told(evidence, "status").stdout = json.dumps({"hosts": [{"name": "h1", "state": "up"}]})
 
 
+@plant("loss is reported", "status still had h1 up", run="killed")
+def status_denies_the_run(evidence):
+    status = told(evidence, "status")
+    status.stdout = json.dumps({"running": False, "hosts": [{"name": "h1", "state": "up"}]})
+    evidence.result.summary["duration_ns"] = evidence.result.run_time(status.ended_unix_ns)
+
+
 @plant("loss is reported", "exited 0", run="killed")
 def the_exit_status_hides_the_loss(evidence):
     told(evidence, "run").status = 0

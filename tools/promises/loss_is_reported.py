@@ -52,13 +52,20 @@ def _down(told: Told) -> set[str]:
     return {name for name, state in _states(told).items() if state == "down"}
 
 
+def _is_after_the_run(evidence: Evidence, told: Told) -> bool:
+    """With no run, `up` only means that a host answers."""
+    has_ended = evidence.result.run_time(told.ended_unix_ns) > evidence.result.summary["duration_ns"]
+    return has_ended and json.loads(told.stdout).get("running") is False
+
+
 def _clients(evidence: Evidence, fault: Fault) -> Iterator[str]:
     for told in evidence.record.told:
         if told.subcommand == "run" and told.status in (0, 4, 6):
             yield f"the client exited {told.status} after a {fault.kind}"
         asked_in_time = told.started_unix_ns >= fault.unix_ns + REPORTED_WITHIN_NS
-        if asked_in_time and _states(told) and (missing := _unreported(fault, _down(told))):
-            yield f"status still had {', '.join(sorted(missing))} up 3 s after the {fault.kind}"
+        if asked_in_time and _states(told) and not _is_after_the_run(evidence, told):
+            if missing := _unreported(fault, _down(told)):
+                yield f"status still had {', '.join(sorted(missing))} up 3 s after the {fault.kind}"
 
 
 def _nodes(evidence: Evidence) -> Iterator[str]:

@@ -7,7 +7,7 @@ from .evidence import MS, Datagram, Evidence
 
 DETAILS = {
     "delivered": {""},
-    "queue_full": {"", "emulator"},
+    "queue_full": {"", "cell", "emulator"},
     "no_link": {"", "handover", "no_route", "ttl", "loss", "too_big", "eth0_down", "eth0_mtu"},
     "host_lost": {"", "unconfirmed"},
 }
@@ -82,7 +82,7 @@ def _rows(evidence: Evidence) -> Iterator[str]:
         if row["detail"] not in DETAILS.get(row["fate"], ()):
             yield f"packet {row['id']} has no proper reason: {row['fate']} {row['detail']}"
         # Results of 0.1.0 have no buckets.
-        if (row["fate"], row["detail"]) == ("queue_full", "") and summary.get("part_format", 1) > 1:
+        if row["fate"] == "queue_full" and row["detail"] != "emulator" and summary.get("part_format", 1) > 1:
             if not row["node"] or not row["bucket"]:
                 yield f"packet {row['id']} met a full queue, but its row does not say which"
         if row["detail"] == "emulator" and summary["verdict"] in ("valid", "usable", "late"):
