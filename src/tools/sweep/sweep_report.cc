@@ -43,20 +43,22 @@ struct Scale {
   double x(double value) const { return most > least ? 10 + 380 * (value - least) / (most - least) : 200; }
 };
 
-// A dot for each run, and the mean with its interval.
+// A dot for each run that would not hide another, and over them the mean with its interval.
 std::string picture(const ArmSample& sample, const Arm& arm, const Scale& scale) {
+  std::string dots;
+  std::set<long> taken;
+  for (size_t at = 0; at < sample.seeds.size(); ++at) {
+    const long x = std::lround(scale.x(sample.values[at]));
+    if (!taken.insert(x).second) continue;
+    dots += link_to(*arm.runs.at(sample.seeds[at]),
+                    fmt::format(R"(<circle cx="{}" cy="10" r="3"><title>seed {}: {}</title></circle>)", x,
+                                sample.seeds[at], significant(sample.values[at], 4)));
+  }
   const Estimate estimate(sample.values);
   const double margin = estimate.margin.value_or(0);
-  std::string shapes =
-      fmt::format(R"(<path d="M{:.1f},6v8m0,-4H{:.1f}m0,-4v8M{:.1f},2v16"/>)",
-                  scale.x(estimate.mean - margin), scale.x(estimate.mean + margin), scale.x(estimate.mean));
-  for (size_t at = 0; at < sample.seeds.size(); ++at) {
-    shapes +=
-        link_to(*arm.runs.at(sample.seeds[at]),
-                fmt::format(R"(<circle cx="{:.1f}" cy="10" r="3"><title>seed {}: {}</title></circle>)",
-                            scale.x(sample.values[at]), sample.seeds[at], significant(sample.values[at], 4)));
-  }
-  return fmt::format(R"(<svg width="400" height="20">{}</svg>)", shapes);
+  return fmt::format(
+      R"(<svg width="400" height="20">{}<path d="M{:.1f},6v8m0,-4H{:.1f}m0,-4v8M{:.1f},2v16"/></svg>)", dots,
+      scale.x(estimate.mean - margin), scale.x(estimate.mean + margin), scale.x(estimate.mean));
 }
 
 bool is_constant(const ComparedMeasure& compared, std::span<const Arm> arms) {
