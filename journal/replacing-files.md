@@ -26,6 +26,8 @@ My first draft of that rule would have passed a `cp -r` of an edited folder, sin
 equal. It now also asks for the mark of a rename, a change time after the write time, and for the last rename to follow the report within 5 s, which
 a later `chmod -R` or `cp -a` does not. Every doubt ends in a refusal, which costs the user one `rm -r`.
 
+That guess was later deleted. Nothing needs it to open a folder of 0.1, and without it such a folder is only refused as an `--out`.
+
 ## Leftovers
 
 A signal handler would not cover SIGKILL or a power cut, and an age limit would delete a slow command's work. Each temporary folder is locked with `flock`, and making

@@ -1,0 +1,41 @@
+# What a sweep compares
+
+**Problem.** The page had loss and mean delay over all real packets. In 6 s downloads under the `starlink` preset of the time, CUBIC had a mean delay of 13 ms and BBR 34 ms,
+so CUBIC won. It was carrying 24 Mbit/s and BBR 183, which the page did not show. Three fixed decimals also gave a loss of 0.0006% an interval of 0.
+(Those runs were late, on a busy machine, and were counted anyway to try the page.)
+
+## Throughput's denominator
+
+These were reasoned about; only the last was built.
+
+| bytes over | flaw |
+|---|---|
+| The run's duration | Every transfer of a fixed size ties, and the transport that resends most leads |
+| The intervals in which something arrived | A stall costs nothing |
+| **The time from the first packet between the two endpoints, in either direction, to the last** | A flow that dies early and silently looks quick, so the volume is shown next to it. Another flow between the same two, such as a ping, stretches the time |
+
+A run with no packets for a pair has a throughput of 0, since leaving it out would flatter its arm. It has no delay, and the page marks the arm as short of runs.
+My first page put throughput beside each pair's delay, and still showed the old overall delay alone. It now has its own throughput too.
+
+## Applications' numbers
+
+A file with a fixed name and format would be simplest to read, but iperf3 and most other tools already write JSON or CSV. So every such file is read, by its extension,
+under one rule: a name that repeats gives its mean. iperf3's report gives about 65 measures, so the page folds it and puts those that never vary last.
+Asking the table reader for "the first row with two cells" took `h1;1,5` for a header, at the comma; the header is now always the first line.
+
+## Cost
+
+Four arms, with about 80 measures a run. The time is for a whole command that finds every run finished, so it reads them all and writes the page and tables twice. Three tries each, on 32 shared cores with a load average of about 25.
+
+| runs | processor time | peak memory |
+|---|---|---|
+| 48 | 0.10 to 0.13 s | 20 MB |
+| 200 | 0.32 to 0.36 s | 30 MB |
+| 800 | 0.97 to 1.19 s | 71 MB |
+
+The page then had a dot for every run, and was 6.4 MB at 800. It now has at most one a pixel. During a sweep, rewrites are spaced by the number of values, so their share of the time stays fixed.
+
+## Running a result again
+
+A result's `scenario.toml` started its applications in the result's folder. A setting for the folder would have entered each run's name, so that moving a study redid it all.
+The folder is a file beside the scenario instead, added at launch.
