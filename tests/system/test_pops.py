@@ -6,7 +6,7 @@ import re
 import statistics
 
 import pytest
-from support.program import FINISHED
+from support.program import DEGRADED, FINISHED
 from support.scenario import background_load
 
 # 300 km west of Warsaw.
@@ -32,7 +32,9 @@ def delivered(result, sender):
 def test_a_terminal_300_km_from_its_pop_has_starlinks_round_trip(skein, generation):
     ping = {"on": "home", "command": "ping -q -i 0.01 server"}
     result = skein.run(starlink(generation, duration="6 s", time={"dilation": 10}, apps=[ping]))
-    each_way = [[row["due_ns"] - row["sent_ns"] for row in delivered(result, end)] for end in ("home", "server")]
+    each_way = [
+        [row["due_ns"] - row["sent_ns"] for row in delivered(result, end)] for end in ("home", "server")
+    ]
     assert min(map(len, each_way)) > 100
     assert 25e6 <= sum(map(statistics.median, each_way)) <= 40e6
 
@@ -40,7 +42,9 @@ def test_a_terminal_300_km_from_its_pop_has_starlinks_round_trip(skein, generati
 @pytest.mark.parametrize("generation", ["gen1", "gen2"])
 @pytest.mark.parametrize("antennas", [8, 24])
 def test_by_the_policy_ground_one_satellite_joins_a_terminal_to_its_pop(skein, generation, antennas):
-    settings = starlink(generation, duration="20 min", handover={"policy": "ground"}, gateway={"antennas": antennas})
+    settings = starlink(
+        generation, duration="20 min", handover={"policy": "ground"}, gateway={"antennas": antennas}
+    )
     rows = rows_of_path(skein, settings, "home", "server")
     assert len(rows) > 70 and all(len(row["path"].split(">")) == 4 for row in rows)
     assert max(int(row["delay_ns"]) for row in rows) < 12.5e6  # Of which 6 ms is access_delay.
@@ -86,3 +90,20 @@ def test_a_pop_outlasts_a_gateway_on_three_hosts_and_replays_on_one(skein):
 
     report = skein("replay", result.folder, "--json", "--hosts", 1, expect=FINISHED).json()
     assert report["identical"] and report["real"]["packets"] == len(result.packets)
+
+
+@pytest.mark.faults
+def test_a_pop_is_still_reached_after_the_loss_of_its_satellites_host(skein, local_cluster):
+    cluster = local_cluster(3)
+    settings = starlink(duration="1 s", time={"dilation": 0}, handover={"policy": "ground"}, record={"hops": True})
+    settings["apps"] = [{"on": "home", "command": "ping -q -i 0.02 server"}]
+    hops = skein.run(settings, *cluster.options).table("hops")
+    carrier = next(row["host"] for row in hops if row["hop"] == 2)
+    survivor = min(set(cluster.names) - {carrier})
+    settings.update(duration="8 s", endpoints=[{**HOME, "host": survivor}, {**SERVER, "host": survivor}])
+    run = skein.start_run(settings, *cluster.options, "--sync", "exact")
+    skein.wait_for_run_time(run, 1, *cluster.options)
+    with cluster.paused(carrier):
+        result = run.result(DEGRADED)
+    assert any(row["fate"] == "host_lost" for row in result.packets)
+    assert sum(row["sent_ns"] > 7e9 for row in delivered(result, "server")) > 30

@@ -1,6 +1,5 @@
 #include "model/routing/ground_routes.hh"
 
-#include <map>
 #include <queue>
 
 #include "model/routing/sweep_graph.hh"
@@ -60,7 +59,6 @@ void route_to_pops(const Network& network, Slot& slot) {
   const uint64_t epoch = network.epoch_at(slot.start);
   slot.ground_routes.clear();
   slot.ground_routes_of.assign(network.scenario().pops.empty() ? 0 : network.endpoints(), 0);
-  std::map<std::vector<Fibre>, uint32_t> solved;
   for (uint32_t endpoint = 0; endpoint < slot.ground_routes_of.size(); ++endpoint) {
     const NodeId server = network.terminal_node(endpoint);
     const Pop* const pop = network.pop_of(server);
@@ -69,9 +67,10 @@ void route_to_pops(const Network& network, Slot& slot) {
     std::erase_if(fibres, [&](const Fibre& fibre) {
       return slot.version.calendar->is_severed(server, network.gateway_node(fibre.gateway), epoch, epoch);
     });
-    const auto [found, is_new] = solved.try_emplace(fibres, solved.size());
-    slot.ground_routes_of[endpoint] = found->second;
-    if (is_new) find_ground_routes(network, slot, slot.ground_routes.emplace_back(std::move(fibres)));
+    const auto found = std::ranges::find(slot.ground_routes, fibres, &GroundRoutes::fibres);
+    slot.ground_routes_of[endpoint] = static_cast<uint32_t>(found - slot.ground_routes.begin());
+    if (found == slot.ground_routes.end())
+      find_ground_routes(network, slot, slot.ground_routes.emplace_back(GroundRoutes{std::move(fibres)}));
   }
 }
 

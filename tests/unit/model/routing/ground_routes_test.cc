@@ -155,7 +155,7 @@ TEST(Pops, MistakesAreRefusedByName) {
            {pop + "}]\nendpoints = [{ name = 's', pop = 'p' }]\nevents = [{ at = '0 s', link = ['s', "
                   "'beyond'], down = true }]",
             "never have a link"}}) {
-    EXPECT_THAT([&] { Network{parse(kStarlink, text)}; },
+    EXPECT_THAT([toml = text] { Network{parse(kStarlink, toml)}; },
                 testing::ThrowsMessage<InputError>(HasSubstr(reason)))
         << text;
   }
