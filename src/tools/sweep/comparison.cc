@@ -51,8 +51,7 @@ std::vector<ComparedMeasure> measures_of(std::span<const Arm> arms) {
       }
     }
   }
-  std::ranges::sort(measures, {},
-                    [](const ComparedMeasure& each) -> const Measure& { return *each.measure; });
+  std::ranges::sort(measures, [](const auto& a, const auto& b) { return *a.measure < *b.measure; });
   return measures;
 }
 

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 namespace skein {
@@ -22,7 +23,9 @@ struct Measure {
   Kind kind = Kind::kWholeRun;
   std::string name, unit;
 
-  auto operator<=>(const Measure&) const = default;
+  bool operator<(const Measure& other) const {
+    return std::tie(subject, kind, name, unit) < std::tie(other.subject, other.kind, other.name, other.unit);
+  }
 };
 
 inline constexpr const char* kThroughputName = "throughput";

@@ -117,7 +117,8 @@ class SweepPage {
     for (const ComparedMeasure& compared : subject) measures.push_back(&compared);
     if (first.kind == Measure::Kind::kApplication) {
       if (app_measures_ < kMostAppMeasuresShown)
-        std::ranges::stable_partition(measures, [&](const auto* each) { return !is_constant(*each, arms_); });
+        std::stable_partition(measures.begin(), measures.end(),
+                              [&](const auto* each) { return !is_constant(*each, arms_); });
       measures.resize(
           std::min({measures.size(), kMostAppMeasuresShown - app_measures_, kMostAppMeasuresShown / 2}));
       app_measures_ += measures.size();
