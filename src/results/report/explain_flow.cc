@@ -11,6 +11,7 @@
 #include "base/errors.hh"
 #include "base/text.hh"
 #include "model/scenario/suggest.hh"
+#include "results/report/loss_bursts.hh"
 #include "results/report/report_data.hh"
 #include "results/report/result_table.hh"
 #include "results/report/scenario_events.hh"
@@ -64,10 +65,7 @@ void Sample::add(const ResultTable& packet) {
 }
 
 void add_loss(Flow& flow, const ResultTable& packet) {
-  const bool names_node =
-      packet.has("node") &&
-      (!packet.has("bucket") || packet.text("bucket") == "satellite" || packet.text("bucket") == "isl");
-  Loss& loss = flow.losses[(names_node ? "at " + packet.text("node") + ", " : "") + cause_of_loss(packet)];
+  Loss& loss = flow.losses[place_and_cause_of_loss(packet)];
   loss.last_ns = packet.integer("sent_ns");
   if (loss.packets++ > 0) return;
   loss.first_ns = loss.last_ns;

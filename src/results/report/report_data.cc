@@ -6,6 +6,8 @@
 #include <set>
 
 #include "base/errors.hh"
+#include "results/report/busiest.hh"
+#include "results/report/loss_bursts.hh"
 #include "results/report/result_table.hh"
 #include "results/report/scenario_events.hh"
 #include "results/verdict/summary.hh"
@@ -17,7 +19,7 @@ namespace fs = std::filesystem;
 using Json = nlohmann::json;
 using Ends = std::pair<std::string, std::string>;
 
-constexpr size_t kMaxPairs = 1000, kMaxFlowRows = 200'000, kBusiestNodes = 12, kMaxEvents = 1000;
+constexpr size_t kMaxPairs = 1000, kMaxFlowRows = 200'000, kMaxEvents = 1000;
 constexpr int64_t kMaxSteps = 3600, kPathsOfAPair = 60, kMaxPaths = 4000;
 
 Ends ends_of(const ResultTable& table) { return {table.text("from"), table.text("to")}; }
@@ -43,8 +45,12 @@ std::map<Ends, size_t> choose_pairs(const fs::path& folder, Json& data) {
     rows += size.rows;
     if (rows > kMaxFlowRows || chosen.size() == kMaxPairs) break;
     chosen.emplace(ends, chosen.size());
-    data["pairs"].push_back(
-        {{"from", ends.first}, {"to", ends.second}, {"paths", Json::array()}, {"delays", Json::array()}});
+    data["pairs"].push_back({{"from", ends.first},
+                             {"to", ends.second},
+                             {"paths", Json::array()},
+                             {"delays", Json::array()},
+                             {"bursts", Json::array()},
+                             {"bursts_left_out", 0}});
   }
   data["pairs_left_out"] = ranked.size() - chosen.size();
   return chosen;
@@ -88,6 +94,23 @@ void add_delays(const fs::path& folder, const std::map<Ends, size_t>& chosen, Js
       counts[pair->second][table.integer("delay_ns")] += table.integer("packets");
   }
   for (const auto& [pair, bins] : counts) pairs[pair]["delays"] = distribution(bins);
+}
+
+void add_bursts(const fs::path& folder, const Json& real, const std::map<Ends, size_t>& chosen, Json& pairs) {
+  if (!fs::exists(folder / "packets.csv")) return;  // The largest file, and so the first to be deleted.
+  std::vector<std::string_view> fates = {"queue_full", "no_link", "host_lost"};
+  std::erase_if(fates, [&](std::string_view fate) { return real.at(std::string(fate)) == 0; });
+  for (const auto& [ends, bursts] : loss_bursts(folder, fates)) {
+    if (!chosen.contains(ends)) continue;
+    Json& pair = pairs[chosen.at(ends)];
+    pair["bursts_left_out"] = bursts.total - bursts.largest.size();
+    for (const LossBurst& burst : bursts.largest)
+      pair["bursts"].push_back({{"cause", burst.cause},
+                                {"packets", burst.packets},
+                                {"first_id", burst.first_id},
+                                {"first_ns", burst.first_ns},
+                                {"last_ns", burst.last_ns}});
+  }
 }
 
 // For each end of a chosen pair, its links' greatest backlogs in each interval that had any.
@@ -173,20 +196,6 @@ Json host_seconds(const fs::path& folder, const Json& hosts, int64_t step_s) {
   return listed;
 }
 
-Json busiest_nodes(const fs::path& folder) {
-  const std::vector<std::string_view> columns = {"node", "packets", "bytes", "queue_full", "no_link"};
-  std::multimap<int64_t, Json, std::greater<>> busiest;
-  for (ResultTable table(folder / "nodes.csv", columns); table.next();) {
-    if (table.integer("packets") == 0) continue;
-    Json& node = busiest.emplace(table.integer("packets"), Json{{"node", table.text("node")}})->second;
-    for (const std::string_view column : std::span(columns).subspan(1)) node[column] = table.integer(column);
-    if (busiest.size() > kBusiestNodes) busiest.erase(std::prev(busiest.end()));
-  }
-  Json listed = Json::array();
-  for (const auto& ranked : busiest) listed.push_back(ranked.second);
-  return listed;
-}
-
 Json places(const fs::path& folder) {
   Json listed = Json::array();
   for (ResultTable table(folder / "places.csv", {"node", "kind", "lat", "lon"}); table.next();)
@@ -223,11 +232,13 @@ Json report_data(const fs::path& folder) {
                {"events", events(folder)},
                {"step_s", step_s},
                {"seconds", host_seconds(folder, summary.at("hosts"), step_s)},
-               {"busiest", busiest_nodes(folder)},
+               {"busiest", busiest_nodes(folder, summary.at("nodes").at("satellites"))},
+               {"busiest_links", busiest_links(folder)},
                {"places", places(folder)}};
   const std::map<Ends, size_t> chosen = choose_pairs(folder, data);
   add_flows(folder, chosen, data["pairs"]);
   add_delays(folder, chosen, data["pairs"]);
+  add_bursts(folder, summary.at("real"), chosen, data["pairs"]);
   if (!chosen.empty()) data["backlogs"] = backlogs(folder, chosen, std::max<int64_t>(1, data["interval_ns"]));
   add_paths(folder, chosen, run_ns, data["pairs"]);
   return data;

@@ -21,9 +21,22 @@ RunTime time_in(const toml::table& event, std::string_view key, RunTime otherwis
   return time ? run_time(std::llround(time->value)) : otherwise;
 }
 
+// On one line, and short: a lost host's change names hundreds of satellites.
 std::string shown(const toml::node& value) {
+  constexpr size_t kMostItems = 4;
   if (const auto* text = value.as_string()) return text->get();
   if (const auto* real = value.as_floating_point()) return fmt::to_string(real->get());
+  std::vector<std::string> items;
+  if (const auto* table = value.as_table()) {
+    for (const auto& [key, item] : *table) items.push_back(fmt::format("{} = {}", key.str(), shown(item)));
+    return fmt::format("{{{}}}", fmt::join(items, ", "));
+  }
+  if (const auto* array = value.as_array()) {
+    const size_t listed = array->size() > kMostItems ? kMostItems - 1 : array->size();
+    for (size_t at = 0; at < listed; ++at) items.push_back(shown((*array)[at]));
+    return fmt::format("[{}{}]", fmt::join(items, ", "),
+                       listed < array->size() ? fmt::format(" and {} more", array->size() - listed) : "");
+  }
   return (std::ostringstream() << toml::node_view(value)).str();
 }
 
@@ -31,10 +44,12 @@ DescribedEvent describe(const toml::table& event) {
   std::vector<std::string> settings;
   for (const auto& [key, value] : event) {
     if (key == "at" || key == "until" || key == "known" || key == "for") continue;
-    const bool is_subject = key == "node" || key == "link";
+    const bool is_subject =
+        key == "node" || key == "link" || key == "group" || key == "region" || key == "satellites";
     settings.insert(is_subject ? settings.begin() : settings.end(),
                     fmt::format("{} = {}", key.str(), shown(value)));
   }
+  if (event.contains("satellites")) settings.insert(settings.begin() + 1, "down = true");
   const RunTime at = time_in(event, "at", time_in(event, "known", RunTime{}));
   const RunTime until = event.contains("for") ? at + time_in(event, "for", {}).time_since_epoch()
                                               : time_in(event, "until", kNever);

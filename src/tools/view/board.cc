@@ -38,6 +38,7 @@ void Board::begin() {
   const std::lock_guard lock(mutex_);
   stage_ = Stage::kWaiting;
   summary_ = nullptr;
+  awaited_.clear();
   history_.reset();
   sky_.reset();
   made_.clear();
@@ -53,6 +54,11 @@ void Board::post(Stage stage, const std::string& summary) {
   if (stage >= Stage::kEnded) made_.clear();
   const RunTime now = time_of(summary_);
   if (history_) history_->move_to(now, stage == Stage::kRunning ? now - kReportsLag : now);
+}
+
+void Board::await(std::vector<std::string> hosts) {
+  const std::lock_guard lock(mutex_);
+  awaited_ = std::move(hosts);
 }
 
 void Board::post(RunHeader header) {
@@ -126,6 +132,7 @@ Json Board::state() const {
   const std::optional<int64_t> present = reel();
   return {{"stage", is_silent() ? "silent" : kNames.at(index_of(stage_))},
           {"summary", summary_},
+          {"awaited", stage_ == Stage::kSaving ? Json(awaited_) : Json::array()},
           {"next_slot_ns", present ? Json(to_ns(sky_->next_slot(time_of(summary_)))) : Json()},
           {"reel", present ? Json(*present) : Json()}};
 }

@@ -25,6 +25,8 @@ class Board {
   void begin();
   // `summary` is the JSON summary so far. If it is empty, the last one stands.
   void post(Stage stage, const std::string& summary);
+  // The hosts that did not answer when no other was still running it.
+  void await(std::vector<std::string> hosts);
   void post(RunHeader header);
   void post(std::unique_ptr<const SkyFrames> sky);
   // Needs the header.
@@ -51,6 +53,7 @@ class Board {
   mutable std::mutex mutex_;
   Stage stage_ = Stage::kWaiting;
   nlohmann::json summary_;
+  std::vector<std::string> awaited_;
   Instant heard_{}, ended_{}, watched_{};
   std::optional<LiveHistory> history_;
   std::unique_ptr<const SkyFrames> sky_;

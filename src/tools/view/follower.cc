@@ -34,6 +34,13 @@ void until_done(const std::stop_token& stop, const std::function<void()>& attemp
   } while (pause(stop, kRetryInterval));
 }
 
+std::vector<std::string> unanswering_hosts(const Watcher& watcher) {
+  std::vector<std::string> names;
+  for (size_t host = 0; host < watcher.replies().size(); ++host)
+    if (!watcher.replies()[host].status) names.push_back(watcher.directory().cluster().hosts[host].name);
+  return names;
+}
+
 }  // namespace
 
 RunFollower::RunFollower(Board& board, HostDirectory directory, std::string run)
@@ -65,6 +72,7 @@ void RunFollower::follow_summary(const std::stop_token& stop) {
     try {
       const std::optional<Status> status = watcher.poll();
       const bool running = status && status->is_running();
+      if (!running) board_.await(unanswering_hosts(watcher));
       board_.post(running ? Board::Stage::kRunning : Board::Stage::kSaving, running ? status->summary : "");
       out_of_reach_ = false;
       ended_ = !status;

@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 using Json = nlohmann::json;
 
-constexpr size_t kHotSpots = 120;
+constexpr size_t kHotSpots = 120, kLeastOfAKind = 8;
 // A host that is lost leaves its last paths behind.
 constexpr Nanos kPathsLast = 2s;
 // Long enough for a ping's next packet.
@@ -113,13 +113,18 @@ Json LiveHistory::seconds_json() const {
 
 Json LiveHistory::traffic() const {
   Json busiest = Json::array();
-  for (const NodeRates& node : busiest_nodes(kHotSpots))
+  size_t satellites = 0, gateways = 0;
+  for (const NodeRates& node : busiest_nodes(SIZE_MAX)) {
+    const bool is_satellite = index_of(node.node) < header_.satellites;
+    if (++(is_satellite ? satellites : gateways) > kLeastOfAKind && busiest.size() >= kHotSpots) continue;
     busiest.push_back({{"id", index_of(node.node)},
                        {"node", node_name(header_, node.node)},
+                       {"kind", is_satellite ? "satellite" : "gateway"},
                        {"packets", std::lround(node.packets)},
                        {"bytes", std::lround(node.bytes)},
                        {"queue_full", std::lround(node.queue_full)},
                        {"no_link", std::lround(node.no_link)}});
+  }
   return {{"since_ns", to_ns(since_)}, {"until_ns", to_ns(complete_)},
           {"pairs", pairs_json()},     {"pairs_left_out", last_left_out_ >= since_},
           {"seconds", seconds_json()}, {"busiest", busiest}};

@@ -1,6 +1,6 @@
 // What the reader has chosen. It is kept in the page's address, so it survives a refresh and can be shared.
 
-/** @typedef {'from'|'to'|'filter'|'zoom'} Name */
+/** @typedef {'from'|'to'|'filter'|'zoom'|'globe'} Name */
 
 const parameters = () => new URLSearchParams(location.hash.slice(1));
 

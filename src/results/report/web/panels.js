@@ -2,6 +2,8 @@
 import {html, table} from 'dom';
 import {figures, percent, scaled, span, sum} from 'format';
 
+const BUSIEST_LISTED = 8;
+
 /** @param {any} summary */
 export function headline({nodes, synthetic, real, releases, handovers, offline}) {
   const tiles = [
@@ -56,7 +58,7 @@ export function about(summary) {
  * @param {any} host
  * @returns {string[]}
  */
-function endpointsDown({nodes_down, endpoints_down, satellites}) {
+export function endpointsDown({nodes_down, endpoints_down, satellites}) {
   if (!satellites) return endpoints_down.map((/** @type {any} */ endpoint) => endpoint.name);
   return nodes_down.slice(sum(satellites.map((/** @type {any} */ run) => run.count)));
 }
@@ -100,21 +102,27 @@ export function hostTable(hosts) {
 }
 
 /**
- * @param {NodeRow[]} nodes Busiest first.
+ * A table each for satellites, gateways and links, since a gateway's load would hide every satellite's.
+ * @param {NodeRow[]} nodes Each kind's busiest first, like the links.
+ * @param {LinkRow[]} links
  * @param {string} per Follows each count's heading.
  */
-export function nodeTable(nodes, per = '') {
-  return table(
-      ['node', '', ...['packets', 'bytes', 'queue_full', 'no_link'].map((count) => count + per)],
-      nodes.map(
-          (node) =>
-              [node.node,
-               html('div', {class: 'bar', style: `width:${90 * node.packets / nodes[0].packets}px`}),
-               scaled(node.packets),
-               scaled(node.bytes, 'B'),
-               scaled(node.queue_full),
-               scaled(node.no_link),
-  ]));
+export function busiestTables(nodes, links, per = '') {
+  const bar = (/** @type {number} */ share) => html('div', {class: 'bar', style: `width:${100 * share}%`});
+  const ofNodes = ['satellite', 'gateway'].map((kind) => {
+    const listed = nodes.filter((node) => node.kind === kind).slice(0, BUSIEST_LISTED);
+    const rows = listed.map(({node, packets, ...counts}) => {
+      const rest = [scaled(counts.bytes, 'B'), scaled(counts.queue_full), scaled(counts.no_link)];
+      return [node, bar(packets / listed[0].packets), scaled(packets), ...rest];
+    });
+    return table(
+        [kind, '', ...['packets', 'bytes', 'queue_full', 'no_link'].map((count) => count + per)], rows);
+  });
+  const rows = links.slice(0, BUSIEST_LISTED).map(({from, to, bytes}) => {
+    return [`${from} › ${to}`, bar(bytes / links[0].bytes), scaled(bytes, 'B')];
+  });
+  const ofLinks = table(['link on a real path', '', `real bytes${per}`], rows);
+  return [...ofNodes, ofLinks].filter((made) => made.tBodies[0].rows.length > 0);
 }
 
 /** @param {Flow} pair */
@@ -124,29 +132,51 @@ function meanDelay({delivered, propagation_ns, wait_ns, error_ns}) {
   return sum(delivered) > 0 ? span(sum(totals) / sum(delivered)) : '–';
 }
 
+/** @type {Record<string, (flow: Flow) => string>} By heading. */
+export const FLOW_COLUMNS = {
+  'packets': ({packets}) => scaled(sum(packets)),
+  'lost': ({packets, delivered}) => percent(sum(packets) - sum(delivered), sum(packets)),
+  'mean delay': meanDelay,
+};
+
 /**
  * One row for each pair, which calls `choose` when it is clicked.
- * @template {Flow} Row
+ * @template {{from: string, to: string}} Row
  * @param {Row[]} pairs
  * @param {Row|undefined} chosen
  * @param {(pair: Row) => void} choose
- * @param {Record<string, (pair: Row) => string>} more Further columns, by heading.
+ * @param {Record<string, (pair: Row) => string>} columns By heading.
  */
-export function pairTable(pairs, chosen, choose, more = {}) {
-  const made =
-      table(['from → to', 'packets', 'lost', 'mean delay', ...Object.keys(more)], pairs.map((pair) => {
-        const packets = sum(pair.packets);
-        return [
-          html('button', {}, html('span', {}, `${pair.from} →`), ' ', html('span', {}, pair.to)),
-          scaled(packets), percent(packets - sum(pair.delivered), packets), meanDelay(pair),
-          ...Object.values(more).map((cell) => cell(pair))
-        ];
-      }));
+export function pairTable(pairs, chosen, choose, columns) {
+  const rows = pairs.map((pair) => {
+    const name = html('button', {}, html('span', {}, `${pair.from} →`), ' ', html('span', {}, pair.to));
+    return [name, ...Object.values(columns).map((cell) => cell(pair))];
+  });
+  const made = table(['from → to', ...Object.keys(columns)], rows);
   [...made.tBodies[0].rows].forEach((row, index) => {
     row.classList.toggle('chosen', pairs[index] === chosen);
     row.onclick = () => choose(pairs[index]);
   });
   return made;
+}
+
+/**
+ * A pair's largest bursts of loss, if it had any. A click on one calls `show` with its seconds.
+ * @param {Pair} pair
+ * @param {(first: number, last: number) => void} show
+ */
+export function burstTable({bursts, bursts_left_out}, show) {
+  if (bursts.length === 0) return [];
+  const rows = bursts.map(({cause, packets, first_id, first_ns, last_ns}) => {
+    const button = html('button', {title: 'Zoom to it'}, `${(first_ns / 1e9).toFixed(2)} s`);
+    button.onclick = () => show(first_ns / 1e9, last_ns / 1e9);
+    return [
+      cause, button, last_ns > first_ns ? span(last_ns - first_ns) : '', scaled(packets), String(first_id)
+    ];
+  });
+  const rest =
+      bursts_left_out > 0 ? [html('p', {class: 'note'}, `and ${bursts_left_out} more, none larger`)] : [];
+  return [table(['burst of loss', 'from', 'for', 'packets', 'first id'], rows), ...rest];
 }
 
 /** @param {ScenarioEvent[]} events */

@@ -10,7 +10,7 @@ const HEIGHT = 190;
 const overTime = [];
 
 /** @param {string} range Empty for the whole. */
-function zoomAll(range) {
+export function zoomAll(range) {
   choose({zoom: range});
   for (const plot of overTime) plot.update(plot.spec);
 }

@@ -2,12 +2,16 @@ import {choose, chosenPair, filtered, followFilter} from 'choices';
 import {byId, embedded, refresh} from 'dom';
 import {span} from 'format';
 import {PathMap} from 'map';
-import {about, eventTable, headline, hostTable, nodeTable, pairTable, reasons} from 'panels';
-import {Plot} from 'plot';
+import {about, burstTable, busiestTables, eventTable, FLOW_COLUMNS, headline, hostTable, pairTable, reasons} from 'panels';
+import {Plot, zoomAll} from 'plot';
 import {backlogSpec, distributionSpec, hostSpecs, pairSpecs} from 'plot_specs';
 
 /** @type {ReportData} */
 const data = embedded('data');
+
+/** @type {(first: number, last: number) => void} */
+const zoomRound = (first, last) =>
+    zoomAll(`${Math.max(0, first - 0.5).toFixed(2)}_${(last + 0.5).toFixed(2)}`);
 
 /** @param {PathMap} map */
 function showPairs(map) {
@@ -18,16 +22,18 @@ function showPairs(map) {
   byId('distribution').append(distribution);
   byId('pair-plots').append(...overTime);
   const present = () => chosenPair(data.pairs) ?? data.pairs[0];
-  const list = () => refresh(byId('pairs'), pairTable(filtered(data.pairs), present(), ({from, to}) => {
-                               choose({from, to});
-                               show();
-                             }));
+  const pick = (/** @type {Pair} */ {from, to}) => {
+    choose({from, to});
+    show();
+  };
+  const list = () => refresh(byId('pairs'), pairTable(filtered(data.pairs), present(), pick, FLOW_COLUMNS));
   const show = () => {
     const pair = present();
     list();
     byId('pair-name').textContent = `${pair.from} → ${pair.to}`;
     specs(pair).forEach((spec, index) => plots[index].update(spec));
     map.choose(pair);
+    refresh(byId('bursts'), ...burstTable(pair, zoomRound));
   };
   byId('filter').hidden = false;
   followFilter(byId('filter'), list);
@@ -53,4 +59,4 @@ if (data.pairs.length > 0) {
 byId('host-plots').append(...hostSpecs(data).map((spec) => new Plot(spec).element));
 if (data.events.length > 0) byId('events').append(eventTable(data.events));
 byId('hosts').append(hostTable(data.summary.hosts));
-byId('nodes').append(nodeTable(data.busiest));
+byId('nodes').append(...busiestTables(data.busiest, data.busiest_links));

@@ -83,6 +83,18 @@ interface Pair extends Flow {
   paths: Path[];
   /** A delay in ns, and the share of packets that took no longer. */
   delays: [number, number][];
+  /** The largest, first. */
+  bursts: LossBurst[];
+  bursts_left_out: number;
+}
+
+/** As in loss_bursts.hh. */
+interface LossBurst {
+  cause: string;
+  packets: number;
+  first_id: number;
+  first_ns: number;
+  last_ns: number;
 }
 
 /** What a pair's plots need besides its own columns. */
@@ -123,8 +135,16 @@ interface HostSeconds {
   late: Values;
 }
 
+/** Of real packets only. */
+interface LinkRow {
+  from: string;
+  to: string;
+  bytes: number;
+}
+
 interface NodeRow {
   node: string;
+  kind: 'satellite'|'gateway';
   packets: number;
   bytes: number;
   queue_full: number;
@@ -140,5 +160,6 @@ interface ReportData extends PairContext {
   step_s: number;
   seconds: HostSeconds[];
   busiest: NodeRow[];
+  busiest_links: LinkRow[];
   places: Place[];
 }

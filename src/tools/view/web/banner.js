@@ -3,11 +3,16 @@ import {byId, html, refresh} from 'dom';
 import {about, reasons} from 'panels';
 
 /**
+ * Whether what the page shows is the present.
+ * @param {State} state
+ */
+export const isLive = ({stage, disconnected}) => stage === 'running' && !disconnected;
+
+/**
  * A word in place of the verdict, a style and an explanation, when the summary is no longer news.
  * @param {State} state
- * @param {boolean} connected
  */
-function doubt({stage, summary}, connected) {
+function doubt({stage, summary, awaited, disconnected}) {
   if (stage === 'ended' && !summary.running) return undefined;
   if (stage === 'silent') return ['no answer', 'degraded', 'No host answers. This is what they last said.'];
   if (stage === 'ended')
@@ -15,21 +20,35 @@ function doubt({stage, summary}, connected) {
       'ended', 'incomplete',
       `It was ${summary.verdict} when last heard. \`skein runs\` has the saved verdict.`
     ];
-  if (!connected)
+  if (disconnected)
     return ['disconnected', 'incomplete', 'skein no longer serves this page. This is what it last said.'];
+  if (awaited.length > 0)
+    return [
+      'waiting', 'incomplete',
+      `No answer from ${awaited.join(', ')}, where the run may not be over. ` +
+          `It was ${summary.verdict} when last heard. \`skein fetch\` gives what the other hosts kept.`
+    ];
   return undefined;
 }
 
 /**
- * @param {State} state With a summary.
- * @param {boolean} connected
+ * What goes before the run's time.
+ * @type {(state: State, isPastEnd: boolean) => string}
  */
-export function showBanner(state, connected) {
-  const {stage, summary} = state;
-  const [word, style, explanation] = doubt(state, connected) ?? [summary.verdict, summary.verdict];
+function doing({stage, awaited, disconnected}, isPastEnd) {
+  if (stage === 'ended') return 'ended at ';
+  if (stage === 'silent' || disconnected) return 'last heard at ';
+  if (awaited.length > 0) return `waiting for ${awaited.join(', ')} · `;
+  if (stage === 'saving') return 'saving · ';
+  return isPastEnd ? 'draining and saving · ' : '';
+}
+
+/** @param {State} state With a summary. */
+export function showBanner(state) {
+  const {summary} = state;
+  const [word, style, explanation] = doubt(state) ?? [summary.verdict, summary.verdict];
   const name = summary.name || summary.run;
   const time_ns = Math.min(summary.stopped?.time_ns ?? summary.time_ns, summary.duration_ns);
-  const saving = stage === 'saving' || summary.time_ns > time_ns;
   document.title = `${name}: ${word}`;
   byId('banner').className = style;
   byId('progress').style.width = `${100 * time_ns / summary.duration_ns}%`;
@@ -37,10 +56,8 @@ export function showBanner(state, connected) {
     verdict: word,
     name,
     about: about(summary),
-    clock: `${
-        stage === 'ended' ? 'ended at ' :
-            saving        ? 'saving · ' :
-                            ''}${(time_ns / 1e9).toFixed(1)} of ${summary.duration_ns / 1e9} s`,
+    clock: doing(state, summary.time_ns > time_ns) +
+        `${(time_ns / 1e9).toFixed(1)} of ${summary.duration_ns / 1e9} s`,
   };
   for (const [id, text] of Object.entries(texts)) refresh(byId(id), new Text(text));
   refresh(byId('reasons'), ...(explanation ? [html('li', {}, explanation)] : []), ...reasons(summary));

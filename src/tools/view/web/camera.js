@@ -1,33 +1,61 @@
-// The point of view on the globe, which the user drags and zooms.
+// The point of view on the globe, which the user drags and zooms. It survives a refresh.
+import {choice, choose} from 'choices';
 import {unitVector} from 'positions';
 
 const TURN_MS = 700;
+// Browsers ignore a page that rewrites its address for every frame.
+const KEEP_AFTER_MS = 100;
+// A press that wanders further is a drag.
+const CLICK_PIXELS = 4;
 
 export class Camera {
-  /** @param {HTMLElement} surface */
-  constructor(surface) {
+  /**
+   * @param {HTMLElement} surface
+   * @param {(event: PointerEvent) => void} clicked
+   */
+  constructor(surface, clicked) {
+    const kept = choice('globe').split('_').map(Number);
+    this.wasKept = kept.length === 3 && kept.every(Number.isFinite);
     this.centre = [-25, 30];
     this.zoom = 1;
+    this.keeping = 0;
+    if (this.wasKept) this.moveTo(kept.slice(0, 2), kept[2]);
     /** The Earth's, in CSS pixels. */
     this.radius = 1;
     /** @type {{along: (share: number) => number[], start: number}|undefined} */
     this.turn = undefined;
-    surface.onpointerdown = (event) => surface.setPointerCapture(event.pointerId);
-    surface.onpointermove = (event) => {
-      if (surface.hasPointerCapture(event.pointerId)) this.drag(event.movementX, event.movementY);
+    let dragged = 0;
+    surface.onpointerdown = (event) => {
+      dragged = 0;
+      surface.setPointerCapture(event.pointerId);
     };
+    surface.onpointermove = (event) => {
+      if (!surface.hasPointerCapture(event.pointerId)) return;
+      dragged += Math.hypot(event.movementX, event.movementY);
+      this.drag(event.movementX, event.movementY);
+    };
+    surface.onpointerup = (event) => dragged <= CLICK_PIXELS && clicked(event);
     surface.addEventListener('wheel', (event) => {
       event.preventDefault();
-      this.zoom = Math.min(8, Math.max(1, this.zoom * Math.exp(-event.deltaY / 600)));
+      this.moveTo(this.centre, this.zoom * Math.exp(-event.deltaY / 600));
     }, {passive: false});
+  }
+
+  /** @type {(centre: number[], zoom?: number) => void} */
+  moveTo([lon, lat], zoom = this.zoom) {
+    this.centre = [lon % 360, Math.min(90, Math.max(-90, lat))];
+    this.zoom = Math.min(8, Math.max(1, zoom));
+    clearTimeout(this.keeping);
+    this.keeping = setTimeout(
+        () => choose({globe: [...this.centre, this.zoom].map((value) => value.toFixed(2)).join('_')}),
+        KEEP_AFTER_MS);
   }
 
   /** @type {(right: number, down: number) => void} */
   drag(right, down) {
     const degrees = 180 / Math.PI / this.radius;
     this.turn = undefined;
-    this.centre =
-        [this.centre[0] - right * degrees, Math.min(90, Math.max(-90, this.centre[1] + down * degrees))];
+    this.moveTo([this.centre[0] - right * degrees, this.centre[1] + down * degrees]);
   }
 
   /** @param {number[][]} places */
@@ -42,7 +70,7 @@ export class Camera {
   advance() {
     if (!this.turn) return;
     const share = Math.min(1, (performance.now() - this.turn.start) / TURN_MS);
-    this.centre = this.turn.along(share * share * (3 - 2 * share));
+    this.moveTo(this.turn.along(share * share * (3 - 2 * share)));
     if (share === 1) this.turn = undefined;
   }
 

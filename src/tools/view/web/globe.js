@@ -8,6 +8,8 @@ import {Positions} from 'positions';
 const SHELL_COLOURS = ['#8fc7ff', '#b9a7ff', '#7fe3e0', '#e3ecf8', '#6f9dff', '#9ad0c2', '#c3b8e8'];
 const LOST = '#ff4d5e', HOT = '#ff9d2e', DROPPING = '#ff4fd8', GATEWAY = '#35d69b', ENDPOINT = '#ffffff';
 const ROUTE = '#5fe0ff', CHOSEN = '#ffe066', SPACE = '#050a16';
+// How near to an endpoint a click must be.
+const REACH_PIXELS = 12;
 
 /** @type {(colour: string, text: string) => HTMLElement} */
 const sign = (colour, text) => html('div', {}, html('i', {style: `color:${colour}`}), text);
@@ -17,19 +19,29 @@ export class Globe {
    * @param {HTMLCanvasElement} canvas
    * @param {object} land GeoJSON.
    * @param {Scene} scene
+   * @param {(endpoint: number) => void} clicked
    */
-  constructor(canvas, land, scene) {
+  constructor(canvas, land, scene, clicked) {
     this.canvas = canvas;
     this.scene = scene;
     this.backdrop = new Backdrop(land);
     canvas.before(this.backdrop.canvas);
-    this.camera = new Camera(canvas);
+    this.camera = new Camera(canvas, (event) => {
+      const node = this.endpointAt(event);
+      if (node !== undefined) clicked(node);
+    });
+    canvas.onmousemove = (event) => canvas.style.cursor =
+        this.endpointAt(event) === undefined ? '' : 'pointer';
+    const first = scene.satellites + scene.gateways;
+    this.endpoints = scene.names.slice(first).map((_name, index) => first + index);
+    /** @type {number[][]} Each one's left, right, baseline and node. */
+    this.labels = [];
     this.positions = new Positions(scene);
     this.screen = new Float32Array(this.positions.xyz.length);
     this.context = freshContext(canvas);
     /** @type {Pick<Traffic, 'pairs'|'busiest'>} */
     this.traffic = {pairs: [], busiest: []};
-    /** @type {LivePair|undefined} */
+    /** @type {ListedPair|undefined} */
     this.chosen = undefined;
     /** @type {Set<string>} The names of the nodes that are down with their hosts. */
     this.lost = new Set();
@@ -48,7 +60,23 @@ export class Globe {
     ];
   }
 
-  /** @param {LivePair} pair */
+  /**
+   * The one whose dot is nearest, or failing that whose name is under the pointer.
+   * @param {MouseEvent} event
+   * @returns {number|undefined}
+   */
+  endpointAt({offsetX, offsetY}) {
+    const {screen, canvas} = this;
+    const x = offsetX - canvas.clientWidth / 2, y = offsetY - canvas.clientHeight / 2;
+    const distance = (/** @type {number} */ node) =>
+        Math.hypot(screen[3 * node] - x, screen[3 * node + 1] - y);
+    const near = this.endpoints.filter((node) => screen[3 * node + 2] && distance(node) <= REACH_PIXELS);
+    const label =
+        this.labels.find(([left, right, base]) => x >= left && x <= right && y >= base - 12 && y <= base + 3);
+    return d3.least(near, distance) ?? label?.[3];
+  }
+
+  /** @param {ListedPair} pair */
   face(pair) { this.camera.face(pair.ends.map((node) => this.scene.places[node - this.scene.satellites])); }
 
   /** @param {number} time_ns */
@@ -128,11 +156,9 @@ export class Globe {
   }
 
   drawGround() {
-    const {satellites, gateways, names} = this.scene;
+    const {satellites, gateways, names} = this.scene, {endpoints} = this;
     for (let node = satellites; node < satellites + gateways; ++node) this.dot(node, 1.7, GATEWAY);
-    const endpoints = Array.from(
-        {length: names.length - satellites - gateways}, (_none, index) => satellites + gateways + index);
-    for (const node of endpoints) this.dot(node, 2.8, ENDPOINT);
+    for (const node of endpoints) this.dot(node, 2.8, this.lost.has(names[node]) ? LOST : ENDPOINT);
     this.drawLabels([...new Set([...this.chosen?.ends ?? [], ...endpoints])]);
   }
 
@@ -140,15 +166,14 @@ export class Globe {
   drawLabels(nodes) {
     const {context, screen} = this;
     Object.assign(context, {font: '600 12px system-ui, sans-serif', lineWidth: 3, strokeStyle: SPACE});
-    /** @type {number[][]} */
-    const taken = [];
+    this.labels = [];
     const edge = this.canvas.clientWidth / 2;
     for (const node of nodes.filter((each) => screen[3 * each + 2] && screen[3 * each] < edge)) {
       const name = this.scene.names[node], width = context.measureText(name).width;
       const x = Math.min(screen[3 * node] + 6, edge - width - 4), y = screen[3 * node + 1] + 12;
       const right = x + width;
-      if (taken.some((box) => x < box[1] && box[0] < right && Math.abs(y - box[2]) < 13)) continue;
-      taken.push([x, right, y]);
+      if (this.labels.some((box) => x < box[1] && box[0] < right && Math.abs(y - box[2]) < 13)) continue;
+      this.labels.push([x, right, y, node]);
       context.fillStyle = this.chosen?.ends.includes(node) ? CHOSEN : ENDPOINT;
       context.strokeText(name, x, y);
       context.fillText(name, x, y);

@@ -6,6 +6,10 @@ interface State {
   /** Changes when sky.bin does. Null until the scene is ready. */
   reel: number|null;
   next_slot_ns: number|null;
+  /** While it is `saving`, the hosts that do not answer. */
+  awaited: string[];
+  /** Set by the page, when the server does not answer. */
+  disconnected?: boolean;
 }
 
 /** scene.json: what never changes in a run. Nodes are numbered satellites, then gateways, then endpoints. */
@@ -32,6 +36,15 @@ interface LivePair extends Flow {
   rate_bps: number;
   /** Of each end. */
   news: [LinkNews, LinkNews];
+}
+
+interface ListedPair {
+  from: string;
+  to: string;
+  ends: number[];
+  route: number[];
+  /** Absent if it has sent nothing for a minute. */
+  minute?: LivePair;
 }
 
 /** A null satellite is none. */

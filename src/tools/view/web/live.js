@@ -1,25 +1,28 @@
 // Polls the server. The verdict and the hosts' health have a loop of their own, which nothing else can delay.
-import {showBanner} from 'banner';
-import {choose, chosenPair, filtered, followFilter} from 'choices';
-import {byId, embedded, refresh} from 'dom';
+import {isLive, showBanner} from 'banner';
+import {choice, choose, filtered, followFilter} from 'choices';
+import {byId, embedded, holdHeight, refresh} from 'dom';
 import {Globe} from 'globe';
-import {pairNews, presentDelay, presentRate} from 'pair_news';
-import {headline, hostTable, nodeTable, pairTable} from 'panels';
+import {keyOf, linkLoads, PairList} from 'pair_list';
+import {pairColumns, pairNews} from 'pair_news';
+import {busiestTables, headline, hostTable, pairTable} from 'panels';
 import {Plot} from 'plot';
 import {hostSpecs, pairSpecs} from 'plot_specs';
 import {SmoothClock} from 'positions';
 
-const STATE_MS = 150, TRAFFIC_MS = 500, PATIENCE_MS = 10000, BUSIEST_LISTED = 10;
+const STATE_MS = 150, TRAFFIC_MS = 500, PATIENCE_MS = 10000;
 
 const clock = new SmoothClock();
 /** @type {State} */
-let state = {stage: 'waiting', summary: null, reel: null, next_slot_ns: null};
+let state = {stage: 'waiting', summary: null, reel: null, next_slot_ns: null, awaited: []};
 /** @type {Globe|undefined} */
 let globe;
+/** @type {PairList} Made with the globe. */
+let list;
 /** @type {number|null} */
 let loadedReel = null;
-/** The ends of the pair that is shown, as FROM/TO. */
-let shownEnds = '';
+/** @type {number|undefined} The endpoint last clicked on the globe, unless the table was used since. */
+let clicked;
 /** @type {PairDetail[]|undefined} Fetched at the end, after which the server may be gone. */
 let lastDetails;
 /** @type {Record<string, Plot[]>} */
@@ -62,23 +65,33 @@ async function followState() {
   const next = await get('state.json');
   if (!next.summary) return;
   if (state.summary && state.summary.run !== next.summary.run) {
-    choose({zoom: ''});
+    choose({zoom: '', globe: ''});
     return location.reload();
   }
   if (next.stage !== state.stage && next.stage !== 'running' && next.reel !== null)
     get('pairs.json').then((details) => lastDetails = details, () => {});
+  const wasLive = isLive(state);
   state = next;
+  if (globe && isLive(state) !== wasLive) showPairs(globe);
   const {stage, summary} = state;
   /** @type {any[]} */
   const hosts = summary.hosts;
   byId('run').hidden = false;
-  showBanner(state, true);
+  showBanner(state);
   refresh(byId('headline'), ...headline(summary));
   refresh(
       byId('hosts'),
       hostTable(hosts.map(
           (host) => stage === 'silent' && host.state === 'up' ? {...host, state: 'no answer'} : host)));
   clock.steer(summary.time_ns, stage === 'running' && !summary.offline);
+}
+
+function loseServer() {
+  if (!state.summary || state.disconnected) return;
+  state.disconnected = true;
+  showBanner(state);
+  clock.steer(state.summary.time_ns, false);
+  if (globe) showPairs(globe);
 }
 
 /** @param {Globe} shown */
@@ -97,38 +110,64 @@ async function detailOf({from, to, ends}) {
   return kept && state.stage === 'ended' ? kept : await get(`pair/${ends.join('/')}.json`).catch(() => kept);
 }
 
+/** @type {(shown: Globe, pair: ListedPair) => void} */
+function pick(shown, {from, to}) {
+  choose({from, to});
+  showPairs(shown);
+}
+
+/** @type {(shown: Globe, node: number) => void} */
+function pickEndpoint(shown, node) {
+  const pair = list.next(node, clicked, shown.chosen);
+  clicked = node;
+  pair ? pick(shown, pair) : showPairs(shown);
+}
+
+/** @param {Globe} shown */
+function pairNote({traffic, scene}) {
+  const {all} = list;
+  if (clicked !== undefined && !all.some(({ends}) => ends.includes(Number(clicked))))
+    return `${scene.names[clicked]} has no real packets to show.`;
+  if (all.length === 0) return 'No real packet has gone from one endpoint to another in the last minute.';
+  return traffic.pairs_left_out ?
+      `Only ${traffic.pairs.length} pairs are shown here. The result will have all.` :
+      '';
+}
+
 /** @param {Globe} shown */
 async function showPairs(shown) {
-  const {pairs} = shown.traffic;
-  const pair = shown.chosen =
-      chosenPair(pairs) ?? pairs.find(({ends}) => ends.join('/') === shownEnds) ?? pairs[0];
-  const pick = (/** @type {LivePair} */ {from, to}) => {
-    choose({from, to});
-    showPairs(shown);
+  const before = shown.chosen;
+  const pair = shown.chosen = list.named(choice('from'), choice('to')) ??
+      (before && list.named(before.from, before.to)) ?? list.all[0];
+  if (pair && !before && !shown.camera.wasKept) shown.face(pair);
+  const pickRow = (/** @type {ListedPair} */ row) => {
+    clicked = undefined;
+    shown.face(row);
+    pick(shown, row);
   };
-  refresh(
-      byId('pairs'),
-      pairTable(filtered(pairs), pair, pick, {'delay now': presentDelay, 'throughput': presentRate}));
-  byId('route').textContent = pair?.route.map((node) => shown.scene.names[node]).join(' › ') ?? '';
-  refresh(byId('pair-news'), ...(pair ? pairNews(pair, state, shown.scene.servers) : []));
+  refresh(byId('pairs'), pairTable(filtered(list.all), pair, pickRow, pairColumns(state)));
+  byId('pair-note').textContent = pairNote(shown);
+  for (const id of ['minute', 'second'])
+    byId(id).textContent = `in the last ${id}${isLive(state) ? '' : ' that was heard'}`;
   if (!pair) return;
-  if (pair.ends.join('/') !== shownEnds) shown.face(pair);
-  shownEnds = pair.ends.join('/');
-  const detail = await detailOf(pair);
-  if (pair !== shown.chosen) return;
   const name = `${pair.from} → ${pair.to}`;
+  byId('route').textContent = pair.route.map((node) => shown.scene.names[node]).join(' › ');
+  refresh(byId('pair-news'), ...pairNews(pair, state, shown.scene.servers));
+  const detail = pair.minute && await detailOf(pair.minute);
+  if (!shown.chosen || keyOf(pair) !== keyOf(shown.chosen)) return;
   byId('pair-name').textContent = name;
   if (detail) showPlots('pair-plots', pairSpecs({...detail, ...extent(detail)}, detail.pair));
   // With no answer, another pair's plots must not stand under this one's name.
-  byId('pair-plots').hidden = plots['pair-plots']?.[0].spec.subject !== name;
+  byId('pair-plots').hidden = !pair.minute || plots['pair-plots']?.[0].spec.subject !== name;
 }
 
 async function followTraffic() {
   const {reel} = state;
   if (reel === null) return;
   if (!globe) {
-    globe = new Globe(
-        /** @type {HTMLCanvasElement} */ (byId('globe')), embedded('land'), await get('scene.json'));
+    const scene = await get('scene.json'), canvas = /** @type {HTMLCanvasElement} */ (byId('globe'));
+    list = new PairList(scene);
+    globe = new Globe(canvas, embedded('land'), scene, (node) => globe && pickEndpoint(globe, node));
     byId('shells').append(...globe.shellSigns());
     animate(globe);
   }
@@ -136,17 +175,15 @@ async function followTraffic() {
   loadedReel = reel;
   /** @type {Traffic} */
   const traffic = globe.traffic = await get('traffic.json');
+  list.update(traffic.pairs);
   refresh(byId('signs'), ...globe.signs());
-  refresh(byId('nodes'), nodeTable(traffic.busiest.slice(0, BUSIEST_LISTED), '/s'));
+  refresh(
+      byId('nodes'), ...busiestTables(traffic.busiest, linkLoads(traffic.pairs, globe.scene.names), '/s'));
   showPlots('host-plots', hostSpecs({...extent(traffic), seconds: traffic.seconds, step_s: 1}));
-  byId('pair-note').textContent = traffic.pairs.length === 0 ?
-      'No real packet has gone from one endpoint to another in the last minute.' :
-      traffic.pairs_left_out ?
-      `Only ${traffic.pairs.length} pairs are shown here. The result will have all.` :
-      '';
   await showPairs(globe);
 }
 
+for (const id of ['banner', 'headline', 'pair-news']) holdHeight(byId(id));
 followFilter(byId('filter'), () => globe && showPairs(globe));
-repeat(STATE_MS, followState, () => state.summary && showBanner(state, false));
+repeat(STATE_MS, followState, loseServer);
 repeat(TRAFFIC_MS, followTraffic);

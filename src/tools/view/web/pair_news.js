@@ -1,15 +1,19 @@
 // The present state of a pair of endpoints, in words.
+import {isLive} from 'banner';
 import {html} from 'dom';
 import {scaled, span} from 'format';
+import {endpointsDown, FLOW_COLUMNS} from 'panels';
 
 /** @param {number} nanoseconds */
 const seconds = (nanoseconds) => `${(Math.max(0, nanoseconds) / 1e9).toFixed(1)} s`;
 
-/** @type {(last: LinkNews['last'], now_ns: number) => string} */
-function lastHandover(last, now_ns) {
-  if (!last) return 'no handover so far';
+/** @type {(last: LinkNews['last'], state: State) => string} */
+function lastHandover(last, state) {
+  if (!last) return isLive(state) ? 'no handover so far' : 'no handover';
   const outage = last.outage_ns > 0 ? `, with an outage of ${span(last.outage_ns)}` : '';
-  return `handed over to ${last.to} ${seconds(now_ns - last.time_ns)} ago${outage}`;
+  const when =
+      isLive(state) ? `${seconds(state.summary.time_ns - last.time_ns)} ago` : `at ${seconds(last.time_ns)}`;
+  return `handed over to ${last.to} ${when}${outage}`;
 }
 
 /** @type {(next: LinkNews['next'], state: State) => string} */
@@ -26,27 +30,51 @@ function nextChange(next, {summary, next_slot_ns}) {
 }
 
 /** @param {LivePair} pair */
-export const presentDelay = ({delay_ns}) => delay_ns === null ? '–' : span(delay_ns);
+const presentDelay = ({delay_ns}) => delay_ns === null ? '–' : span(delay_ns);
 
 /** @param {LivePair} pair */
-export const presentRate = ({rate_bps}) => scaled(rate_bps, 'bit/s');
+const presentRate = ({rate_bps}) => scaled(rate_bps, 'bit/s');
+
+/** @type {(state: State) => Record<string, (pair: ListedPair) => string>} */
+export function pairColumns(state) {
+  /** @type {Record<string, (pair: LivePair) => string>} */
+  const columns = {
+    ...FLOW_COLUMNS,
+    [isLive(state) ? 'delay now' : 'last delay']: presentDelay,
+    'throughput': presentRate
+  };
+  return Object.fromEntries(
+      Object.entries(columns).map(([heading, cell]) => [heading, ({minute}) => minute ? cell(minute) : '–']));
+}
+
+/** @type {(minute: LivePair|undefined, state: State) => (Node|string)[]} */
+function flowNews(minute, state) {
+  const live = isLive(state);
+  if (!minute) return [live ? 'No packet in the last minute.' : 'No packet for a minute.'];
+  const delay = minute.delay_ns !== null ? [html('b', {}, presentDelay(minute)), ' one way'] :
+                                           [`Nothing ${live ? 'has' : 'had'} arrived for 2 s`];
+  return [
+    ...delay, ' · ', html('b', {}, presentRate(minute)), live ? ' over the last second' : ' over a second'
+  ];
+}
 
 /**
- * @param {LivePair} pair
+ * @param {ListedPair} pair
  * @param {State} state
  * @param {string[]} servers
  */
-export function pairNews(pair, state, servers) {
-  const delay = pair.delay_ns === null ? ['Nothing has arrived for 2 s'] :
-                                         [html('b', {}, presentDelay(pair)), ' one way'];
-  const ends = [pair.from, pair.to].map((name, end) => {
-    const {last, next} = pair.news[end];
-    const words = servers.includes(name) ? 'a server, with no satellite.' :
-                                           `${lastHandover(last, state.summary.time_ns)}. ${
-                                               state.stage === 'running' ? nextChange(next, state) : ''}`;
-    return html('li', {}, `${name}: ${words}`);
+export function pairNews({from, to, minute}, state, servers) {
+  const {hosts, time_ns, stopped, duration_ns} = state.summary;
+  const ends = [from, to].flatMap((name, end) => {
+    const line = (/** @type {Node|string} */ words) => [html('li', {}, `${name}: `, words)];
+    const lost = hosts.find((/** @type {any} */ host) => endpointsDown(host).includes(name));
+    if (lost)
+      return line(html('b', {class: 'bad'}, `lost with ${lost.name} at ${seconds(lost.down_at_ns)}.`));
+    if (servers.includes(name)) return line('a server, with no satellite.');
+    if (!minute) return [];
+    const {last, next} = minute.news[end];
+    return line(`${lastHandover(last, state)}. ${isLive(state) ? nextChange(next, state) : ''}`);
   });
-  return [
-    html('li', {}, ...delay, ' · ', html('b', {}, presentRate(pair)), ' over the last second'), ...ends
-  ];
+  const when = isLive(state) ? '' : `At ${seconds(Math.min(stopped?.time_ns ?? time_ns, duration_ns))}: `;
+  return [html('li', {}, when, ...flowNews(minute, state)), ...ends];
 }

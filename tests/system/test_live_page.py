@@ -1,0 +1,179 @@
+"""The live view under a reader's hand: it holds still, keeps what was chosen, and is true about the present."""
+
+import os
+import re
+import signal
+import time
+
+from selenium.webdriver import ActionChains
+from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
+
+from support.program import DEGRADED
+from support.scenario import background_load, endpoint, scenario
+from support.view import ANY_PORT, View
+from support.waiting import wait_until
+from test_pages import SLOTS, THREE, ping
+from test_view import APART, picture, stop, wait_for_text
+
+# Words that hold only while the run goes on.
+PRESENT = r"\bnow\b|\bago\b|so far|Next |over the last second"
+
+WATCH_FIRST_ROW = """
+window.places = new Set();
+const note = () => {
+  const cells = [...document.querySelector('#pairs tbody tr').cells].map((cell) => cell.getBoundingClientRect());
+  const banner = document.getElementById('banner').getBoundingClientRect();
+  places.add(cells.map(({left, top}) => `${left},${Math.round(top - banner.bottom)}`).join(' '));
+  requestAnimationFrame(note);
+};
+note();
+"""
+
+# What the server does once a pair has been quiet for a minute, which its own tests cover.
+FORGET_PAIRS_OF = """
+const [name, ask] = [arguments[0], fetch];
+window.fetch = async (path, options) => {
+  const response = await ask(path, options);
+  if (path !== 'traffic.json') return response;
+  const traffic = await response.json();
+  traffic.pairs = traffic.pairs.filter(({from, to}) => from !== name && to !== name);
+  return new Response(JSON.stringify(traffic));
+};
+"""
+
+# The white dot that is nearest to the globe's centre, in pixels from it.
+FIND_ENDPOINT = """
+const canvas = document.getElementById('globe');
+const {data, width, height} = canvas.getContext('2d').getImageData(0, 0, canvas.width, canvas.height);
+const isWhite = (pixel) => [0, 1, 2, 3].every((band) => data[4 * pixel + band] === 255);
+const found = [];
+for (let pixel = 0; pixel < width * (height - 3); ++pixel) {
+  if ([0, 1, 2].every((row) => [0, 1, 2].every((column) => isWhite(pixel + row * width + column))))
+    found.push([pixel % width - width / 2, Math.floor(pixel / width) - height / 2].map(Math.round));
+}
+return d3.least(found, (place) => Math.hypot(...place));
+"""
+
+
+def watch(skein, browser, width=1280, **settings):
+    run = skein.start_run(scenario(**{"duration": "600 s", **settings}), *ANY_PORT)
+    browser.driver.set_window_size(width, 1800)
+    browser.open(View(run).url)
+    return run
+
+
+def listed(browser):
+    return [" ".join(button.text.split()) for button in browser.all("#pairs tbody button")]
+
+
+def wait_until_globe_rests(browser):
+    wait_until(lambda: "globe=" in browser.driver.current_url, "the globe to come to rest")
+
+
+def test_the_table_holds_still_and_every_click_hits(skein, browser):
+    apps = [ping("madrid"), {**ping("new-york"), "command": "sleep 4; ping -q -i 0.2 new-york"}]
+    watch(skein, browser, endpoints=THREE, apps=apps, **SLOTS)
+    early = wait_until(lambda: len(listed(browser)) >= 2 and listed(browser), "pairs")
+    browser.driver.execute_script(WATCH_FIRST_ROW)
+    names = wait_until(lambda: len(listed(browser)) == 4 and listed(browser), "later pairs")
+    assert names[: len(early)] == early
+
+    for click in range(20):
+        row = browser.all("#pairs tbody tr")[click % 4]
+        ActionChains(browser.driver, duration=0).move_to_element(row).pause(0.2).click().perform()
+        assert " ".join(browser.text("#pairs .chosen button").split()) == names[click % 4]
+    assert len(browser.driver.execute_script("return [...places]")) == 1
+
+
+def test_a_quiet_pair_stays_chosen_and_says_so(skein, browser):
+    watch(skein, browser, endpoints=THREE, apps=[ping("new-york"), ping("madrid")])
+    names = wait_until(lambda: len(listed(browser)) == 4 and listed(browser), "pairs")
+    shown = wait_for_text(browser, "#pair-name", r"\S+ → \S+")[0]
+    browser.driver.execute_script(FORGET_PAIRS_OF, "madrid" if "madrid" in shown else "new-york")
+
+    wait_for_text(browser, "#pair-news", "No packet in the last minute")
+    assert browser.text("#pair-name") == shown and listed(browser) == names
+    assert not browser.all("#pair-plots")[0].is_displayed()
+
+
+def test_a_lost_endpoint_has_no_next_slot_and_a_lost_host_is_waited_for(skein, browser, local_cluster):
+    cluster = local_cluster(3)
+    settings = scenario(duration="600 s", endpoints=APART, apps=[ping("new-york")])
+    run = skein.start_run(settings, *cluster.options)
+    browser.open(View(skein.start("status", *cluster.options, *ANY_PORT)).url)
+    wait_for_text(browser, "#pair-news", "new-york: .* Next ")
+    os.kill(cluster.pid("h2"), signal.SIGKILL)
+    wait_for_text(browser, "#pair-news", r"(?m)^new-york: lost with h2 at [\d.]+ s\.$")
+    assert re.search("london: .* Next ", browser.text("#pair-news"))
+
+    # Until a client has saved the result, nothing shows that h2 is not going on with the run.
+    run.signal(signal.SIGSTOP)
+    skein("stop", *cluster.options)
+    wait_for_text(browser, "#clock", "^waiting for h2 · ")
+    assert browser.text("#verdict") == "waiting" and "saving" not in browser.text("#banner")
+    run.signal(signal.SIGCONT)
+    run.result(DEGRADED)
+    wait_for_text(browser, "#clock", "^ended at")
+
+
+def test_an_ended_page_speaks_of_the_past(skein, browser):
+    run = watch(skein, browser, apps=[ping("new-york")], **SLOTS)
+    wait_for_text(browser, "#pair-news", "london: handed over .* ago")
+    assert "delay now" in browser.text("#pairs")
+    stop(run)
+    wait_for_text(browser, "#clock", "ended at")
+    wait_for_text(browser, "#pair-news", r"london: handed over to \S+ at [\d.]+ s")
+    assert not re.search(PRESENT, browser.text("#run"))
+
+
+def test_a_disconnected_page_speaks_of_the_past(skein, browser):
+    skein.start_run(scenario(duration="600 s", apps=[ping("new-york")]))
+    status = skein.start("status", *ANY_PORT)
+    browser.open(View(status).url)
+    wait_for_text(browser, "#pairs", "(?s)delay now.*london")
+    status.signal(signal.SIGKILL)
+    wait_for_text(browser, "#verdict", "disconnected")
+    assert browser.text("#clock").startswith("last heard at")
+    assert not re.search(PRESENT, browser.text("#run"))
+
+
+def test_an_endpoint_is_chosen_on_the_globe(skein, browser):
+    endpoints = [endpoint("london"), endpoint("new-york"), {"name": "ship", "lat": 56, "lon": -40}]
+    apps = [ping("new-york"), {"on": "ship", "command": "ping -q -i 0.2 london"}]
+    url = View(skein.start_run(scenario(duration="600 s", endpoints=endpoints, apps=apps), *ANY_PORT)).url
+    browser.open(f"{url}#from=london&to=new-york")
+    wait_until(lambda: len(listed(browser)) == 4, "pairs")
+    wait_until_globe_rests(browser)
+    globe = browser.all("#globe")[0]
+    x, y = browser.driver.execute_script(FIND_ENDPOINT)
+    for expected in ("ship → london", "london → ship", "ship → london"):
+        ActionChains(browser.driver).move_to_element_with_offset(globe, x, y).click().perform()
+        wait_for_text(browser, "#pair-name", expected)
+    browser.assert_no_errors()
+
+
+def test_the_globe_keeps_its_zoom_over_a_refresh(skein, browser):
+    watch(skein, browser, apps=[ping("new-york")])
+    wait_until_globe_rests(browser)
+    globe, whole = browser.all("#globe")[0], picture(browser, "#sky canvas")
+    actions = ActionChains(browser.driver).scroll_from_origin(ScrollOrigin.from_element(globe), 0, -600)
+    actions.drag_and_drop_by_offset(globe, 80, 30).perform()
+    wait_until(lambda: picture(browser, "#sky canvas") != whole, "the zoom")
+    time.sleep(0.5)
+    address = browser.driver.current_url
+    assert float(address.rsplit("_", 1)[1]) > 2
+
+    browser.driver.refresh()
+    wait_for_text(browser, "#route", "new-york")
+    time.sleep(1)
+    assert browser.driver.current_url == address
+
+
+def test_hot_spots_list_satellites_gateways_and_links(skein, browser):
+    endpoints = [endpoint("madrid"), {"name": "new-york", "gateway": "hub"}]
+    apps = [{**ping("new-york"), "on": "madrid"}]
+    gateways = [{"name": "hub", "lat": 48, "lon": 2}]
+    watch(skein, browser, 960, endpoints=endpoints, gateways=gateways, apps=apps, **background_load(2000))
+    satellite = r"s/\d+/\d+"
+    tables = rf"(?s)^satellite .*\n{satellite}\s.*\ngateway .*\nhub\s.*\nlink .*{satellite} › hub\s+\d+ B"
+    wait_for_text(browser, "#nodes", tables)
