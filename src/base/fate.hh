@@ -18,6 +18,7 @@ enum class Detail : uint8_t {
   // With these two the model delivered it, at its due time, and the endpoint's own interface refused it.
   kEth0Down,
   kEth0Mtu,
+  kCell,  // The queue that was full is its cell's.
 };
 
 }  // namespace skein

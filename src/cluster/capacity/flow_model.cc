@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "cluster/capacity/cell_load.hh"
 #include "model/topology/link_rates.hh"
 
 namespace skein {
@@ -19,7 +20,9 @@ class FlowModel::Solver {
         routes_(routes.of_sample),
         buckets_(routes.buckets),
         loads_(network_.satellites() + slot_.links.size()),
-        passages_(loads_.size()) {
+        passages_(loads_.size()),
+        cells_{pass_through_cells(network_, Direction::kUp, epoch.start, model.up_),
+               pass_through_cells(network_, Direction::kDown, epoch.start, model.down_)} {
     for (const SampledFlow& sample : model.samples_) {
       Stream stream{1};
       FlowTotals ignored;
@@ -83,6 +86,19 @@ class FlowModel::Solver {
     stream.packets_per_s *= kept;
   }
 
+  // Returns the share that finds room.
+  double cross_cell(uint32_t terminal, Direction direction, Stream& stream, FlowTotals& totals) const {
+    const auto found = cells_[index_of(direction)].find(terminal);
+    if (found == cells_[index_of(direction)].end()) return 1;
+    const Passage& passage = found->second;
+    totals.full_at_terminals += stream.packets_per_s * (1 - passage.share);
+    thin(stream, passage.share, totals.queue_full);
+    totals.queued += stream.packets_per_s * passage.wait_s;
+    totals.hops += direction == Direction::kUp ? stream.packets_per_s : 0;
+    stream.wait_s += passage.wait_s;
+    return passage.share;
+  }
+
   // `reaching` is the share of the terminal's load that the network lets through.
   void cross_access_link(const Flow& flow, Direction direction, double reaching, Stream& stream,
                          FlowTotals& totals) const {
@@ -98,6 +114,7 @@ class FlowModel::Solver {
         terminal_limiter(known, now, &epoch_, terminal, direction)};
     const TerminalSettings& settings = network_.terminal_settings(terminal);
     const BucketLoad& load = (direction == Direction::kUp ? model_.up_ : model_.down_)[terminal];
+    if (direction == Direction::kDown) reaching *= cross_cell(terminal, direction, stream, totals);
     const Passage passage = pass_through(link.limiter, load.times(reaching));
     const Nanos outage = std::max(slot_.outage_end(terminal) - slot_.start, Nanos{0});
     const double out_share = std::min(1.0, to_seconds(outage) / to_seconds(slot_.end - slot_.start));
@@ -110,6 +127,7 @@ class FlowModel::Solver {
     stream.propagation_s +=
         to_seconds(link.propagation + settings.access_delay + settings.noise(direction).jitter / 2);
     stream.wait_s += passage.wait_s + model_.packet_bits_[flow.entry] / rate_bps_of(link.limiter);
+    if (direction == Direction::kUp) cross_cell(terminal, direction, stream, totals);
   }
 
   void cross_link(const Flow& flow, uint32_t link, Stream& stream) const {
@@ -173,6 +191,7 @@ class FlowModel::Solver {
   std::vector<double> entering_;  // For each sample, the share that gets to its first router.
   std::vector<BucketLoad> loads_;
   std::vector<Passage> passages_;
+  std::array<std::unordered_map<uint32_t, Passage>, 2> cells_;  // Up and down.
 };
 
 void FlowTotals::add(const FlowTotals& other, double weight) {

@@ -12,7 +12,7 @@ namespace skein {
 // Synthetic packets a second, by what becomes of them.
 struct FlowTotals {
   double offered = 0, delivered = 0, queue_full = 0, no_link = 0;
-  double full_at_terminals = 0;  // The part of `queue_full` that terminals' own links drop.
+  double full_at_terminals = 0;  // The part of `queue_full` that terminals' own links and cells drop.
   double hops = 0;
   // Sums over a second's delivered packets. Propagation includes fixed delays.
   double propagation_s = 0, wait_s = 0;

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "model/topology/cells.hh"
 #include "results/merge/describe.hh"
 
 namespace skein {
@@ -101,6 +102,29 @@ Json host_json(const HostRoom& room, const HostNeeds& needs) {
           {"measured", room.is_measured}};
 }
 
+Json cells_json(const Network& network, const Demand& demand, RunTime moment) {
+  const Scenario& scenario = network.scenario();
+  std::vector<double> up_bps(scenario.cells.size()), down_bps(up_bps.size());
+  for (const Flow& flow :
+       std::span{demand.flows()}.first(scenario.cells.empty() ? 0 : demand.flows().size())) {
+    const Traffic& traffic = scenario.traffic[flow.entry];
+    const double bps =
+        is_running(traffic, moment) ? flow.packets_per_s * (8 * mean_packet_bytes(traffic)) : 0;
+    if (const std::optional<uint32_t> cell = cell_of(network, flow.from)) up_bps[*cell] += bps;
+    if (const std::optional<uint32_t> cell = cell_of(network, flow.to)) down_bps[*cell] += bps;
+  }
+  Json cells = Json::array();
+  for (uint32_t number = 0; number < scenario.cells.size(); ++number) {
+    const Cell& cell = scenario.cells[number];
+    cells.push_back({{"name", cell.name},
+                     {"members", members_of(network, number).size()},
+                     {"sharing", cell.is_fair ? "fair" : "fifo"},
+                     {"up", {{"offered_bps", up_bps[number]}, {"rate_bps", cell.up.mean_bps()}}},
+                     {"down", {{"offered_bps", down_bps[number]}, {"rate_bps", cell.down.mean_bps()}}}});
+  }
+  return cells;
+}
+
 Json fit_json(const Fit& fit, double scale) {
   return {{"fits", fit.fits()},
           {"problems", fit.problems},
@@ -159,6 +183,7 @@ Json preview_json(const Preview& preview, double scale) {
         {"endpoints", shares_json(scenario.endpoints, found.coverage.endpoint_outages)}}},
       {"missing_routes", missing_routes_json(network, found.missing_routes)},
       {"traffic", traffic_json(found)},
+      {"cells", cells_json(network, preview.demand, found.traffic_moment)},
       {"busiest_links", hot_spots_json(network, found.links)},
       {"busiest_satellites", hot_spots_json(network, found.satellites)},
       {"link_state_cores", found.link_state_cores},

@@ -116,14 +116,32 @@ Lines traffic(const Json& flows) {
                       percent(flows["no_link"]))};
 }
 
+std::string fullness(const Json& queue) {
+  return fmt::format("{:.0f}% of {}",
+                     100 * queue["offered_bps"].get<double>() / queue["rate_bps"].get<double>(),
+                     amount(queue["rate_bps"], "bit/s"));
+}
+
+Lines cells(const Json& all) {
+  Lines lines;
+  for (const Json& cell : all) {
+    if (lines.size() == kMostNamed) {
+      lines.push_back(fmt::format("and {} more", all.size() - kMostNamed));
+      break;
+    }
+    lines.push_back(fmt::format("{}: {}, {}; offered {} up and {} down", text_of(cell["name"]),
+                                counted(cell["members"], "member"), text_of(cell["sharing"]),
+                                fullness(cell["up"]), fullness(cell["down"])));
+  }
+  return lines;
+}
+
 Lines hot_spots(const Json& spots) {
   Lines lines;
   for (const Json& spot : spots) {
     const std::string name =
         spot.contains("node") ? text_of(spot["node"]) : text_of(spot["from"]) + " > " + text_of(spot["to"]);
-    lines.push_back(fmt::format("{:.0f}% of {}: {}",
-                                100 * spot["offered_bps"].get<double>() / spot["rate_bps"].get<double>(),
-                                amount(spot["rate_bps"], "bit/s"), name));
+    lines.push_back(fmt::format("{}: {}", fullness(spot), name));
   }
   return lines;
 }
@@ -175,6 +193,7 @@ std::string preview_text(const Json& preview) {
   text += headed("outages", outages(preview["outages"]));
   text += headed("cut off", missing_routes(preview["missing_routes"]));
   text += headed("traffic", traffic(preview["traffic"]));
+  text += headed("cells", cells(preview["cells"]));
   text += headed("links", hot_spots(preview["busiest_links"]));
   text += headed("satellites", hot_spots(preview["busiest_satellites"]));
   text += headed("needs", needs(preview["needs"]));

@@ -23,7 +23,7 @@ Limiter for_plain_hops(Limiter limiter) {
 
 }  // namespace
 
-BucketStore::BucketStore(const Network& network, unsigned workers) {
+BucketStore::BucketStore(const Network& network, unsigned workers) : cells(network) {
   for (unsigned worker = 0; worker < workers; ++worker) {
     std::uninitialized_default_construct_n(routers.emplace_back(network.routers()).data(), network.routers());
     counts.emplace_back(network.routers()).touch(network.routers());

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/placement/placement.hh"
+#include "dataplane/engine/cell_queues.hh"
 #include "dataplane/engine/router_counts.hh"
 #include "dataplane/packet/packet.hh"
 #include "model/link/access_link.hh"
@@ -60,6 +61,7 @@ struct BucketStore {
   // Links are numbered afresh in each slot, so even and odd slots have an array each.
   std::array<HugeArray<LinkState>, 2> links;
   uint32_t most_links = 0;
+  CellQueues cells;
 };
 
 // One worker's buckets.

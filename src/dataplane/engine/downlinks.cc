@@ -2,6 +2,7 @@
 
 #include "dataplane/peers/handoff.hh"
 #include "dataplane/peers/peer_lookahead.hh"
+#include "model/topology/cells.hh"
 
 namespace skein {
 
@@ -111,8 +112,10 @@ void Downlinks::watch(const Epoch& epoch, uint32_t terminal, Fate fate) {
     lost_packets_end_ = std::max(lost_packets_end_, end + 2 * PeerLookahead::kLongest);
 }
 
-// Whether the satellite's own bucket has kept the packet until the queue has gone to another.
+// Whether the satellite's own bucket has kept the packet until the queue has gone to another. A cell's
+// packets stay, since the new satellite has them in the cell's queue already.
 bool Downlinks::has_left(const Slot& slot, const Packet& packet, RunTime enters) {
+  if (cell_of(network_, packet.to())) return false;
   LinkOutlook link{cursor_, packet.course.node(), packet.to(), enters, {}};
   return link.is_replaced(slot.end, enters - handoff_time_) && !link.is_cut(slot.end, enters);
 }

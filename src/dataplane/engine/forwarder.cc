@@ -11,17 +11,20 @@ Forwarder::Forwarder(const Parts& parts)
       plain_hops_(parts.buckets, parts.arrivals, leavers_, parts.prefetcher, *this),
       relayed_(parts.pools.expected_per_worker / 64),
       downlinks_(parts.setup, parts.downlinks, parts.pools.buffers, parts.cursor, parts.deliveries,
-                 parts.fates, parts.dispatcher) {}
+                 parts.fates, parts.dispatcher),
+      cell_gates_(parts.setup, parts.pools, parts.cells, parts.real_exits, parts.fates, parts.dispatcher) {}
 
 void Forwarder::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
   slot_ = epoch.slot.get();
   downlinks_.adopt(epoch);
+  if (epoch.start == slot_->start) cell_gates_.adopt(*slot_);
   if (const Calendar* const before = slot_->version.replaces_in(index_of(epoch.id)))
     my_.buckets.retime(*before, my_.downlinks);
 }
 
 void Forwarder::forward(std::span<Packet> due, RunTime window_start) {
+  if (cell_gates_.has_cells()) due = cell_gates_.pass_up(due, *slot_, window_start);
   plain_hops_.run(due, window_start, slot_->routes, my_.dispatcher.present_until());
   send_leavers(window_start);
   if (const Epoch* const coming = my_.dispatcher.coming()) my_.buckets.prepare(*coming);
@@ -57,7 +60,8 @@ void Forwarder::send_leavers(RunTime window_start) {
   my_.dispatcher.send_from_gateways(relayed_, *slot_);
   for (TimedPacket& one : std::span{at_gateways}.first(arrived))
     my_.deliveries.add(std::move(one.packet), one.time);
-  downlinks_.book_all(going_down, *epoch_, window_start);
+  downlinks_.book_all(cell_gates_.has_cells() ? cell_gates_.pass_down(going_down, window_start) : going_down,
+                      *epoch_, window_start);
   for (Batch<TimedPacket>* leavers : {&away, &at_gateways, &relayed_, &going_down}) leavers->clear();
 }
 
@@ -81,7 +85,7 @@ std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
     overflow(std::move(packet), reached, node);
   } else if (port != RouteTable::kHere) {
     take_link(std::move(packet), slot_->first_link[index_of(node)] + port, reached, *enters, bytes);
-  } else if (packet.is_real()) {
+  } else if (packet.is_real() && !cell_of(my_.setup.network, packet.to())) {
     my_.real_exits.hand_to_edge(std::move(packet), reached, from_ticks(*enters));
   } else {
     return from_ticks(*enters);

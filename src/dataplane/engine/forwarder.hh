@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "dataplane/engine/cell_gates.hh"
 #include "dataplane/engine/dispatcher.hh"
 #include "dataplane/engine/downlinks.hh"
 #include "dataplane/engine/plain_hops.hh"
@@ -25,6 +26,7 @@ class Forwarder final : CarefulHops {
     Fates& fates;
     Dispatcher& dispatcher;
     Prefetcher& prefetcher;
+    CellQueues& cells;
   };
 
   explicit Forwarder(const Parts& parts);
@@ -54,6 +56,7 @@ class Forwarder final : CarefulHops {
   PlainHops plain_hops_;
   Batch<TimedPacket> relayed_;
   Downlinks downlinks_;
+  CellGates cell_gates_;
 };
 
 }  // namespace skein

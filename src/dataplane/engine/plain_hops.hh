@@ -14,8 +14,8 @@ namespace skein {
 // Takes the hops that are not plain.
 class CarefulHops {
  public:
-  // Sends the packet on or ends it. One that is to go down to a synthetic terminal is left where it is, to
-  // keep its place among the others, and the result is when it has passed its satellite's bucket.
+  // Sends the packet on or ends it. One that is to go down to a synthetic terminal or a cell is left where it
+  // is, to keep its place among the others, and the result is when it has passed its satellite's bucket.
   virtual std::optional<RunTime> careful_hop(Packet& packet, RunTime reached) = 0;
 
  protected:

@@ -29,7 +29,7 @@ Worker::Worker(const Shared& shared, unsigned number)
               dispatcher_, post_),
       due_(shared.pools),
       forwarder_({setup_, shared.pools, shared.downlinks, shared.real_exits, cursor_, buckets_, arrivals_,
-                  deliveries_, fates_, dispatcher_, prefetcher_}),
+                  deliveries_, fates_, dispatcher_, prefetcher_, shared.buckets.cells}),
       lateness_(fates_.totals.releases) {}
 
 void Worker::run_window() {
@@ -100,7 +100,9 @@ bool Worker::is_ready() {
 
 bool Worker::has_moved_in(RunTime start) {
   const Slot& slot = *cursor_.at(start).slot;
-  return slot.moves.gainers == 0 || slot.start != start || mover_.move_the_rest(*epoch_->slot, slot);
+  if (slot.start != start || epoch_ == nullptr) return true;
+  return (slot.moves.gainers == 0 && setup_.network.scenario().cells.empty()) ||
+         mover_.move_the_rest(*epoch_->slot, slot);
 }
 
 void Worker::finish() {

@@ -18,8 +18,9 @@ inline constexpr size_t kMtu = 1500;
 // An application's packet, and what has happened to it so far.
 struct RealPacket {
   Entry entry;
-  HostId entered_on{};  // Whose clock its times come from.
-  uint8_t hops = 0;     // Links crossed or booked.
+  HostId entered_on{};          // Whose clock its times come from.
+  uint8_t hops = 0;             // Links crossed or booked.
+  uint8_t has_passed_cell = 0;  // Its sender's.
   Nanos propagation{0};
   Nanos jitter{0};             // What access_jitter has added so far.
   RunTime traced_arrival{};    // If a trace gives its delay: it reaches its destination no sooner.

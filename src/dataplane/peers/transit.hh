@@ -14,14 +14,17 @@
 
 namespace skein {
 
-// The state of one queue, as its satellite changes host.
+// The state of one queue, as its satellite changes host or its cell changes satellite.
 struct MovedQueue {
-  enum class Of : uint16_t { kSatellite, kLink, kTerminal };
+  enum class Of : uint16_t { kSatellite, kLink, kTerminal, kCellUp, kCellDown };
 
   LinkQueue queue;
-  uint32_t number = 0;  // A link's is that of the old slot.
+  uint32_t number = 0;  // A link's is that of the old slot. In a cell, a user's.
   Of of{};
   uint8_t was_cut = 0, outlasts_slot = 0;  // For a terminal.
+  // For a user of a cell.
+  uint32_t cell = 0;
+  NodeId satellite{};
 };
 
 // Carries moved satellites' queues between hosts, in frames of its own that no watermark covers. Any thread

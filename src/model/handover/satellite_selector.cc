@@ -1,6 +1,7 @@
 #include "model/handover/satellite_selector.hh"
 
 #include "model/handover/handover_policy.hh"
+#include "model/topology/cells.hh"
 
 namespace skein {
 
@@ -13,7 +14,33 @@ void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, std::span<NodeId>
   force_handovers(sky, epoch, chosen, forced);
   for (const auto& [horizon, tree] : network_.terminal_trees())
     choose_for_tree(tree, horizon, sky, epoch, chosen);
-  if (sky.calendar->areas().empty()) return;
+  if (!sky.calendar->areas().empty()) take_areas_down(sky, epoch, chosen);
+  for (uint32_t cell = 0; cell < network_.scenario().cells.size(); ++cell)
+    gather_cell(members_of(network_, cell), sky, epoch, chosen, forced);
+}
+
+// The members take the first of their own choices that all can use, or failing that the first. An event's
+// choice comes before the others. A member that cannot use it, or that an event holds, keeps its own.
+void SatelliteSelector::gather_cell(std::vector<uint32_t> members, const Sky& sky, uint64_t epoch,
+                                    std::span<NodeId> chosen, std::span<const PlannedEvent> forced) const {
+  std::erase_if(members, [&](uint32_t member) { return chosen[member] == kNoNode; });
+  if (members.empty()) return;
+  const auto is_held = [&](uint32_t member) {
+    return std::ranges::count(forced, network_.terminal_node(member), &PlannedEvent::node) > 0;
+  };
+  const auto suits_all = [&](uint32_t chooser) {
+    return std::ranges::all_of(members,
+                               [&](uint32_t member) { return can_use(member, chosen[chooser], sky, epoch); });
+  };
+  auto leader = std::ranges::find_if(members, is_held);
+  if (leader == members.end()) leader = std::ranges::find_if(members, suits_all);
+  const NodeId satellite = chosen[leader == members.end() ? members.front() : *leader];
+  for (const uint32_t member : members) {
+    if (!is_held(member) && can_use(member, satellite, sky, epoch)) chosen[member] = satellite;
+  }
+}
+
+void SatelliteSelector::take_areas_down(const Sky& sky, uint64_t epoch, std::span<NodeId> chosen) const {
   for (uint32_t terminal = network_.endpoints(); terminal < network_.terminals(); ++terminal) {
     const auto is_down = [&](NodeId area) { return sky.calendar->is_down(area, kNoNode, epoch, epoch); };
     if (std::ranges::any_of(sky.calendar->areas().around(network_.terminal_node(terminal)), is_down))

@@ -17,6 +17,9 @@ inline constexpr uint32_t kMaxShells = 250;
 inline constexpr uint32_t kMaxTerminalGroups = 4'000;
 inline constexpr uint32_t kMaxTrafficEntries = 4'000;
 inline constexpr uint32_t kMaxPacketSizes = 250;  // In one traffic entry.
+inline constexpr uint32_t kMaxCells = 1'000;
+// So that their backlogs, of a minute at most, add up to a number of Ticks.
+inline constexpr uint32_t kMaxCellMembers = 1'000;
 
 inline constexpr size_t kMaxScenarioBytes = 16'000'000;
 inline constexpr size_t kMaxInputBytes = 512'000'000;  // All the files that a scenario names, together.

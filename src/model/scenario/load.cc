@@ -73,13 +73,13 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
       table, "", {"format",   "name",      "seed",      "duration",  "grace",   "on_host_loss", "presets",
                   "time",     "earth",     "shells",    "satellite", "isl",     "gateway",      "terminal",
                   "gateways", "terminals", "endpoints", "apps",      "traffic", "handover",     "notices",
-                  "events",   "record",    "endpoint",  "changes",   "pops"}};
+                  "events",   "record",    "endpoint",  "changes",   "cells",   "pops"}};
   Reading reading{top, inputs, overrides.scale};
   reading.scenario.format =
       static_cast<int>(top.integer("format", 1, kScenarioFormat, implied_format(table)));
   read_run(top, reading.scenario, file);
   for (const auto step :
-       {read_sky, read_links, read_ground, read_apps, read_traffic, read_events, read_changes})
+       {read_sky, read_links, read_ground, read_cells, read_apps, read_traffic, read_events, read_changes})
     step(reading);
   read_record(top.table("record", {"hops", "pcap"}), reading.scenario);
   warn_of_late_starts(reading);

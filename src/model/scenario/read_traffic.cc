@@ -11,12 +11,13 @@
 namespace skein {
 namespace {
 
+constexpr std::string_view kNoGateways =
+    R"(there are no gateways; add [[gateways]], or the preset "starlink-gateways")";
+
 std::vector<uint32_t> read_side(const Reading& reading, Section& section, std::string_view key) {
   const std::vector<std::string> names = section.texts(key);
   if (names == std::vector<std::string>{"gateway"}) {
-    if (reading.scenario.gateways.empty()) {
-      section.refuse(key, R"(there are no gateways; add [[gateways]], or the preset "starlink-gateways")");
-    }
+    if (reading.scenario.gateways.empty()) section.refuse(key, kNoGateways);
     return {};
   }
   std::vector<uint32_t> groups;
@@ -70,8 +71,30 @@ void read_timing(Section& section, Traffic& traffic) {
   if (traffic.stop <= traffic.start) section.refuse("stop", "this is not after start; make it later");
 }
 
-Traffic read_entry(const Reading& reading, Section& section) {
-  Traffic traffic;
+const Cell& read_cell(const Reading& reading, Section& section) {
+  const std::string name = section.text("cell");
+  const std::optional<uint32_t> endpoint = reading.endpoints.find(name);
+  if (!endpoint || reading.cells.find(name))
+    return reading.scenario.cells[reading.cells.require(name, section, "cell")];
+  const std::optional<uint32_t> cell = reading.scenario.endpoints[*endpoint].settings.cell;
+  if (!cell) section.refuse("cell", "this endpoint is in no cell; add it to the members of one in [[cells]]");
+  return reading.scenario.cells[*cell];
+}
+
+void read_load_of_cell(const Reading& reading, Section& section, Traffic& traffic) {
+  section.forbid({"from", "to", "rate"}, "cell and busy give this already; keep one or the other");
+  const Cell& cell = read_cell(reading, section);
+  if (cell.groups.empty()) section.refuse("cell", "it has no synthetic terminals; give it neighbours");
+  if (reading.scenario.gateways.empty()) section.refuse("cell", kNoGateways);
+  const Direction direction =
+      section.choice("direction", {"down", "up"}) == 0 ? Direction::kDown : Direction::kUp;
+  (direction == Direction::kUp ? traffic.from : traffic.to) = cell.groups;
+  traffic.rate_bps =
+      section.quantity("busy", {Dimension::kFraction, "0 %", "1000 %"}) * cell.rate(direction).mean_bps();
+}
+
+void read_load_between_sides(const Reading& reading, Section& section, Traffic& traffic) {
+  section.forbid({"direction", "busy"}, "this is for a cell's traffic; add cell, or remove it");
   traffic.from = read_side(reading, section, "from");
   traffic.to = read_side(reading, section, "to");
   if (traffic.from.empty() && traffic.to.empty())
@@ -82,6 +105,11 @@ Traffic read_entry(const Reading& reading, Section& section) {
                    "its one terminal would have to send to itself; add terminals, or send to another group");
   }
   traffic.rate_bps = read_rate(section, "rate", {Dimension::kRate, "0 bit/s", "100 Tbit/s"}, reading.scale);
+}
+
+Traffic read_entry(const Reading& reading, Section& section) {
+  Traffic traffic;
+  (section.has("cell") ? read_load_of_cell : read_load_between_sides)(reading, section, traffic);
   traffic.sizes = read_sizes(section);
   traffic.zipf = section.number("zipf", 0, 10, 0);
   read_timing(section, traffic);
@@ -91,7 +119,8 @@ Traffic read_entry(const Reading& reading, Section& section) {
 }  // namespace
 
 void read_traffic(Reading& reading) {
-  const Words keys{"from", "to", "rate", "size", "sizes", "zipf", "on", "off", "start", "stop"};
+  const Words keys{"from", "to",    "rate", "size", "sizes",     "zipf", "on",
+                   "off",  "start", "stop", "cell", "direction", "busy"};
   size_t flows = 0;
   for (Section* section : reading.top.tables("traffic", keys, kMaxTrafficEntries)) {
     const Traffic& traffic = reading.scenario.traffic.emplace_back(read_entry(reading, *section));

@@ -19,6 +19,7 @@ struct Reading {
   TerminalSettings terminal;  // What groups and endpoints inherit.
   Names shells{"shell"}, gateways{"gateway"}, pops{"PoP"}, groups{"group of terminals"},
       endpoints{"endpoint"};
+  Names cells{"cell"};
   size_t routers = 0;
 
   // Returns what `parse` makes of the file that `key` names, and keeps its warnings.
@@ -40,6 +41,7 @@ void read_sky(Reading& reading);
 void read_links(Reading& reading);
 void read_ground(Reading& reading);
 void read_pops(Reading& reading);  // A part of read_ground.
+void read_cells(Reading& reading);
 void read_apps(Reading& reading);
 void read_traffic(Reading& reading);
 void read_events(Reading& reading);

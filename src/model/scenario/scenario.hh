@@ -77,6 +77,7 @@ struct TerminalSettings {
   LinkNoise up_noise, down_noise;
   Discipline discipline = Discipline::kTailDrop;
   OutageSettings outages;
+  std::optional<uint32_t> cell;  // Its position in Scenario::cells.
 
   const BucketSpec& bucket(Direction direction) const { return direction == Direction::kUp ? up : down; }
   const LinkNoise& noise(Direction direction) const {
@@ -163,6 +164,23 @@ struct Endpoint {
   const LinkTrace& trace(Direction direction) const {
     return direction == Direction::kUp ? up_trace : down_trace;
   }
+};
+
+// Terminals that share a satellite, and a capacity each way.
+struct Cell {
+  // Each regular slot draws one, evenly.
+  struct Rate {
+    double least_bps = 0, most_bps = 0;
+
+    double mean_bps() const { return (least_bps + most_bps) / 2; }
+  };
+  std::string name;
+  std::vector<uint32_t> endpoints, groups;  // Its members, by their positions in the Scenario.
+  Rate up, down;
+  QueueLimit queue;
+  bool is_fair = true;  // Or else FIFO.
+
+  const Rate& rate(Direction direction) const { return direction == Direction::kUp ? up : down; }
 };
 
 // One process: an entry of `apps` gives one for each endpoint it names.
@@ -271,6 +289,7 @@ struct Scenario {
   std::vector<Pop> pops;
   std::vector<TerminalGroup> terminal_groups;
   std::vector<Endpoint> endpoints;
+  std::vector<Cell> cells;
   std::vector<App> apps;
   std::vector<Traffic> traffic;
   HandoverSettings handover;

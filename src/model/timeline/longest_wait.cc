@@ -4,6 +4,7 @@
 #include <map>
 
 #include "model/scenario/limits.hh"
+#include "model/topology/cells.hh"
 #include "model/topology/link_rates.hh"
 
 namespace skein {
@@ -88,6 +89,15 @@ Waits longest_waits(const Network& network) {
 
   const double packet_bytes = largest_packet_bytes(scenario);
   Waits waits{.at_satellite_s = longest_wait_s(scenario.satellite, 1, packet_bytes, of_satellites)};
+  for (uint32_t number = 0; number < scenario.cells.size(); ++number) {
+    const Cell& cell = scenario.cells[number];
+    // With fair shares, every other member may send a packet while one is sent.
+    const auto users = static_cast<double>(cell.is_fair ? members_of(network, number).size() : 1);
+    const double wait_s =
+        std::max(longest_wait_s({cell.up.least_bps, cell.queue}, 1, users * packet_bytes, {}),
+                 longest_wait_s({cell.down.least_bps, cell.queue}, 1, users * packet_bytes, {}));
+    waits.at_satellite_s = std::max(waits.at_satellite_s, wait_s);
+  }
   const auto include = [&](const BucketSpec& bucket, const Reach& reach, const Events& events, bool reads_sky,
                            Nanos pause = {}) {
     const double wait_s =

@@ -95,7 +95,7 @@ inline constexpr uint64_t kGreatest<HostId> = kMaxHosts - 1;
 template <>
 inline constexpr uint64_t kGreatest<Fate> = index_of(Fate::kHostLost);
 template <>
-inline constexpr uint64_t kGreatest<Detail> = index_of(Detail::kEth0Mtu);
+inline constexpr uint64_t kGreatest<Detail> = index_of(Detail::kCell);
 template <>
 inline constexpr uint64_t kGreatest<Sync> = index_of(Sync::kLoose);
 template <>

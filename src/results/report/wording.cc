@@ -11,6 +11,8 @@ std::string full_bucket(const ResultTable& packet) {
   const std::string bucket = packet.text("bucket"), node = packet.text("node"), to = packet.text("bucket_to");
   if (bucket == "satellite") return "that satellite's own queue";
   if (bucket == "isl") return fmt::format("the queue of its ISL to {}", to);
+  if (bucket == "cell_uplink") return fmt::format("the uplink queue that {} shares with its cell", to);
+  if (bucket == "cell_downlink") return fmt::format("the downlink queue that {} shares with its cell", to);
   return bucket.ends_with("uplink") ? fmt::format("the queue of {}'s uplink to {}", node, to)
                                     : fmt::format("the queue of {}'s downlink", to);
 }

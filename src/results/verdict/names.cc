@@ -22,7 +22,7 @@ std::string_view name_of(Fate fate) { return pick(fate, "delivered", "queue_full
 
 std::string_view name_of(Detail detail) {
   return pick(detail, "", "handover", "no_route", "ttl", "loss", "emulator", "unconfirmed", "too_big",
-              "eth0_down", "eth0_mtu");
+              "eth0_down", "eth0_mtu", "cell");
 }
 
 std::string_view name_of(Sync sync) { return pick(sync, "exact", "loose"); }
@@ -43,6 +43,8 @@ std::string_view host_name(const RunHeader& header, HostId host) {
 
 std::string_view bucket_of(const RunHeader& header, const Ending& packet) {
   if (packet.bucket_to == kNoNode) return "";
+  if (packet.detail == Detail::kCell)
+    return packet.bucket_to == packet.entry.from ? "cell_uplink" : "cell_downlink";
   if (packet.bucket_to == packet.node) return "satellite";
   if (is_endpoint(header, packet.node)) return "uplink";
   if (is_endpoint(header, packet.bucket_to)) return "downlink";

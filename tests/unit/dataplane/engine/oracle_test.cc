@@ -437,6 +437,53 @@ TEST_P(Oracle, ServersAtPopsAndThePolicyGroundEndAsInThePlainModel) {
   compare_real_packets(random, Network{scenario_from_toml(toml, overrides)}, hosts, workers);
 }
 
+// Two cells with endpoints, whose neighbours overload them each way. The first is so wide that its members
+// cannot always share a satellite.
+std::string random_cells(Random& random) {
+  const auto text = [&](std::initializer_list<const char*> choices) { return pick(random, choices); };
+  std::string toml;
+  for (const auto& [name, lat] : {std::pair{"c0", 40.0}, {"c1", 40.7}, {"c2", -20.0}, {"c3", -20.1}}) {
+    toml += fmt::format("[[endpoints]]\nname = '{}'\nlat = {}\nlon = 10\ndiscipline = '{}'\n", name, lat,
+                        text({"tail_drop", "fq_codel"}));
+  }
+  for (const char* members : {"['c0', 'c1', 'city']", "['c2', 'c3']"}) {
+    toml += fmt::format("[[cells]]\nmembers = {}\nsharing = '{}'\n", members, text({"fair", "fifo"}));
+    toml += fmt::format("up_rate = {}\n", text({"'1 Mbit/s'", "['300 kbit/s', '3 Mbit/s']"}));
+    toml += fmt::format("down_rate = {}\n", text({"'700 kbit/s'", "['200 kbit/s', '2 Mbit/s']"}));
+    toml += fmt::format("queue = '{}'\n", text({"3 ms", "40 ms", "200 ms", "6 kB"}));
+  }
+  return toml + R"(
+[[traffic]]
+cell = "c2"
+busy = "150 %"
+size = "300 B"
+zipf = 1
+[[traffic]]
+cell = "cell1"
+direction = "up"
+busy = "120 %"
+size = "200 B"
+)";
+}
+
+TEST_P(Oracle, CellsEndAsInThePlainModel) {
+  Random random{key_of(GetParam(), 33)};
+  ScenarioBundle bundle;
+  std::string toml = random_scenario(random);
+  toml += random_endpoints(random);
+  toml += random_cells(random);
+  if (GetParam() % 3 == 0) {
+    toml += random_traced_endpoints(random, bundle);
+    toml += random_changes(random);
+  }
+  bundle["scenario.toml"] = toml;
+  const Overrides overrides{{pick(random, {"handover.during_outage=hold", "handover.during_outage=drop"})}};
+  const unsigned hosts = 1 + GetParam() % 5;
+  const unsigned workers = pick(random, {1, 2, 4});
+  SCOPED_TRACE(fmt::format("{} hosts x {} workers\n{}\n{}", hosts, workers, overrides.sets.front(), toml));
+  compare_real_packets(random, Network{resolve_bundle(bundle, overrides).scenario}, hosts, workers);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Oracle, testing::Range(1, 41));
 // In these, a change takes a link down while packets wait in its Backlog.
 INSTANTIATE_TEST_SUITE_P(RareSeeds, Oracle, testing::Values(46, 95));

@@ -8,6 +8,7 @@
 
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/reference_backlog.hh"
+#include "dataplane/engine/reference_cells.hh"
 #include "dataplane/engine/reference_skies.hh"
 #include "dataplane/peers/handoff.hh"
 #include "model/link/access_link.hh"
@@ -42,7 +43,8 @@ struct Event {
   Nanos jitter{0}, propagation{0};
   RunTime traced_arrival{};
   uint64_t key = 0;
-  bool takes_fibre = false;  // It was sent down to a gateway for that, whatever a later slot would choose.
+  NodeId from_cell = kNoNode;  // Its sender, until it has passed that one's cell.
+  bool takes_fibre = false;    // It was sent down to a gateway for that, whatever a later slot would choose.
 
   // At one time and node, synthetic packets go first.
   auto rank() const {
@@ -196,14 +198,27 @@ class Model {
     }
 
     TickTime time = event.time;
+    if (cell_of(network_, event.node)) event.from_cell = event.node;
     if (!network_.is_router(event.node)) return cross_ground(event, epoch, Direction::kUp, event.time, bytes);
     if (event.takes_fibre) return cross_ground(event, epoch, Direction::kDown, event.time, bytes);
     const uint8_t port = slot.routes.port(event.node, slot.column_of[index_of(to)]);
     if (port == RouteTable::kNoRoute || event.hops == 255) return end(event, Fate::kNoLink, Detail::kNoRoute);
+    if (const NodeId sender = std::exchange(event.from_cell, kNoNode); sender != kNoNode) {
+      const auto leaves = cells_.pass(*sky_, event.node, sender, Direction::kUp, event.time, bytes);
+      if (!leaves) return end(event, Fate::kQueueFull, Detail::kCell, sender);
+      event.time = std::max(*leaves, event.time + kMinLinkDelay);
+      event.hops += event.entry == nullptr ? 1 : 0;
+      return events_.push(event);
+    }
     if (network_.is_satellite(event.node)) {
       const auto passed = nodes_[event.node].pass(sky_->rates_of(event.node, kNoNode), time, bytes);
       if (!passed) return end(event, Fate::kQueueFull, Detail::kNone, event.node);
       time = *passed;
+    }
+    if (port == RouteTable::kHere && cell_of(network_, to)) {
+      const auto leaves = cells_.pass(*sky_, event.node, to, Direction::kDown, event.time, bytes);
+      if (!leaves) return end(event, Fate::kQueueFull, Detail::kCell, to);
+      time = std::max<TickTime>(time, *leaves);
     }
     if (port == RouteTable::kHere)
       return cross_ground(event, epoch, Direction::kDown, from_ticks(time), bytes);
@@ -258,7 +273,8 @@ class Model {
     }
 
     const NodeId next = up ? satellite : event.packet.to;
-    if (!up && time - handoff_time_ >= slot.end && !sky_->is_cut(slot, event.node, next, time) &&
+    if (!up && !cell_of(network_, next) && time - handoff_time_ >= slot.end &&
+        !sky_->is_cut(slot, event.node, next, time) &&
         sky_->linked_since(terminal, time - handoff_time_) != slot.linked_since[terminal])
       return follow_terminal(event, time);
     Bucket& bucket = up ? uplink_bucket(slot, terminal) : downlink_bucket(slot, terminal);
@@ -567,6 +583,7 @@ class Model {
   std::set<uint32_t> busy_uplinks_;
   reference::Skies skies_;
   reference::Links* sky_ = &skies_.known_at(RunTime{});
+  reference::Cells cells_{network_};
   std::priority_queue<Event> events_;
   std::map<NodeId, Bucket> nodes_;
   std::map<std::tuple<NodeId, NodeId, uint32_t>, Bucket> links_;

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "model/bucket/limiter.hh"
+#include "model/topology/network.hh"
+#include "model/topology/slot.hh"
+
+// Cells, by their positions in Scenario::cells.
+namespace skein {
+
+inline std::optional<uint32_t> cell_of(const Network& network, NodeId node) {
+  if (network.scenario().cells.empty() || network.is_router(node)) return std::nullopt;
+  return network.terminal_settings(network.terminal_of(node)).cell;
+}
+
+// Its terminals: the endpoints, and then the groups', each in the order in which the cell lists them.
+std::vector<uint32_t> members_of(const Network& network, uint32_t cell);
+
+// That of its first member that has one, or kNoNode.
+NodeId satellite_of_cell(const Network& network, const Slot& slot, uint32_t cell);
+
+// Its rate and queue in the regular slot that holds `time`.
+Limiter cell_limiter(const Network& network, uint32_t cell, Direction direction, RunTime time);
+
+}  // namespace skein

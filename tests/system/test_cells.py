@@ -1,0 +1,94 @@
+"""Endpoints and synthetic neighbours that share a cell."""
+
+import statistics
+
+import pytest
+from support.probes import run_with_probes
+from support.program import FINISHED
+from support.scenario import PLACES, endpoint, scenario
+
+CALL = ("--rate", 100, "--bytes", 1000, "--seconds", 4)  # 0.8 Mbit/s each way.
+
+
+def full_cell(**cell):
+    """Five neighbours offer twice the cell's 10 Mbit/s each way, through a slot every second."""
+    place = dict(zip(("lat", "lon"), PLACES["madrid"]))
+    return scenario(
+        duration="6 s",
+        time={"dilation": 15},
+        gateways=[{"name": "g", **place}],
+        endpoints=[endpoint("madrid"), {"name": "server", "gateway": "g", "ground_delay": "5 ms"}],
+        cells=[
+            {"members": "madrid", "neighbours": 5, "up_rate": "10 Mbit/s", "down_rate": "10 Mbit/s", **cell}
+        ],
+        traffic=[{"cell": "madrid", "direction": way, "busy": "200 %"} for way in ("up", "down")],
+    )
+
+
+def call(skein, sharing):
+    ends = ["madrid", "server"]
+    return run_with_probes(skein, full_cell(sharing=sharing), ends, ends, probe_options=CALL).result
+
+
+def each_way(result):
+    return [[row for row in result.packets if row["from"] == sender] for sender in ("madrid", "server")]
+
+
+def test_with_fair_shares_a_light_call_keeps_its_rate(skein):
+    for rows in each_way(call(skein, "fair")):
+        assert len(rows) > 300 and {row["fate"] for row in rows} == {"delivered"}
+        assert statistics.median(row["wait_ns"] for row in rows) < 6e6
+
+
+def test_with_fifo_it_loses_what_its_neighbours_do_and_the_cell_is_named(skein):
+    result = call(skein, "fifo")
+    for rows, way in zip(each_way(result), ("up", "down")):
+        lost = [row for row in rows if row["fate"] != "delivered"]
+        assert len(lost) / len(rows) == pytest.approx(0.5, abs=0.15)
+        assert {(row["fate"], row["detail"], row["bucket"], row["bucket_to"]) for row in lost} == {
+            ("queue_full", "cell", f"cell_{way}link", "madrid")
+        }
+        assert 45e6 < statistics.median(row["wait_ns"] for row in rows if row["fate"] == "delivered") < 53e6
+        words = skein("explain", result.folder, lost[0]["id"]).stdout
+        assert f"the {way}link queue that madrid shares with its cell" in " ".join(words.split())
+    for hosts in (1, 3):
+        replay = skein("replay", result.folder, "--hosts", hosts, expect=FINISHED)
+        assert "the model's, packet for packet" in replay.stdout
+
+
+@pytest.mark.parametrize("sharing", ["fair", "fifo"])
+def test_a_cell_carries_its_capacity_through_handovers_as_check_says(skein, sharing):
+    settings = full_cell(sharing=sharing)
+    synthetic = skein.run(settings, "--offline").summary["synthetic"]
+    # Each way: 6 s, and the last queue.
+    assert synthetic["delivered"] == pytest.approx(2 * 6.05 * 10e6 / 9600, rel=0.005)
+    preview = skein("check", skein.write(settings), "--json").json()
+    assert preview["traffic"]["queue_full"] == pytest.approx(0.5, abs=0.01)
+    assert preview["cells"][0]["up"] == pytest.approx({"offered_bps": 20e6, "rate_bps": 10e6})
+
+
+def test_a_range_gives_each_slot_its_own_rate(skein):
+    settings = full_cell(down_rate=["2 Mbit/s", "10 Mbit/s"], sharing="fifo")
+    settings["traffic"] = [{"cell": "madrid", "busy": "400 %"}]
+    rates = []
+    for seed in range(1, 5):
+        summary = skein.run({**settings, "seed": seed}, "--offline").summary
+        rates.append(summary["synthetic"]["delivered"] * 9600 / 6.05)
+    assert all(3e6 < rate < 9e6 for rate in rates) and max(rates) - min(rates) > 0.2e6
+
+
+@pytest.mark.parametrize(
+    "cell, words",
+    [
+        ({"members": "server"}, "is a server"),
+        ({"members": "nobody"}, "neither an endpoint nor a group"),
+        ({"members": ["madrid", "madrid"]}, "in a cell already"),
+        ({"members": ["madrid", "rome"]}, "too far to share a satellite"),
+        ({"neighbours": 0}, "no synthetic terminals"),
+        ({"neighbours": 1000}, "past the limit of 1000"),
+    ],
+)
+def test_a_cell_that_cannot_be_is_refused(skein, cell, words):
+    settings = full_cell(**cell)
+    settings["endpoints"].append(endpoint("rome"))
+    assert words in skein("check", skein.write(settings), expect=2).stderr
