@@ -70,6 +70,32 @@ TEST(Notices, ForetellEveryHandoverExactly) {
   }
 }
 
+TEST(Notices, MayBeOfATracesGapsInPlaceOfHandovers) {
+  // A gap at the start, a short one, two that overlap, one of loss, one under an event, and one with no end.
+  const std::string trace =
+      "time_ms,up_mbps,down_mbps,loss\n0,0,1,0\n300,1,1,0\n1500,0,1,0\n1510,1,1,0\n2050,0,1,0\n2150,0,0,0\n"
+      "2250,1,0,0\n2400,1,1,0\n4130,1,1,1\n4160,1,1,0\n6200,0,0,0\n6300,1,1,0\n9600,0,1,0\n";
+  const std::string toml =
+      ApiRig::toml(R"(events = [{at = "5 s", until = "7 s", node = "a", rate = "1 Mbps"}])");
+  ApiRig rig(resolve_bundle({{"scenario.toml", toml}, {"f", trace}},
+                            {{"endpoints.a.trace=f", "endpoints.a.notice_gaps=30 ms",
+                              "endpoints.a.trace_offset=100 ms"}})
+                 .scenario);
+  auto heard = listen(rig);
+  std::vector<std::pair<RunTime, Nanos>> gaps;
+  for (const Heard& planned : heard["planned"]) {
+    gaps.emplace_back(planned.at, planned.line["outage_ns"].get<int64_t>());
+    EXPECT_EQ(planned.when, planned.at - 1s);
+    EXPECT_EQ(planned.line["from"], planned.line["to"]);
+  }
+  EXPECT_THAT(gaps, testing::ElementsAre(std::pair{RunTime{1950ms}, 350ms}, std::pair{RunTime{4030ms}, 30ms},
+                                         std::pair{RunTime{9500ms}, 500ms}));
+  ASSERT_EQ(heard["done"].size(), 3U);
+  EXPECT_EQ(heard["done"][0].when, RunTime{2300ms});
+  ASSERT_GT(count_handovers(rig), 5);
+  EXPECT_EQ(rig.handovers.size(), count_handovers(rig) + 3);
+}
+
 TEST(Notices, JitterMovesTheWarningButNeverPastTheHandover) {
   ApiRig rig(R"(notices = {lead = "200 ms", jitter = "400 ms"})");
   auto heard = listen(rig);

@@ -17,7 +17,16 @@ inline constexpr int64_t kApiStartUnixNs = 1'800'000'000'000'000'000;
 class ApiRig final : public RunClock, public Recorder {
  public:
   explicit ApiRig(std::string_view settings, int dilation = 100)
-      : network(scenario_from_toml(fmt::format(R"(
+      : ApiRig(scenario_from_toml(toml(settings, dilation))) {}
+  explicit ApiRig(Scenario scenario)
+      : network(std::move(scenario)),
+        timeline(network, {.host_of_satellite = two_hosts(network)}),
+        truth(timeline) {
+    truth.at(RunTime{std::chrono::seconds{13}});  // The test's clock outruns the builder.
+  }
+
+  static std::string toml(std::string_view settings, int dilation = 100) {
+    return fmt::format(R"(
           duration = "10 s"
           time = {{dilation = {}, epoch = "100 ms"}}
           shells = [{{name = "s", altitude = "550 km", inclination = 53, planes = 36, per_plane = 22}}]
@@ -26,10 +35,7 @@ class ApiRig final : public RunClock, public Recorder {
           endpoints = [{{name = "a", lat = 50, lon = 0}}, {{name = "b", lat = 40, lon = -74}}, {{name = "c", gateway = "g"}}]
           handover.slot = "{} ms"
           {})",
-                                               dilation, dilation * 500, settings))),
-        timeline(network, {.host_of_satellite = two_hosts(network)}),
-        truth(timeline) {
-    truth.at(RunTime{std::chrono::seconds{13}});  // The test's clock outruns the builder.
+                       dilation, dilation * 500, settings);
   }
 
   static std::vector<HostId> two_hosts(const Network& of) {

@@ -175,6 +175,7 @@ class Links {
 
   Limiter terminal_link_in(const Epoch& epoch, uint32_t terminal, Direction direction) const {
     if (terminal >= network_.endpoints() && network_.calendar().areas().empty() &&
+        !network_.terminal_settings(terminal).varies_by_slot() &&
         epoch.slot->satellite_of[terminal] != kNoNode)
       return terminal_link(network_, epoch, terminal, direction).limiter;
     return terminal_limiter(network_, index_of(epoch.id), &epoch, terminal, direction);

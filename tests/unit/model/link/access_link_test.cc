@@ -51,6 +51,24 @@ struct Uplink {
   TickTime busy_until = Limiter::kIdle;
 };
 
+TEST(AccessLink, BurstsLoseTheSameShareInWholeSpans) {
+  Uplink uplink{R"(terminal.loss = "10 %"
+                   terminal.loss_burst = "1 ms")"};
+  AccessLink link{uplink.cursor, 0, Direction::kUp, {.satellite = NodeId{0}, .slot_end = kNever},
+                  RunTime{},     {}};
+  LinkQueue queue;
+  std::array<int, 5> spans_by_lost{};
+  uint64_t key = 0;
+  for (RunTime span{}; span < RunTime{20s}; span += 1ms) {
+    size_t lost = 0;
+    for (const Nanos into : {0us, 300us, 600us, 999us})
+      lost += link.cross(queue, span + into, ++key).detail == Detail::kLoss;
+    ++spans_by_lost.at(lost);
+  }
+  EXPECT_NEAR(spans_by_lost[4], 2000, 150);
+  EXPECT_EQ(spans_by_lost[0] + spans_by_lost[4], 20'000);
+}
+
 TEST(RateSchedule, AQueueInTimeHoldsThatMuchAtThePresentRate) {
   Uplink link{R"(terminal.queue = "100 ms"
                  events = [{ at = "100 ms", until = "1100 ms", node = "a", rate = "80 kbit/s" }])"};

@@ -39,7 +39,7 @@ events = [
 time = { offset = "-1 h", dilation = 0.1, epoch = "20 ms" }
 earth.model = "sphere"
 gateway = { antennas = 3, relay = false, rate_at_min_elevation = "33 %" }
-handover = { policy = "spread", in_flight = "drop" }
+handover = { policy = "spread", in_flight = "drop", phase = ["1 s", "9 s"] }
 notices = { lead = "0.5 s", jitter = "10 ms", miss = "1 %", false_alarm = 0.02 }
 record = { hops = true, pcap = true }
 )";
@@ -88,6 +88,8 @@ class Fingerprint {
   void add_one(const TerminalSettings& v) {
     add(v.up, v.down, v.reach, v.access_delay, v.up_noise.jitter, v.down_noise.jitter, v.up_noise.loss,
         v.down_noise.loss, v.discipline);
+    add(v.delay_spread, v.up_noise.rate_spread_bps, v.down_noise.rate_spread_bps, v.up_noise.loss_burst,
+        v.down_noise.loss_burst);
     add(v.outages.outage, v.outages.outage_max, v.outages.overlap, v.outages.held_share);
   }
   void add_one(const Gateway& v) { add(v.name, v.place); }
@@ -134,8 +136,8 @@ std::string fingerprint(const Scenario& s) {
   print.add(s.gateway.antennas, s.gateway.bucket, s.gateway.delay, s.gateway.reach, s.gateway.relay);
   print.add(s.gateways, s.terminal_groups, s.endpoints, s.apps, s.traffic, s.events);
   const HandoverSettings& handover = s.handover;
-  print.add(handover.slot, handover.policy, handover.outage, handover.outage_max, handover.outage_every_slot,
-            handover.drop_in_flight);
+  print.add(handover.slot, handover.phase, handover.policy, handover.outage, handover.outage_max,
+            handover.outage_every_slot, handover.drop_in_flight);
   print.add(s.notices.lead, s.notices.jitter, s.notices.miss, s.notices.false_alarm);
   return print.text;
 }

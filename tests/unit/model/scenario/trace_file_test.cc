@@ -1,3 +1,5 @@
+#include <set>
+
 #include "model/scenario/support.hh"
 
 namespace skein {
@@ -167,6 +169,45 @@ TEST(TraceFile, AMistakeIsNamedWithItsLine) {
   refuses("0\n", R"({ up = "f" })", "lasts no time");
   refuses("time,rate\n", R"({ down = "f" })", "for a CSV file");
   refuses("\n", R"({ delay = "f" })", "is empty");
+}
+
+TEST(TraceFile, ItMayStartAtAnOffset) {
+  const std::string rows = "time_s,rate_mbps\n0,1\n100,2\n130,5\n";
+  const Endpoint endpoint = traced(rows, "'f'\ntrace_offset = '90 s'");
+  EXPECT_THAT(endpoint.up_trace.rate_bps.at(RunTime{}), testing::FieldsAre(1e6, RunTime{-90s}, RunTime{10s}));
+  EXPECT_THAT(endpoint.down_trace.rate_bps.at(RunTime{40s}), testing::FieldsAre(5e6, RunTime{40s}, kNever));
+  EXPECT_DOUBLE_EQ(endpoint.settings.up.rate_bps, (100 * 1e6 + 30 * 2e6 + 20 * 5e6) / 150);
+  EXPECT_EQ(endpoint.settings.up_noise.rate_spread_bps, 0);
+
+  const Endpoint repeating = traced("2\n2\n5\n10\n", "{ up = 'f' }\ntrace_offset = '27 ms'");
+  EXPECT_THAT(repeating.up_trace.rate_bps.at(RunTime{5ms}),
+              testing::FieldsAre(24e6, RunTime{5ms}, RunTime{6ms}));
+  EXPECT_NO_THROW(traced("time_s,rate_mbps\n500,1\n600,2\n", "'f'\ntrace_offset = '500 s'"));
+  EXPECT_THAT([&] { traced(rows, "'f'\ntrace_offset = ['0 s', '131 s']"); },
+              ThrowsMessage<InputError>(HasSubstr("ends at 130 s")));
+  EXPECT_THAT([&] { endpoint_with("city = 'Rome'\ntrace_offset = '1 s'", rows); },
+              ThrowsMessage<InputError>(HasSubstr("add trace")));
+}
+
+TEST(TrackFile, AnOffsetStartsItOnTheWay) {
+  const Endpoint endpoint =
+      endpoint_with("track = 'f'\ntrack_offset = '250 s'", "time_s,lat,lon\n0,0,10\n1000,0,12\n");
+  EXPECT_NEAR(endpoint.place.lon_deg, 10.5, 1e-9);
+  EXPECT_EQ(endpoint.track[1].time, 750s);
+}
+
+TEST(TrackFile, EachSeedDrawsOneOffsetForItAndItsTrace) {
+  std::set<Nanos> ends;
+  for (const char* seed : {"seed=1", "seed=2", "seed=3"}) {
+    const Endpoint endpoint =
+        scenario_with("track = 'f'\ntrace = 'f'\ntrack_offset = [0, '900 s']\ntrace_offset = [0, '900 s']",
+                      "time_s,lat,lon,rate_mbps\n0,0,10,1\n1000,0,12,2\n", {{seed}})
+            .endpoints[0];
+    EXPECT_EQ(endpoint.up_trace.rate_bps.at(RunTime{}).end, RunTime{endpoint.track[1].time});
+    EXPECT_GE(endpoint.track[1].time, 100s);
+    ends.insert(endpoint.track[1].time);
+  }
+  EXPECT_EQ(ends.size(), 3U);
 }
 
 TEST(TrackFile, AnEndpointStartsAtItsFirstRow) {
