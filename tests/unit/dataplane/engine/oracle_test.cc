@@ -484,6 +484,39 @@ TEST_P(Oracle, CellsEndAsInThePlainModel) {
   compare_real_packets(random, Network{resolve_bundle(bundle, overrides).scenario}, hosts, workers);
 }
 
+TEST_P(Oracle, LinksThatVaryBySlotEndAsInThePlainModel) {
+  Random random{key_of(GetParam(), 25)};
+  const auto text = [&](std::initializer_list<const char*> choices) { return pick(random, choices); };
+  ScenarioBundle bundle = impairment_files();
+  std::string toml = random_scenario(random, 3);
+  toml += random_endpoints(random);
+  toml += random_traced_endpoints(random, bundle);
+  // With no area, only the draws take a synthetic link off its plain path.
+  const bool is_impaired = random.below(2) == 0;
+  toml += is_impaired ? kImpairments : "";
+  toml += random.below(3) == 0 ? random_changes(random) : "";
+  bundle["scenario.toml"] = toml;
+  Overrides overrides{{text({"terminal.up_rate_max=1 Mbit/s", "terminal.up_rate_max=3 Mbit/s"}),
+                       text({"terminal.down_rate_max=2 Mbit/s", "terminal.down_rate_max=9 Mbit/s"}),
+                       text({"terminal.access_delay_max=6 ms", "terminal.access_delay_max=40 ms"}),
+                       text({"terminal.rate_at_min_elevation=40 %", "terminal.rate_at_min_elevation=100 %"}),
+                       text({"terminal.loss=0", "terminal.loss=5 %"}),
+                       text({"terminal.loss_burst=4 ms", "terminal.up_loss_burst=500 us"}),
+                       text({"handover.during_outage=hold", "handover.during_outage=drop"}),
+                       text({"handover.outage_every_slot=true", "handover.outage_every_slot=false"}),
+                       R"(handover.phase=["0 s", "40 s"])",
+                       R"(endpoints.t1.trace_offset=["0 s", "300 ms"])"}};
+  if (is_impaired) {
+    overrides.sets.insert(overrides.sets.end(),
+                          {"endpoints.replayed.trace_offset=33 ms", "endpoints.plane.track_offset=150 s"});
+  }
+  const unsigned hosts = 1 + GetParam() % 5;
+  const unsigned workers = pick(random, {1, 2, 4});
+  SCOPED_TRACE(
+      fmt::format("{} hosts x {} workers\n{}\n{}", hosts, workers, fmt::join(overrides.sets, "\n"), toml));
+  compare_real_packets(random, Network{resolve_bundle(bundle, overrides).scenario}, hosts, workers);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Oracle, testing::Range(1, 41));
 // In these, a change takes a link down while packets wait in its Backlog.
 INSTANTIATE_TEST_SUITE_P(RareSeeds, Oracle, testing::Values(46, 95));

@@ -497,8 +497,13 @@ class Model {
     if (const LinkTrace* const trace = network_.trace(terminal, direction);
         trace != nullptr && !trace->loss.empty())
       loss = trace->loss.at(leaves).value;
-    return Random{key_of(network_.scenario().seed, Purpose::kLoss, direction, packet_key)}.uniform() <
-           sky_->changes(terminal, direction, reached).loss.value_or(loss);
+    const std::optional<double> by_event = sky_->changes(terminal, direction, reached).loss;
+    const int64_t burst_ns = network_.terminal_settings(terminal).noise(direction).loss_burst.count();
+    const uint64_t seed = network_.scenario().seed;
+    const uint64_t key = by_event || burst_ns == 0 ? key_of(seed, Purpose::kLoss, direction, packet_key)
+                                                   : key_of(seed, Purpose::kLossBurst, terminal, direction,
+                                                            to_ns(leaves) / burst_ns);
+    return Random{key}.uniform() < by_event.value_or(loss);
   }
 
   Nanos jitter(uint32_t terminal, Direction direction, RunTime leaves) const {
