@@ -45,6 +45,7 @@ def test_by_the_policy_ground_one_satellite_joins_a_terminal_to_its_pop(skein, g
     settings = starlink(
         generation, duration="20 min", handover={"policy": "ground"}, gateway={"antennas": antennas}
     )
+    settings["terminal"] = {"access_delay": "6 ms"}
     rows = rows_of_path(skein, settings, "home", "server")
     assert len(rows) > 70 and all(len(row["path"].split(">")) == 4 for row in rows)
     assert max(int(row["delay_ns"]) for row in rows) < 12.5e6  # Of which 6 ms is access_delay.

@@ -29,8 +29,7 @@ unsigned builders_needed(const Network& network) {
 bool has_fast_endpoint(const Scenario& scenario) {
   constexpr double kFastBps = 500e6;
   return std::any_of(scenario.endpoints.begin(), scenario.endpoints.end(), [](const Endpoint& endpoint) {
-    return !endpoint.gateway &&
-           std::max(endpoint.settings.up.rate_bps, endpoint.settings.down.rate_bps) > kFastBps;
+    return !endpoint.gateway && endpoint.settings.top_rate_bps() > kFastBps;
   });
 }
 
