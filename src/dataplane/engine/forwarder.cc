@@ -12,12 +12,16 @@ Forwarder::Forwarder(const Parts& parts)
       relayed_(parts.pools.expected_per_worker / 64),
       downlinks_(parts.setup, parts.downlinks, parts.pools.buffers, parts.cursor, parts.deliveries,
                  parts.fates, parts.dispatcher),
-      cell_gates_(parts.setup, parts.pools, parts.cells, parts.real_exits, parts.fates, parts.dispatcher) {}
+      cell_gates_(parts.setup, parts.pools, parts.cells, parts.real_exits, parts.fates, parts.dispatcher) {
+  if (parts.setup.network.scenario().record_hops)
+    watch_.emplace(parts.setup.network, parts.setup.recorder, parts.buckets);
+}
 
 void Forwarder::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
   slot_ = epoch.slot.get();
   downlinks_.adopt(epoch);
+  if (watch_) watch_->adopt(epoch);
   if (epoch.start == slot_->start) cell_gates_.adopt(*slot_);
   if (const Calendar* const before = slot_->version.replaces_in(index_of(epoch.id)))
     my_.buckets.retime(*before, my_.downlinks);
@@ -80,7 +84,8 @@ std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
   }
 
   const uint32_t bytes = my_.fates.bytes_of(packet);
-  const std::optional<TickTime> enters = my_.buckets.pass_router(node, reached, bytes);
+  const std::optional<TickTime> enters = watch_ ? watch_->pass_router(node, reached, bytes, entry_of(packet))
+                                                : my_.buckets.pass_router(node, reached, bytes);
   if (!enters) {
     overflow(std::move(packet), reached, node);
   } else if (port != RouteTable::kHere) {
@@ -94,7 +99,8 @@ std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
 }
 
 void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, uint32_t bytes) {
-  const Buckets::Outcome booking = my_.buckets.pass_link(link, enters, bytes);
+  const Buckets::Outcome booking = watch_ ? watch_->pass_link(link, reached, enters, bytes, entry_of(packet))
+                                          : my_.buckets.pass_link(link, enters, bytes);
   if (booking.fate == Fate::kQueueFull) return overflow(std::move(packet), reached, slot_->links[link].to);
   if (booking.fate != Fate::kDelivered) return drop(std::move(packet), reached, booking.fate, booking.detail);
   if (!booking.stays) return cross(std::move(packet), link, reached, booking.arrival);

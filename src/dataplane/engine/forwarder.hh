@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "dataplane/engine/bucket_watch.hh"
 #include "dataplane/engine/cell_gates.hh"
 #include "dataplane/engine/dispatcher.hh"
 #include "dataplane/engine/downlinks.hh"
@@ -48,6 +49,9 @@ class Forwarder final : CarefulHops {
   void reach_gateway(Packet packet, RunTime arrival);
   void note_real_hop(const Packet& packet, uint32_t link, RunTime reached, RunTime arrival);
   Detail why_no_route(const Packet& packet) const;
+  const Entry* entry_of(const Packet& packet) const {
+    return packet.is_real() ? &my_.pools.real[packet.buffer()].entry : nullptr;
+  }
 
   Parts my_;
   const Epoch* epoch_ = nullptr;
@@ -56,6 +60,7 @@ class Forwarder final : CarefulHops {
   PlainHops plain_hops_;
   Batch<TimedPacket> relayed_;
   Downlinks downlinks_;
+  std::optional<BucketWatch> watch_;  // Only with record.hops.
   CellGates cell_gates_;
 };
 

@@ -104,7 +104,7 @@ struct Fibre {
   uint32_t gateway = 0;
   Nanos delay{0};
 
-  auto operator<=>(const Fibre&) const = default;
+  bool operator==(const Fibre&) const = default;
 };
 
 // A point of presence: where the operator's network meets the Internet.

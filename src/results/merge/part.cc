@@ -100,6 +100,7 @@ std::optional<int64_t> sort_key(const Record& record) {
   return std::visit(Overloaded{[](const Entry& entry) -> Key { return to_ns(entry.sent); },
                                [](const Ending& ending) -> Key { return to_ns(ending.entry.sent); },
                                [](const Hop& hop) -> Key { return to_ns(hop.arrived); },
+                               [](const BucketSample& bucket) -> Key { return to_ns(bucket.time); },
                                [](const Handover& handover) -> Key { return to_ns(handover.time); },
                                [](const Notice& notice) -> Key { return to_ns(notice.due); },
                                [](const LinkSample& link) -> Key { return index_of(link.epoch); },

@@ -33,6 +33,22 @@ class Tables {
         [&](const Hop& hop) { return selection.has(hop.id); });
   }
 
+  void buckets() const {
+    write<BucketSample>(
+        "buckets.csv",
+        "time_ns,span_ns,from,to,bucket,node,bucket_to,rate_bps,packets,bytes,queue_full,own_packets,backlog_"
+        "ns\n",
+        [](const BucketSample& one) {
+          return std::tuple(one.time, one.from, one.to, one.node, one.bucket_to);
+        },
+        [&](std::string& rows, HostId /*host*/, const BucketSample& one) {
+          append_row(rows, one.time, one.span, cells_(one.from), cells_(one.to),
+                     bucket_of(header_, {.node = one.node, .bucket_to = one.bucket_to}), cells_(one.node),
+                     cells_(one.bucket_to), std::llround(one.rate_bps), one.packets, one.bytes,
+                     one.queue_full, one.own_packets, one.backlog);
+        });
+  }
+
   void handovers() const {
     write<Handover>(
         "handovers.csv", "time_ns,endpoint,from,to,outage_ns,notice_ns,cross_host\n",
@@ -163,6 +179,11 @@ void write_tables(const RunHeader& header, std::span<const Part> parts, const st
   } else {
     // A hops.csv left by another run would be taken for this run's.
     std::filesystem::remove(folder / "hops.csv");
+  }
+  if (header.record_hops && header.format >= 3) {
+    tables.buckets();
+  } else {
+    std::filesystem::remove(folder / "buckets.csv");
   }
   tables.handovers();
   tables.notices();

@@ -22,6 +22,10 @@ inline auto fields(Ending& r) {
 inline auto fields(Hop& r) {
   return std::tie(r.id, r.hop, r.from, r.to, r.epoch, r.arrived, r.left, r.delay);
 }
+inline auto fields(BucketSample& r) {
+  return std::tie(r.time, r.span, r.from, r.to, r.node, r.bucket_to, r.rate_bps, r.packets, r.bytes,
+                  r.queue_full, r.own_packets, r.backlog);
+}
 inline auto fields(Handover& r) {
   return std::tie(r.time, r.endpoint, r.from, r.to, r.outage, r.notice, r.cross_host);
 }

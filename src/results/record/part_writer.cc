@@ -69,7 +69,8 @@ struct PartWriter::State {
         std::this_thread::yield();
         continue;
       }
-      unpack<Entry, Ending, Hop, Handover, Notice, LinkSample, AppliedEpoch>(tag, message, record);
+      unpack<Entry, Ending, Hop, Handover, Notice, LinkSample, AppliedEpoch, BucketSample>(tag, message,
+                                                                                           record);
       add(record);
     }
     const uint64_t lost_now = lost.load(std::memory_order_relaxed);
@@ -144,6 +145,7 @@ void PartWriter::write(const Hop& record) noexcept { state_->push<Hop>(bytes_of(
 void PartWriter::write(const Handover& record) noexcept { state_->push<Handover>(bytes_of(record)); }
 void PartWriter::write(const Notice& record) noexcept { state_->push<Notice>(bytes_of(record)); }
 void PartWriter::write(const LinkSample& record) noexcept { state_->push<LinkSample>(bytes_of(record)); }
+void PartWriter::write(const BucketSample& record) noexcept { state_->push<BucketSample>(bytes_of(record)); }
 void PartWriter::write(const AppliedEpoch& record) noexcept { state_->push<AppliedEpoch>(bytes_of(record)); }
 
 void PartWriter::capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept {

@@ -39,6 +39,7 @@ class PartWriter final : public Recorder {
   void write(const Handover& record) noexcept override;
   void write(const Notice& record) noexcept override;
   void write(const LinkSample& record) noexcept override;
+  void write(const BucketSample& record) noexcept override;
   void write(const AppliedEpoch& record) noexcept override;
   void capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept override;
   void describe(const Platform& platform) override { append(platform); }

@@ -19,6 +19,7 @@ class Recorder {
   virtual void write(const Notice& record) noexcept = 0;
   virtual void write(const LinkSample& record) noexcept = 0;
   virtual void write(const AppliedEpoch& record) noexcept = 0;
+  virtual void write(const BucketSample& /*record*/) noexcept {}
   // With record.pcap: an IP packet as it left or reached an endpoint.
   virtual void capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept = 0;
   // Once, as a host's endpoints start. Unlike the rest, it may wait.

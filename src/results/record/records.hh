@@ -71,6 +71,18 @@ struct Hop {
   Nanos delay{0};
 };
 
+// With record.hops: a bucket between routers in one epoch, for one pair of endpoints whose packets use it.
+struct BucketSample {
+  RunTime time{};  // The epoch's start, or when the first real packet came.
+  Nanos span{0};   // From then to the epoch's end.
+  NodeId from{}, to{};
+  NodeId node{}, bucket_to{};  // As in Ending.
+  double rate_bps = 0;
+  // What came to it, real and synthetic, and how many of those were dropped, and were the pair's.
+  uint64_t packets = 0, bytes = 0, queue_full = 0, own_packets = 0;
+  Nanos backlog{0};  // The greatest that any met.
+};
+
 struct Handover {
   RunTime time{};
   EndpointId endpoint{};

@@ -162,6 +162,6 @@ struct PartEnd {
 using Record =
     std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
                  AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage, FilePiece,
-                 LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits, Move>;
+                 LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits, Move, BucketSample>;
 
 }  // namespace skein

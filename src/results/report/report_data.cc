@@ -8,6 +8,7 @@
 #include "base/errors.hh"
 #include "results/report/busiest.hh"
 #include "results/report/loss_bursts.hh"
+#include "results/report/path_buckets.hh"
 #include "results/report/result_table.hh"
 #include "results/report/scenario_events.hh"
 #include "results/verdict/summary.hh"
@@ -240,6 +241,8 @@ Json report_data(const fs::path& folder) {
   add_delays(folder, chosen, data["pairs"]);
   add_bursts(folder, summary.at("real"), chosen, data["pairs"]);
   if (!chosen.empty()) data["backlogs"] = backlogs(folder, chosen, std::max<int64_t>(1, data["interval_ns"]));
+  if (!chosen.empty())
+    add_path_buckets(folder, chosen, std::max<int64_t>(1, data["interval_ns"]), data["pairs"]);
   add_paths(folder, chosen, run_ns, data["pairs"]);
   return data;
 }

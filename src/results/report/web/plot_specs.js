@@ -190,6 +190,34 @@ export function backlogSpec(data, pair) {
 }
 
 /**
+ * The buckets between routers on a pair's path, real and synthetic packets together: the worst of each kind.
+ * There are none unless the run recorded hops.
+ * @param {ReportData} data
+ * @param {Pair} pair
+ */
+export function skySpecs(data, pair) {
+  if (!data.pairs.some((each) => each.buckets)) return [];
+  const width = data.interval_ns / 1e9, times = busyIntervals(data, width);
+  const kinds = [
+    ['gateway_uplink', 'gateway uplink', BLUE], ['satellite', 'satellite', GREEN],
+    ['isl', 'between satellites', PURPLE], ['gateway_downlink', 'gateway downlink', ORANGE]
+  ];
+  /** @type {(quantity: string, unit: string, column: number, scale: number) => PlotSpec} */
+  const plot = (quantity, unit, column, scale) => {
+    const series = kinds.map(([kind, label, colour]) => {
+      const byInterval = new Map(pair.buckets?.[kind]?.map((row) => [row[0], row[column] * scale]));
+      return {label, colour, values: times.map((_time, index) => byInterval.get(index) ?? null)};
+    });
+    const title = `${quantity} in the sky`, marks = pairMarks(data, pair);
+    return stairs(
+        data, width, {title, subject: nameOf(pair), quantity, unit, times, series, marks, least: 1});
+  };
+  return [
+    plot('Load', '%', 1, 100), plot('Backlog', 'ms', 2, 1e-6), plot('Drops', 'packets/s', 3, 1 / width)
+  ];
+}
+
+/**
  * The distribution of a pair's delays, and of those on the way back.
  * @param {Pair[]} pairs
  * @param {Pair} pair

@@ -4,7 +4,7 @@ import {span} from 'format';
 import {PathMap} from 'map';
 import {about, burstTable, busiestTables, eventTable, FLOW_COLUMNS, headline, hostTable, pairTable, reasons} from 'panels';
 import {Plot, zoomAll} from 'plot';
-import {backlogSpec, distributionSpec, hostSpecs, pairSpecs} from 'plot_specs';
+import {backlogSpec, distributionSpec, hostSpecs, pairSpecs, skySpecs} from 'plot_specs';
 
 /** @type {ReportData} */
 const data = embedded('data');
@@ -16,7 +16,8 @@ const zoomRound = (first, last) =>
 /** @param {PathMap} map */
 function showPairs(map) {
   const specs = (/** @type {Pair} */ pair) =>
-      [distributionSpec(data.pairs, pair), ...pairSpecs(data, pair), backlogSpec(data, pair)];
+      [distributionSpec(data.pairs, pair), ...pairSpecs(data, pair), backlogSpec(data, pair),
+       ...skySpecs(data, pair)];
   const plots = specs(data.pairs[0]).map((spec) => new Plot(spec));
   const [distribution, ...overTime] = plots.map((plot) => plot.element);
   byId('distribution').append(distribution);

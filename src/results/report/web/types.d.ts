@@ -83,6 +83,11 @@ interface Pair extends Flow {
   paths: Path[];
   /** A delay in ns, and the share of packets that took no longer. */
   delays: [number, number][];
+  /**
+   * For each kind of bucket on its path: rows of an interval's number, the greatest load and backlog in ns,
+   * and the drops.
+   */
+  buckets?: Record<string, number[][]>;
   /** The largest, first. */
   bursts: LossBurst[];
   bursts_left_out: number;

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "dataplane/engine/buckets.hh"
+#include "results/record/recorder.hh"
+
+namespace skein {
+
+// With record.hops, measures the buckets of one worker that real packets use. Plain hops count nothing for a
+// link, so a watched bucket's router takes all its packets the careful way, which gives the same times.
+// A bucket is watched from a real packet's arrival until kLinger after the last, or until the slot ends.
+class BucketWatch {
+ public:
+  BucketWatch(const Network& network, Recorder& recorder, Buckets& buckets)
+      : network_(network), recorder_(recorder), buckets_(buckets) {}
+
+  // Records the epoch that has ended. Call it after Buckets::adopt().
+  void adopt(const Epoch& epoch);
+  // As those of Buckets.
+  std::optional<TickTime> pass_router(NodeId router, RunTime reached, uint32_t bytes, const Entry* real);
+  Buckets::Outcome pass_link(uint32_t link, RunTime reached, TickTime enters, uint32_t bytes,
+                             const Entry* real);
+
+ private:
+  // Long enough that a ping each second leaves no gaps.
+  static constexpr Nanos kLinger = std::chrono::seconds{2};
+  using Ends = std::pair<NodeId, NodeId>;
+  // A packet as it meets a bucket.
+  struct Arrival {
+    NodeId node{}, bucket_to{};   // The same for a satellite's own bucket.
+    const Entry* real = nullptr;  // Null for a synthetic packet.
+    RunTime reached{};            // The router.
+    uint32_t bytes = 0;
+    Nanos backlog{0};
+    Limiter limiter;
+    bool is_dropped = false;
+  };
+  struct User {
+    RunTime last{};
+    uint64_t packets = 0;
+  };
+  struct Watched {
+    BucketSample sample;
+    std::map<Ends, User> users;
+  };
+
+  void note(const Arrival& arrival);
+  void record(Watched& watched) const;
+  void take_care(NodeId router) {
+    buckets_.routers()[index_of(router)].limiter.until = RouterState::kNoPlainHops;
+  }
+
+  const Network& network_;
+  Recorder& recorder_;
+  Buckets& buckets_;
+  const Epoch* epoch_ = nullptr;
+  RunTime epoch_end_{};  // Kept apart, since an epoch may be recycled before the next is adopted.
+  std::map<Ends, Watched> watched_;
+};
+
+}  // namespace skein

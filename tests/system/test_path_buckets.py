@@ -1,0 +1,61 @@
+"""buckets.csv and its plots: the load, backlog and drops of the buckets that real packets use."""
+
+import pytest
+from support.program import FINISHED
+from support.scenario import PLACES, endpoint, scenario
+
+LAT, LON = PLACES["madrid"]
+
+
+def crowded_antenna(**settings):
+    """A crowd at one place offers its gateway's antenna 2 Mbit/s. From 1 s to 2 s that carries only 1."""
+    return scenario(
+        time={"dilation": 0},
+        gateways=[{"name": "g", "lat": LAT + 1, "lon": LON}],
+        gateway={"rate": "10 Mbit/s", "queue": "30 ms", "antennas": 1},
+        endpoints=[endpoint("madrid"), {"name": "server", "gateway": "g"}],
+        terminals=[{"name": "crowd", "count": 50, "lat": LAT, "lon": LON, "radius": "0 km"}],
+        traffic=[{"from": "gateway", "to": "crowd", "rate": "2 Mbit/s", "size": "100 B"}],
+        events=[{"at": "1 s", "until": "2 s", "node": "g", "rate": "1 Mbit/s"}],
+        apps=[{"on": "server", "command": "ping -q -i 0.02 madrid"}],
+        **settings,
+    )
+
+
+def load_of(rows):
+    return sum(8e9 * row["bytes"] for row in rows) / sum(row["rate_bps"] * row["span_ns"] for row in rows)
+
+
+def test_a_crowded_antenna_shows_its_load_backlog_and_drops_on_any_number_of_hosts(skein):
+    result = skein.run(crowded_antenna(record={"hops": True}), "--hosts", 3, "--sync", "exact")
+    rows = result.table("buckets")
+    kinds = {(row["from"], row["bucket"]) for row in rows}
+    assert {("server", "gateway_uplink"), ("server", "satellite"), ("madrid", "gateway_downlink")} <= kinds
+    antenna = [row for row in rows if row["bucket"] == "gateway_uplink"]
+    faded = [row for row in antenna if 1.1e9 <= row["time_ns"] < 2e9]
+    clear = [row for row in antenna if row["time_ns"] >= 2.1e9]
+    assert len(faded) == len(clear) == 9
+    assert load_of(faded) == pytest.approx(2, rel=0.1) and load_of(clear) == pytest.approx(0.2, rel=0.1)
+    assert all(30e6 <= row["backlog_ns"] < 32e6 for row in faded)
+    assert all(row["backlog_ns"] < 2e6 and row["queue_full"] == 0 for row in clear)
+    (gateway,) = (row for row in result.table("nodes") if row["node"] == "g")
+    assert sum(row["queue_full"] for row in antenna) == gateway["queue_full"] > 1000
+    assert sum(row["own_packets"] for row in clear) > 10
+
+    # Watching changes no packet's fate, and a replay measures the same.
+    for hops in ("false", "true"):
+        again = skein.folder / f"again-{hops}"
+        options = ("--json", "--hosts", 1, "--set", f"record.hops={hops}", "--out", again)
+        assert skein("replay", result.folder, *options, expect=FINISHED).json()["identical"]
+        assert (again / "buckets.csv").exists() == (hops == "true")
+    assert (again / "buckets.csv").read_text() == (result.folder / "buckets.csv").read_text()
+
+
+def test_the_report_plots_them_only_if_they_were_recorded(skein, browser):
+    titles = ["Load in the sky", "Backlog in the sky", "Drops in the sky"]
+    for hops in (True, False):
+        result = skein.run(crowded_antenna(record={"hops": hops}))
+        browser.open((result.folder / "report.html").as_uri())
+        plots = browser.text("#pair-plots")
+        assert [title in plots for title in titles] == [hops] * 3
+        assert ("gateway uplink" in plots) == hops
