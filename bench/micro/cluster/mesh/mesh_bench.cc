@@ -64,7 +64,9 @@ void carry(benchmark::State& state) {
     const Deadline end = after(kLoadTime);
     for (Deadline due = after(0s); due < end; due += interval) {
       std::this_thread::sleep_until(due);
-      for (Mesh& mesh : hosts.meshes) mesh.frame_task().try_turn(RunTime{});
+      for (Mesh& mesh : hosts.meshes) {
+        for (Task* const lane : mesh.frame_tasks()) lane->try_turn(RunTime{});
+      }
     }
   }
   const double cpu = process_cpu_seconds() - cpu_before;
