@@ -28,6 +28,14 @@ The loser was a one-line change to `send` in `view_server.cc`, and was not commi
 **Priority.** Nice 19 and `SCHED_BATCH`, not `SCHED_IDLE`, which gets a fifth as much of a busy core: a lost host must still show within 3 s,
 and 2 of those are the hosts' own wait. At a load average of 100 on 32 cores, the page showed a killed host after 0.5 s and a paused one after 2.6 s.
 
+**Holding still.** At 1280 px, 8 clicks in 20 chose the wrong pair. The table stood below a countdown whose line wrapped and unwrapped, and a new pair
+was sorted into its middle. It now stands under the globe, whose height is fixed; rows are only appended; and what is above it may grow but not shrink.
+Cutting the totals' text to one line would have held them too, but hid their units. The test's 20 clicks all hit. It also found a move that I had not
+foreseen: 7.5 px sideways, when the page's scroll bar appeared.
+
+**Busy links.** The engine counts packets by router. A count by link would be another store at every hop, and a link's state already fills its cache line.
+I neither built nor timed that. The pages rank only the links of real paths, from the flows and their sampled routes.
+
 **Wrong guesses.**
 - A path was dated by its epoch, and dropped when 2 s old. On the first run that fell behind, every path vanished, just when one would want to look.
   Paths are now dated by when they were sampled.

@@ -43,6 +43,19 @@ def test_each_burst_of_loss_names_its_queue(skein, browser):
     assert 1.5 < min(ticks) < max(ticks) < 3.6
 
 
+def test_choosing_a_pair_does_not_move_the_table(skein, browser):
+    endpoints = [endpoint(name) for name in ("london", "new-york", "sydney")]
+    apps = [PING, {"on": "london", "command": "ping -q -i 0.1 sydney"}]
+    browser.driver.set_window_size(1280, 1800)
+    open_report(browser, skein.run(scenario(endpoints=endpoints, apps=apps)))
+    rows = browser.all("#pairs tbody tr")
+    tops = [row.location["y"] for row in rows]
+    assert len(rows) == 4
+    for row in rows:
+        row.click()
+        assert [each.location["y"] for each in rows] == tops
+
+
 def test_an_event_is_one_short_line(skein, browser, local_cluster):
     cluster = local_cluster(3)
     rain = {"at": "0.5 s", "until": "1 s", "region": {"lat": 51, "lon": 0, "radius": "99 km"}, "loss": "20 %"}

@@ -84,7 +84,8 @@ def test_the_page_shows_a_run_and_its_end(skein, browser, hosts):
     result = stop(run)
     wait_for_text(browser, "#clock", "ended at")
     assert browser.text("#verdict") == result.summary["verdict"]
-    assert [item.text for item in browser.all("#reasons li")] == result.summary["reasons"]
+    blame = [result.summary["blame"]["text"]] if result.summary["blame"] else []
+    assert [item.text for item in browser.all("#reasons li")] == result.summary["reasons"] + blame
 
 
 def test_what_it_shows_is_what_the_result_holds(skein):
