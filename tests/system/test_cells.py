@@ -25,17 +25,19 @@ def full_cell(**cell):
     )
 
 
-def call(skein, sharing):
+def call(skein, sharing, *options):
     ends = ["madrid", "server"]
-    return run_with_probes(skein, full_cell(sharing=sharing), ends, ends, probe_options=CALL).result
+    settings = {**full_cell(sharing=sharing), "record": {"hops": True}}
+    return run_with_probes(skein, settings, ends, ends, *options, probe_options=CALL).result
 
 
 def each_way(result):
     return [[row for row in result.packets if row["from"] == sender] for sender in ("madrid", "server")]
 
 
-def test_with_fair_shares_a_light_call_keeps_its_rate(skein):
-    for rows in each_way(call(skein, "fair")):
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_with_fair_shares_a_light_call_keeps_its_rate(skein, hosts):
+    for rows in each_way(call(skein, "fair", "--hosts", hosts)):
         assert len(rows) > 300 and {row["fate"] for row in rows} == {"delivered"}
         assert statistics.median(row["wait_ns"] for row in rows) < 6e6
 
@@ -75,6 +77,24 @@ def test_a_range_gives_each_slot_its_own_rate(skein):
         summary = skein.run({**settings, "seed": seed}, "--offline").summary
         rates.append(summary["synthetic"]["delivered"] * 9600 / 6.05)
     assert all(3e6 < rate < 9e6 for rate in rates) and max(rates) - min(rates) > 0.2e6
+
+
+def test_members_share_a_satellite_and_follow_one_that_is_handed_over(skein):
+    settings = full_cell()
+    settings["endpoints"].append({"name": "toledo", "lat": 39.0, "lon": -4.0})
+
+    def satellites(**changes):
+        links = skein.run({**settings, **changes}, "--offline").table("links")
+        return [
+            [row["satellite"] for row in links if row["endpoint"] == name] for name in ("madrid", "toledo")
+        ]
+
+    first, second = satellites()
+    apart = next(epoch for epoch, pair in enumerate(zip(first, second)) if pair[0] != pair[1])
+    settings["cells"][0]["members"] = ["madrid", "toledo"]
+    assert satellites() == [first, first]
+    event = {"at": f"{apart * 100} ms", "node": "toledo", "handover_to": second[apart]}
+    assert [choices[apart] for choices in satellites(events=[event])] == [second[apart]] * 2
 
 
 @pytest.mark.parametrize(

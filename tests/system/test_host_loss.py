@@ -19,6 +19,18 @@ STORM = {
     "terminal": {"min_elevation": 10},
 }
 
+# A host waits for a cell's queues at each of its handovers.
+TOWNS = [{"name": f"t{n}", "count": 5, "lat": 40, "lon": 30 * n, "radius": "10 km"} for n in range(6)]
+CELLS = {
+    **STORM,
+    "terminals": STORM["terminals"] + TOWNS,
+    "cells": [{"members": town["name"], "up_rate": "1 Mbit/s", "down_rate": "1 Mbit/s"} for town in TOWNS],
+    "traffic": [
+        *STORM["traffic"],
+        {"from": [town["name"] for town in TOWNS], "to": "users", "rate": "9 Mbit/s"},
+    ],
+}
+
 
 def assert_loss_is_accounted_for(trial, result, victims):
     evidence = trial.check(result)
@@ -42,6 +54,7 @@ def assert_loss_is_accounted_for(trial, result, victims):
         pytest.param(3, ["h0"], {}, id="the-clients-own"),
         pytest.param(5, ["h1", "h2"], {}, id="two-at-once"),
         pytest.param(3, ["h2"], STORM, id="in-a-handover-storm"),
+        pytest.param(3, ["h2"], CELLS, id="with-cells"),
     ],
 )
 def test_a_killed_host_degrades_the_run(machines, hosts, victims, settings):
