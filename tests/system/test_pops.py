@@ -96,7 +96,9 @@ def test_a_pop_outlasts_a_gateway_on_three_hosts_and_replays_on_one(skein):
 @pytest.mark.faults
 def test_a_pop_is_still_reached_after_the_loss_of_its_satellites_host(skein, local_cluster):
     cluster = local_cluster(3)
-    settings = starlink(duration="1 s", time={"dilation": 0}, handover={"policy": "ground"}, record={"hops": True})
+    settings = starlink(
+        duration="1 s", time={"dilation": 0}, handover={"policy": "ground"}, record={"hops": True}
+    )
     settings["apps"] = [{"on": "home", "command": "ping -q -i 0.02 server"}]
     hops = skein.run(settings, *cluster.options).table("hops")
     carrier = next(row["host"] for row in hops if row["hop"] == 2)
