@@ -8,6 +8,8 @@ import statistics
 import pytest
 from support.program import DEGRADED, FINISHED
 from support.scenario import background_load
+from support.view import ANY_PORT, View
+from support.waiting import wait_until
 
 # 300 km west of Warsaw.
 HOME = {"name": "home", "lat": 52.41, "lon": 16.6}
@@ -110,3 +112,9 @@ def test_a_pop_is_still_reached_after_the_loss_of_its_satellites_host(skein, loc
         result = run.result(DEGRADED)
     assert any(row["fate"] == "host_lost" for row in result.packets)
     assert sum(row["sent_ns"] > 7e9 for row in delivered(result, "server")) > 30
+
+
+def test_the_live_view_follows_a_path_to_a_pop(skein, browser):
+    settings = starlink(duration="60 s", apps=[{"on": "home", "command": "ping -q -i 0.05 server"}])
+    browser.open(View(skein.start_run(settings, *ANY_PORT)).url)
+    wait_until(lambda: re.search(r"^home › gen1\S+ › [^›]+ › server$", browser.text("#route")), "the route")

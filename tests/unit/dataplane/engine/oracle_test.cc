@@ -429,7 +429,9 @@ TEST_P(Oracle, ServersAtPopsAndThePolicyGroundEndAsInThePlainModel) {
   toml += random_endpoints(random) + kPops;
   const Overrides overrides{
       {pick(random, {"handover.policy=ground", "handover.policy=ground", "seed=1"}),
-       pick(random, {"gateway.relay=true", "gateway.relay=true", "gateway.relay=false"})}};
+       pick(random, {"gateway.relay=true", "gateway.relay=true", "gateway.relay=false"}),
+       // Buckets are then watched, which must change nothing.
+       GetParam() % 2 == 0 ? "record.hops=true" : "record.hops=false"}};
   const unsigned hosts = 1 + GetParam() % 5;
   const unsigned workers = pick(random, {1, 2, 4});
   SCOPED_TRACE(
