@@ -1,4 +1,4 @@
-"""The live view under a reader's hand: it holds still, keeps what was chosen, and is true about the present."""
+"""The live view in use: it holds still, keeps what was chosen, and is true about the present."""
 
 import os
 import re
@@ -21,7 +21,8 @@ PRESENT = r"\bnow\b|\bago\b|so far|Next |over the last second"
 WATCH_FIRST_ROW = """
 window.places = new Set();
 const note = () => {
-  const cells = [...document.querySelector('#pairs tbody tr').cells].map((cell) => cell.getBoundingClientRect());
+  const row = document.querySelector('#pairs tbody tr');
+  const cells = [...row.cells].map((cell) => cell.getBoundingClientRect());
   const banner = document.getElementById('banner').getBoundingClientRect();
   places.add(cells.map(({left, top}) => `${left},${Math.round(top - banner.bottom)}`).join(' '));
   requestAnimationFrame(note);
