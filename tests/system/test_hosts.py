@@ -25,6 +25,32 @@ def host_processes(skein):
     return hosts
 
 
+PRINTS_ITS_CORES = {
+    "on": "london",
+    "name": "cores",
+    "command": "exec /usr/bin/python3 -c 'import os; print(*os.sched_getaffinity(0))'",
+}
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="it needs four cores")
+@pytest.mark.parametrize("workers, left", [(1, 4), (3, 1)])
+def test_a_host_that_takes_most_of_its_machine_divides_it_unasked(skein, workers, left):
+    machine = sorted(os.sched_getaffinity(0))[:4]
+    skein.prefix = [*skein.prefix, "taskset", "--cpu-list", ",".join(map(str, machine))]
+    run = skein.start_run(scenario(duration="600 s", apps=[PRINTS_ITS_CORES]), "--workers", workers)
+    skein.wait_for_run_time(run, 2)
+    (host,) = host_processes(skein).values()
+    threads = threads_of(host)
+    skein("stop")
+
+    theirs = set(map(int, run.result().app_output("cores").split()))
+    assert len(theirs) == left
+    assert cores_of(thread for thread in threads if thread.name != "skein-worker") == theirs
+    assert cores_of(thread for thread in threads if thread.name == "skein-worker") == (
+        set(machine) - theirs or theirs
+    )
+
+
 @pytest.mark.parametrize("on_cluster", [False, True])
 def test_the_emulator_keeps_to_its_cores_and_applications_to_the_others(skein, local_cluster, on_cluster):
     allowed = sorted(os.sched_getaffinity(0))
@@ -32,12 +58,7 @@ def test_the_emulator_keeps_to_its_cores_and_applications_to_the_others(skein, l
         pytest.skip("it needs two cores")
     given = set(allowed[: min(len(allowed) - 1, 8)])
     where = local_cluster(2).options if on_cluster else ()
-    app = {
-        "on": "london",
-        "name": "cores",
-        "command": "exec /usr/bin/python3 -c 'import os; print(*os.sched_getaffinity(0))'",
-    }
-    settings = scenario(duration="600 s", apps=[app], **background_load())
+    settings = scenario(duration="600 s", apps=[PRINTS_ITS_CORES], **background_load())
     run = skein.start_run(settings, *(where or ("--hosts", 2)), "--cores", ",".join(map(str, given)))
     skein.wait_for_run_time(run, 2, *where)
     hosts = host_processes(skein)

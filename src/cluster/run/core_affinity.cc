@@ -42,11 +42,13 @@ CoreAffinity::CoreAffinity(const Cores& cores) : original_(allowed_cores()), cor
 }
 
 CoreAffinity::~CoreAffinity() {
-  if (!cores_.empty()) move_threads({}, original_);
+  if (has_moved_ || !cores_.empty()) move_threads({}, original_);
 }
 
-void CoreAffinity::move_housekeeping(const Cores& cores) const {
-  if (!cores_.empty() && !cores.empty()) move_threads(cores_, cores);
+void CoreAffinity::move_housekeeping(const Cores& cores) {
+  if (cores.empty()) return;
+  move_threads(cores_.empty() ? original_ : cores_, cores);
+  has_moved_ = true;
 }
 
 }  // namespace skein

@@ -14,7 +14,7 @@ class CoreAffinity {
 
   // Narrows the threads that may still run on any of its cores, such as the network's and the recorder's, to
   // these. Threads with cores of their own keep them.
-  void move_housekeeping(const Cores& cores) const;
+  void move_housekeeping(const Cores& cores);
 
   // Where the process could run before.
   const Cores& original() const { return original_; }
@@ -22,6 +22,7 @@ class CoreAffinity {
  private:
   Cores original_;
   Cores cores_;
+  bool has_moved_ = false;
 };
 
 }  // namespace skein

@@ -29,7 +29,8 @@ MeshSettings mesh_settings(const Cluster& cluster, const RunPlan& plan, HostId s
 }
 
 // The cores that the emulator leaves, or all of them if it leaves none.
-Cores application_cores(const Cores& all, const Cores& emulator) {
+Cores application_cores(const Cores& all, Cores emulator) {
+  std::ranges::sort(emulator);
   Cores rest;
   std::set_difference(all.begin(), all.end(), emulator.begin(), emulator.end(), std::back_inserter(rest));
   return rest.empty() ? all : rest;
@@ -101,7 +102,9 @@ void LocalWork::build() {
       .host = self_,
       .clock = peers_.mesh().clock(),
       .recorder = part_.writer(),
-      .app_cores = application_cores(affinity_.original(), plan_.emulator_cores),
+      .app_cores =
+          application_cores(affinity_.original(),
+                            plan_.emulator_cores.empty() ? layout_->threads.own_cores : plan_.emulator_cores),
       .apps_folder = part_.app_folder(),
       .request_change = [this](ChangeRequest request) { return peers_.request_change(std::move(request)); }});
   sky_.emplace(plan_, *layout_, shard_->engine(), part_);

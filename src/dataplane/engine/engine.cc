@@ -85,7 +85,7 @@ struct Engine::Parts {
       threads.emplace_back([this, &plan, job, number] {
         name_and_pin_thread("skein-worker",
                             plan.own_cores.empty() ? plan.other_cores : Cores{plan.own_cores[number]});
-        if (plan.hurries) hurry_thread();
+        if (!plan.own_cores.empty() && !setup.is_offline()) hurry_thread();
         if (!setup.is_offline() && plan.nap > Nanos{0}) shorten_time_slice();
         ::prctl(PR_SET_TIMERSLACK, 1);
         job(scheduler[number]);

@@ -96,16 +96,15 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
 
   plan.steers = has_edge && has_fast_endpoint(network.scenario());
   plan.other_cores = request.cores;
-  // Threads that nap are moved from core to core as they wake, which costs them a tenth of their time. So a
-  // host that takes most of a whole machine pins them unasked. It leaves all else where it is.
+  // An application that starts or ends can keep a thread from its core for 20 ms, and threads that nap are
+  // moved about as they wake. So a host that takes most of a whole machine divides it unasked, as --cores
+  // would. Two such hosts could not share it in any case.
   const Cores own = pinned ? request.cores : allowed_cores();
-  const bool takes_machine =
-      request.has_network && own.size() == cores && plan.threads() > cores / 2 && !request.offline;
+  const bool takes_machine = own.size() == cores && plan.threads() > cores / 2 && !request.offline;
   if (has_room && (pinned || takes_machine)) {
     CoreShares shares = dedicate_cores(physical_cores(own), plan.threads(), plan.builders);
     plan.own_cores.assign(shares.dedicated.rbegin(), shares.dedicated.rend());
-    if (pinned) plan.other_cores = std::move(shares.shared);
-    plan.hurries = pinned && !request.offline;
+    plan.other_cores = std::move(shares.shared);
   }
   return plan;
 }

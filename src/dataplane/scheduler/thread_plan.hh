@@ -20,7 +20,6 @@ struct ThreadPlan {
   unsigned io_threads = 0;  // Further threads, which start with no slab.
   unsigned edge_shares = 1;
   Cores own_cores;          // One for each of its threads, or empty if they share cores with everything else.
-  bool hurries = false;     // They raise their priority.
   Nanos nap = 2 * kWindow;  // How long a thread with nothing to do sleeps at most. With 0 it polls.
   bool steers = false;    // Endpoints receive on an application core, which spares the edge but adds a wait.
   unsigned builders = 1;  // Link-state threads.
