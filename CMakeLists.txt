@@ -5,17 +5,15 @@ include(cmake/settings.cmake)
 include(cmake/libraries.cmake)
 include(cmake/targets.cmake)
 
-# One library for each folder. A folder may depend only on those listed before it.
+# One library for each folder. A folder may depend only on those listed before it, and a group's folders stay
+# together, so no include runs upward between groups.
 foreach(folder IN ITEMS
     base
-    model/orbit model/scenario
-    results/record
-    model/bucket model/topology model/routing model/handover model/timeline model/link
-    dataplane/packet
-    model/traffic
-    cluster/placement
+    model/orbit model/scenario model/bucket model/topology model/routing model/handover model/timeline model/link
+    model/traffic model/placement
+    record
     apps/sandbox apps/launcher apps/api
-    dataplane/frame dataplane/scheduler dataplane/exchange dataplane/peers dataplane/engine
+    dataplane/packet dataplane/frame dataplane/scheduler dataplane/exchange dataplane/peers dataplane/engine
     dataplane/queue dataplane/access dataplane/io dataplane/edge
     results/verdict results/merge results/report results/replay
     cluster/transport cluster/store cluster/clock cluster/membership cluster/agreement cluster/mesh cluster/capacity

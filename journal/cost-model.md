@@ -45,7 +45,7 @@ though some of its 1.6% is work.
    They are concave in the scale, so the scale that fits is found by halving.
 
 **Chosen.** 2. The weights are a least-squares fit of log ratios to the medians below, held loosely to what the profile gave, and then rounded.
-Those of a packet's entry and descents are the balancer's (`cluster/placement/load_forecast.hh`), and were not varied. Each row is three runs of 2 to 4 s, and the
+Those of a packet's entry and descents are the balancer's (`model/placement/load_forecast.hh`), and were not varied. Each row is three runs of 2 to 4 s, and the
 first is six, on eight cores of a busy EPYC guest. These are the runs fitted to, so "after" is no test.
 
 | scenario | scale | workers | cores | before | after |

@@ -8,7 +8,7 @@
 #include "base/run_clock.hh"
 #include "model/scenario/changes.hh"
 #include "model/topology/network.hh"
-#include "results/record/recorder.hh"
+#include "record/recorder.hh"
 
 namespace skein {
 

@@ -6,7 +6,7 @@
 
 #include "apps/api/link_view.hh"
 #include "model/handover/satellites_in_view.hh"
-#include "results/record/records.hh"
+#include "record/records.hh"
 
 // The JSON of docs/api.md. Each message is one line.
 namespace skein {

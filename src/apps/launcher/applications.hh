@@ -7,8 +7,8 @@
 #include "apps/sandbox/sandbox.hh"
 #include "base/run_clock.hh"
 #include "base/temporary_folder.hh"
-#include "cluster/placement/placement.hh"
-#include "results/record/recorder.hh"
+#include "model/placement/placement.hh"
+#include "record/recorder.hh"
 
 namespace skein {
 

@@ -11,7 +11,7 @@
 #include "cluster/store/file_lock.hh"
 #include "cluster/store/object_file.hh"
 #include "cluster/transport/connection.hh"
-#include "results/record/file_part.hh"
+#include "record/file_part.hh"
 
 namespace skein {
 namespace {

@@ -3,18 +3,19 @@
 #include <cmath>
 #include <numeric>
 
-#include "cluster/placement/load_forecast.hh"
-#include "cluster/placement/plane_survey.hh"
-#include "cluster/placement/slabs.hh"
+#include "dataplane/packet/packet.hh"
 #include "dataplane/peers/frame_pace.hh"
 #include "dataplane/scheduler/window.hh"
+#include "model/placement/load_forecast.hh"
+#include "model/placement/plane_survey.hh"
+#include "model/placement/slabs.hh"
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/timeline.hh"
 
 namespace skein {
 namespace {
 
-// In plain hops, like the weights in cluster/placement/load_forecast.hh. journal/cost-model.md says how these
+// In plain hops, like the weights in model/placement/load_forecast.hh. journal/cost-model.md says how these
 // and the sizes below were fitted.
 // Any worker that is free draws births. Every host passes over the other hosts' bursts too.
 constexpr double kDrawCost = 0.6, kPassOverCost = 0.05, kFlowWakingCost = 2.5, kLinkWakingCost = 4.5;

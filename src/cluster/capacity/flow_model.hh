@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "cluster/capacity/bucket_load.hh"
-#include "cluster/placement/flow_walk.hh"
-#include "cluster/placement/placement.hh"
+#include "model/placement/flow_walk.hh"
+#include "model/placement/placement.hh"
 #include "model/topology/epoch.hh"
 
 namespace skein {

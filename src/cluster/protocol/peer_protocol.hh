@@ -8,8 +8,8 @@
 
 #include "base/host_set.hh"
 #include "cluster/agreement/consensus.hh"
-#include "cluster/placement/host_power.hh"
-#include "results/record/host_facts.hh"
+#include "model/placement/host_power.hh"
+#include "record/host_facts.hh"
 
 // What the hosts of a run say to each other, besides packets.
 namespace skein {

@@ -12,7 +12,7 @@
 #include "cluster/lockstep/lockstep.hh"
 #include "cluster/protocol/live.hh"
 #include "cluster/protocol/peer_protocol.hh"
-#include "results/record/run_records.hh"
+#include "record/run_records.hh"
 
 // What clients and hosts say to each other. Any request may be answered with a Failure.
 namespace skein {

@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "cluster/transport/errors.hh"
-#include "results/record/field_codec.hh"
+#include "record/field_codec.hh"
 
 // A variant as bytes: its index, then its fields.
 namespace skein {

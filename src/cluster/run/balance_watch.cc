@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "cluster/placement/load_forecast.hh"
+#include "model/placement/load_forecast.hh"
 
 namespace skein {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <future>
 
-#include "cluster/placement/balancer.hh"
 #include "cluster/protocol/peer_protocol.hh"
+#include "model/placement/balancer.hh"
 
 namespace skein {
 

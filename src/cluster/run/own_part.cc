@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/archive/revisions.hh"
-#include "results/record/block.hh"
-#include "results/record/file_part.hh"
+#include "record/block.hh"
+#include "record/file_part.hh"
 
 namespace skein {
 

@@ -6,7 +6,7 @@
 #include "cluster/archive/app_folder.hh"
 #include "cluster/run/live_feed.hh"
 #include "cluster/run/peers.hh"
-#include "results/record/part_writer.hh"
+#include "record/part_writer.hh"
 
 namespace skein {
 

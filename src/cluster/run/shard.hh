@@ -11,7 +11,7 @@
 #include "dataplane/edge/edge.hh"
 #include "dataplane/edge/replay_edge.hh"
 #include "dataplane/engine/engine.hh"
-#include "results/record/part_writer.hh"
+#include "record/part_writer.hh"
 
 namespace skein {
 

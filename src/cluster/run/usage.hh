@@ -4,7 +4,7 @@
 #include <span>
 
 #include "base/cores.hh"
-#include "results/record/run_records.hh"
+#include "record/run_records.hh"
 
 namespace skein {
 

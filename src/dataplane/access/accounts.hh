@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "dataplane/packet/real_packet.hh"
-#include "results/record/recorder.hh"
+#include "record/recorder.hh"
 
 namespace skein {
 

@@ -4,11 +4,11 @@
 #include <span>
 #include <unordered_map>
 
-#include "cluster/placement/placement.hh"
 #include "dataplane/access/attachment.hh"
 #include "dataplane/access/timer_tree.hh"
 #include "dataplane/packet/ports.hh"
 #include "dataplane/packet/real_queue.hh"
+#include "model/placement/placement.hh"
 
 namespace skein {
 

@@ -12,10 +12,10 @@
 #include "base/file_descriptor.hh"
 #include "base/run_clock.hh"
 #include "base/task.hh"
-#include "cluster/placement/placement.hh"
 #include "dataplane/packet/ports.hh"
+#include "model/placement/placement.hh"
 #include "model/scenario/changes.hh"
-#include "results/record/recorder.hh"
+#include "record/recorder.hh"
 
 namespace skein {
 

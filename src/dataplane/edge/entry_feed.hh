@@ -4,7 +4,7 @@
 #include <functional>
 #include <optional>
 
-#include "results/record/part_file.hh"
+#include "record/part_file.hh"
 
 namespace skein {
 

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "cluster/placement/placement.hh"
 #include "dataplane/io/packet_ring.hh"
+#include "model/placement/placement.hh"
 
 namespace skein {
 

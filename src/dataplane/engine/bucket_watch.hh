@@ -3,7 +3,7 @@
 #include <map>
 
 #include "dataplane/engine/buckets.hh"
-#include "results/record/recorder.hh"
+#include "record/recorder.hh"
 
 namespace skein {
 

@@ -3,11 +3,11 @@
 #include <array>
 #include <vector>
 
-#include "cluster/placement/placement.hh"
 #include "dataplane/engine/cell_queues.hh"
 #include "dataplane/engine/router_counts.hh"
 #include "dataplane/packet/packet.hh"
 #include "model/link/access_link.hh"
+#include "model/placement/placement.hh"
 #include "model/traffic/access_links.hh"
 
 namespace skein {

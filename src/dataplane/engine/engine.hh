@@ -8,8 +8,8 @@
 #include "dataplane/frame/peers.hh"
 #include "dataplane/packet/ports.hh"
 #include "model/timeline/timeline.hh"
-#include "results/record/run_records.hh"
-#include "results/record/waits.hh"
+#include "record/run_records.hh"
+#include "record/waits.hh"
 
 namespace skein {
 

@@ -7,7 +7,7 @@
 #include "dataplane/exchange/exchange.hh"
 #include "dataplane/packet/buffer_pool.hh"
 #include "model/traffic/demand.hh"
-#include "results/record/run_records.hh"
+#include "record/run_records.hh"
 
 namespace skein {
 

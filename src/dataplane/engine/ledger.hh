@@ -7,7 +7,7 @@
 
 #include "dataplane/exchange/watermarks.hh"
 #include "model/topology/epoch.hh"
-#include "results/record/recorder.hh"
+#include "record/recorder.hh"
 
 namespace skein {
 

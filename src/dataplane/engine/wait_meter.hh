@@ -9,7 +9,7 @@
 #include "dataplane/exchange/engine_setup.hh"
 #include "dataplane/exchange/watermarks.hh"
 #include "model/timeline/timeline.hh"
-#include "results/record/waits.hh"
+#include "record/waits.hh"
 
 namespace skein {
 

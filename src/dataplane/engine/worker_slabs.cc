@@ -1,6 +1,6 @@
 #include "dataplane/engine/worker_slabs.hh"
 
-#include "cluster/placement/slabs.hh"
+#include "model/placement/slabs.hh"
 
 namespace skein {
 

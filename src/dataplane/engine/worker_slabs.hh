@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "cluster/placement/load_forecast.hh"
 #include "dataplane/exchange/engine_setup.hh"
+#include "model/placement/load_forecast.hh"
 
 namespace skein {
 

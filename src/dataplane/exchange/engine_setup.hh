@@ -2,10 +2,10 @@
 
 #include "base/fence.hh"
 #include "base/run_clock.hh"
-#include "cluster/placement/placement.hh"
 #include "dataplane/packet/real_packet.hh"
 #include "dataplane/scheduler/thread_plan.hh"
-#include "results/record/recorder.hh"
+#include "model/placement/placement.hh"
+#include "record/recorder.hh"
 
 namespace skein {
 

@@ -9,7 +9,7 @@
 #include "dataplane/frame/frame.hh"
 #include "dataplane/packet/packet.hh"
 #include "dataplane/packet/real_queue.hh"
-#include "results/record/run_records.hh"
+#include "record/run_records.hh"
 
 namespace skein {
 

@@ -1,1 +1,1 @@
-skein_library(packet skein_record)
+skein_library(packet skein_record skein_traffic)

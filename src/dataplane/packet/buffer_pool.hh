@@ -6,16 +6,9 @@
 
 #include "base/huge_array.hh"
 #include "dataplane/packet/packet.hh"
+#include "model/traffic/identity.hh"
 
 namespace skein {
-
-// All that a synthetic packet's buffer holds: it has no payload. Written when it enters a host, and read when
-// it leaves.
-struct Identity {
-  RunTime born{};
-  uint32_t flow = 0;
-  NodeId to{};
-};
 
 // A host's buffers for synthetic packets. Workers use it through a BufferCache each.
 class BufferPool {

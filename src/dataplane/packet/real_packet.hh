@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/huge_array.hh"
-#include "results/record/records.hh"
+#include "record/records.hh"
 
 namespace skein {
 

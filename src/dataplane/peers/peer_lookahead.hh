@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "cluster/placement/placement.hh"
+#include "model/placement/placement.hh"
 #include "model/timeline/timeline.hh"
 
 namespace skein {

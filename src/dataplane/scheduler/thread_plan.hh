@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/cores.hh"
-#include "cluster/placement/placement.hh"
 #include "dataplane/scheduler/window.hh"
+#include "model/placement/placement.hh"
 
 namespace skein {
 

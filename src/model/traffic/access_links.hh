@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/huge_array.hh"
-#include "dataplane/packet/buffer_pool.hh"
 #include "model/link/access_link.hh"
+#include "model/traffic/identity.hh"
 
 namespace skein {
 

@@ -1,8 +1,9 @@
 #pragma once
 
-#include "dataplane/packet/packet.hh"
+#include "base/fate.hh"
+#include "base/time.hh"
+#include "model/routing/course.hh"
 #include "model/scenario/limits.hh"
-#include "results/record/records.hh"
 
 namespace skein {
 

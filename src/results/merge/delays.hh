@@ -6,7 +6,7 @@
 #include <string_view>
 #include <utility>
 
-#include "results/record/records.hh"
+#include "record/records.hh"
 #include "results/verdict/names.hh"
 
 namespace skein {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "model/topology/epoch.hh"
-#include "results/record/part_writer.hh"
+#include "record/part_writer.hh"
 
 namespace skein {
 

@@ -2,8 +2,8 @@
 
 #include <bitset>
 
+#include "record/late_share.hh"
 #include "results/merge/windows.hh"
-#include "results/record/late_share.hh"
 
 namespace skein {
 

@@ -6,7 +6,7 @@
 #include <tuple>
 #include <vector>
 
-#include "results/record/records.hh"
+#include "record/records.hh"
 #include "results/verdict/names.hh"
 
 namespace skein {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "record/overloaded.hh"
 #include "results/merge/in_order.hh"
-#include "results/record/overloaded.hh"
 #include "results/verdict/names.hh"
 
 namespace skein {

@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
+#include "record/host_facts.hh"
+#include "record/part_file.hh"
 #include "results/merge/real_drops.hh"
-#include "results/record/host_facts.hh"
-#include "results/record/part_file.hh"
 
 namespace skein {
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "results/record/records.hh"
+#include "record/records.hh"
 
 namespace skein {
 

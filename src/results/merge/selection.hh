@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "results/record/records.hh"
+#include "record/records.hh"
 
 namespace skein {
 

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "results/record/fields.hh"
+#include "record/fields.hh"
 #include "results/verdict/names.hh"
 
 namespace skein {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <unordered_map>
 
-#include "results/record/run_records.hh"
+#include "record/run_records.hh"
 #include "results/report/result_table.hh"
 
 namespace skein {

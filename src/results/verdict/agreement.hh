@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "results/record/late_share.hh"
-#include "results/record/run_records.hh"
+#include "record/late_share.hh"
+#include "record/run_records.hh"
 
 // The limits on how far a run's real packets may be from its replay's. `skein replay` and the verdict of a
 // loose run both use them.

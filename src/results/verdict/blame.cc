@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "results/record/late_share.hh"
+#include "record/late_share.hh"
 #include "results/verdict/names.hh"
 
 // Whenever a host waits for a peer, either some host is at that moment behind for a reason of its own, or

@@ -3,7 +3,7 @@
 #include <span>
 #include <string>
 
-#include "results/record/host_facts.hh"
+#include "record/host_facts.hh"
 
 namespace skein {
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "results/record/late_share.hh"
+#include "record/late_share.hh"
 #include "results/verdict/agreement.hh"
 #include "results/verdict/summary.hh"
 

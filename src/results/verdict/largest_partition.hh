@@ -4,7 +4,7 @@
 #include <span>
 
 #include "base/host_set.hh"
-#include "results/record/host_facts.hh"
+#include "record/host_facts.hh"
 
 namespace skein {
 

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "results/record/run_records.hh"
+#include "record/run_records.hh"
 
 namespace skein {
 

@@ -6,7 +6,7 @@
 #include <tuple>
 #include <vector>
 
-#include "results/record/run_records.hh"
+#include "record/run_records.hh"
 
 namespace skein {
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "results/record/host_facts.hh"
+#include "record/host_facts.hh"
 #include "results/verdict/blame.hh"
 #include "results/verdict/largest_partition.hh"
 #include "results/verdict/packet_notes.hh"

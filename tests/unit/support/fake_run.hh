@@ -6,8 +6,8 @@
 #include <sstream>
 
 #include "base/files.hh"
+#include "record/block.hh"
 #include "results/merge/merge.hh"
-#include "results/record/block.hh"
 #include "support/scratch_folder.hh"
 
 namespace skein {

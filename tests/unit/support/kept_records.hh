@@ -3,7 +3,7 @@
 #include <mutex>
 #include <vector>
 
-#include "results/record/recorder.hh"
+#include "record/recorder.hh"
 
 namespace skein {
 

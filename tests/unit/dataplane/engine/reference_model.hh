@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "model/topology/network.hh"
-#include "results/record/records.hh"
+#include "record/records.hh"
 
 namespace skein {
 

@@ -5,7 +5,7 @@
 
 #include "model/scenario/load.hh"
 #include "model/timeline/epoch_builder.hh"
-#include "results/record/block.hh"
+#include "record/block.hh"
 
 namespace skein {
 namespace {

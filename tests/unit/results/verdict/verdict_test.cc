@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "results/record/late_share.hh"
+#include "record/late_share.hh"
 #include "support/fake_run.hh"
 
 namespace skein {

@@ -1,0 +1,91 @@
+#include "model/placement/endpoint_placement.hh"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <map>
+#include <numeric>
+
+#include "base/errors.hh"
+
+namespace skein {
+namespace {
+
+// The runs of characters that a host name may have.
+std::vector<std::string_view> words_of(std::string_view command) {
+  const auto fits = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.'; };
+  std::vector<std::string_view> words;
+  for (std::string_view::iterator end = command.begin(); end != command.end();) {
+    const std::string_view::iterator start = std::find_if(end, command.end(), fits);
+    end = std::find_if_not(start, command.end(), fits);
+    words.emplace_back(start, end);
+  }
+  return words;
+}
+
+// A command that many endpoints run says less about any of them, and may only hold a name by chance, as
+// `irtt server` does.
+std::vector<const App*> most_telling_first(const std::vector<App>& apps) {
+  std::map<std::string_view, size_t> uses;
+  std::vector<const App*> order;
+  for (const App& app : apps) {
+    ++uses[app.command];
+    order.push_back(&app);
+  }
+  std::ranges::stable_sort(order, {}, [&](const App* app) { return uses[app->command]; });
+  return order;
+}
+
+// For each endpoint, the first of those that it should share a host with.
+std::vector<size_t> group_talkers(const Scenario& scenario, size_t hosts) {
+  std::map<std::string_view, size_t> movable;
+  for (size_t at = 0; at < scenario.endpoints.size(); ++at) {
+    if (scenario.endpoints[at].host.empty()) movable.emplace(scenario.endpoints[at].name, at);
+  }
+  const auto room = static_cast<ptrdiff_t>((movable.size() + hosts - 1) / hosts);
+  std::vector<size_t> group_of(scenario.endpoints.size());
+  std::iota(group_of.begin(), group_of.end(), 0);
+  for (const App* app : most_telling_first(scenario.apps)) {
+    if (!scenario.endpoints[app->endpoint].host.empty()) continue;
+    for (const std::string_view word : words_of(app->command)) {
+      const auto named = movable.find(word);
+      if (named == movable.end()) continue;
+      const auto [first, second] = std::minmax({group_of[app->endpoint], group_of[named->second]});
+      if (std::ranges::count(group_of, first) + std::ranges::count(group_of, second) <= room)
+        std::ranges::replace(group_of, second, first);
+    }
+  }
+  return group_of;
+}
+
+HostId named_host(const Endpoint& endpoint, std::span<const std::string> host_names) {
+  const auto named = std::find(host_names.begin(), host_names.end(), endpoint.host);
+  if (named != host_names.end()) return static_cast<HostId>(named - host_names.begin());
+  throw InputError(
+      fmt::format("endpoint \"{}\" asks for host \"{}\", but this run's hosts are {}; name one of "
+                  "them, or leave `host` out",
+                  endpoint.name, endpoint.host, fmt::join(host_names, ", ")));
+}
+
+}  // namespace
+
+std::vector<HostId> place_endpoints(const Scenario& scenario, std::span<const std::string> host_names) {
+  const std::vector<size_t> group_of = group_talkers(scenario, host_names.size());
+  std::vector<ptrdiff_t> given(host_names.size());
+  std::vector<HostId> host_of;
+  for (size_t at = 0; at < group_of.size(); ++at) {
+    if (!scenario.endpoints[at].host.empty()) {
+      host_of.push_back(named_host(scenario.endpoints[at], host_names));
+    } else if (group_of[at] != at) {
+      host_of.push_back(host_of[group_of[at]]);
+    } else {
+      const auto emptiest = std::min_element(given.begin(), given.end());
+      *emptiest += std::ranges::count(group_of, at);
+      host_of.push_back(static_cast<HostId>(emptiest - given.begin()));
+    }
+  }
+  return host_of;
+}
+
+}  // namespace skein

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "model/routing/course.hh"
+#include "model/routing/next_hop.hh"
+#include "model/traffic/demand.hh"
+
+namespace skein {
+
+// A flow that stands for others too.
+struct SampledFlow {
+  Flow flow;
+  double packets_per_s = 0;  // Of all that it stands for.
+};
+
+// At most `count` flows, drawn systematically, so that they stand for equal shares of the packets.
+std::vector<SampledFlow> sample_flows(const Demand& demand, uint32_t count);
+
+// A sampled flow at one router of its route.
+struct FlowStep {
+  uint32_t sample = 0;
+  uint32_t hop = 0;  // 0 at its first router.
+  NodeId at{};
+  uint32_t link = kNoSuchLink;  // That it leaves on, unless it has arrived or has no route.
+};
+
+// Calls `visit` with each step of each flow whose sender has a link. A flow's steps come in order, but all
+// flows step together, so that their reads of the route table overlap. It leaves out flows that are bound for
+// other `columns`.
+template <typename Visitor>
+void walk_flows(const Network& network, const Slot& slot, std::span<const SampledFlow> samples,
+                Visitor&& visit, ColumnRange columns = {}) {
+  struct Walker {
+    uint32_t sample = 0;
+    NodeId at{};
+    uint32_t column = 0;
+  };
+  std::vector<Walker> walkers;
+  walkers.reserve(samples.size());
+  for (uint32_t sample = 0; sample < samples.size(); ++sample) {
+    const Flow& flow = samples[sample].flow;
+    const NodeId first =
+        network.is_router(flow.from) ? flow.from : slot.satellite_of[network.terminal_of(flow.from)];
+    const uint32_t column = slot.column_of[index_of(flow.to)];
+    if (first != kNoNode && columns.contains(column)) walkers.push_back({sample, first, column});
+  }
+  for (uint32_t hop = 0; hop < kMaxHops && !walkers.empty(); ++hop) {
+    size_t kept = 0;
+    for (Walker walker : walkers) {
+      const uint32_t link = next_link(slot, walker.at, walker.column);
+      visit(FlowStep{walker.sample, hop, walker.at, link});
+      if (link == kNoSuchLink) continue;
+      walker.at = slot.links[link].to;
+      prefetch_port(slot, walker.at, walker.column);
+      walkers[kept++] = walker;
+    }
+    walkers.resize(kept);
+  }
+}
+
+}  // namespace skein

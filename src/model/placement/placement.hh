@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "model/placement/host_power.hh"
+#include "model/placement/plane_cut.hh"
+#include "model/topology/network.hh"
+#include "model/traffic/demand.hh"
+
+namespace skein {
+
+// A worker that is about half busy, so that it catches up quickly after a stall.
+inline constexpr double kPacketsPerWorker = 7e5;
+
+// Which host runs what. Every host works out the same. Synthetic terminals and gateway
+// antennas live with their satellite.
+struct Placement {
+  unsigned hosts = 1;
+  std::vector<HostId> host_of_satellite;  // At the start. During the run, read Slot::host_of.
+  std::vector<HostId> host_of_endpoint;
+  std::vector<double> shares;         // Of the work, that each host was meant to get.
+  std::optional<PlaneCutter> cutter;  // With more than one host.
+};
+
+// Without `powers` the hosts are alike. Throws InputError if an endpoint asks for a host that is not in
+// `host_names`.
+Placement place(const Network& network, const Demand& demand, std::span<const std::string> host_names,
+                std::span<const HostPower> powers = {}, bool offline = false);
+
+}  // namespace skein

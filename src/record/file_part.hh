@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string_view>
+#include <vector>
+
+#include "record/run_records.hh"
+
+namespace skein {
+
+// The regular files under `folder`, sorted. It restores the owner's permissions where an application has
+// removed them.
+std::vector<std::filesystem::path> regular_files_under(const std::filesystem::path& folder);
+
+// Visits those files' pieces, in order. Throws std::system_error if one cannot be read.
+void read_file_pieces(const std::filesystem::path& folder,
+                      const std::function<void(const FilePiece&)>& visit);
+
+// Hands `sink` the blocks of a part that holds only those files, which become the result's apps/.
+void write_file_part(HostId host, const std::filesystem::path& folder,
+                     const std::function<void(std::string_view)>& sink);
+
+}  // namespace skein

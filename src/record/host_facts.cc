@@ -1,0 +1,96 @@
+#include "record/host_facts.hh"
+
+#include <algorithm>
+
+#include "record/late_share.hh"
+#include "record/overloaded.hh"
+
+namespace skein {
+namespace {
+
+void absorb_checkpoint(HostFacts& facts, const Checkpoint& next) {
+  const Totals& before = facts.latest.totals;
+  const Totals& after = next.totals;
+  const RunTime second = facts.latest.time;
+  if (late_releases(after).since(late_releases(before)).is_too_large()) facts.late_releases.add(second);
+  if (late_packets(after).since(late_packets(before)).is_too_large()) facts.late_packets.add(second);
+  facts.latest = next;
+}
+
+void absorb_epoch(HostFacts& facts, const AppliedEpoch& epoch) {
+  ++facts.epochs_applied;
+  facts.handovers += epoch.handovers;
+  facts.cross_host_handovers += epoch.cross_host_handovers;
+  if (!epoch.late) return;
+  ++facts.epochs_late;
+  facts.late_epochs.add(epoch.due);
+}
+
+void absorb_notice(HostFacts& facts, const Notice& notice) {
+  if (notice.missed || notice.sent - notice.due <= kNoticeLateAfter) return;
+  ++facts.notices_late;
+  facts.late_notices.add(notice.due);
+}
+
+void absorb_waits(HostFacts& facts, const Waits& second) {
+  facts.waits += second;
+  if (second.behind > Nanos{0}) facts.late_waits += second.while_behind();
+}
+
+void absorb_usage(HostFacts& facts, const Usage& usage) {
+  const Nanos clock_error = std::max(facts.usage.clock_error, usage.clock_error);
+  facts.usage = usage;
+  facts.usage.clock_error = clock_error;
+}
+
+// A failure is recorded when it happens, and again with the rest at the end.
+void absorb_exit(HostFacts& facts, const AppExit& app) {
+  if (app.failed) std::erase_if(facts.apps, [&](const AppExit& known) { return known.name == app.name; });
+  facts.apps.push_back(app);
+}
+
+}  // namespace
+
+void Seconds::add(Range range) {
+  ranges.push_back(range);
+  std::sort(ranges.begin(), ranges.end(), [](Range a, Range b) { return a.first < b.first; });
+  std::vector<Range> joined;
+  for (const Range next : ranges) {
+    if (joined.empty() || (next.first > uint64_t{joined.back().last} + 1 && joined.size() < kMaxRanges)) {
+      joined.push_back(next);
+    } else {
+      joined.back().last = std::max(joined.back().last, next.last);
+    }
+  }
+  ranges = std::move(joined);
+}
+
+void Seconds::add(const Seconds& other) {
+  for (const Range range : other.ranges) add(range);
+}
+
+void Seconds::add(RunTime time) { add(Range{second_of(time), second_of(time)}); }
+
+void HostFacts::absorb(const Record& record) {
+  std::visit(Overloaded{[&](const PartStart& start) { host = start.host; },
+                        [&](const Checkpoint& checkpoint) { absorb_checkpoint(*this, checkpoint); },
+                        [&](const AppliedEpoch& epoch) { absorb_epoch(*this, epoch); },
+                        [&](const Notice& notice) { absorb_notice(*this, notice); },
+                        [&](const Waits& second) { absorb_waits(*this, second); },
+                        [&](const Usage& next) { absorb_usage(*this, next); },
+                        [&](const Platform& next) { platform = next; },
+                        [&](const PeerLoss& loss) { losses.push_back(loss); },
+                        [&](const Move& move) { moves.push_back(move); },
+                        [&](const Stop& stop) { stops.push_back(stop); },
+                        [&](const AppExit& app) { absorb_exit(*this, app); },
+                        [&](const NotStored& fault) { not_stored.push_back(fault); },
+                        [&](const LostRecords& lost) { lost_records = lost.count; },
+                        [&](const PartEnd& mark) {
+                          ended = true;
+                          end = mark.time;
+                        },
+                        [](const auto&) {}},
+             record);
+}
+
+}  // namespace skein

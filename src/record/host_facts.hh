@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "record/run_records.hh"
+
+namespace skein {
+
+constexpr uint32_t second_of(RunTime time) {
+  return time < RunTime{} ? 0 : static_cast<uint32_t>(to_ns(time) / std::nano::den);
+}
+
+// A set of whole seconds of run time, as ranges. Past kMaxRanges, the last range grows to cover new seconds.
+struct Seconds {
+  static constexpr size_t kMaxRanges = 64;
+  struct Range {
+    uint32_t first = 0, last = 0;
+  };
+  std::vector<Range> ranges;
+
+  void add(Range range);
+  void add(const Seconds& other);
+  void add(RunTime time);
+};
+
+// All that the summary needs from one host's records, in a few kilobytes.
+struct HostFacts {
+  HostId host{};
+  Checkpoint latest;
+  Usage usage;
+  Platform platform;
+  std::vector<PeerLoss> losses;
+  std::vector<Stop> stops;
+  std::vector<AppExit> apps;
+  std::vector<NotStored> not_stored;
+  uint64_t lost_records = 0;
+  uint64_t epochs_applied = 0, epochs_late = 0, handovers = 0, cross_host_handovers = 0;
+  // Seconds in which over 0.1% of releases or of real packets were late, or an epoch or a notice was.
+  Seconds late_releases, late_packets, late_epochs, late_notices;
+  uint64_t notices_late = 0;
+  Waits waits;       // Summed over the run.
+  Waits late_waits;  // The share of them that was spent behind the clock, over the seconds that had any.
+  std::vector<Move> moves;
+  bool ended = false;
+  RunTime end{};
+
+  void absorb(const Record& record);
+};
+
+}  // namespace skein

@@ -1,0 +1,176 @@
+#include "record/part_writer.hh"
+
+#include <algorithm>
+#include <cstring>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "base/bytes.hh"
+#include "record/block.hh"
+#include "record/message_queue.hh"
+
+namespace skein {
+namespace {
+
+constexpr size_t kFullBlockBytes = size_t{128} << 10;
+constexpr size_t kMaxActivePairs = 4096;
+
+struct CaptureHead {
+  EndpointId endpoint;
+  RunTime time;
+};
+
+template <typename T>
+T from_bytes(std::string_view bytes) {
+  T value{};
+  std::memcpy(&value, bytes.data(), sizeof value);
+  return value;
+}
+
+template <typename... Plain>
+void unpack(uint8_t tag, std::string_view bytes, Record& record) {
+  if (((tag == tag_of<Plain>() && (record = from_bytes<Plain>(bytes), true)) || ...)) return;
+  const auto head = from_bytes<CaptureHead>(bytes);
+  record = Capture{head.endpoint, head.time, std::string(bytes.substr(sizeof head))};
+}
+
+}  // namespace
+
+struct PartWriter::State {
+  explicit State(PartOptions given) : options(std::move(given)), queue(options.queue_bytes) {}
+
+  template <typename Kind>
+  void push(std::string_view head, std::string_view tail = {}) noexcept {
+    while (!queue.push(tag_of<Kind>(), head, tail)) {
+      if (!options.wait_when_full) {
+        lost.fetch_add(1, std::memory_order_relaxed);
+        return;
+      }
+      std::this_thread::sleep_for(options.interval);
+    }
+  }
+
+  // Hands the sink all that is queued, and then `last`.
+  void flush(std::span<const Record> last) {
+    const std::scoped_lock lock(writing);
+    if (closed) return;
+    drain();
+    for (const Record& record : last) add(record);
+    seal();
+    closed = !last.empty() && std::holds_alternative<PartEnd>(last.back());
+  }
+
+  void drain() {
+    Record record;
+    uint8_t tag = 0;
+    for (const uint64_t mark = queue.mark(); !queue.has_passed(mark);) {
+      if (!queue.pop(tag, message)) {
+        std::this_thread::yield();
+        continue;
+      }
+      unpack<Entry, Ending, Hop, Handover, Notice, LinkSample, AppliedEpoch, BucketSample>(tag, message,
+                                                                                           record);
+      add(record);
+    }
+    const uint64_t lost_now = lost.load(std::memory_order_relaxed);
+    if (std::exchange(lost_written, lost_now) != lost_now) add(LostRecords{lost_now});
+  }
+
+  void add(const Record& record) {
+    remember(record);
+    options.observe(record);
+    encoder.add(record);
+    if (encoder.plain().size() >= kFullBlockBytes) seal();
+  }
+
+  void remember(const Record& record) {
+    const std::scoped_lock lock(knowing);
+    facts.absorb(record);
+    const auto* entry = std::get_if<Entry>(&record);
+    if (entry != nullptr && active_pairs.size() < kMaxActivePairs)
+      active_pairs.insert({entry->from, entry->to});
+  }
+
+  void seal() {
+    if (encoder.plain().empty()) return;
+    const std::string block = encoder.seal();
+    if (failure) return;
+    try {
+      options.sink(block);
+    } catch (...) {
+      failure = std::current_exception();
+    }
+  }
+
+  void run(const std::stop_token& stop) {
+    name_and_pin_thread("skein-record", options.cores);
+    while (!stop.stop_requested()) {
+      std::this_thread::sleep_for(options.interval);
+      flush({});
+    }
+  }
+
+  const PartOptions options;
+  MessageQueue queue;
+  std::atomic<uint64_t> lost{0};
+
+  std::mutex writing;  // Held across the sink. Its holder is the queue's consumer.
+  BlockEncoder encoder;
+  std::string message;
+  uint64_t lost_written = 0;
+  bool closed = false;
+  std::exception_ptr failure;
+
+  std::mutex knowing;
+  HostFacts facts;
+  std::set<std::pair<NodeId, NodeId>> active_pairs;
+
+  std::jthread thread;
+};
+
+PartWriter::PartWriter(PartOptions options) : state_(std::make_unique<State>(std::move(options))) {
+  state_->add(PartStart{.host = state_->options.host});
+  state_->thread = std::jthread([state = state_.get()](const std::stop_token& stop) { state->run(stop); });
+}
+
+PartWriter::~PartWriter() {
+  state_->thread = {};
+  state_->flush({});
+}
+
+void PartWriter::write(const Entry& record) noexcept { state_->push<Entry>(bytes_of(record)); }
+void PartWriter::write(const Ending& record) noexcept { state_->push<Ending>(bytes_of(record)); }
+void PartWriter::write(const Hop& record) noexcept { state_->push<Hop>(bytes_of(record)); }
+void PartWriter::write(const Handover& record) noexcept { state_->push<Handover>(bytes_of(record)); }
+void PartWriter::write(const Notice& record) noexcept { state_->push<Notice>(bytes_of(record)); }
+void PartWriter::write(const LinkSample& record) noexcept { state_->push<LinkSample>(bytes_of(record)); }
+void PartWriter::write(const BucketSample& record) noexcept { state_->push<BucketSample>(bytes_of(record)); }
+void PartWriter::write(const AppliedEpoch& record) noexcept { state_->push<AppliedEpoch>(bytes_of(record)); }
+
+void PartWriter::capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept {
+  state_->push<Capture>(bytes_of(CaptureHead{endpoint, time}), packet);
+}
+
+void PartWriter::append(const Record& record) { append_all({&record, 1}); }
+
+void PartWriter::append_all(std::span<const Record> records) { state_->flush(records); }
+
+void PartWriter::close(RunTime time) {
+  append(PartEnd{time});
+  const std::scoped_lock lock(state_->writing);
+  if (state_->failure) std::rethrow_exception(state_->failure);
+}
+
+HostFacts PartWriter::facts() const {
+  const std::scoped_lock lock(state_->knowing);
+  return state_->facts;
+}
+
+std::vector<std::pair<NodeId, NodeId>> PartWriter::take_active_pairs() {
+  const std::scoped_lock lock(state_->knowing);
+  const auto pairs = std::exchange(state_->active_pairs, {});
+  return {pairs.begin(), pairs.end()};
+}
+
+}  // namespace skein

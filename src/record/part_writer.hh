@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/cores.hh"
+#include "record/host_facts.hh"
+#include "record/recorder.hh"
+
+namespace skein {
+
+struct PartOptions {
+  HostId host{};
+  // Gets the part's next bytes, whole blocks at a time, in order and never from two threads at once. Their
+  // concatenation is the part, and any prefix of it is readable. While it blocks, records wait in the queue.
+  // If it throws, it is not called again, and close() rethrows.
+  std::function<void(std::string_view bytes)> sink;
+  // Sees each record before the sink does, never from two threads at once.
+  std::function<void(const Record&)> observe = [](const Record&) {};
+  Nanos interval = std::chrono::milliseconds{5};
+  size_t queue_bytes = size_t{32} << 20;  // About 300,000 real packets' records.
+  bool wait_when_full = false;            // For --offline, where nothing is time-critical.
+  Cores cores;                            // For the writer's thread. Empty leaves it unpinned.
+};
+
+// Writes one host's part of a result. Any thread may call it.
+class PartWriter final : public Recorder {
+ public:
+  explicit PartWriter(PartOptions options);
+  // Without close(), hands over what is queued and leaves the part with no end mark.
+  ~PartWriter() override;
+
+  void write(const Entry& record) noexcept override;
+  void write(const Ending& record) noexcept override;
+  void write(const Hop& record) noexcept override;
+  void write(const Handover& record) noexcept override;
+  void write(const Notice& record) noexcept override;
+  void write(const LinkSample& record) noexcept override;
+  void write(const BucketSample& record) noexcept override;
+  void write(const AppliedEpoch& record) noexcept override;
+  void capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept override;
+  void describe(const Platform& platform) override { append(platform); }
+  void report(const AppExit& failure) override { append(failure); }
+
+  // For the rest: RunHeader, Checkpoint (the engine's totals plus the edge's), NodeTable, PeerLoss, Stop,
+  // AppExit and Usage. Never lost: it returns once the sink has had this record and all that were queued.
+  void append(const Record& record);
+  void append_all(std::span<const Record> records);
+  // Writes the end mark. Append the final Checkpoint first.
+  void close(RunTime time);
+
+  // What has been written so far. Never waits for the sink.
+  HostFacts facts() const;
+  // The pairs of nodes between which a real packet has entered since the last call.
+  std::vector<std::pair<NodeId, NodeId>> take_active_pairs();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace skein

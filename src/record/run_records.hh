@@ -1,0 +1,167 @@
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "record/records.hh"
+#include "record/waits.hh"
+
+// What a host writes down about the run itself, away from the time-critical threads.
+namespace skein {
+
+struct Place {
+  double lat_deg = 0, lon_deg = 0;
+};
+
+// Whether hosts wait for each other without limit, or only as long as they can and still keep time.
+enum class Sync : uint8_t { kExact, kLoose };
+
+// A result keeps the verdict that it was saved with, so new rules for verdicts need a new format.
+inline constexpr uint32_t kPartFormat = 3;
+
+// Enough to read every other record without the scenario. Every host writes the same one, before run time 0.
+// describe_network() in results/merge/describe.hh fills the second half.
+struct RunHeader {
+  std::string run;  // The run's id.
+  int64_t start_unix_ns = 0;
+  bool offline = false;
+  std::vector<std::string> hosts;
+  std::vector<HostId> host_of_satellite, host_of_endpoint;
+
+  std::string name;
+  std::string version;  // Of skein.
+  uint64_t seed = 0;
+  Nanos duration{0}, epoch{0};
+  bool record_hops = false, record_pcap = false;
+  uint32_t satellites = 0, gateways = 0, endpoints = 0;
+  uint32_t terminals = 0;               // Synthetic ones, and endpoints that are not servers.
+  std::vector<std::string> node_names;  // By NodeId: satellites, gateways and endpoints.
+  std::vector<Place> ground_places;     // Gateways, then endpoints.
+
+  Sync sync = Sync::kExact;
+  std::string replay_of;              // For a replay: the run whose real packets it was given.
+  std::vector<std::string> warnings;  // The scenario's.
+  RunTime replay_stop = kNever;       // For a replay: when that run was stopped, and so this one is to stop.
+
+  uint32_t format = kPartFormat;  // Not stored here: a reader copies it from the part's PartStart.
+};
+
+// Replaces any earlier table of this host. It is large, so write it every ten seconds or so, and at the end.
+struct NodeTable {
+  std::vector<NodeTotals> nodes;
+};
+
+// This host has cut a peer for good.
+struct PeerLoss {
+  // A host is given up within this long of falling silent, unless its peers stall too.
+  static constexpr Nanos kWithin = std::chrono::seconds{3};
+
+  HostId peer{};
+  RunTime time{};
+  std::string cause;              // Such as "silent for 2 s".
+  uint64_t terminals_served = 0;  // Synthetic terminals on the peer's satellites at that time.
+};
+
+// Why this host stopped before the scenario's end.
+struct Stop {
+  enum class Reason : uint8_t {
+    kAsked,     // Ctrl-C or `skein stop`. No fault.
+    kHostLoss,  // on_host_loss = "stop".
+    kBehind,    // Some host fell 5 s behind.
+    kMismatch,  // Hosts disagreed on an epoch's digest.
+    kFenced,    // This host alone: it was paused, or cut by the others.
+    kFailed,    // This host alone: an error.
+  };
+  Reason reason = Reason::kAsked;
+  RunTime time{};
+  std::string message;  // May be empty.
+};
+
+struct AppExit {
+  std::string name;
+  EndpointId endpoint{};
+  int32_t status = 0;
+  bool failed = false;
+  bool killed = false;  // Some process of it outlasted the grace time.
+  bool never_started = false;
+};
+
+// This host's disk did not take the applications' files, which stay in `folder`; or, with no folder, the
+// part.
+struct NotStored {
+  std::string cause;
+  std::string folder;
+};
+
+// What the run has cost this host so far. The latest counts, but clock_error is the greatest of all.
+struct Usage {
+  Nanos startup{0}, wall{0}, cpu{0};
+  uint64_t peak_rss_bytes = 0;
+  Nanos clock_error{0};
+};
+
+// What a host's endpoints run on. It shapes their applications' results, and no scenario can fix it all.
+struct Platform {
+  std::string kernel;                            // Its release, as uname gives it.
+  std::vector<std::string> congestion_controls;  // Every one that some endpoint starts with.
+};
+
+// The route between two endpoints at one instant, both ends included.
+struct PathSample {
+  RunTime time{};
+  std::vector<NodeId> nodes;
+  std::vector<Place> places;
+};
+
+// An entry of the run's log of changes.
+struct AppliedChange {
+  EpochId epoch{};   // From which it is known.
+  std::string text;  // A [[changes]] table.
+};
+
+// Satellites with consecutive numbers have changed host.
+struct Move {
+  RunTime time{};
+  NodeId first{};
+  uint32_t count = 0;
+  HostId from{}, to{};
+};
+
+// PartWriter makes the rest itself.
+
+struct PartStart {
+  uint32_t format = kPartFormat;
+  HostId host{};
+};
+
+struct Capture {
+  EndpointId endpoint{};
+  RunTime time{};
+  std::string packet;
+};
+
+// A piece of a file under apps/. A file's pieces are in order.
+struct FilePiece {
+  std::string path;
+  uint64_t offset = 0;
+  std::string bytes;
+};
+
+// How many records have found no room so far.
+struct LostRecords {
+  uint64_t count = 0;
+};
+
+// The last record of a whole part. The last Checkpoint before it holds the host's final totals.
+struct PartEnd {
+  RunTime time{};
+};
+
+// A record's position here is its tag on disk, so add new kinds only at the end.
+using Record =
+    std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
+                 AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage, FilePiece,
+                 LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits, Move, BucketSample>;
+
+}  // namespace skein

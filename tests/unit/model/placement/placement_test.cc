@@ -1,0 +1,57 @@
+#include "model/placement/placement.hh"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/errors.hh"
+#include "model/placement/endpoint_placement.hh"
+#include "model/placement/slabs.hh"
+#include "model/scenario/load.hh"
+
+namespace skein {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(Slabs, FollowTheWeightAndStayContiguous) {
+  EXPECT_THAT(cut_slabs(std::vector<double>{9, 1, 1, 1, 6, 4, 5}, 3), ElementsAre(0, 1, 1, 1, 1, 2, 2));
+  EXPECT_THAT(cut_slabs(std::vector<double>(4), 2), ElementsAre(0, 0, 1, 1));
+  EXPECT_THAT(cut_slabs({}, 2), ElementsAre());
+}
+
+TEST(Placement, GivesHostsWholePlanesAndHonoursAnEndpointsHost) {
+  const Network network{scenario_from_toml(R"(
+    shells = [{name = "s", altitude = "550 km", inclination = 53, planes = 6, per_plane = 5}]
+    endpoints = [{name = "a", lat = 0, lon = 0, host = "z"}, {name = "b", lat = 0, lon = 0}, {name = "c", lat = 0, lon = 0}])")};
+  const Demand demand{network};
+  const Placement placement = place(network, demand, std::vector<std::string>{"x", "y", "z"});
+  for (uint32_t satellite = 0; satellite < 30; ++satellite) {
+    EXPECT_EQ(index_of(placement.host_of_satellite[satellite]), satellite / 10);
+  }
+  EXPECT_THAT(placement.host_of_endpoint, ElementsAre(HostId{2}, HostId{0}, HostId{1}));
+  EXPECT_THROW(place(network, demand, std::vector<std::string>{"x", "y"}), InputError);
+}
+
+std::vector<HostId> hosts_of_six_endpoints(std::string_view apps) {
+  const Scenario scenario = scenario_from_toml(std::string{apps} + R"(
+    shells = [{name = "s", altitude = "550 km", inclination = 53, planes = 6, per_plane = 5}]
+    endpoints = [{name = "a", lat = 0, lon = 0}, {name = "b", lat = 0, lon = 0}, {name = "c", lat = 0, lon = 0},
+                 {name = "d", lat = 0, lon = 0}, {name = "e", lat = 0, lon = 0}, {name = "f", lat = 0, lon = 0}])");
+  return place_endpoints(scenario, std::vector<std::string>{"x", "y", "z"});
+}
+
+TEST(Placement, PutsAnEndpointWithOneThatItsCommandNames) {
+  constexpr HostId kX{0}, kY{1}, kZ{2};
+  EXPECT_THAT(hosts_of_six_endpoints(R"(apps = [{on = "a", command = "ping -c 3 b"},
+                                                {on = "f", command = "curl http://c:80/bed"}])"),
+              ElementsAre(kX, kX, kY, kZ, kZ, kY));
+  EXPECT_THAT(hosts_of_six_endpoints(R"(apps = [{on = ["b", "c"], command = "serve a"},
+                                                {on = "f", command = "ping a"}])"),
+              ElementsAre(kX, kY, kZ, kY, kZ, kX));
+  // One server's clients must not all land on its host.
+  EXPECT_THAT(hosts_of_six_endpoints(R"(apps = [{on = ["b", "c", "d", "e", "f"], command = "ping a"}])"),
+              ElementsAre(kX, kX, kY, kZ, kY, kZ));
+}
+
+}  // namespace
+}  // namespace skein
