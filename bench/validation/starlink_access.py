@@ -104,12 +104,25 @@ def draw(axes: Any, label: str, delays: pd.DataFrame) -> None:
     print(f"{label}: least, 1%, median, 99%, most = {points} ms; the mean rises by {means.max():.0f} ms")
 
 
+def print_slots(label: str, delays: pd.DataFrame) -> None:
+    """How the mean differs from slot to slot, away from the boundaries."""
+    clear = delays[abs(phase(delays.s)) > 1]
+    means = clear.ms.groupby(clear.s // SLOT_S).mean()
+    steps = means.diff().abs()
+    print(
+        f"{label}: by slot {means.min():.1f} to {means.max():.1f}, in steps of {steps.mean():.1f} on average"
+    )
+
+
 def draw_preset(runs: dict[str, pd.DataFrame], traces: Path) -> Any:
     figure, (trips, ways) = plt.subplots(2, 2, figsize=(10, 6.5), layout="constrained", sharex="col")
     for label, delays in measured_trips(traces).items():
         draw(trips, label, delays)
+        print_slots(label, delays)
     for sky in ("gen1", "gen2"):
-        draw(trips, f"preset, {sky}", round_trips(runs[sky]))
+        delays = round_trips(runs[sky])
+        draw(trips, f"preset, {sky}", delays)
+        print_slots(f"preset, {sky}", delays)
         for way, sender in (("up", "home"), ("down", "server")):
             sent = requests(runs[sky], sender)
             draw(ways, f"preset, {sky}, {way}", sent[sent.fate == "delivered"])

@@ -109,6 +109,29 @@ TEST(Presets, TheScenarioWinsEvenThroughAnotherKey) {
   EXPECT_EQ(scenario.handover.outage_max, 0ms);
 }
 
+TEST(Presets, ARateDelayOrLossThatIsGivenAloneIsSteady) {
+  const auto settings = [](std::string_view keys, std::string_view own) {
+    return load_with_shell(fmt::format("presets = 'starlink'\nterminal = {{ {} }}\nendpoints = [{{ name = "
+                                       "'a', city = 'Rome'{} }}]",
+                                       keys, own))
+        .endpoints[0]
+        .settings;
+  };
+  constexpr std::string_view kSteady =
+      "up_rate = '50 Mbps', down_rate = '200 Mbps', access_delay = '6 ms', loss = 0.01";
+  for (const TerminalSettings& steady : {settings(kSteady, ""), settings("", fmt::format(", {}", kSteady))}) {
+    EXPECT_FALSE(steady.varies_by_slot());
+    EXPECT_EQ(steady.up_noise.loss_burst + steady.down_noise.loss_burst, 0ms);
+  }
+  const TerminalSettings mixed = settings("up_rate = '5 Mbps'", ", up_loss = 0.01");
+  EXPECT_EQ(mixed.top_rate_bps(Direction::kUp), 5e6);
+  EXPECT_EQ(mixed.top_rate_bps(Direction::kDown), 200e6);
+  EXPECT_EQ(mixed.up_noise.loss_burst, 0ms);
+  EXPECT_GT(mixed.down_noise.loss_burst, 0ms);
+  EXPECT_THAT([&] { settings("up_rate_max = '5 Mbps'", ""); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("less than up_rate")));
+}
+
 TEST(Presets, SyntheticTerminalsInheritPacketQueuesAsBytes) {
   const Scenario scenario = load_with_shell(R"(presets = "starlink"
                                                endpoints = [{ name = "a", lat = 0, lon = 0 }]
