@@ -37,19 +37,17 @@ Offered 1, 2, 5 and 20 Mbit/s on 10, users get 1, 2, 3.5 and 3.5 within 0.02. Th
 A downlink's [handoff](queues-at-a-change-of-link.md) carries one time, and needs a flow. A cell has a backlog for each member, and may have no flow. So its state goes as a moved plane's does, and the
 new host waits for the old to finish the slot. That pause was not timed.
 
-**Not cured.** A packet that is on a member's uplink at the handover lands on the old satellite, and joins a copy of the queue there. Sending it to the new one would record a path with a link that its epoch lacks.
+A packet that is on a member's uplink at the handover lands on the old satellite, and joins a copy of the queue there. At first that was all, and two queues ran side by side:
+with a slot a second a 20 Mbit/s uplink carried 20.03, or 20.11 with 6 ms of access delay, or 20.77 with its members' own uplinks full.
 
-Offline, Gen1 over Berlin for 20 s, ten neighbours offering 200% of the cell, FIFO with 50 ms. A slot lasts 1 s, so at dilation 1 the excess should be a fifteenth of this.
+| cure | outcome |
+|---|---|
+| Land it on the new satellite | Its path would have a link that its epoch lacks. Not built |
+| Queue it at the new satellite's host, and send it back | The way back has a window of lookahead, for as long as any packet may be on its way. Not built |
+| **Charge its bytes to the new satellite's queue 10 ms later** | No host looks further ahead than that, so it is exact on any number. The uplink runs ahead for a moment, and then makes up for it |
 
-| direction and rate | case | Mbit/s carried |
-|---|---|---|
-| up, 20 | a frozen sky | 20.00 |
-| | handovers | 20.03 |
-| | handovers, fair shares | 20.03 |
-| | handovers, 6 ms of access delay | 20.11 |
-| | handovers, and every member's own uplink full, at 3 Mbit/s | 20.77 |
-| down, 100 | a frozen sky | 100.00 |
-| | handovers | 100.05 |
+Offline, in 6 s of 10 Mbit/s with five handovers, where a frozen sky delivers 6,301 packets (20 ms of access delay) or 6,506 (full uplinks), the copy alone delivered 6,326 and 6,561.
+With the charge both are within 10 of the frozen sky.
 
 ## The call
 

@@ -69,6 +69,18 @@ def test_a_cell_carries_its_capacity_through_handovers_as_check_says(skein, shar
     assert preview["cells"][0]["up"] == pytest.approx({"offered_bps": 20e6, "rate_bps": 10e6})
 
 
+@pytest.mark.parametrize("sharing", ["fair", "fifo"])
+@pytest.mark.parametrize("uplink", [{"access_delay": "20 ms"}, {"up_rate": "3 Mbit/s", "queue": "200 ms"}])
+def test_packets_on_their_way_up_at_a_handover_add_nothing_to_the_rate(skein, sharing, uplink):
+    """A frozen sky has the same packets, and no handover."""
+    settings = {**full_cell(sharing=sharing), "terminal": uplink}
+    settings["traffic"] = [{"cell": "madrid", "direction": "up", "busy": "200 %"}]
+    frozen = skein.run({**settings, "time": {"dilation": 0}}, "--offline").summary["synthetic"]
+    alone, split = (skein.run(settings, "--offline", "--hosts", n).summary["synthetic"] for n in (1, 4))
+    assert alone == split
+    assert alone["delivered"] == pytest.approx(frozen["delivered"], abs=10)
+
+
 def test_a_range_gives_each_slot_its_own_rate(skein):
     settings = full_cell(down_rate=["2 Mbit/s", "10 Mbit/s"], sharing="fifo")
     settings["traffic"] = [{"cell": "madrid", "busy": "400 %"}]

@@ -63,6 +63,7 @@ void Buckets::adopt(const Epoch& epoch) {
   if (epoch.start == epoch.slot->start) take_over(epoch);
   refresh_busy_routers();
   lookahead_ = epoch.end - epoch.start;
+  if (!network_.scenario().cells.empty()) lookahead_ = std::min(lookahead_, kCellChargeDelay);
   for (const BorderLink& border : border_) {
     lookahead_ = std::min(lookahead_, Nanos{int64_t{epoch.delay_ns[border.link]} + border.extra_ns});
   }

@@ -3,14 +3,16 @@
 namespace skein {
 
 CellGates::CellGates(const EngineSetup& setup, Pools& pools, CellQueues& queues, RealExits& real_exits,
-                     Fates& fates, Dispatcher& dispatcher)
-    : network_(setup.network),
+                     Fates& fates, Dispatcher& dispatcher, EpochCursor& cursor)
+    : host_(setup.host),
+      network_(setup.network),
       demand_(setup.demand),
       pools_(pools),
       queues_(queues),
       real_exits_(real_exits),
       fates_(fates),
       dispatcher_(dispatcher),
+      cursor_(cursor),
       has_served_(network_.scenario().cells.empty() ? 0 : network_.routers()) {}
 
 void CellGates::adopt(const Slot& slot) {
@@ -49,6 +51,20 @@ std::optional<RunTime> CellGates::pass(Packet& packet, NodeId member, Direction 
   return std::nullopt;
 }
 
+void CellGates::charge_if_left(const Packet& packet, NodeId member, const Slot& slot, RunTime reached) {
+  const NodeId here = packet.course.node();
+  if (slot.satellite_of[network_.terminal_of(member)] == here) return;
+  const uint32_t cell = cell_of(network_, member).value();
+  if (satellite_of_cell(network_, slot, cell) == here) return;
+  const RunTime due = reached + kCellChargeDelay;
+  const Slot& then = *cursor_.at(due).slot;
+  const CellCharge charge{due, satellite_of_cell(network_, then, cell), member,
+                          static_cast<uint16_t>(fates_.bytes_of(packet))};
+  if (charge.satellite == kNoNode) return;
+  const HostId host = then.host_of[index_of(charge.satellite)];
+  host == host_ ? queues_.charge(charge) : dispatcher_.send_handoff(charge.to_crossing(), host);
+}
+
 std::span<Packet> CellGates::pass_up(std::span<Packet> due, const Slot& slot, RunTime window_start) {
   size_t others = 0;
   for (Packet& one : due) {
@@ -62,6 +78,7 @@ std::span<Packet> CellGates::pass_up(std::span<Packet> due, const Slot& slot, Ru
     const RunTime reached = window_start + Nanos{packet.course.offset_ns()};
     const std::optional<RunTime> leaves = pass(packet, member, Direction::kUp, reached);
     if (!leaves) continue;
+    charge_if_left(packet, member, slot, reached);
     // Only its count of hops follows a synthetic packet to another host. A real one's is part of its TTL.
     if (packet.is_real()) {
       pools_.real[packet.buffer()].has_passed_cell = 1;

@@ -13,7 +13,7 @@ namespace skein {
 class CellGates {
  public:
   CellGates(const EngineSetup& setup, Pools& pools, CellQueues& queues, RealExits& real_exits, Fates& fates,
-            Dispatcher& dispatcher);
+            Dispatcher& dispatcher, EpochCursor& cursor);
 
   // Without cells, nothing else need be called.
   bool has_cells() const { return !has_served_.empty(); }
@@ -28,7 +28,9 @@ class CellGates {
  private:
   NodeId member_waited_for(const Packet& packet, const Slot& slot) const;
   std::optional<RunTime> pass(Packet& packet, NodeId member, Direction direction, RunTime reached);
+  void charge_if_left(const Packet& packet, NodeId member, const Slot& slot, RunTime reached);
 
+  const HostId host_;
   const Network& network_;
   const Demand& demand_;
   Pools& pools_;
@@ -36,6 +38,7 @@ class CellGates {
   RealExits& real_exits_;
   Fates& fates_;
   Dispatcher& dispatcher_;
+  EpochCursor& cursor_;
   // The satellites that a member has ever used. At the rest, a packet's sender is not worth a cache miss.
   std::vector<uint8_t> has_served_;
 };

@@ -12,7 +12,8 @@ Forwarder::Forwarder(const Parts& parts)
       relayed_(parts.pools.expected_per_worker / 64),
       downlinks_(parts.setup, parts.downlinks, parts.pools.buffers, parts.cursor, parts.deliveries,
                  parts.fates, parts.dispatcher),
-      cell_gates_(parts.setup, parts.pools, parts.cells, parts.real_exits, parts.fates, parts.dispatcher) {
+      cell_gates_(parts.setup, parts.pools, parts.cells, parts.real_exits, parts.fates, parts.dispatcher,
+                  parts.cursor) {
   if (parts.setup.network.scenario().record_hops)
     watch_.emplace(parts.setup.network, parts.setup.recorder, parts.buckets);
 }

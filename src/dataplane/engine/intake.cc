@@ -6,7 +6,8 @@
 namespace skein {
 
 Intake::Intake(const EngineSetup& setup, BirthSupply& births, Exchange& exchange, RealExits& real_exits,
-               unsigned worker, TimingWheel& arrivals, Fates& fates, Dispatcher& dispatcher, Post& post)
+               unsigned worker, TimingWheel& arrivals, Fates& fates, Dispatcher& dispatcher, Post& post,
+               CellQueues& cells)
     : setup_(setup),
       births_(births),
       real_exits_(real_exits),
@@ -15,7 +16,8 @@ Intake::Intake(const EngineSetup& setup, BirthSupply& births, Exchange& exchange
       arrivals_(arrivals),
       fates_(fates),
       dispatcher_(dispatcher),
-      post_(post) {}
+      post_(post),
+      cells_(cells) {}
 
 void Intake::take_births(EpochCursor& cursor) {
   const RunTime start = births_.next_tranche(worker_);
@@ -58,8 +60,15 @@ void Intake::receive() {
 
 void Intake::receive_from_hosts(std::span<const Crossing> crossings) {
   const Demand& demand = setup_.demand;
-  for (const Crossing& crossing : crossings) __builtin_prefetch(&demand.flows()[crossing.flow]);
   for (const Crossing& crossing : crossings) {
+    if (!CellCharge::is(crossing)) __builtin_prefetch(&demand.flows()[crossing.flow]);
+  }
+  for (const Crossing& crossing : crossings) {
+    if (CellCharge::is(crossing)) [[unlikely]] {
+      fates_.count_entries(1);
+      cells_.charge(CellCharge::from(crossing));
+      continue;
+    }
     if (Handoff::is(setup_.network, crossing)) [[unlikely]] {
       dispatcher_.handoffs.push_back(crossing);
       continue;

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "dataplane/engine/cell_queues.hh"
 #include "dataplane/engine/dispatcher.hh"
 #include "model/traffic/birth_supply.hh"
 
@@ -12,7 +13,8 @@ namespace skein {
 class Intake {
  public:
   Intake(const EngineSetup& setup, BirthSupply& births, Exchange& exchange, RealExits& real_exits,
-         unsigned worker, TimingWheel& arrivals, Fates& fates, Dispatcher& dispatcher, Post& post);
+         unsigned worker, TimingWheel& arrivals, Fates& fates, Dispatcher& dispatcher, Post& post,
+         CellQueues& cells);
 
   // Whether a tranche of births starts with the wheel's present window.
   bool is_birth_due() const {
@@ -36,6 +38,7 @@ class Intake {
   Fates& fates_;
   Dispatcher& dispatcher_;
   Post& post_;
+  CellQueues& cells_;
 };
 
 }  // namespace skein

@@ -26,7 +26,7 @@ Worker::Worker(const Shared& shared, unsigned number)
       post_(setup_, shared.exchange, watermarks_, number),
       dispatcher_(setup_, shared.pools, post_, shared.real_exits, number, cursor_, arrivals_, fates_),
       intake_(setup_, shared.births, shared.exchange, shared.real_exits, number, arrivals_, fates_,
-              dispatcher_, post_),
+              dispatcher_, post_, shared.buckets.cells),
       due_(shared.pools),
       forwarder_({setup_, shared.pools, shared.downlinks, shared.real_exits, cursor_, buckets_, arrivals_,
                   deliveries_, fates_, dispatcher_, prefetcher_, shared.buckets.cells}),

@@ -1,7 +1,9 @@
 #include "dataplane/peers/peer_intake.hh"
 
 #include "dataplane/frame/entry_point.hh"
+#include "dataplane/peers/cell_charge.hh"
 #include "dataplane/scheduler/uplink_trail.hh"
+
 namespace skein {
 namespace {
 
@@ -77,16 +79,16 @@ RunTime PeerIntake::entry_time(const Peer& peer, RunTime time) {
 std::optional<FrameMarks> PeerIntake::check_crossings(const Peer& peer) const {
   const uint32_t satellites = setup_.network.satellites();
   FrameMarks earliest{kNever};
-  uint32_t last_entry_point = 0, last_flow = 0;
+  uint32_t last_entry_point = 0, flows_needed = 0;
   for (const Crossing& crossing : peer.entering) {
     const bool at_gateway = crossing.entry_point >= satellites;
     earliest.watermark = std::min(earliest.watermark, at_gateway ? kNever : crossing.time);
     earliest.at_gateways = std::min(earliest.at_gateways, crossing.time);
     last_entry_point = std::max<uint32_t>(last_entry_point, crossing.entry_point);
-    last_flow = std::max(last_flow, crossing.flow);
+    flows_needed = std::max(flows_needed, crossing.flow + 1);  // None for a CellCharge.
   }
   const bool is_sound = peer.entering.empty() || (last_entry_point < entry_point_count(setup_.network) &&
-                                                  last_flow < setup_.demand.flows().size());
+                                                  flows_needed <= setup_.demand.flows().size());
   return is_sound ? std::optional{earliest} : std::nullopt;
 }
 
@@ -114,7 +116,8 @@ void PeerIntake::route(Crossing crossing) {
   const Network& network = setup_.network;
   unsigned worker = worker_at(network, *slot, crossing.entry_point);
   // If it has slipped into this slot, its entry point is an antenna of the one before.
-  if (crossing.time - longest_slip_.load(std::memory_order_relaxed) < slot->start) [[unlikely]] {
+  if (crossing.time - longest_slip_.load(std::memory_order_relaxed) < slot->start &&
+      !CellCharge::is(crossing)) [[unlikely]] {
     const uint32_t column = slot->column_of[index_of(setup_.demand.flows()[crossing.flow].to)];
     const NodeId satellite = owner_of(network, *slot, router_at(network, crossing.entry_point), column);
     if (satellite != kNoNode) worker = slot->worker_of[index_of(satellite)];

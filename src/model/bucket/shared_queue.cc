@@ -18,6 +18,17 @@ std::optional<RunTime> SharedQueue::pass(const Limiter& limiter, uint32_t user, 
   return leaves;
 }
 
+void SharedQueue::charge(const Limiter& limiter, uint32_t user, RunTime now, uint32_t bytes) {
+  drain_until(now);
+  User charged{user};
+  if (const auto found = std::ranges::find(users_, user, &User::number); found != users_.end()) {
+    charged = *found;
+    users_.erase(found);
+  }
+  charged.backlog += limiter.time_for(bytes);
+  add(now, charged);
+}
+
 void SharedQueue::change_rate(RunTime now, double stretch) {
   drain_until(now);
   if (stretch == 1) return;

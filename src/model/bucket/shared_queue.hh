@@ -24,6 +24,8 @@ class SharedQueue {
   // When the packet leaves, or nothing if it would wait longer than the limiter's queue for its turn.
   // Here and below, `now` never goes back.
   std::optional<RunTime> pass(const Limiter& limiter, uint32_t user, RunTime now, uint32_t bytes);
+  // Adds to the user's backlog what it has sent some other way, whether or not there is room.
+  void charge(const Limiter& limiter, uint32_t user, RunTime now, uint32_t bytes);
   // From `now` on, a byte takes `stretch` times as long.
   void change_rate(RunTime now, double stretch);
 

@@ -10,6 +10,9 @@
 // Cells, by their positions in Scenario::cells.
 namespace skein {
 
+// A packet that lands on a satellite that its cell has left counts against the cell's queue this much later.
+inline constexpr Nanos kCellChargeDelay = std::chrono::milliseconds{10};
+
 inline std::optional<uint32_t> cell_of(const Network& network, NodeId node) {
   if (network.scenario().cells.empty() || network.is_router(node)) return std::nullopt;
   return network.terminal_settings(network.terminal_of(node)).cell;

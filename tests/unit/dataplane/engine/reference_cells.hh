@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "dataplane/engine/reference_links.hh"
@@ -14,19 +15,21 @@ class Cells {
 
   std::optional<RunTime> pass(Links& sky, NodeId satellite, NodeId member, Direction direction, RunTime now,
                               uint32_t bytes) {
-    for (; epoch_ < network_.epoch_at(now); ++epoch_) {
-      const Slot& before = *sky.at(network_.epoch_start(epoch_)).slot;
-      const Slot& next = *sky.at(network_.epoch_start(epoch_ + 1)).slot;
-      if (next.start != before.start) begin_slot(before, next);
-    }
+    for (; !charges_.empty() && charges_.front().due <= now; charges_.pop_front())
+      take(sky, charges_.front());
+    advance(sky, now);
     const uint32_t cell = cell_of(network_, member).value();
     const Limiter limiter = cell_limiter(network_, cell, direction, now);
     Queue& queue = queues_[{cell, direction, satellite}];
     queue.drain_until(now);
-    const NodeId user = network_.scenario().cells[cell].is_fair ? member : kNoNode;
+    const NodeId user = user_of(member);
     Ticks& backlog = queue.backlogs[user];
     if (queue.time_for(backlog) > limiter.queue) return std::nullopt;
     backlog += limiter.time_for(bytes);
+    const Slot& slot = *sky.at(now).slot;
+    if (satellite != slot.satellite_of[network_.terminal_of(member)] &&
+        satellite != satellite_of_cell(network_, slot, cell))
+      charges_.push_back({now + std::chrono::milliseconds{10}, member, bytes});
     RunTime& last = queue.last_leaves[user];
     return last = std::max(last, from_ticks(now + queue.time_for(backlog)));
   }
@@ -52,6 +55,34 @@ class Cells {
     }
   };
 
+  struct Charge {
+    RunTime due;
+    NodeId member;
+    uint32_t bytes;
+  };
+
+  NodeId user_of(NodeId member) const {
+    return network_.scenario().cells[cell_of(network_, member).value()].is_fair ? member : kNoNode;
+  }
+
+  void take(Links& sky, const Charge& charge) {
+    advance(sky, charge.due);
+    const uint32_t cell = cell_of(network_, charge.member).value();
+    Queue& queue =
+        queues_[{cell, Direction::kUp, satellite_of_cell(network_, *sky.at(charge.due).slot, cell)}];
+    queue.drain_until(charge.due);
+    queue.backlogs[user_of(charge.member)] +=
+        cell_limiter(network_, cell, Direction::kUp, charge.due).time_for(charge.bytes);
+  }
+
+  void advance(Links& sky, RunTime now) {
+    for (; epoch_ < network_.epoch_at(now); ++epoch_) {
+      const Slot& before = *sky.at(network_.epoch_start(epoch_)).slot;
+      const Slot& next = *sky.at(network_.epoch_start(epoch_ + 1)).slot;
+      if (next.start != before.start) begin_slot(before, next);
+    }
+  }
+
   void begin_slot(const Slot& before, const Slot& slot) {
     for (auto& [key, queue] : queues_) {
       const auto [cell, direction, satellite] = key;
@@ -72,6 +103,7 @@ class Cells {
 
   const Network& network_;
   uint64_t epoch_ = 0;
+  std::deque<Charge> charges_;
   std::map<std::tuple<uint32_t, Direction, NodeId>, Queue> queues_;
 };
 
