@@ -16,11 +16,6 @@ class AccessQueue::Tally final : public OverflowObserver {
   AccessQueue& queue_;
 };
 
-AccessQueue::AccessQueue(Discipline discipline, LinkObserver& observer) : observer_(observer) {
-  if (discipline == Discipline::kHeadDrop) backlog_ = make_head_drop();
-  if (discipline == Discipline::kFqCodel) backlog_ = make_fq_codel();
-}
-
 void AccessQueue::offer(Waiting waiting) {
   if (backlog_) return offer_to_backlog(std::move(waiting));
   offer_at_tail(std::move(waiting));
@@ -44,6 +39,7 @@ void AccessQueue::offer_to_backlog(Waiting waiting) {
   const int64_t own_bytes = waiting.packet->entry.bytes;
   const Waiting newcomer{nullptr, waiting.epoch, waiting.route, waiting.most_packets};
   advance(arrival);
+  if (!backlog_->admits(waiting)) return observer_.overflow(std::move(waiting), arrival);
   last_arrival_ = std::max(last_arrival_, arrival);
   ++waiting_packets_;
   waiting_bytes_ += own_bytes;

@@ -12,7 +12,10 @@ namespace skein {
 // disciplines a later packet can still change it, so it waits in a Backlog until its turn comes.
 class AccessQueue {
  public:
-  AccessQueue(Discipline discipline, LinkObserver& observer);
+  AccessQueue(Discipline discipline, LinkObserver& observer)
+      : AccessQueue(make_backlog(discipline), observer) {}
+  AccessQueue(std::unique_ptr<Backlog> backlog, LinkObserver& observer)
+      : observer_(observer), backlog_(std::move(backlog)) {}
 
   // Packets come in order of packet->time.
   void offer(Waiting waiting);

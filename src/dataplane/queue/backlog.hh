@@ -37,17 +37,25 @@ class LinkObserver : public OverflowObserver {
   virtual void leave(Waiting waiting, RunTime time) = 0;
 };
 
-// A queue discipline: it holds the packets that wait for a link, and may still drop or reorder them.
+// A queue discipline: it holds the packets that wait for a link, and may still drop or reorder them. It may
+// decide only by a packet's `entry` and the times that it is given: a replay has neither its bytes nor the
+// clock.
 class Backlog {
  public:
   virtual ~Backlog() = default;
 
+  // Hears of each packet as it arrives, at waiting.packet->time, and may mark it. One that it refuses has
+  // overflowed, and is not pushed.
+  virtual bool admits(Waiting& /*waiting*/) { return true; }
   virtual void push(Waiting waiting) = 0;
   // The next to send at `now`; it may overflow others first. Requires that one is waiting.
   virtual Waiting pop(RunTime now, OverflowObserver& observer) = 0;
   // The one to drop when the queue is over its limit. Requires that one is waiting.
   virtual Waiting evict() = 0;
 };
+
+// Null for tail drop, which holds no packets.
+std::unique_ptr<Backlog> make_backlog(Discipline discipline);
 
 // A FIFO queue that drops its oldest packet when it is full.
 std::unique_ptr<Backlog> make_head_drop();

@@ -17,7 +17,9 @@ using Unit = QueueLimit::Unit;
 class Bench final : public LinkObserver, private RateSchedule {
  public:
   Bench(Discipline discipline, QueueLimit limit, int64_t burst = 0)
-      : RateSchedule(Limiter::of({8e6, limit, burst})), limit_(limit), queue_(discipline, *this) {}
+      : Bench(make_backlog(discipline), limit, burst) {}
+  Bench(std::unique_ptr<Backlog> backlog, QueueLimit limit, int64_t burst = 0)
+      : RateSchedule(Limiter::of({8e6, limit, burst})), limit_(limit), queue_(std::move(backlog), *this) {}
 
   // Packets are numbered from 0.
   void offer(Nanos time, uint16_t flow = 0, uint16_t bytes = 1000, bool understands_ecn = false) {
@@ -92,6 +94,29 @@ TEST(AccessQueue, HeadDropRefusesTheOldestThatWaits) {
     link.drain();
     EXPECT_THAT(link.sent, ElementsAre(0, 3, 4));
     EXPECT_EQ(link.queue().next_turn(), kNever);
+  }
+}
+
+class RefusesFlowOne final : public Backlog {
+ public:
+  bool admits(Waiting& waiting) override { return waiting.packet->entry.src_port != 1; }
+  void push(Waiting waiting) override { fifo_->push(std::move(waiting)); }
+  Waiting pop(RunTime now, OverflowObserver& observer) override { return fifo_->pop(now, observer); }
+  Waiting evict() override { return fifo_->evict(); }
+
+ private:
+  std::unique_ptr<Backlog> fifo_ = make_head_drop();
+};
+
+TEST(AccessQueue, APacketThatTheDisciplineRefusesDisplacesNone) {
+  for (const QueueLimit& limit : kTwoWaiting) {
+    Bench link{std::make_unique<RefusesFlowOne>(), limit};
+    for (const int flow : {1, 0, 0, 0, 1}) link.offer(0ms, flow);
+    EXPECT_THAT(link.dropped, ElementsAre(0, 4));
+    EXPECT_EQ(link.queue().waiting_bytes(), 2000);
+    link.drain();
+    EXPECT_THAT(link.sent, ElementsAre(1, 2, 3));
+    EXPECT_EQ(link.send_times.back(), RunTime{3ms});
   }
 }
 
