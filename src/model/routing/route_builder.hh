@@ -2,14 +2,13 @@
 
 #include <vector>
 
-#include "base/thread_pool.hh"
-#include "model/routing/sweeps.hh"
+#include "model/routing/shortest_paths.hh"
 
 namespace skein {
 
 using VisitColumns = std::function<void(ColumnRange)>;
 
-// Fills route tables.
+// Keeps route tables' memory, and has the routing algorithm fill them.
 class RouteBuilder {
  public:
   RouteBuilder(const Network& network, const Columns& columns, ThreadPool& pool);
@@ -24,16 +23,12 @@ class RouteBuilder {
 
  private:
   void solve(Slot& slot, const VisitColumns& visit);
-  bool sweep_columns(size_t first, size_t end, SweepJob job);
 
   const Columns& columns_;
-  ThreadPool& pool_;
-  SweepGraph graph_;
-  std::vector<SweepSpace> spaces_;
-  HugeArray<uint32_t> seeds_;
+  size_t routers_;
+  ShortestPaths algorithm_;
   std::vector<NodeId> destinations_;
   std::vector<HugeArray<uint8_t>> spare_tables_;
-  bool wide_ = false;  // Once 16 bits have failed, they are not tried again.
 };
 
 }  // namespace skein

@@ -21,13 +21,13 @@ class Sweeper {
   Sweeper(const SweepGraph& graph, const SweepJob& job, SweepSpace& space)
       : graph_(graph),
         job_(job),
-        destinations_(job.destinations.subspan(job.first_column, kBlockColumns)),
+        destinations_(job.block.destinations),
         rows_{reinterpret_cast<Km*>(space.distances.data())},
         stale_(space.stale) {}
 
   bool solve() {
     std::ranges::fill(stale_, 0);
-    if (job_.first_column >= job_.first_seeded) {
+    if (job_.block.first_column >= job_.first_seeded) {
       solve_from_seeds();
     } else {
       solve_through_gateways();
@@ -91,9 +91,7 @@ class Sweeper {
 
   uint32_t first_of(const SweepGraph::ShellPlanes& shell) const { return graph_.planes[shell.first].first; }
   uint32_t end_of(const SweepGraph::ShellPlanes& shell) const { return graph_.planes[shell.end - 1].end; }
-  uint8_t* table_row(size_t router) const {
-    return &job_.table->ports[router * job_.table->stride + job_.first_column];
-  }
+  uint8_t* table_row(size_t router) const { return job_.block.row(router).data(); }
   Rows seeds(size_t column) const {
     const size_t block = (column - job_.first_seeded) / kBlockColumns;
     return {Rows{static_cast<Km*>(job_.seeds)}[block * (graph_.routers - graph_.satellites)]};
@@ -216,7 +214,7 @@ class Sweeper {
 
   // A gateway that is down has no links and no column, so its seeds are whatever an earlier sweep left there.
   void take_seeds() {
-    const Rows given = seeds(job_.first_column);
+    const Rows given = seeds(job_.block.first_column);
     for (uint32_t gateway = graph_.satellites; gateway < graph_.routers; ++gateway) {
       if (graph_.ways[graph_.first_way[gateway]].km == SweepGraph::kFar) {
         std::fill_n(rows_[gateway], kBlockColumns, kFar);

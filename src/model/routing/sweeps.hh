@@ -4,6 +4,7 @@
 
 #include "model/routing/columns.hh"
 #include "model/routing/sweep_graph.hh"
+#include "model/routing/table_part.hh"
 
 namespace skein {
 
@@ -22,14 +23,13 @@ struct SweepSpace {
 // satellite. With those as seeds, a satellite's column is solved one shell at a time, with no search between
 // shells.
 struct SweepJob {
-  std::span<const NodeId> destinations;  // For all columns; kNoNode for one that is unused.
-  size_t first_column = 0;
-  bool wide = false;  // Distances have 32 bits, not 16.
+  TablePart block;
+  std::span<const NodeId> destinations;  // For all columns.
+  bool wide = false;                     // Distances have 32 bits, not 16.
   // Columns from this one on are seeded, and those before it give the seeds. They are kept block by block,
   // then gateway by gateway.
   size_t first_seeded = 0;
   void* seeds = nullptr;
-  RouteTable* table = nullptr;
 };
 
 // Returns false, with the block unfinished, if a path may be too long for 16 bits.

@@ -165,8 +165,11 @@ TEST(Routes, ToOneNodeAloneAreTheSame) {
 
 TEST(Routes, AreTheSameWhenSolvedInParts) {
   size_t most_parts = 0;
-  for (uint64_t seed = 0; seed < 40; ++seed) {
-    const Network network{random_scenario(seed)};
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Scenario scenario = random_scenario(seed);
+    // With these a part may be the first whose paths do not fit 16 bits.
+    if (seed >= 40) scenario.gateway.delay = std::chrono::milliseconds{30 + seed % 50};
+    const Network network{std::move(scenario)};
     const auto whole = first_epochs(network, 1)[0].slot;
     EpochBuilder builder{network, {.routes = false}};
     Epoch epoch;
