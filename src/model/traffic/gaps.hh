@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/random.hh"
 #include "base/time.hh"
@@ -41,14 +42,25 @@ struct Gaps {
     return {short_ns, long_ns, long_share * long_ns * packets_per_s / 1e9};
   }
 
+  // The law itself: the gap that 64 random bits stand for. It has no counter, so any law's draws can be
+  // undone.
+  double ns_from(uint64_t bits) const {
+    // The product is evenly spread among the draws that choose either exponential, however few they are.
+    return exponential(bits * kGoldenStep) * (one_to_two(bits) - 1 < long_share ? long_ns : short_ns);
+  }
+
   // Moves a flow's counter on, and returns a whole number of nanoseconds. It is at least 1, which makes a
   // packet's flow and birth time its name.
-  double draw_ns(uint64_t& counter) const {
+  double draw_ns(uint64_t& counter) const { return gap_at(counter += kGoldenStep); }
+  // Moves it back, and returns the gap that it last drew.
+  double undraw_ns(uint64_t& counter) const { return gap_at(std::exchange(counter, counter - kGoldenStep)); }
+
+  bool operator==(const Gaps&) const = default;
+
+ private:
+  double gap_at(uint64_t counter) const {
     constexpr double kLongestNs = 0x1p50;  // 13 days: longer than any run.
-    const uint64_t bits = mix(counter += kGoldenStep);
-    // The product is evenly spread among the draws that choose either exponential, however few they are.
-    const double ns =
-        exponential(bits * kGoldenStep) * (one_to_two(bits) - 1 < long_share ? long_ns : short_ns);
+    const double ns = ns_from(mix(counter));
     // Doubles from 2^52 on have no fraction. They are in the order of their bits, which clamp without a
     // branch.
     const auto bits_of = [](double whole) { return std::bit_cast<int64_t>(whole + 0x1p52); };

@@ -22,6 +22,7 @@ class Rounds {
     Progress active, done;
     std::vector<double> until_ns, short_ns, long_ns, long_share;
   };
+  static_assert(sizeof(Gaps) == 3 * sizeof(double), "Each parameter of Gaps needs an array in Lanes");
 
   // Forgets all flows, and makes room for `most`.
   void start(size_t most);

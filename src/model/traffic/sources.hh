@@ -34,10 +34,11 @@ class Sources {
   // Takes a flow that has been drawn further back to its first birth at or after `time`.
   void step_back(uint32_t flow_number, FlowState& state, RunTime time) const;
 
+  // The law of a flow's gaps. Its births follow from this alone, however they are drawn, skipped or undone.
+  Gaps law_of(const Flow& flow) const { return Gaps::of(flow.packets_per_s, entries_[flow.entry].periods); }
   // Those within its piece, if it has one.
   Gaps gaps(const Flow& flow, const FlowState& state) const {
-    return state.piece_end == kNever ? Gaps::of(flow.packets_per_s, entries_[flow.entry].periods)
-                                     : Gaps{1e9 / peak_packets_per_s(flow)};
+    return state.piece_end == kNever ? law_of(flow) : Gaps{1e9 / peak_packets_per_s(flow)};
   }
   Bursts bursts_of(const Flow& flow) const {
     return Bursts::of(flow.packets_per_s, entries_[flow.entry].periods);
@@ -55,6 +56,8 @@ class Sources {
     OnOff periods;
     RunTime start{}, stop{};
   };
+
+  bool is_drawn_as_bursts(const Flow& flow) const;
 
   const Demand& demand_;
   std::vector<Entry> entries_;
