@@ -12,6 +12,13 @@ install(DIRECTORY examples presets DESTINATION "${CMAKE_INSTALL_DATADIR}/skein" 
 install(DIRECTORY docs journal licences DESTINATION "${CMAKE_INSTALL_DOCDIR}")
 file(GLOB top_pages CONFIGURE_DEPENDS "${PROJECT_SOURCE_DIR}/*.md")
 install(FILES ${top_pages} DESTINATION "${CMAKE_INSTALL_DOCDIR}")
+# The manual links to the pages that lie beside the code.
+file(GLOB_RECURSE side_pages RELATIVE "${PROJECT_SOURCE_DIR}"
+     bench/*.md examples/*.md src/*.md tests/*.md tools/*.md)
+foreach(page IN LISTS side_pages)
+  cmake_path(GET page PARENT_PATH folder)
+  install(FILES "${page}" DESTINATION "${CMAKE_INSTALL_DOCDIR}/${folder}")
+endforeach()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

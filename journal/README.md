@@ -11,12 +11,17 @@ describes the code as it was when the decision was made, and a later one may ove
 | [The same orbits on every host, cheaply](portable-orbits.md) | Polynomials in place of libm, so that every host computes the same bits |
 | [How 420,000 terminals choose a satellite](choosing-satellites.md) | The search by which terminals pick a satellite at each slot |
 | [One route table, with no legs](flat-routes.md) | Why a route is one table entry, with no legs through gateways |
+| [Points of presence](points-of-presence.md) | Why a PoP is a route column and not a node, and the policy `ground` |
 | [Routes: one flat table, filled by vector sweeps](route-tables.md) | How that table is filled |
 | [How long a route table is kept](routes-held.md) | When a table is built and freed |
+| [Epochs far ahead](far-epochs.md) | Why epochs far ahead are built sparsely, beside the timeline |
 | [A queue whose rate changes](changing-rates.md) | A token bucket that stays one number when its rate changes |
+| [Queues under traces and live changes](queues-under-traces-and-changes.md) | Queue sizes, traced delays, and a fade that is ended live |
 | [One rate through handovers](one-rate-through-handovers.md) | Why an old and a new link never add up to more than a terminal's rate |
+| [Queues at a change of link](queues-at-a-change-of-link.md) | Why a downlink's state is handed off, and an antenna's queue routed again |
 | [A link that pauses](pausing-a-link.md) | Held outages, traces, areas, and the fit of the `starlink` preset |
-| [Cells: a design, not built](cells.md) | Where a queue that many terminals share would have to live |
+| [A link that varies](a-link-that-varies.md) | Rates and delays for each slot, bursts of loss, and their fit |
+| [Cells](cells.md) | Who owns a queue that many terminals share, and a fair share with no packets to wake |
 | [When an endpoint's queue decides](last-hop-queues.md) | Tail drop, head drop and FQ-CoDel on an endpoint's link |
 | [Where synthetic packets come from](births.md) | Who draws synthetic packets, and when |
 | [Drawing births at a cost that follows packets, not flows](thin-flows.md) | One draw for each packet of an on/off flow |
@@ -29,6 +34,7 @@ describes the code as it was when the decision was made, and a later one may ove
 |---|---|
 | [One reader, which writes down what it read](resolved-scenario.md) | How a scenario is read once, stored and sent to every host |
 | [Reading users' files without changing stored scenarios](reading-users-files.md) | Files from spreadsheets and other emulators, and format 2 |
+| [Reading files as they are meant](reading-files-as-meant.md) | Units in headings, a track's speed limits, and format 3 |
 | [Knowing which files are skein's](replacing-files.md) | What `--out` may replace |
 
 ## The engine
@@ -41,6 +47,10 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Balancing workers, and the size of a window](balancing-workers.md) | Slabs cut again at each slot, and the 125 µs window |
 | [When one worker stalls](stalled-workers.md) | Whether workers wait for one that has stalled |
 | [What a bucket does with a packet that comes late](stragglers.md) | Five rules for a packet that comes after its window |
+| [A scheduler of one rule, with slabs that drift](one-rule.md) | All threads alike, and the designs that lost |
+| [Parcels in place of rings](parcels.md) | How packets pass between slabs |
+| [A slot's start](starting-a-slot.md) | Why lateness gathered at the start of each slot |
+| [A cheaper hop with small slabs, and a slot's first window](cheaper-hops.md) | Every option for a cheaper hop, with its numbers |
 
 ## Endpoints and applications
 
@@ -52,6 +62,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [When an edge thread stalls, or is busy](covering-for-the-edge.md) | The edge's work as tasks that any thread may take |
 | [Sending to a fast flow](sending-to-a-fast-flow.md) | Joined TCP segments and steering |
 | [Joined segments and steering: counting what they hid](counting-what-the-edge-hid.md) | How the result accounts for both |
+| [When a packet is released, and why acknowledgements were late](when-a-packet-is-released.md) | Dating a release by the kernel's stamp |
 | [How traceroute gets 12,000 names without slowing every look-up](naming-routers.md) | Routers' names in `/etc/hosts` |
 | [Telling applications of handovers](notices.md) | Handover notices over HTTP |
 | [What a warned video call should do](warning-a-video-call.md) | What the video call example does with a notice |
@@ -64,10 +75,15 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Changing a run while it goes](changing-a-run.md) | The log of changes, what it does to queued packets, and flooding in place of Raft |
 | [Which host gets which planes and endpoints](placing-hosts.md) | Whole planes for each host |
 | [Balancing hosts through a whole run](balancing-hosts.md) | One cut from slots all through the run, and what cutting again in each slot would add |
+| [Placing by shell](placing-by-shell.md) | Annealing from whole shells, with a price on cuts |
+| [Moving planes during a run](moving-planes.md) | How queues follow planes, and when planes move |
 | [Exact order everywhere, and one loose rule](exact-order.md) | Watermarks in place of patience, the overdraft and early booking |
 | [One scheduler, and why it sleeps between machines](one-scheduler.md) | Workers, the edge and the network on the same threads |
 | [Frames, and what stops eight machines](frames.md) | One stream a pair, payloads that stay at home, and the figures beside 0.1.0's |
+| [Frames by need, side by side](frames-by-need.md) | When frames go, lanes, resting, and the runs on eight machines |
+| [Gateways that trail their satellites](lookahead-through-gateways.md) | More lookahead from gateways and the edge |
 | [Whether hosts wait for each other](waiting-between-hosts.md) | Exact order against keeping time |
+| [Choosing the order, and the hosts, by a lockstep test](lockstep-test.md) | Which order a run uses, and which hosts it leaves out |
 | [What made runs on separate machines late](stalls-between-machines.md) | Stalled connections, and detours round them |
 | [TCP or UDP for synthetic packets, and what a batch costs](tcp-or-udp.md) | The transport for packets between hosts |
 | [Four connections a pair, and cuts that concern one pair](four-streams.md) | Separate connections for heartbeats, messages and packets |
@@ -83,6 +99,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | entry | about |
 |---|---|
 | [What a stored object is](store-objects.md) | The format of a stored object |
+| [Two lost packets are not a dead host](dialling-a-store.md) | Why a host is dialled several times at once |
 | [A result is a list of parts, fixed when someone asks](revisions.md) | Results that never change, though lost hosts come back |
 | [Who may write a run's result](one-result.md) | One first revision for each run |
 | [Keeping what applications wrote](keeping-output.md) | Applications' output through crashes and full disks |
@@ -90,8 +107,10 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Merging parts in flat memory](merging-parts.md) | How hosts' parts become the result's tables |
 | [What counts as late](what-counts-as-late.md) | The rules behind the verdict |
 | [Replaying a run](replay.md) | Judging a run by replaying its real packets offline |
-| [What loose order may call valid](loose-order.md) | Why a loose run replays itself, and how fast a backlog enters |
+| [What loose order may call valid](loose-order.md) | Why a loose run once replayed itself, and how fast a backlog enters |
+| [The verdict `usable`, and blame](usable-and-blame.md) | Why the proof went, and how lateness is traced to its cause |
 | [The report is drawn from the result's own small tables](report-from-tables.md) | What `report.html` is made from |
+| [Watching the buckets on real paths](watching-buckets.md) | Measuring them without touching the plain loop |
 | [Pages that a reader can trust, and what a study needs](pages-and-studies.md) | Throughput, marks, distributions, variables and intervals |
 
 ## Tools
@@ -103,6 +122,8 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Watching a run without disturbing it](live-view.md) | The live view's feed and drawing |
 | [Resuming a sweep](resuming-a-sweep.md) | Which of a sweep's earlier rows still count |
 | [A sweep on a cluster](a-sweep-on-a-cluster.md) | One run on each host, and resuming after an upgrade |
+| [What a failure costs a sweep](sweep-retries.md) | Retries, and hosts that come back |
+| [What a sweep compares](comparing-arms.md) | Throughput's denominator, and applications' numbers |
 
 ## Testing and measuring
 

@@ -75,3 +75,13 @@ With no host up, the result took the longest log, and a host that is cut off has
 Once a host was lost, no decision had all n proposals, so each took n - 1 rounds. Counting only the last decision's proposers would mend that, but leaves the decision on the loss itself at n - 1, while packets wait.
 Instead a proposal names the peers that its host has kept, and is narrowed in later rounds. A host stops when it has a proposal from all that are named.
 With 5, 16 or 64 hosts that is one round after a known loss, and two while it is being noticed or round broken links. 30,000 seeds of `changes` and of `runs` pass.
+
+## How long a change takes
+
+These are from before an answer waited for the sync. From the start of `skein event`, 15 times each, on a busy 32-core guest:
+
+| scenario | answered, median and worst | held, median and worst |
+|---|---|---|
+| The starter, on one host | 65 and 142 ms | 201 and 249 ms |
+| The starter, on five hosts there | 75 and 98 ms | 240 and 299 ms |
+| Halyard's 12,000 satellites, with `--scale 0.01` and no applications | 74 and 120 ms | 271 and 337 ms |

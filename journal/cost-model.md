@@ -198,3 +198,17 @@ A run is `late` past 0.1%.
 The columns' shares are approximate. The limit of 55% was chosen from these runs, and puts `most_scale` at about 0.75 to 0.9 there. That is near where
 runs turn `late`, but is no promise of `valid`: two lighter runs were just `late`. Runs fall behind at 1.5 to 1.7 times it.
 Memory at scale 1 was 0.92 GB predicted and 0.94 GB measured.
+
+## Accuracy at release 0.3.0
+
+These figures were taken before the [scheduler of one rule](one-rule.md).
+
+| prediction | error | method |
+|---|---|---|
+| `forwarding_cores` | -32% to +12%; within 25% in 15 of 16 runs | Processor time by `perf`, less waiting, in offline runs of eight cases that were not fitted to, on one to six hosts |
+| `memory_bytes` | -23% to +2% | Peak memory in six real-time runs, all `late` |
+| hops, delay and loss | Within 1%, 4% and a tenth | Offline runs. Where a few flows overload terminals' own links, hops and delay are off by 17% |
+| `most_scale` | Near where runs turn `late`, but no promise of `valid` | Halyard on 16 idle cores; not measured with the present scheduler |
+
+These are from a 32-core EPYC guest, the first two while it was busy with other work. [The refit](#refitted-for-one-scheduler) has each run.
+`bench/run predictions --cores 0-7 --duration 4 --scale 0.4` makes such a comparison on your machine.

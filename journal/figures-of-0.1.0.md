@@ -133,7 +133,7 @@ Single runs of 12 s at scale 1, with delay or a cap added to every host's link.
 |---|---|
 | One-way delay under about 4 ms for 99.9% of messages | 99% of synthetic crossings are known 3 ms ahead, and 1 ms of lateness is allowed. A real packet's last crossing has a downlink of 1.8 ms or more, up to 2 ms of early booking, and that 1 ms |
 | A best round trip well under 2 ms | A real packet between endpoints on different hosts is held for about half of it, which counts as lateness. Each of Halyard's pairs shares a host |
-| Over 1 Gbit/s a host, at scale 1 | Hosts send 0.16 to 0.6 Gbit/s, the download included, and [detours](../docs/network.md#detours) add bursts |
+| Over 1 Gbit/s a host, at scale 1 | Hosts send 0.16 to 0.6 Gbit/s, the download included, and [detours](../src/cluster/mesh/README.md#detours) add bursts |
 
 ### Losing a host
 

@@ -26,7 +26,7 @@ hearing from the rest. TCP's retransmissions were mostly undone as needless, so 
 |---|---|
 | UDP, or a shorter retransmission timer | Nothing was lost. Not built |
 | Send everything by two ways | Three times the messages. Not built |
-| Copy through a third host once a receipt is overdue | Chosen. [network.md](../docs/network.md#detours) has the rules |
+| Copy through a third host once a receipt is overdue | Chosen. [network.md](../src/cluster/mesh/README.md#detours) has the rules |
 
 The direct way still carries everything, so goodbyes, cuts and the counts are as they were, and a relay may drop what it likes. The longest lateness
 in a 60 s run fell from 1,151 to 3,536 ms, to 36 to 113 ms. Detours also hid one case of [another fault](a-stream-that-stopped.md): that run's latest release was 11 ms late.

@@ -1,1 +1,1 @@
-"""Checks a run against skein's five promises, from outside. docs/promises.md explains its use."""
+"""Checks a run against skein's five promises, from outside. README.md explains its use."""

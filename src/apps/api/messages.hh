@@ -8,7 +8,7 @@
 #include "model/handover/satellites_in_view.hh"
 #include "record/records.hh"
 
-// The JSON of docs/api.md. Each message is one line.
+// The JSON of docs/applications.md. Each message is one line.
 namespace skein {
 
 std::string link_message(const Network& network, int64_t start_unix_ns, EndpointId endpoint,

@@ -21,7 +21,7 @@ struct ArchiveOptions {
 //
 // A run's first revision is its result, and only one is ever written. The run's own client may have it
 // written on any host that took part. Anyone else must first take that right from every host. See
-// docs/store.md.
+// src/cluster/store/README.md.
 class Archive final : public Results {
  public:
   explicit Archive(Store& store, ArchiveOptions options = {})

@@ -10,7 +10,7 @@ namespace skein {
 
 // Examines this machine for `skein doctor`: its privileges, its timers and its speed. With no `cores` it
 // measures unpinned threads. It takes about three times `duration`, and a few seconds more.
-// docs/capacity.md gives the format.
+// README.md gives the format.
 nlohmann::ordered_json check_machine(const Hardware& hardware, const Cores& cores, Nanos duration);
 
 // For a person: `report` is the whole of `skein doctor --json`.

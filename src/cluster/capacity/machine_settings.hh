@@ -8,7 +8,7 @@
 namespace skein {
 
 // What the kernel and the administrator allow a run on `cores`, or on any if that is empty. Measures nothing.
-// docs/capacity.md gives the format.
+// README.md gives the format.
 nlohmann::ordered_json machine_settings(const Cores& cores);
 
 // The same for a person, with a remedy for each setting that would harm a run.

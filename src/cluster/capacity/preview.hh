@@ -20,7 +20,7 @@ struct Preview {
   const Fit fit;
 };
 
-// docs/capacity.md gives the format. `scale` is the --scale that the scenario was loaded with.
+// README.md gives the format. `scale` is the --scale that the scenario was loaded with.
 nlohmann::ordered_json preview_json(const Preview& preview, double scale);
 // The same for a person.
 std::string preview_text(const nlohmann::ordered_json& preview);

@@ -10,7 +10,7 @@
 #include "cluster/store/disk.hh"
 #include "cluster/store/object.hh"
 
-// One object's file, as docs/store.md describes it. Neither class owns its file.
+// One object's file, as README.md describes it. Neither class owns its file.
 namespace skein {
 
 bool is_valid(const ObjectKey& key);

@@ -42,7 +42,7 @@ class ObjectReader {
   std::string read_all();
 };
 
-// One host's write-once objects; docs/store.md gives the format. Every call is thread-safe. It must outlive
+// One host's write-once objects; README.md gives the format. Every call is thread-safe. It must outlive
 // its readers and writers.
 class Store {
  public:

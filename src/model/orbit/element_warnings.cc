@@ -12,7 +12,7 @@
 namespace skein {
 namespace {
 
-// See docs/orbits.md for what this age costs.
+// See src/model/orbit/README.md for what this age costs.
 constexpr std::chrono::days kOldestTrusted{14};
 
 std::string label_of(const std::string& name, uint32_t catalogue_number) {

@@ -8,7 +8,7 @@
 
 namespace skein::reference {
 
-// Cells' queues, as docs/terminal-links.md words them.
+// Cells' queues, as src/model/README.md words them.
 class Cells {
  public:
   explicit Cells(const Network& network) : network_(network) {}

@@ -1,0 +1,46 @@
+"""Every link in the project's pages resolves, and so does every page that its other files name."""
+
+import re
+
+from support.program import REPOSITORY
+
+FOLDERS = ("bench", "docs", "examples", "journal", "packaging", "presets", "src", "tests", "tools")
+FILES = [
+    path for folder in FOLDERS for path in (REPOSITORY / folder).rglob("*") if "vendor" not in path.parts
+]
+PAGES = [*REPOSITORY.glob("*.md"), *(path for path in FILES if path.suffix == ".md")]
+
+
+def prose(page):
+    return re.sub(r"```.*?```", "", page.read_text(), flags=re.DOTALL)
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", prose(page), flags=re.MULTILINE)
+    return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def links(page):
+    return [link for link in re.findall(r"\]\(([^) ]+)\)", prose(page)) if "://" not in link]
+
+
+def resolves(page, link):
+    path, _, anchor = link.partition("#")
+    target = page.parent / path if path else page
+    return target.exists() and (not anchor or anchor in anchors(target))
+
+
+def test_links_resolve():
+    assert sum(len(links(page)) for page in PAGES) > 100
+    assert [(str(page), link) for page in PAGES for link in links(page) if not resolves(page, link)] == []
+
+
+def test_pages_that_code_and_scenarios_name_exist():
+    sources = (path for path in FILES if path.suffix in (".cc", ".hh", ".py", ".toml", ".js"))
+    named = {name for path in sources for name in re.findall(r"\w[\w-]*/[\w/.-]+\.md\b", path.read_text())}
+    assert named and [name for name in named if not (REPOSITORY / name).exists()] == []
+
+
+def test_the_journals_index_has_every_entry():
+    index = REPOSITORY / "journal/README.md"
+    assert {page.name for page in index.parent.glob("*.md")} - {index.name, *links(index)} == set()
