@@ -1,7 +1,7 @@
 # Checking the promises on separate machines
 
 **Problem.** The tests run all hosts on one machine, where they share a clock, a kernel and a page cache. So the
-[promises](../docs/promises.md) were checked three times on separate machines under faults, with `tools/promises` as the judge.
+[promises](../docs/promises.md) were checked four times on separate machines under faults, with `tools/promises` as the judge.
 Exact and loose order were first checked [on one machine](#in-exact-and-loose-order).
 
 | check | machines and load | what it found |
@@ -9,8 +9,9 @@ Exact and loose order were first checked [on one machine](#in-exact-and-loose-or
 | [At light load](#at-light-load) | 5 of 2 cores; 1% of Halyard | A host that woke from a pause kept forwarding |
 | [At full load](#at-full-load) | 8 of 8 cores; Halyard | A last hop in the wrong epoch; a loss dated too early; a stream that stopped; slow recovery in a storm |
 | [After the engine's rewrite](#after-the-engines-rewrite) | the same | `status` called a lost host `up`, in two ways; one link with two delays; a reordered flow |
+| [While planes move](#while-planes-move) | 8 of 8 cores; twice Halyard | No breach. The lockstep test sometimes chooses loose order needlessly |
 
-The last check covered this table. The second covered its first six rows, with no emptied or damaged disks, and without the progress line or `links.csv`.
+The third check covered this table. The second covered its first six rows, with no emptied or damaged disks, and without the progress line or `links.csv`.
 
 | promise | where it is made | evidence |
 |---|---|---|
@@ -339,3 +340,55 @@ Two allowances stay, and are limits of skein rather than of its tests. A pause o
 is in the result if they are still apart when it is saved.
 
 No test fills the backlog of synthetic packets for a peer, whose overflow is `emulator`.
+
+## While planes move
+
+**Why.** New since the last check were `usable` and blame, planes that change host, the lockstep test, synced events, and one side after broken links. The checker, a model that had written
+none of the code, took what they promise from the manual, and added it to `tools/promises` with a planted breach for each.
+
+**On eight machines.** Guests of 8 cores on a tunnelled network, and a ninth for the client. Halyard ran for 12 s at `--scale 2` with 6 ms of access delay, its applications, and a probe on every host at 210 datagrams/s.
+Half the runs had `record.hops`, with no download and a tenth of the calls' packets. The client asked for `status` every 0.4 s and sent an event every 1.7 s. To provoke a move, real-time threads took half of each core of one machine.
+
+There were 18 runs on 2a680ee and 18 on 91c454a, with other seeded draws. They met 8 kills, 4 pauses, 21 cuts (both ways, one way, 3 against 5, and several pairs at once), and 8 power cuts: 4 on one host, 2 on all in mid-run and 2 on all just after "saved".
+In 16 runs the fault came within 0.12 s of a move. Four more runs, at scale 1.5, had no fault. Of the 40, 16 were `late`, 22 `degraded` and 2 `incomplete`. No host lost over 0.17 of a core to its hypervisor, but for 0.2 to 0.32 in those four.
+
+**On one machine.** Five hosts in network namespaces, 750,000 packets/s, and 18 seeded cases on each commit. A host was slowed until a move was agreed. A fault of those kinds then came from 0.3 s before the move to 0.02 s after, among five events.
+Every host lost power before the fetch.
+
+| promise | on eight machines | on one | outcome |
+|---|---|---|---|
+| Never early | 627,197 datagrams timed | 144,738 | held |
+| Lateness is counted | 624,825; none was over 1.2 ms late with its row on time | within the allowance in each run | held |
+| Nothing vanishes | 727,202 datagrams sent; 4,695,254 rows | 179,265 rows | held |
+| One epoch a hop | 9.3 M hops; 35,983 epochs applied | 1.8 M hops | held |
+| Saved survives | 40 fetches, 36 after a power cut on every host | 36 | held: the saved bytes |
+| Loss is reported, and one side is up | 32 losses, at worst 2.62 s to the progress line and 2.73 s to `status`; 1,471 answers | 32 losses | held |
+| A satellite has one host, and goes down with it | 39 moves | 32 | held |
+| An exact run is its replay, whatever moved | 13 replays | 34 | held: identical |
+| An event that is answered is in the log, and one that is refused is not | 214 and 64 | 161 and 19 | held |
+| Blame names the host | the slowed one in 6 of 6 `late` runs; the one with stolen time in 4 of 4 | the stalled one in 6 of 6 | held |
+| A slow host is left out, and its death then harms nothing | 2 runs | | held |
+| `usable` means that applications were on time | no run was `usable` | 4 runs with stalls of 3 to 12 ms behind 20 ms of access delay: 12 of 42,875 probes late, 16 counted. Stalls of 30 and 120 ms gave `late` | held |
+| The lockstep test chooses exact order if the hosts keep pace | see below | | **not always** |
+
+### Findings
+
+- **The lockstep test is harsher than the engine.** On quiet machines it said that exact order would fall behind in 4 of 14 tests by `doctor`, and before 1 of 18 runs on 91c454a. It had the hosts over 1 ms behind for 24% of the time in one test, where a run had 4%.
+  A default run then takes loose order and is `late`, which is true but needless. The guess was its load: each worker spins for up to 70% of a window, where the run's threads were 37% busy and shared their work.
+  Caps of 70, 50 and 35%, in turns, gave loose order in 7, 7 and 6 of 12 tests. But one machine had by then begun to lose 0.25 to 0.95 of a core, so that shows nothing, and the cap stays. Open.
+- **Probes that are late but uncounted did not recur.** The checker now looks for them between machines too, by dating a receiver's clock from its own sends. Its allowance fell from 2 + 0.5% to 1 + 0.01%.
+- **Twice the checker was wrong.** It took an endpoint's downlink to be booked on its satellite's host; result.md now says where it is. And in 9 runs it flagged `status` for a restarted host that was `up` after the run's end, which the manual allows.
+  Earlier checks kept such answers from it. It now excuses them itself, only after the run's `duration`, and the same evidence was judged again.
+
+Not checked: a `usable` run on separate machines, since a probe on every host and a `status` every 0.4 s left 0.17 to 1.2% of real packets late. Nor full or damaged disks, stepped clocks, and lossy networks.
+
+### The replaced tests
+
+| test | as strict? |
+|---|---|
+| Loose order's rates: 40 stalls for 20 | Yes. Its guard and limits are the same, under more stalls |
+| A silent host's replay finds its bystander | Not quite: it no longer silenced the first host. A third case now silences the sender's host, which that one had become |
+| The reference model's `why_lost` looks for a gap | Yes. It follows the model's change, and the comparison is still exact |
+| Frames are shared between a few threads: scale 3,000 for 1,000 | Yes. The limit tripled too. Neither tests the side that fits |
+| The border's tests call `caught_up`; the edge's reads `at_gateways` | Yes. No assertion changed |
+| The balancer's rest after a move | Stricter: it is tested from both sides |
