@@ -21,8 +21,8 @@ The third check covered this table. The second covered its first six rows, with 
 | Saved survives; a run cut short is `incomplete` | the same | SHA-256 of `--out` against `fetch`, after emptied disks, damaged disks and a power cut on every host |
 | Loss is reported in 3 s, and only real loss | the same | the faults' times against the progress line, `status`, the result and the exit status |
 | A run outlives its client's host; nothing needs cleaning up | [cluster.md](../docs/cluster.md) | runs went back to back |
-| A host repairs its store | [store.md](../docs/store.md) | its log, and the fetches |
-| Setting the system clock changes nothing | [network.md](../docs/network.md) | steps of 1 h, -30 s and 20 ms on three hosts, in a run that stayed `valid` |
+| A host repairs its store | [cluster.md](../docs/cluster.md) | its log, and the fetches |
+| Setting the system clock changes nothing | [the run clock](../src/cluster/clock/README.md) | steps of 1 h, -30 s and 20 ms on three hosts, in a run that stayed `valid` |
 | Detours deliver once; early booking keeps a flow's order and account | the same | receipts; successive packets with one path and the same epochs; each packet's hops summed to the nanosecond |
 
 ## At light load
