@@ -1,9 +1,67 @@
 #include "model/timeline/known_events.hh"
 
+#include <array>
+#include <tuple>
+
 #include "model/bucket/limiter.hh"
 #include "model/topology/network.hh"
 
 namespace skein {
+namespace {
+
+auto settings_of(const Event& event) {
+  return std::array{event.rate_bps.has_value(),      event.up_rate_bps.has_value(),
+                    event.down_rate_bps.has_value(), event.queue.has_value(),
+                    event.burst_bytes.has_value(),   event.loss.has_value(),
+                    event.delay.has_value()};
+}
+
+// Removes the events with no end, each of whose settings a later one had replaced before `epoch`.
+void forget_replaced(const Network& network, uint64_t epoch, std::vector<PlannedEvent>& events) {
+  const bool endpoints_move = std::ranges::any_of(network.scenario().endpoints,
+                                                  [](const Endpoint& each) { return !each.track.empty(); });
+  struct InForce {
+    std::array<const PlannedEvent*, std::tuple_size_v<decltype(settings_of({}))>> newest{};
+    const PlannedEvent* slowest_up = nullptr;  // BusyUplinks goes by an area's least rate so far.
+  };
+  std::map<std::tuple<NodeId, NodeId, std::string, double, double, double>, InForce> subjects;
+  std::vector<bool> is_kept(events.size(), true);
+  for (const PlannedEvent& planned : events) {
+    const Event& event = *planned.event;
+    const Area area = event.area.value_or(Area{});
+    // Two events on one region may catch different moving endpoints.
+    if (planned.end_epoch != UINT64_MAX || planned.first_epoch >= epoch || planned.changes_links() ||
+        (endpoints_move && area.radius_m > 0 && area.group.empty()))
+      continue;
+    is_kept[static_cast<size_t>(&planned - events.data())] = false;
+    auto& [newest, slowest_up] =
+        subjects[{planned.node, planned.other, area.group, area.lat_deg, area.lon_deg, area.radius_m}];
+    const auto sets = settings_of(event);
+    for (size_t setting = 0; setting < sets.size(); ++setting) {
+      if (sets[setting] &&
+          (newest[setting] == nullptr || newest[setting]->first_epoch <= planned.first_epoch))
+        newest[setting] = &planned;
+    }
+    const std::optional<double> up_bps = event.rate_for(Direction::kUp);
+    if (event.area && up_bps &&
+        (slowest_up == nullptr || up_bps < slowest_up->event->rate_for(Direction::kUp)))
+      slowest_up = &planned;
+  }
+  const auto keep = [&](const PlannedEvent* planned) {
+    if (planned != nullptr) is_kept[static_cast<size_t>(planned - events.data())] = true;
+  };
+  for (const auto& [subject, in_force] : subjects) {
+    std::ranges::for_each(in_force.newest, keep);
+    keep(in_force.slowest_up);
+  }
+  std::vector<PlannedEvent> kept;
+  for (size_t at = 0; at < events.size(); ++at) {
+    if (is_kept[at]) kept.push_back(events[at]);
+  }
+  events = std::move(kept);
+}
+
+}  // namespace
 
 KnownEvents::KnownEvents(const Network& network) : network_(network), version_(whole_sky(network)) {
   for (const Event& event : network.scenario().events) {
@@ -27,9 +85,9 @@ std::vector<PlannedEvent> KnownEvents::take_next() {
   return std::move(pending_.extract(pending_.begin()).mapped());
 }
 
-// Events that are over are left out, so a long series of changes does not make each one dearer. So are
-// handovers that have begun and have no end: the slots carry those on. What went down is kept for as long as
-// a packet that it cut off may still wait, at its satellite and then for its link.
+// Events that are over or replaced are left out, so a long series of changes does not make each one dearer.
+// So are handovers that have begun and have no end: the slots carry those on. What went down is kept for as
+// long as a packet that it cut off may still wait, at its satellite and then for its link.
 void KnownEvents::apply(uint64_t epoch, const std::vector<PlannedEvent>& events) {
   const uint64_t longest_wait = network_.epoch_at(RunTime{3 * kLongestQueueWait});
   std::erase_if(known_, [&](const PlannedEvent& planned) {
@@ -38,6 +96,7 @@ void KnownEvents::apply(uint64_t epoch, const std::vector<PlannedEvent>& events)
         planned.end_epoch < epoch && (!planned.event->down || epoch - planned.end_epoch > longest_wait);
     return is_over || (is_carried && planned.first_epoch < epoch);
   });
+  forget_replaced(network_, epoch, known_);
   known_.insert(known_.end(), events.begin(), events.end());
   // A version that is changed again in its first epoch has timed no packet.
   version_ = {version_.number + 1, std::make_shared<Calendar>(network_, known_), epoch,

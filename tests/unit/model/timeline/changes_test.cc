@@ -1,8 +1,10 @@
 #include "model/scenario/changes.hh"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "base/errors.hh"
+#include "model/timeline/known_events.hh"
 #include "model/timeline/timeline.hh"
 #include "support/worlds.hh"
 
@@ -59,6 +61,37 @@ TEST_F(Changes, ALiveChangeAndItsLogGiveTheSameEpochs) {
     EXPECT_EQ(epoch.delay_ns, foreseen[number].delay_ns);
   }
   EXPECT_EQ(cursor.sure_until(*cursor.at(at_ms(600)).slot), at_ms(700));
+}
+
+TEST(KnownEvents, ForgetsEndlessChangesOnceReplacedAndKeepsWhatTheySet) {
+  std::string changes = R"(terminals = [{ name = "users", count = 5, lat = 50, lon = 0 }]
+      changes = [{ known = "100 ms", node = "a", loss = "3 %", rate = "5 Mbit/s" },
+                 { known = "100 ms", node = "b", rate = "6 Mbit/s" },)";
+  for (int step = 2; step < 200; ++step) {
+    changes +=
+        fmt::format(R"({{ known = "{}00 ms", {}, {} = "{} Mbit/s" {} }},)", step,
+                    step % 2 == 0 ? "node = 'a'" : "group = 'users'", step % 3 == 0 ? "rate" : "up_rate",
+                    10 + step % 7, step % 5 == 0 ? ", for = '300 ms'" : "");
+  }
+  const Network network{parse(kStarlink, std::string{kTwoEndpoints} + changes + "]")};
+  KnownEvents known{network};
+  while (const std::optional<uint64_t> epoch = known.next_change()) {
+    known.apply(*epoch, known.take_next());
+    const Calendar& calendar = *known.version().calendar;
+    ASSERT_LE(calendar.events().size(), 12U);
+    for (const Direction direction : {Direction::kUp, Direction::kDown}) {
+      for (uint32_t terminal = 0; terminal < 3; ++terminal) {
+        const auto settings = [&](const Calendar& from) {
+          const NodeId node = network.terminal_node(terminal);
+          const auto found =
+              from.changes().of_terminal(*epoch, {}, direction, node, NodeId{0}, from.areas().around(node));
+          return std::pair{found.new_rate_bps, found.loss};
+        };
+        ASSERT_EQ(settings(calendar), settings(network.calendar())) << *epoch;
+      }
+    }
+  }
+  EXPECT_EQ(known.version().number, 199U);
 }
 
 // The later epochs of the old sky were never built before the change.
