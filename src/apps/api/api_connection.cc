@@ -49,6 +49,22 @@ void ApiConnection::start(Handler handler) {
   socket_.non_blocking(true, ignored);
   request_.header_limit(kLongestRequest);
   request_.body_limit(kLongestRequest);
+  http::async_read_header(
+      socket_, received_, request_,
+      [this, self = shared_from_this(), handler = std::move(handler)](error_code error, size_t) {
+        if (!error && !request_.is_done()) return read_body(handler);
+        handle(error, handler);
+        wait_for_hang_up();
+      });
+}
+
+void ApiConnection::read_body(Handler handler) {
+  const auto& header = request_.get();
+  // Such a client holds its body back until it is asked for.
+  if (header.version() >= kHttp11 && boost::beast::iequals(header[http::field::expect], "100-continue")) {
+    const std::string go_on = serialized(http::response<http::string_body>{http::status::continue_, kHttp11});
+    send(boost::asio::buffer(go_on));
+  }
   http::async_read(socket_, received_, request_,
                    [this, self = shared_from_this(), handler = std::move(handler)](error_code error, size_t) {
                      handle(error, handler);

@@ -41,6 +41,7 @@ class ApiConnection : public std::enable_shared_from_this<ApiConnection> {
   bool is_open() const { return socket_.is_open(); }
 
  private:
+  void read_body(Handler handler);
   void handle(boost::system::error_code error, const Handler& handler);
   void reply(Status status, std::string json, Method allowed);
   void wait_for_hang_up();

@@ -87,6 +87,18 @@ TEST_F(ApiHttp, AStreamStartsWithOpenNoticesAndEndsWithTheRun) {
   EXPECT_EQ(rig.handovers.size(), 2);
 }
 
+TEST_F(ApiHttp, AClientThatWaitsToSendItsBodyIsAskedForIt) {
+  tcp::socket socket = send(0, "GET /link HTTP/1.1\r\nExpect: 100-Continue\r\nContent-Length: 2\r\n\r\n");
+  std::string first;
+  asio::read_until(socket, asio::dynamic_buffer(first), "\r\n\r\n");
+  EXPECT_EQ(first, "HTTP/1.1 100 Continue\r\n\r\n");
+  asio::write(socket, asio::buffer("{}", 2));
+  EXPECT_THAT(read_to_end(std::move(socket)), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(read_to_end(send(
+                  0, "POST /handover HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 99999\r\n\r\n")),
+              StartsWith("HTTP/1.1 413"));
+}
+
 TEST_F(ApiHttp, BadRequestsAreRefusedAndHarmNobody) {
   std::vector<tcp::socket> idle;
   idle.reserve(100);
