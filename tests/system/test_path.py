@@ -62,6 +62,24 @@ def test_refuses_a_step_that_it_cannot_take(skein, options, reason):
     )
 
 
+def test_a_step_does_not_land_on_every_slots_outage(skein):
+    settings = scenario(duration="3 min", handover={"outage": "150 ms", "outage_every_slot": True})
+    whole = path_rows(skein, settings)
+    assert not whole[600]["delay_ns"] and whole[602]["delay_ns"]
+    assert path_rows(skein, settings, "london", "new-york", "--step", "1 min") == [whole[0], *whole[602::600]]
+    assert path_rows(skein, settings, "london", "new-york", "--step", "300 ms") == whole[::3]
+
+
+def test_events_and_cells_may_name_a_group(skein):
+    settings = scenario(
+        terminals=[{"name": "users", "count": 10, "lat": 51, "lon": 0}],
+        events=[{"at": "1 s", "group": "users", "down_rate": "20 Mbit/s"}],
+        cells=[{"members": ["london", "users"], "up_rate": "1 Gbit/s", "down_rate": "1 Gbit/s"}],
+    )
+    assert path_rows(skein, settings) == path_rows(skein, scenario())
+    assert "serving" in skein("sky", skein.write(settings), "london").stdout
+
+
 def test_synthetic_terminals_change_nothing(skein):
     assert path_rows(skein, scenario(**background_load())) == path_rows(skein, scenario())
 

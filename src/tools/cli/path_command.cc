@@ -9,6 +9,7 @@
 #include "base/text.hh"
 #include "model/routing/path.hh"
 #include "model/scenario/units.hh"
+#include "model/scenario/without_terminals.hh"
 #include "model/timeline/epoch_builder.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/options.hh"
@@ -62,11 +63,7 @@ class PathCommand final : public Command {
 
   ExitStatus run() override {
     std::signal(SIGPIPE, SIG_DFL);  // A reader such as `head` ends it quietly.
-    // Nothing on an endpoint's path depends on synthetic terminals.
-    Scenario scenario = options_.load_and_warn().scenario;
-    scenario.terminal_groups.clear();
-    scenario.traffic.clear();
-    const Network network{std::move(scenario)};
+    const Network network{without_terminals(options_.load_and_warn().scenario)};
     const NodeId from = find_end(network, from_), to = find_end(network, to_);
     if (from == to) throw InputError(fmt::format("FROM and TO are both {}; name two different nodes", from_));
 
@@ -78,10 +75,18 @@ class PathCommand final : public Command {
     const RunTime end{network.scenario().duration};
     Path path;
     Epoch epoch;
-    for (uint64_t number = 0; network.epoch_start(number) < end; number += step) {
+    const auto look_at = [&](uint64_t number) {
       builder.skip_to(number);
       builder.build_next(epoch);
       path = trace_path(network, epoch, from, to);
+    };
+    for (uint64_t number = 0; network.epoch_start(number) < end; number += step) {
+      look_at(number);
+      // A row stands for its step, and round steps fall just where slots and their outages begin.
+      if (path.opens > epoch.start) {
+        const uint64_t open = network.epoch_at(path.opens - Nanos{1}) + 1;
+        if (2 * (open - number) < step && network.epoch_start(open) < end) look_at(open);
+      }
       add(network, path, epoch.start, std::min(epoch.end, end));
       if (text_.size() >= kWriteBytes) flush();
     }

@@ -4,6 +4,7 @@
 #include "base/errors.hh"
 #include "base/text.hh"
 #include "model/scenario/units.hh"
+#include "model/scenario/without_terminals.hh"
 #include "model/timeline/epoch_builder.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/options.hh"
@@ -22,11 +23,7 @@ class SkyCommand final : public Command {
   }
 
   ExitStatus run() override {
-    // What an endpoint sees does not depend on synthetic terminals.
-    Scenario scenario = options_.load_and_warn().scenario;
-    scenario.terminal_groups.clear();
-    scenario.traffic.clear();
-    const Network network{std::move(scenario)};
+    const Network network{without_terminals(options_.load_and_warn().scenario)};
     const NodeId node = find_endpoint(network);
     const EndpointId endpoint{network.terminal_of(node)};
 

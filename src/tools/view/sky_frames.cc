@@ -5,6 +5,8 @@
 #include <cmath>
 #include <utility>
 
+#include "model/scenario/without_terminals.hh"
+
 namespace skein {
 namespace {
 
@@ -26,10 +28,8 @@ std::string bytes_of(const Numbers& numbers) {
 }
 
 Scenario without_load(Scenario scenario) {
-  scenario.terminal_groups.clear();
-  scenario.traffic.clear();
   scenario.events.clear();
-  return scenario;
+  return without_terminals(std::move(scenario));
 }
 
 }  // namespace
