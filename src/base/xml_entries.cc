@@ -25,10 +25,12 @@ class EntryCollector final : public pugi::xml_tree_walker {
     if (entry_depth_ && depth() <= *entry_depth_) entry_depth_.reset();
     if (node.type() != pugi::node_element) return true;
     if (local_name(node) == entry_) {
-      entries.emplace_back();
+      NamedValues& attributes = entries.emplace_back().attributes;
+      for (const pugi::xml_attribute& each : node.attributes())
+        attributes.emplace(each.name(), trimmed(each.value()));
       entry_depth_ = depth();
     } else if (entry_depth_) {
-      ++entries.back().counts[std::string{local_name(node)}];
+      entries.back().texts[std::string{local_name(node)}].emplace_back(trimmed(node.text().get()));
       if (node.text().empty()) return true;
       const std::string label =
           (local_name(node) == "value" ? node.parent() : node).attribute("name").value();

@@ -14,7 +14,8 @@ using NamedValues = std::map<std::string, std::string, std::less<>>;
 struct XmlEntry {
   // The text of the first element of each name. One with a `name` attribute has the key "@NAME".
   NamedValues values;
-  std::map<std::string, size_t, std::less<>> counts;  // Of the elements of each name.
+  std::map<std::string, std::vector<std::string>, std::less<>> texts;  // Of all the elements of each name.
+  NamedValues attributes;                                              // The entry's own.
 };
 
 // One for each element called `entry`. Throws InputError unless `text` is XML.

@@ -194,6 +194,16 @@ double wheel_bytes(const FlowTotals& flows, Nanos duration, unsigned workers) {
          std::min(std::min<double>(workers, flows.queues) * reach_s / to_seconds(kWindow), packets);
 }
 
+double trace_and_track_bytes(const Scenario& scenario) {
+  double bytes = 0;
+  for (const Endpoint& endpoint : scenario.endpoints) {
+    bytes += static_cast<double>(endpoint.track.size() * sizeof(Waypoint));
+    for (const LinkTrace* trace : {&endpoint.up_trace, &endpoint.down_trace})
+      bytes += trace->rate_bps.own_bytes() + trace->delay_ns.own_bytes() + trace->loss.own_bytes();
+  }
+  return bytes;
+}
+
 // Every host holds all of the link state, terminals and flows. The edge keeps epochs for packets that come
 // late.
 double fixed_bytes(const Network& network, const Demand& demand, const Survey& found, const ThreadPlan& plan,
@@ -203,8 +213,8 @@ double fixed_bytes(const Network& network, const Demand& demand, const Survey& f
   epochs.links += kept;
   return kProcessBytes + kSlabBytes * plan.slabs() + (edge ? kEdgeThreadBytes * plan.edge_shares : 0) +
          wheel_bytes(found.flows, network.scenario().duration, plan.workers) +
-         kRouterBytes * network.routers() + kTerminalBytes * network.terminals() +
-         kFlowBytes * static_cast<double>(demand.flows().size()) +
+         trace_and_track_bytes(network.scenario()) + kRouterBytes * network.routers() +
+         kTerminalBytes * network.terminals() + kFlowBytes * static_cast<double>(demand.flows().size()) +
          static_cast<double>(timeline_bytes(network, epochs, found.largest_slot));
 }
 

@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <ctime>
+
+#include "base/text.hh"
+
 namespace skein {
 
 namespace chrono = std::chrono;
@@ -15,6 +19,28 @@ std::optional<OrbitTime> orbit_time_in(const toml::node& node) {
   const toml::time& clock = moment->time;
   return OrbitTime{day.time_since_epoch() + chrono::hours{clock.hour} + chrono::minutes{clock.minute} - zone +
                    chrono::seconds{clock.second} + Nanos{clock.nanosecond}};
+}
+
+std::optional<OrbitTime> parse_date_time(std::string_view text) {
+  const std::string whole{trimmed(text)};
+  std::tm parts{};
+  const char* rest = nullptr;
+  for (const char* layout : {"%Y-%m-%dT%T", "%Y-%m-%d %T", "%Y/%m/%d %T"}) {
+    if (rest == nullptr) rest = ::strptime(whole.c_str(), layout, &parts);
+  }
+  if (rest == nullptr) return std::nullopt;
+  const chrono::year_month_day date = chrono::year{parts.tm_year + 1900} / (parts.tm_mon + 1) / parts.tm_mday;
+  if (!date.ok() || date.year() < chrono::year{1957} || date.year() > chrono::year{2200}) return std::nullopt;
+  Nanos time = chrono::sys_days{date}.time_since_epoch() + chrono::hours{parts.tm_hour} +
+               chrono::minutes{parts.tm_min} + chrono::seconds{parts.tm_sec};
+  if (*rest == '.' || *rest == ',') {
+    for (Nanos digit = chrono::milliseconds{100}; is_digit(*++rest); digit /= 10)
+      time += digit * (*rest - '0');
+  }
+  if (trimmed(rest).empty() || trimmed(rest) == "UTC") return OrbitTime{time};
+  rest = ::strptime(rest, " %z", &parts);
+  if (rest == nullptr || *rest != 0) return std::nullopt;
+  return OrbitTime{time - chrono::seconds{parts.tm_gmtoff}};
 }
 
 std::string format_date_time(OrbitTime time) {

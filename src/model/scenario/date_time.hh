@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/time.hh"
 
@@ -11,6 +12,9 @@ namespace skein {
 
 // A TOML date, or date and time, from 1957 to 2200. One with no offset is UTC.
 std::optional<OrbitTime> orbit_time_in(const toml::node& node);
+// A date and time as logs write them: "2026-01-01T10:00:00.5Z", "2026/01/01 11:00:00 +0100". The same years
+// and zone.
+std::optional<OrbitTime> parse_date_time(std::string_view text);
 // As TOML, to the nanosecond.
 std::string format_date_time(OrbitTime time);
 

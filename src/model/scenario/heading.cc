@@ -13,10 +13,12 @@ namespace skein {
 namespace {
 
 // Spellings of headings that the scenario's units lack. "mb/s" is not one, since it may mean bytes.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 6> kHeadingUnits{{{"mbps", "Mbps"},
+constexpr std::array<std::pair<std::string_view, std::string_view>, 8> kHeadingUnits{{{"mbps", "Mbps"},
                                                                                       {"gbps", "Gbps"},
                                                                                       {"mbit/s", "Mbit/s"},
                                                                                       {"gbit/s", "Gbit/s"},
+                                                                                      {"meters", "m"},
+                                                                                      {"metres", "m"},
                                                                                       {"percent", "%"},
                                                                                       {"pct", "%"}}};
 
@@ -97,7 +99,8 @@ std::optional<Heading> read_heading(std::string_view heading, std::string_view n
   } else if (starts_with_percent && range.dimension == Dimension::kFraction) {
     read.unit = one_of("%");
   }
-  if (!in_brackets) return read;
+  if (!in_brackets || (range.dimension == Dimension::kTime && heading_key(*in_brackets) == "utc"))
+    return read;
   const std::optional<Quantity> unit = heading_unit(trimmed(*in_brackets));
   return Heading{unit, unit && (!read.unit || read.unit == unit)};
 }

@@ -6,20 +6,24 @@ namespace skein {
 
 void StepSeries::add(Nanos start, double value) {
   last_added_ = start;
-  if (!empty() && value == values_.back()) return;
-  if (empty()) start = Nanos{0};
-  starts_.push_back(start);
-  values_.push_back(value);
+  if (!empty() && value == steps_->values.back()) return;
+  if (empty()) {
+    start = Nanos{0};
+    steps_ = std::make_shared<Steps>();
+  }
+  steps_->starts.push_back(start);
+  steps_->values.push_back(value);
 }
 
 StepSeries::Step StepSeries::at(RunTime time) const {
   const Nanos since_start = std::max(time.time_since_epoch() + offset_, Nanos{0});
   const Nanos in_round = period_ > Nanos{0} ? since_start % period_ : since_start;
   const RunTime round{since_start - in_round - offset_};
-  const auto next = static_cast<size_t>(std::ranges::upper_bound(starts_, in_round) - starts_.begin());
+  const auto next =
+      static_cast<size_t>(std::ranges::upper_bound(steps_->starts, in_round) - steps_->starts.begin());
   const RunTime last_end = period_ > Nanos{0} ? round + period_ : kNever;
-  return {values_[next - 1], round + starts_[next - 1],
-          next < starts_.size() ? round + starts_[next] : last_end};
+  return {steps_->values[next - 1], round + steps_->starts[next - 1],
+          next < steps_->starts.size() ? round + steps_->starts[next] : last_end};
 }
 
 double StepSeries::mean(RunTime from, RunTime to) const {
@@ -34,9 +38,15 @@ double StepSeries::mean(RunTime from, RunTime to) const {
 
 double StepSeries::mean(Nanos at_least) const {
   const Nanos length = period_ > Nanos{0} ? period_ : std::max(last_added_, offset_ + at_least);
-  return length > Nanos{0} ? mean(RunTime{-offset_}, RunTime{length - offset_}) : values_.back();
+  return length > Nanos{0} ? mean(RunTime{-offset_}, RunTime{length - offset_}) : steps_->values.back();
 }
 
-double StepSeries::greatest() const { return empty() ? 0 : std::ranges::max(values_); }
+double StepSeries::greatest() const { return empty() ? 0 : std::ranges::max(steps_->values); }
+
+double StepSeries::own_bytes() const {
+  if (empty()) return 0;
+  return static_cast<double>(steps_->values.size() * (sizeof(Nanos) + sizeof(double))) /
+         static_cast<double>(steps_.use_count());
+}
 
 }  // namespace skein

@@ -1,12 +1,13 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "base/time.hh"
 
 namespace skein {
 
-// A value that changes in steps through run time.
+// A value that changes in steps through run time. Copies share the steps.
 class StepSeries {
  public:
   struct Step {
@@ -14,14 +15,14 @@ class StepSeries {
     RunTime start{}, end{};
   };
 
-  // In order of time. The first value holds from 0, whatever its start.
+  // In order of time. The first value holds from 0, whatever its start. Not after it has been copied.
   void add(Nanos start, double value);
   // Otherwise the last value holds for ever.
   void repeat_after(Nanos period) { period_ = period; }
   // Run time 0 is then so far into the series.
   void start_at(Nanos offset) { offset_ = offset; }
 
-  bool empty() const { return values_.empty(); }
+  bool empty() const { return !steps_; }
   Step at(RunTime time) const;
   double mean(RunTime from, RunTime to) const;
   // Over one period. If it does not repeat, from its first value to the last that was added, or until run
@@ -30,10 +31,16 @@ class StepSeries {
   double greatest() const;
   // When the last value was added, or never if it repeats.
   Nanos length() const { return period_ > Nanos{0} ? Nanos::max() : last_added_; }
+  // Its part of the memory that it shares with its copies.
+  double own_bytes() const;
 
  private:
-  std::vector<Nanos> starts_;
-  std::vector<double> values_;
+  struct Steps {
+    std::vector<Nanos> starts;
+    std::vector<double> values;
+  };
+
+  std::shared_ptr<Steps> steps_;
   Nanos period_{0}, last_added_{0}, offset_{0};
 };
 

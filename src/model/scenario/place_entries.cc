@@ -34,6 +34,7 @@ struct Found {
   // The numbers of entries. The last two have properties that contradict their geometry.
   std::vector<std::string> not_points, swapped, elsewhere;
   size_t count = 0;
+  std::string other_shape;  // What the last of not_points is, for a message.
 
   // The geometry wins over any properties that repeat it.
   void add_point(NamedValues values, std::string_view lon, std::string_view lat) {
@@ -60,13 +61,32 @@ const json& member(const json& object, const char* key) {
   return object.is_object() && object.contains(key) ? object[key] : missing;
 }
 
-void add_json_entry(Found& found, const json& entry) {
+bool has_latitude(const NamedValues& values) { return number_under(values, {"lat", "latitude"}).has_value(); }
+
+// With the values of an object in it that holds its place, as in "location": {"lat": 1, "lng": 2}.
+NamedValues values_with_place(const json& entry) {
+  NamedValues values = plain_values(entry);
+  if (has_latitude(values) || !entry.is_object()) return values;
+  std::vector<NamedValues> places;
+  for (const json& inner : entry) {
+    if (NamedValues place = plain_values(inner); has_latitude(place)) places.push_back(std::move(place));
+  }
+  if (places.size() == 1) values.merge(places.front());
+  return values;
+}
+
+void add_json_entry(Found& found, const json& entry, int format) {
   ++found.count;
   const bool is_feature = entry.contains("geometry");
   const json& geometry = is_feature ? member(entry, "geometry") : entry;
-  if (!is_feature && !geometry.contains("coordinates")) {
-    found.entries.emplace_back(found.count, plain_values(entry));
-    return;
+  const json &type = member(geometry, "type"), &points = member(geometry, "coordinates");
+  if (!is_feature) {
+    NamedValues values = format > 2 ? values_with_place(entry) : plain_values(entry);
+    const bool is_point = type == "Point" || type == "MultiPoint";
+    if (!entry.contains("coordinates") || (format > 2 && !is_point && has_latitude(values))) {
+      found.entries.emplace_back(found.count, std::move(values));
+      return;
+    }
   }
   NamedValues values = plain_values(member(entry, "properties"));
   values.merge(plain_values(entry));
@@ -79,13 +99,16 @@ void add_json_entry(Found& found, const json& entry) {
     };
     found.add_point(values, coordinate(0), coordinate(1));
   };
-  const json &type = member(geometry, "type"), &points = member(geometry, "coordinates");
   if (type == "Point") {
     add(points);
   } else if (type == "MultiPoint" && points.is_array() && points.size() == 1) {
     add(points.front());
   } else {
     found.not_points.push_back(fmt::to_string(found.count));
+    found.other_shape = type.is_string() ? fmt::format("has the type {}", excerpt(type.get<std::string>()))
+                        : points.is_null()
+                            ? "has no geometry"
+                            : R"(has coordinates with no "type": "Point" to say which is the latitude)";
   }
 }
 
@@ -104,14 +127,29 @@ const json* list_in(const json& document, std::string_view file_name) {
   return keys.empty() ? nullptr : &document[keys.front()];
 }
 
-Found read_json(std::string_view text, std::string_view file_name) {
-  const json document = parse_json(text, file_name);
-  Found found;
-  if (const json* list = list_in(document, file_name)) {
-    for (const json& entry : *list) add_json_entry(found, entry);
-  } else {
-    add_json_entry(found, document);
+// GeoJSON before 2016 could declare any reference system. Those in degrees are all near enough to WGS 84.
+void check_crs(const json& document, const Found& found, std::string_view file_name) {
+  const json& crs = member(member(member(document, "crs"), "properties"), "name");
+  if (!crs.is_string()) return;
+  for (const auto& [number, values] : found.entries) {
+    if (std::abs(number_under(values, {"lat"}).value_or(0)) <= 360 &&
+        std::abs(number_under(values, {"lon"}).value_or(0)) <= 360)
+      continue;
+    throw InputError(fmt::format(
+        "{}: entry {} is not in degrees, and the file's crs is {}; export it in WGS 84 (EPSG:4326)",
+        file_name, number, excerpt(crs.get<std::string>())));
   }
+}
+
+Found read_json(std::string_view text, const InputFile& file) {
+  const json document = parse_json(text, file.name);
+  Found found;
+  if (const json* list = list_in(document, file.name)) {
+    for (const json& entry : *list) add_json_entry(found, entry, file.format);
+  } else {
+    add_json_entry(found, document, file.format);
+  }
+  check_crs(document, found, file.name);
   return found;
 }
 
@@ -122,11 +160,11 @@ Found read_kml(std::string_view text, InputFile& file) {
     file.warn(fmt::format("the files that it links to are left out ({}); name each in the scenario",
                           listed_excerpts(links)));
   Found found;
-  for (auto& [mark, counts] : xml_entries(text, file.name, "Placemark")) {
+  for (auto& [mark, texts, attributes] : xml_entries(text, file.name, "Placemark")) {
     ++found.count;
-    if (counts["Point"] > 1) {
+    if (texts["Point"].size() > 1) {
       file.reject(fmt::format("entry {} has {} points; give each a placemark of its own", found.count,
-                              counts["Point"]),
+                              texts["Point"].size()),
                   3);
     }
     // A point is "LON,LAT" or "LON,LAT,HEIGHT", and a line or an outline is several of those.
@@ -135,6 +173,7 @@ Found read_kml(std::string_view text, InputFile& file) {
     const auto commas = std::ranges::count(point, ',');
     if (commas == 0 || commas > 2 || lat.find_first_of(" \t\n") != std::string_view::npos) {
       found.not_points.push_back(fmt::to_string(found.count));
+      found.other_shape = "is a line, an outline or a track";
       continue;
     }
     NamedValues values;
@@ -159,8 +198,13 @@ PlaceEntries::PlaceEntries(InputFile& file, std::span<const CsvColumn> columns, 
     : file_name_(file.name) {
   const std::string_view text = trimmed(plain_text(file.bytes, file.name));
   const bool is_xml = text.starts_with('<');
-  Found found = is_xml ? read_kml(text, file) : read_json(text, file.name);
+  Found found = is_xml ? read_kml(text, file) : read_json(text, file);
   entries_ = std::move(found.entries);
+  if (entries_.empty() && !found.not_points.empty()) {
+    throw InputError(
+        fmt::format("{}: no entry is a single point; entry {} {}. Give each place a point of its own",
+                    file.name, found.not_points.back(), found.other_shape));
+  }
   if (entries_.empty()) {
     throw InputError(fmt::format("{}: this is {} with no points in it; give points as CSV, GeoJSON or KML",
                                  file.name, is_xml ? "XML" : "JSON"));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 
 #include "model/scenario/inputs.hh"
 #include "model/scenario/names.hh"
@@ -10,6 +11,12 @@
 
 // The steps that turn a scenario's tables into a Scenario. Each may use what those before it have read.
 namespace skein {
+
+// What a trace's file gives.
+struct BothWays {
+  LinkTrace up, down;
+  Nanos start{0};  // Of its first row.
+};
 
 struct Reading {
   Section& top;
@@ -21,6 +28,7 @@ struct Reading {
       endpoints{"endpoint"};
   Names cells{"cell"};
   size_t routers = 0;
+  std::map<std::pair<std::string, std::string>, BothWays> traces;  // By file, and how it was read.
 
   // Returns what `parse` makes of the file that `key` names, and keeps its warnings.
   template <typename Parse>

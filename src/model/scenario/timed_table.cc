@@ -9,6 +9,7 @@
 
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/scenario/date_time.hh"
 #include "model/scenario/heading.hh"
 
 namespace skein {
@@ -16,9 +17,28 @@ namespace {
 
 double amount(std::string_view quantity) { return parse_quantity(quantity).value().value; }
 
-std::vector<TimedTable::Column> with_time(std::vector<TimedTable::Column> columns) {
-  columns.push_back({{"time", "timestamp", "t"}, {Dimension::kTime, "0 s", "36500 d"}, true});
+constexpr Range kTimes{Dimension::kTime, "0 s", "36500 d"};
+
+std::vector<TimedTable::Column> with_time(std::vector<TimedTable::Column> columns, int format) {
+  columns.push_back({{}, kTimes, false, {"date"}});
+  columns.push_back({{"time", "timestamp", "t"},
+                     kTimes,
+                     true,
+                     {"datetime", "time_utc", "timestamp_utc", "datetime_utc", "utc"}});
+  for (TimedTable::Column& column : columns) {
+    if (format > 2)
+      column.names.insert(column.names.end(), column.later_names.begin(), column.later_names.end());
+  }
   return columns;
+}
+
+// The unit in which `number` is a Unix time between 2001 and 2065.
+std::optional<std::string_view> unit_of_unix_time(double number) {
+  for (const std::string_view unit : {"s", "ms", "us", "ns"}) {
+    if (number >= 1e9 && number < 3e9) return unit;
+    number /= 1000;
+  }
+  return std::nullopt;
 }
 
 struct HeadingMatch {
@@ -69,10 +89,10 @@ std::vector<CsvColumn> csv_columns(const std::vector<TimedTable::Column>& column
 
 TimedTable::TimedTable(InputFile& file, std::vector<Column> columns)
     : file_(file),
-      columns_(with_time(std::move(columns))),
+      columns_(with_time(std::move(columns), file.format)),
       reader_(file, csv_columns(columns_, file.format)) {
   for (size_t column = 0; column < columns_.size(); ++column)
-    units_.push_back(has(column) ? unit_in_heading(column) : std::nullopt);
+    units_.push_back(has(column) && column != columns_.size() - 2 ? unit_in_heading(column) : std::nullopt);
 }
 
 std::optional<Quantity> TimedTable::unit_in_heading(size_t column) {
@@ -91,13 +111,16 @@ std::optional<Quantity> TimedTable::unit_in_heading(size_t column) {
   return heading.unit;
 }
 
-std::optional<double> TimedTable::value(size_t column) {
-  const std::string_view text = has(column) ? reader_.text(column) : "";
+void TimedTable::assume_unit(size_t column, std::string_view unit) {
+  if (!units_[column]) units_[column] = parse_quantity(fmt::format("1 {}", unit));
+}
+
+std::optional<double> TimedTable::value_in(std::string_view text, size_t column) {
   const Range& range = columns_[column].range;
   if (text.empty() && !columns_[column].required) return std::nullopt;
   std::optional<Quantity> quantity = parse_quantity(text);
   if (const std::optional<Quantity>& unit = units_[column]; !quantity && unit)
-    quantity = Quantity{reader_.number(column) * unit->value, unit->dimension};
+    quantity = Quantity{reader_.number_in(text, column) * unit->value, unit->dimension};
   if (!quantity || quantity->dimension != range.dimension) {
     fail(fmt::format("{} under {} needs a unit, there or in brackets in the heading; write {}", excerpt(text),
                      excerpt(reader_.heading(column)), how_to_write(range.dimension)));
@@ -109,17 +132,42 @@ std::optional<double> TimedTable::value(size_t column) {
   return quantity->value;
 }
 
+Nanos TimedTable::read_time() {
+  const size_t column = columns_.size() - 1;
+  const std::string_view cell = text(column);
+  if (cell.find_first_of(":/") != std::string_view::npos || std::ranges::count(cell, '-') > 1) {
+    std::optional<OrbitTime> moment = parse_date_time(cell);
+    if (!moment) moment = parse_date_time(fmt::format("{} {}", text(column - 1), cell));
+    if (!moment) {
+      fail(fmt::format(
+          "{} is not a date and time like 2026-01-31T10:00:00Z; write the year first, and the seconds",
+          excerpt(cell)));
+    }
+    return moment->time_since_epoch();
+  }
+  if (!origin_ && !units_[column]) {
+    if (const auto unit = unit_of_unix_time(parse_number(cell.substr(0, cell.find(','))).value_or(0))) {
+      assume_unit(column, *unit);
+      is_unix_time_ = true;
+    }
+  }
+  return Nanos{std::llround(value(column).value())};
+}
+
 bool TimedTable::next() {
   if (!reader_.next()) {
-    if (!origin_ns_) throw InputError(fmt::format("{} has no rows below its header", file_.name));
+    if (!origin_) throw InputError(fmt::format("{} has no rows below its header", file_.name));
     if (const std::vector<std::string> unread = reader_.unread_headings(); !unread.empty())
       file_.warn(fmt::format("these columns are not used: {}", listed_excerpts(unread)));
     return false;
   }
-  const double time_ns = value(columns_.size() - 1).value();
-  if (!origin_ns_) origin_ns_ = time_ns > amount("365 d") ? time_ns : 0;
-  const Nanos time{std::llround(time_ns - *origin_ns_)};
-  if (time <= time_) fail("this time is not after the row before; sort the rows, and give each time once");
+  const Nanos written = read_time();
+  if (!origin_) origin_ = written > std::chrono::days{365} ? written : Nanos{0};
+  const Nanos time = written - *origin_;
+  if (time < time_) fail("this time is not after the row before; sort the rows");
+  // Microseconds since boot can look like Unix seconds.
+  if (is_unix_time_ && time - time_ > std::chrono::hours{1})
+    fail("as a Unix time, this is over an hour after the row before; put the times' unit in their heading");
   time_ = time;
   return true;
 }

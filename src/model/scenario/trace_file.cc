@@ -10,17 +10,13 @@
 #include "model/scenario/drawn_time.hh"
 #include "model/scenario/endpoint_track.hh"
 #include "model/scenario/limits.hh"
-#include "model/scenario/place_file.hh"
 #include "model/scenario/timed_table.hh"
+#include "model/scenario/track_file.hh"
 
 namespace skein {
 namespace {
 
 using std::chrono::milliseconds;
-
-struct BothWays {
-  LinkTrace up, down;
-};
 
 // One draw serves an endpoint's trace and its track, so that equal ranges keep them in step.
 DrawnTime read_offset(const Scenario& scenario, Section& section, std::string_view key) {
@@ -56,7 +52,24 @@ void reject_late_start(InputFile& file, Nanos start, Nanos run_end) {
       3);
 }
 
-BothWays parse_csv_trace(InputFile& file, const TerminalSettings& own, Nanos run_end) {
+// Endpoints that follow one file share its steps. `manner` names all else that `parse` depends on.
+template <typename Parse>
+BothWays read_shared(Reading& reading, Section& section, std::string_view key, const std::string& manner,
+                     Nanos run_end, const Parse& parse) {
+  return reading.read_file(section, key, [&](InputFile& file) {
+    const auto [known, is_new] = reading.traces.try_emplace({file.name, manner});
+    if (is_new) known->second = parse(file);
+    reject_late_start(file, known->second.start, run_end);
+    return known->second;
+  });
+}
+
+// What one direction of a link has until a trace says otherwise.
+struct Untraced {
+  double rate_bps = 0, loss = 0;
+};
+
+BothWays parse_csv_trace(InputFile& file, Untraced up, Untraced down) {
   if (std::string_view text = plain_text(file.bytes, file.name); parse_number(trimmed(take_line(text)))) {
     throw InputError(fmt::format(
         R"({} has no header; for Mahimahi's format, write trace = {{ up = "FILE", down = "FILE" }})",
@@ -73,17 +86,21 @@ BothWays parse_csv_trace(InputFile& file, const TerminalSettings& own, Nanos run
                     {{"down_delay"}, kDelays},
                     {{"loss"}, kShares},
                     {{"up_loss"}, kShares},
-                    {{"down_loss"}, kShares}}};
+                    {{"down_loss"}, kShares},
+                    {{}, kDelays, false, {"rtt", "round_trip", "ping"}}}};
+  constexpr size_t kRoundTrip = 9;
+  const size_t delay = table.has(3) || table.has(4) || table.has(5) ? 3 : kRoundTrip;
   BothWays trace;
-  std::optional<Nanos> start;
-  while (table.next()) {
-    if (!start) start = table.time();
+  for (std::optional<Nanos> last; table.next(); last = table.time()) {
+    if (!last) trace.start = table.time();
+    if (last == table.time()) table.fail("this time is not after the row before; give each time once");
     const auto add = [&](StepSeries& series, size_t both_ways, size_t one_way, double untraced,
                          double least_above_0) {
-      const std::optional<double> value = table.value(table.has(one_way) ? one_way : both_ways);
+      std::optional<double> value = table.value(table.has(one_way) ? one_way : both_ways);
       if (!value) return;
+      if (both_ways == kRoundTrip) *value /= 2;
       // The cells above were empty, and so changed nothing.
-      if (series.empty() && table.time() > *start) {
+      if (series.empty() && table.time() > trace.start) {
         if (file.format > 2) {
           series.add(Nanos{0}, untraced);
         } else {
@@ -92,14 +109,13 @@ BothWays parse_csv_trace(InputFile& file, const TerminalSettings& own, Nanos run
       }
       series.add(table.time(), *value > 0 ? std::max(*value, least_above_0) : 0);
     };
-    add(trace.up.rate_bps, 0, 1, own.up.rate_bps + own.up_noise.rate_spread_bps / 2, kMinLinkRateBps);
-    add(trace.down.rate_bps, 0, 2, own.down.rate_bps + own.down_noise.rate_spread_bps / 2, kMinLinkRateBps);
-    add(trace.up.delay_ns, 3, 4, 0, 0);
-    add(trace.down.delay_ns, 3, 5, 0, 0);
-    add(trace.up.loss, 6, 7, own.up_noise.loss, 0);
-    add(trace.down.loss, 6, 8, own.down_noise.loss, 0);
+    add(trace.up.rate_bps, 0, 1, up.rate_bps, kMinLinkRateBps);
+    add(trace.down.rate_bps, 0, 2, down.rate_bps, kMinLinkRateBps);
+    add(trace.up.delay_ns, delay, 4, 0, 0);
+    add(trace.down.delay_ns, delay, 5, 0, 0);
+    add(trace.up.loss, 6, 7, up.loss, 0);
+    add(trace.down.loss, 6, 8, down.loss, 0);
   }
-  reject_late_start(file, start.value(), run_end);
   return trace;
 }
 
@@ -125,7 +141,7 @@ void for_each_number(const InputFile& file, double most, const Visit& visit) {
 }
 
 // Each line is a millisecond in which 1,500 B may be sent. The last is the period, and so also millisecond 0.
-StepSeries parse_mahimahi(InputFile& file, Nanos run_end) {
+BothWays parse_mahimahi(InputFile& file) {
   constexpr double kBpsPerLine = 8e3 * kFullPacketBytes;
   std::vector<std::pair<milliseconds, double>> rates{{milliseconds{0}, 0}};
   std::optional<double> fraction;
@@ -141,7 +157,7 @@ StepSeries parse_mahimahi(InputFile& file, Nanos run_end) {
         fmt::format("{} is not whole; a Mahimahi trace is in whole milliseconds, not seconds", *fraction), 3);
   if (rates.size() == 1)
     throw InputError(fmt::format("{} lasts no time; its last line must be over 0", file.name));
-  if (rates.front().second == 0) reject_late_start(file, rates[1].first, run_end);
+  const milliseconds start = rates[rates.front().second == 0 ? 1 : 0].first;
   const milliseconds period = rates.back().first;
   rates.front().second += rates.back().second;
   StepSeries series;
@@ -151,11 +167,11 @@ StepSeries parse_mahimahi(InputFile& file, Nanos run_end) {
     if (time + milliseconds{1} < rates[at + 1].first) series.add(time + milliseconds{1}, 0);
   }
   series.repeat_after(period);
-  return series;
+  return {{.rate_bps = series}, {.rate_bps = series}, start};
 }
 
 // Each line is the one-way delay, in milliseconds, for the next `step`.
-StepSeries parse_delays(InputFile& file, Nanos step) {
+BothWays parse_delays(InputFile& file, Nanos step) {
   StepSeries series;
   Nanos time{0};
   for_each_number(file, 10'000, [&](double number, const auto&) {
@@ -165,69 +181,34 @@ StepSeries parse_delays(InputFile& file, Nanos step) {
   series.repeat_after(time);
   if (series.greatest() > 0 && series.greatest() < 1e6)
     file.reject("every delay is under 1 ms, which no path is; write milliseconds, not seconds", 3);
-  return series;
+  return {{.delay_ns = series}, {.delay_ns = series}};
+}
+
+BothWays read_table_trace(Reading& reading, Section& section, const TerminalSettings& own, Nanos run_end) {
+  const Untraced up{own.up.rate_bps + own.up_noise.rate_spread_bps / 2, own.up_noise.loss};
+  const Untraced down{own.down.rate_bps + own.down_noise.rate_spread_bps / 2, own.down_noise.loss};
+  return read_shared(reading, section, "trace",
+                     fmt::format("table {} {} {} {}", up.rate_bps, up.loss, down.rate_bps, down.loss),
+                     run_end, [&](InputFile& file) { return parse_csv_trace(file, up, down); });
 }
 
 BothWays read_line_traces(Reading& reading, Section& section, Nanos run_end) {
   BothWays trace;
-  const auto parse_rates = [&](InputFile& file) { return parse_mahimahi(file, run_end); };
-  if (section.has("up")) trace.up.rate_bps = reading.read_file(section, "up", parse_rates);
-  if (section.has("down")) trace.down.rate_bps = reading.read_file(section, "down", parse_rates);
+  const auto read_rates = [&](std::string_view key) {
+    return read_shared(reading, section, key, "Mahimahi", run_end, parse_mahimahi);
+  };
+  if (section.has("up")) trace.up.rate_bps = read_rates("up").up.rate_bps;
+  if (section.has("down")) trace.down.rate_bps = read_rates("down").down.rate_bps;
   if (!section.has("delay")) {
     section.forbid({"delay_step"}, "this describes a file of delays; add delay, or remove it");
     return trace;
   }
   const Nanos step = section.time("delay_step", {Dimension::kTime, "1 ms", "10 s"}, "10 ms");
   trace.up.delay_ns = trace.down.delay_ns =
-      reading.read_file(section, "delay", [&](InputFile& file) { return parse_delays(file, step); });
+      read_shared(reading, section, "delay", fmt::format("delays {}", step.count()), run_end,
+                  [&](InputFile& file) { return parse_delays(file, step); })
+          .up.delay_ns;
   return trace;
-}
-
-// What is wrong with going from one row of a track to the next, if anything.
-std::optional<std::string> doubtful_leg(const Waypoint& from, const Waypoint& to) {
-  // In m/s. A made-up track may outrun any vehicle, so the first is well past a rocket's.
-  constexpr double kTopSpeed = 20'000, kAirlinerSpeed = 400;
-  constexpr double kGpsErrorM = 1000;
-  const auto position = [](const Waypoint& point) {
-    return site_at(EarthModel::kWgs84, point.place).position;
-  };
-  const Vec3 step = position(to) - position(from);
-  const double metres = std::sqrt(dot(step, step)), seconds = to_seconds(to.time - from.time);
-  const auto is_null = [](const Waypoint& point) {
-    return point.place.lat_deg == 0 && point.place.lon_deg == 0;
-  };
-  const bool may_have_no_fix = is_null(from) || is_null(to);
-  if (metres < kGpsErrorM + seconds * (may_have_no_fix ? kAirlinerSpeed : kTopSpeed)) return std::nullopt;
-  return fmt::format("is {:.0f} km from the row before, in {:g} s; {}", metres / 1e3, seconds,
-                     may_have_no_fix ? "remove the rows at 0, 0, where a GPS had no fix"
-                                     : "remove the row that is wrong, or check the times' unit");
-}
-
-std::vector<Waypoint> parse_track(InputFile& file, Nanos run_end) {
-  TimedTable table{file,
-                   {{{"lat", "latitude"}, kLatitudes, true},
-                    {{"lon", "longitude", "lng", "long"}, {Dimension::kAngle, "-180 deg", "360 deg"}, true},
-                    {{"altitude", "alt", "height", "elevation"}, {Dimension::kLength, "-500 m", "100 km"}}}};
-  std::vector<Waypoint> track;
-  bool has_doubt = false;
-  while (table.next()) {
-    const LatLon place{table.value(0).value(), wrap_longitude(table.value(1).value())};
-    const Waypoint next{table.time(), place,
-                        table.value(2).value_or(track.empty() ? 0 : track.back().altitude_m)};
-    if (!track.empty()) {
-      if (const std::optional<std::string> doubt = doubtful_leg(track.back(), next); doubt && !has_doubt) {
-        file.reject(fmt::format("line {} {}", table.line(), *doubt), 3);
-        has_doubt = true;
-      }
-      const auto up = [](LatLon where) { return site_at(EarthModel::kWgs84, where).up; };
-      if (dot(up(place), up(track.back().place)) < 0)
-        table.fail("this is over 10,000 km from the row before; add a row between them");
-    }
-    track.push_back(next);
-  }
-  // Under a frozen sky every track stands still.
-  if (run_end > Nanos{0}) reject_late_start(file, track.front().time, run_end);
-  return track;
 }
 
 }  // namespace
@@ -235,12 +216,11 @@ std::vector<Waypoint> parse_track(InputFile& file, Nanos run_end) {
 void read_trace(Reading& reading, Section& section, Endpoint& endpoint) {
   const DrawnTime offset = read_offset(reading.scenario, section, "trace_offset");
   const Nanos run_end = offset.time + reading.scenario.duration;
-  const auto parse_table = [&](InputFile& file) { return parse_csv_trace(file, endpoint.settings, run_end); };
   BothWays both =
       section.has_text("trace")
-          ? reading.read_file(section, "trace", parse_table)
+          ? read_table_trace(reading, section, endpoint.settings, run_end)
           : read_line_traces(reading, section.table("trace", {"up", "down", "delay", "delay_step"}), run_end);
-  auto& [up, down] = both;
+  LinkTrace &up = both.up, &down = both.down;
   const bool has_rates = !up.rate_bps.empty() || !down.rate_bps.empty();
   const bool has_delays = !up.delay_ns.empty();
   if (has_delays == down.delay_ns.empty())
@@ -248,7 +228,7 @@ void read_trace(Reading& reading, Section& section, Endpoint& endpoint) {
                    "this has a delay for one direction only; give delay, or up_delay and down_delay");
   if (!has_rates && !has_delays && up.loss.empty() && down.loss.empty()) {
     section.refuse("trace",
-                   "this has nothing to follow; give a CSV file columns of rate, delay or loss, or "
+                   "this has nothing to follow; give a CSV file columns of rate, delay, rtt or loss, or "
                    "name files for up, down or delay");
   }
   shift_trace(section, offset, both);
@@ -285,7 +265,10 @@ void read_track(Reading& reading, Section& section, Endpoint& endpoint) {
   const Nanos run_end = time.orbit_time(RunTime{reading.scenario.duration}) - time.orbit_time(RunTime{});
   const DrawnTime offset = read_offset(reading.scenario, section, "track_offset");
   endpoint.track = reading.read_file(section, "track", [&](InputFile& file) {
-    return parse_track(file, run_end > Nanos{0} ? offset.time + run_end : run_end);
+    std::vector<Waypoint> track = parse_track(file);
+    // Under a frozen sky every track stands still.
+    if (run_end > Nanos{0}) reject_late_start(file, track.front().time, offset.time + run_end);
+    return track;
   });
   endpoint.place = endpoint.track.front().place;
   check_offset(section, "track_offset", offset, endpoint.track.back().time);

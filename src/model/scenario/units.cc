@@ -26,6 +26,7 @@ Units make_units() {
   add(Dimension::kPackets, 1, {"packet", "packets"});
   add(Dimension::kLength, 1, {"m"});
   add(Dimension::kLength, 1e3, {"km"});
+  add(Dimension::kLength, 0.3048, {"ft", "feet"});
   add(Dimension::kAngle, 1, {"deg", "degree", "degrees", "\u00b0"});
   add(Dimension::kFraction, 1e-2, {"%"});
   add(Dimension::kSize, 1, {"byte", "bytes"});
@@ -63,7 +64,7 @@ std::string_view how_to_write(Dimension dimension) {
     case Dimension::kPackets:
       return R"(a count like "1000 packets")";
     case Dimension::kLength:
-      return R"(a length like "550 km" (m, km))";
+      return R"(a length like "550 km" (m, km, ft))";
     case Dimension::kAngle:
       return R"(an angle like 53.2 or "53.2 deg")";
     case Dimension::kFraction:

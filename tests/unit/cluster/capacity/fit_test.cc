@@ -32,6 +32,22 @@ TEST(Fit, SuggestsTheScaleThatMemoryHolds) {
   expect_scale_is_the_limit(200, {room}, "memory");
 }
 
+TEST(Fit, MemoryCountsATraceOnceHoweverManyFollowIt) {
+  StepSeries rates;
+  for (int step = 0; step < 100'000; ++step) rates.add(std::chrono::milliseconds{step}, 1e6 + step);
+  const auto bytes_with = [](StepSeries series) {
+    Scenario scenario =
+        scenario_from_toml(kBusyShell, {{"endpoints=[{name='a',lat=1,lon=1},{name='b',lat=2,lon=2}]"}});
+    for (Endpoint& endpoint : scenario.endpoints) endpoint.up_trace.rate_bps = series;
+    series = {};
+    const Preview preview{std::move(scenario), {room_with(8)}, kQuickSurvey};
+    return preview.needs[0].memory_bytes.fixed;
+  };
+  StepSeries one_step;
+  one_step.add({}, 1e6);
+  EXPECT_NEAR(bytes_with(std::move(rates)) - bytes_with(one_step), 1.6e6, 1e5);
+}
+
 TEST(Fit, SuggestsTheScaleThatTheNetworkCarries) {
   std::vector rooms(2, room_with(8));
   rooms[1].name = "far";

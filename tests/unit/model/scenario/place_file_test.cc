@@ -43,6 +43,29 @@ TEST(PlaceFile, TakesOtherHeadingsAndFormats) {
   }
 }
 
+TEST(PlaceFile, AnEntrysPlaceMayBeNestedOrStandBesideOtherCoordinates) {
+  for (const char* text :
+       {R"([{"weight": 3, "coordinates": {"lat": 48, "lon": 9}}])",
+        R"([{"weight": 3, "location": {"latitude": 48, "lng": 9}}])",
+        R"([{"weight": 3, "lat": 48, "lon": 9, "type": "dish", "coordinates": "48 N 9 E"}])"})
+    EXPECT_EQ(places_in(text), "48 9 3;") << text;
+}
+
+TEST(PlaceFile, AFileWithNoUsablePointIsRefusedForItsTrueCause) {
+  const auto refusal = [](const std::string& text) { return refusal_of([&] { places_in(text); }); };
+  const auto in_crs = [](const std::string& name, const std::string& point) {
+    return R"({"crs": {"properties": {"name": ")" + name + R"("}}, "type": "Point", "coordinates": )" +
+           point + "}";
+  };
+  EXPECT_THAT(refusal(in_crs("EPSG:25832", "[500000, 5300000]")), HasSubstr(R"(crs is "EPSG:25832")"));
+  EXPECT_EQ(places_in(in_crs("EPSG:4258", "[9, 48]")), "48 9 1;");
+  EXPECT_THAT(refusal(R"({"type": "MultiPoint", "coordinates": [[9, 48], [1, 50]]})"),
+              HasSubstr("MultiPoint"));
+  EXPECT_THAT(refusal(R"([{"coordinates": [48, 9]}])"), HasSubstr("which is the latitude"));
+  EXPECT_THAT(refusal("<kml><Placemark><coordinates>1,2 3,4</coordinates></Placemark></kml>"),
+              HasSubstr("is a line"));
+}
+
 TEST(PlaceFile, ReadsThousandsWhereTheyCannotBeDecimals) {
   for (const char* text : {"lat,lon,pop\n1.5,2,\"3,600\"\n", "lat;lon;pop\n1,5;2;3.600\n",
                            "lat;lon;pop\n1,5;2;3\u00a0600\n", "lat,lon,pop\n1.5,2,\"3,600.0\"\n"})

@@ -210,6 +210,92 @@ TEST(TrackFile, EachSeedDrawsOneOffsetForItAndItsTrace) {
   EXPECT_EQ(ends.size(), 3U);
 }
 
+TEST(TraceFile, TimesMayBeDates) {
+  for (const char* text :
+       {"timestamp,loss\n2026-01-31 23:59:59,0\n2026-02-01 00:00:00.5,1\n",
+        "Time (UTC),loss\n2026-01-01T10:00:00Z,0\n2026-01-01T11:00:01.500+01:00,1\n",
+        "datetime;loss\n2026/01/01 10:00:00 UTC;0\n2026/01/01 04:30:01,5 -0530;1\n",
+        "date,time,loss\n2025-12-31,23:59:59,0\n2026-01-01,00:00:00.5,1\n",
+        "time,loss\n1767261600,0\n1767261601.5,1\n", "timestamp,loss\n1767261600000,0\n1767261601500,1\n"})
+    EXPECT_NEAR(to_ns(traced(text).up_trace.loss.at(RunTime{}).end), 1.5e9, 256) << text;
+  for (const std::string time :
+       {"01/02/2026 10:00:00", "2026-02-30 10:00:00", "2026-01-01 10:00:00 PM", "10:00:00"})
+    EXPECT_THAT(refusal_of([&] { traced("time,loss\n" + time + ",0\n"); }),
+                HasSubstr(time + "\" is not a date"));
+  EXPECT_THAT(refusal_of([] { traced("time,loss\n1200000000,0\n1200100000,1\n"); }),
+              HasSubstr("as a Unix time"));
+}
+
+TEST(TraceFile, ARoundTripIsHalfEachWayUnlessADelayIsGiven) {
+  const std::string text = "time_s,rate_mbps,RTT (ms)\n0,5,41\n";
+  EXPECT_EQ(traced(text).up_trace.delay_ns.greatest(), 20.5e6);
+  EXPECT_EQ(traced(text).down_trace.delay_ns.greatest(), 20.5e6);
+  EXPECT_EQ(traced("time_s,rtt_ms,delay_ms\n0,41,15\n").up_trace.delay_ns.greatest(), 15e6);
+  EXPECT_TRUE(scenario_with(kTraced, text, {{"format=2"}}).endpoints[0].up_trace.delay_ns.empty());
+}
+
+TEST(TraceFile, EndpointsShareOneFilesStepsButNotTheirOffsetsOrOwnRates) {
+  const std::string second = "\n[[endpoints]]\nname = 'b'\n",
+                    rates = "city = 'Rome'\ntrace = { up = 'f', down = 'f' }\n";
+  const Scenario lines = scenario_with(rates + second + rates + "trace_offset = '2 ms'", "2\n2\n5\n10\n");
+  const StepSeries &first = lines.endpoints[0].up_trace.rate_bps,
+                   &shifted = lines.endpoints[1].up_trace.rate_bps;
+  EXPECT_EQ(first.own_bytes(), 6 * 16 / 4);
+  EXPECT_EQ(first.at(RunTime{}).value, 12e6);
+  EXPECT_EQ(shifted.at(RunTime{}).value, 24e6);
+  const Scenario table =
+      scenario_with(kTraced + "up_rate = '7 Mbit/s'" + second + kTraced + "up_rate = '8 Mbit/s'", kLateCells);
+  EXPECT_EQ(table.endpoints[1].up_trace.rate_bps.at(RunTime{}).value, 8e6);
+}
+
+TEST(TrackFile, LoggersAndFlightTrackersGiveTheSameTrack) {
+  for (const char* text :
+       {"time,lat,lon,altitude (ft)\n2026-01-01T10:00:00Z,48,9,0\n2026-01-01T10:01:00Z,48,9.25,10000\n",
+        "Timestamp,UTC,Callsign,Position,Altitude\n1767261600,2026-01-01T10:00:00Z,A1,\"48,9\",0\n"
+        "1767261600,2026-01-01T10:00:00Z,A1,\"48,9.001\",0\n1767261660,2026-01-01T10:01:00Z,A1,\"48,9.25\","
+        "10000\n",
+        "time,lat,lon,baroaltitude,geoaltitude\n1767261600,48,9,5,0\n1767261630,,,,\n1767261660,48,9.25,5,"
+        "3048\n",
+        R"(<gpx><metadata><time>2020-01-01T00:00:00Z</time></metadata><wpt lat="1" lon="1"/><trk>
+              <trkseg><trkpt lon="9" lat="48"><time>2026-01-01T10:00:00Z</time></trkpt></trkseg><trkseg>
+              <trkpt lat="48" lon="9.25"><ele>3048</ele><time>2026-01-01T10:01:00Z</time></trkpt></trkseg></trk></gpx>)",
+        R"(<kml><Placemark><Point><coordinates>1,1</coordinates></Point></Placemark><Placemark><gx:Track>
+              <when>2026-01-01T10:00:00Z</when><when>2026-01-01T10:00:30Z</when><when>2026-01-01T10:01:00Z</when>
+              <gx:coord>9 48 0</gx:coord><gx:coord/><gx:coord>9.25  48 3048</gx:coord></gx:Track></Placemark></kml>)",
+        R"(<kml><Placemark><TimeStamp><when>2026-01-01T10:00:00+00:00</when></TimeStamp>
+              <Point><coordinates>9,48</coordinates></Point></Placemark>
+              <Placemark><TimeStamp><when>2026-01-01T10:01:00+00:00</when></TimeStamp>
+              <Point><coordinates>9.25, 48, 3048</coordinates></Point></Placemark>
+              <Placemark><LineString><coordinates>9,48 9.25,48</coordinates></LineString></Placemark></kml>)"}) {
+    const auto point = [](Nanos time, double lon, double altitude_m) {
+      return testing::FieldsAre(time, testing::FieldsAre(48, lon), testing::DoubleEq(altitude_m));
+    };
+    EXPECT_THAT(endpoint_with(kTracked, text).track,
+                testing::ElementsAre(point(0s, 9, 0), point(60s, 9.25, 3048)))
+        << text;
+  }
+}
+
+TEST(TrackFile, AMistakeIsNamedWithItsPoint) {
+  const auto gpx = [](const char* lat, const char* time) {
+    return fmt::format(R"(<gpx><trkpt lat="48" lon="9"><time>2026-01-01T10:00:00Z</time></trkpt>
+                          <trkpt lat="{}" lon="9"><time>{}</time></trkpt></gpx>)",
+                       lat, time);
+  };
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {gpx("48", ""), "point 2 has no time"},
+      {gpx("48", "noon"), R"(point 2 has the time "noon")"},
+      {gpx("48", "2026-01-01T09:00:00Z"), "point 2 is timed before"},
+      {gpx("98", "2026-01-01T11:00:00Z"), R"(point 2 has the latitude "98")"},
+      {gpx("49", "2026-01-01T10:00:00Z"), "point 2 is 111 km from"},
+      {"<kml><Track><coord>9 48 0</coord></Track></kml>", "0 <when> and 1 <gx:coord>"},
+      {"<kml><Placemark><coordinates>9,48 10,48</coordinates></Placemark></kml>", "no points with times"},
+      {"time_s,lat,lon\n0,,\n", "no line has a place"},
+      {"time_s,position,altitude\n0,\"48,9\",100\n", "needs a unit"}};
+  for (const auto& each : cases)
+    EXPECT_THAT(refusal_of([&] { endpoint_with(kTracked, each.first); }), HasSubstr(each.second));
+}
+
 TEST(TrackFile, AnEndpointStartsAtItsFirstRow) {
   const Endpoint endpoint =
       endpoint_with(R"(track = "f")", "time_s,lat,lon,altitude (km)\n0,50,350,\n60,51,-9,11\n");
