@@ -70,14 +70,28 @@ def test_a_step_does_not_land_on_every_slots_outage(skein):
     assert path_rows(skein, settings, "london", "new-york", "--step", "300 ms") == whole[::3]
 
 
-def test_events_and_cells_may_name_a_group(skein):
+def test_an_event_may_name_a_group(skein):
     settings = scenario(
         terminals=[{"name": "users", "count": 10, "lat": 51, "lon": 0}],
         events=[{"at": "1 s", "group": "users", "down_rate": "20 Mbit/s"}],
-        cells=[{"members": ["london", "users"], "up_rate": "1 Gbit/s", "down_rate": "1 Gbit/s"}],
     )
     assert path_rows(skein, settings) == path_rows(skein, scenario())
     assert "serving" in skein("sky", skein.write(settings), "london").stdout
+
+
+def test_a_cells_other_members_bear_on_an_endpoints_satellite(skein):
+    def satellites(members):
+        settings = scenario(
+            duration="10 min",
+            time={"dilation": 1},
+            handover={"policy": "sticky"},
+            terminals=[{"name": "users", "count": 50, "lat": 51.5, "lon": 0, "radius": "250 km"}],
+            cells=[{"members": members, "up_rate": "1 Gbit/s", "down_rate": "1 Gbit/s"}],
+        )
+        rows = path_rows(skein, settings, "london", "new-york", "--step", "15 s")
+        return [row["path"].split(">")[1] for row in rows]
+
+    assert satellites(["london", "users"]) != satellites(["london"])
 
 
 def test_synthetic_terminals_change_nothing(skein):

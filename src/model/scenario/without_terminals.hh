@@ -1,17 +1,22 @@
 #pragma once
 
+#include <algorithm>
+
 #include "model/scenario/scenario.hh"
 
 namespace skein {
 
-// With no synthetic terminals or traffic, which change no endpoint's satellite or path. The groups stay,
-// empty, since events and cells name them.
+// Without the synthetic terminals and traffic that change no endpoint's satellite or path. The groups stay,
+// empty, since events name them.
 inline Scenario without_terminals(Scenario scenario) {
+  scenario.traffic.clear();
+  // A cell's members choose their satellite together.
+  if (std::ranges::any_of(scenario.cells, [](const Cell& cell) { return !cell.groups.empty(); }))
+    return scenario;
   for (TerminalGroup& group : scenario.terminal_groups) {
     group.count = 0;
     group.places.clear();
   }
-  scenario.traffic.clear();
   return scenario;
 }
 

@@ -28,6 +28,7 @@ std::string bytes_of(const Numbers& numbers) {
 }
 
 Scenario without_load(Scenario scenario) {
+  scenario.cells.clear();
   scenario.events.clear();
   return without_terminals(std::move(scenario));
 }
