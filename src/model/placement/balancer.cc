@@ -6,10 +6,10 @@ namespace skein {
 namespace {
 
 constexpr size_t kSecondsKept = 2;
-// A host that needs less of each second than this soon catches up after a stall.
-constexpr double kRoomToSpare = 0.6;
-// A move costs a few milliseconds. So one follows another soon only for a host that is late by its own fault
-// for this much of each second.
+// A host that needs less of each second than this catches up after a stall.
+constexpr double kRoomToSpare = 0.75;
+// A move can put a busy run 20 ms behind. So one follows another soon only for a host that is late by its own
+// fault for this much of each second.
 constexpr double kLateShare = 0.25;
 constexpr Nanos kRest = std::chrono::seconds{20};
 // Of the median host's speed. A host that stalls seems slower the less work it has.
