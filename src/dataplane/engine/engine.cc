@@ -85,7 +85,8 @@ struct Engine::Parts {
       threads.emplace_back([this, &plan, job, number] {
         name_and_pin_thread("skein-worker",
                             plan.own_cores.empty() ? plan.other_cores : Cores{plan.own_cores[number]});
-        if (!plan.own_cores.empty() && !setup.is_offline()) hurry_thread();
+        // Those that nap must not go ahead of whatever carries their frames.
+        if (!plan.own_cores.empty() && plan.nap == Nanos{0}) hurry_thread();
         if (!setup.is_offline() && plan.nap > Nanos{0}) shorten_time_slice();
         ::prctl(PR_SET_TIMERSLACK, 1);
         job(scheduler[number]);
