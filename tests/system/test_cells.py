@@ -81,6 +81,21 @@ def test_packets_on_their_way_up_at_a_handover_add_nothing_to_the_rate(skein, sh
     assert alone["delivered"] == pytest.approx(frozen["delivered"], abs=10)
 
 
+@pytest.mark.parametrize(
+    "slow",
+    [
+        {"terminal": {"up_rate": "100 kbit/s", "up_rate_max": "50 Mbit/s"}},
+        {"events": [{"at": 0, "group": "cell0", "up_rate": "1 Mbit/s"}]},
+    ],
+)
+def test_check_fills_a_cell_at_the_rates_that_its_members_have(skein, slow):
+    settings = {**full_cell(sharing="fifo"), **slow}
+    settings["traffic"] = [{"cell": "madrid", "direction": "up", "busy": "200 %"}]
+    synthetic = skein.run(settings, "--offline").summary["synthetic"]
+    preview = skein("check", skein.write(settings), "--json").json()["traffic"]
+    assert preview["queue_full"] == pytest.approx(synthetic["queue_full"] / synthetic["offered"], abs=0.02)
+
+
 def test_a_range_gives_each_slot_its_own_rate(skein):
     settings = full_cell(down_rate=["2 Mbit/s", "10 Mbit/s"], sharing="fifo")
     settings["traffic"] = [{"cell": "madrid", "busy": "400 %"}]
@@ -89,6 +104,13 @@ def test_a_range_gives_each_slot_its_own_rate(skein):
         summary = skein.run({**settings, "seed": seed}, "--offline").summary
         rates.append(summary["synthetic"]["delivered"] * 9600 / 6.05)
     assert all(3e6 < rate < 9e6 for rate in rates) and max(rates) - min(rates) > 0.2e6
+
+
+def test_a_path_is_no_faster_than_its_cell(skein):
+    file = skein.write(full_cell(up_rate="3 Mbit/s"))
+    for ends, rate in ((("madrid", "server"), "3000000"), (("server", "madrid"), "10000000")):
+        rows = skein("path", file, *ends, "--format", "rate").stdout.split()[1:]
+        assert {row.split(",")[2] for row in rows} == {rate}
 
 
 def test_members_share_a_satellite_and_follow_one_that_is_handed_over(skein):

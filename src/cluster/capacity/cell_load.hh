@@ -4,13 +4,14 @@
 #include <unordered_map>
 
 #include "cluster/capacity/bucket_load.hh"
-#include "model/topology/network.hh"
+#include "model/topology/epoch.hh"
 
 namespace skein {
 
-// What one direction of their cells does to members' packets at `time`, by terminal. `loads` is what each
+// What one direction of their cells does to members' packets in that epoch, by terminal. `loads` is what each
 // terminal sends or is sent.
 std::unordered_map<uint32_t, Passage> pass_through_cells(const Network& network, Direction direction,
-                                                         RunTime time, std::span<const BucketLoad> loads);
+                                                         const Epoch& epoch,
+                                                         std::span<const BucketLoad> loads);
 
 }  // namespace skein

@@ -21,8 +21,8 @@ class FlowModel::Solver {
         buckets_(routes.buckets),
         loads_(network_.satellites() + slot_.links.size()),
         passages_(loads_.size()),
-        cells_{pass_through_cells(network_, Direction::kUp, epoch.start, model.up_),
-               pass_through_cells(network_, Direction::kDown, epoch.start, model.down_)} {
+        cells_{pass_through_cells(network_, Direction::kUp, epoch, model.up_),
+               pass_through_cells(network_, Direction::kDown, epoch, model.down_)} {
     for (const SampledFlow& sample : model.samples_) {
       Stream stream{1};
       FlowTotals ignored;

@@ -4,6 +4,7 @@
 
 #include "model/routing/ground_routes.hh"
 #include "model/routing/no_path.hh"
+#include "model/topology/cells.hh"
 #include "model/topology/link_rates.hh"
 
 namespace skein {
@@ -29,6 +30,8 @@ void add_access(const Network& network, const Epoch& epoch, NodeId node, Directi
   const StepSeries* const traced = traced_rates(network, terminal, direction, changed);
   pass(path, traced != nullptr ? Limiter::of({std::max(traced->mean(epoch.start, epoch.end), 1.0)})
                                : terminal_limiter(known, index_of(epoch.id), &epoch, terminal, direction));
+  if (const std::optional<uint32_t> cell = cell_of(network, node))
+    pass(path, cell_limiter(network, *cell, direction, epoch.start));
   const Nanos propagation = terminal < network.endpoints()
                                 ? epoch.endpoints[terminal].propagation
                                 : terminal_link(network, epoch, terminal, direction).propagation;
