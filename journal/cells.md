@@ -30,7 +30,11 @@ Without cells a window pays two tests.
 | A finish time for each member, at the rate over the number that are busy | Earlier packets were booked at a larger share, so the total is not the cell's rate. Not built |
 | **Fluid backlogs, and a departure as if nothing else came** | The backlogs are exact processor sharing, and decide the drops. FIFO is the case of one user |
 
-Offered 1, 2, 5 and 20 Mbit/s on 10, users get 1, 2, 3.5 and 3.5 within 0.02. The price is that a heavy member's packet does not wait for light packets that come after it, and that a packet costs time in proportion to the busy members.
+Offered 1, 2, 5 and 20 Mbit/s on 10, users get 1, 2, 3.5 and 3.5 within 0.02. A packet costs time in proportion to the members that have sent lately.
+
+"As if nothing else came" proved wrong for bursts. Light members have next to no backlog, so a burst that fitted the queue left at the cell's whole rate, however busy the cell was: 40 ms of data took 40 ms
+in a cell that was half full, where sharing gives 80. So the wait for a packet's turn now supposes that each other member goes on at its recent rate, and that gives 80 within 2.
+Bytes are halved every 100 ms, and a member that falls silent is forgotten sooner, or it would slow the others for half a second. It is an estimate: only keeping the packets would be exact.
 
 ## Handovers
 

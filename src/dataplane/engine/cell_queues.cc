@@ -52,7 +52,8 @@ std::vector<MovedQueue> CellQueues::take_all(const Slot& before, const Slot& slo
             .number = user.number,
             .of = direction == Direction::kUp ? MovedQueue::Of::kCellUp : MovedQueue::Of::kCellDown,
             .cell = cell,
-            .satellite = satellite};
+            .satellite = satellite,
+            .recent_bytes = user.recent_bytes};
         all.push_back(moved);
         moved.satellite = handovers[cell].to;
         if (satellite == handovers[cell].from) all.push_back(moved);
@@ -69,7 +70,8 @@ void CellQueues::put(const Slot& slot, const MovedQueue& moved) {
     return;
   at_satellite_[index_of(moved.satellite)]
       .queues[{moved.cell, is_up ? Direction::kUp : Direction::kDown}]
-      .add(slot.start, {moved.number, moved.queue.busy_until - slot.start, moved.queue.last_arrival});
+      .add(slot.start,
+           {moved.number, moved.queue.busy_until - slot.start, moved.queue.last_arrival, moved.recent_bytes});
 }
 
 std::vector<CellHandover> cell_handovers(const Network& network, const Slot& before, const Slot& slot) {

@@ -25,6 +25,7 @@ struct MovedQueue {
   // For a user of a cell.
   uint32_t cell = 0;
   NodeId satellite{};
+  uint64_t recent_bytes = 0;
 };
 
 // Carries moved satellites' queues between hosts, in frames of its own that no watermark covers. Any thread

@@ -11,14 +11,16 @@ namespace skein {
 // A link whose rate is split evenly between the users that have a backlog. With one user it is a FIFO.
 //
 // It holds no packets. The backlogs drain as a fluid, and they decide what is dropped, so each user's
-// throughput is its max-min share. A packet is told on arrival when it would leave if no other came.
-// Each call takes time in proportion to the users that have a backlog.
+// throughput is its max-min share. A packet is told on arrival when it will leave, if until its turn the
+// other users go on sending at their recent rates.
+// Each call takes time in proportion to the users that have sent lately.
 class SharedQueue {
  public:
   struct User {
     uint32_t number = 0;
     Ticks backlog{0};  // The time that the whole link would need for it.
     RunTime last_leaves{};
+    uint64_t recent_bytes = 0;  // Halved every 100 ms.
   };
 
   // When the packet leaves, or nothing if it would wait longer than the limiter's queue for its turn.
@@ -37,6 +39,7 @@ class SharedQueue {
  private:
   void drain_until(RunTime now);
   Ticks time_to_serve(Ticks of_each) const;
+  Ticks wait_behind(const User& own, const Limiter& limiter) const;
 
   RunTime as_of_{};
   std::vector<User> users_;  // By backlog, the least first.

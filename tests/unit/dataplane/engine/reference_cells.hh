@@ -24,22 +24,50 @@ class Cells {
     queue.drain_until(now);
     const NodeId user = user_of(member);
     Ticks& backlog = queue.backlogs[user];
-    if (queue.time_for(backlog) > limiter.queue) return std::nullopt;
+    const Ticks wait = queue.wait_behind(backlog, limiter);
+    if (wait > limiter.queue) return std::nullopt;
+    const Ticks for_newcomers = wait - queue.time_for(backlog);
+    queue.recent_bytes[user] += bytes;
     backlog += limiter.time_for(bytes);
     const Slot& slot = *sky.at(now).slot;
     if (satellite != slot.satellite_of[network_.terminal_of(member)] &&
         satellite != satellite_of_cell(network_, slot, cell))
       charges_.push_back({now + std::chrono::milliseconds{10}, member, bytes});
     RunTime& last = queue.last_leaves[user];
-    return last = std::max(last, from_ticks(now + queue.time_for(backlog)));
+    return last = std::max(last, from_ticks(now + for_newcomers + queue.time_for(backlog)));
   }
 
  private:
+  static constexpr Nanos kHalfLife = std::chrono::milliseconds{100};
+
   struct Queue {
     RunTime as_of{};
     std::map<NodeId, Ticks> backlogs;
     std::map<NodeId, RunTime> last_leaves;
+    std::map<NodeId, uint64_t> recent_bytes;
 
+    // The least time in which each user can be sent that much, or all that it has and will have got.
+    Ticks wait_behind(Ticks own, const Limiter& limiter) {
+      __extension__ using Wide = __int128;
+      constexpr int64_t kOne = 65'536;
+      std::vector<std::pair<Wide, Wide>> users;  // What each has, and gets in a tick.
+      for (const auto& [user, backlog] : backlogs) {
+        double share = static_cast<double>(recent_bytes[user]) /
+                       limiter.bytes_in(kHalfLife + as_of.time_since_epoch() % kHalfLife);
+        if (as_of > last_leaves[user])
+          share = std::min(share, 6000 / limiter.bytes_in(as_of - last_leaves[user]));
+        users.emplace_back(Wide{backlog.count()} * kOne, static_cast<int64_t>(std::min(share, 1.0) * kOne));
+      }
+      const auto is_too_soon = [&](int64_t wait) {
+        Wide work = 0;
+        for (const auto& [has, gets] : users) work += std::min(has + gets * wait, Wide{own.count()} * kOne);
+        return work > Wide{wait} * kOne;
+      };
+      int64_t too_soon = -1;
+      for (int64_t step = int64_t{1} << 54; step > 0; step /= 2)
+        too_soon += is_too_soon(too_soon + step) ? step : 0;
+      return Ticks{too_soon + 1};
+    }
     // To send up to that much for each user.
     Ticks time_for(Ticks each) const {
       Ticks sum{0};
@@ -47,6 +75,10 @@ class Cells {
       return sum;
     }
     void drain_until(RunTime now) {
+      for (int64_t period = as_of.time_since_epoch() / kHalfLife; period < now.time_since_epoch() / kHalfLife;
+           ++period) {
+        for (auto& entry : recent_bytes) entry.second /= 2;
+      }
       const Ticks passed = now - std::exchange(as_of, now);
       const auto fits = [&](int64_t each) { return time_for(Ticks{each}) <= passed; };
       int64_t served = 0;
@@ -71,8 +103,10 @@ class Cells {
     Queue& queue =
         queues_[{cell, Direction::kUp, satellite_of_cell(network_, *sky.at(charge.due).slot, cell)}];
     queue.drain_until(charge.due);
-    queue.backlogs[user_of(charge.member)] +=
-        cell_limiter(network_, cell, Direction::kUp, charge.due).time_for(charge.bytes);
+    const NodeId user = user_of(charge.member);
+    queue.recent_bytes[user] += charge.bytes;
+    queue.last_leaves[user] = std::max(queue.last_leaves[user], charge.due);
+    queue.backlogs[user] += cell_limiter(network_, cell, Direction::kUp, charge.due).time_for(charge.bytes);
   }
 
   void advance(Links& sky, RunTime now) {

@@ -50,6 +50,29 @@ TEST(SharedQueue, UsersGetTheirMaxMinShares) {
   EXPECT_LE(longest_light_wait, 4ms);
 }
 
+// Ten users take 5% of the link each, until `stop`. At 1 s another sends 40 ms of the link at once.
+Nanos time_for_a_burst(Nanos stop) {
+  const Limiter link = Limiter::of({10e6, {QueueLimit::Unit::kNanoseconds, 200'000'000}});
+  SharedQueue queue;
+  for (int tick = 0; tick * 2ms < stop; ++tick) queue.pass(link, 1 + tick % 10, RunTime{tick * 2ms}, 1250);
+  RunTime last{};
+  for (int packet = 0; packet < 40; ++packet) last = queue.pass(link, 0, RunTime{1s}, 1250).value();
+  return last - RunTime{1s};
+}
+
+TEST(SharedQueue, ABurstGetsOnlyWhatLightUsersLeave) {
+  EXPECT_NEAR(to_seconds(time_for_a_burst(1s)), 0.080, 0.002);
+  EXPECT_NEAR(to_seconds(time_for_a_burst(300ms)), 0.040, 0.001);
+}
+
+TEST(SharedQueue, AHeavyUserThatStopsIsSoonForgotten) {
+  SharedQueue queue;
+  for (int tick = 0; tick < 950; ++tick) queue.pass(shared_link(), 1, RunTime{tick * 1ms}, 1250);
+  RunTime last{};
+  for (int packet = 0; packet < 10; ++packet) last = queue.pass(shared_link(), 0, RunTime{1s}, 1250).value();
+  EXPECT_LT(last, RunTime{1011ms});
+}
+
 TEST(SharedQueue, ABacklogKeepsItsBytesAndItsOrderWhenTheRateChanges) {
   for (const auto& [stretch, leaves] : {std::pair{2.0, 18ms}, {0.5, 10ms}}) {
     SharedQueue queue;
