@@ -22,6 +22,6 @@ if(SKEIN_SANITIZE)
   add_compile_options(-fsanitize=${SKEIN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)
   # GCC's warnings misread instrumented code, so only the plain build gives them.
   add_compile_options(-O1 -w)
-  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS SKEIN_CHECKED)
   add_link_options(-fsanitize=${SKEIN_SANITIZE})
 endif()

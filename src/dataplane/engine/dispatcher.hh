@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/batch.hh"
+#include "dataplane/engine/census.hh"
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/pools.hh"
 #include "dataplane/engine/post.hh"
@@ -63,6 +64,14 @@ class Dispatcher {
 
   void send_handoff(const Crossing& handoff, HostId host) {
     fates_.send_handoff(handoff, host, post_.to_host(host));
+  }
+  void add_to(Census& census) {
+    for (const Waiting& waiting : waiting_) census.add(waiting.packet);
+    for (const Waiting& held : held_) census.add(held.packet);
+    for (const Leaving& leaving : leaving_) census.add(leaving.packet);
+    for (unsigned worker = 0; worker < setup_.threads.slabs(); ++worker) {
+      for (const TimedPacket& unposted : post_.to_worker(worker).unposted()) census.add(unposted.packet);
+    }
   }
   unsigned worker() const { return worker_; }
   std::vector<Crossing> handoffs;  // From other hosts, until they are due.

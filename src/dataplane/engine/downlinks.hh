@@ -28,6 +28,10 @@ class Downlinks {
   // Once for each window, with its packets in order, as Exit::kDown holds them.
   void book_all(std::span<TimedPacket> packets, const Epoch& epoch, RunTime window_start);
 
+  void add_to(Census& census) const {
+    for (const Held& held : held_) census.add(held.packet);
+  }
+
  private:
   struct Held {
     Packet packet;

@@ -78,6 +78,16 @@ struct Engine::Parts {
     return totals;
   }
 
+  void audit_packets() {
+    Census census;
+    for (unsigned number = 0; number < workers.size(); ++number) {
+      workers[number]->add_to(census);
+      exchange.queues_of(number).from_workers.show_all(
+          [&](const TimedPacket& one) { census.add(one.packet); });
+    }
+    census.reconcile(pools);
+  }
+
   // Starts each of the scheduler's threads, on its core.
   void launch(const std::function<void(Thread&)>& job) {
     const ThreadPlan& plan = setup.threads;
@@ -157,6 +167,7 @@ void Engine::finish() {
   parts_->threads.clear();
   for (const std::unique_ptr<Worker>& worker : parts_->workers) worker->finish();
   parts_->wait_meter.finish();
+  if (kIsChecked) parts_->audit_packets();
 }
 
 RunTime Engine::progress() const { return parts_->ledger.reported(); }

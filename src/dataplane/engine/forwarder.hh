@@ -36,6 +36,8 @@ class Forwarder final : CarefulHops {
   // Reads PlainHops::kOverrun packets past the end of `due`.
   void forward(std::span<Packet> due, RunTime window_start);
 
+  void add_to(Census& census) const { downlinks_.add_to(census); }
+
  private:
   void prefetch_for_leavers();
   void send_leavers(RunTime window_start);

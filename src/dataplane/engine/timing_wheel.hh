@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <span>
 #include <utility>
@@ -78,6 +79,13 @@ class TimingWheel {
       Packet* const first = &packets_[size_t{chunk} * kChunk];
       look(std::span{first, next_chunk_[chunk] == 0 ? tails_[list] : first + kChunk});
     }
+  }
+
+  template <typename Look>
+  void show_all(Look&& look) {
+    for (uint32_t ahead = 0; ahead < kWindows; ++ahead)
+      peek(ahead, [&](std::span<Packet> packets) { std::ranges::for_each(packets, look); });
+    for (const TimedPacket& far : far_) look(far.packet);
   }
 
  private:

@@ -110,6 +110,13 @@ void Worker::finish() {
   if (!setup_.fence.is_closed()) ledger_.publish(number_, fates_.count_in_flight());
 }
 
+void Worker::add_to(Census& census) {
+  for (TimingWheel* wheel : {&uplinks_, &arrivals_, &deliveries_})
+    wheel->show_all([&](const Packet& packet) { census.add(packet); });
+  dispatcher_.add_to(census);
+  forwarder_.add_to(census);
+}
+
 void Worker::adopt_epoch(RunTime start) {
   epoch_ = &cursor_.at(start);
   cursor_.move_to(start);

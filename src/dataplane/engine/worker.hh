@@ -33,6 +33,7 @@ class Worker final : public Task {
 
   // Makes its counts exact, once no thread runs it.
   void finish();
+  void add_to(Census& census);
 
  private:
   bool is_called(RunTime /*now*/) const noexcept override { return false; }

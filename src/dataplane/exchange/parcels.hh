@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <deque>
@@ -110,6 +111,13 @@ class Inbox {
     }
   }
 
+  // Shows each item that waits. No thread may be draining it.
+  template <typename Look>
+  void show_all(Look&& look) const {
+    for (const Parcel<T>* parcel = newest_; parcel != nullptr; parcel = parcel->next)
+      std::for_each_n(parcel->items.begin(), parcel->size, look);
+  }
+
  private:
   alignas(64) std::atomic<Parcel<T>*> newest_{nullptr};
 };
@@ -130,6 +138,7 @@ class Outbox {
   }
   // Of the items that it still holds, or kNever.
   RunTime earliest() const { return earliest_; }
+  std::span<const T> unposted() const { return {open_ == nullptr ? nullptr : open_->items.data(), next_}; }
 
   void post() {
     if (open_ == nullptr) return;

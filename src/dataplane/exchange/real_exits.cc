@@ -8,10 +8,13 @@ Packet RealExits::wrap(RealHandle packet) {
   Course course{packet->node, RouteTable::kUnreachable, packet->hops};
   course.mark_real();
   const Entry& entry = packet->entry;
-  return {pool_.to_number(std::move(packet)), entry.to, entry.bytes, course};
+  const uint32_t number = pool_.to_number(std::move(packet));
+  pool_.audit.issue(number);
+  return {number, entry.to, entry.bytes, course};
 }
 
 RealHandle RealExits::unwrap(Packet packet, RunTime time) {
+  pool_.audit.retire(packet.buffer());
   RealHandle real = pool_.from_number(packet.buffer());
   real->node = packet.course.node();
   real->hops = static_cast<uint8_t>(packet.course.hops());

@@ -5,7 +5,8 @@
 
 namespace skein {
 
-BufferPool::BufferPool(uint32_t expected, uint32_t capacity) : buffers_(capacity), returned_(capacity) {
+BufferPool::BufferPool(uint32_t expected, uint32_t capacity)
+    : audit(capacity), buffers_(capacity), returned_(capacity) {
   buffers_.touch(std::min(expected, capacity));
   returned_.touch(std::min(expected, capacity));
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/huge_array.hh"
+#include "dataplane/packet/handle_audit.hh"
 #include "dataplane/packet/packet.hh"
 #include "model/traffic/identity.hh"
 
@@ -18,6 +19,8 @@ class BufferPool {
 
   Identity& operator[](uint32_t buffer) { return buffers_[buffer]; }
   uint32_t capacity() const { return static_cast<uint32_t>(buffers_.size()); }
+
+  [[no_unique_address]] PoolAudit audit;
 
  private:
   friend class BufferCache;
@@ -42,11 +45,13 @@ class BufferCache {
     // Another core has usually touched a free buffer's cache line last.
     __builtin_prefetch(&pool_[free_[count_]], 1);
     const uint32_t buffer = free_[kLookAhead + count_];
+    pool_.audit.issue(buffer);
     pool_[buffer] = identity;
     return buffer;
   }
 
   void give_back(Packet packet) {
+    pool_.audit.retire(packet.buffer());
     if (count_ == 2 * kBatch) [[unlikely]]
       spill();
     free_[kLookAhead + count_++] = packet.buffer();

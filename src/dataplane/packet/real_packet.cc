@@ -21,7 +21,7 @@ Ending ending_of(const RealPacket& packet, Fate fate, Detail detail) {
 }
 
 RealPool::RealPool(uint32_t capacity)
-    : packets_(capacity), below_(capacity), top_(Top{capacity > 0 ? 0 : kNoPacket}) {
+    : audit(capacity), packets_(capacity), below_(capacity), top_(Top{capacity > 0 ? 0 : kNoPacket}) {
   for (uint32_t number = 0; number < capacity; ++number)
     below_[number].store(number + 1 < capacity ? number + 1 : kNoPacket, std::memory_order_relaxed);
 }

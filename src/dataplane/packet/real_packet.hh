@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/huge_array.hh"
+#include "dataplane/packet/handle_audit.hh"
 #include "record/records.hh"
 
 namespace skein {
@@ -73,6 +74,8 @@ class RealPool {
   }
   Handle from_number(uint32_t number) noexcept { return Handle{&packets_[number], Return{this}}; }
   RealPacket& operator[](uint32_t number) noexcept { return packets_[number]; }
+
+  [[no_unique_address]] PoolAudit audit;  // Of those that are held as a Packet. A Handle frees itself.
 
  private:
   struct alignas(8) Top {

@@ -62,6 +62,29 @@ TEST(BufferPool, GivesEachBufferToOneOwnerAndTakesThemBackFromAnyCache) {
   EXPECT_EQ(taken.size(), kCapacity);
 }
 
+TEST(HandleAudit, StopsAtEachWayToMislayAPacket) {
+  HandleAudit audit{4};
+  for (const uint32_t buffer : {0, 1, 2}) audit.issue(buffer);
+  audit.retire(1);
+  audit.reconcile({2, 0});
+  EXPECT_DEATH(audit.retire(1), "freed twice");
+  EXPECT_DEATH(audit.issue(2), "given to two packets");
+  EXPECT_DEATH(audit.reconcile({0}), "leaked");
+  EXPECT_DEATH(audit.reconcile({0, 0}), "in two places");
+  EXPECT_DEATH(audit.reconcile({0, 1}), "kept once it is freed");
+}
+
+TEST(BufferPool, ACheckedBuildCatchesALeakAndASecondFree) {
+  if (!kIsChecked) GTEST_SKIP() << "only the sanitizer builds are checked";
+  BufferPool pool{0, 2};
+  BufferCache one{pool}, other{pool};
+  const uint32_t buffer = one.take({}).value();
+  EXPECT_DEATH(pool.audit.reconcile({}), "leaked");
+  one.give_back(Packet{buffer, {}, 0, {}});
+  pool.audit.reconcile({});
+  EXPECT_DEATH(other.give_back(Packet{buffer, {}, 0, {}}), "freed twice");
+}
+
 TEST(RealPool, RunsOutAndRecovers) {
   RealPool pool{2};
   RealHandle first = pool.take();
