@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-const std::string kScenario = R"(
+const std::string kPausedScenario = R"(
 duration = "500 ms"
 shells = [{name = "s", altitude = "1200 km", inclination = 53, planes = 12, per_plane = 12, phasing = 1}]
 endpoints = [
@@ -22,7 +22,7 @@ terminal = {min_elevation = 5, access_delay = "8 ms"}
 terminals = [{name = "users", count = 300, lat_range = [-45, 45]}]
 traffic = [{from = "users", to = "users", rate = "40 Mbit/s", size = "500 B"}]
 )";
-constexpr unsigned kHosts = 3, kPaused = kHosts - 1;
+constexpr unsigned kAllHosts = 3, kPaused = kAllHosts - 1;
 constexpr Nanos kStep = 1ms;  // As often as an engine reports its progress.
 
 // Engines in exact order under stepped clocks, so that the machine's own stalls take no run time. The last
@@ -30,7 +30,7 @@ constexpr Nanos kStep = 1ms;  // As often as an engine reports its progress.
 // far as they happen to meanwhile, which may be not at all, and all catch up before the next step.
 class PausedRig {
  public:
-  PausedRig(const Network& network, Nanos pause) : pause_(pause), cluster_(network, kHosts, 1, &clock_) {
+  PausedRig(const Network& network, Nanos pause) : pause_(pause), cluster_(network, kAllHosts, 1, &clock_) {
     cluster_.engines.pop_back();
     cluster_.engines.emplace_back(EngineSetup{network,
                                               cluster_.demand,
@@ -53,9 +53,9 @@ class PausedRig {
       entries.push_back({packet_id(HostId{0}, count), ends.at(count % ends.size()),
                          ends.at((count + 1) % ends.size()), 17, 1, 2, 100, sent, 255});
     }
-    for (unsigned host = 0; host < kHosts; ++host)
+    for (unsigned host = 0; host < kAllHosts; ++host)
       edges_.emplace_back(cluster_, network, static_cast<HostId>(host), entries);
-    for (unsigned host = 0; host < kHosts; ++host) cluster_.engines[host].start(&edges_[host]);
+    for (unsigned host = 0; host < kAllHosts; ++host) cluster_.engines[host].start(&edges_[host]);
   }
   ~PausedRig() { cluster_.finish(); }
 
@@ -85,7 +85,7 @@ class PausedRig {
     for (bool settled = false; !settled; std::this_thread::sleep_for(20us)) {
       settled = std::ranges::none_of(cluster_.engines, is_behind);
       cluster_.carry();
-      for (unsigned host = 0; host < (is_paused() ? kPaused : kHosts); ++host) turn_edge(host, now);
+      for (unsigned host = 0; host < (is_paused() ? kPaused : kAllHosts); ++host) turn_edge(host, now);
     }
   }
 
@@ -105,7 +105,7 @@ class PausedRig {
 
 // Also checks that the pauses changed no answer.
 Summary summary_with_pauses_of(Nanos pause) {
-  const Network network(scenario_from_toml(kScenario));
+  const Network network(scenario_from_toml(kPausedScenario));
   PausedRig rig(network, pause);
   const RigResult result = rig.run(), exact = run_exactly(network, rig.entries);
   EXPECT_TRUE(std::ranges::equal(result.endings, exact.endings, {}, &Ending::due, &Ending::due));
