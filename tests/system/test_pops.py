@@ -6,8 +6,9 @@ import re
 import statistics
 
 import pytest
+from support.probes import run_with_probes
 from support.program import DEGRADED, FINISHED
-from support.scenario import background_load
+from support.scenario import background_load, scenario
 from support.view import ANY_PORT, View
 from support.waiting import wait_until
 
@@ -58,6 +59,26 @@ def test_berlin_reaches_aerzen_through_no_other_gateway(skein, generation):
     endpoints = [{"name": "home", "city": "Berlin"}, {"name": "server", "gateway": "Aerzen, Germany"}]
     rows = rows_of_path(skein, starlink(generation, duration="20 min", endpoints=endpoints), "home", "server")
     assert len(rows) > 70 and all(len(row["path"].split(">")) == 4 for row in rows)
+
+
+def test_servers_at_one_pop_need_no_gateway(skein):
+    settings = scenario(
+        gateways=[{"name": "g", "lat": 40, "lon": -3}, {"name": "h", "lat": 42, "lon": 1}],
+        pops=[{"name": "p", "lat": 40.5, "lon": -3.5}],
+        endpoints=[{"name": name, "pop": "p", "ground_delay": "20 ms"} for name in "ab"],
+        events=[
+            {"at": "1 s", "until": "1.2 s", "link": ["b", "g"], "down": True},
+            {"at": "1.5 s", "node": "g", "down": True},
+            {"at": "2 s", "node": "h", "down": True},
+        ],
+        record={"hops": True},
+    )
+    options = ("--rate", 200, "--seconds", 2.5)
+    packets = run_with_probes(skein, settings, "ab", "ab", "--hosts", 2, probe_options=options).result.packets
+    assert max(row["sent_ns"] for row in packets) > 2.1e9
+    assert {(row["fate"], row["propagation_ns"]) for row in packets} == {("delivered", 40_000_000)}
+    rows = csv.DictReader(io.StringIO(skein("path", skein.write(settings), "a", "b").stdout))
+    assert {row["delay_ns"] for row in rows} == {"40000000"}
 
 
 def test_a_pop_outlasts_a_gateway_on_three_hosts_and_replays_on_one(skein):

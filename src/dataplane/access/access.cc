@@ -20,7 +20,7 @@ Access::Access(const AccessContext& context, EndpointId endpoint, Direction dire
 
 void Access::offer(RealHandle packet) {
   const Epoch& epoch = context_.cursor.at(packet->reached);
-  const NodeId router = router_in(epoch);
+  const NodeId router = router_in(epoch, packet->entry);
   if (router == kNoNode) return context_.accounts.drop(*packet, Fate::kNoLink, Detail::kNoRoute);
   if (spec_.gateway) return cross_ground(std::move(packet), epoch, router);
 
@@ -225,9 +225,15 @@ Nanos Access::fixed_delay(const Epoch& epoch) const {
   return link.propagation + link.added_delay + (spec_.gateway ? 0ns : spec_.settings.access_delay);
 }
 
-NodeId Access::router_in(const Epoch& epoch) const {
+NodeId Access::router_in(const Epoch& epoch, const Entry& entry) const {
   const EndpointLink& link = epoch.endpoints[endpoint_];
-  return spec_.gateway && !link.down ? context_.network.gateway_node(*spec_.gateway) : link.satellite;
+  if (!spec_.gateway) return link.satellite;
+  const Network& network = context_.network;
+  const uint64_t now = index_of(epoch.id);
+  const bool is_down = share_a_pop(network, entry.from, entry.to)
+                           ? epoch.slot->version.calendar->is_down(network.terminal_node(endpoint_), now, now)
+                           : link.down;
+  return is_down ? kNoNode : network.gateway_node(*spec_.gateway);
 }
 
 }  // namespace skein

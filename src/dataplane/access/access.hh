@@ -75,7 +75,7 @@ class Access final : private LinkObserver {
   void cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway);
   void cross(RealHandle packet, EpochId epoch, NodeId router, Nanos delay, RunTime arrival);
   NodeId far_end(NodeId router) const;
-  NodeId router_in(const Epoch& epoch) const;
+  NodeId router_in(const Epoch& epoch, const Entry& entry) const;
 
   AccessContext context_;
   const uint32_t endpoint_;

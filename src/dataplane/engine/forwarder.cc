@@ -2,6 +2,7 @@
 
 #include "dataplane/peers/peer_lookahead.hh"
 #include "model/link/antenna.hh"
+#include "model/routing/ground_routes.hh"
 
 namespace skein {
 
@@ -77,7 +78,9 @@ void Forwarder::drop(Packet packet, RunTime time, Fate fate, Detail detail) {
 
 std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
   const NodeId node = packet.course.node();
-  const uint8_t port = slot_->routes.port(node, packet.course.column());
+  const bool stays_at_pop = packet.is_real() && share_a_pop(my_.setup.network, packet.to(),
+                                                            my_.pools.real[packet.buffer()].entry.from);
+  const uint8_t port = stays_at_pop ? RouteTable::kHere : slot_->routes.port(node, packet.course.column());
   if (packet.course.hops() >= kMaxHops || port == RouteTable::kNoRoute) {
     const Detail why = packet.course.hops() >= kMaxHops ? Detail::kTtl : why_no_route(packet);
     drop(std::move(packet), reached, Fate::kNoLink, why);

@@ -105,10 +105,11 @@ NodeId best_gateway(const Network& network, const Slot& slot, NodeId server, Nod
 
 std::optional<Nanos> fibre_delay(const Network& network, const Slot& slot, NodeId server, NodeId peer,
                                  NodeId gateway) {
+  if (share_a_pop(network, server, peer)) return Nanos{0};
   const std::vector<Fibre>& fibres = routes_to(network, slot, server).fibres;
   const auto fibre = std::ranges::find(fibres, index_of(gateway) - network.satellites(), &Fibre::gateway);
   if (fibre == fibres.end()) return std::nullopt;
-  return network.pop_of(peer) == network.pop_of(server) ? Nanos{0} : fibre->delay;
+  return fibre->delay;
 }
 
 }  // namespace skein

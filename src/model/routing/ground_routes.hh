@@ -15,6 +15,11 @@ void route_to_pops(const Network& network, Slot& slot);
 // The fibres of every PoP; or, if there is none, one of no length at each gateway.
 std::vector<Fibre> ways_off_the_sky(const Scenario& scenario);
 
+// Whether both are servers at one PoP. Their packets name a gateway, but need neither it nor its fibre.
+inline bool share_a_pop(const Network& network, NodeId a, NodeId b) {
+  return network.pop_of(a) != nullptr && network.pop_of(a) == network.pop_of(b);
+}
+
 // The gateway from which a server at a PoP sends to `to`: that of the shortest whole path, or the nearest if
 // there is no path.
 NodeId best_gateway(const Network& network, const Slot& slot, NodeId server, NodeId to);

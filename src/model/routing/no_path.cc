@@ -82,6 +82,12 @@ std::string explain_no_route(const Network& network, const Slot& slot, NodeId fi
 
 std::string explain_no_path(const Network& network, const Epoch& epoch, NodeId from, NodeId to) {
   const Slot& slot = *epoch.slot;
+  if (share_a_pop(network, from, to)) {
+    const auto is_down = [&](NodeId server) {
+      return network.calendar().is_down(server, index_of(epoch.id), index_of(epoch.id));
+    };
+    return is_down(from) || is_down(to) ? explain_if_down(network, epoch, is_down(from) ? from : to) : "";
+  }
   for (const NodeId end : {from, to}) {
     if (std::string reason = explain_if_down(network, epoch, end); !reason.empty()) return reason;
     if (router_of(network, slot, end) == kNoNode) return explain_no_satellite(network, epoch, end);

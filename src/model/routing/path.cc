@@ -65,7 +65,11 @@ Path trace_path(const Network& network, const Epoch& epoch, NodeId from, NodeId 
   }
   const Slot& slot = *epoch.slot;
   const NodeId first = first_router(network, slot, from, to);
-  add_route(network, epoch, first, slot.column_of[index_of(to)], path);
+  if (share_a_pop(network, from, to)) {
+    path.nodes.push_back(first);
+  } else {
+    add_route(network, epoch, first, slot.column_of[index_of(to)], path);
+  }
   if (network.pop_of(from) != nullptr) path.delay += fibre_delay(network, slot, from, to, first).value();
   if (network.pop_of(to) != nullptr)
     path.delay += fibre_delay(network, slot, to, from, path.nodes.back()).value();

@@ -200,7 +200,8 @@ class Model {
     TickTime time = event.time;
     if (cell_of(network_, event.node)) event.from_cell = event.node;
     if (!network_.is_router(event.node)) return cross_ground(event, epoch, Direction::kUp, event.time, bytes);
-    if (event.takes_fibre) return cross_ground(event, epoch, Direction::kDown, event.time, bytes);
+    if (event.takes_fibre || is_within_a_pop(event))
+      return cross_ground(event, epoch, Direction::kDown, event.time, bytes);
     const uint8_t port = slot.routes.port(event.node, slot.column_of[index_of(to)]);
     if (port == RouteTable::kNoRoute || event.hops == 255) return end(event, Fate::kNoLink, Detail::kNoRoute);
     if (const NodeId sender = std::exchange(event.from_cell, kNoNode); sender != kNoNode) {
@@ -308,7 +309,11 @@ class Model {
 
   void cross_to_or_from_server(Event event, const Epoch& epoch, uint32_t server) {
     const EndpointLink& link = epoch.endpoints[server];
-    if (link.down) return end(event, Fate::kNoLink, Detail::kNoRoute);
+    const uint64_t now = index_of(epoch.id);
+    if (is_within_a_pop(event)
+            ? epoch.slot->version.calendar->is_down(network_.terminal_node(server), now, now)
+            : link.down)
+      return end(event, Fate::kNoLink, Detail::kNoRoute);
     if (network_.pop_of(network_.terminal_node(server)) != nullptr) return cross_fibre(event, epoch, server);
     event.propagation += link.propagation;
     if (!is_going_up(event)) return reach(event, event.packet.to, event.time + link.propagation);
@@ -321,7 +326,8 @@ class Model {
     const bool up = is_going_up(event);
     const NodeId server = network_.terminal_node(endpoint), peer = up ? event.packet.to : event.entry->from;
     const NodeId gateway = up ? best_gateway(network_, *epoch.slot, server, peer) : event.node;
-    if (epoch.slot->version.calendar->is_severed(server, gateway, index_of(epoch.id), index_of(epoch.id)))
+    if (!is_within_a_pop(event) &&
+        epoch.slot->version.calendar->is_severed(server, gateway, index_of(epoch.id), index_of(epoch.id)))
       return end(event, Fate::kNoLink, Detail::kNoRoute);
     Nanos fibre{0};
     for (const Fibre& one : network_.pop_of(server)->fibres) {
@@ -334,6 +340,10 @@ class Model {
     reach(event, up ? gateway : server, at_pop + fibre);
   }
 
+  bool is_within_a_pop(const Event& event) const {
+    const Pop* const pop = network_.pop_of(event.packet.to);
+    return pop != nullptr && pop == network_.pop_of(event.entry->from);
+  }
   bool is_going_up(const Event& event) const { return !network_.is_router(event.node); }
   Direction direction_of(const Event& event) const {
     return is_going_up(event) ? Direction::kUp : Direction::kDown;
