@@ -336,8 +336,8 @@ Tests of stragglers, arrears, early booking and the stream for real packets went
 | The simulator: a removed run is not served | Any harmed disk excused it, though only an old one can | Only an old one does. Seeds 0 to 2,999 pass |
 | `tools/promises` | It let a fault of 1 s lose a host, and knew nothing of slips, `exact`, buckets, `runs`, or `status` blaming the wrong side | 1.8 s, and a planted breach for each |
 
-Two allowances stay, and are limits of skein rather than of its tests. A pause of 1.955 to 2 s can lose a host. Two equal halves are both down in `status`, and only one
-is in the result if they are still apart when it is saved.
+One allowance stays, and is a limit of skein rather than of its tests: a pause of 1.955 to 2 s can lose a host. Another, for equal halves of a partition, went
+once `status` and the result broke that tie by one rule.
 
 No test fills the backlog of synthetic packets for a peer, whose overflow is `emulator`.
 

@@ -105,7 +105,10 @@ def test_status_names_the_side_of_a_partition_that_the_result_will(machines, nea
     # To the very end, which the sides reach at different times.
     while (status := trial.ask("status", "--json").json())["running"]:
         assert {host["name"] for host in status["hosts"] if host["state"] == "down"} == down
-    assert trial.finish(DEGRADED).lost_hosts == down
+    result = trial.finish(DEGRADED)
+    assert result.lost_hosts == down
+    if heals:
+        trial.check(result)
     shown = re.findall(r"degraded: (.*) down", trial.run.stderr)
     assert {name for line in shown for name in line.split(", ")} == down, "in the progress line"
 

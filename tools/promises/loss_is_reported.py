@@ -99,9 +99,8 @@ def _false_alarms(evidence: Evidence) -> Iterator[str]:
 
 
 def _disagreements(evidence: Evidence) -> Iterator[str]:
-    """After one fault, `status` has no host down that the result has up. Equal halves may be an exception."""
-    faults = evidence.record.faults
-    if len(faults) > 1 or any(len(fault.hosts) == len(fault.others) for fault in faults):
+    """After one fault, `status` has no host down that the result has up."""
+    if len(evidence.record.faults) > 1:
         return
     for told in evidence.record.told:
         wrong = _down(told) - evidence.result.lost_hosts
