@@ -156,21 +156,6 @@ bool has_edge(const Network& network, const HostRoom& room) {
   return !room.offline && network.endpoints() > 0;
 }
 
-// The host may be on another machine, so the plan is made as if --cores had named the cores that applications
-// and the kernel's network stack leave.
-ThreadRequest thread_request(const Network& network, const HostRoom& room, double share) {
-  const unsigned app_cores = has_edge(network, room) ? application_cores(room.cores) : 0;
-  const unsigned left =
-      room.is_pinned ? 0 : app_cores + (room.has_network && room.cores >= 8 ? room.cores / 8 - 1 : 0);
-  Cores cores(std::max(room.cores - left, 1U));
-  std::iota(cores.begin(), cores.end(), 0);
-  return {.cores = cores,
-          .workers = room.workers,
-          .offline = room.offline,
-          .has_network = room.has_network,
-          .share = share};
-}
-
 // Queues fill at the rate of the excess load, so in a short run they may never become full.
 double packets_queued(const FlowTotals& flows, Nanos duration) {
   return std::min(flows.queued, flows.queue_full * to_seconds(duration));
@@ -220,6 +205,19 @@ double fixed_bytes(const Network& network, const Demand& demand, const Survey& f
 
 }  // namespace
 
+// The host may be on another machine, so its cores' numbers are made up.
+ThreadRequest HostRoom::thread_request(double share) const {
+  Cores pinned(is_pinned ? cores : 0);
+  std::iota(pinned.begin(), pinned.end(), 0);
+  return {.cores = pinned,
+          .workers = workers,
+          .hosts_on_machine = hosts_on_machine,
+          .free_cores = cores,
+          .offline = offline,
+          .has_network = has_network,
+          .share = share};
+}
+
 std::vector<HostNeeds> estimate_needs(const Network& network, const Demand& demand,
                                       const Placement& placement, const Survey& found,
                                       std::span<const HostRoom> rooms) {
@@ -227,7 +225,7 @@ std::vector<HostNeeds> estimate_needs(const Network& network, const Demand& dema
   for (const HostRoom& room : rooms) {
     const auto host = static_cast<HostId>(all.size());
     HostNeeds& needs = all.emplace_back();
-    ThreadRequest request = thread_request(network, room, placement.shares[index_of(host)]);
+    ThreadRequest request = room.thread_request(placement.shares[index_of(host)]);
     needs.plan = plan_threads(network, demand, placement, request);
     request.workers = needs.plan.most_workers;
     const ThreadPlan fullest = plan_threads(network, demand, placement, request);

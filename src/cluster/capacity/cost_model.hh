@@ -17,10 +17,14 @@ constexpr double most_busy(size_t hosts) { return hosts == 1 ? 0.7 : 0.6; }
 
 // The resources that one host may use.
 struct HostRoom {
+  // As `run` would make it on that host.
+  ThreadRequest thread_request(double share = 0) const;
+
   std::string name;
   unsigned cores = 1;
   bool is_pinned = false;  // By --cores, which keeps applications elsewhere.
-  unsigned workers = 0;    // From --workers.
+  unsigned hosts_on_machine = 1;
+  unsigned workers = 0;  // From --workers.
   bool offline = false;
   bool has_network = false;  // Some host of the run is on another machine.
   double hop_ns = kUsualHopNs;

@@ -132,11 +132,13 @@ Json fit_json(const Fit& fit, double scale) {
           {"most_scale", std::isinf(fit.headroom) ? Json{} : Json(fit.most_scale(scale))}};
 }
 
-std::vector<HostPower> powers_of(std::span<const HostRoom> rooms) {
+std::vector<HostPower> powers_of(const Network& network, const Demand& demand,
+                                 std::span<const HostRoom> rooms) {
   std::vector<HostPower> powers;
   powers.reserve(rooms.size());
   for (const HostRoom& room : rooms) {
-    const unsigned workers = room.workers > 0 ? std::min(room.workers, room.cores) : room.cores * 3 / 4;
+    const unsigned workers =
+        workers_with_a_core(network, demand, static_cast<unsigned>(rooms.size()), room.thread_request());
     powers.push_back({workers, room.is_measured ? 1 / room.hop_ns : 0});
   }
   return powers;
@@ -148,7 +150,8 @@ Preview::Preview(Scenario scenario, std::vector<HostRoom> host_rooms, SurveyEffo
     : rooms(std::move(host_rooms)),
       network(std::move(scenario)),
       demand(network),
-      placement(place(network, demand, names_of(rooms), powers_of(rooms), rooms.front().offline)),
+      placement(
+          place(network, demand, names_of(rooms), powers_of(network, demand, rooms), rooms.front().offline)),
       found(survey(network, demand, placement, effort)),
       needs(estimate_needs(network, demand, placement, found, rooms)),
       fit(judge_fit(found, rooms, needs)) {}

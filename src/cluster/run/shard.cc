@@ -42,10 +42,8 @@ ThreadRequest thread_request(const RunPlan& plan, bool has_network, double share
 // Hosts on the same cores are alike, and under a light load it does not matter whether they are.
 HostPower own_power(const ShardLayout& layout, const RunPlan& plan, bool has_network) {
   const auto hosts = static_cast<unsigned>(plan.hosts.size());
-  const unsigned most =
-      plan_threads(layout.network, layout.demand, {.hosts = hosts}, thread_request(plan, has_network, 0))
-          .most_workers;
-  const unsigned workers = plan.workers > 0 ? std::min(plan.workers, most) : most;
+  const unsigned workers =
+      workers_with_a_core(layout.network, layout.demand, hosts, thread_request(plan, has_network, 0));
   const bool matters = plan.hosts_sharing_cores < hosts && layout.demand.packets_per_s() > kPacketsPerWorker;
   return {workers, matters ? measure_worker_speed(workers) : 0};
 }

@@ -38,6 +38,12 @@ unsigned edge_shares_for(const Network& network, unsigned hosts, unsigned cores)
   return std::clamp(network.endpoints() / hosts, 1U, cores < 8 ? 2U : 4U);
 }
 
+unsigned cores_of(const ThreadRequest& request) {
+  if (!request.cores.empty()) return static_cast<unsigned>(request.cores.size());
+  return request.free_cores > 0 ? request.free_cores
+                                : std::max(usable_cores() / request.hosts_on_machine, 1U);
+}
+
 }  // namespace
 
 ThreadPlan plan_threads(const Network& network, const Demand& demand, const Placement& placement,
@@ -46,8 +52,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
     throw InputError(fmt::format("--workers {} is too many; the most is {}", request.workers, kMaxWorkers));
   }
   const bool pinned = !request.cores.empty();
-  const auto cores = static_cast<unsigned>(pinned ? request.cores.size()
-                                                  : std::max(usable_cores() / request.hosts_on_machine, 1U));
+  const unsigned cores = cores_of(request);
   const double share = request.share > 0 ? request.share : 1.0 / placement.hosts;
   const double packets_per_s = demand.packets_per_s() * share;
 
@@ -58,7 +63,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
     plan.stagger = network.scenario().time.epoch / placement.hosts;
   const bool has_edge = !request.offline && network.endpoints() > 0;
   const bool has_tasks = has_edge || (!request.offline && placement.hosts > 1);
-  const unsigned app_cores = has_edge && !pinned ? application_cores(cores) : 0;
+  const unsigned app_cores = has_edge && !pinned ? std::max(cores / 8, 1U) : 0;
   // Between machines the threads nap, so a builder shares a core with the kernel's network stack.
   const unsigned network_cores = request.has_network && !pinned ? cores / 8 : 0;
   const unsigned reserved = std::max(plan.builders, network_cores) + app_cores;
@@ -107,6 +112,12 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
     plan.other_cores = std::move(shares.shared);
   }
   return plan;
+}
+
+unsigned workers_with_a_core(const Network& network, const Demand& demand, unsigned hosts,
+                             const ThreadRequest& request) {
+  const unsigned most = plan_threads(network, demand, {.hosts = hosts}, request).most_workers;
+  return request.workers > 0 ? std::min(request.workers, most) : most;
 }
 
 }  // namespace skein

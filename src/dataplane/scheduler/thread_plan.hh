@@ -33,15 +33,17 @@ struct ThreadRequest {
   Cores cores;           // From --cores. Empty leaves threads unpinned.
   unsigned workers = 0;  // From --workers. 0 sizes them to the load.
   unsigned hosts_on_machine = 1;
+  unsigned free_cores = 0;  // Without `cores`, how many this host has. 0 for its share of this machine's.
   bool offline = false;
   bool has_network = false;  // Some host of the run is on another machine.
   double share = 0;          // This host's, of the work. 0 for an even one.
 };
 
-// What a host with endpoints leaves to them, unless --cores has divided the machine.
-inline unsigned application_cores(unsigned cores) { return std::max(cores / 8, 1U); }
-
 ThreadPlan plan_threads(const Network& network, const Demand& demand, const Placement& placement,
                         const ThreadRequest& request);
+
+// For HostPower, which is needed before there is a placement.
+unsigned workers_with_a_core(const Network& network, const Demand& demand, unsigned hosts,
+                             const ThreadRequest& request);
 
 }  // namespace skein

@@ -42,6 +42,7 @@ std::vector<HostRoom> rooms_of(const std::vector<HostSpec>& hosts, const RunOpti
     rooms.push_back({.name = host.name,
                      .cores = std::max(static_cast<unsigned>(cores) / share.hosts_sharing_cores, 1U),
                      .is_pinned = !share.cores.empty() && share.hosts_sharing_cores == 1,
+                     .hosts_on_machine = share.hosts_sharing_cores,
                      .workers = options.workers,
                      .offline = options.offline,
                      .has_network = has_network,

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/cgroup.hh"
 #include "cluster/capacity/previews.hh"
 
 namespace skein {
@@ -15,6 +16,23 @@ void expect_scale_is_the_limit(double scale, const std::vector<HostRoom>& rooms,
   EXPECT_THAT(fit.remedy(scale), HasSubstr("--scale"));
   EXPECT_TRUE(preview_of({.scale = fit.most_scale(scale)}, rooms).fit.fits());
   EXPECT_FALSE(preview_of({.scale = fit.most_scale(scale) * 1.15}, rooms).fit.fits());
+}
+
+TEST(Fit, PlansTheThreadsThatARunWould) {
+  for (const unsigned hosts : {1, 2}) {
+    for (const bool has_network : {false, true}) {
+      HostRoom room = room_with(std::max(usable_cores() / hosts, 1U));
+      room.is_pinned = false;
+      room.hosts_on_machine = hosts;
+      room.has_network = has_network;
+      const Preview preview = preview_of({.scale = 100}, std::vector(hosts, room));
+      const ThreadPlan run = plan_threads(preview.network, preview.demand, preview.placement,
+                                          {.hosts_on_machine = hosts, .has_network = has_network});
+      const ThreadPlan& checked = preview.needs[0].plan;
+      EXPECT_EQ(std::tuple(checked.workers, checked.most_workers, checked.support_cores),
+                std::tuple(run.workers, run.most_workers, run.support_cores));
+    }
+  }
 }
 
 TEST(Fit, ALightLoadFitsOneWorker) {
