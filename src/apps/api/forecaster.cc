@@ -69,7 +69,8 @@ void Forecaster::look_for_gaps(const Epoch& epoch, std::vector<NoticePlan>& out)
     gap_end_ = gaps.end_of(start);
     if (start == RunTime{}) continue;
     last_outage_ = gap_end_ - start;
-    out.push_back(forecast({endpoint_, start, link_.satellite, link_, last_outage_}));
+    out.push_back(
+        forecast({endpoint_, start, link_.satellite, gaps.with_rates_from(gap_end_, link_), last_outage_}));
   }
 }
 
@@ -95,6 +96,7 @@ LinkView Forecaster::likely_successor(const Epoch& epoch) const {
     if (!network_.is_satellite(neighbour)) break;
     const Vec3 way = epoch.positions[index_of(neighbour)] - here;
     const Nanos delay = network_.terminal_settings(index_of(endpoint_)).access_delay +
+                        epoch.endpoints[index_of(endpoint_)].added_delay +
                         part_of(std::chrono::seconds{1}, std::sqrt(dot(way, way)) / kLightSpeed);
     if (best.satellite != link_.satellite && delay >= best.delay) continue;
     best.satellite = neighbour;

@@ -6,6 +6,7 @@ namespace skein {
 
 TraceGaps::TraceGaps(const Network& network, const Epoch& epoch, EndpointId endpoint)
     : least_(network.scenario().endpoints[index_of(endpoint)].least_noticed_gap),
+      epoch_length_(epoch.end - epoch.start),
       epoch_end_(epoch.end),
       run_end_(network.scenario().duration) {
   const uint32_t terminal = index_of(endpoint);
@@ -13,8 +14,9 @@ TraceGaps::TraceGaps(const Network& network, const Epoch& epoch, EndpointId endp
     const BucketChanges::Settings settings =
         terminal_changes({network, *epoch.slot->version.calendar}, index_of(epoch.id), terminal,
                          epoch.slot->satellite_of[terminal], direction);
-    if (const StepSeries* const rates = traced_rates(network, terminal, direction, settings))
-      columns_.push_back({rates, 0});
+    const StepSeries* const rates = traced_rates(network, terminal, direction, settings);
+    rates_[index_of(direction)] = rates;
+    if (rates != nullptr) columns_.push_back({rates, 0});
     if (const StepSeries& loss = network.trace(terminal, direction)->loss; !loss.empty() && !settings.loss)
       columns_.push_back({&loss, 1});
   }
@@ -41,6 +43,13 @@ RunTime TraceGaps::end_of(RunTime time) const {
     }
   }
   return time;
+}
+
+LinkView TraceGaps::with_rates_from(RunTime time, LinkView link) const {
+  const auto [up, down] = rates_;
+  if (up != nullptr) link.up_bps = up->mean(time, time + epoch_length_);
+  if (down != nullptr) link.down_bps = down->mean(time, time + epoch_length_);
+  return link;
 }
 
 }  // namespace skein

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
+#include "apps/api/link_view.hh"
 #include "model/topology/epoch.hh"
 
 namespace skein {
@@ -20,6 +22,8 @@ class TraceGaps {
   RunTime next(RunTime time) const;
   // The first time from `time` on that is in no gap.
   RunTime end_of(RunTime time) const;
+  // The link with the traced rates that it has for an epoch's length from `time`.
+  LinkView with_rates_from(RunTime time, LinkView link) const;
 
  private:
   struct Column {
@@ -32,7 +36,8 @@ class TraceGaps {
   }
 
   std::vector<Column> columns_;
-  Nanos least_;
+  std::array<const StepSeries*, 2> rates_{};  // By direction. Null if no trace gives them.
+  Nanos least_, epoch_length_;
   RunTime epoch_end_, run_end_;
 };
 

@@ -92,6 +92,9 @@ TEST(Notices, MayBeOfATracesGapsInPlaceOfHandovers) {
                                          std::pair{RunTime{9500ms}, 500ms}));
   ASSERT_EQ(heard["done"].size(), 3U);
   EXPECT_EQ(heard["done"][0].when, RunTime{2300ms});
+  // The rates are those that follow the gap.
+  EXPECT_EQ(heard["planned"][0].line["up_bps"], 1'000'000);
+  EXPECT_EQ(heard["planned"][0].line["down_bps"], 1'000'000);
   ASSERT_GT(count_handovers(rig), 5);
   EXPECT_EQ(rig.handovers.size(), count_handovers(rig) + 3);
 }
@@ -130,6 +133,14 @@ TEST(Notices, FalseAlarmsAreCancelledAndAreNoHandovers) {
     EXPECT_NE(cancelled.line["from"], cancelled.line["to"]);
     EXPECT_EQ(link_at(rig, cancelled.at).satellite, link_at(rig, cancelled.at - 1ns).satellite);
   }
+}
+
+TEST(Notices, AFalseAlarmsDelayHasWhatEventsAndSlotsAdd) {
+  ApiRig rig(R"(notices.false_alarm = "100 %"
+                events = [{at = "0 s", node = "a", delay = "50 ms"}])");
+  auto heard = listen(rig);
+  ASSERT_FALSE(heard["cancelled"].empty());
+  for (const Heard& cancelled : heard["cancelled"]) EXPECT_GT(cancelled.line["delay_ns"], 51'000'000);
 }
 
 TEST(Notices, AnOutageOnTheSameSatelliteIsForetoldToo) {
