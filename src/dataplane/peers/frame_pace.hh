@@ -20,4 +20,6 @@ inline Nanos frame_step(Nanos lookahead, unsigned hosts, Nanos longest = Nanos::
   return std::max(std::min(std::max(wanted, hosts * kWindow), lookahead / 2) / kWindow * kWindow, kWindow);
 }
 
+inline Nanos step_when_late(Nanos step) { return std::max(step / 2, kWindow); }
+
 }  // namespace skein

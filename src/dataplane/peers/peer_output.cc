@@ -136,7 +136,7 @@ bool PeerOutput::is_due(const Peer& peer, RunTime paced, RunTime progress) const
   const Nanos longest = exchange_.sync == Sync::kExact ? peer.longest_step : kLooseStep;
   const Nanos step = frame_step(paced - progress, setup_.placement.hosts, longest);
   const bool is_late = now > progress + kLateAfter;
-  if (paced >= peer.paced + (is_late ? std::max(step / 2, kWindow) : step)) return true;
+  if (paced >= peer.paced + (is_late ? step_when_late(step) : step)) return true;
   if (is_urgent(peer, progress, now)) return true;
   // A peer holds back a third host's watermark until it has the payloads of that host's packets.
   return watermarks_.peers.get() < progress + kWindow && now >= peer.sent_at + kFrameTrip / 2 &&

@@ -16,7 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // Too much load is not the order's fault, and loose order would not mend it.
-constexpr double kBusiest = 0.7, kMostBytesPerS = 1e8;
+constexpr double kBusiest = 0.4, kMostBytesPerS = 1e8;
 // Those of Halyard on eight hosts.
 constexpr Nanos kUsualLookahead = 3600us;
 constexpr double kUsualBytesPerS = 6e6;
