@@ -96,6 +96,18 @@ def test_check_fills_a_cell_at_the_rates_that_its_members_have(skein, slow):
     assert preview["queue_full"] == pytest.approx(synthetic["queue_full"] / synthetic["offered"], abs=0.02)
 
 
+def test_a_cell_with_no_synthetic_traffic_keeps_its_rate_from_host_to_host(skein):
+    settings = full_cell(neighbours=0, up_rate="400 kbit/s")
+    settings.update(traffic=[], terminal={"access_delay": "200 ms"})
+    options = ("--hosts", 4, "--sync", "exact")
+    ends = ["madrid", "server"]
+    result = run_with_probes(skein, settings, ends, ends, *options, probe_options=CALL).result
+    due = [row for row in each_way(result)[0] if row["fate"] == "delivered"]
+    span_s = (max(row["due_ns"] for row in due) - min(row["due_ns"] for row in due)) / 1e9
+    assert 8 * sum(row["bytes"] for row in due) / span_s == pytest.approx(400e3, rel=0.03)
+    assert skein("replay", result.folder, "--json", "--hosts", 1, expect=FINISHED).json()["identical"]
+
+
 def test_a_range_gives_each_slot_its_own_rate(skein):
     settings = full_cell(down_rate=["2 Mbit/s", "10 Mbit/s"], sharing="fifo")
     settings["traffic"] = [{"cell": "madrid", "busy": "400 %"}]
