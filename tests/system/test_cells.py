@@ -143,6 +143,20 @@ def test_members_share_a_satellite_and_follow_one_that_is_handed_over(skein):
     assert [choices[apart] for choices in satellites(events=[event])] == [second[apart]] * 2
 
 
+def test_members_far_apart_share_a_satellite_whenever_one_serves_both(skein):
+    """With `spread`, each often picks one that is out of the other's reach."""
+    settings = scenario(
+        duration="20 s",
+        time={"dilation": 150},
+        handover={"policy": "spread"},
+        endpoints=[{"name": "a", "lat": 10, "lon": 0}, {"name": "b", "lat": 12.6, "lon": 0}],
+        cells=[{"members": ["a", "b"], "neighbours": 0, "up_rate": "1 Mbit/s", "down_rate": "1 Mbit/s"}],
+    )
+    links = skein.run(settings, "--offline").table("links")
+    first, second = ([row["satellite"] for row in links if row["endpoint"] == name] for name in "ab")
+    assert first == second and len(set(first)) > 50
+
+
 @pytest.mark.parametrize(
     "cell, words",
     [

@@ -19,8 +19,9 @@ void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, std::span<NodeId>
     gather_cell(members_of(network_, cell), sky, epoch, chosen, forced);
 }
 
-// The members take the first of their own choices that all can use, or failing that the first. An event's
-// choice comes before the others. A member that cannot use it, or that an event holds, keeps its own.
+// The members take the first of their own choices that all can use. Failing that the first member chooses
+// among those that all can use, if there are any. An event's choice comes before the others. A member that
+// cannot use it, or that an event holds, keeps its own.
 void SatelliteSelector::gather_cell(std::vector<uint32_t> members, const Sky& sky, uint64_t epoch,
                                     std::span<NodeId> chosen, std::span<const PlannedEvent> forced) const {
   std::erase_if(members, [&](uint32_t member) { return chosen[member] == kNoNode; });
@@ -28,13 +29,22 @@ void SatelliteSelector::gather_cell(std::vector<uint32_t> members, const Sky& sk
   const auto is_held = [&](uint32_t member) {
     return std::ranges::count(forced, network_.terminal_node(member), &PlannedEvent::node) > 0;
   };
-  const auto suits_all = [&](uint32_t chooser) {
-    return std::ranges::all_of(members,
-                               [&](uint32_t member) { return can_use(member, chosen[chooser], sky, epoch); });
+  const auto suits_all = [&](uint32_t satellite) {
+    return std::ranges::all_of(
+        members, [&](uint32_t member) { return can_use(member, NodeId{satellite}, sky, epoch); });
   };
   auto leader = std::ranges::find_if(members, is_held);
-  if (leader == members.end()) leader = std::ranges::find_if(members, suits_all);
-  const NodeId satellite = chosen[leader == members.end() ? members.front() : *leader];
+  if (leader == members.end())
+    leader =
+        std::ranges::find_if(members, suits_all, [&](uint32_t member) { return index_of(chosen[member]); });
+  const uint32_t first = members.front();
+  NodeId satellite = chosen[leader == members.end() ? first : *leader];
+  std::vector<uint32_t> common;
+  if (leader == members.end()) std::ranges::copy_if(sky.up, std::back_inserter(common), suits_all);
+  if (!common.empty()) {
+    const HandoverPolicy policy{network_, sky, network_.terminal_horizon(first), epoch};
+    satellite = policy.pick(first, network_.terminal_site(first), common);
+  }
   for (const uint32_t member : members) {
     if (!is_held(member) && can_use(member, satellite, sky, epoch)) chosen[member] = satellite;
   }
