@@ -131,6 +131,7 @@ describes the code as it was when the decision was made, and a later one may ove
 |---|---|
 | [Checking the promises from outside](checking-from-outside.md) | Probes and a checker that do not trust the result |
 | [Checking the promises on separate machines](promise-checks.md) | Three checks on separate machines under faults, and what each found |
+| [Catching a leaked or twice-freed packet](packet-audit.md) | How the sanitizer builds catch a packet that is leaked or freed twice |
 | [Simulating the store](simulating-the-store.md) | The store under seeded faults |
 | [Testing on machines that are not ours](stock-machines.md) | Other compilers, older kernels and no root |
 | [What skein is measured against](baselines.md) | The simulator and the kernel emulator that skein is compared with |
