@@ -212,3 +212,17 @@ These figures were taken before the [scheduler of one rule](one-rule.md).
 
 These are from a 32-core EPYC guest, the first two while it was busy with other work. [The refit](#refitted-for-one-scheduler) has each run.
 `bench/run predictions --cores 0-7 --duration 4 --scale 0.4` makes such a comparison on your machine.
+
+## Refitted for two slabs a thread
+
+The old weights gave about the right `most_scale`, but from two errors that cancelled: `busy` was up to a third too low, and so was its limit. What was missing grew with the threads and not with the load.
+So a slab's window now costs 90 plain hops times the root of the number of slabs, and a slab takes 19 MB. The limit is 70% on one host, and 60% on several, whose threads cannot help each other. These replace the figures under "The weights".
+
+| Halyard on a Zen 3, without `doctor` | measured busy | said, before and after | measured GB | said, before and after | `most_scale` | highest `valid` in 6 s |
+|---|---|---|---|---|---|---|
+| 16 cores, scale 1.4 | 0.65 | 0.54, 0.69 | 1.36 | 1.02, 1.35 | 1.4 | 1.7 |
+| 28 cores, 1.8 | 0.61 | 0.39, 0.58 | 1.88 | 1.30, 1.90 | 2.4 | 2.2 |
+| four hosts on 28, 1.8 | 0.77 | 0.62, 0.71 | 3.89 | 2.65, 3.17 | 1.4 | 1.4 |
+
+Those are the runs that it was fitted to. On another guest, after `doctor`, it said 1.6 for 16 cores, where 1.7 was `usable`, and 2.7 for 28, where stolen time spoilt the runs. On an 8-core Zen 5 it said 0.50 busy where 0.58 was measured.
+It does not foresee that `catalogue` and `bulk-flows` are late at 1.3. For `growth` it may say that no scale fits, from the time that link state takes, though 3 s at scale 0.5 was `valid`.

@@ -31,3 +31,19 @@ preempts, and any user may shorten that to 0.1 ms. On sixteen separate guests wi
 | 0.1 ms slice (3484c33) | 8 of 16 | 0.09% | 4.5 ms |
 
 It is kept. It is still no cure, and does nothing before Linux 6.12.
+
+**Later: the hosts build at different times.** With two slabs a thread, the demo exited 0 in 2 runs of 10, and f811ea2 in 3 of 10 beside it, on two cores of an 8-core Zen 5 guest.
+A trace of 9 s counted the times that a worker was runnable for over 1 ms, and what ran in its place. One run each (6b138b5 and fe99b60 have the switches):
+
+| builders | waits | of which behind a builder, ms |
+|---|---|---|
+| as they were | 35 | 63 |
+| a 0.1 ms slice | 24 | 34 |
+| that, with `SCHED_IDLE`, yielding every 0.1 ms, or workers that never yield, in five mixes | 13 to 28 | 11 to 27 |
+| **each host's a third of an epoch after the last** | 1 | 1 |
+| that, with a short slice or workers that never yield, in three mixes | 4 to 6 | 1 to 7 |
+
+Three builders that start together take both cores, and one leaves the other free. No priority is lowered, so nothing starves beside other work. Hosts with cores of their own are not staggered.
+In turns, the demo then exited 0 in 9 of 10, all `valid`, and f811ea2 in 6 of 10. The tenth had 0.101% of real packets late. The machine was quieter than in the first ten.
+
+Comparing verdicts had shown nothing: 33 runs of those variants, four at a time, differed less than the same variant's runs did.

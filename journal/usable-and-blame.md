@@ -27,7 +27,19 @@ With 8 ms of access delay, 4 ms in every 100 is `usable` with no real packet lat
 
 The 40 ms case hung at first, and the rig was the suspect. It was a deadlock in the engine: a payload that is sent home waited for the next frame, which waited for progress, which at another host waited for a payload.
 
-**Not yet measured:** whether applications react alike in `valid` and `usable` runs. `bench/usable_harm.py` makes that comparison, and needs an idle machine.
+**Applications react alike,** as far as a few seeds show. `bench/usable_harm.py` ran on a 32-core Zen 3 at df71f88: TCP for 18 s on half of it, and the call for 35 s on the other half.
+A host with no endpoint was paused for 4 ms in every 100, which made 0.16 to 0.20% of releases late. The call's third seed is left out: its paused run was `late`, with 2.7%, though its figures were as close.
+
+| figure | seeds | `valid` | `usable` less `valid` | standard error |
+|---|---|---|---|---|
+| TCP, Mbit/s | 5 | 9.66 | +0.01 | 0.14 |
+| Call: longest still at a handover, ms | 2 | 150.9 | -1.1 | 0.4 |
+| Worst delay there, ms | 2 | 181.5 | +0.15 | 0.35 |
+| Packets lost there | 2 | 0 | +0.25 | 0.25 |
+| kbit/s there | 2 | 2,259 | -2 | 26 |
+| Median delay, ms | 2 | 63.4 | -0.15 | 0.15 |
+
+No call froze.
 
 ## Blame
 

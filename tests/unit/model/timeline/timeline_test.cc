@@ -39,6 +39,15 @@ TEST(Timeline, EveryCursorSeesEveryEpochInOrder) {
   }
 }
 
+TEST(Timeline, AStaggerHoldsUpNeitherTheStartNorACursor) {
+  const Network network{parse(kStarlink)};
+  Timeline timeline{network, {.stagger = std::chrono::hours{1}}};
+  EpochCursor cursor{timeline};
+  timeline.wait_until_ready();
+  for (uint32_t epoch = 0; epoch < 100; ++epoch)
+    EXPECT_EQ(cursor.at(network.epoch_start(epoch)).id, EpochId{epoch});
+}
+
 TEST(Timeline, IsReadyAheadAndBuildsFurtherOnDemand) {
   const Network network{parse(kStarlink)};
   Timeline timeline{network, {}};
