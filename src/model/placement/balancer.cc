@@ -13,7 +13,7 @@ constexpr double kRoomToSpare = 0.75;
 constexpr double kLateShare = 0.25;
 constexpr Nanos kRest = std::chrono::seconds{20};
 // Of the median host's speed. A host that stalls seems slower the less work it has.
-constexpr double kSlowest = 0.125;
+constexpr double kLeastSpeed = 0.125;
 // Measured speeds are noisy by about this much.
 constexpr double kLeastGain = 1.1;
 
@@ -53,7 +53,7 @@ std::optional<std::vector<double>> Balancer::take_speeds() {
   std::ranges::sort(sorted);
   const double median = sorted[sorted.size() / 2];
   if (!is_short_of_time || median <= 0) return std::nullopt;
-  for (double& speed : speeds) speed = std::max(speed / median, kSlowest);
+  for (double& speed : speeds) speed = std::max(speed / median, kLeastSpeed);
   for (std::deque<Effort>& efforts : efforts_) efforts.pop_front();
   return speeds;
 }
