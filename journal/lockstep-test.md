@@ -35,3 +35,6 @@ skein itself had 1.1 to 1.4% of its releases late on quiet machines at scales 1 
 
 It also blamed the client's machine, whichever that was, in 6 of 8 tests. That machine stalls once, for 30 to 50 ms. The cause is not known; the client has just freed its forecast's memory, which these guests hand back to their hypervisor.
 A second limit, of 2% of the time over 7 ms behind (221d005), made that worse and was taken back. Now each host forgives each peer its longest wait. In three more tests of ten machines it then left out the bad one each time, and once the client's too.
+
+It also chose loose order in 4 of 14 tests on machines that keep pace. Its hosts were up to 70% busy, and did not send sooner when late, as the engine does. They now do, and are at most 40% busy (9ea673c).
+Four tests on noisy machines then all chose exact order. The two versions were not compared in turns.
