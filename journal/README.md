@@ -136,6 +136,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Testing on machines that are not ours](stock-machines.md) | Other compilers, older kernels and no root |
 | [What skein is measured against](baselines.md) | The simulator and the kernel emulator that skein is compared with |
 | [One host's figures, run by run](figures-of-one-host.md) | Every run behind the honest load of release 0.3.0 |
+| [Every run behind the figures for several hosts](runs-between-machines.md) | Every run behind the figures for several hosts, with its stolen time |
 | [The figures of release 0.1.0](figures-of-0.1.0.md) | Honest load under the first verdict |
 | [The first working version](first-working.md) | The figures of the first version |
 | [Why the demo is often late on two cores](demo-on-two-cores.md) | The demo's verdict on a small machine |

@@ -199,7 +199,7 @@ The columns' shares are approximate. The limit of 55% was chosen from these runs
 runs turn `late`, but is no promise of `valid`: two lighter runs were just `late`. Runs fall behind at 1.5 to 1.7 times it.
 Memory at scale 1 was 0.92 GB predicted and 0.94 GB measured.
 
-## Accuracy at release 0.3.0
+## Accuracy of the fit for one scheduler
 
 These figures were taken before the [scheduler of one rule](one-rule.md).
 
