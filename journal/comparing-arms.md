@@ -14,6 +14,9 @@ These were reasoned about; only the last was built.
 | The intervals in which something arrived | A stall costs nothing |
 | **The time from the first packet between the two endpoints, in either direction, to the last** | A flow that dies early and silently looks quick, so the volume is shown next to it. Another flow between the same two, such as a ping, stretches the time |
 
+The time was first taken in whole intervals of `flows.csv`. Recomputed from `packets.csv`, a transfer of 0.7 s read 14% low and one of 1.7 s 4% low, and their paired
+difference of 0.18 ± 0.25 Mbit/s read 0.29 ± 0.17: a finding that was not there. It now comes from `packets.csv`. Two more columns in `flows.csv` would be quicker to read, but earlier results would lack them.
+
 A run with no packets for a pair has a throughput of 0, since leaving it out would flatter its arm. It has no delay, and the page marks the arm as short of runs.
 My first page put throughput beside each pair's delay, and still showed the old overall delay alone. It now has its own throughput too.
 

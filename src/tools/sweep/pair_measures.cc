@@ -34,16 +34,38 @@ std::map<Direction, DirectionTotals> totals_in(const std::filesystem::path& flow
   return totals;
 }
 
+// Whole intervals would understate a short transfer's rate, and by more in the arm that is quicker.
+void narrow_to_packets(const std::filesystem::path& packets, std::map<Direction, DirectionTotals>& totals) {
+  for (auto& [direction, sums] : totals) std::swap(sums.begin_ns, sums.end_ns);
+  for (ResultTable table(packets, {"from", "to", "sent_ns", "released_ns", "detail"}); table.next();) {
+    const auto found = totals.find({table.text("from"), table.text("to")});
+    if (found == totals.end() || table.text("detail") == "ttl") continue;
+    DirectionTotals& sums = found->second;
+    const int64_t sent_ns = table.integer("sent_ns");
+    sums.begin_ns = std::min(sums.begin_ns, sent_ns);
+    sums.end_ns = std::max({sums.end_ns, sent_ns, table.integer_or_zero("released_ns")});
+  }
+}
+
 // Over the run's length, every transfer of a fixed size would have one throughput, and the transport that
 // resent most would lead. So the time is that for which either end was sending, stalls included.
-void add_flows(const std::filesystem::path& flows, Measurements& measurements) {
-  const std::map<Direction, DirectionTotals> totals = totals_in(flows);
+void add_flows(const std::filesystem::path& result, Measurements& measurements) {
+  std::map<Direction, DirectionTotals> totals = totals_in(result / "flows.csv");
+  // It is by far the largest table, so it may have been removed for room.
+  if (exists(result / "packets.csv")) narrow_to_packets(result / "packets.csv", totals);
   const auto add_throughput = [&](const std::string& subject, double bytes, int64_t span_ns) {
     measurements[{subject, Measure::Kind::kThroughput, kThroughputName, "Mbit/s"}] =
-        8e3 * bytes / static_cast<double>(span_ns);
+        span_ns > 0 ? 8e3 * bytes / static_cast<double>(span_ns) : 0;
+  };
+  const auto add_loss = [&](const std::string& subject, const DirectionTotals& sums) {
+    if (sums.packets == 0) return;
+    measurements[{subject, Measure::Kind::kQuality, "packets lost", "%"}] =
+        100 * (sums.packets - sums.delivered) / sums.packets;
   };
   DirectionTotals all;
   for (const auto& [direction, sums] : totals) {
+    all.packets += sums.packets;
+    all.delivered += sums.delivered;
     all.arrived_bytes += sums.arrived_bytes;
     all.begin_ns = std::min(all.begin_ns, sums.begin_ns);
     all.end_ns = std::max(all.end_ns, sums.end_ns);
@@ -53,11 +75,9 @@ void add_flows(const std::filesystem::path& flows, Measurements& measurements) {
     const std::string subject = subject_of(direction);
     add_throughput(subject, sums.arrived_bytes, span_ns);
     measurements[{subject, Measure::Kind::kThroughput, "volume delivered", "MB"}] = sums.arrived_bytes / 1e6;
-    if (sums.packets > 0) {
-      measurements[{subject, Measure::Kind::kQuality, "packets lost", "%"}] =
-          100 * (sums.packets - sums.delivered) / sums.packets;
-    }
+    add_loss(subject, sums);
   }
+  add_loss(kAllPairs, all);
   if (!totals.empty()) add_throughput(kAllPairs, all.arrived_bytes, all.end_ns - all.begin_ns);
 }
 
@@ -81,7 +101,7 @@ void add_percentiles(const std::filesystem::path& delays, Measurements& measurem
 
 Measurements measure_pairs(const std::filesystem::path& result) {
   Measurements measurements;
-  add_flows(result / "flows.csv", measurements);
+  add_flows(result, measurements);
   add_percentiles(result / "delays.csv", measurements);
   return measurements;
 }

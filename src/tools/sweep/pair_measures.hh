@@ -7,7 +7,7 @@
 namespace skein {
 
 // The throughput, data, delay percentiles and loss from each endpoint to each other, from a result's tables.
-// Also the throughput of them all.
+// Also the throughput and loss of them all.
 Measurements measure_pairs(const std::filesystem::path& result);
 
 }  // namespace skein

@@ -63,7 +63,6 @@ Measurements measure_totals(const RunFigures& run) {
   const auto add = [&](Measure measure, std::optional<double> value) {
     if (value) measurements.emplace(std::move(measure), *value);
   };
-  add({kAllPairs, kQuality, "packets lost", "%"}, run.percent_lost("real"));
   add({kAllPairs, kQuality, "mean delay", "ms"}, run.mean_delay_ms("real"));
   add({"whole run", kWholeRun, "synthetic packets lost", "%"}, run.percent_lost("synthetic"));
   add({"whole run", kWholeRun, "synthetic packets' mean delay", "ms"}, run.mean_delay_ms("synthetic"));

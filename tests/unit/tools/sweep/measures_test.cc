@@ -53,6 +53,7 @@ TEST_F(Measures, APairsDirectionsAreApartAndShareTheirTime) {
       "2900000000,100000000,a,b,65,50,250000\n2900000000,100000000,a,,7,0,0\n",
       "a,b,10000000,50\na,b,20000000,45\na,b,30000000,3\na,b,40000000,2\nb,a,5000000,1\n");
   EXPECT_EQ(numbers, (Numbers{{"all pairs|throughput|Mbit/s", 2.001},
+                              {"all pairs|packets lost|%", 100.0 * 25 / 126},
                               {"a → b|throughput|Mbit/s", 2},
                               {"a → b|volume delivered|MB", 0.5},
                               {"a → b|packets lost|%", 20},
@@ -72,6 +73,22 @@ TEST_F(Measures, ATransferThatTakesLongerIsSlowerThoughItSendsMore) {
     return of_pairs("0,100000000,a,b,1,1,1000\n" + last_row, "").at("a → b|throughput|Mbit/s");
   };
   EXPECT_GT(rate("100000000,100000000,a,b,1,1,1000\n"), rate("900000000,100000000,a,b,2,2,2000\n"));
+}
+
+TEST_F(Measures, AShortTransfersTimeIsNotRoundedToIntervals) {
+  write_file(result_.path() / "packets.csv",
+             "from,to,sent_ns,released_ns,detail\n"
+             "a,b,10000000,,ttl\na,,20000000,,no_route\na,c,30000000,,loss\n"
+             "a,b,90000000,100000000,\nb,a,100000000,110000000,\n");
+  const Numbers numbers = of_pairs(
+      "0,100000000,a,b,1,1,0\n0,100000000,a,c,1,0,0\n0,100000000,a,,1,0,0\n"
+      "100000000,100000000,a,b,0,0,1500\n100000000,100000000,b,a,1,1,500\n",
+      "");
+  EXPECT_DOUBLE_EQ(numbers.at("a → b|throughput|Mbit/s"), 0.6);
+  EXPECT_DOUBLE_EQ(numbers.at("b → a|throughput|Mbit/s"), 0.2);
+  EXPECT_DOUBLE_EQ(numbers.at("a → c|throughput|Mbit/s"), 0);
+  EXPECT_DOUBLE_EQ(numbers.at("all pairs|throughput|Mbit/s"), 0.2);
+  EXPECT_DOUBLE_EQ(numbers.at("all pairs|packets lost|%"), 100.0 / 3);
 }
 
 TEST_F(Measures, JsonGivesEachNumberByItsPath) {
