@@ -52,3 +52,9 @@ No call froze.
 These were compared by reasoning and on made-up waits, not on a cluster. Only sums are needed, so `status` and the result use the same code. Each second's waits are first shrunk to the time that the host was over 1 ms behind;
 otherwise a host that is always 0.6 ms behind, and harms nobody, outweighs the stall that made the run late. Stolen time is named only if it could explain a quarter of the host's waits.
 The thresholds, that quarter and 85% for a full thread, are guesses.
+
+## A live change hid late warnings
+
+After any change the publisher dropped its pending warnings, waited for the epochs to be built again, and dated each warning from when it read it anew. With 22 unrelated events on `starlink-gen1`,
+two of nine warnings left 32 and 37 ms late under `valid`. Keeping only their due times would have made such runs `late`. They now stay on the agenda, and are cancelled if the change has overtaken them:
+with 40 events, none was over 0.5 ms late. A warning that the change itself causes is still dated from its reading.

@@ -81,15 +81,27 @@ void NoticePublisher::forget_from(RunTime time) {
   std::erase_if(agenda_, [&](const auto& entry) {
     const auto& [step, item] = entry.second;
     if (item->forecast.change.at < time) return false;
-    if (step == Step::kSettle && item->warned != kNever) in_doubt_.push_back(item);
-    return true;
+    // The epochs take time to build again, and a warning that the change leaves alone must not wait for them.
+    const bool stands = step == Step::kWarn && pace_ == Pace::kRealTime && !item->forecast.missed;
+    const bool was_sent = step == Step::kSettle && item->warned != kNever;
+    if ((stands || was_sent) && std::ranges::count(in_doubt_, item) == 0) in_doubt_.push_back(item);
+    return !stands;
   });
+}
+
+void NoticePublisher::withdraw_warning(const ItemPointer& item) {
+  const auto [first, last] = agenda_.equal_range(item->forecast.warn_at);
+  agenda_.erase(std::find_if(first, last, [&](const auto& entry) { return entry.second.second == item; }));
 }
 
 void NoticePublisher::cancel_outdated() {
   std::erase_if(in_doubt_, [this](const ItemPointer& item) {
     NoticePlan& forecast = item->forecast;
     if (forecast.change.at >= read_until_) return false;
+    if (item->warned == kNever) {
+      withdraw_warning(item);
+      return true;
+    }
     forecast.settle_at = setup_.clock.now();
     announce(forecast, Notice::Kind::kCancelled,
              notice_message(setup_.network, start_unix_ns_, Notice::Kind::kCancelled, forecast.change));
@@ -132,6 +144,11 @@ void NoticePublisher::schedule(const NoticePlan& forecast) {
   });
   if (same == in_doubt_.end()) {
     agenda_.insert({forecast.warn_at, {Step::kWarn, item}});
+  } else if ((*same)->warned == kNever) {
+    item->forecast.warn_at = (*same)->forecast.warn_at;
+    withdraw_warning(*same);
+    agenda_.insert({item->forecast.warn_at, {Step::kWarn, item}});
+    in_doubt_.erase(same);
   } else {
     item->warned = (*same)->warned;
     std::ranges::replace(open_[index_of(change.endpoint)], *same, item);

@@ -58,6 +58,7 @@ class NoticePublisher {
   const Epoch* read(RunTime time);
   void follow_changes(uint32_t newest, RunTime settled);
   void forget_from(RunTime time);
+  void withdraw_warning(const ItemPointer& item);
   void cancel_outdated();
   bool read_next_epoch(RunTime now);
   void schedule(const NoticePlan& forecast);
@@ -79,7 +80,8 @@ class NoticePublisher {
   std::vector<Forecaster> forecasters_;
   std::deque<Unsettled> unsettled_;
   uint32_t version_ = 0;  // Of the sky that was last read.
-  // Plans that were announced before a change. Each is cancelled unless it comes up again.
+  // Plans from before a change, announced or with their warning still on the agenda. Each is cancelled or
+  // withdrawn unless it comes up again.
   std::vector<ItemPointer> in_doubt_;
   std::multimap<RunTime, std::pair<Step, ItemPointer>> agenda_;  // Ties keep their order.
   std::vector<std::vector<ItemPointer>> open_;                   // For each endpoint.

@@ -3,6 +3,7 @@
 
 #include "apps/api/api_rig.hh"
 #include "apps/api/notice_publisher.hh"
+#include "model/scenario/changes.hh"
 
 namespace skein {
 namespace {
@@ -193,6 +194,52 @@ TEST(Notices, LosingAndRegainingTheLinkAreNoHandovers) {
   ASSERT_EQ(heard["planned"].size(), 2 + rig.handovers.size());
   EXPECT_TRUE(heard["planned"][0].line["to"].is_null());
   EXPECT_TRUE(heard["planned"][1].line["from"].is_null());
+}
+
+// Endpoint a's notices of 2 s to 3 s, if the publisher stalls from 1.25 s to 1.35 s while `node` is taken
+// down from 1.5 s. Slots start each 500 ms, and their warnings are due 700 ms before.
+std::vector<Notice> notices_after_a_stall(const std::string& node) {
+  ApiRig rig(R"(notices.lead = "700 ms"
+                handover.outage = "30 ms"
+                handover.outage_every_slot = true)");
+  Timeline timeline{rig.network, {}};
+  EpochCursor builder{timeline};
+  NoticePublisher board({rig.network, timeline, rig, rig}, {kA}, [](EndpointId, std::string_view) {});
+  const auto advance_to = [&](RunTime until) {
+    while (rig.now() < until) rig.time = board.advance();
+  };
+  builder.at(RunTime{1400ms});
+  builder.links_at(RunTime{4s});
+  advance_to(RunTime{1250ms});
+  EXPECT_EQ(timeline.hold(15), 15U);
+  const ChangeRequest request{"skein event", {"node=" + node, "down=true"}};
+  timeline.release(ChangeReader(rig.network.scenario()).read(request, RunTime{1500ms}).events);
+  builder.at(RunTime{4s});
+  rig.time = RunTime{1350ms};
+  advance_to(RunTime{2900ms});
+  std::erase_if(rig.notices,
+                [](const Notice& each) { return each.at < RunTime{2s} || each.at >= RunTime{3s}; });
+  return rig.notices;
+}
+
+auto is_notice(Notice::Kind kind, Nanos at, Nanos due, Nanos sent) {
+  using testing::Field;
+  return AllOf(Field(&Notice::kind, kind), Field(&Notice::at, RunTime{at}), Field(&Notice::due, RunTime{due}),
+               Field(&Notice::sent, RunTime{sent}));
+}
+
+TEST(Notices, AChangeElsewhereNeitherExcusesALateWarningNorRepeatsOne) {
+  using enum Notice::Kind;
+  EXPECT_THAT(notices_after_a_stall("b"), testing::ElementsAre(is_notice(kPlanned, 2s, 1300ms, 1350ms),
+                                                               is_notice(kPlanned, 2500ms, 1800ms, 1800ms),
+                                                               is_notice(kDone, 2s, 2030ms, 2030ms),
+                                                               is_notice(kDone, 2500ms, 2530ms, 2530ms)));
+}
+
+TEST(Notices, AWarningThatAChangeOvertakesIsCancelledOrNeverSent) {
+  using enum Notice::Kind;
+  EXPECT_THAT(notices_after_a_stall("a"), testing::ElementsAre(is_notice(kPlanned, 2s, 1300ms, 1350ms),
+                                                               is_notice(kCancelled, 2s, 1350ms, 1350ms)));
 }
 
 }  // namespace
