@@ -28,6 +28,16 @@ The hypervisor took much during the search, so all three are probably too low. T
 | `--cores 0-27`, 0.1 to 0.2 stolen | 0.63 / 0.36 at 2.4; 0.30 / 0.053 at 2.1 | 0.003 / 0.034 at 1.2 (6 s) |
 | That with `--hosts 4` | 40 / 28 at 1.6 | |
 
+## Honest load, second guest
+
+Main is 6e018f6, and both had CUBIC. At most 0.01 cores were stolen, but for 0.06 in the one `late` run. In runs of 8 s, 0.2.0 had 0.014 / 0 at scale 1, and 0.25 / 0.053 at 1.1. Main had 0.016 / 0.003 at 1.5, and for want of time was tried no higher.
+The runs of 60 s were all `valid`, and replayed identically:
+
+| version | scale | M packets/s | seeds 1, 2, 3 | latest release, ms | p99 error, µs | busy |
+|---|---|---|---|---|---|---|
+| main | 1.5 | 28.9 | 0.046 / 0.003, 0.022 / 0, 0.009 / 0 | 5, 2, 2 | 180, 155, 147 | 0.77, 0.74, 0.73 |
+| 0.2.0 | 1 | 19.3 | 0.045 / 0, 0.027 / 0, 0.037 / 0.001 | 3, 2, 5 | 130, 130, 131 | |
+
 ## Scenarios and cores, on a quiet guest
 
 Main is e1fa4f9, with CUBIC, and 0.2.0 had the machine's BBR. One run of 5 s each, at scale 1.3. Every run of 0.2.0 was `late`.
