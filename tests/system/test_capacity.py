@@ -152,7 +152,7 @@ def test_check_goes_by_what_doctor_noted_of_a_cluster(skein):
     skein("cluster", "init", cluster, "far=192.0.2.1:7420")  # Neither command connects to it.
     settings = scenario(**background_load(100_000))
     scales = []
-    for hop_ns in (20, 40):
+    for hop_ns in (4, 8):  # So quick that the windows' fixed cost hardly counts.
         note_speed(skein, hop_ns)
         scales.append(check(skein, settings, "--cluster", cluster)["fit"]["most_scale"])
     assert scales[0] == pytest.approx(2 * scales[1], rel=0.1)
