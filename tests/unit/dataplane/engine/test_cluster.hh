@@ -36,7 +36,9 @@ class TestCluster {
     const Calendar& calendar = network.calendar();
     const uint64_t first = network.epoch_at(RunTime{std::chrono::milliseconds{200}});
     const RunTime end = RunTime{network.scenario().duration} + std::chrono::seconds{1};
-    for (Engine& engine : engines) engine.timeline().hold(first);
+    // A slow builder applies the scenario's changes early, and then holds only from the last of them.
+    uint64_t held = first;
+    for (Engine& engine : engines) held = std::max(held, engine.timeline().hold(first));
     std::vector<HostId> host_of = placement.host_of_satellite;
     for (uint64_t epoch = calendar.stretch_end(first); epoch < network.epoch_at(end);
          epoch = calendar.stretch_end(epoch)) {
@@ -45,6 +47,7 @@ class TestCluster {
         const uint32_t count = 1 + random.below(network.satellites() - from);
         std::fill_n(host_of.begin() + from, count, static_cast<HostId>(random.below(placement.hosts)));
       }
+      if (epoch < held) continue;
       for (Engine& engine : engines) engine.timeline().place_from(epoch, host_of);
     }
     for (Engine& engine : engines) engine.timeline().release({});
