@@ -34,8 +34,12 @@ function(skein_library name)
     target_link_libraries(${name}_test PRIVATE skein_${name} ${arg_TESTS_USE} GTest::gmock GTest::gtest_main
                                                ${rapidcheck_library})
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}/tests")
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+    # This test needs its threads to be on a core: an engine rightly blames itself for a wait that it slept through.
+    set(alone "RealTime.AWaitIsPutDownTo*")
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_FILTER "-${alone}"
                          PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_FILTER "${alone}"
+                         PROPERTIES RUN_SERIAL TRUE)
   endif()
 
   file(GLOB benchmarks CONFIGURE_DEPENDS "${PROJECT_SOURCE_DIR}/bench/micro/${folder}/*.cc")
