@@ -77,3 +77,30 @@ Eight machines at 78f72d1, then the six quietest of nine at bb87414. Each line w
 | 32 hosts, four on each of eight machines, scale 1, 2 s | 6.7 (0.34), with one host's digest |
 
 In real time, those 32 hosts fell 5 s behind at scale 0.5 and stopped (0.54). Each tunnel then carries 112 streams, about three times what its one thread can. 32 separate machines were not tried.
+
+## The last runs, and what stalls a quiet machine
+
+Eight machines, picked by how much time a sleeping and waking probe lost on each. 60 s, seed 1. Every run was `late`. Real packets late in %, and the most stolen cores:
+
+| commit | scale 1 | 1.25 | 1.5 | 2 | 2.5 |
+|---|---|---|---|---|---|
+| a108200 | 33 (0.66) | 0.71 (0.24) | 0.42 (0.50) | 27.6 (0.37) | |
+| db970f8 | 0.52 (0.10) | | 0.85 (0.26) | 0.32 (0.08) | 1.54 (0.08) |
+| db970f8, other machines | | | 1.30 (0.18) | 0.60 (0.04) | |
+
+Load explains little of this, so we logged every gap in every worker's loop. Short runs on noisy machines, at scales 2 to 3, were all 49 to 100% late, and one was void because two runs shared machines.
+
+| seen or tried | outcome |
+|---|---|
+| Applications that started or ended kept a worker off its core for 10 to 25 ms | The machine is divided between workers and applications by default (d818d58). Gaps of 4 to 12 ms from other processes remain |
+| One plane's move, on hosts 44% busy, made half of a run's late packets (20 s at scale 2.3: 0.46%, 0.01 stolen) | Planes move from 75% busy, not 60% (b88ae9b) |
+| `SCHED_FIFO` for every thread; nice −20 | 19 to 23 s behind (0.5 to 0.8); 4.3 s behind (0.83). Only polling threads hurry (c1c2699) |
+| Polling in place of naps | No help: five runs on noisy machines, all about 100% late (0.57 to 0.9) |
+
+Dividing the machine was then timed in turns, 7 s at scale 2 on bc7e0db. The difference is within the noise, and it stays for what the log showed.
+
+| cores | round 1 | 2 | 3 |
+|---|---|---|---|
+| divided | 61 (0.71) | 0.60 (0.11) | 0.049 (0.06) |
+| only applications confined | 35 (0.51) | 0.14 (0.05) | 0.17 (0.09) |
+| free | 0.34 (0.22) | 1.8 (0.03) | 0.021 (0.06) |
