@@ -13,5 +13,9 @@ The first two were reasoned about, not built. A watch starts with a real packet,
 a run on three and its replay on one write the same `buckets.csv`. It lasts 2 s past the last packet, so a ping each second leaves no gaps. It ends with the slot,
 when the bucket may change worker. So load before a pair's first packet in a slot is not seen.
 
-It rides on `record.hops`, the one setting that a replay may change, so any finished run can be asked afterwards. Rows are for each pair, because `paths.csv` is only sampled
+**A wrong guess.** It first rode on `record.hops`, as we thought that few routers would be watched. But real packets pass the busiest ones, the gateways.
+The outside check records hops, and on quiet machines at scale 2 its runs then fell seconds behind, carrying 25 of 39 M packets/s. A setting that had been nearly free had become dear.
+So the watch has its own key, `record.buckets`. A replay may set it, so any finished run can be asked afterwards.
+
+Rows are for each pair, because `paths.csv` is only sampled
 and could not say whose path a bucket was on. The report plots the worst bucket of each kind: a path changes every slot, and a curve for each bucket would make hundreds.

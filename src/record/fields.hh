@@ -59,7 +59,7 @@ inline auto fields(RunHeader& r) {
   return std::tie(r.run, r.start_unix_ns, r.offline, r.hosts, r.host_of_satellite, r.host_of_endpoint, r.name,
                   r.version, r.seed, r.duration, r.epoch, r.record_hops, r.record_pcap, r.satellites,
                   r.gateways, r.endpoints, r.terminals, r.node_names, r.ground_places, r.sync, r.replay_of,
-                  r.warnings, r.replay_stop);
+                  r.warnings, r.replay_stop, r.record_buckets);
 }
 inline auto fields(NodeTable& r) { return std::tie(r.nodes); }
 inline auto fields(PeerLoss& r) { return std::tie(r.peer, r.time, r.cause, r.terminals_served); }

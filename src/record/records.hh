@@ -71,7 +71,7 @@ struct Hop {
   Nanos delay{0};
 };
 
-// With record.hops: a bucket between routers in one epoch, for one pair of endpoints whose packets use it.
+// With record.buckets: a bucket between routers in one epoch, for one pair of endpoints whose packets use it.
 struct BucketSample {
   RunTime time{};  // The epoch's start, or when the first real packet came.
   Nanos span{0};   // From then to the epoch's end.

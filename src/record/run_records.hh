@@ -33,7 +33,7 @@ struct RunHeader {
   std::string version;  // Of skein.
   uint64_t seed = 0;
   Nanos duration{0}, epoch{0};
-  bool record_hops = false, record_pcap = false;
+  bool record_hops = false, record_buckets = false, record_pcap = false;
   uint32_t satellites = 0, gateways = 0, endpoints = 0;
   uint32_t terminals = 0;               // Synthetic ones, and endpoints that are not servers.
   std::vector<std::string> node_names;  // By NodeId: satellites, gateways and endpoints.

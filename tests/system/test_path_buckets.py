@@ -27,7 +27,7 @@ def load_of(rows):
 
 
 def test_a_crowded_antenna_shows_its_load_backlog_and_drops_on_any_number_of_hosts(skein):
-    result = skein.run(crowded_antenna(record={"hops": True}), "--hosts", 3, "--sync", "exact")
+    result = skein.run(crowded_antenna(record={"buckets": True}), "--hosts", 3, "--sync", "exact")
     rows = result.table("buckets")
     kinds = {(row["from"], row["bucket"]) for row in rows}
     assert {("server", "gateway_uplink"), ("server", "satellite"), ("madrid", "gateway_downlink")} <= kinds
@@ -43,19 +43,24 @@ def test_a_crowded_antenna_shows_its_load_backlog_and_drops_on_any_number_of_hos
     assert sum(row["own_packets"] for row in clear) > 10
 
     # Watching changes no packet's fate, and a replay measures the same.
-    for hops in ("false", "true"):
-        again = skein.folder / f"again-{hops}"
-        options = ("--json", "--hosts", 1, "--set", f"record.hops={hops}", "--out", again)
+    for watched in ("false", "true"):
+        again = skein.folder / f"again-{watched}"
+        options = ("--json", "--hosts", 1, "--set", f"record.buckets={watched}", "--out", again)
         assert skein("replay", result.folder, *options, expect=FINISHED).json()["identical"]
-        assert (again / "buckets.csv").exists() == (hops == "true")
+        assert (again / "buckets.csv").exists() == (watched == "true")
     assert (again / "buckets.csv").read_text() == (result.folder / "buckets.csv").read_text()
 
 
 def test_the_report_plots_them_only_if_they_were_recorded(skein, browser):
     titles = ["Load in the sky", "Backlog in the sky", "Drops in the sky"]
-    for hops in (True, False):
-        result = skein.run(crowded_antenna(record={"hops": hops}))
+    for watched in (True, False):
+        result = skein.run(crowded_antenna(record={"buckets": watched}))
         browser.open((result.folder / "report.html").as_uri())
         plots = browser.text("#pair-plots")
-        assert [title in plots for title in titles] == [hops] * 3
-        assert ("gateway uplink" in plots) == hops
+        assert [title in plots for title in titles] == [watched] * 3
+        assert ("gateway uplink" in plots) == watched
+
+
+def test_recording_hops_does_not_watch_buckets(skein):
+    result = skein.run(crowded_antenna(record={"hops": True}))
+    assert result.table("hops") and not (result.folder / "buckets.csv").exists()

@@ -15,7 +15,7 @@ Forwarder::Forwarder(const Parts& parts)
                  parts.fates, parts.dispatcher),
       cell_gates_(parts.setup, parts.pools, parts.cells, parts.real_exits, parts.fates, parts.dispatcher,
                   parts.cursor) {
-  if (parts.setup.network.scenario().record_hops)
+  if (parts.setup.network.scenario().record_buckets)
     watch_.emplace(parts.setup.network, parts.setup.recorder, parts.buckets);
 }
 

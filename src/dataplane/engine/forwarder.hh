@@ -62,7 +62,7 @@ class Forwarder final : CarefulHops {
   PlainHops plain_hops_;
   Batch<TimedPacket> relayed_;
   Downlinks downlinks_;
-  std::optional<BucketWatch> watch_;  // Only with record.hops.
+  std::optional<BucketWatch> watch_;  // Only with record.buckets.
   CellGates cell_gates_;
 };
 

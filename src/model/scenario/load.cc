@@ -58,6 +58,7 @@ void read_run(Section& top, Scenario& scenario, const std::filesystem::path& fil
 
 void read_record(Section& section, Scenario& scenario) {
   scenario.record_hops = section.flag("hops", false);
+  scenario.record_buckets = section.flag("buckets", false);
   scenario.record_pcap = section.flag("pcap", false);
 }
 
@@ -81,7 +82,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   for (const auto step :
        {read_sky, read_links, read_ground, read_cells, read_apps, read_traffic, read_events, read_changes})
     step(reading);
-  read_record(top.table("record", {"hops", "pcap"}), reading.scenario);
+  read_record(top.table("record", {"hops", "buckets", "pcap"}), reading.scenario);
   warn_of_late_starts(reading);
 
   LoadedScenario loaded{std::move(reading.scenario), inputs.take_copies()};

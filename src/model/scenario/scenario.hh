@@ -295,7 +295,7 @@ struct Scenario {
   HandoverSettings handover;
   NoticeSettings notices;
   std::vector<Event> events;  // Those of [[events]], and then those of [[changes]] as they become known.
-  bool record_hops = false, record_pcap = false;
+  bool record_hops = false, record_buckets = false, record_pcap = false;
 };
 
 }  // namespace skein

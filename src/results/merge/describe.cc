@@ -23,6 +23,7 @@ RunHeader describe_network(const Network& network) {
                    .duration = scenario.duration,
                    .epoch = scenario.time.epoch,
                    .record_hops = scenario.record_hops,
+                   .record_buckets = scenario.record_buckets,
                    .record_pcap = scenario.record_pcap,
                    .satellites = network.satellites(),
                    .gateways = network.gateways(),

@@ -180,7 +180,7 @@ void write_tables(const RunHeader& header, std::span<const Part> parts, const st
     // A hops.csv left by another run would be taken for this run's.
     std::filesystem::remove(folder / "hops.csv");
   }
-  if (header.record_hops && header.format >= 3) {
+  if (header.record_buckets) {
     tables.buckets();
   } else {
     std::filesystem::remove(folder / "buckets.csv");

@@ -24,9 +24,9 @@ constexpr size_t kBlockBytes = 256 << 10;
 // Any other setting would make it another run, which proves nothing about this one.
 void check_sets(const std::vector<std::string>& sets) {
   for (const std::string& set : sets) {
-    if (set.starts_with("record.hops=")) continue;
-    throw InputError(
-        fmt::format("a replay cannot take --set {}; only record.hops leaves the run as it was", set));
+    if (set.starts_with("record.hops=") || set.starts_with("record.buckets=")) continue;
+    throw InputError(fmt::format(
+        "a replay cannot take --set {}; only record.hops and record.buckets leave the run as it was", set));
   }
 }
 

@@ -431,7 +431,8 @@ TEST_P(Oracle, ServersAtPopsAndThePolicyGroundEndAsInThePlainModel) {
       {pick(random, {"handover.policy=ground", "handover.policy=ground", "seed=1"}),
        pick(random, {"gateway.relay=true", "gateway.relay=true", "gateway.relay=false"}),
        // Buckets are then watched, which must change nothing.
-       GetParam() % 2 == 0 ? "record.hops=true" : "record.hops=false"}};
+       GetParam() % 2 == 0 ? "record.hops=true" : "record.hops=false",
+       GetParam() % 2 == 0 ? "record.buckets=true" : "record.buckets=false"}};
   const unsigned hosts = 1 + GetParam() % 5;
   const unsigned workers = pick(random, {1, 2, 4});
   SCOPED_TRACE(

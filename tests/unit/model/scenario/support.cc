@@ -131,7 +131,7 @@ ScenarioBundle full_scenario() {
 std::string fingerprint(const Scenario& s) {
   Fingerprint print;
   print.add(s.format, s.warnings.size(), s.name, s.seed, s.duration, s.stop_on_host_loss, s.earth,
-            s.record_hops, s.record_pcap);
+            s.record_hops, s.record_buckets, s.record_pcap);
   print.add(s.time.start, s.time.offset, s.time.dilation, s.time.epoch, s.shells, s.satellite, s.isl);
   print.add(s.gateway.antennas, s.gateway.bucket, s.gateway.delay, s.gateway.reach, s.gateway.relay);
   print.add(s.gateways, s.terminal_groups, s.endpoints, s.apps, s.traffic, s.events);
