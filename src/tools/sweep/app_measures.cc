@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <sstream>
@@ -34,10 +35,14 @@ class FileMeans {
     if (sums_.size() > kMostMeasuresInFile) refuse(fmt::format("it has over {} names", kMostMeasuresInFile));
   }
 
-  void give_to(Measurements& measurements) const {
+  void give_to(AppMeasurements& found) const {
     for (const auto& [label, sum] : sums_) {
-      if (std::isfinite(sum.total))
-        measurements[{file_, Measure::Kind::kApplication, label.first, label.second}] = sum.total / sum.count;
+      const auto& [name, unit] = label;
+      if (std::isfinite(sum.total)) {
+        found.measurements[{file_, Measure::Kind::kApplication, name, unit}] = sum.total / sum.count;
+      } else {
+        found.unread.push_back(fmt::format("{}: {} is infinite, so it has no mean", file_, excerpt(name)));
+      }
     }
   }
 
@@ -49,6 +54,12 @@ class FileMeans {
   std::string file_;
   std::map<std::pair<std::string, std::string>, Sum> sums_;
 };
+
+bool is_infinity(std::string_view text) {
+  if (text.starts_with('+')) text.remove_prefix(1);
+  double value = 0;
+  return std::from_chars(text.begin(), text.end(), value).ptr == text.end() && std::isinf(value);
+}
 
 // The entries of a list share its name.
 void add_json(const nlohmann::json& value, const std::string& name, int depth, FileMeans& means) {
@@ -100,7 +111,7 @@ std::vector<CsvColumn> every_column(const std::vector<std::string>& header) {
   return columns;
 }
 
-// Cells without a digit, such as "" and "nan", are missing values. A column with other text is no measure.
+// Cells such as "" and "nan" are missing values. A column with other text is no measure.
 void read_table(std::string_view text, FileMeans& means) {
   const std::vector<std::string> header = header_of(text, means.file());
   if (header.size() > kMostMeasuresInFile)
@@ -112,7 +123,9 @@ void read_table(std::string_view text, FileMeans& means) {
   std::vector<bool> is_text(columns.size());
   for (CsvReader rows(text, means.file(), columns); rows.next();) {
     for (size_t column = 0; column < columns.size(); ++column) {
-      if (is_text[column] || std::ranges::none_of(rows.text(column), is_digit)) continue;
+      if (is_text[column]) continue;
+      if (is_infinity(rows.text(column))) numbers[column].push_back(HUGE_VAL);
+      if (std::ranges::none_of(rows.text(column), is_digit)) continue;
       try {
         numbers[column].push_back(rows.number(column));
       } catch (const InputError&) {
@@ -131,7 +144,8 @@ void read_line(std::string_view line, FileMeans& means) {
   constexpr std::string_view kGaps = " \t:=";
   for (size_t begin = 0, end = 0; (begin = line.find_first_not_of(kGaps, end)) != std::string_view::npos;) {
     end = std::min(line.find_first_of(kGaps, begin), line.size());
-    const std::optional<double> number = parse_number(line.substr(begin, end - begin));
+    const std::string_view word = line.substr(begin, end - begin);
+    const std::optional<double> number = is_infinity(word) ? HUGE_VAL : parse_number(word);
     if (!number) continue;
     const std::string_view before = line.substr(0, begin), unit = trimmed(line.substr(end));
     if (unit.find_first_of(kGaps) == std::string_view::npos && !parse_number(unit))
@@ -144,7 +158,7 @@ void read_lines(std::string_view text, FileMeans& means) {
   while (!text.empty()) read_line(trimmed(take_line(text)), means);
 }
 
-void measure_file(const fs::path& file, const std::string& name, Measurements& measurements) {
+void measure_file(const fs::path& file, const std::string& name, AppMeasurements& found) {
   static const std::map<std::string, void (*)(std::string_view, FileMeans&)> readers{
       {".json", read_json}, {".jsonl", read_json}, {".csv", read_table},
       {".tsv", read_table}, {".txt", read_lines},  {"", read_lines}};
@@ -155,7 +169,7 @@ void measure_file(const fs::path& file, const std::string& name, Measurements& m
     means.refuse(fmt::format("it is over {} MiB", kLargestMeasuredFile >> 20));
   const std::string bytes = read_file(file);
   reader->second(plain_text(bytes, name), means);
-  means.give_to(measurements);
+  means.give_to(found);
 }
 
 }  // namespace
@@ -167,7 +181,7 @@ AppMeasurements measure_apps(const fs::path& result) {
   for (fs::recursive_directory_iterator entry(apps, no_apps), end; entry != end; ++entry) {
     if (entry.depth() == 0 || !fs::is_regular_file(entry->symlink_status())) continue;
     try {
-      measure_file(entry->path(), entry->path().lexically_relative(apps), found.measurements);
+      measure_file(entry->path(), entry->path().lexically_relative(apps), found);
     } catch (const InputError& error) {
       found.unread.emplace_back(error.what());
     }

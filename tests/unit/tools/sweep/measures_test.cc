@@ -116,6 +116,15 @@ TEST_F(Measures, TextGivesEachLineThatIsANameAndANumber) {
   EXPECT_EQ(numbers_in("x.pcap", "1\n"), Numbers{});
 }
 
+TEST_F(Measures, AnInfiniteValueLeavesItsNameWithNoMean) {
+  for (const auto& [name, bytes] : std::vector<std::array<std::string, 2>>{
+           {"q.csv", "psnr,fps\n30,25\ninf,25\n40,25\n"}, {"q.txt", "psnr 30\npsnr -Infinity\nfps 25\n"}}) {
+    const AppMeasurements found = of_file(name, bytes);
+    EXPECT_EQ(by_label(found.measurements), (Numbers{{"a/" + name + "|fps|", 25}}));
+    EXPECT_THAT(found.unread, ElementsAre(testing::AllOf(HasSubstr("psnr"), HasSubstr("infinite"))));
+  }
+}
+
 TEST_F(Measures, AFileThatCannotBeReadWholeGivesOnlyItsReason) {
   std::string many_names;
   for (size_t at = 0; at <= kMostMeasuresInFile; ++at) many_names += fmt::format("n{} 1\n", at);
