@@ -135,6 +135,14 @@ def test_an_outage_is_a_gap_in_every_format(skein):
     assert chances == {ms: 2 for ms in range(1, 2001) if not 1000 < ms <= 1150}
 
 
+def test_a_traced_delay_is_the_paths_unless_the_route_is_slower(skein):
+    (skein.folder / "drive.csv").write_text("time (s),delay (ms)\n0,84\n1,120\n2,2\n")
+    ends = [endpoint("london", trace="drive.csv"), endpoint("new-york")]
+    delays = [int(row["delay_ns"]) for row in path_rows(skein, scenario(endpoints=ends))]
+    assert delays[:20] == [84_000_000] * 10 + [120_000_000] * 10
+    assert all(18e6 < delay < 84e6 for delay in delays[20:])
+
+
 @pytest.mark.parametrize(
     "ends, message",
     [

@@ -17,12 +17,13 @@ void pass(Path& path, const Limiter& limiter) {
   if (path.rate_bps == 0 || rate < path.rate_bps) path.rate_bps = rate;
 }
 
-// Adds the link between a terminal or server and its router.
-void add_access(const Network& network, const Epoch& epoch, NodeId node, Direction direction, Path& path) {
+// Adds the link between a terminal or server and its router. Returns what its trace, if it has one, gives as
+// the whole path's delay.
+Nanos add_access(const Network& network, const Epoch& epoch, NodeId node, Direction direction, Path& path) {
   const uint32_t terminal = network.terminal_of(node);
   if (network.is_server(node)) {
     path.delay += epoch.endpoints[terminal].propagation;
-    return;
+    return Nanos{0};
   }
   const KnownNetwork known{network, *epoch.slot->version.calendar};
   const BucketChanges::Settings changed =
@@ -37,6 +38,9 @@ void add_access(const Network& network, const Epoch& epoch, NodeId node, Directi
                                 : terminal_link(network, epoch, terminal, direction).propagation;
   path.delay += propagation + changed.added_delay + network.terminal_settings(terminal).access_delay;
   path.opens = std::max(path.opens, epoch.slot->outage_end(terminal));
+  const LinkTrace* const trace = network.trace(terminal, direction);
+  if (trace == nullptr || trace->delay_ns.empty()) return Nanos{0};
+  return Nanos{std::llround(trace->delay_ns.mean(epoch.start, epoch.end))} + changed.added_delay;
 }
 
 void add_route(const Network& network, const Epoch& epoch, NodeId first, uint32_t column, Path& path) {
@@ -59,9 +63,10 @@ void add_route(const Network& network, const Epoch& epoch, NodeId first, uint32_
 Path trace_path(const Network& network, const Epoch& epoch, NodeId from, NodeId to) {
   Path path{.why_not = explain_no_path(network, epoch, from, to)};
   if (!path.why_not.empty()) return path;
+  Nanos traced{0};
   if (!network.is_router(from)) {
     path.nodes.push_back(from);
-    add_access(network, epoch, from, Direction::kUp, path);
+    traced += add_access(network, epoch, from, Direction::kUp, path);
   }
   const Slot& slot = *epoch.slot;
   const NodeId first = first_router(network, slot, from, to);
@@ -75,8 +80,9 @@ Path trace_path(const Network& network, const Epoch& epoch, NodeId from, NodeId 
     path.delay += fibre_delay(network, slot, to, from, path.nodes.back()).value();
   if (!network.is_router(to)) {
     path.nodes.push_back(to);
-    add_access(network, epoch, to, Direction::kDown, path);
+    traced += add_access(network, epoch, to, Direction::kDown, path);
   }
+  path.delay = std::max(path.delay, traced);
   if (path.nodes.size() - 1 <= kMostHops) return path;
   return {.why_not = fmt::format("the shortest route has {} hops and the limit is {}", path.nodes.size() - 1,
                                  kMostHops)};

@@ -11,7 +11,7 @@ namespace skein {
 struct Path {
   std::vector<NodeId> nodes;  // Both ends included. Empty if there is no way.
   std::string why_not;        // Then, the reason, for a user.
-  Nanos delay{0};             // Propagation and fixed delays.
+  Nanos delay{0};             // Propagation and fixed delays, or its ends' traced delays if longer.
   double rate_bps = 0;        // Of its slowest bucket. 0 if it passes none.
   // An end that is in an outage at the epoch's start has its link back at this time.
   RunTime opens{};
