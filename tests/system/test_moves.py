@@ -65,6 +65,18 @@ def test_planes_leave_a_slow_host_and_no_packet_changes(machines, pause_s):
     )
 
 
+def test_a_move_is_listed_though_the_run_was_stopped_before_it(machines):
+    """The second slot starts at 7.5 s, and the uplinks are so long that packets reach the sky after that."""
+    trial = Trial(machines(3), 30, **LOAD, **SKY, time={"dilation": 2}, terminal={"access_delay": "6 s"})
+    trial.summary = trial.skein.wait_for_run_time(trial.run, 0.5, *trial.machines.options)
+    slow_until_planes_are_to_move(trial)
+    trial.ask("stop")
+    result = trial.finish(None)
+    assert result.summary["moves"]
+    assert result.summary["stopped"]["time_ns"] < result.summary["moves"][0]["time_ns"]
+    trial.check(result)
+
+
 @pytest.mark.parametrize("early_s", [5, 0.03, -0.3], ids=["once-agreed", "between-shipments", "after"])
 @pytest.mark.parametrize("victim, fault", [(SLOW, "kill"), ("h1", "kill"), (SLOW, "cut"), ("h1", "cut")])
 def test_a_host_is_lost_at_a_move(machines, victim, fault, early_s):

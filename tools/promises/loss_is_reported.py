@@ -54,7 +54,12 @@ def _down(told: Told) -> set[str]:
 
 def _is_after_the_run(evidence: Evidence, told: Told) -> bool:
     """With no run, `up` only means that a host answers."""
-    has_ended = evidence.result.run_time(told.ended_unix_ns) > evidence.result.summary["duration_ns"]
+    result = evidence.result
+    end = result.summary["duration_ns"]
+    if stop := result.summary["stopped"]:
+        # A run that has fallen behind takes packets for seconds past the time of its stop.
+        end = min(end, max([stop["time_ns"], *(row["sent_ns"] or 0 for row in result.packets)]))
+    has_ended = result.run_time(told.ended_unix_ns) > end
     return has_ended and json.loads(told.stdout).get("running") is False
 
 
