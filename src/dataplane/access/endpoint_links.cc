@@ -60,6 +60,8 @@ void EndpointLinks::arrive(RealHandle packet) noexcept {
 }
 
 std::span<RealHandle> EndpointLinks::advance(RunTime entered) {
+  // A thread that was held up after it read the clock brings an earlier time than the last one did.
+  entered = entered_ = std::max(entered_, entered);
   at_endpoints_.clear();
   serve_uplinks(entered);
   inject_crossed();

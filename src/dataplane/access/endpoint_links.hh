@@ -73,6 +73,7 @@ class EndpointLinks {
   std::vector<Downlink> downlinks_;
   std::vector<size_t> busy_downlinks_;
   std::vector<RunTime> progress_;  // Of each host.
+  RunTime entered_ = RunTime::min();
   RunTime next_epoch_{};
   // The least delays before `measured_until_`. They never rise, so they hold for packets that have waited
   // since an earlier epoch.

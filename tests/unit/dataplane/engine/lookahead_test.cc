@@ -79,6 +79,14 @@ TEST_F(Lookahead, AServerWithNoGroundDelayLeavesAnUplinksDelay) {
   EXPECT_GE(marks.watermark, marks.at_gateways + 1750us);
 }
 
+TEST_F(Lookahead, AnEdgesTurnAtAStaleTimeTakesNothingBack) {
+  start("endpoints = [{name = 'dish', lat = 30, lon = 0}]");
+  const RunTime before = marks_at(RunTime{350ms}).watermark;
+  edge_->turn(RunTime{348ms});
+  edge_->turn(RunTime{50ms});
+  EXPECT_GT(marks_at(RunTime{360ms}).watermark, before);
+}
+
 TEST_F(Lookahead, OnlyTheHostOfATerminalsSatelliteWaitsForIt) {
   std::set<HostId> hosts;
   for (int lon = 0; lon < 80; lon += 10) {

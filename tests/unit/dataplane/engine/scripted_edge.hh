@@ -40,10 +40,10 @@ class ScriptedEdge final : public EdgePort, public Task {
 
   bool is_called(RunTime) const noexcept override { return true; }
   RunTime turn(RunTime now) override {
-    entered_ = std::max(entered_, now + std::chrono::milliseconds{2});
-    for (; !entries_.empty() && entries_.front().sent < entered_; entries_.pop_front())
+    const RunTime entered = now + std::chrono::milliseconds{2};
+    for (; !entries_.empty() && entries_.front().sent < entered; entries_.pop_front())
       links_->enter(accounts_.admit(engine_.real_pool(), entries_.front()));
-    for (RealHandle& arrived : links_->advance(entered_)) {
+    for (RealHandle& arrived : links_->advance(entered)) {
       const RealHandle packet = std::move(arrived);
       accounts_.deliver(*packet, packet->time);
     }
@@ -57,7 +57,6 @@ class ScriptedEdge final : public EdgePort, public Task {
   Accounts accounts_;
   std::deque<Entry> entries_;
   std::optional<EndpointLinks> links_;
-  RunTime entered_{};
 };
 
 // Runs offline until every packet has ended. The entries must all be sent within the scenario's duration.
