@@ -1,7 +1,7 @@
 # Checking the promises on separate machines
 
 **Problem.** The tests run all hosts on one machine, where they share a clock, a kernel and a page cache. So the
-[promises](../docs/promises.md) were checked four times on separate machines under faults, with `tools/promises` as the judge.
+[promises](../docs/promises.md) were checked five times on separate machines under faults, with `tools/promises` as the judge.
 Exact and loose order were first checked [on one machine](#in-exact-and-loose-order).
 
 | check | machines and load | what it found |
@@ -10,6 +10,7 @@ Exact and loose order were first checked [on one machine](#in-exact-and-loose-or
 | [At full load](#at-full-load) | 8 of 8 cores; Halyard | A last hop in the wrong epoch; a loss dated too early; a stream that stopped; slow recovery in a storm |
 | [After the engine's rewrite](#after-the-engines-rewrite) | the same | `status` called a lost host `up`, in two ways; one link with two delays; a reordered flow |
 | [While planes move](#while-planes-move) | 8 of 8 cores; twice Halyard | No breach. The lockstep test sometimes chooses loose order needlessly |
+| [Once more, overloaded](#once-more-overloaded) | the same | A stopped run's result left out a move; a host could abort while draining |
 
 The third check covered this table. The second covered its first six rows, with no emptied or damaged disks, and without the progress line or `links.csv`.
 
@@ -392,3 +393,40 @@ Not checked: a `usable` run on separate machines, since a probe on every host an
 | Frames are shared between a few threads: scale 3,000 for 1,000 | Yes. The limit tripled too. Neither tests the side that fits |
 | The border's tests call `caught_up`; the edge's reads `at_gateways` | Yes. No assertion changed |
 | The balancer's rest after a move | Stricter: it is tested from both sides |
+
+## Once more, overloaded
+
+The last check was repeated on bc7e0db by another model that had written none of the code, with the same seeds, limits and load as on 91c454a. **It did not pass:** 3 of the 18 runs on eight machines were flagged.
+
+| | on eight machines | on one |
+|---|---|---|
+| runs | 18: 5 `late`, 12 `degraded`, 1 `incomplete`. 15 clean | 18, all clean |
+| faults | 6 kills, 2 pauses, 9 cuts; power cuts on one host twice, and on all twice | one or two at a move in each |
+| datagrams timed; none early | 191,133; 0 of 190,231 late but uncounted | 69,854 |
+| rows, hops | 1,394,818 and 3.0 M | 91,465 and 0.9 M |
+| fetches after a power cut on all; the same bytes | 18 | 18 |
+| hosts down | 25; at worst 2.58 s to the progress line and 2.68 s to `status` | 26 |
+| moves listed, events taken | 17, 103 | 15, 80 |
+| identical replays | 6 of 6 | 17; one had nothing to judge |
+
+The eight machines did not keep pace this time: 33 to 100% of real packets were late, and 9 runs stopped 5 s behind. So the check reached stopped runs, which the last had not, and says nothing of `usable`.
+The host slowed for the lockstep test had recovered by then, so that case was not tested. Stolen time was up to 0.19 of a core in 14 runs, and 0.17 to 0.58 in the last four.
+
+- **Breach: a move after a stop was not listed.** A move that was agreed before a stop still happens while the run drains, but only those before the stop were recorded. So `summary.json` named the wrong host for 14,266 hops in three runs,
+  and in two the wrong satellites for a lost host. No packet's fate was affected. Fixed, with `test_a_move_is_listed_though_the_run_was_stopped_before_it`, which fails on bc7e0db.
+- **A host could abort while draining.** That test met it in 3 of 29 runs on a very busy machine. Once entry has closed, an edge went by the time that its thread had last read, and a thread that was held up asked for an epoch already given up.
+  The loss was reported, as promised. Fixed, with `Lookahead.AnEdgesTurnAtAStaleTimeTakesNothingBack`. The tests' own edge had hidden it by never going back.
+- **The checker was wrong once.** It flagged `status` for a restarted host that was `up` after a run had ended early. It now dates a stopped run's end by its last packet, and a planted breach covers the other side.
+- **Open: `record.hops` has become slow.** Since `buckets.csv`, every packet at a watched router goes the careful way. With 56 pairs, one replay took 39 to 48 s of CPU with it and 13 to 16 s without, on a busy machine.
+  All eight runs with it that could finish stopped behind. An index by router, in place of the map, gave the same file and no gain (75 s, once), and was dropped. Runs without it were later than on 91c454a too, for a cause not found.
+- **Open: a partition inflates the synthetic totals.** Each side offers the traffic of every terminal that it can serve, and the result adds both: 786 M packets where the scenario has 469 M.
+
+After both fixes, only the three flagged cases were run again on the eight machines, once each. All stopped behind again, two with a move after the stop, and all were clean: 58,354 rows, 1.0 M hops and 17,869 datagrams timed.
+The corrected checker still flags the unlisted move in the earlier evidence.
+
+| changed test | as strict? |
+|---|---|
+| Frames are shared between a few threads; the border's two; the edge's watermark | Yes, as found above. The edge's test no longer sees the mark at satellites, which the lookahead tests and the reference model cover |
+| The reference model's cells and PoPs | Yes: the comparison is still exact. But it repeats the engine's estimate for a burst, constants and all, so only the tests of right values check that |
+| A sweep's measures expect the loss of all pairs | Stricter: one more exact value, 25 of 126 |
+| `check` goes by `doctor`'s note: 4 and 8 ns a hop for 20 and 40 | Narrower. It still fails if the note is ignored, but no longer covers real machines' speeds. There the model now gives a ratio of 2.44, against 2.08 here, and nothing tests it |
