@@ -104,3 +104,14 @@ Dividing the machine was then timed in turns, 7 s at scale 2 on bc7e0db. The dif
 | divided | 61 (0.71) | 0.60 (0.11) | 0.049 (0.06) |
 | only applications confined | 35 (0.51) | 0.14 (0.05) | 0.17 (0.09) |
 | free | 0.34 (0.22) | 1.8 (0.03) | 0.021 (0.06) |
+
+## Sixteen machines
+
+db970f8, 20 s, with the client beside one host. They were all that we had, so none was chosen, and four lost 0.2 to 0.9 of a core. Every real packet was late. Hosts were 30 to 45% busy.
+One earlier start was stopped at once, because idle hosts of another run shared its folders.
+
+| scale | M packets/s | latest release | most stolen cores |
+|---|---|---|---|
+| 1 | 19.3 | 1.8 s | 0.89 |
+| 2 | 38.7 | 3.9 s | 0.74 |
+| 4 | stopped | 5 s | 0.53 |
