@@ -64,3 +64,9 @@ The price is that the result then has the survivor's log. That is the manual's s
 
 Adding the dead side's answered events to that log was not built: the survivor's packets never met them, so the result would not replay. They are comments in `scenario.toml`, with a warning.
 If no part of that side can be reached, nothing knows of them.
+
+## Traffic that both sides carry
+
+The outside check found 786 M synthetic packets in a result whose scenario offers 469 M. Each side of a partition takes over the terminals that it can serve, and the summary added both.
+The side that is down now counts as a dead host does, to its last whole second. We cut at its own record of the loss, not at `down_at_ns`: an engine that stalled at the cut
+can take terminals over at a run time before the loss's. Stopping that side's traffic was not an option, since neither side knows which of them the result will call down.

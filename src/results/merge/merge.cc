@@ -44,6 +44,25 @@ PacketTally tally_packets(const ResultSources& sources, const RunHeader& header,
   return merge_packets(header, parts, proof.facts.ended ? &proof : nullptr, folder, selection);
 }
 
+// After a partition both sides carry the traffic of the terminals that they can serve. So that none is
+// counted twice, a host that is down counts only until it gave up one that is up. Returns whether this one
+// did.
+bool count_only_until_parting(const Part& part, const Summary& summary, Totals& totals) {
+  const auto is_up = [&](HostId host) {
+    return index_of(host) < summary.hosts.size() && !summary.hosts[index_of(host)].down;
+  };
+  const std::vector<PeerLoss>& losses = part.facts.losses;
+  const auto parting = std::ranges::find_if(losses, is_up, &PeerLoss::peer);
+  if (is_up(part.facts.host) || parting == losses.end()) return false;
+  const Totals& then = part.totals_at_loss[parting - losses.begin()];
+  totals.synthetic = then.synthetic;
+  totals.synthetic_hops = then.synthetic_hops;
+  totals.synthetic_delay_ns = then.synthetic_delay_ns;
+  totals.synthetic_delay_ns_high = then.synthetic_delay_ns_high;
+  totals.synthetic_digest = then.synthetic_digest;
+  return true;
+}
+
 Summary summarize(const ResultSources& sources, const RunHeader& header, std::span<const Part> parts,
                   PacketTally packets) {
   Evidence evidence{std::move(packets), find_disputed_epoch(parts), std::vector<RunTime>(header.endpoints)};
@@ -56,6 +75,11 @@ Summary summarize(const ResultSources& sources, const RunHeader& header, std::sp
       evidence.last_entry[endpoint] = std::max(evidence.last_entry[endpoint], part.last_entry[endpoint]);
   }
   Summary summary = final_summary(header, hosts, evidence);
+  // Results of earlier formats keep the totals that they were saved with.
+  bool is_parted = false;
+  for (size_t at = 0; at < parts.size() && header.format > 2; ++at)
+    is_parted |= count_only_until_parting(parts[at], summary, hosts[at].latest.totals);
+  if (is_parted) summary = final_summary(header, hosts, evidence);
   summary.copies = sources.copies;
   if (const auto warning = warn_of_other_sides(parts, summary)) summary.warnings.push_back(*warning);
   return summary;

@@ -74,6 +74,7 @@ void absorb(Part& part, Segment& segment, const Record& record) {
                           add_second(part, checkpoint);
                           note_fault(part, checkpoint);
                         },
+                        [&](const PeerLoss&) { part.totals_at_loss.push_back(part.facts.latest.totals); },
                         [&](const AppliedChange& change) { part.changes.push_back(change); },
                         [&](const NodeTable& table) { part.nodes = table; },
                         [&](const FilePiece&) {

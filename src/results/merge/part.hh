@@ -52,7 +52,8 @@ struct Part {
   RealDrops real_drops;
   std::vector<AppliedChange> changes;
   std::vector<SecondTotals> seconds;
-  std::vector<RunTime> last_entry;  // For each endpoint, when its last packet recorded here was sent.
+  std::vector<Totals> totals_at_loss;  // For each of facts.losses, the last checkpoint before it.
+  std::vector<RunTime> last_entry;     // For each endpoint, when its last packet recorded here was sent.
   // Before this, the host dropped no packet that the model would have carried.
   RunTime first_fault = kNever;
   std::vector<Segment> segments;

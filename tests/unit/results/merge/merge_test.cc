@@ -83,6 +83,25 @@ TEST(Merge, AnEventOfASideThatDiedIsNamedButIsNotInTheLog) {
   EXPECT_THAT(scenario, testing::Not(testing::AnyOf(HasSubstr("\nnode = \"s/2/2\""), HasSubstr("of h2"))));
 }
 
+TEST(Merge, TrafficThatBothSidesOfAPartitionCarryCountsOnce) {
+  FakeRun run(3);
+  for (FakeRun::Host& host : run.hosts) {
+    host.totals = {.synthetic = {100, 100}};
+    host.checkpoint(at_ms(1000));
+  }
+  for (const unsigned host : {0, 1}) {
+    run.hosts[host].add(PeerLoss{HostId{2}, at_ms(1500)});
+    run.hosts[2].add(PeerLoss{static_cast<HostId>(host), at_ms(1500)});
+    run.hosts[host].totals = {.synthetic = {250, 250}};
+  }
+  run.hosts[2].totals = {.synthetic = {400, 400}};
+  for (FakeRun::Host& host : run.hosts) host.end(at_ms(2000));
+  const Summary summary = run.merge();
+  EXPECT_EQ(summary.totals.synthetic.offered, 600U);
+  EXPECT_EQ(summary.totals.synthetic.delivered, 600U);
+  EXPECT_THAT(run.rows("seconds.csv"), testing::Contains("1,h2,300,300,0,0,0,0"));
+}
+
 // Packets end out of order and up to seconds after they enter, in parts that span several windows.
 TEST(Merge, JoinsAcrossWindows) {
   constexpr size_t kPackets = 150'000;
