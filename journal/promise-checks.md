@@ -417,9 +417,10 @@ The host slowed for the lockstep test had recovered by then, so that case was no
 - **A host could abort while draining.** That test met it in 3 of 29 runs on a very busy machine. Once entry has closed, an edge went by the time that its thread had last read, and a thread that was held up asked for an epoch already given up.
   The loss was reported, as promised. Fixed, with `Lookahead.AnEdgesTurnAtAStaleTimeTakesNothingBack`. The tests' own edge had hidden it by never going back.
 - **The checker was wrong once.** It flagged `status` for a restarted host that was `up` after a run had ended early. It now dates a stopped run's end by its last packet, and a planted breach covers the other side.
-- **Open: `record.hops` has become slow.** Since `buckets.csv`, every packet at a watched router goes the careful way. With 56 pairs, one replay took 39 to 48 s of CPU with it and 13 to 16 s without, on a busy machine.
-  All eight runs with it that could finish stopped behind. An index by router, in place of the map, gave the same file and no gain (75 s, once), and was dropped. Runs without it were later than on 91c454a too, for a cause not found.
-- **Open: a partition inflates the synthetic totals.** Each side offers the traffic of every terminal that it can serve, and the result adds both: 786 M packets where the scenario has 469 M.
+- **`record.hops` was slow on bc7e0db,** where it also turned on the watch for `buckets.csv`. With 56 pairs, one replay took 39 to 48 s of CPU with it and 13 to 16 s without, on a busy machine.
+  All eight runs with it that could finish stopped behind. An index by router, in place of the map, gave the same file and no gain (75 s, once), and was dropped.
+  Fixed in 65974bc: the watch has [its own key](watching-buckets.md), `record.buckets`. Runs without hops were later than on 91c454a too, for a cause not found.
+- **A partition inflated the synthetic totals.** Each side offers the traffic of every terminal that it can serve, and the result added both: 786 M packets where the scenario has 469 M. [Fixed](which-side-is-down.md#traffic-that-both-sides-carry) in 48f7107.
 
 After both fixes, only the three flagged cases were run again on the eight machines, once each. All stopped behind again, two with a move after the stop, and all were clean: 58,354 rows, 1.0 M hops and 17,869 datagrams timed.
 The corrected checker still flags the unlisted move in the earlier evidence.
@@ -430,3 +431,35 @@ The corrected checker still flags the unlisted move in the earlier evidence.
 | The reference model's cells and PoPs | Yes: the comparison is still exact. But it repeats the engine's estimate for a burst, constants and all, so only the tests of right values check that |
 | A sweep's measures expect the loss of all pairs | Stricter: one more exact value, 25 of 126 |
 | `check` goes by `doctor`'s note: 4 and 8 ns a hop for 20 and 40 | Narrower. It still fails if the note is ignored, but no longer covers real machines' speeds. There the model now gives a ratio of 2.44, against 2.08 here, and nothing tests it |
+
+## With both fixes
+
+A further model that had written none of the code repeated the 18 runs on eight machines on 2ab9554, once, with the same seeds, limits and load. **It found no breach.** The cases on one machine were not repeated.
+
+| | on eight machines |
+|---|---|
+| runs | 18, all clean: 5 `late`, 12 `degraded`, 1 `incomplete`. No host exited unasked |
+| faults | 6 kills, 2 pauses, 9 cuts, 11 slowed hosts; power cuts on one host twice, and on all twice |
+| datagrams timed; none early | 231,895; 0 of 230,387 late but uncounted |
+| rows, hops | 1,260,392 and 4.0 M |
+| fetches after a power cut on all; the same bytes | 18 |
+| hosts down | 25; at worst 2.59 s to the progress line and 2.76 s to `status` |
+| moves listed, events taken | 16, 107 |
+| identical replays | 5 of 6; one had nothing to judge |
+
+**No run kept pace.** 15 reached their end, 2 stopped 5 s behind (9 did on bc7e0db), and one lost all power. The run with no fault had 3.6% of its real packets late, and the others 36 to 100%.
+In each run the worst host lost 0.13 to 0.66 of a core to its hypervisor, against at most 0.17 on 91c454a. That may be the cause, but no comparison on the same machines shows it.
+So this says nothing of `usable`, and little of uncounted lateness, since most packets were counted late. No move came after a stop, so only its system test covers that fix here.
+The host slowed for the lockstep test was not left out: the run before overran, and the slowing ended 8 s before this one started. Two other hosts were left out.
+
+48f7107 then changed how a partition's totals are merged, so three cases ran once on it: the pause, the broken links and the partition. All were clean and reached their end, with 36,005 datagrams timed and 73 to 100% of real packets late.
+The partition's `synthetic.offered` fell from 723 M to 425 M. With broken links it fell from 469 M, the scenario's own figure, to 426 M: it is now a lower bound there too.
+
+These changed tests were judged by reading.
+
+| changed test | as strict? |
+|---|---|
+| Random moves start at the epoch that is held | Yes, wherever the old helper did not abort: the draws and moves are the same. Elsewhere it drops the earlier moves silently, and nothing asserts that one remains |
+| The test of blame runs alone | Yes. Its limits are the same, and it is still listed once. It no longer runs beside other tests' load |
+| The buckets' tests set `record.buckets` | Yes, with the same assertions, and one more test that `record.hops` watches none |
+| The checker excuses `status` after a stopped run's last packet | Slightly weaker. A false "not running", with a lost host `up`, now passes while a stopped run drains, or from the stop on if it has no real packets. The planted breach covers only the time up to the last packet |

@@ -7,8 +7,8 @@
 
 namespace skein {
 
-// With record.hops, measures the buckets of one worker that real packets use. Plain hops count nothing for a
-// link, so a watched bucket's router takes all its packets the careful way, which gives the same times.
+// With record.buckets, measures the buckets of one worker that real packets use. Plain hops count nothing for
+// a link, so a watched bucket's router takes all its packets the careful way, which gives the same times.
 // A bucket is watched from a real packet's arrival until kLinger after the last, or until the slot ends.
 class BucketWatch {
  public:
