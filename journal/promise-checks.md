@@ -463,3 +463,5 @@ These changed tests were judged by reading.
 | The test of blame runs alone | Yes. Its limits are the same, and it is still listed once. It no longer runs beside other tests' load |
 | The buckets' tests set `record.buckets` | Yes, with the same assertions, and one more test that `record.hops` watches none |
 | The checker excuses `status` after a stopped run's last packet | Slightly weaker. A false "not running", with a lost host `up`, now passes while a stopped run drains, or from the stop on if it has no real packets. The planted breach covers only the time up to the last packet |
+
+The last was then tightened: the excuse starts only after the last delivery, and a planted breach covers the draining. A stopped run with no real packets is still excused from its stop.

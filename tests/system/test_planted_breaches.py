@@ -339,6 +339,16 @@ def status_denies_a_stopped_run_that_still_takes_packets(evidence):
     evidence.result.packets[-1]["sent_ns"] = evidence.result.run_time(status.ended_unix_ns)
 
 
+@plant("loss is reported", "status still had h1 up", run="killed")
+def status_denies_a_stopped_run_that_still_drains(evidence):
+    status = told(evidence, "status")
+    status.stdout = json.dumps({"running": False, "hosts": [{"name": "h1", "state": "up"}]})
+    evidence.result.summary["stopped"] = {"reason": "behind", "time_ns": 0}
+    for row in evidence.result.packets:
+        row["sent_ns"] = 0
+    evidence.result.packets[-1]["released_ns"] = evidence.result.run_time(status.ended_unix_ns)
+
+
 @plant("loss is reported", "exited 0", run="killed")
 def the_exit_status_hides_the_loss(evidence):
     told(evidence, "run").status = 0
