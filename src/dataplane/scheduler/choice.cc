@@ -7,7 +7,7 @@ namespace skein {
 namespace {
 
 std::optional<size_t> next_slab(const Sight& sight) {
-  const RunTime overdue = std::min(sight.horizon, sight.now - sight.left_to_owner);
+  const RunTime overdue = sight.overdue();
   const auto rank = [&](size_t slab) { return std::tuple{!sight.slabs[slab].is_own, sight.slabs[slab].due}; };
   std::optional<size_t> best;
   for (size_t at = 0; at < sight.slabs.size(); ++at) {

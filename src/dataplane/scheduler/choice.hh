@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 
@@ -22,6 +23,9 @@ struct SlabSight {
 
 // What one thread knows when it looks for work.
 struct Sight {
+  // Another thread's slab may be taken if its window ends by then.
+  RunTime overdue() const { return std::min(horizon, now - left_to_owner); }
+
   RunTime now{};
   RunTime horizon{};      // Windows that end by then may run: the clock and every watermark have passed it.
   RunTime last_window{};  // When this thread finished its last.

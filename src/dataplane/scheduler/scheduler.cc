@@ -65,7 +65,7 @@ Sight SchedulerThread::look() {
   if (low_watermark_ < sight.now) low_watermark_ = groundwork_.low_watermark(sight.now);
   sight.horizon = std::min(sight.now, low_watermark_);
   if (own_due_ > sight.horizon) {
-    const RunTime overdue = std::min(sight.horizon, sight.now - sight.left_to_owner);
+    const RunTime overdue = sight.overdue();
     for (size_t slab = 0; slab < slabs_.size(); ++slab) {
       if (slabs_[slab].due <= overdue) look_at_slab(slab);
     }
