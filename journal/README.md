@@ -171,7 +171,6 @@ describes the code as it was when the decision was made, and a later one may ove
 
 Each page says who found the bug, how it showed, its cause, its fix and its test.
 
-- [Blame names the machine for skein's own work](bug-blame-names-the-machine.md)
 - [`links.csv` gives a bursty trace's whole rate, though a cell cuts it](bug-cell-cuts-bursty-trace.md)
 - [In loose order, a change holds every host while one is stalled](bug-change-waits-for-a-stalled-host.md)
 - [A choice of congestion control can fail with `EINTR`](bug-congestion-choice-fails-with-eintr.md)
@@ -193,6 +192,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A backup from during a run replaced its saved result](bug-backup-during-run-replaces-result.md)
 - [When link state lags, one real packet doubles a host's memory](bug-behind-run-outgrows-memory.md)
 - [`bench/run` ended in a traceback on a scenario with busy cells](bug-bench-fails-on-busy-cells.md)
+- [Blame named the machine for skein's own work](bug-blame-names-the-machine.md)
 - [An empty column hid a filled one](bug-blank-column-hides-filled.md)
 - [A broken link gave a cell two keepers](bug-broken-link-splits-cell.md)
 - [A bucket with a burst carried many times its traced rate](bug-burst-passes-traced-rate.md)

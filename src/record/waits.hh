@@ -22,8 +22,9 @@ struct Waits {
   Nanos behind{0};  // How long it was more than kLateAfter behind the clock.
   // The share of `span` for which the scheduler's threads had work.
   double busiest_load = 0, mean_load = 0;
-  Nanos stolen{0};   // By the hypervisor, summed over the host's cores. The engine leaves it 0.
-  Nanos crowded{0};  // How long applications kept its threads from their cores, summed. Likewise.
+  Nanos stolen{0};     // By the hypervisor, summed over the host's cores. The engine leaves it 0.
+  Nanos crowded{0};    // How long applications kept its threads from their cores, summed. Likewise.
+  Nanos self_made{0};  // Of `for_workers`, what no absence of its threads explains. 0 if not measured.
 
   int64_t second() const { return to_ns(time - Nanos{1}) / std::nano::den; }
   Nanos for_itself() const { return for_workers + for_edge + for_link_state; }

@@ -46,3 +46,28 @@ def test_applications_that_crowd_the_engine_out_are_named(skein):
     spinners = [{"on": "london", "name": f"spin{n}", "command": "while :; do :; done"} for n in range(40)]
     run = skein.start_run(scenario(duration="3 s", apps=spinners, **background_load(2000)), "--scale", 20)
     assert run.result(LATE).summary["blame"]["cause"] == "applications"
+
+
+@pytest.mark.alone
+@pytest.mark.parametrize("cores", [1, 2])
+def test_a_burst_of_skeins_own_work_is_not_put_down_to_other_work(skein, cores):
+    """The burst is over so soon that the threads are idle for most of its second."""
+    mine = ",".join(map(str, sorted(os.sched_getaffinity(0))[-cores:]))
+    skein.prefix = [*skein.prefix, "taskset", "--cpu-list", mine]
+    load = background_load(30_000_000)
+    load["traffic"][0].update(start="1.1 s", stop="1.12 s")
+    blame = skein.run(scenario(endpoints=[], **load), expect=LATE).summary["blame"]
+    assert blame["cause"] == "load" and "Stop other work" not in blame["text"]
+
+
+@pytest.mark.alone
+def test_a_pause_is_not_put_down_to_skeins_own_work(skein, local_cluster):
+    cluster = local_cluster(1)
+    run = skein.start_run(scenario(duration="1 h", **background_load(200_000)), *cluster.options)
+    skein.wait_for_run_time(run, 0.2, *cluster.options)
+    with cluster.paused("h0"):
+        time.sleep(0.5)
+    reached_s = skein.wait_for_run_time(run, 0, *cluster.options)["time_ns"] / 1e9
+    skein.wait_for_run_time(run, reached_s + 1.5, *cluster.options)
+    skein("stop", *cluster.options)
+    assert run.result(LATE).summary["blame"]["cause"] == "stalls"

@@ -1,27 +1,18 @@
 #include "cluster/clock/slew.hh"
 
 #include <algorithm>
-#include <ctime>
 
+#include "base/system_clocks.hh"
 #include "cluster/clock/shared_clock.hh"
 
 namespace skein {
-namespace {
-
-Nanos crystal_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_MONOTONIC_RAW, &time);
-  return std::chrono::seconds{time.tv_sec} + Nanos{time.tv_nsec};
-}
-
-}  // namespace
 
 // An interruption between the two clocks would pass for a slew, so the quickest of a few readings counts.
 Slew SlewMeter::read() {
   constexpr int kReadings = 3;
   Nanos quickest = Nanos::max(), own{}, crystal{};
   for (int reading = 0; reading < kReadings; ++reading) {
-    const Nanos before = own_time(), between = crystal_time(), taken = own_time() - before;
+    const Nanos before = own_time(), between = read_clock(CLOCK_MONOTONIC_RAW), taken = own_time() - before;
     if (taken < quickest) quickest = taken, own = before + taken / 2, crystal = between;
   }
   return note(own, crystal);

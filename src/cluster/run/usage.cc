@@ -1,21 +1,17 @@
 #include "cluster/run/usage.hh"
 
 #include <algorithm>
-#include <ctime>
 #include <fstream>
 #include <string>
 #include <utility>
 
 #include "base/core_times.hh"
+#include "base/system_clocks.hh"
 
 namespace skein {
 namespace {
 
-Nanos process_cpu() {
-  timespec time{};
-  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-  return std::chrono::seconds{time.tv_sec} + Nanos{time.tv_nsec};
-}
+Nanos process_cpu() { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
 
 // 0 if it cannot be read just now, as when no descriptor is free.
 uint64_t peak_rss_bytes() {

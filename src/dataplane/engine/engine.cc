@@ -59,7 +59,7 @@ struct Engine::Parts {
         real_exits(setup, pools.real, exchange),
         ledger(setup.threads.slabs(), setup.recorder),
         watermarks(setup.threads.slabs(), setup.placement.hosts),
-        wait_meter(setup, watermarks, timeline, [this] { return busy_times(); }) {
+        wait_meter(setup, watermarks, timeline) {
     if (setup.threads.hurries) priority.emplace();
     if (setup.placement.hosts > 1)
       border.emplace(setup, timeline, pools.real, exchange, watermarks, real_exits, transit);
@@ -68,18 +68,12 @@ struct Engine::Parts {
     for (unsigned number = 0; number < setup.threads.slabs(); ++number)
       worker_tasks.push_back(workers.emplace_back(std::make_unique<Worker>(shared, number)).get());
     for (unsigned number = 0; number < setup.threads.threads(); ++number)
-      scheduler.emplace_back(*this, number);
+      wait_meter.watch(scheduler.emplace_back(*this, number).scheduler);
   }
 
   std::optional<unsigned> keeper_here(uint32_t cell, RunTime time) const {
     return exchange.keeper_of(cell, time) == setup.host ? std::optional{exchange.cells.worker_of(cell)}
                                                         : std::nullopt;
-  }
-
-  std::vector<Nanos> busy_times() const {
-    std::vector<Nanos> times;
-    for (const Thread& thread : scheduler) times.push_back(thread.scheduler.busy_time());
-    return times;
   }
 
   Totals with_border(Totals totals) const {

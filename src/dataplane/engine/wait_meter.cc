@@ -1,12 +1,19 @@
 #include "dataplane/engine/wait_meter.hh"
 
+#include "base/system_clocks.hh"
+
 namespace skein {
 
 using std::chrono::steady_clock;
 
-WaitMeter::WaitMeter(const EngineSetup& setup, const Watermarks& watermarks, Timeline& timeline,
-                     BusyTimes busy_times)
-    : setup_(setup), watermarks_(watermarks), cursor_(timeline), busy_times_(std::move(busy_times)) {}
+WaitMeter::WaitMeter(const EngineSetup& setup, const Watermarks& watermarks, Timeline& timeline)
+    : setup_(setup), watermarks_(watermarks), cursor_(timeline) {}
+
+void WaitMeter::watch(const SchedulerThread& thread) {
+  threads_.push_back(&thread);
+  busy_before_.emplace_back();
+  times_.forwarding.emplace_back();
+}
 
 // The interval shares no factor with a window, so the looks fall evenly through one.
 bool WaitMeter::is_called(RunTime now) const noexcept {
@@ -17,7 +24,8 @@ bool WaitMeter::is_called(RunTime now) const noexcept {
 RunTime WaitMeter::turn(RunTime now) {
   const steady_clock::time_point look = steady_clock::now(), last = last_look_.exchange(look);
   if (last == steady_clock::time_point{}) {
-    busy_before_ = busy_times_();
+    std::ranges::transform(threads_, busy_before_.begin(), &SchedulerThread::busy_time);
+    spell_.restart(read_times());
     return kNever;
   }
   const Nanos span = look - last;
@@ -27,8 +35,14 @@ RunTime WaitMeter::turn(RunTime now) {
   present_.span += span;
   if (lag > kLateAfter) present_.behind += span;
   // If no thread could even look, the host itself has stood still, whatever is missing by now.
-  if (setup_.is_offline() || lag > kLateAfter / 2)
-    (span > 2 * kLateAfter ? present_.for_workers : cause_of_wait(progress)) += span;
+  if (setup_.is_offline() || lag > kLateAfter / 2) {
+    Nanos& cause = span > 2 * kLateAfter ? present_.for_workers : cause_of_wait(progress);
+    cause += span;
+    spell_.note(lag, &cause == &present_.for_workers);
+  } else {
+    judge_spell(read_times());
+    spell_.restart(times_);
+  }
 
   if (const RunTime second = std::chrono::floor<std::chrono::seconds>(progress); second > closed_until_)
     close(second);
@@ -44,13 +58,25 @@ Nanos& WaitMeter::cause_of_wait(RunTime progress) {
   return edge <= peers ? present_.for_edge : present_.for_peer[index_of(watermarks_.hindmost_peer.load())];
 }
 
+const HostTimes& WaitMeter::read_times() {
+  std::ranges::transform(threads_, times_.forwarding.begin(), &SchedulerThread::times);
+  if (setup_.threads.shares_cores()) times_.process_ran = read_clock(CLOCK_PROCESS_CPUTIME_ID);
+  return times_;
+}
+
+void WaitMeter::judge_spell(const HostTimes& times) {
+  const Nanos waited = present_.for_workers - std::exchange(judged_, present_.for_workers);
+  if (waited > Nanos{0} && spell_.is_self_made(times)) present_.self_made += waited;
+}
+
 void WaitMeter::close(RunTime time) {
-  const std::vector<Nanos> before = std::exchange(busy_before_, busy_times_());
-  for (size_t thread = 0; thread < before.size(); ++thread) {
-    const double load =
-        std::min(to_seconds(busy_before_[thread] - before[thread]) / to_seconds(present_.span), 1.0);
+  if (!setup_.is_offline()) judge_spell(read_times());
+  judged_ = Nanos{0};
+  for (size_t thread = 0; thread < threads_.size(); ++thread) {
+    const Nanos before = std::exchange(busy_before_[thread], threads_[thread]->busy_time());
+    const double load = std::min(to_seconds(busy_before_[thread] - before) / to_seconds(present_.span), 1.0);
     present_.busiest_load = std::max(present_.busiest_load, load);
-    present_.mean_load += load / static_cast<double>(before.size());
+    present_.mean_load += load / static_cast<double>(threads_.size());
   }
   present_.time = closed_until_ = time;
   const std::lock_guard lock{mutex_};

@@ -1,13 +1,14 @@
 #pragma once
 
-#include <functional>
 #include <mutex>
 #include <optional>
 #include <vector>
 
 #include "base/task.hh"
+#include "dataplane/engine/lag_spell.hh"
 #include "dataplane/exchange/engine_setup.hh"
 #include "dataplane/exchange/watermarks.hh"
+#include "dataplane/scheduler/scheduler.hh"
 #include "model/timeline/timeline.hh"
 #include "record/waits.hh"
 
@@ -16,10 +17,10 @@ namespace skein {
 // Finds whom a host waits for, by looking a few times a millisecond at what holds back its hindmost worker.
 class WaitMeter final : public Task {
  public:
-  // How long each of the scheduler's threads has had work so far.
-  using BusyTimes = std::function<std::vector<Nanos>()>;
+  WaitMeter(const EngineSetup& setup, const Watermarks& watermarks, Timeline& timeline);
 
-  WaitMeter(const EngineSetup& setup, const Watermarks& watermarks, Timeline& timeline, BusyTimes busy_times);
+  // For each of the scheduler's threads, before any starts.
+  void watch(const SchedulerThread& thread);
 
   // Closes the present second, once no thread takes turns.
   void finish();
@@ -30,16 +31,21 @@ class WaitMeter final : public Task {
   bool is_called(RunTime now) const noexcept override;
   RunTime turn(RunTime now) override;
   Nanos& cause_of_wait(RunTime progress);
+  const HostTimes& read_times();
+  void judge_spell(const HostTimes& times);
   void close(RunTime time);
 
   const EngineSetup& setup_;
   const Watermarks& watermarks_;
   EpochCursor cursor_;
-  const BusyTimes busy_times_;
+  std::vector<const SchedulerThread*> threads_;
   std::vector<Nanos> busy_before_;
   std::atomic<std::chrono::steady_clock::time_point> last_look_{};
   RunTime closed_until_{};
   Waits present_;
+  HostTimes times_;
+  LagSpell spell_;
+  Nanos judged_{0};  // Of present_.for_workers.
 
   std::mutex mutex_;
   std::vector<Waits> closed_;

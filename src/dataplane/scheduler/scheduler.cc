@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "dataplane/scheduler/window.hh"
 
@@ -32,16 +33,22 @@ SchedulerThread::SchedulerThread(const Setup& setup, Groundwork& groundwork)
 void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>& finishing) {
   tasks_ = tasks;
   tasks_waiting_since_.resize(tasks.size());
+  if (setup_.clock != nullptr) absences_.start(setup_.plan.shares_cores());
+  auto start = std::chrono::steady_clock::now();
   while (!finishing.load(std::memory_order_relaxed)) {
-    const auto start = std::chrono::steady_clock::now();
+    bool had_work = false;
     if (const Sight sight = look(); is_in_lull_ && setup_.number != 0) {
-      std::this_thread::sleep_for(1ms);  // The first thread takes its slabs.
+      sleep_for(1ms);  // The first thread takes its slabs.
     } else if (work(sight)) {
-      busy_time_.store(busy_time() + (std::chrono::steady_clock::now() - start), std::memory_order_relaxed);
+      had_work = true;
       fruitless_tries_ = 0;
     } else {
       rest(sight);
     }
+    const auto end = std::chrono::steady_clock::now();
+    const Nanos taken = end - std::exchange(start, end) - std::exchange(slept_, 0ns);
+    if (had_work) busy_time_.store(busy_time() + taken, std::memory_order_relaxed);
+    if (setup_.clock != nullptr) absences_.note(end, taken, had_work);
   }
 }
 
@@ -148,7 +155,7 @@ void SchedulerThread::rest(const Sight& sight) {
     rested_at_ = now;
     return wait_for_others();
   }
-  if (now < RunTime{-2 * kBeforeTheStart}) return std::this_thread::sleep_for(kBeforeTheStart);
+  if (now < RunTime{-2 * kBeforeTheStart}) return sleep_for(kBeforeTheStart);
   const Nanos nap = setup_.plan.nap;
   if (nap == 0ns && sight.tasks.empty()) return leave_core_to_sibling();
   if (nap == 0ns || own_due_ <= now) return wait_for_others();
@@ -157,7 +164,7 @@ void SchedulerThread::rest(const Sight& sight) {
   for (const Task* const task : tasks_) {
     if (task->owner() == setup_.number) wake = std::min(wake, std::max(task->due(), now) - kWakeAhead);
   }
-  wake <= now ? hwy::Pause() : std::this_thread::sleep_for(wake - now);
+  wake <= now ? hwy::Pause() : sleep_for(wake - now);
 }
 
 void SchedulerThread::wait_for_others() {
@@ -165,7 +172,12 @@ void SchedulerThread::wait_for_others() {
   constexpr Nanos kBlocked = 20us;
   if (setup_.plan.nap == 0ns) return hwy::Pause();
   if (++fruitless_tries_ < kYields) return std::this_thread::yield();
-  std::this_thread::sleep_for(kBlocked);
+  sleep_for(kBlocked);
+}
+
+void SchedulerThread::sleep_for(Nanos span) {
+  slept_ += span;
+  std::this_thread::sleep_for(span);
 }
 
 }  // namespace skein

@@ -5,6 +5,7 @@
 
 #include "base/run_clock.hh"
 #include "base/task.hh"
+#include "dataplane/scheduler/absence_meter.hh"
 #include "dataplane/scheduler/choice.hh"
 #include "dataplane/scheduler/thread_plan.hh"
 
@@ -50,6 +51,8 @@ class SchedulerThread {
   void run(std::span<Task* const> tasks, const std::atomic<bool>& finishing);
   // Any thread. How long it has had work so far.
   Nanos busy_time() const { return busy_time_.load(std::memory_order_relaxed); }
+  // Any thread. They stay 0 offline.
+  ThreadTimes times() const { return absences_.times(); }
 
  private:
   Sight look();
@@ -61,6 +64,7 @@ class SchedulerThread {
   bool run_window(size_t slab, RunTime horizon);
   void rest(const Sight& sight);
   void wait_for_others();
+  void sleep_for(Nanos span);
 
   const Setup setup_;
   Groundwork& groundwork_;
@@ -74,6 +78,8 @@ class SchedulerThread {
   unsigned fruitless_tries_ = 0;
   bool is_in_lull_ = false;
   RunTime rested_at_{};  // Offline, when it last gave every task a turn.
+  Nanos slept_{0};       // By choice, in this round of its loop.
+  AbsenceMeter absences_;
   alignas(64) std::atomic<Nanos> busy_time_{};
 };
 

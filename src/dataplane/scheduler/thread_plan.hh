@@ -15,6 +15,8 @@ inline constexpr const char* kForwardingThreadName = "skein-worker";
 struct ThreadPlan {
   unsigned threads() const { return workers + io_threads; }
   unsigned slabs() const { return workers == 1 ? 1 : std::min(workers * slabs_each, kMaxWorkers); }
+  // The host's other threads may run where these do.
+  bool shares_cores() const { return own_cores.empty() || !may_move_to.empty(); }
   unsigned slabs_each = 2;
 
   unsigned workers = 1;

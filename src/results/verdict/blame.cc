@@ -97,6 +97,12 @@ class Inquiry {
           fmt::format("with its busiest thread {:.0f}% busy. Lower `--scale`, or add cores or hosts.",
                       100 * waits.busiest_load));
     }
+    if (2 * waits.self_made > waits.for_workers && waits.self_made > waits.stolen) {
+      return blame(host, Cause::kLoad, own,
+                   fmt::format("through bursts of its own work, with its busiest thread {:.0f}% busy on "
+                               "average. Lower `--scale`, or add cores or hosts.",
+                               100 * waits.busiest_load));
+    }
     return blame(
         host, Cause::kStalls, own,
         fmt::format("with its busiest thread only {:.0f}% busy, so it was stalled. Stop other work on "

@@ -53,6 +53,9 @@ TEST(Blame, TellsAHostsOwnCausesApart) {
   EXPECT_EQ(blame_of({{.for_workers = 500ms, .busiest_load = 0.97}}).cause, Cause::kLoad);
   EXPECT_EQ(blame_of({{.for_workers = 500ms, .busiest_load = 0.97, .stolen = 20ms}}).cause, Cause::kLoad);
   EXPECT_EQ(blame_of({{.for_workers = 500ms, .busiest_load = 0.2}}).cause, Cause::kStalls);
+  EXPECT_EQ(blame_of({{.for_workers = 500ms, .self_made = 300ms}}).cause, Cause::kLoad);
+  EXPECT_EQ(blame_of({{.for_workers = 500ms, .self_made = 200ms}}).cause, Cause::kStalls);
+  EXPECT_EQ(blame_of({{.for_workers = 4ms, .stolen = 9ms, .self_made = 4ms}}).cause, Cause::kStalls);
   EXPECT_EQ(blame_of({{.for_workers = 100ms, .for_edge = 400ms}}).cause, Cause::kEdge);
   EXPECT_EQ(blame_of({{.for_workers = 100ms, .for_link_state = 400ms}}).cause, Cause::kLinkState);
   EXPECT_THAT(blame_of({{.for_workers = 50ms, .stolen = 50ms}}).text, HasSubstr("Use another machine"));

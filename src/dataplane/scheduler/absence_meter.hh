@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <fstream>
+
+#include "base/time.hh"
+
+namespace skein {
+
+// What a thread has spent so far.
+struct ThreadTimes {
+  Nanos ran{0};
+  Nanos absent{0};  // Off its core against its will, in stretches long enough to make a packet late.
+  Nanos queued{0};  // Of `absent`, while another thread had the core. 0 if that is not known.
+};
+
+// Keeps one thread's times, from a reading of the kernel's each millisecond.
+class AbsenceMeter {
+ public:
+  using Instant = std::chrono::steady_clock::time_point;
+
+  // The measured thread calls these. Only one that `shares_core` is asked how long it was queued.
+  void start(bool shares_core);
+  // A round of its loop has ended `now`. It lasted `taken`, not counting a nap that the thread chose.
+  void note(Instant now, Nanos taken, bool had_work) {
+    if (taken > kLateAfter / 2 || now - last_.at >= kLateAfter) update(now, taken, had_work);
+  }
+
+  // Any thread.
+  ThreadTimes times() const;
+
+ private:
+  struct Reading {
+    Instant at;
+    Nanos ran{0}, queued{0};
+  };
+  Reading read(Instant now);
+  void update(Instant now, Nanos taken, bool had_work);
+
+  std::ifstream schedstat_;
+  Reading last_;
+  alignas(64) std::atomic<Nanos> ran_{};
+  std::atomic<Nanos> absent_{}, queued_{};
+};
+
+}  // namespace skein
