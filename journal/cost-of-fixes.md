@@ -139,3 +139,14 @@ The second pair of each link below is an earlier comparison, of three rounds on 
 At 4 Gbit/s, the new side's medians show more carried and more late packets in both comparisons. 86324e5 had both the slowest run and the only `late` one of its comparison.
 
 **Not measured:** each fix alone; the cases that the fixes are for, such as pauses, broken links, floods and traces in a cell; many endpoints; real time on several hosts; separate machines; and commits after 86324e5.
+
+## Measuring absences: b287ced against d84b045
+
+**[The meter for blame](bug-blame-names-the-machine.md) costs nothing that these runs can show.** There were four rounds, and this time the new commit ran first in each. Offline, where the meter does not run, the gap is within the runs' spread.
+
+| Halyard | figure | d84b045 | b287ced |
+|---|---|---|---|
+| Offline, 16 cores, scale 2.5, 3 s | CPU, s | 44.6 (43.0 to 47.4) | 45.9 (43.9 to 47.9) |
+| Real time, 16 cores, scale 1, 6 s | mean load | 0.47 (0.46 to 0.47) | 0.46 (0.44 to 0.49) |
+| | late releases, % | 0.000 (0.000 to 0.001) | 0.000 in all |
+| Real time, 4 cores, scale 0.02, 6 s, twice a round | late releases, % | 0.039 (0.030 to 0.117) | 0.034 (0.024 to 0.051) |
