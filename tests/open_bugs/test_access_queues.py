@@ -38,14 +38,3 @@ def test_a_drop_by_codel_is_not_put_down_to_a_full_queue(skein):
     result = flood_from(skein, {"up_rate": "10 Mbit/s", "discipline": "fq_codel"})
     dropped = next(row for row in result.packets if row["fate"] == "queue_full")
     assert "no room" not in skein("explain", result.folder, dropped["id"]).stdout
-
-
-@open_bug("cell-cuts-bursty-trace")
-def test_links_gives_the_rate_that_a_bursty_trace_gets_in_an_idle_cell(skein):
-    (skein.folder / "bursts.txt").write_text("10\n" * 10)
-    cell = {"members": "home", "up_rate": "30 Mbit/s", "down_rate": "30 Mbit/s", "queue": "8 MB"}
-    result = flood_from(skein, {"trace": {"up": "bursts.txt"}}, cells=[cell])
-    delivered = [row for row in result.packets if row["from"] == "home" and row["fate"] == "delivered"]
-    carried_bps = sum(12_000 for row in delivered if row["due_ns"] // 10**9 == 2)
-    stated_bps = {row["up_bps"] for row in result.table("links") if row["endpoint"] == "home"}
-    assert carried_bps > 0.9 * max(stated_bps)

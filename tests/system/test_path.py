@@ -155,17 +155,22 @@ def test_refuses_bad_ends(skein, ends, message):
     assert message in skein("path", skein.write(scenario()), *ends, expect=BAD_INPUT).stderr
 
 
-@pytest.mark.parametrize("cell, silent_from", [("1 Gbit/s", 1061), ("12 Mbit/s", 1071)])
-def test_an_exported_trace_keeps_a_traced_gap(skein, cell, silent_from):
+@pytest.mark.parametrize(
+    "cell_mbps, isl_mbps, silent_from", [(1000, 1000, 1061), (12, 1000, 1061), (1000, 12, 1071)]
+)
+def test_an_exported_trace_keeps_a_traced_gap(skein, cell_mbps, isl_mbps, silent_from):
+    """A slower link goes on sending from its queue. A cell sends nothing to a member in a gap."""
+    cell = f"{cell_mbps} Mbit/s"
     (skein.folder / "drive.csv").write_text("time_ms,rate_mbps\n0,24\n1060,0\n1140,24\n3000,24\n")
     settings = scenario(
         endpoints=[endpoint("london", trace="drive.csv"), endpoint("new-york")],
         cells=[{"members": ["london"], "up_rate": cell, "down_rate": cell}],
+        isl={"rate": f"{isl_mbps} Mbit/s"},
     )
     lines = skein("path", skein.write(settings), "new-york", "london", "--format", "mahimahi").stdout.split()
     chances = collections.Counter(map(int, lines))
     assert [at for at in range(1000, 1200) if not chances[at]] == list(range(silent_from, 1141))
-    assert max(chances.values()) == (2 if cell == "1 Gbit/s" else 1)
+    assert max(chances.values()) == (2 if min(cell_mbps, isl_mbps) == 1000 else 1)
 
 
 STEADY = [f"{ms},24,0" for ms in range(0, 6000, 100)]

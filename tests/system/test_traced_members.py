@@ -1,6 +1,10 @@
 """A member of a cell follows its trace step by step."""
 
+import random
+import statistics
+
 import pytest
+from support.scenario import to_toml
 from test_queues_at_link_changes import send, world
 from test_random_cells import MS
 
@@ -65,3 +69,49 @@ def test_a_packet_that_uses_up_a_mahimahi_line_leaves_with_it(skein, every_ms, s
     alone = departures()
     assert len(alone) == 7
     assert departures(cells=cell_of("a", 10_000)) == pytest.approx(alone, abs=3000)
+
+
+def mahimahi(skein, lines):
+    (skein.folder / "lines.txt").write_text("".join(f"{line}\n" for line in lines))
+    return {"up": "lines.txt", "down": "lines.txt"}
+
+
+def table(skein, rows):
+    (skein.folder / "t.csv").write_text("time_ms,rate_mbps\n" + "".join(f"{a},{b}\n" for a, b in rows))
+    return "t.csv"
+
+
+TRACES = {
+    "bursts": (mahimahi, [10] * 10, 30),
+    "single lines": (mahimahi, [4], 5),
+    "pairs": (mahimahi, [25] * 2, 2),
+    "a busy cell": (mahimahi, [1, 1, 1, 3], 4),
+    "random": (mahimahi, sorted(random.Random(1).choices(range(7, 1600, 7), k=1500)), 20),
+    "steps": (table, [(ms, 2 if ms % 80 else 100) for ms in range(0, 1700, 40)], 15),
+    "gaps": (table, [(ms, 0 if ms % 60 else 100) for ms in range(0, 1700, 30)], 20),
+}
+
+
+@pytest.mark.parametrize("name", TRACES)
+@pytest.mark.parametrize("way, ends", [("up", "av"), ("down", "va")])
+def test_links_gives_the_rate_that_a_trace_gets_in_an_idle_cell(skein, name, way, ends):
+    write, rows, mbps = TRACES[name]
+    settings = world(
+        {"trace": write(skein, rows), "queue": "5000 packets"},
+        time={"dilation": 0, "epoch": "100 ms"},
+        cells=cell_of("a", mbps, queue="20 s"),
+    )
+    result = send(skein, settings, [(time, *ends, 1500) for time in range(0, 1200 * MS, MS // 2)])
+    left = [hop["left_ns"] for hop in result.table("hops") if "a" in (hop["from"], hop["to"])]
+    carried_bps = sum(12_000 for time in left if 200 * MS < time <= 1200 * MS)
+    stated = [row[f"{way}_bps"] for row in result.table("links") if row["endpoint"] == "a"]
+    assert statistics.mean(stated[2:12]) == pytest.approx(carried_bps, rel=0.02)
+
+
+def test_path_gives_the_rate_that_bursts_get_in_a_cell(skein):
+    settings = world({"trace": mahimahi(skein, [10] * 10)}, cells=cell_of("a", 30))
+    (skein.folder / "bursts.toml").write_text(to_toml(settings))
+    rows = skein("path", "bursts.toml", "a", "v", "--format", "rate").stdout.splitlines()
+    assert {row.split(",")[-1] for row in rows[2:]} == {"4800000"}
+    lines = skein("path", "bursts.toml", "a", "v", "--format", "mahimahi").stdout.split()
+    assert sum(100 < int(line) <= 1100 for line in lines) == pytest.approx(400, abs=1)

@@ -1,7 +1,7 @@
 #include "apps/api/link_view.hh"
 
-#include "model/topology/cells.hh"
 #include "model/topology/epoch.hh"
+#include "model/topology/rate_within_cell.hh"
 
 namespace skein {
 
@@ -10,15 +10,12 @@ LinkView view_link(const Network& network, const Epoch& epoch, EndpointId endpoi
   const Endpoint& settings = network.scenario().endpoints[index_of(endpoint)];
   if (settings.gateway) return {.is_up = !link.down, .delay = link.propagation};
   if (link.satellite == kNoNode) return {};
-  const auto within_cell = [&](Direction direction, const BucketSpec& own) {
-    return rate_within_cell(network, index_of(endpoint), direction, epoch.start, own.rate_bps);
-  };
   return {.satellite = link.satellite,
           .is_up = true,
           .elevation_deg = link.elevation_deg,
           .delay = link.propagation + link.added_delay + settings.settings.access_delay,
-          .up_bps = within_cell(Direction::kUp, link.up),
-          .down_bps = within_cell(Direction::kDown, link.down_link),
+          .up_bps = rate_within_cell(network, epoch, index_of(endpoint), Direction::kUp),
+          .down_bps = rate_within_cell(network, epoch, index_of(endpoint), Direction::kDown),
           .outage_end = epoch.slot->outage_end(index_of(endpoint))};
 }
 

@@ -149,8 +149,6 @@ void CellKeeper::sample(Direction direction, const Epoch& epoch, uint32_t endpoi
   LinkSample sample = sample_link(network_, epoch, endpoint);
   sample.up_queue = up_backlogs_.extract({epoch.id, endpoint}).mapped();
   sample.down_queue = backlog;
-  sample.up_bps = rate_within_cell(network_, endpoint, Direction::kUp, epoch.start, sample.up_bps);
-  sample.down_bps = rate_within_cell(network_, endpoint, Direction::kDown, epoch.start, sample.down_bps);
   if (!my_.exchange.is_lost(my_.setup.placement.host_of_endpoint[endpoint])) my_.setup.recorder.write(sample);
 }
 

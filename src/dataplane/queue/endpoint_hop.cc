@@ -4,6 +4,7 @@
 
 #include "base/random.hh"
 #include "model/topology/link_rates.hh"
+#include "model/topology/rate_within_cell.hh"
 
 namespace skein {
 
@@ -78,8 +79,8 @@ LinkSample sample_link(const Network& network, const Epoch& epoch, uint32_t endp
           link.satellite,
           link.elevation_deg,
           delay,
-          link.up.rate_bps,
-          link.down_link.rate_bps};
+          rate_within_cell(network, epoch, endpoint, Direction::kUp),
+          rate_within_cell(network, epoch, endpoint, Direction::kDown)};
 }
 
 }  // namespace skein

@@ -6,6 +6,7 @@
 #include "model/routing/no_path.hh"
 #include "model/topology/cells.hh"
 #include "model/topology/link_rates.hh"
+#include "model/topology/rate_within_cell.hh"
 
 namespace skein {
 namespace {
@@ -15,7 +16,7 @@ constexpr size_t kMostHops = 255;
 void pass(Path& path, const Limiter& limiter, const StepSeries* traced = nullptr) {
   const double rate = std::round(limiter.rate_bps());
   if (path.rate_bps == 0 || rate < path.rate_bps) path.rate_bps = rate;
-  if (traced != nullptr) return path.traced_rates.push_back(traced);
+  if (traced != nullptr) return path.traced_rates.push_back({traced});
   if (path.untraced_bps == 0 || rate < path.untraced_bps) path.untraced_bps = rate;
 }
 
@@ -43,18 +44,19 @@ Nanos add_access(const Network& network, const Epoch& epoch, NodeId node, Direct
   const BucketChanges::Settings changed =
       terminal_changes(known, index_of(epoch.id), terminal, epoch.slot->satellite_of[terminal], direction);
   const StepSeries* const traced = traced_rates(network, terminal, direction, changed);
-  const auto mean_rate = [&] {
-    const EndpointLink& link = epoch.endpoints[terminal];
-    return (direction == Direction::kUp ? link.up : link.down_link).rate_bps;
-  };
-  path.is_silent |= traced != nullptr && mean_rate() == 0;
+  const double mean_bps = traced == nullptr ? 0 : rate_within_cell(network, epoch, terminal, direction);
+  path.is_silent |= traced != nullptr && mean_bps == 0;
   add_loss(network, epoch, terminal, direction, changed.loss, path);
+  const bool is_measured = traced != nullptr && traced->is_measured(epoch.start);
   pass(path,
-       traced != nullptr ? Limiter::of({std::max(mean_rate(), 1.0)})
+       traced != nullptr ? Limiter::of({std::max(mean_bps, 1.0)})
                          : terminal_limiter(known, index_of(epoch.id), &epoch, terminal, direction),
-       traced != nullptr && traced->is_measured(epoch.start) ? traced : nullptr);
-  if (const std::optional<uint32_t> cell = cell_of(network, node))
-    pass(path, cell_limiter(network, *cell, direction, epoch.start));
+       is_measured ? traced : nullptr);
+  if (const std::optional<uint32_t> cell = cell_of(network, node)) {
+    const Limiter shared = cell_limiter(network, *cell, direction, epoch.start);
+    pass(path, shared);
+    if (is_measured) path.traced_rates.back().cell_bps = shared.rate_bps();
+  }
   const Nanos propagation = terminal < network.endpoints()
                                 ? epoch.endpoints[terminal].propagation
                                 : terminal_link(network, epoch, terminal, direction).propagation;

@@ -14,7 +14,11 @@ struct Path {
   Nanos delay{0};             // Propagation and fixed delays, or its ends' traced delays if longer.
   double rate_bps = 0;        // Of its slowest bucket. 0 if it passes none.
   // Where an end's rate follows a trace, `rate_bps` has the epoch's mean. These give it at any moment.
-  std::vector<const StepSeries*> traced_rates;
+  struct TracedEnd {
+    const StepSeries* rates = nullptr;
+    double cell_bps = 0;  // 0 if it is in no cell.
+  };
+  std::vector<TracedEnd> traced_rates;
   double untraced_bps = 0;  // Of the slowest of the other buckets.
   // An end has no rate, or loses every packet, all through the epoch.
   bool is_silent = false;

@@ -27,12 +27,6 @@ Limiter cell_limiter(const Network& network, uint32_t cell, Direction direction,
   return limiter;
 }
 
-double rate_within_cell(const Network& network, uint32_t terminal, Direction direction, RunTime time,
-                        double own_bps) {
-  const std::optional<uint32_t> cell = network.terminal_settings(terminal).cell;
-  return cell ? std::min(own_bps, cell_limiter(network, *cell, direction, time).rate_bps()) : own_bps;
-}
-
 TickTime cell_sends_by(const Network& network, uint32_t cell, Direction direction, Limiter present,
                        TickTime from, double bytes) {
   while (from + present.time_for(bytes) > present.until) {

@@ -20,9 +20,6 @@ std::vector<uint32_t> members_of(const Network& network, uint32_t cell);
 
 // Its rate and queue in the regular slot that holds `time`.
 Limiter cell_limiter(const Network& network, uint32_t cell, Direction direction, RunTime time);
-// The lesser of a terminal's own rate and that of its cell, if it has one.
-double rate_within_cell(const Network& network, uint32_t terminal, Direction direction, RunTime time,
-                        double own_bps);
 // When a cell has sent so many bytes, if it starts at `from` with the `present` limiter.
 TickTime cell_sends_by(const Network& network, uint32_t cell, Direction direction, Limiter present,
                        TickTime from, double bytes);

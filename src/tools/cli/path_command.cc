@@ -51,15 +51,28 @@ class DeliveryTrace {
     constexpr double kQueueTicks = 10;
     if (path.traced_rates.empty()) return path.rate_bps;
     double traced = INFINITY;
-    for (const StepSeries* rates : path.traced_rates)
-      traced = std::min(traced, rates->mean(tick, tick + kTick));
+    for (size_t end = 0; end < path.traced_rates.size(); ++end)
+      traced = std::min(traced, rate_of_end(path.traced_rates[end], tick, ready_.at(end)));
     if (path.untraced_bps == 0) return traced;
     const double sent = std::min(queued_ + traced, path.untraced_bps);
     queued_ = std::min(queued_ + traced - sent, kQueueTicks * path.untraced_bps);
     return sent;
   }
 
-  double queued_ = 0;  // As the rate that would send it in one tick.
+  // In a cell a burst carries the two packets that are ready, and the whole ones that the cell sends
+  // meanwhile. On average, half a packet is left over.
+  static double rate_of_end(const Path::TracedEnd& end, RunTime tick, double& ready) {
+    constexpr double kMostReady = 1.5 * 8e3 * kFullPacketBytes;
+    const double own = end.rates->mean(tick, tick + kTick);
+    if (end.cell_bps == 0) return own;
+    const double sent = std::min(own, ready + end.cell_bps);
+    ready = std::min(ready + end.cell_bps - sent, kMostReady);
+    return sent;
+  }
+
+  // These are given as the rate that would send them in one tick.
+  double queued_ = 0;
+  std::array<double, 2> ready_{};
   double credit_bits_ = 0;
   uint64_t millisecond_ = 0, last_line_ = 0;
 };

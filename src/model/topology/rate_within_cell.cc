@@ -1,0 +1,144 @@
+#include "model/topology/rate_within_cell.hh"
+
+#include <cmath>
+
+#include "model/topology/cells.hh"
+#include "model/topology/link_rates.hh"
+
+namespace skein {
+namespace {
+
+constexpr double kFullPacketBits = 8.0 * kFullPacketBytes;
+
+// A traced link that always has a full packet to send, alone in its cell, by the rules of
+// dataplane/cell/beam.hh. Times are nanoseconds since `from`.
+class LoneMember {
+ public:
+  LoneMember(const StepSeries& rates, double cell_bps, RunTime from, RunTime to)
+      : rates_(rates), cell_bps_(cell_bps), from_(from), end_(since_start(to)) {
+    // What it has ready at `from` depends on the last few bursts.
+    RunTime start = from;
+    for (int steps = 0; steps < kStepsToSettle && start > RunTime{}; ++steps)
+      start = std::max({rates.at(start - Nanos{1}).start, from - kLongestQueueWait, RunTime{}});
+    cell_free_ = since_start(start) - kPacketsToSettle * turn_length();
+    link_free_ = last_left_ = left_before_ = cell_free_;
+    while (take_turn()) skip_steady_turns();
+  }
+
+  // `own_bps` is the trace's mean.
+  double rate_bps(double own_bps) const {
+    return std::clamp(has_cell_idled_ ? own_bps - unused_bits_ * 1e9 / end_ : own_bps, 0.0, cell_bps_);
+  }
+
+ private:
+  static constexpr double kPacketsToSettle = 8;
+  static constexpr int kStepsToSettle = 8;
+
+  struct Step {
+    double bits_per_ns = 0, start = 0, end = 0;
+  };
+
+  double turn_length() const { return kFullPacketBits * 1e9 / cell_bps_; }
+  double since_start(RunTime time) const {
+    return static_cast<double>(to_ns(std::min(time, from_ + std::chrono::days{1})) - to_ns(from_));
+  }
+
+  Step step_at(double time) {
+    if (time >= step_.start && time < step_.end) return step_;
+    const StepSeries::Step step = rates_.at(from_ + Nanos{static_cast<int64_t>(std::floor(time))});
+    return step_ = {step.value / 1e9, std::min(since_start(step.start), time), since_start(step.end)};
+  }
+
+  void leave_unused(double time, double until) {
+    until = std::min(until, end_);
+    for (time = std::max(time, 0.0); time < until; time = step_.end) {
+      const Step step = step_at(time);
+      unused_bits_ += step.bits_per_ns * (std::min(step.end, until) - time);
+    }
+  }
+
+  double sent_by(double time) {
+    constexpr double kRounding = 1e-3;  // A packet that uses up a step must not wait for the next.
+    for (double bits = kFullPacketBits; time < end_; time = step_.end) {
+      const Step step = step_at(time);
+      const double room = step.bits_per_ns * (step.end - time);
+      if (bits <= room + kRounding) return std::min(time + bits / step.bits_per_ns, step.end);
+      bits -= room;
+    }
+    return time;
+  }
+
+  // False once the end has come.
+  bool take_turn() {
+    const double turn = std::max(cell_free_, left_before_);
+    has_cell_idled_ |= std::min(turn, end_) > std::max(cell_free_, 0.0);
+    leave_unused(link_free_, turn);
+    if (turn >= end_) return false;
+    cell_free_ = turn + turn_length();
+    link_free_ = sent_by(std::max(link_free_, turn));
+    double leaves = std::max({link_free_, cell_free_, last_left_});
+    while (leaves < end_ && step_at(leaves).bits_per_ns == 0 && step_at(leaves - 1).bits_per_ns == 0)
+      leaves = step_at(leaves).end;
+    left_before_ = std::exchange(last_left_, leaves);
+    return true;
+  }
+
+  // Well inside a step, each packet is like the one before.
+  void skip_steady_turns() {
+    const Step step = step_at(left_before_);
+    if (step.bits_per_ns == 0) return;
+    const bool is_counted = left_before_ >= 0;
+    const double period = std::max(turn_length(), kFullPacketBits / step.bits_per_ns);
+    const double until = std::min(step.end, is_counted ? end_ : 0);
+    const double packets = std::floor((until - last_left_) / period) - kPacketsToSettle;
+    steady_turns_ = std::exchange(steady_until_, until) == until ? steady_turns_ + 1 : 0;
+    if (packets <= 0 || steady_turns_ < kPacketsToSettle) return;
+    for (double* time : {&cell_free_, &link_free_, &last_left_, &left_before_}) *time += packets * period;
+    if (!is_counted) return;
+    if (period > turn_length()) {
+      has_cell_idled_ = true;
+    } else {
+      unused_bits_ += packets * (step.bits_per_ns * period - kFullPacketBits);
+    }
+  }
+
+  const StepSeries& rates_;
+  const double cell_bps_;
+  const RunTime from_;
+  const double end_;
+  Step step_;  // The last that was looked up.
+  double cell_free_ = 0, link_free_ = 0;
+  double last_left_ = 0, left_before_ = 0;  // Only two packets can have had their turns and not left.
+  double unused_bits_ = 0;                  // That the link could have sent while it waited for a turn.
+  bool has_cell_idled_ = false;
+  double steady_until_ = 0;  // The last so many turns were in the step that ends then.
+  int steady_turns_ = 0;
+};
+
+}  // namespace
+
+double rate_within_cell(const Network& network, uint32_t terminal, Direction direction, RunTime time,
+                        double own_bps, const StepSeries* traced) {
+  const std::optional<uint32_t> cell = network.terminal_settings(terminal).cell;
+  if (!cell) return own_bps;
+  const double cell_bps = cell_limiter(network, *cell, direction, time).rate_bps();
+  const RunTime end = time + network.scenario().time.epoch;
+  if (traced == nullptr || own_bps == 0 || traced->measured_from() >= end) return std::min(own_bps, cell_bps);
+  const RunTime from = std::max(time, traced->measured_from());
+  const LoneMember member{*traced, cell_bps, from, end};
+  if (from == time) return member.rate_bps(own_bps);
+  const double share = to_seconds(end - from) / to_seconds(end - time), traced_bps = traced->mean(from, end);
+  return std::min(own_bps - share * traced_bps, (1 - share) * cell_bps) + share * member.rate_bps(traced_bps);
+}
+
+double rate_within_cell(const Network& network, const Epoch& epoch, uint32_t endpoint, Direction direction) {
+  const EndpointLink& link = epoch.endpoints[endpoint];
+  const double own_bps = (direction == Direction::kUp ? link.up : link.down_link).rate_bps;
+  if (!network.terminal_settings(endpoint).cell) return own_bps;
+  const BucketChanges::Settings settings = terminal_changes(
+      {network, *epoch.slot->version.calendar}, index_of(epoch.id), endpoint, link.satellite, direction);
+  return rate_within_cell(network, endpoint, direction, epoch.start, own_bps,
+                          traced_rates(network, endpoint, direction, settings));
+}
+
+}  // namespace skein
