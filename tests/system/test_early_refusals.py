@@ -54,3 +54,15 @@ def test_check_refuses_options_as_run_does(skein, options):
     file = skein.write(scenario(duration="1 s"))
     said = [skein(command, file, *options, expect=BAD_INPUT).stderr for command in ("check", "run")]
     assert said[0] == said[1]
+
+
+def test_check_refuses_a_folder_that_cannot_be_made_and_leaves_none_behind(skein):
+    (skein.folder / "taken").write_text("a file")
+    (skein.folder / "empty").mkdir()
+    file = skein.write(scenario(duration="1 s"))
+    for out in "taken/result", "/proc/result", "new/" + "x" * 300:
+        said = skein("check", file, "--out", out, expect=BAD_INPUT).stderr
+        assert "cannot write to" in said
+        assert said == skein("run", file, "--out", out, expect=BAD_INPUT).stderr
+    skein("check", file, "--out", "empty/a/b/")
+    assert list((skein.folder / "empty").iterdir()) == []
