@@ -9,6 +9,7 @@
 
 #include "base/text.hh"
 #include "model/scenario/coordinate_columns.hh"
+#include "model/scenario/heading.hh"
 #include "model/scenario/reading.hh"
 #include "model/scenario/timed_table.hh"
 #include "model/scenario/xml_track.hh"
@@ -62,6 +63,17 @@ class StaleFixes {
   bool has_warned_ = false;
 };
 
+// The heading of an altitude that is not in metres, if there is one.
+std::optional<std::string> altitude_in_other_unit(std::span<const ColumnSurvey> columns) {
+  for (const ColumnSurvey& column : columns) {
+    for (const std::string_view name : {"geoaltitude", "baroaltitude", "altitude", "alt"}) {
+      const std::optional<Heading> read = read_heading(column.heading, name, kTrackAltitudes);
+      if (read && read->unit && read->unit != parse_quantity("1 m")) return column.heading;
+    }
+  }
+  return std::nullopt;
+}
+
 // Some tools keep OpenSky's headings but write feet, which transponders give in steps of 25.
 class AssumedMetres {
  public:
@@ -73,14 +85,20 @@ class AssumedMetres {
     if (std::fmod(*metres, 50) != 0 && odd_steps_.size() < kEnoughSteps) odd_steps_.insert(*metres);
   }
 
-  void check(InputFile& file, std::string_view heading) const {
+  void check(InputFile& file, std::string_view heading, std::span<const ColumnSurvey> columns) const {
     constexpr double kHighestFlightM = 20'000;
-    if (highest_ <= kHighestFlightM && !(is_in_steps_ && odd_steps_.size() == kEnoughSteps)) return;
-    file.reject(
-        fmt::format(
-            "{0} {1}, so it may be in feet; write the heading as \"{0} (ft)\" or \"{0} (m)\"", heading,
-            highest_ > kHighestFlightM ? fmt::format("reaches {:g}", highest_) : "goes in steps of 25"),
-        4);
+    const auto doubt = [&](std::string_view sign) {
+      return fmt::format(R"-({0} {1}, so it may be in feet; write the heading as "{0} (ft)" or "{0} (m)")-",
+                         heading, sign);
+    };
+    if (highest_ > kHighestFlightM) {
+      file.reject(doubt(fmt::format("reaches {:g}", highest_)), 4);
+    } else if (is_in_steps_ && odd_steps_.size() == kEnoughSteps) {
+      file.reject(doubt("goes in steps of 25"), 4);
+    } else if (const std::optional<std::string> other = altitude_in_other_unit(columns);
+               other && highest_ > 0) {
+      file.reject_unless_stored(doubt(fmt::format("stands beside {}", excerpt(*other))));
+    }
   }
 
  private:
@@ -132,7 +150,7 @@ FileTrack parse_table_track(InputFile& file) {
     if (assumed.contains(altitude)) assumed[altitude].note(table.text(altitude));
     track.add(table.line(), table.time(), place, table.value(altitude));
   }
-  for (const auto& [column, metres] : assumed) metres.check(file, table.heading(column));
+  for (const auto& [column, metres] : assumed) metres.check(file, table.heading(column), table.survey());
   return track.finish(table.dates());
 }
 

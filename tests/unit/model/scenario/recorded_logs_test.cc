@@ -236,6 +236,26 @@ TEST(RecordedTrack, OpenSkysHeadingsOverFeetAreNotReadAsMetres) {
       38000);
 }
 
+TEST(RecordedTrack, ABareAltitudeBesideOneInFeetIsNotReadAsMetres) {
+  const auto table = [](const char* headings, const char* first) {
+    return fmt::format("time_s,lat,lon,{}\n0,48,9,{},3010\n60,48,9,,3010\n", headings, first);
+  };
+  for (const char* first : {"3010", ""}) {
+    const std::string mixed = table("geoaltitude (ft),baroaltitude", first);
+    EXPECT_THAT(refusal_of([&] { scenario_with(kTracked, mixed); }), HasSubstr("may be in feet"));
+    const Scenario stored = scenario_with(kTracked, mixed, {{"format=4"}});
+    EXPECT_EQ(stored.endpoints[0].track.back().altitude_m, 3010);
+    EXPECT_THAT(stored.warnings, Contains(HasSubstr("may be in feet")));
+    EXPECT_EQ(endpoint_with(kTracked, table("geoaltitude (m),baroaltitude", first)).track.back().altitude_m,
+              3010);
+  }
+  // A column that no row needs does no harm.
+  EXPECT_NEAR(endpoint_with(kTracked, "time_s,lat,lon,geoaltitude (ft),baroaltitude\n0,48,9,1000,990\n")
+                  .track[0]
+                  .altitude_m,
+              304.8, 1e-6);
+}
+
 std::string kml_part(int minute, const std::string& coordinates, const std::string& mode = "") {
   return fmt::format("<gx:Track>{}<when>2026-01-01T10:0{}:00Z</when><gx:coord>{}</gx:coord></gx:Track>", mode,
                      minute, coordinates);
