@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <cctype>
 #include <set>
 
 #include "base/text.hh"
+#include "tools/sweep/failure_words.hh"
 
 namespace skein {
 namespace {
@@ -57,6 +57,14 @@ std::optional<NamedNumber> number_in_line(std::string_view line) {
   return std::nullopt;
 }
 
+// The same, unless the number is part of a report of a failure.
+std::optional<NamedNumber> measure_in_line(std::string_view line, bool& has_failed) {
+  const std::optional<NamedNumber> number = number_in_line(line);
+  has_failed =
+      number ? is_numbered_failure({line.begin(), number->text.begin()}, number->unit) : is_failure(line);
+  return has_failed ? std::nullopt : number;
+}
+
 // The longest of `names` with which the line begins, before `end`, where one of `gaps` follows.
 std::optional<std::string_view> name_at_start(std::string_view line, size_t end, std::string_view gaps,
                                               const std::set<std::string_view>& names) {
@@ -66,25 +74,6 @@ std::optional<std::string_view> name_at_start(std::string_view line, size_t end,
       return name_before(line, at);
   }
   return std::nullopt;
-}
-
-bool has_word_of_failure(std::string_view text) {
-  constexpr std::array<std::string_view, 12> kFailures{
-      " timeout ", " timed out ",   " lost ",    " fail ",     " failed ",    " failure ",
-      " error ",   " unreachable ", " refused ", " no reply ", " no answer ", " no response "};
-  std::string words = " ";
-  for (const unsigned char letter : text)
-    words += std::isalpha(letter) != 0 ? static_cast<char>(std::tolower(letter)) : ' ';
-  words += ' ';
-  return std::ranges::any_of(kFailures, [&](std::string_view one) { return words.find(one) != words.npos; });
-}
-
-// As "Request timed out." and "error: timeout" are. "timeout: off" and "upload: failed" have names of their
-// own.
-bool is_failure(std::string_view line) {
-  const size_t sign = line.find_first_of(":=");
-  return !line.starts_with('#') && has_word_of_failure(line.substr(0, sign)) &&
-         has_word_of_failure(line.substr(sign + 1));
 }
 
 template <typename Take>
@@ -100,13 +89,14 @@ void for_each_line(std::string_view text, const Take& take) {
 // A failure that names nothing may be any name's.
 void read_app_lines(std::string_view text, FileMeans& means) {
   std::set<std::string_view> names;
+  bool has_failed = false;
   for_each_line(text, [&](std::string_view line) {
-    const std::optional<NamedNumber> number = number_in_line(line);
+    const std::optional<NamedNumber> number = measure_in_line(line, has_failed);
     if (number && names.size() <= kMostMeasuresInFile) names.insert(number->name);
   });
   std::string_view first_unread;
   for_each_line(text, [&](std::string_view line) {
-    const std::optional<NamedNumber> number = number_in_line(line);
+    const std::optional<NamedNumber> number = measure_in_line(line, has_failed);
     const std::optional<std::string_view> known = number
                                                       ? name_at_start(line, number->name.size(), ":=", names)
                                                       : name_at_start(line, line.size(), kGaps, names);
@@ -117,7 +107,7 @@ void read_app_lines(std::string_view text, FileMeans& means) {
       means.add(number->name, *number->plain, number->unit);
     } else if (number) {
       means.add_text(number->name, number->text);
-    } else if (is_failure(line)) {
+    } else if (has_failed) {
       for (const std::string_view name : names) means.add_text(name, line);
     } else if (has_numeral(line)) {
       if (first_unread.empty()) first_unread = line;

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 
 #include "base/csv.hh"
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "tools/sweep/failure_words.hh"
 
 namespace skein {
 namespace {
@@ -105,11 +107,57 @@ bool may_group_thousands(std::string_view number) {
   return comma != std::string_view::npos && comma + 4 == number.size() && !number.starts_with("0,");
 }
 
+// As "max", "[SUM]", "All" and "Total bytes" are. "min-rtt" and "/api/count" are not.
 bool is_statistic(std::string_view label) {
-  constexpr std::array kStatistics{"average", "avg", "mean",    "median", "std",     "stdev", "stddev",
-                                   "sd",      "min", "minimum", "max",    "maximum", "sum",   "count"};
-  return !label.empty() && !is_digit(label.front()) &&
-         std::ranges::count(kStatistics, heading_key(label)) > 0;
+  constexpr std::array kAlone{"all", "count", "max",   "maximum", "min",     "minimum",
+                              "sd",  "std",   "stdev", "stddev",  "summary", "grandtotal"};
+  constexpr std::array kInPhrases{"aggregate", "aggregated", "average",  "avg", "combined", "mean",
+                                  "median",    "overall",    "subtotal", "sum", "total",    "totals"};
+  const auto is_letter = [](unsigned char letter) { return std::isalpha(letter) != 0; };
+  if (label.empty() || is_digit(label.front()) || label.starts_with('/') || label.find("://") != label.npos)
+    return false;
+  label = {std::ranges::find_if(label, is_letter), label.end()};
+  const std::string whole = heading_key(label);
+  if (std::ranges::count(kAlone, whole) > 0 || std::ranges::count(kInPhrases, whole) > 0) return true;
+  const std::string first = heading_key(label.substr(0, label.find_first_of(" _")));
+  const std::string last = heading_key(label.substr(label.find_last_of(" _") + 1));
+  return first == "all" || std::ranges::count(kInPhrases, first) > 0 ||
+         std::ranges::count(kInPhrases, last) > 0;
+}
+
+// Finds a row of totals, wherever its label is. A word that fills its whole column, as a setting's value may,
+// sets no row apart, unless it is in the first.
+class StatisticRows {
+ public:
+  explicit StatisticRows(size_t columns) : columns_(columns) {}
+
+  void check(const CsvReader& rows, const FileMeans& means) {
+    for (size_t place = 0; place < columns_.size(); ++place) {
+      Column& column = columns_[place];
+      const std::string_view cell = rows.text(place);
+      if (column.first == cell) continue;
+      if (is_statistic(cell)) column.label = cell;
+      if (!column.label.empty() && (place == 0 || column.first))
+        means.refuse(
+            fmt::format("the row {} is a total or a statistic, and no sample", excerpt(column.label)));
+      if (!column.first) column.first = cell;
+    }
+  }
+
+ private:
+  struct Column {
+    std::optional<std::string> first;
+    std::string label;
+  };
+  std::vector<Column> columns_;
+};
+
+// The message of a probe that failed, written in place of its row.
+bool is_failed_row(const CsvReader& rows, size_t columns) {
+  for (size_t place = 1; place < columns; ++place) {
+    if (is_measurement(rows.text(place))) return false;
+  }
+  return !parse_number(rows.text(0)) && is_failure(rows.text(0));
 }
 
 }  // namespace
@@ -137,11 +185,12 @@ void read_app_table(std::string_view text, FileMeans& means) {
     }
   };
   bool has_rows = false;
+  StatisticRows statistics{columns.size()};
   for (; rows.next(); has_rows = true) {
-    if (is_statistic(rows.text(0)))
-      means.refuse(fmt::format("the row {} is a total or a statistic, and no sample", excerpt(rows.text(0))));
+    statistics.check(rows, means);
+    const bool is_message = is_failed_row(rows, columns.size());
     for (column = 0; column < columns.size(); ++column)
-      means.add_text(names[column], rows.text(column), read);
+      means.add_text(names[column], rows.text(is_message ? 0 : column), read);
   }
   if (!has_rows) means.refuse("it has no row below its header");
   for (const std::string& warning : file.warnings) means.note(warning.substr(file.name.size() + 2));

@@ -184,6 +184,42 @@ TEST_F(Measures, ARowThatIsNoSampleIsNeverAveraged) {
   }
 }
 
+TEST_F(Measures, ARowOfTotalsIsFoundWhereverItsLabelIs) {
+  for (const char* text :
+       {",flow,n\n0,a,1\n1,b,3\n2,Total,4\n", "seed,flow,n\n1,total,4\n1,a,1\n1,b,3\n",
+        "id,flow,n\n1,a,1\n2,b,3\n,max,3\n", "type,name,n\nGET,/a,1\n,Aggregated,1\n",
+        "flow,n\na,1\nb,3\nAll,4\n", "flow,n\na,1\nb,3\n[SUM],4\n", "n,flow\n1,\n3,\n4,sum\n",
+        "flow,n\na,1\nb,3\nTotal bytes,4\n", "flow,n\na,1\nb,3\nflows_total,4\n"}) {
+    const AppMeasurements found = of_file("t.csv", text);
+    EXPECT_THAT(found.measurements, testing::IsEmpty()) << text;
+    EXPECT_THAT(found.unread, ElementsAre(HasSubstr("total"))) << text;
+  }
+  for (const char* text : {"flow,mode,n\na,max,1\nb,max,3\n", "flow,n\nmin-rtt,1\n/api/count,3\n",
+                           "flow,n\nsummer,1\nhttp://a/total,3\n"})
+    EXPECT_EQ(numbers_in("t.csv", text), (Numbers{{"a/t.csv|n|", 2}})) << text;
+}
+
+TEST_F(Measures, AFailureWithANumberOrAColonLeavesNoMean) {
+  for (const std::string failure :
+       {"curl: (28) Connection timed out after 1001 milliseconds", "timeout after 1000 ms", "probe 3 failed",
+        "Request timeout for icmp_seq 3", "no answer yet for icmp_seq=3", "TimeoutError: timed out",
+        "error: connection reset by peer", "12:00:01 request timed out", "12:00:01: timeout", "error: code 7",
+        "curl: (6) Could not resolve host: a", "ping: connect: Network is unreachable", "seq=3 timeout"}) {
+    for (const char* samples : {"rtt 10 ms\nrtt 30 ms\n", "10\n30\n"}) {
+      const AppMeasurements found = of_file("q.txt", samples + failure + "\n");
+      EXPECT_THAT(found.measurements, testing::IsEmpty()) << failure;
+      EXPECT_THAT(found.unread, ElementsAre(HasSubstr("no mean"))) << failure;
+    }
+    EXPECT_THAT(of_file("t.csv", "seq,rtt\n1,10\n2,30\n" + failure + "\n").measurements, testing::IsEmpty())
+        << failure;
+  }
+  for (const std::string other :
+       {"timeout 30 s", "Failed requests: 0", "packets: 3 lost", "lost to queues: 3", "lost in handover 3",
+        "error: none", "upload: timed out", "sent=9 lost=0 late=1", "lost=0 late=1", "timeout=5"})
+    EXPECT_EQ(by_label(of_file("q.txt", "rtt 10\nrtt 30\n" + other).measurements)["a/q.txt|rtt|"], 20)
+        << other;
+}
+
 TEST_F(Measures, ALastLineThatABufferMayHaveCutIsLeftOut) {
   std::string table = "bps\n", lines;
   while (table.size() < 4096) table += "1500000\n";

@@ -1,0 +1,100 @@
+#include "tools/sweep/failure_words.hh"
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+#include <span>
+#include <string>
+
+#include "base/text.hh"
+
+namespace skein {
+namespace {
+
+constexpr auto kFailures = std::to_array<std::string_view>(
+    {"timeout", "timed out", "lost", "fail", "failed", "failure", "error", "exception", "unreachable",
+     "refused", "no reply", "no answer", "no response", "no route", "reset by", "broken pipe", "could not",
+     "cannot", "unable"});
+// After one of those, they make a sentence of what might be a measure's name.
+constexpr auto kCircumstances =
+    std::to_array<std::string_view>({"after", "at", "for", "from", "on", "to", "while", "with", "within"});
+constexpr auto kAllWell =
+    std::to_array<std::string_view>({"off", "no", "none", "false", "null", "nil", "ok", "nan", "n a"});
+
+// Its words in lower case, each between spaces. "TimeoutError" is two, and a number is "0".
+std::string plain_words(std::string_view text) {
+  std::string words = " ";
+  unsigned char last = ' ';
+  for (const unsigned char letter : text) {
+    const bool goes_on = std::isalpha(letter) != 0 ? std::isupper(last) != 0 || (std::islower(last) != 0 &&
+                                                                                 std::islower(letter) != 0)
+                                                   : std::isdigit(letter) != 0 && std::isdigit(last) != 0;
+    if (!goes_on && words.back() != ' ') words += ' ';
+    if (std::isalpha(letter) != 0) words += static_cast<char>(std::tolower(letter));
+    if (std::isdigit(letter) != 0 && !goes_on) words += '0';
+    last = letter;
+  }
+  return words.back() == ' ' ? words : words + ' ';
+}
+
+bool is_one_of(std::string_view words, std::span<const std::string_view> phrases) {
+  return std::ranges::count(phrases, trimmed(words)) > 0;
+}
+
+// Whether `words` have one of the phrases, and what follows it passes `test`.
+template <typename Test>
+bool has_phrase(std::string_view words, std::span<const std::string_view> phrases, const Test& test) {
+  return std::ranges::any_of(phrases, [&](std::string_view phrase) {
+    for (size_t at = 0; (at = words.find(phrase, at + 1)) != std::string_view::npos;) {
+      const std::string_view rest = words.substr(at + phrase.size());
+      if (words[at - 1] == ' ' && rest.starts_with(' ') && test(rest)) return true;
+    }
+    return false;
+  });
+}
+
+bool has_phrase(std::string_view words, std::span<const std::string_view> phrases) {
+  return has_phrase(words, phrases, [](std::string_view) { return true; });
+}
+
+// The first : or =, but for those within a time of day.
+size_t first_sign(std::string_view line) {
+  size_t at = line.find_first_of(":=");
+  while (at > 0 && at < line.size() - 1 && is_digit(line[at - 1]) && is_digit(line[at + 1]))
+    at = line.find_first_of(":=", at + 1);
+  return at;
+}
+
+}  // namespace
+
+bool is_failure(std::string_view line) {
+  if (line.empty() || line.starts_with('#')) return false;
+  const size_t sign = first_sign(line);
+  const std::string name = plain_words(line.substr(0, sign));
+  if (sign == std::string_view::npos) return has_phrase(name, kFailures);
+  const std::string value = plain_words(line.substr(sign + 1));
+  const bool has_numbers = name.find('0') != std::string::npos || value.find('0') != std::string::npos;
+  if (has_phrase(name, kFailures)) {
+    // As in "lost=2 late=3".
+    const bool is_count =
+        value.starts_with(" 0 ") && is_one_of(name, kFailures) && !has_phrase(value, kFailures);
+    return !is_count && !is_one_of(value, kAllWell);
+  }
+  if (!has_numbers && is_one_of(value, kFailures)) return false;
+  // In "sent=9 lost=0" the word names a count.
+  return has_phrase(value, kFailures, [](std::string_view rest) { return !rest.starts_with(" 0 "); });
+}
+
+bool is_numbered_failure(std::string_view before, std::string_view after) {
+  const std::string_view lead = trimmed(before);
+  if (lead.empty() || lead.starts_with('#')) return false;
+  const bool is_label = lead.ends_with(':');
+  if (!is_label && is_one_of(plain_words(after), kFailures)) return true;
+  // As in "error: code 7".
+  const size_t sign = first_sign(lead);
+  if (sign < lead.size() - 1 && has_phrase(plain_words(lead.substr(0, sign)), kFailures)) return true;
+  return !is_label && has_phrase(plain_words(lead), kFailures,
+                                 [](std::string_view rest) { return has_phrase(rest, kCircumstances); });
+}
+
+}  // namespace skein

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string_view>
+
+// Tells a program's report of a failure from its measures, by English words.
+namespace skein {
+
+// Of a line with no one number. "Request timed out.", "error: connection reset" and "12:00:01 no reply" are
+// failures. "timeout: off" and "upload: failed" are names with a value.
+bool is_failure(std::string_view line);
+
+// Of a line's text `before` and `after` its one number. "timeout after 1000 ms" and "probe 3 failed" are
+// failures. "timeout 30 s" and "packets: 3 lost" are measures.
+bool is_numbered_failure(std::string_view before, std::string_view after);
+
+}  // namespace skein
