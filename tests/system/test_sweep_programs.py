@@ -15,6 +15,7 @@ NAMINGS = {
     "in the application's env": ("sh $PROGRAM", {"PROGRAM": "bin/send_cubic.sh"}),
     "set by the command": ("B=${build}; cd $B && ./send_$algo.sh", {}),
     "inherited": ("$TOOLS/send_cubic.sh", {}),
+    "in a loop": ("for d in none $build; do for a in reno 'cubic'; do $d/send_$a.sh; done; done", {}),
     "on PATH": ("send_cubic.sh", {}),
 }
 
@@ -36,6 +37,36 @@ def test_a_changed_program_is_seen(skein, naming):
     program.write_text("#!/bin/sh\necho new\n")
     refused = skein("sweep", file, "--seeds", "1-2", "--out", "study", expect=BAD_INPUT)
     assert "send_cubic.sh" in refused.stderr and "has changed" in refused.stderr
+
+
+@pytest.mark.parametrize("name, value", [("SEED", "2"), ("ENDPOINT", "london"), ("DURATION_S", "1")])
+def test_a_file_named_by_one_of_skeins_variables_is_seen(skein, name, value):
+    for each in "1", value:
+        (skein.folder / f"in_{each}.txt").write_text("old\n")
+    app = {"on": "london", "command": f"cat in_$SKEIN_{name}.txt"}
+    arguments = (
+        "sweep",
+        skein.write(scenario(duration="1 s", apps=[app])),
+        "--seeds",
+        "1-2",
+        "--out",
+        "study",
+    )
+    for _ in range(2):
+        skein(*arguments, expect=FINISHED)
+    (skein.folder / f"in_{value}.txt").write_text("new\n")
+    assert f"in_{value}.txt" in skein(*arguments, expect=BAD_INPUT).stderr
+
+
+def test_a_file_that_an_earlier_release_did_not_note_has_not_changed(skein):
+    (skein.folder / "in_1.txt").write_text("old\n")
+    app = {"on": "london", "command": "cat in_$SKEIN_SEED.txt"}
+    arguments = ("sweep", skein.write(scenario(duration="1 s", seed=1, apps=[app])), "--out", "study")
+    skein(*arguments, expect=FINISHED)
+    (notes,) = (skein.folder / "study").glob("**/*.files")
+    lines = notes.read_text().splitlines(keepends=True)[1:]
+    notes.write_text("\n" + "".join(line for line in lines if "in_1.txt" not in line))
+    assert "0 of 1 runs to do" in skein(*arguments, expect=FINISHED).stderr
 
 
 def test_a_sweep_may_vary_which_program_is_on_its_path(skein):

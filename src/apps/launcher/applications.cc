@@ -8,6 +8,7 @@
 
 #include "apps/sandbox/steering.hh"
 #include "base/thread_failures.hh"
+#include "model/scenario/environment.hh"
 
 namespace skein {
 namespace {
@@ -183,9 +184,8 @@ void Applications::place(LaunchSpec& spec, EndpointId endpoint, const std::strin
     spec.bind_at = shown_folder_;
   }
   std::erase_if(spec.environment, names_a_proxy);
-  set_variable(spec.environment, "SKEIN_ENDPOINT", scenario.endpoints[index_of(endpoint)].name);
-  set_variable(spec.environment, "SKEIN_DURATION_S", fmt::to_string(to_seconds(scenario.duration)));
-  set_variable(spec.environment, "SKEIN_SEED", fmt::to_string(scenario.seed));
+  for (const auto& [name, value] : scenario_variables(scenario, index_of(endpoint)))
+    set_variable(spec.environment, name, value);
   set_variable(spec.environment, "SKEIN_OUT", (shown_folder_ / out_name).string());
   set_variable(spec.environment, "SKEIN_API", fmt::format("http://127.0.0.1:{}", kServicePort));
 }

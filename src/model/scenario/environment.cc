@@ -33,4 +33,17 @@ std::string variable_text(const toml::node& value) {
   return fmt::to_string(value.value_or(0.0));
 }
 
+// In single quotes a shell expands nothing.
+std::string export_command(std::string_view name, std::string_view value) {
+  std::string quoted;
+  for (const char letter : value) quoted += letter == '\'' ? R"('\'')" : std::string(1, letter);
+  return fmt::format("export {}='{}'; ", name, quoted);
+}
+
+std::map<std::string, std::string> scenario_variables(const Scenario& scenario, size_t endpoint) {
+  return {{"SKEIN_ENDPOINT", scenario.endpoints[endpoint].name},
+          {"SKEIN_DURATION_S", fmt::to_string(to_seconds(scenario.duration))},
+          {"SKEIN_SEED", fmt::to_string(scenario.seed)}};
+}
+
 }  // namespace skein

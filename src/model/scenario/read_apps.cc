@@ -10,13 +10,6 @@ namespace {
 
 constexpr size_t kLongestCommand = 131'071;  // What Linux allows one argument, or one variable.
 
-// In single quotes a shell expands nothing.
-std::string shell_word(std::string_view text) {
-  std::string word = "'";
-  for (const char letter : text) word += letter == '\'' ? R"('\'')" : std::string(1, letter);
-  return word + "'";
-}
-
 // Returns shell commands that set the variables.
 std::string read_env(Section& section) {
   const toml::table* const env = section.free_table("env");
@@ -25,7 +18,7 @@ std::string read_env(Section& section) {
   std::vector<std::string> resolved;
   for (const auto& [name, value] : *env) {
     check_variable(name.str(), value);
-    exports += fmt::format("export {}={}; ", name.str(), shell_word(variable_text(value)));
+    exports += export_command(name.str(), variable_text(value));
     resolved.push_back(fmt::format("{} = {}", name.str(), toml_string(variable_text(value))));
   }
   section.resolve("env", fmt::format("{{ {} }}", fmt::join(resolved, ", ")));

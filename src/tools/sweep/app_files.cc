@@ -18,6 +18,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Release 0.3.1 left this line blank. It saw fewer of a command's names, so a file that its notes lack may
+// have been there.
+constexpr std::string_view kNotesHeading = "2\n";
+
 bool is_program(const fs::path& path) {
   constexpr std::array kScripts{".sh",  ".bash", ".py",  ".pl",  ".rb", ".js",
                                 ".mjs", ".lua",  ".php", ".jar", ".R"};
@@ -84,21 +88,23 @@ std::optional<AppFiles::Notes> AppFiles::read_notes(const std::string& name) con
   return notes;
 }
 
-// The first line is blank, so that a run with no files differs from one with no notes.
 void AppFiles::write_notes(const std::string& name, const Notes& notes) const {
-  std::string text = "\n";
+  std::string text{kNotesHeading};
   for (const auto& [file, noted] : notes)
     text += fmt::format("{}{:016x}{}{}\n", noted.digest, noted.size, static_cast<char>(noted.use), file);
   folder_.note_files(name, text);
 }
 
-void AppFiles::remember(const PlannedRun& run, const Notes& notes, Ending ending) {
+void AppFiles::remember_absent(const PlannedRun& run, const Notes& notes, Ending ending) {
   for (const auto& [file, state] : last_seen_.at(run.commands)) {
     if (notes.contains(file)) continue;
     History& history = histories_[file];
     if (ending == Ending::kSucceeded) history.digests.emplace();
     history.was_made |= ending == Ending::kUnfinished && !state.digest.empty();
   }
+}
+
+void AppFiles::remember(const PlannedRun& run, const Notes& notes, Ending ending) {
   for (const auto& [file, noted] : notes) {
     History& history = histories_[file];
     history.was_written |= noted.use == Use::kWritten || noted.use == Use::kTouched;
@@ -120,6 +126,7 @@ void AppFiles::recall(const PlannedRun& run, const std::string& name, Ending end
     if (noted != notes->end() && noted->second.use == Use::kUnknown && noted->second.digest != now.digest)
       noted->second.use = use_of(file, {.digest = noted->second.digest, .size = noted->second.size}, now);
   }
+  if (folder_.files_of(name).starts_with(kNotesHeading)) remember_absent(run, *notes, ending);
   remember(run, *notes, ending);
 }
 
@@ -195,7 +202,9 @@ void AppFiles::note_end(const PlannedRun& run, bool is_finished) {
   if (is_finished) {
     for (auto& [file, history] : histories_) history.changed_in.erase(run.name);
   }
-  remember(run, notes, is_finished ? Ending::kSucceeded : Ending::kUnfinished);
+  const Ending ending = is_finished ? Ending::kSucceeded : Ending::kUnfinished;
+  remember_absent(run, notes, ending);
+  remember(run, notes, ending);
   // The user is asked which program is meant, before any run has the new one.
   for (const auto& [file, noted] : notes) {
     if (noted.use == Use::kWritten && histories_[file].is_program)

@@ -65,6 +65,7 @@ class AppFiles {
   const States& look_at_files(const PlannedRun& run);
   std::optional<Notes> read_notes(const std::string& name) const;
   void write_notes(const std::string& name, const Notes& notes) const;
+  void remember_absent(const PlannedRun& run, const Notes& notes, Ending ending);
   void remember(const PlannedRun& run, const Notes& notes, Ending ending);
   Use use_of(const std::string& file, const State& before, const State& after);
 

@@ -57,10 +57,12 @@ std::string take_name(std::string_view& rest) {
 }
 
 // A script as its shell would see it, with what is known of the variables: those of the environment, and
-// those that it sets to plain words.
+// those that it sets to plain words. `turn` picks one word for each of its for loops.
 class Expansion {
  public:
-  explicit Expansion(std::string_view script) {
+  static constexpr size_t kMostTurns = 256;
+
+  Expansion(std::string_view script, size_t turn) : turn_(turn) {
     for (std::string_view rest = script; !rest.empty();) {
       const std::string name = take_name(rest);
       text_ += name;
@@ -68,6 +70,8 @@ class Expansion {
         rest.remove_prefix(1);
         const std::string value = take_word(rest);
         text_ += "=" + (set_[name] = value.size() < kLongestValue ? value : "");
+      } else if (name == "for") {
+        enter_loop(rest);
       } else if (name.empty()) {
         text_ += take_letter(rest);
       }
@@ -75,6 +79,7 @@ class Expansion {
   }
 
   const std::string& text() const { return text_; }
+  size_t turns() const { return turns_; }
   bool sets(const std::string& name) const { return set_.contains(name); }
 
   std::string value_of(const std::string& name) const {
@@ -85,6 +90,28 @@ class Expansion {
 
  private:
   static constexpr size_t kLongestValue = 4 * kLongestName;
+
+  void enter_loop(std::string_view rest) {
+    rest = trimmed(rest.substr(0, rest.find_first_of(";\n")));
+    const std::string name = take_name(rest);
+    if (name.empty() || !(rest = trimmed(rest)).starts_with("in ")) return;
+    std::vector<std::string> values;
+    for (rest.remove_prefix(2); rest.starts_with(' ') || rest.starts_with('\t');) {
+      rest = trimmed(rest);
+      const bool is_split = rest.starts_with('$');
+      const std::string word = take_word(rest);
+      values.push_back(word);
+      if (!is_split || word.find(' ') == std::string::npos) continue;
+      values.pop_back();
+      std::istringstream parts{word};
+      for (std::string part; parts >> part;) values.push_back(part);
+    }
+    if (values.empty()) return;
+    // Past the limit, it turns together with the earlier loops.
+    const bool has_own_turns = turns_ * values.size() <= kMostTurns;
+    set_[name] = values[(has_own_turns ? turn_ / turns_ : turn_) % values.size()];
+    turns_ = has_own_turns ? turns_ * values.size() : std::clamp(values.size(), turns_, kMostTurns);
+  }
 
   // Or what stands for several: $NAME, ${NAME}, ${NAME:-DEFAULT} and the ~ of ~/.
   std::string take_letter(std::string_view& rest) const {
@@ -121,6 +148,7 @@ class Expansion {
 
   std::map<std::string, std::string> set_{{"PWD", "."}};
   std::string text_;
+  size_t turn_, turns_ = 1;
 };
 
 // The words after a redirection, or after an option or a command that is known to write its argument.
@@ -156,10 +184,8 @@ std::set<fs::path> folders_of(std::string_view script) {
   return folders;
 }
 
-}  // namespace
-
-std::map<std::string, NamedFile> files_named_in(std::string_view script, const fs::path& folder) {
-  const Expansion expansion{script};
+void add_files(std::string_view script, const Expansion& expansion, const fs::path& folder,
+               std::map<std::string, NamedFile>& files) {
   // Quotes may stand inside a name, as in "$build"/send.
   std::string unquoted = expansion.text();
   std::erase_if(unquoted, [](char letter) { return letter == '"' || letter == '\''; });
@@ -172,7 +198,6 @@ std::map<std::string, NamedFile> files_named_in(std::string_view script, const f
   std::vector<fs::path> search;
   std::istringstream entries{expansion.value_of("PATH")};
   for (std::string entry; std::getline(entries, entry, ':');) search.emplace_back(entry);
-  std::map<std::string, NamedFile> files;
   for (const std::string& word : words) {
     for (const fs::path& inner : folders)
       files[(inner / word).lexically_normal()].path = folder / inner / word;
@@ -189,6 +214,17 @@ std::map<std::string, NamedFile> files_named_in(std::string_view script, const f
   for (const std::string& target : targets_of(expansion.text())) {
     for (const fs::path& inner : folders)
       files[(inner / target).lexically_normal()] = {folder / inner / target, true};
+  }
+}
+
+}  // namespace
+
+std::map<std::string, NamedFile> files_named_in(std::string_view script, const fs::path& folder) {
+  std::map<std::string, NamedFile> files;
+  for (size_t turn = 0, turns = 1; turn < turns; ++turn) {
+    const Expansion expansion{script, turn};
+    turns = std::max(turns, expansion.turns());
+    add_files(script, expansion, folder, files);
   }
   return files;
 }

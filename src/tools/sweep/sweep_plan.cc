@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/errors.hh"
+#include "model/scenario/environment.hh"
 #include "model/topology/sky_check.hh"
 #include "tools/client/working_folder.hh"
 
@@ -18,6 +19,15 @@ std::string without_comments(std::string_view scenario) {
   std::ostringstream text;
   text << toml::parse(scenario);
   return text.str();
+}
+
+// Only the variables that it uses are added, so that runs can share it.
+std::string script_of(const App& app, const Scenario& scenario) {
+  std::string script = fmt::format("{}\n{}", app.exports, app.command);
+  for (const auto& [name, value] : scenario_variables(scenario, app.endpoint)) {
+    if (script.find(name) != std::string::npos) script.insert(0, export_command(name, value));
+  }
+  return script;
 }
 
 void check_sky_of(const Scenario& scenario, bool is_later_seed) try {
@@ -80,7 +90,7 @@ void SweepPlan::add(const LoadedScenario& loaded, const std::vector<std::string>
   for (const auto& [path, text] : loaded.bundle) run.files[path] = &*texts_.insert(text).first;
   std::set<std::string> commands;
   for (const App& app : loaded.scenario.apps) {
-    if (!offline) commands.insert(fmt::format("{}\n{}", app.exports, app.command));
+    if (!offline) commands.insert(script_of(app, loaded.scenario));
   }
   run.commands = &*commands_.insert(std::move(commands)).first;
   warnings_.insert(loaded.scenario.warnings.begin(), loaded.scenario.warnings.end());
