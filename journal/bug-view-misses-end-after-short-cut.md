@@ -4,8 +4,11 @@
 
 **How it showed.** `status --view` was cut from a host for 1.5 s, a second before the end. A pair's count stayed at about 400 of 501.
 
-**Cause.** After a failure the view waits 1 s before it asks that host again, and gives up if the run ends meanwhile. See `follow_host` and `until_done` in `src/tools/view/follower.cc`.
+**Cause.** After a failure the view waited 1 s before it asked that host again, and gave up if the run ended meanwhile. Nor would a host that had finished give the header that the view asks for first.
 
-**Fix.** None yet, and none has been tried. Go on asking each host after the end, until it has given the rest.
+**Fix.** A host marks the last piece of its feed, and gives its last run's header after the end too. `status --view` asks each host of a cluster until it has that piece, or the next run starts.
+`run --view` asks each once more before it exits.
 
-**Test.** `tests/open_bugs/test_live_answers.py`, which is expected to fail.
+**Test.** `test_live_answers.py::test_a_view_that_was_cut_from_a_host_at_the_end_has_every_packet`.
+
+**Cost.** One more field in protocol 7. A silent host holds up the end of `run --view` by up to a second more.

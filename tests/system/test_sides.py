@@ -4,7 +4,7 @@ import signal
 import time
 
 import pytest
-from support.program import DEGRADED
+from support.program import DEGRADED, INCOMPLETE
 from support.scenario import endpoint, scenario
 from support.trial import Trial
 from support.waiting import wait_until
@@ -58,12 +58,14 @@ def test_an_answered_event_outlasts_a_power_cut_on_every_host(machines, cut_off)
     assert events_in(trial.fetch()) == [logged_times(holds_from)]
 
 
-def test_a_lost_host_that_finishes_and_restarts_stays_down(machines):
-    """h0 would win the tie. An application keeps h1 in the run meanwhile."""
+@pytest.mark.parametrize("on_host_loss", ["continue", "stop"])
+def test_a_host_that_finishes_and_restarts_keeps_its_side(machines, on_host_loss):
+    """h0 wins the tie. An application keeps h1 in the run meanwhile."""
     cluster = machines(2)
     release = cluster.skein.folder / "release"
     command = f"trap '' INT; until [ -e {release} ]; do sleep 0.1; done"
-    trial = Trial(cluster, 6, grace="60 s", apps=[{"on": "new-york", "command": command}])
+    apps = [{"on": "new-york", "command": command}]
+    trial = Trial(cluster, 6, grace="60 s", on_host_loss=on_host_loss, apps=apps)
     assert trial.endpoint_of["h1"] == "new-york"
     run = cluster.skein.wait_for_run_time(trial.run, 1, *cluster.options)["run"]
     trial.cut(["h0"], ["h1"])
@@ -73,9 +75,34 @@ def test_a_lost_host_that_finishes_and_restarts_stays_down(machines):
     trial.kill(["h0"])
     assert trial.ask_status_at_deadline() == {"h0"}
     cluster.start()
-    assert trial.ask_status_at_deadline() == {"h0"}
+    assert trial.ask_status_at_deadline() == {"h1"}
     release.touch()
-    assert trial.finish(DEGRADED).lost_hosts == trial.fetch().lost_hosts == {"h0"}
+    assert trial.finish(DEGRADED).lost_hosts == trial.fetch().lost_hosts == {"h1"}
+
+
+@pytest.mark.parametrize("restarts", [True, False], ids=["restarted", "dead"])
+def test_a_majority_that_has_finished_stays_up(machines, restarts):
+    """An application keeps h0 in the run meanwhile."""
+    cluster = machines(3)
+    release = cluster.skein.folder / "release"
+    command = f"trap '' INT; until [ -e {release} ]; do sleep 0.1; done"
+    trial = Trial(cluster, 600, grace="60 s", apps=[{"on": "london", "command": command}])
+    run = cluster.skein.wait_for_run_time(trial.run, 1, *cluster.options)["run"]
+    trial.cut(["h0"], ["h1", "h2"])
+    assert trial.ask_status_at_deadline() == {"h0"}
+    trial.ask("event", "node=s/0/0", "down=true", expect=0)
+    cluster.network.heal()
+    trial.run.signal(signal.SIGINT)
+    for name in "h1", "h2":
+        wait_until(lambda: f"{run} has ended" in cluster.hosts[name].output, f"{name} to finish")
+    cluster.kill(["h1", "h2"])
+    if restarts:
+        cluster.start()
+        assert trial.ask_status_at_deadline() == {"h0"}
+    release.touch()
+    result = trial.finish(DEGRADED if restarts else INCOMPLETE)
+    assert result.lost_hosts == {"h0"}
+    assert "skein event" in [change["by"] for change in result.scenario["changes"]]
 
 
 def test_a_host_stays_down_once_the_log_has_routed_round_it(machines):

@@ -234,8 +234,9 @@ def test_status_shows_each_run_of_a_cluster_in_turn(skein, browser, local_cluste
         wait_until(lambda: browser.driver.title.startswith(name), f"the {name} run")
         wait_for_text(browser, "#route", "new-york")
         assert view.metric("skein_running") == 1
-        stop(run)
-        wait_for_text(browser, "#verdict", "ended")
+        result = stop(run)
+        wait_for_text(browser, "#clock", "ended at")
+        assert browser.text("#verdict") == result.summary["verdict"]
     status.signal(signal.SIGINT)
     status.wait(0)
 

@@ -11,6 +11,7 @@
 #include "cluster/protocol/control_channel.hh"
 #include "cluster/run/last_words.hh"
 #include "cluster/run/run.hh"
+#include "cluster/run/stored_words.hh"
 #include "cluster/store/disk_watch.hh"
 
 namespace skein {
@@ -85,15 +86,15 @@ class Host {
   std::unique_ptr<Replicator> replicator_;
   Archive archive_;
   HostContext context_;
+  StoredWords stored_words_{store_, spec_.name};
 
   std::atomic<bool> shutting_down_ = false, stop_wanted_ = false;
   mutable std::shared_mutex mutex_;
   std::condition_variable_any changed_;
   bool restored_ = false;
-  std::string reserved_for_;                  // A run's id, from its Reserve until it is put away.
-  std::optional<RunSnapshot> last_snapshot_;  // From when that run is put away until the next.
-  std::optional<std::pair<std::string, Live>>
-      last_live_;  // The last run that ended, and all of its live feed.
+  std::string reserved_for_;                         // A run's id, from its Reserve until it is put away.
+  std::optional<RunSnapshot> last_snapshot_;         // From when that run is put away until the next.
+  std::optional<std::pair<Scene, Live>> last_live_;  // Of the last run that ended: all of its live feed.
   LastWords last_words_;
   std::list<Hold> holds_;
   HostRun* run_ = nullptr;  // Valid while `mutex_` is held.

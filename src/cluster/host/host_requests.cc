@@ -82,11 +82,12 @@ void Host::take_part(ControlChannel& client, RunPlan plan) {
     run.carry_out();
     RunSnapshot last = run.snapshot();
     Live live = run.live().read({});
+    live.is_last = true;
     const Status status = last.status({});
     const std::lock_guard lock(mutex_);
     last_words_.keep(status);
     last_snapshot_ = std::move(last);
-    last_live_.emplace(run.id(), std::move(live));
+    last_live_.emplace(Scene{run.header()}, std::move(live));
   }
   run.put_away();
   spdlog::info("run {} has ended", run.id());
@@ -114,6 +115,12 @@ void Host::answer(ControlChannel& client, const AskStatus& request) {
   lock.lock();
   last_words_.add_to(status, request.run);
   lock.unlock();
+  if (!request.run.empty() && status.word_on != request.run && status.run != request.run && replicator_) {
+    if (std::optional<Progress> word = stored_words_.on(request.run)) {
+      status.word_on = request.run;
+      status.word = std::move(*word);
+    }
+  }
   client.send(status);
 }
 

@@ -27,7 +27,7 @@ HostRun& Host::started_run(const std::string& id) {
 
 void Host::answer(ControlChannel& client, const AskLive& request) {
   std::shared_lock lock(mutex_);
-  const Live live = last_live_ && last_live_->first == request.run
+  const Live live = last_live_ && last_live_->first.header.run == request.run
                         ? rest_of(last_live_->second, request.bookmark)
                         : started_run(request.run).live().read(request.bookmark);
   lock.unlock();
@@ -36,9 +36,13 @@ void Host::answer(ControlChannel& client, const AskLive& request) {
 
 void Host::answer(ControlChannel& client, const AskScene& request) {
   std::shared_lock lock(mutex_);
-  const HostRun& run = started_run(request.run);
-  Scene scene{run.header(), machine_id()};
-  scene.critical_cores = run.layout().threads.own_cores;
+  Scene scene;
+  if (last_live_ && last_live_->first.header.run == request.run) {
+    scene = last_live_->first;
+  } else {
+    const HostRun& run = started_run(request.run);
+    scene = {run.header(), machine_id(), run.layout().threads.own_cores};
+  }
   lock.unlock();
   client.send(scene);
 }

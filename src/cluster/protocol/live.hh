@@ -38,6 +38,7 @@ struct Live {
   RunTime nodes_time{};
   std::vector<NodeTotals> nodes;  // Empty if the reader has this sample already.
   std::vector<Notice> notices;    // But no false alarms.
+  bool is_last = false;           // The host is done with the run, and this is all that was left.
 };
 
 // Answer: Scene.

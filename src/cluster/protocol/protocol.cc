@@ -32,7 +32,8 @@ inline auto fields(LiveBookmark& m) {
 }
 inline auto fields(AskLive& m) { return std::tie(m.run, m.bookmark); }
 inline auto fields(Live& m) {
-  return std::tie(m.bookmark, m.flows, m.handovers, m.seconds, m.paths, m.nodes_time, m.nodes, m.notices);
+  return std::tie(m.bookmark, m.flows, m.handovers, m.seconds, m.paths, m.nodes_time, m.nodes, m.notices,
+                  m.is_last);
 }
 inline auto fields(AskScene& m) { return std::tie(m.run); }
 inline auto fields(Scene& m) { return std::tie(m.header, m.machine, m.critical_cores); }

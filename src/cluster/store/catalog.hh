@@ -29,8 +29,9 @@ struct Catalog {
   std::set<std::string> running;
   std::vector<HostId> reachable;
   std::vector<std::string> unreachable;
-  std::set<std::string> attendees;  // In a catalog of one run: the hosts that were in it, and still run.
-  size_t witnesses = 0;             // Likewise: those that were in it, and certainly have the same disk.
+  // In a catalog of one run: the hosts that were in it and certainly have the same disk, and their number.
+  std::set<std::string> attendees;
+  size_t witnesses = 0;
   bool all_caught_up = true;
 
   bool has_every_host() const { return unreachable.empty(); }

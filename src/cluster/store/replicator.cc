@@ -134,7 +134,7 @@ Catalog Replicator::survey(std::string_view run, StoreMessage::Kind request) {
   }
   Catalog catalog = combine(inventories);
   for (const auto& [host, inventory] : inventories) {
-    if (inventory.attended) catalog.attendees.insert(peers_.name_of(host));
+    if (inventory.witness) catalog.attendees.insert(peers_.name_of(host));
   }
   std::sort(unreachable.begin(), unreachable.end());
   catalog.unreachable = std::move(unreachable);

@@ -27,6 +27,21 @@ std::unique_ptr<Disk> private_disk(const std::filesystem::path& folder) {
   return open_disk(folder);
 }
 
+class PeekingReader final : public ObjectReader {
+ public:
+  PeekingReader(std::unique_ptr<Disk> disk, std::unique_ptr<DiskFile> file)
+      : disk_(std::move(disk)), file_(std::move(file)), blocks_(*file_), info_(blocks_.read_seal()) {}
+
+  const ObjectInfo& info() const override { return info_; }
+  std::string_view next() override { return blocks_.next(); }
+
+ private:
+  const std::unique_ptr<Disk> disk_;
+  const std::unique_ptr<DiskFile> file_;
+  ObjectFileReader blocks_;
+  const ObjectInfo info_;
+};
+
 }  // namespace
 
 bool is_run_name(const std::string& run) { return is_valid({run, kTombstone}); }
@@ -62,6 +77,14 @@ std::vector<ObjectInfo> peek_at_run(const std::filesystem::path& store_folder, c
       found.push_back(std::move(*info));
   }
   return found;
+}
+
+std::unique_ptr<ObjectReader> peek_at_object(const std::filesystem::path& store_folder,
+                                             const ObjectKey& key) {
+  std::unique_ptr<Disk> disk = open_disk(store_folder);
+  std::unique_ptr<DiskFile> file = open_object_file(*disk, path_in(kRunsFolder, key.text()));
+  if (!file) throw StoreError(key.text() + " is missing");
+  return std::make_unique<PeekingReader>(std::move(disk), std::move(file));
 }
 
 std::string peek_at_last_attended(const std::filesystem::path& store_folder) {

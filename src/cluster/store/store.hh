@@ -171,6 +171,9 @@ class Store {
 // A run's sealed objects, without opening the store: nothing in it changes, and nothing is recovered.
 std::vector<ObjectInfo> peek_at_run(const std::filesystem::path& store_folder, const std::string& run);
 
+// Likewise, one of them. Throws StoreError if it is gone, and Damaged.
+std::unique_ptr<ObjectReader> peek_at_object(const std::filesystem::path& store_folder, const ObjectKey& key);
+
 // Likewise, the run that the store's host was in last. An empty text if there is none.
 std::string peek_at_last_attended(const std::filesystem::path& store_folder);
 

@@ -77,13 +77,16 @@ Sides find_sides(const HostGroup& members, std::span<const HostGroup> lost,
 
 Sides find_sides(std::span<const HostFacts> hosts, const HostGroup& absent) {
   HostGroup finishers, given_up;
+  HostSet outvoted = 0;
   std::array<HostGroup, kMaxHosts> lost;
   for (const HostFacts& facts : hosts) {
     const size_t host = index_of(facts.host);
     finishers[host] = facts.ended && own_failure(facts) == nullptr;
     for (const PeerLoss& loss : facts.losses) lost[host].set(index_of(loss.peer));
-    if (finishers[host] && !absent[host]) given_up |= lost[host];
+    if (finishers[host]) outvoted |= facts.outvoted;
   }
+  for (const HostId host : hosts_in((finishers & ~absent).to_ullong() & ~outvoted))
+    given_up |= lost[index_of(host)];
   return find_sides(finishers & ~(absent & given_up), lost, hosts);
 }
 

@@ -31,6 +31,7 @@ Sides find_sides(const HostGroup& members, std::span<const HostGroup> lost);
 Sides find_sides(const HostGroup& members, std::span<const HostGroup> lost, std::span<const HostFacts> hosts);
 // Among the hosts that reached the run's end. One that is `absent`, having died since, is left out if a host
 // that is still there has lost it: that host could not tell it from any other death, and nor could `status`.
+// A host that a majority has taken down has no say in that.
 Sides find_sides(std::span<const HostFacts> hosts, const HostGroup& absent);
 
 }  // namespace skein

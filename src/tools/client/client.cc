@@ -8,10 +8,8 @@
 
 #include "base/remark.hh"
 #include "cluster/archive/app_folder.hh"
-#include "cluster/archive/revisions.hh"
 #include "results/report/report.hh"
 #include "tools/client/follow.hh"
-#include "tools/client/in_parallel.hh"
 #include "tools/client/private_cluster.hh"
 
 namespace skein {
@@ -79,26 +77,8 @@ std::vector<std::string> Client::running_ids() {
   return runs;
 }
 
-Client::RunEnd Client::end_of(const std::string& run) const {
-  if (!directory_) return {std::ranges::any_of(peek_at_run(local_store_folder(), run), is_whole_part), true};
-  const auto ask = [&](size_t host) -> std::optional<Holdings> {
-    try {
-      return directory_->connect(host)->ask<Holdings>(AskHoldings{run}, HostDirectory::kAnswerWithin);
-    } catch (const WireError&) {
-      return std::nullopt;
-    }
-  };
-  const std::vector<std::optional<Holdings>> answers = in_parallel(directory_->size(), ask);
-  RunEnd end{.is_certain =
-                 std::ranges::all_of(answers, [](const auto& answer) { return answer.has_value(); })};
-  for (const std::optional<Holdings>& answer : answers) {
-    if (!answer) continue;
-    for (const ObjectInfo& object : answer->objects) {
-      end.is_recorded |= is_whole_part(object);
-      end.is_certain |= is_revision_name(object.key.name);
-    }
-  }
-  return end;
+StoredEnd Client::end_of(const std::string& run) const {
+  return directory_ ? stored_end_of(*directory_, run) : stored_end_of(local_store_folder(), run);
 }
 
 ClusterResults& Client::cluster_results() {

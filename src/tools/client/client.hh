@@ -7,6 +7,7 @@
 #include "cluster/archive/archive.hh"
 #include "tools/client/cluster_results.hh"
 #include "tools/client/result_folder.hh"
+#include "tools/client/stored_end.hh"
 #include "tools/client/watcher.hh"
 
 namespace skein {
@@ -26,12 +27,7 @@ class Client {
   std::optional<Watcher> watch(const std::string& run = {}) const;
   // The status of each run that is under way.
   std::vector<Status> running();
-  // What the stores show of a run that no host in reach is in. It changes nothing in them.
-  struct RunEnd {
-    bool is_recorded = false;  // Some host closed its part, as opposed to all dying in the run.
-    bool is_certain = false;   // The run has a result, or every host answered. If not, it may still be going.
-  };
-  RunEnd end_of(const std::string& run) const;
+  StoredEnd end_of(const std::string& run) const;
 
   // The stored runs.
   Results& results();

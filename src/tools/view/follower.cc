@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <utility>
 
 #include "model/scenario/load.hh"
 #include "tools/client/watcher.hh"
@@ -24,14 +25,14 @@ bool pause(const std::stop_token& stop, Nanos span) {
 }
 
 // A host may be starting, lost, or no part of the run. The summary tells of that, so here it is only tried
-// again.
-void until_done(const std::stop_token& stop, const std::function<void()>& attempt) {
+// again: until the stop, and then once more if that is `worth_a_last_try`.
+void until_done(const std::stop_token& stop, bool worth_a_last_try, const std::function<void()>& attempt) {
   do {
     try {
       return attempt();
     } catch (const std::exception&) {
     }
-  } while (pause(stop, kRetryInterval));
+  } while (pause(stop, kRetryInterval) || std::exchange(worth_a_last_try, false));
 }
 
 std::vector<std::string> unanswering_hosts(const Watcher& watcher) {
@@ -48,17 +49,22 @@ RunFollower::RunFollower(Board& board, HostDirectory directory, std::string run)
   board_.begin();
   // A thread that started while the others were being moved could be missed.
   const std::lock_guard lock(confining_);
-  const auto start = [&](const std::function<void(const std::stop_token&)>& work) {
-    threads_.emplace_back([work](const std::stop_token& stop) {
+  const auto start = [&](bool worth_a_last_try, const std::function<void(const std::stop_token&)>& work) {
+    threads_.emplace_back([worth_a_last_try, work](const std::stop_token& stop) {
       step_into_background("skein-view");
-      until_done(stop, [&] { work(stop); });
+      until_done(stop, worth_a_last_try, [&] { work(stop); });
     });
   };
-  start([this](const std::stop_token& stop) { follow_summary(stop); });
-  start([this](const std::stop_token& /*stop*/) { load_sky(); });
+  start(false, [this](const std::stop_token& stop) { follow_summary(stop); });
+  start(false, [this](const std::stop_token& /*stop*/) { load_sky(); });
   for (size_t host = 0; host < directory_.size(); ++host)
-    start([this, host, bookmark = LiveBookmark{}](const std::stop_token& stop) mutable {
-      follow_host(stop, host, bookmark);
+    start(true, [this, host, bookmark = LiveBookmark{}](const std::stop_token& stop) mutable {
+      try {
+        follow_host(stop, host, bookmark);
+      } catch (const HostDeclined&) {
+        // It had no part in the run, or has forgotten it.
+        if (!ended_) throw;
+      }
     });
 }
 
@@ -90,9 +96,10 @@ void RunFollower::follow_host(const std::stop_token& stop, size_t host, LiveBook
   const auto id = static_cast<HostId>(std::find(names.begin(), names.end(), channel->peer()) - names.begin());
   board_.post(std::move(scene.header));
   // It asks once more as it stops, for what the run's last moments added.
-  for (bool is_last = false;; is_last = !pause(stop, kHostInterval)) {
+  for (bool is_last = stop.stop_requested();; is_last = !pause(stop, kHostInterval)) {
     auto live = channel->ask<Live>(AskLive{run_, bookmark}, kPatience);
     bookmark = live.bookmark;
+    is_last |= live.is_last;
     board_.post(id, std::move(live));
     if (is_last) return;
   }

@@ -11,7 +11,8 @@
 namespace skein {
 
 // Keeps a board up to date with one run. Each host is asked from a thread of its own, so a stalled one delays
-// nothing. Meanwhile this whole process stays off the cores on which the hosts move packets.
+// nothing, and until it has told all, which may be after the run's end. Meanwhile this whole process stays
+// off the cores on which the hosts move packets.
 class RunFollower {
  public:
   RunFollower(Board& board, HostDirectory directory, std::string run);

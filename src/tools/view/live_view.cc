@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/remark.hh"
 #include "tools/client/interrupts.hh"
@@ -14,7 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Nanos kGlance = 50ms, kBetweenSurveys = 500ms;
+constexpr Nanos kGlance = 50ms, kBetweenSurveys = 500ms, kResultWithin = 3s;
 
 bool has_private_hosts(const std::string& run) {
   const std::vector<std::string> runs = private_runs();
@@ -38,16 +39,16 @@ std::unique_ptr<RunFollower> LiveView::follow(const HostDirectory& directory, co
 void LiveView::show_runs(const std::filesystem::path& cluster_file, const std::string& run) {
   step_into_background("skein");
   const Client client(cluster_file);
-  std::string unsettled;  // The run on show, until it is certain how that ended.
+  std::optional<Unsettled> unsettled;
   for (bool first = true; !was_interrupted(); first = false) {
     try {
       std::optional<Watcher> watcher = client.watch(run);
       const std::optional<Status> status = watcher ? watcher->poll() : std::nullopt;
       if (status && status->is_running()) {
-        unsettled = status->run;
+        unsettled = Unsettled{status->run};
         show_run(client, watcher->directory(), status->run);
       }
-      if (!unsettled.empty() && !was_interrupted() && show_end_of(client, unsettled)) unsettled.clear();
+      if (unsettled && !was_interrupted() && show_end_of(client, *unsettled)) unsettled.reset();
     } catch (const Unreachable&) {
       if (first && client.has_cluster()) throw;
     } catch (const InputError&) {
@@ -58,21 +59,39 @@ void LiveView::show_runs(const std::filesystem::path& cluster_file, const std::s
   }
 }
 
+// A cluster's hosts may have more to tell after the end, so their follower stays until the next run.
 void LiveView::show_run(const Client& client, const HostDirectory& directory, const std::string& run) {
-  for (const RunFollower follower(board_, directory, run); !follower.has_ended();
+  for (follower_.emplace(board_, directory, run); !follower_->has_ended() && !was_interrupted();
        std::this_thread::sleep_for(kGlance)) {
-    if (was_interrupted()) return;
     // Without a cluster, the hosts come and go with their run.
-    if (!client.has_cluster() && follower.is_out_of_reach() && !has_private_hosts(run)) break;
+    if (!client.has_cluster() && follower_->is_out_of_reach() && !has_private_hosts(run)) break;
   }
+  if (!client.has_cluster()) follower_.reset();
 }
 
-// Asking for the saved summary could add a revision to the store, and the view changes nothing.
-bool LiveView::show_end_of(const Client& client, const std::string& run) {
+// The last summary that was heard may be from long before the end.
+bool LiveView::show_end_of(const Client& client, Unsettled& shown) {
   using enum Board::Stage;
-  const Client::RunEnd end = client.end_of(run);
-  board_.post(!end.is_recorded ? kCutShort : end.is_certain ? kEnded : kSaving, "");
-  return end.is_certain;
+  const StoredEnd end = client.end_of(shown.run);
+  if (!end.is_recorded) {
+    if (shown.was_recorded && !end.is_certain) return false;
+    // If it was recorded, it has been removed since.
+    board_.post(shown.was_recorded ? kEnded : kCutShort, "");
+    return end.is_certain;
+  }
+  if (!end.summary.empty()) {
+    board_.post(kEnded, end.summary);
+    return true;
+  }
+  if (!std::exchange(shown.was_recorded, true)) {
+    shown.result_due = after(kResultWithin);
+    board_.post(kSaving, "");
+  }
+  // Without a cluster, a run whose client has died gets no result until it is fetched.
+  if (!client.has_cluster() && after(0s) >= shown.result_due &&
+      !std::exchange(shown.is_shown_from_parts, true))
+    board_.post(kEnded, summary_of_parts(local_store_folder(), shown.run));
+  return false;
 }
 
 }  // namespace skein

@@ -23,12 +23,21 @@ class LiveView {
   void show_runs(const std::filesystem::path& cluster_file, const std::string& run);
 
  private:
+  // The run on show, until it is certain how that ended.
+  struct Unsettled {
+    std::string run;
+    bool was_recorded = false;
+    Deadline result_due{};  // Once it was recorded.
+    bool is_shown_from_parts = false;
+  };
+
   // Returns whether that is final.
-  bool show_end_of(const Client& client, const std::string& run);
+  bool show_end_of(const Client& client, Unsettled& shown);
   void show_run(const Client& client, const HostDirectory& directory, const std::string& run);
 
   Board board_;
   ViewServer server_;
+  std::optional<RunFollower> follower_;  // Of show_runs.
 };
 
 }  // namespace skein

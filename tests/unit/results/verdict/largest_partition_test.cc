@@ -103,6 +103,15 @@ TEST(LargestPartition, AHostThatWasLostAndHasDiedSinceTakesNoSide) {
   EXPECT_EQ(states_after(3, {{0, 1}}, "..A"), ".D.");
 }
 
+TEST(LargestPartition, AHostThatWasOutvotedDoesNotOutliveAMajorityThatFinished) {
+  FakeRun run(3);
+  cut(run, {{0, 1}, {0, 2}});
+  for (const unsigned host : {1U, 2U}) run.hosts[host].add(Outvoted{only(HostId{0})});
+  const Summary summary = summary_of(run, ".AA");
+  EXPECT_TRUE(summary.hosts[0].down);
+  EXPECT_FALSE(summary.hosts[1].down || summary.hosts[2].down);
+}
+
 TEST(LargestPartition, HostsThatNeverFinishedAreNoMajority) {
   EXPECT_EQ(states_after(3, {{0, 1}, {0, 2}}, ".DD"), ".DD");
 }

@@ -3,24 +3,14 @@
 import signal
 import sys
 
-from marks import open_bug
+import pytest
+from promises.result import Result
 from support.program import DEGRADED
 from support.scenario import background_load, endpoint, scenario
 from support.view import ANY_PORT, View
 from support.waiting import wait_until
 
-
-@open_bug("view-flips-sides-in-mid-run")
-def test_no_count_falls_when_a_host_that_is_down_dies(skein, machines):
-    cluster = machines(3)
-    cluster.start()
-    run = skein.start_run(scenario(duration="10 min", **background_load()), "--hosts", 3, *cluster.options)
-    skein.wait_for_run_time(run, 1, *cluster.options)
-    cluster.network.cut(["h0"], ["h1", "h2"])
-    before = skein.wait_for_run_time(run, 20, *cluster.options)
-    cluster.kill(["h0"])
-    after = skein("status", "--json", *cluster.options).json()
-    assert after["releases"]["total"] >= before["releases"]["total"]
+pytestmark = pytest.mark.faults
 
 
 class ViewOnClient(View):
@@ -58,7 +48,6 @@ def pings_in(view):
     return view.metric("skein_pair_packets_total", fate="delivered", **{"from": "london", "to": "new-york"})
 
 
-@open_bug("view-ends-with-stale-verdict")
 def test_a_view_that_missed_a_loss_ends_with_it(skein, local_cluster):
     cluster = local_cluster(3)
     run, status, view = watch_pings(skein, cluster)
@@ -66,12 +55,31 @@ def test_a_view_that_missed_a_loss_ends_with_it(skein, local_cluster):
     with cluster.paused("h2"):
         wait_until(lambda: "h2 down" in run.stderr, "the loss")
     skein("stop", *cluster.options)
-    run.result(DEGRADED)
+    result = run.result(DEGRADED)
     status.signal(signal.SIGCONT)
-    wait_until(lambda: view.metric("skein_host_up", host="h2") == 0, "h2 to be down", timeout=20)
+    wait_until(lambda: view.json("state.json")["stage"] == "ended", "the view to end")
+    assert view.json("state.json")["summary"] == result.summary
+    assert view.metric("skein_host_up", host="h2") == 0
 
 
-@open_bug("view-misses-end-after-short-cut")
+@pytest.mark.parametrize("client_dies", [False, True], ids=["saved", "deserted"])
+def test_without_a_cluster_a_view_that_missed_the_end_has_the_last_counts(skein, client_dies):
+    run = skein.start_run(scenario(duration="10 min", **background_load()), "--hosts", 2)
+    status = skein.start("status", *ANY_PORT)
+    view = View(status)
+    wait_until(lambda: view.metric("skein_running") == 1, "the run")
+    status.signal(signal.SIGSTOP)
+    skein.wait_for_run_time(run, skein.wait_for_run_time(run, 0)["time_ns"] / 1e9 + 1)
+    run.signal(signal.SIGKILL if client_dies else signal.SIGINT)
+    run.wait(None)
+    wait_until(lambda: skein("status", "--json").json()["running"] is False, "the hosts to end")
+    status.signal(signal.SIGCONT)
+    wait_until(lambda: view.json("state.json")["stage"] == "ended", "the view to end")
+    shown = view.json("state.json")["summary"]
+    skein("fetch", "last", "--out", "fetched")
+    assert shown["synthetic"] == Result(skein.folder / "fetched").summary["synthetic"]
+
+
 def test_a_view_that_was_cut_from_a_host_at_the_end_has_every_packet(skein, machines):
     cluster = machines(3)
     cluster.start()
