@@ -51,11 +51,28 @@ def test_a_host_that_cannot_be_restarted_is_named(skein, local_cluster):
     assert host.status is None
 
 
-def test_hosts_of_another_version_are_stopped_once_they_are_idle(skein, local_cluster, monkeypatch):
+def another_version(skein):
     version = skein("--version").stdout.split()[1].encode()
     other = skein.folder / "other"
     other.write_bytes(PROGRAM.read_bytes().replace(version[:4], b"9" + version[1:4]))
     shutil.copymode(PROGRAM, other)
+    return other
+
+
+def test_hosts_of_another_version_are_not_stopped_while_a_client_needs_them(
+    skein, local_cluster, monkeypatch
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(program, "PROGRAM", another_version(skein))
+        cluster = local_cluster(2)
+        client = skein.start_run(scenario(duration="2 s"), *cluster.options)
+        skein.wait_for_run_time(client, 0, *cluster.options)
+    wait_until(lambda: skein("cluster", "down", cluster.file, expect=None).status == 0, "the hosts' end")
+    assert client.result().summary["copies"] == 2
+
+
+def test_hosts_of_another_version_are_stopped_once_they_are_idle(skein, local_cluster, monkeypatch):
+    other = another_version(skein)
     with monkeypatch.context() as patch:
         patch.setattr(program, "PROGRAM", other)
         cluster = local_cluster(2)

@@ -48,6 +48,24 @@ def test_a_run_that_ended_with_no_result_is_named(skein, local_cluster, later_ru
     assert f"run {run_id} is not saved" in skein("cluster", "down", cluster.file, expect=INCOMPLETE).stderr
 
 
+def test_a_run_whose_hosts_all_crashed_is_named_while_one_is_away(skein, local_cluster):
+    cluster = local_cluster(3)
+    run, run_id = start_long_run(skein, cluster.options)
+    run.signal(signal.SIGKILL)
+    for process in [cluster.pid(name) for name in cluster.names]:
+        os.kill(process, signal.SIGKILL)
+    for name in "h0", "h1":
+        skein("cluster", "up", cluster.file, "--here", name)
+    wait_until(
+        lambda: all(
+            "ready" in (cluster.folder / f"{name}.log").read_text().split("listening")[-1]
+            for name in ("h0", "h1")
+        ),
+        "the hosts",
+    )
+    assert f"run {run_id} is not saved" in skein("cluster", "down", cluster.file, expect=INCOMPLETE).stderr
+
+
 def test_a_sweep_keeps_no_cluster_up(skein, local_cluster):
     cluster = local_cluster(3)
     pids = {cluster.pid(name) for name in cluster.names}

@@ -12,7 +12,7 @@ from support.scenario import scenario
 class Lab:
     """Machines that `cluster up` reaches through a stand-in for ssh."""
 
-    def __init__(self, skein, is_home_shared):
+    def __init__(self, skein, is_home_shared, shell="sh"):
         self.skein, self.network = skein, Network(skein, ["m0", "m1", "m2", "client"])
         skein.prefix = self.network.on("client")
         pids = {self.network.address(name): self.network.on(name)[2] for name in ("m0", "m1", "m2")}
@@ -21,7 +21,7 @@ class Lab:
         self.ssh = skein.folder / "ssh"
         self.ssh.write_text(
             f"#!/bin/sh -e\nmkdir -p {home}\ncd {home}\ncase $1 in\n{cases}esac\n"
-            'exec nsenter --target "$pid" --net sh -c "$2"\n'
+            f'exec nsenter --target "$pid" --net {shell} -c "$2"\n'
         )
         self.ssh.chmod(0o755)
 
@@ -85,3 +85,73 @@ def test_over_ssh_a_second_cluster_on_the_same_machines_keeps_to_itself(skein, s
     lab.up("first/lab.toml")
     lab.assert_has("first/lab.toml", result)
     assert skein("runs", "--json", "--cluster", second).json() == []
+
+
+def remove_file_and_keys(skein, file):
+    (skein.folder / file).unlink()
+    shutil.rmtree((skein.folder / file).with_suffix(".keys"))
+
+
+def retire_two_clusters(skein, lab):
+    results = {}
+    for file, port in ("lab/a.toml", 7420), ("lab/b.toml", 7500):
+        lab.start(file, ["m0"], port)
+        results[file] = lab.save_a_run(file)
+        skein("cluster", "down", file)
+    for file in results:
+        remove_file_and_keys(skein, file)
+    return results
+
+
+@pytest.mark.parametrize("ports", [(7420, 7500), (7600, 7700)])
+def test_over_ssh_two_clusters_with_new_keys_each_keep_their_own_results(skein, ports):
+    lab = Lab(skein, False)
+    results = retire_two_clusters(skein, lab)
+    for file, port in zip(results, ports):
+        lab.start(file, ["m0"], port)
+    for file, result in results.items():
+        lab.assert_has(file, result)
+
+
+def test_over_ssh_a_host_that_may_replace_either_of_two_is_refused(skein):
+    lab = Lab(skein, False)
+    results = retire_two_clusters(skein, lab)
+    assert "Move the right one" in lab.start("lab/c.toml", ["m0"], 7600, expect=1).stderr
+    lab.start("lab/a.toml", ["m0"], 7420)
+    lab.assert_has("lab/a.toml", results["lab/a.toml"])
+
+
+@pytest.mark.parametrize("machines", [["m0", "m1"], ["m1", "m0"]], ids=["other-names", "same-names"])
+def test_over_ssh_results_stay_with_machines_that_trade_addresses(skein, machines):
+    lab = Lab(skein, False)
+    lab.start("lab/cluster.toml", ["m0", "m1"])
+    result = lab.save_a_run("lab/cluster.toml")
+    skein("cluster", "down", "lab/cluster.toml")
+    remove_file_and_keys(skein, "lab/cluster.toml")
+    first, second = (skein.folder / f"home-{lab.network.address(name)}" for name in ("m0", "m1"))
+    aside = first.rename(skein.folder / "aside")
+    second.rename(first)
+    aside.rename(second)
+    assert lab.start("lab/cluster.toml", machines).stderr.count("carries over") == 2
+    lab.assert_has("lab/cluster.toml", result)
+
+
+def test_over_ssh_another_user_starts_no_empty_twin(skein):
+    lab = Lab(skein, False)
+    lab.start("lab/cluster.toml", ["m0"])
+    result = lab.save_a_run("lab/cluster.toml")
+    skein("cluster", "down", "lab/cluster.toml")
+    as_first_user = lab.ssh.read_text()
+    lab.ssh.write_text(as_first_user.replace("home-", "other-"))
+    assert "h0 has its runs in" in lab.up("lab/cluster.toml", expect=1).stderr
+    lab.ssh.write_text(as_first_user)
+    lab.up("lab/cluster.toml")
+    lab.assert_has("lab/cluster.toml", result)
+
+
+@pytest.mark.parametrize("shell", ["sh", "tcsh"])
+def test_over_ssh_any_login_shell_starts_a_host(skein, shell):
+    lab = Lab(skein, False, shell)
+    file = "lab/it's a!lab.toml"
+    lab.start(file, ["m0"])
+    lab.assert_has(file, lab.save_a_run(file))

@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from promises.result import file_digests
-from support.program import BAD_INPUT
+from support.program import BAD_INPUT, PROGRAM, REPOSITORY
 from support.scenario import scenario
 from support.waiting import wait_until
 
@@ -209,3 +209,30 @@ def test_an_upgrade_keeps_the_tombstones_of_a_store_that_was_moved(skein, local_
     (store / "open").mkdir()
     cluster.up()
     assert run not in skein("runs", *cluster.options).stdout, "the removed run is back"
+
+
+def test_the_manuals_commands_let_no_cut_backup_spoil_a_store(skein):
+    manual = (REPOSITORY / "docs/cluster.md").read_text().replace("~/.local/share", "data")
+    back_up, merge = (
+        line.replace("&& skein", f"&& {PROGRAM}") for line in manual.splitlines() if line.startswith("cp ")
+    )
+    lost = save(skein)
+    shell(skein, back_up)
+    shell(skein, "rm -r data/skein/store")
+    kept = save(skein)
+    shell(
+        skein,
+        f"mkdir -p backup backup-cut; for to in backup backup-cut; do cp -a data/skein/store/runs/. $to; truncate -s 100 $to/{kept[0]}/*; done",
+    )
+    shell(skein, merge)
+    shell(skein, "rm -rf data/skein/store/runs/backup*")
+    assert [(run, fetched(skein, run)) for run, _ in (lost, kept)] == [lost, kept]
+
+
+@pytest.mark.parametrize("what, name", [("store", "store"), ("store/runs", "20270101-120000-node1")])
+def test_a_backup_that_is_put_into_a_store_whole_is_no_run(skein, what, name):
+    run, digests = save(skein)
+    shell(skein, f"cp -a data/skein/{what} {name}; echo notes >{name}/README; rm -r data/skein/store")
+    shell(skein, f"mkdir -p data/skein/store/runs; mv {name} data/skein/store/runs/")
+    assert [each["run"] for each in skein("runs", "--json").json()] == [run]
+    assert fetched(skein, "last") == digests

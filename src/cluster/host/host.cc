@@ -109,7 +109,8 @@ void Host::hear_of_disk(bool is_stalled) {
 
 void Host::answer(ControlChannel& client, const AskSetup& /*request*/) {
   Setup setup = setup_of(cluster_);
-  if (!is_by_cluster_up_) setup.data = spec_.data;
+  setup.data = spec_.data;
+  setup.is_by_cluster_up = is_by_cluster_up_;
   client.send(setup);
 }
 

@@ -180,6 +180,11 @@ void Host::answer(ControlChannel& client, const AskShutDown& /*request*/) {
   {
     const std::shared_lock lock(mutex_);
     if (run_ != nullptr && !is_unfit_) throw std::runtime_error(fmt::format("it is in run {}", run_->id()));
+    // The `cluster down` of another version cannot ask who is awaited.
+    for (const Hold& hold : holds_) {
+      if (!hold.run.empty() && !is_unfit_)
+        throw std::runtime_error(fmt::format("the client of run {} has yet to get its files", hold.run));
+    }
   }
   client.send(Done{});
   shutting_down_ = true;

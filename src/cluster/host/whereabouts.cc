@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/errors.hh"
 #include "base/files.hh"
 
@@ -11,11 +13,32 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kUnitsData = "/var/lib/skein";
-
 // With the keys, since it holds for as long as they do.
 fs::path whereabouts_note(const Cluster& cluster, const std::string& host) {
   return cluster.credentials / (host + ".data");
+}
+
+// A folder may be another user's, who lets nobody look inside.
+enum class Presence : uint8_t { kAbsent, kHidden, kPresent };
+
+Presence presence_of(const fs::path& path) {
+  std::error_code error;
+  if (fs::exists(path, error)) return Presence::kPresent;
+  return error == std::errc::permission_denied ? Presence::kHidden : Presence::kAbsent;
+}
+
+// The unit may serve another cluster, whose hosts have the same names, or have been taken away.
+bool may_be_units(const HostSpec& host, Presence store, const UnitPaths& unit) {
+  // Short of the unit's word, a host on loopback is taken for one of a cluster that a user made for a try.
+  if (presence_of(unit.cluster_file) == Presence::kAbsent)
+    return store == Presence::kPresent && !host.is_loopback();
+  try {
+    return std::ranges::any_of(load_cluster(unit.cluster_file).hosts, [&](const HostSpec& each) {
+      return each.name == host.name && each.port == host.port;
+    });
+  } catch (const InputError&) {
+    return !host.is_loopback();
+  }
 }
 
 }  // namespace
@@ -35,18 +58,22 @@ fs::path noted_whereabouts(const Cluster& cluster, const std::string& host) {
   return fs::exists(note) ? read_file(note) : "";
 }
 
-void refuse_twin(const HostSpec& host, const fs::path& noted) {
-  if (noted.empty() && (host.is_loopback() || fs::exists(host.data / "store"))) return;
-  const fs::path other = noted.empty() ? fs::path(kUnitsData) / host.name : noted;
-  // It may be another user's, who lets nobody look inside.
-  std::error_code error;
-  if (!fs::exists(other / "store", error) && error != std::errc::permission_denied) return;
-  if (fs::equivalent(other, host.data, error)) return;
-  throw InputError(
-      fmt::format("{0} has its runs in {1}, and `cluster up` would start it in {2} without them. Start it as "
-                  "it was started "
-                  "before, such as with `systemctl start skein-host@{0}`, or move its store",
-                  host.name, other.string(), host.data.string()));
+void refuse_twin(const HostSpec& host, const fs::path& noted, const UnitPaths& unit) {
+  if (noted.empty() && fs::exists(host.data / "store")) return;
+  const fs::path other = noted.empty() ? unit.data / host.name : noted;
+  const Presence store = presence_of(other / "store");
+  std::error_code unknown;
+  if (store == Presence::kAbsent || fs::equivalent(other, host.data, unknown)) return;
+  if (noted.empty() && !may_be_units(host, store, unit)) return;
+  const std::string otherwise = noted.empty()
+                                    ? "make the folder " + (host.data / "store").string()
+                                    : fmt::format("remove {}.data from the cluster's keys", host.name);
+  throw InputError(fmt::format(
+      "{0} {1} its runs in {2}, and `cluster up` would start it in {3} without them. Start it as before, by "
+      "the "
+      "same user or with `systemctl start skein-host@{0}`, or move its store. To start it there anyway, {4}",
+      host.name, store == Presence::kPresent ? "has" : "may have", other.string(), host.data.string(),
+      otherwise));
 }
 
 }  // namespace skein

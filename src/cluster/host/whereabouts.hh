@@ -5,8 +5,8 @@
 
 #include "cluster/transport/cluster.hh"
 
-// Where hosts that `cluster up` did not start keep their data, so that it never starts an empty twin of one.
-// Each has a note among the cluster's credentials.
+// Where hosts keep their data, so that `cluster up` never starts an empty twin of one. Each whose folder does
+// not follow from the cluster file has a note among the credentials.
 namespace skein {
 
 // An empty `data` removes the note. It does nothing if the note cannot be written.
@@ -14,8 +14,13 @@ void note_whereabouts(const Cluster& cluster, const std::string& host, const std
 // Empty if there is no note.
 std::filesystem::path noted_whereabouts(const Cluster& cluster, const std::string& host);
 
-// Throws InputError if the host has a store on this machine that is not in `host.data`: in `noted`, or
-// without that where the systemd unit has it.
-void refuse_twin(const HostSpec& host, const std::filesystem::path& noted);
+// Where the systemd unit has its files.
+struct UnitPaths {
+  std::filesystem::path cluster_file = "/etc/skein/cluster.toml", data = "/var/lib/skein";
+};
+
+// Throws InputError if the host has, or may have, a store on this machine that is not in `host.data`: in
+// `noted`, or without that where the systemd unit has it.
+void refuse_twin(const HostSpec& host, const std::filesystem::path& noted, const UnitPaths& unit = {});
 
 }  // namespace skein

@@ -43,7 +43,7 @@ inline auto fields(ChangeMade& m) { return std::tie(m.at, m.at_unix_ns); }
 inline auto fields(AskRepair& /*m*/) { return std::tie(); }
 inline auto fields(AskShutDown& /*m*/) { return std::tie(); }
 inline auto fields(AskSetup& /*m*/) { return std::tie(); }
-inline auto fields(Setup& m) { return std::tie(m.names, m.places, m.data); }
+inline auto fields(Setup& m) { return std::tie(m.names, m.places, m.data, m.is_by_cluster_up); }
 inline auto fields(Hold& m) { return std::tie(m.run, m.bars_runs); }
 inline auto fields(AskList& m) { return std::tie(m.running); }
 inline auto fields(AskSettle& m) { return std::tie(m.run, m.least_hosts, m.or_draft); }

@@ -119,7 +119,8 @@ struct AskShutDown {};
 struct AskSetup {};
 struct Setup {
   std::vector<std::string> names, places;  // Of the hosts in the cluster file that it was started with.
-  std::string data;                        // Its data folder, unless `cluster up` started it.
+  std::string data;                        // Its data folder.
+  bool is_by_cluster_up = false;
 };
 // In force until the connection closes, or until the client fails to repeat it there. Answer: Done.
 struct Hold {

@@ -25,6 +25,8 @@ inline std::string aside_path(const ObjectKey& key) { return path_in(kDamagedFol
 bool is_run_name(const std::string& run);
 // Whether skein may have written a file of this name into a run's folder. It never puts a dot in one.
 bool may_be_object(const ObjectKey& key);
+// Whether a folder in runs/ is a backup that was put there whole, and no run.
+bool is_nest(Disk& disk, const std::string& name);
 
 // Null if there is no such file. Throws Unreadable.
 std::unique_ptr<DiskFile> open_object_file(Disk& disk, const std::string& path);

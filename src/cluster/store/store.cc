@@ -231,7 +231,7 @@ StoreContents Store::contents(std::string_view run) {
   }
   StoreContents all;
   for (const std::string& each : runs) {
-    if (!is_run_name(each)) continue;
+    if (!is_run_name(each) || is_nest(*disk_, each)) continue;
     StoreContents found;
     if (!is_removed(each)) add_contents(each, found);
     // Checked after the listing too. Otherwise a run that is being removed could pass for one with fewer

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "cluster/store/layout.hh"
 #include "cluster/store/object_file.hh"
@@ -13,13 +14,10 @@ namespace {
 
 constexpr int kDeepestNest = 3;
 
-// An id starts with a date and a time.
-bool looks_like_run(std::string_view name) {
-  constexpr std::string_view kShape = "00000000-000000-";
-  const auto fits = [](char given, char wanted) {
-    return wanted == '0' ? given >= '0' && given <= '9' : given == wanted;
-  };
-  return std::ranges::equal(name.substr(0, kShape.size()), kShape, fits);
+// A backup may be named for its date and time too, so the suffix counts.
+bool looks_like_run(const std::string& name) {
+  static const std::regex kId("[0-9]{8}-[0-9]{6}-([0-9a-f]{6}|[0-9a-f]{14})(-replay)?");
+  return std::regex_match(name, kId);
 }
 
 std::vector<std::string> readable_names_in(Disk& disk, const std::string& folder) {
@@ -62,6 +60,14 @@ void copy_in(Store& store, const ObjectKey& key, const DiskFile& file) {
 }
 
 }  // namespace
+
+bool is_nest(Disk& disk, const std::string& name) {
+  if (looks_like_run(name)) return false;
+  const std::string folder = path_in(kRunsFolder, name);
+  return std::ranges::any_of(readable_names_in(disk, folder), [&](const std::string& entry) {
+    return entry == kRunsFolder || !readable_names_in(disk, path_in(folder, entry)).empty();
+  });
+}
 
 std::vector<ObjectKey> Store::take_in_nested(std::string_view run) {
   std::vector<ObjectKey> failed;

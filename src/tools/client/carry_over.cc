@@ -55,51 +55,89 @@ std::vector<Cluster> clusters_beside(const Cluster& cluster) {
   return others;
 }
 
-// Two hosts at one address and port cannot run side by side, so they are one host whatever their names.
-const HostSpec* at_place_of(const HostSpec& host, const Cluster& among) {
-  const auto found = std::ranges::find_if(among.hosts, [&](const HostSpec& each) {
-    return each.address == host.address && each.port == host.port;
-  });
-  return found == among.hosts.end() ? nullptr : &*found;
+// Each machine is sent only its own hosts' keys. With one machine there is no telling.
+bool had_home_to_itself(const HostSpec& old, const Cluster& earlier) {
+  bool has_other_machine = false;
+  for (const HostSpec& other : earlier.hosts) {
+    if (other.address == old.address) continue;
+    if (fs::exists(earlier.credentials / (other.name + ".pem"))) return false;
+    has_other_machine = true;
+  }
+  return has_other_machine;
 }
 
-// The host of `earlier` that had the same `data`, unless another has taken its address and port.
-const HostSpec* namesake_of(const HostSpec& host, const Cluster& cluster, const Cluster& earlier) {
-  const auto found = std::ranges::find_if(earlier.hosts, [&](const HostSpec& old) {
-    return data_within(earlier, old) == data_within(cluster, host) && at_place_of(old, cluster) == nullptr;
-  });
-  return found == earlier.hosts.end() ? nullptr : &*found;
+// Why a folder may be a host's, the best first.
+enum class Kinship : uint8_t { kAddressAndPort, kMachineAndPort, kName };
+
+// Two hosts at one port of a machine cannot run side by side, so they are one host whatever their names. A
+// home that no other machine shares is this machine's, whatever address it had.
+std::optional<Kinship> kinship(const HostSpec& host, const Cluster& cluster, const HostSpec& old,
+                               const Cluster& earlier) {
+  if (old.address == host.address && old.port == host.port) return Kinship::kAddressAndPort;
+  const std::string& machine = had_home_to_itself(old, earlier) ? host.address : old.address;
+  const auto is_at_its_port = [&](const HostSpec& each) {
+    return each.address == machine && each.port == old.port;
+  };
+  if (is_at_its_port(host)) return Kinship::kMachineAndPort;
+  if (std::ranges::any_of(cluster.hosts, is_at_its_port)) return std::nullopt;
+  if (data_within(earlier, old) == data_within(cluster, host)) return Kinship::kName;
+  return std::nullopt;
+}
+
+struct EarlierFolder {
+  fs::path path;
+  Kinship kinship = Kinship::kName;
+  bool is_of_other_file_name = false;
+  bool may_be_second_clusters = false;
+
+  auto rank() const { return std::tuple{may_be_second_clusters, kinship, is_of_other_file_name}; }
+};
+
+// The likeliest comes first, and of equals the latest.
+std::vector<EarlierFolder> earlier_folders(const Cluster& cluster, const HostSpec& host) {
+  std::vector<EarlierFolder> folders;
+  for (const Cluster& earlier : clusters_beside(cluster)) {
+    for (const HostSpec& old : earlier.hosts) {
+      if (!has_data_within(earlier, old) || !fs::exists(old.data)) continue;
+      const std::optional<Kinship> kin = kinship(host, cluster, old, earlier);
+      const fs::path path = earlier.file.parent_path() / data_within(earlier, old);
+      // A file that was renamed lies there under both its names.
+      if (!kin || std::ranges::count(folders, path, &EarlierFolder::path) > 0) continue;
+      const bool is_sure = kin == Kinship::kAddressAndPort;
+      folders.push_back({path, *kin, !is_sure && earlier.file.filename() != cluster.file.filename(),
+                         !is_sure && !takes_place_of(cluster, earlier)});
+    }
+  }
+  std::ranges::stable_sort(folders, {}, &EarlierFolder::rank);
+  return folders;
 }
 
 }  // namespace
 
 void carry_data_over(const Cluster& cluster, const HostSpec& host) {
   if (!has_data_within(cluster, host) || fs::exists(host.data)) return;
-  std::optional<fs::path> passed_over;
-  for (const Cluster& earlier : clusters_beside(cluster)) {
-    const HostSpec* const same = at_place_of(host, earlier);
-    const HostSpec* const old = same != nullptr ? same : namesake_of(host, cluster, earlier);
-    if (old == nullptr || !has_data_within(earlier, *old) || !fs::exists(old->data)) continue;
-    const fs::path from = earlier.file.parent_path() / data_within(earlier, *old);
-    if (same == nullptr && !takes_place_of(cluster, earlier)) {
-      passed_over = passed_over.value_or(from);
-      continue;
-    }
-    const fs::path to = cluster.file.parent_path() / data_within(cluster, host);
-    const FileDescriptor claim = claim_data_folder(from);
-    fs::create_directories(to.parent_path());
-    fs::rename(from, to);
-    sync_path(to.parent_path());
-    sync_path(from.parent_path());
-    remark("skein: {} carries over the data folder that it had under an earlier cluster file\n", host.name);
-    return;
+  const std::vector<EarlierFolder> folders = earlier_folders(cluster, host);
+  if (folders.empty()) return;
+  const EarlierFolder& from = folders.front();
+  const fs::path to = cluster.file.parent_path() / data_within(cluster, host);
+  if (from.may_be_second_clusters) {
+    return remark(
+        "skein: {} is taken for a host of a second cluster, and starts empty. If it replaces the one whose "
+        "data is in {}, copy that store's runs into its own\n",
+        host.name, from.path.string());
   }
-  if (!passed_over) return;
-  remark(
-      "skein: {} is taken for a host of a second cluster, and starts empty. If it replaces the one whose "
-      "data is in {}, "
-      "copy that store's runs into its own\n",
-      host.name, passed_over->string());
+  if (from.kinship != Kinship::kAddressAndPort && folders.size() > 1 && folders[1].rank() == from.rank()) {
+    throw InputError(
+        fmt::format("{} may replace the host whose data is in {}, or that in {}. Move the right "
+                    "one to {}, or make an empty folder there",
+                    host.name, from.path.string(), folders[1].path.string(), to.string()));
+  }
+  const FileDescriptor claim = claim_data_folder(from.path);
+  fs::create_directories(to.parent_path());
+  fs::rename(from.path, to);
+  sync_path(to.parent_path());
+  sync_path(from.path.parent_path());
+  remark("skein: {} carries over the data folder that it had under an earlier cluster file\n", host.name);
 }
 
 }  // namespace skein

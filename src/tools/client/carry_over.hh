@@ -10,7 +10,7 @@ inline constexpr const char* kOriginFile = ".origin";
 
 // Over ssh each cluster file gets a folder of its own, and all those folders lie side by side. If the host
 // has no data folder yet, this moves in the one that it had under an earlier file. Throws if that one is in
-// use.
+// use, or if two are as likely.
 void carry_data_over(const Cluster& cluster, const HostSpec& host);
 
 }  // namespace skein

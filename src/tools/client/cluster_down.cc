@@ -61,9 +61,7 @@ std::set<std::string> runs_that_wait(const HostDirectory& directory) {
   try {
     Client client(directory.cluster());
     for (const StoredRun& stored : client.results().list({}).runs) {
-      if (stored.standing == Standing::kUnknown && stored.revisions.empty() &&
-          client.end_of(stored.run).is_recorded)
-        waiting.insert(stored.run);
+      if (stored.standing == Standing::kUnknown && stored.revisions.empty()) waiting.insert(stored.run);
     }
   } catch (const std::runtime_error&) {
     return waiting;  // The hosts that did not answer are dealt with one by one.
@@ -123,7 +121,10 @@ std::string see_off_here(const Cluster& cluster, const HostSpec& host, Answer an
 
 Setup learn_setup(const HostDirectory& directory, size_t position) {
   auto setup = directory.ask_patiently<Setup>(*directory.connect(position), AskSetup{});
-  note_whereabouts(directory.cluster(), directory.cluster().hosts[position].name, setup.data);
+  const HostSpec& host = directory.cluster().hosts[position];
+  // Over ssh the folder depends on the user. Here it is beside the file, and goes wherever that is copied.
+  note_whereabouts(directory.cluster(), host.name,
+                   setup.is_by_cluster_up && host.is_loopback() ? "" : setup.data);
   return setup;
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/files.hh"
 #include "base/process.hh"
+#include "base/temporary_folder.hh"
 #include "cluster/host/whereabouts.hh"
 #include "tools/client/carry_over.hh"
 #include "tools/client/cluster_down.hh"
@@ -21,9 +22,13 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
+// For any login shell: csh expands `!` within quotes, and fish a backslash.
 std::string shell_word(const std::string& word) {
   std::string quoted = "'";
-  for (const char letter : word) letter == '\'' ? quoted += "'\\''" : quoted += letter;
+  for (const char letter : word) {
+    const bool is_special = std::string_view{"'!\\"}.find(letter) != std::string_view::npos;
+    quoted += is_special ? fmt::format("'\\{}'", letter) : std::string{letter};
+  }
   return quoted + '\'';
 }
 
@@ -55,17 +60,19 @@ void start_host_there(const Cluster& cluster, const HostSpec& host, const Remote
   // Machines may share the home folder, so no file is written where another host may be reading it.
   const std::string remote = fmt::format(
       "mkdir -p {new} {there}/{keys} && tar -x --no-same-owner -C {new} && "
-      "printf %s {origin} >{new}/{origin_file} && mv -f {new}/{keys}/*.pem {there}/{keys} && "
+      "mv -f {new}/{keys}/*.pem {there}/{keys} && "
       "mv -f {new}/{origin_file} {new}/{file} {there} && rm -r {new} && "
       "{skein} cluster up {there}/{file} --here {name} --carry-over{was_in}",
       fmt::arg("was_in", was_in.empty() ? "" : " --was-in " + shell_word(was_in)),
-      fmt::arg("origin", shell_word(origin_in(folder))), fmt::arg("origin_file", kOriginFile),
-      fmt::arg("new", there + shell_word("/.new-" + host.name)), fmt::arg("there", there),
-      fmt::arg("keys", shell_word(keys)), fmt::arg("file", file), fmt::arg("skein", shell.program),
-      fmt::arg("name", shell_word(host.name)));
+      fmt::arg("origin_file", kOriginFile), fmt::arg("new", there + shell_word("/.new-" + host.name)),
+      fmt::arg("there", there), fmt::arg("keys", shell_word(keys)), fmt::arg("file", file),
+      fmt::arg("skein", shell.program), fmt::arg("name", shell_word(host.name)));
+  const TemporaryFolder notes(fs::temp_directory_path());
+  write_file(notes.path() / kOriginFile, origin_in(folder));
   const std::string command = fmt::format(
-      "tar -c -C {} -- {} {} {} | {} {} {}", shell_word(folder), file, shell_word(keys / "authority.pem"),
-      shell_word(keys / (host.name + ".pem")), shell.ssh, shell_word(host.address), shell_word(remote));
+      "tar -c -C {} {} -C {} -- {} {} {} | {} {} {}", shell_word(notes.path()), kOriginFile,
+      shell_word(folder), file, shell_word(keys / "authority.pem"), shell_word(keys / (host.name + ".pem")),
+      shell.ssh, shell_word(host.address), shell_word(remote));
   if (const int status = wait_for_child(spawn({"sh", "-c", command}, {}))) {
     throw std::runtime_error(fmt::format("could not start {} on {}: {} exited with status {}", host.name,
                                          host.address, shell.ssh, status));
@@ -75,7 +82,7 @@ void start_host_there(const Cluster& cluster, const HostSpec& host, const Remote
 // A host reads the cluster file only as it starts. Returns the trouble, or an empty text.
 std::string end_if_outdated(const HostDirectory& directory, size_t position) {
   const Setup own = setup_of(directory.cluster()), theirs = learn_setup(directory, position);
-  const bool can_restart = theirs.data.empty();
+  const bool can_restart = theirs.is_by_cluster_up;
   // A file that someone else has given it may rightly have other addresses.
   if (theirs.names == own.names && (theirs.places == own.places || !can_restart)) return {};
   const std::string outdated =

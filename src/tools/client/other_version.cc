@@ -34,12 +34,12 @@ std::string ask_other_version_to_end(const Cluster& cluster, const HostSpec& hos
   try {
     ControlChannel reservation(connect());
     reservation.send(Reserve{"shutting-down"});
-    if (const ControlMessage answer = reservation.receive(); std::holds_alternative<Failure>(answer)) {
-      return fmt::format("{} runs skein {}, and is left running: {}", host.name, greeting.version,
-                         std::get<Failure>(answer).message);
-    }
+    if (const ControlMessage answer = reservation.receive(); std::holds_alternative<Failure>(answer))
+      throw HostDeclined(std::get<Failure>(answer).message);
     ControlChannel(connect()).ask<Done>(AskShutDown{});
     return {};
+  } catch (const HostDeclined& why) {
+    return fmt::format("{} runs skein {}, and is left running: {}", host.name, greeting.version, why.what());
   } catch (const WireError& error) {
     return fmt::format("{} runs skein {}, and may still be running: {}", host.name, greeting.version,
                        error.what());

@@ -6,8 +6,8 @@
 
 namespace skein {
 
-// Tells a host that runs another version of skein to shut down, unless it is in a run. `refusal` is what it
-// said to this version. Returns the trouble, or an empty text if the host has agreed.
+// Tells a host that runs another version of skein to shut down, unless it is in a run or awaited. `refusal`
+// is what it said to this version. Returns the trouble, or an empty text if the host has agreed.
 std::string ask_other_version_to_end(const Cluster& cluster, const HostSpec& host,
                                      const std::string& refusal);
 
