@@ -20,5 +20,7 @@ enum class Detail : uint8_t {
   kEth0Mtu,
   kCell,  // The queue that was full is its cell's.
 };
+// Why a bucket dropped a packet. Parts of 0.3.0 and before have only kNone.
+enum class DropRule : uint8_t { kNone, kNoRoom, kCodel, kWaitLimit };
 
 }  // namespace skein

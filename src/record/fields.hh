@@ -17,7 +17,7 @@ inline auto fields(Ending& r) {
   Entry& e = r.entry;
   return std::tie(e.id, e.from, e.to, e.protocol, e.src_port, e.dst_port, e.bytes, e.sent, r.fate, r.detail,
                   r.node, r.due, r.released, r.hops, r.propagation, r.wait, e.ttl, e.lag, r.jitter, r.slip,
-                  r.bucket_to, e.fragment, e.ecn, e.too_big, r.joined, r.over_trace);
+                  r.bucket_to, e.fragment, e.ecn, e.too_big, r.joined, r.over_trace, r.drop_rule);
 }
 inline auto fields(Hop& r) {
   return std::tie(r.id, r.hop, r.from, r.to, r.epoch, r.arrived, r.left, r.delay);
@@ -102,6 +102,8 @@ template <>
 inline constexpr uint64_t kGreatest<Fate> = index_of(Fate::kHostLost);
 template <>
 inline constexpr uint64_t kGreatest<Detail> = index_of(Detail::kCell);
+template <>
+inline constexpr uint64_t kGreatest<DropRule> = index_of(DropRule::kWaitLimit);
 template <>
 inline constexpr uint64_t kGreatest<Sync> = index_of(Sync::kLoose);
 template <>

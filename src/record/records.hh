@@ -49,11 +49,11 @@ struct Ending {
   Nanos propagation{0}, wait{0};
   Nanos jitter{0};  // The part of `wait` that is not queueing.
   Nanos slip{0};    // How far loose order put it back, in all. Above 0 if loose order touched it.
-  // If a bucket had no room for it: the far end of that link from `node`, or `node` for a router's own
-  // bucket.
+  // If a bucket dropped it: the far end of that link from `node`, or `node` for a router's own bucket.
   NodeId bucket_to = kNoNode;
   uint8_t joined = 0;   // How many TCP segments its receiver was given as one, with it. 0 if it came alone.
   Nanos over_trace{0};  // How much longer its route took than the delay that a trace gave it.
+  DropRule drop_rule = DropRule::kNone;
 
   // How long after the model's time its applications saw it. Of a dropped packet, only the lag is known.
   Nanos lateness() const { return entry.lag + (fate == Fate::kDelivered ? released - due : Nanos{0}); }

@@ -107,6 +107,7 @@ void Departures::time_again(RunTime now) {
         (held.left > 0 && !link.charge(queue.busy_until, turn, held.left)) ||
         queue.busy_until > held.deadline) {
       queue.busy_until = turn;
+      held.waiting.packet->drop_rule = DropRule::kWaitLimit;
       end(held, Fate::kQueueFull);
       continue;
     }

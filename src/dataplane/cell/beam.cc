@@ -161,7 +161,8 @@ void Beam::begin_slot() {
     member.queue.sift(is_lost, lost);
     for (CellPacket& packet : lost) {
       const Detail why = why_cut(member, packet);
-      lose(member, std::move(packet), why == Detail::kNone ? Fate::kQueueFull : Fate::kNoLink, why);
+      why == Detail::kNone ? time_out(member, std::move(packet), why)
+                           : lose(member, std::move(packet), Fate::kNoLink, why);
     }
     send(number);
   }
@@ -235,7 +236,7 @@ void Beam::arrive(Arrival arrival) {
     const Detail why = link.why_lost(packet.route.slot_end, now_);
     return lose(member, std::move(packet), Fate::kNoLink, why);
   }
-  if (is_hopeless(member, now_)) return lose(member, std::move(packet), Fate::kQueueFull, Detail::kNone);
+  if (is_hopeless(member, now_)) return time_out(member, std::move(packet), Detail::kNone);
   admit(arrival.member, std::move(packet));
 }
 
@@ -316,8 +317,8 @@ void Beam::give_turn() {
 
   CellPacket& packet = member.sending.back();
   if (now_ - packet.joined > kLongestQueueWait) {
-    dropped_.splice(dropped_.end(), member.sending, std::prev(member.sending.end()));
-    overflow_all(member, Detail::kCell);
+    time_out(member, std::move(packet), Detail::kCell);
+    member.sending.pop_back();
     return send(number);
   }
   packet.turn = from_ticks(free_at_) == now_ ? free_at_ : TickTime{now_};
@@ -439,6 +440,11 @@ void Beam::lose(const Member& member, CellPacket packet, Fate fate, Detail detai
                                                        : member.hop->far_end(packet.route.satellite);
   }
   context_.observer.lose(direction_, std::move(packet), now_, fate, detail);
+}
+
+void Beam::time_out(const Member& member, CellPacket packet, Detail detail) {
+  if (packet.packet) packet.packet->drop_rule = DropRule::kWaitLimit;
+  lose(member, std::move(packet), Fate::kQueueFull, detail);
 }
 
 void Beam::overflow_all(const Member& member, Detail detail) {

@@ -145,6 +145,7 @@ class Beam {
   void enrol(uint32_t number);
 
   void lose(const Member& member, CellPacket packet, Fate fate, Detail detail);
+  void time_out(const Member& member, CellPacket packet, Detail detail);
   void overflow_all(const Member& member, Detail detail);
   Nanos backlog_of(uint32_t number);
 

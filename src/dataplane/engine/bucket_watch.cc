@@ -48,8 +48,7 @@ Buckets::Outcome BucketWatch::pass_link(uint32_t link, RunTime reached, TickTime
                                         const Entry* real) {
   const Slot& slot = *epoch_->slot;
   const NodeId from = slot.links[link].from;
-  const LinkState& state = buckets_.routers()[index_of(from)].links[link - slot.first_link[index_of(from)]];
-  const Nanos backlog = backlog_at(state.queue.busy_until, enters);
+  const Nanos backlog = backlog_at(buckets_.link_busy_until(link), enters);
   const Buckets::Outcome outcome = buckets_.pass_link(link, enters, bytes);
   note({from, slot.links[link].to, real, reached, bytes, backlog, epoch_->link_limiter(link),
         outcome.fate == Fate::kQueueFull});

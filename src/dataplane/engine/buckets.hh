@@ -110,6 +110,8 @@ class Buckets {
   // Takes it on through one of that router's links.
   Outcome pass_link(uint32_t link, TickTime enters, uint32_t bytes);
 
+  TickTime link_busy_until(uint32_t link) const { return links_[link].queue.busy_until; }
+
   // For a packet that leaves the sky at this gateway, and so never passes it as a router.
   void count_landing(NodeId gateway, uint32_t bytes) {
     RouterCounts& counts = store_.counts[worker_][index_of(gateway)];

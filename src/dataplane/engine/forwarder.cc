@@ -80,7 +80,8 @@ std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
   const std::optional<TickTime> enters = watch_ ? watch_->pass_router(node, reached, bytes, entry_of(packet))
                                                 : my_.buckets.pass_router(node, reached, bytes);
   if (!enters) {
-    overflow(std::move(packet), reached, node);
+    const TickTime busy_until = my_.buckets.routers()[index_of(node)].busy_until;
+    overflow(std::move(packet), reached, node, RateSchedule::waits_too_long(busy_until, reached));
   } else if (port != RouteTable::kHere) {
     take_link(std::move(packet), slot_->first_link[index_of(node)] + port, reached, *enters, bytes);
   } else if (packet.is_real()) {
@@ -94,7 +95,10 @@ std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
 void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, uint32_t bytes) {
   const Buckets::Outcome booking = watch_ ? watch_->pass_link(link, reached, enters, bytes, entry_of(packet))
                                           : my_.buckets.pass_link(link, enters, bytes);
-  if (booking.fate == Fate::kQueueFull) return overflow(std::move(packet), reached, slot_->links[link].to);
+  if (booking.fate == Fate::kQueueFull) {
+    return overflow(std::move(packet), reached, slot_->links[link].to,
+                    RateSchedule::waits_too_long(my_.buckets.link_busy_until(link), enters));
+  }
   if (booking.fate != Fate::kDelivered) return drop(std::move(packet), reached, booking.fate, booking.detail);
   if (!booking.stays) return cross(std::move(packet), link, reached, booking.arrival);
   static_assert(kLeastAntennaChange >= PeerLookahead::kLongest);
@@ -103,8 +107,12 @@ void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTim
   my_.dispatcher.add(std::move(packet), booking.arrival, slot_);
 }
 
-void Forwarder::overflow(Packet packet, RunTime reached, NodeId bucket_to) {
-  if (packet.is_real()) my_.pools.real[packet.buffer()].bucket_to = bucket_to;
+void Forwarder::overflow(Packet packet, RunTime reached, NodeId bucket_to, bool waits_too_long) {
+  if (packet.is_real()) {
+    RealPacket& real = my_.pools.real[packet.buffer()];
+    real.bucket_to = bucket_to;
+    if (waits_too_long) real.drop_rule = DropRule::kWaitLimit;
+  }
   drop(std::move(packet), reached, Fate::kQueueFull, Detail::kNone);
 }
 

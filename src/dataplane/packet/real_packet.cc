@@ -17,7 +17,8 @@ Ending ending_of(const RealPacket& packet, Fate fate, Detail detail) {
           .jitter = packet.jitter,
           .slip = packet.slip,
           .bucket_to = packet.bucket_to,
-          .over_trace = is_traced ? packet.time - packet.traced_arrival : Nanos{0}};
+          .over_trace = is_traced ? packet.time - packet.traced_arrival : Nanos{0},
+          .drop_rule = packet.bucket_to == kNoNode ? DropRule::kNone : packet.drop_rule};
 }
 
 RealPool::RealPool(uint32_t capacity)

@@ -30,7 +30,8 @@ struct RealPacket {
   Nanos jitter{0};             // What access_jitter has added so far.
   RunTime traced_arrival{};    // If a trace gives its delay: it reaches its destination no sooner.
   Nanos slip{0};               // How far loose order has put it back.
-  NodeId bucket_to = kNoNode;  // As in Ending: set when a bucket has no room for it.
+  NodeId bucket_to = kNoNode;  // As in Ending: set when a bucket drops it,
+  DropRule drop_rule = DropRule::kNoRoom;  // and only then does this count.
 
   // Where and when it next enters a queue: at a router, or, from the engine to the edge, at its last router.
   NodeId node = kNoNode;

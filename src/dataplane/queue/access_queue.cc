@@ -26,9 +26,10 @@ void AccessQueue::offer_at_tail(Waiting waiting) {
   // When a link is cut its queue is emptied, so the future turns of those packets are removed.
   while (!turns_.empty() && turns_.back() >= link.busy_until) turns_.pop_back();
   while (!turns_.empty() && turns_.front() <= arrival) turns_.pop_front();
+  if (RateSchedule::waits_too_long(link.busy_until, arrival)) return time_out(std::move(waiting), arrival);
   RateSchedule& rates = observer_.rates_for(waiting, arrival);
   const bool must_wait = link.busy_until > arrival;
-  if (rates.is_full(link.busy_until, arrival) || (must_wait && std::ssize(turns_) >= waiting.most_packets))
+  if (rates.overflows(link.busy_until, arrival) || (must_wait && std::ssize(turns_) >= waiting.most_packets))
     return observer_.overflow(std::move(waiting), arrival);
   const TickTime turn = link.busy_until;
   if (send(std::move(waiting), rates, arrival) && must_wait) turns_.push_back(turn);
@@ -69,7 +70,7 @@ void AccessQueue::advance(RunTime now) {
     count_out(next);
     if (observer_.loses_link(next, turn)) continue;
     if (turn - next.packet->time > kLongestQueueWait) {
-      observer_.overflow(std::move(next), turn);
+      time_out(std::move(next), turn);
       continue;
     }
     RateSchedule& rates = observer_.rates_for(next, turn);
@@ -88,9 +89,14 @@ bool AccessQueue::send(Waiting waiting, RateSchedule& rates, RunTime now) {
     sent_ = link.busy_until;
     observer_.leave(std::move(waiting), from_ticks(*leaves));
   } else {
-    observer_.overflow(std::move(waiting), now);
+    time_out(std::move(waiting), now);
   }
   return leaves.has_value();
+}
+
+void AccessQueue::time_out(Waiting waiting, RunTime now) {
+  waiting.packet->drop_rule = DropRule::kWaitLimit;
+  observer_.overflow(std::move(waiting), now);
 }
 
 void AccessQueue::count_out(const Waiting& waiting) {

@@ -42,6 +42,7 @@ class AccessQueue {
   void make_room(const Waiting& newcomer, int64_t own_bytes);
   // False if the link cannot send it in time, and it has overflowed.
   bool send(Waiting waiting, RateSchedule& rates, RunTime now);
+  void time_out(Waiting waiting, RunTime now);
   void count_out(const Waiting& waiting);
 
   LinkObserver& observer_;

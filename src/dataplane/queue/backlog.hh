@@ -19,7 +19,7 @@ struct Waiting {
   uint64_t key = 0;                  // That its chances are drawn from.
 };
 
-// Hears of the packets that a queue has no room for.
+// Hears of the packets that a queue drops. One that did not lack room has its drop_rule set.
 class OverflowObserver {
  public:
   virtual ~OverflowObserver() = default;

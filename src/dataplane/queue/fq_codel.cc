@@ -55,6 +55,7 @@ class CodelQueue {
         mark_congestion({packet.payload.data(), packet.entry.bytes});
         return head;
       }
+      packet.drop_rule = DropRule::kCodel;
       observer.overflow(std::move(head), now);
     }
   }

@@ -31,9 +31,12 @@ class RateSchedule {
   // For any time before the present settings end, those.
   Limiter at(TickTime time) { return time < present_.until ? present_ : look_up(time); }
 
+  static bool waits_too_long(TickTime busy_until, TickTime arrival) {
+    return busy_until - arrival > kLongestQueueWait;
+  }
   // Whether a packet that arrives then finds no room, or would wait too long.
   bool is_full(TickTime busy_until, TickTime arrival) {
-    return busy_until - arrival > kLongestQueueWait || overflows(busy_until, arrival);
+    return waits_too_long(busy_until, arrival) || overflows(busy_until, arrival);
   }
   // Whether the bytes in the bucket, and `more_bytes`, are more than its queue holds at `arrival`. A queue
   // that is counted in packets holds any number of bytes.

@@ -15,7 +15,7 @@ constexpr Kinds kPacketKinds = kKinds<Entry, Ending>;
 constexpr std::string_view kHeading =
     "id,from,to,protocol,src_port,dst_port,bytes,sent_ns,due_ns,released_ns,fate,detail,node,hops,"
     "propagation_ns,wait_ns,jitter_ns,bucket,bucket_to,ttl,lag_ns,slip_ns,fragment,ecn,joined,"
-    "off_ns,exact_fate\n";
+    "off_ns,exact_fate,drop_rule\n";
 
 // One record of a packet. An Entry is treated as an unconfirmed Ending, and sorts after the packet's real
 // Endings.
@@ -58,7 +58,7 @@ void append_packet(std::string& rows, const RunHeader& header, const Cells& cell
       if_recorded(if_known(packet.slip)), if_recorded(std::optional<int>(entry.fragment)),
       if_recorded(std::optional<int>(entry.ecn)), if_recorded(if_known(packet.joined)),
       if_recorded(exact && !has_other_fate ? std::optional(packet.due - exact->due) : std::nullopt),
-      has_other_fate ? name_of(exact->fate) : std::string_view{});
+      has_other_fate ? name_of(exact->fate) : std::string_view{}, name_of(packet.drop_rule));
 }
 
 // Once a packet's error is known, it no longer matters whether the packet slipped.

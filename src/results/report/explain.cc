@@ -197,10 +197,11 @@ std::string handovers_nearby(const fs::path& folder, const ResultTable& packet) 
 std::string explain_packet(const fs::path& folder, uint64_t id) {
   read_summary(folder);
   const fs::path path = folder / "packets.csv";
-  ResultTable packet(rows_of(path, id, 1), path,
-                     {"id", "from", "to", "protocol", "src_port", "dst_port", "bytes", "sent_ns", "due_ns",
-                      "released_ns", "fate", "detail", "node", "hops", "propagation_ns", "wait_ns"},
-                     {"jitter_ns", "bucket", "bucket_to", "lag_ns", "slip_ns", "off_ns", "exact_fate"});
+  ResultTable packet(
+      rows_of(path, id, 1), path,
+      {"id", "from", "to", "protocol", "src_port", "dst_port", "bytes", "sent_ns", "due_ns", "released_ns",
+       "fate", "detail", "node", "hops", "propagation_ns", "wait_ns"},
+      {"jitter_ns", "bucket", "bucket_to", "drop_rule", "lag_ns", "slip_ns", "off_ns", "exact_fate"});
   if (!packet.next())
     throw InputError(
         fmt::format("this run has no packet {}; take an id from the first column of packets.csv", id));

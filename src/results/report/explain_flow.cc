@@ -94,7 +94,7 @@ std::map<Ends, Flow> read_flows(const fs::path& folder, const FlowQuery& query) 
   for (ResultTable packet(folder / "packets.csv",
                           {"id", "from", "to", "sent_ns", "due_ns", "released_ns", "fate", "detail", "node",
                            "propagation_ns", "wait_ns"},
-                          {"jitter_ns", "bucket", "bucket_to", "lag_ns"});
+                          {"jitter_ns", "bucket", "bucket_to", "drop_rule", "lag_ns"});
        packet.next();) {
     const Ends ends(packet.text("from"), packet.text("to"));
     // As in flows.csv, a probe whose TTL ran out was not meant to arrive.

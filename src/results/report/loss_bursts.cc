@@ -32,7 +32,7 @@ void visit_rows_of_fate(const std::filesystem::path& path, std::string_view fate
       batch += text.substr(start, at - start);
     }
     for (ResultTable packet(std::move(batch), path, {"id", "from", "to", "sent_ns", "fate", "detail", "node"},
-                            {"bucket", "bucket_to"});
+                            {"bucket", "bucket_to", "drop_rule"});
          packet.next();) {
       if (packet.text("fate") == fate) visit(packet);
     }

@@ -7,7 +7,7 @@
 namespace skein {
 namespace {
 
-std::string full_bucket(const ResultTable& packet) {
+std::string bucket_of(const ResultTable& packet) {
   const std::string bucket = packet.text("bucket"), node = packet.text("node"), to = packet.text("bucket_to");
   if (bucket == "satellite") return "that satellite's own queue";
   if (bucket == "isl") return fmt::format("the queue of its ISL to {}", to);
@@ -15,6 +15,14 @@ std::string full_bucket(const ResultTable& packet) {
   if (bucket == "cell_downlink") return fmt::format("the downlink queue that {} shares with its cell", to);
   return bucket.ends_with("uplink") ? fmt::format("the queue of {}'s uplink to {}", node, to)
                                     : fmt::format("the queue of {}'s downlink", to);
+}
+
+// A result of 0.3.0 or before does not give the rule.
+std::string reason_of_bucket(const ResultTable& packet) {
+  const std::string rule = packet.text("drop_rule");
+  if (rule == "no_room") return "had no room for it";
+  if (rule == "codel") return "dropped it by CoDel's rule, as its flow's packets kept waiting over 5 ms";
+  return rule == "wait_limit" ? "could not send it without a wait of over 60 s" : "dropped it";
 }
 
 }  // namespace
@@ -27,7 +35,7 @@ std::string instant(int64_t nanoseconds) {
 }
 
 std::string cause_of_loss(const ResultTable& packet) {
-  if (packet.has("bucket")) return full_bucket(packet) + " had no room for it";
+  if (packet.has("bucket")) return bucket_of(packet) + ' ' + reason_of_bucket(packet);
   static const std::map<std::string, std::string_view> kCauses = {
       {"queue_full", "the queue there was full"},
       {"no_link", "it had no link to take"},

@@ -10,6 +10,7 @@ namespace skein {
 
 std::string_view name_of(Fate fate);
 std::string_view name_of(Detail detail);
+std::string_view name_of(DropRule rule);
 std::string_view name_of(Sync sync);
 std::string_view name_of(Notice::Kind kind);
 std::string_view name_of(Stop::Reason reason);
@@ -29,7 +30,7 @@ inline uint32_t endpoint_index(const RunHeader& header, NodeId node) {
   return index_of(node) - header.satellites - header.gateways;
 }
 
-// The kind of bucket that had no room for a packet, such as "downlink", or nothing.
+// The kind of bucket that dropped a packet, such as "downlink", or nothing.
 std::string_view bucket_of(const RunHeader& header, const Ending& packet);
 
 // A run's names as CSV cells.

@@ -8,14 +8,15 @@
 namespace skein {
 namespace {
 
-constexpr std::string_view kBurstColumns = "id,from,to,sent_ns,fate,detail,node,bucket,bucket_to\n";
+constexpr std::string_view kBurstColumns = "id,from,to,sent_ns,fate,detail,node,bucket,bucket_to,drop_rule\n";
 
 TEST(LossBursts, CountsEachLossOnceWhateverTheEndpointsAreCalled) {
   const ScratchFolder folder;
   std::string rows(kBurstColumns);
   // Several batches' worth.
   for (int id = 0; id < 90'000; ++id) {
-    constexpr std::array kEndings = {"delivered,,no_link,,", "queue_full,,s0,isl,s1", "no_link,ttl,s0,,"};
+    constexpr std::array kEndings = {"delivered,,no_link,,,", "queue_full,,s0,isl,s1,no_room",
+                                     "no_link,ttl,s0,,,"};
     rows += fmt::format("{},queue_full,no_link,{},{}\n", id, id * 1000, kEndings[id % 3]);
   }
   rows.pop_back();
@@ -35,7 +36,7 @@ TEST(LossBursts, ALullEndsOneAndTheLargestAreKept) {
   std::string rows(kBurstColumns);
   for (int64_t second = 1; second <= 20; ++second)
     for (int64_t packet = 0; packet < second; ++packet)
-      rows += fmt::format("{},a,b,{},no_link,loss,a,,\n", second, second * std::nano::den + packet);
+      rows += fmt::format("{},a,b,{},no_link,loss,a,,,\n", second, second * std::nano::den + packet);
   write_file(folder / "packets.csv", rows);
 
   const LossBursts bursts = loss_bursts(folder.path(), {"no_link"}).at({"a", "b"});

@@ -229,7 +229,7 @@ TEST(Verdict, APacketsErrorIsUnknownOnceTheRunHasBeenDisturbed) {
     run.end_all();
     run.merge();
     return std::ranges::count_if(run.rows("packets.csv"),
-                                 [](const auto& row) { return !row.ends_with(",,"); });
+                                 [](const auto& row) { return !row.ends_with(",,,"); });
   };
   EXPECT_EQ(known_with([](FakeRun&) {}), 3);
   EXPECT_EQ(known_with([](FakeRun& run) { run.hosts[1].add(Stop{Stop::Reason::kAsked, at_ms(1500)}); }), 2);
