@@ -3,6 +3,7 @@
 import fcntl
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 from support import program
@@ -125,3 +126,13 @@ def test_a_host_that_is_slow_to_exit_is_started_again(skein, local_cluster):
         with pytest.raises(subprocess.TimeoutExpired):
             up.process.wait(4)
     up.wait(0)
+
+
+def test_several_commands_may_bring_a_cluster_up_at_once(skein, local_cluster):
+    cluster = local_cluster(3)
+    for _ in range(3):
+        cluster.down()
+        for command in [skein.spawn([PROGRAM, "cluster", "up", cluster.file], "up") for _ in range(3)]:
+            command.wait(0)
+        for name in cluster.names:
+            assert name in Path(f"/proc/{cluster.pid(name)}/cmdline").read_text().split("\0")

@@ -1,4 +1,4 @@
-"""A host that is named in DNS may get a new address between runs."""
+"""A host that is named in DNS may get a new address between runs, or have several."""
 
 import time
 
@@ -21,3 +21,15 @@ def test_the_first_run_after_a_move_finds_the_host(skein, machines):
     lab.network.shell("nft add rule ip faults between ip daddr 10.200.0.2 drop")
     (skein.folder / "h0-moved").touch()
     assert len(skein.run(*run).summary["hosts"]) == 2
+
+
+def test_a_silent_address_does_not_hide_a_hosts_other_one(skein, machines):
+    """The resolver puts the silent one first, since it is nearer to the client's own."""
+    lab = machines(1)
+    working, silent = lab.network.address("h0"), lab.network.address("client").rsplit(".", 1)[0] + ".3"
+    (skein.folder / "hosts").write_text(f"{silent} node\n{working} node\n")
+    (skein.folder / "host.conf").write_text("multi on\n")
+    lab.network.shell(f"for file in hosts host.conf; do mount --bind {skein.folder}/$file /etc/$file; done")
+    lab.file.write_text(lab.file.read_text().replace(working, "node"))
+    lab.start()
+    assert skein("runs", "--json", *lab.options).json() == []

@@ -220,10 +220,8 @@ def test_the_manuals_commands_let_no_cut_backup_spoil_a_store(skein):
     shell(skein, back_up)
     shell(skein, "rm -r data/skein/store")
     kept = save(skein)
-    shell(
-        skein,
-        f"mkdir -p backup backup-cut; for to in backup backup-cut; do cp -a data/skein/store/runs/. $to; truncate -s 100 $to/{kept[0]}/*; done",
-    )
+    for folder in "backup", "backup-cut":
+        shell(skein, f"cp -a data/skein/store/runs/. {folder}; truncate -s 100 {folder}/{kept[0]}/*")
     shell(skein, merge)
     shell(skein, "rm -rf data/skein/store/runs/backup*")
     assert [(run, fetched(skein, run)) for run, _ in (lost, kept)] == [lost, kept]

@@ -10,8 +10,8 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <functional>
 #include <system_error>
+#include <vector>
 
 #include "cluster/transport/name_book.hh"
 
@@ -56,45 +56,80 @@ void queue_icmp_errors(int socket, const SocketAddress& address, int is_on) {
   throw std::system_error(is_rejected ? EHOSTUNREACH : error, std::generic_category(), "connect");
 }
 
-// Gives up early if `is_outdated`.
-FileDescriptor connect_one(const SocketAddress& address, Deadline deadline,
-                           const std::function<bool()>& is_outdated) {
-  constexpr Nanos kLookEvery = std::chrono::milliseconds{20};
-  FileDescriptor socket = open_socket(address);
-  queue_icmp_errors(socket.get(), address, 1);
-  if (::connect(socket.get(), address.generic(), address.size) < 0 && errno != EINPROGRESS)
-    fail_to_connect(socket.get(), errno);
-  for (Deadline until; !wait_for(socket.get(), POLLOUT, until = std::min(deadline, after(kLookEvery)));) {
-    if (until == deadline || is_outdated())
-      throw std::system_error(ETIMEDOUT, std::generic_category(), "connect");
+// Connections to the addresses of one name, which are under way side by side: any of them may be silent.
+class ConnectionRace {
+ public:
+  void enter(const SocketAddress& address) {
+    try {
+      FileDescriptor socket = open_socket(address);
+      queue_icmp_errors(socket.get(), address, 1);
+      if (::connect(socket.get(), address.generic(), address.size) < 0 && errno != EINPROGRESS)
+        fail_to_connect(socket.get(), errno);
+      runners_.emplace_back(std::move(socket), &address);
+    } catch (const std::system_error& error) {
+      note(error.code());
+    }
   }
-  int error = 0;
-  socklen_t size = sizeof error;
-  check_call(::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size), "connect");
-  if (error != 0) fail_to_connect(socket.get(), error);
-  queue_icmp_errors(socket.get(), address, 0);
-  tune_connected(socket.get());
-  return socket;
-}
+
+  bool is_over() const { return runners_.empty(); }
+
+  // Returns no socket if one has failed, or none has connected in time.
+  FileDescriptor wait(Deadline until) {
+    std::vector<pollfd> wanted;
+    wanted.reserve(runners_.size());
+    for (const auto& [socket, address] : runners_) wanted.push_back({socket.get(), POLLOUT, 0});
+    if (wanted.empty() || !wait_for(wanted, until)) return {};
+    const auto first = runners_.begin() + (std::ranges::find_if(wanted, &pollfd::revents) - wanted.begin());
+    auto [socket, address] = std::move(*first);
+    runners_.erase(first);
+    try {
+      int error = 0;
+      socklen_t size = sizeof error;
+      check_call(::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size), "connect");
+      if (error != 0) fail_to_connect(socket.get(), error);
+      queue_icmp_errors(socket.get(), *address, 0);
+      tune_connected(socket.get());
+      return std::move(socket);
+    } catch (const std::system_error& error) {
+      note(error.code());
+      return {};
+    }
+  }
+
+  [[noreturn]] void give_up() {
+    if (!is_over()) note(std::make_error_code(std::errc::timed_out));
+    if (error_ == std::errc::connection_refused) throw NobodyListens(error_.message());
+    throw WireError(error_.message());
+  }
+
+ private:
+  // The port counts as closed only if it is closed at every address.
+  void note(const std::error_code& error) {
+    if (!error_ || error != std::errc::connection_refused) error_ = error;
+  }
+
+  std::vector<std::pair<FileDescriptor, const SocketAddress*>> runners_;
+  std::error_code error_;
+};
 
 }  // namespace
 
 FileDescriptor connect_to(const std::string& address, uint16_t port, Deadline deadline) {
+  constexpr Nanos kLookEvery = std::chrono::milliseconds{20};
   const SocketAddresses addresses = addresses_of(address, port);
-  bool is_port_closed = true;
-  for (auto next = addresses.begin();; ++next) {
-    try {
-      return connect_one(*next, deadline, [&] { return has_moved(address, port, *next, Deadline{}); });
-    } catch (const std::system_error& error) {
-      if (after(Nanos{0}) < deadline &&
-          has_moved(address, port, *next, next + 1 == addresses.end() ? deadline : Deadline{}))
-        return connect_to(address, port, deadline);
-      is_port_closed &= error.code() == std::errc::connection_refused;
-      if (next + 1 != addresses.end()) continue;
-      if (is_port_closed) throw NobodyListens(error.code().message());
-      throw WireError(error.code().message());
-    }
-  }
+  const auto any_has_moved = [&] {
+    return std::ranges::any_of(
+        addresses, [&](const SocketAddress& each) { return has_moved(address, port, each, Deadline{}); });
+  };
+  ConnectionRace race;
+  auto next = addresses.begin();
+  do {
+    if (next != addresses.end()) race.enter(*next++);
+    if (FileDescriptor socket = race.wait(std::min(deadline, after(kLookEvery)))) return socket;
+  } while (next != addresses.end() || (!race.is_over() && after(Nanos{0}) < deadline && !any_has_moved()));
+  if (after(Nanos{0}) < deadline && (any_has_moved() || has_moved(address, port, addresses.back(), deadline)))
+    return connect_to(address, port, deadline);
+  race.give_up();
 }
 
 FileDescriptor listen_on(const std::string& address, uint16_t port) {

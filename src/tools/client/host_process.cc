@@ -47,18 +47,20 @@ void start_host_here(const Cluster& cluster, const HostSpec& host, bool is_by_cl
   const pid_t process =
       spawn(command, {.in = nothing.get(), .out = output.get(), .err = output.get(), .own_session = true});
   Nanos patience = 60s;
+  bool exited = false;
+  const auto has_exited = [&] { return exited = exited || poll_child(process).has_value(); };
+  const auto said = [&] { return read_file(log).substr(earlier); };
+  // Another command may be starting the same host. The one that gets the data folder is the host.
+  poll_until(patience, [&] { return has_exited() || data_folder_owner(host.data) == process; });
+  if (exited && data_folder_owner(host.data)) return;
   try {
-    write_file(beside_data(host, ".pid"), fmt::format("{}\n", process));
+    if (!exited) write_file(beside_data(host, ".pid"), fmt::format("{}\n", process));
   } catch (const std::system_error& error) {
     remark("skein: {} is process {}, which could not be noted: {}\n", host.name, process, error.what());
     patience = 3s;  // Its log may take nothing either.
   }
 
-  bool exited = false;
-  const auto said = [&] { return read_file(log).substr(earlier); };
-  poll_until(patience, [&] {
-    return (exited = poll_child(process).has_value()) || said().find("listening") != std::string::npos;
-  });
+  poll_until(patience, [&] { return has_exited() || said().find("listening") != std::string::npos; });
   if (exited) throw std::runtime_error(fmt::format("{} did not start: {}", host.name, trimmed(said())));
 }
 
