@@ -10,7 +10,10 @@
 
 The earlier fix stays, because its bug is worse: every such program ran another algorithm than it chose, and nothing said so. This one is rare, and the program gets an error.
 
-**Failed tries.** These were weighed, and not built. No seccomp flag covers the time before the call is received, so a quicker init would only make it rarer. A stop under ptrace is not interrupted, but applications could then not be debugged.
-A preloaded library misses static programs. A BPF hook needs root.
+**Failed tries.** `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` was set all along, and covers only the time after init has received the call.
+`SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`, which runs init at once on the caller's core, was built and measured. In two runs 38 of 57,759 and 155 of 61,201 calls failed, against 131 of 43,326 and 151 of 53,800 without it. No speed closes the gap, since a signal that is already pending ends the wait.
+
+These were weighed, and not built. A stop under ptrace is not interrupted, but applications could then not be debugged. A preloaded library that tries again misses static programs, and stops those built with AddressSanitizer. A BPF hook needs root.
+Hearing of `socket` or `connect` instead moves the `EINTR` to every program. Hearing of nothing cannot work: a route's algorithm erases the choice, and without one a socket that chose the machine's default looks like one that chose nothing.
 
 **Test.** `tests/open_bugs/test_congestion_choice_and_signals.py`.

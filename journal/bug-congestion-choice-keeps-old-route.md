@@ -11,3 +11,5 @@
 **Test.** `test_a_socket_that_has_chosen_follows_later_changes_of_the_default_route`.
 
 **Cost.** One more thread in the sandbox's init. The copy follows a moment after the change, so a packet sent in that moment still takes the old route.
+
+**Since then** such a socket [uses the main table itself](bug-own-route-changes-tcp.md).

@@ -16,3 +16,5 @@ A few ways of choosing never pass the notifier, and the route still wins over th
 
 **Failed tries.** These were weighed, and not built. Refusing the run would refuse every scenario on a machine that does not allow cubic to everyone. Making the program's `setsockopt` fail would break the programs that choose after connecting, which works.
 Having init make every TCP socket would need no routes or marks, but `socket` could then fail with `EINTR` in any program.
+
+**Since then** [the copy names the algorithm](bug-own-route-changes-tcp.md), and marked sockets use the main table.

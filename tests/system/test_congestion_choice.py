@@ -59,7 +59,7 @@ open("called", "w")
 def test_a_choice_before_connecting_or_listening_holds_for_that_socket_alone(any_user, usual):
     (any_user.folder / "server.py").write_text(COMMON + SERVER)
     (any_user.folder / "client.py").write_text(COMMON + CLIENT)
-    routes = "ROUTES=$(ip route | grep -q congctl && echo 2 || echo 1)"
+    routes = "ROUTES=$(ip route show table all | grep -q congctl && echo 2 || echo 1)"
     apps = [
         {"name": "server", "on": "new-york", "command": f"{routes} /usr/bin/python3 server.py"},
         {"name": "client", "on": "london", "command": "/usr/bin/python3 client.py"},
@@ -111,7 +111,7 @@ ip("route del default")
 wait_for("Network is unreachable", way)
 """
 LISTENER = """
-listener = socket.create_server(("", 2), backlog=1000)
+listener = socket.create_server(("", 2), family=socket.AF_INET6, dualstack_ipv6=True, backlog=1000)
 open("listening", "w")
 time.sleep(600)
 """
@@ -133,3 +133,104 @@ def test_a_socket_that_has_chosen_follows_later_changes_of_the_default_route(any
         *["192.0.2.1", "10.0.0.1"] * 2,
         "Network is unreachable",
     ]
+
+
+# None of its sockets chooses.
+TUNER = """
+import errno, struct
+def ip(words):
+    subprocess.run(["ip", *words.split()], check=True)
+def call(address):
+    peer = tcp(socket.AF_INET6 if ":" in address else socket.AF_INET)
+    if error := peer.connect_ex((address, 2)):
+        return os.strerror(error)
+    return algorithm(peer).decode(), struct.unpack_from("80xI", peer.getsockopt(6, socket.TCP_INFO, 104))[0]
+def tunnel(address):
+    peer = tcp(socket.AF_INET)
+    peer.setblocking(False)
+    if (error := peer.connect_ex((address, 2))) != errno.EINPROGRESS:
+        return os.strerror(error)
+    return peer.getsockname()[0], algorithm(peer).decode()
+def wait_for(wanted, look, address):
+    end = time.time() + 20
+    while (seen := look(address)) != wanted and time.time() < end:
+        time.sleep(0.01)
+    assert seen == wanted, (seen, wanted)
+while not os.path.exists("listening"):
+    time.sleep(0.05)
+usual = os.environ["USUAL"]
+for server, hop in ("10.0.0.2", "10.255.255.254"), ("fd00::2", "fe80::1"):
+    way = f"via {hop} dev eth0 onlink"
+    for window, change in enumerate(["change default", f"add {server}"], 31):
+        ip(f"route {change} {way} initcwnd {window}")
+        assert call(server)[0] == usual
+        wait_for((usual, window), call, server)
+    ip(f"route change {server} {way} congctl reno")
+    wait_for(("reno", 10), call, server)
+    ip(f"route replace prohibit {server}")
+    assert call(server) == "Permission denied"
+    ip(f"route del prohibit {server}")
+    wait_for((usual, 31), call, server)
+ip("link add other type veth peer name unused")
+ip("address add 192.0.2.1/24 dev other")
+ip("link set other up")
+assert tunnel("192.0.2.2")[0] == "192.0.2.1"
+wait_for(("192.0.2.1", usual), tunnel, "192.0.2.2")
+ip("route replace default dev other")
+assert tunnel("10.0.0.2")[0] == "192.0.2.1"
+wait_for(("192.0.2.1", usual), tunnel, "10.0.0.2")
+ip("route del default")
+wait_for("Network is unreachable", tunnel, "10.0.0.2")
+print("held")
+"""
+
+
+@pytest.mark.parametrize("usual", sorted({"cubic", "bbr"} & set(LOADED_ALGORITHMS)))
+def test_an_endpoint_keeps_its_algorithm_on_routes_of_its_own(any_user, usual):
+    (any_user.folder / "listener.py").write_text(COMMON + LISTENER)
+    (any_user.folder / "tuner.py").write_text(COMMON + TUNER)
+    apps = [
+        {"name": "listener", "on": "new-york", "command": "/usr/bin/python3 listener.py"},
+        {
+            "name": "tuner",
+            "on": "london",
+            "command": f"USUAL={usual} /usr/bin/python3 tuner.py 2>&1; touch tuned",
+        },
+    ]
+    run = any_user.start_run(scenario(duration="600 s", endpoint={"congestion_control": usual}, apps=apps))
+    wait_for_files(any_user, "tuned")
+    any_user("stop", expect=None)
+    assert run.result().app_output("tuner") == "held\n"
+
+
+# Runs a program as Linux 5.18 would, whose seccomp() refuses SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV.
+OLDER_KERNEL = """
+import ctypes, errno, os, platform, struct, sys
+SECCOMP = {"x86_64": 317, "aarch64": 277}[platform.machine()]
+LOAD, IF_EQUAL, IF_SET, RETURN, FAIL, ALLOW = 0x20, 0x15, 0x45, 0x06, 0x50000, 0x7FFF0000
+steps = [(LOAD, 0, 0, 0), (IF_EQUAL, 0, 3, SECCOMP), (LOAD, 0, 0, 24), (IF_SET, 0, 1, 1 << 5),
+         (RETURN, 0, 0, FAIL | errno.EINVAL), (RETURN, 0, 0, ALLOW)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+prctl = lambda *words: ctypes.CDLL(None).prctl(*words, *[ctypes.c_long(0)] * 3)
+assert prctl(38, ctypes.c_long(1)) == 0
+assert prctl(22, ctypes.c_long(2), struct.pack("HP", len(steps), ctypes.addressof(code))) == 0
+os.execv(sys.argv[1], sys.argv[1:])
+"""
+CHOOSER = """
+peer = tcp(socket.AF_INET, b"reno")
+peer.setblocking(False)
+peer.connect_ex(("10.0.0.2", 2))
+print(algorithm(peer).decode(), flush=True)
+open("chosen", "w")
+"""
+
+
+@pytest.mark.parametrize("usual", sorted({"cubic", "bbr"} & set(LOADED_ALGORITHMS)))
+def test_a_choice_holds_before_linux_5_19(skein, usual):
+    (skein.folder / "chooser.py").write_text(COMMON + CHOOSER)
+    app = {"name": "chooser", "on": "london", "command": "/usr/bin/python3 chooser.py"}
+    skein.prefix = ["/usr/bin/python3", "-c", OLDER_KERNEL]
+    run = skein.start_run(scenario(duration="600 s", endpoint={"congestion_control": usual}, apps=[app]))
+    wait_for_files(skein, "chosen")
+    skein("stop", expect=None)
+    assert run.result().app_output("chooser") == "reno\n"

@@ -14,7 +14,6 @@
 #include <bit>
 #include <future>
 #include <map>
-#include <memory>
 
 #include "apps/sandbox/processes.hh"
 #include "apps/sandbox/quiet_thread.hh"
@@ -31,6 +30,8 @@ constexpr uint32_t low_word_of_argument(size_t number) {
 // The architecture is not checked, since the call goes on in any case. Gives nothing if the kernel refuses,
 // as it does where a container's manager already listens.
 FileDescriptor listen_for_choices() {
+  // Linux before 5.6 cannot lend a socket, and before 5.5 cannot let the call go on.
+  if (syscall(SYS_pidfd_getfd, -1, -1, 0) < 0 && errno == ENOSYS) return {};
   std::array<sock_filter, 8> steps{{
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_setsockopt, 0, 5),
@@ -42,10 +43,13 @@ FileDescriptor listen_for_choices() {
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
   }};
   const sock_fprog program{steps.size(), steps.data()};
-  constexpr auto kFlags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_SPEC_ALLOW |
-                          SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
-  const auto listener = static_cast<int>(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, kFlags, &program));
-  return listener < 0 ? FileDescriptor{} : FileDescriptor{listener, "listen to system calls"};
+  // Linux before 5.19 lacks the flag that keeps signals from a call which has been received.
+  for (const unsigned long shield : {SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV, 0UL}) {
+    const auto flags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_SPEC_ALLOW | shield;
+    const auto listener = static_cast<int>(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &program));
+    if (listener >= 0) return {listener, "listen to system calls"};
+  }
+  return {};
 }
 
 ino_t identity_of_network(const FileDescriptor& network) {
@@ -70,8 +74,7 @@ Value option_of(const FileDescriptor& socket, int level, int name) {
 
 class ChoiceKeeper {
  public:
-  ChoiceKeeper(const std::vector<Station>& stations, std::shared_ptr<RouteCopier> routes)
-      : routes_(std::move(routes)) {
+  explicit ChoiceKeeper(const std::vector<Station>& stations) {
     for (const Station& station : stations) {
       if (station.routes_choose_congestion_control)
         stations_.emplace(identity_of_network(station.network), &station);
@@ -98,7 +101,6 @@ class ChoiceKeeper {
         stations_.find(identity_of_network({ioctl(socket.get(), SIOCGSKNS), "open a socket's network"}));
     if (found == stations_.end()) return;
     const Station& station = *found->second;
-    routes_->start_copying(station);
     // The socket is left with this, if the program's choice fails.
     const std::string& usual = station.congestion_control;
     check_call(setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, usual.data(),
@@ -110,7 +112,6 @@ class ChoiceKeeper {
     return;  // The caller has gone, or named no TCP socket, which its own call will tell it.
   }
 
-  std::shared_ptr<RouteCopier> routes_;
   std::map<ino_t, const Station*> stations_;
 };
 
@@ -118,13 +119,10 @@ class ChoiceKeeper {
 
 void honour_congestion_choices(const std::vector<Station>& stations) {
   if (std::ranges::none_of(stations, &Station::routes_choose_congestion_control)) return;
-  const auto routes = std::make_shared<RouteCopier>();
-  start_quiet_thread([routes] { routes->follow(); });
   // The thread starts before the filter, or it would wait for itself.
   std::promise<FileDescriptor> listener;
-  start_quiet_thread([keeper = ChoiceKeeper{stations, routes}, made = listener.get_future().share()] {
-    keeper.serve(made.get());
-  });
+  start_quiet_thread(
+      [keeper = ChoiceKeeper{stations}, made = listener.get_future().share()] { keeper.serve(made.get()); });
   listener.set_value(listen_for_choices());
 }
 

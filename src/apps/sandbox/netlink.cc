@@ -4,12 +4,13 @@
 #include <fmt/format.h>
 #include <linux/fib_rules.h>
 #include <net/if.h>
+#include <netlink/msg.h>
 #include <netlink/netlink.h>
 #include <netlink/route/addr.h>
 #include <netlink/route/link/veth.h>
 #include <netlink/route/neighbour.h>
 #include <netlink/route/route.h>
-#include <netlink/route/rule.h>
+#include <netlink/route/rtnl.h>
 
 #include <set>
 #include <stdexcept>
@@ -42,22 +43,100 @@ auto parse_address(const std::string& text, int family = AF_UNSPEC) {
   return own(address, nl_addr_put);
 }
 
-std::vector<rtnl_route*> default_routes_in(nl_cache* routes, uint32_t table) {
-  std::vector<rtnl_route*> found;
-  for (nl_object* next = nl_cache_get_first(routes); next != nullptr; next = nl_cache_get_next(next)) {
-    auto* const route = reinterpret_cast<rtnl_route*>(next);
-    if (rtnl_route_get_table(route) == table && nl_addr_get_prefixlen(rtnl_route_get_dst(route)) == 0)
-      found.push_back(route);
-  }
-  return found;
+// Routes are copied as messages, since libnl's objects lose what they do not know, such as an encapsulation.
+using NetlinkMessage = std::unique_ptr<nl_msg, void (*)(nl_msg*)>;
+
+template <typename Header>
+NetlinkMessage new_request(int type, int flags, Header header) {
+  NetlinkMessage request = own(nlmsg_alloc_simple(type, flags), nlmsg_free);
+  check(nlmsg_append(request.get(), &header, sizeof header, NLMSG_ALIGNTO), "write a request");
+  return request;
 }
 
-// The kernel lists these flags, as for a tunnel that no program has opened yet, but takes no route with them.
-void forget_carrier(rtnl_route* route) {
-  constexpr unsigned kFlags = RTNH_F_DEAD | RTNH_F_LINKDOWN;
-  rtnl_route_unset_flags(route, kFlags);
-  for (int hop = 0; hop < rtnl_route_get_nnexthops(route); ++hop)
-    rtnl_route_nh_unset_flags(rtnl_route_nexthop_n(route, hop), kFlags);
+int send_request(nl_sock* socket, NetlinkMessage request) { return nl_send_sync(socket, request.release()); }
+
+const rtmsg& route_in(const NetlinkMessage& message) {
+  return *static_cast<const rtmsg*>(nlmsg_data(nlmsg_hdr(message.get())));
+}
+
+nlattr* attribute_of(const NetlinkMessage& route, int type) {
+  return nlmsg_find_attr(nlmsg_hdr(route.get()), sizeof(rtmsg), type);
+}
+
+std::vector<NetlinkMessage> list_routes(nl_sock* socket) {
+  std::vector<NetlinkMessage> routes;
+  const auto callbacks = own(nl_cb_alloc(NL_CB_DEFAULT), nl_cb_put);
+  const auto keep = [](nl_msg* route, void* list) -> int {
+    nlmsg_get(route);
+    static_cast<std::vector<NetlinkMessage>*>(list)->emplace_back(route, nlmsg_free);
+    return NL_OK;
+  };
+  nl_cb_set(callbacks.get(), NL_CB_VALID, NL_CB_CUSTOM, keep, &routes);
+  check(nl_rtgen_request(socket, RTM_GETROUTE, AF_UNSPEC, NLM_F_DUMP), "ask for the routes");
+  check(nl_recvmsgs(socket, callbacks.get()), "list the routes");
+  std::erase_if(routes, [](const NetlinkMessage& message) {
+    const rtmsg& route = route_in(message);
+    return (route.rtm_family != AF_INET && route.rtm_family != AF_INET6) ||
+           (route.rtm_flags & RTM_F_CLONED) != 0;
+  });
+  return routes;
+}
+
+// A request that has only what tells `route` from the others of a table.
+NetlinkMessage request_at_place_of(const NetlinkMessage& route, int type, uint8_t table, uint8_t route_type) {
+  const rtmsg& was = route_in(route);
+  const bool is_removal = type == RTM_DELROUTE;
+  NetlinkMessage request =
+      new_request(type, is_removal ? 0 : NLM_F_CREATE | NLM_F_REPLACE,
+                  rtmsg{.rtm_family = was.rtm_family,
+                        .rtm_dst_len = was.rtm_dst_len,
+                        .rtm_src_len = was.rtm_src_len,
+                        .rtm_tos = was.rtm_tos,
+                        .rtm_table = table,
+                        .rtm_scope = static_cast<uint8_t>(is_removal ? RT_SCOPE_NOWHERE : RT_SCOPE_UNIVERSE),
+                        .rtm_type = route_type});
+  for (const int part : {RTA_DST, RTA_SRC, RTA_PRIORITY}) {
+    if (const nlattr* const given = attribute_of(route, part))
+      nla_put(request.get(), part, nla_len(given), nla_data(given));
+  }
+  return request;
+}
+
+std::string bytes_of(const NetlinkMessage& message) {
+  const nlmsghdr* const header = nlmsg_hdr(message.get());
+  return {reinterpret_cast<const char*>(header), header->nlmsg_len};
+}
+
+// The kernel lists other flags, as for a tunnel that no program has opened yet, but takes no route with them.
+void forget_carriers(nlattr* hops) {
+  auto* hop = static_cast<rtnexthop*>(nla_data(hops));
+  for (int left = nla_len(hops); left > 0; left -= RTNH_ALIGN(hop->rtnh_len), hop = RTNH_NEXT(hop))
+    hop->rtnh_flags &= RTNH_F_ONLINK;
+}
+
+NetlinkMessage copy_of_route(const NetlinkMessage& route, uint8_t table,
+                             const std::string& congestion_control) {
+  rtmsg header = route_in(route);
+  header.rtm_table = table;
+  header.rtm_flags &= RTNH_F_ONLINK;
+  NetlinkMessage copy = new_request(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_REPLACE, header);
+  nlmsghdr* const original = nlmsg_hdr(route.get());
+  int left = nlmsg_attrlen(original, sizeof header);
+  for (nlattr* part = nlmsg_attrdata(original, sizeof header); nla_ok(part, left) != 0;
+       part = nla_next(part, &left)) {
+    const int type = nla_type(part);
+    // A next hop's id is listed beside what it stands for.
+    if (type == RTA_TABLE || type == RTA_CACHEINFO || type == RTA_NH_ID || type == RTA_METRICS) continue;
+    if (type == RTA_MULTIPATH) forget_carriers(part);
+    check(nla_put(copy.get(), part->nla_type, nla_len(part), nla_data(part)), "copy a route");
+  }
+  // Of two algorithms the kernel takes the last, so a route keeps its own.
+  nlattr* const metrics = nla_nest_start(copy.get(), RTA_METRICS);
+  nla_put_string(copy.get(), RTAX_CC_ALGO, congestion_control.c_str());
+  if (const nlattr* const given = attribute_of(route, RTA_METRICS))
+    nlmsg_append(copy.get(), nla_data(given), static_cast<size_t>(nla_len(given)), NLA_ALIGNTO);
+  nla_nest_end(copy.get(), metrics);
+  return copy;
 }
 
 // A veth otherwise gets a queue, with its sysfs folders, for every processor.
@@ -97,6 +176,13 @@ void Netlink::bring_up(int interface) {
   check(rtnl_link_add(socket_.get(), link.get(), 0), "bring an interface up");
 }
 
+void Netlink::set_group(int interface, uint32_t group) {
+  const auto link = own(rtnl_link_alloc(), rtnl_link_put);
+  rtnl_link_set_ifindex(link.get(), interface);
+  rtnl_link_set_group(link.get(), group);
+  check(rtnl_link_add(socket_.get(), link.get(), 0), "put an interface in a group");
+}
+
 void Netlink::add_address(int interface, const std::string& address) {
   const auto assignment = own(rtnl_addr_alloc(), rtnl_addr_put);
   rtnl_addr_set_ifindex(assignment.get(), interface);
@@ -105,7 +191,7 @@ void Netlink::add_address(int interface, const std::string& address) {
   check_added(rtnl_addr_add(socket_.get(), assignment.get(), NLM_F_EXCL), "add the address " + address);
 }
 
-void Netlink::add_default_route(int interface, const std::string& next_hop,
+void Netlink::add_default_route(int interface, const std::string& next_hop, uint8_t table,
                                 const std::string& congestion_control) {
   const auto gateway = parse_address(next_hop);
   const auto route = own(rtnl_route_alloc(), rtnl_route_put);
@@ -115,6 +201,7 @@ void Netlink::add_default_route(int interface, const std::string& next_hop,
   rtnl_route_nh_set_ifindex(hop.get(), interface);
   rtnl_route_nh_set_gateway(hop.get(), gateway.get());
   rtnl_route_add_nexthop(route.get(), hop.release());
+  rtnl_route_set_table(route.get(), table);
   rtnl_route_set_flags(route.get(), RTNH_F_ONLINK);
   nl_msg* request = nullptr;
   check(rtnl_route_build_add_request(route.get(), NLM_F_EXCL, &request), "describe a route");
@@ -126,48 +213,53 @@ void Netlink::add_default_route(int interface, const std::string& next_hop,
   check_added(nl_send_sync(socket_.get(), request), "add a route through " + next_hop);
 }
 
-// The table is never without them meanwhile, since a program may be connecting.
-void Netlink::copy_default_routes(uint32_t table) {
-  nl_cache* listed = nullptr;
-  check(rtnl_route_alloc_cache(socket_.get(), AF_UNSPEC, 0, &listed), "list the routes");
-  const auto routes = own(listed, nl_cache_free);
-  const std::vector<rtnl_route*> earlier = default_routes_in(listed, table);
-  std::set<std::pair<uint8_t, uint32_t>> copied;
-  const std::vector<rtnl_route*> originals = default_routes_in(listed, RT_TABLE_MAIN);
-  std::set<uint8_t> with_algorithm;
-  for (rtnl_route* route : originals) {
-    if (rtnl_route_get_metric(route, RTAX_CC_ALGO, nullptr) == 0)
-      with_algorithm.insert(rtnl_route_get_family(route));
+// The table is never without a route meanwhile, since a program may be connecting.
+void Netlink::copy_main_table(uint8_t table, const std::string& congestion_control) {
+  const std::vector<NetlinkMessage> routes = list_routes(socket_.get());
+  const auto removal_of = [&](const NetlinkMessage& route) {
+    return request_at_place_of(route, RTM_DELROUTE, table, RTN_UNSPEC);
+  };
+  std::set<std::string> places;
+  for (const NetlinkMessage& route : routes) {
+    if (route_in(route).rtm_table != RT_TABLE_MAIN || !places.insert(bytes_of(removal_of(route))).second)
+      continue;
+    // For a route that cannot be copied, this sends the kernel on to the main table.
+    if (send_request(socket_.get(), copy_of_route(route, table, congestion_control)) < 0)
+      send_request(socket_.get(), request_at_place_of(route, RTM_NEWROUTE, table, RTN_THROW));
   }
-  for (rtnl_route* route : originals) {
-    if (!with_algorithm.contains(rtnl_route_get_family(route))) continue;
-    if (!copied.emplace(rtnl_route_get_family(route), rtnl_route_get_priority(route)).second) continue;
-    rtnl_route_set_table(route, table);
-    rtnl_route_unset_metric(route, RTAX_CC_ALGO);
-    forget_carrier(route);
-    check_added(rtnl_route_add(socket_.get(), route, NLM_F_REPLACE), "copy a route");
-  }
-  for (rtnl_route* route : earlier) {
-    if (copied.contains({rtnl_route_get_family(route), rtnl_route_get_priority(route)})) continue;
-    forget_carrier(route);
-    check(rtnl_route_delete(socket_.get(), route, 0), "remove a route");
+  for (const NetlinkMessage& route : routes) {
+    if (route_in(route).rtm_table == table && !places.contains(bytes_of(removal_of(route))))
+      send_request(socket_.get(), removal_of(route));  // It may have gone with its interface.
   }
 }
 
-void Netlink::take_default_routes_from(uint32_t table, uint32_t mark, int family) {
-  constexpr uint32_t kJustBeforeMain = 32'765;
-  for (const uint32_t asked : {uint32_t{RT_TABLE_MAIN}, table}) {
-    const auto rule = own(rtnl_rule_alloc(), rtnl_rule_put);
-    rtnl_rule_set_family(rule.get(), family);
-    rtnl_rule_set_prio(rule.get(), kJustBeforeMain);
-    rtnl_rule_set_mark(rule.get(), mark);
-    rtnl_rule_set_action(rule.get(), FR_ACT_TO_TBL);
-    rtnl_rule_set_table(rule.get(), asked);
-    nl_msg* request = nullptr;
-    check(rtnl_rule_build_add_request(rule.get(), NLM_F_EXCL, &request), "describe a rule");
-    if (asked != table) nla_put_u32(request, FRA_SUPPRESS_PREFIXLEN, 0);
-    check_added(nl_send_sync(socket_.get(), request), "add a routing rule");
-  }
+// The rules share the main table's priority, so that any of an application's comes before them.
+void Netlink::send_tcp_to(uint8_t table, uint32_t mark, uint32_t group, int family) {
+  constexpr uint32_t kMainPriority = 32'766;
+  enum Match : uint8_t { kAny, kMarked, kTcp, kTcpOutsideGroup };
+  const auto change = [&](int type, Match match, uint8_t asked) {
+    NetlinkMessage rule = new_request(
+        type, type == RTM_NEWRULE ? NLM_F_CREATE : 0,
+        fib_rule_hdr{
+            .family = static_cast<uint8_t>(family),
+            .table = asked,
+            .action = static_cast<uint8_t>(asked == RT_TABLE_UNSPEC ? FR_ACT_UNREACHABLE : FR_ACT_TO_TBL)});
+    nla_put_u32(rule.get(), FRA_PRIORITY, kMainPriority);
+    if (match == kMarked) nla_put_u32(rule.get(), FRA_FWMARK, mark);
+    if (match == kTcp || match == kTcpOutsideGroup) {
+      nla_put_string(rule.get(), FRA_IIFNAME, "lo");  // Not what the station forwards.
+      nla_put_u8(rule.get(), FRA_IP_PROTO, IPPROTO_TCP);
+    }
+    if (match == kTcpOutsideGroup) nla_put_u32(rule.get(), FRA_SUPPRESS_IFGROUP, group);
+    check(send_request(socket_.get(), std::move(rule)), "change a routing rule");
+  };
+  change(RTM_DELRULE, kAny, RT_TABLE_MAIN);
+  change(RTM_NEWRULE, kMarked, RT_TABLE_MAIN);
+  change(RTM_NEWRULE, kMarked, RT_TABLE_UNSPEC);
+  change(RTM_NEWRULE, kTcpOutsideGroup, table);
+  change(RTM_NEWRULE, kTcpOutsideGroup, RT_TABLE_MAIN);
+  change(RTM_NEWRULE, kTcp, table);
+  change(RTM_NEWRULE, kAny, RT_TABLE_MAIN);
 }
 
 void Netlink::add_neighbour(int interface, const std::string& address) {

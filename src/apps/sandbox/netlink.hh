@@ -1,5 +1,7 @@
 #pragma once
 
+#include <linux/rtnetlink.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -22,13 +24,15 @@ class Netlink {
                 uint32_t far_mtu);
   void bring_up(int interface);
   void add_address(int interface, const std::string& address);
+  void set_group(int interface, uint32_t group);
   // Makes `next_hop` the way to everywhere. Unless it is empty, TCP uses `congestion_control` on that route.
-  void add_default_route(int interface, const std::string& next_hop, const std::string& congestion_control);
-  // Makes `table` hold the main table's default routes, without any congestion control that they name. It has
-  // none for an IP version whose routes name none, so the kernel goes on to the main table itself.
-  void copy_default_routes(uint32_t table);
-  // Sockets with `mark` then use the main table for all but those.
-  void take_default_routes_from(uint32_t table, uint32_t mark, int family);
+  void add_default_route(int interface, const std::string& next_hop, uint8_t table = RT_TABLE_MAIN,
+                         const std::string& congestion_control = {});
+  // Makes `table` hold the main table's routes, with `congestion_control` on each that names none.
+  void copy_main_table(uint8_t table, const std::string& congestion_control);
+  // Has TCP sockets without `mark` use that copy in place of the main table. A new route that leaves the
+  // interfaces of `group` serves even before it is copied.
+  void send_tcp_to(uint8_t table, uint32_t mark, uint32_t group, int family);
   // So that nobody needs to answer ARP or neighbour discovery for the address.
   void add_neighbour(int interface, const std::string& address);
 

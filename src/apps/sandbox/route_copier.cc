@@ -4,21 +4,23 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
-#include <vector>
+#include <algorithm>
+#include <mutex>
 
+#include "apps/sandbox/quiet_thread.hh"
 #include "base/errors.hh"
 
 namespace skein {
 namespace {
 
 constexpr std::string_view kWatchRoutes = "watch an endpoint's routes";
+constexpr uint8_t kCopyTable = 251;
+constexpr uint32_t kStationInterfaceGroup = 0x736b;
 
-void copy_routes_here() {
-  constexpr uint32_t kTable = 251;
-  Netlink netlink;
-  netlink.copy_default_routes(kTable);
-  netlink.take_default_routes_from(kTable, kOwnChoiceMark, AF_INET);
-  if (kernel_has_ipv6()) netlink.take_default_routes_from(kTable, kOwnChoiceMark, AF_INET6);
+// Or a copy that is under way would remove a route that the main table is about to get.
+std::mutex& copies_mutex() {
+  static std::mutex mutex;
+  return mutex;
 }
 
 FileDescriptor listen_for_route_changes() {
@@ -29,8 +31,8 @@ FileDescriptor listen_for_route_changes() {
   return news;
 }
 
-// Reads all that is waiting.
-bool tells_of_default_route(const FileDescriptor& news) {
+// Reads all that is waiting. Other tables count, since the loss of an address takes routes away in silence.
+bool tells_of_change(const FileDescriptor& news) {
   std::vector<nlmsghdr> buffer(4096);
   for (bool has_told = false;;) {
     auto left = static_cast<int>(recv(news.get(), buffer.data(), buffer.size() * sizeof(nlmsghdr), 0));
@@ -38,42 +40,52 @@ bool tells_of_default_route(const FileDescriptor& news) {
     has_told |= left < 0;  // Some events were lost.
     for (nlmsghdr* next = buffer.data(); nlmsg_ok(next, left) != 0; next = nlmsg_next(next, &left)) {
       const auto& route = *static_cast<const rtmsg*>(nlmsg_data(next));
-      has_told |= route.rtm_table == RT_TABLE_MAIN && route.rtm_dst_len == 0;
+      has_told |= route.rtm_table != kCopyTable && (route.rtm_flags & RTM_F_CLONED) == 0;
+    }
+  }
+}
+
+[[noreturn]] void follow_routes(const FileDescriptor& events, const std::vector<Station>& stations) {
+  while (true) {
+    epoll_event event{};
+    if (epoll_wait(events.get(), &event, 1, -1) != 1) continue;
+    const Station& station = stations[event.data.u32];
+    if (!tells_of_change(station.route_news)) continue;
+    try {
+      enter_network(station.network);
+      const std::lock_guard lock{copies_mutex()};
+      Netlink{}.copy_main_table(kCopyTable, station.congestion_control);
+    } catch (const std::runtime_error&) {
+      continue;  // An application has changed the routes again, so another event will follow.
     }
   }
 }
 
 }  // namespace
 
-RouteCopier::RouteCopier() : events_(epoll_create1(EPOLL_CLOEXEC), kWatchRoutes) {}
-
-void RouteCopier::start_copying(const Station& station) {
-  const std::lock_guard lock{mutex_};
-  enter_network(station.network);
-  if (!watched_.contains(station.number)) {
-    FileDescriptor news = listen_for_route_changes();
-    epoll_event wanted{.events = EPOLLIN, .data = {.u32 = station.number}};
-    check_call(epoll_ctl(events_.get(), EPOLL_CTL_ADD, news.get(), &wanted), kWatchRoutes);
-    watched_.emplace(station.number, Watched{&station, std::move(news)});
-  }
-  copy_routes_here();
+FileDescriptor send_tcp_to_copied_routes(const Station& station) {
+  Netlink netlink;
+  netlink.set_group(station.interface, kStationInterfaceGroup);
+  netlink.send_tcp_to(kCopyTable, kOwnChoiceMark, kStationInterfaceGroup, AF_INET);
+  if (kernel_has_ipv6()) netlink.send_tcp_to(kCopyTable, kOwnChoiceMark, kStationInterfaceGroup, AF_INET6);
+  return listen_for_route_changes();
 }
 
-void RouteCopier::follow() {
-  while (true) {
-    epoll_event event{};
-    if (epoll_wait(events_.get(), &event, 1, -1) != 1) continue;
-    const uint32_t number = event.data.u32;
-    const std::lock_guard lock{mutex_};
-    const Watched& watched = watched_.at(number);
-    if (!tells_of_default_route(watched.news)) continue;
-    try {
-      enter_network(watched.station->network);
-      copy_routes_here();
-    } catch (const std::runtime_error&) {
-      continue;  // An application has changed the routes again, so another event will follow.
-    }
+void add_copied_default_route(const Station& station, Netlink& netlink, const std::string& next_hop) {
+  const std::lock_guard lock{copies_mutex()};
+  netlink.add_default_route(station.interface, next_hop, kCopyTable, station.congestion_control);
+  netlink.add_default_route(station.interface, next_hop);
+}
+
+void keep_routes_copied(const std::vector<Station>& stations) {
+  if (std::ranges::none_of(stations, &Station::routes_choose_congestion_control)) return;
+  FileDescriptor events{epoll_create1(EPOLL_CLOEXEC), kWatchRoutes};
+  for (const Station& station : stations) {
+    if (!station.route_news) continue;
+    epoll_event wanted{.events = EPOLLIN, .data = {.u32 = station.number}};
+    check_call(epoll_ctl(events.get(), EPOLL_CTL_ADD, station.route_news.get(), &wanted), kWatchRoutes);
   }
+  start_quiet_thread([events = std::move(events), &stations] { follow_routes(events, stations); });
 }
 
 }  // namespace skein

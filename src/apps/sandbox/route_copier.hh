@@ -1,36 +1,24 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
-#include <mutex>
+#include <vector>
 
 #include "apps/sandbox/stations.hh"
 
+// Where a station's congestion control cannot be its namespace's default, TCP goes by a copy of the main
+// routing table, in which every route names that algorithm. The main table is left to applications.
 namespace skein {
 
-// A socket's mark, for one whose program has chosen its congestion control.
+// A socket's mark, for one whose program has chosen its congestion control. It goes by the main table.
 inline constexpr uint32_t kOwnChoiceMark = 0x736b'0000;
 
-// Gives such sockets their station's default routes, less the algorithm that those name.
-class RouteCopier {
- public:
-  RouteCopier();
+// Both are called in the station's network namespace. This gives the station's `route_news`.
+FileDescriptor send_tcp_to_copied_routes(const Station& station);
+// The copy gets it first, so that no connection finds it without the algorithm.
+void add_copied_default_route(const Station& station, Netlink& netlink, const std::string& next_hop);
 
-  // Copies them now, and has follow() do so whenever they change. Moves the calling thread to the station's
-  // network. The station must outlive this.
-  void start_copying(const Station& station);
-  // For a thread of its own.
-  [[noreturn]] void follow();
-
- private:
-  struct Watched {
-    const Station* station = nullptr;
-    FileDescriptor news;
-  };
-
-  FileDescriptor events_;
-  std::mutex mutex_;                     // Held through a copy, so that an older one cannot undo a newer.
-  std::map<uint32_t, Watched> watched_;  // By the station's number.
-};
+// Starts a thread that keeps the copies up to date. It has every signal blocked, and `stations` must outlive
+// it.
+void keep_routes_copied(const std::vector<Station>& stations);
 
 }  // namespace skein

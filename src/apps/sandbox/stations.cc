@@ -9,6 +9,7 @@
 
 #include <filesystem>
 
+#include "apps/sandbox/route_copier.hh"
 #include "apps/sandbox/segmentation.hh"
 #include "apps/sandbox/steering.hh"
 #include "base/files.hh"
@@ -103,6 +104,7 @@ Station Hub::add_station(const StationSpec& spec, StationSockets& sockets) {
   turn_off_segmentation_offload(station.interface);
   bring_up_interfaces(station);
   configure_interface(station, {.ipv4 = true, .ipv6 = true});
+  if (station.routes_choose_congestion_control) station.route_news = send_tcp_to_copied_routes(station);
   sockets = {listen_on_service_port(),
              {socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "open a socket"}};
   if (station.is_steered) sockets.tap = open_tap(station.interface);
@@ -114,8 +116,11 @@ void configure_interface(const Station& station, InterfaceParts parts) {
   Netlink netlink;
   const auto add = [&](const std::string& address, const char* next_hop) {
     netlink.add_address(station.interface, address);
-    netlink.add_default_route(station.interface, next_hop,
-                              station.routes_choose_congestion_control ? station.congestion_control : "");
+    if (station.routes_choose_congestion_control) {
+      add_copied_default_route(station, netlink, next_hop);
+    } else {
+      netlink.add_default_route(station.interface, next_hop);
+    }
   };
   if (parts.ipv4) add(station.ipv4, kNextHop4);
   if (parts.neighbours) netlink.add_neighbour(station.interface, kNextHop4);

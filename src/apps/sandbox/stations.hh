@@ -13,8 +13,9 @@ struct Station : StationSpec {
   FileDescriptor network;  // Its namespace.
   int interface = 0;       // eth0's number there.
   bool is_steered = false;
-  // The kernel keeps some algorithms from being a namespace's default. Its routes then name it.
+  // The kernel keeps some algorithms from being a namespace's default. A copy of its routes then names it.
   bool routes_choose_congestion_control = false;
+  FileDescriptor route_news;  // Of netlink, if so.
 };
 
 // What the host keeps of a station.

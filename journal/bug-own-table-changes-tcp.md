@@ -1,0 +1,13 @@
+# TCP outside the main routing table runs the machine's congestion control
+
+**Found by** a model's reading of the code, which then repeated.
+
+**How it showed.** On a machine that does not allow cubic to all, a connection that `ip rule add lookup 7` routed ran bbr, and so did one over loopback. `wg-quick` makes such a rule for a default route.
+
+**Cause.** [Only the main table has a copy](bug-own-route-changes-tcp.md) that names the algorithm.
+
+**Fix.** None yet. Adding the endpoint's algorithm to `net.ipv4.tcp_allowed_congestion_control` avoids it, and so does `congctl` on the program's own route.
+
+**Test.** `tests/open_bugs/test_own_routing_table.py`.
+
+**Failed tries.** These were weighed, and not built. A twin before each of the program's rules must share its priority, so `ip rule del pref N` would remove the twin and leave the rule. Naming the algorithm on the program's own routes would override the sockets that choose.
