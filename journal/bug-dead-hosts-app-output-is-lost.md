@@ -12,4 +12,3 @@ Otherwise the result takes its files from there, and warns that they may lack th
 **Test.** `test_mirrored_output.py`.
 
 **Cost.** Up to 10 MiB/s to each of two mirrors, sent only when no records are waiting, and up to an eighth of their free space. Output that comes faster lags behind, small files least.
-A change in the middle of a file of over 1 MiB is not noticed until the run's end.

@@ -10,4 +10,4 @@
 
 **Test.** `FileTailTest.AFileThatGrowsAndChangesInItsMiddleIsSentAgain`.
 
-**Cost.** A changed file of up to 1 MiB is read again at each turn. A change in the middle of a larger file is still not noticed until the run's end.
+**Cost.** A changed file of up to 1 MiB is read again at each turn. Larger files [are patched](bug-long-file-with-header-is-not-mirrored.md).

@@ -82,6 +82,9 @@ inline auto fields(Outvoted& r) { return std::tie(r.hosts); }
 inline auto fields(PartStart& r) { return std::tie(r.format, r.host); }
 inline auto fields(Capture& r) { return std::tie(r.endpoint, r.time, r.packet); }
 inline auto fields(FilePiece& r) { return std::tie(r.path, r.offset, r.bytes); }
+inline auto fields(FilePatch& r) { return std::tie(r.path, r.offset, r.bytes); }
+inline auto fields(FilesLook& r) { return std::tie(r.number); }
+inline auto fields(FileOutdated& r) { return std::tie(r.path, r.before_look); }
 inline auto fields(LostRecords& r) { return std::tie(r.count); }
 inline auto fields(PartEnd& r) { return std::tie(r.time); }
 inline auto fields(Seconds::Range& r) { return std::tie(r.first, r.last); }

@@ -56,13 +56,16 @@ void read_file_pieces(const fs::path& folder, const std::function<void(const Fil
   }
 }
 
-void write_file_part(HostId host, const fs::path& folder, const std::function<void(std::string_view)>& sink) {
+void write_file_part(HostId host, const fs::path& folder, const std::function<void(std::string_view)>& sink,
+                     std::span<const FileOutdated> outdated) {
   BlockEncoder encoder;
-  encoder.add(PartStart{.host = host});
-  read_file_pieces(folder, [&](const FilePiece& piece) {
-    encoder.add(piece);
+  const auto add = [&](const Record& record) {
+    encoder.add(record);
     if (encoder.plain().size() >= kPieceBytes) sink(encoder.seal());
-  });
+  };
+  add(PartStart{.host = host});
+  read_file_pieces(folder, add);
+  for (const FileOutdated& each : outdated) add(each);
   if (!encoder.plain().empty()) sink(encoder.seal());
 }
 

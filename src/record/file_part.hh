@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -19,6 +20,7 @@ void read_file_pieces(const std::filesystem::path& folder,
 
 // Hands `sink` the blocks of a part that holds only those files, which become the result's apps/.
 void write_file_part(HostId host, const std::filesystem::path& folder,
-                     const std::function<void(std::string_view)>& sink);
+                     const std::function<void(std::string_view)>& sink,
+                     std::span<const FileOutdated> outdated = {});
 
 }  // namespace skein

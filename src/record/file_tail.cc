@@ -1,8 +1,8 @@
 #include "record/file_tail.hh"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <cmath>
@@ -14,9 +14,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kEdgeBytes = 2 << 10;
+constexpr size_t kPageBytes = 4 << 10;
 // A file of up to this size is checked whole, and sent again whole if any of it has changed.
 constexpr uint64_t kCheapToResend = 1 << 20;
+// A larger one is patched. Headers and trailers change most, so the pages at its ends are compared at each
+// change, and the others in turn.
+constexpr size_t kEdgePages = 16, kPagesCheckedPerTurn = 512;
 
 // Fewer bytes, or none, if the file will not give them.
 std::string read_stretch(const FileDescriptor& file, uint64_t offset, size_t size) {
@@ -25,45 +28,46 @@ std::string read_stretch(const FileDescriptor& file, uint64_t offset, size_t siz
   return bytes;
 }
 
-// How much of a file's start is checked, of `sent` bytes.
-size_t head_bytes(uint64_t sent) { return sent <= kCheapToResend ? sent : kEdgeBytes; }
-
-size_t digest_of_head(std::string_view start, uint64_t sent) {
-  return std::hash<std::string_view>{}(start.substr(0, head_bytes(sent)));
-}
+uint64_t digest_of_page(std::string_view page) { return XXH3_64bits(page.data(), page.size()); }
 
 }  // namespace
+
+std::optional<std::string> FileTail::Followed::changed_page(const FileDescriptor& file, size_t page) const {
+  std::string bytes = read_stretch(file, page * kPageBytes, std::min(kPageBytes, sent - page * kPageBytes));
+  return digest_of_page(bytes) == digests[page] ? std::nullopt : std::optional(std::move(bytes));
+}
+
+bool FileTail::Followed::is_rewritten(const FileDescriptor& file, const FileVersion& now) const {
+  if (sent == 0) return false;
+  if (now.inode != version.inode || now.size < sent) return true;
+  const size_t pages = digests.size();
+  const auto has_changed = [&](size_t page) { return changed_page(file, page).has_value(); };
+  if (now.size > kCheapToResend)
+    return has_changed(pages / 4) && has_changed(pages / 2) && has_changed(pages - 1);
+  for (size_t page = 0; page < pages; ++page) {
+    if (has_changed(page)) return true;
+  }
+  return false;
+}
+
+void FileTail::Followed::extend(std::string_view bytes) {
+  if (!short_page.empty()) digests.pop_back();
+  const std::string end = short_page + std::string(bytes);
+  for (size_t at = 0; at < end.size(); at += kPageBytes)
+    digests.push_back(digest_of_page(std::string_view(end).substr(at, kPageBytes)));
+  short_page = end.substr(end.size() / kPageBytes * kPageBytes);
+  sent += bytes.size();
+}
 
 FileTail::FileTail(HostId host, fs::path folder) : folder_(std::move(folder)) {
   encoder_.add(PartStart{.host = host});
 }
 
-std::map<std::string, FileTail::Version> FileTail::look() const {
-  std::map<std::string, Version> found;
-  for (std::vector<fs::path> unvisited{folder_}; !unvisited.empty();) {
-    const fs::path path = std::move(unvisited.back());
-    unvisited.pop_back();
-    struct stat facts {};
-    if (::lstat(path.c_str(), &facts) < 0) continue;
-    if (S_ISREG(facts.st_mode)) {
-      found[path.lexically_relative(folder_)] = {
-          facts.st_ino, static_cast<uint64_t>(facts.st_size),
-          facts.st_mtim.tv_sec * 1'000'000'000 + facts.st_mtim.tv_nsec};
-    } else if (S_ISDIR(facts.st_mode)) {
-      std::error_code error;
-      for (fs::directory_iterator entry(path, error); !error && entry != fs::directory_iterator{};
-           entry.increment(error))
-        unvisited.push_back(entry->path());
-    }
-  }
-  return found;
-}
-
-void FileTail::catch_up(uint64_t most, const std::function<void(std::string_view)>& sink) {
-  const std::map<std::string, Version> found = look();
+std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
   uint64_t taken = 0;
+  pages_to_check_ = kPagesCheckedPerTurn;
   for (auto file = files_.begin(); file != files_.end() && taken < most;) {
-    if (found.contains(file->first)) {
+    if (look.files.contains(file->first)) {
       ++file;
       continue;
     }
@@ -73,48 +77,77 @@ void FileTail::catch_up(uint64_t most, const std::function<void(std::string_view
   }
 
   std::multimap<double, std::string> lacking;
-  for (const auto& [path, version] : found) {
+  for (const auto& [path, version] : look.files) {
     const Followed& known = files_[path];
-    if (known.version == version && known.sent >= version.size) continue;
+    if (known.version == version && known.sent >= version.size && known.unchecked == 0) continue;
     const uint64_t kept = known.was_rewritten ? 0 : std::min(known.sent, version.size);
     lacking.emplace(std::ldexp(static_cast<double>(version.size - kept + 1), -known.turns_waited), path);
   }
   for (const auto& [rank, path] : lacking) {
-    const uint64_t bytes = taken < most ? follow(path, found.at(path), most - taken) : 0;
+    const uint64_t bytes = taken < most ? follow(path, look.files.at(path), most - taken) : 0;
     int& turns_waited = files_[path].turns_waited;
     turns_waited = bytes > 0 ? 0 : turns_waited + 1;
     taken += bytes;
   }
-  if (taken > 0) sink(encoder_.seal());
+  if (taken == 0) return {};
+  encoder_.add(FilesLook{look.number});
+  return encoder_.seal();
 }
 
-uint64_t FileTail::follow(const std::string& path, const Version& version, uint64_t most) {
+uint64_t FileTail::follow(const std::string& path, const FileVersion& version, uint64_t most) {
   const int opened = ::open((folder_ / path).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK);
   if (opened < 0) return 0;
   const FileDescriptor file{opened, "open " + path};
   Followed& known = files_[path];
-  std::string head = read_stretch(file, 0, head_bytes(known.sent));
-  known.was_rewritten =
-      known.sent > 0 &&
-      (known.version.inode != version.inode || digest_of_head(head, known.sent) != known.head_digest ||
-       read_stretch(file, known.sent - known.last_sent.size(), known.last_sent.size()) != known.last_sent);
+  const bool has_changed = known.version != version;
+  known.was_rewritten = has_changed && known.is_rewritten(file, version);
   if (known.was_rewritten) {
     // Its beginning alone would replace a whole copy, perhaps at every turn.
     if (version.size <= kCheapToResend && version.size > most) return 0;
-    known.sent = 0;
-    known.last_sent.clear();
-    head.clear();
+    known = {.was_rewritten = true};
   }
   known.version = version;
+  const uint64_t patched = version.size > kCheapToResend ? patch(path, file, has_changed, most / 2) : 0;
+  if (version.size <= kCheapToResend) known.unchecked = 0;
 
-  const uint64_t wanted = std::min(most, version.size - std::min(version.size, known.sent));
+  const uint64_t wanted =
+      std::min(most - std::min(most, patched), version.size - std::min(version.size, known.sent));
+  if (wanted == 0 && version.size > 0) return patched;
   const FilePiece piece{path, known.sent, read_stretch(file, known.sent, wanted)};
   encoder_.add(piece);
-  known.sent += piece.bytes.size();
-  known.head_digest = digest_of_head(head + piece.bytes, known.sent);
-  const std::string end = known.last_sent + piece.bytes;
-  known.last_sent = end.substr(end.size() - std::min(end.size(), kEdgeBytes));
-  return path.size() + piece.bytes.size();
+  known.extend(piece.bytes);
+  return patched + path.size() + piece.bytes.size();
+}
+
+uint64_t FileTail::patch(const std::string& path, const FileDescriptor& file, bool has_changed,
+                         uint64_t most) {
+  Followed& known = files_[path];
+  const size_t pages = known.digests.size();
+  uint64_t taken = 0;
+  const auto check = [&](size_t page) {
+    const std::optional<std::string> bytes = known.changed_page(file, page);
+    // A short read means that the file has shrunk, which the next look finds.
+    if (!bytes || bytes->size() < std::min(kPageBytes, known.sent - page * kPageBytes)) return;
+    known.digests[page] = digest_of_page(*bytes);
+    if (bytes->size() < kPageBytes) known.short_page = *bytes;
+    encoder_.add(FilePatch{path, page * kPageBytes, *bytes});
+    taken += path.size() + bytes->size();
+  };
+  if (has_changed) {
+    known.unchecked = pages;
+    for (size_t at = 0; at < std::min(pages, kEdgePages); ++at) {
+      check(at);
+      check(pages - 1 - at);
+    }
+  }
+  // Half of what is left, so that one file that keeps changing leaves the others a share.
+  for (size_t share = pages_to_check_ / 2; share > 0 && known.unchecked > 0 && taken < most; --share) {
+    known.next_to_check %= pages;
+    check(known.next_to_check++);
+    --known.unchecked;
+    --pages_to_check_;
+  }
+  return taken;
 }
 
 }  // namespace skein

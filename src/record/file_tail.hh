@@ -5,8 +5,10 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "record/block.hh"
+#include "record/folder_watch.hh"
 
 namespace skein {
 
@@ -18,34 +20,35 @@ class FileTail {
 
   FileTail(HostId host, std::filesystem::path folder);
 
-  // Hands `sink` the blocks of what has changed, about `most` bytes at most, which must be 1 MiB or more. The
-  // files that lack least go first, and one that is left out moves up.
-  void catch_up(uint64_t most, const std::function<void(std::string_view)>& sink);
+  // Returns the block of what has changed, if anything has: about `most` bytes at most, which must be 1 MiB
+  // or more. The files that lack least go first, and one that is left out moves up.
+  std::string catch_up(const FolderLook& look, uint64_t most);
 
  private:
-  struct Version {
-    uint64_t inode = 0, size = 0;
-    int64_t modified = 0;
-
-    bool operator==(const Version&) const = default;
-  };
   struct Followed {
-    Version version;
+    FileVersion version;
     uint64_t sent = 0;
-    // If the file no longer has these, it has been rewritten.
-    size_t head_digest = 0;
-    std::string last_sent;
+    std::vector<uint64_t> digests;  // Of each page that was sent. The last page may be short.
+    std::string short_page;
+    // Pages that have not been compared since the file last changed, counted from the next in turn.
+    size_t unchecked = 0, next_to_check = 0;
     bool was_rewritten = false;
     int turns_waited = 0;
+
+    // The page as the file has it now, if that is not what was sent.
+    std::optional<std::string> changed_page(const FileDescriptor& file, size_t page) const;
+    bool is_rewritten(const FileDescriptor& file, const FileVersion& now) const;
+    void extend(std::string_view bytes);
   };
 
-  std::map<std::string, Version> look() const;
-  // Returns how many bytes it took: none if the file has to wait.
-  uint64_t follow(const std::string& path, const Version& version, uint64_t most);
+  // Both return how many bytes they took: none if the file has to wait.
+  uint64_t follow(const std::string& path, const FileVersion& version, uint64_t most);
+  uint64_t patch(const std::string& path, const FileDescriptor& file, bool has_changed, uint64_t most);
 
   const std::filesystem::path folder_;
   BlockEncoder encoder_;
   std::map<std::string, Followed> files_;
+  size_t pages_to_check_ = 0;  // In this turn.
 };
 
 }  // namespace skein

@@ -162,6 +162,25 @@ struct FilePiece {
   std::string bytes;
 };
 
+// In a FileTail's part: bytes that replace some that the file has.
+struct FilePatch {
+  std::string path;
+  uint64_t offset = 0;
+  std::string bytes;
+};
+
+// In a FileTail's part: the pieces and patches since the last of these are from this look of its FolderWatch.
+struct FilesLook {
+  uint64_t number = 0;
+};
+
+// Among files that were rescued from a host's disk: a mirror's copy of this one, or with no path of any, is
+// older than they are if it last changed before that look.
+struct FileOutdated {
+  std::string path;
+  uint64_t before_look = 0;
+};
+
 // How many records have found no room so far.
 struct LostRecords {
   uint64_t count = 0;
@@ -176,6 +195,6 @@ struct PartEnd {
 using Record = std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
                             AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage,
                             FilePiece, LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits,
-                            Move, BucketSample, TakenDown, Outvoted>;
+                            Move, BucketSample, TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated>;
 
 }  // namespace skein

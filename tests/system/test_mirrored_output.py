@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import wave
 
 import pytest
 from support.program import DEGRADED
@@ -64,7 +65,9 @@ def test_the_result_has_a_dead_hosts_output(skein, local_cluster, disk):
     if disk == "lost":
         shutil.rmtree(cluster.folder / "h1")
     else:
+        # As a power cut leaves it: the file is short, and the machine has started again.
         os.truncate(next((cluster.folder / "h1").rglob("apps/w/last")), 1000)
+        next((cluster.folder / "h1").rglob("last-look")).write_text("another-boot\n1000")
     cluster.up()
     skein("fetch", "last", "--revision", "latest", "--out", "after", *cluster.options)
     assert_is_whole(skein, skein.folder / "after")
@@ -76,3 +79,39 @@ def test_a_run_that_ends_well_keeps_no_mirror_of_its_output(skein, local_cluster
     run.signal(signal.SIGINT)
     assert_is_whole(skein, run.result().folder)
     assert not list(cluster.folder.rglob("*output-*"))
+
+
+RECORDER = """import os, time, wave
+out = wave.open(os.environ["SKEIN_OUT"] + "/sound.wav", "wb")
+out.setparams((1, 1, 8000, 0, "NONE", ""))
+last = open({last!r}, "rb").read()
+for at in range(0, len(last), 100_000):
+    out.writeframes(last[at : at + 100_000])
+    time.sleep(0.02)
+while True:
+    out.writeframes(bytes(10_000))
+    time.sleep(0.02)
+"""
+
+
+def test_a_long_file_whose_header_is_rewritten_at_each_write_is_mirrored(skein, local_cluster):
+    cluster = local_cluster(3)
+    last, program = skein.folder / "last", skein.folder / "record.py"
+    sound = os.urandom(4_000_000)
+    last.write_bytes(sound)
+    program.write_text(RECORDER.format(last=str(last)))
+    endpoints = [endpoint("london", host="h1"), endpoint("new-york", host="h0")]
+    app = {"name": "w", "on": "london", "command": f"python3 {program}"}
+    settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
+    run = skein.start_run(settings, *cluster.options)
+
+    def has_sound(path):
+        # What follows it shows that its block is whole, since a block has 1 MiB at most.
+        mirror = path.read_bytes()
+        found = max(mirror.find(sound[at : at + 16]) for at in (2_500_000, 2_500_016))
+        return 0 <= found < len(mirror) - 1_200_000
+
+    wait_until(lambda: any(map(has_sound, mirrors_of(cluster))), "the sound to be mirrored")
+    os.kill(cluster.pid("h1"), signal.SIGKILL)
+    with wave.open(str(run.result(DEGRADED).folder / "apps/w/sound.wav")) as mirrored:
+        assert mirrored.readframes(2_500_000) == sound[:2_500_000]

@@ -13,6 +13,7 @@
 #include "cluster/store/object_file.hh"
 #include "cluster/transport/connection.hh"
 #include "record/file_part.hh"
+#include "record/folder_watch.hh"
 
 namespace skein {
 namespace {
@@ -33,8 +34,9 @@ void remove_holder(const fs::path& holder) {
   remove_tree(holder, left_for_later);
 }
 
-ContentSource content_of(HostId host, const fs::path& apps) {
-  return [=](const std::function<void(std::string_view)>& sink) { write_file_part(host, apps, sink); };
+ContentSource content_of(HostId host, const fs::path& apps, const std::vector<FileOutdated>& outdated = {}) {
+  return
+      [=](const std::function<void(std::string_view)>& sink) { write_file_part(host, apps, sink, outdated); };
 }
 
 // If the files are `expected` to make a certain object, nothing else is stored.
@@ -81,7 +83,7 @@ void rescue(Store& store, const std::string& run, HostId host, const fs::path& h
       throw std::system_error(std::make_error_code(std::errc::no_space_on_device));
     // A run that never started leaves only empty files.
     if (bytes > 0 || (!files.empty() && store.find({run, part_name(host)})))
-      put_rescued_files(store, run, host, content_of(host, apps));
+      put_rescued_files(store, run, host, content_of(host, apps, outdated_copies_of(apps)));
   }
   remove_holder(holder);
 }

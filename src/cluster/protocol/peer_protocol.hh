@@ -83,8 +83,11 @@ struct OutputBytes {
 // Those files are on two disks at least, so their mirrors can go.
 struct OutputSaved {};
 
+// The answer to each OutputBytes.
+struct OutputTaken {};
+
 using PeerMessage = std::variant<Progress, AgreedStart, EpochDigest, Stop, PartBytes, PartSaved, HostPower,
-                                 Round, OutputBytes, OutputSaved>;
+                                 Round, OutputBytes, OutputSaved, OutputTaken>;
 
 std::string encode_peer_message(const PeerMessage& message);
 // Throws WireError.

@@ -22,9 +22,15 @@ void MirrorFeed::send(HostId holder, std::string_view bytes) {
     } else if (mesh_.records_waiting(holder) > limits_.most_behind) {
       give_up(holder, "it is too far behind");
     }
-    if (contains(given_up_, holder)) return;
-    mesh_.send_records(holder, encode_peer_message(PartBytes{std::string(bytes.substr(at, kMirrorPiece))}));
+    if (!post(holder, encode_peer_message(PartBytes{std::string(bytes.substr(at, kMirrorPiece))}))) return;
   }
+}
+
+bool MirrorFeed::post(HostId holder, std::string message) {
+  const std::lock_guard lock(posting_);
+  if (contains(given_up_, holder)) return false;
+  mesh_.send_records(holder, std::move(message));
+  return true;
 }
 
 bool MirrorFeed::is_keeping_up(HostId holder) const {
@@ -32,8 +38,26 @@ bool MirrorFeed::is_keeping_up(HostId holder) const {
          mesh_.records_waiting(holder) < kMirrorPiece;
 }
 
-void MirrorFeed::send_output(HostId holder, std::string_view bytes) {
-  mesh_.send_records(holder, encode_peer_message(OutputBytes{std::string(bytes)}));
+std::optional<Nanos> MirrorFeed::send_output(HostId holder, std::string_view bytes,
+                                             const std::stop_token& stop) {
+  constexpr Nanos kLookForLoss = std::chrono::milliseconds{100};
+  const auto sent_at = std::chrono::steady_clock::now();
+  if (!post(holder, encode_peer_message(OutputBytes{std::string(bytes)}))) return std::nullopt;
+  std::unique_lock lock(taking_);
+  const auto& taken_at = taken_at_[index_of(holder)];
+  while (!taken_.wait_for(lock, stop, kLookForLoss, [&] { return taken_at >= sent_at; })) {
+    if (stop.stop_requested() || contains(given_up_, holder) || mesh_.is_lost(holder)) return std::nullopt;
+  }
+  return taken_at - sent_at;
+}
+
+// Not as a record, which could wait behind this host's own, or be dropped with them.
+void MirrorFeed::acknowledge_output(HostId sender) { mesh_.send(sender, encode_peer_message(OutputTaken{})); }
+
+void MirrorFeed::hear_output_taken(HostId holder) {
+  const std::lock_guard lock(taking_);
+  taken_at_[index_of(holder)] = std::chrono::steady_clock::now();
+  taken_.notify_all();
 }
 
 void MirrorFeed::dismiss_output() {
@@ -65,6 +89,7 @@ void MirrorFeed::wait_for(HostId holder, size_t most_behind) {
 
 void MirrorFeed::give_up(HostId holder, std::string_view why) {
   spdlog::warn("host {} of the run mirrors no more of this host's records: {}", index_of(holder), why);
+  const std::lock_guard lock(posting_);
   given_up_ |= only(holder);
   mesh_.drop_records(holder);
 }

@@ -1,6 +1,11 @@
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <stop_token>
 #include <string_view>
 
 #include "cluster/mesh/mesh.hh"
@@ -25,7 +30,12 @@ class MirrorFeed {
   void send(HostId holder, std::string_view bytes);
   // Applications' output may be sent only while the holder is keeping up.
   bool is_keeping_up(HostId holder) const;
-  void send_output(HostId holder, std::string_view bytes);
+  // For one thread a holder. Waits until the holder has the bytes, and returns how long that took; or
+  // nothing, if it gets no more or the wait is stopped.
+  std::optional<Nanos> send_output(HostId holder, std::string_view bytes, const std::stop_token& stop);
+  // The holder calls the first when the bytes come, and their sender then the second.
+  void acknowledge_output(HostId sender);
+  void hear_output_taken(HostId holder);
   void dismiss_output();
   // For the end of a run. Returns once all is on its way; and from now on send() may wait.
   void catch_up();
@@ -33,6 +43,8 @@ class MirrorFeed {
   void dismiss();
 
  private:
+  // False if the holder has been given up.
+  bool post(HostId holder, std::string message);
   void wait_for(HostId holder, size_t most_behind);
   void give_up(HostId holder, std::string_view why);
 
@@ -40,6 +52,11 @@ class MirrorFeed {
   const MirrorLimits limits_;
   std::atomic<bool> may_wait_;
   std::atomic<HostSet> holders_ = 0, given_up_ = 0;
+  std::mutex posting_;  // So that nothing follows what give_up() has dropped.
+
+  std::mutex taking_;
+  std::condition_variable_any taken_;
+  std::array<std::chrono::steady_clock::time_point, kMaxHosts> taken_at_{};  // Guarded by taking_.
 };
 
 }  // namespace skein

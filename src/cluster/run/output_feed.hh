@@ -1,33 +1,40 @@
 #pragma once
 
+#include <condition_variable>
 #include <filesystem>
-#include <map>
+#include <mutex>
 #include <thread>
 #include <vector>
 
 #include "cluster/run/mirror_feed.hh"
+#include "cluster/run/output_pace.hh"
 #include "record/file_tail.hh"
 
 namespace skein {
 
-// Sends what this host's applications write to the hosts that mirror its part, on a thread of its own, until
-// it is destroyed. It sends a holder 10 MiB a second at most, and nothing while records wait for that holder.
+// Sends what this host's applications write to the hosts that mirror its part, on threads of its own, until
+// it is destroyed. It sends a holder 10 MiB a second at most, and yields to records and frames.
 class OutputFeed {
  public:
   OutputFeed(HostId host, const std::filesystem::path& folder, const std::vector<HostId>& holders,
              MirrorFeed& mirrors);
+  // Sends each holder one more turn, at once.
+  ~OutputFeed();
 
  private:
-  // By holder.
-  using Changes = std::map<HostId, std::string>;
-
-  Changes take_changes();
-  // Takes `span` over it, unless it is stopped.
-  void send_evenly(const Changes& changes, Nanos span, const std::stop_token& stop);
+  void watch(const std::stop_token& stop);
+  void feed(HostId holder, FileTail tail, const std::stop_token& stop);
+  // Over one turn, or as much longer as the network needs, unless it is stopped.
+  void send_evenly(HostId holder, std::string_view bytes, OutputPace& pace, const std::stop_token& stop);
 
   MirrorFeed& mirrors_;
-  std::map<HostId, FileTail> tails_;
-  std::jthread thread_;
+  FolderWatch watch_;
+  std::mutex mutex_;
+  std::condition_variable_any looked_;
+  std::shared_ptr<const FolderLook> look_ = std::make_shared<FolderLook>();  // Guarded by mutex_.
+  uint64_t turns_ = 0;                                                       // Likewise.
+  std::vector<std::jthread> feeders_;
+  std::jthread watcher_;
 };
 
 }  // namespace skein

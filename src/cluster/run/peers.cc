@@ -60,8 +60,10 @@ void Peers::records(HostId from, std::string_view message) {
     const PeerMessage body = decode_peer_message(message);
     if (std::holds_alternative<PartSaved>(body)) return mirrors_.discard(from);
     if (std::holds_alternative<OutputSaved>(body)) return mirrors_.discard_output(from);
-    if (const auto* const output = std::get_if<OutputBytes>(&body))
+    if (const auto* const output = std::get_if<OutputBytes>(&body)) {
+      feed_->acknowledge_output(from);
       return mirrors_.append_output(from, output->bytes);
+    }
     mirrors_.append(from, std::get<PartBytes>(body).bytes);
   } catch (const std::exception& error) {
     mesh_->cut(from, error.what());
@@ -75,6 +77,7 @@ void Peers::lost(HostId peer, std::string_view why) {
 }
 
 void Peers::take(HostId from, PeerMessage message) {
+  if (std::holds_alternative<OutputTaken>(message)) return feed_->hear_output_taken(from);
   const auto* const progress = std::get_if<Progress>(&message);
   if (progress != nullptr && progress->facts.host != from) throw WireError("it sent another host's facts");
 

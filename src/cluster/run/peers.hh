@@ -62,8 +62,8 @@ class Peers final : public RunTransport, private MeshEvents {
   const HostId self_;
   std::vector<std::optional<HostPower>> powers_;
 
+  std::optional<MirrorFeed> feed_;  // The mesh's threads use it, so it goes last.
   std::optional<Mesh> mesh_;
-  std::optional<MirrorFeed> feed_;
 };
 
 }  // namespace skein

@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <fstream>
 #include <map>
+#include <utility>
 
 #include "base/temporary_folder.hh"
-#include "record/file_part.hh"
 #include "record/file_tail.hh"
+#include "record/overloaded.hh"
 #include "results/merge/output_file.hh"
 
 namespace skein {
@@ -29,6 +30,47 @@ bool is_beginning_of(const fs::path& shorter, const fs::path& longer) {
 bool is_taken(const fs::path& path) {
   std::error_code error;
   return fs::exists(fs::status(path, error)) || error == std::errc::not_a_directory;
+}
+
+struct Mirrored {
+  HostId host{};
+  std::map<std::string, uint64_t> last_changed;  // The look, for each file.
+};
+
+Mirrored write_mirrored_files(const fs::path& part, const fs::path& folder) {
+  Mirrored mirror;
+  std::vector<std::string> changed;
+  const Overloaded take{[&](const PartStart& start) { mirror.host = start.host; },
+                        [&](const FilePiece& piece) {
+                          const bool is_removed = piece.offset == FileTail::kFileRemoved;
+                          if (is_removed || piece.offset == 0) fs::remove_all(inside(folder, piece.path));
+                          if (!is_removed) write_piece(folder, piece);
+                          changed.push_back(piece.path);
+                        },
+                        [&](const FilePatch& patch) {
+                          OutputFile(inside(folder, patch.path), 0).write_at(patch.offset, patch.bytes);
+                          changed.push_back(patch.path);
+                        },
+                        [&](const FilesLook& look) {
+                          for (const std::string& path : std::exchange(changed, {}))
+                            mirror.last_changed[path] = look.number;
+                        },
+                        [](const auto&) {}};
+  const PartFile file(part);
+  BlockDecoder decoder;
+  file.read({0, file.size()}, decoder, kKinds<PartStart, FilePiece, FilePatch, FilesLook>,
+            [&](const Record& record) { std::visit(take, record); });
+  take(FilesLook{});  // A mirror of release 0.3.1 has no looks.
+  return mirror;
+}
+
+std::map<std::string, uint64_t> outdated_among(std::span<const Part> file_parts, HostId host) {
+  std::map<std::string, uint64_t> looks;
+  for (const Part& part : file_parts) {
+    if (part.facts.host != host) continue;
+    for (const FileOutdated& each : part.outdated) looks[each.path] = each.before_look;
+  }
+  return looks;
 }
 
 }  // namespace
@@ -59,19 +101,15 @@ void write_app_files(std::span<const Part> file_parts, std::span<const Part> par
   }
 }
 
-void add_mirrored_files(const fs::path& part, const fs::path& folder) {
+void add_mirrored_files(const fs::path& part, std::span<const Part> file_parts, const fs::path& folder) {
   const TemporaryFolder scratch(folder);
   const fs::path mirrored = scratch.path() / "files";
-  const PartFile file(part);
-  BlockDecoder decoder;
-  file.read({0, file.size()}, decoder, kKinds<FilePiece>, [&](const Record& record) {
-    const auto& piece = std::get<FilePiece>(record);
-    const bool is_removed = piece.offset == FileTail::kFileRemoved;
-    if (is_removed || piece.offset == 0) fs::remove_all(inside(mirrored, piece.path));
-    if (!is_removed) write_piece(mirrored, piece);
-  });
-  for (const fs::path& path : regular_files_under(mirrored)) {
-    const fs::path place = folder / path.lexically_relative(mirrored);
+  const Mirrored mirror = write_mirrored_files(part, mirrored);
+  std::map<std::string, uint64_t> outdated_before = outdated_among(file_parts, mirror.host);
+  for (const auto& [name, look] : mirror.last_changed) {
+    if (look < std::max(outdated_before[""], outdated_before[name])) continue;
+    const fs::path path = mirrored / name, place = folder / name;
+    if (!fs::is_regular_file(path)) continue;
     if (is_taken(place) && !is_beginning_of(place, path)) continue;
     fs::create_directories(place.parent_path());
     fs::rename(path, place);

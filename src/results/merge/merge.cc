@@ -105,7 +105,7 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
   if (selection.is_whole()) {
     if (header.record_pcap) write_captures(header, parts, folder / "pcap");
     write_app_files(file_parts, parts, folder / "apps");
-    for (const fs::path& output : sources.outputs) add_mirrored_files(output, folder / "apps");
+    for (const fs::path& output : sources.outputs) add_mirrored_files(output, file_parts, folder / "apps");
   }
 
   Summary summary = summarize(sources, header, parts, packets.get());

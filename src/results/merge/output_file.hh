@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <string>
@@ -20,6 +21,10 @@ class OutputFile {
   }
 
   void write(std::string_view bytes) { write_all(file_.get(), bytes, name_); }
+  void write_at(uint64_t offset, std::string_view bytes) {
+    check_call(::lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET), "seek in " + name_);
+    write(bytes);
+  }
 
  private:
   std::string name_;

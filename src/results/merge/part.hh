@@ -66,6 +66,7 @@ struct Part {
   RunTime first_fault = kNever;
   std::vector<Segment> segments;
   std::optional<uint64_t> files_offset;  // Of the first segment with a FilePiece.
+  std::vector<FileOutdated> outdated;
 };
 
 // The longest part of each host that has one, in the hosts' order.

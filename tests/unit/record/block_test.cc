@@ -48,7 +48,10 @@ std::vector<Record> one_of_each_kind() {
       BucketSample{run_time(1), Nanos{2}, NodeId{3}, NodeId{4}, NodeId{5}, NodeId{6}, 7.5, 8, 9, 10, 11,
                    Nanos{12}},
       TakenDown{HostId{1}, run_time(2)},
-      Outvoted{5}};
+      Outvoted{5},
+      FilePatch{"a", 1, "b"},
+      FilesLook{2},
+      FileOutdated{"c", 3}};
 }
 
 std::string plain_bytes(const std::vector<Record>& records) {

@@ -15,7 +15,8 @@ class FileTailTest : public testing::Test {
 
   // Each write has a time of its own, however coarse the file system's clock.
   void write(const std::string& name, size_t offset, const std::string& bytes) {
-    const std::filesystem::path path = folder_.path() / name;
+    const std::filesystem::path path = files_ / name;
+    std::filesystem::create_directory(files_);
     std::ofstream(path, std::ios::app).close();
     std::fstream(path, std::ios::in | std::ios::out).seekp(static_cast<std::streamoff>(offset)) << bytes;
     std::filesystem::last_write_time(path, modified_ += std::chrono::seconds{1});
@@ -28,19 +29,25 @@ class FileTailTest : public testing::Test {
   }
 
   void turn() {
-    tail_.catch_up(kTurn, [&](std::string_view block) {
-      EXPECT_TRUE(decoder_.decode(block, offset_, kKinds<FilePiece>, [&](const Record& record) {
-        const auto& piece = std::get<FilePiece>(record);
-        if (piece.offset == 0) mirrored_[piece.path].clear();
-        mirrored_[piece.path] += piece.bytes;
-      }));
-      offset_ += block.size();
-    });
+    const std::string block = tail_.catch_up(*watch_.look(), kTurn);
+    if (block.empty()) return;
+    EXPECT_TRUE(decoder_.decode(block, offset_, kKinds<FilePiece, FilePatch>, [&](const Record& record) {
+      if (const auto* patch = std::get_if<FilePatch>(&record)) {
+        mirrored_[patch->path].replace(patch->offset, patch->bytes.size(), patch->bytes);
+        return;
+      }
+      const auto& piece = std::get<FilePiece>(record);
+      if (piece.offset == 0) mirrored_[piece.path].clear();
+      mirrored_[piece.path] += piece.bytes;
+    }));
+    offset_ += block.size();
   }
   bool is_mirrored(const std::string& name) { return mirrored_[name] == written_[name]; }
 
   ScratchFolder folder_;
-  FileTail tail_{HostId{0}, folder_.path()};
+  const std::filesystem::path files_ = folder_.path() / "files";
+  FolderWatch watch_{files_};
+  FileTail tail_{HostId{0}, files_};
   BlockDecoder decoder_;
   uint64_t offset_ = 0;
   std::filesystem::file_time_type modified_ = std::filesystem::file_time_type::clock::now();
@@ -73,6 +80,32 @@ TEST_F(FileTailTest, AFileThatKeepsChangingStarvesNoOtherAndStaysWhole) {
   EXPECT_GE(turns_with_log, 50);
   EXPECT_GE(turns_with_state, 2);
   EXPECT_TRUE(is_mirrored("video"));
+}
+
+TEST_F(FileTailTest, ALongFileWhoseHeaderAndTrailerKeepChangingIsFollowed) {
+  append("sound", std::string(5 * kTurn + 17, '.'));
+  for (int count = 0; count < 20; ++count) {
+    write("sound", 4, std::to_string(count));
+    write("sound", written_["sound"].size() - 1, "more]");
+    turn();
+    EXPECT_EQ(is_mirrored("sound"), count >= 5) << count;
+  }
+}
+
+TEST_F(FileTailTest, AChangeInTheMiddleOfALongFileIsFound) {
+  append("table", std::string(5 * kTurn, '.'));
+  for (int count = 0; count < 20; ++count) turn();
+  write("table", 3 * kTurn - 2, "changed");
+  for (int count = 0; count < 6; ++count) turn();
+  EXPECT_TRUE(is_mirrored("table"));
+}
+
+TEST_F(FileTailTest, ALongFileThatIsWrittenAnewIsNoMixture) {
+  append("table", std::string(3 * kTurn, 'a'));
+  for (int count = 0; count < 3; ++count) turn();
+  write("table", 0, std::string(3 * kTurn, 'b'));
+  turn();
+  EXPECT_TRUE(written_["table"].starts_with(mirrored_["table"]));
 }
 
 }  // namespace

@@ -64,6 +64,13 @@ TEST_F(SlowHolder, IsLeftWithAShortMirrorOnceItIsTooFarBehind) {
   EXPECT_TRUE(sent_.starts_with(mirror));
 }
 
+TEST_F(SlowHolder, GetsNoOutputOnceItIsGivenUp) {
+  MirrorFeed feed{*run_.meshes[0], false, {.most_behind = 4 << 20}};
+  send(feed, 100);
+  EXPECT_EQ(feed.send_output(kHolder, "after a gap", {}), std::nullopt);
+  EXPECT_TRUE(sent_.starts_with(mirror_at_the_end()));  // It throws at any message but PartBytes.
+}
+
 TEST_F(SlowHolder, IsWaitedForOffline) {
   MirrorFeed feed{*run_.meshes[0], true, {.most_behind = 4 << 20, .patience = 1h}};
   auto sending = std::async(std::launch::async, [&] { send(feed, 100); });

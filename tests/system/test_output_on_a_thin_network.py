@@ -3,13 +3,13 @@
 import re
 import statistics
 
-from marks import open_bug
+import pytest
 from support.scenario import endpoint, scenario
 
 WRITER = "for turn in $(seq 50); do head -c 1000000 /dev/urandom >> $SKEIN_OUT/video; sleep 0.1; done"
 
 
-@open_bug("mirrored-output-makes-the-run-late")
+@pytest.mark.alone
 def test_output_that_is_faster_than_the_network_delays_no_frame(skein, machines):
     cluster = machines(3)
     limit = "tc qdisc add dev eth0 root tbf rate 50mbit burst 64k limit 1500k"

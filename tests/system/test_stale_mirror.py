@@ -1,0 +1,67 @@
+"""A mirror that is behind a host's disk brings back no file that the application removed."""
+
+import os
+import signal
+
+import pytest
+from support.program import DEGRADED
+from support.scenario import endpoint, scenario
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.faults
+
+
+def test_a_file_that_was_removed_after_its_last_mirroring_stays_removed(skein, local_cluster):
+    cluster = local_cluster(3)
+    endpoints = [endpoint("london", host="h1"), endpoint("new-york", host="h0")]
+    source = skein.folder / "source"
+    source.write_bytes(os.urandom(1000))
+    command = f"cd $SKEIN_OUT; echo ok > kept; cp {source} removed; sleep 600"
+    app = {"name": "w", "on": "london", "command": command}
+    settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
+    run = skein.start_run(settings, *cluster.options)
+
+    def is_mirrored():
+        mirrors = cluster.folder.glob("h[02]/store/open/*.output-1-*")
+        return sum(source.read_bytes()[-16:] in path.read_bytes() for path in mirrors) == 2
+
+    wait_until(is_mirrored, "the output")
+    os.kill(cluster.pid("h1"), signal.SIGKILL)
+    run.result(DEGRADED)
+    # The disk is now as if the application had removed the file just before its host died.
+    next((cluster.folder / "h1").rglob("apps/w/removed")).unlink()
+    cluster.up()
+    skein("fetch", "last", "--revision", "latest", "--out", "after", *cluster.options)
+    assert [path.name for path in (skein.folder / "after/apps/w").iterdir()] == ["kept"]
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_mirrors_that_ran_out_of_room_undo_no_later_change(skein, machines, is_rebooted):
+    cluster = machines(3)
+    for name in ("h0", "h2"):
+        cluster.use_small_disk(name)
+    cluster.start()
+    go, done = skein.folder / "go", skein.folder / "done"
+    command = f"""cd $SKEIN_OUT; echo a > kept; echo b > removed; echo c > emptied
+        head -c 3000000 /dev/urandom > bulk
+        until [ -e {go} ]; do sleep 0.05; done; rm removed; : > emptied; touch {done}; sleep 600"""
+    endpoints = [endpoint("london", host="h1"), endpoint("new-york", host="h0")]
+    app = {"name": "w", "on": "london", "command": command}
+    settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
+    run = skein.start_run(settings, *cluster.options, "--hosts", 3)
+    wait_until(lambda: all("its share" in cluster.hosts[name].stderr for name in ("h0", "h2")), "no room")
+    go.touch()
+    wait_until(done.exists, "the changes")
+    (holder,) = cluster.disks["h1"].folder.glob("store/unsaved/*.1")
+    if is_rebooted:
+        noted = wait_until(lambda: next(holder.glob("shrunk"), None), "a note").read_bytes
+        wait_until(lambda: b"removed" in noted() and b"emptied" in noted(), "both to be noted")
+    cluster.kill(["h1"])
+    assert (run.result(DEGRADED).folder / "apps/w/removed").exists()
+    if is_rebooted:
+        (holder / "last-look").write_text("another-boot\n1000")
+        os.truncate(holder / "apps/w/kept", 0)  # It had not reached the disk.
+    cluster.start()
+    skein("fetch", "last", "--revision", "latest", "--out", "after", *cluster.options)
+    files = {path.name: path.stat().st_size for path in (skein.folder / "after/apps/w").iterdir()}
+    assert files == {"kept": 2, "emptied": 0, "bulk": 3000000}
