@@ -131,3 +131,14 @@ def test_the_run_of_a_stalled_host_that_is_killed_is_named(skein, local_cluster,
     _, run_id = start_long_run(skein, cluster.options, "--hosts", 1)
     os.kill(cluster.pid("h0"), signal.SIGSTOP)
     assert f"run {run_id} is not saved" in skein("cluster", "down", cluster.file, expect=INCOMPLETE).stderr
+
+
+def test_a_run_that_full_disks_left_with_one_copy_is_named(skein, machines):
+    lab = machines(2)
+    lab.use_small_disk("h1")
+    lab.start()
+    run, run_id = start_long_run(skein, lab.options)
+    lab.fill_disk("h1")
+    skein("stop", *lab.options, expect=None)
+    run.wait(INCOMPLETE)
+    assert f"run {run_id} is not saved" in skein("cluster", "down", lab.file, expect=INCOMPLETE).stderr

@@ -55,13 +55,14 @@ std::set<std::string> runs_of_stalled_hosts(const HostDirectory& directory) {
   return found;
 }
 
-// Hosts remember only their last run. An earlier one may be waiting for a host that is away.
+// Hosts remember only their last run. An earlier one may be waiting for a host that is away, or for room.
 std::set<std::string> runs_that_wait(const HostDirectory& directory) {
   std::set<std::string> waiting;
   try {
     Client client(directory.cluster());
     for (const StoredRun& stored : client.results().list({}).runs) {
-      if (stored.standing == Standing::kUnknown && stored.revisions.empty()) waiting.insert(stored.run);
+      const bool lacks_result = stored.standing == Standing::kUnknown && stored.revisions.empty();
+      if (lacks_result || (stored.standing == Standing::kFixed && !stored.saved)) waiting.insert(stored.run);
     }
   } catch (const std::runtime_error&) {
     return waiting;  // The hosts that did not answer are dealt with one by one.
@@ -72,8 +73,10 @@ std::set<std::string> runs_that_wait(const HostDirectory& directory) {
 // Gives the trouble, or nothing. The run's client may have died, or left.
 std::string save_run(const HostDirectory& directory, const std::string& run, bool has_just_ended) {
   try {
+    if (Client(directory.cluster()).settle(run).saved) return {};
     // An earlier result may have its other copies on hosts that are off.
-    if (Client(directory.cluster()).settle(run).saved || !has_just_ended) return {};
+    const auto is_off = [](const Reply& reply) { return !reply.status; };
+    if (!has_just_ended && std::ranges::any_of(directory.survey(), is_off)) return {};
     return fmt::format("run {} is not saved: it has too few copies", run);
   } catch (const InputError&) {  // It was refused, or was a replay.
     return {};
