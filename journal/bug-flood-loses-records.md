@@ -10,4 +10,4 @@
 
 **Test.** `PartWriter.LosesNothingToASinkThatIsOnlySlow`.
 
-**Cost.** Nothing until the queue is full. A writer that takes nothing for 0.5 s still loses records, because waiting on would lose the host. The verdict then says how many packets have no recorded fate, and they are still `host_lost` with the detail `unconfirmed`.
+**Cost.** Nothing until the queue is full. A writer that took nothing for 0.5 s [still lost records](bug-stuck-writer-loses-records.md).

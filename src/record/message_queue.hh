@@ -16,8 +16,6 @@ class MessageQueue {
 
   // Queues `head` followed by `tail`. False if there is no room.
   bool push(uint8_t tag, std::string_view head, std::string_view tail = {}) noexcept;
-  // Grows with each message that is taken.
-  uint64_t progress() const noexcept { return consumed_.load(std::memory_order_relaxed); }
 
   // The rest is for the consumer only.
 

@@ -48,14 +48,10 @@ struct PartWriter::State {
     if (!queue.push(tag_of<Kind>(), head, tail)) push_in_turn(tag_of<Kind>(), head, tail);
   }
 
-  // A writer that is only behind costs the run time. One that is stuck is waited for once, and then costs
-  // records. Naps are counted, so that a pause of the whole host is not put down to the writer.
+  // A writer that is behind or stuck costs the run time. Only one that has ended costs records.
   void push_in_turn(uint8_t tag, std::string_view head, std::string_view tail) noexcept {
-    uint64_t seen = queue.progress();
-    for (Nanos waited{0}; !queue.push(tag, head, tail); waited += options.interval) {
-      if (const uint64_t now = queue.progress(); std::exchange(seen, now) != now) waited = Nanos{0};
-      if (!options.wait_when_full && waited >= options.patience) stuck_at = seen;
-      if (stuck_at == seen) {
+    while (!queue.push(tag, head, tail)) {
+      if (has_ended) {
         lost.fetch_add(1, std::memory_order_relaxed);
         return;
       }
@@ -71,6 +67,7 @@ struct PartWriter::State {
     for (const Record& record : last) add(record);
     seal();
     closed = !last.empty() && std::holds_alternative<PartEnd>(last.back());
+    if (closed) has_ended = true;
   }
 
   void drain() {
@@ -129,7 +126,7 @@ struct PartWriter::State {
   const PartOptions options;
   MessageQueue queue;
   std::atomic<uint64_t> lost{0};
-  std::atomic<uint64_t> stuck_at{UINT64_MAX};  // The queue's progress when patience last ran out.
+  std::atomic<bool> has_ended = false;  // The part is closed, or its thread has failed.
 
   std::mutex writing;  // Held across the sink. Its holder is the queue's consumer.
   BlockEncoder encoder;
@@ -147,8 +144,10 @@ struct PartWriter::State {
 
 PartWriter::PartWriter(PartOptions options) : state_(std::make_unique<State>(std::move(options))) {
   state_->add(PartStart{.host = state_->options.host});
-  state_->thread = std::jthread(
-      [state = state_.get()](const std::stop_token& stop) { guarded([&] { state->run(stop); }); });
+  state_->thread = std::jthread([state = state_.get()](const std::stop_token& stop) {
+    guarded([&] { state->run(stop); });
+    state->has_ended = true;
+  });
 }
 
 PartWriter::~PartWriter() {

@@ -15,18 +15,14 @@ namespace skein {
 struct PartOptions {
   HostId host{};
   // Gets the part's next bytes, whole blocks at a time, in order and never from two threads at once. Their
-  // concatenation is the part, and any prefix of it is readable. While it blocks, records wait in the queue.
-  // If it throws, it is not called again, and close() rethrows.
+  // concatenation is the part, and any prefix of it is readable. While it blocks, records wait in the queue,
+  // and once that is full their writers do. If it throws, it is not called again, and close() rethrows.
   std::function<void(std::string_view bytes)> sink;
   // Sees each record before the sink does, never from two threads at once.
   std::function<void(const Record&)> observe = [](const Record&) {};
   Nanos interval = std::chrono::milliseconds{5};
   size_t queue_bytes = size_t{32} << 20;  // About 300,000 real packets' records.
-  // Records are lost once the queue is full and none has left it for this long. A host that stood still for 2
-  // s would leave the run.
-  Nanos patience = std::chrono::milliseconds{500};
-  bool wait_when_full = false;  // Without a limit. For --offline, where nothing is time-critical.
-  Cores cores;                  // For the writer's thread. Empty leaves it unpinned.
+  Cores cores;                            // For the writer's thread. Empty leaves it unpinned.
 };
 
 // Writes one host's part of a result. Any thread may call it.

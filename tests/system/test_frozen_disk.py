@@ -4,9 +4,10 @@ import contextlib
 import os
 import signal
 import subprocess
+import time
 
 import pytest
-from promises.result import file_digests
+from promises.result import Result, file_digests
 from support.program import INCOMPLETE
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
@@ -19,12 +20,10 @@ pytestmark = [
 ]
 
 
-@pytest.fixture
-def cluster(skein, local_cluster):
-    """h1's data is on a volume whose server can be stopped, as that of a network's disk can hang."""
-    cluster = local_cluster(3)
+def on_volume(skein, cluster, mount):
+    """Puts that folder on a volume whose server can be stopped, as that of a network's disk can hang."""
     cluster.down()
-    mount, volume = cluster.folder / "h1", skein.folder / "volume"
+    volume = skein.folder / "volume"
     mount.rename(volume)
     mount.mkdir()
     cluster.server = skein.spawn(["bindfs", "-f", volume, mount], "bindfs")
@@ -35,6 +34,24 @@ def cluster(skein, local_cluster):
     finally:
         skein.kill_leftovers()
         subprocess.run(["umount", "--lazy", mount], check=True)
+
+
+@pytest.fixture
+def cluster(skein, local_cluster):
+    cluster = local_cluster(3)
+    yield from on_volume(skein, cluster, cluster.folder / "h1")
+
+
+@pytest.fixture
+def sharing_cluster(skein, local_cluster):
+    cluster = local_cluster(3)
+    cluster.down()
+    shared = cluster.folder / "shared"
+    shared.mkdir()
+    for name in cluster.names:
+        (cluster.folder / name).rename(shared / name)
+        (cluster.folder / name).symlink_to(shared / name)
+    yield from on_volume(skein, cluster, shared)
 
 
 @contextlib.contextmanager
@@ -75,3 +92,22 @@ def test_a_disk_that_hangs_between_runs_is_named_and_left_out(skein, cluster):
         for command in ("up", "down"):
             told = skein("cluster", command, cluster.file, expect=INCOMPLETE, timeout=90)
             assert "h1: its disk has not answered" in told.stderr
+
+
+def test_hosts_whose_one_disk_hangs_over_a_runs_end_wait_for_it_together(skein, sharing_cluster):
+    cluster = sharing_cluster
+    client = skein.start_run(scenario(duration="600 s"), "--hosts", 3, *cluster.options)
+    run = skein.wait_for_run_time(client, 0.5, *cluster.options)["run"]
+    with frozen(cluster):
+        client.signal(signal.SIGINT)
+        logs = [cluster.folder / f"{name}.log" for name in cluster.names]
+        wait_until(lambda: all("disk has not answered" in log.read_text() for log in logs), "the stall")
+        time.sleep(6)  # Twice as long as a host waits to hear of its peers' disks.
+    client.wait(timeout=90)
+
+    def is_saved():
+        return "\nsaved: " in skein("fetch", run, "--out", "again", *cluster.options, expect=None).stdout
+
+    wait_until(is_saved, "the result")
+    result = Result(skein.folder / "again")
+    assert not result.lost_hosts and result.summary["verdict"] != "degraded"

@@ -6,6 +6,7 @@ import signal
 import wave
 
 import pytest
+from promises.result import Result
 from support.program import DEGRADED
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
@@ -71,6 +72,8 @@ def test_the_result_has_a_dead_hosts_output(skein, local_cluster, disk):
     cluster.up()
     skein("fetch", "last", "--revision", "latest", "--out", "after", *cluster.options)
     assert_is_whole(skein, skein.folder / "after")
+    warnings = Result(skein.folder / "after").summary["warnings"]
+    assert any("h1's applications" in each and "may lack its end" in each for each in warnings)
 
 
 def test_a_run_that_ends_well_keeps_no_mirror_of_its_output(skein, local_cluster):

@@ -87,6 +87,7 @@ std::string Archive::summarize(const std::string& run, const Revision& revision)
   ResultSources sources = gather(*this, run, records, folder);
   sources.with_files = hosts_with_files(revision);
   sources.with_output = hosts_with_output(revision);
+  sources.with_rescued_files = hosts_with_rescued_files(revision);
   return to_json(merge_summary(sources));
 }
 

@@ -72,7 +72,8 @@ ResultSources gather(Results& results, const std::string& run, const Revision& r
                         .absent = revision.absent,
                         .with_files = hosts_with_files(revision),
                         .saved_summary = revision.summary,
-                        .with_output = hosts_with_output(revision)};
+                        .with_output = hosts_with_output(revision),
+                        .with_rescued_files = hosts_with_rescued_files(revision)};
   for (const PartPrefix& part : revision.parts) {
     const bool is_proof = part.name == kProofObject;
     const std::filesystem::path path =

@@ -114,6 +114,12 @@ Revision decode_revision(std::string_view text) {
 
 HostSet hosts_with_files(const Revision& revision) { return hosts_with(kAppFilesPrefix, revision); }
 
+HostSet hosts_with_rescued_files(const Revision& revision) {
+  Revision rescued{.parts = revision.parts};
+  std::erase_if(rescued.parts, [](const PartPrefix& part) { return original_of(part.name) == part.name; });
+  return hosts_with_files(rescued);
+}
+
 HostSet hosts_with_output(const Revision& revision) { return hosts_with(kOutputPrefix, revision); }
 
 bool is_incomplete(const Revision& revision) {

@@ -96,11 +96,9 @@ void Host::finish_run() {
 void Host::hear_of_disk(bool is_stalled) {
   const bool is_news = is_stalled && !store_.is_stalled();
   store_.set_stalled(is_stalled);
-  if (is_stalled && replicator_) {
+  if (replicator_) {
     const std::shared_lock lock(mutex_);
-    is_unfit_ = run_ == nullptr || run_->leave_if_held_up(describe_stall());
-  } else {
-    is_unfit_ = false;
+    is_unfit_ = run_ == nullptr ? is_stalled : run_->hear_of_disk(is_stalled, describe_stall());
   }
   // The log may be on that disk too.
   if (is_news)

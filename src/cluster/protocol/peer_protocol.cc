@@ -13,6 +13,7 @@ inline auto fields(PartSaved& /*m*/) { return std::tie(); }
 inline auto fields(OutputBytes& m) { return std::tie(m.bytes); }
 inline auto fields(OutputSaved& /*m*/) { return std::tie(); }
 inline auto fields(OutputTaken& /*m*/) { return std::tie(); }
+inline auto fields(DiskState& m) { return std::tie(m.is_stalled); }
 inline auto fields(HostPower& m) { return std::tie(m.workers, m.worker_speed, m.has_network); }
 inline auto fields(ChangeRequest& m) { return std::tie(m.by, m.keys); }
 inline auto fields(SeenQueues& m) { return std::tie(m.joined_before, m.leave_by); }

@@ -86,8 +86,13 @@ struct OutputSaved {};
 // The answer to each OutputBytes.
 struct OutputTaken {};
 
+// The sender's disk has stopped answering, or answers again.
+struct DiskState {
+  bool is_stalled = false;
+};
+
 using PeerMessage = std::variant<Progress, AgreedStart, EpochDigest, Stop, PartBytes, PartSaved, HostPower,
-                                 Round, OutputBytes, OutputSaved, OutputTaken>;
+                                 Round, OutputBytes, OutputSaved, OutputTaken, DiskState>;
 
 std::string encode_peer_message(const PeerMessage& message);
 // Throws WireError.

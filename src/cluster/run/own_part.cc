@@ -29,8 +29,7 @@ OwnPart::OwnPart(const RunPlan& plan, HostId host, Archive& archive, Peers& peer
       spool_limits_(limits_of_spool(!mirror_holders_.empty(), plan.offline)),
       writer_({.host = host,
                .sink = [this](std::string_view bytes) { sink(bytes); },
-               .observe = [this](const Record& record) { live_.observe(record); },
-               .wait_when_full = plan.offline}) {}
+               .observe = [this](const Record& record) { live_.observe(record); }}) {}
 
 // Not made at once: only a host that has joined the others can make them hear of its failure.
 std::filesystem::path OwnPart::app_folder() {

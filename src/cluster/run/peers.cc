@@ -15,6 +15,10 @@ void Peers::broadcast(const PeerMessage& message) {
   mesh_->broadcast(encode_peer_message(message));
 }
 
+bool Peers::has_peer_with_disk() const {
+  return (first_hosts(powers_.size()) & ~only(self_) & ~mesh_->lost() & ~stalled_) != 0;
+}
+
 std::vector<HostPower> Peers::exchange_powers(HostPower own) {
   broadcast(own);
   std::unique_lock lock(mutex_);
@@ -78,6 +82,10 @@ void Peers::lost(HostId peer, std::string_view why) {
 
 void Peers::take(HostId from, PeerMessage message) {
   if (std::holds_alternative<OutputTaken>(message)) return feed_->hear_output_taken(from);
+  if (const auto* const disk = std::get_if<DiskState>(&message)) {
+    disk->is_stalled ? stalled_ |= only(from) : stalled_ &= ~only(from);
+    return;
+  }
   const auto* const progress = std::get_if<Progress>(&message);
   if (progress != nullptr && progress->facts.host != from) throw WireError("it sent another host's facts");
 

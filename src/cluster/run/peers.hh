@@ -34,6 +34,9 @@ class Peers final : public RunTransport, private MeshEvents {
   void send_to_mirror(HostId holder, std::string_view bytes) { feed_->send(holder, bytes); }
   MirrorFeed& mirror_feed() { return *feed_; }
 
+  // Whether some peer is left that has not said that its disk is stalled.
+  bool has_peer_with_disk() const;
+
   // Tells the others this host's power, and returns every host's. Throws KnockOn if one is lost first.
   std::vector<HostPower> exchange_powers(HostPower own);
 
@@ -61,6 +64,8 @@ class Peers final : public RunTransport, private MeshEvents {
   News news_;
   const HostId self_;
   std::vector<std::optional<HostPower>> powers_;
+
+  std::atomic<HostSet> stalled_ = 0;
 
   std::optional<MirrorFeed> feed_;  // The mesh's threads use it, so it goes last.
   std::optional<Mesh> mesh_;

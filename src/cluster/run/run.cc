@@ -11,6 +11,9 @@ constexpr Nanos kStep = 10ms;
 // The interval between steps while the run is starting or ending.
 constexpr Nanos kQuickStep = 5ms;
 constexpr Nanos kHeldUpAfter = 5s;
+// Hosts probe a disk that they share at different times, so each finds it stalled, and sound again, at its
+// own.
+constexpr Nanos kNewsOfDisks = 3s;
 
 }  // namespace
 
@@ -33,6 +36,10 @@ void HostRun::carry_out() {
 
 void HostRun::put_away() {
   work_.part().stop_following_output();
+  {
+    const std::lock_guard lock(parting_);
+    has_parted_ = true;
+  }
   work_.peers().disconnect();
   work_.peers().save_mirrors();
 }
@@ -58,9 +65,17 @@ bool HostRun::is_held_up() const {
 }
 
 // Nothing is logged, since the log may be on that disk.
-bool HostRun::leave_if_held_up(const std::string& why) {
-  if (has_left_ || !is_held_up()) return has_left_;
-  if (has_started() && plan_.hosts.size() > 1) {
+bool HostRun::hear_of_disk(bool is_stalled, const std::string& why) {
+  const std::lock_guard lock(parting_);
+  if (has_left_ || has_parted_) return is_stalled && (has_left_ || is_held_up());
+  if (std::exchange(is_disk_stalled_, is_stalled) != is_stalled)
+    work_.peers().broadcast(DiskState{is_stalled});
+  // Hosts that share the disk can only wait for it together.
+  const bool has_peers = has_started() && plan_.hosts.size() > 1;
+  if (!is_stalled || (has_peers && !work_.peers().has_peer_with_disk())) in_the_way_since_ = own_time();
+  if (!is_stalled || !is_held_up()) return false;
+  if (has_peers && own_time() - in_the_way_since_ < kNewsOfDisks) return !work_.peers().has_peer_with_disk();
+  if (has_peers) {
     work_.part().append_durably(Stop{Stop::Reason::kFailed, work_.now(), why});
     work_.peers().mirror_feed().catch_up();
   }

@@ -32,9 +32,10 @@ class HostRun {
   void stop() { stop_wanted_ = true; }
   void abandon() { abandoned_ = true; }
 
-  // For when this host's disk does not answer. If that is holding the run up, the host leaves it without the
-  // run's thread, so that the others can go on. Returns whether it has left.
-  bool leave_if_held_up(const std::string& why);
+  // To be called several times a second. If a disk that does not answer is holding the run up, and some peer
+  // could go on, the host leaves the run without the run's thread. Returns whether the disk keeps it from the
+  // run.
+  bool hear_of_disk(bool is_stalled, const std::string& why);
 
   std::future<ChangeOutcome> request_change(ChangeRequest request) {
     return work_.peers().request_change(std::move(request));
@@ -65,7 +66,11 @@ class HostRun {
   // Requests from other threads, for the next step.
   std::atomic<bool> stop_wanted_ = false, abandoned_ = false;
   std::atomic<Nanos> stepped_at_ = own_time(), stopping_since_ = own_time();
-  bool has_left_ = false;  // Used only by the thread that calls leave_if_held_up.
+
+  std::mutex parting_;       // Guards the four below.
+  bool has_parted_ = false;  // The peers are disconnected.
+  bool has_left_ = false, is_disk_stalled_ = false;
+  Nanos in_the_way_since_ = own_time();
 
   mutable std::mutex mutex_;  // Guards the making of `life_`, and the two below it.
   std::optional<RunLife> life_;

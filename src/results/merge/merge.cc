@@ -50,9 +50,13 @@ void warn_of_lost_output(const ResultSources& sources, const RunHeader& header, 
   if (header.format < 4 || !sources.with_files) return;
   for (size_t at = 0; at < header.hosts.size(); ++at) {
     const auto host = static_cast<HostId>(at);
-    if ((*sources.with_files)[at]) continue;
     const auto has_ended = [&](const Part& part) { return part.facts.host == host && part.facts.ended; };
-    if (sources.with_output[at]) {
+    if ((*sources.with_files)[at]) {
+      if (!sources.with_rescued_files[at] || std::ranges::any_of(parts, has_ended)) continue;
+      summary.warnings.push_back(fmt::format(
+          "the output of host {}'s applications is what was left when it died, and may lack its end",
+          header.hosts[at]));
+    } else if (sources.with_output[at]) {
       summary.warnings.push_back(
           fmt::format("the output of host {}'s applications is what its mirrors had, and may lack its end",
                       header.hosts[at]));

@@ -26,6 +26,7 @@ struct ResultSources {
   // What mirrors had of the files of hosts that did not store them, and those hosts, even if it is left out.
   std::vector<std::filesystem::path> outputs;
   HostGroup with_output;
+  HostGroup with_rescued_files;  // Those of `with_files` whose files were found on their disks afterwards.
 };
 
 // Writes the result's files into `folder`, all but report.html, with summary.json last. The same sources give

@@ -39,8 +39,7 @@ TEST(PartWriter, KeepsEachThreadsRecordsInOrder) {
   constexpr uint32_t kThreads = 4, kEach = 2000;
   const auto payload = [](int64_t number) { return std::string(number % 97, static_cast<char>(number)); };
   Collector collector;
-  PartWriter writer(
-      {.sink = std::ref(collector), .interval = Nanos{50'000}, .queue_bytes = 4096, .wait_when_full = true});
+  PartWriter writer({.sink = std::ref(collector), .interval = Nanos{50'000}, .queue_bytes = 4096});
   {
     std::vector<std::jthread> threads;
     for (uint32_t thread = 0; thread < kThreads; ++thread)
@@ -66,7 +65,7 @@ TEST(PartWriter, LosesNothingToASinkThatIsOnlySlow) {
     std::this_thread::sleep_for(std::chrono::milliseconds{1});
     collector(block);
   };
-  PartWriter writer({.sink = sink, .queue_bytes = 4096, .patience = std::chrono::minutes{1}});
+  PartWriter writer({.sink = sink, .queue_bytes = 4096});
   for (int number = 0; number < 2000; ++number) writer.write(Entry{});
   writer.close(run_time(1));
 
@@ -74,7 +73,7 @@ TEST(PartWriter, LosesNothingToASinkThatIsOnlySlow) {
   EXPECT_EQ(collector.all<Entry>().size(), 2000U);
 }
 
-TEST(PartWriter, CountsWhatAStuckSinkLeavesNoRoomFor) {
+TEST(PartWriter, WaitsForAStuckSink) {
   std::promise<void> unstick;
   const std::future<void> unstuck = unstick.get_future();
   Collector collector;
@@ -83,13 +82,25 @@ TEST(PartWriter, CountsWhatAStuckSinkLeavesNoRoomFor) {
     collector(block);
   };
   PartWriter writer({.sink = sink, .queue_bytes = 4096});
-  for (int number = 0; number < 10'000; ++number) writer.write(Entry{});
+  auto writing = std::async(std::launch::async, [&] {
+    for (int number = 0; number < 10'000; ++number) writer.write(Entry{});
+  });
+  EXPECT_EQ(writing.wait_for(std::chrono::seconds{1}), std::future_status::timeout);
   EXPECT_FALSE(writer.facts().ended);
   unstick.set_value();
+  writing.get();
   writer.close(run_time(1));
 
-  EXPECT_GT(writer.facts().lost_records, 0U);
-  EXPECT_EQ(collector.all<Entry>().size() + collector.all<LostRecords>().back().count, 10'000U);
+  EXPECT_EQ(writer.facts().lost_records, 0U);
+  EXPECT_EQ(collector.all<Entry>().size(), 10'000U);
+}
+
+TEST(PartWriter, KeepsNobodyWaitingOnceItIsClosed) {
+  Collector collector;
+  PartWriter writer({.sink = std::ref(collector), .queue_bytes = 4096});
+  writer.close(run_time(1));
+  for (int number = 0; number < 10'000; ++number) writer.write(Entry{});
+  EXPECT_TRUE(collector.all<Entry>().empty());
 }
 
 TEST(PartWriter, AppendReturnsOnceTheSinkHasEverything) {
