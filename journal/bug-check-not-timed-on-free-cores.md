@@ -14,6 +14,6 @@ And a timing was thrown away if other work took over 7% of it, even on one core,
 The first fix also made `doctor` call a shared core undisturbed, which its own test caught.
 
 **Test.** That test, in `tests/system/test_capacity.py`, keeps every assertion. It no longer hopes for an idle machine: it shows `check` idle cores on a machine with 40 running threads, once with a hog on the core and once without. Both fail on the old code.
-`test_check_leaves_a_busy_core_alone` has the other side.
+`test_check_leaves_a_busy_core_alone` has the other side. `test_check_times_a_load_on_a_core_that_is_really_free` uses the real counters, and `test_work_that_begins_during_a_timing_leaves_its_speed_alone` compares the speeds.
 
 **Cost.** 100 ms for a `check` that may time the engine.

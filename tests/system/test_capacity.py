@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 from pathlib import Path
 
 import pytest
@@ -9,6 +10,7 @@ from harness.predictions import SAMPLES_PER_S, working_seconds
 from support.network import needs_delay_line
 from support.program import BAD_INPUT, REPOSITORY
 from support.scenario import SHELL, background_load, endpoint, scenario
+from support.waiting import wait_until
 
 QUICK = ("--seconds", 0.3, "--json")
 
@@ -191,6 +193,30 @@ def show_idle_cores(skein):
 def test_check_leaves_a_busy_core_alone(skein):
     keep_busy(skein, one_core())
     assert not check(skein, HEAVY, "--cores", one_core())["needs"][0]["measured"]
+
+
+def time_heavy_load(skein):
+    """With nothing kept from an earlier timing. Gives nothing if `check` did not time it."""
+    shutil.rmtree(skein.folder / "data", ignore_errors=True)
+    preview = check(skein, HEAVY, "--cores", one_core())
+    return preview if preview["needs"][0]["measured"] else None
+
+
+@pytest.mark.timing
+@pytest.mark.alone
+def test_check_times_a_load_on_a_core_that_is_really_free(skein):
+    wait_until(lambda: time_heavy_load(skein), "a timing")
+
+
+@pytest.mark.timing
+@pytest.mark.alone
+def test_work_that_begins_during_a_timing_leaves_its_speed_alone(skein):
+    """By the wall clock, three hogs would leave a quarter of the speed."""
+    show_idle_cores(skein)
+    calm = time_heavy_load(skein)["fit"]["most_scale"]
+    for _ in range(3):
+        keep_busy(skein, one_core())
+    assert 0.5 < time_heavy_load(skein)["fit"]["most_scale"] / calm < 2
 
 
 @pytest.mark.timing
