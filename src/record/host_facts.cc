@@ -43,9 +43,10 @@ void absorb_usage(HostFacts& facts, const Usage& usage) {
   facts.usage.clock_error = clock_error;
 }
 
-// A failure is recorded when it happens, and again with the rest at the end.
+// A failure is recorded when it happens, and again with the rest at the end, when it may be excused.
 void absorb_exit(HostFacts& facts, const AppExit& app) {
-  if (app.failed) std::erase_if(facts.apps, [&](const AppExit& known) { return known.name == app.name; });
+  std::erase_if(facts.apps,
+                [&](const AppExit& known) { return (app.failed || known.failed) && known.name == app.name; });
   facts.apps.push_back(app);
 }
 

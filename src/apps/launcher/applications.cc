@@ -163,7 +163,9 @@ const AppOutcome& Applications::outcome_of(Job& job) const {
   if (!job.process) return outcome;
   const ProcessEnd end = job.process->wait();
   outcome.status = end.status;
-  outcome.failed = has_failed(end);
+  outcome.ended = setup_.clock.now() - (std::chrono::steady_clock::now() - end.time);
+  outcome.failed = end.status != 0 && !end.was_told_to_stop;
+  outcome.excuse_exit_from(RunTime{setup_.network.scenario().duration});
   return outcome;
 }
 
@@ -218,13 +220,6 @@ std::vector<AppOutcome> Applications::stop(Nanos grace) {
     outcome.lost_output = {harm.lost_output, std::generic_category()};
   }
   return outcomes;
-}
-
-// An exit after the run's duration is no failure: another host may have stopped the application's peer just
-// before this one was told to stop.
-bool Applications::has_failed(const ProcessEnd& end) const {
-  const RunTime ended = setup_.clock.now() - (std::chrono::steady_clock::now() - end.time);
-  return end.status != 0 && !end.was_told_to_stop && ended < RunTime{setup_.network.scenario().duration};
 }
 
 }  // namespace skein

@@ -31,8 +31,12 @@ struct AppOutcome {
   bool failed = false;  // It ended badly before it was told to stop.
   bool killed = false;  // Some process of it outlasted the grace time.
   bool never_started = false;
+  RunTime ended{};
   std::vector<FilePiece> unwritten;  // The ends of NAME.out and NAME.err, if the disk has refused them.
   std::error_code lost_output;       // The disk's error, if it refused more than that.
+
+  // Another host may have stopped the application's peer from that time on, before this one was told to stop.
+  void excuse_exit_from(RunTime time) { failed = failed && ended < time; }
 };
 
 // A command started by `skein exec`.
@@ -72,7 +76,6 @@ class Applications {
   const AppOutcome& outcome_of(Job& job) const;
   void stop_launching();
   void place(LaunchSpec& spec, EndpointId endpoint, const std::string& out_name) const;
-  bool has_failed(const ProcessEnd& end) const;
 
   const AppSetup setup_;
   Sandbox& sandbox_;

@@ -60,6 +60,7 @@ ChangeLog::ChangeLog(HostId self, size_t hosts, bool routes_round_losses, Change
       all_(first_hosts(hosts)),
       routes_round_losses_(routes_round_losses),
       target_(target),
+      roll_call_(self, hosts, broadcast),
       consensus_(self, hosts, std::move(broadcast)),
       up_(all_),
       kept_(all_) {}
@@ -68,6 +69,11 @@ ChangeLog::~ChangeLog() { abandon(); }
 
 void ChangeLog::request(ChangeRequest request, Answer answer) {
   asked_.push_back({std::move(request), std::move(answer)});
+}
+
+void ChangeLog::hear(HostId from, Round round) {
+  if (round.number == Round::kRollCall) return roll_call_.hear(from, round);
+  consensus_.hear(from, std::move(round));
 }
 
 void ChangeLog::lose(HostId peer, Nanos now) {
@@ -95,10 +101,11 @@ void ChangeLog::step(Nanos now, Openness openness) {
   if (is_abandoned_) return;
   const HostSet overdue = overdue_at(now);
   for (;;) {
+    const bool has_requests = may_propose_requests();
     if (!consensus_.is_deciding()) {
       const bool must_reroute = routes_round_losses_ && openness != Openness::kToNothing &&
                                 ((new_losses_ | (overdue & ~proposed_overdue_)) & up_) != 0;
-      if (!must_reroute && asked_.empty() && placement_.empty() && !consensus_.is_awaited()) break;
+      if (!must_reroute && !has_requests && placement_.empty() && !consensus_.is_awaited()) break;
       propose(now, openness);
     }
     const std::optional<std::vector<Proposal>> decision = consensus_.advance();
@@ -108,6 +115,13 @@ void ChangeLog::step(Nanos now, Openness openness) {
   confirm_synced();
   if (openness != Openness::kToNothing) note_outvoted();
   answer_confirmed();
+}
+
+// It also answers the others' roll calls.
+bool ChangeLog::may_propose_requests() {
+  const bool is_wanted = !asked_.empty() && !consensus_.is_deciding();
+  const bool are_all_awake = roll_call_.advance(kept_, is_wanted && calls_roll_);
+  return is_wanted && (are_all_awake || !calls_roll_);
 }
 
 void ChangeLog::propose(Nanos now, Openness openness) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cluster/agreement/consensus.hh"
+#include "cluster/agreement/roll_call.hh"
 
 namespace skein {
 
@@ -53,7 +54,10 @@ class ChangeLog {
   void request(ChangeRequest request, Answer answer);
   // It is made only if no host is down, and every one takes part in the decision.
   void ask_to_move(std::vector<HostId> placement) { placement_ = std::move(placement); }
-  void hear(HostId from, Round round) { consensus_.hear(from, std::move(round)); }
+  // From now on it proposes a request only once every host has shown itself awake. That is for loose order,
+  // in which nothing else waits for a stalled host.
+  void call_roll_first() { calls_roll_ = true; }
+  void hear(HostId from, Round round);
   void lose(HostId peer, Nanos now);
 
   void step(Nanos now, Openness openness);
@@ -72,6 +76,7 @@ class ChangeLog {
   };
 
   const char* own_objection(Openness openness) const;
+  bool may_propose_requests();
   void propose(Nanos now, Openness openness);
   void carry_out(const std::vector<Proposal>& proposals);
   ChangeOutcome make(const ChangeRequest& request, uint64_t epoch, SeenQueues queues);
@@ -86,11 +91,12 @@ class ChangeLog {
   const HostSet all_;
   const bool routes_round_losses_;
   ChangeTarget& target_;
+  RollCall roll_call_;
   Consensus consensus_;
   HostSet up_;    // Those whose satellites the log has not taken down.
   HostSet kept_;  // This host, and the peers that it has not lost.
   uint64_t last_epoch_ = 0, last_ticket_ = 0;
-  bool is_holding_ = false, is_abandoned_ = false;
+  bool is_holding_ = false, is_abandoned_ = false, calls_roll_ = false;
   std::map<HostId, Nanos> lost_at_;
   HostSet new_losses_ = 0, proposed_overdue_ = 0;
   std::deque<uint64_t>

@@ -30,6 +30,7 @@ struct Proposal {
 // One host's message of one round.
 struct Round {
   static constexpr uint32_t kDecided = UINT32_MAX, kConfirmed = kDecided - 1, kUnstored = kDecided - 2;
+  static constexpr uint32_t kRollCall = kDecided - 3;  // No part of a decision. `decision` is then its step.
 
   uint64_t decision = 0;
   uint32_t number = 0;              // From 1; then kDecided, and later kConfirmed or kUnstored.

@@ -38,11 +38,12 @@ void LocalWork::fence() {
   give_grace(0s);
 }
 
-void LocalWork::finish(RunTime end) {
+void LocalWork::finish(RunTime end, RunTime first_stop) {
   PartWriter& writer = part_.writer();
   std::vector<FilePiece> unwritten;
   try {
-    for (const AppOutcome& app : apps_ending_.valid() ? apps_ending_.get() : std::vector<AppOutcome>{}) {
+    for (AppOutcome& app : apps_ending_.valid() ? apps_ending_.get() : std::vector<AppOutcome>{}) {
+      app.excuse_exit_from(first_stop);
       writer.append(AppExit{app.name, app.endpoint, app.status, app.failed, app.killed, app.never_started});
       unwritten.insert(unwritten.end(), app.unwritten.begin(), app.unwritten.end());
       if (app.lost_output)

@@ -88,6 +88,7 @@ void RunLife::wait_for_start() {
     start_->sync = std::ranges::max(hosts_, {}, &Progress::sync).sync;
     transport_.broadcast(*start_);
   }
+  if (start_->sync == Sync::kLoose) changes_.call_roll_first();
   work_.begin(*start_);
   enter(RunState::kRunning);
 }
@@ -100,6 +101,8 @@ void RunLife::look_after_run() {
   record_losses();
   check_digests();
   for (const Stop& stop : std::exchange(stops_, {})) {
+    // One for falling behind is dated long before it was made.
+    if (stop.reason != Stop::Reason::kBehind) first_stop_ = std::min(first_stop_, stop.time);
     if (is_stopped() || stop.time >= end_) continue;
     // A peer may have no link left to the host that it came from.
     transport_.broadcast(stop);

@@ -87,7 +87,8 @@ class RunLife {
   Nanos now_{};
   Nanos waiting_since_{};  // When the state began.
   Nanos next_report_{};
-  RunTime end_;  // The scenario's duration, or the time of the stop.
+  RunTime end_;                  // The scenario's duration, or the time of the stop.
+  RunTime first_stop_ = kNever;  // Of any host's applications. This host may have heard another stop first.
   RunTime last_awake_{};
   HostSet lost_ = 0, failing_ = 0;
   std::vector<Nanos> last_in_reach_;

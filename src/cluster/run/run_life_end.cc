@@ -69,7 +69,7 @@ void RunLife::look_at_packets() {
 // between is still recorded as lost. And none says goodbye while it may hold a slower one's mirror.
 void RunLife::wind_up() {
   if (state_ == RunState::kDrained && !changes_.is_holding() && peers_have_reached(RunState::kDrained)) {
-    work_.finish(end_);
+    work_.finish(end_, first_stop_);
     enter(RunState::kRecorded);
   }
   if (state_ != RunState::kRecorded && state_ != RunState::kClosed) return;
@@ -114,7 +114,7 @@ void RunLife::give_up(Stop::Reason reason, const std::string& why) {
       Stop{reason, reason == Stop::Reason::kFenced ? std::min(now, last_awake_ + kHostSilence) : now, why});
   for (const HostId peer : hosts_in(first_hosts(hosts_.size()) & ~only(rules_.self)))
     transport_.cut(peer, why);
-  work_.finish(end_);
+  work_.finish(end_, first_stop_);
   work_.save_part();
   transport_.leave(kPeerPatience);
 }

@@ -88,8 +88,9 @@ class RunWork {
   virtual void fence() = 0;
   virtual bool is_fenced() const = 0;
 
-  // Stops the emulation, and writes its last records.
-  virtual void finish(RunTime end) = 0;
+  // Stops the emulation, and writes its last records. From `first_stop` some host may have stopped its
+  // applications.
+  virtual void finish(RunTime end, RunTime first_stop) = 0;
   // Ends this host's part, and returns whether it is saved.
   virtual bool save_part() = 0;
 };

@@ -12,8 +12,11 @@ constexpr Nanos kChangesRun = 20s, kLastFault = 5s;
 
 class ChangesWorld {
  public:
-  explicit ChangesWorld(Simulation& simulation)
-      : simulation_(simulation), count_(1 + simulation.below(8)), faults_left_(simulation.below(2 * count_)) {
+  ChangesWorld(Simulation& simulation, bool is_loose)
+      : simulation_(simulation),
+        is_loose_(is_loose),
+        count_(1 + simulation.below(8)),
+        faults_left_(simulation.below(2 * count_)) {
     for (size_t host = 0; host < count_; ++host) add_host(static_cast<HostId>(host));
     for (uint32_t requests = 1 + simulation.below(12); requests > 0; --requests) {
       const Nanos at = simulation.chance(0.1) ? kChangesRun - simulation.between(0ms, 300ms)
@@ -63,6 +66,7 @@ class ChangesWorld {
         RunTime{kChangesRun});
     host.log = std::make_unique<ChangeLog>(self, count_, true, *host.sky,
                                            [this, &host](const Round& round) { broadcast(host, round); });
+    if (is_loose_) host.log->call_roll_first();
   }
 
   // Each fills just before some requests or while they are decided, for a moment or for good.
@@ -124,8 +128,9 @@ class ChangesWorld {
 
   void strike(Host& from, Host& to, const Round& round) {
     --faults_left_;
-    simulation_.count(round.number >= Round::kUnstored ? "faults as a decision was announced or confirmed"
-                                                       : fmt::format("faults in round {}", round.number));
+    simulation_.count(round.number >= Round::kUnstored   ? "faults as a decision was announced or confirmed"
+                      : round.number == Round::kRollCall ? "faults in a roll call"
+                                                         : fmt::format("faults in round {}", round.number));
     const uint32_t kind = simulation_.below(4);
     if (kind < 2) return kill(kind == 0 ? from : to);
     has_cut_ = true;
@@ -173,6 +178,7 @@ class ChangesWorld {
   Host& any_host() { return hosts_[simulation_.below(count_)]; }
 
   Simulation& simulation_;
+  const bool is_loose_;
   const size_t count_;
   uint32_t faults_left_;
   const double fault_odds_ = std::array{0.003, 0.02, 0.1, 0.4}[simulation_.below(4)];
@@ -182,11 +188,14 @@ class ChangesWorld {
   std::deque<Host> hosts_;
 };
 
-const World kChanges{"changes", [](Simulation& simulation) {
-                       ChangesWorld world(simulation);
-                       simulation.run();
-                       world.check_result();
-                     }};
+void play_changes(Simulation& simulation, bool is_loose) {
+  ChangesWorld world(simulation, is_loose);
+  simulation.run();
+  world.check_result();
+}
+
+const World kChanges{"changes", [](Simulation& simulation) { play_changes(simulation, false); }};
+const World kLooseChanges{"loose-changes", [](Simulation& simulation) { play_changes(simulation, true); }};
 
 }  // namespace
 }  // namespace skein::sim

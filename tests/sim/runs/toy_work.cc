@@ -104,7 +104,7 @@ void ToyWork::stop_applications() {
   applications_end_ = simulation_.now() + simulation_.between(0ms, simulation_.chance(0.2) ? 2s : 20ms);
 }
 
-void ToyWork::finish(RunTime /*end*/) {
+void ToyWork::finish(RunTime /*end*/, RunTime /*first_stop*/) {
   moves_packets_ = false;
   facts_.absorb(Checkpoint{now(), totals_});
 }

@@ -41,7 +41,7 @@ class ToyWork final : public RunWork {
   bool is_empty() override { return totals_.in_flight == 0 && now() >= traffic_ends_; }
   void fence() override { moves_packets_ = false; }
   bool is_fenced() const override;
-  void finish(RunTime end) override;
+  void finish(RunTime end, RunTime first_stop) override;
   bool save_part() override;
 
  private:

@@ -70,7 +70,10 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   bool is_empty() override { return false; }
   void fence() override {}
   bool is_fenced() const override { return false; }
-  void finish(RunTime /*end*/) override { was_paused_ = pauses_as_it_finishes_; }
+  void finish(RunTime /*end*/, RunTime first_stop) override {
+    was_paused_ = pauses_as_it_finishes_;
+    first_stop_ = first_stop;
+  }
   bool save_part() override { return is_saved_ = true; }
 
   uint64_t hold(uint64_t not_before) override { return not_before; }
@@ -93,7 +96,7 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   void leave(Nanos /*patience*/) override {}
 
   Nanos time_{};
-  RunTime stuck_at_ = kNever, peers_stuck_at_ = kNever;
+  RunTime stuck_at_ = kNever, peers_stuck_at_ = kNever, first_stop_{};
   bool pauses_as_it_finishes_ = false, was_paused_ = false;
   bool is_broken_ = false, is_saved_ = false;
   bool has_applications_ = false, is_entry_closed_ = false, has_packets_to_replay_ = false;
@@ -112,6 +115,17 @@ TEST_F(FirstHost, APauseWhileItFinishesIsRecorded) {
   hear_of_peer(RunState::kDrained);
   EXPECT_EQ(step(), RunState::kEnded);
   EXPECT_THAT(stops_, ElementsAre(Field(&Stop::is_after_work, true)));
+}
+
+TEST_F(FirstHost, ExitsAreExcusedFromAnEarlierStopThatItHearsAfterItsOwn) {
+  step();
+  life_.ask_to_stop();
+  ASSERT_EQ(step(2s), RunState::kListening);
+  hear(Stop{Stop::Reason::kAsked, RunTime{1s}});
+  step();
+  life_.abandon();
+  step();
+  EXPECT_EQ(first_stop_, RunTime{1s});
 }
 
 TEST_F(FirstHost, EpochsThatDifferStopTheRunOnce) {

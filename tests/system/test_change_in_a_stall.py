@@ -1,13 +1,13 @@
-"""In loose order, packets that do not cross a stalled host should not wait for it."""
+"""In loose order, packets that do not cross a stalled host do not wait for it."""
 
 import signal
 import time
 
-from marks import open_bug
+import pytest
 from support.scenario import endpoint, scenario
 
 
-@open_bug("change-waits-for-a-stalled-host")
+@pytest.mark.alone
 def test_a_change_during_a_pause_holds_up_no_other_hosts_packets(skein, local_cluster):
     cluster = local_cluster(2)
     servers = [{"name": name, "gateway": "g", "host": "h0"} for name in ("a", "b")]
@@ -24,5 +24,7 @@ def test_a_change_during_a_pause_holds_up_no_other_hosts_packets(skein, local_cl
         time.sleep(1.7)
     event.wait()
     run.signal(signal.SIGINT)
-    delivered = [row for row in run.result().packets if row["fate"] == "delivered"]
+    result = run.result()
+    assert [row["fate"] for row in result.packets].count("delivered") > 100
+    delivered = [row for row in result.packets if row["fate"] == "delivered"]
     assert max(row["released_ns"] - row["sent_ns"] for row in delivered) < 500_000_000
