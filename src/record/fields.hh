@@ -34,7 +34,7 @@ inline auto fields(Notice& r) {
 }
 inline auto fields(LinkSample& r) {
   return std::tie(r.epoch, r.endpoint, r.satellite, r.elevation_deg, r.delay, r.up_bps, r.down_bps,
-                  r.up_queue, r.down_queue);
+                  r.up_queue, r.down_queue, r.is_stand_in);
 }
 inline auto fields(AppliedEpoch& r) {
   return std::tie(r.epoch, r.due, r.applied, r.digest, r.late, r.handovers, r.cross_host_handovers);

@@ -111,6 +111,8 @@ struct LinkSample {
   Nanos delay{0};
   double up_bps = 0, down_bps = 0;
   Nanos up_queue{0}, down_queue{0};  // The backlog at the epoch's start.
+  // From the host of a cell's member, in case the cell's own host is lost. It has no backlogs.
+  bool is_stand_in = false;
 };
 
 // Written for each epoch that starts before the run's end, once all of a host's workers have applied it.

@@ -1,7 +1,5 @@
 #include "record/watched_bucket.hh"
 
-#include <utility>
-
 namespace skein {
 
 void WatchedBucket::note(const Arrival& arrival) {
@@ -15,14 +13,15 @@ void WatchedBucket::note(const Arrival& arrival) {
   sample_.backlog = std::max(sample_.backlog, arrival.backlog);
 }
 
-void WatchedBucket::record(Recorder& recorder, RunTime end) {
-  sample_.span = end - sample_.time;
-  for (auto& [ends, user] : users_) {
-    std::tie(sample_.from, sample_.to) = ends;
-    sample_.node = user.node;
-    sample_.bucket_to = user.bucket_to;
-    sample_.own_packets = std::exchange(user.packets, 0);
-    recorder.write(sample_);
+void WatchedBucket::record(Recorder& recorder, RunTime end) const {
+  BucketSample row = sample_;
+  row.span = end - row.time;
+  for (const auto& [ends, user] : users_) {
+    std::tie(row.from, row.to) = ends;
+    row.node = user.node;
+    row.bucket_to = user.bucket_to;
+    row.own_packets = user.packets;
+    recorder.write(row);
   }
 }
 
@@ -30,6 +29,7 @@ void WatchedBucket::begin_epoch(RunTime start, double rate_bps) {
   // Long enough that a ping each second leaves no gaps.
   constexpr Nanos kLinger = std::chrono::seconds{2};
   std::erase_if(users_, [&](const auto& user) { return user.second.last + kLinger < start; });
+  for (auto& [ends, user] : users_) user.packets = 0;
   sample_ = {.time = start, .rate_bps = rate_bps};
 }
 

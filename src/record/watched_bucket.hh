@@ -21,10 +21,14 @@ class WatchedBucket {
 
   bool has_users() const { return !users_.empty(); }
   void note(const Arrival& arrival);
-  void note_drop() { ++sample_.queue_full; }
+  // These two are for a packet that came then, in this epoch.
+  void note_drop(RunTime came) { sample_.queue_full += came >= sample_.time ? 1 : 0; }
+  void note_wait(RunTime came, Nanos wait) {
+    if (came >= sample_.time) sample_.backlog = std::max(sample_.backlog, wait);
+  }
 
   // Writes the rows of the epoch that ends then.
-  void record(Recorder& recorder, RunTime end);
+  void record(Recorder& recorder, RunTime end) const;
   void begin_epoch(RunTime start, double rate_bps);
 
  private:

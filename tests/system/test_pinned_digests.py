@@ -15,7 +15,7 @@ PINNED = {
     "halyard": ("54b80e697bfe85f4", "6e8768eaed6f0017"),
     "close-planes": ("19bc4cefee77efbd", "4c7501c33697953e"),
     "varying-link": ("b406a9a5f9621811", "cc987bb8765d6b4c"),
-    "busy-cells": ("2a4e40b7784b908b", "2ec9cd07530fdf93"),
+    "busy-cells": ("7b2be0fadf073bfa", "9d4a88e045f2b079"),
 }
 # A slot starts every 1.5 s.
 FULL = ("--set", "duration=2 s")

@@ -269,4 +269,4 @@ def test_a_members_link_is_recorded_once_an_epoch_after_its_cells_host_is_lost(m
     trial.check(result)
     for name in ("m1", "m2"):
         epochs = [row["epoch"] for row in result.table("links") if row["endpoint"] == name]
-        assert epochs == sorted(set(epochs)) and epochs[-5:] == list(range(55, 60))
+        assert epochs == list(range(60))

@@ -25,7 +25,10 @@ EndpointLinks::EndpointLinks(Setup setup)
       progress_(setup_.placement.hosts) {
   const AccessContext context{setup_.network, cursor_, setup_.accounts, setup_.recorder};
   for (const EndpointId endpoint : setup_.endpoints) {
-    if (cell_of(setup_.network, setup_.network.endpoint_node(endpoint))) {
+    if (const auto cell = cell_of(setup_.network, setup_.network.endpoint_node(endpoint))) {
+      const auto& host_of = setup_.placement.host_of_endpoint;
+      if (host_of[setup_.network.scenario().cells[*cell].endpoints.front()] != host_of[index_of(endpoint)])
+        far_members_.push_back(endpoint);
       has_members_of_cells_ = true;
       continue;
     }
@@ -169,6 +172,11 @@ void EndpointLinks::begin_epoch(const Epoch& epoch) {
     if (samples) setup_.recorder.write(attachment.sample(setup_.network, epoch));
     needed = std::min(
         {needed, attachment.up.forget_before(epoch.start), attachment.down.forget_before(epoch.start)});
+  }
+  for (const EndpointId member : samples ? far_members_ : std::span<EndpointId>{}) {
+    LinkSample sample = sample_link(setup_.network, epoch, index_of(member));
+    sample.is_stand_in = true;
+    setup_.recorder.write(sample);
   }
   next_epoch_ = epoch.end;
   cursor_.move_to(needed);

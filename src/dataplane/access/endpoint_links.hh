@@ -96,7 +96,8 @@ class EndpointLinks {
   // The hosts that packets can enter by, from when no packet of an earlier slot waits.
   HostSet first_hosts_ = 0;
   std::optional<uint32_t> first_hosts_slot_;
-  bool has_members_of_cells_ = false;  // Their links are run by the engine.
+  std::vector<EndpointId> far_members_;  // Of cells that another host keeps.
+  bool has_members_of_cells_ = false;    // Their links are run by the engine.
   bool is_abandoned_ = false;
 };
 

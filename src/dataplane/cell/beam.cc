@@ -1,5 +1,7 @@
 #include "dataplane/cell/beam.hh"
 
+#include <functional>
+
 #include "base/errors.hh"
 #include "base/random.hh"
 #include "model/topology/cells.hh"
@@ -35,8 +37,14 @@ Beam::Member::Member(const Context& context, uint32_t number, Direction directio
                                                  : Discipline::kTailDrop,
             context.memory),
       sending(&context.memory) {
-  if (number < context.network.endpoints())
-    hop = std::make_unique<EndpointHop>(context.network, context.recorder, number, direction);
+  if (number >= context.network.endpoints()) return;
+  hop = std::make_unique<EndpointHop>(context.network, context.recorder, number, direction);
+  samples = std::make_unique<Cohorts<LinkSample>>();
+}
+
+void Beam::Member::stand_down(RunTime now) {
+  waited = waited_by(now);
+  is_ready = false;
 }
 
 bool Beam::Member::needs_turn() const {
@@ -125,16 +133,28 @@ void Beam::run_events(RunTime end) {
 }
 
 void Beam::begin_epoch() {
-  const RunTime run_end{context_.network.scenario().duration};
-  if (now_ <= run_end) watched_.record(context_.recorder, now_);
+  const Network& network = context_.network;
+  const RunTime run_end{network.scenario().duration};
+  if (network.scenario().record_buckets && now_ <= run_end)
+    rows_.close(now_, watched_, std::bind_front(&Beam::write_row, this));
   epoch_ = &context_.cursor.at(now_);
   epoch_end_ = epoch_->end;
   context_.cursor.stand_at(*epoch_);
-  limiter_ = cell_limiter(context_.network, cell_, direction_, now_);
+  const Limiter before = std::exchange(limiter_, cell_limiter(network, cell_, direction_, now_));
+  if (limiter_.ticks_per_byte > before.ticks_per_byte) slowed_at_ = now_;
   watched_.begin_epoch(now_, limiter_.rate_bps());
   if (now_ == epoch_->slot->start) begin_slot();
-  for (uint32_t number = 0; now_ < run_end && number < members_.size() && members_[number].hop; ++number)
-    context_.observer.sample(direction_, *epoch_, members_[number].terminal, backlog_of(number));
+  if (now_ < run_end) sample_links();
+}
+
+void Beam::sample_links() {
+  for (const Member& member : members_) {
+    if (!member.samples) return;
+    const LinkSample link = direction_ == Direction::kDown
+                                ? sample_link(context_.network, *epoch_, member.terminal)
+                                : LinkSample{epoch_->id, static_cast<EndpointId>(member.terminal)};
+    member.samples->close(now_, link, std::bind_front(&Beam::write_sample, this));
+  }
 }
 
 // Links end, and outages begin, only as a slot does. A change may have cut the last one short.
@@ -147,7 +167,8 @@ void Beam::begin_slot() {
   for (uint32_t number = 0; number < members_.size(); ++number) {
     if (members_[number].queue.empty() && members_[number].sending.empty()) continue;
     Member& member = meet(number);
-    member.is_ready = false;
+    member.stand_down(now_);
+    if (now_ < member.route.outage_end) member.spared_before = now_ + Nanos{1};
     const auto is_lost = [&](Waiting& waiting, RunTime joined) {
       waiting.route.slot_end = std::min(waiting.route.slot_end, now_);
       return why_cut(member, waiting) != Detail::kNone || is_hopeless(member, joined);
@@ -222,7 +243,7 @@ void Beam::arrive(Arrival arrival) {
     packet.route = member.route;
     packet.added_delay = member.added_delay;
     if (packet.route.satellite == kNoNode)
-      return lose(member, std::move(packet), Fate::kNoLink, Detail::kNoRoute);
+      return turn_away(member, std::move(packet), Fate::kNoLink, Detail::kNoRoute);
   }
   if (packet.packet && packet.packet->time > now_) {
     arrival.time = packet.packet->time;
@@ -234,25 +255,27 @@ void Beam::arrive(Arrival arrival) {
   if (AccessLink link = link_of(member, packet.route);
       link.is_out(now_, packet.key) || why_cut(member, packet) != Detail::kNone) {
     const Detail why = link.why_lost(packet.route.slot_end, now_);
-    return lose(member, std::move(packet), Fate::kNoLink, why);
+    return turn_away(member, std::move(packet), Fate::kNoLink, why);
   }
-  if (is_hopeless(member, now_)) return time_out(member, std::move(packet), Detail::kNone);
+  if (is_hopeless(member, now_)) {
+    if (packet.packet) packet.packet->drop_rule = DropRule::kWaitLimit;
+    return turn_away(member, std::move(packet), Fate::kQueueFull, Detail::kNone);
+  }
   admit(arrival.member, std::move(packet));
 }
 
 // Under a discipline the newcomer displaces others, but no more than its own size.
 void Beam::admit(uint32_t number, CellPacket packet) {
   Member& member = members_[number];
-  if (context_.network.scenario().record_buckets) {
-    const Entry* const entry = packet.packet ? &packet.packet->entry : nullptr;
-    const NodeId node = context_.network.terminal_node(member.terminal);
-    watched_.note({now_, packet.bytes, span_of(bytes_before_turn(member, true), limiter_),
-                   limiter_.rate_bps(), entry && !context_.network.is_router(entry->from) ? entry : nullptr,
-                   direction_ == Direction::kUp ? node : packet.route.satellite, node});
-  }
+  count_in(member, packet);
   const std::optional<Detail> why = refusal(member, packet);
-  if (why && (member.queue.drops_newcomers() || member.queue.empty()))
+  if (why && (member.queue.drops_newcomers() || member.queue.empty())) {
+    watched_.note_wait(now_, member.last_wait);
     return lose(member, std::move(packet), Fate::kQueueFull, *why);
+  }
+  if (now_ < member.route.outage_end || member.excused > 0) member.spared_before = now_ + Nanos{1};
+  packet.waited_before = member.waited_by(now_);
+  packet.longest_wait = longest_wait(member);
   const int64_t bytes_before = member.queue.bytes();
   if (!why && now_ < member.route.outage_end) member.excused += packet.bytes;
   member.queue.push(std::move(packet), dropped_);
@@ -306,18 +329,37 @@ double Beam::bytes_before_turn(const Member& member, bool with_excused) const {
   return std::min(static_cast<double>(bytes), most_before_turn(member, with_excused));
 }
 
+// Under fair sharing a wait depends on what others are yet to be sent, so refusal() can only guess at it.
+Nanos Beam::longest_wait(const Member& member) const {
+  if (!is_fair_ || member.queue.empty()) return Nanos::max();
+  const auto by_cell = std::chrono::duration_cast<Nanos>(limiter_.queue);
+  if (direction_ == Direction::kDown) return by_cell;
+  return member.limit.unit == QueueLimit::Unit::kNanoseconds ? std::max(by_cell, Nanos{member.limit.amount})
+                                                             : Nanos::max();
+}
+
+// Returns whether it may have its turn.
+bool Beam::ends_wait(Member& member, const CellPacket& packet) {
+  member.last_wait = member.waited - packet.waited_before;
+  row_of(packet.joined).note_wait(packet.joined, member.last_wait);
+  return member.last_wait <= packet.longest_wait ||
+         packet.joined < std::max(member.spared_before, slowed_at_);
+}
+
 void Beam::give_turn() {
   const uint32_t number = ready_.top().second;
   ready_.pop();
   Member& member = meet(number);
-  member.is_ready = false;
+  member.stand_down(now_);
   ready_load_.add(member.load, -1);
   member.queue.pop(now_, member.sending, dropped_);
   overflow_all(member, Detail::kNone);
 
   CellPacket& packet = member.sending.back();
-  if (now_ - packet.joined > kLongestQueueWait) {
-    time_out(member, std::move(packet), Detail::kCell);
+  if (const bool is_in_time = ends_wait(member, packet);
+      !is_in_time || now_ - packet.joined > kLongestQueueWait) {
+    is_in_time ? time_out(member, std::move(packet), Detail::kCell)
+               : lose(member, std::move(packet), Fate::kQueueFull, Detail::kCell);
     member.sending.pop_back();
     return send(number);
   }
@@ -406,6 +448,7 @@ void Beam::leave(Member& member, CellPacket packet) {
   AccessLink link = link_of(member, packet.route);
   const Booking booking = link.cross(member.link, now_, packet.key);
   if (booking.fate != Fate::kDelivered) return lose(member, std::move(packet), booking.fate, booking.detail);
+  count_out(member, packet.joined);
   if (packet.packet) member.hop->leave(packet, now_, link.jitter(), booking.arrival);
   context_.observer.land(direction_, std::move(packet), booking.arrival);
 }
@@ -427,6 +470,7 @@ void Beam::enrol(uint32_t number) {
     ready_load_.add(member.load, -1);
   } else if (!queue.empty() && member.needs_turn() && now_ >= member.route.outage_end) {
     member.is_ready = true;
+    member.ready_since = now_;
     ready_.emplace(is_fair_ ? member.served : to_ns(queue.oldest()), number);
   }
   member.load = load;
@@ -434,7 +478,13 @@ void Beam::enrol(uint32_t number) {
 }
 
 void Beam::lose(const Member& member, CellPacket packet, Fate fate, Detail detail) {
-  if (detail == Detail::kCell) watched_.note_drop();
+  if (detail == Detail::kCell) row_of(packet.joined).note_drop(packet.joined);
+  count_out(member, packet.joined);
+  turn_away(member, std::move(packet), fate, detail);
+}
+
+// For a packet that has not been counted in.
+void Beam::turn_away(const Member& member, CellPacket packet, Fate fate, Detail detail) {
   if (packet.packet && fate == Fate::kQueueFull) {
     packet.packet->bucket_to = detail == Detail::kCell ? context_.network.terminal_node(member.terminal)
                                                        : member.hop->far_end(packet.route.satellite);
@@ -452,17 +502,33 @@ void Beam::overflow_all(const Member& member, Detail detail) {
     lose(member, std::move(dropped_.front()), Fate::kQueueFull, detail);
 }
 
-// How long its queue would take to empty, if nothing changed but for the end of its outage.
-Nanos Beam::backlog_of(uint32_t number) {
-  const Member& member = meet(number);
-  if (member.queue.empty() && member.sending.empty()) return Nanos{0};
-  const Nanos by_cell = member.queue.empty() ? Nanos{0} : span_of(bytes_before_turn(member, true), limiter_);
-  double bytes = static_cast<double>(member.queue.bytes());
-  for (const CellPacket& packet : member.sending) bytes += packet.bytes_left;
-  const RunTime resumes = std::max(member.route.outage_end, now_);
-  const Nanos by_link = member.pace ? member.pace->time_for(resumes, bytes) : span_of(bytes, member.limiter);
-  return resumes - now_ + std::max(by_cell, by_link);
+void Beam::count_in(const Member& member, const CellPacket& packet) {
+  if (member.samples) member.samples->join();
+  if (!context_.network.scenario().record_buckets) return;
+  rows_.join();
+  const Entry* const entry = packet.packet ? &packet.packet->entry : nullptr;
+  const NodeId node = context_.network.terminal_node(member.terminal);
+  watched_.note({now_, packet.bytes, Nanos{0}, limiter_.rate_bps(),
+                 entry && !context_.network.is_router(entry->from) ? entry : nullptr,
+                 direction_ == Direction::kUp ? node : packet.route.satellite, node});
 }
+
+void Beam::count_out(const Member& member, RunTime joined) {
+  if (member.samples) member.samples->leave(joined, std::bind_front(&Beam::write_sample, this));
+  if (context_.network.scenario().record_buckets)
+    rows_.leave(joined, std::bind_front(&Beam::write_row, this));
+}
+
+WatchedBucket& Beam::row_of(RunTime joined) {
+  WatchedBucket* const earlier = rows_.row_of(joined);
+  return earlier != nullptr ? *earlier : watched_;
+}
+
+void Beam::write_sample(const LinkSample& link, RunTime start) const {
+  context_.observer.sample(direction_, link, now_ - start);
+}
+
+void Beam::write_row(const WatchedBucket& row, RunTime end) const { row.record(context_.recorder, end); }
 
 void Beam::show_all(const std::function<void(const Packet&)>& look) const {
   for (const Arrival& arrival : arrivals_) {

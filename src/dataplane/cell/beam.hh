@@ -3,6 +3,7 @@
 #include <queue>
 #include <vector>
 
+#include "dataplane/cell/cohorts.hh"
 #include "dataplane/cell/member_queue.hh"
 #include "dataplane/cell/traced_pace.hh"
 #include "dataplane/queue/endpoint_hop.hh"
@@ -18,8 +19,9 @@ class BeamObserver {
   virtual void lose(Direction direction, CellPacket packet, RunTime time, Fate fate, Detail detail) = 0;
   // It has crossed its member's link, to or from packet.route.satellite.
   virtual void land(Direction direction, CellPacket packet, RunTime arrival) = 0;
-  // An endpoint's backlog as an epoch starts.
-  virtual void sample(Direction direction, const Epoch& epoch, uint32_t endpoint, Nanos backlog) = 0;
+  // The last packet that an endpoint had waiting at an epoch's start has gone, `backlog` later. Going up,
+  // `link` has only the epoch and the endpoint.
+  virtual void sample(Direction direction, const LinkSample& link, Nanos backlog) = 0;
 
  protected:
   ~BeamObserver() = default;
@@ -90,6 +92,9 @@ class Beam {
     // Those of `sending` that still count against its queue's limit.
     int64_t early_packets() const;
     int64_t early_bytes() const;
+    // For how long in all it has been ready for a turn.
+    Nanos waited_by(RunTime now) const { return waited + (is_ready ? now - ready_since : Nanos{0}); }
+    void stand_down(RunTime now);
 
     uint32_t terminal;
     MemberQueue queue;
@@ -103,7 +108,11 @@ class Beam {
     RunTime wakes = kNever;
     bool is_ready = false;  // For a turn.
     Load load;              // As it stands in the beam's sums.
+    RunTime ready_since{};
+    Nanos waited{0}, last_wait{0};  // Until `ready_since`; of the last packet that had a turn.
+    RunTime spared_before{};        // Packets that joined before this met an outage, or what one left.
     std::unique_ptr<EndpointHop> hop;
+    std::unique_ptr<Cohorts<LinkSample>> samples;  // Like `hop`, only an endpoint has them.
 
     // Its link in the epoch that ends then.
     RunTime known_until{};
@@ -124,6 +133,7 @@ class Beam {
   void run_events(RunTime end);
   void begin_epoch();
   void begin_slot();
+  void sample_links();
   Member& meet(uint32_t number);
   AccessLink link_of(const Member& member, const AccessRoute& route) const;
   Detail why_cut(const Member& member, const Waiting& waiting) const;
@@ -135,7 +145,9 @@ class Beam {
   const Load& rivals_of(const Member& member) const;
   double most_before_turn(const Member& member, bool with_excused) const;
   double bytes_before_turn(const Member& member, bool with_excused) const;
+  Nanos longest_wait(const Member& member) const;
   void give_turn();
+  bool ends_wait(Member& member, const CellPacket& packet);
   double reach_of(Member& member) const;
   double note_turn(uint32_t number, uint32_t bytes);
   void send(uint32_t number);
@@ -146,8 +158,14 @@ class Beam {
 
   void lose(const Member& member, CellPacket packet, Fate fate, Detail detail);
   void time_out(const Member& member, CellPacket packet, Detail detail);
+  void turn_away(const Member& member, CellPacket packet, Fate fate, Detail detail);
   void overflow_all(const Member& member, Detail detail);
-  Nanos backlog_of(uint32_t number);
+  // Each packet that is counted in is counted out when it leaves or is lost.
+  void count_in(const Member& member, const CellPacket& packet);
+  void count_out(const Member& member, RunTime joined);
+  WatchedBucket& row_of(RunTime joined);
+  void write_sample(const LinkSample& link, RunTime start) const;
+  void write_row(const WatchedBucket& row, RunTime end) const;
 
   const Context context_;
   const uint32_t cell_;
@@ -170,7 +188,9 @@ class Beam {
   Line<int64_t> ready_;
   Load all_load_, ready_load_;
   CellPackets dropped_;
+  RunTime slowed_at_{};  // When the cell's rate last fell.
   WatchedBucket watched_;
+  Cohorts<WatchedBucket> rows_;  // Of earlier epochs.
 };
 
 }  // namespace skein

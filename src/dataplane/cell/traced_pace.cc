@@ -1,7 +1,5 @@
 #include "dataplane/cell/traced_pace.hh"
 
-#include "model/scenario/limits.hh"
-
 namespace skein {
 
 StepSeries::Step TracedPace::step_at(RunTime time) const {
@@ -28,21 +26,6 @@ double TracedPace::mean_bps(RunTime now, Nanos span) {
   }
   mean_holds_until_ = now + span / 16;
   return mean_bps_ = bits / to_seconds(span);
-}
-
-Nanos TracedPace::time_for(RunTime now, double bytes) const {
-  const RunTime latest = now + kLongestQueueWait;
-  RunTime time = now;
-  for (double bits = 8 * bytes; bits > 0 && time < latest;) {
-    const StepSeries::Step step = step_at(time);
-    const RunTime end = std::min(step.end, latest);
-    const double room = step.value * to_seconds(end - time);
-    if (bits <= room)
-      return time - now + std::chrono::round<Nanos>(std::chrono::duration<double>{bits / step.value});
-    bits -= room;
-    time = end;
-  }
-  return time - now;
 }
 
 }  // namespace skein

@@ -16,8 +16,6 @@ class TracedPace {
   // The mean from `now`. It is kept for a sixteenth of `span`, so that a long span is not walked for each
   // packet.
   double mean_bps(RunTime now, Nanos span);
-  // At most kLongestQueueWait.
-  Nanos time_for(RunTime now, double bytes) const;
 
  private:
   StepSeries::Step step_at(RunTime time) const;

@@ -67,7 +67,7 @@ void BucketWatch::note(const Arrival& arrival) {
   }
   found->second.note({arrival.reached, arrival.bytes, arrival.backlog, arrival.limiter.rate_bps(),
                       is_of_pair ? arrival.real : nullptr, arrival.node, arrival.bucket_to});
-  if (arrival.is_dropped) found->second.note_drop();
+  if (arrival.is_dropped) found->second.note_drop(arrival.reached);
 }
 
 }  // namespace skein

@@ -139,17 +139,21 @@ void CellKeeper::land(Direction direction, CellPacket packet, RunTime arrival) {
   if (onward) my_.dispatcher.add(std::move(*onward), arrival, nullptr);
 }
 
-void CellKeeper::sample(Direction direction, const Epoch& epoch, uint32_t endpoint, Nanos backlog) {
-  const uint32_t number = cell_of(network_, network_.terminal_node(endpoint)).value();
-  if (my_.exchange.keeper_of(number, epoch.start) != my_.setup.host) return;
-  if (direction == Direction::kUp) {
-    up_backlogs_[{epoch.id, endpoint}] = backlog;
-    return;
+void CellKeeper::sample(Direction direction, const LinkSample& link, Nanos backlog) {
+  const auto [half, is_first] = half_samples_.try_emplace({link.epoch, link.endpoint});
+  LinkSample& sample = half->second;
+  const Nanos up_queue = direction == Direction::kUp ? backlog : sample.up_queue;
+  if (direction == Direction::kDown) {
+    sample = link;
+    sample.down_queue = backlog;
   }
-  LinkSample sample = sample_link(network_, epoch, endpoint);
-  sample.up_queue = up_backlogs_.extract({epoch.id, endpoint}).mapped();
-  sample.down_queue = backlog;
-  if (!my_.exchange.is_lost(my_.setup.placement.host_of_endpoint[endpoint])) my_.setup.recorder.write(sample);
+  sample.up_queue = up_queue;
+  if (is_first) return;
+  const uint32_t number = cell_of(network_, network_.endpoint_node(link.endpoint)).value();
+  if (my_.exchange.keeper_of(number, network_.epoch_start(index_of(link.epoch))) == my_.setup.host &&
+      !my_.exchange.is_lost(my_.setup.placement.host_of_endpoint[index_of(link.endpoint)]))
+    my_.setup.recorder.write(sample);
+  half_samples_.erase(half);
 }
 
 void CellKeeper::add_to(Census& census) const {

@@ -56,7 +56,7 @@ class CellKeeper final : BeamObserver {
 
   void lose(Direction direction, CellPacket packet, RunTime time, Fate fate, Detail detail) override;
   void land(Direction direction, CellPacket packet, RunTime arrival) override;
-  void sample(Direction direction, const Epoch& epoch, uint32_t endpoint, Nanos backlog) override;
+  void sample(Direction direction, const LinkSample& link, Nanos backlog) override;
 
   // Sends a packet on if it is for a cell, and says whether it was.
   bool send_to_cell(TimedPacket& one, EpochCursor& cursor, const Slot& slot, RunTime window_start);
@@ -75,8 +75,8 @@ class CellKeeper final : BeamObserver {
   std::vector<Kept*> by_number_;
   std::deque<Kept> cells_;
   RunTime done_until_{}, next_epoch_{};
-  // Uplinks run ahead of downlinks. By epoch and endpoint.
-  std::map<std::pair<EpochId, uint32_t>, Nanos> up_backlogs_;
+  // Those that have the backlog of one direction.
+  std::map<std::pair<EpochId, EndpointId>, LinkSample> half_samples_;
 };
 
 }  // namespace skein

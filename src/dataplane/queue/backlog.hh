@@ -17,6 +17,8 @@ struct Waiting {
   int64_t most_packets = INT64_MAX;  // That may wait, if the queue is counted so.
   Nanos added_delay{0};              // The part of the route's that events add.
   uint64_t key = 0;                  // That its chances are drawn from.
+  // In a cell: how long its member had waited for turns when it joined, and how much longer it may.
+  Nanos waited_before{0}, longest_wait = Nanos::max();
 };
 
 // Hears of the packets that a queue drops. One that did not lack room has its drop_rule set.

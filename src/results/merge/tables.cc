@@ -75,19 +75,24 @@ class Tables {
   }
 
   void links() const {
-    write<LinkSample>(
-        "links.csv",
-        "time_ns,epoch,endpoint,satellite,elevation_deg,delay_ns,up_bps,down_bps,up_queue_ns,down_queue_ns\n",
-        [](const LinkSample& link) { return std::tuple(link.epoch, link.endpoint); },
-        [&](std::string& rows, HostId /*host*/, const LinkSample& link) {
-          const bool has_satellite = link.satellite != kNoNode;
-          const auto rate = [&](double bps) {
-            return has_satellite || header_.format < 3 ? std::optional{std::llround(bps)} : std::nullopt;
-          };
-          append_row(rows, index_of(link.epoch) * header_.epoch, index_of(link.epoch), cells_(link.endpoint),
-                     cells_(link.satellite), has_satellite ? degrees(link.elevation_deg) : "", link.delay,
-                     rate(link.up_bps), rate(link.down_bps), link.up_queue, link.down_queue);
-        });
+    OutputFile file(folder_ / "links.csv");
+    file.write(
+        "time_ns,epoch,endpoint,satellite,elevation_deg,delay_ns,up_bps,down_bps,up_queue_ns,down_queue_"
+        "ns\n");
+    const auto format = [&](const std::vector<Written<LinkSample>>& records) {
+      std::string rows;
+      std::optional<std::pair<EpochId, EndpointId>> last;
+      for (const auto& [host, link] : records) {
+        const bool repeats =
+            std::exchange(last, std::pair(link.epoch, link.endpoint)) == std::pair(link.epoch, link.endpoint);
+        if (!repeats || !link.is_stand_in) append_link(rows, link);
+      }
+      return rows;
+    };
+    merge_table<LinkSample>(
+        parts_,
+        [](const LinkSample& link) { return std::tuple(link.epoch, link.endpoint, link.is_stand_in); },
+        format, [&](const std::string& rows) { file.write(rows); });
   }
 
   void epochs() const {
@@ -153,6 +158,17 @@ class Tables {
   }
 
  private:
+  void append_link(std::string& rows, const LinkSample& link) const {
+    const bool has_satellite = link.satellite != kNoNode;
+    const auto rate = [&](double bps) {
+      return has_satellite || header_.format < 3 ? std::optional{std::llround(bps)} : std::nullopt;
+    };
+    const auto backlog = [&](Nanos span) { return link.is_stand_in ? std::nullopt : std::optional{span}; };
+    append_row(rows, index_of(link.epoch) * header_.epoch, index_of(link.epoch), cells_(link.endpoint),
+               cells_(link.satellite), has_satellite ? degrees(link.elevation_deg) : "", link.delay,
+               rate(link.up_bps), rate(link.down_bps), backlog(link.up_queue), backlog(link.down_queue));
+  }
+
   template <typename Kind, typename Order, typename AppendRow, typename Wanted = EveryRecord>
   void write(const char* name, std::string_view heading, const Order& order, const AppendRow& append,
              const Wanted& wanted = {}) const {

@@ -32,11 +32,12 @@ class Beam {
   void join(const Packet& packet, uint32_t terminal, uint32_t bytes) {
     Member& member = *std::ranges::find(members_, terminal, &Member::terminal);
     if (is_hopeless(member, now_)) return rules_.overflow(packet, now_, Detail::kNone);
-    const Item item{packet, bytes};
+    Item item{packet, bytes, member.waited, longest_wait(member)};
     const std::optional<Detail> why = refusal(member);
     const Discipline discipline = discipline_of(member);
     if (why && (discipline == Discipline::kTailDrop || member.places.empty()))
       return rules_.overflow(packet, now_, *why);
+    if (now_ < outage_end(member) || member.excused > 0) member.spared_until = now_;
     member.waiting.push(discipline, item);
     member.places.push_back(now_);
     member.excused += !why && now_ < outage_end(member) ? bytes : 0;
@@ -51,6 +52,8 @@ class Beam {
 
   // Does all that happens then. Returns when there is next something to do, or kNever.
   RunTime step(RunTime now) {
+    for (Member& member : members_) member.waited += member.was_ready ? now - now_ : Nanos{0};
+    if (limiter(now).rate_bps() < limiter(now_).rate_bps()) slowed_at_ = now;
     const bool is_new = std::exchange(now_, now) != now;
     if (is_new && epoch().slot->start == now)
       std::ranges::for_each(members_, [&](Member& one) { sift(one); });
@@ -59,14 +62,16 @@ class Beam {
       next = kNever;
       for (Member& member : members_) next = std::min(next, send(member));
     } while (give_turn());
-    if (std::ranges::any_of(members_, [&](const Member& one) { return is_ready(one); }))
-      next = std::min(next, from_ticks(free_at_));
+    for (Member& member : members_) member.was_ready = is_ready(member);
+    if (std::ranges::any_of(members_, &Member::was_ready)) next = std::min(next, from_ticks(free_at_));
     return next == kNever ? next : std::min(next, epoch().end);
   }
 
  private:
   struct Item : Packet {
     uint32_t bytes = 0;
+    Nanos waited_before{0};
+    std::optional<Nanos> longest_wait;
     TickTime turn{}, turn_ends{};
     double bytes_left = 0;
   };
@@ -80,6 +85,9 @@ class Beam {
     int64_t reach = INT32_MAX;
     uint32_t largest = 0;
     double lead_bytes = 0;
+    bool was_ready = false;
+    Nanos waited{0};
+    RunTime spared_until = RunTime::min();
   };
 
   const Epoch& epoch() const { return rules_.sky().at(now_); }
@@ -159,6 +167,14 @@ class Beam {
     return Detail::kCell;
   }
 
+  std::optional<Nanos> longest_wait(const Member& member) const {
+    const QueueLimit own = limit_of(member);
+    const bool is_up = direction_ == Direction::kUp;
+    if (!is_fair() || member.places.empty() || (is_up && own.unit != QueueLimit::Unit::kNanoseconds))
+      return std::nullopt;
+    return std::max(std::chrono::floor<Nanos>(limiter(now_).queue), Nanos{is_up ? own.amount : 0});
+  }
+
   bool is_hopeless(const Member& member, RunTime joined) const {
     RunTime time = now_;
     while (outage_end(member) >= epoch().slot->end && time - joined <= kLongestQueueWait) {
@@ -170,6 +186,8 @@ class Beam {
   }
 
   void sift(Member& member) {
+    if (now_ < outage_end(member) && !(member.places.empty() && member.sending.empty()))
+      member.spared_until = now_;
     const auto is_lost = [&](const Item& item) {
       if (rules_.loses_link(item, now_)) return true;
       if (is_hopeless(member, item.time)) rules_.overflow(item, now_, Detail::kNone);
@@ -194,7 +212,10 @@ class Beam {
       rules_.overflow(dropped, now_, Detail::kNone);
     });
     first->places.pop_front();
-    if (now_ - item.time > kLongestQueueWait) return rules_.overflow(item, now_, Detail::kCell), true;
+    const bool is_late = item.longest_wait && first->waited - item.waited_before > *item.longest_wait &&
+                         item.time > first->spared_until && item.time >= slowed_at_;
+    if (is_late || now_ - item.time > kLongestQueueWait)
+      return rules_.overflow(item, now_, Detail::kCell), true;
 
     item.turn = from_ticks(free_at_) == now_ ? free_at_ : TickTime{now_};
     Bucket cell{.busy_until = item.turn};
@@ -254,7 +275,7 @@ class Beam {
   Direction direction_;
   Rules rules_;
   std::deque<Member> members_;
-  RunTime now_{};
+  RunTime now_{}, slowed_at_{};
   TickTime free_at_ = Limiter::kIdle;
   int64_t round_ = 0;
 };
