@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/file_descriptor.hh"
+#include "base/long_path.hh"
 #include "record/block.hh"
 
 namespace skein {
@@ -17,7 +18,7 @@ constexpr size_t kPieceBytes = size_t{128} << 10;
 void allow_owner(const fs::path& path, fs::file_status status, fs::perms needed) {
   std::error_code not_the_owner;
   if ((status.permissions() & needed) != needed)
-    fs::permissions(path, needed, fs::perm_options::add, not_the_owner);
+    fs::permissions(ShortPath(path).get(), needed, fs::perm_options::add, not_the_owner);
 }
 
 }  // namespace
@@ -28,10 +29,10 @@ std::vector<fs::path> regular_files_under(const fs::path& folder) {
   for (std::vector<fs::path> unvisited{folder}; !unvisited.empty();) {
     const fs::path path = std::move(unvisited.back());
     unvisited.pop_back();
-    const fs::file_status status = fs::symlink_status(path);
+    const fs::file_status status = fs::symlink_status(ShortPath(path).get());
     if (fs::is_directory(status)) {
       allow_owner(path, status, fs::perms::owner_all);
-      unvisited.insert(unvisited.end(), fs::directory_iterator(path), {});
+      std::ranges::move(paths_in(path), std::back_inserter(unvisited));
     } else if (fs::is_regular_file(status)) {
       allow_owner(path, status, fs::perms::owner_read);
       files.push_back(path);
@@ -45,7 +46,7 @@ void read_file_pieces(const fs::path& folder, const std::function<void(const Fil
   std::string buffer(kPieceBytes, '\0');
   for (const fs::path& path : regular_files_under(folder)) {
     const std::string attempt = "read " + path.string();
-    const FileDescriptor file{::open(path.c_str(), O_RDONLY | O_CLOEXEC), attempt};
+    const FileDescriptor file{::open(ShortPath(path).c_str(), O_RDONLY | O_CLOEXEC), attempt};
     FilePiece piece{.path = path.lexically_relative(folder)};
     do {
       const ssize_t count = check_call(::read(file.get(), buffer.data(), buffer.size()), attempt);

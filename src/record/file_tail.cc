@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "base/file_descriptor.hh"
+#include "base/long_path.hh"
 
 namespace skein {
 namespace {
@@ -95,7 +96,8 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
 }
 
 uint64_t FileTail::follow(const std::string& path, const FileVersion& version, uint64_t most) {
-  const int opened = ::open((folder_ / path).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK);
+  const int opened =
+      ::open(ShortPath(folder_ / path).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK);
   if (opened < 0) return 0;
   const FileDescriptor file{opened, "open " + path};
   Followed& known = files_[path];

@@ -4,9 +4,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/files.hh"
+#include "base/long_path.hh"
 #include "record/part_file.hh"
 
 namespace skein {
@@ -29,15 +31,13 @@ std::map<std::string, FileVersion> versions_under(const fs::path& folder) {
     const fs::path path = std::move(unvisited.back());
     unvisited.pop_back();
     struct stat facts {};
-    if (::lstat(path.c_str(), &facts) < 0) continue;
+    if (::lstat(ShortPath(path).c_str(), &facts) < 0) continue;
     if (S_ISREG(facts.st_mode)) {
       found[path.lexically_relative(folder)] = {facts.st_ino, static_cast<uint64_t>(facts.st_size),
                                                 facts.st_mtim.tv_sec * 1'000'000'000 + facts.st_mtim.tv_nsec};
     } else if (S_ISDIR(facts.st_mode)) {
       std::error_code error;
-      for (fs::directory_iterator entry(path, error); !error && entry != fs::directory_iterator{};
-           entry.increment(error))
-        unvisited.push_back(entry->path());
+      std::ranges::move(paths_in(path, error), std::back_inserter(unvisited));
     }
   }
   return found;

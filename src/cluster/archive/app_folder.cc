@@ -7,6 +7,7 @@
 #include <charconv>
 #include <thread>
 
+#include "base/long_path.hh"
 #include "base/temporary_folder.hh"
 #include "cluster/archive/revisions.hh"
 #include "cluster/store/layout.hh"
@@ -77,7 +78,7 @@ void rescue(Store& store, const std::string& run, HostId host, const fs::path& h
   if (!store.is_removed(run) && !store.verify({run, app_files_name(host)})) {
     const std::vector<fs::path> files = regular_files_under(apps);
     uintmax_t bytes = 0;
-    for (const fs::path& file : files) bytes += fs::file_size(file);
+    for (const fs::path& file : files) bytes += fs::file_size(ShortPath(file).get());
     // If the copy cannot fit, trying would fill the disk for every other program too.
     if (bytes > fs::space(holder).available)
       throw std::system_error(std::make_error_code(std::errc::no_space_on_device));

@@ -5,6 +5,7 @@
 #include <map>
 #include <utility>
 
+#include "base/long_path.hh"
 #include "base/temporary_folder.hh"
 #include "record/file_tail.hh"
 #include "record/overloaded.hh"
@@ -43,7 +44,8 @@ Mirrored write_mirrored_files(const fs::path& part, const fs::path& folder) {
   const Overloaded take{[&](const PartStart& start) { mirror.host = start.host; },
                         [&](const FilePiece& piece) {
                           const bool is_removed = piece.offset == FileTail::kFileRemoved;
-                          if (is_removed || piece.offset == 0) fs::remove_all(inside(folder, piece.path));
+                          if (is_removed || piece.offset == 0)
+                            fs::remove_all(ShortPath(inside(folder, piece.path)).get());
                           if (!is_removed) write_piece(folder, piece);
                           changed.push_back(piece.path);
                         },
@@ -108,11 +110,12 @@ void add_mirrored_files(const fs::path& part, std::span<const Part> file_parts, 
   std::map<std::string, uint64_t> outdated_before = outdated_among(file_parts, mirror.host);
   for (const auto& [name, look] : mirror.last_changed) {
     if (look < std::max(outdated_before[""], outdated_before[name])) continue;
-    const fs::path path = mirrored / name, place = folder / name;
-    if (!fs::is_regular_file(path)) continue;
-    if (is_taken(place) && !is_beginning_of(place, path)) continue;
-    fs::create_directories(place.parent_path());
-    fs::rename(path, place);
+    const ShortPath path(mirrored / name), place(folder / name);
+    if (!fs::is_regular_file(path.get()) ||
+        (is_taken(place.get()) && !is_beginning_of(place.get(), path.get())))
+      continue;
+    make_folders((folder / name).parent_path());
+    fs::rename(path.get(), ShortPath(folder / name).get());
   }
 }
 

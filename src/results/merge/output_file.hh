@@ -8,6 +8,7 @@
 
 #include "base/file_descriptor.hh"
 #include "base/files.hh"
+#include "base/long_path.hh"
 
 namespace skein {
 
@@ -15,9 +16,9 @@ namespace skein {
 class OutputFile {
  public:
   explicit OutputFile(const std::filesystem::path& path, int mode = O_TRUNC) : name_(path) {
-    std::filesystem::create_directories(path.parent_path());
-    file_ =
-        FileDescriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | mode, 0666), "create " + name_);
+    make_folders(path.parent_path());
+    file_ = FileDescriptor(::open(ShortPath(path).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | mode, 0666),
+                           "create " + name_);
   }
 
   void write(std::string_view bytes) { write_all(file_.get(), bytes, name_); }

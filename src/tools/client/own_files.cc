@@ -9,6 +9,7 @@
 
 #include "base/data_folder.hh"
 #include "base/files.hh"
+#include "base/long_path.hh"
 #include "base/mapped_file.hh"
 #include "base/temporary_folder.hh"
 #include "results/report/report.hh"
@@ -28,7 +29,7 @@ constexpr size_t kLongestList = size_t{1} << 30;
 
 std::string digest_of_bytes(const fs::path& path) {
   const std::string attempt = "read " + path.string();
-  const FileDescriptor file = open_data_file(path.parent_path(), path.filename());
+  const FileDescriptor file = open_data_file(ShortPath(path.parent_path()).get(), path.filename());
   const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state{XXH3_createState(), &XXH3_freeState};
   XXH3_128bits_reset(state.get());
   std::vector<char> buffer(size_t{64} << 10);
@@ -39,19 +40,20 @@ std::string digest_of_bytes(const fs::path& path) {
 }
 
 std::string digest_of(const fs::path& path) {
-  const fs::file_status status = fs::symlink_status(path);
+  const fs::file_status status = fs::symlink_status(ShortPath(path).get());
   return fs::is_regular_file(status) ? digest_of_bytes(path) : fs::is_directory(status) ? "folder" : kOther;
 }
 
 // Relative paths, with each folder before what it holds. Links are not followed.
 std::vector<std::string> paths_under(const fs::path& folder, std::span<const std::string> entries) {
   std::vector<std::string> paths;
-  for (const std::string& entry : entries) {
-    const fs::file_status status = fs::symlink_status(folder / entry);
-    if (fs::exists(status)) paths.push_back(entry);
+  for (std::vector<fs::path> unvisited(entries.rbegin(), entries.rend()); !unvisited.empty();) {
+    const fs::path path = std::move(unvisited.back());
+    unvisited.pop_back();
+    const fs::file_status status = fs::symlink_status(ShortPath(folder / path).get());
+    if (fs::exists(status)) paths.push_back(path);
     if (!fs::is_directory(status)) continue;
-    for (const fs::directory_entry& below : fs::recursive_directory_iterator(folder / entry))
-      paths.push_back(entry / below.path().lexically_relative(folder / entry));
+    for (const fs::path& below : paths_in(folder / path)) unvisited.push_back(path / below.filename());
   }
   return paths;
 }
@@ -95,7 +97,8 @@ void OwnFiles::replace(std::span<const std::string> entries, const fs::path& dra
   const std::vector<std::string> drafted = entries_in(draft);
   Lines fresh;
   for (const std::string& path : paths_under(draft, drafted)) {
-    if (fresh.emplace(path, digest_of(draft / path)).first->second != kOther) sync_path(draft / path);
+    if (fresh.emplace(path, digest_of(draft / path)).first->second != kOther)
+      sync_path(ShortPath(draft / path).get());
   }
   std::vector<std::string> replaced(entries.begin(), entries.end());
   for (const std::string& entry : drafted) {

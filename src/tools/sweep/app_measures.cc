@@ -11,6 +11,7 @@
 
 #include "base/data_folder.hh"
 #include "base/errors.hh"
+#include "base/long_path.hh"
 #include "base/text.hh"
 #include "tools/sweep/app_lines.hh"
 #include "tools/sweep/app_tables.hh"
@@ -107,7 +108,7 @@ AppMeasurements measure_apps(const fs::path& result) {
   const fs::path apps = result / "apps";
   std::error_code no_apps;
   for (fs::recursive_directory_iterator entry(apps, no_apps), end; entry != end; ++entry) {
-    if (entry.depth() == 0 || !fs::is_regular_file(entry->symlink_status())) continue;
+    if (entry.depth() == 0 || !fs::is_regular_file(fs::symlink_status(ShortPath(*entry).get()))) continue;
     try {
       measure_file(result, entry->path().lexically_relative(apps), found);
     } catch (const InputError& error) {
