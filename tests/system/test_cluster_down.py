@@ -1,6 +1,7 @@
 """What `cluster down` saves, whom it stops, and what it reports."""
 
 import os
+import shlex
 import signal
 
 import pytest
@@ -142,3 +143,18 @@ def test_a_run_that_full_disks_left_with_one_copy_is_named(skein, machines):
     skein("stop", *lab.options, expect=None)
     run.wait(INCOMPLETE)
     assert f"run {run_id} is not saved" in skein("cluster", "down", lab.file, expect=INCOMPLETE).stderr
+
+
+def test_runs_that_are_being_refused_keep_no_host_up(skein, local_cluster):
+    cluster = local_cluster(3)
+    run = shlex.join(
+        map(str, [PROGRAM, "run", skein.write(scenario(duration="100 ms")), "--offline", *cluster.options])
+    )
+    loop = f"until [ -e enough ]; do {run}; done"
+    loops = [skein.spawn(["sh", "-c", loop], "loop") for _ in range(2)]
+    for _ in range(3):
+        cluster.up()
+        cluster.down()
+    (skein.folder / "enough").touch()
+    for each in loops:
+        each.wait()

@@ -155,3 +155,30 @@ def test_over_ssh_any_login_shell_starts_a_host(skein, shell):
     file = "lab/it's a!lab.toml"
     lab.start(file, ["m0"])
     lab.assert_has(file, lab.save_a_run(file))
+
+
+def test_over_ssh_an_edit_that_sends_hosts_to_each_others_machines_is_refused(skein):
+    lab = Lab(skein, False)
+    lab.start("lab/cluster.toml", ["m0", "m1"])
+    result = lab.save_a_run("lab/cluster.toml")
+    skein("cluster", "down", "lab/cluster.toml")
+    file, first, second = skein.folder / "lab/cluster.toml", *map(lab.network.address, ("m0", "m1"))
+    for name in "h0", "h1":  # One machine cannot see another's home.
+        (skein.folder / f"lab/cluster.keys/{name}.data").write_text("/out/of/sight")
+    right = file.read_text()
+    file.write_text(second.join(piece.replace(second, first) for piece in right.split(first)))
+    assert "would start empty on a machine that has the runs of" in lab.up(file, expect=1).stderr
+    file.write_text(right)
+    lab.up(file)
+    lab.assert_has(file, result)
+
+
+def test_over_ssh_no_folder_is_left_behind_when_ports_shift(skein):
+    lab = Lab(skein, False)
+    machine = lab.network.address("m0")
+    skein("cluster", "init", "lab/cluster.toml", f"{machine}:7420", f"{machine}:7421")
+    lab.up("lab/cluster.toml")
+    skein("cluster", "down", "lab/cluster.toml")
+    remove_file_and_keys(skein, "lab/cluster.toml")
+    skein("cluster", "init", "lab/cluster.toml", f"{machine}:7421", f"{machine}:7422")
+    assert lab.up("lab/cluster.toml").stderr.count("carries over") == 2

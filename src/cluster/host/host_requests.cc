@@ -180,9 +180,10 @@ void Host::answer(ControlChannel& client, const AskShutDown& /*request*/) {
   {
     const std::shared_lock lock(mutex_);
     if (run_ != nullptr && !is_unfit_) throw std::runtime_error(fmt::format("it is in run {}", run_->id()));
-    // The `cluster down` of another version cannot ask who is awaited.
+    // The `cluster down` of another version cannot ask who is awaited. That of this one bars runs, and has.
+    const bool may_stop = is_unfit_ || std::ranges::any_of(holds_, &Hold::bars_runs);
     for (const Hold& hold : holds_) {
-      if (!hold.run.empty() && !is_unfit_)
+      if (!hold.run.empty() && !may_stop)
         throw std::runtime_error(fmt::format("the client of run {} has yet to get its files", hold.run));
     }
   }

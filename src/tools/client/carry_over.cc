@@ -8,6 +8,8 @@
 #include "base/files.hh"
 #include "base/remark.hh"
 #include "cluster/archive/folders.hh"
+#include "cluster/store/layout.hh"
+#include "tools/client/host_process.hh"
 
 namespace skein {
 namespace {
@@ -70,17 +72,35 @@ bool had_home_to_itself(const HostSpec& old, const Cluster& earlier) {
 enum class Kinship : uint8_t { kAddressAndPort, kMachineAndPort, kName };
 
 // Two hosts at one port of a machine cannot run side by side, so they are one host whatever their names. A
-// home that no other machine shares is this machine's, whatever address it had.
+// home that no other machine shares is this machine's, whatever address it had. Null if none has that port.
+const HostSpec* heir_of(const HostSpec& old, const Cluster& earlier, const Cluster& cluster,
+                        const std::string& own_address) {
+  const std::string& machine = had_home_to_itself(old, earlier) ? own_address : old.address;
+  const auto found = std::ranges::find_if(
+      cluster.hosts, [&](const HostSpec& each) { return each.address == machine && each.port == old.port; });
+  return found == cluster.hosts.end() ? nullptr : &*found;
+}
+
+// The earlier host with the same `data`. If that one has an heir, the heir's own namesake is left over.
+const HostSpec* namesake_left_for(const HostSpec& host, const Cluster& cluster, const Cluster& earlier) {
+  const HostSpec* taker = &host;
+  for (size_t step = 0; step < cluster.hosts.size(); ++step) {
+    const auto old = std::ranges::find_if(earlier.hosts, [&](const HostSpec& each) {
+      return data_within(earlier, each) == data_within(cluster, *taker);
+    });
+    if (old == earlier.hosts.end()) break;
+    taker = heir_of(*old, earlier, cluster, host.address);
+    if (taker == nullptr) return &*old;
+  }
+  return nullptr;
+}
+
 std::optional<Kinship> kinship(const HostSpec& host, const Cluster& cluster, const HostSpec& old,
                                const Cluster& earlier) {
   if (old.address == host.address && old.port == host.port) return Kinship::kAddressAndPort;
-  const std::string& machine = had_home_to_itself(old, earlier) ? host.address : old.address;
-  const auto is_at_its_port = [&](const HostSpec& each) {
-    return each.address == machine && each.port == old.port;
-  };
-  if (is_at_its_port(host)) return Kinship::kMachineAndPort;
-  if (std::ranges::any_of(cluster.hosts, is_at_its_port)) return std::nullopt;
-  if (data_within(earlier, old) == data_within(cluster, host)) return Kinship::kName;
+  const HostSpec* const heir = heir_of(old, earlier, cluster, host.address);
+  if (heir != nullptr && heir->name == host.name) return Kinship::kMachineAndPort;
+  if (namesake_left_for(host, cluster, earlier) == &old) return Kinship::kName;
   return std::nullopt;
 }
 
@@ -138,6 +158,21 @@ void carry_data_over(const Cluster& cluster, const HostSpec& host) {
   sync_path(to.parent_path());
   sync_path(from.path.parent_path());
   remark("skein: {} carries over the data folder that it had under an earlier cluster file\n", host.name);
+}
+
+// A host's log stays if its folder is emptied, so one with no log has not run in this home.
+void refuse_anothers_machine(const Cluster& cluster, const HostSpec& host) {
+  if (!has_data_within(cluster, host) || fs::exists(host.data) || fs::exists(log_of(host))) return;
+  for (const HostSpec& other : cluster.hosts) {
+    const fs::path runs = other.data / "store" / kRunsFolder;
+    if (other.address == host.address || !fs::exists(runs) || fs::is_empty(runs) ||
+        data_folder_owner(other.data))
+      continue;
+    throw InputError(fmt::format(
+        "{0} would start empty on a machine that has the runs of {1}, in {2}. If machines have "
+        "traded addresses, give each name its own machine's. To start {0} there anyway, make the folder {3}",
+        host.name, other.name, other.data.string(), host.data.string()));
+  }
 }
 
 }  // namespace skein

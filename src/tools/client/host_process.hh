@@ -31,4 +31,6 @@ bool poll_until(Nanos longest, const Condition& condition) {
   return true;
 }
 
+std::filesystem::path log_of(const HostSpec& host);
+
 }  // namespace skein
