@@ -10,4 +10,4 @@
 
 **Test.** `test_out_of_sight.py::test_a_client_at_one_end_of_a_broken_link_gets_the_result_that_the_hosts_agree_on`.
 
-**Left.** For the 2.75 s until the log has settled it, `status` on that machine has h0 down. It is [open](bug-view-flips-sides-in-mid-run.md).
+**Left at first.** For the 2.75 s until the log had settled it, `status` on that machine had h0 down. That was [fixed later](bug-view-flips-sides-in-mid-run.md).

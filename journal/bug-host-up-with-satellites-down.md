@@ -17,5 +17,6 @@ The log now picks the side from all broken links, and takes a host down once one
 A majority was at first counted from a decision's proposals. Those can date from before the fault, so both sides of a partition could claim one (seeds 5767, 16379 and 18145).
 
 **A changed check.** The simulator required that some host be up if any finished. A host that was paused, or that its own log has taken down, no longer counts as such a finisher: its satellites are down, whoever else dies.
+That excused too much, so a pause now counts only if the host's part has it and a peer gave the host up.
 
 **Cost.** Two new kinds of record in parts of format 4. Older parts have none, and keep their results.

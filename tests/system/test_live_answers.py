@@ -13,6 +13,23 @@ from support.waiting import wait_until
 pytestmark = pytest.mark.faults
 
 
+@pytest.mark.alone
+def test_no_count_falls_when_a_host_that_is_down_dies(skein, machines):
+    cluster = machines(3)
+    cluster.start()
+    run = skein.start_run(scenario(duration="10 min", **background_load()), "--hosts", 3, *cluster.options)
+    skein.wait_for_run_time(run, 1, *cluster.options)
+    cluster.network.cut(["h0"], ["h1", "h2"])
+    before = skein.wait_for_run_time(run, 20, *cluster.options)
+    cluster.kill(["h0"])
+    after = skein("status", "--json", *cluster.options).json()
+    assert after["releases"]["total"] >= before["releases"]["total"]
+
+
+def hosts_down(summary):
+    return {host["name"] for host in summary["hosts"] if host["state"] == "down"}
+
+
 class ViewOnClient(View):
     """It is asked from the client's network namespace."""
 
@@ -30,13 +47,12 @@ class ViewOnClient(View):
         return 200, self._skein.spawn(argv, "request").wait(0).stdout.encode()
 
 
-def watch_pings(skein, cluster):
+def watch_pings(skein, cluster, **settings):
     """Returns the run, the view's command and the view, once that has seen pings to h1."""
     endpoints = [endpoint("london", host="h0"), endpoint("new-york", host="h1")]
     apps = [{"on": "london", "command": "ping -q -i 0.02 new-york"}]
-    run = skein.start_run(
-        scenario(duration="10 min", endpoints=endpoints, apps=apps), "--hosts", 3, *cluster.options
-    )
+    settings.update(endpoints=endpoints, apps=apps)
+    run = skein.start_run(scenario(duration="10 min", **settings), "--hosts", 3, *cluster.options)
     skein.wait_for_run_time(run, 0, *cluster.options)
     status = skein.start("status", *ANY_PORT, *cluster.options)
     view = ViewOnClient(skein, status)
@@ -46,6 +62,23 @@ def watch_pings(skein, cluster):
 
 def pings_in(view):
     return view.metric("skein_pair_packets_total", fate="delivered", **{"from": "london", "to": "new-york"})
+
+
+def test_the_view_keeps_its_side_and_its_counts_while_the_majority_is_silent(skein, machines):
+    cluster = machines(3)
+    cluster.start()
+    run, _, view = watch_pings(skein, cluster, **background_load(200))
+    cluster.network.cut(["h0"], ["h1", "h2"])
+    wait_until(lambda: view.metric("skein_host_up", host="h0") == 0, "the loss")
+    lost_at = view.metric("skein_run_time_seconds")
+    skein.wait_for_run_time(run, lost_at + 2, *cluster.options)
+    first = before = view.json("state.json")["summary"]
+
+    cluster.network.cut(["client"], ["h1", "h2"])
+    while hosts_down(shown := view.json("state.json")["summary"]) == {"h0"}:
+        before = shown
+    assert shown["time_ns"] - first["time_ns"] > 2e9 and hosts_down(shown) == {"h1", "h2"}
+    assert shown["releases"]["total"] >= before["releases"]["total"]
 
 
 def test_a_view_that_missed_a_loss_ends_with_it(skein, local_cluster):

@@ -1,6 +1,7 @@
 """What a client says and does while it, or a host, is cut off from the run."""
 
 import signal
+import time
 
 import pytest
 from promises.result import Result
@@ -138,10 +139,26 @@ def test_status_keeps_its_side_after_the_next_run_is_refused(skein, machines):
         "busy"
         in skein.start_run(scenario(), "--hosts", 3, "--sync", "exact", *cluster.options).wait(1).stderr
     )
+    wait_until(lambda: len(skein("runs", "--json", *cluster.options).json()) == 1, "the hosts to be free")
     assert hosts_down(cluster) == {"h2"}
 
     skein.run(scenario(duration="500 ms"), "--offline", "--hosts", 2, *cluster.options)
     assert hosts_down(cluster) == {"h2"}
+
+
+def test_status_waits_for_a_side_that_is_slow_to_answer(skein, machines):
+    cluster = machines(3)
+    client, _ = start_long_run(cluster, 3)
+    cluster.network.cut(["h2"], ["h0", "h1", "client"])
+    wait_until(lambda: "h2 down" in client.stderr, "the loss")
+    client.signal(signal.SIGINT)
+    client.result(DEGRADED)
+    cluster.network.heal()
+    cluster.signal(["h0", "h1"], signal.SIGSTOP)
+    status = skein.start("status", "--json", *cluster.options)
+    time.sleep(1)
+    cluster.signal(["h0", "h1"], signal.SIGCONT)
+    assert [host["state"] for host in status.wait(0).json()["hosts"]] == ["up", "up", "down"]
 
 
 def test_the_side_that_is_up_makes_the_result_though_it_has_had_another_run_since(skein, machines):
@@ -189,3 +206,12 @@ def test_a_client_at_one_end_of_a_broken_link_gets_the_result_that_the_hosts_agr
         wait_until(lambda: hosts_down(cluster) == {"h1"}, "h1 to be down")
         client.signal(signal.SIGINT)
     assert client.result(DEGRADED).lost_hosts == {"h1"}
+
+
+@pytest.mark.alone
+def test_a_client_at_one_end_of_a_broken_link_never_has_the_other_end_down(skein, machines):
+    cluster = machines(3)
+    client, _ = start_long_run(cluster, 3)
+    cluster.network.cut(["h0"], ["h1", "client"])
+    wait_until(lambda: "h1 down" in client.stderr, "the loss")
+    assert "h0 down" not in client.stderr

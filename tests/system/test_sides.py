@@ -5,7 +5,7 @@ import time
 
 import pytest
 from support.program import DEGRADED, INCOMPLETE
-from support.scenario import endpoint, scenario
+from support.scenario import PLACES, endpoint, scenario
 from support.trial import Trial
 from support.waiting import wait_until
 
@@ -17,7 +17,7 @@ def take_an_event(trial):
 
 
 def events_in(result):
-    changes = result.scenario["changes"]
+    changes = result.scenario.get("changes", [])
     return [(change["known"], change["at"]) for change in changes if change["by"] == "skein event"]
 
 
@@ -95,6 +95,9 @@ def test_a_majority_that_has_finished_stays_up(machines, restarts):
     trial.run.signal(signal.SIGINT)
     for name in "h1", "h2":
         wait_until(lambda: f"{run} has ended" in cluster.hosts[name].output, f"{name} to finish")
+    if not restarts:
+        copies = cluster.disks["h0"].folder / "store/runs" / run
+        wait_until(lambda: all((copies / name).exists() for name in ("part-1", "part-2")), "copies on h0")
     cluster.kill(["h1", "h2"])
     if restarts:
         cluster.start()
@@ -141,9 +144,13 @@ def test_a_host_that_is_paused_as_it_saves_is_the_one_that_is_down(skein, machin
     while not any("files-0" in path.name for path in being_written.iterdir()) and client.status is None:
         time.sleep(0.001)
     paused.signal(signal.SIGSTOP)
+    # Otherwise it might make the result before h0 has closed its part, and there would be no tie.
+    client.signal(signal.SIGSTOP)
     wait_until(lambda: "lost h0" in waiting.output or "has ended" in waiting.output, "h1 to go on alone")
     paused.signal(signal.SIGCONT)
-    # On a busy machine the pause may come only once both parts are closed.
+    wait_until(lambda: "has ended" in paused.output, "h0 to close its part")
+    client.signal(signal.SIGCONT)
+    # On a busy machine the pause may come only once h1 has closed its part.
     assert client.result(None).lost_hosts == ({"h0"} if "lost h0" in waiting.output else set())
 
 
@@ -161,6 +168,27 @@ def test_a_confirmed_event_stays_in_the_result_when_its_side_shrinks(machines):
     result = trial.finish(DEGRADED)
     assert result.lost_hosts == {"h1", "h2", "h3"}
     assert events_in(result) == [logged_times(holds_from)]
+
+
+def test_a_run_that_stops_on_a_loss_keeps_an_event_that_was_confirmed_across_the_cut(machines):
+    """The event is agreed as the others are lost. Applications keep all four in the run while h1 dies."""
+    cluster = machines(4)
+    release = cluster.skein.folder / "release"
+    command = f"trap '' INT; until [ -e {release} ]; do sleep 0.1; done"
+    apps = [{"on": place, "command": command} for place in list(PLACES)[:4]]
+    trial = Trial(cluster, 600, grace="60 s", on_host_loss="stop", apps=apps)
+    cluster.skein.wait_for_run_time(trial.run, 1, *cluster.options)
+    trial.cut(["h0", "h1"], ["h2", "h3"])
+    event = trial.ask("event", "--json", "node=s/0/0", "down=true", "for=1s")
+    assert trial.ask_status_at_deadline() == {"h2", "h3"}
+    cluster.network.heal()
+    trial.kill(["h1"])
+    release.touch()
+    result = trial.finish(DEGRADED)
+    # On a busy machine it may be asked for only once the run has stopped.
+    if event.status == 0:
+        assert events_in(result) == [logged_times(event.json()["at_ns"])]
+        assert result.lost_hosts == {"h1", "h2", "h3"}
 
 
 def test_a_host_that_is_down_does_not_date_the_loss_of_the_one_that_it_parted_from(machines):

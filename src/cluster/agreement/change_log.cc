@@ -170,6 +170,9 @@ void ChangeLog::carry_out(const std::vector<Proposal>& proposals) {
     }
   }
   const char* const refusal = is_in_run ? objection(proposers, storing, all_) : kEnding;
+  // No satellite goes down in a run that stops on a loss, but the hosts that took no part lack these changes.
+  if (!routes_round_losses_ && refusal == nullptr && proposers != all_)
+    losses_to_confirm_[consensus_.decisions() - 1] = all_ & ~proposers;
   for (const Proposal& proposal : proposals) {
     for (const ChangeRequest& request : proposal.requests) {
       const ChangeOutcome outcome =

@@ -25,7 +25,8 @@ class ChangeTarget {
   virtual RunTime append(const ChangeRequest& request, uint64_t epoch, SeenQueues queues) = 0;
   // It also calls off a move that has not happened by then.
   virtual void append_loss(HostId host, uint64_t epoch) = 0;
-  // A majority has these hosts' losses in its log. It is not called once the host is open to nothing.
+  // A majority has these hosts' losses in its log, or changes that it made without them. It is not called
+  // once the host is open to nothing.
   virtual void note_outvoted(HostSet hosts) = 0;
   // Gives satellites these hosts, from a slot that starts in that epoch or later.
   virtual void move(const std::vector<HostId>& placement, uint64_t epoch) = 0;

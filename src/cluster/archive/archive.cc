@@ -27,6 +27,11 @@ std::optional<Standing> standing_of(const RunView& view, const std::vector<Revis
       fmt::format("run {} was not found: {}, and may hold it", view.run, silence_of(view.unreachable)));
 }
 
+// What is missing or cannot be written may have been removed since the run was looked up.
+void refuse_if_removed(const RunView& view) {
+  if (view.removed) refuse_unknown(view);
+}
+
 std::string why_no_result(const RunView& view) {
   if (view.has_every_host()) return fmt::format("every copy of the result of run {} is damaged", view.run);
   return fmt::format("the result of run {} is not known: {}, and may hold it", view.run,
@@ -41,12 +46,15 @@ std::string silence_of(const std::vector<std::string>& unreachable) {
 
 Listing Archive::list(const std::vector<std::string>& running) {
   const Catalog all = catalog({});
-  Listing listing;
+  Listing listing{.unreached = first_hosts(hosts()), .hosts = static_cast<uint32_t>(hosts())};
+  for (const HostId host : all.reachable) listing.unreached &= ~only(host);
   if (!all.has_every_run())
     listing.notes.push_back(silence_of(all.unreachable) + ", and may hold runs that no other host does");
   std::vector<RunView> views;
   for (auto& [run, view] : views_of(all)) {
-    const bool is_left_out = std::ranges::count(running, run) > 0 && !view.has_revision();
+    const bool is_running = std::ranges::count(running, run) > 0;
+    if (is_running && view.removed) listing.removed.push_back(run);
+    const bool is_left_out = is_running && !view.has_revision();
     if (!view.is_empty() && !is_left_out) views.push_back(std::move(view));
   }
   put_in_order(views);
@@ -117,7 +125,13 @@ RunView Archive::look_up(const std::string& run, size_t least_hosts) {
 }
 
 Listing Archive::settle(const std::string& run, bool or_draft, size_t least_hosts) {
-  return settle(look_up(run, least_hosts), or_draft);
+  RunView view = look_up(run, least_hosts);
+  try {
+    return settle(std::move(view), or_draft);
+  } catch (const std::runtime_error&) {
+    refuse_if_removed(view_of(catalog(run), run));
+    throw;
+  }
 }
 
 Listing Archive::conclude(const std::string& run) {
@@ -141,7 +155,7 @@ Listing Archive::settle(RunView view, bool or_draft) {
     }
     revisions = read_revisions(view);
   }
-  if (view.removed) refuse_unknown(view);
+  refuse_if_removed(view);
   const std::optional<Standing> standing = standing_of(view, revisions);
   if (!standing) {
     if (view.is_under_way()) refuse_unended(view.run);
@@ -234,13 +248,20 @@ std::vector<ObjectKey> Archive::bring_sources(const std::string& run, const Revi
 }
 
 void Archive::read(const ObjectKey& key, const std::function<void(std::string_view)>& take) {
-  if (!(is_replicated() ? replicator_->fetch(key) : store_.verify(key))) {
-    const std::string problem = fmt::format("no sound copy of {} is within reach", key.text());
-    const std::vector<std::string> silent = catalog(key.run).unreachable;
-    if (silent.empty()) throw StoreError(problem);
-    throw NotSaved(problem + ": " + silence_of(silent));
+  std::unique_ptr<ObjectReader> reader;
+  try {
+    if (is_replicated() ? replicator_->fetch(key) : store_.verify(key)) reader = store_.open(key);
+  } catch (const std::runtime_error&) {
+    refuse_if_removed(view_of(catalog(key.run), key.run));
+    throw;
   }
-  const std::unique_ptr<ObjectReader> reader = store_.open(key);
+  if (!reader) {
+    const RunView view = view_of(catalog(key.run), key.run);
+    refuse_if_removed(view);
+    const std::string problem = fmt::format("no sound copy of {} is within reach", key.text());
+    if (view.has_every_host()) throw StoreError(problem);
+    throw NotSaved(problem + ": " + silence_of(view.unreachable));
+  }
   for (std::string_view piece = reader->next(); !piece.empty(); piece = reader->next()) take(piece);
 }
 

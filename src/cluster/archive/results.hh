@@ -60,6 +60,10 @@ struct StoredRun {
 struct Listing {
   std::vector<StoredRun> runs;
   std::vector<std::string> notes;  // Trouble that the user should hear of.
+  // Only from list():
+  std::vector<std::string> removed;  // Those of the running ones that have been removed.
+  HostSet unreached = 0;             // By position in the cluster file.
+  uint32_t hosts = 1;                // In that file.
 };
 
 // Something could not be stored as safely as promised, or needs hosts that do not answer: exit status 5.

@@ -17,9 +17,13 @@ inline auto fields(RunPlan& m) {
                   m.hosts_sharing_cores, m.working_folder, m.environment, m.elapsed, m.sync, m.replay,
                   m.order);
 }
-inline auto fields(AskStatus& m) { return std::tie(m.run, m.others); }
+inline auto fields(Counts& m) {
+  return std::tie(m.totals, m.usage, m.epochs_applied, m.epochs_late, m.handovers, m.cross_host_handovers,
+                  m.notices_late);
+}
+inline auto fields(AskStatus& m) { return std::tie(m.run, m.others, m.counted); }
 inline auto fields(Status& m) {
-  return std::tie(m.state, m.run, m.summary, m.out_of_reach, m.awaited, m.word_on, m.word);
+  return std::tie(m.state, m.run, m.summary, m.out_of_reach, m.counted, m.awaited, m.word_on, m.word);
 }
 inline auto fields(FlowSums& m) {
   return std::tie(m.fates, m.arrived_bytes, m.propagation, m.wait, m.error, m.max_delay, m.jitter, m.handover,
@@ -55,7 +59,7 @@ inline auto fields(Revision& m) {
   return std::tie(m.id, m.number, m.parts, m.copies, m.summary, m.saved_id, m.absent, m.author);
 }
 inline auto fields(StoredRun& m) { return std::tie(m.run, m.revisions, m.saved, m.copies, m.standing); }
-inline auto fields(Listing& m) { return std::tie(m.runs, m.notes); }
+inline auto fields(Listing& m) { return std::tie(m.runs, m.notes, m.removed, m.unreached, m.hosts); }
 inline auto fields(AskObject& m) { return std::tie(m.key.run, m.key.name); }
 inline auto fields(AskRemove& m) { return std::tie(m.run); }
 inline auto fields(AskHoldings& m) { return std::tie(m.run); }

@@ -66,11 +66,19 @@ struct RunPlan {
   uint64_t order = 0;                // As in RunStart.
 };
 
+// One host's share of the figures in a summary that only grow.
+struct Counts {
+  Totals totals;
+  Usage usage;
+  uint64_t epochs_applied = 0, epochs_late = 0, handovers = 0, cross_host_handovers = 0, notices_late = 0;
+};
+
 // Answer: Status.
 struct AskStatus {
   // The latest Progress of hosts of that run which the client reaches, and the host that it asks does not.
   std::string run;
   std::vector<Progress> others;
+  std::vector<Counts> counted;  // From the last Status of that run, whichever host gave it.
 };
 
 struct Status {
@@ -86,6 +94,7 @@ struct Status {
   // While it is running:
   std::string summary;                    // The JSON summary so far.
   std::vector<std::string> out_of_reach;  // Hosts that it has lost, or suspects.
+  std::vector<Counts> counted;            // For each host, what the summary has.
 
   // Its last Progress in the run that `word_on` names. An idle host gives that of its last run, in which
   // others may still be.

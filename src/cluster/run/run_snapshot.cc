@@ -3,8 +3,38 @@
 #include "results/verdict/largest_partition.hh"
 
 namespace skein {
+namespace {
 
-Summary RunSnapshot::summary(const AskStatus& request) const {
+Counts counts_of(const Progress& word) {
+  const HostFacts& facts = word.facts;
+  return {word.totals,       facts.usage,     facts.epochs_applied,
+          facts.epochs_late, facts.handovers, facts.cross_host_handovers,
+          facts.notices_late};
+}
+
+void set_counts(HostFacts& facts, const Counts& counts) {
+  facts.latest.totals = counts.totals;
+  facts.usage = counts.usage;
+  facts.epochs_applied = counts.epochs_applied;
+  facts.epochs_late = counts.epochs_late;
+  facts.handovers = counts.handovers;
+  facts.cross_host_handovers = counts.cross_host_handovers;
+  facts.notices_late = counts.notices_late;
+}
+
+// Of two readings from one host.
+Counts later_of(const Counts& a, const Counts& b) {
+  const auto age = [](const Counts& counts) {
+    const Totals& totals = counts.totals;
+    return std::tuple{totals.releases.total + totals.synthetic.ended() + totals.real.ended(),
+                      counts.epochs_applied, counts.usage.cpu};
+  };
+  return age(a) < age(b) ? b : a;
+}
+
+}  // namespace
+
+Summary RunSnapshot::summary(const AskStatus& request, std::vector<Counts>* counted) const {
   const HostSet failing = hosts[index_of(self)].failing & first_hosts(hosts.size());
   HostSet alive = first_hosts(hosts.size()) & ~failing;
   std::vector<const Progress*> words;
@@ -26,7 +56,7 @@ Summary RunSnapshot::summary(const AskStatus& request) const {
     // It takes no side until it has started, which it may never do.
     if (word->state < RunState::kRunning) alive &= ~only(word->facts.host);
     broken.emplace_back(contains(alive, word->facts.host) ? word->failing : 0);
-    facts.emplace_back(word->facts).latest.totals = word->totals;
+    facts.push_back(word->facts);
   }
   const Sides sides = find_sides(alive, broken, facts);
   // A word that knows nothing of the fault may be that of a host which has died since. Until a newer one
@@ -37,6 +67,13 @@ Summary RunSnapshot::summary(const AskStatus& request) const {
              !contains(words[index_of(loss.peer)]->failing, witness.host);
     });
   }
+  // What a host does once it is cut off and down is not counted: no other host could tell of it if it died.
+  for (size_t host = 0; host < hosts.size(); ++host) {
+    Counts counts = counts_of(sides.largest_partition[host] ? *words[host] : hosts[host]);
+    if (request.run == run && host < request.counted.size()) counts = later_of(counts, request.counted[host]);
+    set_counts(facts[host], counts);
+    if (counted != nullptr) counted->push_back(counts);
+  }
   return summary_so_far(*header, facts, now, sides);
 }
 
@@ -46,7 +83,7 @@ Status RunSnapshot::status(const AskStatus& request) const {
   status.word_on = header->run;
   status.word = hosts[index_of(self)];
   if (!status.is_running()) return status;
-  status.summary = to_json(summary(request));
+  status.summary = to_json(summary(request, &status.counted));
   for (const HostId host : hosts_in(out_of_reach))
     status.out_of_reach.push_back(header->hosts[index_of(host)]);
   return status;

@@ -24,7 +24,8 @@ struct RunSnapshot {
   HostSet out_of_reach = 0;
   RunTime now{};
 
-  Summary summary(const AskStatus& request) const;
+  // Gives `counted` each host's share.
+  Summary summary(const AskStatus& request, std::vector<Counts>* counted = nullptr) const;
   Status status(const AskStatus& request) const;
 };
 

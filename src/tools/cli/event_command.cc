@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/errors.hh"
@@ -30,8 +29,7 @@ class EventCommand final : public Command {
     }
     const Status status = running_.require_started();
     const Watcher& watcher = running_.watcher();
-    const std::unique_ptr<ControlChannel> host =
-        watcher.directory().connect(host_that_is_up(watcher, status));
+    const std::unique_ptr<ControlChannel> host = watcher.directory().connect(watcher.host());
     const ChangeMade made = ask(watcher.directory(), *host, {status.run, keys_});
     if (json_) {
       fmt::print("{}\n", nlohmann::json{{"at_ns", to_ns(made.at)}, {"at_unix_ns", made.at_unix_ns}}.dump());
@@ -42,17 +40,6 @@ class EventCommand final : public Command {
   }
 
  private:
-  // The host that gave the status may be on the side of a partition that is down.
-  static size_t host_that_is_up(const Watcher& watcher, const Status& status) {
-    const nlohmann::json summary = nlohmann::json::parse(status.summary);
-    std::vector<size_t> up;
-    for (const nlohmann::json& host : summary.at("hosts")) {
-      if (host.at("state") == "up")
-        up.push_back(index_of(watcher.directory().cluster().find(host.at("name").get<std::string>())));
-    }
-    return up.empty() || std::ranges::count(up, watcher.host()) > 0 ? watcher.host() : up.front();
-  }
-
   static ChangeMade ask(const HostDirectory& directory, ControlChannel& host, const AskChange& request) {
     try {
       return directory.ask_patiently<ChangeMade>(host, request);

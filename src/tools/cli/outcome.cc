@@ -25,6 +25,8 @@ ExitStatus present(Client& client, const StoredRun& run, const Revision& revisio
   } else {
     try {
       client.fetch(run, revision, folder, [&] { announce(run, revision); });
+    } catch (const RunRemoved&) {
+      throw;
     } catch (const std::runtime_error& error) {
       const std::string why = fmt::format("cannot write run {} to {}: {}; `skein fetch` tries again", run.run,
                                           folder.string(), error.what());

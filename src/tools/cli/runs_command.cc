@@ -62,8 +62,12 @@ class RunsCommand final : public Command {
     Json rows = Json::array();
     for (const StoredRun& stored : listing.runs) rows.push_back(row_of(stored));
     for (const Status& status : running) {
-      if (std::ranges::count(listing.runs, status.run, &StoredRun::run) == 0)
+      if (std::ranges::count(listing.removed, status.run) > 0) {
+        remark("skein: run {} was removed, but a host that it lost is still in it; `skein stop` ends that\n",
+               status.run);
+      } else if (std::ranges::count(listing.runs, status.run, &StoredRun::run) == 0) {
         rows.push_back(row_of(status.run, "running", status.summary));
+      }
     }
     json_ ? fmt::print("{}\n", rows.dump(2)) : print_table(rows);
     for (const std::string& note : listing.notes) remark("skein: {}\n", note);

@@ -165,7 +165,12 @@ void Client::fetch(const StoredRun& run, const Revision& revision, const fs::pat
                    const std::function<void()>& downloaded) {
   write_result_folder(folder, [&](const fs::path& draft) {
     const TemporaryFolder parts(folder);
-    const ResultSources sources = gather(results(), run.run, revision, parts);
+    ResultSources sources;
+    try {
+      sources = gather(results(), run.run, revision, parts);
+    } catch (const InputError& error) {
+      throw RunRemoved(error.what());
+    }
     downloaded();
     write_result(sources, draft);
   });

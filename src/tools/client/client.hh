@@ -12,6 +12,12 @@
 
 namespace skein {
 
+// A run was removed after it had been found.
+class RunRemoved : public InputError {
+ public:
+  using InputError::InputError;
+};
+
 // A cluster, or this machine alone, as commands see it.
 class Client {
  public:
@@ -41,7 +47,7 @@ class Client {
   // Returns the id.
   std::string remove(const std::string& run);
   // Writes a revision's files into `folder`, in place of any result that is there.
-  // `downloaded` is called once the hosts are no longer needed.
+  // `downloaded` is called once the hosts are no longer needed. Throws RunRemoved.
   void fetch(
       const StoredRun& run, const Revision& revision, const std::filesystem::path& folder,
       const std::function<void()>& downloaded = [] {});

@@ -33,11 +33,32 @@ std::vector<size_t> those_that_answered(const std::vector<Reply>& replies) {
 }
 
 // Of two answers about one run, the one that is worth more.
-bool is_better(const Listing& a, const Listing& b) {
+bool is_better(const StoredRun& a, const StoredRun& b) {
   const auto worth = [](const StoredRun& run) {
     return std::tuple{run.saved, run.standing == Standing::kFixed, run.copies};
   };
-  return worth(a.runs[0]) > worth(b.runs[0]);
+  return worth(a) > worth(b);
+}
+
+HostSet reach_of(const Listing& listing) { return first_hosts(listing.hosts) & ~listing.unreached; }
+
+// Adds what another host knows of the same runs. Any further ones may have been removed without its
+// knowledge.
+void improve(Listing& listing, const Listing& other) {
+  const bool are_apart = (reach_of(listing) & reach_of(other)) == 0;
+  listing.unreached &= other.unreached;
+  for (StoredRun& run : listing.runs) {
+    const auto theirs = std::ranges::find(other.runs, run.run, &StoredRun::run);
+    if (theirs == other.runs.end()) continue;
+    const bool add_up = are_apart && run.standing == Standing::kFixed &&
+                        theirs->standing == Standing::kFixed && run.usual().id == theirs->usual().id;
+    if (add_up) {
+      run.copies = std::min<uint32_t>(run.copies + theirs->copies, kWantedCopies);
+      run.saved |= is_saved(run.copies, std::popcount(reach_of(listing)), listing.hosts);
+    } else if (is_better(*theirs, run)) {
+      run = *theirs;
+    }
+  }
 }
 
 }  // namespace
@@ -88,8 +109,21 @@ Answer ClusterResults::ask_any(const ControlMessage& request) {
   return answer;
 }
 
+// A host lists only what it reaches, so one on each side of a partition is asked.
 Listing ClusterResults::list(const std::vector<std::string>& running) {
-  return ask_any<Listing>(AskList{running});
+  std::vector<Listing> sides{ask_any<Listing>(AskList{running})};
+  HostSet unreached = sides.front().unreached;
+  for (const size_t host : hosts_) {
+    if (!contains(unreached, static_cast<HostId>(host))) continue;
+    try {
+      unreached &= sides.emplace_back(ask<Listing>(host, AskList{running})).unreached;
+    } catch (const std::runtime_error&) {
+      // The first listing names it among the hosts that did not answer.
+    }
+  }
+  std::ranges::stable_sort(sides, {}, [](const Listing& side) { return std::popcount(side.unreached); });
+  for (size_t other = 1; other < sides.size(); ++other) improve(sides.front(), sides[other]);
+  return sides.front();
 }
 
 std::string ClusterResults::last(const std::vector<std::string>& running, bool to_remove) {
@@ -112,7 +146,7 @@ Listing ClusterResults::best_answer(const std::vector<size_t>& hosts, const Cont
       }
       if (listing.runs.size() != 1 || listing.runs[0].revisions.empty())
         throw WireError("an answer has no result");
-      if (!best || is_better(listing, *best)) best = std::move(listing);
+      if (!best || is_better(listing.runs[0], best->runs[0])) best = std::move(listing);
       return best->runs[0].saved;
     });
   } catch (const std::runtime_error&) {

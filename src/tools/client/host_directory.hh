@@ -17,6 +17,7 @@ struct Reply {
   std::string trouble;   // If there is no status.
   bool refused = false;  // It is there, but has other credentials or another version.
   bool is_off = false;   // Its machine answers, and no host runs there.
+  Deadline time = after(Nanos{0});
 
   // Whether it could be in a run, unseen.
   bool is_unseen() const { return !status && !is_off; }

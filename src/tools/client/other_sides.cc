@@ -15,6 +15,14 @@ using namespace std::chrono_literals;
 // A silent host is suspected 1.3 s before it is lost, so this wait does not hold up the news of that.
 constexpr Nanos kPatience = 600ms;
 constexpr Nanos kBetweenRounds = 200ms;
+// As long as a host waits for a silent peer.
+constexpr Nanos kWordLasts = kHostSilence + 300ms;
+// Nothing may hold up the news of a loss that is younger than this.
+constexpr Nanos kFreshNews = 1s;
+
+size_t position_of(const nlohmann::json& host, const Cluster& cluster) {
+  return index_of(cluster.find(host.at("name").get<std::string>()));
+}
 
 // Null unless the host has finished that run.
 const Progress* last_word_on(const std::string& run, const Reply& reply) {
@@ -69,7 +77,7 @@ UnseenSide unseen_side_of(const std::string& run, const std::string& summary, co
   }
   UnseenSide unseen;
   for (const HostId host : hosts_in(parted)) {
-    const size_t position = index_of(cluster.find(hosts[index_of(host)].at("name").get<std::string>()));
+    const size_t position = position_of(hosts[index_of(host)], cluster);
     if (!replies[position].is_unseen()) continue;
     unseen.hosts.push_back(position);
     unseen.may_be_up |= !contains(outvoted, host) && !outnumbers(side, parted & ~outvoted);
@@ -88,52 +96,98 @@ void OtherSides::take_survey(const std::string& run, const std::vector<Reply>& r
   for (size_t host = 0; host < replies.size(); ++host) {
     take(host, replies[host]);
     // A survey may not have named the run, and a host that has been in another since then speaks of that.
-    if (replies[host].status && !asked_[host]) asked_.erase(host);
+    if (replies[host].status && !heard_[host].word) {
+      asked_.erase(host);
+    } else {
+      asked_.insert(host);
+    }
   }
   next_round_ = after(kBetweenRounds);
 }
 
 bool OtherSides::ask_after(const HostDirectory& directory, const Status& status) {
   if (asking_again_.valid() && asking_again_.wait_for(0s) == std::future_status::ready) {
-    for (const auto& [host, reply] : asking_again_.get()) {
-      if (asked_.contains(host)) take(host, reply);
-    }
+    for (const auto& [host, reply] : asking_again_.get()) take(host, reply);
     next_round_ = after(kBetweenRounds);
   }
 
   std::vector<size_t> hosts;
   for (const std::string& name : status.out_of_reach)
     hosts.push_back(index_of(directory.cluster().find(name)));
-  std::erase_if(asked_,
-                [&](const auto& each) { return std::ranges::find(hosts, each.first) == hosts.end(); });
+  std::erase_if(asked_, [&](size_t host) { return std::ranges::count(hosts, host) == 0; });
   if (!asked_.empty() && !asking_again_.valid() && after(0s) >= next_round_)
-    asking_again_ = std::async(std::launch::async, &OtherSides::ask, directory, hosts, run_);
+    asking_again_ = std::async(std::launch::async, &OtherSides::ask, directory, hosts, run_, kPatience);
 
-  std::erase_if(hosts, [this](size_t host) { return asked_.contains(host); });
-  for (const auto& [host, reply] : ask(directory, hosts, run_)) take(host, reply);
+  std::erase_if(hosts, [this](size_t host) { return !asked_.insert(host).second; });
+  for (const auto& [host, reply] : ask(directory, hosts, run_, kPatience)) take(host, reply);
   return !hosts.empty();
 }
 
+bool OtherSides::wait_for_silent_ones(const HostDirectory& directory, const Status& status) {
+  if (status.word.lost == 0) return false;
+  const nlohmann::json summary = nlohmann::json::parse(status.summary);
+  const nlohmann::json& hosts = summary.at("hosts");
+  HostSet up = 0, rivals = 0;
+  std::vector<size_t> silent;
+  for (const HostId host : hosts_in(first_hosts(hosts.size()))) {
+    const nlohmann::json& entry = hosts[index_of(host)];
+    const size_t position = position_of(entry, directory.cluster());
+    if (entry.at("state") == "up") {
+      up |= only(host);
+    } else if (is_silent(position) && !contains(status.word.facts.outvoted, host)) {
+      if (summary.at("time_ns").get<int64_t>() - entry.at("down_at_ns").get<int64_t>() < kFreshNews.count())
+        return false;
+      rivals |= only(host);
+      silent.push_back(position);
+    }
+  }
+  if (silent.empty() || outnumbers(up, rivals)) return false;
+  for (const auto& [host, reply] : ask(directory, silent, run_, HostDirectory::kAnswerWithin))
+    take(host, reply);
+  return true;
+}
+
+std::optional<size_t> OtherSides::host_that_is_up(const HostDirectory& directory,
+                                                  const Status& status) const {
+  if (status.out_of_reach.empty()) return std::nullopt;
+  const nlohmann::json hosts = nlohmann::json::parse(status.summary).at("hosts");
+  if (hosts.at(index_of(status.word.facts.host)).at("state") == "up") return std::nullopt;
+  for (const nlohmann::json& host : hosts) {
+    const auto heard = heard_.find(position_of(host, directory.cluster()));
+    if (host.at("state") == "up" && heard != heard_.end() && heard->second.is_running) return heard->first;
+  }
+  return std::nullopt;
+}
+
+// A host that has lost some other keeps its say through a silence that would not lose it.
 std::vector<Progress> OtherSides::words() const {
   std::vector<Progress> words;
-  for (const auto& [host, word] : asked_) {
-    if (word) words.push_back(*word);
+  for (const auto& [host, heard] : heard_) {
+    if (!asked_.contains(host) || !heard.word) continue;
+    if (!heard.is_silent || (heard.word->lost != 0 && after(0s) < heard.time + kWordLasts))
+      words.push_back(*heard.word);
   }
   return words;
 }
 
 OtherSides::Replies OtherSides::ask(const HostDirectory& directory, const std::vector<size_t>& hosts,
-                                    const std::string& run) {
+                                    const std::string& run, Nanos patience) {
   std::vector<Reply> answers =
-      in_parallel(hosts.size(), [&](size_t at) { return directory.ask(hosts[at], kPatience, run); });
+      in_parallel(hosts.size(), [&](size_t at) { return directory.ask(hosts[at], patience, run); });
   Replies replies;
   for (size_t at = 0; at < hosts.size(); ++at) replies.emplace(hosts[at], std::move(answers[at]));
   return replies;
 }
 
 void OtherSides::take(size_t host, const Reply& reply) {
+  Heard& heard = heard_[host];
+  if (reply.time < heard.time) return;
+  heard.is_silent = reply.is_unseen();
+  heard.is_running = reply.status && reply.status->is_running() && reply.status->run == run_;
+  if (heard.is_silent) return;
   const bool has_word = reply.status && reply.status->word_on == run_;
-  asked_[host] = has_word ? std::optional{reply.status->word} : std::nullopt;
+  heard.word = has_word ? std::optional{reply.status->word} : std::nullopt;
+  heard.time = reply.time;
 }
 
 }  // namespace skein

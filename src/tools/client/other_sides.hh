@@ -3,6 +3,7 @@
 #include <future>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,17 +36,31 @@ class OtherSides {
   // Waits for hosts that `status` is the first to have out of reach, and asks the rest again in the
   // background. True if it has learnt something that `status` cannot have allowed for.
   bool ask_after(const HostDirectory& directory, const Status& status);
+  bool is_silent(size_t host) const { return heard_.contains(host) && heard_.at(host).is_silent; }
+  // Takes the word of the watched host, which may be out of the next one's reach.
+  void take(size_t host, const Reply& reply);
+  // Gives the silent ones as long as a busy host may need, if the watched host's side could be the one that
+  // is down. True if it has asked any.
+  bool wait_for_silent_ones(const HostDirectory& directory, const Status& status);
+  // The position of a host that is up and still in the run, if the watched one is down.
+  std::optional<size_t> host_that_is_up(const HostDirectory& directory, const Status& status) const;
   std::vector<Progress> words() const;
 
  private:
   using Replies = std::map<size_t, Reply>;  // By position in the directory.
 
-  static Replies ask(const HostDirectory& directory, const std::vector<size_t>& hosts,
-                     const std::string& run);
-  void take(size_t host, const Reply& reply);
+  struct Heard {
+    std::optional<Progress> word;
+    Deadline time{};  // Of that word.
+    bool is_running = false, is_silent = false;
+  };
+
+  static Replies ask(const HostDirectory& directory, const std::vector<size_t>& hosts, const std::string& run,
+                     Nanos patience);
 
   std::string run_;
-  std::map<size_t, std::optional<Progress>> asked_;
+  std::map<size_t, Heard> heard_;
+  std::set<size_t> asked_;  // Those whose words are passed on.
   std::future<Replies> asking_again_;
   Deadline next_round_{};
 };

@@ -41,6 +41,7 @@ std::optional<Status> Watcher::poll() {
     std::optional<Status> status = survey();
     if (!status) return std::nullopt;
     run_ = status->run;
+    out_of_reach_ = status->out_of_reach;
     others_.take_survey(run_, replies_);
     // Waiting for a silent host has made that status stale, and it had no word from any other side.
     try {
@@ -65,25 +66,60 @@ std::optional<Status> Watcher::survey() {
 std::optional<Status> Watcher::ask_present_host() {
   if (!channel_) return std::nullopt;
   try {
-    Status status = ask_status();
-    if (is_ours(status) && others_.ask_after(directory_, status)) status = ask_status();
-    if (is_ours(status) && status.is_running()) return status;
+    Status status = ask_with_other_sides();
+    const auto is_going = [&] { return is_ours(status) && status.is_running(); };
+    // It has heard nothing earlier by which to tell a slow side from a dead one.
+    if (is_going() && counted_.empty() && others_.wait_for_silent_ones(directory_, status))
+      status = ask_status();
+    if (const auto up = is_going() ? others_.host_that_is_up(directory_, status) : std::nullopt) {
+      channel_ = directory_.connect(*up, kQuickly);
+      host_ = *up;
+      status = ask_with_other_sides();
+      out_of_reach_ = status.out_of_reach;
+    }
+    if (is_going() && !may_another_see_more(status)) {
+      counted_ = status.counted;
+      return status;
+    }
   } catch (const WireError&) {
   }
   channel_.reset();
   return std::nullopt;
 }
 
-Status Watcher::ask_status() { return channel_->ask<Status>(AskStatus{run_, others_.words()}, kQuickly); }
+// Another host may still reach one that neither this host nor the client does.
+bool Watcher::may_another_see_more(const Status& status) const {
+  const auto is_newly_unseen = [&](const std::string& name) {
+    return std::ranges::count(out_of_reach_, name) == 0 &&
+           others_.is_silent(index_of(directory_.cluster().find(name)));
+  };
+  const bool has_peers = status.out_of_reach.size() + 1 < status.counted.size();
+  return has_peers && std::ranges::any_of(status.out_of_reach, is_newly_unseen);
+}
 
-// The first that is running it; failing that, one that is starting the run or has left it.
+Status Watcher::ask_with_other_sides() {
+  const Status status = ask_status();
+  return is_ours(status) && others_.ask_after(directory_, status) ? ask_status() : status;
+}
+
+Status Watcher::ask_status() {
+  const Reply reply{channel_->ask<Status>(AskStatus{run_, others_.words(), counted_}, kQuickly)};
+  others_.take(host_, reply);
+  return reply.status.value();
+}
+
+// Of those that are running it, the first that reaches most; failing that, one that is starting the run or
+// has left it.
 std::optional<Status> Watcher::choose_host(Nanos patience) {
   replies_ = directory_.survey(patience, run_);
   if (run_.empty()) refuse_several(runs_among(replies_));
   std::optional<Status> chosen;
-  for (size_t host = 0; host < replies_.size() && (!chosen || !chosen->is_running()); ++host) {
+  for (size_t host = 0; host < replies_.size(); ++host) {
     const std::optional<Status>& status = replies_[host].status;
     if (!status || !is_ours(*status)) continue;
+    if (chosen && chosen->is_running() &&
+        (!status->is_running() || status->out_of_reach.size() >= chosen->out_of_reach.size()))
+      continue;
     chosen = status;
     host_ = host;
   }

@@ -13,8 +13,8 @@ std::vector<std::string> runs_among(const std::vector<Reply>& replies);
 // Throws InputError if there are several: a command must not guess which one the user means.
 void refuse_several(const std::vector<std::string>& runs);
 
-// Follows a run through one host, and moves to another when that one dies, stalls or leaves the run. For one
-// thread at a time.
+// Follows a run through one host, and moves to another when that one dies, stalls, leaves the run or is down.
+// For one thread at a time.
 class Watcher {
  public:
   // With no `run`, it follows the only one, and poll() throws InputError if there are several.
@@ -35,6 +35,8 @@ class Watcher {
 
  private:
   std::optional<Status> ask_present_host();
+  bool may_another_see_more(const Status& status) const;
+  Status ask_with_other_sides();
   Status ask_status();
   std::optional<Status> survey();
   std::optional<Status> choose_host(Nanos patience);
@@ -46,8 +48,10 @@ class Watcher {
   std::string run_;
   std::vector<Reply> replies_;
   size_t host_ = 0;
+  std::vector<std::string> out_of_reach_;  // Of that host, when it was chosen.
   std::unique_ptr<ControlChannel> channel_;
   OtherSides others_;
+  std::vector<Counts> counted_;  // In the last status that it gave, so that no later one has less.
 };
 
 }  // namespace skein

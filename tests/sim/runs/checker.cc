@@ -133,8 +133,12 @@ void LossChecker::check_result() {
 
 void LossChecker::check_sides(HostSet down) {
   bool has_finisher = false, has_host_up = false;
+  HostSet given_up = 0;
+  for (const auto& host : hosts_) given_up |= host->work().recorded_losses();
   for (const auto& host : hosts_) {
-    has_finisher |= host->is_alive() && host->life().state() == RunState::kEnded && !host->was_paused() &&
+    // Only a pause that its part has, and for which a peer gave it up, takes a finisher down.
+    const bool dropped_out = own_failure(host->work().facts()) != nullptr && contains(given_up, host->self());
+    has_finisher |= host->is_alive() && host->life().state() == RunState::kEnded && !dropped_out &&
                     !contains(host->work().sky().down(), host->self());
     if (contains(down, host->self())) continue;
     has_host_up = true;

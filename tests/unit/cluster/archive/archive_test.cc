@@ -128,6 +128,7 @@ TEST_F(ArchiveTest, ARemovedRunIsGone) {
   archive_.remove("fake");
   EXPECT_TRUE(archive_.list({}).runs.empty());
   EXPECT_THROW(settle(), InputError);
+  EXPECT_THROW(read_bundle(archive_, "fake"), InputError);
   EXPECT_THROW(archive_.settle("../fake", false), InputError);
 }
 
