@@ -171,16 +171,9 @@ describes the code as it was when the decision was made, and a later one may ove
 
 Each page says who found the bug, how it showed, its cause, its fix and its test.
 
-- [`links.csv` gives a bursty trace's whole rate, though a cell cuts it](bug-cell-cuts-bursty-trace.md)
-- [In loose order, a change holds every host while one is stalled](bug-change-waits-for-a-stalled-host.md)
 - [A choice of congestion control can fail with `EINTR`](bug-congestion-choice-fails-with-eintr.md)
-- [`explain` says that a queue was full when CoDel dropped the packet](bug-explain-calls-codel-drop-full.md)
-- [Mirrored output makes the run late](bug-mirrored-output-makes-the-run-late.md)
-- [Restarting a finished majority gave the run to the host that it had taken down](bug-restart-gives-run-to-outvoted-host.md)
-- [A stale mirror of applications' output outvotes a sound disk](bug-stale-mirror-outvotes-sound-disk.md)
-- [A view that missed a run's end keeps an old verdict](bug-view-ends-with-stale-verdict.md)
+- [TCP outside the main routing table runs the machine's congestion control](bug-own-table-changes-tcp.md)
 - [During a partition, live answers can be wrong for a moment](bug-view-flips-sides-in-mid-run.md)
-- [After a short cut near a run's end, the view's counts for pairs are short](bug-view-misses-end-after-short-cut.md)
 
 ## Bugs that are fixed
 
@@ -190,16 +183,20 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [An application at the user's process limit spoils the run](bug-app-at-process-limit-spoils-run.md)
 - [`links.csv` differed with the number of hosts](bug-backlog-differs-by-hosts.md)
 - [A backup from during a run replaced its saved result](bug-backup-during-run-replaces-result.md)
+- [A bare `baroaltitude` beside `geoaltitude (ft)` was read as metres](bug-bare-altitude-beside-feet.md)
 - [When link state lags, one real packet doubles a host's memory](bug-behind-run-outgrows-memory.md)
 - [`bench/run` ended in a traceback on a scenario with busy cells](bug-bench-fails-on-busy-cells.md)
 - [Blame named the machine for skein's own work](bug-blame-names-the-machine.md)
 - [An empty column hid a filled one](bug-blank-column-hides-filled.md)
 - [A broken link gave a cell two keepers](bug-broken-link-splits-cell.md)
+- [The manual said that `buckets.csv` has every bucket that a real packet passes](bug-buckets-omit-endpoint-links.md)
 - [A bucket with a burst carried many times its traced rate](bug-burst-passes-traced-rate.md)
 - [A large burst under a fine trace made a run fall behind](bug-burst-under-trace-falls-behind.md)
 - [A catalogue's links decay under dilation](bug-catalogue-links-decay.md)
 - [The drain gave up on a packet that waited in a cell](bug-cell-backlog-ends-the-drain.md)
+- [`links.csv` gave a bursty trace's whole rate, though a cell cuts it](bug-cell-cuts-bursty-trace.md)
 - [A held outage overflowed a cell's uplink](bug-cell-drops-held-uplink.md)
+- [A cell's row in `buckets.csv` had more drops than packets](bug-cell-drops-more-than-came.md)
 - [A cell judged a traced member by its whole run's mean](bug-cell-goes-by-a-traces-mean.md)
 - [A cell kept a sent packet through a trace's next gap](bug-cell-holds-sent-packet-through-gap.md)
 - [A full cell fell silent for 52 ms after an outage of 1 ms](bug-cell-idles-after-outage.md)
@@ -210,9 +207,11 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A fair cell wasted the share of a member whose link had faded](bug-cell-share-wasted-on-slow-member.md)
 - [A cell stretched a link that had grown short](bug-cell-stretches-short-links.md)
 - [`/sys/fs/cgroup` is empty on an endpoint](bug-cgroup-folder-is-empty.md)
+- [In loose order, a change holds every host while one is stalled](bug-change-waits-for-a-stalled-host.md)
 - [`check` missed the backlog of a cell's uplink](bug-check-misses-cell-backlog.md)
 - [`check` misses a later phase that overloads a link](bug-check-misses-the-heavier-phase.md)
 - [`check` did not time the engine, though its cores were free](bug-check-not-timed-on-free-cores.md)
+- [`check` passed an `--out` that `run` refuses](bug-check-passes-unwritable-out.md)
 - [`check` refuses some of `run`'s options](bug-check-refuses-runs-options.md)
 - [A client at one end of a broken link had the other end down](bug-client-on-a-host-blames-wrong-end.md)
 - [After a long cut the client shows nothing, and ignores Ctrl-C](bug-client-stops-watching-and-ignores-ctrl-c.md)
@@ -224,6 +223,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [CoDel went on dropping after its queue had been emptied](bug-codel-remembers-emptied-queue.md)
 - [A confirmed event was missing from the result, with no word](bug-confirmed-event-missing.md)
 - [A socket that chose its congestion control kept an old default route](bug-congestion-choice-keeps-old-route.md)
+- [Before Linux 5.19, a program's choice of congestion control was still overridden](bug-congestion-choice-overridden-on-older-kernels.md)
 - [A program that chose reno ran cubic](bug-congestion-choice-overridden.md)
 - [A column of country codes was read as hemispheres](bug-country-code-flips-latitude.md)
 - [A sweep that was killed refused its own log](bug-crashed-sweep-refuses-its-log.md)
@@ -238,10 +238,16 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`doctor` printed nothing if it could not keep its figures](bug-doctor-prints-nothing-without-a-home.md)
 - [The documents disagree with each other](bug-documents-disagree.md)
 - [`done` came while the link was out](bug-done-while-link-is-out.md)
+- [`cluster down` stopped another version's hosts before their run was saved](bug-down-cuts-old-hosts-save.md)
 - [A host that was down gave the time of another's loss](bug-down-host-dates-anothers-loss.md)
+- [A run that was about to be refused kept hosts from stopping](bug-down-is-barred-by-refused-run.md)
+- [`cluster down` said nothing of a run whose hosts had all crashed](bug-down-passes-over-crashed-run.md)
+- [`cluster down` said nothing of a run that had one copy](bug-down-passes-run-with-one-copy.md)
 - [A host that was taken out of the cluster file was still awaited](bug-dropped-host-still-awaited.md)
 - [A program that dropped root could not write its output](bug-dropped-root-cannot-write-output.md)
+- [Ctrl-C during a short stall marked a healthy application as failed](bug-early-stop-fails-healthy-app.md)
 - [Packets were early while a time daemon slewed a clock](bug-early-while-a-daemon-slews.md)
+- [An edit that sent hosts to each other's machines started them empty](bug-edited-file-starts-empty-twins.md)
 - [Hosts that started once on empty folders turned valid results into degraded ones](bug-empty-start-replaces-results.md)
 - [An ended live page has figures of another time than it says](bug-ended-page-has-wrong-moment.md)
 - [Held outages that outlasted their slots made a run take minutes](bug-endless-held-outage-is-slow.md)
@@ -257,12 +263,14 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [At a terminal, `exec` ignored a redirected standard error](bug-exec-ignores-stderr-redirect.md)
 - [`skein exec --run A` ran inside run B](bug-exec-lands-in-another-run.md)
 - [`exec` lost a finished command's output when the run ended](bug-exec-output-cut-at-end.md)
+- [`explain` said that a queue was full when CoDel dropped the packet](bug-explain-calls-codel-drop-full.md)
 - [`explain` showed a wait in a queue as a link's delay](bug-explain-calls-queueing-delay.md)
 - [`links.csv` and `explain` ignore a cell's rate](bug-explain-ignores-cell-rate.md)
 - [`explain` listed old requests in place of a window's handovers](bug-explain-lists-ended-steering.md)
 - [`explain` did not name the event that had lost a packet](bug-explain-misses-the-event.md)
 - [A stop on the side that was down ended the whole run later](bug-failed-stop-ends-the-run-later.md)
 - [A packet's cost grew with its cell's members](bug-fair-cell-cost-grows-with-members.md)
+- [A fair cell kept packets for three times its `queue`, and gave a wrong backlog](bug-fair-cell-misjudges-its-wait.md)
 - [A fair cell delivered bursts at two to three times its rate](bug-fair-cell-passes-its-rate.md)
 - [An event on another continent multiplied false alarms](bug-false-alarms-from-unrelated-events.md)
 - [A far `down` changes which packets an antenna sends](bug-far-down-changes-antenna-turns.md)
@@ -326,7 +334,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The lockstep test ignored the short lookahead of cells](bug-lockstep-test-ignores-cells.md)
 - [A client that was cut off with one host fixed that host's account as the result](bug-lone-host-fixes-the-result.md)
 - [A long drain is slow, however few its packets](bug-long-drain-is-slow.md)
+- [A long file whose header was rewritten lost most of its mirror](bug-long-file-with-header-is-not-mirrored.md)
 - [Twenty quiet seconds of grace ended the drain](bug-long-grace-ends-the-drain.md)
+- [One very long path kept all of a host's output from the result](bug-long-output-path-is-not-saved.md)
 - [Some spellings of loopback listened on every interface](bug-loopback-address-listens-everywhere.md)
 - [In loose order, a paused host froze another's endpoints](bug-loose-pause-freezes-healthy-endpoints.md)
 - [A host that was lost in the grace was never routed round](bug-loss-in-grace-not-routed-round.md)
@@ -334,13 +344,18 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [An exported trace sent through a span that loses everything](bug-mahimahi-sends-through-lost-spans.md)
 - [Thousands of applications make a run overrun its end](bug-many-apps-overrun-the-end.md)
 - [64 hosts on four cores never settle](bug-many-hosts-never-settle.md)
+- [A member's backlog left out the packet that was being sent](bug-member-backlog-reads-low.md)
+- [`links.csv` lacked epochs for members whose cell's host was lost](bug-members-links-lost-with-cell.md)
 - [Merging a backup deleted runs](bug-merged-backup-deletes-runs.md)
+- [The manual's command put a cut backup over a sound store](bug-merging-a-cut-backup-destroys-run.md)
 - [`/metrics` counted jitter as queueing](bug-metrics-call-jitter-queueing.md)
 - [A disk from mid-run and two empty ones gave a run another result](bug-mid-run-disk-gives-rival-result.md)
 - [A mirrored file had a content that the file never had](bug-mirrored-file-is-a-mixture.md)
+- [Mirrored output makes the run late](bug-mirrored-output-makes-the-run-late.md)
 - [Each live change logged withheld warnings again](bug-missed-notices-logged-again.md)
 - [More releases were late than there were releases](bug-more-late-than-total.md)
 - [A host that had moved was called at its old address](bug-moved-host-called-at-old-address.md)
+- [A backup that was put into a store whole was listed as a damaged run](bug-nested-store-is-a-phantom-run.md)
 - [Over ssh, a new cluster file started every host on an empty folder](bug-new-cluster-file-hides-results.md)
 - [The model changed, and the version did not](bug-new-model-keeps-old-version.md)
 - [A run that queued behind a partitioned one gave it the down side's result](bug-next-run-makes-down-side-the-result.md)
@@ -362,9 +377,12 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A cut of one second saved only two copies](bug-one-second-unreachable-saves-two-copies.md)
 - [One state file starved all other mirrored output](bug-one-state-file-starves-mirrored-output.md)
 - [One run by root hid all of a user's runs](bug-one-unreadable-run-hides-all.md)
+- [`cluster up` as another ssh user started empty twins](bug-other-ssh-user-starts-empty-twins.md)
 - [Another user could stall a fetch](bug-other-user-locks-out-folder.md)
+- [Output could follow a gap in its mirror](bug-output-follows-a-gap-in-its-mirror.md)
 - [With `overlap`, a packet waited behind packets that were lost](bug-overlap-keeps-a-cut-queue.md)
 - [Time in an endpoint's own ingress queue counted as lateness](bug-own-ingress-queue-reads-as-late.md)
+- [A program that tuned its route got the machine's congestion control](bug-own-route-changes-tcp.md)
 - [A synthetic packet went round its satellite's bucket for ever](bug-packet-chases-terminal-for-ever.md)
 - [The page hid that an endpoint had no satellite](bug-page-hides-down-endpoint.md)
 - [The page showed a suspended run as live](bug-page-live-while-suspended.md)
@@ -384,7 +402,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Servers at one PoP were reached through a gateway that was down](bug-pop-hops-cross-a-down-gateway.md)
 - [A second fibre made a PoP's route longer](bug-pop-route-not-shortest.md)
 - [A power cut emptied the folder that `--out` wrote](bug-power-cut-empties-out-folder.md)
+- [After a power cut, output was short without a word](bug-power-cut-output-short-without-a-word.md)
 - [The `starlink` preset's uplink is too fast](bug-preset-uplink-too-fast.md)
+- [The systemd unit's private folder barred every other cluster](bug-private-unit-folder-bars-every-host.md)
 - [Rare bursts take gigabytes before the run starts](bug-rare-bursts-take-all-memory.md)
 - [Hand-made frames are mishandled](bug-raw-frames-mishandled.md)
 - [Some traces and tracks were refused for the wrong cause](bug-refusal-misses-cause.md)
@@ -399,6 +419,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The report ignores a changed address](bug-report-ignores-changed-address.md)
 - [`report ID` left out every loss burst](bug-report-of-id-omits-losses.md)
 - [A result could crash `report`, and send escapes to the terminal](bug-report-trusts-its-folder.md)
+- [Restarting a finished majority gave the run to the host that it had taken down](bug-restart-gives-run-to-outvoted-host.md)
 - [A restored object was still called damaged](bug-restored-copy-still-called-damaged.md)
 - [A result was fixed while a host was still storing its output](bug-result-fixed-before-app-files-return.md)
 - [After a partition the down side's result was saved](bug-result-from-the-down-side.md)
@@ -418,9 +439,12 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A second cluster over ssh took the first one's data folders](bug-second-cluster-takes-firsts-data.md)
 - [`--set` could make `--vary` do nothing](bug-set-beats-vary.md)
 - [`--set` of a table removed the preset's other keys](bug-set-table-wipes-preset.md)
+- [A frozen disk that all hosts shared put every host down](bug-shared-frozen-disk-downs-every-host.md)
 - [A machine that shared the home folder deleted a live run's output](bug-shared-home-deletes-live-output.md)
+- [A new cluster file with shifted ports left stores behind](bug-shifted-ports-leave-stores-behind.md)
 - [A short pause dropped real packets](bug-short-pause-drops-packets.md)
 - [One host's short pause made another lose records](bug-short-pause-loses-a-healthy-hosts-records.md)
+- [A host was out of reach if the first address of its name was silent](bug-silent-first-address-hides-host.md)
 - [Four kinds of file were misread with no word](bug-silent-misreads.md)
 - [`run --hosts 64` does not start on four cores](bug-sixty-four-hosts-do-not-start.md)
 - [A slot that ends after 39 hours hangs the run](bug-slot-past-39-hours-hangs.md)
@@ -431,6 +455,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A substituted reader was interrupted while its writer still ran](bug-slow-writer-outlives-its-reader.md)
 - [Small packets lose their share of a cell](bug-small-packets-lose-their-cell-share.md)
 - [With `spread`, an unused satellite's `down` changed a terminal's choice](bug-spread-redraws-for-unused-satellite.md)
+- [A stale mirror of applications' output outvotes a sound disk](bug-stale-mirror-outvotes-sound-disk.md)
 - [Stations in degrees, minutes and hemisphere were read as whole degrees east](bug-station-list-loses-hemisphere.md)
 - [`status` changes sides as a partitioned run ends](bug-status-changes-sides.md)
 - [An endpoint went back to a satellite that it had been steered away from](bug-steering-returns-to-old-request.md)
@@ -440,7 +465,10 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A stray folder in `runs/` ended every host](bug-stray-folder-kills-host.md)
 - [An application's own interface made its host write out of bounds](bug-stray-hub-interface-crashes-host.md)
 - [One stuck connection held a run's end for 10 minutes](bug-stuck-connection-holds-the-end.md)
+- [A record writer that was stuck lost records](bug-stuck-writer-loses-records.md)
+- [Machines that traded addresses started empty under a new cluster file](bug-swapped-addresses-start-empty.md)
 - [A sweep averaged a number that was cut short](bug-sweep-averages-cut-off-row.md)
+- [A sweep averaged a row of totals whose label was not in its first cell](bug-sweep-averages-labelled-totals.md)
 - [A sweep averaged rows such as `mean` and `std`](bug-sweep-averages-summary-rows.md)
 - [A sweep checks only its first seed against the sky](bug-sweep-checks-first-seed-only.md)
 - [A new install in the middle of a sweep failed its later runs](bug-sweep-fails-when-program-is-replaced.md)
@@ -451,9 +479,11 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A sweep kept a run that its host's shutdown had cut short](bug-sweep-keeps-run-cut-by-sigterm.md)
 - [A sweep kept the run during which a program was edited](bug-sweep-keeps-run-of-edited-program.md)
 - [A sweep's mean skipped failures that named nothing](bug-sweep-mean-skips-bare-timeouts.md)
+- [A sweep's mean skipped failures that had a number or a colon](bug-sweep-mean-skips-numbered-timeouts.md)
 - [A sweep passed over lines such as `rtt timed out`](bug-sweep-mean-skips-timeouts.md)
 - [A sweep still mixed two programs' runs](bug-sweep-misses-changed-program.md)
 - [A sweep missed nine ways of changing a settings file](bug-sweep-misses-changed-settings-file.md)
+- [A sweep missed a changed file that a command named through `$SKEIN_SEED`](bug-sweep-misses-file-named-by-seed.md)
 - [A sweep missed a change to a program that a variable names](bug-sweep-misses-program-named-by-variable.md)
 - [A sweep read `1,200` as 1.2, and lost columns to a comma](bug-sweep-reads-thousands-as-decimals.md)
 - [A sweep refused a program that its own command makes](bug-sweep-refuses-its-own-output.md)
@@ -480,12 +510,18 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A logger's west was read as east](bug-track-hemisphere-columns.md)
 - [A stray fix, or two ships' rows, made a track leap to and fro](bug-track-leaps-and-returns.md)
 - [A moving endpoint had a satellite only while one was near where it started](bug-track-needs-sky-over-its-start.md)
+- [Two clusters that got new keys swapped their stores](bug-two-clusters-swap-their-stores.md)
+- [Two `cluster up` at once left the ids of dead processes](bug-two-ups-leave-dead-pids.md)
 - [An unannounced event warned a cell's other members](bug-unannounced-event-warns-cell.md)
+- [`cluster up` failed if the ssh user had csh or tcsh](bug-up-fails-under-tcsh.md)
 - [`cluster up` could take an exiting host for a running one](bug-up-misses-a-host-that-is-exiting.md)
 - [After an upgrade the old hosts could not be stopped](bug-upgrade-cannot-stop-old-hosts.md)
 - [An upgrade forgot the removals of a store that had been moved](bug-upgrade-forgets-moved-tombstones.md)
+- [An upgrade started empty twins of systemd hosts on loopback](bug-upgrade-twins-loopback-units.md)
 - [A `usable` run said that real packets kept time when some had not](bug-usable-says-kept-time.md)
 - [Connections to the live view left a run unsaved](bug-view-callers-end-the-run.md)
+- [A view that missed a run's end keeps an old verdict](bug-view-ends-with-stale-verdict.md)
+- [After a short cut near a run's end, the view's counts for pairs are short](bug-view-misses-end-after-short-cut.md)
 - [The live view missed a run's last moments](bug-view-misses-last-moments.md)
 - [One request to the live view took memory without bound](bug-view-request-fills-memory.md)
 - [Columns headed as west or as radians were read as degrees east](bug-west-and-radians-pass.md)

@@ -6,6 +6,8 @@
 
 **Cause.** Each column's unit was settled by itself, and [the signs of feet](bug-geoaltitude-in-feet.md) need a high flight or several values.
 
-**Fix.** A bare column that some row needs is refused, if another altitude's heading has a unit that is not metres. A scenario that states its `format`, as every stored one does, keeps its values and gets a warning, so no new format is needed.
+**Fix.** A bare column that some row needs is refused, if another altitude's heading has a unit that is not metres. That is scenario format 5. Earlier formats keep their values, and get a warning.
+
+**Failed try.** To spare a format, only scenarios that stated none were refused. A user who wrote the present format then got the wrong height, with only a warning.
 
 **Test.** `RecordedTrack.ABareAltitudeBesideOneInFeetIsNotReadAsMetres`.

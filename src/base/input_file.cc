@@ -18,8 +18,4 @@ void InputFile::reject(std::string_view problem, int since_format) {
   warn(problem);
 }
 
-void InputFile::reject_unless_stored(std::string_view problem) {
-  reject(problem, is_format_stated ? format + 1 : kScenarioFormat);
-}
-
 }  // namespace skein

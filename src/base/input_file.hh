@@ -7,7 +7,7 @@
 namespace skein {
 
 // The latest. A scenario of an earlier format keeps the meaning that its files had then, mistakes included.
-inline constexpr int kScenarioFormat = 4;
+inline constexpr int kScenarioFormat = 5;
 
 // A user's file while it is read, and what its reader has to say about it.
 struct InputFile {
@@ -15,7 +15,6 @@ struct InputFile {
   std::string_view bytes;
   int format = kScenarioFormat;  // Of the scenario that names it.
   std::vector<std::string> warnings;
-  bool is_format_stated = false;  // As it is in every stored scenario.
 
   // Says that something was left out, or is doubtful.
   void warn(std::string_view problem);
@@ -24,8 +23,6 @@ struct InputFile {
   void warn_of_format(std::string_view problem);
   // For what cannot be read rightly. Throws InputError, but only warns before `since_format`.
   void reject(std::string_view problem, int since_format);
-  // The same for what every format has let pass. It only warns if the scenario states its format.
-  void reject_unless_stored(std::string_view problem);
 };
 
 }  // namespace skein

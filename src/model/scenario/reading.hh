@@ -50,7 +50,6 @@ struct Reading {
   auto read_file(Section& section, std::string_view key, const Parse& parse) {
     InputFile file = inputs.open(section, key);
     file.format = scenario.format;
-    file.is_format_stated = top.has("format");
     auto parsed = parse(file);
     for (std::string& warning : file.warnings) warn(std::move(warning));
     return parsed;

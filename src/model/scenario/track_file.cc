@@ -97,7 +97,7 @@ class AssumedMetres {
       file.reject(doubt("goes in steps of 25"), 4);
     } else if (const std::optional<std::string> other = altitude_in_other_unit(columns);
                other && highest_ > 0) {
-      file.reject_unless_stored(doubt(fmt::format("stands beside {}", excerpt(*other))));
+      file.reject(doubt(fmt::format("stands beside {}", excerpt(*other))), 5);
     }
   }
 
