@@ -173,7 +173,6 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 
 - [A choice of congestion control can fail with `EINTR`](bug-congestion-choice-fails-with-eintr.md)
 - [TCP outside the main routing table runs the machine's congestion control](bug-own-table-changes-tcp.md)
-- [During a partition, live answers can be wrong for a moment](bug-view-flips-sides-in-mid-run.md)
 
 ## Bugs that are fixed
 
@@ -274,6 +273,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A fair cell delivered bursts at two to three times its rate](bug-fair-cell-passes-its-rate.md)
 - [An event on another continent multiplied false alarms](bug-false-alarms-from-unrelated-events.md)
 - [A far `down` changes which packets an antenna sends](bug-far-down-changes-antenna-turns.md)
+- [`fetch` took a run that was being removed for a damaged one](bug-fetch-calls-removed-run-damaged.md)
 - [`fetch` during a restore gives a result without applications' files](bug-fetch-during-restore-invents-result.md)
 - [`fetch last` could give the run before the last](bug-fetch-last-gives-earlier-run.md)
 - [A FIFO's reader lost its grace to a writer in the background](bug-fifo-reader-loses-its-grace.md)
@@ -410,6 +410,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Some traces and tracks were refused for the wrong cause](bug-refusal-misses-cause.md)
 - [A refused run became `last`](bug-refused-run-becomes-last.md)
 - [Behind a firewall that rejects, a run read as ended](bug-rejecting-firewall-reads-as-no-run.md)
+- [A removed run was listed as `running`](bug-removed-run-listed-as-running.md)
 - [A backup that was taken twice restored only the first one's runs](bug-repeated-backup-restores-only-the-first.md)
 - [`replay` copied a private table into its result](bug-replay-copies-private-file.md)
 - [A replay's `paths.csv` is sparse, and differs each time](bug-replay-paths-by-wall-clock.md)
@@ -434,6 +435,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`run` names a line of the resolved scenario](bug-run-blames-resolved-line.md)
 - [A host's repair waited 2 s for each object](bug-run-waits-for-repair.md)
 - [`skein runs` during a restore lost a sound run](bug-runs-during-restore-loses-run.md)
+- [`skein runs` called saved runs `not saved`](bug-runs-trusts-a-cut-off-host.md)
 - [A satellite's lost packets still took their turns](bug-satellite-keeps-queue-through-down.md)
 - [A saved result lacked applications' output, and said nothing](bug-saved-result-lacks-output-without-a-word.md)
 - [A second cluster over ssh took the first one's data folders](bug-second-cluster-takes-firsts-data.md)
@@ -460,6 +462,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`status` changes sides as a partitioned run ends](bug-status-changes-sides.md)
 - [An endpoint went back to a satellite that it had been steered away from](bug-steering-returns-to-old-request.md)
 - [Root could be refused a file in `$SKEIN_OUT`](bug-sticky-output-folder-refuses-root.md)
+- [With `on_host_loss = "stop"`, a result lacked a confirmed event](bug-stop-on-loss-drops-confirmed-event.md)
 - [The summary has a stop that only a cut-off host heard](bug-stop-on-the-down-side-stops-nothing.md)
 - [Callers with no certificate shut out clients at other addresses](bug-strangers-pass-their-limit.md)
 - [A stray folder in `runs/` ended every host](bug-stray-folder-kills-host.md)
@@ -521,6 +524,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A `usable` run said that real packets kept time when some had not](bug-usable-says-kept-time.md)
 - [Connections to the live view left a run unsaved](bug-view-callers-end-the-run.md)
 - [A view that missed a run's end keeps an old verdict](bug-view-ends-with-stale-verdict.md)
+- [During a partition, live answers were wrong for a moment](bug-view-flips-sides-in-mid-run.md)
 - [After a short cut near a run's end, the view's counts for pairs are short](bug-view-misses-end-after-short-cut.md)
 - [The live view missed a run's last moments](bug-view-misses-last-moments.md)
 - [One request to the live view took memory without bound](bug-view-request-fills-memory.md)
