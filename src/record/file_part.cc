@@ -58,7 +58,7 @@ void read_file_pieces(const fs::path& folder, const std::function<void(const Fil
 }
 
 void write_file_part(HostId host, const fs::path& folder, const std::function<void(std::string_view)>& sink,
-                     std::span<const FileOutdated> outdated) {
+                     std::span<const Record> notes) {
   BlockEncoder encoder;
   const auto add = [&](const Record& record) {
     encoder.add(record);
@@ -66,7 +66,7 @@ void write_file_part(HostId host, const fs::path& folder, const std::function<vo
   };
   add(PartStart{.host = host});
   read_file_pieces(folder, add);
-  for (const FileOutdated& each : outdated) add(each);
+  for (const Record& each : notes) add(each);
   if (!encoder.plain().empty()) sink(encoder.seal());
 }
 

@@ -18,9 +18,9 @@ std::vector<std::filesystem::path> regular_files_under(const std::filesystem::pa
 void read_file_pieces(const std::filesystem::path& folder,
                       const std::function<void(const FilePiece&)>& visit);
 
-// Hands `sink` the blocks of a part that holds only those files, which become the result's apps/.
+// Hands `sink` the blocks of a part that holds only those files, which become the result's apps/, and then
+// `notes`.
 void write_file_part(HostId host, const std::filesystem::path& folder,
-                     const std::function<void(std::string_view)>& sink,
-                     std::span<const FileOutdated> outdated = {});
+                     const std::function<void(std::string_view)>& sink, std::span<const Record> notes = {});
 
 }  // namespace skein

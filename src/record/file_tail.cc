@@ -86,6 +86,7 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
   }
   for (const auto& [rank, path] : lacking) {
     const uint64_t bytes = taken < most ? follow(path, look.files.at(path), most - taken) : 0;
+    if (bytes > 0) encoder_.add(FileTime{path, look.files.at(path).modified});
     int& turns_waited = files_[path].turns_waited;
     turns_waited = bytes > 0 ? 0 : turns_waited + 1;
     taken += bytes;

@@ -95,7 +95,7 @@ void FolderWatch::sync_notes() {
                         });
 }
 
-std::vector<FileOutdated> outdated_copies_of(const fs::path& folder) {
+std::vector<Record> notes_on_deserted(const fs::path& folder) {
   const fs::path last_look = folder.parent_path() / kLastLookFile,
                  shrunk = folder.parent_path() / kShrunkFile;
   std::map<std::string, uint64_t> latest;
@@ -114,9 +114,11 @@ std::vector<FileOutdated> outdated_copies_of(const fs::path& folder) {
       latest[outdated.path] = outdated.before_look;
     });
   }
-  std::vector<FileOutdated> all;
+  std::vector<Record> all;
   all.reserve(latest.size());
-  for (const auto& [path, look] : latest) all.push_back({path, look});
+  for (const auto& [path, look] : latest) all.emplace_back(FileOutdated{path, look});
+  for (const auto& [path, version] : versions_under(folder))
+    all.emplace_back(FileTime{path, version.modified});
   return all;
 }
 

@@ -49,7 +49,7 @@ class FolderWatch {
   std::future<void> syncing_;
 };
 
-// What the notes beside a folder that is watched no more say of earlier copies of its files.
-std::vector<FileOutdated> outdated_copies_of(const std::filesystem::path& folder);
+// For a folder that is watched no more: the FileOutdated and FileTime records that weigh it against a copy.
+std::vector<Record> notes_on_deserted(const std::filesystem::path& folder);
 
 }  // namespace skein

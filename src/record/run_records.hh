@@ -181,6 +181,12 @@ struct FileOutdated {
   uint64_t before_look = 0;
 };
 
+// When a file was last changed, by its host's disk. In a FileTail's part, and among rescued files.
+struct FileTime {
+  std::string path;
+  int64_t modified_unix_ns = 0;
+};
+
 // How many records have found no room so far.
 struct LostRecords {
   uint64_t count = 0;
@@ -192,9 +198,10 @@ struct PartEnd {
 };
 
 // A record's position here is its tag on disk, so add new kinds only at the end.
-using Record = std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
-                            AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage,
-                            FilePiece, LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits,
-                            Move, BucketSample, TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated>;
+using Record =
+    std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
+                 AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage, FilePiece,
+                 LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits, Move, BucketSample,
+                 TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated, FileTime>;
 
 }  // namespace skein

@@ -6,6 +6,7 @@ import signal
 import sys
 
 import pytest
+from support.mirrors import mirrors_with
 from support.program import DEGRADED
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
@@ -53,12 +54,7 @@ def test_it_is_mirrored_and_rescued(skein, local_cluster):
     endpoints = [endpoint("london", host="h1"), endpoint("new-york", host="h0")]
     settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
     run = skein.start_run(settings, *cluster.options)
-
-    def is_mirrored():
-        mirrors = [path.read_bytes() for path in cluster.folder.glob("h0/store/open/*.output-1-*")]
-        return any(content[-16:] in mirror for mirror in mirrors)
-
-    wait_until(is_mirrored, "the mirror")
+    wait_until(lambda: mirrors_with(cluster, content), "the mirror")
     os.kill(cluster.pid("h1"), signal.SIGKILL)
     assert deep_file(run.result((DEGRADED, 5)).folder) == content
     cluster.up()

@@ -7,6 +7,7 @@ import wave
 
 import pytest
 from promises.result import Result
+from support.mirrors import mirrors_with
 from support.program import DEGRADED
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
@@ -31,17 +32,9 @@ def start(skein, cluster):
     app = {"name": "w", "on": "london", "command": SCRIPT.format(go=go, last=last)}
     settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
     run = skein.start_run(settings, *cluster.options)
-
-    def is_mirrored(*texts):
-        def has_any(path):
-            return any(text in path.read_bytes() for text in texts)
-
-        return lambda: sum(map(has_any, mirrors_of(cluster))) == 2
-
-    wait_until(is_mirrored(b"output-1"), "the first output")
+    wait_until(lambda: len(mirrors_of(cluster)) == 2, "the first output")
     go.touch()
-    end = last.read_bytes()[-32:]
-    wait_until(is_mirrored(end[:16], end[16:]), "the last output")
+    wait_until(lambda: mirrors_with(cluster, last.read_bytes()) == 2, "the last output")
     return run
 
 
@@ -107,14 +100,7 @@ def test_a_long_file_whose_header_is_rewritten_at_each_write_is_mirrored(skein, 
     app = {"name": "w", "on": "london", "command": f"python3 {program}"}
     settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
     run = skein.start_run(settings, *cluster.options)
-
-    def has_sound(path):
-        # What follows it shows that its block is whole, since a block has 1 MiB at most.
-        mirror = path.read_bytes()
-        found = max(mirror.find(sound[at : at + 16]) for at in (2_500_000, 2_500_016))
-        return 0 <= found < len(mirror) - 1_200_000
-
-    wait_until(lambda: any(map(has_sound, mirrors_of(cluster))), "the sound to be mirrored")
+    wait_until(lambda: mirrors_with(cluster, sound[:2_500_032]), "the sound to be mirrored")
     os.kill(cluster.pid("h1"), signal.SIGKILL)
     with wave.open(str(run.result(DEGRADED).folder / "apps/w/sound.wav")) as mirrored:
         assert mirrored.readframes(2_500_000) == sound[:2_500_000]

@@ -4,6 +4,7 @@ import os
 import signal
 
 import pytest
+from support.mirrors import mirrors_with
 from support.program import DEGRADED
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
@@ -20,12 +21,7 @@ def test_a_file_that_was_removed_after_its_last_mirroring_stays_removed(skein, l
     app = {"name": "w", "on": "london", "command": command}
     settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
     run = skein.start_run(settings, *cluster.options)
-
-    def is_mirrored():
-        mirrors = cluster.folder.glob("h[02]/store/open/*.output-1-*")
-        return sum(source.read_bytes()[-16:] in path.read_bytes() for path in mirrors) == 2
-
-    wait_until(is_mirrored, "the output")
+    wait_until(lambda: mirrors_with(cluster, source.read_bytes()) == 2, "the output")
     os.kill(cluster.pid("h1"), signal.SIGKILL)
     run.result(DEGRADED)
     # The disk is now as if the application had removed the file just before its host died.
@@ -65,3 +61,43 @@ def test_mirrors_that_ran_out_of_room_undo_no_later_change(skein, machines, is_r
     skein("fetch", "last", "--revision", "latest", "--out", "after", *cluster.options)
     files = {path.name: path.stat().st_size for path in (skein.folder / "after/apps/w").iterdir()}
     assert files == {"kept": 2, "emptied": 0, "bulk": 3000000}
+
+
+def test_after_a_power_cut_the_better_of_disk_and_mirror_is_taken(skein, local_cluster):
+    cluster = local_cluster(3)
+    written = b"header, and then lines"
+    # What the disk is left with, and how much later than the mirror's version it was last changed.
+    torn = {
+        "zeros at the end": (written[:10] + bytes(5), 0),
+        "zeros after the end": (written + bytes(5), 1),
+        "a hole": (written[:5] + bytes(5) + written[10:], 60),
+        "old header": (b"HEADER, and", 1),
+        "old content": (written.upper(), 0),
+    }
+    newer = {"longer": (b"HEADER, and then lines and more", 1), "rewritten": (written.upper(), 60)}
+    source, last = skein.folder / "source", skein.folder / "last"
+    source.write_bytes(written)
+    last.write_bytes(os.urandom(1000))
+    copies = "; ".join(f"cp {source} '{name}'" for name in torn | newer)
+    app = {
+        "name": "w",
+        "on": "london",
+        "command": f"cd $SKEIN_OUT; {copies}; sleep 0.3; cp {last} .; sleep 600",
+    }
+    endpoints = [endpoint("london", host="h1"), endpoint("new-york", host="h0")]
+    settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
+    run = skein.start_run(settings, *cluster.options)
+    wait_until(lambda: mirrors_with(cluster, last.read_bytes()) == 2, "the output")
+    os.kill(cluster.pid("h1"), signal.SIGKILL)
+    run.result(DEGRADED)
+    (holder,) = cluster.folder.glob("h1/store/unsaved/*.1")
+    (holder / "last-look").write_text("another-boot\n1")
+    for name, (content, later) in (torn | newer).items():
+        path = holder / "apps/w" / name
+        modified = path.stat().st_mtime + later
+        path.write_bytes(content)
+        os.utime(path, (modified, modified))
+    cluster.up()
+    skein("fetch", "last", "--revision", "latest", "--out", "after", *cluster.options)
+    expected = dict.fromkeys(torn, written) | {name: content for name, (content, _) in newer.items()}
+    assert {name: (skein.folder / "after/apps/w" / name).read_bytes() for name in expected} == expected

@@ -35,9 +35,8 @@ void remove_holder(const fs::path& holder) {
   remove_tree(holder, left_for_later);
 }
 
-ContentSource content_of(HostId host, const fs::path& apps, const std::vector<FileOutdated>& outdated = {}) {
-  return
-      [=](const std::function<void(std::string_view)>& sink) { write_file_part(host, apps, sink, outdated); };
+ContentSource content_of(HostId host, const fs::path& apps, const std::vector<Record>& notes = {}) {
+  return [=](const std::function<void(std::string_view)>& sink) { write_file_part(host, apps, sink, notes); };
 }
 
 // If the files are `expected` to make a certain object, nothing else is stored.
@@ -84,7 +83,7 @@ void rescue(Store& store, const std::string& run, HostId host, const fs::path& h
       throw std::system_error(std::make_error_code(std::errc::no_space_on_device));
     // A run that never started leaves only empty files.
     if (bytes > 0 || (!files.empty() && store.find({run, part_name(host)})))
-      put_rescued_files(store, run, host, content_of(host, apps, outdated_copies_of(apps)));
+      put_rescued_files(store, run, host, content_of(host, apps, notes_on_deserted(apps)));
   }
   remove_holder(holder);
 }

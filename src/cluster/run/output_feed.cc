@@ -8,6 +8,8 @@ namespace {
 
 constexpr Nanos kOutputInterval = std::chrono::milliseconds{100};
 constexpr uint64_t kOutputPerTurn = 1 << 20;
+// Fewer bytes take only their share of a turn.
+constexpr std::ptrdiff_t kLeastSpread = 128 << 10;
 // However many files there are, it rests this many times as long as it works.
 constexpr int kRestPerWork = 4;
 
@@ -81,7 +83,7 @@ void OutputFeed::send_evenly(HostId holder, std::string_view bytes, OutputPace& 
                              const std::stop_token& stop) {
   const auto began = std::chrono::steady_clock::now();
   for (size_t sent = 0; sent < bytes.size();) {
-    const Nanos due = kOutputInterval * static_cast<int64_t>(sent) / std::ssize(bytes);
+    const Nanos due = kOutputInterval * static_cast<int64_t>(sent) / std::max(std::ssize(bytes), kLeastSpread);
     rest_for(began + due - std::chrono::steady_clock::now(), stop);
     const std::string_view slice = bytes.substr(sent, stop.stop_requested() ? bytes.size() : pace.slice());
     sent += slice.size();

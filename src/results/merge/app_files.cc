@@ -27,6 +27,33 @@ bool is_beginning_of(const fs::path& shorter, const fs::path& longer) {
   return std::equal(Bytes(first), Bytes(), Bytes(second));
 }
 
+// Whether `rescued` is `mirrored` with zeros for some bytes, or with a few zeros after it. A power cut leaves
+// that where a file's length has reached the disk before its bytes.
+bool has_only_holes(const fs::path& rescued, const fs::path& mirrored) {
+  constexpr uint64_t kDiskBlock = 4096;
+  std::ifstream first(rescued, std::ios::binary), second(mirrored, std::ios::binary);
+  bool has_hole = false;
+  uint64_t surplus = 0;
+  for (std::istreambuf_iterator<char> own(first), other(second), end; own != end; ++own) {
+    surplus += other == end ? 1 : 0;
+    if (*own == (other == end ? '\0' : *other++)) continue;
+    if (*own != '\0') return false;
+    has_hole = true;
+  }
+  return has_hole || surplus < kDiskBlock;
+}
+
+// For a disk that may have lost power, and a file that is not known to have shrunk since it was mirrored.
+// `newer_by` is by the file's times.
+bool has_lost_writes(const fs::path& rescued, const fs::path& mirrored, Nanos newer_by) {
+  // A file's time reaches the disk sooner than its bytes, so bytes this young are unlikely to be there.
+  constexpr Nanos kTooYoung = std::chrono::seconds{2};
+  if (!fs::is_regular_file(rescued)) return false;
+  const auto length = fs::file_size(rescued) <=> fs::file_size(mirrored);
+  return std::is_lt(length) || (std::is_eq(length) && newer_by < kTooYoung) ||
+         has_only_holes(rescued, mirrored);
+}
+
 // Whether a file or a folder is there, or a file is in the place of one of its folders.
 bool is_taken(const fs::path& path) {
   std::error_code error;
@@ -36,43 +63,50 @@ bool is_taken(const fs::path& path) {
 struct Mirrored {
   HostId host{};
   std::map<std::string, uint64_t> last_changed;  // The look, for each file.
+  std::map<std::string, Nanos> modified;
 };
 
 Mirrored write_mirrored_files(const fs::path& part, const fs::path& folder) {
   Mirrored mirror;
   std::vector<std::string> changed;
-  const Overloaded take{[&](const PartStart& start) { mirror.host = start.host; },
-                        [&](const FilePiece& piece) {
-                          const bool is_removed = piece.offset == FileTail::kFileRemoved;
-                          if (is_removed || piece.offset == 0)
-                            fs::remove_all(ShortPath(inside(folder, piece.path)).get());
-                          if (!is_removed) write_piece(folder, piece);
-                          changed.push_back(piece.path);
-                        },
-                        [&](const FilePatch& patch) {
-                          OutputFile(inside(folder, patch.path), 0).write_at(patch.offset, patch.bytes);
-                          changed.push_back(patch.path);
-                        },
-                        [&](const FilesLook& look) {
-                          for (const std::string& path : std::exchange(changed, {}))
-                            mirror.last_changed[path] = look.number;
-                        },
-                        [](const auto&) {}};
+  const Overloaded take{
+      [&](const PartStart& start) { mirror.host = start.host; },
+      [&](const FilePiece& piece) {
+        const bool is_removed = piece.offset == FileTail::kFileRemoved;
+        if (is_removed || piece.offset == 0) fs::remove_all(ShortPath(inside(folder, piece.path)).get());
+        if (!is_removed) write_piece(folder, piece);
+        changed.push_back(piece.path);
+      },
+      [&](const FilePatch& patch) {
+        OutputFile(inside(folder, patch.path), 0).write_at(patch.offset, patch.bytes);
+        changed.push_back(patch.path);
+      },
+      [&](const FileTime& file) { mirror.modified[file.path] = Nanos{file.modified_unix_ns}; },
+      [&](const FilesLook& look) {
+        for (const std::string& path : std::exchange(changed, {})) mirror.last_changed[path] = look.number;
+      },
+      [](const auto&) {}};
   const PartFile file(part);
   BlockDecoder decoder;
-  file.read({0, file.size()}, decoder, kKinds<PartStart, FilePiece, FilePatch, FilesLook>,
+  file.read({0, file.size()}, decoder, kKinds<PartStart, FilePiece, FilePatch, FileTime, FilesLook>,
             [&](const Record& record) { std::visit(take, record); });
   take(FilesLook{});  // A mirror of release 0.3.1 has no looks.
   return mirror;
 }
 
-std::map<std::string, uint64_t> outdated_among(std::span<const Part> file_parts, HostId host) {
-  std::map<std::string, uint64_t> looks;
+struct Rescued {
+  std::map<std::string, uint64_t> outdated_before;
+  std::map<std::string, Nanos> modified;
+};
+
+Rescued rescued_among(std::span<const Part> file_parts, HostId host) {
+  Rescued rescued;
   for (const Part& part : file_parts) {
     if (part.facts.host != host) continue;
-    for (const FileOutdated& each : part.outdated) looks[each.path] = each.before_look;
+    for (const FileOutdated& each : part.outdated) rescued.outdated_before[each.path] = each.before_look;
+    for (const FileTime& each : part.file_times) rescued.modified[each.path] = Nanos{each.modified_unix_ns};
   }
-  return looks;
+  return rescued;
 }
 
 }  // namespace
@@ -107,13 +141,18 @@ void add_mirrored_files(const fs::path& part, std::span<const Part> file_parts, 
   const TemporaryFolder scratch(folder);
   const fs::path mirrored = scratch.path() / "files";
   const Mirrored mirror = write_mirrored_files(part, mirrored);
-  std::map<std::string, uint64_t> outdated_before = outdated_among(file_parts, mirror.host);
-  for (const auto& [name, look] : mirror.last_changed) {
-    if (look < std::max(outdated_before[""], outdated_before[name])) continue;
+  Rescued rescued = rescued_among(file_parts, mirror.host);
+  for (const auto& entry : mirror.last_changed) {
+    const std::string& name = entry.first;
+    if (entry.second < std::max(rescued.outdated_before[""], rescued.outdated_before[name])) continue;
     const ShortPath path(mirrored / name), place(folder / name);
-    if (!fs::is_regular_file(path.get()) ||
-        (is_taken(place.get()) && !is_beginning_of(place.get(), path.get())))
-      continue;
+    const auto is_better = [&] {
+      // Release 0.3.1 stored no times, and its results keep its rule.
+      if (!mirror.modified.contains(name) || !rescued.modified.contains(name))
+        return is_beginning_of(place.get(), path.get());
+      return has_lost_writes(place.get(), path.get(), rescued.modified[name] - mirror.modified.at(name));
+    };
+    if (!fs::is_regular_file(path.get()) || (is_taken(place.get()) && !is_better())) continue;
     make_folders((folder / name).parent_path());
     fs::rename(path.get(), ShortPath(folder / name).get());
   }

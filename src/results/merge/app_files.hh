@@ -14,7 +14,7 @@ std::filesystem::path inside(const std::filesystem::path& folder, const std::fil
 void write_app_files(std::span<const Part> file_parts, std::span<const Part> parts,
                      const std::filesystem::path& folder);
 
-// Adds the files of a FileTail's part, where `folder` lacks them or has only their beginning, unless
+// Adds the files of a FileTail's part, where `folder` lacks them or has lost writes to them, unless
 // `file_parts` know them to be outdated.
 void add_mirrored_files(const std::filesystem::path& part, std::span<const Part> file_parts,
                         const std::filesystem::path& folder);

@@ -88,6 +88,7 @@ void absorb(Part& part, Segment& segment, const Record& record) {
                         [&](const PeerLoss&) { part.synthetic_at_loss.push_back(part.synthetic.size() - 1); },
                         [&](const AppliedChange& change) { part.changes.push_back(change); },
                         [&](const FileOutdated& file) { part.outdated.push_back(file); },
+                        [&](const FileTime& file) { part.file_times.push_back(file); },
                         [&](const NodeTable& table) { part.nodes = table; },
                         [&](const FilePiece&) {
                           part.files_offset = part.files_offset.value_or(segment.extent.begin);

@@ -67,6 +67,7 @@ struct Part {
   std::vector<Segment> segments;
   std::optional<uint64_t> files_offset;  // Of the first segment with a FilePiece.
   std::vector<FileOutdated> outdated;
+  std::vector<FileTime> file_times;
 };
 
 // The longest part of each host that has one, in the hosts' order.

@@ -51,7 +51,8 @@ std::vector<Record> one_of_each_kind() {
       Outvoted{5},
       FilePatch{"a", 1, "b"},
       FilesLook{2},
-      FileOutdated{"c", 3}};
+      FileOutdated{"c", 3},
+      FileTime{"d", 4}};
 }
 
 std::string plain_bytes(const std::vector<Record>& records) {

@@ -1,0 +1,28 @@
+"""What a running cluster's mirrors have of a host's output."""
+
+import struct
+
+CONTENT, BLOCK_HEADER = 2, 20
+
+
+def whole_blocks(path):
+    """A block of output comes in slices, and counts only once it is whole."""
+    stored, pieces, at = path.read_bytes(), [], 0
+    while at + 8 <= len(stored):
+        kind, length = struct.unpack_from("<II", stored, at)
+        if kind == CONTENT and at + 16 + length <= len(stored):
+            pieces.append(stored[at + 8 : at + 8 + length])
+        at += 16 + length
+    content, end = b"".join(pieces), 0
+    while end + BLOCK_HEADER <= len(content):
+        following = end + BLOCK_HEADER + struct.unpack_from("<I", content, end + 4)[0]
+        if following > len(content):
+            break
+        end = following
+    return content[:end]
+
+
+def mirrors_with(cluster, written):
+    """How many mirrors of h1's output have the end of these bytes. Being random, they are stored as they are."""
+    mirrors = map(whole_blocks, cluster.folder.glob("h*/store/open/*.output-1-*"))
+    return sum(written[-32:-16] in mirror or written[-16:] in mirror for mirror in mirrors)
