@@ -59,6 +59,8 @@ class Archive final : public Results {
   // gives the result if there is one, a draft if not, and no run at all while some host is still in it.
   Listing draft(const std::string& run, size_t least_hosts);
   Listing commit(const std::string& run, const Revision& draft);
+  // In place of the second step. The client promises to have no revision written.
+  void leave_to_hosts(const std::string& run);
   // Repairs the store. If enough hosts answer, it also concludes runs whose clients have not, and adds
   // revisions for late parts. Unless `at_once`, it leaves a client, and the hosts before this one, time to do
   // so first.

@@ -20,6 +20,9 @@ namespace {
 constexpr size_t kClaims = 4;
 constexpr Nanos kBackOff = std::chrono::milliseconds{50};
 
+// An empty object. With it, a first revision can have been written only with every host of the run answering.
+constexpr const char* kLeftToHosts = "left-to-hosts";
+
 // A result that is damaged everywhere may be written again, but only just as it was.
 std::optional<Revision> as_it_was(const RunView& view, Revision revision) {
   for (const std::optional<Author> author :
@@ -37,8 +40,9 @@ void Archive::require_records(const RunView& view, const Revision& first) const 
   const nlohmann::json listed = nlohmann::json::parse(first.summary).value("hosts", nlohmann::json::array());
   const size_t hosts = std::max<size_t>(listed.size(), view.start().value_or(RunStart{}).hosts);
   HostSet missing = unaccounted_hosts(first, hosts) & ~(view.cut_hosts() & ~view.unfinished_hosts());
-  // A saved result is on two disks at least, so that many hosts may have gone on and saved it.
-  if (std::cmp_greater_equal(std::popcount(view.unfinished_hosts()), std::min<size_t>(2, hosts)))
+  // A saved result is on two disks at least, so that many hosts may have gone on and saved it for the client.
+  if (view.find({kLeftToHosts}) == nullptr &&
+      std::cmp_greater_equal(std::popcount(view.unfinished_hosts()), std::min<size_t>(2, hosts)))
     missing |= view.unfinished_hosts();
   // Hosts conclude a run within seconds, so copies that lack its result were probably made too soon. A single
   // store may hold a deserted run for ever.
@@ -138,6 +142,8 @@ Listing Archive::commit(const std::string& run, const Revision& draft) {
     replicator_->attendance().write_as(Author::kClient, run, [&] { written = put_first(run, revision); });
   return written ? keep({run, {revision}}, {}) : settle(run, false);
 }
+
+void Archive::leave_to_hosts(const std::string& run) { store_.put({run, kLeftToHosts}, ""); }
 
 // Whether any first revision must have been written on a host that has answered.
 bool Archive::sees_every_author(const RunView& view) const {

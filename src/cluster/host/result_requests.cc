@@ -14,6 +14,11 @@ struct Answers {
   void operator()(const AskDraft& request) const { send(archive.draft(request.run, request.least_hosts)); }
   void operator()(const AskCommit& request) const { send(archive.commit(request.run, request.draft)); }
 
+  void operator()(const AskLeaveToHosts& request) const {
+    archive.leave_to_hosts(request.run);
+    send(Done{});
+  }
+
   void operator()(const AskSettle& request) const {
     send(archive.settle(request.run, request.or_draft, request.least_hosts));
   }

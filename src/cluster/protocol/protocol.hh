@@ -156,6 +156,10 @@ struct AskCommit {
   std::string run;
   Revision draft;
 };
+// Answer: Done.
+struct AskLeaveToHosts {
+  std::string run;
+};
 // Answer: Done, with the id as its one note.
 struct AskLast {
   std::vector<std::string> running;
@@ -240,7 +244,7 @@ using ControlMessage =
                  AskRepair, AskShutDown, AskList, AskSettle, Listing, AskObject, AskRemove, Piece, WindowSize,
                  AskExec, Elsewhere, Signal, Exited, AskCheckup, AskPeerCheckup, AskEcho, Echo, AskHoldings,
                  Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade, LockstepPlan, LockstepReport,
-                 Hold, HostReserved, AskSetup, Setup>;
+                 Hold, HostReserved, AskSetup, Setup, AskLeaveToHosts>;
 
 // With no `data`.
 Setup setup_of(const Cluster& cluster);

@@ -142,8 +142,10 @@ StoredRun Client::conclude(const std::string& run, bool shows_progress) {
   for (std::vector<size_t> named;; std::this_thread::sleep_for(ClusterResults::kAskAgainAfter)) {
     cluster_results_.reset();
     if (Listing listing = cluster_results().draft_of_up_side(run); !listing.runs.empty()) {
-      if (is_better_left_a_draft(listing.runs[0])) return only_run_of(std::move(listing));
-      return only_run_of(cluster_results().commit(run, std::move(listing)));
+      if (!is_better_left_a_draft(listing.runs[0]))
+        return only_run_of(cluster_results().commit(run, std::move(listing)));
+      cluster_results().leave_to_hosts(run);
+      return only_run_of(std::move(listing));
     }
     const std::vector<size_t> unseen = unseen_among(replies_);
     if (std::exchange(named, unseen) != unseen && !unseen.empty())

@@ -181,6 +181,14 @@ Listing ClusterResults::commit(const std::string& run, Listing listing) {
   return best_answer(hosts_, AskCommit{run, listing.runs[0].revisions.at(0)});
 }
 
+void ClusterResults::leave_to_hosts(const std::string& run) {
+  try {
+    ask_any<Done>(AskLeaveToHosts{run});
+  } catch (const std::runtime_error&) {
+    return;  // The run is then as one whose client has died.
+  }
+}
+
 // After a partition each side can only give its own account of the run. So the side that is up drafts the
 // result, however few copies it can make. If it cannot, as on a full disk, another host may, but only one
 // that has that side up too. The rest count only once the whole side is silent.

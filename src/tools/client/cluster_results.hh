@@ -29,6 +29,8 @@ class ClusterResults final : public Results {
   // Its two steps. The first gives the result if there is one, or else a draft, or no run before its end.
   Listing draft_of_up_side(const std::string& run);
   Listing commit(const std::string& run, Listing listing);
+  // In place of the second. It does nothing if no host will note it.
+  void leave_to_hosts(const std::string& run);
   void read(const ObjectKey& key, const std::function<void(std::string_view)>& take) override;
   void remove(const std::string& run) override;
 

@@ -23,6 +23,6 @@ def whole_blocks(path):
 
 
 def mirrors_with(cluster, written):
-    """How many mirrors of h1's output have the end of these bytes. Being random, they are stored as they are."""
+    """How many mirrors of h1's output have the end of these random bytes, which are stored as they are."""
     mirrors = map(whole_blocks, cluster.folder.glob("h*/store/open/*.output-1-*"))
     return sum(written[-32:-16] in mirror or written[-16:] in mirror for mirror in mirrors)
