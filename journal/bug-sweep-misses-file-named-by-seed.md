@@ -8,4 +8,4 @@
 
 **Fix.** It gets skein's own variables from the function that the launcher uses, and reads a script once for each turn of its loops, up to 256. Notes now have a heading, so that a file which those of 0.3.1 lack is not taken for a new one.
 
-**Test.** `test_a_file_named_by_one_of_skeins_variables_is_seen`, `test_a_changed_program_is_seen[in a loop]` and `test_a_file_that_an_earlier_release_did_not_note_has_not_changed`.
+**Test.** `test_a_file_named_by_one_of_skeins_variables_is_seen`, `test_a_changed_program_is_seen[in a loop]` and `test_a_copy_of_the_runs_alone_knows_their_files[True]`.

@@ -1,19 +1,20 @@
 """No arm of a sweep mixes runs that had different files, whenever those changed."""
 
 import csv
+import shutil
 import signal
 
 import pytest
-from support.program import BAD_INPUT, FINISHED, INCOMPLETE
+from support.program import APP_FAILED, BAD_INPUT, FINISHED, INCOMPLETE, LATE
 from support.scenario import scenario
 from support.waiting import wait_until
 
 
-def sweep_of(skein, command):
+def sweep_of(skein, command, duration="2 s"):
     app = {"on": "london", "name": "app", "command": command}
     return (
         "sweep",
-        skein.write(scenario(duration="2 s", apps=[app])),
+        skein.write(scenario(duration=duration, apps=[app])),
         "--jobs",
         1,
         "--out",
@@ -40,6 +41,9 @@ CHANGES = {
     "removed": ("cat conf || true", "conf", "a", None),
     "escaped": ("cat my\\ conf", "my conf", "a", "b"),
     "two folders down": ("cd x && cd y && cat conf", "x/y/conf", "a", "b"),
+    "after @": ("echo -F f=@body.json", "body.json", "a", "b"),
+    "beside a colon": ("echo -cp a.jar:b.jar", "b.jar", "a", "b"),
+    "joined to its option": ("grep -frules /dev/null || true", "rules", "a", "b"),
 }
 
 
@@ -94,3 +98,101 @@ def test_a_file_that_every_run_rewrites_is_output(skein):
     sweep = sweep_of(skein, "sh app.sh state")
     for seeds in ("1", "1-3"):
         skein(*sweep, seeds, expect=FINISHED)
+
+
+def held_sweep(skein, command, seed, duration="4 s"):
+    """Each try of that seed's run leaves the file `began`, which the sweep cannot see."""
+    put(skein.folder / "user.sh", f'[ "$SKEIN_SEED" != {seed} ] || touch began')
+    return sweep_of(skein, f"{command}; status=$?; sh user.sh; exit $status", duration)
+
+
+def interrupt(skein, arguments, number):
+    (skein.folder / "began").unlink(missing_ok=True)
+    started = skein.start(*arguments)
+    wait_until((skein.folder / "began").exists, "the run")
+    started.signal(number)
+    started.wait(INCOMPLETE if number == signal.SIGINT else -number)
+    wait_until(lambda: not skein.processes(), "the hosts to exit")
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_a_program_that_was_supplied_after_an_interrupt_is_watched(skein, number):
+    sweep = held_sweep(skein, "sh app.sh", 1)
+    interrupt(skein, (*sweep, "1"), number)
+    put(skein.folder / "app.sh", "true\n")
+    skein(*sweep, "1", expect=FINISHED)
+    put(skein.folder / "app.sh", "echo new\n")
+    assert '"app.sh", which' in skein(*sweep, "1-2", expect=BAD_INPUT).stderr
+
+
+@pytest.mark.parametrize(
+    "number, old", [(signal.SIGINT, None), (signal.SIGKILL, None), (signal.SIGKILL, "a\n")]
+)
+def test_settings_that_were_added_after_an_interrupt_are_refused(skein, number, old):
+    if old:
+        put(skein.folder / "conf", old)
+    sweep = held_sweep(skein, "cat conf || true", 2)
+    interrupt(skein, (*sweep, "1-2"), number)
+    put(skein.folder / "conf", "a\nb\n")
+    assert '"conf", which' in skein(*sweep, "1-2", expect=BAD_INPUT).stderr
+
+
+def test_a_program_that_a_killed_sweeps_run_made_is_output(skein):
+    put(skein.folder / "make.sh", 'echo "echo $SKEIN_SEED" >$1')
+    sweep = held_sweep(skein, "sh make.sh app.sh", 1)
+    interrupt(skein, (*sweep, "1"), signal.SIGKILL)
+    for _ in range(2):
+        skein(*sweep, "1-2", expect=FINISHED)
+
+
+@pytest.mark.parametrize("old", ["exit 1", None])
+def test_a_failing_program_may_be_mended_while_the_sweep_goes_on(skein, old):
+    if old:
+        put(skein.folder / "app.sh", old)
+    put(skein.folder / "user.sh", '[ "$SKEIN_SEED" != 2 ] || echo true >app.sh; exit $1')
+    sweep = sweep_of(skein, "sh app.sh; sh user.sh $?")
+    assert "[3/3] seed=3: failed" not in skein(*sweep, "1-3", expect=(APP_FAILED, LATE)).stderr
+    put(skein.folder / "app.sh", "echo new\n")
+    assert '"app.sh", which' in skein(*sweep, "1-4", expect=BAD_INPUT).stderr
+
+
+def as_release_0_3_1_left_it(study, without="\0"):
+    for notes in study.glob("runs/*/.skein.files"):
+        lines = [line for line in notes.read_text().splitlines(keepends=True)[1:] if without not in line]
+        (study / f".pending/{notes.parent.name}.files").write_text("".join(["\n", *lines]))
+        notes.unlink()
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_spoiled_run_stays_out_when_its_second_try_is_interrupted(skein, is_old):
+    put(skein.folder / "conf", "a\n")
+    put(skein.folder / "edit.sh", '[ "$SKEIN_SEED" = 1 ] || echo b >conf')
+    put(skein.folder / "once.sh", "[ ! -e edit.sh ] || sh edit.sh")
+    sweep = (*held_sweep(skein, "sh once.sh; cat conf >$SKEIN_OUT/seen", 2), "1-2")
+    assert "changed during the run" in skein(*sweep, expect=INCOMPLETE).stderr
+    put(skein.folder / "conf", "a\n")
+    put(skein.folder / "edit.sh", None)
+    interrupt(skein, sweep, signal.SIGINT)
+    if is_old:
+        as_release_0_3_1_left_it(skein.folder / "study")
+        (notes,) = (skein.folder / "study/.pending").glob("seed2-*.files")
+        notes.write_text(notes.read_text().replace("~conf", "=conf"))
+        interrupt(skein, sweep, signal.SIGINT)
+    assert "1 of 2 runs to do" in skein(*sweep, expect=FINISHED).stderr
+    assert counted_outputs(skein) == ["a\n"] * 2
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_copy_of_the_runs_alone_knows_their_files(skein, is_old):
+    study = skein.folder / "study"
+    for name in "conf", "in_1":
+        put(skein.folder / name, "a\n")
+    sweep = sweep_of(skein, "cat conf in_$SKEIN_SEED")
+    skein(*sweep, "1", expect=FINISHED)
+    if is_old:
+        as_release_0_3_1_left_it(study, without="in_1")
+        assert "0 of 1 runs to do" in skein(*sweep, "1", expect=FINISHED).stderr
+    shutil.copytree(study.rename(skein.folder / "first") / "runs", study / "runs")
+    assert "0 of 1 runs to do" in skein(*sweep, "1", expect=FINISHED).stderr
+    put(skein.folder / "conf", "b\n")
+    assert '"conf", which' in skein(*sweep, "1-2", expect=BAD_INPUT).stderr

@@ -58,17 +58,6 @@ def test_a_file_named_by_one_of_skeins_variables_is_seen(skein, name, value):
     assert f"in_{value}.txt" in skein(*arguments, expect=BAD_INPUT).stderr
 
 
-def test_a_file_that_an_earlier_release_did_not_note_has_not_changed(skein):
-    (skein.folder / "in_1.txt").write_text("old\n")
-    app = {"on": "london", "command": "cat in_$SKEIN_SEED.txt"}
-    arguments = ("sweep", skein.write(scenario(duration="1 s", seed=1, apps=[app])), "--out", "study")
-    skein(*arguments, expect=FINISHED)
-    (notes,) = (skein.folder / "study").glob("**/*.files")
-    lines = notes.read_text().splitlines(keepends=True)[1:]
-    notes.write_text("\n" + "".join(line for line in lines if "in_1.txt" not in line))
-    assert "0 of 1 runs to do" in skein(*arguments, expect=FINISHED).stderr
-
-
 def test_a_sweep_may_vary_which_program_is_on_its_path(skein):
     for build in ("old", "new"):
         (skein.folder / build).mkdir()

@@ -18,9 +18,20 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Release 0.3.1 left this line blank. It saw fewer of a command's names, so a file that its notes lack may
-// have been there.
-constexpr std::string_view kNotesHeading = "2\n";
+// The first line of a try's notes. Release 0.3.1 left it blank. It saw fewer of a command's names, so a file
+// that its notes lack may have been there.
+constexpr std::string_view kBegun = "begun\n", kEnded = "ended\n";
+// In place of a result's notes that release 0.3.1 wrote over.
+constexpr std::string_view kLost = "lost\n";
+
+bool is_of_old_release(std::string_view notes) {
+  return !notes.empty() && !notes.starts_with(kBegun) && !notes.starts_with(kEnded);
+}
+
+bool is_named_like_log(const fs::path& path) {
+  constexpr std::array kLogs{".log", ".err", ".out"};
+  return std::ranges::count(kLogs, path.extension()) > 0 || path.stem() == "log";
+}
 
 bool is_program(const fs::path& path) {
   constexpr std::array kScripts{".sh",  ".bash", ".py",  ".pl",  ".rb", ".js",
@@ -73,9 +84,7 @@ const AppFiles::States& AppFiles::look_at_files(const PlannedRun& run) {
   return last_seen_[run.commands] = std::move(files);
 }
 
-std::optional<AppFiles::Notes> AppFiles::read_notes(const std::string& name) const {
-  const std::string text = folder_.files_of(name);
-  if (text.empty()) return std::nullopt;
+AppFiles::Notes AppFiles::parse_notes(std::string_view text) {
   Notes notes;
   for (std::string_view rest = text; !rest.empty();) {
     const std::string_view line = take_line(rest);
@@ -88,19 +97,17 @@ std::optional<AppFiles::Notes> AppFiles::read_notes(const std::string& name) con
   return notes;
 }
 
-void AppFiles::write_notes(const std::string& name, const Notes& notes) const {
-  std::string text{kNotesHeading};
+void AppFiles::write_notes(const PlannedRun& run, std::string_view heading, const Notes& notes) const {
+  if (run.commands->empty()) return;
+  std::string text{heading};
   for (const auto& [file, noted] : notes)
     text += fmt::format("{}{:016x}{}{}\n", noted.digest, noted.size, static_cast<char>(noted.use), file);
-  folder_.note_files(name, text);
+  folder_.note_files(run.name, text);
 }
 
-void AppFiles::remember_absent(const PlannedRun& run, const Notes& notes, Ending ending) {
+void AppFiles::remember_absent(const PlannedRun& run, const Notes& notes) {
   for (const auto& [file, state] : last_seen_.at(run.commands)) {
-    if (notes.contains(file)) continue;
-    History& history = histories_[file];
-    if (ending == Ending::kSucceeded) history.digests.emplace();
-    history.was_made |= ending == Ending::kUnfinished && !state.digest.empty();
+    if (!notes.contains(file)) histories_[file].digests.emplace();
   }
 }
 
@@ -109,25 +116,57 @@ void AppFiles::remember(const PlannedRun& run, const Notes& notes, Ending ending
     History& history = histories_[file];
     history.was_written |= noted.use == Use::kWritten || noted.use == Use::kTouched;
     history.was_made |= noted.use == Use::kMade;
+    history.has_appeared |= noted.use == Use::kAppeared;
     if (ending != Ending::kSucceeded) continue;
     history.was_steady |= noted.use == Use::kSteady;
     noted.use == Use::kWritten ? history.changed_in.insert(run.name) : history.digests.insert(noted.digest);
   }
 }
 
-void AppFiles::recall(const PlannedRun& run, const std::string& name, Ending ending) {
+// A sweep that was killed did not note its run's end. What has changed since is the run's own doing only if
+// there is some sign of that.
+AppFiles::Notes AppFiles::notes_after_gap(const PlannedRun& run, std::string_view text) {
+  Notes notes = parse_notes(text);
+  if (text.starts_with(kEnded)) return notes;
+  for (const auto& [file, now] : last_seen_.at(run.commands)) {
+    const History& history = histories_[file];
+    const bool is_likely_output =
+        history.is_surely_output() || history.is_target || (is_named_like_log(file) && !history.is_program);
+    const auto found = notes.find(file);
+    if (found == notes.end()) {
+      if (!now.digest.empty())
+        notes[file] = {now.digest, now.size, is_likely_output ? Use::kMade : Use::kAppeared};
+    } else if (Noted& noted = found->second; noted.use == Use::kUnknown) {
+      noted.use = use_of(file, {.digest = noted.digest, .written = now.written, .size = noted.size}, now);
+      if (noted.use == Use::kMade && !is_likely_output) noted.use = Use::kWritten;
+    }
+  }
+  return notes;
+}
+
+bool AppFiles::recall_result(const PlannedRun& run, const std::string& name, Ending ending) {
+  const std::lock_guard lock(mutex_);
+  if (run.commands->empty()) return true;
+  if (!last_seen_.contains(run.commands)) look_at_files(run);
+  if (const std::string old = folder_.files_of_try(name);
+      is_of_old_release(old) && folder_.files_of_result(name).empty()) {
+    const bool are_of_later_try = folder_.started_as(name).has_value();
+    folder_.note_files_of_result(name, are_of_later_try ? kLost : old);
+    if (!are_of_later_try) folder_.forget_files_of_try(name);
+  }
+  const std::string text = folder_.files_of_result(name);
+  if (text == kLost) return false;
+  const Notes notes = parse_notes(text);
+  if (ending == Ending::kSucceeded && text.starts_with(kEnded)) remember_absent(run, notes);
+  remember(run, notes, ending);
+  return true;
+}
+
+void AppFiles::recall_try(const PlannedRun& run) {
   const std::lock_guard lock(mutex_);
   if (!last_seen_.contains(run.commands)) look_at_files(run);
-  std::optional<Notes> notes = read_notes(name);
-  if (!notes) return;
-  // A sweep that was killed did not note its run's end.
-  for (const auto& [file, now] : last_seen_.at(run.commands)) {
-    const auto noted = notes->find(file);
-    if (noted != notes->end() && noted->second.use == Use::kUnknown && noted->second.digest != now.digest)
-      noted->second.use = use_of(file, {.digest = noted->second.digest, .size = noted->second.size}, now);
-  }
-  if (folder_.files_of(name).starts_with(kNotesHeading)) remember_absent(run, *notes, ending);
-  remember(run, *notes, ending);
+  if (const std::string text = folder_.files_of_try(run.name); !text.empty())
+    remember(run, notes_after_gap(run, text), Ending::kUnfinished);
 }
 
 void AppFiles::check(const PlannedRun& run) {
@@ -137,6 +176,7 @@ void AppFiles::check(const PlannedRun& run) {
     // A run may make a file, and remove it again.
     const bool may_come_and_go = history.is_target || !at_start_.empty();
     const auto differs = [&, now = state.digest](const std::string& digest) {
+      if (now.empty() && history.has_appeared) return false;
       return digest != now && !(may_come_and_go && (digest.empty() || now.empty()));
     };
     if (history.is_output() || std::ranges::none_of(history.digests, differs)) continue;
@@ -150,7 +190,7 @@ void AppFiles::check(const PlannedRun& run) {
 bool AppFiles::is_current(const PlannedRun& run) {
   const std::lock_guard lock(mutex_);
   const States& now = look_at_files(run);
-  return std::ranges::all_of(read_notes(run.name).value_or(Notes{}), [&](const auto& noted) {
+  return std::ranges::all_of(parse_notes(folder_.files_of_try(run.name)), [&](const auto& noted) {
     return now.contains(noted.first) && now.at(noted.first).digest == noted.second.digest;
   });
 }
@@ -174,37 +214,48 @@ void AppFiles::note_start(const PlannedRun& run) {
       notes[file] = {state.digest, state.size,
                      histories_[file].is_surely_output() ? Use::kMade : Use::kUnknown};
   }
-  write_notes(run.name, notes);
+  write_notes(run, kBegun, notes);
 }
 
 AppFiles::Use AppFiles::use_of(const std::string& file, const State& before, const State& after) {
   const History& history = histories_[file];
   if (history.is_surely_output() || before.digest.empty()) return Use::kMade;
-  if (after.digest == before.digest) return after.written == before.written ? Use::kSteady : Use::kTouched;
+  if (after.digest == before.digest && after.written == before.written) return Use::kSteady;
+  if (history.has_appeared && !(history.is_program && history.was_steady)) return Use::kMade;
+  if (after.digest == before.digest) return Use::kTouched;
   const bool is_log = !history.is_program && after.size > before.size &&
                       digest_of_file(after.path, before.size) == before.digest;
   return is_log ? Use::kMade : Use::kWritten;
 }
 
-// A run that an earlier sweep began has passed is_current().
-void AppFiles::note_end(const PlannedRun& run, bool is_finished) {
-  const std::lock_guard lock(mutex_);
-  auto started = at_start_.extract(run.name);
-  const Notes earlier = read_notes(run.name).value_or(Notes{});
+AppFiles::Notes AppFiles::notes_since(const PlannedRun& run, const States& start, Ending ending) {
   Notes notes;
-  for (const auto& [file, after] : look_at_files(run)) {
-    const State before = !started.empty() ? started.mapped()[file] : earlier.contains(file) ? after : State{};
+  for (const auto& [file, after] : last_seen_.at(run.commands)) {
+    const State before = start.contains(file) ? start.at(file) : State{};
     if (before.digest.empty() && after.digest.empty()) continue;
+    const History& history = histories_[file];
     const State& first = before.digest.empty() ? after : before;
-    notes[file] = {first.digest, first.size, use_of(file, before, after)};
+    const bool may_be_mend = before.digest.empty() && ending != Ending::kSucceeded &&
+                             history.digests.empty() && !history.is_target && !history.is_surely_output();
+    notes[file] = {first.digest, first.size, may_be_mend ? Use::kAppeared : use_of(file, before, after)};
   }
-  write_notes(run.name, notes);
-  if (is_finished) {
+  return notes;
+}
+
+// A run that an earlier sweep began has passed is_current().
+void AppFiles::note_end(const PlannedRun& run, Ending ending) {
+  const std::lock_guard lock(mutex_);
+  look_at_files(run);
+  const auto started = at_start_.extract(run.name);
+  const Notes notes = started.empty() ? notes_after_gap(run, folder_.files_of_try(run.name))
+                                      : notes_since(run, started.mapped(), ending);
+  write_notes(run, kEnded, notes);
+  if (ending != Ending::kUnfinished) {
     for (auto& [file, history] : histories_) history.changed_in.erase(run.name);
   }
-  const Ending ending = is_finished ? Ending::kSucceeded : Ending::kUnfinished;
-  remember_absent(run, notes, ending);
   remember(run, notes, ending);
+  if (ending != Ending::kSucceeded) return;
+  remember_absent(run, notes);
   // The user is asked which program is meant, before any run has the new one.
   for (const auto& [file, noted] : notes) {
     if (noted.use == Use::kWritten && histories_[file].is_program)

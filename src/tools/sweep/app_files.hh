@@ -3,7 +3,6 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
-#include <optional>
 
 #include "tools/sweep/sweep_folder.hh"
 #include "tools/sweep/sweep_plan.hh"
@@ -16,6 +15,9 @@ namespace skein {
 // A file is output if a run made it, or if it changed in a run and a command says that it writes it. So is
 // one that is no program, if a run only added to it, or if no run has left it alone. Any other is input, and
 // a run during which it changed is spoiled.
+//
+// The user may have been at work after a sweep was killed, and may have supplied what a failing run lacked. A
+// file that appeared then is output only once a later run writes it.
 class AppFiles {
  public:
   AppFiles(const SweepPlan& plan, const SweepFolder& folder) : plan_(plan), folder_(folder) {}
@@ -23,8 +25,11 @@ class AppFiles {
   // Only a run that succeeded fixes what the files must hold, so a program that failed can be mended.
   enum class Ending : uint8_t { kUnfinished, kAppFailed, kSucceeded };
 
-  // Takes in what was noted of a run, under `name`.
-  void recall(const PlannedRun& run, const std::string& name, Ending ending);
+  // Takes in what was noted of the run's result, which is kept under `name`. False if that has been lost, so
+  // that the result cannot be trusted.
+  bool recall_result(const PlannedRun& run, const std::string& name, Ending ending);
+  // The same, after that, for a try that gave no result.
+  void recall_try(const PlannedRun& run);
   // Throws InputError, naming the file, if one is no longer as the runs so far had it.
   void check(const PlannedRun& run);
   // Whether a run that an earlier sweep began had the files as they are now.
@@ -33,7 +38,7 @@ class AppFiles {
   std::map<std::string, std::string> spoiled_runs();
 
   void note_start(const PlannedRun& run);
-  void note_end(const PlannedRun& run, bool is_finished);
+  void note_end(const PlannedRun& run, Ending ending);
 
  private:
   struct State {
@@ -42,8 +47,16 @@ class AppFiles {
     uintmax_t size = 0;
     std::filesystem::path path;
   };
-  // What became of a file during a run. kMade is also for any that is known to be output.
-  enum class Use : char { kUnknown = '?', kSteady = '=', kTouched = '^', kWritten = '~', kMade = '+' };
+  // What became of a file during a run. kMade is also for any that is known to be output. kAppeared is for
+  // one that either the run or the user made.
+  enum class Use : char {
+    kUnknown = '?',
+    kSteady = '=',
+    kTouched = '^',
+    kWritten = '~',
+    kMade = '+',
+    kAppeared = '*'
+  };
   struct Noted {
     std::string digest;  // As the run began, or as it made it.
     uintmax_t size = 0;
@@ -53,7 +66,7 @@ class AppFiles {
     std::set<std::string> digests;     // In finished runs that did not change it.
     std::set<std::string> changed_in;  // The other finished runs.
     bool is_program = false, is_target = false;
-    bool was_steady = false, was_written = false, was_made = false;
+    bool was_steady = false, was_written = false, was_made = false, has_appeared = false;
 
     bool is_surely_output() const { return was_made || (was_written && is_target); }
     bool is_output() const { return is_surely_output() || (was_written && !is_program && !was_steady); }
@@ -63,9 +76,11 @@ class AppFiles {
   using Notes = std::map<std::string, Noted>;  // Without absent files, since a word may be a secret.
 
   const States& look_at_files(const PlannedRun& run);
-  std::optional<Notes> read_notes(const std::string& name) const;
-  void write_notes(const std::string& name, const Notes& notes) const;
-  void remember_absent(const PlannedRun& run, const Notes& notes, Ending ending);
+  static Notes parse_notes(std::string_view text);
+  void write_notes(const PlannedRun& run, std::string_view heading, const Notes& notes) const;
+  Notes notes_after_gap(const PlannedRun& run, std::string_view text);
+  Notes notes_since(const PlannedRun& run, const States& start, Ending ending);
+  void remember_absent(const PlannedRun& run, const Notes& notes);
   void remember(const PlannedRun& run, const Notes& notes, Ending ending);
   Use use_of(const std::string& file, const State& before, const State& after);
 

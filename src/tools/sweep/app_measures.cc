@@ -6,13 +6,12 @@
 #include <algorithm>
 #include <cctype>
 #include <memory>
-#include <nlohmann/json.hpp>
-#include <sstream>
 
 #include "base/data_folder.hh"
 #include "base/errors.hh"
 #include "base/long_path.hh"
 #include "base/text.hh"
+#include "tools/sweep/app_json.hh"
 #include "tools/sweep/app_lines.hh"
 #include "tools/sweep/app_tables.hh"
 
@@ -20,32 +19,6 @@ namespace skein {
 namespace {
 
 namespace fs = std::filesystem;
-
-// The entries of a list share its name.
-void add_json(const nlohmann::json& value, const std::string& name, int depth, FileMeans& means) {
-  constexpr int kDeepest = 64;
-  if (depth > kDeepest) means.refuse("it is nested too deeply");
-  if (value.is_number()) means.add(name, value.get<double>());
-  if (value.is_string()) means.add_text(name, value.get_ref<const std::string&>());
-  if (value.is_null() || value.is_boolean()) means.add_text(name, value.dump());
-  if (!value.is_structured()) return;
-  for (const auto& [key, entry] : value.items())
-    add_json(entry,
-             value.is_array() ? name
-             : name.empty()   ? key
-                              : fmt::format("{}.{}", name, key),
-             depth + 1, means);
-}
-
-// One value, or several in a row as in JSON Lines.
-void read_json(std::string_view text, FileMeans& means) {
-  std::istringstream stream{std::string(text)};
-  try {
-    for (nlohmann::json value; !(stream >> std::ws).eof() && stream >> value;) add_json(value, "", 0, means);
-  } catch (const nlohmann::json::exception&) {
-    means.refuse("it is not JSON, or was cut short");
-  }
-}
 
 // A program that is stopped loses what its buffer held, so its file may end in the middle of a number. No
 // usual buffer is smaller than this.
@@ -78,8 +51,9 @@ std::string unpacked(FileDescriptor file, const std::string& name, const FileMea
 void measure_file(const fs::path& result, const std::string& name, AppMeasurements& found) {
   const fs::path file = fs::path{"apps"} / name;
   static const std::map<std::string, void (*)(std::string_view, FileMeans&)> readers{
-      {".json", read_json}, {".jsonl", read_json}, {".ndjson", read_json}, {".csv", read_table},
-      {".tsv", read_table}, {".txt", read_lines},  {"", read_lines}};
+      {".json", read_app_json}, {".jsonl", read_app_json}, {".ndjson", read_app_json},
+      {".csv", read_table},     {".tsv", read_table},      {".txt", read_lines},
+      {"", read_lines}};
   std::string lower = file.filename();
   std::ranges::transform(lower, lower.begin(), [](unsigned char c) { return std::tolower(c); });
   const fs::path kind = lower;

@@ -160,6 +160,16 @@ bool is_failed_row(const CsvReader& rows, size_t columns) {
   return !parse_number(rows.text(0)) && is_failure(rows.text(0));
 }
 
+// The cell that says why others in its row have no value, as in "3,,timeout". Empty if there is none.
+std::string_view cause_of_gaps(const CsvReader& rows, const RowCells& header) {
+  bool has_gap = false;
+  for (size_t place = 0; place < header.size(); ++place) has_gap |= is_missing_value(rows.text(place));
+  for (size_t place = 0; has_gap && place < header.size(); ++place) {
+    if (is_failed_field(header[place], rows.text(place))) return rows.text(place);
+  }
+  return {};
+}
+
 }  // namespace
 
 void read_app_table(std::string_view text, FileMeans& means) {
@@ -189,8 +199,11 @@ void read_app_table(std::string_view text, FileMeans& means) {
   for (; rows.next(); has_rows = true) {
     statistics.check(rows, means);
     const bool is_message = is_failed_row(rows, columns.size());
-    for (column = 0; column < columns.size(); ++column)
-      means.add_text(names[column], rows.text(is_message ? 0 : column), read);
+    const std::string_view cause = cause_of_gaps(rows, header);
+    for (column = 0; column < columns.size(); ++column) {
+      const std::string_view cell = rows.text(is_message ? 0 : column);
+      means.add_text(names[column], !cause.empty() && is_missing_value(cell) ? cause : cell, read);
+    }
   }
   if (!has_rows) means.refuse("it has no row below its header");
   for (const std::string& warning : file.warnings) means.note(warning.substr(file.name.size() + 2));

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/text.hh"
+#include "tools/sweep/file_means.hh"
 
 namespace skein {
 namespace {
@@ -20,6 +21,7 @@ constexpr auto kCircumstances =
     std::to_array<std::string_view>({"after", "at", "for", "from", "on", "to", "while", "with", "within"});
 constexpr auto kAllWell =
     std::to_array<std::string_view>({"off", "no", "none", "false", "null", "nil", "ok", "nan", "n a"});
+constexpr auto kSuccesses = std::to_array<std::string_view>({"ok", "success", "succeeded", "successful"});
 
 // Its words in lower case, each between spaces. "TimeoutError" is two, and a number is "0".
 std::string plain_words(std::string_view text) {
@@ -95,6 +97,14 @@ bool is_numbered_failure(std::string_view before, std::string_view after) {
   if (sign < lead.size() - 1 && has_phrase(plain_words(lead.substr(0, sign)), kFailures)) return true;
   return !is_label && has_phrase(plain_words(lead), kFailures,
                                  [](std::string_view rest) { return has_phrase(rest, kCircumstances); });
+}
+
+bool is_failed_field(std::string_view name, std::string_view value) {
+  if (is_missing_value(value) || is_measurement(value)) return false;
+  const std::string field = plain_words(name), words = plain_words(value);
+  if (words == " false " || words == " no ") return is_one_of(field, kSuccesses);
+  if (is_one_of(words, kAllWell) || words.starts_with(" no error")) return false;
+  return has_phrase(field, kFailures) || field == " err " || is_failure(value);
 }
 
 }  // namespace skein

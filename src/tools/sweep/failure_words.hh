@@ -13,4 +13,8 @@ bool is_failure(std::string_view line);
 // failures. "timeout 30 s" and "packets: 3 lost" are measures.
 bool is_numbered_failure(std::string_view before, std::string_view after);
 
+// Of a row's field. error = "reset", status = "timeout", timed_out = true and ok = false are failures.
+// error = null and timeout = "5 s" are not.
+bool is_failed_field(std::string_view name, std::string_view value);
+
 }  // namespace skein

@@ -18,14 +18,6 @@ namespace {
 
 std::string name_or_default(std::string_view name) { return std::string(name.empty() ? "value" : name); }
 
-bool is_missing_value(std::string_view text) {
-  constexpr std::array<std::string_view, 9> kMissing{"",    "-",    "nan",  "-nan", "na",
-                                                     "n/a", "#n/a", "null", "none"};
-  return std::ranges::any_of(kMissing, [&](std::string_view missing) {
-    return std::ranges::equal(text, missing, {}, [](unsigned char c) { return std::tolower(c); });
-  });
-}
-
 // As "<1ms", "1,234" and "1m30s" do. Labels, paths, addresses and dates do not.
 bool seems_a_number(std::string_view word) {
   return std::ranges::any_of(word, is_digit) && std::isalpha(static_cast<unsigned char>(word.front())) == 0 &&
@@ -41,6 +33,14 @@ std::optional<double> plain_number(std::string_view text) {
   double value = 0;
   const bool is_whole = std::from_chars(text.begin(), text.end(), value).ptr == text.end();
   return is_whole && std::isinf(value) ? std::optional{value} : std::nullopt;
+}
+
+bool is_missing_value(std::string_view text) {
+  constexpr std::array<std::string_view, 9> kMissing{"",    "-",    "nan",  "-nan", "na",
+                                                     "n/a", "#n/a", "null", "none"};
+  return std::ranges::any_of(kMissing, [&](std::string_view missing) {
+    return std::ranges::equal(text, missing, {}, [](unsigned char c) { return std::tolower(c); });
+  });
 }
 
 bool is_measurement(std::string_view text) {

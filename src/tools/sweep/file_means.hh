@@ -14,6 +14,9 @@ using NumberReader = std::function<std::optional<double>(std::string_view)>;
 // With a decimal point. It may be infinite.
 std::optional<double> plain_number(std::string_view text);
 
+// As "", "nan" and "null" are.
+bool is_missing_value(std::string_view text);
+
 // Whether it is a number, alone or with a unit that is known.
 bool is_measurement(std::string_view text);
 

@@ -48,6 +48,20 @@ std::set<std::string> escaped_words_of(std::string_view script) {
   return words;
 }
 
+// What may be a name within a word: -d @body.json, a.jar:b.jar, OPEN:in!!CREATE:out, [a.mp4] and -frules.
+std::set<std::string> parts_of(const std::set<std::string>& words) {
+  constexpr std::string_view kJoints = "@:![]{}";
+  std::set<std::string> parts;
+  for (const std::string& word : words) {
+    if (word.size() > 2 && word[0] == '-' && word[1] != '-') parts.insert(word.substr(2));
+    for (size_t begin = 0, end = 0; (begin = word.find_first_not_of(kJoints, end)) != std::string::npos;) {
+      end = word.find_first_of(kJoints, begin);
+      parts.insert(word.substr(begin, end - begin));
+    }
+  }
+  return parts;
+}
+
 // Takes a variable's name, which may be empty, from the front of `rest`.
 std::string take_name(std::string_view& rest) {
   const auto is_in_name = [](unsigned char letter) { return std::isalnum(letter) != 0 || letter == '_'; };
@@ -198,6 +212,10 @@ void add_files(std::string_view script, const Expansion& expansion, const fs::pa
   std::vector<fs::path> search;
   std::istringstream entries{expansion.value_of("PATH")};
   for (std::string entry; std::getline(entries, entry, ':');) search.emplace_back(entry);
+  for (const std::string& part : parts_of(words)) {
+    for (const fs::path& inner : folders)
+      files[(inner / part).lexically_normal()].path = folder / inner / part;
+  }
   for (const std::string& word : words) {
     for (const fs::path& inner : folders)
       files[(inner / word).lexically_normal()].path = folder / inner / word;

@@ -110,6 +110,10 @@ bool was_cut_short(const Json& summary) {
          std::ranges::none_of(summary.at("hosts"), [](const Json& host) { return host.at("state") == "up"; });
 }
 
+bool has_failed_app(const Json& summary) {
+  return std::ranges::any_of(summary.at("apps"), [](const Json& app) { return app.at("failed") == true; });
+}
+
 RunFigures read_figures(const std::filesystem::path& result, bool strict, MeasurePool& pool) {
   const Json summary = read_summary(result);
   RunFigures figures{.verdict = summary.at("verdict"),
@@ -129,7 +133,7 @@ RunFigures read_figures(const std::filesystem::path& result, bool strict, Measur
   for (const Json& warning : summary.value("warnings", Json::array()))
     figures.warnings.push_back(cell_of(warning));
   figures.was_cut_short = was_cut_short(summary);
-  for (const Json& app : summary.at("apps")) figures.has_failed_app |= app.at("failed") == true;
+  figures.has_failed_app = has_failed_app(summary);
 
   auto [measurements, unread, words, other_files] = measure_apps(result);
   measurements.merge(measure_pairs(result));

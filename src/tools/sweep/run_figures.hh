@@ -62,6 +62,7 @@ struct RunFigures {
 
 // Whether a fault of its hosts ended the run early, by its summary.json.
 bool was_cut_short(const nlohmann::json& summary);
+bool has_failed_app(const nlohmann::json& summary);
 
 // Reads a result's files. It leaves the `folder` cell out. `strict` takes `usable` for `late`.
 RunFigures read_figures(const std::filesystem::path& result, bool strict, MeasurePool& pool);

@@ -69,6 +69,10 @@ std::optional<RunFigures> unfinished(const StoredRun& stored) {
   return figures;
 }
 
+AppFiles::Ending ending_of(bool has_failed_app) {
+  return has_failed_app ? AppFiles::Ending::kAppFailed : AppFiles::Ending::kSucceeded;
+}
+
 void print_first_notes(std::span<const std::string> notes) {
   constexpr size_t kMostNotes = 5;
   for (size_t at = 0; at < std::min(notes.size(), kMostNotes); ++at) remark("{}\n", printable(notes[at]));
@@ -104,15 +108,16 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, bool redo, bool s
   for (size_t at = 0; at < figures_.size(); ++at) {
     const auto result = results.find(plan.runs()[at].name);
     if (result == results.end()) {
-      app_files_.recall(plan.runs()[at], plan.runs()[at].name, AppFiles::Ending::kUnfinished);
       to_do_.push_back(at);
       continue;
     }
     ++finished;
     figures_[at] = figures_in(result->second);
-    app_files_.recall(
-        plan.runs()[at], result->second,
-        figures_[at].has_failed_app ? AppFiles::Ending::kAppFailed : AppFiles::Ending::kSucceeded);
+    if (!app_files_.recall_result(plan.runs()[at], result->second, ending_of(figures_[at].has_failed_app))) {
+      figures_[at] = {};
+      to_do_.push_back(at);
+      continue;
+    }
     const bool is_of_other_release = figures_[at].cells.at("version") != SKEIN_VERSION;
     if (figures_[at].was_cut_short || (redo && (!figures_[at].counts() || is_of_other_release))) {
       to_do_.push_back(at);
@@ -120,6 +125,7 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, bool redo, bool s
       ++of_other_releases;
     }
   }
+  for (const PlannedRun& run : plan.runs()) app_files_.recall_try(run);
   const std::vector<size_t> spoiled = leave_out_spoiled_runs();
   to_do_.insert(to_do_.end(), spoiled.begin(), spoiled.end());
   std::ranges::sort(to_do_);
@@ -266,7 +272,9 @@ bool Sweep::recover(const PlannedRun& run, const Allocation& allocation) const {
 RunFigures Sweep::collect(const PlannedRun& run, Client& client, const StoredRun& stored,
                           const Release& release) const {
   std::optional<RunFigures> if_unfinished = unfinished(stored);
-  app_files_.note_end(run, !if_unfinished);
+  app_files_.note_end(run, if_unfinished
+                               ? AppFiles::Ending::kUnfinished
+                               : ending_of(has_failed_app(nlohmann::json::parse(stored.usual().summary))));
   if (if_unfinished) return std::move(*if_unfinished);
   client.fetch(stored, stored.usual(), folder_.new_draft(run.name), release);
   folder_.keep(run.name);

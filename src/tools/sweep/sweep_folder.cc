@@ -15,7 +15,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kPending = ".pending";
+constexpr const char* kResultNotes = ".skein.files";
 constexpr size_t kLongestId = 128;
+constexpr std::string_view kRunRemedy = "move it away, so that the run can be done again";
 constexpr std::string_view kTableRemedy = "move it away, and the same command writes the table again";
 
 // In the order of SweepTables.
@@ -28,6 +30,11 @@ const fs::path& prepared(const fs::path& path) {
     throw InputError(fmt::format("{} is not a folder", path.string()));
   fs::create_directories(path);
   return path;
+}
+
+std::string notes_in(const fs::path& folder, const fs::path& entry) {
+  constexpr size_t kLongestNotes = 16 << 20;
+  return fs::exists(folder / entry) ? read_data_file(folder, entry, kLongestNotes) : "";
 }
 
 }  // namespace
@@ -70,15 +77,30 @@ void SweepFolder::note_files(const std::string& name, std::string_view text) con
   write_data_file(path_, fs::path{kPending} / (name + ".files"), text);
 }
 
-std::string SweepFolder::files_of(const std::string& name) const {
-  constexpr size_t kLongestNotes = 16 << 20;
-  if (!fs::exists(pending(name + ".files"))) return {};
-  return read_data_file(path_, fs::path{kPending} / (name + ".files"), kLongestNotes);
+std::string SweepFolder::files_of_try(const std::string& name) const {
+  return notes_in(path_, fs::path{kPending} / (name + ".files"));
 }
+
+std::string SweepFolder::files_of_result(const std::string& name) const {
+  return notes_in(path_, relative_result(name) / kResultNotes);
+}
+
+void SweepFolder::put_notes_into(const fs::path& result, std::string_view text) const {
+  if (text.empty()) return;
+  const TemporaryFolder draft(path_ / kPending);
+  write_file(draft.path() / kResultNotes, text);
+  OwnFiles(result).replace(std::vector<std::string>{kResultNotes}, draft.path(), kRunRemedy);
+}
+
+void SweepFolder::note_files_of_result(const std::string& name, std::string_view text) const {
+  put_notes_into(result(name), text);
+}
+
+void SweepFolder::forget_files_of_try(const std::string& name) const { fs::remove(pending(name + ".files")); }
 
 void SweepFolder::check_replaceable(const std::string& name) const {
   if (!has_data_folder(path_, relative_result(name)) && !fs::exists(result(name))) return;
-  OwnFiles(result(name)).check(entries_in(result(name)), "move it away, so that the run can be done again");
+  OwnFiles(result(name)).check(entries_in(result(name)), kRunRemedy);
 }
 
 fs::path SweepFolder::new_draft(const std::string& name) const {
@@ -89,10 +111,12 @@ fs::path SweepFolder::new_draft(const std::string& name) const {
 
 void SweepFolder::keep(const std::string& name) const {
   check_replaceable(name);
+  put_notes_into(pending(name), files_of_try(name));
   if (fs::exists(result(name))) fs::rename(result(name), pending(name + ".old"));
   fs::rename(pending(name), result(name));
   sync_path(path_ / "runs");
   fs::remove(pending(name + ".id"));
+  forget_files_of_try(name);
   fs::remove_all(pending(name + ".old"));
 }
 

@@ -16,10 +16,11 @@ struct SweepTables {
 // A sweep's folder, which is all that resuming needs. Threads may work on different runs at once. It may be
 // someone else's, so no link in it is followed.
 //
-//   runs/NAME/         a finished run's result, which appears whole or not at all
-//   .pending/NAME.id   the id under which a run was started, written before it starts
-//   .pending/NAME.files  what AppFiles noted of a run, which is kept
-//   .pending/NAME/     a result that is being written
+//   runs/NAME/              a finished run's result, which appears whole or not at all
+//   runs/NAME/.skein.files  what AppFiles noted of the try that gave that result
+//   .pending/NAME.id        the id under which a try was started, written before it starts
+//   .pending/NAME.files     what AppFiles noted of that try. Release 0.3.1 left a result's notes here too
+//   .pending/NAME/          a result that is being written
 //   sweep.csv, sweep-values.csv, sweep-means.csv, sweep.html
 class SweepFolder {
  public:
@@ -37,11 +38,16 @@ class SweepFolder {
   std::optional<std::string> started_as(const std::string& name) const;
   void note_files(const std::string& name, std::string_view text) const;
   // Empty if nothing was noted.
-  std::string files_of(const std::string& name) const;
+  std::string files_of_try(const std::string& name) const;
+  std::string files_of_result(const std::string& name) const;
+  // For a result that has none.
+  void note_files_of_result(const std::string& name, std::string_view text) const;
+  void forget_files_of_try(const std::string& name) const;
 
   // Throws InputError if the user has changed or added to the result that the run has.
   void check_replaceable(const std::string& name) const;
-  // An unused path for a result. keep() then puts that in place of any that the run had.
+  // An unused path for a result. keep() then puts that, with its try's notes, in place of any that the run
+  // had.
   std::filesystem::path new_draft(const std::string& name) const;
   void keep(const std::string& name) const;
 
@@ -51,6 +57,7 @@ class SweepFolder {
 
  private:
   std::filesystem::path pending(const std::string& entry) const;
+  void put_notes_into(const std::filesystem::path& result, std::string_view text) const;
 
   std::filesystem::path path_;
   FolderLock lock_;

@@ -199,6 +199,31 @@ TEST_F(Measures, ARowOfTotalsIsFoundWhereverItsLabelIs) {
     EXPECT_EQ(numbers_in("t.csv", text), (Numbers{{"a/t.csv|n|", 2}})) << text;
 }
 
+TEST_F(Measures, ARowThatReportsAFailureLeavesNoMeanForWhatItLacks) {
+  const auto with_row = [&](const std::string& row) {
+    const std::string first = R"({"rtt":10})", last = R"({"rtt":30})";
+    return std::array{of_file("q.json", first + "\n" + row + "\n" + last),
+                      of_file("q.json", "[" + first + "," + row + "," + last + "]")};
+  };
+  for (const char* row :
+       {R"({"error":"timeout"})", R"({"error":"ECONNRESET"})", R"({"status":"timed out"})",
+        R"({"rtt":null,"lost":true})", R"({"ok":false})", R"({"error":{"text":"x"}})", R"("timeout")"}) {
+    for (const AppMeasurements& found : with_row(row)) {
+      EXPECT_THAT(found.measurements, testing::IsEmpty()) << row;
+      EXPECT_THAT(found.unread, ElementsAre(HasSubstr("no mean"))) << row;
+    }
+  }
+  for (const char* row : {R"({"error":null})", R"({"error":""})", R"({"timeout":"5 s"})", R"({"lost":false})",
+                          R"({"event":"start","ok":true})", R"({"rtt":20,"error":"late"})"}) {
+    for (const AppMeasurements& found : with_row(row))
+      EXPECT_EQ(by_label(found.measurements)["a/q.json|rtt|"], 20) << row;
+  }
+  EXPECT_EQ(by_label(of_file("t.csv", "seq,rtt,status\n1,10,ok\n2,,timeout\n3,30,ok\n").measurements),
+            (Numbers{{"a/t.csv|seq|", 2}}));
+  EXPECT_EQ(by_label(of_file("t.csv", "rtt,error\n10,\n,\n30,\n").measurements),
+            (Numbers{{"a/t.csv|rtt|", 20}}));
+}
+
 TEST_F(Measures, AFailureWithANumberOrAColonLeavesNoMean) {
   for (const std::string failure :
        {"curl: (28) Connection timed out after 1001 milliseconds", "timeout after 1000 ms", "probe 3 failed",
