@@ -75,3 +75,14 @@ def test_a_command_for_one_run_never_lands_in_another(skein, local_cluster):
     refused = seed_in(first_id)
     assert (refused.status, refused.stdout) == (1, "")
     assert "london" in refused.stderr
+
+
+def test_a_command_has_its_callers_environment(skein):
+    skein.environment |= {"CODEC": "old", "ONLY_THEN": "1"}
+    run = skein.start_run(scenario(duration="600 s", endpoints=TWO_HOSTS), "--hosts", 2)
+    skein.wait_for_run_time(run, 0.1)
+    del skein.environment["ONLY_THEN"]
+    skein.environment |= {"CODEC": "new", "http_proxy": "x", "SKEIN_ENDPOINT": "x"}
+    for name in "london", "new-york":
+        said = skein("exec", name, "--", "sh", "-c", "echo $CODEC $ONLY_THEN $http_proxy $SKEIN_ENDPOINT")
+        assert said.stdout == f"new {name}\n"

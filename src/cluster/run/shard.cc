@@ -20,8 +20,11 @@ EngineSetup engine_setup(const ShardSetup& setup, Fence& fence) {
           .fence = fence};
 }
 
-std::vector<std::string> overlay(std::vector<std::string> environment,
-                                 const std::vector<std::string>& changes) {
+// A caller on this machine sends its whole environment, which has its folder. Another adds to the run's.
+std::vector<std::string> environment_for(const AskExec& request, std::vector<std::string> environment) {
+  const std::vector<std::string>& changes = request.environment;
+  if (std::ranges::any_of(changes, [](const std::string& each) { return each.starts_with("PWD="); }))
+    return changes;
   for (const std::string& change : changes) {
     const std::string name = change.substr(0, change.find('=') + 1);
     std::erase_if(environment, [&](const std::string& variable) { return variable.starts_with(name); });
@@ -125,7 +128,7 @@ std::unique_ptr<GuestProcess> Shard::exec(EndpointId endpoint, const AskExec& re
   if (!edge_) throw InputError("an offline run has no endpoints to run commands on");
   const std::lock_guard lock(guests_mutex_);
   if (!takes_guests_) throw std::runtime_error("the run has ended");
-  return edge_->exec(endpoint, request.command, overlay(environment_, request.environment), std::move(in),
+  return edge_->exec(endpoint, request.command, environment_for(request, environment_), std::move(in),
                      std::move(out), std::move(err), request.terminal);
 }
 

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "base/files.hh"
+#include "base/process.hh"
 #include "cluster/host/signals.hh"
 
 namespace skein {
@@ -75,21 +76,31 @@ AskExec request_for(const std::string& endpoint, const std::vector<std::string>&
                   .window = window_size(),
                   .errors_apart = ::isatty(STDERR_FILENO) != 1};
   if (command.empty()) request.command = {"sh", "-c", "exec \"${SHELL:-sh}\""};
-  if (const char* const term = std::getenv("TERM"))
-    request.environment.push_back(fmt::format("TERM={}", term));
   return request;
 }
 
-std::unique_ptr<ControlChannel> start_command(const HostDirectory& directory, size_t host,
-                                              const AskExec& request) {
-  std::unique_ptr<ControlChannel> channel = directory.connect(host);
-  channel->send(request);
-  ControlMessage answer = channel->receive();
-  if (const auto* elsewhere = std::get_if<Elsewhere>(&answer)) {
-    channel = directory.connect(index_of(directory.cluster().find(elsewhere->host)));
+// This user's environment may hold secrets, and means little on another machine.
+std::vector<std::string> environment_to_send(const HostSpec& host) {
+  const bool is_here = host.is_loopback();
+  std::vector<std::string> environment = own_environment();
+  std::erase_if(environment, [&](const std::string& variable) {
+    return is_here ? variable.starts_with("PWD=") : !variable.starts_with("TERM=");
+  });
+  if (is_here) environment.push_back("PWD=" + std::filesystem::current_path().string());
+  return environment;
+}
+
+std::unique_ptr<ControlChannel> start_command(const HostDirectory& directory, size_t host, AskExec request) {
+  std::unique_ptr<ControlChannel> channel;
+  const auto ask = [&](size_t at) {
+    request.environment = environment_to_send(directory.cluster().hosts[at]);
+    channel = directory.connect(at);
     channel->send(request);
-    answer = channel->receive();
-  }
+    return channel->receive();
+  };
+  ControlMessage answer = ask(host);
+  if (const auto* elsewhere = std::get_if<Elsewhere>(&answer))
+    answer = ask(index_of(directory.cluster().find(elsewhere->host)));
   ControlChannel::expect<Done>(std::move(answer));
   return channel;
 }
@@ -163,8 +174,6 @@ int exec_on_endpoint(const HostDirectory& directory, size_t host, const std::str
                      const std::string& endpoint, const std::vector<std::string>& command) {
   AskExec request = request_for(endpoint, command);
   request.run = run;
-  if (directory.cluster().hosts[host].is_loopback())
-    request.environment.push_back(fmt::format("PWD={}", std::filesystem::current_path().string()));
   const std::unique_ptr<ControlChannel> channel = start_command(directory, host, request);
   SignalQueue signals{SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGWINCH};
   std::optional<RawTerminal> raw;
