@@ -6,6 +6,8 @@
 
 **Cause.** The fix for [a new cluster file](bug-new-cluster-file-hides-results.md) put a text of several lines into the remote command, and csh allows no newline in quotes.
 
-**Fix.** That text goes in the archive, with the file and the keys. `!` and the backslash, which csh and fish read within quotes, are now escaped outside them.
+**Fix.** Each line is a word of its own. `!` and the backslash, which csh and fish read within quotes, are now escaped outside them.
+
+**Failed try.** The text first went in the archive, from a temporary file. `up` then failed if `TMPDIR` named no folder.
 
 **Test.** `test_over_ssh_any_login_shell_starts_a_host` in `tests/system/test_new_cluster_file.py`. It does not try fish.

@@ -153,6 +153,7 @@ def test_over_ssh_another_user_starts_no_empty_twin(skein):
 def test_over_ssh_any_login_shell_starts_a_host(skein, shell):
     lab = Lab(skein, False, shell)
     file = "lab/it's a!lab.toml"
+    skein.environment["TMPDIR"] = str(skein.folder / "missing")
     lab.start(file, ["m0"])
     lab.assert_has(file, lab.save_a_run(file))
 
@@ -163,8 +164,8 @@ def test_over_ssh_an_edit_that_sends_hosts_to_each_others_machines_is_refused(sk
     result = lab.save_a_run("lab/cluster.toml")
     skein("cluster", "down", "lab/cluster.toml")
     file, first, second = skein.folder / "lab/cluster.toml", *map(lab.network.address, ("m0", "m1"))
-    for name in "h0", "h1":  # One machine cannot see another's home.
-        (skein.folder / f"lab/cluster.keys/{name}.data").write_text("/out/of/sight")
+    for name in "h0", "h1":  # Earlier releases left no notes, and a real machine cannot see another's home.
+        (skein.folder / f"lab/cluster.keys/{name}.data").unlink()
     right = file.read_text()
     file.write_text(second.join(piece.replace(second, first) for piece in right.split(first)))
     assert "would start empty on a machine that has the runs of" in lab.up(file, expect=1).stderr

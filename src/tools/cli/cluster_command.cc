@@ -61,8 +61,10 @@ class ClusterCommand final : public Command {
     const Cluster cluster = file_.empty() ? local_cluster() : load_cluster(file_);
     if (!here_.empty()) {
       const HostSpec& host = cluster[cluster.find(here_)];
-      if (carries_over_) carry_data_over(cluster, host);
-      if (!was_in_.empty()) refuse_anothers_machine(cluster, host);
+      if (carries_over_) {
+        carry_data_over(cluster, host);
+        refuse_anothers_machine(cluster, host);
+      }
       refuse_twin(host, was_in_.empty() ? noted_whereabouts(cluster, here_) : was_in_);
       start_host_here(cluster, host, carries_over_);
       return ExitStatus::kOk;

@@ -165,8 +165,11 @@ void refuse_anothers_machine(const Cluster& cluster, const HostSpec& host) {
   if (!has_data_within(cluster, host) || fs::exists(host.data) || fs::exists(log_of(host))) return;
   for (const HostSpec& other : cluster.hosts) {
     const fs::path runs = other.data / "store" / kRunsFolder;
-    if (other.address == host.address || !fs::exists(runs) || fs::is_empty(runs) ||
-        data_folder_owner(other.data))
+    if (other.address == host.address || !fs::exists(log_of(other)) || !fs::exists(runs) ||
+        fs::is_empty(runs))
+      continue;
+    // If its machine shares this home, it is being started there.
+    if (poll_until(std::chrono::seconds{5}, [&] { return data_folder_owner(other.data).has_value(); }))
       continue;
     throw InputError(fmt::format(
         "{0} would start empty on a machine that has the runs of {1}, in {2}. If machines have "

@@ -13,8 +13,8 @@ inline constexpr const char* kOriginFile = ".origin";
 // use, or if two are as likely.
 void carry_data_over(const Cluster& cluster, const HostSpec& host);
 
-// For a host that has run before. Throws InputError if an edit of the file has sent it to the machine of
-// another, whose runs would be left there unused.
+// Throws InputError if an edit of the file has sent the host to the machine of another, whose runs would be
+// left there unused.
 void refuse_anothers_machine(const Cluster& cluster, const HostSpec& host);
 
 }  // namespace skein

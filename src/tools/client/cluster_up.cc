@@ -8,7 +8,6 @@
 
 #include "base/files.hh"
 #include "base/process.hh"
-#include "base/temporary_folder.hh"
 #include "cluster/host/whereabouts.hh"
 #include "tools/client/carry_over.hh"
 #include "tools/client/cluster_down.hh"
@@ -37,11 +36,11 @@ std::string name_for_keys(const fs::path& credentials) {
   return fmt::format("{:016x}", XXH3_64bits(authority.data(), authority.size()));
 }
 
-// The text of kOriginFile.
+// The lines of kOriginFile, each as a word of its own, since csh allows no newline in quotes.
 std::string origin_in(const fs::path& folder) {
-  std::string origin = fs::canonical(folder);
+  std::string origin = shell_word(fs::canonical(folder));
   for (const fs::path& entry : fs::directory_iterator(folder)) {
-    if (::access((entry / "authority.pem").c_str(), R_OK) == 0) origin += '\n' + name_for_keys(entry);
+    if (::access((entry / "authority.pem").c_str(), R_OK) == 0) origin += ' ' + name_for_keys(entry);
   }
   return origin;
 }
@@ -60,19 +59,17 @@ void start_host_there(const Cluster& cluster, const HostSpec& host, const Remote
   // Machines may share the home folder, so no file is written where another host may be reading it.
   const std::string remote = fmt::format(
       "mkdir -p {new} {there}/{keys} && tar -x --no-same-owner -C {new} && "
-      "mv -f {new}/{keys}/*.pem {there}/{keys} && "
+      "printf '%s\\n' {origin} >{new}/{origin_file} && mv -f {new}/{keys}/*.pem {there}/{keys} && "
       "mv -f {new}/{origin_file} {new}/{file} {there} && rm -r {new} && "
       "{skein} cluster up {there}/{file} --here {name} --carry-over{was_in}",
       fmt::arg("was_in", was_in.empty() ? "" : " --was-in " + shell_word(was_in)),
-      fmt::arg("origin_file", kOriginFile), fmt::arg("new", there + shell_word("/.new-" + host.name)),
-      fmt::arg("there", there), fmt::arg("keys", shell_word(keys)), fmt::arg("file", file),
-      fmt::arg("skein", shell.program), fmt::arg("name", shell_word(host.name)));
-  const TemporaryFolder notes(fs::temp_directory_path());
-  write_file(notes.path() / kOriginFile, origin_in(folder));
+      fmt::arg("origin", origin_in(folder)), fmt::arg("origin_file", kOriginFile),
+      fmt::arg("new", there + shell_word("/.new-" + host.name)), fmt::arg("there", there),
+      fmt::arg("keys", shell_word(keys)), fmt::arg("file", file), fmt::arg("skein", shell.program),
+      fmt::arg("name", shell_word(host.name)));
   const std::string command = fmt::format(
-      "tar -c -C {} {} -C {} -- {} {} {} | {} {} {}", shell_word(notes.path()), kOriginFile,
-      shell_word(folder), file, shell_word(keys / "authority.pem"), shell_word(keys / (host.name + ".pem")),
-      shell.ssh, shell_word(host.address), shell_word(remote));
+      "tar -c -C {} -- {} {} {} | {} {} {}", shell_word(folder), file, shell_word(keys / "authority.pem"),
+      shell_word(keys / (host.name + ".pem")), shell.ssh, shell_word(host.address), shell_word(remote));
   if (const int status = wait_for_child(spawn({"sh", "-c", command}, {}))) {
     throw std::runtime_error(fmt::format("could not start {} on {}: {} exited with status {}", host.name,
                                          host.address, shell.ssh, status));
