@@ -7,7 +7,7 @@ import sys
 
 import pytest
 from support.mirrors import mirrors_with
-from support.program import DEGRADED
+from support.program import DEGRADED, FINISHED
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
 
@@ -61,3 +61,10 @@ def test_it_is_mirrored_and_rescued(skein, local_cluster):
     skein("fetch", "last", "--revision", "latest", "--out", "after", *cluster.options)
     assert deep_file(skein.folder / "after") == content
     assert list(cluster.folder.glob("h1/store/runs/*/files-1-*"))
+
+
+def test_a_sweep_measures_it(skein):
+    app, _ = writer(skein)
+    (skein.folder / "source").write_text("score 7\n")
+    skein("sweep", skein.write(scenario(duration="3 s", apps=[app])), "--out", "study", expect=FINISHED)
+    assert "/file,score,,7\n" in (skein.folder / "study/sweep-values.csv").read_text()

@@ -16,6 +16,8 @@ NAMINGS = {
     "set by the command": ("B=${build}; cd $B && ./send_$algo.sh", {}),
     "inherited": ("$TOOLS/send_cubic.sh", {}),
     "in a loop": ("for d in none $build; do for a in reno 'cubic'; do $d/send_$a.sh; done; done", {}),
+    "in a continued loop": ("for a in reno \\\n  cubic; do bin/send_$a.sh; done", {}),
+    "in a loop over braces": ("bash -c 'for a in {reno,cubic}; do bin/send_$a.sh; done'", {}),
     "on PATH": ("send_cubic.sh", {}),
 }
 

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "tools/sweep/failure_words.hh"
+#include "tools/sweep/statistic_words.hh"
 
 namespace skein {
 namespace {
@@ -16,14 +17,17 @@ namespace {
 struct JsonContent {
   std::set<std::string> numbers;  // Their names.
   std::string failure;            // The first report of one.
+  std::string statistic;          // The first label of a total or the like, outside any list.
 
   void take(JsonContent part) {
     numbers.merge(part.numbers);
     if (failure.empty()) failure = std::move(part.failure);
+    if (statistic.empty()) statistic = std::move(part.statistic);
   }
 };
 
 // A list's entries, or a file's values. One that reports a failure is a word for each number that it lacks.
+// One that is a total is a word for each number that it shares with other rows.
 class JsonRows {
  public:
   void add(JsonContent row) {
@@ -31,13 +35,19 @@ class JsonRows {
       ++failures_;
       for (const std::string& name : row.numbers) ++failures_with_[name];
     }
+    for (const std::string& name : row.numbers) {
+      const std::string& first = first_labels_.try_emplace(name, row.statistic).first->second;
+      if (first != row.statistic) mixed_.try_emplace(name, first.empty() ? row.statistic : first);
+    }
+    row.statistic.clear();
     all_.take(std::move(row));
   }
 
   JsonContent end(FileMeans& means) {
     for (const std::string& name : all_.numbers) {
-      if (failures_ > 0 && failures_with_[name] < failures_) means.add_text(name, all_.failure);
+      if (failures_ > 0 && failures_with_[name] < failures_) means.add_word(name, all_.failure);
     }
+    for (const auto& [name, label] : mixed_) means.add_word(name, label);
     return std::move(all_);
   }
 
@@ -45,6 +55,7 @@ class JsonRows {
   JsonContent all_;
   size_t failures_ = 0;
   std::map<std::string, size_t> failures_with_;
+  std::map<std::string, std::string> first_labels_, mixed_;
 };
 
 std::string with_key(const std::string& keys, const std::string& key) {
@@ -72,6 +83,8 @@ JsonContent add_json(const nlohmann::json& value, const std::string& name, const
     content.numbers.insert(name);
   } else if (is_failed_field(path, text)) {
     content.failure = path.empty() ? text : fmt::format("{}: {}", path, text);
+  } else if (is_statistic(text)) {
+    content.statistic = text;
   }
   return content;
 }

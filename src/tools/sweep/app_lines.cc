@@ -108,7 +108,7 @@ void read_app_lines(std::string_view text, FileMeans& means) {
     } else if (number) {
       means.add_text(number->name, number->text);
     } else if (has_failed) {
-      for (const std::string_view name : names) means.add_text(name, line);
+      for (const std::string_view name : names) means.add_word(name, line);
     } else if (has_numeral(line)) {
       if (first_unread.empty()) first_unread = line;
     } else if (names.contains("") && !line.starts_with('#')) {

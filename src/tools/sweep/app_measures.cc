@@ -66,7 +66,7 @@ void measure_file(const fs::path& result, const std::string& name, AppMeasuremen
     if (size > kLargestMeasuredFile)
       means.refuse(fmt::format("it is over {} MiB", kLargestMeasuredFile >> 20));
   };
-  check_size(fs::file_size(result / file));
+  check_size(fs::file_size(ShortPath(result / file).get()));
   const std::string bytes = is_packed ? unpacked(open_data_file(result, file), name, means)
                                       : read_data_file(result, file, kLargestMeasuredFile);
   check_size(bytes.size());
@@ -80,11 +80,14 @@ AppMeasurements measure_apps(const fs::path& result) {
   AppMeasurements found;
   if (!has_data_folder(result, "apps")) return found;
   const fs::path apps = result / "apps";
-  std::error_code no_apps;
-  for (fs::recursive_directory_iterator entry(apps, no_apps), end; entry != end; ++entry) {
-    if (entry.depth() == 0 || !fs::is_regular_file(fs::symlink_status(ShortPath(*entry).get()))) continue;
+  for (std::vector<fs::path> unvisited = paths_in(apps); !unvisited.empty();) {
+    const fs::path path = std::move(unvisited.back());
+    unvisited.pop_back();
+    const fs::file_status status = fs::symlink_status(ShortPath(path).get());
+    if (fs::is_directory(status)) std::ranges::move(paths_in(path), std::back_inserter(unvisited));
+    if (path.parent_path() == apps || !fs::is_regular_file(status)) continue;
     try {
-      measure_file(result, entry->path().lexically_relative(apps), found);
+      measure_file(result, path.lexically_relative(apps), found);
     } catch (const InputError& error) {
       found.unread.emplace_back(error.what());
     }

@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
-#include <cctype>
+#include <cmath>
 
 #include "base/csv.hh"
 #include "base/errors.hh"
 #include "base/text.hh"
 #include "tools/sweep/failure_words.hh"
+#include "tools/sweep/statistic_words.hh"
 
 namespace skein {
 namespace {
@@ -107,24 +107,6 @@ bool may_group_thousands(std::string_view number) {
   return comma != std::string_view::npos && comma + 4 == number.size() && !number.starts_with("0,");
 }
 
-// As "max", "[SUM]", "All" and "Total bytes" are. "min-rtt" and "/api/count" are not.
-bool is_statistic(std::string_view label) {
-  constexpr std::array kAlone{"all", "count", "max",   "maximum", "min",     "minimum",
-                              "sd",  "std",   "stdev", "stddev",  "summary", "grandtotal"};
-  constexpr std::array kInPhrases{"aggregate", "aggregated", "average",  "avg", "combined", "mean",
-                                  "median",    "overall",    "subtotal", "sum", "total",    "totals"};
-  const auto is_letter = [](unsigned char letter) { return std::isalpha(letter) != 0; };
-  if (label.empty() || is_digit(label.front()) || label.starts_with('/') || label.find("://") != label.npos)
-    return false;
-  label = {std::ranges::find_if(label, is_letter), label.end()};
-  const std::string whole = heading_key(label);
-  if (std::ranges::count(kAlone, whole) > 0 || std::ranges::count(kInPhrases, whole) > 0) return true;
-  const std::string first = heading_key(label.substr(0, label.find_first_of(" _")));
-  const std::string last = heading_key(label.substr(label.find_last_of(" _") + 1));
-  return first == "all" || std::ranges::count(kInPhrases, first) > 0 ||
-         std::ranges::count(kInPhrases, last) > 0;
-}
-
 // Finds a row of totals, wherever its label is. A word that fills its whole column, as a setting's value may,
 // sets no row apart, unless it is in the first.
 class StatisticRows {
@@ -150,6 +132,30 @@ class StatisticRows {
     std::string label;
   };
   std::vector<Column> columns_;
+};
+
+// Finds a row that lacks the label of those above it, and has the sum of one of their columns.
+class UnlabelledTotals {
+ public:
+  explicit UnlabelledTotals(size_t columns) : sums_(columns) {}
+
+  void check(const CsvReader& rows, const FileMeans& means) {
+    if (!are_labelled_) return;
+    const bool may_be_total = ++rows_ > 2 && rows.text(0).empty();
+    are_labelled_ = !rows.text(0).empty() && !is_measurement(rows.text(0));
+    for (size_t place = 1; place < sums_.size(); ++place) {
+      const double value = parse_number(rows.text(place)).value_or(0);
+      constexpr double kRounding = 1e-3;
+      if (may_be_total && std::abs(value - sums_[place]) < kRounding * std::abs(value))
+        means.refuse("a row with no label is the total of those above it, and no sample");
+      sums_[place] += value;
+    }
+  }
+
+ private:
+  std::vector<double> sums_;
+  size_t rows_ = 0;
+  bool are_labelled_ = true;
 };
 
 // The message of a probe that failed, written in place of its row.
@@ -196,13 +202,18 @@ void read_app_table(std::string_view text, FileMeans& means) {
   };
   bool has_rows = false;
   StatisticRows statistics{columns.size()};
+  UnlabelledTotals totals{columns.size()};
   for (; rows.next(); has_rows = true) {
     statistics.check(rows, means);
+    totals.check(rows, means);
     const bool is_message = is_failed_row(rows, columns.size());
     const std::string_view cause = cause_of_gaps(rows, header);
     for (column = 0; column < columns.size(); ++column) {
-      const std::string_view cell = rows.text(is_message ? 0 : column);
-      means.add_text(names[column], !cause.empty() && is_missing_value(cell) ? cause : cell, read);
+      if (is_message || (!cause.empty() && is_missing_value(rows.text(column)))) {
+        means.add_word(names[column], is_message ? rows.text(0) : cause);
+      } else {
+        means.add_text(names[column], rows.text(column), read);
+      }
     }
   }
   if (!has_rows) means.refuse("it has no row below its header");

@@ -22,6 +22,11 @@ constexpr auto kCircumstances =
 constexpr auto kAllWell =
     std::to_array<std::string_view>({"off", "no", "none", "false", "null", "nil", "ok", "nan", "n a"});
 constexpr auto kSuccesses = std::to_array<std::string_view>({"ok", "success", "succeeded", "successful"});
+// A number after one of these says which probe it was.
+constexpr auto kSerials = std::to_array<std::string_view>({"seq", "id", "probe", "attempt", "try"});
+// What a probe does, so that its failure is the probe's.
+constexpr auto kSteps = std::to_array<std::string_view>(
+    {"connect", "probe", "ping", "request", "reply", "response", "send", "recv", "read", "write"});
 
 // Its words in lower case, each between spaces. "TimeoutError" is two, and a number is "0".
 std::string plain_words(std::string_view text) {
@@ -59,6 +64,18 @@ bool has_phrase(std::string_view words, std::span<const std::string_view> phrase
   return has_phrase(words, phrases, [](std::string_view) { return true; });
 }
 
+bool ends_with_serial(std::string_view words) {
+  return has_phrase(words, kSerials, [](std::string_view rest) { return rest == " "; });
+}
+
+// As the end of "9 sent, 0 lost" is.
+std::string without_counts_of_none(std::string_view line) {
+  std::string rest{line};
+  for (size_t at = 0; (at = rest.find(", 0 ", at)) != std::string::npos;)
+    rest.erase(at, rest.find(',', at + 1) - at);
+  return rest;
+}
+
 // The first : or =, but for those within a time of day.
 size_t first_sign(std::string_view line) {
   size_t at = line.find_first_of(":=");
@@ -69,7 +86,8 @@ size_t first_sign(std::string_view line) {
 
 }  // namespace
 
-bool is_failure(std::string_view line) {
+bool is_failure(std::string_view whole_line) {
+  const std::string line = without_counts_of_none(whole_line);
   if (line.empty() || line.starts_with('#')) return false;
   const size_t sign = first_sign(line);
   const std::string name = plain_words(line.substr(0, sign));
@@ -82,21 +100,30 @@ bool is_failure(std::string_view line) {
         value.starts_with(" 0 ") && is_one_of(name, kFailures) && !has_phrase(value, kFailures);
     return !is_count && !is_one_of(value, kAllWell);
   }
-  if (!has_numbers && is_one_of(value, kFailures)) return false;
+  if (!has_numbers && is_one_of(value, kFailures)) return is_one_of(name, kSteps);
+  if (ends_with_serial(name) && line.find_first_of(":=", sign + 1) == std::string::npos)
+    return has_phrase(value, kFailures);
   // In "sent=9 lost=0" the word names a count.
   return has_phrase(value, kFailures, [](std::string_view rest) { return !rest.starts_with(" 0 "); });
 }
 
 bool is_numbered_failure(std::string_view before, std::string_view after) {
   const std::string_view lead = trimmed(before);
-  if (lead.empty() || lead.starts_with('#')) return false;
+  if (lead.empty()) return plain_words(after) == " timeout ";
+  if (lead.starts_with('#')) return false;
   const bool is_label = lead.ends_with(':');
   if (!is_label && is_one_of(plain_words(after), kFailures)) return true;
   // As in "error: code 7".
   const size_t sign = first_sign(lead);
   if (sign < lead.size() - 1 && has_phrase(plain_words(lead.substr(0, sign)), kFailures)) return true;
-  return !is_label && has_phrase(plain_words(lead), kFailures,
-                                 [](std::string_view rest) { return has_phrase(rest, kCircumstances); });
+  // One word is a name, however it reads.
+  const std::string_view name = trimmed(lead.substr(0, lead.find_last_not_of(":=") + 1));
+  if (is_label || name.find_first_of(" \t") == std::string_view::npos) return false;
+  const std::string words = plain_words(name);
+  if (ends_with_serial(words)) return has_phrase(words, kFailures);
+  if (lead.ends_with('=')) return false;
+  return words.ends_with(" http error ") ||
+         has_phrase(words, kFailures, [](std::string_view rest) { return has_phrase(rest, kCircumstances); });
 }
 
 bool is_failed_field(std::string_view name, std::string_view value) {

@@ -76,14 +76,18 @@ bool FileMeans::add_text(std::string_view name, std::string_view text, const Num
     add(name, *number, unit);
     return true;
   }
-  Others& others = others_[name_or_default(name)];
   if (is_missing_value(text)) {
-    ++others.missing;
-    return false;
+    ++others_[name_or_default(name)].missing;
+  } else {
+    add_word(name, text);
   }
+  return false;
+}
+
+void FileMeans::add_word(std::string_view name, std::string_view text) {
+  Others& others = others_[name_or_default(name)];
   if (++others.words == 1) others.first_word = excerpt(text);
   if (others.first_numeral.empty() && seems_a_number(text)) others.first_numeral = excerpt(text);
-  return false;
 }
 
 // A mean of the rest would flatter a run whose probes timed out.

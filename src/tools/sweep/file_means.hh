@@ -32,6 +32,8 @@ class FileMeans {
   void add(std::string_view name, double value, std::string_view unit = {});
   // A number, with or without a unit; a missing value, such as "" or "nan"; or a word. True for a number.
   bool add_text(std::string_view name, std::string_view text, const NumberReader& read = plain_number);
+  // Text that stands in place of a number, even if it reads as one: "3 timeout".
+  void add_word(std::string_view name, std::string_view text);
 
   void give_to(AppMeasurements& found);
 

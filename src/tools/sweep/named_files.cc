@@ -70,6 +70,15 @@ std::string take_name(std::string_view& rest) {
   return name;
 }
 
+// The words that bash makes of one such as "send_{reno,cubic}". Any other stands for itself.
+void add_alternatives(const std::string& word, std::vector<std::string>& words) {
+  const size_t open = word.find('{'), close = word.find('}', open);
+  if (close == std::string::npos || word.find(',', open) > close) return words.push_back(word);
+  std::istringstream choices{word.substr(open + 1, close - open - 1)};
+  for (std::string choice; std::getline(choices, choice, ',');)
+    words.push_back(std::string{word}.replace(open, close - open + 1, choice));
+}
+
 // A script as its shell would see it, with what is known of the variables: those of the environment, and
 // those that it sets to plain words. `turn` picks one word for each of its for loops.
 class Expansion {
@@ -114,9 +123,10 @@ class Expansion {
       rest = trimmed(rest);
       const bool is_split = rest.starts_with('$');
       const std::string word = take_word(rest);
-      values.push_back(word);
-      if (!is_split || word.find(' ') == std::string::npos) continue;
-      values.pop_back();
+      if (!is_split || word.find(' ') == std::string::npos) {
+        add_alternatives(word, values);
+        continue;
+      }
       std::istringstream parts{word};
       for (std::string part; parts >> part;) values.push_back(part);
     }
@@ -239,8 +249,10 @@ void add_files(std::string_view script, const Expansion& expansion, const fs::pa
 
 std::map<std::string, NamedFile> files_named_in(std::string_view script, const fs::path& folder) {
   std::map<std::string, NamedFile> files;
+  std::string joined{script};
+  for (size_t at = 0; (at = joined.find("\\\n", at)) != std::string::npos;) joined.erase(at, 2);
   for (size_t turn = 0, turns = 1; turn < turns; ++turn) {
-    const Expansion expansion{script, turn};
+    const Expansion expansion{joined, turn};
     turns = std::max(turns, expansion.turns());
     add_files(script, expansion, folder, files);
   }

@@ -199,6 +199,24 @@ TEST_F(Measures, ARowOfTotalsIsFoundWhereverItsLabelIs) {
     EXPECT_EQ(numbers_in("t.csv", text), (Numbers{{"a/t.csv|n|", 2}})) << text;
 }
 
+TEST_F(Measures, ANameThatReadsLikeAFailureIsStillAMeasure) {
+  for (const std::string line : {"lost_at_handover=3", "failed_to_connect 3", "frames_lost_on_uplink=3",
+                                 "lostAtHandover 3", "lost at handover = 3", "last_failed_seq=3"})
+    EXPECT_EQ(numbers_in("q.txt", "rtt 40\n" + line + "\n").size(), 2) << line;
+}
+
+TEST_F(Measures, ATotalInJsonOrWithNoLabelIsNoSample) {
+  const std::string rows = R"({"flow":"a","n":1} {"flow":"b","n":3} )";
+  for (const AppMeasurements& found :
+       {of_file("t.json", rows + R"({"flow":"total","n":4})"), of_file("t.csv", "flow,n\na,1\nb,3\n,4\n")}) {
+    EXPECT_THAT(found.measurements, testing::IsEmpty());
+    EXPECT_THAT(found.unread, ElementsAre(HasSubstr("total")));
+  }
+  EXPECT_EQ(numbers_in("t.json", rows + R"({"flow":"total","all":4})").size(), 2);
+  EXPECT_EQ(numbers_in("t.json", R"([{"mode":"max","n":1},{"mode":"max","n":3}])").size(), 1);
+  EXPECT_EQ(numbers_in("t.csv", "flow,n\na,1\nb,3\n,5\n"), (Numbers{{"a/t.csv|n|", 3}}));
+}
+
 TEST_F(Measures, ARowThatReportsAFailureLeavesNoMeanForWhatItLacks) {
   const auto with_row = [&](const std::string& row) {
     const std::string first = R"({"rtt":10})", last = R"({"rtt":30})";
@@ -229,7 +247,9 @@ TEST_F(Measures, AFailureWithANumberOrAColonLeavesNoMean) {
        {"curl: (28) Connection timed out after 1001 milliseconds", "timeout after 1000 ms", "probe 3 failed",
         "Request timeout for icmp_seq 3", "no answer yet for icmp_seq=3", "TimeoutError: timed out",
         "error: connection reset by peer", "12:00:01 request timed out", "12:00:01: timeout", "error: code 7",
-        "curl: (6) Could not resolve host: a", "ping: connect: Network is unreachable", "seq=3 timeout"}) {
+        "curl: (6) Could not resolve host: a", "ping: connect: Network is unreachable", "seq=3 timeout",
+        "timeout seq=3", "3 timeout", "seq=3 timeout 1000 ms", "HTTP error 503", "connect: refused",
+        "probe: timeout"}) {
     for (const char* samples : {"rtt 10 ms\nrtt 30 ms\n", "10\n30\n"}) {
       const AppMeasurements found = of_file("q.txt", samples + failure + "\n");
       EXPECT_THAT(found.measurements, testing::IsEmpty()) << failure;
@@ -240,7 +260,8 @@ TEST_F(Measures, AFailureWithANumberOrAColonLeavesNoMean) {
   }
   for (const std::string other :
        {"timeout 30 s", "Failed requests: 0", "packets: 3 lost", "lost to queues: 3", "lost in handover 3",
-        "error: none", "upload: timed out", "sent=9 lost=0 late=1", "lost=0 late=1", "timeout=5"})
+        "error: none", "upload: timed out", "sent=9 lost=0 late=1", "lost=0 late=1", "timeout=5",
+        "100 sent, 100 received, 0 lost", "3 lost", "mean error 3"})
     EXPECT_EQ(by_label(of_file("q.txt", "rtt 10\nrtt 30\n" + other).measurements)["a/q.txt|rtt|"], 20)
         << other;
 }

@@ -1,0 +1,29 @@
+#include "tools/sweep/statistic_words.hh"
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+
+#include "base/csv.hh"
+#include "base/text.hh"
+
+namespace skein {
+
+bool is_statistic(std::string_view label) {
+  constexpr std::array kAlone{"all", "count", "max",   "maximum", "min",     "minimum",
+                              "sd",  "std",   "stdev", "stddev",  "summary", "grandtotal"};
+  constexpr std::array kInPhrases{"aggregate", "aggregated", "average",  "avg", "combined", "mean",
+                                  "median",    "overall",    "subtotal", "sum", "total",    "totals"};
+  const auto is_letter = [](unsigned char letter) { return std::isalpha(letter) != 0; };
+  if (label.empty() || is_digit(label.front()) || label.starts_with('/') || label.find("://") != label.npos)
+    return false;
+  label = {std::ranges::find_if(label, is_letter), label.end()};
+  const std::string whole = heading_key(label);
+  if (std::ranges::count(kAlone, whole) > 0 || std::ranges::count(kInPhrases, whole) > 0) return true;
+  const std::string first = heading_key(label.substr(0, label.find_first_of(" _")));
+  const std::string last = heading_key(label.substr(label.find_last_of(" _") + 1));
+  return first == "all" || std::ranges::count(kInPhrases, first) > 0 ||
+         std::ranges::count(kInPhrases, last) > 0;
+}
+
+}  // namespace skein
