@@ -10,7 +10,7 @@
 
 **Test.** `test_an_endpoint_keeps_its_algorithm_on_routes_of_its_own`.
 
-**Cost.** Only on such machines: five routing rules for each IP version, and a netlink socket for each endpoint. A run of 400 endpoints starts no slower. TCP sees other changes of route a moment late, and a connection in the moment after a new route away from `eth0` has the machine's algorithm. [Other tables](bug-own-table-changes-tcp.md) still lack it.
+**Cost.** Only on such machines: six routing rules for each IP version, and a netlink socket for each endpoint. A run of 400 endpoints starts no slower. TCP sees other changes of route a moment late, and a connection in the moment after a new route away from `eth0` has the machine's algorithm. [Other tables](bug-own-table-changes-tcp.md) still lack it.
 
 **Failed tries.** Putting the metric back on the program's own routes was weighed, and not built. The very next connection could miss it, and skein could overwrite a newer route with an older.
 The test's first version hung in about one run of eight: it made a blocking call just after it had removed a route to nowhere, and so took that route.

@@ -2,7 +2,7 @@
 
 **Found by** a model's reading of the code, which then repeated.
 
-**How it showed.** On a machine that does not allow cubic to all, a connection that `ip rule add lookup 7` routed ran bbr, and so did one over loopback. `wg-quick` makes such a rule for a default route.
+**How it showed.** On a machine that does not allow cubic to all, a connection that `ip rule add lookup 7` routed ran bbr, and so did one over loopback. `wg-quick` makes such a rule for a default route. An independent check run by a model (its `apps-fixes` part) found the same of `ip rule add lookup main`, and after `ip rule flush`. Those two were right while the main table's default route named the algorithm, but the bug that that had was worse.
 
 **Cause.** [Only the main table has a copy](bug-own-route-changes-tcp.md) that names the algorithm.
 

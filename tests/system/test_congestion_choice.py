@@ -109,6 +109,8 @@ for algorithm_named in "congctl cubic", "":
     wait_for("10.0.0.1", way)
 ip("route del default")
 wait_for("Network is unreachable", way)
+ip(f"route add {usual} table default")
+wait_for("10.0.0.1", way)
 """
 LISTENER = """
 listener = socket.create_server(("", 2), family=socket.AF_INET6, dualstack_ipv6=True, backlog=1000)
@@ -132,6 +134,7 @@ def test_a_socket_that_has_chosen_follows_later_changes_of_the_default_route(any
         "('reno', 77)",
         *["192.0.2.1", "10.0.0.1"] * 2,
         "Network is unreachable",
+        "10.0.0.1",
     ]
 
 
@@ -174,6 +177,15 @@ for server, hop in ("10.0.0.2", "10.255.255.254"), ("fd00::2", "fe80::1"):
 ip("link add other type veth peer name unused")
 ip("address add 192.0.2.1/24 dev other")
 ip("link set other up")
+ip("link set unused up")
+ip("nexthop add id 5 via 192.0.2.2 dev other")
+ip("route add 10.0.0.2 nhid 5")
+wait_for(("192.0.2.1", usual), tunnel, "10.0.0.2")
+ip("nexthop del id 5")
+wait_for(("10.0.0.1", usual), tunnel, "10.0.0.2")
+ip("route add fd00::2 via fe80::1 dev eth0 onlink initcwnd 50 expires 3")
+time.sleep(3)
+wait_for((usual, 31), call, "fd00::2")
 assert tunnel("192.0.2.2")[0] == "192.0.2.1"
 wait_for(("192.0.2.1", usual), tunnel, "192.0.2.2")
 ip("route replace default dev other")
@@ -234,3 +246,34 @@ def test_a_choice_holds_before_linux_5_19(skein, usual):
     wait_for_files(skein, "chosen")
     skein("stop", expect=None)
     assert run.result().app_output("chooser") == "reno\n"
+
+
+# Prints the prefix lengths of the routes that are added or replaced in any table, while it adds two.
+WATCHER = """
+import socket, subprocess, time
+news = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, socket.NETLINK_ROUTE)
+news.bind((0, 0x400))  # RTMGRP_IPV6_ROUTE
+def listed():
+    return subprocess.check_output("ip -6 route show table all".split(), text=True)
+tables = 2 if "congctl" in listed() else 1
+for address in "fd01::1", "fd01::2":
+    subprocess.run(f"ip route add {address} dev eth0".split(), check=True)
+    while listed().count(address) < tables:
+        time.sleep(0.01)
+news.setblocking(False)
+lengths = []
+try:
+    while True:
+        lengths.append(news.recv(65536)[17])  # rtm_dst_len
+except BlockingIOError:
+    print(set(lengths))
+"""
+
+
+def test_a_new_route_replaces_no_default_one_so_paths_keep_their_mtu(skein):
+    (skein.folder / "watcher.py").write_text(WATCHER)
+    app = {"name": "watcher", "on": "london", "command": "/usr/bin/python3 watcher.py 2>&1; touch watched"}
+    run = skein.start_run(scenario(duration="600 s", apps=[app]))
+    wait_for_files(skein, "watched")
+    skein("stop", expect=None)
+    assert run.result().app_output("watcher") == "{128}\n"

@@ -1,5 +1,6 @@
 """What a run would refuse is refused before anything starts, with the line of the user's own file."""
 
+import re
 import pytest
 from support.program import BAD_INPUT
 from support.scenario import scenario
@@ -66,3 +67,9 @@ def test_check_refuses_a_folder_that_cannot_be_made_and_leaves_none_behind(skein
         assert said == skein("run", file, "--out", out, expect=BAD_INPUT).stderr
     skein("check", file, "--out", "empty/a/b/")
     assert list((skein.folder / "empty").iterdir()) == []
+
+
+def test_check_does_not_touch_a_missing_folder_that_another_command_may_be_making(skein):
+    skein.prefix = ["strace", "--follow-forks", "--output", "calls", "--trace", "mkdir,mkdirat,rmdir"]
+    skein("check", skein.write(scenario(duration="1 s")), "--out", "results/day/one")
+    assert not re.search(rf'"({skein.folder}/)?results', (skein.folder / "calls").read_text())

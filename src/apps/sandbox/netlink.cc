@@ -114,6 +114,14 @@ void forget_carriers(nlattr* hops) {
     hop->rtnh_flags &= RTNH_F_ONLINK;
 }
 
+// The whole seconds that an IPv6 route has left, if it expires. One that has expired is listed for a while.
+std::optional<int32_t> lifetime_of(const NetlinkMessage& route) {
+  const nlattr* const info = attribute_of(route, RTA_CACHEINFO);
+  const int32_t ticks = info == nullptr ? 0 : static_cast<const rta_cacheinfo*>(nla_data(info))->rta_expires;
+  if (ticks == 0) return std::nullopt;
+  return ticks < 0 ? 0 : 1 + static_cast<int32_t>((ticks - 1) / ::sysconf(_SC_CLK_TCK));
+}
+
 NetlinkMessage copy_of_route(const NetlinkMessage& route, uint8_t table,
                              const std::string& congestion_control) {
   rtmsg header = route_in(route);
@@ -130,11 +138,23 @@ NetlinkMessage copy_of_route(const NetlinkMessage& route, uint8_t table,
     if (type == RTA_MULTIPATH) forget_carriers(part);
     check(nla_put(copy.get(), part->nla_type, nla_len(part), nla_data(part)), "copy a route");
   }
-  // Of two algorithms the kernel takes the last, so a route keeps its own.
+  if (const std::optional<int32_t> seconds = lifetime_of(route))
+    nla_put_s32(copy.get(), RTA_EXPIRES, *seconds);
+  // A route keeps its own algorithm. That comes last, so that the copy of a copy has the same bytes.
   nlattr* const metrics = nla_nest_start(copy.get(), RTA_METRICS);
-  nla_put_string(copy.get(), RTAX_CC_ALGO, congestion_control.c_str());
-  if (const nlattr* const given = attribute_of(route, RTA_METRICS))
-    nlmsg_append(copy.get(), nla_data(given), static_cast<size_t>(nla_len(given)), NLA_ALIGNTO);
+  const char* algorithm = congestion_control.c_str();
+  if (const nlattr* const given = attribute_of(route, RTA_METRICS)) {
+    left = nla_len(given);
+    for (auto* metric = static_cast<nlattr*>(nla_data(given)); nla_ok(metric, left) != 0;
+         metric = nla_next(metric, &left)) {
+      if (nla_type(metric) == RTAX_CC_ALGO) {
+        algorithm = nla_get_string(metric);
+      } else {
+        nla_put(copy.get(), metric->nla_type, nla_len(metric), nla_data(metric));
+      }
+    }
+  }
+  nla_put_string(copy.get(), RTAX_CC_ALGO, algorithm);
   nla_nest_end(copy.get(), metrics);
   return copy;
 }
@@ -219,12 +239,20 @@ void Netlink::copy_main_table(uint8_t table, const std::string& congestion_contr
   const auto removal_of = [&](const NetlinkMessage& route) {
     return request_at_place_of(route, RTM_DELROUTE, table, RTN_UNSPEC);
   };
-  std::set<std::string> places;
+  std::set<std::string> places, copies;
   for (const NetlinkMessage& route : routes) {
-    if (route_in(route).rtm_table != RT_TABLE_MAIN || !places.insert(bytes_of(removal_of(route))).second)
+    if (route_in(route).rtm_table == table)
+      copies.insert(bytes_of(copy_of_route(route, table, congestion_control)));
+  }
+  for (const NetlinkMessage& route : routes) {
+    if (route_in(route).rtm_table != RT_TABLE_MAIN || lifetime_of(route) == 0 ||
+        !places.insert(bytes_of(removal_of(route))).second)
       continue;
+    // An IPv6 route that is replaced forgets its paths' MTUs.
+    NetlinkMessage copy = copy_of_route(route, table, congestion_control);
+    if (copies.contains(bytes_of(copy))) continue;
     // For a route that cannot be copied, this sends the kernel on to the main table.
-    if (send_request(socket_.get(), copy_of_route(route, table, congestion_control)) < 0)
+    if (send_request(socket_.get(), std::move(copy)) < 0)
       send_request(socket_.get(), request_at_place_of(route, RTM_NEWROUTE, table, RTN_THROW));
   }
   for (const NetlinkMessage& route : routes) {
@@ -237,14 +265,12 @@ void Netlink::copy_main_table(uint8_t table, const std::string& congestion_contr
 void Netlink::send_tcp_to(uint8_t table, uint32_t mark, uint32_t group, int family) {
   constexpr uint32_t kMainPriority = 32'766;
   enum Match : uint8_t { kAny, kMarked, kTcp, kTcpOutsideGroup };
-  const auto change = [&](int type, Match match, uint8_t asked) {
-    NetlinkMessage rule = new_request(
-        type, type == RTM_NEWRULE ? NLM_F_CREATE : 0,
-        fib_rule_hdr{
-            .family = static_cast<uint8_t>(family),
-            .table = asked,
-            .action = static_cast<uint8_t>(asked == RT_TABLE_UNSPEC ? FR_ACT_UNREACHABLE : FR_ACT_TO_TBL)});
-    nla_put_u32(rule.get(), FRA_PRIORITY, kMainPriority);
+  const auto change = [&](int type, Match match, uint8_t asked, uint8_t action = FR_ACT_TO_TBL) {
+    NetlinkMessage rule =
+        new_request(type, type == RTM_NEWRULE ? NLM_F_CREATE : 0,
+                    fib_rule_hdr{.family = static_cast<uint8_t>(family), .table = asked, .action = action});
+    nla_put_u32(rule.get(), FRA_PRIORITY, action == FR_ACT_NOP ? kMainPriority + 1 : kMainPriority);
+    if (action == FR_ACT_GOTO) nla_put_u32(rule.get(), FRA_GOTO, kMainPriority + 1);
     if (match == kMarked) nla_put_u32(rule.get(), FRA_FWMARK, mark);
     if (match == kTcp || match == kTcpOutsideGroup) {
       nla_put_string(rule.get(), FRA_IIFNAME, "lo");  // Not what the station forwards.
@@ -255,7 +281,8 @@ void Netlink::send_tcp_to(uint8_t table, uint32_t mark, uint32_t group, int fami
   };
   change(RTM_DELRULE, kAny, RT_TABLE_MAIN);
   change(RTM_NEWRULE, kMarked, RT_TABLE_MAIN);
-  change(RTM_NEWRULE, kMarked, RT_TABLE_UNSPEC);
+  change(RTM_NEWRULE, kAny, RT_TABLE_UNSPEC, FR_ACT_NOP);  // The next one needs a rule to go to.
+  change(RTM_NEWRULE, kMarked, RT_TABLE_UNSPEC, FR_ACT_GOTO);
   change(RTM_NEWRULE, kTcpOutsideGroup, table);
   change(RTM_NEWRULE, kTcpOutsideGroup, RT_TABLE_MAIN);
   change(RTM_NEWRULE, kTcp, table);

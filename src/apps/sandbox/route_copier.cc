@@ -28,19 +28,28 @@ FileDescriptor listen_for_route_changes() {
                       kWatchRoutes};
   const sockaddr_nl routes{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE};
   check_call(bind(news.get(), reinterpret_cast<const sockaddr*>(&routes), sizeof routes), kWatchRoutes);
+  // A next hop takes its routes away in silence. Before Linux 5.3 there are none, and this fails.
+  const int next_hops = RTNLGRP_NEXTHOP;
+  setsockopt(news.get(), SOL_NETLINK, NETLINK_ADD_MEMBERSHIP, &next_hops, sizeof next_hops);
   return news;
 }
 
 // Reads all that is waiting. Other tables count, since the loss of an address takes routes away in silence.
-bool tells_of_change(const FileDescriptor& news) {
+// That of a next hop is told before its routes go, which a first copy may miss, but has to wait for.
+unsigned copies_called_for(const FileDescriptor& news) {
   std::vector<nlmsghdr> buffer(4096);
-  for (bool has_told = false;;) {
+  for (unsigned copies = 0;;) {
     auto left = static_cast<int>(recv(news.get(), buffer.data(), buffer.size() * sizeof(nlmsghdr), 0));
-    if (left < 0 && errno != ENOBUFS) return has_told;
-    has_told |= left < 0;  // Some events were lost.
+    if (left < 0 && errno != ENOBUFS) return copies;
+    if (left < 0) copies = 2;  // Some events were lost.
     for (nlmsghdr* next = buffer.data(); nlmsg_ok(next, left) != 0; next = nlmsg_next(next, &left)) {
+      if (next->nlmsg_type != RTM_NEWROUTE && next->nlmsg_type != RTM_DELROUTE) {
+        copies = 2;
+        continue;
+      }
       const auto& route = *static_cast<const rtmsg*>(nlmsg_data(next));
-      has_told |= route.rtm_table != kCopyTable && (route.rtm_flags & RTM_F_CLONED) == 0;
+      if (route.rtm_table != kCopyTable && (route.rtm_flags & RTM_F_CLONED) == 0)
+        copies = std::max(copies, 1U);
     }
   }
 }
@@ -50,11 +59,12 @@ bool tells_of_change(const FileDescriptor& news) {
     epoll_event event{};
     if (epoll_wait(events.get(), &event, 1, -1) != 1) continue;
     const Station& station = stations[event.data.u32];
-    if (!tells_of_change(station.route_news)) continue;
+    unsigned copies = copies_called_for(station.route_news);
+    if (copies == 0) continue;
     try {
       enter_network(station.network);
       const std::lock_guard lock{copies_mutex()};
-      Netlink{}.copy_main_table(kCopyTable, station.congestion_control);
+      while (copies-- > 0) Netlink{}.copy_main_table(kCopyTable, station.congestion_control);
     } catch (const std::runtime_error&) {
       continue;  // An application has changed the routes again, so another event will follow.
     }

@@ -1,7 +1,5 @@
 #include <fmt/format.h>
-#include <unistd.h>
 
-#include <filesystem>
 #include <set>
 
 #include "base/remark.hh"
@@ -28,27 +26,6 @@ void ignore_host_names(Scenario& scenario) {
       "skein: endpoints ask for {}; this previews one host, so add --hosts or --cluster to check "
       "those names\n",
       fmt::join(names, ", "));
-}
-
-// Makes it as a run would, and removes what that made.
-void try_result_folder(const std::filesystem::path& folder) {
-  namespace fs = std::filesystem;
-  std::error_code ignored;
-  std::vector<fs::path> missing;
-  for (fs::path each = fs::weakly_canonical(fs::absolute(folder), ignored);
-       each.has_relative_path() && fs::symlink_status(each, ignored).type() == fs::file_type::not_found;
-       each = each.parent_path())
-    missing.push_back(each);
-  const auto remove_missing = [&] {
-    for (const fs::path& each : missing) ::rmdir(each.c_str());
-  };
-  try {
-    make_result_folder(folder);
-  } catch (const InputError&) {
-    remove_missing();
-    throw;
-  }
-  remove_missing();
 }
 
 class CheckCommand final : public Command {

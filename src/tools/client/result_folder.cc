@@ -29,6 +29,11 @@ const std::vector<std::string>& result_entries() {
   return entries;
 }
 
+[[noreturn]] void refuse_unwritable(const fs::path& folder, const std::system_error& error) {
+  throw InputError(
+      fmt::format("cannot write to {}: {}; choose another folder", folder.string(), error.code().message()));
+}
+
 }  // namespace
 
 void check_result_folder(const fs::path& folder) {
@@ -44,8 +49,21 @@ void make_result_folder(const fs::path& folder) {
     fs::create_directories(folder);
     check_call(::access(folder.c_str(), W_OK), "access");
   } catch (const std::system_error& error) {
-    throw InputError(fmt::format("cannot write to {}: {}; choose another folder", folder.string(),
-                                 error.code().message()));
+    refuse_unwritable(folder, error);
+  }
+}
+
+// What is missing is made aside, since another command may be about to use it.
+void try_result_folder(const fs::path& folder) {
+  try {
+    const fs::path whole = fs::weakly_canonical(fs::absolute(folder));
+    fs::path present = whole;
+    while (!fs::exists(fs::symlink_status(present))) present = present.parent_path();
+    if (present == whole) return make_result_folder(folder);
+    const TemporaryFolder aside(present);
+    fs::create_directories(aside.path() / whole.lexically_relative(present));
+  } catch (const std::system_error& error) {
+    refuse_unwritable(folder, error);
   }
 }
 

@@ -12,6 +12,8 @@ namespace skein {
 void check_result_folder(const std::filesystem::path& folder);
 // The same, and creates it.
 void make_result_folder(const std::filesystem::path& folder);
+// Throws as that would, and makes nothing.
+void try_result_folder(const std::filesystem::path& folder);
 
 // Has `write` fill an empty folder, and then puts those files in place of any result that `folder` holds. A
 // folder that has summary.json holds one whole result.
