@@ -212,6 +212,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`check` did not time the engine, though its cores were free](bug-check-not-timed-on-free-cores.md)
 - [`check` passed an `--out` that `run` refuses](bug-check-passes-unwritable-out.md)
 - [`check` refuses some of `run`'s options](bug-check-refuses-runs-options.md)
+- [A socket that chose its algorithm found no route beyond the main table](bug-chooser-skips-later-rules.md)
 - [A client at one end of a broken link had the other end down](bug-client-on-a-host-blames-wrong-end.md)
 - [After a long cut the client shows nothing, and ignores Ctrl-C](bug-client-stops-watching-and-ignores-ctrl-c.md)
 - [`cluster down` in a run exited 0 with the run unsaved](bug-cluster-down-does-not-save.md)
@@ -224,6 +225,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A socket that chose its congestion control kept an old default route](bug-congestion-choice-keeps-old-route.md)
 - [Before Linux 5.19, a program's choice of congestion control was still overridden](bug-congestion-choice-overridden-on-older-kernels.md)
 - [A program that chose reno ran cubic](bug-congestion-choice-overridden.md)
+- [A copy of a sweep's runs forgot which files they had](bug-copied-sweep-runs-lose-their-notes.md)
 - [A column of country codes was read as hemispheres](bug-country-code-flips-latitude.md)
 - [A sweep that was killed refused its own log](bug-crashed-sweep-refuses-its-log.md)
 - [Ctrl-C misses a host that is cut off at that moment](bug-ctrl-c-misses-a-cut-off-host.md)
@@ -259,6 +261,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`nohup skein exec` lost its command at logout](bug-exec-dies-under-nohup.md)
 - [A command outlived `skein exec` when it had unread input](bug-exec-guest-outlives-client.md)
 - [`exec` outlasted its command, and ignored signals](bug-exec-hangs-on-background-child.md)
+- [`skein exec` ignored its caller's environment](bug-exec-ignores-callers-environment.md)
 - [At a terminal, `exec` ignored a redirected standard error](bug-exec-ignores-stderr-redirect.md)
 - [`skein exec --run A` ran inside run B](bug-exec-lands-in-another-run.md)
 - [`exec` lost a finished command's output when the run ended](bug-exec-output-cut-at-end.md)
@@ -337,6 +340,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A long file whose header was rewritten lost most of its mirror](bug-long-file-with-header-is-not-mirrored.md)
 - [Twenty quiet seconds of grace ended the drain](bug-long-grace-ends-the-drain.md)
 - [One very long path kept all of a host's output from the result](bug-long-output-path-is-not-saved.md)
+- [Output with a very long path made a sweep fail a valid run](bug-long-path-fails-sweep.md)
 - [Some spellings of loopback listened on every interface](bug-loopback-address-listens-everywhere.md)
 - [In loose order, a paused host froze another's endpoints](bug-loose-pause-freezes-healthy-endpoints.md)
 - [A host that was lost in the grace was never routed round](bug-loss-in-grace-not-routed-round.md)
@@ -388,6 +392,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The page showed a suspended run as live](bug-page-live-while-suspended.md)
 - [The page said that nothing arrived while packets did](bug-page-says-nothing-arrived.md)
 - [Small untruths on the pages](bug-page-small-untruths.md)
+- [Checks that ran side by side refused each other's `--out`](bug-parallel-checks-refuse-out.md)
 - [`paths.csv` had a moving endpoint where it started](bug-path-places-track-at-its-start.md)
 - [`paths.csv` missed a run's last second](bug-paths-miss-the-last-second.md)
 - [A pause of 1.99 s loses a host](bug-pause-under-2s-loses-host.md)
@@ -432,6 +437,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`rm last` removes the run before one whose only host was replaced](bug-rm-last-skips-run-of-lost-host.md)
 - [Removing a write-protected run locked the store](bug-rm-of-read-only-run-locks-the-store.md)
 - [One command by root kept a store's owner from removing runs](bug-root-takes-shared-folders.md)
+- [Any change of route made TCP over IPv6 forget its path's MTU](bug-route-change-forgets-ipv6-mtu.md)
 - [`run` names a line of the resolved scenario](bug-run-blames-resolved-line.md)
 - [A host's repair waited 2 s for each object](bug-run-waits-for-repair.md)
 - [`skein runs` during a restore lost a sound run](bug-runs-during-restore-loses-run.md)
@@ -464,6 +470,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Root could be refused a file in `$SKEIN_OUT`](bug-sticky-output-folder-refuses-root.md)
 - [With `on_host_loss = "stop"`, a result lacked a confirmed event](bug-stop-on-loss-drops-confirmed-event.md)
 - [The summary has a stop that only a cut-off host heard](bug-stop-on-the-down-side-stops-nothing.md)
+- [An interrupted second try brought a spoiled run back](bug-stopped-redo-revives-spoiled-run.md)
+- [A sweep stopped watching a file that was made after Ctrl-C](bug-stopped-sweep-stops-watching-file.md)
 - [Callers with no certificate shut out clients at other addresses](bug-strangers-pass-their-limit.md)
 - [A stray folder in `runs/` ended every host](bug-stray-folder-kills-host.md)
 - [An application's own interface made its host write out of bounds](bug-stray-hub-interface-crashes-host.md)
@@ -471,6 +479,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A record writer that was stuck lost records](bug-stuck-writer-loses-records.md)
 - [Machines that traded addresses started empty under a new cluster file](bug-swapped-addresses-start-empty.md)
 - [A sweep averaged a number that was cut short](bug-sweep-averages-cut-off-row.md)
+- [A sweep averaged a total in JSON, or one with no label](bug-sweep-averages-json-and-unlabelled-totals.md)
 - [A sweep averaged a row of totals whose label was not in its first cell](bug-sweep-averages-labelled-totals.md)
 - [A sweep averaged rows such as `mean` and `std`](bug-sweep-averages-summary-rows.md)
 - [A sweep checks only its first seed against the sky](bug-sweep-checks-first-seed-only.md)
@@ -482,27 +491,35 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A sweep kept a run that its host's shutdown had cut short](bug-sweep-keeps-run-cut-by-sigterm.md)
 - [A sweep kept the run during which a program was edited](bug-sweep-keeps-run-of-edited-program.md)
 - [A sweep's mean skipped failures that named nothing](bug-sweep-mean-skips-bare-timeouts.md)
+- [A sweep's mean left out JSON rows that reported a failure](bug-sweep-mean-skips-failed-json-rows.md)
 - [A sweep's mean skipped failures that had a number or a colon](bug-sweep-mean-skips-numbered-timeouts.md)
 - [A sweep passed over lines such as `rtt timed out`](bug-sweep-mean-skips-timeouts.md)
 - [A sweep still mixed two programs' runs](bug-sweep-misses-changed-program.md)
 - [A sweep missed nine ways of changing a settings file](bug-sweep-misses-changed-settings-file.md)
+- [A sweep missed a changed file that a loop's second line named](bug-sweep-misses-file-in-continued-loop.md)
+- [A sweep missed a changed file whose name was part of a word](bug-sweep-misses-file-named-by-endpoint.md)
 - [A sweep missed a changed file that a command named through `$SKEIN_SEED`](bug-sweep-misses-file-named-by-seed.md)
 - [A sweep missed a change to a program that a variable names](bug-sweep-misses-program-named-by-variable.md)
 - [A sweep read `1,200` as 1.2, and lost columns to a comma](bug-sweep-reads-thousands-as-decimals.md)
 - [A sweep refused a program that its own command makes](bug-sweep-refuses-its-own-output.md)
+- [A sweep refused a mend that was made while it ran](bug-sweep-refuses-mend-while-running.md)
 - [A heading such as `50%` made a sweep leave out a table](bug-sweep-refuses-percent-headings.md)
 - [After a script was edited, one arm mixed two programs' runs](bug-sweep-reuses-stale-runs.md)
 - [Two runs of a sweep could get one id, and one was filed with the other's result](bug-sweep-runs-share-an-id.md)
 - [A sweep left values and files out of its means with no word](bug-sweep-skips-without-a-word.md)
 - [A sweep took a log for a program](bug-sweep-takes-log-for-program.md)
+- [A sweep took a measure's name for a report of a failure](bug-sweep-takes-measure-for-failure.md)
 - [`900 ms` and `4.2 s` were two measures](bug-sweep-unit-splits-measure.md)
 - [`sweep-values.csv` left out runs that sent nothing](bug-sweep-values-omit-zeros.md)
 - [A sweep took titles, data and totals for what they were not](bug-sweep-wrong-row-as-header.md)
 - [`synthetic.offered` is too low after a broken link](bug-synthetic-offered-too-low.md)
 - [An endpoint's `/sys` showed the machine's interfaces](bug-sys-shows-the-machines-interfaces.md)
 - [A frame with a VLAN tag gets two rows](bug-tagged-frame-counted-twice.md)
+- [A run that lost two machines of three never got a result](bug-taken-out-hosts-leave-no-result.md)
+- [TCP kept a route that had gone with its next hop, or had expired](bug-tcp-keeps-removed-route.md)
 - [In loose order hops get later without bound](bug-thin-network-never-stops.md)
 - [A client is told that nothing runs, while a run goes on](bug-told-that-nothing-runs.md)
+- [After a power cut, a torn file won over its whole mirror](bug-torn-disk-outvotes-whole-mirror.md)
 - [A gap that outlasted the run was told short](bug-trace-gap-told-short-at-the-end.md)
 - [An outage in a ping log replayed as a healthy link](bug-trace-hole-hides-outage.md)
 - [A run that began inside a trace's last gap hung its host](bug-trace-offset-in-last-gap-hangs.md)
