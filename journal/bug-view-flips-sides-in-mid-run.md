@@ -16,6 +16,8 @@ A client [at one end of a broken link](bug-client-on-a-host-blames-wrong-end.md)
 | The sides, in a new command | If the silent hosts could be the side that is up, and their loss is over 1 s old, it gives them 2.5 s more |
 | A broken link | When neither the client nor its host reaches some host, the client moves to the host that reaches most |
 
+**Wrong at first.** Moving to the host that reaches most began with a survey of all. That waited for the silent host, and for 2.5 s more if the client was so busy that no other answered in time. Now only the others are asked, and the watched host is kept if none does better.
+
 **Not built.** Hosts vouching for each other in their reports. It needed guards against a report from before a death, and the host that reaches both ends already has the right answer.
 
 **Test.** In `test_live_answers.py`, `test_no_count_falls_when_a_host_that_is_down_dies` and `test_the_view_keeps_its_side_and_its_counts_while_the_majority_is_silent`. In `test_out_of_sight.py`,

@@ -73,6 +73,15 @@ def test_an_event_that_cannot_happen_is_refused_and_leaves_no_trace(skein):
     assert "changes" not in run.result().scenario
 
 
+def test_an_event_that_would_hold_only_after_the_end_is_not_bad_input(skein):
+    """A change to a satellite waits for what may be queued there."""
+    run = skein.start_run(scenario(duration="29 s", isl={"queue": "30 s"}))
+    skein.wait_for_run_time(run, 0)
+    assert "the run is ending" in skein("event", "link=[s/0/0,s/0/1]", "rate=1Mbit/s", expect=1).stderr
+    skein("stop")
+    assert "changes" not in run.result().scenario
+
+
 def random_event(draw, settings):
     def satellite():
         return f"s/{draw.randrange(SHELL['planes'])}/{draw.randrange(SHELL['per_plane'])}"

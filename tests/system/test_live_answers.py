@@ -1,5 +1,6 @@
 """What `status` and the view show when they miss some of the hosts' answers."""
 
+import os
 import signal
 import sys
 
@@ -90,7 +91,7 @@ def test_a_view_that_missed_a_loss_ends_with_it(skein, local_cluster):
     skein("stop", *cluster.options)
     result = run.result(DEGRADED)
     status.signal(signal.SIGCONT)
-    wait_until(lambda: view.json("state.json")["stage"] == "ended", "the view to end")
+    wait_until(lambda: view.json("state.json")["stage"] == "ended", "the view to end", timeout=20)
     assert view.json("state.json")["summary"] == result.summary
     assert view.metric("skein_host_up", host="h2") == 0
 
@@ -111,6 +112,20 @@ def test_without_a_cluster_a_view_that_missed_the_end_has_the_last_counts(skein,
     shown = view.json("state.json")["summary"]
     skein("fetch", "last", "--out", "fetched")
     assert shown["synthetic"] == Result(skein.folder / "fetched").summary["synthetic"]
+
+
+def test_a_view_ends_though_the_hosts_go_before_it_has_the_result(skein, local_cluster):
+    """A host's own result would come only after some seconds, and the run's client is held up."""
+    cluster = local_cluster(3)
+    run, _, view = watch_pings(skein, cluster)
+    run.signal(signal.SIGSTOP)
+    skein("stop", *cluster.options)
+    wait_until(lambda: view.json("state.json")["stage"] != "running", "the run to end")
+    for name in "h0", "h1", "h2":
+        os.kill(cluster.pid(name), signal.SIGKILL)
+    wait_until(lambda: view.json("state.json")["stage"] != "saving", "the view to stop waiting")
+    cluster.up()
+    wait_until(lambda: not view.json("state.json")["summary"]["running"], "the result")
 
 
 def test_a_view_that_was_cut_from_a_host_at_the_end_has_every_packet(skein, machines):

@@ -185,6 +185,7 @@ def test_a_client_that_is_cut_off_with_one_host_leaves_the_result_to_the_others(
     ask_from("h1", cluster, "event", "node=london", "down=true")
     client.signal(signal.SIGINT)
     assert client.result(INCOMPLETE).lost_hosts == {"h1", "h2"} and "not saved" in client.stdout
+    assert "this is a draft" in client.stdout
 
     cluster.network.heal()
     skein("stop", *cluster.options)

@@ -126,6 +126,7 @@ def test_a_late_views_counters_have_no_losses_without_their_deliveries(skein, lo
     skein.wait_for_run_time(run, summary()["time_ns"] / 1e9 + 1, *cluster.options)
     os.kill(cluster.pid("h2"), signal.SIGKILL)
     down_ns = wait_until(lambda: summary()["hosts"][2]["down_at_ns"], "the loss")
+    opened_ns = skein.wait_for_run_time(run, down_ns / 1e9 + 3, *cluster.options)["time_ns"]
     view = View(skein.start("status", *cluster.options, *ANY_PORT))
     wait_until(lambda: (view.json("traffic.json") or {}).get("pairs"), "the pair")
     assert view.metric("skein_packets_total", kind="real", fate="delivered") >= delivered
@@ -133,9 +134,10 @@ def test_a_late_views_counters_have_no_losses_without_their_deliveries(skein, lo
     fates = ("no_link", "host_lost")
     counted = wait_until(
         lambda: sum(view.metric("skein_pair_packets_total", fate=fate, **pair) for fate in fates),
-        "a loss since the view opened",
+        "the losses",
     )
     skein("stop", *cluster.options, expect=None)
     rows = [row for row in run.result(expect=None).packets if row["from"] == "london"]
     assert view.metric("skein_pair_packets_total", fate="delivered", **pair) == 0
-    assert 0 < counted <= sum(row["sent_ns"] >= down_ns for row in rows)
+    assert counted <= sum(row["sent_ns"] >= down_ns for row in rows)
+    assert counted >= 0.8 * sum(down_ns <= row["sent_ns"] < opened_ns for row in rows) > 0

@@ -56,6 +56,14 @@ def last_stage(view):
     return view.json("state.json")["stage"], view.metric("skein_host_up", host="h0")
 
 
+def assert_ends_incomplete(view):
+    """No host is shown as up, before the run has a result or after."""
+    assert last_stage(view)[1] == 0
+    wait_until(lambda: view.json("state.json")["stage"] == "ended", "the result")
+    summary = view.json("state.json")["summary"]
+    assert (summary["verdict"], summary["hosts"][0]["state"]) == ("incomplete", "down")
+
+
 def picture(browser, selector="#globe"):
     return browser.driver.execute_script("return document.querySelector(arguments[0]).toDataURL()", selector)
 
@@ -181,25 +189,25 @@ def test_status_does_not_take_a_crash_for_an_end(skein, options):
     view = View(skein.start("status", *ANY_PORT))
     wait_until(lambda: view.metric("skein_host_up", host="h0") == 1, "the run")
     os.kill(only_host(run), signal.SIGKILL)
-    assert last_stage(view) == ("silent", 0)
+    assert_ends_incomplete(view)
 
 
-def stage_after(skein, options, unseen):
-    """What a view makes of something that happens, from start to finish, between two of its polls."""
+def view_after(skein, options, unseen):
+    """A view, after something that happens, from start to finish, between two of its polls."""
     status = skein.start("status", *options, *ANY_PORT)
     view = View(status)
     wait_until(lambda: view.metric("skein_running") == 1, "the run")
     status.signal(signal.SIGSTOP)
     unseen()
     status.signal(signal.SIGCONT)
-    return last_stage(view)
+    return view
 
 
 @pytest.mark.parametrize("on_cluster", [False, True], ids=["alone", "cluster"])
 def test_status_does_not_take_an_unseen_stop_for_a_crash(skein, local_cluster, on_cluster):
     options = local_cluster(2).options if on_cluster else ()
     run = skein.start_run(long_scenario(), *options)
-    assert stage_after(skein, options, lambda: stop(run)) == ("ended", 1)
+    assert last_stage(view_after(skein, options, lambda: stop(run))) == ("ended", 1)
 
 
 def test_status_does_not_take_an_unseen_restart_for_an_end(skein, local_cluster):
@@ -210,7 +218,7 @@ def test_status_does_not_take_an_unseen_restart_for_an_end(skein, local_cluster)
         os.kill(cluster.pid("h0"), signal.SIGKILL)
         cluster.up()
 
-    assert stage_after(skein, cluster.options, restart) == ("silent", 0)
+    assert_ends_incomplete(view_after(skein, cluster.options, restart))
 
 
 def test_an_offline_run_can_be_watched(skein, browser):

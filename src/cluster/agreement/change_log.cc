@@ -195,6 +195,8 @@ void ChangeLog::carry_out(const std::vector<Proposal>& proposals) {
 ChangeOutcome ChangeLog::make(const ChangeRequest& request, uint64_t epoch, SeenQueues queues) {
   try {
     return {Kind::kMade, target_.append(request, epoch, queues)};
+  } catch (const TooLate&) {
+    return {Kind::kRefused, {}, kEnding};
   } catch (const InputError& error) {
     return {Kind::kInvalid, {}, error.what()};
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <exception>
 #include <map>
 #include <string>
 
@@ -7,6 +8,9 @@
 #include "cluster/agreement/roll_call.hh"
 
 namespace skein {
+
+// A change is sound, but the run would be over before it could hold.
+class TooLate : public std::exception {};
 
 // This host's sky, as the log changes it. A simulator stands in for it.
 class ChangeTarget {
@@ -21,7 +25,7 @@ class ChangeTarget {
   virtual bool is_before_grace_ends(uint64_t epoch) const = 0;
   // Of this host. append() is given what holds of them all.
   virtual SeenQueues seen_queues() const = 0;
-  // Adds to the log, and returns when the change holds. Throws InputError, on every host or none.
+  // Adds to the log, and returns when the change holds. Throws InputError or TooLate, on every host or none.
   virtual RunTime append(const ChangeRequest& request, uint64_t epoch, SeenQueues queues) = 0;
   // It also calls off a move that has not happened by then.
   virtual void append_loss(HostId host, uint64_t epoch) = 0;

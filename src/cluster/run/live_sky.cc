@@ -45,6 +45,7 @@ RunTime LiveSky::append(const ChangeRequest& request, uint64_t epoch, SeenQueues
   Change change = reader_.read(request, network_.epoch_start(epoch), queues);
   for (const Event& event : change.events) {
     if (event.at >= layout_.end) {
+      if (change.is_put_off) throw TooLate();
       throw InputError(fmt::format("at: the run is over by then; it lasts {:g} s",
                                    to_seconds(layout_.end.time_since_epoch())));
     }

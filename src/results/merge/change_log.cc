@@ -8,6 +8,7 @@
 
 #include "base/text.hh"
 #include "model/scenario/changes.hh"
+#include "results/verdict/evidence.hh"
 
 namespace skein {
 
@@ -66,12 +67,15 @@ std::vector<std::string_view> unheard_side(std::span<const Part> parts, const Su
   if (parts.empty() || parts.front().format < 3) return {};
   const HostSet all = first_hosts(summary.hosts.size());
   HostSet unheard = all;
+  bool one_has_left = false;  // Such a host parts from all the others, and records no loss.
   for (const Part& part : parts) {
     if (part.facts.ended) unheard &= ~only(part.facts.host);
+    one_has_left |= own_failure(part.facts) != nullptr;
   }
   std::vector<std::string_view> names;
   for (const HostId host : hosts_in(unheard)) {
-    if (const HostSummary& each = summary.hosts[index_of(host)]; each.down && !each.lost_by.empty()) {
+    if (const HostSummary& each = summary.hosts[index_of(host)];
+        each.down && (one_has_left || !each.lost_by.empty())) {
       names.push_back(each.name);
     } else {
       unheard &= ~only(host);

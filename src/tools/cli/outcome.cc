@@ -9,9 +9,11 @@ namespace {
 
 void announce(const StoredRun& run, const Revision& revision) {
   fmt::print("{}", describe_summary(nlohmann::json::parse(revision.summary)));
+  const char* const outlook = run.standing == Standing::kDraft
+                                  ? "; this is a draft, and the result may differ"
+                                  : "; hosts copy it once they can";
   fmt::print("{}: run {}, revision {}, {} {}{}\n", run.saved ? "saved" : "not saved", run.run, revision.id,
-             run.copies, run.copies == 1 ? "copy" : "copies",
-             run.saved ? "" : "; hosts copy it once they can");
+             run.copies, run.copies == 1 ? "copy" : "copies", run.saved ? "" : outlook);
   std::fflush(stdout);
 }
 

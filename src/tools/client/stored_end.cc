@@ -41,7 +41,7 @@ StoredEnd stored_end_of(const HostDirectory& cluster, const std::string& run) {
   const auto list = [&](size_t host) -> StoreList {
     try {
       return cluster.connect(host)->ask<Holdings>(AskHoldings{run}, HostDirectory::kAnswerWithin).objects;
-    } catch (const WireError&) {
+    } catch (const std::runtime_error&) {
       return std::nullopt;
     }
   };

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "tools/client/cluster_results.hh"
+#include "tools/client/in_parallel.hh"
 
 namespace skein {
 namespace {
@@ -71,13 +73,13 @@ std::optional<Status> Watcher::ask_present_host() {
     // It has heard nothing earlier by which to tell a slow side from a dead one.
     if (is_going() && counted_.empty() && others_.wait_for_silent_ones(directory_, status))
       status = ask_status();
-    if (const auto up = is_going() ? others_.host_that_is_up(directory_, status) : std::nullopt) {
-      channel_ = directory_.connect(*up, kQuickly);
-      host_ = *up;
+    if (const std::optional<size_t> better = is_going() ? better_host(status) : std::nullopt) {
+      channel_ = directory_.connect(*better, kQuickly);
+      host_ = *better;
+      out_of_reach_.clear();
       status = ask_with_other_sides();
-      out_of_reach_ = status.out_of_reach;
     }
-    if (is_going() && !may_another_see_more(status)) {
+    if (is_going()) {
       counted_ = status.counted;
       return status;
     }
@@ -87,14 +89,28 @@ std::optional<Status> Watcher::ask_present_host() {
   return std::nullopt;
 }
 
-// Another host may still reach one that neither this host nor the client does.
-bool Watcher::may_another_see_more(const Status& status) const {
+// One that is up, if this one is not. Or one that still reaches a host which neither this one nor the client
+// does.
+std::optional<size_t> Watcher::better_host(const Status& status) {
+  if (const std::optional<size_t> up = others_.host_that_is_up(directory_, status)) return up;
+  const std::vector<std::string> before = std::exchange(out_of_reach_, status.out_of_reach);
   const auto is_newly_unseen = [&](const std::string& name) {
-    return std::ranges::count(out_of_reach_, name) == 0 &&
+    return std::ranges::count(before, name) == 0 &&
            others_.is_silent(index_of(directory_.cluster().find(name)));
   };
-  const bool has_peers = status.out_of_reach.size() + 1 < status.counted.size();
-  return has_peers && std::ranges::any_of(status.out_of_reach, is_newly_unseen);
+  if (std::ranges::none_of(status.out_of_reach, is_newly_unseen)) return std::nullopt;
+  const std::vector<Reply> peers = in_parallel(directory_.size(), [&](size_t host) {
+    return host == host_ || others_.is_silent(host) ? Reply{} : directory_.ask(host, kBriefSurvey, run_);
+  });
+  std::optional<size_t> best;
+  size_t fewest = status.out_of_reach.size();
+  for (size_t host = 0; host < peers.size(); ++host) {
+    const std::optional<Status>& peer = peers[host].status;
+    if (!peer || !is_ours(*peer) || !peer->is_running() || peer->out_of_reach.size() >= fewest) continue;
+    best = host;
+    fewest = peer->out_of_reach.size();
+  }
+  return best;
 }
 
 Status Watcher::ask_with_other_sides() {

@@ -35,7 +35,7 @@ class Watcher {
 
  private:
   std::optional<Status> ask_present_host();
-  bool may_another_see_more(const Status& status) const;
+  std::optional<size_t> better_host(const Status& status);
   Status ask_with_other_sides();
   Status ask_status();
   std::optional<Status> survey();
@@ -48,7 +48,7 @@ class Watcher {
   std::string run_;
   std::vector<Reply> replies_;
   size_t host_ = 0;
-  std::vector<std::string> out_of_reach_;  // Of that host, when it was chosen.
+  std::vector<std::string> out_of_reach_;  // Of that host, when it was last compared with the others.
   std::unique_ptr<ControlChannel> channel_;
   OtherSides others_;
   std::vector<Counts> counted_;  // In the last status that it gave, so that no later one has less.

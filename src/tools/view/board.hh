@@ -18,7 +18,7 @@ struct Document {
 // shared for a moment, so that a hundred watchers cost no more to draw for than one. Thread-safe.
 class Board {
  public:
-  // The last two are final. A run is cut short if no host saw its end.
+  // A run is cut short if no host saw its end, until it has a result.
   enum class Stage : uint8_t { kWaiting, kRunning, kSaving, kEnded, kCutShort };
 
   // Forgets the last run.

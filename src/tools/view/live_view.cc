@@ -48,13 +48,13 @@ void LiveView::show_runs(const std::filesystem::path& cluster_file, const std::s
         unsettled = Unsettled{status->run};
         show_run(client, watcher->directory(), status->run);
       }
-      if (unsettled && !was_interrupted() && show_end_of(client, *unsettled)) unsettled.reset();
     } catch (const Unreachable&) {
       if (first && client.has_cluster()) throw;
     } catch (const InputError&) {
       // Several runs are under way. Once only one is left, it is shown.
       if (first) throw;
     }
+    if (unsettled && !was_interrupted() && show_end_of(client, *unsettled)) unsettled.reset();
     std::this_thread::sleep_for(kBetweenSurveys);
   }
 }
@@ -73,24 +73,22 @@ void LiveView::show_run(const Client& client, const HostDirectory& directory, co
 bool LiveView::show_end_of(const Client& client, Unsettled& shown) {
   using enum Board::Stage;
   const StoredEnd end = client.end_of(shown.run);
-  if (!end.is_recorded) {
-    if (shown.was_recorded && !end.is_certain) return false;
-    // If it was recorded, it has been removed since.
-    board_.post(shown.was_recorded ? kEnded : kCutShort, "");
-    return end.is_certain;
-  }
   if (!end.summary.empty()) {
     board_.post(kEnded, end.summary);
     return true;
   }
-  if (!std::exchange(shown.was_recorded, true)) {
-    shown.result_due = after(kResultWithin);
-    board_.post(kSaving, "");
-  }
-  // Without a cluster, a run whose client has died gets no result until it is fetched.
-  if (!client.has_cluster() && after(0s) >= shown.result_due &&
-      !std::exchange(shown.is_shown_from_parts, true))
+  if (!shown.result_due) {
+    board_.post(end.is_recorded ? kSaving : kCutShort, "");
+    if (end.is_recorded && end.is_certain) shown.result_due = after(kResultWithin);
+  } else if (!end.is_recorded) {
+    // The hosts have gone, or the run has been removed.
+    board_.post(kEnded, "");
+    return end.is_certain;
+  } else if (!client.has_cluster() && after(0s) >= *shown.result_due &&
+             !std::exchange(shown.is_shown_from_parts, true)) {
+    // Without a cluster, a run whose client has died gets no result until it is fetched.
     board_.post(kEnded, summary_of_parts(local_store_folder(), shown.run));
+  }
   return false;
 }
 

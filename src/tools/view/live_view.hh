@@ -26,8 +26,7 @@ class LiveView {
   // The run on show, until it is certain how that ended.
   struct Unsettled {
     std::string run;
-    bool was_recorded = false;
-    Deadline result_due{};  // Once it was recorded.
+    std::optional<Deadline> result_due;  // Once it is certain that the hosts saw it through.
     bool is_shown_from_parts = false;
   };
 

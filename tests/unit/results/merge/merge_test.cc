@@ -83,6 +83,14 @@ TEST(Merge, AnEventOfASideThatDiedIsNamedButIsNotInTheLog) {
   EXPECT_THAT(scenario, testing::Not(testing::AnyOf(HasSubstr("\nnode = \"s/2/2\""), HasSubstr("of h2"))));
 }
 
+TEST(Merge, AHostThatWasPausedCannotVouchForTheEventsOfOneWhoseRecordsBreakOff) {
+  FakeRun run(2);
+  run.hosts[0].checkpoint(at_ms(800));
+  run.hosts[1].add(Stop{Stop::Reason::kFenced, at_ms(1000), "it stood still"});
+  run.hosts[1].end();
+  EXPECT_THAT(run.merge().warnings, testing::Contains(HasSubstr("h0 may have gone on")));
+}
+
 TEST(Merge, TrafficThatBothSidesOfAPartitionCarryCountsOnce) {
   for (const uint32_t format : {3U, kPartFormat}) {
     FakeRun run(3, {}, format);

@@ -1,0 +1,13 @@
+# After `cluster down`, the view stayed at `saving`
+
+**Found by** an independent check run by a model (its `operator-fixes` part).
+
+**How it showed.** `cluster down` was given during a run. In 5 of 10 tries `status --view` read `saving` for good.
+
+**Cause.** [An earlier fix](bug-view-ends-with-stale-verdict.md) made the view wait for the saved result. The hosts were gone before it had read that, and with none in reach it looked no further.
+
+**Fix.** It looks even then. If it had seen the hosts finish, it reads `ended`, and says that its summary is the last that it heard. If not, it reads `no answer`. It shows the result once a host is back.
+
+**Test.** `test_live_answers.py::test_a_view_ends_though_the_hosts_go_before_it_has_the_result`.
+
+**Cost.** None.
