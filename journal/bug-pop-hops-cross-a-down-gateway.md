@@ -10,4 +10,4 @@
 
 **Test.** `test_no_router_answers_between_servers_at_one_pop` in `tests/system/test_pops.py`.
 
-**Cost.** A packet that is too big for the other server gets no ICMP answer.
+**Cost.** A packet that is too big for the other server got no ICMP answer, until [that was fixed](bug-pop-servers-get-no-too-big.md).

@@ -37,7 +37,8 @@ inline auto fields(LinkSample& r) {
                   r.up_queue, r.down_queue, r.is_stand_in);
 }
 inline auto fields(AppliedEpoch& r) {
-  return std::tie(r.epoch, r.due, r.applied, r.digest, r.late, r.handovers, r.cross_host_handovers);
+  return std::tie(r.epoch, r.due, r.applied, r.digest, r.late, r.handovers, r.cross_host_handovers,
+                  r.is_after_end);
 }
 inline auto fields(FateCounts& r) {
   return std::tie(r.offered, r.delivered, r.queue_full, r.no_link, r.host_lost);

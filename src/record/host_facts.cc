@@ -18,6 +18,7 @@ void absorb_checkpoint(HostFacts& facts, const Checkpoint& next) {
 }
 
 void absorb_epoch(HostFacts& facts, const AppliedEpoch& epoch) {
+  if (epoch.is_after_end) return;
   ++facts.epochs_applied;
   facts.handovers += epoch.handovers;
   facts.cross_host_handovers += epoch.cross_host_handovers;

@@ -115,13 +115,14 @@ struct LinkSample {
   bool is_stand_in = false;
 };
 
-// Written for each epoch that starts before the run's end, once all of a host's workers have applied it.
+// Written once all of a host's workers have applied an epoch. From the run's end on, only with record.hops.
 struct AppliedEpoch {
   EpochId epoch{};
   RunTime due{}, applied{};
   uint64_t digest = 0;
   bool late = false;                                 // It was not built in time.
   uint64_t handovers = 0, cross_host_handovers = 0;  // At its start, in the whole constellation.
+  bool is_after_end = false;                         // It then counts in no total.
 };
 
 struct FateCounts {

@@ -20,7 +20,9 @@ def event(skein, *words):
 
 
 def digests(result, host="h0"):
-    return [row["digest"] for row in result.table("epochs") if row["host"] == host]
+    """Later epochs are listed only as far as real packets went."""
+    rows = [row for row in result.table("epochs") if row["due_ns"] < result.summary["duration_ns"]]
+    return [row["digest"] for row in rows if row["host"] == host]
 
 
 def assert_rerun_has_the_same_sky(skein, result, host="h0"):

@@ -112,6 +112,23 @@ def test_no_router_answers_between_servers_at_one_pop(skein):
     assert skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
 
 
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_path_mtu_discovery_works_between_servers_at_one_pop(skein, hosts):
+    settings = scenario(
+        duration="2 s",
+        gateways=[{"name": "near", "lat": 40, "lon": -3}, {"name": "far", "lat": 39, "lon": -2}],
+        pops=[{"name": "p", "lat": 40.5, "lon": -3.5}],
+        endpoints=[{"name": "a", "pop": "p"}, {"name": "b", "pop": "p", "mtu": 1300}],
+        events=[{"at": "0 s", "node": "near", "down": True}],
+        apps=[{"on": "a", "command": "until ping -n -c 1 -s 1400 -M want b; do :; done"}],
+    )
+    result = skein.run(settings, "--hosts", hosts)
+    rows = [(row["from"], row["detail"] or row["fate"], row["node"]) for row in result.packets]
+    assert rows[:3] == [("a", "too_big", "far"), ("far", "delivered", "a"), ("a", "delivered", "b")]
+    assert rows[-1] == ("b", "delivered", "a")
+    assert skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
+
+
 def test_a_server_at_a_gateway_takes_the_sky_where_that_beats_the_gateways_fibre(skein):
     settings = {
         "duration": "1 s",

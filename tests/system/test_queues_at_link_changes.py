@@ -217,3 +217,49 @@ def test_an_antennas_queue_outlasts_the_satellite_that_it_has_left(skein):
     assert first != last
     settings["events"] = [event(1400 * MS, 2000 * MS, node=first, down=True)]
     assert {row["fate"] for row in send(skein, settings, flood("v", "a")).packets} == {"delivered"}
+
+
+@pytest.mark.parametrize("queue", ["100 packets", "125 kB"])
+def test_a_down_frees_no_room_in_a_queue_before_it_starts(skein, queue):
+    """The queue holds a second of packets, most of them for the satellite that the endpoint has left."""
+    settings = world(
+        {"up_rate": "1 Mbit/s", "queue": queue},
+        duration="2 s",
+        time={"dilation": 100, "epoch": f"{EPOCH} ns"},
+        handover={"slot": "100 s"},
+    )
+    used = satellites_of(run_offline(skein, settings))
+    assert used[49] != used[50]
+    packets = [(sent, "a", "v", 1250) for sent in range(1, 1900 * MS, 3_100_007)]
+    down = {"node": used[49], "down": True, "until": "2 s"}
+
+    def outcome(**events):
+        result = send(skein, {**settings, **events}, packets)
+        refused = [row["sent_ns"] for row in result.packets if row["fate"] == "queue_full"]
+        backlogs = [row["up_queue_ns"] for row in result.table("links") if row["endpoint"] == "a"]
+        return [sent for sent in refused if sent < 1400 * MS], backlogs[: 1400 * MS // EPOCH]
+
+    refused, backlogs = outcome(events=[{"at": "1400 ms", **down}])
+    for others in ({}, {"changes": [{"known": "1400 ms", **down}]}):
+        assert (refused, pytest.approx(backlogs, abs=10)) == outcome(**others)
+
+
+@pytest.mark.parametrize("bucket", ["gateway", "isl"])
+def test_a_packet_in_a_routers_queue_is_lost_when_its_link_goes_down(skein, bucket):
+    settings = world({"lat": 20}, **{bucket: {"rate": "10 Mbit/s", "queue": "1 s"}})
+    hops = send(skein, settings, [(0, "v", "a", 100)]).table("hops")
+    link = hops[1 if bucket == "gateway" else 2]
+    settings["events"] = [event(1000 * MS, 1500 * MS, link=[link["from"], link["to"]], down=True)]
+    lost = [row for row in send(skein, settings, flood("v", "a")).packets if row["fate"] == "no_link"]
+    assert len(lost) > 900
+    assert {(row["node"], row["due_ns"]) for row in lost} == {(link["from"], 1000 * MS)}
+
+
+def test_the_epochs_of_hops_after_the_end_are_in_the_table_of_epochs(skein):
+    settings = world({"up_rate": "10 Mbit/s", "queue": "1 s"}, duration="1 s")
+    result = send(skein, settings, flood("a", "v"), hosts=2)
+    named = {hop["epoch"] for hop in result.table("hops") if hop["to"] != "v"}
+    assert max(named) > 90
+    for host in result.hosts:
+        assert named <= {row["epoch"] for row in result.table("epochs") if row["host"] == host}
+    assert result.summary["epochs"]["applied"] == 50

@@ -69,9 +69,11 @@ void Access::pass_epochs_until(RunTime time) {
 }
 
 void Access::note_backlog(const Epoch& epoch) {
-  QueueEnd end{queue_.link.busy_until, queue_.waiting_bytes()};
-  if (departures_.cut_at() != kNoCut && epoch.slot->linked_since[endpoint_] > linked_since_)
-    end.busy_until = std::min<TickTime>(end.busy_until, departures_.cut_at());
+  const bool is_passed =
+      departures_.cut_at() != kNoCut && epoch.slot->linked_since[endpoint_] > linked_since_;
+  QueueEnd end{queue_.link.busy_until, static_cast<double>(queue_.waiting_bytes()) +
+                                           departures_.room_of_cut(epoch.start, is_passed).bytes};
+  if (is_passed) end.busy_until = std::min<TickTime>(end.busy_until, departures_.cut_at());
   if (end.busy_until > epoch.start) backlogs_.emplace(epoch.start, end);
 }
 
@@ -130,18 +132,21 @@ void Access::drop(const Waiting& waiting, RunTime time, Fate fate, Detail detail
 // packets, whose timestamps can be equal, are moved apart.
 void Access::cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway) {
   const bool is_up = direction_ == Direction::kUp;
+  const bool is_within_pop = share_a_pop(context_.network, packet->entry.from, packet->entry.to);
+  // A PoP has no router, so one that is too big for the next server goes to a gateway for its answer.
+  const bool seeks_router = is_within_pop && packet->entry.too_big;
   std::optional<Nanos> fibre = 0ns;
   if (spec_.pop) {
     const Network& network = context_.network;
     const NodeId server = network.terminal_node(endpoint_),
                  peer = is_up ? packet->entry.to : packet->entry.from;
-    gateway = is_up ? best_gateway(network, *epoch.slot, server, peer) : packet->node;
-    fibre = fibre_delay(network, *epoch.slot, server, peer, gateway);
+    gateway = is_up ? best_gateway(network, *epoch.slot, server, seeks_router ? server : peer) : packet->node;
+    fibre = fibre_delay(network, *epoch.slot, server, seeks_router ? gateway : peer, gateway);
     if (!fibre) return context_.accounts.drop(*packet, Fate::kNoLink, Detail::kNoRoute);
   }
   RunTime arrival = packet->time + fixed_delay(epoch);
   if (is_up) arrival = last_ground_arrival_ = std::max(arrival, last_ground_arrival_ + 1ns);
-  if (!share_a_pop(context_.network, packet->entry.from, packet->entry.to))
+  if (!is_within_pop || seeks_router)
     return cross(std::move(packet), epoch.id, gateway, fixed_delay(epoch) + *fibre, arrival + *fibre);
 
   // Each server's end carries it half of the way, and the receiver's records the whole as one hop.
@@ -188,7 +193,7 @@ Nanos Access::backlog(const Epoch& epoch) {
   if (end.waiting_bytes > 0) {
     context_.cursor.stand_at(epoch);
     empty_at = AccessLink{context_.cursor, endpoint_, direction_, epoch.start}.sent_by(
-        empty_at, static_cast<double>(end.waiting_bytes), epoch.start + kLongestQueueWait);
+        empty_at, end.waiting_bytes, epoch.start + kLongestQueueWait);
   }
   return from_ticks(empty_at) - epoch.start;
 }

@@ -58,7 +58,7 @@ class Access final : private LinkObserver {
   };
   struct QueueEnd {
     TickTime busy_until{};
-    int64_t waiting_bytes = 0;
+    double waiting_bytes = 0;
   };
 
   RateSchedule& rates_for(const Waiting& waiting, RunTime now) override;

@@ -14,8 +14,29 @@ Departures::Departures(EpochCursor& cursor, uint32_t endpoint, Direction directi
       depart_(std::move(depart)) {}
 
 void Departures::make_way(const Waiting& waiting, RunTime now) {
-  if (cut_at_ == kNoCut) return;
-  AccessLink{cursor_, endpoint_, direction_, waiting.route, now, {}}.pass_cut_packets(queue_.link, cut_at_);
+  if (cut_at_ != kNoCut) {
+    AccessLink{cursor_, endpoint_, direction_, waiting.route, now, {}}.pass_cut_packets(queue_.link, cut_at_);
+    if (cut_at_ == kNoCut) {
+      for (const auto& [time, room] : std::exchange(to_be_cut_, {})) passed_[time] += room;
+    }
+  }
+  passed_.erase(passed_.begin(), passed_.upper_bound(now));
+  queue_.taken = room_of_cut(now);
+}
+
+AccessQueue::Room Departures::room_of_cut(RunTime now, bool past_cut_at) const {
+  AccessQueue::Room sum;
+  const auto add = [&](const auto& rooms) {
+    for (auto one = rooms.upper_bound(now); one != rooms.end(); ++one) sum += one->second;
+  };
+  add(passed_);
+  if (past_cut_at) add(to_be_cut_);
+  return sum;
+}
+
+void Departures::note_cut(const Held& held, AccessLink& link) {
+  const bool waits = held.from >= cut_at_;
+  to_be_cut_[link.cut_time()] += {waits ? held.left : link.capacity(cut_at_, held.sent), waits ? 1 : 0};
 }
 
 void Departures::add(Waiting waiting, AccessLink& link, RunTime leaves) {
@@ -38,6 +59,7 @@ void Departures::book(Held& held, AccessLink& link, RunTime leaves) {
   held.jitter = link.jitter();
   if (is_tail_drop_) {
     cut_at_ = link.cut_after(cut_at_, held.from);
+    if (link.was_cut()) note_cut(held, link);
   } else if (link.was_cut()) {
     // The other packets have not had their turns yet.
     queue_.link.busy_until = link.cut_time();
@@ -95,6 +117,8 @@ void Departures::time_again(RunTime now) {
   LinkQueue& queue = queue_.link;
   queue = {held_.front().from, held_.front().arrival_before};
   cut_at_ = held_.front().cut_before;
+  to_be_cut_.clear();
+  passed_.clear();
   std::deque<TickTime> turns;
   for (Held& held : std::exchange(held_, {})) {
     shorten_slot(held.waiting);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <set>
 
 #include "dataplane/queue/access_queue.hh"
@@ -35,6 +36,10 @@ class Departures {
   // From when the queue holds only packets that their link's end takes, or kNoCut.
   RunTime cut_at() const { return cut_at_; }
 
+  // Packets that are to be cut keep their room until then. This is that of those which no longer keep the
+  // link busy, or with `past_cut_at`, of those from cut_at() on too.
+  AccessQueue::Room room_of_cut(RunTime now, bool past_cut_at = false) const;
+
   // The end of the epoch in which packets are being timed.
   RunTime epoch_end() const { return epoch_end_; }
   // Goes on to the next. The queue must have had all its packets and turns until then.
@@ -57,6 +62,7 @@ class Departures {
   };
 
   AccessLink link_at(const Waiting& waiting, RunTime now) const;
+  void note_cut(const Held& held, AccessLink& link);
   void book(Held& held, AccessLink& link, RunTime leaves);
   void end(Held& held, Fate fate);
   void release_before(RunTime time);
@@ -72,6 +78,8 @@ class Departures {
   const Depart depart_;
   std::deque<Held> held_;
   RunTime cut_at_ = kNoCut;
+  // By when they are cut: the packets from `cut_at_` on, and those that later ones have passed.
+  std::map<RunTime, AccessQueue::Room> to_be_cut_, passed_;
   RunTime epoch_end_{};
   RunTime sure_until_{};  // No change that they have yet to meet becomes known before this.
   uint32_t version_ = 0;  // Of the sky that they are timed by.

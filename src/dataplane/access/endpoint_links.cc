@@ -51,7 +51,9 @@ void EndpointLinks::offer_up(RealHandle packet) {
   const Entry& entry = packet->entry;
   if (const Detail refusal = refusal_at_entry(entry); refusal != Detail::kNone)
     return setup_.accounts.drop(*packet, Fate::kNoLink, refusal);
-  if (entry.too_big && share_a_pop(setup_.network, entry.from, entry.to))
+  // With no gateway left, nothing can answer it.
+  if (entry.too_big && share_a_pop(setup_.network, entry.from, entry.to) &&
+      cursor_.at(entry.sent).endpoints[setup_.network.terminal_of(entry.from)].down)
     return setup_.accounts.drop(*packet, Fate::kNoLink, Detail::kTooBig);
   packet->bound_for = cursor_.at(entry.sent).slot->satellite_of[setup_.network.terminal_of(entry.to)];
 

@@ -236,7 +236,8 @@ Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, uint32_t byt
       return {{Fate::kDelivered, *again}, true};
   }
   if (outlook.is_cut(slot.end, from_ticks(*leaves)))
-    return {{Fate::kNoLink, {}, outlook.why_lost(slot.end, from_ticks(*leaves))}};
+    return {{Fate::kNoLink, outlook.time_of_cut(slot.end, from_ticks(*leaves)),
+             outlook.why_lost(slot.end, from_ticks(*leaves))}};
   return {{Fate::kDelivered, state.queue.book_arrival(from_ticks(*leaves) + Nanos{state.far_end.delay_ns})}};
 }
 

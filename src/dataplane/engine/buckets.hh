@@ -104,6 +104,7 @@ class Buckets {
 
   // When a packet leaves the router's own bucket, or nothing if that is full. Brings the router up to date.
   std::optional<TickTime> pass_router(NodeId router, RunTime reached, uint32_t bytes);
+  // With Fate::kNoLink, `arrival` is when the link's end takes it.
   struct Outcome : Booking {
     bool stays = false;  // It is not sent, but looks up its route again at `arrival`.
   };

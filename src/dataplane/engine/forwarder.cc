@@ -99,7 +99,11 @@ void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTim
     return overflow(std::move(packet), reached, slot_->links[link].to,
                     RateSchedule::waits_too_long(my_.buckets.link_busy_until(link), enters));
   }
-  if (booking.fate != Fate::kDelivered) return drop(std::move(packet), reached, booking.fate, booking.detail);
+  if (booking.fate != Fate::kDelivered) {
+    // Only the digest has a synthetic packet's end, and there it is the start of its last hop.
+    const RunTime lost_at = packet.is_real() ? booking.arrival : reached;
+    return drop(std::move(packet), lost_at, booking.fate, booking.detail);
+  }
   if (!booking.stays) return cross(std::move(packet), link, reached, booking.arrival);
   static_assert(kLeastAntennaChange >= PeerLookahead::kLongest);
   // It is released here twice for one hop, or for none if it was born here.

@@ -18,7 +18,7 @@ void Ledger::checkpoint(unsigned worker, RunTime time, const Totals& totals) {
   pages_[worker].checkpoints.push_back({time, totals});
 }
 
-void Ledger::apply(unsigned worker, const Epoch& epoch, RunTime now, bool waited) {
+void Ledger::apply(unsigned worker, const Epoch& epoch, RunTime now, bool waited, bool is_after_end) {
   if (waited) waited_ = true;
   uint32_t number = index_of(epoch.id);
   pages_[worker].epochs_applied = number + 1;
@@ -28,8 +28,8 @@ void Ledger::apply(unsigned worker, const Epoch& epoch, RunTime now, bool waited
   const Slot& slot = *epoch.slot;
   const bool starts_slot = epoch.start == slot.start;
   recorder_.write(AppliedEpoch{epoch.id, epoch.start, now, epoch.digest, waited_.exchange(false),
-                               starts_slot ? slot.handovers : 0,
-                               starts_slot ? slot.cross_host_handovers : 0});
+                               starts_slot ? slot.handovers : 0, starts_slot ? slot.cross_host_handovers : 0,
+                               is_after_end});
 }
 
 Totals Ledger::totals() const {

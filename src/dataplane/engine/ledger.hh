@@ -22,7 +22,7 @@ class Ledger {
   void publish(unsigned worker, const Totals& totals);
   void checkpoint(unsigned worker, RunTime time, const Totals& totals);
   // The last worker to apply an epoch records it.
-  void apply(unsigned worker, const Epoch& epoch, RunTime now, bool waited);
+  void apply(unsigned worker, const Epoch& epoch, RunTime now, bool waited, bool is_after_end);
 
   // Says that the worker's totals are those of `time`, or would be if offer() had not given up.
   void report(unsigned worker, RunTime time) { reported_[worker].raise_to(time); }

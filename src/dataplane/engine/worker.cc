@@ -135,9 +135,10 @@ void Worker::adopt_epoch(RunTime start) {
   // Threads that draw births may have waited for it in this worker's place.
   const uint64_t waits = cursor_.waits() + ledger_.births_waits();
   const bool waited = std::exchange(epoch_waits_, waits) != waits;
-  if (start >= RunTime{setup_.network.scenario().duration}) return;
+  const bool is_after_end = start >= RunTime{setup_.network.scenario().duration};
+  if (is_after_end && !setup_.network.scenario().record_hops) return;
   const bool offline = setup_.is_offline();
-  ledger_.apply(number_, *epoch_, offline ? start : setup_.clock->now(), waited && !offline);
+  ledger_.apply(number_, *epoch_, offline ? start : setup_.clock->now(), waited && !offline, is_after_end);
 }
 
 void Worker::receive() {

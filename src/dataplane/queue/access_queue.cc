@@ -29,7 +29,8 @@ void AccessQueue::offer_at_tail(Waiting waiting) {
   if (RateSchedule::waits_too_long(link.busy_until, arrival)) return time_out(std::move(waiting), arrival);
   RateSchedule& rates = observer_.rates_for(waiting, arrival);
   const bool must_wait = link.busy_until > arrival;
-  if (rates.overflows(link.busy_until, arrival) || (must_wait && std::ssize(turns_) >= waiting.most_packets))
+  if (rates.overflows(link.busy_until, arrival, taken.bytes) ||
+      (must_wait && std::ssize(turns_) + taken.packets >= waiting.most_packets))
     return observer_.overflow(std::move(waiting), arrival);
   const TickTime turn = link.busy_until;
   if (send(std::move(waiting), rates, arrival) && must_wait) turns_.push_back(turn);

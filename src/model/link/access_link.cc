@@ -132,8 +132,7 @@ Booking AccessLink::cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key)
     return network_.epoch_start(calendar_->stretch_end(network_.epoch_at(slot_end) - 1));
   };
   was_cut_ = is_cut(slot_end, leaves);
-  if (was_cut_)
-    cut_time_ = first_time(slot_end, leaves, [&](RunTime time) { return is_cut(slot_end, time); });
+  if (was_cut_) cut_time_ = time_of_cut(slot_end, leaves);
   lost_at_ = was_cut_ ? cut_time_ : leaves;
   // An outage may take it before its link is cut.
   const bool is_let_go =

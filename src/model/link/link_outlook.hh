@@ -34,6 +34,10 @@ class LinkOutlook : public RateSchedule {
   // Whether a packet that took this link in a slot that ends at `slot_end` is lost if it leaves at `leaves`,
   // because the link has ended by then and does not drain: by `in_flight = drop`, an outage or a `down`.
   bool is_cut(RunTime slot_end, RunTime leaves);
+  // When such a packet is lost.
+  RunTime time_of_cut(RunTime slot_end, RunTime leaves) {
+    return first_time(slot_end, leaves, [&](RunTime time) { return is_cut(slot_end, time); });
+  }
   // Why such a packet is lost: kNoRoute for a `down`, or an endpoint that has been without a satellite,
   // or else kHandover.
   Detail why_lost(RunTime slot_end, RunTime leaves);

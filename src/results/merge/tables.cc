@@ -95,12 +95,19 @@ class Tables {
         format, [&](const std::string& rows) { file.write(rows); });
   }
 
+  // How far hosts run past the end is chance, so of those epochs it has only the ones that hops may name.
   void epochs() const {
-    write<AppliedEpoch>("epochs.csv", "host,epoch,due_ns,applied_ns,digest\n", &epoch_order,
-                        [&](std::string& rows, HostId host, const AppliedEpoch& epoch) {
-                          append_row(rows, cells_(host), index_of(epoch.epoch), epoch.due, epoch.applied,
-                                     fmt::format("{:016x}", epoch.digest));
-                        });
+    KeyRange hops;
+    for (const Part& part : parts_) {
+      for (const Segment& segment : part.segments) hops.cover(segment.keys(kKinds<Hop>));
+    }
+    write<AppliedEpoch>(
+        "epochs.csv", "host,epoch,due_ns,applied_ns,digest\n", &epoch_order,
+        [&](std::string& rows, HostId host, const AppliedEpoch& epoch) {
+          append_row(rows, cells_(host), index_of(epoch.epoch), epoch.due, epoch.applied,
+                     fmt::format("{:016x}", epoch.digest));
+        },
+        [&](const AppliedEpoch& epoch) { return !epoch.is_after_end || to_ns(epoch.due) <= hops.last; });
   }
 
   void paths() const {
@@ -232,9 +239,12 @@ std::optional<EpochId> find_disputed_epoch(std::span<const Part> parts) {
     return std::nullopt;
   };
   std::optional<EpochId> first;
-  merge_table<AppliedEpoch>(parts, &epoch_order, first_disputed, [&](std::optional<EpochId> disputed) {
-    if (!first) first = disputed;
-  });
+  merge_table<AppliedEpoch>(
+      parts, &epoch_order, first_disputed,
+      [&](std::optional<EpochId> disputed) {
+        if (!first) first = disputed;
+      },
+      [](const AppliedEpoch& epoch) { return !epoch.is_after_end; });
   return first;
 }
 

@@ -60,7 +60,15 @@ struct Event {
 };
 
 // One direction of an endpoint's link.
+// Under tail drop, a packet that its link's end will take. It has its room until then.
+struct CutPacket {
+  RunTime lost_at{};
+  double bytes = 0;  // That the link would have sent after Bucket::cut_at.
+  bool waits = false, is_passed = false;
+};
+
 struct EndpointQueue {
+  std::vector<CutPacket> cut;
   TickTime sent{};  // When the packet being sent would end, were it not cut.
   Bucket bucket;
   std::deque<TickTime> turns;         // Tail drop: of the packets that had to wait.
@@ -176,8 +184,10 @@ class Model {
     const auto leaves = bucket.pass(sky_->rates_of(event.node, next), time, bytes);
     if (!leaves) return end(event, Fate::kQueueFull, Detail::kNone, next);
     if (is_antenna && stays_behind(event, slot, next, from_ticks(time), turn, from_ticks(*leaves))) return;
-    if (sky_->is_cut(slot, event.node, next, from_ticks(*leaves)))
+    if (const auto cut = sky_->cut_time(slot, event.node, next, from_ticks(*leaves))) {
+      if (event.entry != nullptr) event.time = std::max(*cut, from_ticks(time));
       return end(event, Fate::kNoLink, sky_->why_lost(slot, event.node, next, from_ticks(*leaves)));
+    }
     event.propagation += Nanos{epoch.delay_ns[link]};
     arrive(event, bucket, next, from_ticks(*leaves) + Nanos{epoch.delay_ns[link]});
     if (is_antenna)
@@ -431,8 +441,17 @@ class Model {
       return join_backlog(event, most);
     std::erase_if(queue.turns, [&](TickTime turn) { return turn <= event.time; });
     const bool must_wait = bucket.busy_until > event.time;
-    if (bucket.is_full(sky_->rates_of(event.node, far_end(event)), event.time) ||
-        (must_wait && std::ssize(queue.turns) >= most))
+    std::erase_if(queue.cut, [&](const CutPacket& one) { return one.lost_at <= event.time; });
+    double cut_bytes = 0;
+    int64_t waiting = std::ssize(queue.turns);
+    for (CutPacket& one : queue.cut) {
+      one.is_passed |= !bucket.cut_at;
+      cut_bytes += one.is_passed ? one.bytes : 0;
+      waiting += one.is_passed && one.waits ? 1 : 0;
+    }
+    if (bucket.busy_until - event.time > kLongestQueueWait ||
+        bucket.overflows(sky_->rates_of(event.node, far_end(event)), event.time, cut_bytes) ||
+        (must_wait && waiting >= most))
       return end(event, Fate::kQueueFull, Detail::kNone, far_end(event));
     if (must_wait) queue.turns.push_back(bucket.busy_until);
     transmit(event, event.time);
@@ -480,7 +499,8 @@ class Model {
     EndpointQueue& queue = queue_of(event);
     const reference::Rates rates = sky_->rates_of(event.node, far_end(event));
     const auto from_now = [&](TickTime time) { return rates(std::max<TickTime>(time, now)); };
-    const RunTime own_turn = from_ticks(queue.bucket.busy_until);
+    const TickTime exact_turn = queue.bucket.busy_until;
+    const RunTime own_turn = from_ticks(exact_turn);
     const RunTime leaves = from_ticks(queue.bucket.charge(from_now, event.time, entry.bytes));
     queue.sent = queue.bucket.busy_until;
     const auto cut = sky_->cut_time(slot_of(event), event.node, far_end(event), leaves);
@@ -492,6 +512,9 @@ class Model {
     if (cut) {
       if (network_.terminal_settings(endpoint).discipline == Discipline::kTailDrop) {
         queue.bucket.cut_at = queue.bucket.cut_at.value_or(std::max(*cut, own_turn));
+        const bool waits = exact_turn >= *queue.bucket.cut_at;
+        queue.cut.push_back(
+            {*cut, waits ? entry.bytes : queue.bucket.bytes(from_now, *queue.bucket.cut_at), waits});
       } else {
         queue.bucket.busy_until = *cut;
       }
