@@ -6,7 +6,7 @@
 
 **Cause.** Both took a wait to be the member's backlog times the number of members that had a packet at that instant. Light neighbours mostly have none, so a flood got in. After an outage each has a few, and counted as a whole share.
 
-**Fix.** Under `fair`, a packet that has really waited too long is dropped at its turn. Only time in which its member was ready for a turn counts. A packet is spared where another promise holds: behind an outage, after a fall in the cell's rate, and at the head of an empty queue. The backlog in `links.csv` and `buckets.csv` is no longer a guess. A row is written once its packets have gone, with the time that they took (`src/dataplane/cell/cohorts.hh`).
+**Fix.** Under `fair`, a packet that has really waited too long is dropped at its turn. Only time in which its member was ready for a turn counts. A packet is spared where another promise holds: behind an outage, after a fall in the cell's rate, and at the head of an empty queue. The backlog in `links.csv` and `buckets.csv` is no longer a guess. A row is written once its packets have gone, with the time that they took (`src/dataplane/queue/cohorts.hh`).
 The first case now has a median of 44 ms and a longest wait of 50. The second has a backlog of 206 ms and a longest wait of 211.
 
 **Not taken.** A better guess as the packet joins, from the member's recent share. The wait depends on packets that have not been born, so no guess can bound it.

@@ -24,7 +24,7 @@ inline auto fields(Hop& r) {
 }
 inline auto fields(BucketSample& r) {
   return std::tie(r.time, r.span, r.from, r.to, r.node, r.bucket_to, r.rate_bps, r.packets, r.bytes,
-                  r.queue_full, r.own_packets, r.backlog);
+                  r.queue_full, r.own_packets, r.backlog, r.is_own_link);
 }
 inline auto fields(Handover& r) {
   return std::tie(r.time, r.endpoint, r.from, r.to, r.outage, r.notice, r.cross_host);

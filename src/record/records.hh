@@ -71,7 +71,7 @@ struct Hop {
   Nanos delay{0};
 };
 
-// With record.buckets: a bucket between routers in one epoch, for one pair of endpoints whose packets use it.
+// With record.buckets: a bucket in one epoch, for one pair of endpoints whose packets use it.
 struct BucketSample {
   RunTime time{};  // The epoch's start, or when the first real packet came.
   Nanos span{0};   // From then to the epoch's end.
@@ -80,7 +80,8 @@ struct BucketSample {
   double rate_bps = 0;
   // What came to it, real and synthetic, and how many of those were dropped, and were the pair's.
   uint64_t packets = 0, bytes = 0, queue_full = 0, own_packets = 0;
-  Nanos backlog{0};  // The greatest that any met.
+  Nanos backlog{0};          // The greatest that any met.
+  bool is_own_link = false;  // An endpoint's. Any other that has one as `bucket_to` is its cell's.
 };
 
 struct Handover {

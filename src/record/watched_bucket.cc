@@ -16,6 +16,7 @@ void WatchedBucket::note(const Arrival& arrival) {
 void WatchedBucket::record(Recorder& recorder, RunTime end) const {
   BucketSample row = sample_;
   row.span = end - row.time;
+  row.is_own_link = is_own_link_;
   for (const auto& [ends, user] : users_) {
     std::tie(row.from, row.to) = ends;
     row.node = user.node;

@@ -19,6 +19,8 @@ class WatchedBucket {
     NodeId node{}, bucket_to{};   // What that pair's rows call the queue.
   };
 
+  explicit WatchedBucket(bool is_own_link = false) : is_own_link_(is_own_link) {}
+
   bool has_users() const { return !users_.empty(); }
   void note(const Arrival& arrival);
   // These two are for a packet that came then, in this epoch.
@@ -38,6 +40,7 @@ class WatchedBucket {
     NodeId node{}, bucket_to{};
   };
 
+  bool is_own_link_;
   BucketSample sample_;
   std::map<std::pair<NodeId, NodeId>, User> users_;
 };

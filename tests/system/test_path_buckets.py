@@ -3,6 +3,7 @@
 import pytest
 from support.program import FINISHED
 from support.scenario import PLACES, endpoint, scenario
+from test_queues_at_link_changes import EPOCH, flood, send, world
 
 LAT, LON = PLACES["madrid"]
 
@@ -64,3 +65,25 @@ def test_the_report_plots_them_only_if_they_were_recorded(skein, browser):
 def test_recording_hops_does_not_watch_buckets(skein):
     result = skein.run(crowded_antenna(record={"hops": True}))
     assert result.table("hops") and not (result.folder / "buckets.csv").exists()
+
+
+@pytest.mark.parametrize("in_cell", [False, True])
+@pytest.mark.parametrize("discipline", ["tail_drop", "head_drop"])
+def test_an_endpoints_own_links_have_rows(skein, discipline, in_cell):
+    own = {"up_rate": "10 Mbit/s", "down_rate": "5 Mbit/s", "queue": "30 ms", "discipline": discipline}
+    cell = {"members": "a", "neighbours": 0, "up_rate": "1 Gbit/s", "down_rate": "1 Gbit/s"}
+    settings = world(own, record={"buckets": True}, **({"cells": [cell]} if in_cell else {}))
+    packets = flood("a", "v") + flood("v", "a")
+    result = send(skein, settings, packets)
+    for bucket, sender, load in (("uplink", "a", 2), ("downlink", "v", 4)):
+        rows = [row for row in result.table("buckets") if row["bucket"] == bucket]
+        assert {row["from"] for row in rows} == {sender}
+        assert [row["time_ns"] // EPOCH for row in rows] == list(range(80))
+        assert sum(row["packets"] for row in rows) == len(packets) // 2
+        dropped = sum(row["bucket"] == bucket for row in result.packets)
+        assert sum(row["queue_full"] for row in rows) == dropped > 900
+        assert all(row["queue_full"] <= row["packets"] for row in rows)
+        assert load_of(rows[5:45]) == pytest.approx(load, rel=0.01)
+        longest = 30e6 if discipline == "tail_drop" else 30e6 / load
+        assert all(row["backlog_ns"] == pytest.approx(longest, abs=3e6) for row in rows[5:45])
+    assert send(skein, settings, packets, hosts=3).table("buckets") == result.table("buckets")

@@ -16,7 +16,8 @@ Access::Access(const AccessContext& context, EndpointId endpoint, Direction dire
       hop_(context.network, context.recorder, endpoint_, direction),
       queue_(spec_.settings.discipline, *this),
       departures_(context.cursor, endpoint_, direction, queue_,
-                  [this](Departure one) { depart(std::move(one)); }) {}
+                  [this](Departure one) { depart(std::move(one)); }),
+      watch_(spec_.gateway ? nullptr : QueueWatch::make(context.network, context.recorder, true)) {}
 
 void Access::offer(RealHandle packet) {
   const Epoch& epoch = context_.cursor.at(packet->reached);
@@ -50,7 +51,13 @@ void Access::admit(Offer offer) {
   offer.waiting.key = hop_.key_for(offer.waiting.packet->entry);
   pass_epochs_until(time);
   queue_.advance(time);
-  if (loses_link(offer.waiting, time)) return;
+  if (finds_no_link(offer.waiting, time)) return;
+  if (watch_) {
+    const Entry& entry = offer.waiting.packet->entry;
+    const NodeId satellite = offer.waiting.route.satellite;
+    watch_->come(time, entry.bytes, &entry, direction_ == Direction::kUp ? entry.from : satellite,
+                 hop_.far_end(satellite));
+  }
   linked_since_ = std::max(linked_since_, offer.linked_since);
   departures_.make_way(offer.waiting, time);
   queue_.offer(std::move(offer.waiting));
@@ -63,6 +70,7 @@ void Access::pass_epochs_until(RunTime time) {
     const RunTime start = departures_.epoch_end();
     queue_.advance(start - 1ns);
     departures_.begin_epoch();
+    if (watch_) watch_->begin_epoch(start, hop_.rate_bps(context_.cursor.at(start)));
     queue_.advance(start);
     note_backlog(context_.cursor.at(start));
   }
@@ -95,6 +103,13 @@ RateSchedule& Access::rates_for(const Waiting& waiting, RunTime now) {
 }
 
 bool Access::loses_link(Waiting& waiting, RunTime now) {
+  const RunTime joined = waiting.packet->time;
+  if (!finds_no_link(waiting, now)) return false;
+  if (watch_) watch_->go(joined, false);
+  return true;
+}
+
+bool Access::finds_no_link(Waiting& waiting, RunTime now) {
   if (is_abandoned_) {
     drop(waiting, waiting.packet->time, Fate::kHostLost, Detail::kNone);
     return true;
@@ -107,17 +122,29 @@ bool Access::loses_link(Waiting& waiting, RunTime now) {
   return true;
 }
 
-void Access::leave(Waiting waiting, RunTime time) { departures_.add(std::move(waiting), *link_, time); }
+void Access::leave(Waiting waiting, RunTime time) {
+  if (watch_) {
+    last_wait_ = std::max(from_ticks(link_->began()) - waiting.packet->time, 0ns);
+    watch_->note_wait(waiting.packet->time, last_wait_);
+  }
+  departures_.add(std::move(waiting), *link_, time);
+}
 
 void Access::depart(Departure departure) {
   auto& [waiting, time, booking, jitter] = departure;
   if (booking.fate == Fate::kQueueFull) return overflow(std::move(waiting), time);
+  if (watch_) watch_->go(waiting.packet->time, false);
   if (booking.fate != Fate::kDelivered) return drop(waiting, time, booking.fate, booking.detail);
   hop_.leave(waiting, time, jitter, booking.arrival);
   crossed_.push_back(std::move(waiting.packet));
 }
 
 void Access::overflow(Waiting waiting, RunTime time) {
+  if (watch_) {
+    const RunTime joined = waiting.packet->time;
+    watch_->note_wait(joined, time > joined ? time - joined : last_wait_);
+    watch_->go(joined, true);
+  }
   waiting.packet->bucket_to = hop_.far_end(waiting.route.satellite);
   drop(waiting, time, Fate::kQueueFull, Detail::kNone);
 }
@@ -208,6 +235,10 @@ void Access::abandon() {
   is_abandoned_ = true;
   departures_.end_all(Fate::kHostLost);
   while (next_turn() != kNever) advance(next_turn());
+  // The run may finish just before this learns that its last whole epoch has ended.
+  const RunTime end = departures_.epoch_end();
+  const Scenario& scenario = context_.network.scenario();
+  if (watch_ && end + scenario.time.epoch > RunTime{scenario.duration}) watch_->begin_epoch(end, 0);
 }
 
 Nanos Access::fixed_delay(const Epoch& epoch) const {

@@ -7,6 +7,7 @@
 #include "dataplane/access/departures.hh"
 #include "dataplane/queue/access_queue.hh"
 #include "dataplane/queue/endpoint_hop.hh"
+#include "dataplane/queue/queue_watch.hh"
 #include "model/timeline/timeline.hh"
 
 namespace skein {
@@ -72,6 +73,7 @@ class Access final : private LinkObserver {
   void note_backlog(const Epoch& epoch);
   void admit_until(RunTime time);
   void admit(Offer offer);
+  bool finds_no_link(Waiting& waiting, RunTime now);
   void drop(const Waiting& waiting, RunTime time, Fate fate, Detail detail) const;
   void cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway);
   void cross(RealHandle packet, EpochId epoch, NodeId router, Nanos delay, RunTime arrival);
@@ -96,6 +98,9 @@ class Access final : private LinkObserver {
   std::optional<AccessLink> link_;            // As the packet in hand meets it.
   Limiter limiter_{.until = Limiter::kIdle};  // The last that a packet found.
   uint32_t version_ = 0;                      // Of the sky that gave `limiter_`.
+
+  std::unique_ptr<QueueWatch> watch_;
+  Nanos last_wait_{0};  // Of the last packet that had its turn, while it is watched.
 
   // The queue at each epoch's start that it has passed, unless it was empty.
   std::map<RunTime, QueueEnd> backlogs_;

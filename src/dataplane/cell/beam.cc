@@ -40,6 +40,7 @@ Beam::Member::Member(const Context& context, uint32_t number, Direction directio
   if (number >= context.network.endpoints()) return;
   hop = std::make_unique<EndpointHop>(context.network, context.recorder, number, direction);
   samples = std::make_unique<Cohorts<LinkSample>>();
+  watch = QueueWatch::make(context.network, context.recorder, true);
 }
 
 void Beam::Member::stand_down(RunTime now) {
@@ -66,7 +67,8 @@ Beam::Beam(const Context& context, uint32_t cell, Direction direction, RunTime s
       direction_(direction),
       is_fair_(context.network.scenario().cells[cell].is_fair),
       epoch_end_(context.network.epoch_start(context.network.epoch_at(start))),
-      dropped_(&context.memory) {
+      dropped_(&context.memory),
+      watch_(QueueWatch::make(context.network, context.recorder, false)) {
   const std::vector<uint32_t> terminals = members_of(context.network, cell);
   members_.reserve(terminals.size());
   for (const uint32_t terminal : terminals) {
@@ -135,16 +137,22 @@ void Beam::run_events(RunTime end) {
 void Beam::begin_epoch() {
   const Network& network = context_.network;
   const RunTime run_end{network.scenario().duration};
-  if (network.scenario().record_buckets && now_ <= run_end)
-    rows_.close(now_, watched_, std::bind_front(&Beam::write_row, this));
   epoch_ = &context_.cursor.at(now_);
   epoch_end_ = epoch_->end;
   context_.cursor.stand_at(*epoch_);
   const Limiter before = std::exchange(limiter_, cell_limiter(network, cell_, direction_, now_));
   if (limiter_.ticks_per_byte > before.ticks_per_byte) slowed_at_ = now_;
-  watched_.begin_epoch(now_, limiter_.rate_bps());
+  if (watch_) begin_rows();
   if (now_ == epoch_->slot->start) begin_slot();
   if (now_ < run_end) sample_links();
+}
+
+void Beam::begin_rows() {
+  watch_->begin_epoch(now_, limiter_.rate_bps());
+  for (const Member& member : members_) {
+    if (!member.watch) return;
+    member.watch->begin_epoch(now_, member.hop->rate_bps(*epoch_));
+  }
 }
 
 void Beam::sample_links() {
@@ -257,20 +265,18 @@ void Beam::arrive(Arrival arrival) {
     const Detail why = link.why_lost(packet.route.slot_end, now_);
     return turn_away(member, std::move(packet), Fate::kNoLink, why);
   }
-  if (is_hopeless(member, now_)) {
-    if (packet.packet) packet.packet->drop_rule = DropRule::kWaitLimit;
-    return turn_away(member, std::move(packet), Fate::kQueueFull, Detail::kNone);
-  }
+  count_in(member, packet);
+  if (is_hopeless(member, now_)) return time_out(member, std::move(packet), Detail::kNone);
   admit(arrival.member, std::move(packet));
 }
 
 // Under a discipline the newcomer displaces others, but no more than its own size.
 void Beam::admit(uint32_t number, CellPacket packet) {
   Member& member = members_[number];
-  count_in(member, packet);
   const std::optional<Detail> why = refusal(member, packet);
   if (why && (member.queue.drops_newcomers() || member.queue.empty())) {
-    watched_.note_wait(now_, member.last_wait);
+    if (watch_) watch_->note_wait(now_, member.last_wait);
+    if (member.watch) member.watch->note_wait(now_, member.last_stay);
     return lose(member, std::move(packet), Fate::kQueueFull, *why);
   }
   if (now_ < member.route.outage_end || member.excused > 0) member.spared_before = now_ + Nanos{1};
@@ -341,7 +347,9 @@ Nanos Beam::longest_wait(const Member& member) const {
 // Returns whether it may have its turn.
 bool Beam::ends_wait(Member& member, const CellPacket& packet) {
   member.last_wait = member.waited - packet.waited_before;
-  row_of(packet.joined).note_wait(packet.joined, member.last_wait);
+  member.last_stay = now_ - packet.joined;
+  if (watch_) watch_->note_wait(packet.joined, member.last_wait);
+  if (member.watch) member.watch->note_wait(packet.joined, member.last_stay);
   return member.last_wait <= packet.longest_wait ||
          packet.joined < std::max(member.spared_before, slowed_at_);
 }
@@ -448,7 +456,7 @@ void Beam::leave(Member& member, CellPacket packet) {
   AccessLink link = link_of(member, packet.route);
   const Booking booking = link.cross(member.link, now_, packet.key);
   if (booking.fate != Fate::kDelivered) return lose(member, std::move(packet), booking.fate, booking.detail);
-  count_out(member, packet.joined);
+  count_out(member, packet.joined, std::nullopt);
   if (packet.packet) member.hop->leave(packet, now_, link.jitter(), booking.arrival);
   context_.observer.land(direction_, std::move(packet), booking.arrival);
 }
@@ -478,8 +486,7 @@ void Beam::enrol(uint32_t number) {
 }
 
 void Beam::lose(const Member& member, CellPacket packet, Fate fate, Detail detail) {
-  if (detail == Detail::kCell) row_of(packet.joined).note_drop(packet.joined);
-  count_out(member, packet.joined);
+  count_out(member, packet.joined, fate == Fate::kQueueFull ? std::optional{detail} : std::nullopt);
   turn_away(member, std::move(packet), fate, detail);
 }
 
@@ -504,31 +511,24 @@ void Beam::overflow_all(const Member& member, Detail detail) {
 
 void Beam::count_in(const Member& member, const CellPacket& packet) {
   if (member.samples) member.samples->join();
-  if (!context_.network.scenario().record_buckets) return;
-  rows_.join();
+  if (!watch_) return;
   const Entry* const entry = packet.packet ? &packet.packet->entry : nullptr;
-  const NodeId node = context_.network.terminal_node(member.terminal);
-  watched_.note({now_, packet.bytes, Nanos{0}, limiter_.rate_bps(),
-                 entry && !context_.network.is_router(entry->from) ? entry : nullptr,
-                 direction_ == Direction::kUp ? node : packet.route.satellite, node});
+  const NodeId node = context_.network.terminal_node(member.terminal), satellite = packet.route.satellite;
+  const NodeId near_end = direction_ == Direction::kUp ? node : satellite;
+  watch_->come(now_, packet.bytes, entry, near_end, node);
+  if (member.watch) member.watch->come(now_, packet.bytes, entry, near_end, member.hop->far_end(satellite));
 }
 
-void Beam::count_out(const Member& member, RunTime joined) {
+// `overflowed` is as from refusal().
+void Beam::count_out(const Member& member, RunTime joined, std::optional<Detail> overflowed) {
   if (member.samples) member.samples->leave(joined, std::bind_front(&Beam::write_sample, this));
-  if (context_.network.scenario().record_buckets)
-    rows_.leave(joined, std::bind_front(&Beam::write_row, this));
-}
-
-WatchedBucket& Beam::row_of(RunTime joined) {
-  WatchedBucket* const earlier = rows_.row_of(joined);
-  return earlier != nullptr ? *earlier : watched_;
+  if (watch_) watch_->go(joined, overflowed == Detail::kCell);
+  if (member.watch) member.watch->go(joined, overflowed == Detail::kNone);
 }
 
 void Beam::write_sample(const LinkSample& link, RunTime start) const {
   context_.observer.sample(direction_, link, now_ - start);
 }
-
-void Beam::write_row(const WatchedBucket& row, RunTime end) const { row.record(context_.recorder, end); }
 
 void Beam::show_all(const std::function<void(const Packet&)>& look) const {
   for (const Arrival& arrival : arrivals_) {

@@ -3,12 +3,11 @@
 #include <queue>
 #include <vector>
 
-#include "dataplane/cell/cohorts.hh"
 #include "dataplane/cell/member_queue.hh"
 #include "dataplane/cell/traced_pace.hh"
 #include "dataplane/queue/endpoint_hop.hh"
+#include "dataplane/queue/queue_watch.hh"
 #include "model/traffic/identity.hh"
-#include "record/watched_bucket.hh"
 
 namespace skein {
 
@@ -109,10 +108,13 @@ class Beam {
     bool is_ready = false;  // For a turn.
     Load load;              // As it stands in the beam's sums.
     RunTime ready_since{};
-    Nanos waited{0}, last_wait{0};  // Until `ready_since`; of the last packet that had a turn.
-    RunTime spared_before{};        // Packets that joined before this met an outage, or what one left.
+    Nanos waited{0};  // Until `ready_since`.
+    // Of the last packet that had a turn: its wait for the cell, and its whole time in the queue.
+    Nanos last_wait{0}, last_stay{0};
+    RunTime spared_before{};  // Packets that joined before this met an outage, or what one left.
     std::unique_ptr<EndpointHop> hop;
     std::unique_ptr<Cohorts<LinkSample>> samples;  // Like `hop`, only an endpoint has them.
+    std::unique_ptr<QueueWatch> watch;
 
     // Its link in the epoch that ends then.
     RunTime known_until{};
@@ -133,6 +135,7 @@ class Beam {
   void run_events(RunTime end);
   void begin_epoch();
   void begin_slot();
+  void begin_rows();
   void sample_links();
   Member& meet(uint32_t number);
   AccessLink link_of(const Member& member, const AccessRoute& route) const;
@@ -162,10 +165,8 @@ class Beam {
   void overflow_all(const Member& member, Detail detail);
   // Each packet that is counted in is counted out when it leaves or is lost.
   void count_in(const Member& member, const CellPacket& packet);
-  void count_out(const Member& member, RunTime joined);
-  WatchedBucket& row_of(RunTime joined);
+  void count_out(const Member& member, RunTime joined, std::optional<Detail> overflowed);
   void write_sample(const LinkSample& link, RunTime start) const;
-  void write_row(const WatchedBucket& row, RunTime end) const;
 
   const Context context_;
   const uint32_t cell_;
@@ -189,8 +190,7 @@ class Beam {
   Load all_load_, ready_load_;
   CellPackets dropped_;
   RunTime slowed_at_{};  // When the cell's rate last fell.
-  WatchedBucket watched_;
-  Cohorts<WatchedBucket> rows_;  // Of earlier epochs.
+  std::unique_ptr<QueueWatch> watch_;
 };
 
 }  // namespace skein

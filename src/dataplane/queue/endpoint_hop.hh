@@ -19,6 +19,10 @@ class EndpointHop {
   void leave(Waiting& waiting, RunTime leaves, Nanos jitter, RunTime arrival);
   // Afterwards the packet is at packet.node at packet.time.
   void cross(RealPacket& packet, EpochId epoch, NodeId router, Nanos delay, RunTime arrival) const;
+  double rate_bps(const Epoch& epoch) const {
+    const EndpointLink& link = epoch.endpoints[endpoint_];
+    return (direction_ == Direction::kUp ? link.up : link.down_link).rate_bps;
+  }
   NodeId far_end(NodeId router) const {
     return direction_ == Direction::kUp ? router : network_.terminal_node(endpoint_);
   }

@@ -39,12 +39,12 @@ class Tables {
         "time_ns,span_ns,from,to,bucket,node,bucket_to,rate_bps,packets,bytes,queue_full,own_packets,backlog_"
         "ns\n",
         [](const BucketSample& one) {
-          return std::tuple(one.time, one.from, one.to, one.node, one.bucket_to);
+          return std::tuple(one.time, one.from, one.to, one.node, one.bucket_to, one.is_own_link);
         },
         [&](std::string& rows, HostId /*host*/, const BucketSample& one) {
-          // An endpoint's link is sampled only as part of its cell.
+          const bool is_cell = !one.is_own_link && is_endpoint(header_, one.bucket_to);
           const Ending place{.entry = {.from = one.from},
-                             .detail = is_endpoint(header_, one.bucket_to) ? Detail::kCell : Detail::kNone,
+                             .detail = is_cell ? Detail::kCell : Detail::kNone,
                              .node = one.node,
                              .bucket_to = one.bucket_to};
           append_row(rows, one.time, one.span, cells_(one.from), cells_(one.to), bucket_of(header_, place),

@@ -22,7 +22,8 @@ struct Worst {
   int64_t backlog_ns = 0, queue_full = 0;
 
   void add(const Sums& sums) {
-    if (sums.span_ns >= kLeastSpanNs) load = std::max(load, sums.bits / sums.capacity_bits);
+    if (sums.span_ns >= kLeastSpanNs && sums.capacity_bits > 0)
+      load = std::max(load, sums.bits / sums.capacity_bits);
     backlog_ns = std::max(backlog_ns, sums.backlog_ns);
     queue_full += sums.queue_full;
   }

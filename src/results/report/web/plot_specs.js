@@ -190,8 +190,8 @@ export function backlogSpec(data, pair) {
 }
 
 /**
- * The cells and the buckets between routers on a pair's path, real and synthetic packets together: the worst
- * of each kind. There are none unless the run recorded buckets.
+ * The buckets on a pair's path, real and synthetic packets together: the worst of each kind.
+ * There are none unless the run recorded buckets.
  * @param {ReportData} data
  * @param {Pair} pair
  */
@@ -201,8 +201,9 @@ export function skySpecs(data, pair) {
   const kinds = [
     ['gateway_uplink', 'gateway uplink', BLUE], ['satellite', 'satellite', GREEN],
     ['isl', 'between satellites', PURPLE], ['gateway_downlink', 'gateway downlink', ORANGE],
-    ...[['cell_uplink', 'cell uplink', RED], ['cell_downlink', 'cell downlink', GREY]].filter(
-        ([kind]) => data.pairs.some((each) => each.buckets?.[kind]))
+    ...[['cell_uplink', 'cell uplink', RED], ['cell_downlink', 'cell downlink', GREY],
+        ['uplink', 'own uplink', DARK], ['downlink', 'own downlink', BROWN]]
+        .filter(([kind]) => data.pairs.some((each) => each.buckets?.[kind]))
   ];
   /** @type {(quantity: string, unit: string, column: number, scale: number) => PlotSpec} */
   const plot = (quantity, unit, column, scale) => {
