@@ -22,6 +22,15 @@ constexpr uint64_t kCheapToResend = 1 << 20;
 // change, and the others in turn.
 constexpr size_t kEdgePages = 16, kPagesCheckedPerTurn = 512;
 
+// Of paths, in one turn. Further files are sent anew.
+constexpr size_t kMostRenamed = 4 << 20;
+
+// Empty if it cannot be opened.
+FileDescriptor open_to_follow(const fs::path& path) {
+  const int opened = ::open(ShortPath(path).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK);
+  return opened < 0 ? FileDescriptor{} : FileDescriptor{opened, "open " + path.string()};
+}
+
 // Fewer bytes, or none, if the file will not give them.
 std::string read_stretch(const FileDescriptor& file, uint64_t offset, size_t size) {
   std::string bytes(size, '\0');
@@ -64,11 +73,51 @@ FileTail::FileTail(HostId host, fs::path folder) : folder_(std::move(folder)) {
   encoder_.add(PartStart{.host = host});
 }
 
+FileTail::Renames FileTail::find_renames(const FolderLook& look) const {
+  std::map<uint64_t, std::string> gone;
+  for (const auto& [path, known] : files_) {
+    const auto found = look.files.find(path);
+    if (known.sent > 0 && (found == look.files.end() || found->second.inode != known.version.inode))
+      gone[known.version.inode] = path;
+  }
+  Renames renames;
+  size_t bytes = 0;
+  for (const auto& [path, version] : look.files) {
+    const auto old = gone.extract(version.inode);
+    if (!old || bytes > kMostRenamed) continue;
+    // A new file may have been given the inode of one that was removed.
+    const Followed& known = files_.at(old.mapped());
+    const FileDescriptor file = open_to_follow(folder_ / path);
+    const size_t pages = known.digests.size();
+    if (!file || known.changed_page(file, pages / 2) || known.changed_page(file, pages / 4)) continue;
+    renames[old.mapped()] = path;
+    bytes += old.mapped().size() + path.size();
+  }
+  return renames;
+}
+
+uint64_t FileTail::move(const Renames& renames) {
+  uint64_t taken = 0;
+  std::map<std::string, Followed> moved;
+  for (const auto& [from, to] : renames) {
+    moved[to] = std::move(files_.extract(from).mapped());
+    encoder_.add(FileMove{from, moved[to].version.inode, false});
+    taken += from.size() + to.size();
+  }
+  for (auto& [to, known] : moved) {
+    encoder_.add(FileMove{to, known.version.inode, true});
+    encoder_.add(FileTime{to, known.version.modified});
+    files_[to] = std::move(known);
+  }
+  return taken;
+}
+
 std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
   uint64_t taken = 0;
   pages_to_check_ = kPagesCheckedPerTurn;
+  const Renames renames = find_renames(look);
   for (auto file = files_.begin(); file != files_.end() && taken < most;) {
-    if (look.files.contains(file->first)) {
+    if (look.files.contains(file->first) || renames.contains(file->first)) {
       ++file;
       continue;
     }
@@ -76,6 +125,8 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
     taken += file->first.size();
     file = files_.erase(file);
   }
+  // Not before all removals, since a file may be in the place of a new path's folder.
+  if (taken < most) taken += move(renames);
 
   std::multimap<double, std::string> lacking;
   for (const auto& [path, version] : look.files) {
@@ -97,10 +148,8 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
 }
 
 uint64_t FileTail::follow(const std::string& path, const FileVersion& version, uint64_t most) {
-  const int opened =
-      ::open(ShortPath(folder_ / path).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK);
-  if (opened < 0) return 0;
-  const FileDescriptor file{opened, "open " + path};
+  const FileDescriptor file = open_to_follow(folder_ / path);
+  if (!file) return 0;
   Followed& known = files_[path];
   const bool has_changed = known.version != version;
   known.was_rewritten = has_changed && known.is_rewritten(file, version);

@@ -41,6 +41,12 @@ class FileTail {
     void extend(std::string_view bytes);
   };
 
+  // New paths, by old ones.
+  using Renames = std::map<std::string, std::string>;
+
+  Renames find_renames(const FolderLook& look) const;
+  // Returns how many bytes it took.
+  uint64_t move(const Renames& renames);
   // Both return how many bytes they took: none if the file has to wait.
   uint64_t follow(const std::string& path, const FileVersion& version, uint64_t most);
   uint64_t patch(const std::string& path, const FileDescriptor& file, bool has_changed, uint64_t most);

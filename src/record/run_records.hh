@@ -187,6 +187,14 @@ struct FileTime {
   int64_t modified_unix_ns = 0;
 };
 
+// In a FileTail's part: a file that was renamed leaves its path, or arrives at its new one. All that a look has
+// found leave before any arrives, since one may take another's path.
+struct FileMove {
+  std::string path;
+  uint64_t inode = 0;
+  bool is_arrival = false;
+};
+
 // How many records have found no room so far.
 struct LostRecords {
   uint64_t count = 0;
@@ -202,6 +210,6 @@ using Record =
     std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
                  AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage, FilePiece,
                  LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits, Move, BucketSample,
-                 TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated, FileTime>;
+                 TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated, FileTime, FileMove>;
 
 }  // namespace skein

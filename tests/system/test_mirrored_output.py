@@ -104,3 +104,28 @@ def test_a_long_file_whose_header_is_rewritten_at_each_write_is_mirrored(skein, 
     os.kill(cluster.pid("h1"), signal.SIGKILL)
     with wave.open(str(run.result(DEGRADED).folder / "apps/w/sound.wav")) as mirrored:
         assert mirrored.readframes(2_500_000) == sound[:2_500_000]
+
+
+ROTATOR = """cd $SKEIN_OUT; echo old > log.1; echo x > logs; cp {log} log
+until [ -e {go} ]; do sleep 0.05; done
+rm logs; mkdir logs; mv log.1 logs/log.2; mv log log.1; echo new > log; echo more >> log.1; cp {last} last
+sleep 600"""
+
+
+def test_a_renamed_file_keeps_its_mirror(skein, local_cluster):
+    cluster = local_cluster(3)
+    log, last, go = (skein.folder / name for name in ("log", "last", "go"))
+    log.write_bytes(os.urandom(8_000_000))
+    last.write_bytes(os.urandom(1000))
+    endpoints = [endpoint("london", host="h1"), endpoint("new-york", host="h0")]
+    app = {"name": "w", "on": "london", "command": ROTATOR.format(log=log, last=last, go=go)}
+    settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
+    run = skein.start_run(settings, *cluster.options)
+    wait_until(lambda: mirrors_with(cluster, log.read_bytes()) == 2, "the log")
+    go.touch()
+    wait_until(lambda: mirrors_with(cluster, last.read_bytes()) == 2, "the last output")
+    os.kill(cluster.pid("h1"), signal.SIGKILL)
+    files = run.result(DEGRADED).folder / "apps/w"
+    assert (files / "log.1").stat().st_size == 8_000_005
+    assert (files / "log.1").read_bytes() == log.read_bytes() + b"more\n"
+    assert [(files / name).read_text() for name in ("log", "logs/log.2")] == ["new\n", "old\n"]

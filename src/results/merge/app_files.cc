@@ -66,6 +66,7 @@ struct Mirrored {
   std::map<std::string, Nanos> modified;
 };
 
+// Files that are being renamed lie beside `folder`.
 Mirrored write_mirrored_files(const fs::path& part, const fs::path& folder) {
   Mirrored mirror;
   std::vector<std::string> changed;
@@ -81,6 +82,14 @@ Mirrored write_mirrored_files(const fs::path& part, const fs::path& folder) {
         OutputFile(inside(folder, patch.path), 0).write_at(patch.offset, patch.bytes);
         changed.push_back(patch.path);
       },
+      [&](const FileMove& move) {
+        const fs::path place = inside(folder, move.path), aside = folder.parent_path() / std::to_string(move.inode);
+        if (!move.is_arrival) return fs::rename(ShortPath(place).get(), aside);
+        fs::remove_all(ShortPath(place).get());
+        make_folders(place.parent_path());
+        fs::rename(aside, ShortPath(place).get());
+        changed.push_back(move.path);
+      },
       [&](const FileTime& file) { mirror.modified[file.path] = Nanos{file.modified_unix_ns}; },
       [&](const FilesLook& look) {
         for (const std::string& path : std::exchange(changed, {})) mirror.last_changed[path] = look.number;
@@ -88,7 +97,7 @@ Mirrored write_mirrored_files(const fs::path& part, const fs::path& folder) {
       [](const auto&) {}};
   const PartFile file(part);
   BlockDecoder decoder;
-  file.read({0, file.size()}, decoder, kKinds<PartStart, FilePiece, FilePatch, FileTime, FilesLook>,
+  file.read({0, file.size()}, decoder, kKinds<PartStart, FilePiece, FilePatch, FileMove, FileTime, FilesLook>,
             [&](const Record& record) { std::visit(take, record); });
   take(FilesLook{});  // A mirror of release 0.3.1 has no looks.
   return mirror;

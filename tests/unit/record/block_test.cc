@@ -52,7 +52,8 @@ std::vector<Record> one_of_each_kind() {
       FilePatch{"a", 1, "b"},
       FilesLook{2},
       FileOutdated{"c", 3},
-      FileTime{"d", 4}};
+      FileTime{"d", 4},
+ FileMove{"e", 5, true}};
 }
 
 std::string plain_bytes(const std::vector<Record>& records) {
