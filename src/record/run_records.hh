@@ -187,8 +187,8 @@ struct FileTime {
   int64_t modified_unix_ns = 0;
 };
 
-// In a FileTail's part: a file that was renamed leaves its path, or arrives at its new one. All that a look has
-// found leave before any arrives, since one may take another's path.
+// In a FileTail's part: a file that was renamed leaves its path, or arrives at its new one. All that a look
+// has found leave before any arrives, since one may take another's path.
 struct FileMove {
   std::string path;
   uint64_t inode = 0;

@@ -3,6 +3,7 @@
 import pytest
 from support.program import FINISHED, VALID
 from support.scenario import endpoint, scenario
+from support.waiting import wait_until
 from test_random_cells import replay, result_that_sent
 
 
@@ -61,6 +62,19 @@ def test_a_pair_that_sends_only_after_the_last_sample_has_a_path(skein, duration
     for hosts in (1, 2):
         result = replay(skein, result_that_sent(skein, settings, [{**packet, "sent_ns": sent_ns}]), hosts)
         assert {row["time_ns"] for row in result.table("paths")} == {duration_ms * 10**6}
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_run_that_is_stopped_has_its_last_paths(skein, hosts):
+    answered = skein.folder / "answered"
+    ping = {"on": "london", "command": f"until ping -c 1 new-york; do :; done; touch {answered}"}
+    run = skein.start_run(scenario(duration="24 h", apps=[ping]), "--hosts", hosts)
+    wait_until(answered.exists)
+    skein("stop")
+    result = run.result()
+    rows = result.table("paths")
+    assert {(row["from"], row["to"]) for row in rows} == {("london", "new-york"), ("new-york", "london")}
+    assert min(row["time_ns"] for row in rows) >= result.summary["stopped"]["time_ns"]
 
 
 @pytest.mark.parametrize("name", ["Madrid ", " Madrid", " Madrid, Spain ", " =1", " "])

@@ -148,6 +148,7 @@ void Shard::refuse_guests() {
 }
 
 void Shard::stop_traffic(RunTime time) {
+  end_ = std::min(end_, std::max(time, RunTime{Nanos{1}}));
   engine_.stop_traffic(time);
   if (replay_edge_) replay_edge_->close_entry();
 }
@@ -170,13 +171,13 @@ Totals Shard::with_edge(Totals engine) const {
 std::vector<EpochDigest> Shard::take_digests(PartWriter& paths) {
   std::vector<EpochDigest> digests;
   for (const RunTime reached = engine_.progress();;) {
-    if (std::min(digested_, reached) >= layout_.end && !std::exchange(has_last_paths_, true))
-      record_last_paths(layout_.network, cursor_.at(present_), layout_.end, paths);
+    if (std::min(digested_, reached) >= end_ && !std::exchange(has_last_paths_, true))
+      record_last_paths(layout_.network, cursor_.at(present_), std::max(end_, present_), paths);
     const Epoch* const epoch = digested_ < reached ? cursor_.try_at(digested_) : nullptr;
     if (epoch == nullptr) break;
     digest_.digest = key_of(digest_.digest, epoch->digest);
     // Offline, how far the engine runs past the end is chance.
-    if (epoch->start < layout_.end || (edge_ && epoch->start > layout_.end))
+    if (epoch->start < end_ || (edge_ && epoch->start > end_))
       record_paths(layout_.network, *epoch, paths);
     cursor_.move_to(present_ = digested_);
     digested_ = epoch->end;

@@ -83,7 +83,8 @@ Mirrored write_mirrored_files(const fs::path& part, const fs::path& folder) {
         changed.push_back(patch.path);
       },
       [&](const FileMove& move) {
-        const fs::path place = inside(folder, move.path), aside = folder.parent_path() / std::to_string(move.inode);
+        const fs::path place = inside(folder, move.path),
+                       aside = folder.parent_path() / std::to_string(move.inode);
         if (!move.is_arrival) return fs::rename(ShortPath(place).get(), aside);
         fs::remove_all(ShortPath(place).get());
         make_folders(place.parent_path());

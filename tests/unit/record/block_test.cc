@@ -53,7 +53,7 @@ std::vector<Record> one_of_each_kind() {
       FilesLook{2},
       FileOutdated{"c", 3},
       FileTime{"d", 4},
- FileMove{"e", 5, true}};
+      FileMove{"e", 5, true}};
 }
 
 std::string plain_bytes(const std::vector<Record>& records) {
