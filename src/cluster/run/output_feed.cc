@@ -7,7 +7,6 @@ namespace skein {
 namespace {
 
 constexpr Nanos kOutputInterval = std::chrono::milliseconds{100};
-constexpr uint64_t kOutputPerTurn = 1 << 20;
 // Fewer bytes take only their share of a turn.
 constexpr std::ptrdiff_t kLeastSpread = 128 << 10;
 // However many files there are, it rests this many times as long as it works.
@@ -72,7 +71,7 @@ void OutputFeed::feed(HostId holder, FileTail tail, const std::stop_token& stop)
     lock.unlock();
     if (!mirrors_.is_keeping_up(holder)) continue;
     const auto began = std::chrono::steady_clock::now();
-    const std::string changes = tail.catch_up(*look, kOutputPerTurn);
+    const std::string changes = tail.catch_up(*look, is_last ? OutputPace::kGreatestTurn : pace.turn(kOutputInterval));
     const auto taken = std::chrono::steady_clock::now();
     send_evenly(holder, changes, pace, stop);
     rest_for(taken + kRestPerWork * (taken - began) - std::chrono::steady_clock::now(), stop);

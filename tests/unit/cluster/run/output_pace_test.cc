@@ -36,5 +36,14 @@ TEST(OutputPace, YieldsToAQueueOfOtherTraffic) {
   EXPECT_GE(pace.rest_after(2100us), 6ms);
 }
 
+TEST(OutputPace, ATurnIsAsLargeAsASecondCanCarry) {
+  OutputPace pace;
+  for (int trip = 0; trip < 50; ++trip) pace.rest_after(200us);
+  EXPECT_EQ(pace.turn(100ms), OutputPace::kGreatestTurn);
+  Nanos rest{};
+  for (int trip = 0; trip < 50; ++trip) rest = pace.rest_after(5ms);
+  EXPECT_LT(static_cast<int64_t>(pace.turn(100ms) / pace.slice()) * (5ms + rest), 1s);
+}
+
 }  // namespace
 }  // namespace skein
