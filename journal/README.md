@@ -188,7 +188,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Blame named the machine for skein's own work](bug-blame-names-the-machine.md)
 - [An empty column hid a filled one](bug-blank-column-hides-filled.md)
 - [A broken link gave a cell two keepers](bug-broken-link-splits-cell.md)
-- [The manual said that `buckets.csv` has every bucket that a real packet passes](bug-buckets-omit-endpoint-links.md)
+- [`buckets.csv` left out the endpoints' own links](bug-buckets-omit-endpoint-links.md)
 - [A bucket with a burst carried many times its traced rate](bug-burst-passes-traced-rate.md)
 - [A large burst under a fine trace made a run fall behind](bug-burst-under-trace-falls-behind.md)
 - [A catalogue's links decay under dilation](bug-catalogue-links-decay.md)
@@ -240,6 +240,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The documents disagree with each other](bug-documents-disagree.md)
 - [`done` came while the link was out](bug-done-while-link-is-out.md)
 - [`cluster down` stopped another version's hosts before their run was saved](bug-down-cuts-old-hosts-save.md)
+- [A planned `down` freed room in an endpoint's queue before it began](bug-down-frees-room-early.md)
 - [A host that was down gave the time of another's loss](bug-down-host-dates-anothers-loss.md)
 - [A run that was about to be refused kept hosts from stopping](bug-down-is-barred-by-refused-run.md)
 - [`cluster down` said nothing of a run whose hosts had all crashed](bug-down-passes-over-crashed-run.md)
@@ -306,6 +307,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A large GeoJSON file takes more memory than `check` says](bug-geojson-memory-past-the-estimate.md)
 - [One point with no time had a recorded GPX track refused](bug-gpx-point-without-time.md)
 - [A host stopped reading its endpoints while others were in the grace](bug-grace-cut-short-on-other-host.md)
+- [`hops.csv` named epochs that `epochs.csv` lacked](bug-hops-name-unlisted-epochs.md)
 - [Applications could take a host's last descriptors, and it aborted](bug-host-aborts-out-of-files.md)
 - [Under `ulimit -v`, a host aborted](bug-host-aborts-out-of-memory.md)
 - [A host that could not start a thread aborted](bug-host-aborts-out-of-threads.md)
@@ -324,6 +326,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`last` follows a host whose clock is ahead](bug-last-follows-a-hosts-clock.md)
 - [`last` followed the client's clock](bug-last-follows-the-clients-clock.md)
 - [A last row that was cut short was read as whole](bug-last-row-cut-short.md)
+- [A sound event near the end was called bad input](bug-late-event-called-bad-input.md)
 - [A view that opened late counted a pair's losses without its deliveries](bug-late-view-counts-only-losses.md)
 - [A view that opened after a host's loss showed total loss before it](bug-late-view-invents-history.md)
 - [A warning that was sent late counted as on time](bug-late-warning-counts-as-on-time.md)
@@ -397,6 +400,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`paths.csv` missed a run's last second](bug-paths-miss-the-last-second.md)
 - [A pause of 1.99 s loses a host](bug-pause-under-2s-loses-host.md)
 - [A pause during the save has the healthy host down](bug-pause-while-saving-blames-the-other-host.md)
+- [A result lacked a confirmed event, and did not warn of it](bug-paused-survivor-hides-missing-event.md)
 - [A host leaked memory after one broken link](bug-payloads-leak-after-a-broken-link.md)
 - [An event's `delay` did nothing if the peer had a traced delay](bug-peer-delay-hidden-by-trace.md)
 - [A pipeline lost its output if its writer was in a redirected command](bug-pipeline-output-lost.md)
@@ -406,16 +410,20 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A PoP with no gateway near it gave a long delay with no word](bug-pop-far-from-gateways-silent.md)
 - [Servers at one PoP were reached through a gateway that was down](bug-pop-hops-cross-a-down-gateway.md)
 - [A second fibre made a PoP's route longer](bug-pop-route-not-shortest.md)
+- [Path MTU discovery failed between servers at one PoP](bug-pop-servers-get-no-too-big.md)
 - [A power cut emptied the folder that `--out` wrote](bug-power-cut-empties-out-folder.md)
 - [After a power cut, output was short without a word](bug-power-cut-output-short-without-a-word.md)
 - [The `starlink` preset's uplink is too fast](bug-preset-uplink-too-fast.md)
+- [On a busy network, printed lines waited behind a large file's output](bug-printed-lines-stuck-behind-big-block.md)
 - [The systemd unit's private folder barred every other cluster](bug-private-unit-folder-bars-every-host.md)
+- [A packet in a router's queue was lost before its link went down](bug-queue-loss-dated-before-its-cause.md)
 - [Rare bursts take gigabytes before the run starts](bug-rare-bursts-take-all-memory.md)
 - [Hand-made frames are mishandled](bug-raw-frames-mishandled.md)
 - [Some traces and tracks were refused for the wrong cause](bug-refusal-misses-cause.md)
 - [A refused run became `last`](bug-refused-run-becomes-last.md)
 - [Behind a firewall that rejects, a run read as ended](bug-rejecting-firewall-reads-as-no-run.md)
 - [A removed run was listed as `running`](bug-removed-run-listed-as-running.md)
+- [A file that was renamed lost its mirror](bug-renamed-output-loses-its-mirror.md)
 - [A backup that was taken twice restored only the first one's runs](bug-repeated-backup-restores-only-the-first.md)
 - [`replay` copied a private table into its result](bug-replay-copies-private-file.md)
 - [A replay's `paths.csv` is sparse, and differs each time](bug-replay-paths-by-wall-clock.md)
@@ -471,6 +479,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [With `on_host_loss = "stop"`, a result lacked a confirmed event](bug-stop-on-loss-drops-confirmed-event.md)
 - [The summary has a stop that only a cut-off host heard](bug-stop-on-the-down-side-stops-nothing.md)
 - [An interrupted second try brought a spoiled run back](bug-stopped-redo-revives-spoiled-run.md)
+- [A run that was stopped had no last sample of its routes](bug-stopped-run-has-no-last-paths.md)
 - [A sweep stopped watching a file that was made after Ctrl-C](bug-stopped-sweep-stops-watching-file.md)
 - [Callers with no certificate shut out clients at other addresses](bug-strangers-pass-their-limit.md)
 - [A stray folder in `runs/` ended every host](bug-stray-folder-kills-host.md)
@@ -542,8 +551,10 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Connections to the live view left a run unsaved](bug-view-callers-end-the-run.md)
 - [A view that missed a run's end keeps an old verdict](bug-view-ends-with-stale-verdict.md)
 - [During a partition, live answers were wrong for a moment](bug-view-flips-sides-in-mid-run.md)
+- [The view kept `valid` for a run whose hosts had all crashed](bug-view-keeps-verdict-of-crashed-run.md)
 - [After a short cut near a run's end, the view's counts for pairs are short](bug-view-misses-end-after-short-cut.md)
 - [The live view missed a run's last moments](bug-view-misses-last-moments.md)
 - [One request to the live view took memory without bound](bug-view-request-fills-memory.md)
+- [After `cluster down`, the view stayed at `saving`](bug-view-stays-saving-after-down.md)
 - [Columns headed as west or as radians were read as degrees east](bug-west-and-radians-pass.md)
 - [Some commands exited with the wrong status](bug-wrong-exit-statuses.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Once [output yielded to frames](bug-mirrored-output-makes-the-run-late.md), it could go as slowly as 15 kB a second. A turn still took up to 1 MiB as one block, which counts only when it is whole.
 
-**Fix.** A turn takes what the present pace can carry in under a second.
+**Fix.** A turn takes what the present pace can carry in under a second. The same case then had 741 of 838 lines.
 
 **Limit.** A large turn that is under way as the network fills still has to arrive first.
 

@@ -71,7 +71,8 @@ void OutputFeed::feed(HostId holder, FileTail tail, const std::stop_token& stop)
     lock.unlock();
     if (!mirrors_.is_keeping_up(holder)) continue;
     const auto began = std::chrono::steady_clock::now();
-    const std::string changes = tail.catch_up(*look, is_last ? OutputPace::kGreatestTurn : pace.turn(kOutputInterval));
+    const std::string changes =
+        tail.catch_up(*look, is_last ? OutputPace::kGreatestTurn : pace.turn(kOutputInterval));
     const auto taken = std::chrono::steady_clock::now();
     send_evenly(holder, changes, pace, stop);
     rest_for(taken + kRestPerWork * (taken - began) - std::chrono::steady_clock::now(), stop);

@@ -22,7 +22,8 @@ class OutputPace {
   // arrived, so one that is too large for the pace would hold back newer lines.
   size_t turn(Nanos length) const {
     const double slices = to_seconds(length) / to_seconds(cycle_);
-    return static_cast<size_t>(std::clamp(kCompression * slices * static_cast<double>(slice_), double{kGreatestSlice}, double{kGreatestTurn}));
+    return static_cast<size_t>(std::clamp(kCompression * slices * static_cast<double>(slice_),
+                                          double{kGreatestSlice}, double{kGreatestTurn}));
   }
 
   // Takes the last slice's round trip, and returns how long to rest.

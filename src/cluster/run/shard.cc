@@ -177,8 +177,7 @@ std::vector<EpochDigest> Shard::take_digests(PartWriter& paths) {
     if (epoch == nullptr) break;
     digest_.digest = key_of(digest_.digest, epoch->digest);
     // Offline, how far the engine runs past the end is chance.
-    if (epoch->start < end_ || (edge_ && epoch->start > end_))
-      record_paths(layout_.network, *epoch, paths);
+    if (epoch->start < end_ || (edge_ && epoch->start > end_)) record_paths(layout_.network, *epoch, paths);
     cursor_.move_to(present_ = digested_);
     digested_ = epoch->end;
     const auto second = static_cast<uint32_t>(to_ns(digested_) / std::nano::den);

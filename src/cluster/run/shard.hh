@@ -92,7 +92,7 @@ class Shard {
   bool finished_ = false;
 
   EpochCursor cursor_;
-  RunTime digested_{};  // The start of the first epoch that `digest_` does not cover.
+  RunTime digested_{};         // The start of the first epoch that `digest_` does not cover.
   RunTime end_ = layout_.end;  // Or the time of a stop.
   bool has_last_paths_ = false;
   RunTime present_{};  // The start of the last that it does. A look at the next would settle it too soon.
