@@ -150,3 +150,25 @@ At 4 Gbit/s, the new side's medians show more carried and more late packets in b
 | Real time, 16 cores, scale 1, 6 s | mean load | 0.47 (0.46 to 0.47) | 0.46 (0.44 to 0.49) |
 | | late releases, % | 0.000 (0.000 to 0.001) | 0.000 in all |
 | Real time, 4 cores, scale 0.02, 6 s, twice a round | late releases, % | 0.039 (0.030 to 0.117) | 0.034 (0.024 to 0.051) |
+
+## The fixes of 0.3.2: 33293b3 against d84b045
+
+**Offline, every new median is within the old range. At 4 Gbit/s, one TCP flow had more late packets at the median, which these runs cannot tell from chance.**
+The fixes on the packets' path are those for [a fair cell's waits](bug-fair-cell-misjudges-its-wait.md), [rules of drops](bug-explain-calls-codel-drop-full.md), [room before a `down`](bug-down-frees-room-early.md),
+[a queue's losses](bug-queue-loss-dated-before-its-cause.md), [endpoints' buckets](bug-buckets-omit-endpoint-links.md), [a stuck writer](bug-stuck-writer-loses-records.md) and blame.
+The commands are those of the twelve later fixes. There were four rounds, and the new commit ran first in each.
+
+| load | figure | d84b045 | 33293b3 |
+|---|---|---|---|
+| Halyard, offline | CPU, ns a hop | 29.9 (29.1 to 33.2) | 29.9 (29.0 to 32.1) |
+| `busy-cells`, offline | CPU, ns a hop | 37.6 (34.3 to 41.2) | 37.5 (35.1 to 40.6) |
+| Halyard, offline, four hosts | forwarding, s | 3.34 (3.23 to 3.46) | 3.35 (3.24 to 3.64) |
+| | CPU, s | 99.3 (96.0 to 102.7) | 101.9 (96.3 to 107.6) |
+| Halyard, real time, scale 1, 6 s | mean load | 0.56 (0.51 to 0.57) | 0.52 (0.49 to 0.57) |
+| One flow, 2 Gbit/s | late, % | 0.000 (0.000 to 0.014) | 0.007 (0.000 to 0.019) |
+| | `valid` | 4 of 4 | 4 of 4 |
+| One flow, 4 Gbit/s | Gbit/s carried | 3.87 (3.83 to 3.89) | 3.88 (3.83 to 3.88) |
+| | late, % | 0.29 (0.003 to 0.74) | 0.57 (0.44 to 0.67) |
+| | `valid` | 1 of 4 | 0 of 4 |
+
+The new commit had the slowest run on four hosts, and the old one the slowest on one host. `record.buckets`, and real time on several hosts, were not measured.
