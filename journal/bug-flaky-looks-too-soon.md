@@ -9,3 +9,5 @@
 **Fix.** The glob is for the folders alone, here and in one more test. The test waits for its first counted loss, and keeps its assertions.
 
 **Test.** Those tests.
+
+**The same again.** `test_output_outlives_every_process` once found its run still going, on a busy machine. It had waited until no process had the test's environment, which a dying process loses before its locks. It now waits for each process to end.

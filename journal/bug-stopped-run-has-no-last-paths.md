@@ -8,4 +8,6 @@
 
 **Fix.** A stop moves the time of the last sample to its own.
 
+**Failed try.** That sample first had its satellites where they were as the epoch began, half a degree back under dilation. `test_what_it_shows_is_what_the_result_holds` caught it. They are now placed at the sample's own time.
+
 **Test.** `test_a_run_that_is_stopped_has_its_last_paths` in `tests/system/test_replay_any_result.py`.

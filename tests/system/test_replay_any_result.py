@@ -69,7 +69,7 @@ def test_a_run_that_is_stopped_has_its_last_paths(skein, hosts):
     answered = skein.folder / "answered"
     ping = {"on": "london", "command": f"until ping -c 1 new-york; do :; done; touch {answered}"}
     run = skein.start_run(scenario(duration="24 h", apps=[ping]), "--hosts", hosts)
-    wait_until(answered.exists)
+    wait_until(answered.exists, "an answer")
     skein("stop")
     result = run.result()
     rows = result.table("paths")

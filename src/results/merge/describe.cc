@@ -57,13 +57,26 @@ PathSample describe_path(const Network& network, const Epoch& epoch, NodeId from
 
 namespace {
 
+// The route is its epoch's, but its satellites have flown on.
+void move_on(const Network& network, PathSample& sample, RunTime time) {
+  sample.time = time;
+  for (size_t hop = 0; hop < sample.nodes.size(); ++hop) {
+    if (!network.is_satellite(sample.nodes[hop])) continue;
+    const Vec3 position = network.constellation().position(index_of(sample.nodes[hop]),
+                                                           network.scenario().time.orbit_time(time));
+    if (!is_flying(position)) continue;
+    const LatLon place = place_below(network.scenario().earth, position);
+    sample.places[hop] = {place.lat_deg, place.lon_deg};
+  }
+}
+
 void append_paths(const Network& network, const Epoch& epoch, RunTime sent_before, RunTime time,
                   PartWriter& writer) {
   std::vector<Record> samples;
   for (const auto& [from, to] : writer.take_active_pairs(sent_before)) {
     if (!is_endpoint_pair(network, from, to)) continue;
     PathSample sample = describe_path(network, epoch, from, to);
-    sample.time = time;
+    if (time != epoch.start) move_on(network, sample, time);
     samples.emplace_back(std::move(sample));
   }
   writer.append_all(samples);
