@@ -6,6 +6,7 @@
 
 #include <array>
 #include <csignal>
+#include <fstream>
 #include <system_error>
 
 namespace skein {
@@ -71,5 +72,16 @@ pid_t spawn(const std::vector<std::string>& command, const SpawnOptions& options
 int wait_for_child(pid_t child) { return reap(child, 0).value_or(-1); }
 
 std::optional<int> poll_child(pid_t child) { return reap(child, WNOHANG); }
+
+bool is_killed(pid_t process) {
+  // The signals pending for the whole process, as a mask. SIGKILL is never taken from there.
+  std::ifstream status("/proc/" + std::to_string(process) + "/status");
+  for (std::string line; std::getline(status, line);) {
+    constexpr std::string_view kLabel = "ShdPnd:";
+    if (line.starts_with(kLabel))
+      return ((std::stoull(line.substr(kLabel.size()), nullptr, 16) >> (SIGKILL - 1)) & 1U) != 0;
+  }
+  return false;
+}
 
 }  // namespace skein

@@ -31,5 +31,7 @@ pid_t spawn(const std::vector<std::string>& command, const SpawnOptions& options
 // Both give a child's status as a shell does.
 int wait_for_child(pid_t child);
 std::optional<int> poll_child(pid_t child);
+// Whether it was sent SIGKILL, and is not yet gone.
+bool is_killed(pid_t process);
 
 }  // namespace skein

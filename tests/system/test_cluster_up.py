@@ -49,3 +49,12 @@ def test_hosts_outlive_their_ssh_sessions_on_machines_that_share_a_home(skein):
     assert list(result.hosts) == names and " 1 received" in result.app_output("ping")
     skein("cluster", "down", "lab.toml")
     skein("status", "--cluster", "lab.toml", expect=1)
+
+
+def test_one_command_makes_and_starts_a_cluster_on_this_machine(skein):
+    for _ in range(2):
+        assert "3 hosts are up" in skein("cluster", "up", "--hosts", 3, "--dir", "lab").stdout
+    assert len(skein.processes()) == 3
+    assert "already has 3 hosts" in skein("cluster", "up", "--hosts", 2, "--dir", "lab", expect=2).stderr
+    assert len(skein.run(scenario(duration="200 ms"), "--cluster", "lab/cluster.toml").hosts) == 3
+    skein("cluster", "down", "lab/cluster.toml")

@@ -5,10 +5,15 @@
 
 #include <cerrno>
 
+#include "base/polling.hh"
+#include "base/process.hh"
+
 namespace skein {
 namespace {
 
 constexpr const char* kLockFile = "host.lock";
+// The kernel frees a process's memory before its locks.
+constexpr std::chrono::seconds kLongestExit{30};
 
 struct flock whole_file() {
   return {.l_type = F_WRLCK, .l_whence = SEEK_SET};
@@ -18,6 +23,7 @@ struct flock whole_file() {
 
 FileDescriptor claim_data_folder(const std::filesystem::path& folder) {
   std::filesystem::create_directories(folder);
+  living_owner(folder);
   const std::filesystem::path path = folder / kLockFile;
   FileDescriptor file{::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "open " + path.string()};
   struct flock lock = whole_file();
@@ -37,6 +43,15 @@ std::optional<pid_t> data_folder_owner(const std::filesystem::path& folder) {
   check_call(::fcntl(file.get(), F_GETLK, &lock), "test the lock on " + path.string());
   if (lock.l_type == F_UNLCK) return std::nullopt;
   return lock.l_pid;
+}
+
+std::optional<pid_t> living_owner(const std::filesystem::path& folder) {
+  const std::optional<pid_t> owner = data_folder_owner(folder);
+  if (!owner || !is_killed(*owner)) return owner;
+  if (poll_until(kLongestExit, [&] { return data_folder_owner(folder) != owner; }))
+    return living_owner(folder);
+  throw std::runtime_error(
+      fmt::format("the host in {} was killed, but its process {} has not exited", folder.string(), *owner));
 }
 
 }  // namespace skein

@@ -15,5 +15,7 @@ namespace skein {
 FileDescriptor claim_data_folder(const std::filesystem::path& folder);
 // The process that has claimed it. Not to be called by that process: closing the file would end its claim.
 std::optional<pid_t> data_folder_owner(const std::filesystem::path& folder);
+// The same, but a process that has been killed is first given time to exit. Throws if it does not.
+std::optional<pid_t> living_owner(const std::filesystem::path& folder);
 
 }  // namespace skein

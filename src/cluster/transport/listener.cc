@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/cores.hh"
+#include "base/polling.hh"
 #include "base/thread_failures.hh"
 #include "cluster/transport/socket.hh"
 #include "cluster/transport/strangers.hh"
@@ -23,6 +24,8 @@ using namespace std::chrono_literals;
 constexpr Nanos kGreetingTime = Strangers::kGreetingTime;
 // Accepting costs far less than a handshake, and must keep ahead: the kernel's queue knows no origins.
 constexpr int kAcceptsPerTurn = 128;
+// A dying host's sockets are closed after its data folder is free, and its TUN devices may be ahead of them.
+constexpr Nanos kWaitForPort = 10s;
 
 std::string bind_address(const HostSpec& host) {
   if (!host.listen.empty()) return host.listen;
@@ -32,13 +35,19 @@ std::string bind_address(const HostSpec& host) {
 }
 
 FileDescriptor listen_as(const HostSpec& host) {
-  try {
-    return listen_on(bind_address(host), host.port);
-  } catch (const std::system_error& error) {
-    if (error.code() != std::errc::address_in_use) throw;
-    throw InputError(fmt::format("port {} is in use: host {} is already running, or needs another `port`",
-                                 host.port, host.name));
-  }
+  FileDescriptor socket;
+  const auto has_port = [&] {
+    try {
+      socket = listen_on(bind_address(host), host.port);
+      return true;
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::address_in_use) throw;
+      return false;
+    }
+  };
+  if (poll_until(kWaitForPort, has_port)) return socket;
+  throw InputError(fmt::format("port {} is in use: host {} is already running, or needs another `port`",
+                               host.port, host.name));
 }
 
 }  // namespace

@@ -105,7 +105,7 @@ enum class Answer : uint8_t { kAgreed, kNobodyListens, kSilence };
 std::string see_off_here(const Cluster& cluster, const HostSpec& host, Answer answer) {
   const auto has_gone = [&] { return !data_folder_owner(host.data); };
   if (!poll_until(answer == Answer::kAgreed ? 30s : 2s, has_gone)) {
-    const pid_t owner = data_folder_owner(host.data).value_or(0);
+    const pid_t owner = living_owner(host.data).value_or(0);
     if (answer != Answer::kNobodyListens && owner > 0 && is_process_of(owner, cluster, host)) {
       ::kill(owner, SIGKILL);
       if (!poll_until(10s, has_gone)) return host.name + " did not stop";

@@ -36,8 +36,8 @@ std::string option_of(const fs::path& process, const std::string& option) {
 fs::path log_of(const HostSpec& host) { return beside_data(host, ".log"); }
 
 void start_host_here(const Cluster& cluster, const HostSpec& host, bool is_by_cluster_up) {
-  // One that was killed a moment ago may still be exiting.
-  if (!poll_until(2s, [&] { return !data_folder_owner(host.data); })) return;
+  // One that was stopped a moment ago may still be exiting.
+  if (!poll_until(2s, [&] { return !living_owner(host.data); })) return;
   const fs::path log = log_of(host);
   fs::create_directories(log.parent_path());
   const FileDescriptor nothing{::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"};

@@ -2,8 +2,7 @@
 
 #include <sys/types.h>
 
-#include <thread>
-
+#include "base/polling.hh"
 #include "cluster/transport/cluster.hh"
 #include "cluster/transport/socket.hh"
 
@@ -20,16 +19,6 @@ void start_host_here(const Cluster& cluster, const HostSpec& host, bool is_by_cl
 bool is_process_of(pid_t process, const Cluster& cluster, const HostSpec& host);
 
 void remove_pid_file(const HostSpec& host);
-
-// False if the condition did not hold in time.
-template <typename Condition>
-bool poll_until(Nanos longest, const Condition& condition) {
-  constexpr std::chrono::milliseconds kStep{10};
-  for (const Deadline deadline = after(longest); !condition(); std::this_thread::sleep_for(kStep)) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-  }
-  return true;
-}
 
 std::filesystem::path log_of(const HostSpec& host);
 

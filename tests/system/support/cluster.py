@@ -1,6 +1,23 @@
 import contextlib
 import os
+import random
 import signal
+import socket
+
+# Above the ports that skein draws, and below those that the kernel hands out.
+PORTS = range(17000, 32000)
+_claims = []
+
+
+def claim_port():
+    """A port that no other test takes until this process ends, even while its host is down."""
+    while True:
+        port = random.SystemRandom().choice(PORTS)
+        with contextlib.suppress(OSError), socket.socket() as probe, socket.socket(socket.AF_UNIX) as claim:
+            claim.bind(f"\0skein-tests-port-{port}")
+            probe.bind(("127.0.0.1", port))
+            _claims.append(claim.dup())
+            return port
 
 
 class LocalCluster:
@@ -12,7 +29,9 @@ class LocalCluster:
         self.file = self.folder / "cluster.toml"
         self.options = ("--cluster", self.file)
         self.names = [f"h{index}" for index in range(hosts)]
-        skein("cluster", "up", "--hosts", hosts, "--dir", self.folder)
+        self.ports = {name: claim_port() for name in self.names}
+        skein("cluster", "init", self.file, *(f"127.0.0.1:{port}" for port in self.ports.values()))
+        self.up()
 
     def pid(self, name):
         return int((self.folder / f"{name}.pid").read_text())
