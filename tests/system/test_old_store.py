@@ -78,7 +78,7 @@ def test_every_file_has_the_values_that_it_had(skein, release):
     assert_keeps_every_file(skein.folder / "result", stored / "told", at_least=17)
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.3.1"])
 def test_partitioned_runs_have_the_values_that_they_had(skein, release):
     archive = REPOSITORY / f"tests/data/partitions-{release}.tar.gz"
     subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive], cwd=skein.folder, check=True)
