@@ -1,11 +1,10 @@
 """What applications wrote reaches the result, however they or their host end."""
 
-import contextlib
 import os
-import select
 import signal
 from pathlib import Path
 
+from support.processes import ending
 from support.program import DEGRADED, INCOMPLETE
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
@@ -78,15 +77,8 @@ def test_output_outlives_every_process(skein):
     run = skein.start_run(scenario(duration="600 s", apps=[WRITER]))
     wait_for_writer(skein.folder / "data")
     run.signal(signal.SIGSTOP)
-    # A process loses its environment, by which it is found, before it lets go of its locks.
-    handles = []
-    for process in skein.processes():
-        with contextlib.suppress(ProcessLookupError):
-            handles.append(os.pidfd_open(process))
-    skein.kill_leftovers()
-    wait_until(lambda: len(select.select(handles, [], [], 0)[0]) == len(handles), "every process to end")
-    for handle in handles:
-        os.close(handle)
+    with ending(skein.processes()):
+        skein.kill_leftovers()
     skein("fetch", "last", "--out", "after")
     assert_writer_is_in(skein.folder / "after")
 

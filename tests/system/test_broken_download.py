@@ -1,8 +1,8 @@
 """A host that dies while a result is being fetched."""
 
-import os
 import signal
 
+from support.processes import kill
 from support.program import INCOMPLETE
 from support.scenario import scenario
 from support.waiting import wait_until
@@ -27,8 +27,6 @@ def test_fetch_exits_5_if_its_host_dies_in_mid_download(skein, local_cluster):
     fetch = skein.start("fetch", "last", "--out", out, *cluster.options)
     trace = skein.folder / "trace"
     wait_until(lambda: trace.exists() and "stopped by SIGSTOP" in trace.read_text(), "fetch to stop")
-    host = cluster.pid("h0")
-    os.kill(host, signal.SIGKILL)
-    wait_until(lambda: host not in skein.processes(), "the host to die")
+    kill(cluster.pid("h0"))
     fetch.signal(signal.SIGCONT)
     assert "`skein fetch` tries again" in fetch.wait(INCOMPLETE).stderr

@@ -104,6 +104,7 @@ def random_event(draw, settings):
     ) + [f"for={draw.randint(50, 600)}ms"]
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("hosts", [1, 2, 5])
 def test_a_changed_run_equals_its_replay(skein, hosts):
     """Queues are so long that packets wait through the changes. Several clients ask at once."""

@@ -145,13 +145,15 @@ def test_a_run_that_full_disks_left_with_one_copy_is_named(skein, machines):
     assert f"run {run_id} is not saved" in skein("cluster", "down", lab.file, expect=INCOMPLETE).stderr
 
 
-def test_runs_that_are_being_refused_keep_no_host_up(skein, local_cluster):
+@pytest.mark.parametrize("clients", [2, pytest.param(12, marks=pytest.mark.alone)])
+def test_runs_that_are_being_refused_keep_no_host_up(skein, local_cluster, clients):
+    """With many, there is hardly a moment at which no client holds a host."""
     cluster = local_cluster(3)
     run = shlex.join(
         map(str, [PROGRAM, "run", skein.write(scenario(duration="100 ms")), "--offline", *cluster.options])
     )
     loop = f"until [ -e enough ]; do {run}; done"
-    loops = [skein.spawn(["sh", "-c", loop], "loop") for _ in range(2)]
+    loops = [skein.spawn(["sh", "-c", loop], "loop") for _ in range(clients)]
     for _ in range(3):
         cluster.up()
         cluster.down()

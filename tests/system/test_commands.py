@@ -5,6 +5,7 @@ import signal
 import pytest
 from promises.result import file_digests
 from support.probes import assert_promises_kept, probe_apps
+from support.processes import ending
 from support.program import APP_FAILED, BAD_INPUT, FINISHED, LATE
 from support.scenario import background_load, endpoint, scenario
 from support.waiting import wait_until
@@ -91,7 +92,8 @@ def test_killing_a_run_on_this_machine_leaves_nothing_running_for_good(skein, ho
     logs = skein.folder / "probes"
     run = skein.start_run(long_scenario(logs, hosts), "--hosts", hosts)
     wait_for_traffic(run, logs)
-    run.process.kill()
+    with ending(skein.processes()):
+        run.process.kill()
     wait_until(lambda: not skein.processes(), "its hosts and applications to end")
     assert skein.run(scenario(duration="1 s"), "--hosts", hosts).summary["hosts"]
     assert len(skein("runs", "--json").json()) == 2

@@ -6,6 +6,7 @@ import signal
 from pathlib import Path
 
 from promises.result import file_digests
+from support.processes import kill
 from support.program import BAD_INPUT, FINISHED, PROGRAM
 from support.scenario import scenario
 from support.waiting import wait_until
@@ -16,12 +17,6 @@ OLD_RUNS = Path(__file__).parents[1] / "data/store-0.3.0/runs"
 
 def save_a_run(skein, *options):
     return skein.run(SHORT, "--offline", *options, timeout=30).summary["run"]
-
-
-def kill_host(skein, cluster, name):
-    pid = cluster.pid(name)
-    os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: pid not in skein.processes(), f"{name} to die")
 
 
 def clock_set_to(time):
@@ -39,7 +34,7 @@ def test_rm_last_spares_the_run_before_one_whose_host_was_replaced(skein, local_
     run = skein.start_run(scenario(duration="60 s"), "--hosts", 1, *cluster.options)
     skein.wait_for_run_time(run, 0.3, *cluster.options)
     run.signal(signal.SIGKILL)
-    kill_host(skein, cluster, "h0")
+    kill(cluster.pid("h0"))
     shutil.rmtree(cluster.folder / "h0")
     cluster.up()
     assert_rm_last_spares(skein, earlier, *cluster.options)
@@ -58,8 +53,8 @@ def test_rm_last_spares_the_run_before_one_of_an_older_release(skein):
 
 def test_rm_last_spares_an_earlier_run_of_a_host_whose_clock_is_ahead(skein, local_cluster):
     cluster = local_cluster(4)
-    kill_host(skein, cluster, "h0")
-    kill_host(skein, cluster, "h1")
+    kill(cluster.pid("h0"))
+    kill(cluster.pid("h1"))
     ahead = skein.spawn(
         [*clock_set_to("+1 hour"), PROGRAM, "host", *cluster.options, "--name", "h1"], "ahead"
     )

@@ -126,14 +126,19 @@ def test_a_client_that_reaches_no_host_says_that_the_run_may_go_on(skein, machin
     assert "may be going on: h0 did not answer" in client.wait(INCOMPLETE).stderr
 
 
-def test_status_keeps_its_side_after_the_next_run_is_refused(skein, machines):
-    cluster = machines(3)
+def leave_h2_alone_in_a_run(cluster):
+    """The others end it while h2 is cut off, and then the network heals."""
     client, _ = start_long_run(cluster, 3)
     cluster.network.cut(["h2"], ["h0", "h1", "client"])
     wait_until(lambda: "h2 down" in client.stderr, "the loss")
     client.signal(signal.SIGINT)
     assert client.result(DEGRADED).lost_hosts == {"h2"}
     cluster.network.heal()
+
+
+def test_status_keeps_its_side_after_the_next_run_is_refused(skein, machines):
+    cluster = machines(3)
+    leave_h2_alone_in_a_run(cluster)
     assert hosts_down(cluster) == {"h2"}
     assert (
         "busy"
@@ -148,12 +153,7 @@ def test_status_keeps_its_side_after_the_next_run_is_refused(skein, machines):
 
 def test_status_waits_for_a_side_that_is_slow_to_answer(skein, machines):
     cluster = machines(3)
-    client, _ = start_long_run(cluster, 3)
-    cluster.network.cut(["h2"], ["h0", "h1", "client"])
-    wait_until(lambda: "h2 down" in client.stderr, "the loss")
-    client.signal(signal.SIGINT)
-    client.result(DEGRADED)
-    cluster.network.heal()
+    leave_h2_alone_in_a_run(cluster)
     cluster.signal(["h0", "h1"], signal.SIGSTOP)
     status = skein.start("status", "--json", *cluster.options)
     time.sleep(1)

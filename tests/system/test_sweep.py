@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
+from support.processes import ending
 from support.program import (
     APP_FAILED,
     BAD_INPUT,
@@ -101,7 +102,8 @@ def test_it_resumes_and_does_again_only_the_run_that_was_cut_short(skein, number
     options = ("--seeds", "1-3", "--jobs", 1)
     first = start_sweep(skein, file, *options)
     wait_until(lambda: starts(skein) == 2, "the second run")
-    first.signal(number)
+    with ending(skein.processes()):
+        first.signal(number)
     first.wait(INCOMPLETE if number == signal.SIGINT else -number)
     finished = column(skein, "run")[0]
     assert column(skein, "verdict")[1:] == ["stopped" if number == signal.SIGINT else "not_run", "not_run"]

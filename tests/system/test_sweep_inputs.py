@@ -5,6 +5,7 @@ import shutil
 import signal
 
 import pytest
+from support.processes import ending
 from support.program import APP_FAILED, BAD_INPUT, FINISHED, INCOMPLETE, LATE
 from support.scenario import scenario
 from support.waiting import wait_until
@@ -110,7 +111,8 @@ def interrupt(skein, arguments, number):
     (skein.folder / "began").unlink(missing_ok=True)
     started = skein.start(*arguments)
     wait_until((skein.folder / "began").exists, "the run")
-    started.signal(number)
+    with ending(skein.processes()):
+        started.signal(number)
     started.wait(INCOMPLETE if number == signal.SIGINT else -number)
     wait_until(lambda: not skein.processes(), "the hosts to exit")
 

@@ -140,6 +140,7 @@ def test_what_it_shows_is_what_the_result_holds(skein):
         )
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
 def test_a_lost_host_shows_within_3_s(skein, browser, local_cluster, fault):
     cluster = local_cluster(3)
@@ -162,6 +163,7 @@ def test_a_lost_host_shows_within_3_s(skein, browser, local_cluster, fault):
     stop(run, DEGRADED)
 
 
+@pytest.mark.alone
 def test_a_silent_run_is_not_shown_as_healthy(skein, browser):
     run = skein.start_run(long_scenario(), *ANY_PORT)
     view = View(run)
@@ -188,7 +190,11 @@ def test_status_does_not_take_a_crash_for_an_end(skein, options):
     run = skein.start_run(long_scenario(), *options)
     view = View(skein.start("status", *ANY_PORT))
     wait_until(lambda: view.metric("skein_host_up", host="h0") == 1, "the run")
-    os.kill(only_host(run), signal.SIGKILL)
+    host = only_host(run)
+    run.process.send_signal(signal.SIGSTOP)  # So the run has no result yet.
+    os.kill(host, signal.SIGKILL)
+    assert last_stage(view) == ("silent", 0)
+    run.process.send_signal(signal.SIGCONT)
     assert_ends_incomplete(view)
 
 

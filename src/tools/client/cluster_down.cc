@@ -21,9 +21,9 @@ namespace {
 using namespace std::chrono_literals;
 
 // Once no run is under way or awaited, returns those that were, and each host's last. True marks the former.
-std::map<std::string, bool> end_runs(const HostDirectory& directory) {
+std::map<std::string, bool> end_runs(const HostDirectory& directory, bool is_first_look) {
   std::map<std::string, bool> ended;
-  for (;; std::this_thread::sleep_for(100ms)) {
+  for (;; is_first_look = false, std::this_thread::sleep_for(100ms)) {
     std::set<std::string> under_way, awaited;
     for (const Reply& reply : directory.survey()) {
       if (reply.refused && !is_of_other_version(reply.trouble)) throw Refused(reply.trouble);
@@ -32,6 +32,8 @@ std::map<std::string, bool> end_runs(const HostDirectory& directory) {
       if (!reply.status->word_on.empty()) ended.emplace(reply.status->word_on, false);
       awaited.insert(reply.status->awaited.begin(), reply.status->awaited.end());
     }
+    // Runs are barred. A client that turns up later is being refused, and there may be no end of those.
+    std::erase_if(awaited, [&](const std::string& run) { return !is_first_look && !ended.contains(run); });
     if (under_way.empty() && awaited.empty()) return ended;
     for (const std::string& run : under_way) ask_to_stop(directory, run);
     under_way.merge(awaited);
@@ -177,7 +179,7 @@ std::vector<std::string> bring_down(const HostDirectory& directory) {
   std::map<std::string, bool> ended;
   // A host that was out of reach may come back meanwhile, with a run.
   for (bool is_first = true;; is_first = false) {
-    std::map<std::string, bool> more = end_runs(directory);
+    std::map<std::string, bool> more = end_runs(directory, is_first);
     std::erase_if(more, [&](const auto& each) { return !ended.insert(each).second; });
     if (more.empty() && !is_first) break;
     for (const auto& [run, has_just_ended] : more)
