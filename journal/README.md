@@ -454,7 +454,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A saved result lacked applications' output, and said nothing](bug-saved-result-lacks-output-without-a-word.md)
 - [A second cluster over ssh took the first one's data folders](bug-second-cluster-takes-firsts-data.md)
 - [`--set` could make `--vary` do nothing](bug-set-beats-vary.md)
+- [`--set shells.1` changed the shell named 2](bug-set-by-number-name-changes-another.md)
 - [`--set` of a table removed the preset's other keys](bug-set-table-wipes-preset.md)
+- [`--set` of one variable deleted another](bug-set-variable-deletes-another.md)
 - [A frozen disk that all hosts shared put every host down](bug-shared-frozen-disk-downs-every-host.md)
 - [A machine that shared the home folder deleted a live run's output](bug-shared-home-deletes-live-output.md)
 - [A new cluster file with shifted ports left stores behind](bug-shifted-ports-leave-stores-behind.md)
@@ -523,6 +525,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A sweep took titles, data and totals for what they were not](bug-sweep-wrong-row-as-header.md)
 - [`synthetic.offered` is too low after a broken link](bug-synthetic-offered-too-low.md)
 - [An endpoint's `/sys` showed the machine's interfaces](bug-sys-shows-the-machines-interfaces.md)
+- [`36.000` between tabs was always 36](bug-tabs-read-thousands-as-decimals.md)
 - [A frame with a VLAN tag gets two rows](bug-tagged-frame-counted-twice.md)
 - [A run that lost two machines of three never got a result](bug-taken-out-hosts-leave-no-result.md)
 - [TCP kept a route that had gone with its next hop, or had expired](bug-tcp-keeps-removed-route.md)
@@ -542,12 +545,14 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Two clusters that got new keys swapped their stores](bug-two-clusters-swap-their-stores.md)
 - [Two `cluster up` at once left the ids of dead processes](bug-two-ups-leave-dead-pids.md)
 - [An unannounced event warned a cell's other members](bug-unannounced-event-warns-cell.md)
+- [A host that was started just after a kill did not start](bug-up-after-kill-finds-port-taken.md)
 - [`cluster up` failed if the ssh user had csh or tcsh](bug-up-fails-under-tcsh.md)
 - [`cluster up` could take an exiting host for a running one](bug-up-misses-a-host-that-is-exiting.md)
 - [After an upgrade the old hosts could not be stopped](bug-upgrade-cannot-stop-old-hosts.md)
 - [An upgrade forgot the removals of a store that had been moved](bug-upgrade-forgets-moved-tombstones.md)
 - [An upgrade started empty twins of systemd hosts on loopback](bug-upgrade-twins-loopback-units.md)
 - [A `usable` run said that real packets kept time when some had not](bug-usable-says-kept-time.md)
+- [`--vary` dropped a burst that `--set` gave](bug-vary-drops-explicit-set.md)
 - [Connections to the live view left a run unsaved](bug-view-callers-end-the-run.md)
 - [A view that missed a run's end keeps an old verdict](bug-view-ends-with-stale-verdict.md)
 - [During a partition, live answers were wrong for a moment](bug-view-flips-sides-in-mid-run.md)

@@ -308,9 +308,11 @@ void CsvReader::report_doubts() {
   if (!decimal_mark_is_sure_ && !ambiguity_.empty()) file_->reject(ambiguity_, 2);
   for (const PointDoubt& doubt : point_doubts_) {
     // Whatever writes 975 with no decimals would not write 12.500 for twelve and a half.
+    const bool has_points = whole_cell_has_decimals_ || separator_ == '\t';
     const bool is_settled =
-        doubt.has_decimals || (whole_cell_has_decimals_ && !(doubt.has_whole_number && doubt.ends_in_zero));
-    if (decimal_mark_is_sure_ && !is_settled && !doubt.ambiguity.empty()) file_->reject(doubt.ambiguity, 4);
+        doubt.has_decimals || (has_points && !(doubt.has_whole_number && doubt.ends_in_zero));
+    if (decimal_mark_is_sure_ && !is_settled && !doubt.ambiguity.empty())
+      file_->reject(doubt.ambiguity, separator_ == '\t' ? 5 : 4);
   }
   if (const size_t line = total_line_ != 0 ? total_line_ : sure_total_line_; line != 0) {
     file_->reject(fmt::format("line {} is a total of the rows above; remove it", line),
@@ -453,12 +455,15 @@ double CsvReader::number_in(std::string_view written, size_t column) {
                        name, excerpt(written), decimal_mark_));
     }
     PointDoubt& doubt = point_doubts_[column];
-    // Only where commas mark decimals, and so semicolons part the values, does a point group thousands.
-    if (!may_be_large_[column] || !could_group_thousands(digits, mark) ||
-        (decimal_mark_ == '.' && separator_ != ';')) {
-      decimal_mark_is_sure_ = doubt.has_decimals = true;
+    // Only where commas mark decimals, and so semicolons or tabs part the values, does a point group
+    // thousands.
+    const bool could_group = may_be_large_[column] && could_group_thousands(digits, mark);
+    if (!could_group || (decimal_mark_ == '.' && separator_ != ';')) {
+      decimal_mark_is_sure_ = true;
       whole_cell_has_decimals_ |= written == text(column);
-    } else {
+      doubt.has_decimals |= !could_group || separator_ != '\t';
+    }
+    if (could_group && (decimal_mark_ != '.' || separator_ == ';' || separator_ == '\t')) {
       const auto ambiguity = [&] {
         return fmt::format(
             "{0} is {1} on line {2}, which could be {3}{4} or {3}.{4}; remove thousands separators, or add a "
@@ -472,7 +477,7 @@ double CsvReader::number_in(std::string_view written, size_t column) {
     }
     digits[mark] = '.';
   } else {
-    point_doubts_[column].has_whole_number = true;
+    point_doubts_[column].has_whole_number |= separator_ != '\t' || digits != "0";
   }
   const std::optional<double> value = parse_number(digits);
   if (!value) {

@@ -128,7 +128,8 @@ class CsvReader {
   bool decimal_mark_is_sure_ = false;
   // The warning about the first number whose decimal mark might be a thousands separator.
   std::string ambiguity_;
-  // Between semicolons, whether a column's "36.000" has a decimal point is judged by more than that mark.
+  // Between semicolons or tabs, whether a column's "36.000" has a decimal point is judged by more than that
+  // mark.
   struct PointDoubt {
     std::string ambiguity;
     bool has_decimals = false, has_whole_number = false, ends_in_zero = false;

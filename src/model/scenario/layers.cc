@@ -140,13 +140,19 @@ toml::table parse_typed(std::string_view typed, const std::string& origin) {
 size_t position_in(const toml::array& list, std::string_view part, const std::string& origin) {
   size_t position = 0;
   const auto [rest, error] = std::from_chars(part.begin(), part.end(), position);
-  if (error == std::errc{} && rest == part.end() && position < list.size()) return position;
+  const bool is_position = error == std::errc{} && rest == part.end() && position < list.size();
   Words names;
-  for (position = 0; position < list.size(); ++position) {
-    const auto name = toml::node_view{list[position]}["name"].value<std::string_view>();
-    if (name == part) return position;
+  for (size_t at = 0; at < list.size(); ++at) {
+    const auto name = toml::node_view{list[at]}["name"].value<std::string_view>();
+    if (name == part && is_position && at != position) {
+      throw InputError(fmt::format(
+          "{}: {} is both the name of one entry and the position of another; put a letter in that name",
+          origin, part));
+    }
+    if (name == part) return at;
     if (name) names.push_back(*name);
   }
+  if (is_position) return position;
   throw InputError(fmt::format("{}: the list has {} entries, and none is {}; give a position, from 0{}",
                                origin, list.size(), excerpt(part),
                                names.empty() ? "" : ", or a name: " + suggest(part, names)));
@@ -160,21 +166,36 @@ bool is_of_layer(const toml::node& node, Layer layer) {
   return typed_value(node) && std::ranges::count(layer, origin->substr(kSetPrefix.size())) > 0;
 }
 
-void assign(toml::table& table, std::string_view key, toml::node&& value, Layer layer);
+// A `_max` or `_burst` adds to its key, and does not hide it, so one that was typed stays in any layer.
+bool withdraws(std::string_view key, std::string_view other, const toml::node& of_other, Layer layer) {
+  const bool adds = other.ends_with("_max") || (other.ends_with("_burst") && !key.ends_with("_burst"));
+  return adds ? !typed_value(of_other) : !is_of_layer(of_other, layer);
+}
+
+// Whose keys a table has. The user's own names are no alternatives to each other.
+enum class Keys : uint8_t { kSkeins, kUsers };
+
+Keys keys_under(std::string_view key) {
+  return key == "variables" || key == "env" ? Keys::kUsers : Keys::kSkeins;
+}
+
+void assign(toml::table& table, Keys keys, std::string_view key, toml::node&& value, Layer layer);
 
 // False, with nothing changed, unless both are tables.
-bool merge_into(toml::node* old, toml::node& value, Layer layer) {
+bool merge_into(toml::node* old, Keys keys, toml::node& value, Layer layer) {
   if (old == nullptr || !old->is_table() || !value.is_table()) return false;
-  for (auto&& [key, inner] : *value.as_table()) assign(*old->as_table(), key, std::move(inner), layer);
+  for (auto&& [key, inner] : *value.as_table()) assign(*old->as_table(), keys, key, std::move(inner), layer);
   return true;
 }
 
-void assign(toml::table& table, std::string_view key, toml::node&& value, Layer layer) {
-  for (const auto& [given, withdrawn] : kSupersedes) {
-    if (given == key && table.contains(withdrawn) && !is_of_layer(*table.get(withdrawn), layer))
-      table.erase(withdrawn);
+void assign(toml::table& table, Keys keys, std::string_view key, toml::node&& value, Layer layer) {
+  for (const auto& [given, other] : kSupersedes) {
+    if (keys == Keys::kSkeins && given == key && table.contains(other) &&
+        withdraws(key, other, *table.get(other), layer))
+      table.erase(other);
   }
-  if (!merge_into(table.get(key), value, layer)) table.insert_or_assign(key, std::move(value));
+  if (!merge_into(table.get(key), keys_under(key), value, layer))
+    table.insert_or_assign(key, std::move(value));
 }
 
 void apply_set(toml::table& scenario, const std::string& set, Layer layer) {
@@ -198,17 +219,19 @@ void apply_set(toml::table& scenario, const std::string& set, Layer layer) {
     typed = parse_typed(plain, fmt::format("{}{}={}", kSetPrefix, key, plain));
   }
   toml::node* node = &scenario;
+  Keys keys = Keys::kSkeins;
   for (const std::string_view& part : parts) {
     const bool is_last = &part == &parts.back();
     if (toml::array* list = node->as_array()) {
       const size_t position = position_in(*list, part, origin);
-      if (is_last && !merge_into(list->get(position), *typed.get("value"), layer))
+      if (is_last && !merge_into(list->get(position), keys, *typed.get("value"), layer))
         list->replace(list->cbegin() + static_cast<ptrdiff_t>(position), std::move(*typed.get("value")));
       node = list->get(position);
     } else if (toml::table* table = node->as_table()) {
-      if (is_last) assign(*table, part, std::move(*typed.get("value")), layer);
+      if (is_last) assign(*table, keys, part, std::move(*typed.get("value")), layer);
       if (!table->contains(part)) table->insert(part, std::move(*parse_typed("{}", origin).get("value")));
       node = table->get(part);
+      keys = keys_under(part);
     } else {
       throw InputError(fmt::format("{}: nothing lies within that setting; remove .{}", origin, part));
     }

@@ -1,6 +1,7 @@
 // Files that could be read as something other than what they mean.
 #include "model/scenario/changes.hh"
 #include "model/scenario/followed_file.hh"
+#include "model/scenario/layers.hh"
 #include "model/scenario/place_file.hh"
 
 namespace skein {
@@ -130,6 +131,51 @@ TEST(Misreading, WhatIsVariedLiesOverWhatIsSet) {
             with({.sets = {"terminal.queue=9ms"}}));
   EXPECT_EQ(with({.sets = {"terminal.queue=9ms"}, .varied = {"terminal.up_queue=50ms"}}),
             with({.sets = {"terminal.up_queue=50ms", "terminal.queue=9ms"}}));
+}
+
+TEST(Misreading, WhatIsVariedKeepsTheBurstOrMaximumThatIsSet) {
+  for (const auto& [set, varied] : {std::pair{"terminal.loss_burst=100ms", "terminal.loss=1%"},
+                                    {"handover.outage_max=100ms", "handover.outage=9ms"}}) {
+    EXPECT_EQ(stack_layers("", "f", {set}, {varied}), stack_layers("", "f", {set, varied}));
+    EXPECT_NE(stack_layers("", "f", {set}, {varied}), stack_layers("", "f", {varied}));
+  }
+  EXPECT_EQ(stack_layers("", "f", {"terminal.up_loss_burst=50ms"}, {"terminal.loss_burst=100ms"}),
+            stack_layers("", "f", {"terminal.loss_burst=100ms"}));
+}
+
+TEST(Misreading, AVariableIsNoAlternativeToAnother) {
+  const auto with = [](int value, const std::vector<std::string>& sets) {
+    return stack_layers(fmt::format("variables = {{ size = {0}, sizes = 2 }}\n"
+                                    "apps = [{{ env = {{ loss = {0}, up_loss = 2 }} }}]",
+                                    value),
+                        "f", sets);
+  };
+  EXPECT_EQ(with(1, {"variables.size=7", "apps.0.env.loss=7"}), with(7, {}));
+  EXPECT_EQ(with(1, {"variables={size=7}", "apps.0={env={loss=7}}"}), with(7, {}));
+  EXPECT_EQ(stack_layers("endpoints = [{ name = 'env', up_loss = 2 }]", "f", {"endpoints.env.loss=7"}),
+            stack_layers("endpoints = [{ name = 'env', loss = 7 }]", "f", {}));
+}
+
+TEST(Misreading, ANumberThatNamesOneEntryAndCountsAnotherIsRefused) {
+  const auto moved = [](const std::string& entry) {
+    const Scenario scenario = scenario_from_toml(
+        "presets = ['iridium']\n"
+        "gateways = [{ name = '1', lat = 0, lon = 5 }, { name = '2', lat = 0, lon = 6 }]",
+        {.sets = {"gateways." + entry + ".lat=9"}});
+    return std::ranges::find(scenario.gateways, 9, [](const auto& each) { return each.place.lat_deg; })->name;
+  };
+  EXPECT_EQ(moved("0"), "1");
+  EXPECT_EQ(moved("2"), "2");
+  EXPECT_THAT(refusal_of([&] { moved("1"); }), HasSubstr("is both the name"));
+}
+
+TEST(Misreading, APointBetweenTabsMayGroupThousands) {
+  const char* const text = "lat\tlon\tweight\n1\t2\t36.000\n3\t4\t975\n";
+  expect_refused_unless_stored(text, "which could be");
+  EXPECT_EQ(weighted(text, {}, 4), "1 2 36;3 4 975;");
+  EXPECT_THAT(weighted("lat\tlon\tweight\n1\t2\t36.000\n3\t4\t0\n"), HasSubstr("1 2 36;"));
+  EXPECT_EQ(weighted("lat\tlon\tweight\n1\t2\t36.000\n3\t4\t9.750\n"), "1 2 36;3 4 9.75;");
+  EXPECT_EQ(weighted("lat\tlon\tweight\n1\t2\t36.000\n3\t4\t975\n5\t6\t0.5\n"), "1 2 36;3 4 975;5 6 0.5;");
 }
 
 TEST(Misreading, ATrackAndATraceOfOneDriveDoNotPartUnasked) {
