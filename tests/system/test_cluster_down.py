@@ -138,7 +138,7 @@ def test_a_run_that_full_disks_left_with_one_copy_is_named(skein, machines):
     lab = machines(2)
     lab.use_small_disk("h1")
     lab.start()
-    run, run_id = start_long_run(skein, lab.options)
+    run, run_id = start_long_run(skein, lab.options, "--hosts", 2)
     lab.fill_disk("h1")
     skein("stop", *lab.options, expect=None)
     run.wait(INCOMPLETE)

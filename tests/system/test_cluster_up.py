@@ -38,7 +38,7 @@ def test_hosts_outlive_their_ssh_sessions_on_machines_that_share_a_home(skein):
         skein("cluster", "up", "lab.toml", "--ssh", ssh, "--skein", PROGRAM)
 
     ping = {"on": "london", "name": "ping", "command": "ping -c 1 new-york"}
-    result = skein.run(scenario(duration="2 s", apps=[ping]), "--cluster", "lab.toml")
+    result = skein.run(scenario(duration="2 s", apps=[ping]), "--cluster", "lab.toml", "--hosts", 6)
     assert list(result.hosts) == names and " 1 received" in result.app_output("ping")
     skein("cluster", "down", "lab.toml")
     skein("status", "--cluster", "lab.toml", expect=1)

@@ -91,7 +91,7 @@ def test_a_saved_run_has_ended_though_a_host_that_was_cut_off_is_still_in_it(ske
     cluster = machines(3)
     cluster.start()
     earlier = brief_run(skein, *cluster.options).summary["run"]
-    client = skein.start_run(scenario(duration="600 s"), "--sync", "exact", *cluster.options)
+    client = skein.start_run(scenario(duration="600 s"), "--hosts", 3, "--sync", "exact", *cluster.options)
     run = skein.wait_for_run_time(client, 0.1, *cluster.options)["run"]
     assert run in skein("rm", "last", *cluster.options, expect=BAD_INPUT).stderr
     cluster.network.cut(["h2"], ["h0", "h1", "client"])
