@@ -9,7 +9,9 @@ namespace skein {
 // Gives a folder's owner every right to it, if this user can.
 void unprotect_folder(const std::filesystem::path& folder);
 
-// Removes a folder and all that is in it, even folders that an application has made read-only.
+// Removes a folder and all that is in it, however deep, even folders that an application has made
+// read-only. Both forms are as those of std::filesystem::remove_all.
+void remove_tree(const std::filesystem::path& folder);
 void remove_tree(const std::filesystem::path& folder, std::error_code& error);
 
 // A new folder that only this user can enter, removed with all that is in it. It is locked while in use, and

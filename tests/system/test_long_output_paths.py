@@ -47,6 +47,21 @@ def test_it_is_saved_fetched_and_replaced(skein):
     assert not list(skein.folder.glob("data/skein/store/unsaved/*.0"))
 
 
+def test_more_levels_than_descriptors_are_replaced(skein):
+    levels = "d/" * 300
+    command = f"mkdir -p $SKEIN_OUT/{levels} && echo deep >$SKEIN_OUT/{levels}file; touch done"
+    run = skein.start_run(
+        scenario(duration="600 s", apps=[{"name": "w", "on": "london", "command": command}])
+    )
+    wait_until((skein.folder / "done").exists, "the file")
+    run.signal(signal.SIGINT)
+    run.result()
+    skein.prefix = ["prlimit", "--nofile=256:256"]
+    for _ in range(2):
+        skein("fetch", "last", "--out", "again")
+        assert (skein.folder / f"again/apps/w/{levels}file").read_text() == "deep\n"
+
+
 @pytest.mark.faults
 def test_it_is_mirrored_and_rescued(skein, local_cluster):
     cluster = local_cluster(2)

@@ -111,7 +111,9 @@ void OwnFiles::replace(std::span<const std::string> entries, const fs::path& dra
   // A lone file is replaced in one step, so that its reader never finds it missing.
   if (replaced.size() > 1 || fs::is_directory(folder_ / replaced.front())) {
     for (const std::string& entry : replaced) {
-      if (fs::remove_all(folder_ / entry) > 0 && entry == replaced.front()) sync_path(folder_);
+      if (!fs::exists(fs::symlink_status(folder_ / entry))) continue;
+      remove_tree(folder_ / entry);
+      if (entry == replaced.front()) sync_path(folder_);
     }
   }
   std::ranges::reverse(replaced);

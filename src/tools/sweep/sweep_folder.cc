@@ -104,8 +104,8 @@ void SweepFolder::check_replaceable(const std::string& name) const {
 }
 
 fs::path SweepFolder::new_draft(const std::string& name) const {
-  fs::remove_all(pending(name));
-  fs::remove_all(pending(name + ".old"));
+  remove_tree(pending(name));
+  remove_tree(pending(name + ".old"));
   return pending(name);
 }
 
@@ -117,7 +117,7 @@ void SweepFolder::keep(const std::string& name) const {
   sync_path(path_ / "runs");
   fs::remove(pending(name + ".id"));
   forget_files_of_try(name);
-  fs::remove_all(pending(name + ".old"));
+  remove_tree(pending(name + ".old"));
 }
 
 void SweepFolder::write_tables(const SweepTables& tables) const {
