@@ -10,4 +10,8 @@
 
 **Test.** `tests/open_bugs/test_own_routing_table.py`.
 
-**Failed tries.** These were weighed, and not built. A twin before each of the program's rules must share its priority, so `ip rule del pref N` would remove the twin and leave the rule. Naming the algorithm on the program's own routes would override the sockets that choose.
+**Failed tries.** Three were tried with `ip` in a network namespace:
+
+- A twin of the program's rule, with the same priority and a copied table, comes after that rule and has no effect.
+- With the program's rule added again behind it, the twin works. But `ip rule del pref N` then removed the twin and left the rule. A twin with the priority before would be in the way of a rule of the program's there.
+- With the algorithm on the local table's route, loopback ran cubic, but so did a socket that had chosen reno. Naming it on the program's own routes would override such sockets too.

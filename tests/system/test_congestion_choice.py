@@ -215,6 +215,49 @@ def test_an_endpoint_keeps_its_algorithm_on_routes_of_its_own(any_user, usual):
     assert run.result().app_output("tuner") == "held\n"
 
 
+# With one hop dead, the route cannot be added to another table as it is.
+SPREADER = """
+import errno
+def ip(*commands):
+    subprocess.run("ip -batch -".split(), input="\\n".join(commands), text=True, check=True)
+def ways():
+    seen = set()
+    for host in range(1, 60):
+        with tcp(socket.AF_INET) as peer:
+            peer.setblocking(False)
+            if peer.connect_ex((f"198.51.100.{host}", 2)) == errno.EINPROGRESS:
+                seen.add((peer.getsockname()[0], algorithm(peer).decode()))
+    return seen
+def wait_for(*sources):
+    wanted, end = {(source, os.environ["USUAL"]) for source in sources}, time.time() + 20
+    while (seen := ways()) != wanted and time.time() < end:
+        time.sleep(0.01)
+    assert seen == wanted, (seen, wanted)
+ip("link add one type veth peer name two", "link set two up",
+   "link add three type veth peer name four", "link set four up", "link set three up",
+   "address add 192.0.2.1/25 dev one", "address add 192.0.2.129/25 dev three")
+for metric in range(9, 0, -1):
+    hops = "nexthop via 192.0.2.2 dev one nexthop via 192.0.2.130 dev three"
+    ip("link set one up", f"route add 198.51.100.0/24 metric {metric} {hops}", "link set one down")
+    time.sleep(0.1)
+    wait_for("192.0.2.129")
+ip("link set one up")
+wait_for("192.0.2.1", "192.0.2.129")
+print("held")
+"""
+
+
+@pytest.mark.parametrize("usual", sorted({"cubic", "bbr"} & set(LOADED_ALGORITHMS)))
+def test_an_endpoint_keeps_its_algorithm_on_a_route_with_a_dead_hop(skein, usual):
+    (skein.folder / "spreader.py").write_text(COMMON + SPREADER)
+    command = f"USUAL={usual} /usr/bin/python3 spreader.py 2>&1; touch spread"
+    app = {"name": "spreader", "on": "london", "command": command}
+    run = skein.start_run(scenario(duration="600 s", endpoint={"congestion_control": usual}, apps=[app]))
+    wait_for_files(skein, "spread")
+    skein("stop", expect=None)
+    assert run.result().app_output("spreader") == "held\n"
+
+
 # Runs a program as Linux 5.18 would, whose seccomp() refuses SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV.
 OLDER_KERNEL = """
 import ctypes, errno, os, platform, struct, sys

@@ -107,11 +107,19 @@ std::string bytes_of(const NetlinkMessage& message) {
   return {reinterpret_cast<const char*>(header), header->nlmsg_len};
 }
 
+enum class DeadHops : uint8_t { kKept, kLeftOut };
+
 // The kernel lists other flags, as for a tunnel that no program has opened yet, but takes no route with them.
-void forget_carriers(nlattr* hops) {
-  auto* hop = static_cast<rtnexthop*>(nla_data(hops));
-  for (int left = nla_len(hops); left > 0; left -= RTNH_ALIGN(hop->rtnh_len), hop = RTNH_NEXT(hop))
-    hop->rtnh_flags &= RTNH_F_ONLINK;
+std::string copy_of_hops(const nlattr* hops, DeadHops dead) {
+  std::string copy;
+  const auto* hop = static_cast<const rtnexthop*>(nla_data(hops));
+  for (int left = nla_len(hops); left > 0; left -= RTNH_ALIGN(hop->rtnh_len), hop = RTNH_NEXT(hop)) {
+    if (dead == DeadHops::kLeftOut && (hop->rtnh_flags & RTNH_F_DEAD) != 0) continue;
+    const size_t flags = copy.size() + offsetof(rtnexthop, rtnh_flags);
+    copy.append(reinterpret_cast<const char*>(hop), RTNH_ALIGN(hop->rtnh_len));
+    copy[flags] &= RTNH_F_ONLINK;
+  }
+  return copy;
 }
 
 // The whole seconds that an IPv6 route has left, if it expires. One that has expired is listed for a while.
@@ -123,7 +131,7 @@ std::optional<int32_t> lifetime_of(const NetlinkMessage& route) {
 }
 
 NetlinkMessage copy_of_route(const NetlinkMessage& route, uint8_t table,
-                             const std::string& congestion_control) {
+                             const std::string& congestion_control, DeadHops dead = DeadHops::kKept) {
   rtmsg header = route_in(route);
   header.rtm_table = table;
   header.rtm_flags &= RTNH_F_ONLINK;
@@ -135,8 +143,10 @@ NetlinkMessage copy_of_route(const NetlinkMessage& route, uint8_t table,
     const int type = nla_type(part);
     // A next hop's id is listed beside what it stands for.
     if (type == RTA_TABLE || type == RTA_CACHEINFO || type == RTA_NH_ID || type == RTA_METRICS) continue;
-    if (type == RTA_MULTIPATH) forget_carriers(part);
-    check(nla_put(copy.get(), part->nla_type, nla_len(part), nla_data(part)), "copy a route");
+    const std::string bytes = type == RTA_MULTIPATH
+                                  ? copy_of_hops(part, dead)
+                                  : std::string(static_cast<const char*>(nla_data(part)), nla_len(part));
+    check(nla_put(copy.get(), part->nla_type, static_cast<int>(bytes.size()), bytes.data()), "copy a route");
   }
   if (const std::optional<int32_t> seconds = lifetime_of(route))
     nla_put_s32(copy.get(), RTA_EXPIRES, *seconds);
@@ -251,9 +261,13 @@ void Netlink::copy_main_table(uint8_t table, const std::string& congestion_contr
     // An IPv6 route that is replaced forgets its paths' MTUs.
     NetlinkMessage copy = copy_of_route(route, table, congestion_control);
     if (copies.contains(bytes_of(copy))) continue;
+    if (send_request(socket_.get(), std::move(copy)) >= 0) continue;
+    // A route keeps a hop whose interface has gone down, but no new one may have it.
+    if (attribute_of(route, RTA_MULTIPATH) != nullptr &&
+        send_request(socket_.get(), copy_of_route(route, table, congestion_control, DeadHops::kLeftOut)) >= 0)
+      continue;
     // For a route that cannot be copied, this sends the kernel on to the main table.
-    if (send_request(socket_.get(), std::move(copy)) < 0)
-      send_request(socket_.get(), request_at_place_of(route, RTM_NEWROUTE, table, RTN_THROW));
+    send_request(socket_.get(), request_at_place_of(route, RTM_NEWROUTE, table, RTN_THROW));
   }
   for (const NetlinkMessage& route : routes) {
     if (route_in(route).rtm_table == table && !places.contains(bytes_of(removal_of(route))))

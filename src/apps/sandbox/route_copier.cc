@@ -26,7 +26,9 @@ std::mutex& copies_mutex() {
 FileDescriptor listen_for_route_changes() {
   FileDescriptor news{socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_ROUTE),
                       kWatchRoutes};
-  const sockaddr_nl routes{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE};
+  // An interface that comes up revives a route's hop in silence.
+  const sockaddr_nl routes{.nl_family = AF_NETLINK,
+                           .nl_groups = RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_ROUTE | RTMGRP_LINK};
   check_call(bind(news.get(), reinterpret_cast<const sockaddr*>(&routes), sizeof routes), kWatchRoutes);
   // A next hop takes its routes away in silence. Before Linux 5.3 there are none, and this fails.
   const int next_hops = RTNLGRP_NEXTHOP;
