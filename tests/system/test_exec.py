@@ -8,6 +8,7 @@ import select
 import signal
 import struct
 import subprocess
+import sys
 import termios
 
 import pytest
@@ -54,6 +55,42 @@ def test_a_command_does_not_outlast_the_run(skein, run):
     assert guest.wait(timeout=30).status != 0
     run.result()
     assert "no scenario is running" in skein("exec", "new-york", "--", "true", expect=1).stderr
+
+
+# Leads a session on its terminal, and runs a command in a group that is not the foreground, as `&` does.
+BACKGROUND = """
+import os, signal, subprocess, sys, time
+os.close(os.open(os.ttyname(0), os.O_RDWR))
+job = subprocess.Popen(sys.argv[1:], preexec_fn=os.setpgrp)
+def wait_for(name):
+    while not os.path.exists(name):
+        time.sleep(0.02)
+wait_for("began")
+os.tcsetpgrp(0, job.pid)
+wait_for("heard")
+job.terminate()
+sys.exit(job.wait())
+"""
+
+
+def test_in_the_background_it_goes_on_and_leaves_the_terminal_alone(skein, run):
+    outer, inner = pty.openpty()
+    os.write(outer, b"typed\n")
+    command = "trap 'exit 7' TERM; sleep 0.5; touch began; read -r line; "
+    command += "echo $line >new; mv new heard; while :; do sleep 0.1; done"
+    leader = subprocess.Popen(
+        [sys.executable, "-c", BACKGROUND, PROGRAM, "exec", "new-york", "--", "sh", "-c", command],
+        stdin=inner,
+        stdout=inner,
+        stderr=inner,
+        cwd=skein.folder,
+        env=skein.environment,
+        start_new_session=True,
+    )
+    assert leader.wait(60) == 7
+    assert (skein.folder / "heard").read_text() == "typed\n"
+    os.close(outer)
+    os.close(inner)
 
 
 def test_a_shell_gets_a_terminal(skein, run):

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <condition_variable>
+#include <csignal>
 #include <deque>
 #include <future>
 #include <mutex>
@@ -69,12 +70,20 @@ WindowSize window_size() {
   return {size.ws_row, size.ws_col};
 }
 
+// As after `&`, or under timeout(1) in a script. Reading the terminal or setting it up would stop the
+// process.
+bool is_in_background() {
+  const pid_t foreground = ::tcgetpgrp(STDIN_FILENO);
+  return foreground > 0 && foreground != ::getpgrp();
+}
+
 AskExec request_for(const std::string& endpoint, const std::vector<std::string>& command) {
-  AskExec request{.endpoint = endpoint,
-                  .command = command,
-                  .terminal = ::isatty(STDIN_FILENO) == 1 && ::isatty(STDOUT_FILENO) == 1,
-                  .window = window_size(),
-                  .errors_apart = ::isatty(STDERR_FILENO) != 1};
+  AskExec request{
+      .endpoint = endpoint,
+      .command = command,
+      .terminal = ::isatty(STDIN_FILENO) == 1 && ::isatty(STDOUT_FILENO) == 1 && !is_in_background(),
+      .window = window_size(),
+      .errors_apart = ::isatty(STDERR_FILENO) != 1};
   if (command.empty()) request.command = {"sh", "-c", "exec \"${SHELL:-sh}\""};
   return request;
 }
@@ -107,10 +116,18 @@ std::unique_ptr<ControlChannel> start_command(const HostDirectory& directory, si
 
 // `room` counts the pieces that the host can still take.
 void send_input(const std::stop_token& stop, ControlChannel& host, std::counting_semaphore<>& room) {
+  std::signal(SIGTTIN, SIG_IGN);  // So a read in the background fails, and takes nothing.
   std::array<char, 65536> buffer{};
   for (ssize_t count = 1; count > 0 && !stop.stop_requested();) {
     if (!wait_until_readable(STDIN_FILENO, kLookUp) || !room.try_acquire_for(kLookUp)) continue;
-    count = std::max<ssize_t>(0, ::read(STDIN_FILENO, buffer.data(), buffer.size()));
+    const bool was_in_background = is_in_background();
+    const ssize_t result = ::read(STDIN_FILENO, buffer.data(), buffer.size());
+    if (result < 0 && (was_in_background || is_in_background())) {
+      room.release();
+      std::this_thread::sleep_for(kLookUp);
+      continue;
+    }
+    count = std::max<ssize_t>(0, result);
     host.send(Piece{STDIN_FILENO, {buffer.data(), static_cast<size_t>(count)}}, kNoHurry);
   }
 }
