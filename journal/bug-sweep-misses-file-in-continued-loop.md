@@ -10,4 +10,4 @@
 
 **Test.** `test_a_changed_program_is_seen` in `tests/system/test_sweep_programs.py`.
 
-**Cost.** None. A range such as `{1..3}` is arithmetic, which a sweep does not see.
+**Cost.** None. Ranges such as `{1..3}` [came later](bug-sweep-misses-file-behind-braces.md).

@@ -74,6 +74,49 @@ def test_a_file_that_was_only_touched_is_still_watched(skein):
     skein(*sweep, "1-3", expect=BAD_INPUT)
 
 
+def test_a_file_that_every_run_so_far_has_only_touched_is_watched(skein):
+    sweep = with_edit(skein, "conf", 1, "touch conf")
+    skein(*sweep, "1", expect=FINISHED)
+    put(skein.folder / "conf", "b\n")
+    assert '"conf", which' in skein(*sweep, "1-2", expect=BAD_INPUT).stderr
+
+
+def test_a_run_that_touched_a_file_is_done_again_if_later_runs_had_another(skein):
+    put(skein.folder / "conf", "a\n")
+    put(skein.folder / "edit.sh", '[ "$SKEIN_SEED" != 1 ] || touch conf')
+    put(skein.folder / "once.sh", "sh edit.sh")
+    sweep = (*held_sweep(skein, "sh once.sh; cat conf >$SKEIN_OUT/seen", 2), "1-2")
+    interrupt(skein, sweep, signal.SIGKILL)
+    put(skein.folder / "conf", "b\n")
+    skein(*sweep, expect=INCOMPLETE)
+    assert counted_outputs(skein) == ["b\n"]
+    skein(*sweep, expect=FINISHED)
+    assert counted_outputs(skein) == ["b\n"] * 2
+
+
+def test_a_program_that_is_rebuilt_between_runs_side_by_side_stays_watched(skein, local_cluster):
+    """The short run removes it, and is followed by one that would bring a new one, while the long goes on."""
+    cluster = local_cluster(2)
+    put(skein.folder / "app.sh", "echo old >$SKEIN_OUT/seen")
+    put(skein.folder / "make.sh", "")
+    command = "sh user.sh; sh app.sh; touch ran$(echo $SKEIN_DURATION_S); sh user.sh after"
+    app = {"on": "london", "name": "app", "command": command}
+    sweep = ("sweep", skein.write(scenario(apps=[app])), "--out", "study", *cluster.options)
+    put(skein.folder / "user.sh", "sh make.sh $1")
+    skein(*sweep, "--vary", "duration=2s", expect=FINISHED)
+    put(
+        skein.folder / "make.sh",
+        """case $SKEIN_DURATION_S$1 in
+        3after) until [ -e ran12 ]; do sleep 0.05; done; rm app.sh ;;
+        4) echo 'echo new >$SKEIN_OUT/seen' >app.sh ;;
+        esac""",
+    )
+    skein(*sweep, "--vary", "duration=2s,12s,3s,4s", expect=None)
+    put(skein.folder / "make.sh", "")
+    put(skein.folder / "app.sh", "echo new >$SKEIN_OUT/seen")
+    assert '"app.sh", which' in skein(*sweep, "--vary", "duration=2s,4s", expect=BAD_INPUT).stderr
+
+
 @pytest.mark.parametrize("name, seed, last", [("conf", 1, "b\n"), ("conf", 2, "a\n"), ("app.py", 2, "a\n")])
 def test_a_run_during_which_a_file_changed_is_done_again(skein, name, seed, last):
     sweep = with_edit(skein, name, seed, f"echo b >{name}")
@@ -137,6 +180,18 @@ def test_settings_that_were_added_after_an_interrupt_are_refused(skein, number, 
     interrupt(skein, (*sweep, "1-2"), number)
     put(skein.folder / "conf", "a\nb\n")
     assert '"conf", which' in skein(*sweep, "1-2", expect=BAD_INPUT).stderr
+
+
+def test_a_run_that_outlived_its_sweep_is_done_again_if_a_file_has_appeared(skein, local_cluster):
+    cluster = local_cluster(1)
+    sweep = (*held_sweep(skein, "cat conf >$SKEIN_OUT/seen || true", 1), "1-2", *cluster.options)
+    killed = skein.start(*sweep)
+    wait_until((skein.folder / "began").exists, "the run")
+    killed.signal(signal.SIGKILL)
+    killed.wait(-signal.SIGKILL)
+    put(skein.folder / "conf", "b\n")
+    skein(*sweep, expect=FINISHED)
+    assert counted_outputs(skein) == ["b\n"] * 2
 
 
 def test_a_program_that_a_killed_sweeps_run_made_is_output(skein):

@@ -18,6 +18,8 @@ NAMINGS = {
     "in a loop": ("for d in none $build; do for a in reno 'cubic'; do $d/send_$a.sh; done; done", {}),
     "in a continued loop": ("for a in reno \\\n  cubic; do bin/send_$a.sh; done", {}),
     "in a loop over braces": ("bash -c 'for a in {reno,cubic}; do bin/send_$a.sh; done'", {}),
+    "behind braces": ("bash -c 'cat {lib,bin}/send_{reno,{bbr,cubic}}.sh; true'", {}),
+    "behind a range": ("bash -c 'cat bin/send_cubi{a..d}.sh; true'", {}),
     "on PATH": ("send_cubic.sh", {}),
 }
 
@@ -58,6 +60,25 @@ def test_a_file_named_by_one_of_skeins_variables_is_seen(skein, name, value):
         skein(*arguments, expect=FINISHED)
     (skein.folder / f"in_{value}.txt").write_text("new\n")
     assert f"in_{value}.txt" in skein(*arguments, expect=BAD_INPUT).stderr
+
+
+@pytest.mark.parametrize(
+    "command, name",
+    [
+        ("cat in_{1..3}", "in_3"),
+        ("cat in_{10..02..4}", "in_06"),
+        ("for n in {1..3}; do cat in_$n; done", "in_2"),
+        ("for n in {a,b}{1..2}; do cat in_$n; done", "in_b2"),
+        ("for n in {1..9999}; do cat in_$n || break; done", "in_1"),
+    ],
+)
+def test_a_file_named_by_a_range_is_seen(skein, command, name):
+    (skein.folder / name).write_text("old\n")
+    app = {"on": "london", "command": f"bash -c '{command}; true'"}
+    arguments = ("sweep", skein.write(scenario(duration="3 s", apps=[app])), "--out", "study")
+    skein(*arguments, expect=FINISHED)
+    (skein.folder / name).write_text("new\n")
+    assert f'"{name}", which' in skein(*arguments, expect=BAD_INPUT).stderr
 
 
 def test_a_sweep_may_vary_which_program_is_on_its_path(skein):

@@ -67,6 +67,7 @@ const AppFiles::States& AppFiles::look_at_files(const PlannedRun& run) {
   States files;
   for (const std::string& script : *run.commands) {
     for (const auto& [name, file] : files_named_in(script, plan_.working_folder())) {
+      const bool is_first_look = !histories_.contains(name);
       History& history = histories_[name];
       history.is_target |= file.is_target;
       State& state = files[name];
@@ -79,6 +80,7 @@ const AppFiles::States& AppFiles::look_at_files(const PlannedRun& run) {
         known = {digest_of_file(file.path, size), written, size, file.path};
       state = known;
       history.is_program |= is_program(file.path);
+      history.is_given_program |= is_first_look && history.is_program;
     }
   }
   return last_seen_[run.commands] = std::move(files);
@@ -114,13 +116,25 @@ void AppFiles::remember_absent(const PlannedRun& run, const Notes& notes) {
 void AppFiles::remember(const PlannedRun& run, const Notes& notes, Ending ending) {
   for (const auto& [file, noted] : notes) {
     History& history = histories_[file];
-    history.was_written |= noted.use == Use::kWritten || noted.use == Use::kTouched;
+    history.was_written |= noted.use == Use::kWritten;
+    history.was_touched |= noted.use == Use::kTouched;
     history.was_made |= noted.use == Use::kMade;
     history.has_appeared |= noted.use == Use::kAppeared;
     if (ending != Ending::kSucceeded) continue;
     history.was_steady |= noted.use == Use::kSteady;
-    noted.use == Use::kWritten ? history.changed_in.insert(run.name) : history.digests.insert(noted.digest);
+    if (noted.use == Use::kWritten) {
+      history.changed_in.insert(run.name);
+    } else if (noted.use == Use::kTouched && !history.is_program) {
+      history.touched_in[run.name] = noted.digest;
+    } else {
+      history.digests.insert(noted.digest);
+    }
   }
+}
+
+bool AppFiles::is_likely_output(const std::string& file) {
+  const History& history = histories_[file];
+  return history.is_surely_output() || history.is_target || (is_named_like_log(file) && !history.is_program);
 }
 
 // A sweep that was killed did not note its run's end. What has changed since is the run's own doing only if
@@ -129,16 +143,13 @@ AppFiles::Notes AppFiles::notes_after_gap(const PlannedRun& run, std::string_vie
   Notes notes = parse_notes(text);
   if (text.starts_with(kEnded)) return notes;
   for (const auto& [file, now] : last_seen_.at(run.commands)) {
-    const History& history = histories_[file];
-    const bool is_likely_output =
-        history.is_surely_output() || history.is_target || (is_named_like_log(file) && !history.is_program);
     const auto found = notes.find(file);
     if (found == notes.end()) {
       if (!now.digest.empty())
-        notes[file] = {now.digest, now.size, is_likely_output ? Use::kMade : Use::kAppeared};
+        notes[file] = {now.digest, now.size, is_likely_output(file) ? Use::kMade : Use::kAppeared};
     } else if (Noted& noted = found->second; noted.use == Use::kUnknown) {
       noted.use = use_of(file, {.digest = noted.digest, .written = now.written, .size = noted.size}, now);
-      if (noted.use == Use::kMade && !is_likely_output) noted.use = Use::kWritten;
+      if (noted.use == Use::kMade && !is_likely_output(file)) noted.use = Use::kWritten;
     }
   }
   return notes;
@@ -173,13 +184,18 @@ void AppFiles::check(const PlannedRun& run) {
   const std::lock_guard lock(mutex_);
   for (const auto& [file, state] : look_at_files(run)) {
     const History& history = histories_[file];
-    // A run may make a file, and remove it again.
-    const bool may_come_and_go = history.is_target || !at_start_.empty();
+    // A run may make a file, and remove it again. But one that every run has had is missing.
+    const bool may_come_and_go = history.is_target || (!at_start_.empty() && history.digests.contains(""));
     const auto differs = [&, now = state.digest](const std::string& digest) {
       if (now.empty() && history.has_appeared) return false;
       return digest != now && !(may_come_and_go && (digest.empty() || now.empty()));
     };
-    if (history.is_output() || std::ranges::none_of(history.digests, differs)) continue;
+    // If every run so far has written it, one that is under way may be the first to change it.
+    const bool differs_from_touched =
+        !history.was_steady && at_start_.empty() &&
+        std::ranges::any_of(history.touched_in, [&](const auto& touched) { return differs(touched.second); });
+    if (history.is_output() || (!differs_from_touched && std::ranges::none_of(history.digests, differs)))
+      continue;
     throw InputError(
         fmt::format("\"{}\", which a command names, has changed since some of the sweep's runs; put it back, "
                     "or give a new --out. If the command itself writes it, put it in $SKEIN_OUT",
@@ -190,9 +206,16 @@ void AppFiles::check(const PlannedRun& run) {
 bool AppFiles::is_current(const PlannedRun& run) {
   const std::lock_guard lock(mutex_);
   const States& now = look_at_files(run);
-  return std::ranges::all_of(parse_notes(folder_.files_of_try(run.name)), [&](const auto& noted) {
+  const Notes notes = parse_notes(folder_.files_of_try(run.name));
+  const auto is_as_noted = [&](const auto& noted) {
     return now.contains(noted.first) && now.at(noted.first).digest == noted.second.digest;
-  });
+  };
+  // The user may have made it after the run had looked for it.
+  const auto has_appeared = [&](const auto& file) {
+    return !file.second.digest.empty() && !notes.contains(file.first) && !is_likely_output(file.first);
+  };
+  return std::ranges::all_of(notes, is_as_noted) &&
+         (at_start_.contains(run.name) || std::ranges::none_of(now, has_appeared));
 }
 
 std::map<std::string, std::string> AppFiles::spoiled_runs() {
@@ -201,6 +224,9 @@ std::map<std::string, std::string> AppFiles::spoiled_runs() {
   for (const auto& [file, history] : histories_) {
     if (history.is_output()) continue;
     for (const std::string& run : history.changed_in) spoiled.emplace(run, file);
+    for (const auto& [run, digest] : history.touched_in) {
+      if (history.was_steady && !history.digests.contains(digest)) spoiled.emplace(run, file);
+    }
   }
   return spoiled;
 }
@@ -219,7 +245,9 @@ void AppFiles::note_start(const PlannedRun& run) {
 
 AppFiles::Use AppFiles::use_of(const std::string& file, const State& before, const State& after) {
   const History& history = histories_[file];
-  if (history.is_surely_output() || before.digest.empty()) return Use::kMade;
+  if (history.is_surely_output()) return Use::kMade;
+  const bool was_rebuilt = history.is_given_program && !history.is_target && !history.has_appeared;
+  if (before.digest.empty()) return was_rebuilt ? Use::kWritten : Use::kMade;
   if (after.digest == before.digest && after.written == before.written) return Use::kSteady;
   if (history.has_appeared && !(history.is_program && history.was_steady)) return Use::kMade;
   if (after.digest == before.digest) return Use::kTouched;
@@ -251,7 +279,10 @@ void AppFiles::note_end(const PlannedRun& run, Ending ending) {
                                       : notes_since(run, started.mapped(), ending);
   write_notes(run, kEnded, notes);
   if (ending != Ending::kUnfinished) {
-    for (auto& [file, history] : histories_) history.changed_in.erase(run.name);
+    for (auto& [file, history] : histories_) {
+      history.changed_in.erase(run.name);
+      history.touched_in.erase(run.name);
+    }
   }
   remember(run, notes, ending);
   if (ending != Ending::kSucceeded) return;

@@ -63,12 +63,14 @@ class AppFiles {
     Use use = Use::kUnknown;
   };
   struct History {
-    std::set<std::string> digests;     // In finished runs that did not change it.
-    std::set<std::string> changed_in;  // The other finished runs.
+    std::set<std::string> digests;                  // In finished runs that left it alone.
+    std::map<std::string, std::string> touched_in;  // By each that wrote it with no change, its digest.
+    std::set<std::string> changed_in;               // The other finished runs.
     bool is_program = false, is_target = false;
-    bool was_steady = false, was_written = false, was_made = false, has_appeared = false;
+    bool is_given_program = false;  // It was there before this process started any run.
+    bool was_steady = false, was_touched = false, was_written = false, was_made = false, has_appeared = false;
 
-    bool is_surely_output() const { return was_made || (was_written && is_target); }
+    bool is_surely_output() const { return was_made || ((was_written || was_touched) && is_target); }
     bool is_output() const { return is_surely_output() || (was_written && !is_program && !was_steady); }
   };
   // All by the name that the command gives the file.
@@ -78,6 +80,7 @@ class AppFiles {
   const States& look_at_files(const PlannedRun& run);
   static Notes parse_notes(std::string_view text);
   void write_notes(const PlannedRun& run, std::string_view heading, const Notes& notes) const;
+  bool is_likely_output(const std::string& file);
   Notes notes_after_gap(const PlannedRun& run, std::string_view text);
   Notes notes_since(const PlannedRun& run, const States& start, Ending ending);
   void remember_absent(const PlannedRun& run, const Notes& notes);

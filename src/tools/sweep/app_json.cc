@@ -7,6 +7,7 @@
 #include <set>
 #include <sstream>
 
+#include "base/text.hh"
 #include "tools/sweep/failure_words.hh"
 #include "tools/sweep/statistic_words.hh"
 
@@ -17,12 +18,17 @@ namespace {
 struct JsonContent {
   std::set<std::string> numbers;  // Their names.
   std::string failure;            // The first report of one.
-  std::string statistic;          // The first label of a total or the like, outside any list.
+  std::string statistic;          // The labels of a total or the like, outside any list.
+  std::string remark;             // The first field with any other words, outside any list.
+  std::string unexplained;        // The first such field of a row that lacks a number which others have.
 
   void take(JsonContent part) {
     numbers.merge(part.numbers);
     if (failure.empty()) failure = std::move(part.failure);
-    if (statistic.empty()) statistic = std::move(part.statistic);
+    if (!statistic.empty() && !part.statistic.empty()) statistic += ", ";
+    statistic += part.statistic;
+    if (remark.empty()) remark = std::move(part.remark);
+    if (unexplained.empty()) unexplained = std::move(part.unexplained);
   }
 };
 
@@ -37,9 +43,16 @@ class JsonRows {
     }
     for (const std::string& name : row.numbers) {
       const std::string& first = first_labels_.try_emplace(name, row.statistic).first->second;
-      if (first != row.statistic) mixed_.try_emplace(name, first.empty() ? row.statistic : first);
+      if (first != row.statistic)
+        mixed_.try_emplace(name, first.size() < row.statistic.size() ? row.statistic : first);
+    }
+    if (row.statistic.empty()) {
+      sampled_.insert(row.numbers.begin(), row.numbers.end());
+      if (!row.remark.empty() && row.failure.empty() && row.numbers.size() < barest_.first)
+        barest_ = {row.numbers.size(), row.remark};
     }
     row.statistic.clear();
+    row.remark.clear();
     all_.take(std::move(row));
   }
 
@@ -48,6 +61,7 @@ class JsonRows {
       if (failures_ > 0 && failures_with_[name] < failures_) means.add_word(name, all_.failure);
     }
     for (const auto& [name, label] : mixed_) means.add_word(name, label);
+    if (all_.unexplained.empty() && barest_.first < sampled_.size()) all_.unexplained = barest_.second;
     return std::move(all_);
   }
 
@@ -56,6 +70,9 @@ class JsonRows {
   size_t failures_ = 0;
   std::map<std::string, size_t> failures_with_;
   std::map<std::string, std::string> first_labels_, mixed_;
+  std::set<std::string> sampled_;  // The names in rows that are no totals.
+  std::pair<size_t, std::string> barest_{SIZE_MAX,
+                                         ""};  // The fewest numbers beside a remark, and that remark.
 };
 
 std::string with_key(const std::string& keys, const std::string& key) {
@@ -64,17 +81,17 @@ std::string with_key(const std::string& keys, const std::string& key) {
 
 // The entries of a list share its name. `path` has the keys from the nearest list down.
 JsonContent add_json(const nlohmann::json& value, const std::string& name, const std::string& path, int depth,
-                     FileMeans& means) {
+                     StatisticLabels& labels, FileMeans& means) {
   constexpr int kDeepest = 64;
   if (depth > kDeepest) means.refuse("it is nested too deeply");
   JsonContent content;
   if (value.is_array()) {
     JsonRows rows;
-    for (const nlohmann::json& entry : value) rows.add(add_json(entry, name, "", depth + 1, means));
+    for (const nlohmann::json& entry : value) rows.add(add_json(entry, name, "", depth + 1, labels, means));
     content = rows.end(means);
   } else if (value.is_object()) {
     for (const auto& [key, entry] : value.items())
-      content.take(add_json(entry, with_key(name, key), with_key(path, key), depth + 1, means));
+      content.take(add_json(entry, with_key(name, key), with_key(path, key), depth + 1, labels, means));
   } else if (value.is_number()) {
     means.add(name, value.get<double>());
     content.numbers.insert(name);
@@ -83,8 +100,11 @@ JsonContent add_json(const nlohmann::json& value, const std::string& name, const
     content.numbers.insert(name);
   } else if (is_failed_field(path, text)) {
     content.failure = path.empty() ? text : fmt::format("{}: {}", path, text);
-  } else if (is_statistic(text)) {
-    content.statistic = text;
+  } else if (const std::string label = text == "true" ? path.substr(path.rfind('.') + 1) : text;
+             labels.has(label)) {
+    content.statistic = label;
+  } else if (!is_missing_value(text)) {
+    content.remark = path.empty() ? text : fmt::format("{}: {}", path, text);
   }
   return content;
 }
@@ -94,13 +114,17 @@ JsonContent add_json(const nlohmann::json& value, const std::string& name, const
 void read_app_json(std::string_view text, FileMeans& means) {
   std::istringstream stream{std::string(text)};
   JsonRows rows;
+  StatisticLabels labels;
   try {
     for (nlohmann::json value; !(stream >> std::ws).eof() && stream >> value;)
-      rows.add(add_json(value, "", "", 0, means));
+      rows.add(add_json(value, "", "", 0, labels, means));
   } catch (const nlohmann::json::exception&) {
     means.refuse("it is not JSON, or was cut short");
   }
-  rows.end(means);
+  if (const std::string field = rows.end(means).unexplained; !field.empty())
+    means.note(
+        fmt::format("rows such as that with {} lack numbers that others have; its means are of the rest",
+                    excerpt(field)));
 }
 
 }  // namespace skein

@@ -40,7 +40,9 @@ std::optional<NamedNumber> number_in_line(std::string_view line) {
     const std::string_view word = line.substr(begin, end - begin), unit = trimmed(line.substr(end));
     const std::string_view name = name_before(line, begin);
     if (const std::optional<double> plain = plain_number(word)) {
-      if (unit.find_first_of(kGaps) != std::string_view::npos || plain_number(unit)) return std::nullopt;
+      if (unit.find_first_of(kGaps) != std::string_view::npos || plain_number(unit) ||
+          (is_measurement(unit) && !unit.starts_with("1/")))
+        return std::nullopt;
       return NamedNumber{name, word, plain, unit};
     }
     // As in "stalls=3,freezes=4".
@@ -89,12 +91,12 @@ void for_each_line(std::string_view text, const Take& take) {
 // A failure that names nothing may be any name's.
 void read_app_lines(std::string_view text, FileMeans& means) {
   std::set<std::string_view> names;
-  bool has_failed = false;
+  bool has_failed = false, has_series = false;
   for_each_line(text, [&](std::string_view line) {
     const std::optional<NamedNumber> number = measure_in_line(line, has_failed);
-    if (number && names.size() <= kMostMeasuresInFile) names.insert(number->name);
+    if (number && names.size() <= kMostMeasuresInFile) has_series |= !names.insert(number->name).second;
   });
-  std::string_view first_unread;
+  std::string_view first_unread, first_remark;
   for_each_line(text, [&](std::string_view line) {
     const std::optional<NamedNumber> number = measure_in_line(line, has_failed);
     const std::optional<std::string_view> known = number
@@ -117,10 +119,16 @@ void read_app_lines(std::string_view text, FileMeans& means) {
       const size_t sign = line.find_first_of(":=");
       const size_t start = (sign != std::string_view::npos ? sign : line.find_last_of(kGaps)) + 1;
       means.add_text(name_before(line, start), line.substr(start));
+      const bool may_be_failure =
+          !line.starts_with('#') && !says_all_is_well(line) && (has_series || sign == std::string_view::npos);
+      if (may_be_failure && first_remark.empty()) first_remark = line;
     }
   });
   if (!first_unread.empty())
     means.note(fmt::format("lines such as {} are not a name, one number and a unit", excerpt(first_unread)));
+  else if (!first_remark.empty() && !names.empty())
+    means.note(
+        fmt::format("lines such as {} have no number; its means are of the rest", excerpt(first_remark)));
 }
 
 }  // namespace skein

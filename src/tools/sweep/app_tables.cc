@@ -118,7 +118,7 @@ class StatisticRows {
       Column& column = columns_[place];
       const std::string_view cell = rows.text(place);
       if (column.first == cell) continue;
-      if (is_statistic(cell)) column.label = cell;
+      if (labels_.has(cell)) column.label = cell;
       if (!column.label.empty() && (place == 0 || column.first))
         means.refuse(
             fmt::format("the row {} is a total or a statistic, and no sample", excerpt(column.label)));
@@ -132,30 +132,45 @@ class StatisticRows {
     std::string label;
   };
   std::vector<Column> columns_;
+  StatisticLabels labels_;
 };
 
-// Finds a row that lacks the label of those above it, and has the sum of one of their columns.
-class UnlabelledTotals {
+// Finds a total by its sum, whatever its label says. A sample may have that sum by chance, so the row must
+// also stand out in its first cell: by a blank below labels, or by a label below numbers.
+class SummedRows {
  public:
-  explicit UnlabelledTotals(size_t columns) : sums_(columns) {}
+  explicit SummedRows(size_t columns) : sums_(columns) {}
 
   void check(const CsvReader& rows, const FileMeans& means) {
-    if (!are_labelled_) return;
-    const bool may_be_total = ++rows_ > 2 && rows.text(0).empty();
-    are_labelled_ = !rows.text(0).empty() && !is_measurement(rows.text(0));
+    bool has_sum = false;
     for (size_t place = 1; place < sums_.size(); ++place) {
       const double value = parse_number(rows.text(place)).value_or(0);
       constexpr double kRounding = 1e-3;
-      if (may_be_total && std::abs(value - sums_[place]) < kRounding * std::abs(value))
-        means.refuse("a row with no label is the total of those above it, and no sample");
+      has_sum |= rows_ >= 2 && std::abs(value - sums_[place]) < kRounding * std::abs(value);
       sums_[place] += value;
     }
+    const std::string_view first = rows.text(0);
+    const bool is_number = is_measurement(first), is_label = !first.empty() && !is_number;
+    if (has_sum && first.empty() && labels_ == rows_)
+      means.refuse("a row with no label is the total of those above it, and no sample");
+    if (has_sum && is_label && numbers_ == rows_)
+      means.refuse(fmt::format("the row {} is the total of those above it, and no sample", excerpt(first)));
+    doubtful_ = has_sum && is_label ? first : "";
+    ++rows_;
+    labels_ += is_label ? 1 : 0;
+    numbers_ += is_number ? 1 : 0;
+  }
+
+  void end(FileMeans& means) const {
+    if (doubtful_.empty()) return;
+    means.note(fmt::format("its last row, {}, has the sum of those above it, but is taken for a sample",
+                           excerpt(doubtful_)));
   }
 
  private:
   std::vector<double> sums_;
-  size_t rows_ = 0;
-  bool are_labelled_ = true;
+  size_t rows_ = 0, labels_ = 0, numbers_ = 0;
+  std::string doubtful_;
 };
 
 // The message of a probe that failed, written in place of its row.
@@ -202,7 +217,7 @@ void read_app_table(std::string_view text, FileMeans& means) {
   };
   bool has_rows = false;
   StatisticRows statistics{columns.size()};
-  UnlabelledTotals totals{columns.size()};
+  SummedRows totals{columns.size()};
   for (; rows.next(); has_rows = true) {
     statistics.check(rows, means);
     totals.check(rows, means);
@@ -217,6 +232,7 @@ void read_app_table(std::string_view text, FileMeans& means) {
     }
   }
   if (!has_rows) means.refuse("it has no row below its header");
+  totals.end(means);
   for (const std::string& warning : file.warnings) means.note(warning.substr(file.name.size() + 2));
 }
 

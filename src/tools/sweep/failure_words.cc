@@ -22,11 +22,14 @@ constexpr auto kCircumstances =
 constexpr auto kAllWell =
     std::to_array<std::string_view>({"off", "no", "none", "false", "null", "nil", "ok", "nan", "n a"});
 constexpr auto kSuccesses = std::to_array<std::string_view>({"ok", "success", "succeeded", "successful"});
+constexpr auto kEndings = std::to_array<std::string_view>({"done", "finished"});
 // A number after one of these says which probe it was.
 constexpr auto kSerials = std::to_array<std::string_view>({"seq", "id", "probe", "attempt", "try"});
 // What a probe does, so that its failure is the probe's.
 constexpr auto kSteps = std::to_array<std::string_view>(
     {"connect", "probe", "ping", "request", "reply", "response", "send", "recv", "read", "write"});
+constexpr auto kLogLevels =
+    std::to_array<std::string_view>({"info", "warn", "warning", "err", "critical", "fatal"});
 
 // Its words in lower case, each between spaces. "TimeoutError" is two, and a number is "0".
 std::string plain_words(std::string_view text) {
@@ -100,7 +103,8 @@ bool is_failure(std::string_view whole_line) {
         value.starts_with(" 0 ") && is_one_of(name, kFailures) && !has_phrase(value, kFailures);
     return !is_count && !is_one_of(value, kAllWell);
   }
-  if (!has_numbers && is_one_of(value, kFailures)) return is_one_of(name, kSteps);
+  if (!has_numbers && is_one_of(value, kFailures))
+    return is_one_of(name, kSteps) || is_one_of(name, kLogLevels);
   if (ends_with_serial(name) && line.find_first_of(":=", sign + 1) == std::string::npos)
     return has_phrase(value, kFailures);
   // In "sent=9 lost=0" the word names a count.
@@ -126,12 +130,20 @@ bool is_numbered_failure(std::string_view before, std::string_view after) {
          has_phrase(words, kFailures, [](std::string_view rest) { return has_phrase(rest, kCircumstances); });
 }
 
+bool says_all_is_well(std::string_view line) {
+  const std::string words = plain_words(line);
+  const auto is_last = [](std::string_view rest) { return rest == " "; };
+  return !has_phrase(words, std::array<std::string_view, 1>{"not"}) &&
+         (has_phrase(words, kEndings, is_last) || has_phrase(words, kSuccesses, is_last));
+}
+
 bool is_failed_field(std::string_view name, std::string_view value) {
   if (is_missing_value(value) || is_measurement(value)) return false;
   const std::string field = plain_words(name), words = plain_words(value);
-  if (words == " false " || words == " no ") return is_one_of(field, kSuccesses);
+  const std::string last_key = plain_words(name.substr(name.rfind('.') + 1));
+  if (words == " false " || words == " no ") return is_one_of(last_key, kSuccesses);
   if (is_one_of(words, kAllWell) || words.starts_with(" no error")) return false;
-  return has_phrase(field, kFailures) || field == " err " || is_failure(value);
+  return has_phrase(field, kFailures) || last_key == " err " || is_failure(value);
 }
 
 }  // namespace skein

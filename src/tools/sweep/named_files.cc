@@ -1,5 +1,6 @@
 #include "tools/sweep/named_files.hh"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "base/text.hh"
+#include "tools/sweep/braces.hh"
 
 namespace skein {
 namespace {
@@ -70,13 +72,16 @@ std::string take_name(std::string_view& rest) {
   return name;
 }
 
-// The words that bash makes of one such as "send_{reno,cubic}". Any other stands for itself.
-void add_alternatives(const std::string& word, std::vector<std::string>& words) {
-  const size_t open = word.find('{'), close = word.find('}', open);
-  if (close == std::string::npos || word.find(',', open) > close) return words.push_back(word);
-  std::istringstream choices{word.substr(open + 1, close - open - 1)};
-  for (std::string choice; std::getline(choices, choice, ',');)
-    words.push_back(std::string{word}.replace(open, close - open + 1, choice));
+// Those that have braces, whole.
+std::set<std::string> braced_words_of(std::string_view script) {
+  constexpr std::string_view kEnds = " \t\n;&|<>()`";
+  std::set<std::string> words;
+  for (size_t begin = 0, end = 0; (begin = script.find_first_not_of(kEnds, end)) != std::string_view::npos;) {
+    end = std::min(script.find_first_of(kEnds, begin), script.size());
+    const std::string_view word = script.substr(begin, end - begin);
+    if (word.size() < kLongestName && word.find('{') != std::string_view::npos) words.emplace(word);
+  }
+  return words;
 }
 
 // A script as its shell would see it, with what is known of the variables: those of the environment, and
@@ -124,7 +129,7 @@ class Expansion {
       const bool is_split = rest.starts_with('$');
       const std::string word = take_word(rest);
       if (!is_split || word.find(' ') == std::string::npos) {
-        add_alternatives(word, values);
+        std::ranges::move(expand_braces(word), std::back_inserter(values));
         continue;
       }
       std::istringstream parts{word};
@@ -185,7 +190,9 @@ std::set<std::string> targets_of(std::string_view script) {
       const bool is_quoted = rest.starts_with('"') || rest.starts_with('\'');
       const std::string_view ends = is_quoted ? rest.substr(0, 1) : " \t\n;&|<>()";
       const std::string_view word = rest.substr(is_quoted ? 1 : 0);
-      targets.emplace(word.substr(0, word.find_first_of(ends)));
+      const std::string target{word.substr(0, word.find_first_of(ends))};
+      targets.insert(target);
+      std::ranges::move(expand_braces(target), std::inserter(targets, targets.end()));
     }
   }
   return targets;
@@ -209,7 +216,7 @@ std::set<fs::path> folders_of(std::string_view script) {
 }
 
 void add_files(std::string_view script, const Expansion& expansion, const fs::path& folder,
-               std::map<std::string, NamedFile>& files) {
+               std::map<std::string, NamedFile>& files, std::set<fs::path>& braced) {
   // Quotes may stand inside a name, as in "$build"/send.
   std::string unquoted = expansion.text();
   std::erase_if(unquoted, [](char letter) { return letter == '"' || letter == '\''; });
@@ -225,6 +232,13 @@ void add_files(std::string_view script, const Expansion& expansion, const fs::pa
   for (const std::string& part : parts_of(words)) {
     for (const fs::path& inner : folders)
       files[(inner / part).lexically_normal()].path = folder / inner / part;
+  }
+  for (const std::string& word : braced_words_of(unquoted)) {
+    for (const fs::path& inner : folders) {
+      if (!braced.insert(inner / word).second) continue;
+      for (const std::string& name : words_of(fmt::to_string(fmt::join(expand_braces(word), " "))))
+        files[(inner / name).lexically_normal()].path = folder / inner / name;
+    }
   }
   for (const std::string& word : words) {
     for (const fs::path& inner : folders)
@@ -251,10 +265,13 @@ std::map<std::string, NamedFile> files_named_in(std::string_view script, const f
   std::map<std::string, NamedFile> files;
   std::string joined{script};
   for (size_t at = 0; (at = joined.find("\\\n", at)) != std::string::npos;) joined.erase(at, 2);
+  // Turns have much in common, which is looked at once.
+  std::set<std::string> texts;
+  std::set<fs::path> braced;
   for (size_t turn = 0, turns = 1; turn < turns; ++turn) {
     const Expansion expansion{joined, turn};
     turns = std::max(turns, expansion.turns());
-    add_files(script, expansion, folder, files);
+    if (texts.insert(expansion.text()).second) add_files(script, expansion, folder, files, braced);
   }
   return files;
 }

@@ -9,6 +9,8 @@
 
 namespace skein {
 
+namespace {
+
 bool is_statistic(std::string_view label) {
   constexpr std::array kAlone{"all", "count", "max",   "maximum", "min",     "minimum",
                               "sd",  "std",   "stdev", "stddev",  "summary", "grandtotal"};
@@ -24,6 +26,17 @@ bool is_statistic(std::string_view label) {
   const std::string last = heading_key(label.substr(label.find_last_of(" _") + 1));
   return first == "all" || std::ranges::count(kInPhrases, first) > 0 ||
          std::ranges::count(kInPhrases, last) > 0;
+}
+
+}  // namespace
+
+bool StatisticLabels::has(std::string_view label) {
+  if (label.ends_with("ercentile")) return true;
+  if (label.size() < 2 || (label[0] != 'p' && label[0] != 'P') || !parse_number(label.substr(1)))
+    return is_statistic(label);
+  constexpr std::array kUsual{"25", "50", "75", "90", "95", "99", "99.9", "999", "99.99", "9999"};
+  are_peers_numbered_ |= std::ranges::count(kUsual, label.substr(1)) == 0;
+  return !are_peers_numbered_;
 }
 
 }  // namespace skein

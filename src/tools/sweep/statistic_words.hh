@@ -4,8 +4,14 @@
 
 namespace skein {
 
-// Whether a row with this label sums up others.
-// As "max", "[SUM]", "All" and "Total bytes" are. "min-rtt" and "/api/count" are not.
-bool is_statistic(std::string_view label);
+// Knows the labels of rows that are no samples, such as "Total", "[SUM]", "max" and "p99". It is given one
+// file's words in order, since "p99" after "p1" is only a name.
+class StatisticLabels {
+ public:
+  bool has(std::string_view label);
+
+ private:
+  bool are_peers_numbered_ = false;
+};
 
 }  // namespace skein

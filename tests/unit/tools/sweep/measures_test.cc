@@ -217,6 +217,43 @@ TEST_F(Measures, ATotalInJsonOrWithNoLabelIsNoSample) {
   EXPECT_EQ(numbers_in("t.csv", "flow,n\na,1\nb,3\n,5\n"), (Numbers{{"a/t.csv|n|", 3}}));
 }
 
+TEST_F(Measures, ATotalInUnknownWordsIsFoundByItsSum) {
+  const AppMeasurements sure = of_file("t.csv", "flow,n\n1,10\n2,30\nSumme,40\n");
+  EXPECT_THAT(sure.measurements, testing::IsEmpty());
+  EXPECT_THAT(sure.unread, ElementsAre(HasSubstr("total")));
+  EXPECT_THAT(of_file("t.csv", "flow,n\na,10\nb,30\nSumme,40\n").unread, ElementsAre(HasSubstr("Summe")));
+  EXPECT_EQ(numbers_in("t.csv", "flow,n\na,1\nb,2\nc,3\nd,4\n"), (Numbers{{"a/t.csv|n|", 2.5}}));
+  EXPECT_EQ(numbers_in("t.csv", "flow,n\n1,1\n2,2\n3,3\n").at("a/t.csv|n|"), 2);
+}
+
+TEST_F(Measures, WordsThatMayReportAFailureAreNeverPassedOverInSilence) {
+  for (const auto& [name, bytes, shown] : std::vector<std::array<std::string, 3>>{
+           {"q.txt", "rtt 10\nkeine Antwort\n", "keine Antwort"},
+           {"q.txt", "rtt 10\nFehler: keine Antwort\nrtt 30\n", "keine Antwort"},
+           {"q.txt", "rtt 10\nrtt 30\nupload: timed out\n", "timed out"},
+           {"q.txt", "rtt 10\nnot done\n", "not done"},
+           {"q.json", R"({"rtt":10} {"fehler":"keine Antwort"})", "keine Antwort"},
+           {"q.json", R"({"a":[{"n":1,"to":"b","rtt":10},{"n":2,"state":"dropped"}]})", "dropped"}})
+    EXPECT_THAT(of_file(name, bytes).unread, ElementsAre(HasSubstr(shown))) << bytes;
+  EXPECT_EQ(numbers_in("q.json", R"({"to":"a","rtt":10} {"to":"b","rtt":30})").size(), 1);
+}
+
+TEST_F(Measures, PercentilesFlaggedTotalsAndLoggedFailuresLeaveNoMean) {
+  for (const auto& [name, bytes] : std::vector<std::array<std::string, 2>>{
+           {"t.csv", "seq,rtt\n1,40\n2,60\np99,600\n"},
+           {"t.csv", "seq,rtt\n1,40\n2,60\n95th percentile,600\n"},
+           {"t.json", R"({"n":40} {"n":60} {"summary":true,"n":100})"},
+           {"t.json", R"({"n":40,"algo":"min"} {"n":100,"algo":"min","type":"total"})"},
+           {"t.json", R"({"r":{"rtt":40,"ok":true}} {"r":{"ok":false}})"},
+           {"t.txt", "rtt: 40\nrtt: 60\nWARNING: timeout\n"},
+           {"t.txt", "stream 1 40ms\nstream 2 60ms\n"}}) {
+    const AppMeasurements found = of_file(name, bytes);
+    EXPECT_THAT(found.measurements, testing::IsEmpty()) << bytes;
+    EXPECT_THAT(found.unread, testing::SizeIs(1)) << bytes;
+  }
+  EXPECT_EQ(numbers_in("t.csv", "peer,n\np1,1\np50,3\n"), (Numbers{{"a/t.csv|n|", 2}}));
+}
+
 TEST_F(Measures, ARowThatReportsAFailureLeavesNoMeanForWhatItLacks) {
   const auto with_row = [&](const std::string& row) {
     const std::string first = R"({"rtt":10})", last = R"({"rtt":30})";
