@@ -100,7 +100,8 @@ def test_a_long_file_whose_header_is_rewritten_at_each_write_is_mirrored(skein, 
     app = {"name": "w", "on": "london", "command": f"python3 {program}"}
     settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
     run = skein.start_run(settings, *cluster.options)
-    wait_until(lambda: mirrors_with(cluster, sound[:2_500_032]), "the sound to be mirrored")
+    # A result takes the longer mirror, whose last block may not be whole.
+    wait_until(lambda: mirrors_with(cluster, sound[:2_500_032]) == 2, "the sound to be mirrored")
     os.kill(cluster.pid("h1"), signal.SIGKILL)
     with wave.open(str(run.result(DEGRADED).folder / "apps/w/sound.wav")) as mirrored:
         assert mirrored.readframes(2_500_000) == sound[:2_500_000]

@@ -131,13 +131,17 @@ def test_a_late_views_counters_have_no_losses_without_their_deliveries(skein, lo
     wait_until(lambda: (view.json("traffic.json") or {}).get("pairs"), "the pair")
     assert view.metric("skein_packets_total", kind="real", fate="delivered") >= delivered
     pair = {"from": "london", "to": "new-york"}
-    fates = ("no_link", "host_lost")
-    counted = wait_until(
-        lambda: sum(view.metric("skein_pair_packets_total", fate=fate, **pair) for fate in fates),
-        "the losses",
-    )
+
+    def losses():
+        fates = ("no_link", "host_lost")
+        return sum(view.metric("skein_pair_packets_total", fate=fate, **pair) for fate in fates)
+
+    counted = wait_until(losses, "the losses")
     skein("stop", *cluster.options, expect=None)
     rows = [row for row in run.result(expect=None).packets if row["from"] == "london"]
     assert view.metric("skein_pair_packets_total", fate="delivered", **pair) == 0
     assert counted <= sum(row["sent_ns"] >= down_ns for row in rows)
-    assert counted >= 0.8 * sum(down_ns <= row["sent_ns"] < opened_ns for row in rows) > 0
+    # Each host reports its own losses. No more come now, so later ones cannot stand in for the earlier.
+    earlier = sum(down_ns <= row["sent_ns"] < opened_ns for row in rows)
+    later = sum(row["sent_ns"] >= opened_ns for row in rows)
+    wait_until(lambda: losses() >= 0.8 * earlier + later > later, "the losses from before the view opened")
