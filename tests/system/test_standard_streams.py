@@ -118,6 +118,13 @@ def test_what_is_printed_on_a_full_disk_is_kept(skein, machines, is_freed):
     assert run.result().app_output("w").split() == [str(number) for number in range(100_001)]
 
 
+def test_a_gap_in_the_output_is_marked_in_the_file(skein, machines):
+    cluster, run = print_on_a_full_disk(skein, machines, 3_000_000)
+    cluster.free_disk("h1")
+    skein("stop", *cluster.options, expect=None)
+    assert run.result(DEGRADED).app_output("w").count("\nskein: output is missing here") > 0
+
+
 def test_output_that_neither_disk_nor_memory_has_room_for_is_reported(skein, machines):
     cluster, run = print_on_a_full_disk(skein, machines, 3_000_000)
     skein("stop", *cluster.options, expect=None)

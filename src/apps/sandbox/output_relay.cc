@@ -17,6 +17,8 @@ namespace {
 constexpr int kRetryMs = 100;
 // Of one stream. A full disk must not make a command wait, which would change what it sends.
 constexpr size_t kMostUnwritten = size_t{16} << 20;
+// A host that dies never reports a gap, so the file itself shows it.
+constexpr std::string_view kGapMark = "\nskein: output is missing here, because the disk refused it\n";
 
 void watch_input(const FileDescriptor& epoll, const FileDescriptor& file, void* owner) {
   epoll_event event{.events = EPOLLIN, .data = {.ptr = owner}};
@@ -81,6 +83,7 @@ void OutputRelay::copy(Stream& stream) {
     stream.unwritten.append(bytes, 0, static_cast<size_t>(count));
   } else {
     stream.has_gap = true;
+    if (!stream.unwritten.ends_with(kGapMark)) stream.unwritten += kGapMark;
   }
   if (!write_out(stream)) refused_.insert(&stream);
 }
