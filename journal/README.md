@@ -182,6 +182,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [An application at the user's process limit spoils the run](bug-app-at-process-limit-spoils-run.md)
 - [`links.csv` differed with the number of hosts](bug-backlog-differs-by-hosts.md)
 - [A backup from during a run replaced its saved result](bug-backup-during-run-replaces-result.md)
+- [A merged backup left damaged objects in place](bug-backup-skips-unnoticed-damage.md)
 - [A bare `baroaltitude` beside `geoaltitude (ft)` was read as metres](bug-bare-altitude-beside-feet.md)
 - [When link state lags, one real packet doubles a host's memory](bug-behind-run-outgrows-memory.md)
 - [`bench/run` ended in a traceback on a scenario with busy cells](bug-bench-fails-on-busy-cells.md)
@@ -244,7 +245,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A host that was down gave the time of another's loss](bug-down-host-dates-anothers-loss.md)
 - [A run that was about to be refused kept hosts from stopping](bug-down-is-barred-by-refused-run.md)
 - [`cluster down` said nothing of a run whose hosts had all crashed](bug-down-passes-over-crashed-run.md)
+- [`cluster down` passed over a run that had no result](bug-down-passes-run-with-no-result.md)
 - [`cluster down` said nothing of a run that had one copy](bug-down-passes-run-with-one-copy.md)
+- [`cluster down` waited for minutes while runs were being refused](bug-down-waits-for-refused-runs.md)
 - [A host that was taken out of the cluster file was still awaited](bug-dropped-host-still-awaited.md)
 - [A program that dropped root could not write its output](bug-dropped-root-cannot-write-output.md)
 - [Ctrl-C during a short stall marked a healthy application as failed](bug-early-stop-fails-healthy-app.md)
@@ -349,6 +352,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A host that was lost in the grace was never routed round](bug-loss-in-grace-not-routed-round.md)
 - [A traced gap vanished from an exported Mahimahi trace](bug-mahimahi-loses-trace-gaps.md)
 - [An exported trace sent through a span that loses everything](bug-mahimahi-sends-through-lost-spans.md)
+- [The manual gave a wrong default format, and wrong releases for two columns](bug-manual-has-stale-versions.md)
 - [Thousands of applications make a run overrun its end](bug-many-apps-overrun-the-end.md)
 - [64 hosts on four cores never settle](bug-many-hosts-never-settle.md)
 - [A member's backlog left out the packet that was being sent](bug-member-backlog-reads-low.md)
@@ -361,6 +365,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Mirrored output makes the run late](bug-mirrored-output-makes-the-run-late.md)
 - [Each live change logged withheld warnings again](bug-missed-notices-logged-again.md)
 - [More releases were late than there were releases](bug-more-late-than-total.md)
+- [Hosts whose folder had moved said that there were no runs](bug-moved-folder-reads-as-no-runs.md)
 - [A host that had moved was called at its old address](bug-moved-host-called-at-old-address.md)
 - [A backup that was put into a store whole was listed as a damaged run](bug-nested-store-is-a-phantom-run.md)
 - [Over ssh, a new cluster file started every host on an empty folder](bug-new-cluster-file-hides-results.md)
@@ -451,6 +456,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`skein runs` during a restore lost a sound run](bug-runs-during-restore-loses-run.md)
 - [`skein runs` called saved runs `not saved`](bug-runs-trusts-a-cut-off-host.md)
 - [A satellite's lost packets still took their turns](bug-satellite-keeps-queue-through-down.md)
+- [A deserted run that read `saved` could not be restored to a cluster](bug-saved-deserted-run-does-not-restore.md)
 - [A saved result lacked applications' output, and said nothing](bug-saved-result-lacks-output-without-a-word.md)
 - [A second cluster over ssh took the first one's data folders](bug-second-cluster-takes-firsts-data.md)
 - [`--set` could make `--vary` do nothing](bug-set-beats-vary.md)
@@ -476,6 +482,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A stale mirror of applications' output outvotes a sound disk](bug-stale-mirror-outvotes-sound-disk.md)
 - [Stations in degrees, minutes and hemisphere were read as whole degrees east](bug-station-list-loses-hemisphere.md)
 - [`status` changes sides as a partitioned run ends](bug-status-changes-sides.md)
+- [On an endpoint, `skein status` denied the run that it was in](bug-status-denies-run-from-endpoint.md)
 - [An endpoint went back to a satellite that it had been steered away from](bug-steering-returns-to-old-request.md)
 - [Root could be refused a file in `$SKEIN_OUT`](bug-sticky-output-folder-refuses-root.md)
 - [With `on_host_loss = "stop"`, a result lacked a confirmed event](bug-stop-on-loss-drops-confirmed-event.md)
@@ -543,6 +550,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A stray fix, or two ships' rows, made a track leap to and fro](bug-track-leaps-and-returns.md)
 - [A moving endpoint had a satellite only while one was near where it started](bug-track-needs-sky-over-its-start.md)
 - [Two clusters that got new keys swapped their stores](bug-two-clusters-swap-their-stores.md)
+- [One of two `cluster down` at once called saved runs unsaved](bug-two-downs-call-saved-runs-unsaved.md)
 - [Two `cluster up` at once left the ids of dead processes](bug-two-ups-leave-dead-pids.md)
 - [An unannounced event warned a cell's other members](bug-unannounced-event-warns-cell.md)
 - [A host that was started just after a kill did not start](bug-up-after-kill-finds-port-taken.md)

@@ -2,10 +2,12 @@
 
 import os
 import shlex
+import shutil
 import signal
 
 import pytest
 from support.network import Network
+from support.processes import kill
 from support.program import INCOMPLETE, PROGRAM
 from support.scenario import background_load, scenario
 from support.waiting import wait_until
@@ -65,6 +67,36 @@ def test_a_run_whose_hosts_all_crashed_is_named_while_one_is_away(skein, local_c
         "the hosts",
     )
     assert f"run {run_id} is not saved" in skein("cluster", "down", cluster.file, expect=INCOMPLETE).stderr
+
+
+def test_a_run_that_can_get_no_result_is_named_though_every_host_answers(skein, local_cluster):
+    cluster = local_cluster(3)
+    run, run_id = start_long_run(skein, cluster.options, "--hosts", 3)
+    run.signal(signal.SIGKILL)
+    hosts = [cluster.pid(name) for name in cluster.names]
+    for host in hosts:
+        os.kill(host, signal.SIGSTOP)
+    for host in hosts:
+        kill(host)
+    for name in "h1", "h2":
+        shutil.rmtree(cluster.folder / name)
+    skein("cluster", "up", cluster.file, expect=None)
+    assert f"run {run_id} is not saved" in skein("cluster", "down", cluster.file, expect=INCOMPLETE).stderr
+
+
+@pytest.mark.parametrize("step", [5, 7, 9, 11])
+def test_a_down_that_another_overtakes_calls_no_saved_run_unsaved(skein, local_cluster, step):
+    """The first is held as it starts its nth thread, which it does to ask a host."""
+    cluster = local_cluster(3)
+    skein.run(scenario(duration="200 ms"), "--offline", *cluster.options)
+    hold = ["strace", "-o", "trace", "-e", "trace=clone3", "-e", f"inject=clone3:signal=STOP:when={step}"]
+    first = skein.spawn([*hold, PROGRAM, "cluster", "down", cluster.file], "down")
+    trace = skein.folder / "trace"
+    wait_until(lambda: first.status is not None or trace.exists() and "stopped by" in trace.read_text(), "it")
+    cluster.down()
+    if first.status is None:
+        first.signal(signal.SIGCONT)
+    first.wait(0)
 
 
 def test_a_sweep_keeps_no_cluster_up(skein, local_cluster):

@@ -6,7 +6,7 @@ import pytest
 from promises.result import file_digests
 from support.probes import assert_promises_kept, probe_apps
 from support.processes import ending
-from support.program import APP_FAILED, BAD_INPUT, FINISHED, LATE
+from support.program import APP_FAILED, BAD_INPUT, FINISHED, LATE, PROGRAM
 from support.scenario import background_load, endpoint, scenario
 from support.waiting import wait_until
 
@@ -128,3 +128,11 @@ def test_a_run_from_start_to_removal(skein, local_cluster, hosts):
     skein("rm", early["run"], *where)
     assert skein("runs", "--json", *where).json() == []
     assert early["run"] in skein("fetch", early["run"], "--out", "gone", *where, expect=(1, BAD_INPUT)).stderr
+
+
+@pytest.mark.parametrize("command", ["status", "stop"])
+def test_a_run_is_not_denied_on_its_own_endpoint(skein, command):
+    run = skein.start_run(scenario(duration="10 min"))
+    skein.wait_for_run_time(run, 0)
+    assert "cannot be reached from" in skein("exec", "london", "--", PROGRAM, command, expect=1).stderr
+    assert "running" in skein("exec", "london", "--", PROGRAM, "runs").stdout

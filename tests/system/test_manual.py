@@ -44,3 +44,8 @@ def test_pages_that_code_and_scenarios_name_exist():
 def test_the_journals_index_has_every_entry():
     index = REPOSITORY / "journal/README.md"
     assert {page.name for page in index.parent.glob("*.md")} - {index.name, *links(index)} == set()
+
+
+def test_the_manual_gives_the_format_that_results_state(skein):
+    stated = skein.run({"duration": "100 ms", "presets": ["iridium"]}, "--offline").scenario_text.split()[2]
+    assert f"| `format` | {stated} |" in (REPOSITORY / "docs/scenario.md").read_text()

@@ -44,7 +44,7 @@ def test_a_backup_from_during_a_run_gets_no_result_of_its_own(skein, local_clust
 
     cluster = local_cluster(2)
     for source, state in (backup, "not saved"), (own, "saved"):
-        cluster.down()
+        cluster.down(expect=0 if source == backup else INCOMPLETE)
         shutil.copytree(source, cluster.folder / "h0/store/runs", dirs_exist_ok=True)
         cluster.up()
         if source == backup:
@@ -68,7 +68,7 @@ def test_hosts_that_start_empty_once_change_no_result(skein, local_cluster):
     refusal = skein("fetch", run, "--out", "nothing", *cluster.options, expect=INCOMPLETE)
     assert "h0, h1, h2" in refusal.stderr
 
-    cluster.down()
+    cluster.down(expect=INCOMPLETE)
     for name in cluster.names[:3]:
         shutil.rmtree(cluster.folder / name)
         (cluster.folder / f"{name}.volume").rename(cluster.folder / name)

@@ -54,7 +54,7 @@ def test_disks_from_mid_run_and_empty_ones_give_no_other_result(skein, local_clu
     draft, _ = fetch(skein, cluster, run, "--revision", "latest", expect=INCOMPLETE)
     assert (draft / "summary.json").exists() and not list(cluster.folder.rglob("revision-*"))
 
-    cluster.down()
+    cluster.down(expect=INCOMPLETE)
     shutil.rmtree(cluster.folder / "h2")
     (skein.folder / "new/h2").rename(cluster.folder / "h2")
     cluster.up()

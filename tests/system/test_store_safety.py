@@ -234,3 +234,50 @@ def test_a_backup_that_is_put_into_a_store_whole_is_no_run(skein, what, name):
     shell(skein, f"mkdir -p data/skein/store/runs; mv {name} data/skein/store/runs/")
     assert [each["run"] for each in skein("runs", "--json").json()] == [run]
     assert fetched(skein, "last") == digests
+
+
+def test_a_backup_mends_damage_that_nobody_has_met_yet(skein):
+    run, digests = save(skein)
+    runs = skein.folder / "data/skein/store/runs"
+    shell(skein, f"cp -a {runs} backup")
+    for name in "scenario", "part-0":
+        content = bytearray((runs / run / name).read_bytes())
+        content[len(content) // 2] ^= 1
+        (runs / run / name).write_bytes(content)
+    shell(skein, f"cp -a backup {runs}/")
+    skein("runs")
+    shutil.rmtree(runs / "backup")
+    assert fetched(skein, run) == digests
+
+
+def test_a_deserted_run_that_is_listed_as_saved_restores_anywhere(skein, local_cluster):
+    client = skein.start_run(scenario(duration="10 min"))
+    run = skein.wait_for_run_time(client, 0.3)["run"]
+    client.signal(signal.SIGKILL)
+    wait_until(lambda: skein("runs", "--json").json()[0]["state"] == "saved", "the run to end")
+    cluster = local_cluster(2)
+    shell(skein, f"cp -a data/skein/store/runs {cluster.folder}/h0/store/runs/backup")
+    assert fetched(skein, run, *cluster.options) == fetched(skein, run)
+
+
+def test_hosts_do_not_depend_on_the_folder_that_they_were_started_from(skein, local_cluster):
+    cluster = local_cluster(2)
+    run, digests = save(skein, *cluster.options)
+    cluster.down()
+    shell(
+        skein,
+        f"mkdir gone; cd gone; {PROGRAM} cluster up ../{cluster.folder.name}/cluster.toml; rmdir ../gone",
+    )
+    assert fetched(skein, run, *cluster.options) == digests
+
+
+def test_hosts_whose_stores_were_moved_do_not_deny_their_runs(skein, local_cluster):
+    cluster = local_cluster(2)
+    run, digests = save(skein, *cluster.options)
+    file = cluster.folder.rename(skein.folder / "moved") / "cluster.toml"
+    for command in ["runs"], ["fetch", run, "--out", "none"], ["run", skein.write(SHORT), "--offline"]:
+        assert "has gone" in skein(*command, "--cluster", file, expect=(1, 5)).stderr
+    assert not cluster.folder.exists()
+    skein("cluster", "down", file, expect=5)
+    skein("cluster", "up", file)
+    assert fetched(skein, run, "--cluster", file) == digests

@@ -99,7 +99,16 @@ StoredRun Archive::describe(RunView view, std::vector<std::string>& notes) {
       notes.emplace_back(error.what());
       return {.run = view.run, .standing = Standing::kDraft};
     }
-    return {view.run, {first}, !store_.has_unfinished(view.run), 1, Standing::kDraft};
+    const bool is_whole = !store_.has_unfinished(view.run);
+    // A backup without the revision could be one from before the run was saved. Copies may be incomplete.
+    if (is_whole && store_.was_enrolled(view.run)) {
+      try {
+        conclude_with_every_author(view, Author::kHost);
+      } catch (const std::runtime_error& error) {
+        notes.push_back(fmt::format("run {} cannot be backed up yet: {}", view.run, error.what()));
+      }
+    }
+    return {view.run, {first}, is_whole, 1, Standing::kDraft};
   }
 
   std::vector<PartPrefix> needed = sources_of(stored.usual());

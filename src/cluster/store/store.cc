@@ -1,5 +1,7 @@
 #include "cluster/store/store.hh"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 
@@ -224,6 +226,9 @@ bool Store::verify(const ObjectKey& key) {
 }
 
 StoreContents Store::contents(std::string_view run) {
+  // A store that was moved or unmounted is not an empty one.
+  if (!disk_->exists(""))
+    throw StoreError(fmt::format("the store {} has gone; restart its host", disk_->describe("")));
   std::set<std::string> runs{std::string{run}};
   if (run.empty()) {
     runs = names_under(*disk_, "");

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -155,6 +156,9 @@ class Store {
   void bring_back(const ObjectKey& key);
   void drop_set_aside(const ObjectInfo& sound);
 
+  // store_nests.cc
+  void copy_in(const ObjectKey& key, const DiskFile& file);
+
   // store_removal.cc
   void adopt_old_tombstones();
   void finish_removals();
@@ -164,8 +168,10 @@ class Store {
   std::atomic<unsigned> damage_count_{0};
   std::atomic<bool> recovered_{false}, is_stalled_{false};
   std::atomic<uint64_t> reserved_{0};
-  mutable std::mutex mutex_;             // Guards `doubts_`.
+  mutable std::mutex mutex_;             // Guards those below.
   std::map<std::string, Doubt> doubts_;  // By path.
+  // The backups' files, each with the time that it was put there, whose objects here have been read through.
+  std::set<std::pair<std::string, std::chrono::nanoseconds>> compared_;
 };
 
 // A run's sealed objects, without opening the store: nothing in it changes, and nothing is recovered.

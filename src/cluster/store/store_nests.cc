@@ -48,17 +48,6 @@ std::multimap<ObjectKey, std::string> nested_objects(Disk& disk, std::string_vie
   return objects;
 }
 
-void copy_in(Store& store, const ObjectKey& key, const DiskFile& file) {
-  ObjectFileReader reader{file};
-  if (reader.key() != key) return;
-  const ObjectInfo info = reader.read_seal();
-  if (const std::optional<ObjectInfo> held = store.find(key); held && !info.supersedes(*held)) return;
-  const std::shared_ptr<void> room = store.reserve_room(info, 0);
-  const std::unique_ptr<ObjectWriter> copy = store.create(key);
-  for (std::string_view block = reader.next(); !block.empty(); block = reader.next()) copy->append(block);
-  copy->seal(info.torn);
-}
-
 }  // namespace
 
 bool is_nest(Disk& disk, const std::string& name) {
@@ -69,12 +58,32 @@ bool is_nest(Disk& disk, const std::string& name) {
   });
 }
 
+void Store::copy_in(const ObjectKey& key, const DiskFile& file) {
+  ObjectFileReader reader{file};
+  if (reader.key() != key) return;
+  const ObjectInfo info = reader.read_seal();
+  if (const std::optional<ObjectInfo> held = find(key); held && !info.supersedes(*held)) {
+    // The backup may be deleted next, so damage that nobody has met must be found now.
+    const std::pair mark{file.path(), disk_->times_of(file.path()).changed};
+    if (const std::lock_guard lock(mutex_); compared_.contains(mark)) return;
+    if (verify(key)) {
+      const std::lock_guard lock(mutex_);
+      compared_.insert(mark);
+      return;
+    }
+  }
+  const std::shared_ptr<void> room = reserve_room(info, 0);
+  const std::unique_ptr<ObjectWriter> copy = create(key);
+  for (std::string_view block = reader.next(); !block.empty(); block = reader.next()) copy->append(block);
+  copy->seal(info.torn);
+}
+
 std::vector<ObjectKey> Store::take_in_nested(std::string_view run) {
   std::vector<ObjectKey> failed;
   for (const auto& [key, path] : nested_objects(*disk_, run)) {
     if (!may_be_object(key) || is_removed(key.run)) continue;
     try {
-      if (const std::unique_ptr<DiskFile> file = open_object_file(*disk_, path)) copy_in(*this, key, *file);
+      if (const std::unique_ptr<DiskFile> file = open_object_file(*disk_, path)) copy_in(key, *file);
     } catch (const std::runtime_error& error) {
       if (note_doubt(path, {error.what()}))
         spdlog::warn("{} cannot be restored: {}", disk_->describe(path), error.what());

@@ -84,8 +84,9 @@ void check_distinct(const HostSpec& host, const HostSpec& earlier, const toml::n
 
 Cluster read_cluster(const toml::table& top, const fs::path& file) {
   check_keys(top, {"credentials", "hosts"});
-  Cluster cluster{.file = fs::absolute(file)};
-  const fs::path folder = cluster.file.parent_path();
+  // A path such as ../lab would lead through the caller's folder, which hosts may outlive.
+  const fs::path folder = fs::weakly_canonical(fs::absolute(file).parent_path());
+  Cluster cluster{.file = folder / file.filename()};
   cluster.credentials = folder / text_at(top, "credentials");
   const toml::array* const hosts = top["hosts"].as_array();
   if (hosts == nullptr || !hosts->is_array_of_tables() || hosts->size() > kMaxHosts) {

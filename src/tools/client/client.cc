@@ -38,6 +38,10 @@ std::optional<Watcher> Client::watch(const std::string& run) const {
   if (run.empty()) refuse_several(runs);
   if (run.empty() ? runs.empty() : !contains(runs, run)) return std::nullopt;
   const std::string& chosen = run.empty() ? runs.front() : run;
+  if (is_in_other_network(chosen)) {
+    throw std::runtime_error(fmt::format(
+        "run {} is under way, but cannot be reached from an endpoint or another network namespace", chosen));
+  }
   try {
     return Watcher(HostDirectory(private_cluster_of(chosen)), chosen);
   } catch (const InputError&) {
@@ -62,6 +66,7 @@ std::vector<Status> Client::running() {
   if (directory_) note(replies());
   for (const std::string& run : directory_ ? std::vector<std::string>{} : private_runs()) {
     runs[run].run = run;
+    if (is_in_other_network(run)) continue;
     if (const std::optional<Watcher> watcher = watch(run)) note(watcher->directory().survey());
   }
   std::vector<Status> statuses;

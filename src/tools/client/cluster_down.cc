@@ -63,7 +63,8 @@ std::set<std::string> runs_that_wait(const HostDirectory& directory) {
   try {
     Client client(directory.cluster());
     for (const StoredRun& stored : client.results().list({}).runs) {
-      const bool lacks_result = stored.standing == Standing::kUnknown && stored.revisions.empty();
+      const bool lacks_result = stored.standing == Standing::kDraft ||
+                                (stored.standing == Standing::kUnknown && stored.revisions.empty());
       if (lacks_result || (stored.standing == Standing::kFixed && !stored.saved)) waiting.insert(stored.run);
     }
   } catch (const std::runtime_error&) {
@@ -83,6 +84,8 @@ std::string save_run(const HostDirectory& directory, const std::string& run, boo
   } catch (const InputError&) {  // It was refused, or was a replay.
     return {};
   } catch (const std::runtime_error& error) {
+    // Another `cluster down` has stopped the hosts meanwhile, and has named what they could not save.
+    if (std::ranges::all_of(directory.survey(), &Reply::is_off) && !has_just_ended) return {};
     return fmt::format("run {} is not saved: {}", run, error.what());
   }
 }

@@ -6,8 +6,10 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
+#include "base/files.hh"
 #include "cluster/store/store.hh"
 
 namespace skein {
@@ -17,10 +19,14 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr const char* kClusterFile = "cluster.toml";
+constexpr const char* kNetworkFile = "network";
 // A port that was free may be taken before its host binds it.
 constexpr int kAttempts = 3;
 
 fs::path live_folder() { return data_home() / "live"; }
+
+// Each network namespace has a loopback of its own.
+std::string own_network() { return fs::read_symlink("/proc/self/ns/net"); }
 
 // Taking a lack of descriptors for an empty folder would make living hosts look dead.
 std::vector<fs::path> entries_of(const fs::path& folder) {
@@ -82,6 +88,7 @@ PrivateCluster::PrivateCluster(const std::string& run, unsigned hosts)
 
 void PrivateCluster::start(unsigned hosts) {
   fs::create_directories(folder_);
+  write_file(folder_ / kNetworkFile, own_network());
   const HostDirectory& directory =
       directory_.emplace(create_cluster(folder_ / kClusterFile, local_hosts(hosts)));
   const FileDescriptor nowhere{::open("/dev/null", O_WRONLY | O_CLOEXEC), "open /dev/null"};
@@ -130,6 +137,11 @@ std::vector<std::string> private_runs() {
 
 Cluster private_cluster_of(const std::string& run) {
   return load_cluster(live_folder() / run / kClusterFile);
+}
+
+bool is_in_other_network(const std::string& run) {
+  std::string theirs;
+  return std::ifstream(live_folder() / run / kNetworkFile) >> theirs && theirs != own_network();
 }
 
 void remove_if_deserted(const fs::path& cluster_folder) {

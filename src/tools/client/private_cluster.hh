@@ -40,6 +40,8 @@ class PrivateCluster {
 // The ids of the runs that have private clusters now.
 std::vector<std::string> private_runs();
 Cluster private_cluster_of(const std::string& run);
+// Whether its hosts listen on a loopback that this process does not have.
+bool is_in_other_network(const std::string& run);
 // For each of its hosts to call as it exits, once it has let go of its data folder.
 void remove_if_deserted(const std::filesystem::path& cluster_folder);
 

@@ -45,5 +45,5 @@ class LocalCluster:
     def up(self):
         self.skein("cluster", "up", self.file)
 
-    def down(self):
-        self.skein("cluster", "down", self.file)
+    def down(self, expect=0):
+        self.skein("cluster", "down", self.file, expect=expect)
