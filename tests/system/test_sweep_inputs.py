@@ -239,6 +239,18 @@ def test_a_spoiled_run_stays_out_when_its_second_try_is_interrupted(skein, is_ol
     assert counted_outputs(skein) == ["a\n"] * 2
 
 
+def test_a_log_that_only_an_earlier_releases_killed_try_wrote_is_output(skein):
+    put(skein.folder / "errors.log", "an earlier error\n")
+    put(skein.folder / "app", '[ "$SKEIN_SEED" = 1 ] || [ -e began ] || echo ended >>$1')
+    sweep = (*held_sweep(skein, "sh app errors.log", 2), "1-2")
+    interrupt(skein, sweep, signal.SIGKILL)
+    pending = skein.folder / "study/.pending"
+    for file in list(pending.glob("seed2-*.files")) + list(pending.glob("seed2-*.id")):
+        file.write_text(file.read_text().removeprefix("begun"))
+        file.rename(file.with_stem("seed2-000000000000"))
+    assert "1 of 2 runs to do" in skein(*sweep, expect=FINISHED).stderr
+
+
 @pytest.mark.parametrize("is_old", [False, True])
 def test_a_copy_of_the_runs_alone_knows_their_files(skein, is_old):
     study = skein.folder / "study"

@@ -180,6 +180,19 @@ void AppFiles::recall_try(const PlannedRun& run) {
     remember(run, notes_after_gap(run, text), Ending::kUnfinished);
 }
 
+void AppFiles::recall_old_tries(const PlannedRun& run) {
+  const std::lock_guard lock(mutex_);
+  for (const std::string& name : folder_.started()) {
+    const std::string text = folder_.files_of_try(name);
+    if (!is_of_old_release(text)) continue;
+    const Notes at_start = parse_notes(text);
+    for (const auto& [file, noted] : notes_after_gap(run, text)) {
+      if (noted.use == Use::kMade && at_start.contains(file) && is_likely_output(file))
+        histories_[file].was_made = true;
+    }
+  }
+}
+
 void AppFiles::check(const PlannedRun& run) {
   const std::lock_guard lock(mutex_);
   for (const auto& [file, state] : look_at_files(run)) {

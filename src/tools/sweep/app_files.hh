@@ -30,6 +30,8 @@ class AppFiles {
   bool recall_result(const PlannedRun& run, const std::string& name, Ending ending);
   // The same, after that, for a try that gave no result.
   void recall_try(const PlannedRun& run);
+  // Learns which of the run's files are logs from the tries that release 0.3.1 left, under names of its own.
+  void recall_old_tries(const PlannedRun& run);
   // Throws InputError, naming the file, if one is no longer as the runs so far had it.
   void check(const PlannedRun& run);
   // Whether a run that an earlier sweep began had the files as they are now.

@@ -132,7 +132,9 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, bool redo, bool s
   to_do_.erase(std::unique(to_do_.begin(), to_do_.end()), to_do_.end());
   std::set<const std::set<std::string>*> checked;
   for (const PlannedRun& run : plan.runs()) {
-    if (checked.insert(run.commands).second) app_files_.check(run);
+    if (!checked.insert(run.commands).second) continue;
+    app_files_.recall_old_tries(run);
+    app_files_.check(run);
   }
   for (const size_t run : to_do_) folder.check_replaceable(plan.runs()[run].name);
   ended_ = figures_.size() - to_do_.size();

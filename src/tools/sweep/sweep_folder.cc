@@ -73,6 +73,14 @@ std::optional<std::string> SweepFolder::started_as(const std::string& name) cons
   return read_data_file(path_, fs::path{kPending} / (name + ".id"), kLongestId);
 }
 
+std::vector<std::string> SweepFolder::started() const {
+  std::vector<std::string> names;
+  for (const fs::path& entry : fs::directory_iterator(path_ / kPending)) {
+    if (entry.extension() == ".id") names.push_back(entry.stem());
+  }
+  return names;
+}
+
 void SweepFolder::note_files(const std::string& name, std::string_view text) const {
   write_data_file(path_, fs::path{kPending} / (name + ".files"), text);
 }

@@ -36,6 +36,8 @@ class SweepFolder {
 
   void note_start(const std::string& name, const std::string& id) const;
   std::optional<std::string> started_as(const std::string& name) const;
+  // The names of all that have an id and no result of it yet.
+  std::vector<std::string> started() const;
   void note_files(const std::string& name, std::string_view text) const;
   // Empty if nothing was noted.
   std::string files_of_try(const std::string& name) const;
