@@ -6,7 +6,7 @@
 
 **Cause.** A mirror won only if the disk's file was its beginning. A power cut seldom leaves that: a length reaches the disk before the bytes, which read as zeros, and a rewritten header is an old one.
 
-**Fix.** Mirrors and rescued files carry each file's time. A mirror that is [not outdated](bug-stale-mirror-outvotes-sound-disk.md) wins if the disk's file is shorter, if it differs only by zeros, or if it is as long and under 2 s newer.
+**Fix.** Mirrors and rescued files carry each file's time. A mirror that is [not outdated](bug-stale-mirror-outvotes-sound-disk.md) wins if the disk's file is shorter, if it differs only by zeros, or if it is as long and under 2 s newer. That last rule [was wrong](bug-stale-mirror-replaces-synced-file.md), and is gone.
 
 **Failed tries.** The fix for stale mirrors kept the test for a beginning, and its tests made a power cut by shortening a file.
 

@@ -5,6 +5,7 @@ import signal
 
 import pytest
 from support.mirrors import mirrors_with
+from support.processes import kill
 from support.program import DEGRADED
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
@@ -72,9 +73,10 @@ def test_after_a_power_cut_the_better_of_disk_and_mirror_is_taken(skein, local_c
         "zeros after the end": (written + bytes(5), 1),
         "a hole": (written[:5] + bytes(5) + written[10:], 60),
         "old header": (b"HEADER, and", 1),
-        "old content": (written.upper(), 0),
     }
     newer = {"longer": (b"HEADER, and then lines and more", 1), "rewritten": (written.upper(), 60)}
+    # A write through mmap leaves the time as it is, and fdatasync does not save it.
+    newer |= {f"synced {later}": (written.upper(), later) for later in (-1, 0, 1)}
     source, last = skein.folder / "source", skein.folder / "last"
     source.write_bytes(written)
     last.write_bytes(os.urandom(1000))
@@ -101,3 +103,61 @@ def test_after_a_power_cut_the_better_of_disk_and_mirror_is_taken(skein, local_c
     skein("fetch", "last", "--revision", "latest", "--out", "after", *cluster.options)
     expected = dict.fromkeys(torn, written) | {name: content for name, (content, _) in newer.items()}
     assert {name: (skein.folder / "after/apps/w" / name).read_bytes() for name in expected} == expected
+
+
+def start_with_a_file(skein, cluster):
+    """The test writes in the application's place."""
+    endpoints = [endpoint("london", host="h1"), endpoint("new-york", host="h0")]
+    app = {"name": "w", "on": "london", "command": "touch $SKEIN_OUT/state; sleep 600"}
+    settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
+    run = skein.start_run(settings, *cluster.options)
+    return run, wait_until(lambda: next(cluster.folder.glob("h1/store/unsaved/*.1/apps/w/state"), 0), "it")
+
+
+def cut_power(cluster, run, path):
+    kill(cluster.pid("h1"))
+    run.result(DEGRADED)
+    (path.parents[2] / "last-look").write_text("another-boot\n1")
+
+
+def as_fetched(skein, cluster):
+    cluster.up()
+    skein("fetch", "last", "--revision", "latest", "--out", "after", *cluster.options)
+    return (skein.folder / "after/apps/w/state").read_bytes()
+
+
+def test_after_a_power_cut_a_longer_file_that_was_replaced_does_not_come_back(skein, local_cluster):
+    cluster = local_cluster(3)
+    old, new = os.urandom(2000), os.urandom(1000)
+    run, path = start_with_a_file(skein, cluster)
+    for content, time in (old, 1000), (new, 1001):
+        draft = skein.folder / "draft"
+        draft.write_bytes(content)
+        os.utime(draft, (time, time))
+        draft.rename(path)
+        wait_until(lambda: mirrors_with(cluster, content) == 2, "the output")
+    cut_power(cluster, run, path)
+    # The disk is now as if the last renaming had not reached it.
+    (path.parents[2] / "shrunk").unlink(missing_ok=True)
+    path.write_bytes(old)
+    os.utime(path, (1000, 1000))
+    assert as_fetched(skein, cluster) == new
+
+
+@pytest.mark.parametrize("kind", ["recording", "database"])
+def test_after_a_power_cut_a_longer_mirror_that_was_patched_wins_only_if_it_agrees(
+    skein, local_cluster, kind
+):
+    """A mirror finds a changed header at once, and changes in the middle only in time."""
+    cluster = local_cluster(3)
+    body, header, end = os.urandom(2_000_000), os.urandom(4096), os.urandom(1000)
+    run, path = start_with_a_file(skein, cluster)
+    with path.open("r+b", buffering=0) as file:
+        for offset, content in (0, body), (0, header), (len(body), end):
+            os.pwrite(file.fileno(), content, offset)
+            wait_until(lambda: mirrors_with(cluster, content) == 2, "the output")
+    mirrored = path.read_bytes()
+    cut_power(cluster, run, path)
+    on_disk = body if kind == "recording" else body[:1_000_000] + b"a commit" + body[1_000_008:]
+    path.write_bytes(on_disk)
+    assert as_fetched(skein, cluster) == (mirrored if kind == "recording" else on_disk)

@@ -281,3 +281,21 @@ def test_hosts_whose_stores_were_moved_do_not_deny_their_runs(skein, local_clust
     skein("cluster", "down", file, expect=5)
     skein("cluster", "up", file)
     assert fetched(skein, run, "--cluster", file) == digests
+
+
+def test_a_listing_fixes_no_result_while_its_output_waits_for_room(skein, machines):
+    network, store = machines(1).network, skein.folder / "data"
+    network.shell(
+        f"mkdir -p {store}; mount -t tmpfs -o size=64m small {store}; fallocate -l 32M {store}/other"
+    )
+    command = f"head -c 20M /dev/urandom > $SKEIN_OUT/data; touch {skein.folder}/written; sleep 600"
+    client = skein.start_run(
+        scenario(duration="10 min", apps=[{"name": "w", "on": "london", "command": command}])
+    )
+    wait_until((skein.folder / "written").exists, "the output")
+    client.signal(signal.SIGKILL)
+    wait_until(lambda: "running" not in skein("runs", expect=None).stdout, "the run to end")
+    assert "cannot be saved yet" in skein("runs", expect=None).stderr
+    network.shell(f"rm {store}/other")
+    skein("fetch", "last", "--out", "result")
+    assert (skein.folder / "result/apps/w/data").stat().st_size == 20 << 20

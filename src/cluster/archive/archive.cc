@@ -100,8 +100,10 @@ StoredRun Archive::describe(RunView view, std::vector<std::string>& notes) {
       return {.run = view.run, .standing = Standing::kDraft};
     }
     const bool is_whole = !store_.has_unfinished(view.run);
-    // A backup without the revision could be one from before the run was saved. Copies may be incomplete.
-    if (is_whole && store_.was_enrolled(view.run)) {
+    // A backup without the revision could be one from before the run was saved. Copies may be incomplete, and
+    // output may be waiting for room.
+    if (is_whole && store_.was_enrolled(view.run) &&
+        std::ranges::count(store_.unsaved_runs(), view.run) == 0) {
       try {
         conclude_with_every_author(view, Author::kHost);
       } catch (const std::runtime_error& error) {

@@ -77,7 +77,8 @@ class Results {
  public:
   virtual ~Results() = default;
 
-  // Oldest first, without the `running` ones that have no result. It writes no revision.
+  // Oldest first, without the `running` ones that have no result. It writes only the revision of a run that
+  // was deserted in a store without a cluster.
   virtual Listing list(const std::vector<std::string>& running) = 0;
   // The id of the latest that has ended. Throws NotSaved if hosts that do not answer may have a later one.
   // If it is asked `to_remove` that run, it also throws whenever the user may mean another.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <fstream>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/long_path.hh"
@@ -43,15 +44,25 @@ bool has_only_holes(const fs::path& rescued, const fs::path& mirrored) {
   return has_hole || surplus < kDiskBlock;
 }
 
+// Whether `rescued` has bytes other than zeros that `mirrored` has not, away from its ends.
+bool differs_in_the_middle(const fs::path& rescued, const fs::path& mirrored) {
+  constexpr uint64_t kEdge = 64 << 10;
+  const uint64_t size = fs::file_size(rescued);
+  std::ifstream first(rescued, std::ios::binary), second(mirrored, std::ios::binary);
+  std::istreambuf_iterator<char> own(first), other(second);
+  for (uint64_t at = 0; at + kEdge < size; ++at, ++own, ++other) {
+    if (at >= kEdge && *own != *other && *own != '\0') return true;
+  }
+  return false;
+}
+
 // For a disk that may have lost power, and a file that is not known to have shrunk since it was mirrored.
-// `newer_by` is by the file's times.
-bool has_lost_writes(const fs::path& rescued, const fs::path& mirrored, Nanos newer_by) {
-  // A file's time reaches the disk sooner than its bytes, so bytes this young are unlikely to be there.
-  constexpr Nanos kTooYoung = std::chrono::seconds{2};
-  if (!fs::is_regular_file(rescued)) return false;
-  const auto length = fs::file_size(rescued) <=> fs::file_size(mirrored);
-  return std::is_lt(length) || (std::is_eq(length) && newer_by < kTooYoung) ||
-         has_only_holes(rescued, mirrored);
+// Other bytes at the same length may have been synced, whatever the times say. A mirror that was patched may
+// be a mixture of versions.
+bool has_lost_writes(const fs::path& rescued, const fs::path& mirrored, bool was_patched) {
+  if (fs::file_size(rescued) < fs::file_size(mirrored))
+    return !was_patched || !differs_in_the_middle(rescued, mirrored);
+  return has_only_holes(rescued, mirrored);
 }
 
 // Whether a file or a folder is there, or a file is in the place of one of its folders.
@@ -64,31 +75,40 @@ struct Mirrored {
   HostId host{};
   std::map<std::string, uint64_t> last_changed;  // The look, for each file.
   std::map<std::string, Nanos> modified;
+  std::map<std::string, Nanos> replaced;  // The last time of the version before, for a file that had one.
+  std::set<std::string> patched;
 };
 
 // Files that are being renamed lie beside `folder`.
 Mirrored write_mirrored_files(const fs::path& part, const fs::path& folder) {
   Mirrored mirror;
   std::vector<std::string> changed;
+  const auto remove = [&](const std::string& path) {
+    fs::remove_all(ShortPath(inside(folder, path)).get());
+    if (mirror.modified.contains(path)) mirror.replaced[path] = mirror.modified[path];
+    mirror.patched.erase(path);
+  };
   const Overloaded take{
       [&](const PartStart& start) { mirror.host = start.host; },
       [&](const FilePiece& piece) {
         const bool is_removed = piece.offset == FileTail::kFileRemoved;
-        if (is_removed || piece.offset == 0) fs::remove_all(ShortPath(inside(folder, piece.path)).get());
+        if (is_removed || piece.offset == 0) remove(piece.path);
         if (!is_removed) write_piece(folder, piece);
         changed.push_back(piece.path);
       },
       [&](const FilePatch& patch) {
         OutputFile(inside(folder, patch.path), 0).write_at(patch.offset, patch.bytes);
         changed.push_back(patch.path);
+        mirror.patched.insert(patch.path);
       },
       [&](const FileMove& move) {
         const fs::path place = inside(folder, move.path),
                        aside = folder.parent_path() / std::to_string(move.inode);
         if (!move.is_arrival) return fs::rename(ShortPath(place).get(), aside);
-        fs::remove_all(ShortPath(place).get());
+        remove(move.path);
         make_folders(place.parent_path());
         fs::rename(aside, ShortPath(place).get());
+        mirror.patched.insert(move.path);  // It may have been, under its old name.
         changed.push_back(move.path);
       },
       [&](const FileTime& file) { mirror.modified[file.path] = Nanos{file.modified_unix_ns}; },
@@ -160,7 +180,13 @@ void add_mirrored_files(const fs::path& part, std::span<const Part> file_parts, 
       // Release 0.3.1 stored no times, and its results keep its rule.
       if (!mirror.modified.contains(name) || !rescued.modified.contains(name))
         return is_beginning_of(place.get(), path.get());
-      return has_lost_writes(place.get(), path.get(), rescued.modified[name] - mirror.modified.at(name));
+      if (!fs::is_regular_file(place.get())) return false;
+      // A length reaches the disk with its time, so the mirror has seen this file give way to a later one.
+      const Nanos own = rescued.modified[name];
+      const bool was_replaced = mirror.replaced.contains(name) && own <= mirror.replaced.at(name) &&
+                                own < mirror.modified.at(name) &&
+                                fs::file_size(place.get()) > fs::file_size(path.get());
+      return was_replaced || has_lost_writes(place.get(), path.get(), mirror.patched.contains(name));
     };
     if (!fs::is_regular_file(path.get()) || (is_taken(place.get()) && !is_better())) continue;
     make_folders((folder / name).parent_path());
