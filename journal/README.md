@@ -173,6 +173,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 
 - [A choice of congestion control can fail with `EINTR`](bug-congestion-choice-fails-with-eintr.md)
 - [TCP outside the main routing table runs the machine's congestion control](bug-own-table-changes-tcp.md)
+- [A sweep knows failures and totals only by English words](bug-sweep-knows-only-english.md)
+- [A sweep misses a changed file whose name is computed](bug-sweep-misses-computed-name.md)
 
 ## Bugs that are fixed
 
@@ -231,9 +233,11 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A sweep that was killed refused its own log](bug-crashed-sweep-refuses-its-log.md)
 - [Ctrl-C misses a host that is cut off at that moment](bug-ctrl-c-misses-a-cut-off-host.md)
 - [Damaged copies passed `cluster up`](bug-damaged-copies-pass-cluster-up.md)
+- [A route with a dead hop ran the machine's congestion control](bug-dead-hop-changes-tcp.md)
 - [A dead host's application output had one copy](bug-dead-hosts-app-output-is-lost.md)
 - [A satellite that decays in mid-run may get no warning](bug-decay-warning-only-at-the-end.md)
 - [A later start flies a satellite that has decayed](bug-decayed-satellite-flies-again.md)
+- [Output with more levels than descriptors could not be replaced](bug-deep-output-cannot-be-replaced.md)
 - [A degraded run's replay was no longer compared to the nanosecond](bug-degraded-replay-is-lenient.md)
 - [A write to /dev/stderr erased what had been printed](bug-dev-stderr-erases-output.md)
 - [A track and a trace that were "kept in step" parted under dilation](bug-dilation-parts-track-and-trace.md)
@@ -267,6 +271,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`exec` outlasted its command, and ignored signals](bug-exec-hangs-on-background-child.md)
 - [`skein exec` ignored its caller's environment](bug-exec-ignores-callers-environment.md)
 - [At a terminal, `exec` ignored a redirected standard error](bug-exec-ignores-stderr-redirect.md)
+- [`skein exec` in the background could not be ended](bug-exec-in-background-cannot-be-ended.md)
 - [`skein exec --run A` ran inside run B](bug-exec-lands-in-another-run.md)
 - [`exec` lost a finished command's output when the run ended](bug-exec-output-cut-at-end.md)
 - [`explain` said that a queue was full when CoDel dropped the packet](bug-explain-calls-codel-drop-full.md)
@@ -303,6 +308,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Output on a full disk cost a healthy host its mirrors](bug-full-disk-output-drops-mirrors.md)
 - [A full disk refused a run slowly, and with the wrong status](bug-full-disk-refuses-with-exit-1.md)
 - [A control message was dropped, and the run hung](bug-full-outbox-drops-round-and-wedges-run.md)
+- [Output with a gap in its middle was said only to lack its end](bug-gap-in-output-is-called-a-missing-end.md)
 - [A handover's notice ignored a change that removed the gap after it](bug-gap-notice-ignores-change-in-outage.md)
 - [A gap's notice ignores an event that ends the gap](bug-gap-notice-ignores-event.md)
 - [A gateway did not count the packets that came down to it](bug-gateway-ranking-misses-uploads.md)
@@ -430,6 +436,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A removed run was listed as `running`](bug-removed-run-listed-as-running.md)
 - [A file that was renamed lost its mirror](bug-renamed-output-loses-its-mirror.md)
 - [A backup that was taken twice restored only the first one's runs](bug-repeated-backup-restores-only-the-first.md)
+- [After a power cut, a file that had been replaced by a shorter one came back](bug-replaced-file-comes-back-after-power-cut.md)
 - [`replay` copied a private table into its result](bug-replay-copies-private-file.md)
 - [A replay's `paths.csv` is sparse, and differs each time](bug-replay-paths-by-wall-clock.md)
 - [A gateway named with a space at its end could not be replayed](bug-replay-refuses-name-with-edge-space.md)
@@ -454,6 +461,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`run` names a line of the resolved scenario](bug-run-blames-resolved-line.md)
 - [A host's repair waited 2 s for each object](bug-run-waits-for-repair.md)
 - [`skein runs` during a restore lost a sound run](bug-runs-during-restore-loses-run.md)
+- [`skein runs` fixed a result while its output waited for room](bug-runs-fixes-result-without-unsaved-files.md)
 - [`skein runs` called saved runs `not saved`](bug-runs-trusts-a-cut-off-host.md)
 - [A satellite's lost packets still took their turns](bug-satellite-keeps-queue-through-down.md)
 - [A deserted run that read `saved` could not be restored to a cluster](bug-saved-deserted-run-does-not-restore.md)
@@ -480,6 +488,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Small packets lose their share of a cell](bug-small-packets-lose-their-cell-share.md)
 - [With `spread`, an unused satellite's `down` changed a terminal's choice](bug-spread-redraws-for-unused-satellite.md)
 - [A stale mirror of applications' output outvotes a sound disk](bug-stale-mirror-outvotes-sound-disk.md)
+- [After a power cut, a half-patched mirror replaced a synced database](bug-stale-mirror-replaces-synced-file.md)
 - [Stations in degrees, minutes and hemisphere were read as whole degrees east](bug-station-list-loses-hemisphere.md)
 - [`status` changes sides as a partitioned run ends](bug-status-changes-sides.md)
 - [On an endpoint, `skein status` denied the run that it was in](bug-status-denies-run-from-endpoint.md)
@@ -512,12 +521,16 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A sweep's mean left out JSON rows that reported a failure](bug-sweep-mean-skips-failed-json-rows.md)
 - [A sweep's mean skipped failures that had a number or a colon](bug-sweep-mean-skips-numbered-timeouts.md)
 - [A sweep passed over lines such as `rtt timed out`](bug-sweep-mean-skips-timeouts.md)
+- [A sweep averaged percentiles, flagged totals and logged failures](bug-sweep-mean-takes-percentile-rows.md)
 - [A sweep still mixed two programs' runs](bug-sweep-misses-changed-program.md)
 - [A sweep missed nine ways of changing a settings file](bug-sweep-misses-changed-settings-file.md)
+- [A sweep missed a changed file that was named behind braces](bug-sweep-misses-file-behind-braces.md)
 - [A sweep missed a changed file that a loop's second line named](bug-sweep-misses-file-in-continued-loop.md)
 - [A sweep missed a changed file whose name was part of a word](bug-sweep-misses-file-named-by-endpoint.md)
 - [A sweep missed a changed file that a command named through `$SKEIN_SEED`](bug-sweep-misses-file-named-by-seed.md)
 - [A sweep missed a change to a program that a variable names](bug-sweep-misses-program-named-by-variable.md)
+- [A file that was saved unchanged passed for a sweep's output](bug-sweep-mixes-after-idle-save.md)
+- [A sweep stopped watching a program that was rebuilt](bug-sweep-mixes-after-rebuild.md)
 - [A sweep read `1,200` as 1.2, and lost columns to a comma](bug-sweep-reads-thousands-as-decimals.md)
 - [A sweep refused a program that its own command makes](bug-sweep-refuses-its-own-output.md)
 - [A sweep refused a mend that was made while it ran](bug-sweep-refuses-mend-while-running.md)
@@ -535,6 +548,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`36.000` between tabs was always 36](bug-tabs-read-thousands-as-decimals.md)
 - [A frame with a VLAN tag gets two rows](bug-tagged-frame-counted-twice.md)
 - [A run that lost two machines of three never got a result](bug-taken-out-hosts-leave-no-result.md)
+- [A run that outlived its sweep counted as having had a newer file](bug-taken-up-run-gets-new-file.md)
 - [TCP kept a route that had gone with its next hop, or had expired](bug-tcp-keeps-removed-route.md)
 - [In loose order hops get later without bound](bug-thin-network-never-stops.md)
 - [A client is told that nothing runs, while a run goes on](bug-told-that-nothing-runs.md)
@@ -559,6 +573,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After an upgrade the old hosts could not be stopped](bug-upgrade-cannot-stop-old-hosts.md)
 - [An upgrade forgot the removals of a store that had been moved](bug-upgrade-forgets-moved-tombstones.md)
 - [An upgrade started empty twins of systemd hosts on loopback](bug-upgrade-twins-loopback-units.md)
+- [After an upgrade, a killed sweep was refused for its own log](bug-upgraded-sweep-refuses-its-log.md)
 - [A `usable` run said that real packets kept time when some had not](bug-usable-says-kept-time.md)
 - [`--vary` dropped a burst that `--set` gave](bug-vary-drops-explicit-set.md)
 - [Connections to the live view left a run unsaved](bug-view-callers-end-the-run.md)

@@ -6,6 +6,6 @@
 
 **Cause.** A point was doubted only between semicolons, though such a spreadsheet also saves with tabs.
 
-**Fix.** Between tabs, scenario format 5 refuses a column that has both forms and no sure decimal. A bare `0` does not count, since many programs write it beside fixed decimals.
+**Fix.** Between tabs, scenario format 5 refuses a column that has both forms and no sure decimal. A single digit or a negative number does not count, since many programs write `0` or `-1` beside fixed decimals. The first fix excused only `0`, which the `input-fixes` check caught.
 
 **Test.** `Misreading.APointBetweenTabsMayGroupThousands`.

@@ -477,7 +477,8 @@ double CsvReader::number_in(std::string_view written, size_t column) {
     }
     digits[mark] = '.';
   } else {
-    point_doubts_[column].has_whole_number |= separator_ != '\t' || digits != "0";
+    // Programs write 0 or -1 for "none" beside fixed decimals.
+    point_doubts_[column].has_whole_number |= separator_ != '\t' || (digits.size() > 1 && digits[0] != '-');
   }
   const std::optional<double> value = parse_number(digits);
   if (!value) {

@@ -174,6 +174,8 @@ TEST(Misreading, APointBetweenTabsMayGroupThousands) {
   expect_refused_unless_stored(text, "which could be");
   EXPECT_EQ(weighted(text, {}, 4), "1 2 36;3 4 975;");
   EXPECT_THAT(weighted("lat\tlon\tweight\n1\t2\t36.000\n3\t4\t0\n"), HasSubstr("1 2 36;"));
+  const char* const track = "time_s\tlat\tlon\taltitude_m\n0\t48\t9\t36.500\n600\t48\t9\t-1\n";
+  EXPECT_EQ(endpoint_with(kTracked, track).track[0].altitude_m, 36.5);
   EXPECT_EQ(weighted("lat\tlon\tweight\n1\t2\t36.000\n3\t4\t9.750\n"), "1 2 36;3 4 9.75;");
   EXPECT_EQ(weighted("lat\tlon\tweight\n1\t2\t36.000\n3\t4\t975\n5\t6\t0.5\n"), "1 2 36;3 4 975;5 6 0.5;");
 }
