@@ -69,6 +69,7 @@ def test_a_file_named_by_one_of_skeins_variables_is_seen(skein, name, value):
         ("cat in_{10..02..4}", "in_06"),
         ("for n in {1..3}; do cat in_$n; done", "in_2"),
         ("for n in {a,b}{1..2}; do cat in_$n; done", "in_b2"),
+        ("for t in {1..100}; do :; done; for a in x y z; do for b in 1 2 3; do cat $a$b; done; done", "x3"),
         ("for n in {1..9999}; do cat in_$n || break; done", "in_1"),
     ],
 )

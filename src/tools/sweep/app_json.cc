@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -79,6 +81,12 @@ std::string with_key(const std::string& keys, const std::string& key) {
   return keys.empty() ? key : fmt::format("{}.{}", keys, key);
 }
 
+// "summary" is one. "all_acked" and "above_average" tell of a sample.
+bool is_flag_of_total(std::string_view path) {
+  constexpr std::array kKeys{"summary", "total", "aggregate", "is_summary", "is_total"};
+  return std::ranges::count(kKeys, path.substr(path.rfind('.') + 1)) > 0;
+}
+
 // The entries of a list share its name. `path` has the keys from the nearest list down.
 JsonContent add_json(const nlohmann::json& value, const std::string& name, const std::string& path, int depth,
                      StatisticLabels& labels, FileMeans& means) {
@@ -100,9 +108,10 @@ JsonContent add_json(const nlohmann::json& value, const std::string& name, const
     content.numbers.insert(name);
   } else if (is_failed_field(path, text)) {
     content.failure = path.empty() ? text : fmt::format("{}: {}", path, text);
-  } else if (const std::string label = text == "true" ? path.substr(path.rfind('.') + 1) : text;
-             labels.has(label)) {
-    content.statistic = label;
+  } else if (labels.has(text)) {
+    content.statistic = text;
+  } else if (text == "true" && is_flag_of_total(path)) {
+    content.statistic = path;
   } else if (!is_missing_value(text)) {
     content.remark = path.empty() ? text : fmt::format("{}: {}", path, text);
   }

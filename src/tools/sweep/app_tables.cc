@@ -135,8 +135,8 @@ class StatisticRows {
   StatisticLabels labels_;
 };
 
-// Finds a total by its sum, whatever its label says. A sample may have that sum by chance, so the row must
-// also stand out in its first cell: by a blank below labels, or by a label below numbers.
+// Finds a total by its sum. A sample may have that sum by chance, so it is sure only of a row that lacks the
+// label of those above it.
 class SummedRows {
  public:
   explicit SummedRows(size_t columns) : sums_(columns) {}
@@ -150,15 +150,12 @@ class SummedRows {
       sums_[place] += value;
     }
     const std::string_view first = rows.text(0);
-    const bool is_number = is_measurement(first), is_label = !first.empty() && !is_number;
+    const bool is_label = !first.empty() && !is_measurement(first);
     if (has_sum && first.empty() && labels_ == rows_)
       means.refuse("a row with no label is the total of those above it, and no sample");
-    if (has_sum && is_label && numbers_ == rows_)
-      means.refuse(fmt::format("the row {} is the total of those above it, and no sample", excerpt(first)));
     doubtful_ = has_sum && is_label ? first : "";
     ++rows_;
     labels_ += is_label ? 1 : 0;
-    numbers_ += is_number ? 1 : 0;
   }
 
   void end(FileMeans& means) const {
@@ -169,7 +166,7 @@ class SummedRows {
 
  private:
   std::vector<double> sums_;
-  size_t rows_ = 0, labels_ = 0, numbers_ = 0;
+  size_t rows_ = 0, labels_ = 0;
   std::string doubtful_;
 };
 

@@ -84,13 +84,19 @@ std::set<std::string> braced_words_of(std::string_view script) {
   return words;
 }
 
+bool has_range(std::string_view word) {
+  const size_t dots = word.find("..", word.find('{'));
+  return dots != std::string_view::npos && std::isalnum(static_cast<unsigned char>(word[dots - 1])) != 0;
+}
+
 // A script as its shell would see it, with what is known of the variables: those of the environment, and
-// those that it sets to plain words. `turn` picks one word for each of its for loops.
+// those that it sets to plain words. `turn` picks one word for each of its for loops. Unless it is
+// `with_ranges`, a word such as {1..100} gives a loop only its first choice.
 class Expansion {
  public:
   static constexpr size_t kMostTurns = 256;
 
-  Expansion(std::string_view script, size_t turn) : turn_(turn) {
+  Expansion(std::string_view script, size_t turn, bool with_ranges) : with_ranges_(with_ranges), turn_(turn) {
     for (std::string_view rest = script; !rest.empty();) {
       const std::string name = take_name(rest);
       text_ += name;
@@ -129,7 +135,9 @@ class Expansion {
       const bool is_split = rest.starts_with('$');
       const std::string word = take_word(rest);
       if (!is_split || word.find(' ') == std::string::npos) {
-        std::ranges::move(expand_braces(word), std::back_inserter(values));
+        std::vector<std::string> choices = expand_braces(word);
+        if (!with_ranges_ && has_range(word)) choices.resize(1);
+        std::ranges::move(choices, std::back_inserter(values));
         continue;
       }
       std::istringstream parts{word};
@@ -177,6 +185,7 @@ class Expansion {
 
   std::map<std::string, std::string> set_{{"PWD", "."}};
   std::string text_;
+  bool with_ranges_;
   size_t turn_, turns_ = 1;
 };
 
@@ -268,10 +277,13 @@ std::map<std::string, NamedFile> files_named_in(std::string_view script, const f
   // Turns have much in common, which is looked at once.
   std::set<std::string> texts;
   std::set<fs::path> braced;
-  for (size_t turn = 0, turns = 1; turn < turns; ++turn) {
-    const Expansion expansion{joined, turn};
-    turns = std::max(turns, expansion.turns());
-    if (texts.insert(expansion.text()).second) add_files(script, expansion, folder, files, braced);
+  // A long range would use up the turns that the other loops need.
+  for (const bool with_ranges : {false, true}) {
+    for (size_t turn = 0, turns = 1; turn < turns; ++turn) {
+      const Expansion expansion{joined, turn, with_ranges};
+      turns = std::max(turns, expansion.turns());
+      if (texts.insert(expansion.text()).second) add_files(script, expansion, folder, files, braced);
+    }
   }
   return files;
 }

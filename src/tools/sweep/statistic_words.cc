@@ -36,7 +36,8 @@ bool StatisticLabels::has(std::string_view label) {
     return is_statistic(label);
   constexpr std::array kUsual{"25", "50", "75", "90", "95", "99", "99.9", "999", "99.99", "9999"};
   are_peers_numbered_ |= std::ranges::count(kUsual, label.substr(1)) == 0;
-  return !are_peers_numbered_;
+  // A file with quartiles has p50 too.
+  return !are_peers_numbered_ && !label.ends_with("25") && !label.ends_with("75");
 }
 
 }  // namespace skein

@@ -218,12 +218,17 @@ TEST_F(Measures, ATotalInJsonOrWithNoLabelIsNoSample) {
 }
 
 TEST_F(Measures, ATotalInUnknownWordsIsFoundByItsSum) {
-  const AppMeasurements sure = of_file("t.csv", "flow,n\n1,10\n2,30\nSumme,40\n");
-  EXPECT_THAT(sure.measurements, testing::IsEmpty());
-  EXPECT_THAT(sure.unread, ElementsAre(HasSubstr("total")));
   EXPECT_THAT(of_file("t.csv", "flow,n\na,10\nb,30\nSumme,40\n").unread, ElementsAre(HasSubstr("Summe")));
   EXPECT_EQ(numbers_in("t.csv", "flow,n\na,1\nb,2\nc,3\nd,4\n"), (Numbers{{"a/t.csv|n|", 2.5}}));
   EXPECT_EQ(numbers_in("t.csv", "flow,n\n1,1\n2,2\n3,3\n").at("a/t.csv|n|"), 2);
+}
+
+TEST_F(Measures, SamplesThatOnlyLookLikeTotalsKeepTheirMean) {
+  for (const auto& [name, bytes] : std::vector<std::array<std::string, 2>>{
+           {"t.json", R"({"ms":10,"all_acked":true} {"ms":30,"all_acked":false})"},
+           {"t.csv", "limit,streams,ms\n10,1,10\n20,2,30\nunlimited,3,20\n"},
+           {"t.csv", "peer,ms\np25,10\np26,20\np27,30\n"}})
+    EXPECT_EQ(by_label(of_file(name, bytes).measurements)["a/" + name + "|ms|"], 20) << bytes;
 }
 
 TEST_F(Measures, WordsThatMayReportAFailureAreNeverPassedOverInSilence) {
