@@ -6,10 +6,12 @@
 
 **Cause.** [An earlier fix](bug-pop-hops-cross-a-down-gateway.md) took the gateway out of the way between such servers, and left no router to answer.
 
-**Fix.** A packet that is too big goes to the nearest gateway that its sender has left, which drops it and answers, as for any other destination. If every gateway of the PoP is down, there is still no answer.
+**Fix.** A packet that is too big goes to the nearest gateway that its sender has left, which drops it and answers, as for any other destination.
 
-**Not taken.** An answer made at the sender's edge would need a router's address, and `hops.csv` would again name a gateway that may be down.
+That first left a PoP with every gateway down without an answer. The sender's edge now makes that one. It bears the receiver's address, since a kernel takes no packet from its own, and its row goes from the sender to itself.
+
+**Not taken.** An answer in a gateway's name would have `hops.csv` name one that is down. One that the receiver sends would enter on another host, behind that host's watermark.
 
 **Cost.** The answer takes the fibre's delay both ways.
 
-**Test.** `test_path_mtu_discovery_works_between_servers_at_one_pop` in `tests/system/test_pops.py`.
+**Test.** `test_path_mtu_discovery_works_between_servers_at_one_pop` and `test_path_mtu_discovery_works_at_a_pop_that_has_no_gateway_left` in `tests/system/test_pops.py`.

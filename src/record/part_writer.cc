@@ -126,6 +126,7 @@ struct PartWriter::State {
   const PartOptions options;
   MessageQueue queue;
   std::atomic<uint64_t> lost{0};
+  std::atomic<RunTime> last_hop{RunTime::min()};
   std::atomic<bool> has_ended = false;  // The part is closed, or its thread has failed.
 
   std::mutex writing;  // Held across the sink. Its holder is the queue's consumer.
@@ -157,7 +158,12 @@ PartWriter::~PartWriter() {
 
 void PartWriter::write(const Entry& record) noexcept { state_->push<Entry>(bytes_of(record)); }
 void PartWriter::write(const Ending& record) noexcept { state_->push<Ending>(bytes_of(record)); }
-void PartWriter::write(const Hop& record) noexcept { state_->push<Hop>(bytes_of(record)); }
+void PartWriter::write(const Hop& record) noexcept {
+  RunTime last = state_->last_hop;
+  while (last < record.arrived && !state_->last_hop.compare_exchange_weak(last, record.arrived)) {
+  }
+  state_->push<Hop>(bytes_of(record));
+}
 void PartWriter::write(const Handover& record) noexcept { state_->push<Handover>(bytes_of(record)); }
 void PartWriter::write(const Notice& record) noexcept { state_->push<Notice>(bytes_of(record)); }
 void PartWriter::write(const LinkSample& record) noexcept { state_->push<LinkSample>(bytes_of(record)); }
@@ -177,6 +183,8 @@ void PartWriter::close(RunTime time) {
   const std::scoped_lock lock(state_->writing);
   if (state_->failure) std::rethrow_exception(state_->failure);
 }
+
+RunTime PartWriter::last_hop() const { return state_->last_hop; }
 
 HostFacts PartWriter::facts() const {
   const std::scoped_lock lock(state_->knowing);

@@ -53,6 +53,8 @@ class PartWriter final : public Recorder {
 
   // What has been written so far. Never waits for the sink.
   HostFacts facts() const;
+  // The latest start of a hop that it has been given, queued or not.
+  RunTime last_hop() const;
   // The pairs of nodes between which a real packet was sent before that time, and since those of
   // the last call. It first writes what is queued.
   std::vector<std::pair<NodeId, NodeId>> take_active_pairs(RunTime before);

@@ -107,6 +107,7 @@ def test_no_router_answers_between_servers_at_one_pop(skein):
         ("a", "delivered", "", "b", 1),
         ("b", "delivered", "", "a", 1),
         ("a", "no_link", "too_big", "a", 0),
+        ("a", "delivered", "", "a", 1),
         ("a", "no_link", "no_route", "a", 0),
     ]
     assert skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
@@ -126,6 +127,25 @@ def test_path_mtu_discovery_works_between_servers_at_one_pop(skein, hosts):
     rows = [(row["from"], row["detail"] or row["fate"], row["node"]) for row in result.packets]
     assert rows[:3] == [("a", "too_big", "far"), ("far", "delivered", "a"), ("a", "delivered", "b")]
     assert rows[-1] == ("b", "delivered", "a")
+    assert skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
+
+
+@pytest.mark.parametrize("version, hosts", [(4, 1), (4, 2), (6, 2)])
+def test_path_mtu_discovery_works_at_a_pop_that_has_no_gateway_left(skein, version, hosts):
+    settings = scenario(
+        duration="2 s",
+        gateways=[{"name": "g", "lat": 40, "lon": -3}],
+        pops=[{"name": "p", "lat": 40.5, "lon": -3.5}],
+        endpoints=[{"name": "a", "pop": "p"}, {"name": "b", "pop": "p", "mtu": 1300}],
+        events=[{"at": "0 s", "node": "g", "down": True}],
+        apps=[{"on": "a", "command": f"until ping -{version} -n -c 1 -s 1400 -M want b; do :; done"}],
+        record={"hops": True},
+    )
+    result = skein.run(settings, "--hosts", hosts)
+    rows = [(row["from"], row["detail"] or row["fate"], row["node"]) for row in result.packets]
+    assert rows[:3] == [("a", "too_big", "a"), ("a", "delivered", "a"), ("a", "delivered", "b")]
+    assert rows[-1] == ("b", "delivered", "a")
+    assert {hop[end] for hop in result.table("hops") for end in ("from", "to")} == {"a", "b"}
     assert skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
 
 

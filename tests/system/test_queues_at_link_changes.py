@@ -258,8 +258,18 @@ def test_a_packet_in_a_routers_queue_is_lost_when_its_link_goes_down(skein, buck
 def test_the_epochs_of_hops_after_the_end_are_in_the_table_of_epochs(skein):
     settings = world({"up_rate": "10 Mbit/s", "queue": "1 s"}, duration="1 s")
     result = send(skein, settings, flood("a", "v"), hosts=2)
-    named = {hop["epoch"] for hop in result.table("hops") if hop["to"] != "v"}
+    named = {hop["epoch"] for hop in result.table("hops")}
     assert max(named) > 90
     for host in result.hosts:
         assert named <= {row["epoch"] for row in result.table("epochs") if row["host"] == host}
     assert result.summary["epochs"]["applied"] == 50
+
+
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_a_last_hop_to_a_server_has_its_epoch_though_it_is_booked_long_before(skein, hosts):
+    settings = world(duration="1 s", gateway={"rate": "10 kbit/s", "queue": "10 s"})
+    result = send(skein, settings, [(number * MS, "a", "v", 1250) for number in range(5)], hosts)
+    named = {hop["epoch"] for hop in result.table("hops")}
+    assert max(named) >= 5000 * MS // EPOCH
+    for host in result.hosts:
+        assert named <= {row["epoch"] for row in result.table("epochs") if row["host"] == host}

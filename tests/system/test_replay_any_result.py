@@ -64,6 +64,21 @@ def test_a_pair_that_sends_only_after_the_last_sample_has_a_path(skein, duration
         assert {row["time_ns"] for row in result.table("paths")} == {duration_ms * 10**6}
 
 
+def test_the_last_sample_has_its_satellites_where_they_are_at_its_time(skein):
+    """A run that ends at 1 s takes it in the epoch before. A longer one has an epoch that starts then."""
+    packet = {"id": 64, "from": "london", "to": "new-york", "node": "new-york", "bytes": 100, "ttl": 64}
+
+    def places(duration):
+        settings = scenario(duration=duration, time={"dilation": 10, "epoch": "250 ms"})
+        rows = replay(skein, result_that_sent(skein, settings, [{**packet, "sent_ns": 1}]), 1).table("paths")
+        assert {row["time_ns"] for row in rows} == {10**9}
+        return [(row["node"], row["lat"], row["lon"]) for row in rows]
+
+    last = places("1 s")
+    assert len(last) > 3
+    assert last == places("2 s")
+
+
 @pytest.mark.parametrize("hosts", [1, 2])
 def test_a_run_that_is_stopped_has_its_last_paths(skein, hosts):
     answered = skein.folder / "answered"

@@ -106,6 +106,8 @@ def test_links_gives_the_rate_that_a_trace_gets_in_an_idle_cell(skein, name, way
     carried_bps = sum(12_000 for time in left if 200 * MS < time <= 1200 * MS)
     stated = [row[f"{way}_bps"] for row in result.table("links") if row["endpoint"] == "a"]
     assert statistics.mean(stated[2:12]) == pytest.approx(carried_bps, rel=0.02)
+    if name == "bursts":
+        assert max(stated[2:12]) <= 1.1 * carried_bps
 
 
 def test_path_gives_the_rate_that_bursts_get_in_a_cell(skein):

@@ -65,6 +65,7 @@ ShardLayout::ShardLayout(const RunPlan& plan, HostId host, bool has_network, con
 Shard::Shard(const ShardSetup& setup)
     : layout_(setup.layout),
       clock_(setup.clock),
+      part_(setup.recorder),
       environment_(setup.plan.environment.empty() ? own_environment() : setup.plan.environment),
       engine_(engine_setup(setup, fence_)),
       cursor_(engine_.timeline()) {
@@ -153,7 +154,11 @@ void Shard::stop_traffic(RunTime time) {
   if (replay_edge_) replay_edge_->close_entry();
 }
 
-bool Shard::is_empty() { return engine_.is_drained() && engine_.real_pool().in_use() == 0; }
+// Offline, a packet ends as soon as its last hop is booked, which may be long before that hop's epoch.
+bool Shard::is_empty() {
+  return engine_.is_drained() && engine_.real_pool().in_use() == 0 &&
+         engine_.have_all_passed(part_.last_hop());
+}
 
 void Shard::finish() {
   if (std::exchange(finished_, true)) return;

@@ -34,7 +34,7 @@ struct ShardSetup {
   const ShardLayout& layout;
   HostId host{};
   const RunClock& clock;
-  Recorder& recorder;
+  PartWriter& recorder;
   Cores app_cores;
   std::filesystem::path apps_folder;
   RequestChange request_change;
@@ -64,7 +64,7 @@ class Shard {
   void fence() { fence_.close(); }
   // Call it often, so that a long wait for an epoch is not taken for a pause.
   bool is_fenced() const { return edge_ ? !fence_.is_open(clock_.now()) : fence_.is_closed(); }
-  // Whether it holds no packet, and will make no synthetic one.
+  // Whether it holds no packet, and will make no synthetic one, and all hosts have applied its hops' epochs.
   bool is_empty();
   // Stops every thread that moves packets. Calling it again does nothing.
   void finish();
@@ -84,6 +84,7 @@ class Shard {
 
   const ShardLayout& layout_;
   const RunClock& clock_;
+  const PartWriter& part_;
   std::vector<std::string> environment_;
   mutable Fence fence_;
   Engine engine_;

@@ -156,7 +156,7 @@ void Access::drop(const Waiting& waiting, RunTime time, Fate fate, Detail detail
 
 // The engine hands over a server's packets as they leave their satellites, not in order of arrival at the
 // gateway, so they are not forced into order here. A constant delay reorders nothing. Only a server's own
-// packets, whose timestamps can be equal, are moved apart.
+// packets, whose timestamps can be equal, are moved apart. An answer to itself has no place in their order.
 void Access::cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway) {
   const bool is_up = direction_ == Direction::kUp;
   const bool is_within_pop = share_a_pop(context_.network, packet->entry.from, packet->entry.to);
@@ -172,7 +172,8 @@ void Access::cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway)
     if (!fibre) return context_.accounts.drop(*packet, Fate::kNoLink, Detail::kNoRoute);
   }
   RunTime arrival = packet->time + fixed_delay(epoch);
-  if (is_up) arrival = last_ground_arrival_ = std::max(arrival, last_ground_arrival_ + 1ns);
+  if (is_up && packet->entry.from != packet->entry.to)
+    arrival = last_ground_arrival_ = std::max(arrival, last_ground_arrival_ + 1ns);
   if (!is_within_pop || seeks_router)
     return cross(std::move(packet), epoch.id, gateway, fixed_delay(epoch) + *fibre, arrival + *fibre);
 

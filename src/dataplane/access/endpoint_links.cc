@@ -51,10 +51,9 @@ void EndpointLinks::offer_up(RealHandle packet) {
   const Entry& entry = packet->entry;
   if (const Detail refusal = refusal_at_entry(entry); refusal != Detail::kNone)
     return setup_.accounts.drop(*packet, Fate::kNoLink, refusal);
-  // With no gateway left, nothing can answer it.
   if (entry.too_big && share_a_pop(setup_.network, entry.from, entry.to) &&
       cursor_.at(entry.sent).endpoints[setup_.network.terminal_of(entry.from)].down)
-    return setup_.accounts.drop(*packet, Fate::kNoLink, Detail::kTooBig);
+    return answer_without_router(std::move(packet));
   packet->bound_for = cursor_.at(entry.sent).slot->satellite_of[setup_.network.terminal_of(entry.to)];
 
   if (cell_of(setup_.network, entry.from)) {
@@ -67,6 +66,16 @@ void EndpointLinks::offer_up(RealHandle packet) {
   attachments_[place].up.offer(std::move(packet));
   up_turns_.set(place, attachments_[place].up.next_turn());
   inject_crossed();
+}
+
+// For a packet that is too big for a server at its sender's PoP, which has no gateway left. The answer goes
+// from the sender to itself, so it enters on this host and at this time, as it will in a replay.
+void EndpointLinks::answer_without_router(RealHandle packet) {
+  const RunTime sent = packet->entry.sent;
+  RealHandle answer = setup_.edge.expire(std::move(packet), sent);
+  if (!answer) return;
+  answer->reached = sent;
+  offer_up(std::move(answer));
 }
 
 void EndpointLinks::inject_crossed() {

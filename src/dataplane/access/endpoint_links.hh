@@ -64,6 +64,7 @@ class EndpointLinks {
 
   size_t place_of(NodeId endpoint) const { return places_.at(endpoint); }
   void offer_up(RealHandle packet);
+  void answer_without_router(RealHandle packet);
   void inject_crossed();
   void serve_uplinks(RunTime entered);
   void take_arrival(RealHandle packet);

@@ -54,8 +54,10 @@ std::vector<std::string> fragments_for_path(const Network& network, NodeId from,
 std::string answer_to(const Network& network, const RealPacket& packet) {
   const std::optional<IpSummary> ip = summarise(packet.bytes());
   if (!ip || !ip->may_be_answered) return {};
-  const IpAddress router = address_of(network, packet.node, ip->source.version);
   const Entry& entry = packet.entry;
+  // A kernel takes no packet that comes from its own address.
+  const IpAddress router =
+      address_of(network, packet.node == entry.from ? entry.to : packet.node, ip->source.version);
   return entry.too_big ? too_big(packet.bytes(), router, kStationTtl, path_mtu(network, entry.from, entry.to))
                        : time_exceeded(packet.bytes(), router, kStationTtl);
 }

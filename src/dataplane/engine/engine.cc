@@ -179,6 +179,10 @@ void Engine::finish() {
 
 RunTime Engine::progress() const { return parts_->ledger.reported(); }
 
+bool Engine::have_all_passed(RunTime time) const {
+  return time < progress() && (!parts_->border || time < parts_->border->peers_progress());
+}
+
 bool Engine::is_drained() const {
   // Births are taken a tranche ahead, so every one is in the totals by the time that traffic stops.
   if (progress() < parts_->births.stop_time()) return false;

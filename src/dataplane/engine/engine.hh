@@ -44,6 +44,8 @@ class Engine {
 
   // The run time through which every worker has released everything.
   RunTime progress() const;
+  // Whether every host that is not lost is known to have run the window that has `time`.
+  bool have_all_passed(RunTime time) const;
   // Whether synthetic traffic has stopped and no synthetic packet is on this host. The network has drained
   // when that holds everywhere, real_pool() is unused, and each pair's sent and received counts agree and
   // stand still.

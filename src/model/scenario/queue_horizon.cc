@@ -58,7 +58,8 @@ QueueHorizon::QueueHorizon(const Scenario& scenario)
       isl_(scenario.isl),
       gateway_(scenario.gateway),
       packet_bytes_(largest_packet_bytes(scenario)),
-      chooses_by_ground_(scenario.handover.policy == HandoverSettings::Policy::kGround) {
+      chooses_by_ground_(scenario.handover.policy == HandoverSettings::Policy::kGround),
+      counts_every_slot_(scenario.format < 5) {
   for (const Gateway& gateway : scenario.gateways) gateways_.insert(gateway.name);
   for (const Endpoint& endpoint : scenario.endpoints) {
     endpoints_.insert(endpoint.name);
@@ -96,11 +97,19 @@ QueueHorizon::Name QueueHorizon::name_of(const Event& event) {
   return name;
 }
 
+// No other event gives a synthetic terminal a handover, and so an outage.
+bool QueueHorizon::may_move_terminals(const Event& event) const {
+  const auto leads = [this](const std::string& name) { return lead_terminals_.contains(name); };
+  if (std::ranges::any_of(event.names, leads)) return sets_links(event);
+  if (event.area) return event.down && !lead_terminals_.empty();
+  return event.down && event.names.size() == 1 && is_satellite(event.names.front());
+}
+
 void QueueHorizon::add(const Event& event, bool was_put_off) {
   const Name name = name_of(event);
   const RunTime start = next_epoch(event.at), until = std::max(next_epoch(event.until), start + epoch_);
   if (was_put_off) put_off_until_[name] = start;
-  if (sets_links(event)) extra_slots_.insert({start, until});
+  if (counts_every_slot_ ? sets_links(event) : may_move_terminals(event)) extra_slots_.insert({start, until});
   const auto names = [&](const std::set<std::string>& some) {
     return std::ranges::any_of(event.names, [&](const std::string& one) { return some.contains(one); });
   };

@@ -83,6 +83,7 @@ class QueueHorizon {
   static Limits limits_at(const Buckets& buckets, RunTime time);
   RunTime next_epoch(RunTime time) const;
   bool is_satellite(const std::string& name) const;
+  bool may_move_terminals(const Event& event) const;
   std::vector<const Subject*> find(const std::vector<Name>& names) const;
 
   RunTime concerned(const Event& change, const Query& query);
@@ -98,6 +99,7 @@ class QueueHorizon {
   GatewaySettings gateway_;
   double packet_bytes_;
   bool chooses_by_ground_;
+  bool counts_every_slot_;  // Also an extra one that can bring no outage.
   std::set<std::string> gateways_, endpoints_;
   std::set<std::string> lead_terminals_;  // Endpoints that share a cell with synthetic terminals.
   std::vector<Sender> senders_;           // Each synthetic link that has traffic.

@@ -167,6 +167,13 @@ TEST_F(RealCatalogue, EveryObjectIsAccountedFor) {
   }
 }
 
+TEST_F(RealCatalogue, ObjectsThatDecayedAreToldFromThoseThatDiverged) {
+  const Constellation sky = load("spacetrack-leo-2026-06-10.3le");
+  std::map<std::string, int> counts;
+  for (const LeftOut& object : sky.left_out()) ++counts[object.reason];
+  EXPECT_EQ(counts, (std::map<std::string, int>{{"decayed", 13}, {"diverged", 34}}));
+}
+
 TEST_F(RealCatalogue, EveryStarlinkShellIsInOnePiece) {
   const Constellation sky = load("starlink-2026-08-21.tle");
   for (const auto later : {0min, 20min, 40min, 60min}) {

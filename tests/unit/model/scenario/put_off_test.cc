@@ -101,6 +101,24 @@ events = [{ at = '1 s', until = '2 s', group = 'users', up_rate = '300 kbit/s' }
   EXPECT_EQ(loaded.scenario.events.back().at, RunTime{2380ms});
 }
 
+// The queue takes 300 ms and two outages. An event that may move its terminal starts two slots meanwhile.
+TEST(PutOff, OnlyAnEventThatMayHandATerminalOverAddsOutagesToTheWait) {
+  const auto holds_at = [](std::string_view subject, int format) {
+    const std::string more = fmt::format(R"(format = {}
+      handover = {{ outage = '40 ms', during_outage = 'hold' }}
+      events = [{{ at = '1100 ms', until = '1200 ms', down = true, {} }}])",
+                                         format, subject);
+    return with_changes("{ known = '1 s', group = 'users', down = true }", more).scenario.events.back().at;
+  };
+  for (const char* subject :
+       {"node = 'g'", "node = 'a'", "node = 'v'", "group = 'idle'", "link = ['s/0/0', 's/0/1']",
+        "link = ['g', 's/0/0']", "link = ['a', 's/0/0']"}) {
+    EXPECT_EQ(holds_at(subject, 5), RunTime{1390ms}) << subject;
+    EXPECT_EQ(holds_at(subject, 4), RunTime{1470ms}) << subject;
+  }
+  EXPECT_EQ(holds_at("node = 's/0/0'", 5), RunTime{1470ms});
+}
+
 TEST(PutOff, ALiveChangeWaitsForNoBacklogThatTheHostsHaveNotSeen) {
   ChangeReader reader{with_changes("").scenario};
   reader.note(reader.read({"a test", {"node=g", "rate=200Mbit/s"}}, RunTime{1s}));
