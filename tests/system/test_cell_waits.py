@@ -82,3 +82,21 @@ def test_a_drop_counts_in_the_row_of_the_epoch_in_which_the_packet_came(skein):
     assert len(dropped) > 3 and {row["bytes"] for row in dropped} == {100}
     rows = [row for row in result.table("buckets") if row["bucket"] == "cell_downlink" and row["packets"]]
     assert [(row["packets"], row["queue_full"]) for row in rows] == [(60, len(dropped)), (3, 0)]
+
+
+@WAYS
+@pytest.mark.parametrize("offered_kbps", [80, 240])
+def test_small_packets_get_their_share_though_a_round_outlasts_the_cells_queue(
+    skein, way, ends, offered_kbps
+):
+    """101 members share 10 Mbit/s, and a round takes about 100 ms."""
+    settings = world(
+        duration="8 s",
+        cells=[{"members": "a", "neighbours": 100, "up_rate": "10 Mbit/s", "down_rate": "10 Mbit/s"}],
+        traffic=[{"cell": "a", "direction": way, "busy": "300 %"}],
+    )
+    result = send(
+        skein, settings, [(sent, *ends, 100) for sent in range(0, 8000 * MS, 800 * MS // offered_kbps)]
+    )
+    got_kbps = sum(0.8 for _, left in stays(result) if 1000 * MS <= left < 8000 * MS) / 7
+    assert got_kbps == pytest.approx(min(offered_kbps, 99), rel=0.05)

@@ -273,3 +273,12 @@ def test_a_last_hop_to_a_server_has_its_epoch_though_it_is_booked_long_before(sk
     assert max(named) >= 5000 * MS // EPOCH
     for host in result.hosts:
         assert named <= {row["epoch"] for row in result.table("epochs") if row["host"] == host}
+
+
+def test_a_link_behind_a_satellites_backlog_drops_nothing_before_its_fade(skein):
+    fade = {"at": "1500 ms", "node": "g", "rate": "100 kbit/s"}
+    settings = world(duration="3 s", satellite={"rate": "1 Mbit/s", "queue": "2 s"}, events=[fade])
+    result = send(skein, settings, [(sent, "a", "v", 1200) for sent in range(0, 2000 * MS, 3 * MS)])
+    drops = [row for row in result.packets if row["bucket"] == "gateway_downlink"]
+    assert min(row["sent_ns"] for row in drops) < 1000 * MS
+    assert min(row["due_ns"] for row in drops) >= 1500 * MS

@@ -270,3 +270,28 @@ def test_a_members_link_is_recorded_once_an_epoch_after_its_cells_host_is_lost(m
     for name in ("m1", "m2"):
         epochs = [row["epoch"] for row in result.table("links") if row["endpoint"] == name]
         assert epochs == list(range(60))
+
+
+@pytest.mark.faults
+def test_packets_for_a_lost_hosts_member_of_a_cell_are_host_lost(machines):
+    cluster = machines(3)
+    member = {"name": "m", "lat": 40, "lon": 0, "host": "h1", "loss": "50 %"}
+    server = {"name": "v", "gateway": "g", "host": "h0"}
+    probes = [endpoint(name, host=host) for name, host in zip(PLACES, cluster.names)]
+    trial = Trial(
+        cluster,
+        8,
+        gateways=[{"name": "g", "lat": 42, "lon": 0}],
+        endpoints=[*probes, member, server],
+        cells=[{"members": "m", "up_rate": "9 Mbit/s", "down_rate": "9 Mbit/s"}],
+        traffic=[],
+        apps=[{"on": "v", "command": "while :; do ping -q -c 1 -W 0.02 m; done"}],
+    )
+    cluster.skein.wait_for_run_time(trial.run, 1, *cluster.options)
+    trial.kill(["h1"])
+    result = trial.finish(DEGRADED)
+    down_ns = next(host["down_at_ns"] for host in result.summary["hosts"] if host["name"] == "h1")
+    later = [row for row in result.packets if row["to"] == "m" and row["sent_ns"] > down_ns + 3e9]
+    assert len(later) > 10
+    assert [row for row in later if row["detail"] == "loss"] == []
+    assert "host_lost" in {row["fate"] for row in later}

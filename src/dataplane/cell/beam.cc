@@ -281,7 +281,7 @@ void Beam::admit(uint32_t number, CellPacket packet) {
   }
   if (now_ < member.route.outage_end || member.excused > 0) member.spared_before = now_ + Nanos{1};
   packet.waited_before = member.waited_by(now_);
-  packet.longest_wait = longest_wait(member);
+  packet.longest_wait = longest_wait(member, packet.bytes);
   const int64_t bytes_before = member.queue.bytes();
   if (!why && now_ < member.route.outage_end) member.excused += packet.bytes;
   member.queue.push(std::move(packet), dropped_);
@@ -336,8 +336,9 @@ double Beam::bytes_before_turn(const Member& member, bool with_excused) const {
 }
 
 // Under fair sharing a wait depends on what others are yet to be sent, so refusal() can only guess at it.
-Nanos Beam::longest_wait(const Member& member) const {
-  if (!is_fair_ || member.queue.empty()) return Nanos::max();
+// A round may outlast the `queue`, so a member may always keep as many bytes as one turn of another can send.
+Nanos Beam::longest_wait(const Member& member, uint32_t bytes) const {
+  if (!is_fair_ || member.queue.empty() || member.queue.bytes() + bytes <= largest_) return Nanos::max();
   const auto by_cell = std::chrono::duration_cast<Nanos>(limiter_.queue);
   if (direction_ == Direction::kDown) return by_cell;
   return member.limit.unit == QueueLimit::Unit::kNanoseconds ? std::max(by_cell, Nanos{member.limit.amount})

@@ -148,7 +148,7 @@ class Beam {
   const Load& rivals_of(const Member& member) const;
   double most_before_turn(const Member& member, bool with_excused) const;
   double bytes_before_turn(const Member& member, bool with_excused) const;
-  Nanos longest_wait(const Member& member) const;
+  Nanos longest_wait(const Member& member, uint32_t bytes) const;
   void give_turn();
   bool ends_wait(Member& member, const CellPacket& packet);
   double reach_of(Member& member) const;

@@ -5,5 +5,10 @@ if(TARGET forward_test)
   target_link_libraries(forward_test PRIVATE skein_edge)
 endif()
 
+# For sleep_watch.cc.
+if(TARGET engine_test)
+  target_link_options(engine_test PRIVATE LINKER:--wrap=nanosleep)
+endif()
+
 # Highway includes these files again for each instruction set.
 set_source_files_properties(bins.cc deliveries.cc plain_downlinks.cc plain_hops.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -95,12 +95,13 @@ std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
 void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, uint32_t bytes) {
   const Buckets::Outcome booking = watch_ ? watch_->pass_link(link, reached, enters, bytes, entry_of(packet))
                                           : my_.buckets.pass_link(link, enters, bytes);
+  // Only the digest has a synthetic packet's end, and there it is the start of its last hop.
   if (booking.fate == Fate::kQueueFull) {
-    return overflow(std::move(packet), reached, slot_->links[link].to,
+    const RunTime refused_at = packet.is_real() ? from_ticks(enters) : reached;
+    return overflow(std::move(packet), refused_at, slot_->links[link].to,
                     RateSchedule::waits_too_long(my_.buckets.link_busy_until(link), enters));
   }
   if (booking.fate != Fate::kDelivered) {
-    // Only the digest has a synthetic packet's end, and there it is the start of its last hop.
     const RunTime lost_at = packet.is_real() ? booking.arrival : reached;
     return drop(std::move(packet), lost_at, booking.fate, booking.detail);
   }
@@ -111,13 +112,13 @@ void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTim
   my_.dispatcher.add(std::move(packet), booking.arrival, slot_);
 }
 
-void Forwarder::overflow(Packet packet, RunTime reached, NodeId bucket_to, bool waits_too_long) {
+void Forwarder::overflow(Packet packet, RunTime time, NodeId bucket_to, bool waits_too_long) {
   if (packet.is_real()) {
     RealPacket& real = my_.pools.real[packet.buffer()];
     real.bucket_to = bucket_to;
     if (waits_too_long) real.drop_rule = DropRule::kWaitLimit;
   }
-  drop(std::move(packet), reached, Fate::kQueueFull, Detail::kNone);
+  drop(std::move(packet), time, Fate::kQueueFull, Detail::kNone);
 }
 
 void Forwarder::cross(Packet packet, uint32_t link, RunTime reached, RunTime arrival) {

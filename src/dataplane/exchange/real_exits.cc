@@ -44,7 +44,9 @@ void RealExits::send_to_host(RealHandle packet, HostId host, Bound bound) {
 void RealExits::hand_to_edge(Packet packet, RunTime reached, RunTime enters) {
   RealHandle real = unwrap(std::move(packet), enters);
   real->reached = reached;
-  if (!cell_of(setup_.network, real->entry.to)) return send_home(std::move(real));
+  // A lost host's endpoint takes no turns in its cell.
+  if (!cell_of(setup_.network, real->entry.to) || exchange_.is_lost(setup_.home_of(*real)))
+    return send_home(std::move(real));
   real->for_cell = ForCell::kDown;
   real->joins_cell = std::exchange(real->time, reached + exchange_.cells.lag(Direction::kDown));
   send_to_keeper(std::move(real));

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "dataplane/engine/sleep_watch.hh"
 #include "dataplane/engine/test_cluster.hh"
 #include "dataplane/peers/peer_intake.hh"
 #include "model/scenario/load.hh"
@@ -42,13 +43,17 @@ class Sink final : public EdgePort {
 };
 
 // Adds up the time in which a host's one thread has had a core without a break. A WaitMeter rightly puts all
-// other time down to the host itself, and a busy machine can make that any share.
+// other time down to the host itself, and a busy machine can make that any share. So the thread
+// skips its sleeps, which are judged by what it asked for.
 class AwakeTime final : public Task {
  public:
   Nanos total() const { return total_; }
 
+  mutable SleepWatch sleeps;
+
  private:
   bool is_called(RunTime) const noexcept override {
+    sleeps.watch_this_thread();
     // A break also spoils the time since the meter's last look.
     constexpr Nanos kBreak = 1ms, kSpoilt = 400us;
     const auto now = std::chrono::steady_clock::now();
@@ -134,6 +139,8 @@ class RealTime : public testing::Test {
     port_->inject(std::move(packet));
   }
 
+  void expect_waits_to_name_their_causes(Nanos nap);
+
   SteppedClock clock_;
   Sink sink_;
   AwakeTime awake_;
@@ -212,9 +219,8 @@ TEST_F(RealTime, APayloadOutlastsALongQueueAfterAHostIsLost) {
   EXPECT_EQ(sink_.seen().front().packet.bytes(), "xxxxxxxxx");
 }
 
-TEST_F(RealTime, AWaitIsPutDownToThePeerOrTheEdgeThatCausedIt) {
-  // The threads poll: on a busy machine, one that naps may never look twice without a break.
-  prepare(std::string{kSky}, 3, 1, 0ns);
+void RealTime::expect_waits_to_name_their_causes(Nanos nap) {
+  prepare(std::string{kSky}, 3, 1, nap);
   std::deque<Engine>& engines = cluster_->engines;
   engines[0].start(&sink_, Sync::kExact, {&awake_});
   for (const unsigned host : {1, 2}) engines[host].start(&sink_, Sync::kExact);
@@ -245,6 +251,15 @@ TEST_F(RealTime, AWaitIsPutDownToThePeerOrTheEdgeThatCausedIt) {
   EXPECT_GT(waits[0].behind, 200ms);
   EXPECT_LT(waits[0].for_edge, waits[1].for_edge);
   EXPECT_GT(waits[1].for_edge, 100ms);
+  for (const Waits& second : waits) EXPECT_LE(second.in_all(), second.span);
+  EXPECT_EQ(awake_.sleeps.long_sleeps, 0);
+}
+
+TEST_F(RealTime, AWaitIsPutDownToThePeerOrTheEdgeThatCausedIt) { expect_waits_to_name_their_causes(0ns); }
+
+TEST_F(RealTime, AWaitIsPutDownToItsCauseByAThreadThatNaps) {
+  expect_waits_to_name_their_causes(ThreadPlan{}.nap);
+  EXPECT_GT(awake_.sleeps.short_sleeps, 0);
 }
 
 TEST_F(RealTime, NoWindowRunsPastTheEdgesWatermark) {

@@ -32,7 +32,7 @@ class Beam {
   void join(const Packet& packet, uint32_t terminal, uint32_t bytes) {
     Member& member = *std::ranges::find(members_, terminal, &Member::terminal);
     if (is_hopeless(member, now_)) return rules_.overflow(packet, now_, Detail::kNone);
-    Item item{packet, bytes, member.waited, longest_wait(member)};
+    Item item{packet, bytes, member.waited, longest_wait(member, bytes)};
     const std::optional<Detail> why = refusal(member);
     const Discipline discipline = discipline_of(member);
     if (why && (discipline == Discipline::kTailDrop || member.places.empty()))
@@ -167,7 +167,10 @@ class Beam {
     return Detail::kCell;
   }
 
-  std::optional<Nanos> longest_wait(const Member& member) const {
+  std::optional<Nanos> longest_wait(const Member& member, uint32_t bytes) const {
+    for (const Member& any : members_) {
+      if (bytes_of(member, true) + bytes <= any.largest) return std::nullopt;
+    }
     const QueueLimit own = limit_of(member);
     const bool is_up = direction_ == Direction::kUp;
     if (!is_fair() || member.places.empty() || (is_up && own.unit != QueueLimit::Unit::kNanoseconds))

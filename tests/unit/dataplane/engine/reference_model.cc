@@ -182,6 +182,7 @@ class Model {
       bucket.busy_until = std::max<TickTime>(bucket.busy_until, first.start);
     const RunTime turn = from_ticks(std::max(time, bucket.busy_until));
     const auto leaves = bucket.pass(sky_->rates_of(event.node, next), time, bytes);
+    if (!leaves && event.entry != nullptr) event.time = from_ticks(time);
     if (!leaves) return end(event, Fate::kQueueFull, Detail::kNone, next);
     if (is_antenna && stays_behind(event, slot, next, from_ticks(time), turn, from_ticks(*leaves))) return;
     if (const auto cut = sky_->cut_time(slot, event.node, next, from_ticks(*leaves))) {
