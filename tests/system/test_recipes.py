@@ -2,10 +2,12 @@
 
 import json
 import shutil
+import signal
 import statistics
 
 import pytest
 from support.program import REPOSITORY
+from support.waiting import wait_until
 
 RECIPES = REPOSITORY / "examples/recipes"
 
@@ -34,16 +36,35 @@ def test_the_download_uses_the_chosen_tcp(skein):
     assert report["end"]["receiver_tcp_congestion"] == "reno"
 
 
+def run_until(skein, recipe, name, is_enough):
+    """Until an application's file has enough in it, however slowly the applications start."""
+    run = skein.start_run(recipe, "--set", "duration=600s")
+
+    def is_over():
+        files = skein.folder.glob(f"data/skein/store/unsaved/*/apps/{name}")
+        return run.status is not None or any(is_enough(file.read_text()) for file in files)
+
+    wait_until(is_over, name)
+    run.process.send_signal(signal.SIGINT)
+    return run.result()
+
+
 def test_a_container_fetches_a_page_across_the_constellation(skein):
     for folder in ("bin", "etc", "proc", "dev"):
         (skein.folder / "rootfs" / folder).mkdir(parents=True)
     shutil.copy("/bin/busybox", skein.folder / "rootfs/bin/wget")
-    result = skein.run((RECIPES / "container.toml").read_text())
+    recipe = (RECIPES / "container.toml").read_text()
+    result = run_until(skein, recipe, "container/index.html", lambda page: "</html>" in page)
     assert "rootfs/" in (result.folder / "apps/container/index.html").read_text()
     assert any(row["dst_port"] == 8000 for row in result.packets)
 
 
+def both_see_video(output):
+    lines = output.split("\n")[:-1]
+    frames = {stats["role"]: stats.get("framesDecoded", 0) for stats in map(json.loads, lines)}
+    return frames.get("caller", 0) > 10 and frames.get("callee", 0) > 10
+
+
 def test_two_browsers_see_each_others_video(skein):
-    output = skein.run(RECIPES / "browsers.toml").app_output("server")
-    frames = {stats["role"]: stats.get("framesDecoded", 0) for stats in map(json.loads, output.splitlines())}
-    assert frames["caller"] > 10 and frames["callee"] > 10
+    result = run_until(skein, RECIPES / "browsers.toml", "server.out", both_see_video)
+    assert both_see_video(result.app_output("server"))
