@@ -2,8 +2,13 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
+#include "dataplane/engine/sleep_watch.hh"
+#include "dataplane/engine/test_cluster.hh"
 #include "dataplane/scheduler/scheduler.hh"
 #include "dataplane/scheduler/window.hh"
+#include "model/scenario/load.hh"
 
 namespace skein {
 namespace {
@@ -97,6 +102,95 @@ TEST(Lull, TheOtherThreadsSleep) {
   host.run(1);
   EXPECT_EQ(host.second.due(), RunTime{kWindow});
   EXPECT_EQ(host.frames.turns, 0);
+}
+
+// Holds two hosts' frames until both wait for them. So neither runs for over two lookaheads without a wait.
+class Swap {
+ public:
+  // Returns whether the host had a frame.
+  bool collect(TestCluster& cluster, unsigned host) {
+    const std::lock_guard lock{mutex_};
+    PeerPort& port = cluster.engines[host].peer_port();
+    waits_[host] = port.is_held_up();
+    std::string frame;
+    port.collect(static_cast<HostId>(1 - host), frame);
+    if (!frame.empty()) frames_[host].push_back(frame);
+    if (waits_[0] && waits_[1]) deliver(cluster);
+    return !frame.empty();
+  }
+
+ private:
+  void deliver(TestCluster& cluster) {
+    for (const unsigned from : {0, 1}) {
+      for (const std::string& frame : std::exchange(frames_[from], {}))
+        EXPECT_TRUE(cluster.engines[1 - from].peer_port().receive(static_cast<HostId>(from), frame));
+    }
+    cluster.listen(RunTime{});
+    waits_ = {};
+  }
+
+  std::mutex mutex_;
+  std::array<bool, 2> waits_{};
+  std::array<std::vector<std::string>, 2> frames_;
+};
+
+// As in a run, a host's frames go only when its scheduler gives a task a turn.
+class Courier final : public Task {
+ public:
+  static constexpr RunTime kFrom{1s}, kUntil{11s};
+
+  Courier(TestCluster& cluster, Swap& swap, unsigned host) : cluster_(cluster), swap_(swap), host_(host) {}
+
+  // From kFrom to kUntil. An eager frame is one that a thread chose to send, though it had not come to rest.
+  std::atomic<int> frames{0}, eager_frames{0};
+  SleepWatch first_thread;  // From kFrom on.
+
+ private:
+  static inline thread_local bool has_asked_ = false;
+
+  bool is_called(RunTime now) const noexcept override { return has_asked_ = now > last_turn(); }
+  RunTime turn(RunTime) override {
+    const bool is_eager = std::exchange(has_asked_, false);
+    const RunTime progress = cluster_.engines[host_].progress();
+    if (owner() == 0 && progress >= kFrom) first_thread.watch_this_thread();
+    if (swap_.collect(cluster_, host_) && progress >= kFrom && progress < kUntil) {
+      ++frames;
+      eager_frames += is_eager ? 1 : 0;
+    }
+    return kNever;
+  }
+
+  TestCluster& cluster_;
+  Swap& swap_;
+  unsigned host_;
+};
+
+// Its links take about 3 ms. Only a thread that has run for 10 ms without a wait may send an eager frame.
+TEST(Lull, RealEnginesDrainSlowQueuesWithFewRestsAndFrames) {
+  const Network network{scenario_from_toml(R"(
+    duration = "100 ms"
+    shells = [{name = "s", altitude = "550 km", inclination = 53, planes = 48, per_plane = 48, phasing = 1}]
+    time = {dilation = 0}
+    terminal = {min_elevation = 5, up_rate = "10 kbit/s", queue = "30 s"}
+    terminals = [{name = "west", count = 1, lat = 40, lon = -70}, {name = "east", count = 1, lat = 50, lon = 0}]
+    traffic = [{from = "east", to = "west", rate = "10 Mbit/s", size = "1000 B"}]
+  )")};
+  Swap swap;
+  std::deque<Courier> couriers;
+  TestCluster cluster{network, 2, 2};
+  for (const unsigned host : {0, 1}) couriers.emplace_back(cluster, swap, host);
+  for (const unsigned host : {0, 1}) cluster.engines[host].start(nullptr, Sync::kExact, {&couriers[host]});
+  while (!cluster.engines[0].have_all_passed(Courier::kUntil)) std::this_thread::sleep_for(1ms);
+  EXPECT_GT(cluster.finish().synthetic.delivered, 10U);
+
+  for (const unsigned host : {0, 1}) {
+    // Rests are 1/32 of the lull apart, which is 22 for each doubling of it. The host may have raced far on.
+    const double doublings = std::log2(to_seconds(cluster.engines[host].progress() - RunTime{100ms}) / 0.9);
+    EXPECT_GT(couriers[host].first_thread.long_sleeps, 0);
+    EXPECT_LT(couriers[host].first_thread.long_sleeps, 30 * doublings);
+    EXPECT_GT(couriers[host].frames, 1000);
+    EXPECT_LT(couriers[host].eager_frames, 100);
+  }
 }
 
 }  // namespace
