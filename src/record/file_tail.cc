@@ -135,11 +135,13 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
     const uint64_t kept = known.was_rewritten ? 0 : std::min(known.sent, version.size);
     lacking.emplace(std::ldexp(static_cast<double>(version.size - kept + 1), -known.turns_waited), path);
   }
+  const uint64_t for_names = taken;
   for (const auto& [rank, path] : lacking) {
-    const uint64_t bytes = taken < most ? follow(path, look.files.at(path), most - taken) : 0;
-    if (bytes > 0) encoder_.add(FileTime{path, look.files.at(path).modified});
-    int& turns_waited = files_[path].turns_waited;
-    turns_waited = bytes > 0 ? 0 : turns_waited + 1;
+    const uint64_t bytes =
+        taken < most ? follow(path, look.files.at(path), most - taken, taken == for_names) : 0;
+    Followed& known = files_[path];
+    if (bytes > 0) encoder_.add(FileTime{path, known.version.modified});
+    known.turns_waited = bytes > 0 ? 0 : known.turns_waited + 1;
     taken += bytes;
   }
   if (taken == 0) return {};
@@ -147,15 +149,23 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
   return encoder_.seal();
 }
 
-uint64_t FileTail::follow(const std::string& path, const FileVersion& version, uint64_t most) {
+uint64_t FileTail::follow(const std::string& path, const FileVersion& seen, uint64_t most, bool is_first) {
   const FileDescriptor file = open_to_follow(folder_ / path);
-  if (!file) return 0;
+  struct stat facts {};
+  if (!file || ::fstat(file.get(), &facts) < 0 || !S_ISREG(facts.st_mode)) return 0;
   Followed& known = files_[path];
+  // The file that was sent may have been renamed since the look, and only the next look can tell.
+  const bool is_replaced = facts.st_ino != seen.inode;
+  if (is_replaced && known.sent > 0 && known.version.inode == seen.inode) return 0;
+  const FileVersion version = is_replaced ? version_of(facts) : seen;
   const bool has_changed = known.version != version;
   known.was_rewritten = has_changed && known.is_rewritten(file, version);
   if (known.was_rewritten) {
     // Its beginning alone would replace a whole copy, perhaps at every turn.
-    if (version.size <= kCheapToResend && version.size > most) return 0;
+    if (version.size <= kCheapToResend && version.size > most) {
+      if (!is_first) return 0;
+      most = version.size;
+    }
     known = {.was_rewritten = true};
   }
   known.version = version;

@@ -20,8 +20,8 @@ class FileTail {
 
   FileTail(HostId host, std::filesystem::path folder);
 
-  // Returns the block of what has changed, if anything has: about `most` bytes at most, which must be 1 MiB
-  // or more. The files that lack least go first, and one that is left out moves up.
+  // Returns the block of what has changed, if anything has: about `most` bytes at most, or one rewritten file
+  // of up to 1 MiB, whole. The files that lack least go first, and one that is left out moves up.
   std::string catch_up(const FolderLook& look, uint64_t most);
 
  private:
@@ -48,7 +48,7 @@ class FileTail {
   // Returns how many bytes it took.
   uint64_t move(const Renames& renames);
   // Both return how many bytes they took: none if the file has to wait.
-  uint64_t follow(const std::string& path, const FileVersion& version, uint64_t most);
+  uint64_t follow(const std::string& path, const FileVersion& seen, uint64_t most, bool is_first);
   uint64_t patch(const std::string& path, const FileDescriptor& file, bool has_changed, uint64_t most);
 
   const std::filesystem::path folder_;

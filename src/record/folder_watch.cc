@@ -33,8 +33,7 @@ std::map<std::string, FileVersion> versions_under(const fs::path& folder) {
     struct stat facts {};
     if (::lstat(ShortPath(path).c_str(), &facts) < 0) continue;
     if (S_ISREG(facts.st_mode)) {
-      found[path.lexically_relative(folder)] = {facts.st_ino, static_cast<uint64_t>(facts.st_size),
-                                                facts.st_mtim.tv_sec * 1'000'000'000 + facts.st_mtim.tv_nsec};
+      found[path.lexically_relative(folder)] = version_of(facts);
     } else if (S_ISDIR(facts.st_mode)) {
       std::error_code error;
       std::ranges::move(paths_in(path, error), std::back_inserter(unvisited));
@@ -55,6 +54,11 @@ size_t write_note(FileDescriptor& file, const fs::path& path, int mode, std::str
 }
 
 }  // namespace
+
+FileVersion version_of(const struct stat& facts) {
+  return {facts.st_ino, static_cast<uint64_t>(facts.st_size),
+          facts.st_mtim.tv_sec * 1'000'000'000 + facts.st_mtim.tv_nsec};
+}
 
 std::shared_ptr<const FolderLook> FolderWatch::look() {
   FolderLook now{last_->number + 1, versions_under(folder_)};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <future>
 #include <map>
@@ -18,6 +20,8 @@ struct FileVersion {
 
   bool operator==(const FileVersion&) const = default;
 };
+
+FileVersion version_of(const struct stat& facts);
 
 // The regular files under a folder at one time.
 struct FolderLook {

@@ -11,7 +11,7 @@ namespace {
 
 class FileTailTest : public testing::Test {
  protected:
-  static constexpr uint64_t kTurn = 1 << 20;
+  static constexpr uint64_t kTurn = 1 << 20, kSmallTurn = 8 << 10;
 
   // Each write has a time of its own, however coarse the file system's clock.
   void write(const std::string& name, size_t offset, const std::string& bytes) {
@@ -28,10 +28,21 @@ class FileTailTest : public testing::Test {
     write(name, written_[name].size(), bytes);
   }
 
-  void turn() {
-    const std::string block = tail_.catch_up(*watch_.look(), kTurn);
+  void rename(const std::string& from, const std::string& to) {
+    std::filesystem::rename(files_ / from, files_ / to);
+    written_[to] = written_.extract(from).mapped();
+  }
+
+  void turn(uint64_t most = kTurn) { turn(*watch_.look(), most); }
+  void turn(const FolderLook& look, uint64_t most = kTurn) {
+    const std::string block = tail_.catch_up(look, most);
     if (block.empty()) return;
-    EXPECT_TRUE(decoder_.decode(block, offset_, kKinds<FilePiece, FilePatch>, [&](const Record& record) {
+    const auto kinds = kKinds<FilePiece, FilePatch, FileMove>;
+    EXPECT_TRUE(decoder_.decode(block, offset_, kinds, [&](const Record& record) {
+      if (const auto* move = std::get_if<FileMove>(&record)) {
+        std::swap(mirrored_[move->path], moving_[move->inode]);
+        return;
+      }
       if (const auto* patch = std::get_if<FilePatch>(&record)) {
         mirrored_[patch->path].replace(patch->offset, patch->bytes.size(), patch->bytes);
         return;
@@ -52,6 +63,7 @@ class FileTailTest : public testing::Test {
   uint64_t offset_ = 0;
   std::filesystem::file_time_type modified_ = std::filesystem::file_time_type::clock::now();
   std::map<std::string, std::string> written_, mirrored_;
+  std::map<uint64_t, std::string> moving_;
 };
 
 TEST_F(FileTailTest, AFileThatGrowsAndChangesInItsMiddleIsSentAgain) {
@@ -106,6 +118,58 @@ TEST_F(FileTailTest, ALongFileThatIsWrittenAnewIsNoMixture) {
   write("table", 0, std::string(3 * kTurn, 'b'));
   turn();
   EXPECT_TRUE(written_["table"].starts_with(mirrored_["table"]));
+}
+
+TEST_F(FileTailTest, ARewrittenFileThatIsLargerThanATurnIsSentWhole) {
+  append("state", std::string(kTurn, 'a'));
+  turn();
+  write("state", 0, std::string(kTurn, 'b'));
+  turn(kSmallTurn);
+  EXPECT_TRUE(is_mirrored("state"));
+}
+
+TEST_F(FileTailTest, ARewrittenFileAndALogShareSmallTurns) {
+  append("state", std::string(kTurn, '.'));
+  turn();
+  int turns_with_log = 0, turns_with_state = 0;
+  for (int count = 0; count < 60; ++count) {
+    write("state", 5006, std::to_string(count));
+    append("log", "line\n");
+    turn(kSmallTurn);
+    turns_with_log += is_mirrored("log") ? 1 : 0;
+    turns_with_state += is_mirrored("state") ? 1 : 0;
+    EXPECT_EQ(mirrored_["state"].size(), kTurn);
+  }
+  EXPECT_GE(turns_with_log, 50);
+  EXPECT_GE(turns_with_state, 2);
+}
+
+TEST_F(FileTailTest, ALogThatIsRotatedAfterTheLookKeepsItsCopy) {
+  append("log", std::string(5 * kTurn, 'a'));
+  for (int count = 0; count < 5; ++count) turn();
+  append("log", "last line\n");
+  const auto look = watch_.look();
+  rename("log", "log.1");
+  append("log", "first line\n");
+  turn(*look);
+  turn();
+  EXPECT_TRUE(is_mirrored("log.1"));
+  EXPECT_TRUE(is_mirrored("log"));
+}
+
+TEST_F(FileTailTest, AFileThatIsReplacedAfterEveryLookIsSentAtItsOwnLength) {
+  append("state", "0");
+  for (size_t count = 1; count < 6; ++count) {
+    // A second name keeps each inode from being used again.
+    std::filesystem::create_hard_link(files_ / "state", folder_.path() / std::to_string(count));
+    const auto look = watch_.look();
+    append("next", std::string(100 * count, 'n'));
+    rename("next", "state");
+    turn(*look);
+    if (count % 2 == 1) {
+      EXPECT_TRUE(is_mirrored("state")) << count;
+    }
+  }
 }
 
 }  // namespace
