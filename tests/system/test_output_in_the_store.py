@@ -3,17 +3,17 @@
 import shutil
 
 from promises.result import file_digests
-from support.program import DEGRADED
+from support.program import DEGRADED, FINISHED
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
 
 ENDPOINTS = [endpoint("london", host="h0"), endpoint("new-york", host="h1")]
 
 
-def run_until(skein, cluster, command, mark):
+def run_until(skein, cluster, command, mark, *options):
     """Returns the run, once its application has made that file."""
     writer = {"name": "w", "on": "london", "command": command}
-    run = skein.start_run(scenario(duration="600 s", endpoints=ENDPOINTS, apps=[writer]), *cluster.options)
+    run = skein.start_run(scenario(duration="600 s", endpoints=ENDPOINTS, apps=[writer]), *cluster.options, *options)
     wait_until(mark.exists, "the application")
     return run
 
@@ -26,6 +26,18 @@ def fill_first_disk(skein, cluster, small):
     run = run_until(skein, cluster, f"cat /dev/urandom > $SKEIN_OUT/big; touch {full}", full)
     skein("stop", *cluster.options)
     return run
+
+
+def fetch_once_rescued(skein, cluster):
+    unsaved = cluster.disks["h0"].folder / "store/unsaved"
+    wait_until(lambda: not cluster.network.shell(f"ls {unsaved}").stdout, "the output to be stored")
+
+    def has_late_revision():
+        return len(skein("runs", "--json", *cluster.options).json()[0]["revisions"]) > 1
+
+    wait_until(has_late_revision, "a revision with the output")
+    skein("fetch", "last", "--revision", "latest", "--out", "later", *cluster.options)
+    return skein.folder / "later/apps/w/big"
 
 
 def test_output_that_fills_one_disk_fills_no_other(skein, machines):
@@ -42,6 +54,50 @@ def test_output_that_fills_one_disk_goes_to_those_with_room(skein, machines):
     cluster = machines(4)
     run = fill_first_disk(skein, cluster, ["h0"])
     assert (run.result().folder / "apps/w/big").stat().st_size > 24 << 20
+
+
+def test_a_dead_hosts_output_that_its_disk_cannot_copy_goes_to_those_with_room(skein, machines):
+    cluster = machines(3)
+    cluster.use_small_disk("h0")
+    cluster.start()
+    written = skein.folder / "written"
+    command = f"head -c 20M /dev/urandom | tee {skein.folder}/big > $SKEIN_OUT/big; touch {written}"
+    run = run_until(skein, cluster, command, written, "--hosts", "3")
+    cluster.kill(["h0"])
+    skein("stop", *cluster.options, expect=None)
+    run.wait()
+    cluster.start()
+    big_file = fetch_once_rescued(skein, cluster)
+    assert big_file.read_bytes() == (skein.folder / "big").read_bytes()
+
+
+def test_output_that_no_host_had_room_for_goes_to_those_that_make_room(skein, machines):
+    cluster = machines(4)
+    fill_first_disk(skein, cluster, cluster.names).result(DEGRADED)
+    for name in cluster.names[1:]:
+        cluster.network.shell(f"mount -o remount,size=200m {cluster.disks[name].folder}")
+    big_file = fetch_once_rescued(skein, cluster)
+    assert big_file.stat().st_size > 24 << 20
+
+
+def test_disks_that_all_fill_lose_no_record(skein, machines):
+    cluster = machines(3)
+    for name in cluster.names:
+        cluster.use_small_disk(name)
+    cluster.start()
+    begun, go, ended = (skein.folder / name for name in ("begun", "go", "ended"))
+    command = (
+        f"touch {begun}; until [ -e {go} ]; do sleep 0.1; done; ping -i 0.002 -c 500 new-york; touch {ended}"
+    )
+    run = run_until(skein, cluster, command, begun, "--hosts", "3")
+    for disk in cluster.disks.values():
+        assert "No space" in cluster.network.shell(f"cat /dev/zero > {disk.folder}/.ballast", 1).stderr
+    go.touch()
+    wait_until(ended.exists, "the pings")
+    skein("stop", *cluster.options)
+    result = run.result((*FINISHED, DEGRADED))
+    assert "saved: run" in run.stdout and "not saved" not in run.stdout
+    assert len(result.table("packets")) == result.summary["real"]["offered"] >= 500
 
 
 def test_a_disk_from_mid_run_serves_the_saved_files(skein, local_cluster):

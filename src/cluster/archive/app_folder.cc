@@ -23,7 +23,7 @@ namespace fs = std::filesystem;
 
 constexpr const char *kAppsFolder = "apps", *kReserveFile = "reserve";
 constexpr uintmax_t kReserveBytes = 8 << 20;
-constexpr std::chrono::milliseconds kLockInterval{20}, kLockPatience{30'000};
+constexpr std::chrono::milliseconds kLockInterval{20}, kLockPatience{30'000}, kFreeingPatience{250};
 
 void free_reserve(const fs::path& holder) {
   std::error_code ignored;
@@ -54,10 +54,30 @@ void put_files(Store& store, const ObjectKey& key, const ContentSource& content,
 }
 
 // The folder may be a snapshot from any moment of the run, so its object is named for its content.
-void put_rescued_files(Store& store, const std::string& run, HostId host, const ContentSource& content) {
+ObjectInfo describe_rescued(const std::string& run, HostId host, const ContentSource& content) {
   ObjectInfo info = describe_content({run, app_files_name(host)}, content);
   info.key.name = rescued_files_name(host, info.digest);
+  return info;
+}
+
+void put_rescued_files(Store& store, const std::string& run, HostId host, const ContentSource& content) {
+  const ObjectInfo info = describe_rescued(run, host, content);
   if (!store.verify(info.key)) put_files(store, info.key, content, &info);
+}
+
+// Returns whether two other hosts have them.
+bool give_rescued_files(Store& store, Replicator& replicator, const std::string& run, HostId host,
+                        const ContentSource& content) {
+  // A host that took them as the run ended needs no second copy.
+  const Catalog catalog = replicator.catalog(run);
+  const auto is_whole = [&](const Holding& each) { return each.info.key.name == app_files_name(host); };
+  if (catalog.reachable.size() < 2 || std::ranges::any_of(catalog.objects, is_whole)) return false;
+  const std::optional<ObjectInfo> part = store.find({run, part_name(host)});
+  const uint64_t spare = room_for_result(replicator.hosts(), part ? part->bytes : 0);
+  const unsigned copies =
+      replicator.save_elsewhere(describe_rescued(run, host, content).key, content, spare).copies;
+  if (copies > 0) replicator.survey_soon();
+  return copies > 1;
 }
 
 // Once the host's part is sealed, the lock's holder is another rescuer, or a process that has died and whose
@@ -71,31 +91,37 @@ std::unique_ptr<FolderLock> lock_if_deserted(Store& store, const ObjectKey& part
 }
 
 // Its caller has the holder's lock. If it throws, the files stay.
-void rescue(Store& store, const std::string& run, HostId host, const fs::path& holder) {
+void rescue(Store& store, Replicator* replicator, const std::string& run, HostId host,
+            const fs::path& holder) {
   const fs::path apps = holder / kAppsFolder;
   free_reserve(holder);
   if (!store.is_removed(run) && !store.verify({run, app_files_name(host)})) {
     const std::vector<fs::path> files = regular_files_under(apps);
     uintmax_t bytes = 0;
     for (const fs::path& file : files) bytes += fs::file_size(ShortPath(file).get());
-    // If the copy cannot fit, trying would fill the disk for every other program too.
-    if (bytes > fs::space(holder).available)
-      throw std::system_error(std::make_error_code(std::errc::no_space_on_device));
-    // A run that never started leaves only empty files.
-    if (bytes > 0 || (!files.empty() && store.find({run, part_name(host)})))
-      put_rescued_files(store, run, host, content_of(host, apps, notes_on_deserted(apps)));
+    const auto content = [&] { return content_of(host, apps, notes_on_deserted(apps)); };
+    try {
+      // If the copy cannot fit, trying would fill the disk for every other program too.
+      if (bytes > fs::space(holder).available)
+        throw std::system_error(std::make_error_code(std::errc::no_space_on_device));
+      // A run that never started leaves only empty files.
+      if (bytes > 0 || (!files.empty() && store.find({run, part_name(host)})))
+        put_rescued_files(store, run, host, content());
+    } catch (const std::system_error&) {
+      if (replicator == nullptr || !give_rescued_files(store, *replicator, run, host, content())) throw;
+    }
   }
   remove_holder(holder);
 }
 
-void rescue_if_deserted(Store& store, const fs::path& holder) {
+void rescue_if_deserted(Store& store, Replicator* replicator, const fs::path& holder) {
   remove_if_stray_lock(holder);
   const std::string run = holder.stem(), suffix = holder.extension();
   unsigned host = kMaxHosts;
   if (!suffix.empty()) std::from_chars(suffix.data() + 1, suffix.data() + suffix.size(), host);
   if (host >= kMaxHosts || !is_valid({run, kAppsFolder})) return;
   if (const auto lock = lock_if_deserted(store, {run, part_name(static_cast<HostId>(host))}, holder))
-    rescue(store, run, static_cast<HostId>(host), holder);
+    rescue(store, replicator, run, static_cast<HostId>(host), holder);
 }
 
 }  // namespace
@@ -122,8 +148,9 @@ AppFolder::AppFolder(Store& store, std::string run, HostId host)
 }
 
 AppFolder::~AppFolder() {
+  freeing_ = {};
   try {
-    if (!was_tried_) rescue(store_, run_, host_, holder_);
+    if (!was_tried_) rescue(store_, nullptr, run_, host_, holder_);
   } catch (const std::exception& error) {
     spdlog::debug("{} is left for later: {}", path().string(), error.what());
   }
@@ -133,9 +160,10 @@ fs::path AppFolder::path() const { return holder_ / kAppsFolder; }
 
 void AppFolder::set_space_aside() const {
   const fs::path path = holder_ / kReserveFile;
-  const FileDescriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600),
-                            "create " + path.string()};
   // A failure is ignored: the run then has no reserved space.
+  const int opened = ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
+  if (opened < 0) return;
+  const FileDescriptor file{opened, "create " + path.string()};
   ::fallocate(file.get(), 0, 0,
               static_cast<off_t>(std::min(kReserveBytes, fs::space(holder_).available / 8)));
 }
@@ -143,7 +171,11 @@ void AppFolder::set_space_aside() const {
 bool AppFolder::keep(Replicator* replicator, uint64_t spare) {
   // Clearing up can wait, so that a disk that takes no writes does not hold up the last records.
   std::error_code error;
-  if (fs::is_empty(path(), error) && !fs::exists(holder_ / kReserveFile)) return true;
+  if (replicator != nullptr && fs::is_empty(path(), error)) {
+    freeing_ = std::async(std::launch::async | std::launch::deferred, free_reserve, holder_);
+    freeing_.wait_for(kFreeingPatience);
+    return true;
+  }
   was_tried_ = true;
   const std::unique_ptr<FolderLock> lock = std::move(lock_);
   if (!fs::exists(path())) throw std::runtime_error("another program has removed " + path().string());
@@ -167,7 +199,7 @@ bool AppFolder::keep(Replicator* replicator, uint64_t spare) {
   return replicator == nullptr || replicator->save({key}, spare).copies > 1;
 }
 
-std::vector<std::string> rescue_app_folders(Store& store) {
+std::vector<std::string> rescue_app_folders(Store& store, Replicator* replicator) {
   std::vector<std::string> troubles;
   const auto attempt = [&](const fs::path& folder, const auto& step) {
     try {
@@ -185,7 +217,7 @@ std::vector<std::string> rescue_app_folders(Store& store) {
     holders.assign(fs::directory_iterator(unsaved), {});
   });
   for (const fs::path& holder : holders)
-    attempt(holder / kAppsFolder, [&] { rescue_if_deserted(store, holder); });
+    attempt(holder / kAppsFolder, [&] { rescue_if_deserted(store, replicator, holder); });
   return troubles;
 }
 

@@ -1,12 +1,16 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 
 #include "base/folder_lock.hh"
 #include "base/ids.hh"
 #include "cluster/store/replicator.hh"
 
 namespace skein {
+
+// The host that makes the result needs room for every host's part, twice over.
+constexpr uint64_t room_for_result(size_t hosts, uint64_t part_bytes) { return 2 * hosts * part_bytes; }
 
 // Where one host's applications write during one run: unsaved/RUN.HOST/apps, in the store's folder. The files
 // are deleted only once the store has them as an object. The folder is locked while its host is using it.
@@ -18,7 +22,8 @@ class AppFolder {
 
   std::filesystem::path path() const;
 
-  // So that an application that fills the disk leaves room for the records that say so.
+  // So that an application that fills the disk leaves room for the records that say so. Mirrors are no
+  // help if their disks fill too.
   void set_space_aside() const;
   // Moves the files into the store, and has `replicator`, if there is one, copy them to hosts that are left
   // with `spare` bytes. If this disk cannot take them, those hosts still may. If none does, it throws, and
@@ -33,10 +38,12 @@ class AppFolder {
   const std::filesystem::path holder_;
   std::unique_ptr<FolderLock> lock_;
   bool was_tried_ = false;
+  std::future<void> freeing_;
 };
 
-// Moves into the store the files of hosts that died, or that had no room for them. What still cannot be moved
-// stays, and is described in the answer.
-std::vector<std::string> rescue_app_folders(Store& store);
+// Moves into the store the files of hosts that died, or that had no room for them. What this disk cannot take
+// is offered to other hosts, if there is a `replicator`. What still cannot be moved stays, and is described
+// in the answer.
+std::vector<std::string> rescue_app_folders(Store& store, Replicator* replicator = nullptr);
 
 }  // namespace skein

@@ -49,7 +49,7 @@ Host::~Host() {
 }
 
 std::vector<std::string> Host::restore() {
-  for (const std::string& unsaved : rescue_app_folders(store_)) spdlog::warn("{}", unsaved);
+  for (const std::string& unsaved : rescue_output()) spdlog::warn("{}", unsaved);
   std::vector<std::string> trouble = repair(true, true);
   const Deadline deadline = after(kWaitForPeers);
   while (!trouble.empty() && std::chrono::steady_clock::now() < deadline && !shutting_down_) {
@@ -65,8 +65,18 @@ std::vector<std::string> Host::restore() {
 void Host::maintain() {
   if (!reserved_run().empty()) return;
   if (spare_pages().free_older(SparePages::Clock::now() - kKeepMemory)) ::malloc_trim(0);
-  rescue_app_folders(store_);
+  rescue_output();
   repair(false, false);
+}
+
+// An offer reads all of the files, even if no host has room, so offers take only a small share of the time.
+std::vector<std::string> Host::rescue_output() {
+  constexpr int kRestPerOffer = 20;
+  const auto began = std::chrono::steady_clock::now();
+  if (began < next_offer_) return rescue_app_folders(store_);
+  std::vector<std::string> troubles = rescue_app_folders(store_, replicator_.get());
+  if (!troubles.empty()) next_offer_ = after(kRestPerOffer * (std::chrono::steady_clock::now() - began));
+  return troubles;
 }
 
 std::vector<std::string> Host::repair(bool scrub, bool at_once) {

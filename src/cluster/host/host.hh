@@ -75,6 +75,7 @@ class Host {
   HostRun& started_run(const std::string& id);
   std::string reserved_run() const;
   void wait_until_restored();
+  std::vector<std::string> rescue_output();
   std::vector<std::string> repair(bool scrub, bool at_once);
 
   const Cluster cluster_;
@@ -87,6 +88,7 @@ class Host {
   Archive archive_;
   HostContext context_;
   StoredWords stored_words_{store_, spec_.name};
+  Deadline next_offer_{};  // Of output that this disk cannot store, to the other hosts.
 
   std::atomic<bool> shutting_down_ = false, stop_wanted_ = false;
   mutable std::shared_mutex mutex_;

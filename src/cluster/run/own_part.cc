@@ -35,7 +35,7 @@ OwnPart::OwnPart(const RunPlan& plan, HostId host, Archive& archive, Peers& peer
 std::filesystem::path OwnPart::app_folder() {
   if (!apps_) {
     apps_.emplace(archive_.store(), key_.run, host_);
-    if (mirror_holders_.empty()) apps_->set_space_aside();
+    apps_->set_space_aside();
   }
   return apps_->path();
 }
@@ -54,11 +54,11 @@ uint64_t OwnPart::append_durably(std::span<const Record> records) {
   return spool_->sync_soon();
 }
 
-// The host that makes the result needs room for every host's part, twice over.
 void OwnPart::save_app_files() {
   stop_following_output();
   try {
-    if (apps_->keep(archive_.replicator(), 2 * hosts_ * part_bytes_)) peers_.mirror_feed().dismiss_output();
+    if (apps_->keep(archive_.replicator(), room_for_result(hosts_, part_bytes_)))
+      peers_.mirror_feed().dismiss_output();
   } catch (const std::exception& error) {
     append_durably(NotStored{error.what(), apps_->path()});
   }

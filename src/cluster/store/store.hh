@@ -104,7 +104,7 @@ class Store {
   void displace(const ObjectKey& key);
   // How many objects have been found damaged since the Store was made.
   unsigned damage_count() const { return damage_count_; }
-  // Whether a stream has been recovered since the last call.
+  // Whether a stream has been recovered, or rescued files have come, since the last call.
   bool has_newly_recovered() { return recovered_.exchange(false); }
 
   // Whether some object of the run is still being written, or is waiting for room to be sealed.

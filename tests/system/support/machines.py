@@ -87,6 +87,8 @@ class Machines:
         self.network.shell(f"mount -t tmpfs -o size=32m small {self.disks[name].folder}")
 
     def fill_disk(self, name):
+        """For good: it also takes the room that a run has set aside for its end."""
+        self.network.shell(f"rm -f {self.disks[name].folder}/store/unsaved/*/reserve")
         assert (
             "No space" in self.network.shell(f"cat /dev/zero > {self.disks[name].folder}/.ballast", 1).stderr
         )
