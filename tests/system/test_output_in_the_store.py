@@ -13,7 +13,9 @@ ENDPOINTS = [endpoint("london", host="h0"), endpoint("new-york", host="h1")]
 def run_until(skein, cluster, command, mark, *options):
     """Returns the run, once its application has made that file."""
     writer = {"name": "w", "on": "london", "command": command}
-    run = skein.start_run(scenario(duration="600 s", endpoints=ENDPOINTS, apps=[writer]), *cluster.options, *options)
+    run = skein.start_run(
+        scenario(duration="600 s", endpoints=ENDPOINTS, apps=[writer]), *cluster.options, *options
+    )
     wait_until(mark.exists, "the application")
     return run
 

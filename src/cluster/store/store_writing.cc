@@ -211,7 +211,8 @@ void Store::publish(const std::string& written, const ObjectInfo& info) {
   sync_folders(key.run);
   drop_set_aside(info);
   // Rescued files call for a new revision, which their own host may have no room to make.
-  if (key.name.starts_with(kAppFilesPrefix) && key.name.find('-', kAppFilesPrefix.size()) != std::string::npos)
+  if (key.name.starts_with(kAppFilesPrefix) &&
+      key.name.find('-', kAppFilesPrefix.size()) != std::string::npos)
     recovered_ = true;
 }
 
