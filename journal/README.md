@@ -172,7 +172,10 @@ describes the code as it was when the decision was made, and a later one may ove
 Each page says who found the bug, how it showed, its cause, its fix and its test.
 
 - [A choice of congestion control can fail with `EINTR`](bug-congestion-choice-fails-with-eintr.md)
+- [A planned `down` frees room in a synthetic terminal's queue before it begins](bug-down-frees-synthetic-room-early.md)
+- [A live change of rate leaves the old backlog in `buckets.csv`](bug-live-fade-leaves-old-backlog.md)
 - [TCP outside the main routing table runs the machine's congestion control](bug-own-table-changes-tcp.md)
+- [Packets in a satellite's own queue are dated lost after its `down`](bug-satellite-queue-loss-dated-after-down.md)
 - [A sweep knows failures and totals only by English words](bug-sweep-knows-only-english.md)
 - [A sweep misses a changed file whose name is computed](bug-sweep-misses-computed-name.md)
 
@@ -235,6 +238,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Damaged copies passed `cluster up`](bug-damaged-copies-pass-cluster-up.md)
 - [A route with a dead hop ran the machine's congestion control](bug-dead-hop-changes-tcp.md)
 - [A dead host's application output had one copy](bug-dead-hosts-app-output-is-lost.md)
+- [A dead host's large output was never stored](bug-dead-hosts-large-output-is-never-stored.md)
 - [A satellite that decays in mid-run may get no warning](bug-decay-warning-only-at-the-end.md)
 - [A later start flies a satellite that has decayed](bug-decayed-satellite-flies-again.md)
 - [Output with more levels than descriptors could not be replaced](bug-deep-output-cannot-be-replaced.md)
@@ -281,6 +285,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`explain` did not name the event that had lost a packet](bug-explain-misses-the-event.md)
 - [A stop on the side that was down ended the whole run later](bug-failed-stop-ends-the-run-later.md)
 - [A packet's cost grew with its cell's members](bug-fair-cell-cost-grows-with-members.md)
+- [A fair cell gave a member with small packets a fifth of its share](bug-fair-cell-drops-small-packets-within-share.md)
 - [A fair cell kept packets for three times its `queue`, and gave a wrong backlog](bug-fair-cell-misjudges-its-wait.md)
 - [A fair cell delivered bursts at two to three times its rate](bug-fair-cell-passes-its-rate.md)
 - [An event on another continent multiplied false alarms](bug-false-alarms-from-unrelated-events.md)
@@ -342,6 +347,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A `down` still to come emptied the queue at an earlier handover](bug-later-down-empties-queue-at-handover.md)
 - [An antenna lost its queue to a satellite that it had left](bug-left-satellite-down-cuts-antenna-queue.md)
 - [A light synthetic uplink forgot its queue at each handover](bug-light-uplink-forgets-queue.md)
+- [A link's drops were dated before the fade that caused them](bug-link-drop-dated-before-its-fade.md)
 - [`/link` gave 200 Mbit/s inside a cell of 20](bug-link-ignores-cell.md)
 - [245 packets crossed a link after a live `down`](bug-live-down-still-delivers.md)
 - [After a live fade the drain gave up on a packet that was still being sent](bug-live-fade-ends-drain-early.md)
@@ -356,6 +362,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Some spellings of loopback listened on every interface](bug-loopback-address-listens-everywhere.md)
 - [In loose order, a paused host froze another's endpoints](bug-loose-pause-freezes-healthy-endpoints.md)
 - [A host that was lost in the grace was never routed round](bug-loss-in-grace-not-routed-round.md)
+- [Packets for a lost host's member of a cell were put down to the cell](bug-lost-cell-member-drops-as-queue-full.md)
 - [A traced gap vanished from an exported Mahimahi trace](bug-mahimahi-loses-trace-gaps.md)
 - [An exported trace sent through a span that loses everything](bug-mahimahi-sends-through-lost-spans.md)
 - [The manual gave a wrong default format, and wrong releases for two columns](bug-manual-has-stale-versions.md)
@@ -452,11 +459,13 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A large scenario gives a result that cannot be replayed](bug-result-scenario-over-limit.md)
 - [A host that woke during the save made `run` say `not saved`](bug-returning-host-fails-the-save.md)
 - [A member that came back moved its whole cell to another satellite](bug-returning-member-moves-sticky-cell.md)
+- [A file that was rewritten was never mirrored again](bug-rewritten-file-is-never-mirrored.md)
 - [`rm last` removed the run before a saved one](bug-rm-last-removes-earlier-run.md)
 - [`rm last` passes over a later run of an older release](bug-rm-last-skips-older-releases-run.md)
 - [`rm last` removes the run before one whose only host was replaced](bug-rm-last-skips-run-of-lost-host.md)
 - [Removing a write-protected run locked the store](bug-rm-of-read-only-run-locks-the-store.md)
 - [One command by root kept a store's owner from removing runs](bug-root-takes-shared-folders.md)
+- [A busy log that was rotated lost its mirror](bug-rotated-busy-log-loses-its-mirror.md)
 - [Any change of route made TCP over IPv6 forget its path's MTU](bug-route-change-forgets-ipv6-mtu.md)
 - [`run` names a line of the resolved scenario](bug-run-blames-resolved-line.md)
 - [A host's repair waited 2 s for each object](bug-run-waits-for-repair.md)
@@ -472,6 +481,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`--set` of a table removed the preset's other keys](bug-set-table-wipes-preset.md)
 - [`--set` of one variable deleted another](bug-set-variable-deletes-another.md)
 - [A frozen disk that all hosts shared put every host down](bug-shared-frozen-disk-downs-every-host.md)
+- [Records were lost when all of a cluster's disks filled](bug-shared-full-disk-loses-records.md)
 - [A machine that shared the home folder deleted a live run's output](bug-shared-home-deletes-live-output.md)
 - [A new cluster file with shifted ports left stores behind](bug-shifted-ports-leave-stores-behind.md)
 - [A short pause dropped real packets](bug-short-pause-drops-packets.md)
@@ -531,6 +541,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A sweep missed a change to a program that a variable names](bug-sweep-misses-program-named-by-variable.md)
 - [A file that was saved unchanged passed for a sweep's output](bug-sweep-mixes-after-idle-save.md)
 - [A sweep stopped watching a program that was rebuilt](bug-sweep-mixes-after-rebuild.md)
+- [A long loop hid the files that later loops named](bug-sweep-range-loop-hides-files.md)
 - [A sweep read `1,200` as 1.2, and lost columns to a comma](bug-sweep-reads-thousands-as-decimals.md)
 - [A sweep refused a program that its own command makes](bug-sweep-refuses-its-own-output.md)
 - [A sweep refused a mend that was made while it ran](bug-sweep-refuses-mend-while-running.md)
@@ -540,6 +551,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A sweep left values and files out of its means with no word](bug-sweep-skips-without-a-word.md)
 - [A sweep took a log for a program](bug-sweep-takes-log-for-program.md)
 - [A sweep took a measure's name for a report of a failure](bug-sweep-takes-measure-for-failure.md)
+- [A sweep took samples for totals](bug-sweep-takes-samples-for-totals.md)
 - [`900 ms` and `4.2 s` were two measures](bug-sweep-unit-splits-measure.md)
 - [`sweep-values.csv` left out runs that sent nothing](bug-sweep-values-omit-zeros.md)
 - [A sweep took titles, data and totals for what they were not](bug-sweep-wrong-row-as-header.md)
@@ -567,6 +579,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [One of two `cluster down` at once called saved runs unsaved](bug-two-downs-call-saved-runs-unsaved.md)
 - [Two `cluster up` at once left the ids of dead processes](bug-two-ups-leave-dead-pids.md)
 - [An unannounced event warned a cell's other members](bug-unannounced-event-warns-cell.md)
+- [A `down` that could move no terminal put a change off](bug-unrelated-down-puts-change-off.md)
 - [A host that was started just after a kill did not start](bug-up-after-kill-finds-port-taken.md)
 - [`cluster up` failed if the ssh user had csh or tcsh](bug-up-fails-under-tcsh.md)
 - [`cluster up` could take an exiting host for a running one](bug-up-misses-a-host-that-is-exiting.md)
