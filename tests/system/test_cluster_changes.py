@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 from support import program
+from support.cluster import claim_port
+from support.old_host import OldHost
 from support.program import BAD_INPUT, INCOMPLETE, PROGRAM
 from support.scenario import scenario
 from support.waiting import wait_until
@@ -70,6 +72,17 @@ def test_hosts_of_another_version_are_not_stopped_while_a_client_needs_them(
         skein.wait_for_run_time(client, 0, *cluster.options)
     wait_until(lambda: skein("cluster", "down", cluster.file, expect=None).status == 0, "the hosts' end")
     assert client.result().summary["copies"] == 2
+
+
+def test_a_host_of_the_last_release_is_not_stopped_while_a_client_needs_it(skein):
+    port = claim_port()
+    skein("cluster", "init", "lab.toml", f"127.0.0.1:{port}")
+    with OldHost(skein.folder / "lab.keys", "h0", port, awaited=["some-run"]) as host:
+        assert "run some-run has yet" in skein("cluster", "down", "lab.toml", expect=INCOMPLETE).stderr
+        assert not host.has_stopped
+        host.awaited = []
+        skein("cluster", "down", "lab.toml")
+        assert host.has_stopped
 
 
 def test_hosts_of_another_version_are_stopped_once_they_are_idle(skein, local_cluster, monkeypatch):

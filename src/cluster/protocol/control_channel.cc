@@ -19,22 +19,24 @@ void ControlChannel::send(const ControlMessage& message, Nanos patience) {
   }
 }
 
-ControlMessage ControlChannel::receive(Nanos patience) {
+ControlMessage ControlChannel::receive(Nanos patience) { return decode_message(receive_bytes(patience)); }
+
+std::string ControlChannel::receive_bytes(Nanos patience) {
   return complete(connection_->receive(after(patience)));
 }
 
 std::optional<ControlMessage> ControlChannel::try_receive(Nanos wait) {
   std::optional<std::string> frame = connection_->try_receive(after(wait));
   if (!frame) return std::nullopt;
-  return complete(std::move(*frame));
+  return decode_message(complete(std::move(*frame)));
 }
 
-ControlMessage ControlChannel::complete(std::string frame) {
+std::string ControlChannel::complete(std::string frame) {
   std::string bytes;
   while (true) {
     if (frame.empty() || bytes.size() > kMaxBytes) throw WireError("a message is empty or too long");
     bytes.append(frame, 0, frame.size() - 1);
-    if (frame.back() == kLast) return decode_message(bytes);
+    if (frame.back() == kLast) return bytes;
     frame = connection_->receive(after(kPatience));
   }
 }

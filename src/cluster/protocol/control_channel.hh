@@ -24,6 +24,8 @@ class ControlChannel {
   // `patience` is for each few megabytes.
   void send(const ControlMessage& message, Nanos patience = kPatience);
   ControlMessage receive(Nanos patience = kPatience);
+  // For a message of another protocol.
+  std::string receive_bytes(Nanos patience = kPatience);
   // Nothing, if no message has begun to arrive within `wait`.
   std::optional<ControlMessage> try_receive(Nanos wait);
 
@@ -42,7 +44,7 @@ class ControlChannel {
   }
 
  private:
-  ControlMessage complete(std::string frame);
+  std::string complete(std::string frame);
 
   std::shared_ptr<Connection> connection_;
   std::mutex sending_;

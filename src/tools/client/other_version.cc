@@ -4,9 +4,10 @@
 
 #include <regex>
 
+#include "cluster/protocol/tagged.hh"
 #include "cluster/transport/greeting.hh"
 
-// Every version has the same words for refusing another, and the same three messages that are used here.
+// Every version has the same words for refusing another, and the same Failure, Reserve and AskShutDown.
 namespace skein {
 namespace {
 
@@ -19,6 +20,28 @@ std::optional<Greeting> greeting_wanted_by(const std::string& refusal) {
   std::smatch found;
   if (!std::regex_search(refusal, found, kVersion)) return std::nullopt;
   return Greeting{.protocol = static_cast<uint32_t>(std::stoul(found[2])), .version = found[1]};
+}
+
+// Hosts of release 0.3.1 do not decline to stop while they are awaited, but their status tells. It starts
+// with these fields, and they take today's AskStatus.
+constexpr uint32_t kProtocolThatOnlyTells = 6;
+static_assert(std::is_same_v<std::variant_alternative_t<4, ControlMessage>, AskStatus>);
+
+struct OldStatus {
+  uint8_t state = 0;
+  std::string run, summary;
+  std::vector<std::string> out_of_reach, awaited;
+};
+auto fields(OldStatus& m) { return std::tie(m.state, m.run, m.summary, m.out_of_reach, m.awaited); }
+
+void refuse_if_awaited(ControlChannel host) {
+  constexpr char kStatusTag = 5;
+  host.send(AskStatus{});
+  const std::string answer = host.receive_bytes();
+  if (!answer.starts_with(kStatusTag)) throw WireError("it gave no status");
+  const auto status = decode_fields<OldStatus>(std::string_view(answer).substr(1));
+  if (!status.awaited.empty())
+    throw HostDeclined(fmt::format("the client of run {} has yet to get its files", status.awaited.front()));
 }
 
 }  // namespace
@@ -36,6 +59,7 @@ std::string ask_other_version_to_end(const Cluster& cluster, const HostSpec& hos
     reservation.send(Reserve{"shutting-down"});
     if (const ControlMessage answer = reservation.receive(); std::holds_alternative<Failure>(answer))
       throw HostDeclined(std::get<Failure>(answer).message);
+    if (greeting.protocol == kProtocolThatOnlyTells) refuse_if_awaited(ControlChannel(connect()));
     ControlChannel(connect()).ask<Done>(AskShutDown{});
     return {};
   } catch (const HostDeclined& why) {
