@@ -7,7 +7,7 @@
 **Cause.** The client took the first host's listing, and a host lists only the copies that it reaches.
 
 **Fix.** A listing says which hosts it lacks. The client asks those too, starts from the listing that reached most, and adds up the copies of sides that have no host in common.
-It adds no run from a smaller side, which may have missed a removal.
+At first it added no run from a smaller side, which was [a bug too](bug-runs-omits-smaller-sides-run.md).
 
 **Test.** `test_partial_answers.py::test_a_first_host_that_is_cut_off_does_not_make_saved_runs_unsaved`.
 

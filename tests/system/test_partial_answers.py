@@ -3,11 +3,11 @@
 import fcntl
 import os
 import signal
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
-from support.program import BAD_INPUT, DEGRADED
+from support.program import BAD_INPUT, DEGRADED, INCOMPLETE
 from support.scenario import scenario
 from support.waiting import wait_until
 
@@ -26,6 +26,30 @@ def test_a_first_host_that_is_cut_off_does_not_make_saved_runs_unsaved(skein, ma
     run = skein.run(scenario(duration="500 ms"), "--offline", *cluster.options).summary["run"]
     cluster.network.cut(["h0"], cluster.names[1:])
     assert listed(cluster) == {run: ("saved", hosts)}
+
+
+def test_a_run_that_only_the_smaller_side_has_is_listed_unless_it_was_removed(skein, machines):
+    cluster = machines(5)
+    cluster.start()
+    smaller, larger = cluster.names[:2], cluster.names[2:]
+
+    def save_a_run():
+        return skein.run(scenario(duration="200 ms"), "--offline", *cluster.options).summary["run"]
+
+    @contextmanager
+    def off(names):
+        cluster.kill(names)
+        yield
+        cluster.start()
+
+    removed = save_a_run()
+    cluster.network.cut(smaller, larger)
+    with off(larger):
+        first = save_a_run()
+    with off(smaller):
+        second = save_a_run()
+        skein("rm", removed, *cluster.options, expect=INCOMPLETE)
+    assert list(listed(cluster).items()) == [(first, ("saved", 2)), (second, ("saved", 3))]
 
 
 def test_a_removed_run_is_not_listed_though_a_lost_host_is_still_in_it(skein, machines):

@@ -53,7 +53,7 @@ Listing Archive::list(const std::vector<std::string>& running) {
   std::vector<RunView> views;
   for (auto& [run, view] : views_of(all)) {
     const bool is_running = std::ranges::count(running, run) > 0;
-    if (is_running && view.removed) listing.removed.push_back(run);
+    if (view.removed) listing.removed.push_back(run);
     const bool is_left_out = is_running && !view.has_revision();
     if (!view.is_empty() && !is_left_out) views.push_back(std::move(view));
   }
@@ -68,6 +68,7 @@ Listing Archive::list(const std::vector<std::string>& running) {
     }
     // It may have been removed since the survey.
     if (stored.standing == Standing::kLost && view_of(catalog(view.run), view.run).removed) continue;
+    stored.order = view.start().value_or(RunStart{}).order;
     listing.runs.push_back(std::move(stored));
     listing.notes.insert(listing.notes.end(), notes.begin(), notes.end());
   }

@@ -50,6 +50,7 @@ struct StoredRun {
   bool saved = false;
   uint32_t copies = 0;
   Standing standing = Standing::kFixed;
+  uint64_t order = 0;  // As in RunStart. Only in listings.
 
   // The saved result: what plain `fetch` gives. Throws NotSaved if it is disputed.
   const Revision& usual() const;
@@ -61,7 +62,7 @@ struct Listing {
   std::vector<StoredRun> runs;
   std::vector<std::string> notes;  // Trouble that the user should hear of.
   // Only from list():
-  std::vector<std::string> removed;  // Those of the running ones that have been removed.
+  std::vector<std::string> removed;  // The runs that have a tombstone.
   HostSet unreached = 0;             // By position in the cluster file.
   uint32_t hosts = 1;                // In that file.
 };

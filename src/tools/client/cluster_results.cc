@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "cluster/store/replicator.hh"
 #include "tools/client/other_sides.hh"
@@ -42,8 +43,7 @@ bool is_better(const StoredRun& a, const StoredRun& b) {
 
 HostSet reach_of(const Listing& listing) { return first_hosts(listing.hosts) & ~listing.unreached; }
 
-// Adds what another host knows of the same runs. Any further ones may have been removed without its
-// knowledge.
+// Adds what another host knows of the same runs.
 void improve(Listing& listing, const Listing& other) {
   const bool are_apart = (reach_of(listing) & reach_of(other)) == 0;
   listing.unreached &= other.unreached;
@@ -58,6 +58,17 @@ void improve(Listing& listing, const Listing& other) {
     } else if (is_better(*theirs, run)) {
       run = *theirs;
     }
+  }
+}
+
+// Adds the runs that only another side has, unless it has missed their removal.
+void add_further_runs(Listing& listing, const Listing& other) {
+  for (const StoredRun& run : other.runs) {
+    if (std::ranges::count(listing.runs, run.run, &StoredRun::run) > 0 ||
+        std::ranges::count(listing.removed, run.run) > 0)
+      continue;
+    const auto is_later = [&](const StoredRun& each) { return each.order > run.order; };
+    listing.runs.insert(std::ranges::find_if(listing.runs, is_later), run);
   }
 }
 
@@ -122,8 +133,14 @@ Listing ClusterResults::list(const std::vector<std::string>& running) {
     }
   }
   std::ranges::stable_sort(sides, {}, [](const Listing& side) { return std::popcount(side.unreached); });
-  for (size_t other = 1; other < sides.size(); ++other) improve(sides.front(), sides[other]);
-  return sides.front();
+  Listing all = sides.front();
+  const std::span others = std::span(sides).subspan(1);
+  for (const Listing& other : others) std::ranges::copy(other.removed, std::back_inserter(all.removed));
+  for (const Listing& other : others) {
+    improve(all, other);
+    add_further_runs(all, other);
+  }
+  return all;
 }
 
 std::string ClusterResults::last(const std::vector<std::string>& running, bool to_remove) {
