@@ -128,6 +128,62 @@ def test_a_view_ends_though_the_hosts_go_before_it_has_the_result(skein, local_c
     wait_until(lambda: not view.json("state.json")["summary"]["running"], "the result")
 
 
+def test_a_view_stops_saying_saving_if_the_last_host_that_it_heard_had_left_the_run(skein, machines):
+    """A host that wakes from a pause says that it has left, for as long as it waits for its silent peers."""
+    cluster = machines(3)
+    cluster.start()
+    _, _, view = watch_pings(skein, cluster)
+    cluster.signal(["h0"], signal.SIGSTOP)
+    wait_until(lambda: view.metric("skein_host_up", host="h0") == 0, "the loss")
+    cluster.signal(["h1", "h2"], signal.SIGSTOP)
+    wait_until(lambda: view.json("state.json")["stage"] == "silent", "the silence")
+    cluster.signal(["h0"], signal.SIGCONT)
+    host = cluster.hosts["h0"]
+    wait_until(lambda: view.json("state.json")["stage"] == "saving" or "has ended" in host.stderr, "h0")
+    cluster.kill(cluster.names)
+    wait_until(lambda: view.json("state.json")["stage"] != "saving", "the view to stop waiting")
+
+
+@pytest.mark.alone
+def test_a_view_does_not_say_no_answer_as_a_run_ends_without_a_silent_host(skein, local_cluster):
+    cluster = local_cluster(3)
+    _, status, _ = watch_pings(skein, cluster)
+    view, stages = View(status), set()
+
+    def has_ended():
+        stages.add(view.json("state.json")["stage"])
+        return "ended" in stages
+
+    with cluster.paused("h2"):
+        wait_until(lambda: view.metric("skein_host_up", host="h2") == 0, "the loss")
+        skein.start("stop", *cluster.options)
+        wait_until(has_ended, "the view to end")
+    assert "silent" not in stages
+
+
+def test_a_host_that_goes_on_after_the_others_have_saved_the_run_changes_no_count(skein, machines):
+    cluster = machines(3)
+    cluster.start()
+    run, _, view = watch_pings(skein, cluster)
+    cluster.network.cut(["h0"], ["h1", "h2", "client"])
+    wait_until(lambda: "h0 down" in run.stderr, "the loss")
+    skein("stop", *cluster.options)
+    saved = run.result(DEGRADED).summary
+    wait_until(lambda: view.json("state.json")["stage"] == "ended", "the view to end")
+    cluster.network.heal()
+    statuses = []
+
+    def has_gone_on():
+        status = skein("status", "--json", *cluster.options).json()
+        if status["running"] and hosts_down(status) == {"h0"}:
+            statuses.append(status)
+        return statuses and statuses[-1]["time_ns"] - statuses[0]["time_ns"] > 4e9
+
+    wait_until(has_gone_on, "h0 to go on")
+    assert statuses[-1]["real"]["offered"] == statuses[0]["real"]["offered"] > 0
+    assert view.json("state.json")["summary"] == saved
+
+
 def test_a_view_that_was_cut_from_a_host_at_the_end_has_every_packet(skein, machines):
     cluster = machines(3)
     cluster.start()

@@ -51,8 +51,11 @@ void HostRun::step(Nanos longest_wait) {
   life_->step(own_time());
   stepped_at_ = own_time();
   if (life_->state() < RunState::kStopping) stopping_since_ = stepped_at_.load();
+  const HostSet in_reach = first_hosts(plan_.hosts.size()) & ~work_.peers().out_of_reach();
   const std::lock_guard lock(mutex_);
   hosts_ = life_->hosts();
+  told_.resize(hosts_.size());
+  for (const HostId host : hosts_in(in_reach)) told_[index_of(host)] = counts_of(hosts_[index_of(self())]);
   if (!header_ && life_->state() >= RunState::kRunning) header_ = std::make_shared<RunHeader>(header());
 }
 
@@ -101,6 +104,7 @@ RunSnapshot HostRun::snapshot() const {
                        .header = header_,
                        .self = self(),
                        .hosts = hosts_,
+                       .told = told_,
                        .out_of_reach = work_.peers().out_of_reach(),
                        .now = work_.now()};
   snapshot.hosts[index_of(self())].failing |= work_.peers().mesh().lost();

@@ -72,10 +72,11 @@ class HostRun {
   bool has_left_ = false, is_disk_stalled_ = false;
   Nanos in_the_way_since_ = own_time();
 
-  mutable std::mutex mutex_;  // Guards the making of `life_`, and the two below it.
+  mutable std::mutex mutex_;  // Guards the making of `life_`, and those below it.
   std::optional<RunLife> life_;
   std::shared_ptr<const RunHeader> header_;  // From the start on.
   std::vector<Progress> hosts_;              // As of the last step.
+  std::vector<Counts> told_;                 // As in RunSnapshot.
 };
 
 }  // namespace skein

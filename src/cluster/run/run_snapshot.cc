@@ -5,13 +5,6 @@
 namespace skein {
 namespace {
 
-Counts counts_of(const Progress& word) {
-  const HostFacts& facts = word.facts;
-  return {word.totals,       facts.usage,     facts.epochs_applied,
-          facts.epochs_late, facts.handovers, facts.cross_host_handovers,
-          facts.notices_late};
-}
-
 void set_counts(HostFacts& facts, const Counts& counts) {
   facts.latest.totals = counts.totals;
   facts.usage = counts.usage;
@@ -33,6 +26,21 @@ Counts later_of(const Counts& a, const Counts& b) {
 }
 
 }  // namespace
+
+Counts counts_of(const Progress& word) {
+  const HostFacts& facts = word.facts;
+  return {word.totals,       facts.usage,     facts.epochs_applied,
+          facts.epochs_late, facts.handovers, facts.cross_host_handovers,
+          facts.notices_late};
+}
+
+Counts RunSnapshot::counts_told_to(const HostGroup& side, size_t host) const {
+  if (host != index_of(self) || side.none()) return counts_of(hosts[host]);
+  Counts counts;
+  for (size_t peer = 0; peer < told.size(); ++peer)
+    if (side[peer]) counts = later_of(counts, told[peer]);
+  return counts;
+}
 
 Summary RunSnapshot::summary(const AskStatus& request, std::vector<Counts>* counted) const {
   const HostSet failing = hosts[index_of(self)].failing & first_hosts(hosts.size());
@@ -69,7 +77,8 @@ Summary RunSnapshot::summary(const AskStatus& request, std::vector<Counts>* coun
   }
   // What a host does once it is cut off and down is not counted: no other host could tell of it if it died.
   for (size_t host = 0; host < hosts.size(); ++host) {
-    Counts counts = counts_of(sides.largest_partition[host] ? *words[host] : hosts[host]);
+    const HostGroup& up = sides.largest_partition;
+    Counts counts = up[host] ? counts_of(*words[host]) : counts_told_to(up, host);
     if (request.run == run && host < request.counted.size()) counts = later_of(counts, request.counted[host]);
     set_counts(facts[host], counts);
     if (counted != nullptr) counted->push_back(counts);

@@ -36,11 +36,11 @@ void refuse_several(const std::vector<std::string>& runs) {
   }
 }
 
-std::optional<Status> Watcher::poll() {
+std::optional<Status> Watcher::poll(const std::function<void()>& on_wait) {
   if (std::optional<Status> status = ask_present_host()) return status;
 
   for (int tries = 1;; ++tries) {
-    std::optional<Status> status = survey();
+    std::optional<Status> status = survey(on_wait);
     if (!status) return std::nullopt;
     run_ = status->run;
     out_of_reach_ = status->out_of_reach;
@@ -56,11 +56,13 @@ std::optional<Status> Watcher::poll() {
   }
 }
 
-std::optional<Status> Watcher::survey() {
+std::optional<Status> Watcher::survey(const std::function<void()>& on_wait) {
   std::optional<Status> status = choose_host(kBriefSurvey);
   const auto answered = [](const Reply& reply) { return reply.status.has_value(); };
-  if (!status && !std::all_of(replies_.begin(), replies_.end(), answered))
+  if (!status && !std::all_of(replies_.begin(), replies_.end(), answered)) {
+    if (on_wait && !up_side_of(run_, replies_).empty()) on_wait();
     status = choose_host(HostDirectory::kAnswerWithin);
+  }
   directory_.require_answer(replies_);
   return status;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -23,7 +24,8 @@ class Watcher {
 
   // Nothing once every host that answers is done with the run. Throws Unreachable if none answers.
   // Status::summary is summary.json so far, with `name`, `time_ns` and each host's `state`.
-  std::optional<Status> poll();
+  // If some hosts have finished the run, and others are silent, it calls `on_wait` and then waits for those.
+  std::optional<Status> poll(const std::function<void()>& on_wait = {});
   // The running scenario. Needs a poll that found a run.
   ScenarioBundle bundle();
 
@@ -38,7 +40,7 @@ class Watcher {
   std::optional<size_t> better_host(const Status& status);
   Status ask_with_other_sides();
   Status ask_status();
-  std::optional<Status> survey();
+  std::optional<Status> survey(const std::function<void()>& on_wait);
   std::optional<Status> choose_host(Nanos patience);
   bool is_ours(const Status& status) const {
     return !status.is_idle() && (run_.empty() || status.run == run_);

@@ -74,16 +74,26 @@ RunFollower::~RunFollower() {
 
 void RunFollower::follow_summary(const std::stop_token& stop) {
   Watcher watcher(directory_, run_);
+  bool running = true;
+  const auto show_end = [&] {
+    running = false;
+    board_.await(unanswering_hosts(watcher));
+    board_.post(Board::Stage::kSaving, "");
+  };
   do {
     try {
-      const std::optional<Status> status = watcher.poll();
-      const bool running = status && status->is_running();
-      if (!running) board_.await(unanswering_hosts(watcher));
-      board_.post(running ? Board::Stage::kRunning : Board::Stage::kSaving, running ? status->summary : "");
+      const std::optional<Status> status = watcher.poll(show_end);
+      running = status && status->is_running();
+      if (running) {
+        board_.post(Board::Stage::kRunning, status->summary);
+      } else {
+        show_end();
+      }
       out_of_reach_ = false;
       ended_ = !status;
     } catch (const Unreachable&) {
-      out_of_reach_ = true;
+      // The last to answer had left the run. The board times only the silence of one that is running.
+      if (!out_of_reach_.exchange(true) && !running) board_.post(Board::Stage::kCutShort, "");
     }
   } while (!ended_ && pause(stop, kSummaryInterval));
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/remark.hh"
@@ -40,11 +41,13 @@ void LiveView::show_runs(const std::filesystem::path& cluster_file, const std::s
   step_into_background("skein");
   const Client client(cluster_file);
   std::optional<Unsettled> unsettled;
+  // A host that was cut off may still be in one of these.
+  std::set<std::string> settled;
   for (bool first = true; !was_interrupted(); first = false) {
     try {
       std::optional<Watcher> watcher = client.watch(run);
       const std::optional<Status> status = watcher ? watcher->poll() : std::nullopt;
-      if (status && status->is_running()) {
+      if (status && status->is_running() && !settled.contains(status->run)) {
         unsettled = Unsettled{status->run};
         show_run(client, watcher->directory(), status->run);
       }
@@ -54,7 +57,10 @@ void LiveView::show_runs(const std::filesystem::path& cluster_file, const std::s
       // Several runs are under way. Once only one is left, it is shown.
       if (first) throw;
     }
-    if (unsettled && !was_interrupted() && show_end_of(client, *unsettled)) unsettled.reset();
+    if (unsettled && !was_interrupted() && show_end_of(client, *unsettled)) {
+      settled.insert(unsettled->run);
+      unsettled.reset();
+    }
     std::this_thread::sleep_for(kBetweenSurveys);
   }
 }

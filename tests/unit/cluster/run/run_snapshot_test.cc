@@ -48,5 +48,21 @@ TEST(RunSnapshot, AWordFromBeforeTheFaultDecidesNothing) {
   EXPECT_EQ(hosts_down(hosts, {hosts[0]}), "23");
 }
 
+TEST(RunSnapshot, AHostThatIsDownCountsOnlyWhatItCouldTellThoseThatAreUp) {
+  RunSnapshot snapshot{
+      .run = "run",
+      .header = std::make_shared<RunHeader>(RunHeader{.run = "run", .hosts = {"0", "1", "2"}}),
+      .hosts = {having_lost(0, 0b110), having_lost(1, 0), having_lost(2, 0)},
+      .told = {{.epochs_applied = 9}, {.epochs_applied = 4}, {.epochs_applied = 3}}};
+  snapshot.hosts[0].facts.epochs_applied = 9;
+  const auto own_epochs = [&](std::vector<Progress> others) {
+    std::vector<Counts> counted;
+    snapshot.summary({"run", std::move(others)}, &counted);
+    return counted.at(0).epochs_applied;
+  };
+  EXPECT_EQ(own_epochs({}), 9U);
+  EXPECT_EQ(own_epochs({having_lost(1, 0b1), having_lost(2, 0b1)}), 4U);
+}
+
 }  // namespace
 }  // namespace skein
