@@ -175,6 +175,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A planned `down` frees room in a synthetic terminal's queue before it begins](bug-down-frees-synthetic-room-early.md)
 - [A live change of rate leaves the old backlog in `buckets.csv`](bug-live-fade-leaves-old-backlog.md)
 - [TCP outside the main routing table runs the machine's congestion control](bug-own-table-changes-tcp.md)
+- [After a power cut, a file that had just been replaced can come back](bug-replaced-file-comes-back-after-power-cut.md)
 - [Packets in a satellite's own queue are dated lost after its `down`](bug-satellite-queue-loss-dated-after-down.md)
 - [A sweep knows failures and totals only by English words](bug-sweep-knows-only-english.md)
 - [A sweep misses a changed file whose name is computed](bug-sweep-misses-computed-name.md)
@@ -249,6 +250,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The documents disagree with each other](bug-documents-disagree.md)
 - [`done` came while the link was out](bug-done-while-link-is-out.md)
 - [`cluster down` stopped another version's hosts before their run was saved](bug-down-cuts-old-hosts-save.md)
+- [A run that never began made every `cluster down` exit 5](bug-down-fails-for-run-that-never-began.md)
 - [A planned `down` freed room in an endpoint's queue before it began](bug-down-frees-room-early.md)
 - [A host that was down gave the time of another's loss](bug-down-host-dates-anothers-loss.md)
 - [A run that was about to be refused kept hosts from stopping](bug-down-is-barred-by-refused-run.md)
@@ -374,6 +376,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The manual's command put a cut backup over a sound store](bug-merging-a-cut-backup-destroys-run.md)
 - [`/metrics` counted jitter as queueing](bug-metrics-call-jitter-queueing.md)
 - [A disk from mid-run and two empty ones gave a run another result](bug-mid-run-disk-gives-rival-result.md)
+- [After a power cut, the start of a new checkpoint replaced the whole old one](bug-mirror-fragment-replaces-synced-checkpoint.md)
 - [A mirrored file had a content that the file never had](bug-mirrored-file-is-a-mixture.md)
 - [Mirrored output makes the run late](bug-mirrored-output-makes-the-run-late.md)
 - [Each live change logged withheld warnings again](bug-missed-notices-logged-again.md)
@@ -443,7 +446,6 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A removed run was listed as `running`](bug-removed-run-listed-as-running.md)
 - [A file that was renamed lost its mirror](bug-renamed-output-loses-its-mirror.md)
 - [A backup that was taken twice restored only the first one's runs](bug-repeated-backup-restores-only-the-first.md)
-- [After a power cut, a file that had been replaced by a shorter one came back](bug-replaced-file-comes-back-after-power-cut.md)
 - [`replay` copied a private table into its result](bug-replay-copies-private-file.md)
 - [A replay's `paths.csv` is sparse, and differs each time](bug-replay-paths-by-wall-clock.md)
 - [A gateway named with a space at its end could not be replayed](bug-replay-refuses-name-with-edge-space.md)
@@ -466,11 +468,14 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Removing a write-protected run locked the store](bug-rm-of-read-only-run-locks-the-store.md)
 - [One command by root kept a store's owner from removing runs](bug-root-takes-shared-folders.md)
 - [A busy log that was rotated lost its mirror](bug-rotated-busy-log-loses-its-mirror.md)
+- [After a power cut, a rotated log was in no file of the result](bug-rotated-synced-log-vanishes-after-power-cut.md)
 - [Any change of route made TCP over IPv6 forget its path's MTU](bug-route-change-forgets-ipv6-mtu.md)
 - [`run` names a line of the resolved scenario](bug-run-blames-resolved-line.md)
 - [A host's repair waited 2 s for each object](bug-run-waits-for-repair.md)
 - [`skein runs` during a restore lost a sound run](bug-runs-during-restore-loses-run.md)
+- [`skein runs` fixed a result while a part was damaged](bug-runs-fixes-result-without-damaged-part.md)
 - [`skein runs` fixed a result while its output waited for room](bug-runs-fixes-result-without-unsaved-files.md)
+- [`skein runs` left out a run that only a partition's smaller side had](bug-runs-omits-smaller-sides-run.md)
 - [`skein runs` called saved runs `not saved`](bug-runs-trusts-a-cut-off-host.md)
 - [A satellite's lost packets still took their turns](bug-satellite-keeps-queue-through-down.md)
 - [A deserted run that read `saved` could not be restored to a cluster](bug-saved-deserted-run-does-not-restore.md)
@@ -501,6 +506,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After a power cut, a half-patched mirror replaced a synced database](bug-stale-mirror-replaces-synced-file.md)
 - [Stations in degrees, minutes and hemisphere were read as whole degrees east](bug-station-list-loses-hemisphere.md)
 - [`status` changes sides as a partitioned run ends](bug-status-changes-sides.md)
+- [`status` and the view counted a down host's packets after the run was saved](bug-status-counts-down-host-after-stop.md)
 - [On an endpoint, `skein status` denied the run that it was in](bug-status-denies-run-from-endpoint.md)
 - [An endpoint went back to a satellite that it had been steered away from](bug-steering-returns-to-old-request.md)
 - [Root could be refused a file in `$SKEIN_OUT`](bug-sticky-output-folder-refuses-root.md)
@@ -596,6 +602,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [After a short cut near a run's end, the view's counts for pairs are short](bug-view-misses-end-after-short-cut.md)
 - [The live view missed a run's last moments](bug-view-misses-last-moments.md)
 - [One request to the live view took memory without bound](bug-view-request-fills-memory.md)
+- [The view said `no answer` while two hosts of three answered](bug-view-says-no-answer-while-hosts-answer.md)
 - [After `cluster down`, the view stayed at `saving`](bug-view-stays-saving-after-down.md)
 - [Columns headed as west or as radians were read as degrees east](bug-west-and-radians-pass.md)
 - [Some commands exited with the wrong status](bug-wrong-exit-statuses.md)

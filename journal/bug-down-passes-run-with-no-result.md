@@ -10,4 +10,4 @@
 
 **Test.** `test_a_run_that_can_get_no_result_is_named_though_every_host_answers` in `tests/system/test_cluster_down.py`.
 
-**Cost.** Each `cluster down` exits 5 until such a run is restored or removed. That includes a run that was saved on disks which are away, since the hosts cannot tell it from one whose disks were lost. Three tests that expected 0 there now expect 5.
+**Cost.** Each `cluster down` exits 5 until such a run is restored or removed. That includes a run that was saved on disks which are away, since the hosts cannot tell it from one whose disks were lost. Two tests that expected 0 there now expect 5.

@@ -1,11 +1,13 @@
-# After a power cut, a file that had been replaced by a shorter one came back
+# After a power cut, a file that had just been replaced can come back
 
 **Found by** a model's reading of the code.
 
-**How it showed.** An application renamed a new, shorter file over an old one, and both mirrors had the new. With the disk put back to before the renaming, the result had the old file.
+**How it shows.** An application renames a new, shorter file over an old one, and both mirrors have the new. If the renaming had not reached the disk when it lost power, the result has the old file.
 
-**Cause.** A disk's file that was longer than its mirror always won.
+**Cause.** A disk's file wins over a mirror's that is not longer, or that came by a renaming.
 
-**Fix.** The mirror wins if it has seen a version of the disk's time, or a later one, give way. This holds only where the disk's file is longer: [at equal lengths, times tell nothing](bug-stale-mirror-replaces-synced-file.md).
+**Fix.** None yet.
 
-**Test.** `test_after_a_power_cut_a_longer_file_that_was_replaced_does_not_come_back` in `tests/system/test_stale_mirror.py`.
+**Failed try.** The mirror was made to win if it had seen a version of the disk's time give way. That was worse, and was undone: it [put a fragment in a checkpoint's place](bug-mirror-fragment-replaces-synced-checkpoint.md), and [lost a log](bug-rotated-synced-log-vanishes-after-power-cut.md). A fix needs each file's identity and whole length in the mirror, and must choose for all names at once.
+
+**Test.** `tests/open_bugs/test_power_cuts.py`.

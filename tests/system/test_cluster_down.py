@@ -99,6 +99,19 @@ def test_a_down_that_another_overtakes_calls_no_saved_run_unsaved(skein, local_c
     first.wait(0)
 
 
+def test_a_run_that_never_began_is_not_named(skein, local_cluster):
+    """The disks are as a host's death during the set-up leaves them: with the scenario, and no records."""
+    cluster = local_cluster(3)
+    run_id = skein.run(scenario(duration="200 ms"), "--offline", *cluster.options).summary["run"]
+    cluster.down()
+    for path in cluster.folder.glob(f"h*/store/runs/{run_id}/*"):
+        if not path.name.startswith(("scenario", "start-")):
+            path.unlink()
+    cluster.up()
+    assert "not saved" in skein("runs", *cluster.options, expect=None).stdout
+    cluster.down()
+
+
 def test_a_sweep_keeps_no_cluster_up(skein, local_cluster):
     cluster = local_cluster(3)
     pids = {cluster.pid(name) for name in cluster.names}

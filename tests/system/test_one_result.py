@@ -44,7 +44,7 @@ def test_a_backup_from_during_a_run_gets_no_result_of_its_own(skein, local_clust
 
     cluster = local_cluster(2)
     for source, state in (backup, "not saved"), (own, "saved"):
-        cluster.down(expect=0 if source == backup else INCOMPLETE)
+        cluster.down()
         shutil.copytree(source, cluster.folder / "h0/store/runs", dirs_exist_ok=True)
         cluster.up()
         if source == backup:

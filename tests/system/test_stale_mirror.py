@@ -5,7 +5,7 @@ import signal
 
 import pytest
 from support.mirrors import mirrors_with
-from support.processes import kill
+from support.power_cut import as_fetched, cut_power, put_in_place, start_with_a_file
 from support.program import DEGRADED
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
@@ -105,45 +105,6 @@ def test_after_a_power_cut_the_better_of_disk_and_mirror_is_taken(skein, local_c
     assert {name: (skein.folder / "after/apps/w" / name).read_bytes() for name in expected} == expected
 
 
-def start_with_a_file(skein, cluster):
-    """The test writes in the application's place."""
-    endpoints = [endpoint("london", host="h1"), endpoint("new-york", host="h0")]
-    app = {"name": "w", "on": "london", "command": "touch $SKEIN_OUT/state; sleep 600"}
-    settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
-    run = skein.start_run(settings, *cluster.options)
-    return run, wait_until(lambda: next(cluster.folder.glob("h1/store/unsaved/*.1/apps/w/state"), 0), "it")
-
-
-def cut_power(cluster, run, path):
-    kill(cluster.pid("h1"))
-    run.result(DEGRADED)
-    (path.parents[2] / "last-look").write_text("another-boot\n1")
-
-
-def as_fetched(skein, cluster):
-    cluster.up()
-    skein("fetch", "last", "--revision", "latest", "--out", "after", *cluster.options)
-    return (skein.folder / "after/apps/w/state").read_bytes()
-
-
-def test_after_a_power_cut_a_longer_file_that_was_replaced_does_not_come_back(skein, local_cluster):
-    cluster = local_cluster(3)
-    old, new = os.urandom(2000), os.urandom(1000)
-    run, path = start_with_a_file(skein, cluster)
-    for content, time in (old, 1000), (new, 1001):
-        draft = skein.folder / "draft"
-        draft.write_bytes(content)
-        os.utime(draft, (time, time))
-        draft.rename(path)
-        wait_until(lambda: mirrors_with(cluster, content) == 2, "the output")
-    cut_power(cluster, run, path)
-    # The disk is now as if the last renaming had not reached it.
-    (path.parents[2] / "shrunk").unlink(missing_ok=True)
-    path.write_bytes(old)
-    os.utime(path, (1000, 1000))
-    assert as_fetched(skein, cluster) == new
-
-
 @pytest.mark.parametrize("kind", ["recording", "database"])
 def test_after_a_power_cut_a_longer_mirror_that_was_patched_wins_only_if_it_agrees(
     skein, local_cluster, kind
@@ -161,3 +122,36 @@ def test_after_a_power_cut_a_longer_mirror_that_was_patched_wins_only_if_it_agre
     on_disk = body if kind == "recording" else body[:1_000_000] + b"a commit" + body[1_000_008:]
     path.write_bytes(on_disk)
     assert as_fetched(skein, cluster) == (mirrored if kind == "recording" else on_disk)
+
+
+def test_after_a_power_cut_the_start_of_a_new_file_does_not_replace_the_whole_old_one(skein, local_cluster):
+    cluster = local_cluster(3)
+    old, start = os.urandom(2000), os.urandom(1000)
+    run, path = start_with_a_file(skein, cluster)
+    for content, time in (old, 1000), (start, 1001):
+        put_in_place(skein, cluster, path, content, time)
+    cut_power(cluster, run, path)
+    (path.parents[2] / "shrunk").unlink(missing_ok=True)
+    path.write_bytes(old)
+    os.utime(path, (1000, 1000))
+    assert as_fetched(skein, cluster) == old
+
+
+def test_after_a_power_cut_that_undoes_a_rotation_no_log_is_lost(skein, local_cluster):
+    cluster = local_cluster(3)
+    first, second, third = os.urandom(3000), os.urandom(1000), os.urandom(2000)
+    run, log = start_with_a_file(skein, cluster)
+    older, oldest = log.with_suffix(".1"), log.with_suffix(".2")
+    put_in_place(skein, cluster, older, first, 1000)
+    put_in_place(skein, cluster, log, second, 1001)
+    with cluster.paused("h1"):
+        older.rename(oldest)
+        log.rename(older)
+        log.write_bytes(third)
+    wait_until(lambda: mirrors_with(cluster, third) == 2, "the output")
+    cut_power(cluster, run, log)
+    (log.parents[2] / "shrunk").unlink(missing_ok=True)
+    older.rename(log)
+    oldest.rename(older)
+    as_fetched(skein, cluster)
+    assert {first, second} <= {path.read_bytes() for path in (skein.folder / "after/apps/w").iterdir()}

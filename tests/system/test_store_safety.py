@@ -1,5 +1,6 @@
 """Backups, shared folders and passing errors destroy nothing, and end no host."""
 
+import contextlib
 import os
 import resource
 import shutil
@@ -8,6 +9,7 @@ import subprocess
 
 import pytest
 from promises.result import file_digests
+from support.processes import ending
 from support.program import BAD_INPUT, PROGRAM, REPOSITORY
 from support.scenario import scenario
 from support.waiting import wait_until
@@ -299,3 +301,18 @@ def test_a_listing_fixes_no_result_while_its_output_waits_for_room(skein, machin
     network.shell(f"rm {store}/other")
     skein("fetch", "last", "--out", "result")
     assert (skein.folder / "result/apps/w/data").stat().st_size == 20 << 20
+
+
+def test_a_listing_fixes_no_result_while_a_part_is_damaged(skein):
+    client = skein.start_run(scenario(duration="10 min"), "--hosts", 2)
+    run = skein.wait_for_run_time(client, 1)["run"]
+    with ending(everything := skein.processes()):
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            for pid in everything:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, number)
+    save(skein)  # This seals the deserted run's parts.
+    part = skein.folder / "data/skein/store/runs" / run / "part-0"
+    part.write_bytes(part.read_bytes()[:-5])
+    assert run in skein("runs", expect=None).stdout
+    assert not list(part.parent.glob("revision-*"))

@@ -69,6 +69,7 @@ Listing Archive::list(const std::vector<std::string>& running) {
     // It may have been removed since the survey.
     if (stored.standing == Standing::kLost && view_of(catalog(view.run), view.run).removed) continue;
     stored.order = view.start().value_or(RunStart{}).order;
+    stored.has_records = view.has_records();
     listing.runs.push_back(std::move(stored));
     listing.notes.insert(listing.notes.end(), notes.begin(), notes.end());
   }
@@ -103,7 +104,7 @@ StoredRun Archive::describe(RunView view, std::vector<std::string>& notes) {
     const bool is_whole = !store_.has_unfinished(view.run);
     // A backup without the revision could be one from before the run was saved. Copies may be incomplete, and
     // output may be waiting for room.
-    if (is_whole && store_.was_enrolled(view.run) &&
+    if (is_whole && view.lost.empty() && store_.was_enrolled(view.run) &&
         std::ranges::count(store_.unsaved_runs(), view.run) == 0) {
       try {
         conclude_with_every_author(view, Author::kHost);

@@ -50,7 +50,8 @@ struct StoredRun {
   bool saved = false;
   uint32_t copies = 0;
   Standing standing = Standing::kFixed;
-  uint64_t order = 0;  // As in RunStart. Only in listings.
+  uint64_t order = 0;        // As in RunStart. Only in listings.
+  bool has_records = false;  // A run that never began has none. Only in listings.
 
   // The saved result: what plain `fetch` gives. Throws NotSaved if it is disputed.
   const Revision& usual() const;

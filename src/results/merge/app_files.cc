@@ -75,8 +75,7 @@ struct Mirrored {
   HostId host{};
   std::map<std::string, uint64_t> last_changed;  // The look, for each file.
   std::map<std::string, Nanos> modified;
-  std::map<std::string, Nanos> replaced;  // The last time of the version before, for a file that had one.
-  std::set<std::string> patched;
+  std::set<std::string> patched, renamed;  // The latter has both names of each renaming.
 };
 
 // Files that are being renamed lie beside `folder`.
@@ -84,8 +83,7 @@ Mirrored write_mirrored_files(const fs::path& part, const fs::path& folder) {
   Mirrored mirror;
   std::vector<std::string> changed;
   const auto remove = [&](const std::string& path) {
-    fs::remove_all(ShortPath(inside(folder, path)).get());
-    if (mirror.modified.contains(path)) mirror.replaced[path] = mirror.modified[path];
+    remove_tree(ShortPath(inside(folder, path)).get());
     mirror.patched.erase(path);
   };
   const Overloaded take{
@@ -104,11 +102,11 @@ Mirrored write_mirrored_files(const fs::path& part, const fs::path& folder) {
       [&](const FileMove& move) {
         const fs::path place = inside(folder, move.path),
                        aside = folder.parent_path() / std::to_string(move.inode);
+        mirror.renamed.insert(move.path);
         if (!move.is_arrival) return fs::rename(ShortPath(place).get(), aside);
         remove(move.path);
         make_folders(place.parent_path());
         fs::rename(aside, ShortPath(place).get());
-        mirror.patched.insert(move.path);  // It may have been, under its old name.
         changed.push_back(move.path);
       },
       [&](const FileTime& file) { mirror.modified[file.path] = Nanos{file.modified_unix_ns}; },
@@ -181,12 +179,9 @@ void add_mirrored_files(const fs::path& part, std::span<const Part> file_parts, 
       if (!mirror.modified.contains(name) || !rescued.modified.contains(name))
         return is_beginning_of(place.get(), path.get());
       if (!fs::is_regular_file(place.get())) return false;
-      // A length reaches the disk with its time, so the mirror has seen this file give way to a later one.
-      const Nanos own = rescued.modified[name];
-      const bool was_replaced = mirror.replaced.contains(name) && own <= mirror.replaced.at(name) &&
-                                own < mirror.modified.at(name) &&
-                                fs::file_size(place.get()) > fs::file_size(path.get());
-      return was_replaced || has_lost_writes(place.get(), path.get(), mirror.patched.contains(name));
+      // The disk may have another file under this name, which is then under no other.
+      if (mirror.renamed.contains(name)) return has_only_holes(place.get(), path.get());
+      return has_lost_writes(place.get(), path.get(), mirror.patched.contains(name));
     };
     if (!fs::is_regular_file(path.get()) || (is_taken(place.get()) && !is_better())) continue;
     make_folders((folder / name).parent_path());

@@ -63,7 +63,7 @@ std::set<std::string> runs_that_wait(const HostDirectory& directory) {
   try {
     Client client(directory.cluster());
     for (const StoredRun& stored : client.results().list({}).runs) {
-      const bool lacks_result = stored.standing == Standing::kDraft ||
+      const bool lacks_result = (stored.standing == Standing::kDraft && stored.has_records) ||
                                 (stored.standing == Standing::kUnknown && stored.revisions.empty());
       if (lacks_result || (stored.standing == Standing::kFixed && !stored.saved)) waiting.insert(stored.run);
     }
