@@ -290,6 +290,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A fair cell gave a member with small packets a fifth of its share](bug-fair-cell-drops-small-packets-within-share.md)
 - [A fair cell kept packets for three times its `queue`, and gave a wrong backlog](bug-fair-cell-misjudges-its-wait.md)
 - [A fair cell delivered bursts at two to three times its rate](bug-fair-cell-passes-its-rate.md)
+- [Among many members, a fair cell refused small packets that were within their share](bug-fair-cell-refuses-small-packets-within-share.md)
 - [An event on another continent multiplied false alarms](bug-false-alarms-from-unrelated-events.md)
 - [A far `down` changes which packets an antenna sends](bug-far-down-changes-antenna-turns.md)
 - [`fetch` took a run that was being removed for a damaged one](bug-fetch-calls-removed-run-damaged.md)
@@ -347,10 +348,12 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A view that opened after a host's loss showed total loss before it](bug-late-view-invents-history.md)
 - [A warning that was sent late counted as on time](bug-late-warning-counts-as-on-time.md)
 - [A `down` still to come emptied the queue at an earlier handover](bug-later-down-empties-queue-at-handover.md)
+- [A later revision was called saved, though its output was on one disk](bug-latest-revision-claims-copies-it-lacks.md)
 - [An antenna lost its queue to a satellite that it had left](bug-left-satellite-down-cuts-antenna-queue.md)
 - [A light synthetic uplink forgot its queue at each handover](bug-light-uplink-forgets-queue.md)
 - [A link's drops were dated before the fade that caused them](bug-link-drop-dated-before-its-fade.md)
 - [`/link` gave 200 Mbit/s inside a cell of 20](bug-link-ignores-cell.md)
+- [A backup that was moved into a host's store again mended nothing](bug-linked-backup-mends-only-once.md)
 - [245 packets crossed a link after a live `down`](bug-live-down-still-delivers.md)
 - [After a live fade the drain gave up on a packet that was still being sent](bug-live-fade-ends-drain-early.md)
 - [Ending a fade live let 80 packets be overtaken in a FIFO queue](bug-live-fade-overtaken.md)
@@ -596,6 +599,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A `usable` run said that real packets kept time when some had not](bug-usable-says-kept-time.md)
 - [`--vary` dropped a burst that `--set` gave](bug-vary-drops-explicit-set.md)
 - [Connections to the live view left a run unsaved](bug-view-callers-end-the-run.md)
+- [A standing view exited when a run began in another network namespace](bug-view-dies-at-run-in-other-namespace.md)
 - [A view that missed a run's end keeps an old verdict](bug-view-ends-with-stale-verdict.md)
 - [During a partition, live answers were wrong for a moment](bug-view-flips-sides-in-mid-run.md)
 - [The view kept `valid` for a run whose hosts had all crashed](bug-view-keeps-verdict-of-crashed-run.md)

@@ -100,3 +100,16 @@ def test_small_packets_get_their_share_though_a_round_outlasts_the_cells_queue(
     )
     got_kbps = sum(0.8 for _, left in stays(result) if 1000 * MS <= left < 8000 * MS) / 7
     assert got_kbps == pytest.approx(min(offered_kbps, 99), rel=0.05)
+
+
+@WAYS
+def test_small_packets_within_their_share_pass_among_many_members(skein, way, ends):
+    """401 members share 10 Mbit/s, so each has 25 kbit/s, and its part of the cell's queue is 156 B."""
+    settings = world(
+        duration="8 s",
+        cells=[{"members": "a", "neighbours": 400, "up_rate": "10 Mbit/s", "down_rate": "10 Mbit/s"}],
+        traffic=[{"cell": "a", "direction": way, "busy": "300 %"}],
+    )
+    result = send(skein, settings, [(sent, *ends, 100) for sent in range(0, 8000 * MS, 40 * MS)])
+    got_kbps = sum(0.8 for _, left in stays(result) if 1000 * MS <= left < 8000 * MS) / 7
+    assert got_kbps == pytest.approx(20, rel=0.1)

@@ -4,10 +4,12 @@ import signal
 
 import pytest
 from promises.result import file_digests
+from support.network import Network
 from support.probes import assert_promises_kept, probe_apps
 from support.processes import ending
 from support.program import APP_FAILED, BAD_INPUT, FINISHED, LATE, PROGRAM
 from support.scenario import background_load, endpoint, scenario
+from support.view import ANY_PORT, View
 from support.waiting import wait_until
 
 NAMES = ["london", "new-york"]
@@ -136,3 +138,11 @@ def test_a_run_is_not_denied_on_its_own_endpoint(skein, command):
     skein.wait_for_run_time(run, 0)
     assert "cannot be reached from" in skein("exec", "london", "--", PROGRAM, command, expect=1).stderr
     assert "running" in skein("exec", "london", "--", PROGRAM, "runs").stdout
+
+
+def test_a_view_outlasts_a_run_in_another_network(skein):
+    status = skein.start("status", *ANY_PORT)
+    View(status)
+    skein.prefix = Network(skein, ["away"]).on("away")
+    skein.run(scenario(duration="2 s"))
+    assert status.status is None, str(status)

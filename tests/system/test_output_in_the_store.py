@@ -1,5 +1,6 @@
 """Applications' output neither crowds out a result nor is mistaken for other output."""
 
+import re
 import shutil
 
 from promises.result import file_digests
@@ -71,6 +72,28 @@ def test_a_dead_hosts_output_that_its_disk_cannot_copy_goes_to_those_with_room(s
     cluster.start()
     big_file = fetch_once_rescued(skein, cluster)
     assert big_file.read_bytes() == (skein.folder / "big").read_bytes()
+
+
+def test_a_later_revision_that_is_on_one_disk_is_not_called_saved(skein, machines):
+    cluster = machines(3)
+    for name in "h1", "h2":
+        cluster.use_small_disk(name)
+    cluster.start()
+    written = skein.folder / "written"
+    command = f"head -c 40M /dev/urandom > $SKEIN_OUT/big; touch {written}; sleep 600"
+    run = run_until(skein, cluster, command, written)
+    cluster.kill(["h0"])
+    skein("stop", *cluster.options)
+    first = run.result(DEGRADED).summary["run"]
+    cluster.start()
+    wait_until(
+        lambda: len(skein("runs", "--json", *cluster.options).json()[0]["revisions"]) > 1, "the rescue"
+    )
+    told = skein("fetch", first, "--revision", "latest", "--out", "latest", *cluster.options).stdout
+    assert re.search(r"(?m)^not saved: .*, 1 copy", told)
+    assert re.search(
+        r"(?m)^saved: .*, 3 copies", skein("fetch", first, "--out", "first", *cluster.options).stdout
+    )
 
 
 def test_output_that_no_host_had_room_for_goes_to_those_that_make_room(skein, machines):

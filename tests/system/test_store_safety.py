@@ -238,18 +238,36 @@ def test_a_backup_that_is_put_into_a_store_whole_is_no_run(skein, what, name):
     assert fetched(skein, "last") == digests
 
 
+def flip_a_bit(path):
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+
+
 def test_a_backup_mends_damage_that_nobody_has_met_yet(skein):
     run, digests = save(skein)
     runs = skein.folder / "data/skein/store/runs"
     shell(skein, f"cp -a {runs} backup")
     for name in "scenario", "part-0":
-        content = bytearray((runs / run / name).read_bytes())
-        content[len(content) // 2] ^= 1
-        (runs / run / name).write_bytes(content)
+        flip_a_bit(runs / run / name)
     shell(skein, f"cp -a backup {runs}/")
     skein("runs")
     shutil.rmtree(runs / "backup")
     assert fetched(skein, run) == digests
+
+
+def test_a_backup_that_is_moved_into_a_hosts_store_again_mends_again(skein, local_cluster):
+    cluster = local_cluster(1)
+    run, digests = save(skein, *cluster.options)
+    runs = cluster.folder / "h0/store/runs"
+    backup = shutil.copytree(runs, skein.folder / "backup")
+    for is_damaged in False, True:
+        if is_damaged:
+            flip_a_bit(runs / run / "part-0")
+        backup.rename(runs / "backup")
+        skein("runs", *cluster.options)
+        (runs / "backup").rename(backup)
+    assert fetched(skein, run, *cluster.options) == digests
 
 
 def test_a_deserted_run_that_is_listed_as_saved_restores_anywhere(skein, local_cluster):

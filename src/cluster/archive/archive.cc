@@ -20,6 +20,15 @@ std::optional<Standing> standing_of(const RunView& view, const std::vector<Revis
   return claims == 1 ? Standing::kFixed : Standing::kDisputed;
 }
 
+uint32_t fewest_copies(const RunView& view, const std::vector<PartPrefix>& objects) {
+  size_t copies = kWantedCopies;
+  for (const PartPrefix& object : objects) {
+    const Holding* const holding = view.find(object);
+    copies = std::min<size_t>(copies, holding != nullptr ? holding->holders.size() : 0);
+  }
+  return static_cast<uint32_t>(copies);
+}
+
 [[noreturn]] void refuse_unknown(const RunView& view) {
   if (view.removed || view.has_every_host())
     throw InputError(fmt::format("there is no run \"{}\"; `skein runs` lists them", view.run));
@@ -117,11 +126,9 @@ StoredRun Archive::describe(RunView view, std::vector<std::string>& notes) {
 
   std::vector<PartPrefix> needed = sources_of(stored.usual());
   needed.push_back({revision_name(stored.usual())});
-  stored.copies = kWantedCopies;
+  stored.copies = fewest_copies(view, needed);
   for (const PartPrefix& object : needed) {
-    const Holding* const holding = view.find(object);
-    stored.copies = std::min<uint32_t>(stored.copies, holding != nullptr ? holding->holders.size() : 0);
-    if (holding != nullptr) continue;
+    if (view.find(object) != nullptr) continue;
     stored.standing = doubt;
     notes.push_back(
         fmt::format("run {} cannot be fetched: no sound copy of {} is within reach", view.run, object.name));
@@ -189,7 +196,12 @@ Listing Archive::settle(RunView view, bool or_draft) {
   for (const Holding& holding : view.holdings) {
     if (start_named(holding.info.key.name)) bring(holding);
   }
-  return keep({.run = view.run, .revisions = std::move(revisions), .standing = *standing}, std::move(notes));
+  StoredRun stored{.run = view.run, .revisions = std::move(revisions), .standing = *standing};
+  if (stored.revisions.size() > 1) {
+    const RunView now = view_of(catalog(view.run), view.run);
+    stored.latest_copies = fewest_copies(now, sources_of(stored.revisions.back()));
+  }
+  return keep(std::move(stored), std::move(notes));
 }
 
 Listing Archive::keep(StoredRun stored, std::vector<std::string> notes) {

@@ -52,6 +52,8 @@ struct StoredRun {
   Standing standing = Standing::kFixed;
   uint64_t order = 0;        // As in RunStart. Only in listings.
   bool has_records = false;  // A run that never began has none. Only in listings.
+  // Of the parts of its latest revision, if it has several. Not in listings.
+  uint32_t latest_copies = 0;
 
   // The saved result: what plain `fetch` gives. Throws NotSaved if it is disputed.
   const Revision& usual() const;

@@ -60,7 +60,7 @@ inline auto fields(Revision& m) {
   return std::tie(m.id, m.number, m.parts, m.copies, m.summary, m.saved_id, m.absent, m.author);
 }
 inline auto fields(StoredRun& m) {
-  return std::tie(m.run, m.revisions, m.saved, m.copies, m.standing, m.order, m.has_records);
+  return std::tie(m.run, m.revisions, m.saved, m.copies, m.standing, m.order, m.has_records, m.latest_copies);
 }
 inline auto fields(Listing& m) { return std::tie(m.runs, m.notes, m.removed, m.unreached, m.hosts); }
 inline auto fields(AskObject& m) { return std::tie(m.key.run, m.key.name); }

@@ -64,7 +64,10 @@ void Store::copy_in(const ObjectKey& key, const DiskFile& file) {
   const ObjectInfo info = reader.read_seal();
   if (const std::optional<ObjectInfo> held = find(key); held && !info.supersedes(*held)) {
     // The backup may be deleted next, so damage that nobody has met must be found now.
-    const std::pair mark{file.path(), disk_->times_of(file.path()).changed};
+    // Moving or linking a backup in changes only its top folder.
+    const std::string top = file.path().substr(0, file.path().find('/', file.path().find('/') + 1));
+    const std::pair mark{file.path(),
+                         std::max(disk_->times_of(file.path()).changed, disk_->times_of(top).changed)};
     if (const std::lock_guard lock(mutex_); compared_.contains(mark)) return;
     if (verify(key)) {
       const std::lock_guard lock(mutex_);

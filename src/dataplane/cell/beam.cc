@@ -294,6 +294,11 @@ void Beam::admit(uint32_t number, CellPacket packet) {
   member.wakes == kNever ? send(number) : enrol(number);
 }
 
+// A round may outlast the `queue`, so a member may always keep as many bytes as one turn of another can send.
+bool Beam::is_within_a_turn(const Member& member, uint32_t bytes) const {
+  return member.queue.bytes() + bytes <= largest_;
+}
+
 // Which queue has no room for it: kCell, or kNone for its member's own.
 std::optional<Detail> Beam::refusal(const Member& member, const CellPacket& packet) const {
   const QueueLimit limit = member.limit;
@@ -303,6 +308,7 @@ std::optional<Detail> Beam::refusal(const Member& member, const CellPacket& pack
           : link_of(member, packet.route)
                 .overflows(now_, now_, static_cast<double>(member.queue.bytes() + member.early_bytes()));
   if (is_over_own) return Detail::kNone;
+  if (is_fair_ && is_within_a_turn(member, packet.bytes)) return std::nullopt;
   const bool is_up = direction_ == Direction::kUp, is_out = now_ < member.route.outage_end;
   const bool has_own_room = (is_up && is_out) || limit.unit != QueueLimit::Unit::kNanoseconds ||
                             span_of(most_before_turn(member, is_out), limiter_) <= Nanos{limit.amount};
@@ -336,9 +342,8 @@ double Beam::bytes_before_turn(const Member& member, bool with_excused) const {
 }
 
 // Under fair sharing a wait depends on what others are yet to be sent, so refusal() can only guess at it.
-// A round may outlast the `queue`, so a member may always keep as many bytes as one turn of another can send.
 Nanos Beam::longest_wait(const Member& member, uint32_t bytes) const {
-  if (!is_fair_ || member.queue.empty() || member.queue.bytes() + bytes <= largest_) return Nanos::max();
+  if (!is_fair_ || member.queue.empty() || is_within_a_turn(member, bytes)) return Nanos::max();
   const auto by_cell = std::chrono::duration_cast<Nanos>(limiter_.queue);
   if (direction_ == Direction::kDown) return by_cell;
   return member.limit.unit == QueueLimit::Unit::kNanoseconds ? std::max(by_cell, Nanos{member.limit.amount})

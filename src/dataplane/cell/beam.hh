@@ -149,6 +149,7 @@ class Beam {
   double most_before_turn(const Member& member, bool with_excused) const;
   double bytes_before_turn(const Member& member, bool with_excused) const;
   Nanos longest_wait(const Member& member, uint32_t bytes) const;
+  bool is_within_a_turn(const Member& member, uint32_t bytes) const;
   void give_turn();
   bool ends_wait(Member& member, const CellPacket& packet);
   double reach_of(Member& member) const;

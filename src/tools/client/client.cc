@@ -39,7 +39,7 @@ std::optional<Watcher> Client::watch(const std::string& run) const {
   if (run.empty() ? runs.empty() : !contains(runs, run)) return std::nullopt;
   const std::string& chosen = run.empty() ? runs.front() : run;
   if (is_in_other_network(chosen)) {
-    throw std::runtime_error(fmt::format(
+    throw Unreachable(fmt::format(
         "run {} is under way, but cannot be reached from an endpoint or another network namespace", chosen));
   }
   try {

@@ -33,7 +33,7 @@ class Beam {
     Member& member = *std::ranges::find(members_, terminal, &Member::terminal);
     if (is_hopeless(member, now_)) return rules_.overflow(packet, now_, Detail::kNone);
     Item item{packet, bytes, member.waited, longest_wait(member, bytes)};
-    const std::optional<Detail> why = refusal(member);
+    const std::optional<Detail> why = refusal(member, bytes);
     const Discipline discipline = discipline_of(member);
     if (why && (discipline == Discipline::kTailDrop || member.places.empty()))
       return rules_.overflow(packet, now_, *why);
@@ -147,7 +147,14 @@ class Beam {
     return static_cast<double>(within_reach ? std::min(sum, reached) : sum);
   }
 
-  std::optional<Detail> refusal(const Member& member) const {
+  bool fits_in_a_turn(const Member& member, uint32_t bytes) const {
+    const auto has_sent_as_much = [&](const Member& any) {
+      return bytes_of(member, true) + bytes <= any.largest;
+    };
+    return std::ranges::any_of(members_, has_sent_as_much);
+  }
+
+  std::optional<Detail> refusal(const Member& member, uint32_t bytes) const {
     const QueueLimit own = limit_of(member);
     if (own.unit == QueueLimit::Unit::kPackets
             ? std::ssize(member.places) + std::max<int64_t>(std::ssize(member.sending) - 2, 0) >= own.amount
@@ -155,6 +162,7 @@ class Beam {
                   [&](TickTime time) { return own_link(member, time); }, now_,
                   static_cast<double>(bytes_of(member, true)) + sending_after(member, 2)))
       return Detail::kNone;
+    if (is_fair() && fits_in_a_turn(member, bytes)) return std::nullopt;
     const Limiter cell = limiter(now_);
     const auto waits_at_most = [&](Nanos most, bool with_excused) {
       return std::chrono::floor<Nanos>(cell.time_for(bytes_before_turn(member, with_excused, false))) <= most;
@@ -168,9 +176,7 @@ class Beam {
   }
 
   std::optional<Nanos> longest_wait(const Member& member, uint32_t bytes) const {
-    for (const Member& any : members_) {
-      if (bytes_of(member, true) + bytes <= any.largest) return std::nullopt;
-    }
+    if (fits_in_a_turn(member, bytes)) return std::nullopt;
     const QueueLimit own = limit_of(member);
     const bool is_up = direction_ == Direction::kUp;
     if (!is_fair() || member.places.empty() || (is_up && own.unit != QueueLimit::Unit::kNanoseconds))
