@@ -364,6 +364,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [Twenty quiet seconds of grace ended the drain](bug-long-grace-ends-the-drain.md)
 - [One very long path kept all of a host's output from the result](bug-long-output-path-is-not-saved.md)
 - [Output with a very long path made a sweep fail a valid run](bug-long-path-fails-sweep.md)
+- [After a power cut, the start of a larger checkpoint replaced the whole old one](bug-longer-mirror-fragment-replaces-synced-file.md)
 - [Some spellings of loopback listened on every interface](bug-loopback-address-listens-everywhere.md)
 - [In loose order, a paused host froze another's endpoints](bug-loose-pause-freezes-healthy-endpoints.md)
 - [A host that was lost in the grace was never routed round](bug-loss-in-grace-not-routed-round.md)

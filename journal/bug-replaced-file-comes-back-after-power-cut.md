@@ -2,9 +2,9 @@
 
 **Found by** a model's reading of the code.
 
-**How it shows.** An application renames a new, shorter file over an old one, and both mirrors have the new. If the renaming had not reached the disk when it lost power, the result has the old file.
+**How it shows.** An application renames a new, shorter file over an old one, and both mirrors have the new. If the renaming had not reached the disk when it lost power, the result has the old file. An independent check run by a model (its `store-fixes` part) found the same with a rotated log: the result had the 11 lines that the disk had, and not the mirror's 30.
 
-**Cause.** A disk's file wins over a mirror's that is not longer, or that came by a renaming.
+**Cause.** A disk's file wins over a mirror's of the same name that does not go on from it.
 
 **Fix.** None yet.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A mirror won if it was as long as the disk's file and under 2 s older. But a mirror finds changes in the middle of a large file only in time, and has the file's latest time meanwhile.
 
-**Fix.** At equal lengths the disk wins, unless it differs only by zeros. A longer mirror that was patched wins only if the two agree away from the file's ends.
+**Fix.** At equal lengths the disk wins, unless it differs only by zeros. A longer mirror that was patched wins only if the two agree away from the file's ends. That [soon came to hold for every longer mirror](bug-longer-mirror-fragment-replaces-synced-file.md).
 
 **Failed tries.** The first plan was to let a mirror win once it had compared every page. Times cannot settle it even then: a write through `mmap` may leave a file's time as it is, and `fdatasync` does not save a new one. So the disk may have synced bytes that are newer than the mirror's, under an older time.
 

@@ -111,7 +111,7 @@ def test_after_a_power_cut_a_longer_mirror_that_was_patched_wins_only_if_it_agre
 ):
     """A mirror finds a changed header at once, and changes in the middle only in time."""
     cluster = local_cluster(3)
-    body, header, end = os.urandom(2_000_000), os.urandom(4096), os.urandom(1000)
+    body, header, end = os.urandom(2_000_000), os.urandom(100), os.urandom(1000)
     run, path = start_with_a_file(skein, cluster)
     with path.open("r+b", buffering=0) as file:
         for offset, content in (0, body), (0, header), (len(body), end):
@@ -124,9 +124,12 @@ def test_after_a_power_cut_a_longer_mirror_that_was_patched_wins_only_if_it_agre
     assert as_fetched(skein, cluster) == (mirrored if kind == "recording" else on_disk)
 
 
-def test_after_a_power_cut_the_start_of_a_new_file_does_not_replace_the_whole_old_one(skein, local_cluster):
+@pytest.mark.parametrize("sent", [1000, 3000])
+def test_after_a_power_cut_the_start_of_a_new_file_does_not_replace_the_whole_old_one(
+    skein, local_cluster, sent
+):
     cluster = local_cluster(3)
-    old, start = os.urandom(2000), os.urandom(1000)
+    old, start = os.urandom(2000), os.urandom(sent)
     run, path = start_with_a_file(skein, cluster)
     for content, time in (old, 1000), (start, 1001):
         put_in_place(skein, cluster, path, content, time)

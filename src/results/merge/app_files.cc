@@ -44,25 +44,25 @@ bool has_only_holes(const fs::path& rescued, const fs::path& mirrored) {
   return has_hole || surplus < kDiskBlock;
 }
 
-// Whether `rescued` has bytes other than zeros that `mirrored` has not, away from its ends.
-bool differs_in_the_middle(const fs::path& rescued, const fs::path& mirrored) {
-  constexpr uint64_t kEdge = 64 << 10;
+// Whether the longer `mirrored` goes on from `rescued`, but for zeros and a few bytes of a header or trailer.
+// Otherwise it may be the beginning of another file, or a mixture of versions.
+bool is_continued_by(const fs::path& rescued, const fs::path& mirrored) {
+  constexpr uint64_t kEdge = 64 << 10, kMostChanged = 256;
   const uint64_t size = fs::file_size(rescued);
   std::ifstream first(rescued, std::ios::binary), second(mirrored, std::ios::binary);
   std::istreambuf_iterator<char> own(first), other(second);
-  for (uint64_t at = 0; at + kEdge < size; ++at, ++own, ++other) {
-    if (at >= kEdge && *own != *other && *own != '\0') return true;
+  for (uint64_t at = 0, changed = 0; at < size; ++at, ++own, ++other) {
+    if (*own == *other || *own == '\0') continue;
+    if (++changed > kMostChanged || (at >= kEdge && at + kEdge < size)) return false;
   }
-  return false;
+  return true;
 }
 
 // For a disk that may have lost power, and a file that is not known to have shrunk since it was mirrored.
-// Other bytes at the same length may have been synced, whatever the times say. A mirror that was patched may
-// be a mixture of versions.
-bool has_lost_writes(const fs::path& rescued, const fs::path& mirrored, bool was_patched) {
-  if (fs::file_size(rescued) < fs::file_size(mirrored))
-    return !was_patched || !differs_in_the_middle(rescued, mirrored);
-  return has_only_holes(rescued, mirrored);
+// Other bytes at the same length may have been synced, whatever the times say.
+bool has_lost_writes(const fs::path& rescued, const fs::path& mirrored) {
+  return fs::file_size(rescued) < fs::file_size(mirrored) ? is_continued_by(rescued, mirrored)
+                                                          : has_only_holes(rescued, mirrored);
 }
 
 // Whether a file or a folder is there, or a file is in the place of one of its folders.
@@ -75,17 +75,14 @@ struct Mirrored {
   HostId host{};
   std::map<std::string, uint64_t> last_changed;  // The look, for each file.
   std::map<std::string, Nanos> modified;
-  std::set<std::string> patched, renamed;  // The latter has both names of each renaming.
+  std::set<std::string> renamed;  // Both names of each renaming.
 };
 
 // Files that are being renamed lie beside `folder`.
 Mirrored write_mirrored_files(const fs::path& part, const fs::path& folder) {
   Mirrored mirror;
   std::vector<std::string> changed;
-  const auto remove = [&](const std::string& path) {
-    remove_tree(ShortPath(inside(folder, path)).get());
-    mirror.patched.erase(path);
-  };
+  const auto remove = [&](const std::string& path) { remove_tree(ShortPath(inside(folder, path)).get()); };
   const Overloaded take{
       [&](const PartStart& start) { mirror.host = start.host; },
       [&](const FilePiece& piece) {
@@ -97,7 +94,6 @@ Mirrored write_mirrored_files(const fs::path& part, const fs::path& folder) {
       [&](const FilePatch& patch) {
         OutputFile(inside(folder, patch.path), 0).write_at(patch.offset, patch.bytes);
         changed.push_back(patch.path);
-        mirror.patched.insert(patch.path);
       },
       [&](const FileMove& move) {
         const fs::path place = inside(folder, move.path),
@@ -181,7 +177,7 @@ void add_mirrored_files(const fs::path& part, std::span<const Part> file_parts, 
       if (!fs::is_regular_file(place.get())) return false;
       // The disk may have another file under this name, which is then under no other.
       if (mirror.renamed.contains(name)) return has_only_holes(place.get(), path.get());
-      return has_lost_writes(place.get(), path.get(), mirror.patched.contains(name));
+      return has_lost_writes(place.get(), path.get());
     };
     if (!fs::is_regular_file(path.get()) || (is_taken(place.get()) && !is_better())) continue;
     make_folders((folder / name).parent_path());
