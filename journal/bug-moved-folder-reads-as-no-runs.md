@@ -6,8 +6,8 @@
 
 **Cause.** The hosts' paths kept their `..`, and so led through the caller's folder. A store whose own folder was missing was listed as an empty one.
 
-**Fix.** The cluster file's folder is resolved once. A store whose folder has gone refuses to be listed, and says so.
+**Fix.** A cluster file's folder that has `..` is resolved once. A store whose folder has gone refuses to be listed, and says so.
 
 **Test.** `test_hosts_do_not_depend_on_the_folder_that_they_were_started_from` and `test_hosts_whose_stores_were_moved_do_not_deny_their_runs` in `tests/system/test_store_safety.py`.
 
-**Cost.** A host whose data folder is deleted while it runs must be restarted. It used to make the folder again.
+**Cost.** A host whose data folder is deleted while it runs must be restarted, and commands that it answers exit 1 until then. It used to make the folder again.

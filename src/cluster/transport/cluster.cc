@@ -85,7 +85,8 @@ void check_distinct(const HostSpec& host, const HostSpec& earlier, const toml::n
 Cluster read_cluster(const toml::table& top, const fs::path& file) {
   check_keys(top, {"credentials", "hosts"});
   // A path such as ../lab would lead through the caller's folder, which hosts may outlive.
-  const fs::path folder = fs::weakly_canonical(fs::absolute(file).parent_path());
+  fs::path folder = fs::absolute(file).parent_path();
+  if (std::find(folder.begin(), folder.end(), "..") != folder.end()) folder = fs::weakly_canonical(folder);
   Cluster cluster{.file = folder / file.filename()};
   cluster.credentials = folder / text_at(top, "credentials");
   const toml::array* const hosts = top["hosts"].as_array();
