@@ -1,9 +1,12 @@
-# What the bug fixes cost in speed
+# What the bug fixes cost in speed and availability
+
+**[Against 0.3.0](#all-of-040-0ef8aa4-against-b367377), release 0.4.0 forwards about 15% faster on one host, and within 5% either way on four and eight.** It includes speed work from before the fixes, which hides their cost.
+What they cost most is [availability](#availability): commands wait, or exit 5, where 0.3.0 guessed.
 
 **Keeping [light uplinks' queues](bug-light-uplink-forgets-queue.md) makes Halyard take 12% longer on eight hosts, and about 7% on four.** On one host, all the fixes
 from 2d2eab0 to f9b76b5 together cost nothing that these runs can show. For [twelve later fixes](#twelve-later-fixes-86324e5-against-f6615d8), a cost of about 10% offline is neither shown nor ruled out.
 
-**Method.** The first two sections hold three comparisons, each on a fresh 32-core AMD EPYC guest (family 25) that ran nothing else, on shared hardware. Both commits were built by `scripts/build`, and took
+**Method.** The next two sections hold three comparisons, each on a fresh 32-core AMD EPYC guest (family 25) that ran nothing else, on shared hardware. Both commits were built by `scripts/build`, and took
 turns, old first, for five rounds with no warm-up. Each cell is the median and range, and no run is left out. Compare only within a row.
 From `summary.json`, **wall** is `wall_s`, **forwarding** is that less `startup_s`, and **CPU** is the sum of the hosts' `cpu_s`, which includes start-up and polling.
 
@@ -151,7 +154,7 @@ At 4 Gbit/s, the new side's medians show more carried and more late packets in b
 | | late releases, % | 0.000 (0.000 to 0.001) | 0.000 in all |
 | Real time, 4 cores, scale 0.02, 6 s, twice a round | late releases, % | 0.039 (0.030 to 0.117) | 0.034 (0.024 to 0.051) |
 
-## The fixes of 0.3.2: 33293b3 against d84b045
+## The first fixes after 0.3.1: 33293b3 against d84b045
 
 **Offline, every new median is within the old range. At 4 Gbit/s, one TCP flow had more late packets at the median, which these runs cannot tell from chance.**
 The fixes on the packets' path are those for [a fair cell's waits](bug-fair-cell-misjudges-its-wait.md), [rules of drops](bug-explain-calls-codel-drop-full.md), [room before a `down`](bug-down-frees-room-early.md),
@@ -172,3 +175,55 @@ The commands are those of the twelve later fixes. There were four rounds, and th
 | | `valid` | 1 of 4 | 0 of 4 |
 
 The new commit had the slowest run on four hosts, and the old one the slowest on one host. `record.buckets`, and real time on several hosts, were not measured.
+
+## All of 0.4.0: 0ef8aa4 against b367377
+
+The method is as above, with four rounds, old first. The guest's CPUs waited for the hardware for 101, 7, 2 and 18 s in the old commit's rounds, and for 0, 5, 40 and 6 s in the new one's. Each side's worst round gave most of its worst figures.
+
+```sh
+skein run examples/halyard/halyard.toml --offline --cores 0-31 --hosts N --scale 2.5 --set duration=3s --out result
+bench/run real-load --cores 0-15 --scenario tcp-1 --scale 2 --scale 4 --duration 4 --seeds 1
+bench/run honest-load --cores 0-15 --scale 1 --duration 6 --seeds 1
+```
+
+| load | figure | b367377 | 0ef8aa4 | change |
+|---|---|---|---|---|
+| Halyard, offline, one host | forwarding, s | 2.30 (2.08 to 2.51) | 1.94 (1.83 to 2.84) | -15% |
+| | CPU, s | 70.3 (65.0 to 73.8) | 60.0 (57.3 to 77.1) | -15% |
+| Four hosts | forwarding, s | 3.30 (3.23 to 3.35) | 3.17 (2.94 to 3.43) | -4% |
+| | CPU, s | 108.4 (106.1 to 110.6) | 105.0 (98.6 to 110.8) | -3% |
+| Eight hosts | forwarding, s | 4.36 (4.02 to 5.64) | 4.54 (4.23 to 4.86) | +4% |
+| | CPU, s | 127.8 (120.1 to 144.7) | 134.2 (125.4 to 140.8) | +5% |
+| Halyard, real time, scale 1 | `valid` | 2 of 4 | 3 of 4 | |
+| One flow, 2 Gbit/s | late, % | 0.085 (0.006 to 3.7) | 0.030 (0.011 to 0.69) | |
+| | `valid` | 2 of 4 | 3 of 4 | |
+| One flow, 4 Gbit/s | Gbit/s carried | 3.87 (3.53 to 3.90) | 3.85 (3.50 to 3.89) | |
+| | late, % | 0.31 (0.065 to 78) | 0.50 (0.098 to 0.72) | |
+| | `valid` | 0 of 4 | 1 of 4 | |
+
+Every pair of ranges overlaps. On eight hosts the new commit was the slower in three rounds of four, which fits [the cost of light uplinks](#light-uplinks-3153e06-against-its-parent).
+Cells were not compared, since 0.3.0's gave wrong answers, so the last changes to fair cells have not been timed. Nor have separate machines.
+
+### Availability
+
+The same rounds timed commands on `skein cluster up --hosts 3`, with a scenario of 1 s and no traffic. One host was then paused with SIGSTOP. Every command exited 0.
+
+| command, s | b367377 | 0ef8aa4 |
+|---|---|---|
+| `cluster up` | 0.08 to 0.10 | 0.10 to 0.13 |
+| `run` | 1.73 to 1.84 | 1.79 to 1.84 |
+| `fetch` | 0.13 to 0.20 | 0.14 to 0.18 |
+| With a paused host: `status`, `runs`, `fetch` and `run` | 2.9, 4.5, 8.6 and 17.1 to 17.2 | the same |
+| With a paused host: `cluster down` | 5.0 | 33.1 |
+
+Other costs follow from the rules, and were not timed:
+
+| when | 0.4.0 |
+|---|---|
+| A client is left with one host | [gives a draft and exits 5](bug-lone-host-fixes-the-result.md), until the others are back or out of the cluster file |
+| The side that is up reaches no other store | [reads `not saved`](bug-result-from-the-down-side.md) until the network heals |
+| A client dies, and two of its run's hosts lose their disks | [saves no result](bug-taken-out-hosts-leave-no-result.md). `--revision latest` reads what is left |
+| A disk makes no progress for 20 s | [counts it as failed](bug-frozen-disk-hangs-the-run.md) |
+| A machine is off, or a stored run has no result | [exits 5](bug-cluster-down-exits-0-with-hosts-running.md) from [`cluster down`](bug-down-passes-run-with-no-result.md) |
+| A running host's data folder is moved or deleted | [needs that host restarted](bug-moved-folder-reads-as-no-runs.md) |
+| A run is under way | takes up to 8 MiB on each disk, and up to an eighth of each mirror's free space for [output](bug-dead-hosts-app-output-is-lost.md) |

@@ -1,0 +1,19 @@
+# Leads that nobody has followed
+
+Independent checks run by models saw each of these once or twice, or read it in the code. None has a script with a control, so none is among [the known issues](../README.md#known-issues). Some may be no bugs.
+
+| part | lead |
+|---|---|
+| Faults | On overloaded cores, a loose run with no fault had all three hosts silent for about 10 s, and exited 5 |
+| | Hosts that were taken out of the cluster file, and kept running, gave an earlier run for `fetch last` |
+| | `runs` takes its notes only from a partition's larger side, and may list a run that was removed only on the smaller |
+| Store | Of two mirrors of output, the one with more bytes is taken, though it may have fewer whole blocks or be older |
+| | Taking in or checking a backup of many hundred runs may outlast a listing's time limit. So may reading a long part for `status` |
+| | A run that never began is listed as `not saved` until it is removed |
+| | A dead host's output that only one peer has room for makes each `cluster up` exit 5 |
+| Over ssh | New keys together with another ssh user may start hosts empty. A cluster file that is a link fails |
+| Model | With `burst`, three traced cells carried 3 to 12% more than `links.csv` gave |
+| | For a drop at a link behind a satellite's backlog, `explain` gives the right time, but not that wait as the longest |
+| | A server that is itself down gets a row to itself for each packet that is too big |
+| Commands | `skein exec` exits 1 on a non-blocking standard output. Under `stty tostop` it stops, and then outlives `kill` |
+| | `--hosts 010` is read as 8 |
