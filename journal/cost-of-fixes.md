@@ -176,6 +176,16 @@ The commands are those of the twelve later fixes. There were four rounds, and th
 
 The new commit had the slowest run on four hosts, and the old one the slowest on one host. `record.buckets`, and real time on several hosts, were not measured.
 
+## The last fixes: 0ef8aa4 against c36997f
+
+**Nothing shows.** The fixes on the packets' path are those for [small packets](bug-fair-cell-drops-small-packets-within-share.md) [in a fair cell](bug-fair-cell-refuses-small-packets-within-share.md), [the date of a link's drop](bug-link-drop-dated-before-its-fade.md) and [a lost member](bug-lost-cell-member-drops-as-queue-full.md).
+There were five rounds of the offline command above, old first. The old commit had the slowest run of each scenario.
+
+| CPU, ns a hop | c36997f | 0ef8aa4 |
+|---|---|---|
+| Halyard | 28.1 (26.8 to 29.8) | 28.4 (27.7 to 29.0) |
+| `busy-cells` | 34.4 (33.0 to 36.6) | 34.2 (32.5 to 35.0) |
+
 ## All of 0.4.0: 0ef8aa4 against b367377
 
 The method is as above, with four rounds, old first. The guest's CPUs waited for the hardware for 101, 7, 2 and 18 s in the old commit's rounds, and for 0, 5, 40 and 6 s in the new one's. Each side's worst round gave most of its worst figures.
@@ -202,7 +212,7 @@ bench/run honest-load --cores 0-15 --scale 1 --duration 6 --seeds 1
 | | `valid` | 0 of 4 | 1 of 4 | |
 
 Every pair of ranges overlaps. On eight hosts the new commit was the slower in three rounds of four, which fits [the cost of light uplinks](#light-uplinks-3153e06-against-its-parent).
-Cells were not compared, since 0.3.0's gave wrong answers, so the last changes to fair cells have not been timed. Nor have separate machines.
+Cells were not compared, since 0.3.0's gave wrong answers. Separate machines were not measured.
 
 ### Availability
 
