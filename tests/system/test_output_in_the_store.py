@@ -83,7 +83,7 @@ def test_a_later_revision_that_is_on_one_disk_is_not_called_saved(skein, machine
     command = f"head -c 40M /dev/urandom > $SKEIN_OUT/big; touch {written}; sleep 600"
     run = run_until(skein, cluster, command, written)
     cluster.kill(["h0"])
-    skein("stop", *cluster.options)
+    skein("stop", *cluster.options, expect=None)
     first = run.result(DEGRADED).summary["run"]
     cluster.start()
     wait_until(

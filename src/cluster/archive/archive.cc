@@ -196,12 +196,13 @@ Listing Archive::settle(RunView view, bool or_draft) {
   for (const Holding& holding : view.holdings) {
     if (start_named(holding.info.key.name)) bring(holding);
   }
-  StoredRun stored{.run = view.run, .revisions = std::move(revisions), .standing = *standing};
-  if (stored.revisions.size() > 1) {
+  Listing kept =
+      keep({.run = view.run, .revisions = std::move(revisions), .standing = *standing}, std::move(notes));
+  if (StoredRun& stored = kept.runs.front(); stored.revisions.size() > 1) {
     const RunView now = view_of(catalog(view.run), view.run);
     stored.latest_copies = fewest_copies(now, sources_of(stored.revisions.back()));
   }
-  return keep(std::move(stored), std::move(notes));
+  return kept;
 }
 
 Listing Archive::keep(StoredRun stored, std::vector<std::string> notes) {
