@@ -174,6 +174,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 
 - [A choice of congestion control can fail with `EINTR`](bug-congestion-choice-fails-with-eintr.md)
 - [A planned `down` frees room in a synthetic terminal's queue before it begins](bug-down-frees-synthetic-room-early.md)
+- [A host that is full and cut off loses printed output, and the result does not say so](bug-full-and-cut-host-output-short-without-a-word.md)
 - [A live change of rate leaves the old backlog in `buckets.csv`](bug-live-fade-leaves-old-backlog.md)
 - [TCP outside the main routing table runs the machine's congestion control](bug-own-table-changes-tcp.md)
 - [After a power cut, a file that had just been replaced can come back](bug-replaced-file-comes-back-after-power-cut.md)
