@@ -9,6 +9,7 @@ namespace skein {
 namespace {
 
 constexpr size_t kLongestCommand = 131'071;  // What Linux allows one argument, or one variable.
+constexpr size_t kMostNamedMeasures = 100;
 
 // Returns shell commands that set the variables.
 std::string read_env(Section& section) {
@@ -25,12 +26,50 @@ std::string read_env(Section& section) {
   return exports;
 }
 
+std::vector<std::string> optional_texts(Section& section, std::string_view key) {
+  return section.has(key) ? section.texts(key) : std::vector<std::string>{};
+}
+
+// As RFC 6901 has it.
+bool is_json_pointer(std::string_view text) {
+  for (size_t at = 0; (at = text.find('~', at)) != std::string_view::npos;) {
+    if (++at == text.size() || (text[at] != '0' && text[at] != '1')) return false;
+  }
+  return text.empty() || text.starts_with('/');
+}
+
+NamedMeasure read_measure(Section& section) {
+  using enum NamedMeasure::Form;
+  NamedMeasure measure{.file = section.text("file")};
+  if (measure.file.empty() || measure.file.starts_with('/') || measure.file.starts_with('$'))
+    section.refuse("file", R"(write a path within $SKEIN_OUT, like "rtt.csv")");
+  for (const auto& [key, form] : {std::pair{"column", kColumn}, {"pointer", kPointer}, {"line", kLine}}) {
+    if (!section.has(key)) continue;
+    if (measure.form != kNone) section.refuse(key, "give only one of column, pointer and line");
+    measure.form = form;
+    measure.name = section.text(key);
+  }
+  if (measure.form == kPointer && !is_json_pointer(measure.name))
+    section.refuse("pointer", R"(write a JSON pointer, like "/end/sum/bytes" or "/probes/*/rtt")");
+  measure.skip = optional_texts(section, "skip");
+  if (section.has("failure")) measure.failure = section.text("failure");
+  if (measure.form == kNone && (!measure.failure || !measure.skip.empty()))
+    section.refuse("file", "say what to measure in it, with column, pointer or line");
+  return measure;
+}
+
 App read_command(Section& section) {
   App app{.command = section.text("command")};
   if (trimmed(app.command).empty()) section.refuse("command", "this is empty; write a command for sh -c");
   app.exports = read_env(section);
   if (app.exports.size() + app.command.size() > kLongestCommand)
     section.refuse("command", "this is too long for sh -c; put it in a script");
+  app.inputs = optional_texts(section, "inputs");
+  if (std::ranges::count(app.inputs, "") > 0)
+    section.refuse("inputs", "a path is empty; name a file or a folder");
+  for (Section* measure : section.tables("measures", {"file", "column", "pointer", "line", "skip", "failure"},
+                                         kMostNamedMeasures))
+    app.measures.push_back(read_measure(*measure));
   return app;
 }
 
@@ -40,7 +79,7 @@ void read_apps(Reading& reading) {
   std::vector<App>& apps = reading.scenario.apps;
   Names names{"application"};
   const std::vector<Section*> sections =
-      reading.top.tables("apps", {"on", "command", "start", "name", "env"}, kMaxApps);
+      reading.top.tables("apps", {"on", "command", "start", "name", "env", "inputs", "measures"}, kMaxApps);
   for (size_t index = 0; index < sections.size(); ++index) {
     Section& section = *sections[index];
     const std::string given = section.has("name") ? read_name(section, "name", NameUse::kPathPart) : "";
@@ -53,8 +92,8 @@ void read_apps(Reading& reading) {
     for (const std::string& endpoint : on) {
       std::string name = given.empty() ? fmt::format("{}-{}", endpoint, index) : given;
       if (!given.empty() && on.size() > 1) name += "-" + endpoint;
-      apps.push_back(
-          {name, reading.endpoints.require(endpoint, section, "on"), app.command, start, app.exports});
+      apps.push_back({name, reading.endpoints.require(endpoint, section, "on"), app.command, start,
+                      app.exports, app.inputs, app.measures});
       if (name.starts_with(kGuestPrefix) && reading.endpoints.find(name.substr(kGuestPrefix.size())))
         section.refuse("name",
                        fmt::format("apps/{} keeps the files of skein exec; choose another name", name));

@@ -183,10 +183,21 @@ struct Cell {
   const Rate& rate(Direction direction) const { return direction == Direction::kUp ? up : down; }
 };
 
-// One process: an entry of `apps` gives one for each endpoint it names.
+// An entry of an application's `measures`: what a sweep is told of a file in its $SKEIN_OUT.
+struct NamedMeasure {
+  enum class Form : uint8_t { kNone, kColumn, kPointer, kLine };
+
+  std::string file;         // A path or a pattern.
+  Form form = Form::kNone;  // kNone if it only gives `failure`.
+  std::string name;
+  std::vector<std::string> skip;
+  std::optional<std::string> failure;  // Empty if nothing in the file means failure.
+};
+
 // With an endpoint's name after it, this names the folder of that endpoint's guests among the applications'.
 inline constexpr std::string_view kGuestPrefix = "exec-";
 
+// One process: an entry of `apps` gives one for each endpoint it names.
 struct App {
   std::string name;  // Unique, and safe as a file name.
   uint32_t endpoint = 0;
@@ -194,6 +205,9 @@ struct App {
   Nanos start{0};
   // Shell commands that set its `env`, to run before `command`. They may hold secrets.
   std::string exports;
+  // Only a sweep reads these. They change no run.
+  std::vector<std::string> inputs;
+  std::vector<NamedMeasure> measures;
 };
 
 struct SizeShare {

@@ -14,10 +14,16 @@
 namespace skein {
 namespace {
 
-// A stored scenario loses its comments, on --scale and cities, when it is resolved again.
-std::string without_comments(std::string_view scenario) {
+// Without what changes no run: comments, and what applications tell the sweep.
+std::string what_runs(std::string_view scenario) {
+  toml::table table = toml::parse(scenario);
+  if (toml::array* apps = table["apps"].as_array()) {
+    for (toml::node& app : *apps) {
+      for (const char* key : {"inputs", "measures"}) app.as_table()->erase(key);
+    }
+  }
   std::ostringstream text;
-  text << toml::parse(scenario);
+  text << table;
   return text.str();
 }
 
@@ -46,7 +52,7 @@ std::string run_name(const LoadedScenario& loaded, bool offline) {
   };
   for (const auto& [path, text] : loaded.bundle) {
     fold(path);
-    fold(path == "scenario.toml" ? without_comments(text) : text);
+    fold(path == "scenario.toml" ? what_runs(text) : text);
   }
   return fmt::format("seed{}-{:012x}", loaded.scenario.seed, digest >> 16);
 }
