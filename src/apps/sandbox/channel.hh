@@ -14,8 +14,9 @@ inline constexpr std::string_view kHelperArgument = "--internal-sandbox";
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationSpec, host_name, ipv4, ipv6, receiving_core, mtu,
                                    congestion_control, name_servers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScratchSpec, folders, shared, layers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SandboxSpec, stations, hosts_file, receiving_sockets, sending_sockets,
-                                   cores)
+                                   cores, needed_folders, scratch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchSpec, station, command, environment, folder, terminal, bind_from,
                                    bind_at, logs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnwrittenLog, stream, offset, bytes)
@@ -24,7 +25,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Harm, killed, unwritten, lost_output)
 // A stream socket between a host and its sandbox's init, which carries messages and open files.
 //
 //   host: SandboxSpec
-//   init: {error}, or {} with one file each: the stations' folder, the hub's counters, packet sockets
+//   init: {error}, or {} with one file each: the stations' folder, any layers, the hub's counters, packet
+//   sockets
 //         {interface, congestion_control} with its StationSockets, for each station
 //   host: {launch, process, open_files} with in, out, err and a socket that gets the ProcessEnd
 //         {signal, process}

@@ -10,6 +10,7 @@
 #include "apps/sandbox/channel.hh"
 #include "apps/sandbox/congestion_choice.hh"
 #include "apps/sandbox/interface_keeper.hh"
+#include "apps/sandbox/layers.hh"
 #include "apps/sandbox/mounts.hh"
 #include "apps/sandbox/process_limit.hh"
 #include "apps/sandbox/removal.hh"
@@ -55,6 +56,8 @@ std::vector<Station> set_up(const SandboxSpec& spec, Channel& channel, Channel& 
   const auto hand_over = [&](const FileDescriptor& file) { channel.send({}, {file.get()}); };
   name_and_pin_thread("skein-sandbox", spec.cores);
   hand_over(mount_common_files(spec.hosts_file));
+  if (!spec.scratch.folders.empty()) hand_over(cover_with_layers(spec.scratch));
+  for (const std::string& folder : spec.needed_folders) keep_in_sight(folder);
   Hub hub;
   const FileDescriptor counters{open("/proc/self/net/dev", O_RDONLY | O_CLOEXEC), "open the veths' counters"};
   hand_over(counters);

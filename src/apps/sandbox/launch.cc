@@ -1,11 +1,11 @@
 #include "apps/sandbox/launch.hh"
 
+#include <sched.h>
 #include <sys/ioctl.h>
 
 #include <climits>
 #include <csignal>
 #include <cstdio>
-#include <filesystem>
 
 #include "apps/sandbox/capabilities.hh"
 #include "apps/sandbox/channel.hh"
@@ -22,11 +22,12 @@ void restore_signals() {
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
 }
 
-void enter_station(const Station& station) {
+void enter_station(const Station& station, const std::string& folder) {
   enter_network(station.network);
+  check_call(setns(station.ipc.get(), CLONE_NEWIPC), "enter an IPC namespace");
   const std::string name = station.host_name.substr(0, HOST_NAME_MAX);
   check_call(sethostname(name.data(), name.size()), "set the host name");
-  mount_station_files(station.number, station.name_servers);
+  mount_station_files(station, station.number, folder);
 }
 
 std::vector<char*> null_terminated(std::vector<std::string>& words) {
@@ -56,10 +57,8 @@ void become_command(LaunchSpec spec, uint64_t open_files, const Station& station
     }
     check_call(setsid(), "start a session");
     if (spec.terminal) check_call(ioctl(STDIN_FILENO, TIOCSCTTY, 0), "control the terminal");
-    enter_station(station);
+    enter_station(station, spec.folder);
     if (!spec.bind_at.empty()) show_folder(spec.bind_from, spec.bind_at);
-    std::error_code absent;
-    std::filesystem::current_path(spec.folder, absent);
     pass_on_network_capabilities();
     set_open_file_limit(open_files);
     restore_signals();

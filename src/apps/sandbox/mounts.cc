@@ -1,17 +1,15 @@
 #include "apps/sandbox/mounts.hh"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <mntent.h>
 #include <sched.h>
 #include <sys/mount.h>
-#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <array>
 #include <filesystem>
-#include <set>
 
+#include "apps/sandbox/identity.hh"
+#include "apps/sandbox/mount_calls.hh"
 #include "base/errors.hh"
 #include "base/files.hh"
 #include "base/text.hh"
@@ -24,28 +22,13 @@ namespace fs = std::filesystem;
 // Init has no use for /sys, and each application covers it again with its own.
 constexpr const char* kStationsFolder = "/sys";
 constexpr const char* kKeptMounts = "/sys/below";
+constexpr const char* kOwnMemory = "/sys/shm";  // Has each station's /dev/shm.
+constexpr const char* kNeededMemory = "/sys/shm/needed";
+constexpr const char* kSharedMemory = "/dev/shm";
 constexpr const char* kNameSwitch = "/etc/nsswitch.conf";
 constexpr unsigned long kInert = MS_NOSUID | MS_NODEV | MS_NOEXEC;
 
-// In a user namespace, a new /proc or /sys is refused unless it treats access times as the machine's does.
-unsigned long access_time_flags(const fs::path& folder) {
-  struct statvfs status {};
-  check_call(statvfs(folder.c_str(), &status), fmt::format("read how {} is mounted", folder.string()));
-  unsigned long flags = (status.f_flag & ST_NODIRATIME) != 0 ? MS_NODIRATIME : 0;
-  if ((status.f_flag & ST_NOATIME) != 0) return flags | MS_NOATIME;
-  return flags | ((status.f_flag & ST_RELATIME) != 0 ? MS_RELATIME : MS_STRICTATIME);
-}
-
-void mount_new(const char* type, const fs::path& folder, unsigned long flags, const char* options = nullptr) {
-  check_call(mount(type, folder.c_str(), type, flags | access_time_flags(folder), options),
-             fmt::format("mount {} on {}", type, folder.string()));
-}
-
 void mount_empty_folder(const fs::path& folder) { mount_new("tmpfs", folder, kInert, "mode=755"); }
-
-void bind_tree(const fs::path& from, const fs::path& to) {
-  check_call(mount(from.c_str(), to.c_str(), nullptr, MS_BIND | MS_REC, nullptr), "mount " + to.string());
-}
 
 // Whether a mount there would cover the endpoint's interfaces. LXC has the machine's as a mount.
 bool covers_interfaces(std::string_view place) {
@@ -58,54 +41,41 @@ bool covers_interfaces(std::string_view place) {
 // Such as fs/cgroup, but none that is below another.
 std::vector<fs::path> mounts_below_sys() {
   constexpr std::string_view kPrefix = "/sys/";
-  const std::unique_ptr<FILE, int (*)(FILE*)> table{setmntent("/proc/self/mounts", "re"), endmntent};
-  if (!table) throw_system_error("list the mounts");
-  std::set<fs::path> all;
-  std::array<char, 8192> text{};
-  for (mntent entry{}; getmntent_r(table.get(), &entry, text.data(), text.size()) != nullptr;) {
-    if (const std::string_view place = entry.mnt_dir; place.starts_with(kPrefix) && !covers_interfaces(place))
-      all.emplace(place.substr(kPrefix.size()));
-  }
   std::vector<fs::path> outermost;
-  for (const fs::path& place : all) {
-    if (outermost.empty() || !place.native().starts_with(outermost.back().native() + '/'))
-      outermost.push_back(place);
+  for (const fs::path& whole : mount_places()) {
+    if (!whole.native().starts_with(kPrefix) || covers_interfaces(whole.native())) continue;
+    const fs::path place = whole.native().substr(kPrefix.size());
+    if (outermost.empty() || !is_at_or_below(place, outermost.back())) outermost.push_back(place);
   }
   return outermost;
-}
-
-fs::path path_through(const FileDescriptor& folder) { return fmt::format("/proc/self/fd/{}", folder.get()); }
-
-FileDescriptor open_folder(const fs::path& folder) {
-  return {open(folder.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), "open " + folder.string()};
 }
 
 // Mounts the stations' folder, and keeps in it what was mounted below /sys, beside a list of their places.
 void cover_sys() {
   const std::vector<fs::path> places = mounts_below_sys();
-  const FileDescriptor covered = open_folder("/sys");
+  const FileDescriptor covered = hold_place("/sys");
   mount_empty_folder(kStationsFolder);
   const fs::path kept = kKeptMounts;
   fs::create_directory(kept);
   std::string list;
   for (const fs::path& place : places) {
     std::error_code hidden;
-    if (!fs::is_directory(path_through(covered) / place, hidden)) continue;
+    if (!fs::is_directory(path_of_held(covered) / place, hidden)) continue;
     fs::create_directories(kept / place);
-    bind_tree(path_through(covered) / place, kept / place);
+    bind_tree(path_of_held(covered) / place, kept / place);
     list += place.native() + '\n';
   }
   write_file(kept / "places", list);
 }
 
 void mount_own_sys() {
-  const FileDescriptor kept = open_folder(kKeptMounts);
-  const std::string list = read_file(path_through(kept) / "places");
+  const FileDescriptor kept = hold_place(kKeptMounts);
+  const std::string list = read_file(path_of_held(kept) / "places");
   mount_new("sysfs", "/sys", kInert | MS_RDONLY);
   for (std::string_view rest = list; !rest.empty();) {
     const fs::path place = take_line(rest);
     std::error_code hidden;
-    if (fs::is_directory("/sys" / place, hidden)) bind_tree(path_through(kept) / place, "/sys" / place);
+    if (fs::is_directory("/sys" / place, hidden)) bind_tree(path_of_held(kept) / place, "/sys" / place);
   }
 }
 
@@ -144,15 +114,18 @@ void mirror(const fs::directory_entry& entry, const fs::path& copy) {
 void replace_etc(const fs::path& draft) {
   fs::create_directory(draft);
   mount_empty_folder(draft);
-  write_for_all(draft / "hosts", "");
-  write_for_all(draft / "resolv.conf", "");
+  for (const char* const own : {"hosts", "resolv.conf", "hostname", "machine-id"})
+    write_for_all(draft / own, "");
   write_for_all(draft / "nsswitch.conf",
                 with_own_sources_of_hosts(fs::exists(kNameSwitch) ? read_file(kNameSwitch) : ""));
   // A name stands for both of its addresses, IPv4 first.
   write_for_all(draft / "host.conf", "multi on\n");
   write_for_all(draft / "gai.conf", "precedence ::ffff:0:0/96 100\n");
   for (const fs::directory_entry& entry : fs::directory_iterator{"/etc"}) {
-    if (const fs::path copy = draft / entry.path().filename(); !fs::exists(copy)) mirror(entry, copy);
+    // Without that file, gethostid(3) goes by the station's address.
+    if (const fs::path copy = draft / entry.path().filename();
+        !fs::exists(copy) && copy.filename() != "hostid")
+      mirror(entry, copy);
   }
   check_call(mount(draft.c_str(), "/etc", nullptr, MS_MOVE, nullptr), "cover /etc");
 }
@@ -176,6 +149,34 @@ void cover_with_own(const char* file, const std::string& name, Text first_text) 
   check_call(mount(own.c_str(), file, nullptr, MS_BIND, nullptr), fmt::format("cover {}", file));
 }
 
+void mount_own_identity(const StationSpec& station, uint32_t number) {
+  cover_with_own("/etc/hostname", fmt::format("hostname-{}", number),
+                 [&] { return station.host_name + '\n'; });
+  for (const char* const file : {"/etc/machine-id", "/var/lib/dbus/machine-id"}) {
+    if (std::error_code hidden; fs::exists(file, hidden))
+      cover_with_own(file, fmt::format("machine-id-{}", number), [&] { return machine_id_of(station); });
+  }
+  cover_with_own("/proc/sys/kernel/random/boot_id", fmt::format("boot_id-{}", number), new_boot_id);
+}
+
+// All stations' folders are in one file system, so that together they can fill no more than one /dev/shm.
+FileDescriptor hold_own_memory(uint32_t number) {
+  const fs::path own = fs::path{kOwnMemory} / std::to_string(number);
+  fs::create_directory(own);
+  fs::permissions(own, fs::perms::all | fs::perms::sticky_bit);
+  return hold_place(own);
+}
+
+void mount_own_memory(const FileDescriptor& own, const FileDescriptor& needed) {
+  if (fs::is_directory("/dev/mqueue")) mount_new("mqueue", "/dev/mqueue", kInert);
+  if (!fs::is_directory(kSharedMemory)) return;
+  bind_tree(path_of_held(own), kSharedMemory);
+  for (const fs::path& folder : fs::directory_iterator{path_of_held(needed)}) {
+    fs::create_directory(kSharedMemory / folder.filename());
+    bind_tree(folder, kSharedMemory / folder.filename());
+  }
+}
+
 }  // namespace
 
 FileDescriptor mount_common_files(std::string_view hosts_file) {
@@ -185,21 +186,41 @@ FileDescriptor mount_common_files(std::string_view hosts_file) {
   cover_sys();
   write_file(folder / "hosts", hosts_file);
   replace_etc(folder / "etc");
+  fs::create_directory(kOwnMemory);
+  mount_new("tmpfs", kOwnMemory, MS_NOSUID | MS_NODEV, "mode=755");
+  fs::create_directory(kNeededMemory);
+  // A container may mount a /proc only if its parent has one with nothing covered, even out of sight.
+  fs::create_directory(folder / "proc");
+  bind_tree("/proc", folder / "proc");
   // This cache would answer from the machine's own files.
   if (fs::exists("/run/nscd")) mount_empty_folder("/run/nscd");
-  return open_folder(folder);
+  return hold_place(folder);
 }
 
-void mount_station_files(uint32_t station, const std::vector<std::string>& name_servers) {
+void keep_in_sight(const fs::path& folder) {
+  std::error_code absent;
+  const fs::path memory = fs::canonical(kSharedMemory, absent), real = fs::canonical(folder, absent);
+  if (memory.empty() || real == memory || !is_at_or_below(real, memory)) return;
+  const fs::path name = *real.lexically_relative(memory).begin();
+  if (fs::create_directory(kNeededMemory / name)) bind_tree(memory / name, kNeededMemory / name);
+}
+
+void mount_station_files(const StationSpec& station, uint32_t number, const fs::path& start) {
   check_call(unshare(CLONE_NEWNS), "make a mount namespace");
-  cover_with_own("/etc/hosts", hosts_file_name(station),
+  cover_with_own("/etc/hosts", hosts_file_name(number),
                  [] { return read_file(fs::path{kStationsFolder} / "hosts"); });
-  cover_with_own("/etc/resolv.conf", fmt::format("resolv.conf-{}", station),
-                 [&] { return resolver_file(name_servers); });
+  cover_with_own("/etc/resolv.conf", fmt::format("resolv.conf-{}", number),
+                 [&] { return resolver_file(station.name_servers); });
+  mount_own_identity(station, number);
+  const FileDescriptor own_memory = hold_own_memory(number), needed_memory = hold_place(kNeededMemory);
   mount_own_sys();
+  std::error_code absent;
+  fs::current_path(start, absent);  // First, since it may be the machine's /dev/shm.
+  mount_own_memory(own_memory, needed_memory);
 }
 
 void show_folder(const fs::path& folder, const fs::path& place) {
+  fs::create_directories(place.parent_path());  // A layer may not show it.
   mount_empty_folder(place.parent_path());
   fs::create_directory(place);
   bind_tree(folder, place);

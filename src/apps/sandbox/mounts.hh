@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
-#include <vector>
 
+#include "apps/sandbox/spec.hh"
 #include "base/file_descriptor.hh"
 
 namespace skein {
@@ -14,10 +14,13 @@ namespace skein {
 // are looked up are its own. Returns the folder where stations keep theirs, which start from `hosts_file`.
 FileDescriptor mount_common_files(std::string_view hosts_file);
 
-// Gives the calling process a mount namespace with its station's /etc/hosts and /etc/resolv.conf, which the
-// station's first process makes, and a /sys that shows the network namespace that it is in. The machine's
-// mounts below /sys stay.
-void mount_station_files(uint32_t station, const std::vector<std::string>& name_servers);
+// If the folder is in the machine's /dev/shm, every station's /dev/shm gets the entry that holds it.
+void keep_in_sight(const std::filesystem::path& folder);
+
+// Gives the calling process a mount namespace with its station's own /etc/hosts, /etc/resolv.conf, identity
+// and /dev/shm, which the station's first process makes. /sys and /dev/mqueue show the network and IPC
+// namespaces that it is in, and the machine's mounts below /sys stay. It moves to `start`, if that exists.
+void mount_station_files(const StationSpec& station, uint32_t number, const std::filesystem::path& start);
 
 // Covers the parent of `place` with a folder that any user may enter, and mounts `folder` at `place`.
 void show_folder(const std::filesystem::path& folder, const std::filesystem::path& place);

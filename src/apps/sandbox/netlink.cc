@@ -16,8 +16,6 @@
 #include <stdexcept>
 #include <vector>
 
-#include "apps/sandbox/spec.hh"
-
 namespace skein {
 namespace {
 
@@ -185,7 +183,7 @@ Netlink::Netlink() : socket_(own(nl_socket_alloc(), nl_socket_free)) {
 }
 
 void Netlink::add_veth(const std::string& name, int number, const char* far_name, int far_namespace,
-                       uint32_t far_mtu) {
+                       uint32_t far_mtu, const HardwareAddress& far_address) {
   const auto near = own(rtnl_link_veth_alloc(), rtnl_link_put);
   const auto far = own(rtnl_link_veth_get_peer(near.get()), rtnl_link_put);
   describe_veth_end(near.get(), name.c_str(), IFF_UP);
@@ -193,7 +191,7 @@ void Netlink::add_veth(const std::string& name, int number, const char* far_name
   rtnl_link_set_mtu(near.get(), UINT16_MAX);
   rtnl_link_set_addr(near.get(), hardware_address(kHubHardwareAddress).get());
   describe_veth_end(far.get(), far_name, 0);
-  rtnl_link_set_addr(far.get(), hardware_address(kStationHardwareAddress).get());
+  rtnl_link_set_addr(far.get(), hardware_address(far_address).get());
   rtnl_link_set_mtu(far.get(), far_mtu);
   rtnl_link_set_ns_fd(far.get(), far_namespace);
   check(rtnl_link_add(socket_.get(), near.get(), NLM_F_CREATE | NLM_F_EXCL), "add a veth");

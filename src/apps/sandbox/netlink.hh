@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "apps/sandbox/spec.hh"
 #include "base/file_descriptor.hh"
 
 struct nl_sock;
@@ -21,7 +22,7 @@ class Netlink {
 
   // This end is up at once, and takes frames of any size. The far end, in `far_namespace`, stays down.
   void add_veth(const std::string& name, int number, const char* far_name, int far_namespace,
-                uint32_t far_mtu);
+                uint32_t far_mtu, const HardwareAddress& far_address);
   void bring_up(int interface);
   void add_address(int interface, const std::string& address);
   void set_group(int interface, uint32_t group);
@@ -33,7 +34,7 @@ class Netlink {
   // Has TCP sockets without `mark` use that copy in place of the main table. A new route that leaves the
   // interfaces of `group` serves even before it is copied.
   void send_tcp_to(uint8_t table, uint32_t mark, uint32_t group, int family);
-  // So that nobody needs to answer ARP or neighbour discovery for the address.
+  // A permanent entry: no packet waits for it, and it takes no room in the table that all namespaces share.
   void add_neighbour(int interface, const std::string& address);
 
  private:

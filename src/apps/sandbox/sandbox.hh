@@ -69,6 +69,8 @@ class Sandbox {
   FileDescriptor take_listener(uint32_t station) { return std::move(listeners_.at(station)); }
 
   // Any thread may call the rest.
+  // For Scratch::keep().
+  const FileDescriptor& layers() const { return layers_; }
   // The station's applications see the lines in /etc/hosts at once.
   void append_to_hosts_file(uint32_t station, std::string_view lines) const noexcept;
   // Asks the kernel, which takes about a microsecond.
@@ -109,7 +111,7 @@ class Sandbox {
   std::vector<Probe> probes_;
   mutable std::mutex asking_;  // From a request on a probe until its answer.
   std::set<std::string> congestion_controls_;
-  FileDescriptor stations_folder_, hub_counters_;
+  FileDescriptor stations_folder_, layers_, hub_counters_;
   std::atomic<uint64_t> launches_{0};
 };
 

@@ -24,11 +24,20 @@ struct StationSpec {
   std::vector<std::string> name_servers;  // Addresses.
 };
 
+// Where the sandbox keeps its changes from the rest of the machine. All paths are canonical.
+struct ScratchSpec {
+  std::vector<std::string> folders;  // If there are none, it has no such place.
+  std::vector<std::string> shared;   // Files and folders in those that stay the machine's.
+  std::string layers;                // An empty folder, to hold the changes.
+};
+
 struct SandboxSpec {
   std::vector<StationSpec> stations;
   std::string hosts_file;  // What each station's /etc/hosts starts as.
   unsigned receiving_sockets = 1, sending_sockets = 0;
-  Cores cores;  // For every process inside. Empty leaves them unpinned.
+  Cores cores;                              // For every process inside. Empty leaves them unpinned.
+  std::vector<std::string> needed_folders;  // Stations see these even if they are in the machine's /dev/shm.
+  ScratchSpec scratch;
 };
 
 struct LaunchSpec {
@@ -62,9 +71,13 @@ inline constexpr int kFirstHubInterface = 1000;
 // The same end is named this, then n.
 inline constexpr std::string_view kHubInterfacePrefix = "station";
 using HardwareAddress = std::array<uint8_t, 6>;
-// The first addresses of every veth's two ends. They need not be unique, since no two veths share a segment.
-inline constexpr HardwareAddress kStationHardwareAddress{2, 0, 0, 0, 0, 1},
-    kHubHardwareAddress{2, 0, 0, 0, 0, 2};
+// Of every veth's end in the hub. It need not be unique, since no two veths share a segment.
+inline constexpr HardwareAddress kHubHardwareAddress{2, 0, 0, 0, 0, 2};
+// The next hop of every station's routes, for which the edge answers. With one next hop a station needs one
+// neighbour entry, not one for each peer, in a table that all namespaces share and that holds 1,024 by
+// default.
+inline constexpr const char* kNextHop4 = "10.255.255.254";
+inline constexpr const char* kNextHop6 = "fe80::1";
 // A TCP port on each station's loopback, above the range that the kernel hands out.
 inline constexpr uint16_t kServicePort = 61'047;
 inline constexpr unsigned kStationTtl = 255;

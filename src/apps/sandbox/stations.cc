@@ -9,6 +9,7 @@
 
 #include <filesystem>
 
+#include "apps/sandbox/identity.hh"
 #include "apps/sandbox/route_copier.hh"
 #include "apps/sandbox/segmentation.hh"
 #include "apps/sandbox/steering.hh"
@@ -19,10 +20,6 @@ namespace skein {
 namespace {
 
 constexpr const char* kInterface = "eth0";
-// Nobody has these addresses. With one next hop a station needs one neighbour entry, not one for each peer,
-// in a table that all namespaces share and that holds 1,024 by default.
-constexpr const char* kNextHop4 = "10.255.255.254";
-constexpr const char* kNextHop6 = "fe80::1";
 // Half of a socket's buffer is window: 64 MB fills 1 Gbit/s over a round trip of 250 ms.
 constexpr std::string_view kTcpBuffers = "4096 131072 67108864";
 constexpr const char* kDefaultCongestionControl = "cubic";
@@ -92,14 +89,17 @@ Hub::Hub() : network_(own_network()) {
 }
 
 Station Hub::add_station(const StationSpec& spec, StationSockets& sockets) {
-  check_call(unshare(CLONE_NEWNET), "make a network namespace");
-  Station station{spec, stations_++, own_network()};
+  check_call(unshare(CLONE_NEWNET | CLONE_NEWIPC), "make an endpoint's namespaces");
+  Station station{spec,
+                  stations_++,
+                  own_network(),
+                  {open("/proc/thread-self/ns/ipc", O_RDONLY | O_CLOEXEC), "open an IPC namespace"}};
   set_station_options();
   choose_congestion_control(station);
   station.is_steered = !spec.receiving_core.empty() && steer_new_interfaces(spec.receiving_core.front());
   netlink_.add_veth(fmt::format("{}{}", kHubInterfacePrefix, station.number),
                     kFirstHubInterface + static_cast<int>(station.number), kInterface, station.network.get(),
-                    spec.mtu);
+                    spec.mtu, hardware_address_of(spec));
   station.interface = static_cast<int>(if_nametoindex(kInterface));
   turn_off_segmentation_offload(station.interface);
   bring_up_interfaces(station);

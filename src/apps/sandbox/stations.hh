@@ -10,8 +10,8 @@ namespace skein {
 
 struct Station : StationSpec {
   uint32_t number = 0;
-  FileDescriptor network;  // Its namespace.
-  int interface = 0;       // eth0's number there.
+  FileDescriptor network, ipc;  // Its namespaces.
+  int interface = 0;            // eth0's number.
   bool is_steered = false;
   // The kernel keeps some algorithms from being a namespace's default. A copy of its routes then names it.
   bool routes_choose_congestion_control = false;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "apps/api/endpoint_api.hh"
+#include "apps/sandbox/scratch.hh"
 #include "base/cgroup.hh"
 #include "base/thread_failures.hh"
 #include "dataplane/access/addresses.hh"
@@ -22,12 +23,24 @@ Cores receiving_core(const EdgeSetup& setup, size_t transmitter) {
   return {theirs[transmitter % theirs.size()]};
 }
 
-SandboxSpec describe_sandbox(const EdgeSetup& setup, const StationMap& stations, uint32_t shares) {
+std::string temporary_folder_in(const std::vector<std::string>& environment) {
+  constexpr std::string_view kName = "TMPDIR=";
+  for (const std::string& variable : environment) {
+    if (variable.starts_with(kName)) return variable.substr(kName.size());
+  }
+  return {};
+}
+
+SandboxSpec describe_sandbox(const EdgeSetup& setup, const StationMap& stations, uint32_t shares,
+                             const std::optional<Scratch>& scratch) {
   const Network& network = setup.network;
-  SandboxSpec spec{.hosts_file = hosts_file(network),
-                   .receiving_sockets = shares,
-                   .sending_sockets = stations.size(),
-                   .cores = setup.app_cores};
+  SandboxSpec spec{
+      .hosts_file = hosts_file(network),
+      .receiving_sockets = shares,
+      .sending_sockets = stations.size(),
+      .cores = setup.app_cores,
+      .needed_folders = {setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment)},
+      .scratch = scratch ? scratch->spec() : ScratchSpec{}};
   for (const EndpointId endpoint : stations.endpoints_of({})) {
     const size_t transmitter = spec.stations.size() % (size_t{shares} * Receiver::kTransmitters);
     spec.stations.push_back(describe_station(network, endpoint, receiving_core(setup, transmitter)));
@@ -71,10 +84,14 @@ struct Edge::Parts {
 
   void open_endpoints(uint32_t share_count) {
     setup.pool.prepare_for(usual_in_flight(setup.network.scenario()));
-    sandbox = std::make_unique<Sandbox>(describe_sandbox(setup, stations, share_count));
-    applications.emplace(AppSetup{setup.network, setup.placement, setup.host, setup.clock, setup.recorder,
-                                  setup.apps_folder, setup.working_folder, setup.environment},
-                         *sandbox, stations.by_endpoint());
+    std::filesystem::create_directories(setup.apps_folder);
+    if (setup.own_scratch)
+      scratch.emplace(setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment));
+    sandbox = std::make_unique<Sandbox>(describe_sandbox(setup, stations, share_count, scratch));
+    applications.emplace(
+        AppSetup{setup.network, setup.placement, setup.host, setup.clock, setup.recorder, setup.apps_folder,
+                 scratch ? scratch->working_folder() : setup.working_folder, setup.environment},
+        *sandbox, stations.by_endpoint());
     std::vector<ApiListener> listeners;
     for (uint32_t station = 0; station < stations.size(); ++station)
       listeners.push_back({stations.endpoint_at(station), sandbox->take_listener(station)});
@@ -100,6 +117,7 @@ struct Edge::Parts {
   Accounts accounts{setup.host, setup.recorder};
   const Admission admission{setup.network, setup.pool, accounts};
   RouterNames router_names;
+  std::optional<Scratch> scratch;
   // These three are absent on a host with no endpoints.
   std::unique_ptr<Sandbox> sandbox;
   std::optional<Applications> applications;
@@ -135,7 +153,16 @@ std::unique_ptr<GuestProcess> Edge::exec(EndpointId endpoint, const std::vector<
 }
 
 std::vector<AppOutcome> Edge::stop_apps(Nanos grace) {
-  return parts_->applications ? parts_->applications->stop(grace) : std::vector<AppOutcome>{};
+  if (!parts_->applications) return {};
+  std::vector<AppOutcome> outcomes = parts_->applications->stop(grace);
+  if (!parts_->scratch) return outcomes;
+  const EdgeSetup& setup = parts_->setup;
+  const std::error_code refusal = parts_->scratch->keep(
+      parts_->sandbox->layers(), setup.apps_folder / fmt::format("scratch@{}", index_of(setup.host)));
+  for (AppOutcome& outcome : outcomes) {
+    if (!outcome.lost_output) outcome.lost_output = refusal;  // The files may have been any of theirs.
+  }
+  return outcomes;
 }
 
 void Edge::close_entry() {

@@ -1,0 +1,186 @@
+#include "apps/sandbox/layers.hh"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/xattr.h>
+
+#include <algorithm>
+#include <map>
+
+#include "apps/sandbox/mount_calls.hh"
+#include "base/files.hh"
+#include "base/long_path.hh"
+
+namespace skein {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uintmax_t kLargestCopy = 4 << 20;
+
+// A user namespace may not drop the flags that the machine's mount has. statvfs gives them mount's numbers.
+void bind_read_only(const fs::path& from, const fs::path& to) {
+  bind_tree(from, to);
+  struct statvfs status {};
+  if (statvfs(to.c_str(), &status) < 0) return;  // Another user's FUSE, which this one cannot write either.
+  const unsigned long kept = status.f_flag & (ST_NOSUID | ST_NODEV | ST_NOEXEC);
+  check_call(mount(nullptr, to.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY | kept, nullptr),
+             fmt::format("make {} read-only", to.string()));
+}
+
+class Overlays {
+ public:
+  explicit Overlays(const ScratchSpec& spec) : mounts_(mount_places()), layers_(hold_place(spec.layers)) {
+    // NFS cannot hold a layer, and nor can a container's own overlay.
+    if (!can_hold_layers()) {
+      for (const fs::directory_entry& entry : fs::directory_iterator{spec.layers}) fs::remove_all(entry);
+      mount_new("tmpfs", spec.layers, 0, "mode=700");
+      layers_ = hold_place(spec.layers);
+    }
+    for (const std::string& folder : spec.folders) plan(folder, Use::kNeedsLayer);
+    for (const std::string& place : spec.shared) {
+      const auto holds_it = [&](const std::string& folder) { return is_at_or_below(place, folder); };
+      if (std::ranges::any_of(spec.folders, holds_it)) plan(place, Use::kShared);
+    }
+  }
+
+  FileDescriptor cover_all() && {
+    while (!planned_.empty()) {
+      const auto next = planned_.extract(planned_.begin());
+      cover(next.key(), next.mapped());
+    }
+    return std::move(layers_);
+  }
+
+ private:
+  enum class Use : uint8_t { kNeedsLayer, kLayerOrReadOnly, kShared };
+  struct Original {
+    FileDescriptor held;
+    Use use{};
+  };
+
+  // What has gone since it was listed is left out.
+  void plan(const fs::path& place, Use use) {
+    if (planned_.contains(place)) return;
+    const int held = open(place.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC);
+    if (held >= 0 || use == Use::kNeedsLayer)
+      planned_.emplace(place, Original{{held, "open " + place.string()}, use});
+  }
+
+  void cover(const fs::path& place, const Original& original) {
+    const fs::path held = path_of_held(original.held);
+    std::error_code gone;
+    if (original.use == Use::kShared) {
+      if (fs::exists(place, gone)) bind_tree(held, place);
+      return;
+    }
+    if (fs::is_directory(held, gone) && add_layer(held, place)) return;
+    if (original.use == Use::kNeedsLayer) {
+      throw std::runtime_error(fmt::format(
+          "a sweep gives each run its own changes to {}, but the kernel mounts no overlay there: {}. That "
+          "needs "
+          "the module `overlay`, Linux 5.11 or later, and a file system that tells upper case from lower",
+          place.string(), refusal_.message()));
+    }
+    if (fs::exists(place, gone)) bind_read_only(held, place);
+  }
+
+  // An overlay shows no mount below its folder, so each gets its own. In a user namespace the kernel refuses
+  // such a folder, lest it uncover what the mount hides. The overlay then lies on a copy of its top level.
+  bool add_layer(const fs::path& held, const fs::path& place) {
+    bool has_mounts = false;
+    for (const fs::path& mount : mounts_) {
+      if (mount == place || !is_at_or_below(mount, place)) continue;
+      has_mounts = true;
+      plan_below(held, place, mount.lexically_relative(place));
+    }
+    const fs::path layer = new_layer(held);
+    if (!mount_overlay(held, layer, place) &&
+        !(has_mounts && mount_overlay(copy_top_level(held, place, layer / "copy"), layer, place)))
+      return false;
+    write_file(layer / "place", place.native());
+    return true;
+  }
+
+  // By now the name may lead into an overlay, so the original is found from its parent's.
+  void plan_below(const fs::path& held, const fs::path& place, const fs::path& name) {
+    if (planned_.contains(place / name)) return;
+    const int below = open((held / name).c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC);
+    if (below >= 0) planned_.emplace(place / name, Original{{below, "open a folder"}, Use::kLayerOrReadOnly});
+  }
+
+  fs::path copy_top_level(const fs::path& held, const fs::path& place, const fs::path& copy) {
+    fs::create_directory(copy);
+    std::error_code error;
+    for (const fs::path& entry : paths_in(held, error)) {
+      const fs::path name = entry.filename();
+      const fs::file_status kind = fs::symlink_status(entry, error);
+      if (fs::is_symlink(kind)) {
+        fs::copy_symlink(entry, copy / name, error);
+      } else if (fs::is_regular_file(kind) && fs::file_size(entry, error) <= kLargestCopy &&
+                 fs::copy_file(entry, copy / name, error)) {
+        fs::last_write_time(copy / name, fs::last_write_time(entry, error), error);
+      } else {
+        fs::is_directory(kind) ? void(fs::create_directory(copy / name)) : write_file(copy / name, "");
+        plan_below(held, place, name);
+      }
+    }
+    return copy;
+  }
+
+  // An overlay's top folder has the mode and owner of its layer's. Only root can give that away.
+  fs::path new_layer(const fs::path& original) {
+    const fs::path layer = path_of_held(layers_) / std::to_string(count_++);
+    const fs::path written = layer / "written";
+    fs::create_directories(written);
+    fs::create_directory(layer / "work");
+    struct stat status {};
+    check_call(stat(original.c_str(), &status), "look at a folder");
+    check_call(chmod(written.c_str(), status.st_mode & ALLPERMS), "set a layer's mode");
+    [[maybe_unused]] const int refused = chown(written.c_str(), status.st_uid, status.st_gid);
+    return layer;
+  }
+
+  // Without `volatile`, the end of every run would wait for all that anyone has written to the layer's disk.
+  // Only the machine's root may set trusted attributes, which let a folder that was there be renamed.
+  bool mount_overlay(const fs::path& original, const fs::path& layer, const fs::path& place) {
+    const bool is_trusted = setxattr(layer.c_str(), "trusted.skein", "", 0, 0) == 0;
+    const std::string options =
+        fmt::format("lowerdir={0},upperdir={1}/written,workdir={1}/work,volatile,index=off,metacopy=off,{2}",
+                    original.string(), layer.string(), is_trusted ? "redirect_dir=on" : "userxattr");
+    if (mount("overlay", place.c_str(), "overlay", 0, options.c_str()) == 0) return true;
+    refusal_ = {errno, std::generic_category()};
+    return false;
+  }
+
+  bool can_hold_layers() {
+    const fs::path trial = path_of_held(layers_) / "trial";
+    fs::create_directory(trial);
+    if (!mount_overlay(trial, new_layer(trial), trial)) return false;
+    check_call(umount2(trial.c_str(), MNT_DETACH), "remove a trial overlay");
+    return true;
+  }
+
+  const std::vector<fs::path> mounts_;
+  FileDescriptor layers_;
+  std::map<fs::path, Original> planned_;  // A folder comes before what is in it.
+  unsigned count_ = 0;
+  std::error_code refusal_;
+};
+
+}  // namespace
+
+FileDescriptor cover_with_layers(const ScratchSpec& spec) { return Overlays{spec}.cover_all(); }
+
+std::vector<Layer> layers_in(const fs::path& layers) {
+  std::vector<Layer> found;
+  for (const fs::path& layer : fs::directory_iterator{layers}) {
+    if (fs::exists(layer / "place")) found.push_back({read_file(layer / "place"), layer / "written"});
+  }
+  return found;
+}
+
+}  // namespace skein

@@ -1,0 +1,80 @@
+#include "apps/sandbox/scratch.hh"
+
+#include <fstream>
+
+#include "apps/sandbox/layers.hh"
+#include "apps/sandbox/mount_calls.hh"
+#include "base/errors.hh"
+#include "base/long_path.hh"
+
+namespace skein {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path made_folder(const fs::path& folder) {
+  fs::create_directories(folder);
+  return fs::canonical(folder);
+}
+
+// Such as a display's or a database's. No connection reaches a socket through a layer.
+std::vector<std::string> sockets_in_use() {
+  std::vector<std::string> paths;
+  std::ifstream table{"/proc/net/unix"};
+  for (std::string row; std::getline(table, row);) {
+    const size_t path = row.find(" /");
+    std::error_code gone;
+    if (path == std::string::npos || !fs::is_socket(row.substr(path + 1), gone)) continue;
+    if (const fs::path real = fs::canonical(row.substr(path + 1), gone); !gone) paths.push_back(real);
+  }
+  return paths;
+}
+
+void move_written(const fs::path& from, const fs::path& to, std::error_code& first_error) {
+  std::error_code error;
+  const fs::file_status kind = fs::symlink_status(from, error);
+  if (fs::is_directory(kind)) {
+    unprotect_folder(from);
+    for (const fs::path& entry : paths_in(from, error))
+      move_written(entry, to / entry.filename(), first_error);
+  } else if (fs::is_regular_file(kind) || fs::is_symlink(kind)) {
+    fs::create_directories(to.parent_path(), error);
+    if (!error) fs::rename(from, to, error);
+    if (error == std::errc::cross_device_link) fs::copy(from, to, fs::copy_options::copy_symlinks, error);
+  }
+  if (!first_error) first_error = error;
+}
+
+}  // namespace
+
+Scratch::Scratch(const fs::path& working_folder, const fs::path& out_folder, const fs::path& temporary)
+    : room_(made_folder(out_folder).parent_path()) {
+  std::error_code absent;
+  working_folder_ = fs::is_directory(working_folder, absent) ? fs::canonical(working_folder)
+                                                             : made_folder(room_.path() / "empty");
+  if (working_folder_ == working_folder_.root_path())
+    throw InputError("a sweep cannot give each run its own copy of /; move the scenario into a folder");
+  spec_ = {{working_folder_}, sockets_in_use(), made_folder(room_.path() / "layers")};
+  spec_.shared.push_back(fs::canonical(out_folder));
+  for (const fs::path& folder : {fs::path{"/tmp"}, fs::path{"/var/tmp"}, temporary}) {
+    if (folder.is_absolute() && folder.has_relative_path() && fs::is_directory(folder, absent))
+      spec_.folders.push_back(fs::canonical(folder));
+  }
+}
+
+// Only the layers' own path lets a file be renamed, and it is empty if they are in memory.
+std::error_code Scratch::keep(const FileDescriptor& layers, const fs::path& place) const try {
+  std::error_code first_error;
+  for (const Layer& layer :
+       layers_in(fs::is_empty(spec_.layers) ? path_of_held(layers) : fs::path{spec_.layers})) {
+    if (is_at_or_below(layer.place, working_folder_)) {
+      move_written(layer.written,
+                   (place / layer.place.lexically_relative(working_folder_)).lexically_normal(), first_error);
+    }
+  }
+  return first_error;
+} catch (const std::system_error& error) {
+  return error.code();
+}
+
+}  // namespace skein

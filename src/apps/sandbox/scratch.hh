@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <system_error>
+
+#include "apps/sandbox/spec.hh"
+#include "base/file_descriptor.hh"
+#include "base/temporary_folder.hh"
+
+namespace skein {
+
+// A host's side of the scratch files that one run has to itself: see cover_with_layers().
+class Scratch {
+ public:
+  // The layers go beside `out_folder`, which stays the machine's. `temporary` is the applications' TMPDIR.
+  Scratch(const std::filesystem::path& working_folder, const std::filesystem::path& out_folder,
+          const std::filesystem::path& temporary);
+
+  const ScratchSpec& spec() const { return spec_; }
+  // The one that was asked for, or an empty one if this machine lacks that.
+  const std::filesystem::path& working_folder() const { return working_folder_; }
+
+  // Moves the files that were made or changed in the working folder to `place`, which is made only if there
+  // are any. Call it once the applications have gone. Returns the first error, having moved all that it can.
+  std::error_code keep(const FileDescriptor& layers, const std::filesystem::path& place) const;
+
+ private:
+  TemporaryFolder room_;
+  std::filesystem::path working_folder_;
+  ScratchSpec spec_;
+};
+
+}  // namespace skein
