@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/fate.hh"
 #include "base/ids.hh"
@@ -14,6 +15,19 @@ namespace skein {
 enum class PacketId : uint64_t {};
 constexpr PacketId packet_id(HostId host, uint64_t count) {
   return PacketId{count * kMaxHosts + index_of(host)};
+}
+
+// IPv4's type of service, or IPv6's traffic class: six bits of DSCP, then two of ECN. It is unknown in parts
+// before format 5, and for a packet that skein had no room to read.
+enum class TrafficClass : uint16_t { kUnknown = 256 };
+constexpr TrafficClass traffic_class_of(uint8_t dscp, uint8_t ecn) {
+  return static_cast<TrafficClass>(dscp << 2 | ecn);
+}
+constexpr std::optional<uint8_t> dscp_of(TrafficClass field) {
+  return field == TrafficClass::kUnknown ? std::nullopt : std::optional<uint8_t>(index_of(field) >> 2);
+}
+constexpr std::optional<uint8_t> ecn_of(TrafficClass field) {
+  return field == TrafficClass::kUnknown ? std::nullopt : std::optional<uint8_t>(index_of(field) & 3);
 }
 
 // Written where a real packet enters, before it goes anywhere. The packet carries a copy.
@@ -31,6 +45,7 @@ struct Entry {
   bool fragment = false;  // The first one too.
   bool ecn = false;       // Its sender understands ECN, so FQ-CoDel marks it in place of dropping it.
   bool too_big = false;   // For its path's MTU. Its first router drops it.
+  TrafficClass traffic_class = TrafficClass::kUnknown;  // As sent.
 
   // The engine drops it, with Detail::kTtl, at the router that it reaches by this many hops.
   uint8_t hop_limit() const { return too_big ? 1 : ttl; }
@@ -54,6 +69,7 @@ struct Ending {
   uint8_t joined = 0;   // How many TCP segments its receiver was given as one, with it. 0 if it came alone.
   Nanos over_trace{0};  // How much longer its route took than the delay that a trace gave it.
   DropRule drop_rule = DropRule::kNone;
+  TrafficClass delivered_class = TrafficClass::kUnknown;  // As its receiver got it.
 
   // How long after the model's time its applications saw it. Of a dropped packet, only the lag is known.
   Nanos lateness() const { return entry.lag + (fate == Fate::kDelivered ? released - due : Nanos{0}); }

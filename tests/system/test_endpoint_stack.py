@@ -286,13 +286,17 @@ for _ in range(300):
     assert details(result, "server") == ["delivered"] * 300
 
 
-def test_expired_probes_are_not_loss(skein):
+def test_expired_probes_are_loss_with_a_column_of_their_own(skein):
     run = skein.start_run(london_and_server(apps=[app("trace", "traceroute -n -N 1 server")]))
     result = run.result()
     expired = details(result, "london").count("ttl")
     assert result.summary["real"]["expired"] == expired >= 6
-    assert f"100.00% delivered, besides {expired} whose TTL ran out" in run.stdout
-    assert all(row["packets"] == row["delivered"] for row in result.table("flows"))
+    share = 100 * result.summary["real"]["delivered"] / len(result.packets)
+    assert f"{share:.2f}% delivered, {expired} no_link ({expired} whose TTL ran out)" in run.stdout
+    flows = result.table("flows")
+    assert all(row["packets"] - row["delivered"] == row["no_link"] == row["expired"] for row in flows)
+    assert sum(row["expired"] for row in flows) == expired
+    assert "its TTL ran out" in skein("explain", result.folder, "--from", "london").stdout
 
 
 def test_a_run_says_what_was_sent_to_addresses_that_nobody_has(skein):

@@ -1,5 +1,7 @@
 #include "dataplane/access/packet_entry.hh"
 
+#include <netinet/ip.h>
+
 #include "dataplane/access/addresses.hh"
 
 namespace skein {
@@ -28,7 +30,8 @@ Entry describe_entry(const Network& network, NodeId from, std::string_view bytes
               .sent = sent,
               .ttl = ip.ttl,
               .fragment = ip.is_fragment,
-              .ecn = ip.understands_ecn};
+              .ecn = IPTOS_ECN(ip.traffic_class) != IPTOS_ECN_NOT_ECT,
+              .traffic_class = TrafficClass{ip.traffic_class}};
   entry.too_big = is_too_big(network, entry);
   return entry;
 }

@@ -14,6 +14,7 @@ namespace skein {
 namespace {
 
 constexpr size_t kExtensionUnit = 8, kFragmentUnit = 8;
+constexpr unsigned kFlowLabelBits = 20;
 constexpr char kEcnInSecondByte6 = IPTOS_ECN_MASK << 4;
 // The largest ICMP error: RFC 1812, 4.3.2.3, and RFC 4443, 2.4.
 constexpr size_t kLargestError4 = 576, kLargestError6 = 1280;
@@ -57,7 +58,7 @@ std::optional<IpSummary> summarise4(std::string_view packet) {
   summary.may_be_answered = (ntohs(header.frag_off) & IP_OFFMASK) == 0;
   summary.is_fragment = (ntohs(header.frag_off) & (IP_OFFMASK | IP_MF)) != 0;
   summary.may_be_cut = (ntohs(header.frag_off) & IP_DF) == 0;
-  summary.understands_ecn = IPTOS_ECN(header.tos) != IPTOS_ECN_NOT_ECT;
+  summary.traffic_class = header.tos;
   if (summary.may_be_answered) read_transport(packet.substr(header_bytes(header)), summary);
   return summary;
 }
@@ -71,7 +72,7 @@ IpSummary summarise6(std::string_view packet) {
   const auto header = header_at<ip6_hdr>(packet);
   IpSummary summary{address_from(IpVersion::k6, header.ip6_src), address_from(IpVersion::k6, header.ip6_dst),
                     header.ip6_hlim, header.ip6_nxt};
-  summary.understands_ecn = (packet[1] & kEcnInSecondByte6) != 0;
+  summary.traffic_class = static_cast<uint8_t>(ntohl(header.ip6_flow) >> kFlowLabelBits);
   std::string_view rest = packet.substr(sizeof header);
   while (summary.may_be_answered && is_extension(summary.protocol) && rest.size() >= kExtensionUnit) {
     const auto extension = header_at<ip6_ext>(rest);

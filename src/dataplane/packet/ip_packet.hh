@@ -29,9 +29,9 @@ struct IpSummary {
   uint16_t src_port = 0, dst_port = 0;  // 0 without a TCP, UDP or SCTP header, as in a later fragment.
   // False for an ICMP error or a later fragment, which no router answers (RFC 1812, 4.3.2.7).
   bool may_be_answered = true;
-  bool is_fragment = false;  // The first one too.
-  bool may_be_cut = false;   // Into fragments, on its way: IPv4 without "don't fragment".
-  bool understands_ecn = false;
+  bool is_fragment = false;   // The first one too.
+  bool may_be_cut = false;    // Into fragments, on its way: IPv4 without "don't fragment".
+  uint8_t traffic_class = 0;  // Or type of service.
 };
 
 // Requires that it lies within `bytes`.

@@ -1,8 +1,18 @@
 #include "dataplane/packet/real_packet.hh"
 
+#include <netinet/ip.h>
+
 #include <new>
 
 namespace skein {
+namespace {
+
+TrafficClass present_class(const RealPacket& packet) {
+  const std::optional<uint8_t> dscp = dscp_of(packet.entry.traffic_class);
+  return dscp && packet.is_marked != 0 ? traffic_class_of(*dscp, IPTOS_ECN_CE) : packet.entry.traffic_class;
+}
+
+}  // namespace
 
 Ending ending_of(const RealPacket& packet, Fate fate, Detail detail) {
   const bool is_traced = fate == Fate::kDelivered && packet.traced_arrival > RunTime{};
@@ -18,7 +28,8 @@ Ending ending_of(const RealPacket& packet, Fate fate, Detail detail) {
           .slip = packet.slip,
           .bucket_to = packet.bucket_to,
           .over_trace = is_traced ? packet.time - packet.traced_arrival : Nanos{0},
-          .drop_rule = packet.bucket_to == kNoNode ? DropRule::kNone : packet.drop_rule};
+          .drop_rule = packet.bucket_to == kNoNode ? DropRule::kNone : packet.drop_rule,
+          .delivered_class = fate == Fate::kDelivered ? present_class(packet) : TrafficClass::kUnknown};
 }
 
 RealPool::RealPool(uint32_t capacity)

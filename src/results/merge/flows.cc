@@ -21,6 +21,7 @@ FlowSums& FlowSums::operator+=(const FlowSums& more) {
   handover += more.handover;
   no_route += more.no_route;
   loss += more.loss;
+  expired += more.expired;
   max_delay = std::max(max_delay, more.max_delay);
   return *this;
 }
@@ -33,15 +34,16 @@ std::optional<Nanos> FlowSums::worst() const {
   return fates.delivered == 0 ? std::nullopt : std::optional(max_delay);
 }
 
-void Flows::add(const Ending& packet, bool counts_expired) {
+void Flows::add(const Ending& packet) {
   const Entry& entry = packet.entry;
   latest_ = entry.sent.time_since_epoch() / interval_;
-  if (packet.detail == Detail::kTtl && !counts_expired) return;
+  if (packet.detail == Detail::kTtl && flows_lack_expired(part_format_)) return;
   FlowSums& sums = sums_[{latest_, entry.from, entry.to}];
   sums.fates.add(packet.fate);
   if (packet.detail == Detail::kHandover) ++sums.handover;
   if (packet.detail == Detail::kNoRoute) ++sums.no_route;
   if (packet.detail == Detail::kLoss) ++sums.loss;
+  if (packet.detail == Detail::kTtl) ++sums.expired;
   if (packet.fate != Fate::kDelivered) return;
   const int64_t arrival = std::max(latest_, packet.released.time_since_epoch() / interval_);
   sums_[{arrival, entry.from, entry.to}].arrived_bytes += entry.bytes;
@@ -74,7 +76,8 @@ std::string Flows::take_rows(const Cells& cells, bool all) {
     append_row(rows, time.time_since_epoch(), interval_, cells(from), cells(to), fates.offered,
                fates.delivered, fates.queue_full, fates.no_link, fates.host_lost, sums.arrived_bytes,
                sums.mean(sums.propagation), sums.mean(sums.wait), sums.mean(sums.error), sums.worst(),
-               sums.mean(sums.jitter), sums.handover, sums.no_route, sums.loss);
+               sums.mean(sums.jitter), sums.handover, sums.no_route, sums.loss,
+               flows_lack_expired(part_format_) ? std::nullopt : std::optional(sums.expired));
   }
   return rows;
 }

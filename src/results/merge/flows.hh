@@ -6,7 +6,7 @@
 #include <tuple>
 #include <vector>
 
-#include "record/records.hh"
+#include "record/run_records.hh"
 #include "results/verdict/names.hh"
 
 namespace skein {
@@ -14,12 +14,15 @@ namespace skein {
 // The least round interval that cuts a run into at most 1,800.
 Nanos flow_interval(Nanos run_length);
 
+// Results of these formats were saved with a flows.csv that lacks the packets whose TTL ran out.
+constexpr bool flows_lack_expired(uint32_t part_format) { return part_format >= 2 && part_format <= 4; }
+
 struct FlowSums {
   FateCounts fates;
   uint64_t arrived_bytes = 0;
-  Nanos propagation{0}, wait{0}, error{0}, max_delay{0};  // Of delivered packets.
-  Nanos jitter{0};                                        // Part of `wait`.
-  uint64_t handover = 0, no_route = 0, loss = 0;          // Among fates.no_link, by Detail.
+  Nanos propagation{0}, wait{0}, error{0}, max_delay{0};       // Of delivered packets.
+  Nanos jitter{0};                                             // Part of `wait`.
+  uint64_t handover = 0, no_route = 0, loss = 0, expired = 0;  // Among fates.no_link, by Detail.
 
   FlowSums& operator+=(const FlowSums& more);
   // Each is nothing if no packet was delivered.
@@ -39,12 +42,12 @@ class Flows {
  public:
   static constexpr std::string_view kHeading =
       "time_ns,interval_ns,from,to,packets,delivered,queue_full,no_link,host_lost,arrived_bytes,"
-      "propagation_ns,wait_ns,error_ns,max_delay_ns,jitter_ns,handover,no_route,loss\n";
+      "propagation_ns,wait_ns,error_ns,max_delay_ns,jitter_ns,handover,no_route,loss,expired\n";
 
-  explicit Flows(Nanos interval) : interval_(interval) {}
+  explicit Flows(Nanos interval, uint32_t part_format = kPartFormat)
+      : interval_(interval), part_format_(part_format) {}
 
-  // One whose TTL ran out, such as traceroute's, was not meant to arrive. Only parts of format 1 count it.
-  void add(const Ending& packet, bool counts_expired = false);
+  void add(const Ending& packet);
   void add(const Flows& later);
   size_t size() const { return sums_.size(); }
   // Each removes the intervals that are over, or all, and returns their rows.
@@ -53,6 +56,7 @@ class Flows {
 
  private:
   Nanos interval_;
+  uint32_t part_format_;
   int64_t latest_ = INT64_MIN;  // The interval in which the last packet was sent.
   std::map<std::tuple<int64_t, NodeId, NodeId>, FlowSums> sums_;
 };

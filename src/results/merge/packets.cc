@@ -15,7 +15,7 @@ constexpr Kinds kPacketKinds = kKinds<Entry, Ending>;
 constexpr std::string_view kHeading =
     "id,from,to,protocol,src_port,dst_port,bytes,sent_ns,due_ns,released_ns,fate,detail,node,hops,"
     "propagation_ns,wait_ns,jitter_ns,bucket,bucket_to,ttl,lag_ns,slip_ns,fragment,ecn,joined,"
-    "off_ns,exact_fate,drop_rule\n";
+    "off_ns,exact_fate,drop_rule,dscp,delivered_dscp,delivered_ecn\n";
 
 // One record of a packet. An Entry is treated as an unconfirmed Ending, and sorts after the packet's real
 // Endings.
@@ -56,9 +56,11 @@ void append_packet(std::string& rows, const RunHeader& header, const Cells& cell
       cells(packet.bucket_to == packet.node && packet.detail != Detail::kCell ? kNoNode : packet.bucket_to),
       if_recorded(std::optional(entry.ttl)), if_recorded(std::optional(entry.lag)),
       if_recorded(if_known(packet.slip)), if_recorded(std::optional<int>(entry.fragment)),
-      if_recorded(std::optional<int>(entry.ecn)), if_recorded(if_known(packet.joined)),
+      if_recorded(std::optional<int>(ecn_of(entry.traffic_class).value_or(entry.ecn))),
+      if_recorded(if_known(packet.joined)),
       if_recorded(exact && !has_other_fate ? std::optional(packet.due - exact->due) : std::nullopt),
-      has_other_fate ? name_of(exact->fate) : std::string_view{}, name_of(packet.drop_rule));
+      has_other_fate ? name_of(exact->fate) : std::string_view{}, name_of(packet.drop_rule),
+      dscp_of(entry.traffic_class), dscp_of(packet.delivered_class), ecn_of(packet.delivered_class));
 }
 
 // Once a packet's error is known, it no longer matters whether the packet slipped.
@@ -135,12 +137,12 @@ void add(PacketTally& sum, const PacketTally& later) {
 // Writes packets.csv and flows.csv window by window, and delays.csv at the end.
 class PacketFiles {
  public:
-  PacketFiles(const std::filesystem::path& folder, const Cells& cells, Nanos interval)
+  PacketFiles(const std::filesystem::path& folder, const Cells& cells, Flows no_flows)
       : cells_(cells),
         packets_(folder / "packets.csv"),
         flows_(folder / "flows.csv"),
         delays_(folder / "delays.csv"),
-        open_flows_(interval) {
+        open_flows_(std::move(no_flows)) {
     packets_.write(kHeading);
     flows_.write(Flows::kHeading);
   }
@@ -180,7 +182,7 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
   PacketTally none{.last_packet = std::vector<std::optional<PacketId>>(header.endpoints)};
   if (proof != nullptr) none.proof.emplace();
   const auto merge_window = [&](KeyRange keys) {
-    Window window{.tally = none, .flows = Flows(interval)};
+    Window window{.tally = none, .flows = Flows(interval, header.format)};
     const ExactEndings exact_endings(known_until, proof, keys);
     join(parts, keys, window.tally, [&](const Ending& packet) {
       const std::optional<Ending> exact = exact_endings.of(packet);
@@ -188,7 +190,7 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
       if (folder == nullptr) return;
       if (selection.has(packet.entry.id)) append_packet(window.rows, header, cells, packet, exact);
       if (!is_endpoint(header, packet.entry.from) || !is_endpoint(header, packet.entry.to)) return;
-      window.flows.add(packet, header.format == 1);
+      window.flows.add(packet);
       window.delays.add(packet);
     });
     return window;
@@ -197,7 +199,7 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
   PacketTally tally = none;
   ErrorHistogram errors;
   std::optional<PacketFiles> files;
-  if (folder != nullptr) files.emplace(*folder, cells, interval);
+  if (folder != nullptr) files.emplace(*folder, cells, Flows(interval, header.format));
   in_order(cut_windows(parts, kPacketKinds), merge_window, [&](const Window& window) {
     add(tally, window.tally);
     for (const Nanos error : window.errors) {

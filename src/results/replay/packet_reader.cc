@@ -15,7 +15,8 @@ PacketReader::PacketReader(const std::filesystem::path& folder, const RunHeader&
                                       "dst_port", "bytes",     "sent_ns", "due_ns",    "released_ns",
                                       "fate",     "detail",    "node",    "hops",      "propagation_ns",
                                       "wait_ns",  "jitter_ns", "bucket",  "bucket_to", "ttl",
-                                      "lag_ns",   "slip_ns",   "ecn",     "fragment"}) {
+                                      "lag_ns",   "slip_ns",   "ecn",     "fragment"},
+             {"dscp"}) {
   for (uint32_t node = 0; node < header.node_names.size(); ++node)
     nodes_[header.node_names[node]] = NodeId{node};
 }
@@ -40,18 +41,22 @@ std::optional<Ending> PacketReader::next() {
 }
 
 Entry PacketReader::entry() const {
-  const Entry entry{.id = PacketId{number<uint64_t>("id")},
-                    .from = node("from"),
-                    .to = node("to"),
-                    .protocol = number<uint8_t>("protocol"),
-                    .src_port = number<uint16_t>("src_port"),
-                    .dst_port = number<uint16_t>("dst_port"),
-                    .bytes = number<uint16_t>("bytes"),
-                    .sent = run_time(table_.integer("sent_ns")),
-                    .ttl = number<uint8_t>("ttl"),
-                    .lag = Nanos{table_.integer("lag_ns")},
-                    .fragment = number<uint8_t>("fragment") != 0,
-                    .ecn = number<uint8_t>("ecn") != 0};
+  const uint8_t dscp = table_.has("dscp") ? number<uint8_t>("dscp") : 0, ecn = number<uint8_t>("ecn");
+  if (dscp > 63 || ecn > 3) table_.fail(fmt::format("dscp and ecn cannot be {} and {}", dscp, ecn));
+  const Entry entry{
+      .id = PacketId{number<uint64_t>("id")},
+      .from = node("from"),
+      .to = node("to"),
+      .protocol = number<uint8_t>("protocol"),
+      .src_port = number<uint16_t>("src_port"),
+      .dst_port = number<uint16_t>("dst_port"),
+      .bytes = number<uint16_t>("bytes"),
+      .sent = run_time(table_.integer("sent_ns")),
+      .ttl = number<uint8_t>("ttl"),
+      .lag = Nanos{table_.integer("lag_ns")},
+      .fragment = number<uint8_t>("fragment") != 0,
+      .ecn = ecn != 0,
+      .traffic_class = table_.has("dscp") ? traffic_class_of(dscp, ecn) : TrafficClass::kUnknown};
   if (entry.from == kNoNode) table_.fail("a packet is from nowhere");
   if (entry.to != kNoNode && !is_endpoint(header_, entry.to)) table_.fail("a packet is not for an endpoint");
   return entry;

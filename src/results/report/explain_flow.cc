@@ -97,9 +97,7 @@ std::map<Ends, Flow> read_flows(const fs::path& folder, const FlowQuery& query) 
                           {"jitter_ns", "bucket", "bucket_to", "drop_rule", "lag_ns"});
        packet.next();) {
     const Ends ends(packet.text("from"), packet.text("to"));
-    // As in flows.csv, a probe whose TTL ran out was not meant to arrive.
-    if (!matches(ends.first, query.from) || !matches(ends.second, query.to) || packet.text("detail") == "ttl")
-      continue;
+    if (!matches(ends.first, query.from) || !matches(ends.second, query.to)) continue;
     Flow& flow = flows[ends];
     const RunTime sent = run_time(packet.integer("sent_ns"));
     const bool is_inside = sent >= query.start && sent < query.end;

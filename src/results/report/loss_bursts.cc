@@ -62,8 +62,6 @@ std::map<std::pair<std::string, std::string>, LossBursts> loss_bursts(
   std::map<Pair, LossBursts> bursts;
   std::map<Pair, std::map<std::string, LossBurst>> latest;  // By cause.
   const auto add = [&](const ResultTable& packet) {
-    // As in flows.csv, a probe whose TTL ran out was not meant to arrive.
-    if (packet.text("detail") == "ttl") return;
     const Pair pair(packet.text("from"), packet.text("to"));
     const std::string cause = place_and_cause_of_loss(packet);
     const int64_t sent = packet.integer("sent_ns");

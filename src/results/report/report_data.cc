@@ -7,6 +7,7 @@
 
 #include "base/data_folder.hh"
 #include "base/errors.hh"
+#include "results/merge/flows.hh"
 #include "results/report/busiest.hh"
 #include "results/report/loss_bursts.hh"
 #include "results/report/path_buckets.hh"
@@ -63,7 +64,7 @@ void add_flows(const fs::path& folder, const std::map<Ends, size_t>& chosen, Jso
       "from",       "to",       "time_ns",     "packets",       "delivered",
       "queue_full", "no_link",  "host_lost",   "arrived_bytes", "propagation_ns",
       "wait_ns",    "error_ns", "max_delay_ns"};
-  const std::vector<std::string_view> later = {"jitter_ns", "handover", "no_route", "loss"};
+  const std::vector<std::string_view> later = {"jitter_ns", "handover", "no_route", "loss", "expired"};
   for (ResultTable flows(folder / "flows.csv", columns, later); flows.next();) {
     const auto pair = chosen.find(ends_of(flows));
     if (pair == chosen.end()) continue;
@@ -247,6 +248,9 @@ Json report_data(const fs::path& folder) {
                {"busiest", busiest_nodes(folder, summary.at("nodes").at("satellites"))},
                {"busiest_links", busiest_links(folder)},
                {"places", places(folder)}};
+  data["expired_left_out"] = flows_lack_expired(summary.value("part_format", 1U))
+                                 ? summary.at("real").value("expired", uint64_t{0})
+                                 : 0;
   const std::map<Ends, size_t> chosen = choose_pairs(folder, data);
   add_flows(folder, chosen, data["pairs"]);
   add_delays(folder, chosen, data["pairs"]);

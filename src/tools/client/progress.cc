@@ -43,18 +43,15 @@ std::string hosts_down(const Json& summary) {
   return names.empty() ? "" : fmt::format("{} down", fmt::join(names, ", "));
 }
 
-// Probes whose TTL ran out, such as traceroute's, were not meant to arrive, and so are not loss.
-std::string describe_fates(const char* label, Json fates) {
+std::string describe_fates(const char* label, const Json& fates) {
   if (fates.at("offered") == 0) return {};
   const uint64_t expired = fates.value("expired", uint64_t{0});
-  for (const char* const count : {"offered", "no_link"})
-    fates[count] = fates.at(count).get<uint64_t>() - expired;
   std::string text = fmt::format("  {:<10} {} packets, {} delivered", label, roughly(fates.at("offered")),
                                  percent(fates.at("delivered"), fates.at("offered")));
-  for (const char* const fate : {"queue_full", "no_link", "host_lost"}) {
+  for (const std::string fate : {"queue_full", "no_link", "host_lost"}) {
     if (fates.at(fate) != 0) text += fmt::format(", {} {}", roughly(fates.at(fate)), fate);
+    if (fate == "no_link" && expired > 0) text += fmt::format(" ({} whose TTL ran out)", roughly(expired));
   }
-  if (expired > 0) text += fmt::format(", besides {} whose TTL ran out", roughly(expired));
   return text + '\n';
 }
 

@@ -101,7 +101,9 @@ void add_pairs(Exposition& out, const LiveHistory& history) {
   each("fate", "queue_full", [](const FlowSums& sums) { return sums.fates.queue_full; });
   each("fate", "no_link", [](const FlowSums& sums) { return sums.fates.no_link; });
   each("fate", "host_lost", [](const FlowSums& sums) { return sums.fates.host_lost; });
-  out.family("pair_bytes_total", "Their bytes.");
+  out.family("pair_expired_packets_total", "Among those with no link, the ones whose TTL ran out.");
+  each("fate", "no_link", [](const FlowSums& sums) { return sums.expired; });
+  out.family("pair_bytes_total", "The bytes of those that were delivered.");
   each("fate", "delivered", [](const FlowSums& sums) { return sums.arrived_bytes; });
   out.family("pair_delay_seconds_total", "The sum of the delivered ones' delays, by cause.");
   each("cause", "propagation", [](const FlowSums& sums) { return to_seconds(sums.propagation); });

@@ -6,6 +6,7 @@ const BUSIEST_LISTED = 8;
 
 /** @param {any} summary */
 export function headline({nodes, synthetic, real, releases, handovers, offline}) {
+  const expired = real.expired > 0 ? `; ${scaled(real.expired)} out of TTL` : '';
   const tiles = [
     ['Satellites', nodes.satellites.toLocaleString('en'), `and ${scaled(nodes.terminals)} terminals`],
     [
@@ -16,7 +17,7 @@ export function headline({nodes, synthetic, real, releases, handovers, offline})
     ],
     [
       'Real packets', scaled(real.offered),
-      real.offered > 0 ? `${percent(real.delivered, real.offered - (real.expired ?? 0))} delivered` : 'none'
+      real.offered > 0 ? `${percent(real.delivered, real.offered)} delivered${expired}` : 'none'
     ],
     // The percentile is known only once the hosts' records are merged.
     real.error_p99_ns === null ?
@@ -135,12 +136,18 @@ function meanDelay({delivered, propagation_ns, wait_ns, error_ns}) {
   return sum(delivered) > 0 ? span(sum(totals) / sum(delivered)) : '–';
 }
 
-/** @type {Record<string, (flow: Flow) => string>} By heading. */
-export const FLOW_COLUMNS = {
+/**
+ * By heading. The share whose TTL ran out is part of the loss, and has a column if any pair has some.
+ * @param {Flow[]} flows
+ * @returns {Record<string, (flow: Flow) => string>}
+ */
+export const flowColumns = (flows) => ({
   'packets': ({packets}) => scaled(sum(packets)),
   'lost': ({packets, delivered}) => percent(sum(packets) - sum(delivered), sum(packets)),
+  ...flows.some(({expired}) => sum(expired) > 0) &&
+      {'by TTL': ({packets, expired}) => percent(sum(expired), sum(packets))},
   'mean delay': meanDelay,
-};
+});
 
 /**
  * One row for each pair, which calls `choose` when it is clicked.

@@ -145,13 +145,14 @@ export function pairSpecs(data, pair) {
     area('emulator error', RED, inMs(pair.error_ns)),
     {label: 'worst packet', colour: BLUE, values: inMs(pair.max_delay_ns)},
   ];
-  const others =
-      pair.no_link.map((count, row) => count - pair.handover[row] - pair.no_route[row] - pair.loss[row]);
+  const named = [pair.handover, pair.no_route, pair.loss, pair.expired];
+  const others = pair.no_link.map((count, row) => count - sum(named.map((counts) => counts[row])));
   const loss = [
     optionalArea('queue full', ORANGE, inPercent(pair.queue_full)),
     optionalArea('handover or outage', BLUE, inPercent(pair.handover)),
     optionalArea('no route', DARK, inPercent(pair.no_route)),
     optionalArea('random loss', PALE_GREEN, inPercent(pair.loss)),
+    optionalArea('TTL ran out', PURPLE, inPercent(pair.expired)),
     optionalArea('no link', GREY, inPercent(others)),
     optionalArea('host lost', RED, inPercent(pair.host_lost)),
   ];

@@ -2,7 +2,7 @@ import {choice, choose, chosenPair, filtered, followFilter} from 'choices';
 import {byId, embedded, refresh} from 'dom';
 import {span} from 'format';
 import {PathMap} from 'map';
-import {about, burstTable, busiestTables, eventTable, FLOW_COLUMNS, headline, hostTable, pairTable, reasons} from 'panels';
+import {about, burstTable, busiestTables, eventTable, flowColumns, headline, hostTable, pairTable, reasons} from 'panels';
 import {Plot, zoomAll} from 'plot';
 import {backlogSpec, distributionSpec, hostSpecs, pairSpecs, skySpecs} from 'plot_specs';
 
@@ -22,12 +22,13 @@ function showPairs(map) {
   const [distribution, ...overTime] = plots.map((plot) => plot.element);
   byId('distribution').append(distribution);
   byId('pair-plots').append(...overTime);
+  const columns = flowColumns(data.pairs);
   const present = () => chosenPair(data.pairs) ?? data.pairs[0];
   const pick = (/** @type {Pair} */ {from, to}) => {
     choose({from, to});
     show();
   };
-  const list = () => refresh(byId('pairs'), pairTable(filtered(data.pairs), present(), pick, FLOW_COLUMNS));
+  const list = () => refresh(byId('pairs'), pairTable(filtered(data.pairs), present(), pick, columns));
   const show = () => {
     const pair = present();
     list();
@@ -61,6 +62,11 @@ if (data.pairs.length > 0) {
 } else {
   byId('pair-note').textContent = 'No real packet was sent from one endpoint to another.';
   map.choose(undefined);
+}
+if (data.expired_left_out > 0) {
+  byId('pair-note')
+      .append(` An earlier release saved this result, so the pairs' figures leave out the ${
+          data.expired_left_out} packets whose TTL ran out.`);
 }
 byId('host-plots').append(...hostSpecs(data).map((spec) => new Plot(spec).element));
 addEventListener('hashchange', () => zoomAll(choice('zoom')));

@@ -76,6 +76,7 @@ interface Flow {
   handover: number[];
   no_route: number[];
   loss: number[];
+  expired: number[];
 }
 
 interface Pair extends Flow {
@@ -159,6 +160,8 @@ interface NodeRow {
 interface ReportData extends PairContext {
   pairs: Pair[];
   pairs_left_out: number;
+  /** Packets whose TTL ran out, if the result's flows.csv lacks them. */
+  expired_left_out: number;
   events: ScenarioEvent[];
   /** Each endpoint's name, and rows of an interval's number and the greatest backlogs up and down, in ns. */
   backlogs?: [string, number[][]][];

@@ -147,7 +147,8 @@ async function showPairs(shown) {
     shown.face(row);
     pick(shown, row);
   };
-  refresh(byId('pairs'), pairTable(filtered(list.all), pair, pickRow, pairColumns(state)));
+  refresh(
+      byId('pairs'), pairTable(filtered(list.all), pair, pickRow, pairColumns(state, shown.traffic.pairs)));
   byId('pair-note').textContent = pairNote(shown);
   for (const id of ['minute', 'second'])
     byId(id).textContent = `in the last ${id}${isLive(state) ? '' : ' that was heard'}`;

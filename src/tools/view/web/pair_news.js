@@ -2,7 +2,7 @@
 import {isLive, timeShown} from 'banner';
 import {html} from 'dom';
 import {scaled, span} from 'format';
-import {endpointsDown, FLOW_COLUMNS} from 'panels';
+import {endpointsDown, flowColumns} from 'panels';
 
 /** @param {number} nanoseconds */
 const seconds = (nanoseconds) => `${(Math.max(0, nanoseconds) / 1e9).toFixed(1)} s`;
@@ -37,11 +37,11 @@ const presentDelay = ({delay_ns}) => delay_ns === null ? '–' : span(delay_ns);
 /** @param {LivePair} pair */
 const presentRate = ({rate_bps}) => scaled(rate_bps, 'bit/s');
 
-/** @type {(state: State) => Record<string, (pair: ListedPair) => string>} */
-export function pairColumns(state) {
+/** @type {(state: State, pairs: LivePair[]) => Record<string, (pair: ListedPair) => string>} */
+export function pairColumns(state, pairs) {
   /** @type {Record<string, (pair: LivePair) => string>} */
   const columns = {
-    ...FLOW_COLUMNS,
+    ...flowColumns(pairs),
     [isLive(state) ? 'delay now' : 'last delay']: presentDelay,
     'throughput': presentRate
   };
