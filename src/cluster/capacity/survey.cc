@@ -225,7 +225,8 @@ Survey survey(const Network& network, const Demand& demand, const Placement& pla
   divide_by_time(found, first_slot_end);
   const auto epochs_per_slot = static_cast<double>(network.calendar().epochs_per_slot());
   const double others_cpu_s = std::isinf(epoch_cpu_s) ? 0 : (epochs_per_slot - 1) * epoch_cpu_s;
-  found.link_state_cores = (slot_cpu_s + others_cpu_s) / (epochs_per_slot * to_seconds(epoch_length));
+  found.link_state_cores = (slot_cpu_s + others_cpu_s) / (epochs_per_slot * to_seconds(epoch_length)) +
+                           slot_cpu_s * extra_slots_per_s(network);
   return found;
 }
 

@@ -24,8 +24,9 @@ constexpr unsigned kThreadsWorthATaskCore = 12;
 // A builder's work grows with the route table, and with how often a slot comes round.
 unsigned builders_needed(const Network& network) {
   const Scenario& scenario = network.scenario();
-  const double slots_per_s = std::min(scenario.time.dilation / to_seconds(scenario.handover.slot),
-                                      1 / to_seconds(scenario.time.epoch));
+  const double slots_per_s =
+      std::min(scenario.time.dilation / to_seconds(scenario.handover.slot) + extra_slots_per_s(network),
+               1 / to_seconds(scenario.time.epoch));
   return 1 + static_cast<unsigned>(2 * slot_cpu_seconds(network) * slots_per_s);
 }
 

@@ -163,13 +163,13 @@ using Layer = std::span<const std::string>;
 
 bool is_of_layer(const toml::node& node, Layer layer) {
   const toml::source_path_ptr& origin = node.source().path;
-  return typed_value(node) && std::ranges::count(layer, origin->substr(kSetPrefix.size())) > 0;
+  return is_typed(node) && std::ranges::count(layer, origin->substr(kSetPrefix.size())) > 0;
 }
 
 // A `_max` or `_burst` adds to its key, and does not hide it, so one that was typed stays in any layer.
 bool withdraws(std::string_view key, std::string_view other, const toml::node& of_other, Layer layer) {
   const bool adds = other.ends_with("_max") || (other.ends_with("_burst") && !key.ends_with("_burst"));
-  return adds ? !typed_value(of_other) : !is_of_layer(of_other, layer);
+  return adds ? !is_typed(of_other) : !is_of_layer(of_other, layer);
 }
 
 // Whose keys a table has. The user's own names are no alternatives to each other.
@@ -257,10 +257,14 @@ toml::table stack_layers(std::string_view text, const std::string& file_name,
   return scenario;
 }
 
+bool is_typed(const toml::node& node) {
+  return node.source().path && node.source().path->starts_with(kSetPrefix);
+}
+
 std::optional<std::string> typed_value(const toml::node& node) {
-  const toml::source_path_ptr& origin = node.source().path;
-  if (!origin || !origin->starts_with(kSetPrefix)) return std::nullopt;
-  return std::string{trimmed(std::string_view{*origin}.substr(origin->find('=') + 1))};
+  if (!is_typed(node)) return std::nullopt;
+  const std::string_view origin = *node.source().path;
+  return std::string{trimmed(origin.substr(origin.find('=') + 1))};
 }
 
 std::optional<std::string> bare_word(const toml::node& node) {

@@ -14,7 +14,9 @@ namespace skein {
 toml::table stack_layers(std::string_view text, const std::string& file_name,
                          const std::vector<std::string>& sets, const std::vector<std::string>& varied = {});
 
-// The VALUE as it was typed, if --set gave this node.
+// Whether --set gave this node.
+bool is_typed(const toml::node& node);
+// Its VALUE as it was typed, if so.
 std::optional<std::string> typed_value(const toml::node& node);
 // The same for a lone number, flag or date, which stays as it was typed wherever text is wanted: 3.10 is
 // not 3.1.

@@ -67,7 +67,11 @@ double bound(std::string_view text) { return parse_quantity(text).value().value;
 std::string origin_of(const toml::node& node) {
   const toml::source_region& source = node.source();
   if (!source.path) return {};
-  return typed_value(node) ? *source.path : fmt::format("{}:{}", *source.path, source.begin.line);
+  if (!is_typed(node)) return fmt::format("{}:{}", *source.path, source.begin.line);
+  // One --set may hold a list of any length, and each of its entries keeps its origin.
+  constexpr size_t kLongestTyped = 200;
+  if (source.path->size() <= kLongestTyped) return *source.path;
+  return source.path->substr(0, source.path->find_last_of(",= ", kLongestTyped) + 1) + "...";
 }
 
 std::string toml_string(std::string_view text) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/cgroup.hh"
@@ -14,6 +15,31 @@ namespace {
 
 // Short slots are quick to build, and each has its own tables.
 constexpr uint64_t kMostSlotsAhead = 8;
+
+// A change's own first slot is not among them: what was built ahead of it is given back first.
+std::vector<uint64_t> extra_slots(const Network& network) {
+  const Calendar& calendar = network.calendar();
+  const uint64_t last = network.epoch_at(RunTime{network.scenario().duration});
+  std::vector<uint64_t> starts;
+  for (const PlannedEvent& planned : calendar.events()) {
+    if (!planned.changes_links()) continue;
+    for (const uint64_t epoch : {planned.first_epoch, planned.end_epoch}) {
+      if (epoch > planned.known_epoch && epoch <= last && epoch != calendar.stretch_start(epoch))
+        starts.push_back(epoch);
+    }
+  }
+  std::ranges::sort(starts);
+  starts.erase(std::ranges::unique(starts).begin(), starts.end());
+  return starts;
+}
+
+uint64_t most_extra_slots(const Network& network, uint64_t epochs) {
+  const std::vector<uint64_t> starts = extra_slots(network);
+  ptrdiff_t most = 0;
+  for (auto first = starts.begin(); first != starts.end(); ++first)
+    most = std::max(most, std::lower_bound(first, starts.end(), *first + epochs) - first);
+  return static_cast<uint64_t>(most);
+}
 
 }  // namespace
 
@@ -28,6 +54,10 @@ BuildAhead epochs_ahead(const Network& network, Nanos ahead) {
     return static_cast<uint64_t>((margin + more) / scenario.time.epoch) + 2;
   };
   return {.links = epochs(std::max(notice, longest_outlook(network))), .routes = epochs(Nanos{0})};
+}
+
+double extra_slots_per_s(const Network& network) {
+  return static_cast<double>(extra_slots(network).size()) / to_seconds(network.scenario().duration);
 }
 
 SlotSize size_of(const Network& network, const Slot& slot) {
@@ -49,7 +79,9 @@ uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size
   const uint64_t epoch_bytes =
       sizeof(Epoch) + network.satellites() * (sizeof(Vec3) + kNumber) + size.links * 2 * kNumber +
       (rates_differ ? size.antennas * sizeof(Limiter) : 0) + network.endpoints() * sizeof(EndpointLink);
-  const auto slots = [&](uint64_t count) { return count / network.calendar().epochs_per_slot() + 2; };
+  const auto slots = [&](uint64_t count) {
+    return count / network.calendar().epochs_per_slot() + 2 + most_extra_slots(network, count);
+  };
   return slots(epochs.routes) * network.routers() * size.stride + slots(epochs.links) * slot_bytes +
          epochs.links * epoch_bytes + network.gateways() * size.stride * kBytesPerSeed;
 }
@@ -70,9 +102,10 @@ void check_timeline_fits(const Network& network, BuildAhead epochs, SlotSize siz
       "from {} routers to {} "
       "destinations. Use a longer handover.slot or time.epoch, a lower time.dilation, a shorter "
       "notices.lead, or "
-      "fewer satellites and gateways",
+      "fewer satellites and gateways{}",
       needed / 1e9, memory / 1e9, to_seconds(network.epoch_start(epochs.links).time_since_epoch()),
-      to_seconds(network.epoch_start(epochs.routes).time_since_epoch()), network.routers(), size.stride));
+      to_seconds(network.epoch_start(epochs.routes).time_since_epoch()), network.routers(), size.stride,
+      most_extra_slots(network, epochs.routes) > 0 ? ", or fewer times at which something goes down" : ""));
 }
 
 }  // namespace skein

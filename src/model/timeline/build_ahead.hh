@@ -27,6 +27,9 @@ SlotSize size_of(const Network& network, const Slot& slot);
 // About how much memory a timeline takes once it runs.
 uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size);
 
+// How often, over the whole run, an event starts a slot within a regular one.
+double extra_slots_per_s(const Network& network);
+
 // About how much processor time a slot takes to build, with its routes.
 double slot_cpu_seconds(const Network& network);
 

@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "base/errors.hh"
+#include "model/scenario/layers.hh"
+#include "model/scenario/section.hh"
 #include "model/timeline/known_events.hh"
 #include "model/timeline/timeline.hh"
 #include "support/worlds.hh"
@@ -42,6 +44,20 @@ TEST_F(Changes, AHoldBeginsAfterTheLastEpochThatWasUsedAndKeepsCursorsOut) {
   EXPECT_EQ(cursor.try_at(at_ms(500)), nullptr);
   timeline.release({});
   EXPECT_EQ(cursor.at(at_ms(500)).digest, unchanged[5].digest);
+}
+
+TEST_F(Changes, EachOfManySatellitesThatGoDownTakesLittleMemory) {
+  std::vector<std::string> names, quoted;
+  for (uint32_t satellite = 0; satellite < 1000; ++satellite)
+    quoted.push_back(fmt::format("'{}'", names.emplace_back(network.name(NodeId{satellite}))));
+  const Change loss = ChangeReader{network.scenario()}.read(take_down("h", names), at_ms(500));
+  const toml::table typed =
+      stack_layers("", "file", {fmt::format("satellites=[{}]", fmt::join(quoted, ","))});
+  ASSERT_EQ(loss.events.size(), names.size());
+  EXPECT_LT(loss.events.back().where.capacity(), 500);
+  EXPECT_THAT(origin_of(*typed.get("satellites")),
+              testing::AllOf(testing::StartsWith("--set satellites=[" + quoted[0]), testing::EndsWith(",..."),
+                             testing::SizeIs(testing::Lt(500))));
 }
 
 TEST_F(Changes, ALiveChangeAndItsLogGiveTheSameEpochs) {

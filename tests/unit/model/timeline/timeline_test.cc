@@ -61,6 +61,24 @@ TEST(Timeline, IsReadyAheadAndBuildsFurtherOnDemand) {
   EXPECT_EQ(cursor.at(at_ms(-5)).id, EpochId{0});
 }
 
+TEST(Timeline, ItsMemoryIsForeseenWithTheSlotsThatEventsStart) {
+  std::string text = "endpoints = [{ name = 'a', lat = 50, lon = 0 }]\n";
+  const std::string satellite = Network{parse(kStarlink, text)}.name(NodeId{0});
+  for (int ms = 200; ms < 2000; ms += 200) {
+    text += fmt::format("[[events]]\nat = '{} ms'\nuntil = '{} ms'\nnode = '{}'\ndown = true\n", ms, ms + 100,
+                        satellite);
+  }
+  const Network network{parse(kStarlink, text)};
+  const BuildAhead ahead = epochs_ahead(network, TimelineOptions{}.ahead);
+  const std::vector<Epoch> epochs = first_epochs(network, ahead.routes);
+  const uint64_t held = epochs.back().slot->number + 1;
+  ASSERT_GT(held, 10);
+  const SlotSize size = size_of(network, *epochs.front().slot);
+  const uint64_t tables =
+      timeline_bytes(network, ahead, size) - timeline_bytes(network, ahead, {0, size.links, size.antennas});
+  EXPECT_GE(tables, held * network.routers() * size.stride);
+}
+
 TEST(Timeline, LooksAheadAsFarAsNoticesNeed) {
   const Network network{parse(kStarlink, R"(
     notices.lead = "5 s"
