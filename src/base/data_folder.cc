@@ -75,7 +75,7 @@ void write_data_file(const fs::path& folder, const fs::path& entry, std::string_
       ::openat(parent.get(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666), attempt};
   write_all(file.get(), bytes, attempt);
   check_call(::fsync(file.get()), attempt);
-  check_call(::fsync(parent.get()), attempt);
+  sync_descriptor(parent.get(), attempt);
 }
 
 bool has_data_folder(const fs::path& folder, const fs::path& entry) {

@@ -1,6 +1,7 @@
 #include "base/files.hh"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <cerrno>
@@ -51,7 +52,17 @@ bool is_disk_full(const std::system_error& error) {
 void sync_path(const std::filesystem::path& path) {
   const std::string attempt = "sync " + path.string();
   const FileDescriptor file{::open(path.c_str(), O_RDONLY | O_CLOEXEC), attempt};
-  check_call(::fsync(file.get()), attempt);
+  sync_descriptor(file.get(), attempt);
+}
+
+// Shared folders of virtual machines, and some network file systems, change a folder at once on the other
+// side. They have no fsync for folders, and so answer EINVAL.
+void sync_descriptor(int fd, std::string_view what) {
+  if (::fsync(fd) == 0) return;
+  const int error = errno;
+  struct stat facts {};
+  if ((error == EINVAL || error == ENOTSUP) && ::fstat(fd, &facts) == 0 && S_ISDIR(facts.st_mode)) return;
+  throw std::system_error(error, std::generic_category(), std::string{what});
 }
 
 }  // namespace skein

@@ -21,5 +21,6 @@ bool is_disk_full(const std::system_error& error);
 
 // Makes a file's bytes, or a folder's entries, outlive a power cut.
 void sync_path(const std::filesystem::path& path);
+void sync_descriptor(int fd, std::string_view what);
 
 }  // namespace skein

@@ -166,3 +166,17 @@ def test_a_result_replaces_no_file_of_the_users(skein):
         mine.write_text("mine")
         assert entry.name in skein("fetch", "last", "--out", mine.parent, expect=BAD_INPUT).stderr
         assert mine.read_text() == "mine"
+
+
+@pytest.mark.parametrize("number", ["fd00::7", "10.200.0.2"])
+def test_a_host_answers_at_a_name_that_has_either_ip_version(skein, number):
+    network = Network(skein, ["m0"])
+    skein.prefix = network.on("m0")
+    (skein.folder / "hosts").write_text(f"{number} m0.test\n")
+    network.shell("mount --bind hosts /etc/hosts")
+    set_up = "ip address add fd00::7/128 dev lo nodad; echo 1 > /proc/sys/net/ipv6/bindv6only"
+    skein.spawn([*skein.prefix, "sh", "-ec", f"PATH=$PATH:/usr/sbin; {set_up}"], "ip").wait(0)
+    skein("cluster", "init", "cluster.toml", "m0.test")
+    skein("cluster", "up", "cluster.toml", "--here", "h0")
+    assert skein("runs", "--json", "--cluster", "cluster.toml").json() == []
+    skein("cluster", "down", "cluster.toml")

@@ -183,3 +183,13 @@ def test_over_ssh_no_folder_is_left_behind_when_ports_shift(skein):
     remove_file_and_keys(skein, "lab/cluster.toml")
     skein("cluster", "init", "lab/cluster.toml", f"{machine}:7421", f"{machine}:7422")
     assert lab.up("lab/cluster.toml").stderr.count("carries over") == 2
+
+
+def test_over_ssh_the_file_and_the_keys_may_be_links(skein):
+    lab = Lab(skein, False)
+    skein("cluster", "init", "lab/cluster.toml", lab.network.address("m0"))
+    for name in "cluster.toml", "cluster.keys/h0.pem", "cluster.keys":
+        path = skein.folder / "lab" / name
+        path.symlink_to(path.rename(path.with_name(f"real-{path.name}")).name)
+    lab.up("lab/cluster.toml")
+    lab.assert_has("lab/cluster.toml", lab.save_a_run("lab/cluster.toml"))

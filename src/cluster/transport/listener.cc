@@ -1,5 +1,6 @@
 #include "cluster/transport/listener.hh"
 
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
@@ -31,7 +32,9 @@ std::string bind_address(const HostSpec& host) {
   if (!host.listen.empty()) return host.listen;
   if (host.is_loopback()) return host.address;
   // Not the address itself: Debian resolves a machine's own name to 127.0.1.1, and it may be behind NAT.
-  return host.address.find(':') == std::string::npos ? "0.0.0.0" : "::";
+  // A name may lead others to either IP version, whatever it gives here.
+  in_addr number{};
+  return ::inet_pton(AF_INET, host.address.c_str(), &number) == 1 ? "0.0.0.0" : "";
 }
 
 FileDescriptor listen_as(const HostSpec& host) {

@@ -38,6 +38,14 @@ FileDescriptor open_socket(const SocketAddress& address) {
   return socket;
 }
 
+// The kernel may have been started without it, and a service may be denied it.
+bool has_ipv6() {
+  const int socket = ::socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (socket < 0) return errno != EAFNOSUPPORT && errno != EACCES && errno != EPERM;
+  ::close(socket);
+  return true;
+}
+
 void set_option(int socket, int level, int option, int value) {
   check_call(::setsockopt(socket, level, option, &value, sizeof value), "set a socket option");
 }
@@ -133,10 +141,13 @@ FileDescriptor connect_to(const std::string& address, uint16_t port, Deadline de
 }
 
 FileDescriptor listen_on(const std::string& address, uint16_t port) {
+  if (address.empty()) return listen_on(has_ipv6() ? "::" : "0.0.0.0", port);
   const SocketAddress own = resolve(address, port).front();
-  const std::string attempt = fmt::format("listen on {} port {}", address.empty() ? "*" : address, port);
+  const std::string attempt = fmt::format("listen on {} port {}", address, port);
   FileDescriptor socket = open_socket(own);
   set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  // Whatever net.ipv6.bindv6only says.
+  if (own.storage.ss_family == AF_INET6) set_option(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
   check_call(::bind(socket.get(), own.generic(), own.size), attempt);
   check_call(::listen(socket.get(), SOMAXCONN), attempt);
   return socket;

@@ -13,7 +13,8 @@ namespace skein {
 
 // Throws WireError. The first look-up of a name may outlast the deadline.
 FileDescriptor connect_to(const std::string& address, uint16_t port, Deadline deadline);
-// An empty address means every interface. Throws std::system_error, or WireError for an unknown name.
+// An empty address means every interface, over both IP versions. Throws std::system_error, or WireError for
+// an unknown name.
 FileDescriptor listen_on(const std::string& address, uint16_t port);
 uint16_t bound_port(int socket);
 bool is_bound_to_loopback(int socket);

@@ -67,9 +67,10 @@ void start_host_there(const Cluster& cluster, const HostSpec& host, const Remote
       fmt::arg("new", there + shell_word("/.new-" + host.name)), fmt::arg("there", there),
       fmt::arg("keys", shell_word(keys)), fmt::arg("file", file), fmt::arg("skein", shell.program),
       fmt::arg("name", shell_word(host.name)));
-  const std::string command = fmt::format(
-      "tar -c -C {} -- {} {} {} | {} {} {}", shell_word(folder), file, shell_word(keys / "authority.pem"),
-      shell_word(keys / (host.name + ".pem")), shell.ssh, shell_word(host.address), shell_word(remote));
+  const std::string command =
+      fmt::format("tar -c --dereference -C {} -- {} {} {} | {} {} {}", shell_word(folder), file,
+                  shell_word(keys / "authority.pem"), shell_word(keys / (host.name + ".pem")), shell.ssh,
+                  shell_word(host.address), shell_word(remote));
   if (const int status = wait_for_child(spawn({"sh", "-c", command}, {}))) {
     throw std::runtime_error(fmt::format("could not start {} on {}: {} exited with status {}", host.name,
                                          host.address, shell.ssh, status));
