@@ -261,6 +261,8 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`cluster down` said nothing of a run that had one copy](bug-down-passes-run-with-one-copy.md)
 - [`cluster down` waited for minutes while runs were being refused](bug-down-waits-for-refused-runs.md)
 - [A host that was taken out of the cluster file was still awaited](bug-dropped-host-still-awaited.md)
+- [Many `down`s cost more memory than anyone foresaw](bug-many-downs-cost-too-much.md)
+- [Three ordinary set-ups that failed](bug-three-ordinary-set-ups.md)
 - [A program that dropped root could not write its output](bug-dropped-root-cannot-write-output.md)
 - [Ctrl-C during a short stall marked a healthy application as failed](bug-early-stop-fails-healthy-app.md)
 - [Packets were early while a time daemon slewed a clock](bug-early-while-a-daemon-slews.md)
