@@ -11,12 +11,25 @@ option(SKEIN_TESTS "Build the tests and benchmarks" ON)
 option(SKEIN_WERROR "Make warnings errors" ${SKEIN_TESTS})
 set(SKEIN_SANITIZE "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 
-# With CMAKE_UNITY_BUILD a folder is one translation unit, so the libraries' headers are read once for it.
+# Most of a file's time goes to the libraries' headers and templates, so a folder pays for them once.
+option(CMAKE_UNITY_BUILD "Compile each folder as one translation unit" ON)
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
 
+# The largest unit needs about 2 GiB.
+cmake_host_system_information(RESULT memory_mib QUERY TOTAL_PHYSICAL_MEMORY)
+math(EXPR compilers "1 + ${memory_mib} / 3072")
+set_property(GLOBAL PROPERTY JOB_POOLS compilers=${compilers})
+set(CMAKE_JOB_POOL_COMPILE compilers)
+
 # Every host must compute the same epochs and traffic, so the compiler may not fuse multiply and add.
-add_compile_options(-ffp-contract=off -fno-math-errno -Wall -Wextra -Wshadow $<$<BOOL:${SKEIN_WERROR}>:-Werror>
+add_compile_options(-ffp-contract=off -fno-math-errno -Wall -Wextra $<$<BOOL:${SKEIN_WERROR}>:-Werror>
                     -Wno-missing-field-initializers)
+if(CMAKE_UNITY_BUILD AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  # In one unit a file sees its neighbours' names, and looks like a header.
+  add_compile_options(-Wshadow=local -Wno-subobject-linkage)
+elseif(NOT CMAKE_UNITY_BUILD)
+  add_compile_options(-Wshadow)
+endif()
 add_compile_definitions(SKEIN_VERSION="${PROJECT_VERSION}")
 if(SKEIN_SANITIZE)
   add_compile_options(-fsanitize=${SKEIN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)
@@ -24,4 +37,9 @@ if(SKEIN_SANITIZE)
   add_compile_options(-O1 -w)
   add_compile_definitions(_GLIBCXX_ASSERTIONS SKEIN_CHECKED)
   add_link_options(-fsanitize=${SKEIN_SANITIZE})
+endif()
+
+# Without this GCC turns a prefetch for writing into one for reading. Processors that lack PREFETCHW ignore it.
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  add_compile_options(-mprfchw)
 endif()

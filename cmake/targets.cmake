@@ -1,16 +1,24 @@
 include("${CMAKE_CURRENT_LIST_DIR}/embed.cmake")
+include("${CMAKE_CURRENT_LIST_DIR}/precompiled.cmake")
 
-# skein_library(NAME LIBRARY... [TESTS_USE LIBRARY...]) builds src/FOLDER, the current folder, as skein_NAME.
+# skein_library(NAME [CONTROL] LIBRARY... [TESTS_USE LIBRARY...]) builds src/FOLDER, the current folder, as skein_NAME.
+# CONTROL marks a folder that does nothing for each packet, record or terminal. It is optimised less, to build sooner.
 # With SKEIN_TESTS it also builds tests/unit/FOLDER/*.cc as NAME_test, and each bench/micro/FOLDER/FILE.cc as
 # FILE. A build for libFuzzer makes each tests/fuzz/FOLDER/FILE.cc into FILE. All those also link TESTS_USE.
 function(skein_library name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" TESTS_USE)
+  cmake_parse_arguments(PARSE_ARGV 1 arg CONTROL "" TESTS_USE)
   file(RELATIVE_PATH folder "${PROJECT_SOURCE_DIR}/src" "${CMAKE_CURRENT_SOURCE_DIR}")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(skein_${name} STATIC ${sources})
   target_include_directories(skein_${name} PUBLIC "${PROJECT_SOURCE_DIR}/src")
   target_link_libraries(skein_${name} PUBLIC ${arg_UNPARSED_ARGUMENTS})
+  if(arg_CONTROL)
+    skein_use_precompiled(skein_${name} control)
+    set_property(GLOBAL APPEND PROPERTY SKEIN_CONTROL_LIBRARIES skein_${name})
+  else()
+    skein_use_precompiled(skein_${name} fast)
+    set_property(GLOBAL APPEND PROPERTY SKEIN_FAST_LIBRARIES skein_${name})
+  endif()
 
   if(SKEIN_SANITIZE MATCHES "fuzzer-no-link")
     file(GLOB fuzzers CONFIGURE_DEPENDS "${PROJECT_SOURCE_DIR}/tests/fuzz/${folder}/*.cc")
@@ -29,6 +37,7 @@ function(skein_library name)
   if(tests)
     add_executable(${name}_test ${tests})
     add_dependencies(unit_tests ${name}_test)
+    skein_use_precompiled(${name}_test test)
     target_include_directories(${name}_test PRIVATE "${PROJECT_SOURCE_DIR}/tests/unit")
     target_compile_definitions(${name}_test PRIVATE SKEIN_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
     target_link_libraries(${name}_test PRIVATE skein_${name} ${arg_TESTS_USE} GTest::gmock GTest::gtest_main

@@ -1,1 +1,1 @@
-skein_library(api skein_placement skein_record Boost::headers)
+skein_library(api CONTROL skein_placement skein_record Boost::headers)

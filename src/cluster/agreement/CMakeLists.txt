@@ -1,1 +1,1 @@
-skein_library(agreement skein_verdict)
+skein_library(agreement CONTROL skein_verdict)

@@ -1,1 +1,1 @@
-skein_library(archive skein_merge skein_store PkgConfig::xxhash)
+skein_library(archive CONTROL skein_merge skein_store PkgConfig::xxhash)

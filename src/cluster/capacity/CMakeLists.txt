@@ -1,1 +1,1 @@
-skein_library(capacity skein_sandbox skein_engine skein_merge)
+skein_library(capacity CONTROL skein_sandbox skein_engine skein_merge)

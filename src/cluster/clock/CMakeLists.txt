@@ -1,1 +1,1 @@
-skein_library(clock skein_transport)
+skein_library(clock CONTROL skein_transport)

@@ -1,1 +1,1 @@
-skein_library(host skein_capacity skein_run)
+skein_library(host CONTROL skein_capacity skein_run)

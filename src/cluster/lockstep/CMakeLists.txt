@@ -1,1 +1,1 @@
-skein_library(lockstep skein_transport skein_scheduler)
+skein_library(lockstep CONTROL skein_transport skein_scheduler)

@@ -1,1 +1,1 @@
-skein_library(membership skein_clock)
+skein_library(membership CONTROL skein_clock)

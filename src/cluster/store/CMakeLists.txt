@@ -1,1 +1,1 @@
-skein_library(store skein_transport PkgConfig::xxhash)
+skein_library(store CONTROL skein_transport PkgConfig::xxhash)

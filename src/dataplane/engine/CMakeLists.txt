@@ -11,4 +11,4 @@ if(TARGET engine_test)
 endif()
 
 # Highway includes these files again for each instruction set.
-set_source_files_properties(bins.cc deliveries.cc plain_downlinks.cc plain_hops.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+set_source_files_properties(bins.cc deliveries.cc plain_downlinks.cc plain_hops.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON SKIP_PRECOMPILE_HEADERS ON)

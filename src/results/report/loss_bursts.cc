@@ -26,8 +26,11 @@ void visit_rows_of_fate(const std::filesystem::path& path, std::string_view fate
     while (at < text.size() && batch.size() < kBatchBytes) {
       const auto* found =
           static_cast<const char*>(::memmem(&text[at], text.size() - at, cell.data(), cell.size()));
-      const size_t start =
-          found == nullptr ? text.size() : text.rfind('\n', static_cast<size_t>(found - text.data()));
+      if (found == nullptr) {
+        at = text.size();
+        break;
+      }
+      const size_t start = text.rfind('\n', static_cast<size_t>(found - text.data()));
       at = end_of_line(start + 1);
       batch += text.substr(start, at - start);
     }

@@ -1,1 +1,1 @@
-skein_library(verdict skein_record TESTS_USE skein_merge)
+skein_library(verdict CONTROL skein_record TESTS_USE skein_merge)

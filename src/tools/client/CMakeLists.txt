@@ -1,1 +1,1 @@
-skein_library(client skein_replay skein_host PkgConfig::xxhash)
+skein_library(client CONTROL skein_replay skein_host PkgConfig::xxhash)

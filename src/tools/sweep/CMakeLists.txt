@@ -1,1 +1,1 @@
-skein_library(sweep skein_client PkgConfig::xxhash ZLIB::ZLIB)
+skein_library(sweep CONTROL skein_client PkgConfig::xxhash ZLIB::ZLIB)

@@ -1,2 +1,2 @@
-skein_library(view skein_client)
+skein_library(view CONTROL skein_client)
 skein_embed(skein_view view_assets "${CMAKE_CURRENT_SOURCE_DIR}/web")
