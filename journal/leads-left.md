@@ -16,5 +16,4 @@ Independent checks run by models saw each of these once or twice, or read it in 
 | Model | With `burst`, three traced cells carried 3 to 12% more than `links.csv` gave |
 | | For a drop at a link behind a satellite's backlog, `explain` gives the right time, but not that wait as the longest |
 | | A server that is itself down gets a row to itself for each packet that is too big |
-| Commands | `skein exec` exits 1 on a non-blocking standard output. Under `stty tostop` it stops, and then outlives `kill` |
-| | `--hosts 010` is read as 8 |
+| Commands | `--hosts 010` is read as 8 |

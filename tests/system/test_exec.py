@@ -93,6 +93,28 @@ def test_in_the_background_it_goes_on_and_leaves_the_terminal_alone(skein, run):
     os.close(inner)
 
 
+def test_in_the_background_it_prints_and_can_be_ended_under_tostop(skein, run):
+    outer, inner = pty.openpty()
+    settings = termios.tcgetattr(inner)
+    settings[3] |= termios.TOSTOP
+    termios.tcsetattr(inner, termios.TCSANOW, settings)
+    stays_behind = BACKGROUND.replace("os.tcsetpgrp(0, job.pid)", "")
+    command = "trap 'exit 7' TERM; touch began; echo printed; while :; do sleep 0.1; done"
+    argv = [sys.executable, "-c", stays_behind, PROGRAM, "exec", "new-york", "--", "sh", "-c", command]
+    streams = dict.fromkeys(["stdin", "stdout", "stderr"], inner)
+    leader = subprocess.Popen(
+        argv, cwd=skein.folder, env=skein.environment, start_new_session=True, **streams
+    )
+    try:
+        assert select.select([outer], [], [], 30)[0] and os.read(outer, 7) == b"printed"
+        (skein.folder / "heard").touch()
+        assert leader.wait(60) == 7
+    finally:
+        leader.kill()
+        os.close(outer)
+        os.close(inner)
+
+
 def test_a_shell_gets_a_terminal(skein, run):
     outer, inner = pty.openpty()
     fcntl.ioctl(inner, termios.TIOCSWINSZ, struct.pack("HHHH", 33, 77, 0, 0))

@@ -14,7 +14,6 @@
 #include <semaphore>
 #include <thread>
 
-#include "base/files.hh"
 #include "base/process.hh"
 #include "cluster/host/signals.hh"
 
@@ -122,7 +121,7 @@ void send_input(const std::stop_token& stop, ControlChannel& host, std::counting
     if (!wait_until_readable(STDIN_FILENO, kLookUp) || !room.try_acquire_for(kLookUp)) continue;
     const bool was_in_background = is_in_background();
     const ssize_t result = ::read(STDIN_FILENO, buffer.data(), buffer.size());
-    if (result < 0 && (was_in_background || is_in_background())) {
+    if (result < 0 && (errno == EAGAIN || was_in_background || is_in_background())) {
       room.release();
       std::this_thread::sleep_for(kLookUp);
       continue;
@@ -132,13 +131,13 @@ void send_input(const std::stop_token& stop, ControlChannel& host, std::counting
   }
 }
 
-// If a signal cannot be sent, because the host has stalled, a second one hangs up, which kills the command.
 // As under nohup. An ignored signal still reaches the queue, since it is blocked.
 bool ignores_hang_up() {
   struct sigaction action {};
   return ::sigaction(SIGHUP, nullptr, &action) == 0 && action.sa_handler == SIG_IGN;
 }
 
+// If a signal cannot be sent, because the host has stalled, a second one hangs up, which kills the command.
 void send_signals(const std::stop_token& stop, ControlChannel& host, SignalQueue& signals) {
   std::future<void> sending;
   while (!stop.stop_requested()) {
@@ -171,11 +170,26 @@ int receive_output(const HostDirectory& directory, ControlChannel& host, std::co
   }
 }
 
+// Another program that shares the stream may have made it non-blocking.
+void write_and_wait(int stream, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = ::write(stream, bytes.data(), bytes.size());
+    if (count < 0 && (errno == EAGAIN || errno == EINTR)) {
+      pollfd room{.fd = stream, .events = POLLOUT};
+      ::poll(&room, 1, -1);
+    } else {
+      bytes.remove_prefix(static_cast<size_t>(check_call(count, "write the output")));
+    }
+  }
+}
+
 void write_output(HeldOutput& output, ControlChannel& host) {
+  // Under `stty tostop` a write in the background would stop this process, and not its command. It could then
+  // pass no signal on.
+  std::signal(SIGTTOU, SIG_IGN);
   size_t untold = 0;
   while (const std::optional<Piece> piece = output.pop()) {
-    write_all(piece->stream == STDERR_FILENO ? STDERR_FILENO : STDOUT_FILENO, piece->bytes,
-              "write the output");
+    write_and_wait(piece->stream == STDERR_FILENO ? STDERR_FILENO : STDOUT_FILENO, piece->bytes);
     try {
       for (untold += piece->bytes.size(); untold >= AskExec::kOutputStep; untold -= AskExec::kOutputStep)
         host.send(Done{}, kNoHurry);
