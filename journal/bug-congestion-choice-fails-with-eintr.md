@@ -6,9 +6,7 @@
 
 **Cause.** [The call waits for the sandbox's init](bug-congestion-choice-overridden.md). Until init has received it, the kernel lets a signal end that wait, and restarts the call only if the handler has `SA_RESTART`.
 
-**Fix.** None yet. Adding the endpoint's algorithm to `net.ipv4.tcp_allowed_congestion_control` avoids it.
-
-The earlier fix stays, because its bug is worse: every such program ran another algorithm than it chose, and nothing said so. This one is rare, and the program gets an error.
+**Fix.** [skein no longer hears of the call](congestion-control.md).
 
 **Failed tries.** `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` was set all along, and covers only the time after init has received the call.
 `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`, which runs init at once on the caller's core, was built and measured. In two runs 38 of 57,759 and 155 of 61,201 calls failed, against 131 of 43,326 and 151 of 53,800 without it. No speed closes the gap, since a signal that is already pending ends the wait.
@@ -16,4 +14,4 @@ The earlier fix stays, because its bug is worse: every such program ran another 
 These were weighed, and not built. A stop under ptrace is not interrupted, but applications could then not be debugged. A preloaded library that tries again misses static programs, and stops those built with AddressSanitizer. A BPF hook needs root.
 Hearing of `socket` or `connect` instead moves the `EINTR` to every program. Hearing of nothing cannot work: a route's algorithm erases the choice, and without one a socket that chose the machine's default looks like one that chose nothing.
 
-**Test.** `tests/open_bugs/test_congestion_choice_and_signals.py`.
+**Test.** `test_neither_routes_nor_signals_nor_threads_change_the_algorithm` in `tests/system/test_congestion_choice.py`.

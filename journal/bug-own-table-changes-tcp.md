@@ -6,9 +6,9 @@
 
 **Cause.** [Only the main table has a copy](bug-own-route-changes-tcp.md) that names the algorithm.
 
-**Fix.** None yet. Adding the endpoint's algorithm to `net.ipv4.tcp_allowed_congestion_control` avoids it, and so does `congctl` on the program's own route.
+**Fix.** [The copy has gone](congestion-control.md), and the algorithm is the namespace's default.
 
-**Test.** `tests/open_bugs/test_own_routing_table.py`.
+**Test.** `test_neither_routes_nor_signals_nor_threads_change_the_algorithm` in `tests/system/test_congestion_choice.py`.
 
 **Failed tries.** Three were tried with `ip` in a network namespace:
 

@@ -1,7 +1,6 @@
 """An endpoint's interface, names and TCP behave as a machine's do, whatever its applications do to them."""
 
 import os
-import platform
 import re
 import shlex
 import shutil
@@ -11,6 +10,7 @@ from pathlib import Path
 import pytest
 from support import program
 from support.scenario import endpoint, scenario
+from support.tcp import ALLOWED
 from support.waiting import wait_until
 from test_network import app, london_and_server
 
@@ -61,7 +61,6 @@ while True:
     record = bytes.fromhex("c00c 0001 0001 00000001 0004 0a090807")
     server.sendto(query[:2] + bytes.fromhex("8580 0001 0001 0000 0000") + question + record, asker)
 """
-LOADED_ALGORITHMS = Path("/proc/sys/net/ipv4/tcp_available_congestion_control").read_text().split()
 # A program waits for this, and not for a time, since a busy machine starts programs late.
 LISTENING = "until test -e listening; do sleep 0.05; done; "
 
@@ -193,7 +192,7 @@ for _ in range(100):
     assert rows == sorted(rows, key=lambda row: row["due_ns"])
 
 
-@pytest.mark.parametrize("algorithm", sorted({"reno", "cubic", "bbr"} & set(LOADED_ALGORITHMS)))
+@pytest.mark.parametrize("algorithm", ALLOWED)
 def test_tcp_uses_the_congestion_control_that_the_scenario_names(any_user, algorithm):
     flap = f"ip link set eth0 down; ip link set eth0 up; {until_routed(4)}; {until_routed(6)}; "
     apps = [server(TCP_SINK), app("client", flap + LISTENING + python(TCP_SOURCE))]
@@ -201,14 +200,6 @@ def test_tcp_uses_the_congestion_control_that_the_scenario_names(any_user, algor
     result = any_user.run(settings)
     assert result.app_output("client").split() == result.app_output("server").split()[::2] == [algorithm] * 2
     assert result.summary["hosts"][0]["congestion_control"] == [algorithm]
-
-
-def test_tcp_is_cubic_by_default_whatever_the_machines_is(any_user):
-    apps = [server(TCP_SINK), app("client", LISTENING + python(TCP_SOURCE))]
-    result = any_user.run(london_and_server(duration="4 s", apps=apps))
-    assert result.app_output("client").split() == result.app_output("server").split()[::2] == ["cubic"] * 2
-    (host,) = result.summary["hosts"]
-    assert (host["kernel"], host["congestion_control"]) == (platform.release(), ["cubic"])
 
 
 def test_a_congestion_control_that_the_kernel_lacks_is_refused(skein):

@@ -3,12 +3,12 @@
 import csv
 import re
 import tomllib
-from pathlib import Path
 from statistics import mean, stdev
 
 import pytest
 from support.program import BAD_INPUT, FINISHED, PROGRAM, REPOSITORY
 from support.scenario import background_load, endpoint, scenario
+from support.tcp import ALLOWED
 
 AWKWARD = 'it\'s $(echo no) `x` "y" \\ ${z\nsecond line'
 
@@ -123,26 +123,24 @@ def test_a_sweep_compares_throughput_and_applications_numbers_and_links_to_its_r
     assert browser.driver.current_url.endswith(f"{last['folder']}/report.html") and browser.all("#verdict")
 
 
-def test_one_command_takes_three_transports_over_five_skies_to_a_figure(skein):
-    if "bbr" not in Path("/proc/sys/net/ipv4/tcp_available_congestion_control").read_text():
-        pytest.skip("needs the module tcp_bbr")
+def test_one_command_takes_transports_over_five_skies_to_a_figure(skein):
+    transports = [name for name in ("cubic", "bbr", "reno") if name in ALLOWED]
     study = [REPOSITORY / "examples/transports/study.py", "--skein", PROGRAM, "--out", "study"]
     study += ["--set", "duration=3s", "--set", "terminal.down_rate=20 Mbit/s", "--jobs", 3]
+    study += ["--transports", ",".join(transports)]
     skein.spawn(study, "study").wait((*FINISHED, 1))
     count_late_runs(skein)
-    assert "0 of 15 runs to do" in skein.spawn(study, "study").wait(0).stderr
+    assert f"0 of {5 * len(transports)} runs to do" in skein.spawn(study, "study").wait(0).stderr
     assert (skein.folder / "study/figure.pdf").read_bytes().startswith(b"%PDF")
 
     seen = means_of(skein, "server → home", "throughput")
     assert [(row["endpoint.congestion_control"], row["runs"], row["pairs"]) for row in seen] == [
-        ("cubic", "5", "0"),
-        ("bbr", "5", "5"),
-        ("reno", "5", "5"),
+        (name, "5", "0" if name == transports[0] else "5") for name in transports
     ]
     assert all(float(row["margin"]) > 0 for row in seen)
     received = means_of(skein, "download/iperf3.json", "end.sum_received.bytes")
     delivered = means_of(skein, "server → home", "volume delivered")
-    assert len(received) == 3
+    assert len(received) == len(transports)
     assert all(
         0 < float(ours["mean"]) / 1e6 < float(whole["mean"]) for ours, whole in zip(received, delivered)
     )

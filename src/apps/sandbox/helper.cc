@@ -8,13 +8,11 @@
 
 #include "apps/sandbox/capabilities.hh"
 #include "apps/sandbox/channel.hh"
-#include "apps/sandbox/congestion_choice.hh"
 #include "apps/sandbox/interface_keeper.hh"
 #include "apps/sandbox/layers.hh"
 #include "apps/sandbox/mounts.hh"
 #include "apps/sandbox/process_limit.hh"
 #include "apps/sandbox/removal.hh"
-#include "apps/sandbox/route_copier.hh"
 #include "apps/sandbox/sandbox.hh"
 #include "apps/sandbox/stations.hh"
 #include "apps/sandbox/supervisor.hh"
@@ -91,8 +89,6 @@ int run_init(void* argument) {
     if (const std::optional<Channel::Message> spec = start.channel.receive()) {
       stations = set_up(spec->body.get<SandboxSpec>(), start.channel, start.to_helper);
       keep_interfaces(stations);
-      keep_routes_copied(stations);
-      honour_congestion_choices(stations);
       supervise(start.channel, stations);
     }
   } catch (const std::exception& error) {

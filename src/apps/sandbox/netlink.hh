@@ -1,7 +1,5 @@
 #pragma once
 
-#include <linux/rtnetlink.h>
-
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -25,15 +23,8 @@ class Netlink {
                 uint32_t far_mtu, const HardwareAddress& far_address);
   void bring_up(int interface);
   void add_address(int interface, const std::string& address);
-  void set_group(int interface, uint32_t group);
-  // Makes `next_hop` the way to everywhere. Unless it is empty, TCP uses `congestion_control` on that route.
-  void add_default_route(int interface, const std::string& next_hop, uint8_t table = RT_TABLE_MAIN,
-                         const std::string& congestion_control = {});
-  // Makes `table` hold the main table's routes, with `congestion_control` on each that names none.
-  void copy_main_table(uint8_t table, const std::string& congestion_control);
-  // Has TCP sockets without `mark` use that copy in place of the main table. A new route that leaves the
-  // interfaces of `group` serves even before it is copied.
-  void send_tcp_to(uint8_t table, uint32_t mark, uint32_t group, int family);
+  // Makes `next_hop` the way to everywhere.
+  void add_default_route(int interface, const std::string& next_hop);
   // A permanent entry: no packet waits for it, and it takes no room in the table that all namespaces share.
   void add_neighbour(int interface, const std::string& address);
 

@@ -46,7 +46,6 @@ std::string pipe_at(pid_t process, int descriptor) {
 }
 
 pid_t parent_of(pid_t process) { return static_cast<pid_t>(number_in_status(process, "PPid:")); }
-pid_t process_of_thread(pid_t thread) { return static_cast<pid_t>(number_in_status(thread, "Tgid:")); }
 
 bool ignores_signal(pid_t process, int number) {
   return (number_in_status(process, "SigIgn:", 16) >> (number - 1) & 1) != 0;

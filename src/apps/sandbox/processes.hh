@@ -15,7 +15,6 @@ std::vector<int> descriptors_of(pid_t process);
 std::string pipe_at(pid_t process, int descriptor);
 // Both give 0 if it has gone.
 pid_t parent_of(pid_t process);
-pid_t process_of_thread(pid_t thread);
 bool ignores_signal(pid_t process, int number);
 
 }  // namespace skein

@@ -10,7 +10,6 @@
 #include <filesystem>
 
 #include "apps/sandbox/identity.hh"
-#include "apps/sandbox/route_copier.hh"
 #include "apps/sandbox/segmentation.hh"
 #include "apps/sandbox/steering.hh"
 #include "base/files.hh"
@@ -22,7 +21,6 @@ namespace {
 constexpr const char* kInterface = "eth0";
 // Half of a socket's buffer is window: 64 MB fills 1 Gbit/s over a round trip of 250 ms.
 constexpr std::string_view kTcpBuffers = "4096 131072 67108864";
-constexpr const char* kDefaultCongestionControl = "cubic";
 
 FileDescriptor own_network() {
   return {open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC), "open a network namespace"};
@@ -47,22 +45,26 @@ void set_station_options() {
   set_option("ipv6/conf/default/accept_ra", "0");
 }
 
-// A namespace starts with the machine's default. It may have as its own only an algorithm that the machine
-// allows to everyone, but its routes may name any that is loaded.
+// A namespace starts with the machine's default, and may change to an algorithm that the machine allows to
+// everyone. A route could name any other, but would overrule programs: see journal/congestion-control.md.
 void choose_congestion_control(Station& station) {
   constexpr std::string_view kOption = "ipv4/tcp_congestion_control";
-  if (station.congestion_control.empty()) station.congestion_control = kDefaultCongestionControl;
-  if (trimmed(read_file(option_file(kOption))) == station.congestion_control) return;
+  const bool is_named = !station.congestion_control.empty();
+  const std::string wanted = is_named ? station.congestion_control : std::string{kDefaultCongestionControl};
+  station.congestion_control = trimmed(read_file(option_file(kOption)));
+  if (station.congestion_control == wanted) return;
   try {
-    set_option(kOption, station.congestion_control);
+    set_option(kOption, wanted);
+    station.congestion_control = wanted;
   } catch (const std::system_error& error) {
-    if (error.code() != std::errc::operation_not_permitted) {
-      throw std::runtime_error(fmt::format(
-          R"({0} asks for congestion_control "{1}", which this kernel has not loaded; choose another, or run )"
-          "`modprobe tcp_{1}` as root",
-          station.host_name, station.congestion_control));
-    }
-    station.routes_choose_congestion_control = true;
+    if (!is_named) return;
+    const bool is_loaded = error.code() == std::errc::operation_not_permitted;
+    const std::string allowed = read_file(option_file("ipv4/tcp_allowed_congestion_control"));
+    throw std::runtime_error(fmt::format(
+        R"({0} asks for congestion_control "{1}", which this kernel {2}; choose another, or as root run )"
+        R"(`{3}sysctl net.ipv4.tcp_allowed_congestion_control="{4} {1}"`)",
+        station.host_name, wanted, is_loaded ? "does not allow to endpoints" : "has not loaded",
+        is_loaded ? "" : fmt::format("modprobe tcp_{} && ", wanted), trimmed(allowed)));
   }
 }
 
@@ -104,7 +106,6 @@ Station Hub::add_station(const StationSpec& spec, StationSockets& sockets) {
   turn_off_segmentation_offload(station.interface);
   bring_up_interfaces(station);
   configure_interface(station, {.ipv4 = true, .ipv6 = true});
-  if (station.routes_choose_congestion_control) station.route_news = send_tcp_to_copied_routes(station);
   sockets = {listen_on_service_port(),
              {socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "open a socket"}};
   if (station.is_steered) sockets.tap = open_tap(station.interface);
@@ -116,11 +117,7 @@ void configure_interface(const Station& station, InterfaceParts parts) {
   Netlink netlink;
   const auto add = [&](const std::string& address, const char* next_hop) {
     netlink.add_address(station.interface, address);
-    if (station.routes_choose_congestion_control) {
-      add_copied_default_route(station, netlink, next_hop);
-    } else {
-      netlink.add_default_route(station.interface, next_hop);
-    }
+    netlink.add_default_route(station.interface, next_hop);
   };
   if (parts.ipv4) add(station.ipv4, kNextHop4);
   if (parts.neighbours) netlink.add_neighbour(station.interface, kNextHop4);

@@ -8,14 +8,14 @@
 
 namespace skein {
 
+// For a station that names none, if the machine allows it. Otherwise that station has the machine's own.
+inline constexpr std::string_view kDefaultCongestionControl = "cubic";
+
 struct Station : StationSpec {
   uint32_t number = 0;
   FileDescriptor network, ipc;  // Its namespaces.
   int interface = 0;            // eth0's number.
   bool is_steered = false;
-  // The kernel keeps some algorithms from being a namespace's default. A copy of its routes then names it.
-  bool routes_choose_congestion_control = false;
-  FileDescriptor route_news;  // Of netlink, if so.
 };
 
 // What the host keeps of a station.

@@ -98,6 +98,17 @@ Lines congestion_lines(const Json& settings) {
   Lines lines{
       fmt::format("Linux {} offers {}", settings["kernel"].get<std::string>(), fmt::join(names, ", "))};
   if (std::ranges::count(names, "bbr") == 0) lines.emplace_back("`modprobe tcp_bbr` adds bbr");
+  // Absent from an older host.
+  const Lines allowed = settings.value("allowed_congestion_controls", Lines{});
+  Lines barred;
+  std::ranges::remove_copy_if(names, std::back_inserter(barred),
+                              [&](const std::string& name) { return std::ranges::count(allowed, name) > 0; });
+  if (allowed.empty() || barred.empty()) return lines;
+  lines.push_back(
+      fmt::format(R"(endpoints cannot have {} until `sysctl net.ipv4.tcp_allowed_congestion_control="{}"`)",
+                  fmt::join(barred, " or "), fmt::join(names, " ")));
+  if (std::ranges::count(barred, "reno") > 0)
+    lines.emplace_back("without reno, an ordinary user's hosts may be slower to reach each other");
   return lines;
 }
 
@@ -117,7 +128,8 @@ Json machine_settings(const Cores& cores) {
             {"tasks", or_null(limits.tasks)}}},
           {"rmem_max", sysctl_number("net/core/rmem_max")},
           {"wmem_max", sysctl_number("net/core/wmem_max")},
-          {"congestion_controls", sysctl_words("net/ipv4/tcp_available_congestion_control")}};
+          {"congestion_controls", sysctl_words("net/ipv4/tcp_available_congestion_control")},
+          {"allowed_congestion_controls", sysctl_words("net/ipv4/tcp_allowed_congestion_control")}};
 }
 
 std::string machine_settings_text(const Json& settings) {

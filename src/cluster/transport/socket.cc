@@ -26,15 +26,14 @@ bool is_loopback(const sockaddr& address) {
          (IN6_IS_ADDR_V4MAPPED(&whole) && whole.s6_addr[12] == IN_LOOPBACKNET);
 }
 
-// Reno sends a burst at once, every kernel has it, and every user may choose it. Where BBR is the default it
-// turns pacing on as a connection is made, and a later choice leaves that on. A listener hands its choice
-// down.
+// Reno sends a burst at once, and every kernel has it. Where BBR is the default it turns pacing on as a
+// connection is made, and a later choice leaves that on. A listener hands its choice down. A machine may not
+// allow Reno to this user: its own algorithm then serves, and `skein doctor` says so.
 FileDescriptor open_socket(const SocketAddress& address) {
   constexpr std::string_view kReno = "reno";
   FileDescriptor socket{::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                         "open a socket"};
-  check_call(::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size()),
-             "choose TCP Reno");
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());
   return socket;
 }
 

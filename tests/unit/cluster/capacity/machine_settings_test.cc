@@ -26,8 +26,16 @@ TEST(MachineSettings, NameARemedyForEachThatHarmsARun) {
 
 TEST(MachineSettings, NameNoneOnAMachineThatIsSetUp) {
   EXPECT_THAT(text_with(R"({"nice": -20, "siblings_outside": [], "rmem_max": 8000000, "wmem_max": 8000000,
-                            "congestion_controls": ["reno", "bbr"]})"),
+                            "congestion_controls": ["reno", "bbr"], "allowed_congestion_controls": ["reno", "bbr"]})"),
               AllOf(HasSubstr("nice -20"), HasSubstr("offers reno, bbr"), Not(HasSubstr("`"))));
+}
+
+TEST(MachineSettings, NameTheControlsThatAreNotAllowed) {
+  EXPECT_THAT(
+      text_with(
+          R"({"congestion_controls": ["reno", "cubic", "bbr"], "allowed_congestion_controls": ["cubic"]})"),
+      AllOf(HasSubstr("cannot have reno or bbr"), HasSubstr("without reno"),
+            HasSubstr(R"(sysctl net.ipv4.tcp_allowed_congestion_control="reno cubic bbr")")));
 }
 
 TEST(MachineSettings, SayWhatANamespaceHides) {

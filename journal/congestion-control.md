@@ -1,0 +1,41 @@
+# One rule for congestion control
+
+**Problem.** A network namespace starts with the machine's algorithm, and may change its default only to one in `net.ipv4.tcp_allowed_congestion_control` (`tcp_set_default_congestion_control` in Linux's `net/ipv4/tcp_cong.c`). Only root can change that list.
+For any other algorithm skein named it on a copy of the routing table. A route's algorithm overrules a socket's own, so skein also heard of each `setsockopt` through seccomp, borrowed the socket and marked it.
+
+That was repaired [again](bug-congestion-choice-keeps-old-route.md) and [again](bug-own-route-changes-tcp.md), and independent checks run by models still had four bugs open:
+
+| bug | cause |
+|---|---|
+| [Loopback and a program's own tables ran the machine's algorithm](bug-own-table-changes-tcp.md) | Only the main table had a copy |
+| [A choice failed with `EINTR`](bug-congestion-choice-fails-with-eintr.md) | It waited for the sandbox's init |
+| A choice was lost where processes may not be traced | Borrowing a socket needs that right |
+| A choice was lost after `pthread_exit` in `main` | The socket was borrowed from the first thread |
+
+The manual listed four more ways in which the route won. Each gave a wrong answer under `valid`.
+
+| considered | |
+|---|---|
+| Mend the last two, and keep the rest | The first two have no fix, as their pages show |
+| Routes without seccomp | Every choice before `connect` is overruled |
+| Have init make every TCP socket | `socket` could fail with `EINTR` in any program |
+| A BPF hook, or writing the sysctl | Both need root, and the second changes the machine |
+| Refuse every run that cannot have CUBIC | The demo would not run on a kernel that was built with BBR as its default |
+| **The namespace's default, or nothing** | The kernel then keeps the promise itself, on every route and for every way of choosing |
+
+**Choice.** An algorithm that the scenario names becomes the namespace's default, or the run is refused with the `sysctl` line that allows it. An endpoint that names none has CUBIC if that is allowed, and otherwise the machine's own.
+The result lists each host's algorithms, and if TCP crossed the network under such a stand-in, a warning says why. About 480 lines, two threads and a descriptor for each endpoint went.
+
+A kernel allows Reno and each algorithm that has been its default since it booted. So Debian's and Ubuntu's allow CUBIC, even after `sysctl` has made BBR the default.
+
+**Cost.** On those, `congestion_control = "bbr"` needs root for a `sysctl` as well as for `modprobe`. On a kernel that was built with BBR as its default, a scenario that names no algorithm now runs BBR, and one that names CUBIC is refused.
+
+## Where Reno is not allowed
+
+Writing that sysctl replaces the whole list, so a user who added BBR alone lost Reno. Hosts choose Reno for their own connections, and took the refusal for a fault: no run started, even offline.
+They now keep the machine's algorithm. Every remedy that skein prints has the whole list, and `doctor` names what is missing from it.
+
+**Tests.** `tests/system/test_congestion_choice.py`, and `test_stock_kernel.py` for an ordinary user on Debian's kernel.
+
+Five tests there followed the copied table through changes of route, and one ran the notifier as on Linux 5.18. They went with that code. One test now checks both kinds of socket over loopback, changed routes and other tables, under signals, and after the main thread has ended.
+Tests that named CUBIC on a machine that does not allow it now name what it allows, and one checks the refusal.
