@@ -63,6 +63,9 @@ describes the code as it was when the decision was made, and a later one may ove
 
 | entry | about |
 |---|---|
+| [One rule for congestion control](congestion-control.md) | Why an algorithm is the namespace's default, or is refused |
+| [Keeping the output of a program that does not wait](output-that-does-not-block.md) | Node.js and pipes, and `skein exec`'s own streams |
+| [Starting applications on time](starting-applications.md) | Shells that wait at a gate, and the limit on open files |
 | [Where applications run, and as whom](endpoint-sandbox.md) | Namespaces without root, and cleaning up after SIGKILL |
 | [An endpoint's eth0, as applications may change it](endpoint-interface.md) | Offloads, MTU changes, and an interface that is taken down |
 | [How the edge waits for a packet's instant](waking-for-a-release.md) | Sleeping or polling before a release |
@@ -172,11 +175,9 @@ describes the code as it was when the decision was made, and a later one may ove
 
 Each page says who found the bug, how it showed, its cause, its fix and its test.
 
-- [A choice of congestion control can fail with `EINTR`](bug-congestion-choice-fails-with-eintr.md)
 - [A planned `down` frees room in a synthetic terminal's queue before it begins](bug-down-frees-synthetic-room-early.md)
 - [A host that is full and cut off loses printed output, and the result does not say so](bug-full-and-cut-host-output-short-without-a-word.md)
 - [A live change of rate leaves the old backlog in `buckets.csv`](bug-live-fade-leaves-old-backlog.md)
-- [TCP outside the main routing table runs the machine's congestion control](bug-own-table-changes-tcp.md)
 - [After a power cut, a file that had just been replaced can come back](bug-replaced-file-comes-back-after-power-cut.md)
 - [Packets in a satellite's own queue are dated lost after its `down`](bug-satellite-queue-loss-dated-after-down.md)
 - [A sweep knows failures and totals only by English words](bug-sweep-knows-only-english.md)
@@ -231,6 +232,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`cluster up` started empty twins of hosts that systemd had run](bug-cluster-up-starts-empty-twins.md)
 - [CoDel went on dropping after its queue had been emptied](bug-codel-remembers-emptied-queue.md)
 - [A confirmed event was missing from the result, with no word](bug-confirmed-event-missing.md)
+- [A choice of congestion control can fail with `EINTR`](bug-congestion-choice-fails-with-eintr.md)
 - [A socket that chose its congestion control kept an old default route](bug-congestion-choice-keeps-old-route.md)
 - [Before Linux 5.19, a program's choice of congestion control was still overridden](bug-congestion-choice-overridden-on-older-kernels.md)
 - [A program that chose reno ran cubic](bug-congestion-choice-overridden.md)
@@ -419,6 +421,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [With `overlap`, a packet waited behind packets that were lost](bug-overlap-keeps-a-cut-queue.md)
 - [Time in an endpoint's own ingress queue counted as lateness](bug-own-ingress-queue-reads-as-late.md)
 - [A program that tuned its route got the machine's congestion control](bug-own-route-changes-tcp.md)
+- [TCP outside the main routing table runs the machine's congestion control](bug-own-table-changes-tcp.md)
 - [A synthetic packet went round its satellite's bucket for ever](bug-packet-chases-terminal-for-ever.md)
 - [The page hid that an endpoint had no satellite](bug-page-hides-down-endpoint.md)
 - [The page showed a suspended run as live](bug-page-live-while-suspended.md)

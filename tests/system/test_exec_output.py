@@ -5,6 +5,7 @@ import pty
 import subprocess
 
 import pytest
+from support import hasty
 from support.program import PROGRAM
 from support.scenario import scenario
 from support.waiting import wait_until
@@ -30,6 +31,25 @@ def test_output_and_status_wait_for_a_reader_that_comes_after_the_run(skein, run
     run.result()
     output, _ = client.communicate(b"a key", timeout=60)
     assert (len(output), client.returncode) == (1_500_000, 7)
+
+
+def test_a_command_that_writes_without_blocking_and_exits_loses_nothing(skein, run):
+    client = start(
+        skein, hasty.COMMAND, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE
+    )
+    assert [len(each) for each in client.communicate(timeout=60)] == [hasty.SIZE] * 2
+
+
+def test_output_waits_for_room_in_a_stream_that_does_not_block(skein, run):
+    reading, writing = os.pipe()
+    os.set_blocking(writing, False)
+    client = start(
+        skein, "head -c 1000000 /dev/zero; touch written", stdin=subprocess.DEVNULL, stdout=writing
+    )
+    os.close(writing)
+    wait_until(lambda: (skein.folder / "written").exists() or client.poll() is not None, "the command")
+    with open(reading, "rb") as output:
+        assert (len(output.read()), client.wait(60)) == (1_000_000, 0)
 
 
 def test_a_command_waits_for_its_reader(skein, run):

@@ -50,7 +50,9 @@ def test_applications_leave_their_host_descriptors_of_its_own(skein):
     assert run.result().summary["stopped"]["reason"] == "asked"
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root goes on under so low a limit")
 def test_a_host_with_no_descriptor_for_an_application_leaves_the_run(skein):
+    skein.prefix = ["prlimit", "--nproc=8"]  # So most applications are prepared during the run.
     cluster = LocalCluster(skein, 1)
     host = cluster.pid("h0")
     apps = [{"on": "london", "command": "true", "start": f"{second} s"} for second in range(100)]

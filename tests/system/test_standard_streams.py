@@ -6,6 +6,7 @@ import signal
 import sys
 
 import pytest
+from support import hasty
 from support.program import DEGRADED
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
@@ -36,6 +37,27 @@ def test_opening_a_standard_stream_by_name_erases_nothing(any_user):
     result = run_until_ready(any_user, {"named": command})
     assert result.app_output("named").split() == [str(number) for number in range(1, 100_001)]
     assert (result.folder / "apps/named.err").read_text() == "a\nb\n3\nc\n"
+
+
+def test_a_program_that_writes_without_blocking_and_exits_loses_nothing(any_user):
+    result = run_until_ready(any_user, {"hasty": f"{hasty.COMMAND}; touch hasty"})
+    assert [(result.folder / f"apps/hasty.{end}").stat().st_size for end in ("out", "err")] == [
+        hasty.SIZE
+    ] * 2
+
+
+def test_only_skeins_own_pipes_are_kept_blocking(any_user):
+    program = """
+import os
+def after(descriptor, is_blocking):
+    os.set_blocking(descriptor, is_blocking)
+    return os.get_blocking(descriptor)
+seen = [after(os.dup(1), False), after(1, True), after(1, False)]
+os.dup2(os.pipe()[1], 2)
+print(*seen, after(2, False))
+"""
+    result = run_until_ready(any_user, {"own": shlex.join([sys.executable, "-Sc", program]) + "; touch own"})
+    assert result.app_output("own") == "False True True False\n"
 
 
 def test_a_pipelines_output_is_kept_wherever_its_writer_holds_the_pipe(any_user):

@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <csignal>
 
 #include "apps/sandbox/steering.hh"
+#include "base/cgroup.hh"
 #include "base/thread_failures.hh"
 #include "model/scenario/environment.hh"
 
@@ -16,6 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Nanos kLookInterval = std::chrono::milliseconds{200};
+// Past this the run begins without the rest, since a shell may be stuck on a dead file system.
+constexpr Nanos kLongestWaitForShell = std::chrono::seconds{10};
 // Hosts keep telling each other of these. Any more are recorded at the end.
 constexpr size_t kMostEarlyFailures = 32;
 
@@ -46,12 +50,14 @@ void set_variable(std::vector<std::string>& environment, std::string_view name, 
   environment.push_back(prefix + std::string{value});
 }
 
-// Every user can read a command line, so the values travel in the environment. The shell itself sets them,
-// since one such as LD_LIBRARY_PATH is meant for the command, and could break the shell.
-void pass_exports(const App& app, LaunchSpec& spec) {
-  if (app.exports.empty()) return;
-  set_variable(spec.environment, "SKEIN_ENV", app.exports);
-  spec.command.back().insert(0, R"(eval "$SKEIN_ENV"; unset SKEIN_ENV; )");
+// Shells that wait must leave most of the processes that are allowed to applications that run.
+size_t most_waiting_shells() {
+  constexpr double kShare = 0.25, kMostOfLinux = 1 << 22;
+  rlimit limit{};
+  check_call(getrlimit(RLIMIT_NPROC, &limit), "read the limit on processes");
+  const double allowed =
+      std::min(static_cast<double>(limit.rlim_cur), cgroup_limits().free_tasks.value_or(kMostOfLinux));
+  return static_cast<size_t>(std::max(1.0, kShare * allowed));
 }
 
 // Only root's applications have more than one user to choose from.
@@ -72,7 +78,8 @@ Applications::Applications(const AppSetup& setup, Sandbox& sandbox,
       station_of_endpoint_(station_of_endpoint),
       folder_(fs::absolute(setup.apps_folder)),
       shown_folder_(folder_),
-      no_input_(open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null") {
+      no_input_(open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"),
+      most_waiting_(most_waiting_shells()) {
   fs::create_directories(folder_);
   if (may_change_user())
     fs::permissions(folder_, fs::perms::group_exec | fs::perms::others_exec, fs::perm_options::add);
@@ -80,11 +87,15 @@ Applications::Applications(const AppSetup& setup, Sandbox& sandbox,
   for (const App& app : setup.network.scenario().apps) {
     if (setup.placement.host_of_endpoint[app.endpoint] != setup.host) continue;
     make_out_folder(app.name);
-    jobs_.push_back({&app, create_log(folder_ / log_name(app, STDOUT_FILENO)),
-                     create_log(folder_ / log_name(app, STDERR_FILENO))});
+    for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) create_log(folder_ / log_name(app, stream));
+    jobs_.push_back({&app});
   }
   std::stable_sort(jobs_.begin(), jobs_.end(),
                    [](const Job& a, const Job& b) { return a.app->start < b.app->start; });
+  while (prepared_ < std::min(jobs_.size(), most_waiting_)) prepare(jobs_[prepared_++]);
+  for (const Job& job : std::span{jobs_}.first(prepared_)) {
+    if (!job.gate.value().wait_for_shell(kLongestWaitForShell)) break;
+  }
 }
 
 Applications::~Applications() { stop_launching(); }
@@ -112,19 +123,36 @@ void Applications::make_out_folder(const std::string& name) const {
 void Applications::start() {
   const std::set<std::string>& algorithms = sandbox_.congestion_controls();
   setup_.recorder.describe({kernel_release(), {algorithms.begin(), algorithms.end()}});
-  launcher_ = std::thread{[this] { guarded([this] { launch_in_turn(); }); }};
+  launcher_ = std::thread{[this] { guarded([this] { start_in_turn(); }); }};
 }
 
-void Applications::launch_in_turn() {
+void Applications::prepare(Job& job) {
+  const App& app = *job.app;
+  LaunchSpec spec{.command = {"/bin/sh", "-c", std::string{StartGate::kScript}},
+                  .environment = setup_.environment,
+                  .folder = setup_.working_folder,
+                  .logs = true};
+  set_variable(spec.environment, "SKEIN_ENV", app.exports);
+  set_variable(spec.environment, "SKEIN_COMMAND", app.command);
+  place(spec, EndpointId{app.endpoint}, app.name);
+  const FileDescriptor out = create_log(folder_ / log_name(app, STDOUT_FILENO)),
+                       err = create_log(folder_ / log_name(app, STDERR_FILENO)),
+                       gate = job.gate.emplace().take_shells_end();
+  job.process = sandbox_.launch(spec, no_input_.get(), out.get(), err.get(), gate.get());
+}
+
+void Applications::start_in_turn() {
   name_and_pin_thread("skein-apps", {});
   RunTime next_look{};
-  for (auto next = jobs_.begin(); !is_stopping_ && !jobs_.empty();) {
+  for (size_t started = 0; !is_stopping_ && !jobs_.empty();) {
     const RunTime now = setup_.clock.now();
-    const RunTime start = next == jobs_.end() ? kNever : RunTime{next->app->start};
+    const RunTime start = started == prepared_ ? kNever : RunTime{jobs_[started].app->start};
     if (now >= start) {
-      launch(*next++);
+      jobs_[started++].gate.value().open(now);
+    } else if (prepared_ < std::min(jobs_.size(), started + most_waiting_)) {
+      prepare(jobs_[prepared_++]);
     } else if (now >= next_look) {
-      report_failures();
+      look_at(std::span{jobs_}.first(started));
       next_look = setup_.clock.now() + kLookInterval;
     } else {
       std::unique_lock lock{mutex_};
@@ -133,24 +161,13 @@ void Applications::launch_in_turn() {
   }
 }
 
-void Applications::launch(Job& job) {
-  LaunchSpec spec{.command = {"/bin/sh", "-c", job.app->command},
-                  .environment = setup_.environment,
-                  .folder = setup_.working_folder,
-                  .logs = true};
-  pass_exports(*job.app, spec);
-  place(spec, EndpointId{job.app->endpoint}, job.app->name);
-  job.process = sandbox_.launch(spec, no_input_.get(), job.out.get(), job.err.get());
-  job.out = {};
-  job.err = {};
-}
-
-void Applications::report_failures() {
-  for (Job& job : jobs_) {
-    if (failures_reported_ == kMostEarlyFailures) return;
-    if (job.outcome || !job.process || !job.process->has_ended()) continue;
+void Applications::look_at(std::span<Job> started) {
+  for (Job& job : started) {
+    if (job.outcome) continue;
+    job.gate.value().passed(setup_.clock);
+    if (!job.process.value().has_ended()) continue;
     const AppOutcome& outcome = outcome_of(job);
-    if (!outcome.failed) continue;
+    if (!outcome.failed || failures_reported_ == kMostEarlyFailures) continue;
     setup_.recorder.report({outcome.name, outcome.endpoint, outcome.status, outcome.failed});
     ++failures_reported_;
   }
@@ -158,14 +175,23 @@ void Applications::report_failures() {
 
 const AppOutcome& Applications::outcome_of(Job& job) const {
   if (job.outcome) return *job.outcome;
+  const RunTime start{job.app->start}, run_end{setup_.network.scenario().duration};
   AppOutcome& outcome = job.outcome.emplace(AppOutcome{job.app->name, EndpointId{job.app->endpoint}});
-  outcome.never_started = !job.process;
-  if (!job.process) return outcome;
-  const ProcessEnd end = job.process->wait();
-  outcome.status = end.status;
-  outcome.ended = setup_.clock.now() - (std::chrono::steady_clock::now() - end.time);
-  outcome.failed = end.status != 0 && !end.was_told_to_stop;
-  outcome.excuse_exit_from(RunTime{setup_.network.scenario().duration});
+  if (job.gate && job.gate->is_open()) {
+    const ProcessEnd end = job.process.value().wait();
+    const std::optional<RunTime> began = job.gate->passed(setup_.clock);
+    // One that could not be prepared has failed.
+    if (began || !end.was_told_to_stop) {
+      outcome.status = end.status;
+      outcome.start_late = began.value_or(start) - start;
+      outcome.ended = std::max(start, setup_.clock.now() - (std::chrono::steady_clock::now() - end.time));
+      outcome.failed = end.status != 0 && !end.was_told_to_stop;
+      outcome.excuse_exit_from(run_end);
+      return outcome;
+    }
+  }
+  outcome.never_started = true;
+  outcome.start_late = std::max(std::min(stopped_, run_end) - start, Nanos{0});
   return outcome;
 }
 
@@ -207,12 +233,14 @@ std::unique_ptr<GuestProcess> Applications::exec(EndpointId endpoint, LaunchSpec
 }
 
 std::vector<AppOutcome> Applications::stop(Nanos grace) {
+  const bool has_begun = launcher_.joinable();
   stop_launching();
+  if (has_begun) stopped_ = setup_.clock.now();
   Harms harms = sandbox_.stop(grace);
   std::vector<AppOutcome> outcomes;
   for (Job& job : std::exchange(jobs_, {})) {
     AppOutcome& outcome = outcomes.emplace_back(outcome_of(job));
-    if (!job.process) continue;
+    if (outcome.never_started || !job.process) continue;
     const Harm& harm = harms[job.process->number()];
     outcome.killed = harm.killed;
     for (const UnwrittenLog& log : harm.unwritten)

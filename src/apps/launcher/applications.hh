@@ -3,8 +3,10 @@
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
+#include <span>
 #include <thread>
 
+#include "apps/launcher/start_gate.hh"
 #include "apps/sandbox/sandbox.hh"
 #include "base/run_clock.hh"
 #include "base/temporary_folder.hh"
@@ -31,6 +33,7 @@ struct AppOutcome {
   bool failed = false;  // It ended badly before it was told to stop.
   bool killed = false;  // Some process of it outlasted the grace time.
   bool never_started = false;
+  Nanos start_late{0};  // How long past its start it waited, whether or not it then began.
   RunTime ended{};
   std::vector<FilePiece> unwritten;  // The ends of NAME.out and NAME.err, if the disk has refused them.
   std::error_code lost_output;       // The disk's error, if it refused more than that.
@@ -51,7 +54,7 @@ class GuestProcess {
 // Runs one host's share of the scenario's `apps`, and the commands of `skein exec`, in its sandbox.
 class Applications {
  public:
-  // Makes each application's files and folder.
+  // Makes each application's files and folder, and brings its shell to its gate.
   Applications(const AppSetup& setup, Sandbox& sandbox, const std::vector<uint32_t>& station_of_endpoint);
   ~Applications();
 
@@ -63,16 +66,16 @@ class Applications {
  private:
   struct Job {
     const App* app = nullptr;
-    FileDescriptor out, err;
+    std::optional<StartGate> gate;  // These two once it is prepared.
     std::optional<SandboxProcess> process;
     std::optional<AppOutcome> outcome;  // Once its process has been waited for.
   };
 
   void make_alias();
   void make_out_folder(const std::string& name) const;
-  void launch_in_turn();
-  void launch(Job& job);
-  void report_failures();
+  void prepare(Job& job);
+  void start_in_turn();
+  void look_at(std::span<Job> started);
   const AppOutcome& outcome_of(Job& job) const;
   void stop_launching();
   void place(LaunchSpec& spec, EndpointId endpoint, const std::string& out_name) const;
@@ -84,7 +87,10 @@ class Applications {
   std::optional<TemporaryFolder> alias_;
   std::filesystem::path shown_folder_;  // The name by which applications know folder_.
   FileDescriptor no_input_;
-  std::vector<Job> jobs_;  // In order of start.
+  std::vector<Job> jobs_;      // In order of start.
+  const size_t most_waiting_;  // Shells at their gates.
+  size_t prepared_ = 0;
+  RunTime stopped_{};
   size_t failures_reported_ = 0;
   std::mutex mutex_;
   std::condition_variable stopping_;

@@ -8,7 +8,7 @@
 namespace skein {
 namespace {
 
-constexpr size_t kMostFiles = 4;
+constexpr size_t kMostFiles = 5;
 
 struct alignas(cmsghdr) FileSpace {
   std::array<char, CMSG_SPACE(kMostFiles * sizeof(int))> bytes{};

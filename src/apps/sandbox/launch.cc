@@ -1,5 +1,6 @@
 #include "apps/sandbox/launch.hh"
 
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 
@@ -13,6 +14,14 @@
 
 namespace skein {
 namespace {
+
+constexpr int kGate = 3;
+
+// It replaces one of init's descriptors, so nothing may need those later.
+void pass_on_gate(const FileDescriptor& gate) {
+  check_call(dup2(gate.get(), kGate), "pass on the gate");
+  check_call(fcntl(kGate, F_SETFD, 0), "pass on the gate");
+}
 
 // A host started in a shell's background ignores SIGINT, and its applications would inherit that.
 void restore_signals() {
@@ -60,6 +69,7 @@ void become_command(LaunchSpec spec, uint64_t open_files, const Station& station
     enter_station(station, spec.folder);
     if (!spec.bind_at.empty()) show_folder(spec.bind_from, spec.bind_at);
     pass_on_network_capabilities();
+    if (files.size() > kGate) pass_on_gate(files[kGate]);
     set_open_file_limit(open_files);
     restore_signals();
     run(spec);

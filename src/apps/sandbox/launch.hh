@@ -6,8 +6,8 @@
 
 namespace skein {
 
-// Turns a newly forked process into the command, in a session of its own on the station. `files` starts with
-// its standard input, output and error. The process must have a host-name namespace of its own.
+// Turns a newly forked process into the command, in a session of its own on the station. `files` become its
+// first descriptors. The process must have a host-name namespace of its own.
 [[noreturn]] void become_command(LaunchSpec spec, uint64_t open_files, const Station& station,
                                  std::span<const FileDescriptor> files);
 

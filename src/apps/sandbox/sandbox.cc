@@ -14,6 +14,7 @@
 #include "apps/sandbox/channel.hh"
 #include "apps/sandbox/mounts.hh"
 #include "apps/sandbox/netlink.hh"
+#include "apps/sandbox/stations.hh"
 #include "apps/sandbox/steering.hh"
 #include "base/process.hh"
 
@@ -38,14 +39,14 @@ pid_t spawn_helper(const FileDescriptor& channel) {
       {.in = channel.get(), .own_session = true, .keep_signal_mask = true, .program = "/proc/self/exe"});
 }
 
-Channel::Message receive_files(Channel& channel) {
+Channel::Message receive_step(Channel& channel) {
   std::optional<Channel::Message> message = channel.receive();
   if (!message) throw std::runtime_error("the endpoints' sandbox ended while it was being set up");
-  if (message->files.empty()) throw std::runtime_error(message->body.at("error").get<std::string>());
+  if (message->body.contains("error")) throw std::runtime_error(message->body["error"].get<std::string>());
   return std::move(*message);
 }
 
-FileDescriptor receive_file(Channel& channel) { return std::move(receive_files(channel).files.front()); }
+FileDescriptor receive_file(Channel& channel) { return std::move(receive_step(channel).files.at(0)); }
 
 std::string read_from_start(const FileDescriptor& file) {
   std::string text;
@@ -97,14 +98,17 @@ void Sandbox::receive_sockets(const SandboxSpec& spec) {
   while (receiving_sockets_.size() < spec.receiving_sockets)
     receiving_sockets_.push_back(receive_file(*channel_));
   while (sending_sockets_.size() < spec.sending_sockets) sending_sockets_.push_back(receive_file(*channel_));
-  while (listeners_.size() < spec.stations.size()) {
-    Channel::Message station = receive_files(*channel_);
+  for (const StationSpec& asked : spec.stations) {
+    Channel::Message station = receive_step(*channel_);
     listeners_.push_back(std::move(station.files.at(0)));
     probes_.push_back({std::move(station.files.at(1)), station.body.at("interface").get<int>()});
     if (station.files.size() > 2) probes_.back().tap = std::move(station.files[2]);
     is_steered_ = is_steered_ || probes_.back().tap;
-    congestion_controls_.insert(station.body.at("congestion_control").get<std::string>());
+    const auto control = station.body.at("congestion_control").get<std::string>();
+    congestion_controls_.insert(control);
+    if (asked.congestion_control.empty() && control != kDefaultCongestionControl) stand_in_control_ = control;
   }
+  keeps_output_blocking_ = receive_step(*channel_).body.at("keeps_output_blocking").get<bool>();
 }
 
 void Sandbox::end_helper() noexcept {
@@ -172,11 +176,12 @@ std::vector<uint64_t> Sandbox::hub_counts(unsigned column) const {
   return counts;
 }
 
-SandboxProcess Sandbox::launch(const LaunchSpec& spec, int in, int out, int err) {
+SandboxProcess Sandbox::launch(const LaunchSpec& spec, int in, int out, int err, int gate) {
   const uint64_t number = launches_++;
   SocketPair end = make_socket_pair();
-  channel_->send({{"launch", spec}, {"process", number}, {"open_files", users_open_files_}},
-                 {in, out, err, end.given.get()});
+  std::vector<int> files{in, out, err, gate, end.given.get()};
+  std::erase(files, -1);
+  channel_->send({{"launch", spec}, {"process", number}, {"open_files", users_open_files_}}, files);
   return {channel_, number, std::move(end.kept)};
 }
 

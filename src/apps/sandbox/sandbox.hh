@@ -81,12 +81,16 @@ class Sandbox {
   uint32_t frames_taken(uint32_t station) const noexcept;
   // Every one that some station starts with.
   const std::set<std::string>& congestion_controls() const { return congestion_controls_; }
+  // What stations that name none have, if the machine does not allow them the default. Otherwise empty.
+  const std::string& stand_in_control() const { return stand_in_control_; }
+  // See BlockingOutput.
+  bool keeps_output_blocking() const { return keeps_output_blocking_; }
   // How many frames each station has sent so far.
   std::vector<uint64_t> frames_sent() const;
   // And how many more never reached the hub: the sender's core had a full backlog.
   std::vector<uint64_t> frames_refused() const;
-  // A command that cannot start says why on `err`, and ends with 126 or 127.
-  SandboxProcess launch(const LaunchSpec& spec, int in, int out, int err);
+  // A command that cannot start says why on `err`, and ends with 126 or 127. A `gate` becomes descriptor 3.
+  SandboxProcess launch(const LaunchSpec& spec, int in, int out, int err, int gate = -1);
   // Ends every process as WindDown describes, and returns when all have gone and their logs are written, with
   // the launches that came to harm. The network stays. Later launches end at once.
   Harms stop(Nanos grace);
@@ -106,11 +110,12 @@ class Sandbox {
   const uint64_t users_open_files_;
   std::shared_ptr<Channel> channel_;
   pid_t helper_ = 0;
-  bool is_steered_ = false;
+  bool is_steered_ = false, keeps_output_blocking_ = false;
   std::vector<FileDescriptor> receiving_sockets_, sending_sockets_, listeners_;
   std::vector<Probe> probes_;
   mutable std::mutex asking_;  // From a request on a probe until its answer.
   std::set<std::string> congestion_controls_;
+  std::string stand_in_control_;
   FileDescriptor stations_folder_, layers_, hub_counters_;
   std::atomic<uint64_t> launches_{0};
 };

@@ -9,6 +9,7 @@
 #include <map>
 #include <optional>
 
+#include "apps/sandbox/blocking_output.hh"
 #include "apps/sandbox/launch.hh"
 #include "apps/sandbox/output_relay.hh"
 #include "apps/sandbox/processes.hh"
@@ -41,9 +42,13 @@ class Supervisor {
   }
 
   void run() {
+    channel_.send({{"keeps_output_blocking", blocking_output_.requests() >= 0}});
     while (true) {
-      std::array<pollfd, 2> ready{{{channel_.fd(), POLLIN, 0}, {child_signals_.get(), POLLIN, 0}}};
+      std::array<pollfd, 3> ready{{{channel_.fd(), POLLIN, 0},
+                                   {child_signals_.get(), POLLIN, 0},
+                                   {blocking_output_.requests(), POLLIN, 0}}};
       poll(ready.data(), ready.size(), stop_waiters_.empty() ? -1 : kStoppingPollMs);
+      if ((ready[2].revents & POLLIN) != 0) blocking_output_.answer();
       signalfd_siginfo seen{};
       if (ready[1].revents != 0) check_call(read(child_signals_.get(), &seen, sizeof seen), "read a signal");
       if (!reap()) {
@@ -75,7 +80,7 @@ class Supervisor {
       const auto spec = body["launch"].get<LaunchSpec>();
       launch(spec, body["open_files"].get<uint64_t>(),
              {body["process"].get<uint64_t>(), spec.terminal, std::move(request.files.back())},
-             request.files);
+             std::span{request.files}.first(request.files.size() - 1));
     } else if (body.contains("signal")) {
       signal_group(body["process"].get<uint64_t>(), body["signal"].get<int>());
     } else {
@@ -92,6 +97,8 @@ class Supervisor {
         files[STDOUT_FILENO] = relay_.open(child.number, STDOUT_FILENO, files[STDOUT_FILENO]);
         files[STDERR_FILENO] = relay_.open(child.number, STDERR_FILENO, files[STDERR_FILENO]);
       }
+      blocking_output_.keep(files[STDOUT_FILENO]);
+      blocking_output_.keep(files[STDERR_FILENO]);
       lineages_.begin(child.number);
       process = check_call(fork(), "cannot start a process");
     } catch (const std::system_error& error) {
@@ -147,6 +154,7 @@ class Supervisor {
   FileDescriptor child_signals_;
   OutputRelay relay_;                  // Made once the signals are blocked.
   std::set<std::string> hosts_pipes_;  // Given as standard input.
+  BlockingOutput blocking_output_;
   std::map<pid_t, Child> children_;
   Lineages lineages_;
   std::optional<WindDown> wind_down_;

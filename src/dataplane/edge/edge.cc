@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "apps/api/endpoint_api.hh"
+#include "apps/launcher/open_files.hh"
 #include "apps/sandbox/scratch.hh"
 #include "base/cgroup.hh"
 #include "base/thread_failures.hh"
@@ -83,6 +84,7 @@ struct Edge::Parts {
   }
 
   void open_endpoints(uint32_t share_count) {
+    require_open_files(setup.network.scenario(), setup.placement, setup.host);
     setup.pool.prepare_for(usual_in_flight(setup.network.scenario()));
     std::filesystem::create_directories(setup.apps_folder);
     if (setup.own_scratch)

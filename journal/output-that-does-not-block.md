@@ -1,0 +1,35 @@
+# Keeping the output of a program that does not wait
+
+**Problem.** An independent check run by a model had Node.js print 20,000 rows and call `process.exit()`. The result had 65,536 bytes of them, and was `valid`. `skein exec` did the same.
+Node makes a pipe non-blocking, queues what does not fit, and drops that queue as it exits. It writes to a file at once. Standard output became a pipe because [opening `/dev/stderr` emptied the file](bug-dev-stderr-erases-output.md).
+
+Only the last option was built.
+
+| considered | |
+|---|---|
+| A file again | `> /dev/stderr` empties it, and then writes over what others append |
+| A larger pipe | A user may have 1 MiB, which only moves the limit |
+| A socket with a large buffer | `/dev/stdout` cannot be opened |
+| A file in memory, sealed against shrinking | `> /dev/stdout` fails |
+| A terminal | Programs print colours and progress bars |
+| The relay clears `O_NONBLOCK` | It comes too late for the first write, which may be the only one |
+| A FUSE file that only grows | Right for every program, but each write waits for skein's thread, which changes a program's timing. Containers often lack `/dev/fuse` |
+| A seccomp filter that ignores `FIONBIO` on descriptors 1 and 2 | It cannot tell skein's pipe from a socket that a daemon has there |
+| **Seccomp reports the request, and init ignores it for skein's own pipes** | The pipe then behaves as a file does: the request succeeds, and writes are whole |
+
+The filter passes only `FIONBIO`, and `F_SETFL` with `O_NONBLOCK`, on descriptors 1 and 2. Init tells the pipe by its inode, and borrows nothing, so it needs no right to trace. The relay is unchanged, and so is what it does on a full disk.
+
+**Cost.** Such a request waits for init, and a signal whose handler lacks `SA_RESTART` can make it fail with `EINTR`, as [a choice of congestion control could](bug-congestion-choice-fails-with-eintr.md). libuv tries again, and programs ask once.
+Applications cannot install a seccomp notifier of their own. A program that sets the flag through a copy of the descriptor, or is 32-bit, gets the non-blocking pipe that it asked for.
+Before Linux 5.7, or under a container manager that already listens through seccomp, the kernel refuses the filter, and the result has a warning.
+
+**Tests.** In `tests/system/test_standard_streams.py` and `test_exec_output.py`, a program writes 5 MB to each stream with one non-blocking call.
+
+## Two leads about `skein exec`
+
+Both were bugs, and each has a test that failed on 0.4.0.
+
+| lead | cause | fix |
+|---|---|---|
+| It exited with 1 on a non-blocking standard output | It took `EAGAIN` for a fault | It waits for room. On input, `EAGAIN` is no longer the end |
+| Under `stty tostop` it stopped, and outlived `kill` | A write in the background stopped the client, which had blocked SIGTERM so as to pass it on. The command ran on | It ignores SIGTTOU, and so goes on printing and passing signals on |

@@ -1,0 +1,87 @@
+#include "apps/sandbox/blocking_output.hh"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <array>
+#include <bit>
+
+namespace skein {
+namespace {
+
+constexpr uint32_t place_of_argument(size_t number) {
+  return static_cast<uint32_t>(offsetof(seccomp_data, args) + number * sizeof(uint64_t)) +
+         (std::endian::native == std::endian::big ? 4 : 0);
+}
+
+// Gives nothing if the kernel refuses, as it does where a container's manager already listens. Another
+// architecture's calls of the same numbers do not take such arguments.
+FileDescriptor listen_for_requests() {
+  std::array<sock_filter, 14> steps{{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ioctl, 0, 2),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(1)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, FIONBIO, 5, 9),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fcntl, 0, 8),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(1)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, F_SETFL, 0, 6),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(2)),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, O_NONBLOCK, 0, 4),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(0)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, STDOUT_FILENO, 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, STDERR_FILENO, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  }};
+  const sock_fprog program{steps.size(), steps.data()};
+  // TSYNC_ESRCH only makes Linux before 5.7 refuse, since not all of those can let a call go on. Linux before
+  // 5.19 lacks the flag that keeps signals from a call which has been received.
+  constexpr auto kFlags =
+      SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_SPEC_ALLOW | SECCOMP_FILTER_FLAG_TSYNC_ESRCH;
+  for (const unsigned long shield : {SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV, 0UL}) {
+    const auto listener =
+        static_cast<int>(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, kFlags | shield, &program));
+    if (listener >= 0) return {listener, "listen to system calls"};
+  }
+  return {};
+}
+
+// FIONBIO also clears the flag, which a program may have set through a copy of the descriptor.
+bool asks_to_block(const seccomp_notif& call) {
+  int is_on = 1;
+  const iovec here{&is_on, sizeof is_on}, there{std::bit_cast<void*>(call.data.args[2]), sizeof is_on};
+  if (call.data.nr == SYS_ioctl) process_vm_readv(static_cast<pid_t>(call.pid), &here, 1, &there, 1, 0);
+  return is_on == 0;
+}
+
+}  // namespace
+
+BlockingOutput::BlockingOutput() : listener_(listen_for_requests()) {}
+
+void BlockingOutput::keep(const FileDescriptor& output) {
+  struct stat status {};
+  if (fstat(output.get(), &status) == 0 && S_ISFIFO(status.st_mode))
+    pipes_.emplace(status.st_dev, status.st_ino);
+}
+
+void BlockingOutput::answer() const {
+  seccomp_notif call{};
+  if (ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_RECV, &call) < 0) return;  // A signal took it back.
+  seccomp_notif_resp answer{.id = call.id};
+  if (!is_kept(call) || asks_to_block(call)) answer.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
+  ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_SEND, &answer);
+}
+
+bool BlockingOutput::is_kept(const seccomp_notif& call) const {
+  struct stat status {};
+  const std::string path = fmt::format("/proc/{}/fd/{}", call.pid, static_cast<int>(call.data.args[0]));
+  return stat(path.c_str(), &status) == 0 && pipes_.contains({status.st_dev, status.st_ino});
+}
+
+}  // namespace skein

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <set>
+
+#include "base/file_descriptor.hh"
+
+struct seccomp_notif;
+
+namespace skein {
+
+// Keeps commands from making skein's output pipes non-blocking. A program that does so, as Node.js does with
+// any pipe, drops what did not fit when it exits. As with a file, the request succeeds and changes no write.
+//
+// Seccomp reports each such request for descriptor 1 or 2 by a process that the constructing thread forks
+// later. That thread must make none itself. Where the kernel refuses to report, nothing is kept.
+class BlockingOutput {
+ public:
+  BlockingOutput();
+
+  // Does nothing unless it is a pipe.
+  void keep(const FileDescriptor& output);
+  // When this is readable, a process waits for answer(). Negative if the kernel has refused.
+  int requests() const { return listener_.get(); }
+  void answer() const;
+
+ private:
+  bool is_kept(const seccomp_notif& call) const;
+
+  FileDescriptor listener_;
+  std::set<std::pair<dev_t, ino_t>> pipes_;
+};
+
+}  // namespace skein
