@@ -1,5 +1,6 @@
 #include "tools/client/cluster_control.hh"
 
+#include <numeric>
 #include <thread>
 
 #include "tools/client/in_parallel.hh"
@@ -15,9 +16,15 @@ void stop_and_wait(Watcher& watcher) {
 
 // Hosts pass a stop on, but not across a partition.
 void ask_to_stop(const HostDirectory& directory, const std::string& run) {
-  in_parallel(directory.size(), [&](size_t host) {
+  std::vector<size_t> hosts(directory.size());
+  std::iota(hosts.begin(), hosts.end(), 0);
+  ask_to_stop(directory, run, hosts);
+}
+
+void ask_to_stop(const HostDirectory& directory, const std::string& run, const std::vector<size_t>& hosts) {
+  in_parallel(hosts.size(), [&](size_t at) {
     try {
-      directory.connect(host)->ask<Done>(AskStop{run}, HostDirectory::kAnswerWithin);
+      directory.connect(hosts[at])->ask<Done>(AskStop{run}, HostDirectory::kAnswerWithin);
       return true;
     } catch (const WireError&) {
       return false;

@@ -21,18 +21,21 @@ std::vector<Reply> follow(const HostDirectory& directory, const std::string& run
                           const std::function<bool(Nanos)>& worth_waiting) {
   Watcher watcher(directory, run);
   std::future<void> stopping;
-  bool is_stopped = false;
+  std::vector<size_t> to_stop;
   for (auto heard = std::chrono::steady_clock::now();; std::this_thread::sleep_for(kPollInterval)) {
     if (progress != nullptr && is_newly_interrupted())
       progress->say("stopping; interrupt again to leave now, and get the result later with `skein fetch`");
     // Any host may be cut off as it is asked, so all are asked until the run is over.
-    if ((was_interrupted() || std::exchange(is_stopped, false)) &&
-        (!stopping.valid() || stopping.wait_for(0s) == std::future_status::ready))
-      stopping = std::async(std::launch::async, [&] { ask_to_stop(directory, run); });
+    if ((was_interrupted() || !to_stop.empty()) &&
+        (!stopping.valid() || stopping.wait_for(0s) == std::future_status::ready)) {
+      stopping = std::async(std::launch::async, [&, hosts = std::exchange(to_stop, {})] {
+        was_interrupted() ? ask_to_stop(directory, run) : ask_to_stop(directory, run, hosts);
+      });
+    }
     try {
       const std::optional<Status> status = watcher.poll();
       if (!status) return watcher.replies();
-      is_stopped = is_stopped_across_a_partition(*status);
+      to_stop = hosts_to_stop(*status, watcher.passed_on(), directory.cluster());
       if (progress != nullptr && status->is_running()) progress->show(status->summary);
       heard = std::chrono::steady_clock::now();
     } catch (const Unreachable&) {

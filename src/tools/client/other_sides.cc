@@ -85,10 +85,22 @@ UnseenSide unseen_side_of(const std::string& run, const std::string& summary, co
   return unseen;
 }
 
-bool is_stopped_across_a_partition(const Status& status) {
-  if (!status.is_running() || status.out_of_reach.empty()) return false;
-  const nlohmann::json stop = nlohmann::json::parse(status.summary).at("stopped");
-  return !stop.is_null() && stop.at("reason") == "asked";
+// The user's stop is for every host. One that hosts came to themselves must not end a side that is down only
+// for want of its word.
+std::vector<size_t> hosts_to_stop(const Status& status, HostSet others, const Cluster& cluster) {
+  if (!status.is_running() || status.out_of_reach.empty()) return {};
+  const nlohmann::json summary = nlohmann::json::parse(status.summary);
+  if (summary.at("stopped").is_null()) return {};
+  const bool was_asked = summary.at("stopped").at("reason") == "asked";
+  const nlohmann::json& hosts = summary.at("hosts");
+  const HostSet heard = others | only(status.word.facts.host);
+  std::vector<size_t> positions;
+  for (const HostId host : hosts_in(first_hosts(hosts.size()))) {
+    const nlohmann::json& entry = hosts[index_of(host)];
+    if (was_asked || (contains(heard, host) && entry.at("state") != "up"))
+      positions.push_back(position_of(entry, cluster));
+  }
+  return positions;
 }
 
 void OtherSides::take_survey(const std::string& run, const std::vector<Reply>& replies) {

@@ -23,8 +23,9 @@ struct UnseenSide {
 // `summary` is any of the run's.
 UnseenSide unseen_side_of(const std::string& run, const std::string& summary, const Cluster& cluster,
                           const std::vector<Reply>& replies);
-// Whether the side that is up was asked to stop, and some host may not have heard of that.
-bool is_stopped_across_a_partition(const Status& status);
+// Once the side that is up has stopped, the positions of the hosts that are to be told so. `status` was made
+// with the words of `others`.
+std::vector<size_t> hosts_to_stop(const Status& status, HostSet others, const Cluster& cluster);
 
 // A client watches a run through one host. This collects the status of the hosts which that one cannot reach.
 // Passed on to the watched host, it shows whether they are dead or across a partition, and so which side is

@@ -52,6 +52,7 @@ std::optional<Status> Watcher::poll(const std::function<void()>& on_wait) {
       channel_.reset();
     }
     if (std::optional<Status> fresh = ask_present_host()) return fresh;
+    passed_on_ = 0;
     if (status->out_of_reach.empty() || tries == kMostSurveys) return status;
   }
 }
@@ -121,7 +122,10 @@ Status Watcher::ask_with_other_sides() {
 }
 
 Status Watcher::ask_status() {
-  const Reply reply{channel_->ask<Status>(AskStatus{run_, others_.words(), counted_}, kQuickly)};
+  const AskStatus request{run_, others_.words(), counted_};
+  const Reply reply{channel_->ask<Status>(request, kQuickly)};
+  passed_on_ = 0;
+  for (const Progress& word : request.others) passed_on_ |= only(word.facts.host);
   others_.take(host_, reply);
   return reply.status.value();
 }

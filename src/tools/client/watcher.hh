@@ -32,6 +32,8 @@ class Watcher {
   const HostDirectory& directory() const { return directory_; }
   // The host that gave the last status.
   size_t host() const { return host_; }
+  // The hosts of the run whose words that one was given for it.
+  HostSet passed_on() const { return passed_on_; }
   // What all the hosts said, when they were last asked.
   const std::vector<Reply>& replies() const { return replies_; }
 
@@ -53,6 +55,7 @@ class Watcher {
   std::vector<std::string> out_of_reach_;  // Of that host, when it was last compared with the others.
   std::unique_ptr<ControlChannel> channel_;
   OtherSides others_;
+  HostSet passed_on_ = 0;
   std::vector<Counts> counted_;  // In the last status that it gave, so that no later one has less.
 };
 
