@@ -1,7 +1,6 @@
 #include "apps/api/api_connection.hh"
 
 #include <boost/beast/http/chunk_encode.hpp>
-#include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
 #include <sstream>
 
@@ -20,11 +19,20 @@ constexpr std::chrono::seconds kClientTime{5};
 constexpr size_t kLongestBacklog = size_t{256} << 10;
 constexpr unsigned kHttp11 = 11;
 
+// Any page may read an answer. Only a browser on the endpoint reaches the API, and only from the run's
+// endpoints can it have loaded a page.
 http::response<http::string_body> response_with(http::status status, const char* content_type) {
   http::response<http::string_body> response{status, kHttp11};
   response.set(http::field::cache_control, "no-store");
   response.set(http::field::content_type, content_type);
+  response.set(http::field::access_control_allow_origin, "*");
   response.keep_alive(false);
+  return response;
+}
+
+http::response<http::string_body> json_response(http::status status, std::string json) {
+  auto response = response_with(status, "application/json");
+  response.body() = std::move(json);
   return response;
 }
 
@@ -110,18 +118,25 @@ void ApiConnection::wait_for_hang_up() {
 }
 
 void ApiConnection::refuse_method(Method allowed) {
-  reply(Status::method_not_allowed, error_message("use " + std::string{http::to_string(allowed)}), allowed);
+  auto response = json_response(Status::method_not_allowed,
+                                error_message("use " + std::string{http::to_string(allowed)}));
+  response.set(http::field::allow, http::to_string(allowed));
+  reply(std::move(response));
 }
 
-void ApiConnection::reply(Status status, std::string json) {
-  reply(status, std::move(json), Method::unknown);
+void ApiConnection::offer_method(Method allowed) {
+  auto response = response_with(Status::ok, "text/plain");
+  response.set(http::field::allow, http::to_string(allowed));
+  response.set(http::field::access_control_allow_methods, http::to_string(allowed));
+  response.set(http::field::access_control_allow_headers, "*");
+  response.set("Access-Control-Allow-Private-Network", "true");  // Chromium asks before it calls loopback.
+  reply(std::move(response));
 }
 
-void ApiConnection::reply(Status status, std::string json, Method allowed) {
+void ApiConnection::reply(Status status, std::string json) { reply(json_response(status, std::move(json))); }
+
+void ApiConnection::reply(Response response) {
   is_replied_ = true;
-  auto response = response_with(status, "application/json");
-  if (allowed != Method::unknown) response.set(http::field::allow, http::to_string(allowed));
-  response.body() = std::move(json);
   response.prepare_payload();
   const std::string bytes = serialized(response);
   send(boost::asio::buffer(bytes));

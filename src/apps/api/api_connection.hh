@@ -8,6 +8,7 @@
 #include "base/http_request.hh"
 // After that, which brings what Boost 1.74 lacks.
 #include <boost/asio/steady_timer.hpp>
+#include <boost/beast/http/string_body.hpp>
 
 namespace skein {
 
@@ -29,6 +30,8 @@ class ApiConnection : public std::enable_shared_from_this<ApiConnection> {
   void start(Handler handler);
   void reply(Status status, std::string json);
   void refuse_method(Method allowed);
+  // Answers the OPTIONS request that a browser sends before some others.
+  void offer_method(Method allowed);
   void begin_stream();
   // Does nothing unless this is a stream. A reader that falls far behind is cut off.
   void stream(std::string_view lines);
@@ -38,10 +41,12 @@ class ApiConnection : public std::enable_shared_from_this<ApiConnection> {
   bool is_open() const { return socket_.is_open(); }
 
  private:
+  using Response = boost::beast::http::response<boost::beast::http::string_body>;
+
   void read_header(Handler handler);
   void read_body(Handler handler);
   void handle(boost::system::error_code error, const Handler& handler);
-  void reply(Status status, std::string json, Method allowed);
+  void reply(Response response);
   void wait_for_hang_up();
   void limit_wait();
   template <typename Buffers>

@@ -144,6 +144,7 @@ class EndpointApi::Service {
       return connection.reply(Status::not_found,
                               error_message("use /link, /notices, /satellites or /handover"));
     const Method method = path == "/handover" ? Method::post : Method::get;
+    if (request.method == Method::options) return connection.offer_method(method);
     if (request.method != method) return connection.refuse_method(method);
     if (path == "/handover") {
       steering_.ask(endpoint, connection, request.body);

@@ -61,6 +61,23 @@ class ApiHttp : public testing::Test {
   std::vector<tcp::endpoint> addresses_;
 };
 
+TEST_F(ApiHttp, APageOfAnyOriginMayReadEveryAnswer) {
+  for (const std::string request : {"GET /link", "GET /satellites", "GET /notices", "GET /none", "PUT /link",
+                                    "POST /handover", "OPTIONS /handover"}) {
+    tcp::socket socket = send(0, request + " HTTP/1.1\r\nOrigin: http://server\r\n\r\n");
+    std::string header;
+    asio::read_until(socket, asio::dynamic_buffer(header), "\r\n\r\n");
+    EXPECT_THAT(header, HasSubstr("Access-Control-Allow-Origin: *\r\n")) << request;
+  }
+}
+
+TEST_F(ApiHttp, ABrowserIsToldThatItMayPostJson) {
+  const std::string answer = read_to_end(send(0, "OPTIONS /handover HTTP/1.1\r\n\r\n"));
+  EXPECT_THAT(answer, StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(answer, HasSubstr("Access-Control-Allow-Methods: POST\r\n"));
+  EXPECT_THAT(answer, HasSubstr("Access-Control-Allow-Headers: *\r\n"));
+}
+
 TEST_F(ApiHttp, EachEndpointSeesItsOwnLink) {
   rig.time = RunTime{510ms};
   const json link = get_link(1);
