@@ -23,7 +23,8 @@ class SharedRing {
   // The kernel leaves 16 bytes for the Ethernet header, and puts the Offloads just before that header.
   static constexpr uint32_t kSlotBytes =
       TPACKET_ALIGN(TPACKET_ALIGN(TPACKET2_HDRLEN + 16) + sizeof(Offloads) + kMtu);
-  static constexpr uint32_t kBlockBytes = 32'768, kSlotsPerBlock = kBlockBytes / kSlotBytes, kBlocks = 1638;
+  // A block must be whole pages, and some kernels for ARM and POWER have pages of 64 KiB.
+  static constexpr uint32_t kBlockBytes = 65'536, kSlotsPerBlock = kBlockBytes / kSlotBytes, kBlocks = 819;
   static constexpr uint32_t kSlots = kBlocks * kSlotsPerBlock;
 
   struct alignas(TPACKET_ALIGNMENT) Slot {
