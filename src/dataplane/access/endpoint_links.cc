@@ -52,7 +52,7 @@ void EndpointLinks::offer_up(RealHandle packet) {
   if (const Detail refusal = refusal_at_entry(entry); refusal != Detail::kNone)
     return setup_.accounts.drop(*packet, Fate::kNoLink, refusal);
   if (entry.too_big && share_a_pop(setup_.network, entry.from, entry.to) &&
-      cursor_.at(entry.sent).endpoints[setup_.network.terminal_of(entry.from)].down)
+      is_up_without_gateway(cursor_.at(entry.sent), entry.from))
     return answer_without_router(std::move(packet));
   packet->bound_for = cursor_.at(entry.sent).slot->satellite_of[setup_.network.terminal_of(entry.to)];
 
@@ -66,6 +66,12 @@ void EndpointLinks::offer_up(RealHandle packet) {
   attachments_[place].up.offer(std::move(packet));
   up_turns_.set(place, attachments_[place].up.next_turn());
   inject_crossed();
+}
+
+bool EndpointLinks::is_up_without_gateway(const Epoch& epoch, NodeId server) const {
+  const uint64_t now = index_of(epoch.id);
+  return epoch.endpoints[setup_.network.terminal_of(server)].down &&
+         !epoch.slot->version.calendar->is_down(server, now, now);
 }
 
 // For a packet that is too big for a server at its sender's PoP, which has no gateway left. The answer goes

@@ -61,8 +61,12 @@ std::string answer_to(const Network& network, const RealPacket& packet) {
   // A kernel takes no packet that comes from its own address.
   const IpAddress router =
       address_of(network, packet.node == entry.from ? entry.to : packet.node, ip->source.version);
-  return entry.too_big ? too_big(packet.bytes(), router, kStationTtl, path_mtu(network, entry.from, entry.to))
-                       : time_exceeded(packet.bytes(), router, kStationTtl);
+  if (entry.too_big)
+    return too_big(packet.bytes(), router, kStationTtl, path_mtu(network, entry.from, entry.to));
+  // Hops leave a packet's bytes alone, so it still has the TTL that it was sent with.
+  std::string as_it_came{packet.bytes()};
+  set_ttl(as_it_came, std::min<uint8_t>(ip->ttl, 1));
+  return time_exceeded(as_it_came, router, kStationTtl);
 }
 
 }  // namespace skein

@@ -1,6 +1,7 @@
 #include "dataplane/edge/receiver.hh"
 
 #include "dataplane/access/packet_entry.hh"
+#include "dataplane/io/next_hop.hh"
 #include "dataplane/packet/ip_packet.hh"
 
 namespace skein {
@@ -91,6 +92,9 @@ void Receiver::read_ring(uint64_t most, RunTime since) {
 
 void Receiver::enter(const RingReader::TimedFrame& timed) {
   const PacketRing::Frame& frame = timed.frame;
+  if (std::string answer = next_hops_answer(frame.ethernet); !answer.empty())
+    return transmitter_of(frame.station).post_answer(frame.station, std::move(answer));
+
   const EndpointId endpoint = setup_.stations.endpoint_at(frame.station);
   if (setup_.pcap != nullptr && !frame.packet.empty())
     setup_.pcap->capture(endpoint, timed.sent, frame.packet);
@@ -131,7 +135,11 @@ void Receiver::transmit(RealHandle packet) {
 
   const auto routers_passed = static_cast<uint8_t>(packet->hops - 1);
   set_ttl({packet->payload.data(), packet->entry.bytes}, packet->entry.ttl - routers_passed);
-  transmitters_[share_.place_of(station) % kTransmitters].post(std::move(packet));
+  transmitter_of(station).post(std::move(packet));
+}
+
+Transmitter& Receiver::transmitter_of(uint32_t station) const {
+  return transmitters_[share_.place_of(station) % kTransmitters];
 }
 
 }  // namespace skein

@@ -59,6 +59,7 @@ class Receiver final : public Task {
   void audit_ring();
   void account_for(const std::vector<RingReader::Loss>& losses) const;
   void transmit(RealHandle packet);
+  Transmitter& transmitter_of(uint32_t station) const;
 
   const Setup setup_;
   const StationShare share_;

@@ -1,5 +1,7 @@
 #include "dataplane/edge/transmitter.hh"
 
+#include <mutex>
+
 #include "apps/sandbox/steering.hh"
 
 namespace skein {
@@ -17,6 +19,8 @@ constexpr Nanos kLookEvery = std::chrono::microseconds{100};
 // Segments are joined only when a station has this many packets overdue, which would take 50 to 200 us to
 // send one by one. Otherwise it sees the very packets that were sent.
 constexpr size_t kBacklogToJoin = 16;
+// Only a flood of questions leaves so many answers waiting, and one that gets none asks again.
+constexpr size_t kMostAnswers = 1024;
 
 // A packet has waited for tens of milliseconds, so its bytes have left the cache.
 void prefetch(std::string_view bytes) {
@@ -51,6 +55,12 @@ void Transmitter::post(RealHandle packet) noexcept {
     setup_.accounts.drop(*refused, Fate::kHostLost);
 }
 
+void Transmitter::post_answer(uint32_t station, std::string frame) {
+  const std::lock_guard lock{answers_mutex_};
+  if (answers_.size() < kMostAnswers) answers_.emplace_back(station, std::move(frame));
+  has_answers_ = true;
+}
+
 void Transmitter::finish() {
   retire();
   posted_.close([this](RealHandle packet) { keep(std::move(packet)); });
@@ -60,7 +70,8 @@ void Transmitter::finish() {
 }
 
 bool Transmitter::is_called(RunTime /*now*/) const noexcept {
-  return posted_.has_packets() || (due() != kNever && setup_.fence.is_closed());
+  return posted_.has_packets() || has_answers_.load(std::memory_order_relaxed) ||
+         (due() != kNever && setup_.fence.is_closed());
 }
 
 RunTime Transmitter::turn(RunTime now) {
@@ -69,6 +80,7 @@ RunTime Transmitter::turn(RunTime now) {
   const RunTime end = now + kLongestTurn;
   while (timers_.first().time <= now && now < end && release_to(timers_.first().place, now))
     now = setup_.clock.now();
+  if (has_answers_.load(std::memory_order_relaxed)) send_answers();
   record_taken();
   return std::min(timers_.first().time, with_untaken_.empty() ? kNever : now + kLookEvery);
 }
@@ -82,6 +94,23 @@ void Transmitter::keep(RealHandle packet) {
   const size_t place = share_.place_of(setup_.stations.station_of(packet->entry.to));
   destinations_[place].queue.push(std::move(packet), hold);
   refresh(place);
+}
+
+// The kernel counts these among a station's sends, so they are noted as sends of no packet.
+void Transmitter::send_answers() {
+  std::unique_lock lock{answers_mutex_};
+  const auto answers = std::exchange(answers_, {});
+  has_answers_ = false;
+  lock.unlock();
+  for (const auto& [station, frame] : answers) {
+    const size_t place = share_.place_of(station);
+    const PacketSender& sender = destinations_[place].sender;
+    const auto system_now = std::chrono::system_clock::now();
+    const RunTime now = setup_.clock.now();
+    if (!sender.send_frame(station, frame)) continue;
+    const RunTime written = time_handed_over(sender, now, system_now);
+    await_taking(place, {0, PacketSender::kLeastOverhead + frame.size(), written, written});
+  }
 }
 
 // One send. False if nothing may be released.
@@ -134,12 +163,16 @@ RunTime Transmitter::time_handed_over(const PacketSender& sender, RunTime began,
 
 void Transmitter::note_send(size_t place, std::deque<RealHandle>& ready, const SegmentRun& run,
                             RunTime written) {
+  await_taking(place, {run.size(), PacketSender::kLeastOverhead + run.bytes(), written, written});
+  for (size_t left = run.size(); left > 0; --left, ready.pop_front())
+    destinations_[place].unrecorded.push_back(std::move(ready.front()));
+}
+
+void Transmitter::await_taking(size_t place, const Send& send) {
   Destination& destination = destinations_[place];
   if (destination.untaken.empty()) with_untaken_.push_back(place);
   ++destination.uncounted;
-  destination.untaken.push_back({run.size(), PacketSender::kLeastOverhead + run.bytes(), written, written});
-  for (size_t left = run.size(); left > 0; --left, ready.pop_front())
-    destination.unrecorded.push_back(std::move(ready.front()));
+  destination.untaken.push_back(send);
 }
 
 void Transmitter::retry_or_drop(Destination& destination, std::deque<RealHandle>& ready, RunTime now) {

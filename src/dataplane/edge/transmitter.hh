@@ -1,6 +1,7 @@
 #pragma once
 
 #include "apps/sandbox/sandbox.hh"
+#include "base/brief_mutex.hh"
 #include "base/fence.hh"
 #include "base/run_clock.hh"
 #include "base/task.hh"
@@ -38,6 +39,8 @@ class Transmitter final : public Task {
 
   // Any thread. The packet is due at packet->time.
   void post(RealHandle packet) noexcept;
+  // Any thread. A frame of the next hop's own, which is due at once and is no packet of the run.
+  void post_answer(uint32_t station, std::string frame);
   // What is held, or posted later, is host_lost.
   void finish();
 
@@ -67,11 +70,13 @@ class Transmitter final : public Task {
   bool is_called(RunTime now) const noexcept override;
   RunTime turn(RunTime now) override;
   void keep(RealHandle packet);
+  void send_answers();
   bool release_to(size_t place, RunTime due_by);
   Detail refusal_by_interface(size_t place, size_t bytes, RunTime now);
   RunTime time_handed_over(const PacketSender& sender, RunTime began,
                            std::chrono::system_clock::time_point system_began) const;
   void note_send(size_t place, std::deque<RealHandle>& ready, const SegmentRun& run, RunTime written);
+  void await_taking(size_t place, const Send& send);
   void retry_or_drop(Destination& destination, std::deque<RealHandle>& ready, RunTime now);
   void record_taken();
   size_t count_taken(size_t place);
@@ -84,6 +89,9 @@ class Transmitter final : public Task {
   const StationShare share_;
   const Nanos look_every_;
   RealQueue posted_;
+  BriefMutex answers_mutex_;
+  std::vector<std::pair<uint32_t, std::string>> answers_;  // Each with its station.
+  std::atomic<bool> has_answers_{false};
   alignas(64) std::deque<Destination> destinations_;
   TimerTree timers_;
   std::vector<size_t> with_untaken_;  // Places in `destinations_`.

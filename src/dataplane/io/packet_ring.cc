@@ -131,8 +131,10 @@ std::optional<PacketRing::Frame> PacketRing::peek() {
     *stored_offloads = 0;  // So that a second peek() does not finish the checksum again.
   }
   return Frame{static_cast<uint32_t>(source.sll_ifindex - kFirstHubInterface),
-               std::chrono::system_clock::time_point{stamp}, ip_packet_in({ethernet.data(), ethernet.size()}),
-               header.tp_len - ETH_HLEN};
+               std::chrono::system_clock::time_point{stamp},
+               ip_packet_in({ethernet.data(), ethernet.size()}),
+               header.tp_len - ETH_HLEN,
+               {ethernet.data(), ethernet.size()}};
 }
 
 // Freeing slots is left to the keeper unless that is held up, since a pause in the middle would block it.

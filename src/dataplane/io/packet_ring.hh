@@ -29,6 +29,7 @@ class PacketRing {
     std::chrono::system_clock::time_point stamp;  // When the kernel took it from the station.
     std::string_view packet;                      // With its checksums finished. Empty if it is not IP.
     size_t bytes = 0;                             // As sent. Past kMtu, `packet` is only its start.
+    std::string_view ethernet;                    // From that header on, whatever it holds.
   };
 
   struct Keeping {

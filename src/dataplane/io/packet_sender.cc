@@ -27,6 +27,15 @@ struct Preamble {
 
 iovec part_for(std::string_view bytes) { return {const_cast<char*>(bytes.data()), bytes.size()}; }
 
+bool send_parts(const FileDescriptor& socket, uint32_t station, uint16_t protocol, std::span<iovec> parts) {
+  sockaddr_ll to{.sll_family = AF_PACKET,
+                 .sll_protocol = protocol,
+                 .sll_ifindex = kFirstHubInterface + static_cast<int>(station)};
+  const msghdr message{
+      .msg_name = &to, .msg_namelen = sizeof to, .msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  return sendmsg(socket.get(), &message, MSG_DONTWAIT) > 0;
+}
+
 Offloads offloads_for(const SegmentRun& run, size_t header_bytes) {
   return {.flags = Offloads::kNeedsChecksum,
           .segment_type = version_of(run.first()) == IpVersion::k4 ? Offloads::kTcp4 : Offloads::kTcp6,
@@ -82,12 +91,13 @@ bool PacketSender::send(uint32_t station, const HardwareAddress& address, Segmen
     parts[count++] = part_for(headers);
     for (const std::string_view payload : run.payloads()) parts[count++] = part_for(payload);
   }
-  sockaddr_ll to{.sll_family = AF_PACKET,
-                 .sll_protocol = preamble.ethernet.h_proto,
-                 .sll_ifindex = kFirstHubInterface + static_cast<int>(station)};
-  const msghdr message{
-      .msg_name = &to, .msg_namelen = sizeof to, .msg_iov = parts.data(), .msg_iovlen = count};
-  return sendmsg(socket_.get(), &message, MSG_DONTWAIT) > 0;
+  return send_parts(socket_, station, preamble.ethernet.h_proto, {parts.data(), count});
+}
+
+bool PacketSender::send_frame(uint32_t station, std::string_view frame) const noexcept {
+  Offloads none;
+  std::array<iovec, 2> parts{{{&none, sizeof none}, part_for(frame)}};
+  return send_parts(socket_, station, header_at<ethhdr>(frame).h_proto, parts);
 }
 
 // Older stamps are those of refused sends, and of packets that a station passed on to another interface.

@@ -25,6 +25,8 @@ class PacketSender {
   // False if the kernel has no room, because stations have not kept up, or if the station's interface is
   // down.
   bool send(uint32_t station, const HardwareAddress& address, SegmentRun& run) const noexcept;
+  // The same for a whole Ethernet frame.
+  bool send_frame(uint32_t station, std::string_view frame) const noexcept;
   // How long after `began` the veth took the last send, by the kernel's own stamp. Call it after each
   // that succeeds. Nothing if the system clock has been set back, or refused sends left no room for the
   // stamp.
