@@ -97,12 +97,8 @@ class Overlays {
       has_mounts = true;
       plan_below(held, place, mount.lexically_relative(place));
     }
-    const fs::path layer = new_layer(held);
-    if (!mount_overlay(held, layer, place) &&
-        !(has_mounts && mount_overlay(copy_top_level(held, place, layer / "copy"), layer, place)))
-      return false;
-    write_file(layer / "place", place.native());
-    return true;
+    return mount_overlay(held, held, place) ||
+           (has_mounts && mount_overlay(held, copy_top_level(held, place), place));
   }
 
   // By now the name may lead into an overlay, so the original is found from its parent's.
@@ -112,8 +108,8 @@ class Overlays {
     if (below >= 0) planned_.emplace(place / name, Original{{below, "open a folder"}, Use::kLayerOrReadOnly});
   }
 
-  fs::path copy_top_level(const fs::path& held, const fs::path& place, const fs::path& copy) {
-    fs::create_directory(copy);
+  fs::path copy_top_level(const fs::path& held, const fs::path& place) {
+    fs::path copy = new_folder();
     std::error_code error;
     for (const fs::path& entry : paths_in(held, error)) {
       const fs::path name = entry.filename();
@@ -131,11 +127,17 @@ class Overlays {
     return copy;
   }
 
+  fs::path new_folder() {
+    fs::path folder = path_of_held(layers_) / std::to_string(count_++);
+    fs::create_directory(folder);
+    return folder;
+  }
+
   // An overlay's top folder has the mode and owner of its layer's. Only root can give that away.
   fs::path new_layer(const fs::path& original) {
-    const fs::path layer = path_of_held(layers_) / std::to_string(count_++);
+    fs::path layer = new_folder();
     const fs::path written = layer / "written";
-    fs::create_directories(written);
+    fs::create_directory(written);
     fs::create_directory(layer / "work");
     struct stat status {};
     check_call(stat(original.c_str(), &status), "look at a folder");
@@ -146,20 +148,23 @@ class Overlays {
 
   // Without `volatile`, the end of every run would wait for all that anyone has written to the layer's disk.
   // Only the machine's root may set trusted attributes, which let a folder that was there be renamed.
-  bool mount_overlay(const fs::path& original, const fs::path& layer, const fs::path& place) {
+  bool mount_overlay(const fs::path& original, const fs::path& lower, const fs::path& place) {
+    const fs::path layer = new_layer(original);  // Even a mount that fails spoils its layer.
     const bool is_trusted = setxattr(layer.c_str(), "trusted.skein", "", 0, 0) == 0;
     const std::string options =
         fmt::format("lowerdir={0},upperdir={1}/written,workdir={1}/work,volatile,index=off,metacopy=off,{2}",
-                    original.string(), layer.string(), is_trusted ? "redirect_dir=on" : "userxattr");
-    if (mount("overlay", place.c_str(), "overlay", 0, options.c_str()) == 0) return true;
-    refusal_ = {errno, std::generic_category()};
-    return false;
+                    lower.string(), layer.string(), is_trusted ? "redirect_dir=on" : "userxattr");
+    if (mount("overlay", place.c_str(), "overlay", 0, options.c_str()) < 0) {
+      refusal_ = {errno, std::generic_category()};
+      return false;
+    }
+    write_file(layer / "place", place.native());
+    return true;
   }
 
   bool can_hold_layers() {
-    const fs::path trial = path_of_held(layers_) / "trial";
-    fs::create_directory(trial);
-    if (!mount_overlay(trial, new_layer(trial), trial)) return false;
+    const fs::path trial = new_folder();
+    if (!mount_overlay(trial, trial, trial)) return false;
     check_call(umount2(trial.c_str(), MNT_DETACH), "remove a trial overlay");
     return true;
   }

@@ -64,6 +64,8 @@ struct RunPlan {
   Sync sync = Sync::kExact;
   std::optional<ReplayPlan> replay;  // Only with `offline`.
   uint64_t order = 0;                // As in RunStart.
+  // What applications change in the working folder and the temporary folders, no other run sees.
+  bool own_scratch = false;
 };
 
 // One host's share of the figures in a summary that only grow.

@@ -98,6 +98,7 @@ Shard::Shard(const ShardSetup& setup)
                           .app_cores = setup.app_cores,
                           .apps_folder = setup.apps_folder,
                           .working_folder = setup.plan.working_folder,
+                          .own_scratch = setup.plan.own_scratch,
                           .environment = environment_,
                           .api_cores = layout_.threads.other_cores,
                           .request_change = setup.request_change});

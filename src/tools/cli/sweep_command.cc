@@ -38,6 +38,7 @@ class SweepCommand final : public Command {
 
   ExitStatus run() override {
     request_.options.working_folder = working_folder_of(scenario_.file);
+    request_.options.own_scratch = true;
     const SweepPlan plan(scenario_.file, scenario_.overrides, parse_axes(varied_),
                          seeds_ ? parse_seeds(*seeds_) : std::vector<uint64_t>{}, request_.options.offline);
     print_warnings({plan.warnings().begin(), plan.warnings().end()});

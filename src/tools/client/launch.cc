@@ -180,7 +180,8 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
                  .elapsed = std::chrono::steady_clock::now() - options.asked,
                  .sync = lineup.sync,
                  .replay = options.replay,
-                 .order = reserved.order};
+                 .order = reserved.order,
+                 .own_scratch = options.own_scratch};
   for (const HostSpec& host : reserved.hosts) common.hosts.push_back(host.name);
 
   std::vector<std::optional<NoStart>> failures = in_parallel(reserved.hosts.size(), [&](size_t host) {

@@ -17,6 +17,7 @@ struct RunOptions {
   Cores cores;
   unsigned workers = 0;
   std::filesystem::path working_folder;
+  bool own_scratch = false;  // As in RunPlan.
   std::chrono::steady_clock::time_point asked = std::chrono::steady_clock::now();
 };
 

@@ -1,0 +1,101 @@
+"""Each run of a sweep has its own changes to the scenario's folder and the temporary folders."""
+
+import os
+import socket
+import tempfile
+from pathlib import Path
+
+import pytest
+from support.program import FINISHED
+from support.scenario import scenario
+
+AS_ORDINARY_USER = ["unshare", "--map-user=1000", "--map-group=1000"]
+
+
+def sweep(skein, command, *options, seeds="1-2", expect=FINISHED):
+    """Returns each run's apps/, by seed."""
+    file = skein.write(scenario(duration="2 s", apps=[{"name": "app", "on": "london", "command": command}]))
+    skein("sweep", file, "--seeds", seeds, "--out", "study", *options, expect=expect)
+    return sorted(skein.folder.glob("study/runs/*/apps"))
+
+
+def give(skein, name, text):
+    path = skein.folder / name
+    path.parent.mkdir(exist_ok=True)
+    path.write_text(text)
+    for each in path, path.parent:
+        os.chown(each, skein.folder.stat().st_uid, skein.folder.stat().st_gid)
+    return path
+
+
+def in_own_mounts(skein, script):
+    """skein then runs after `script`, in a mount namespace that the machine does not share."""
+    skein.prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", f'{script} && exec "$@"', "sh"]
+
+
+@pytest.mark.parametrize("jobs", [1, 2])
+def test_a_run_sees_the_users_files_and_its_own_changes_only(any_user, jobs):
+    old = [give(any_user, name, "old\n") for name in ("log", "deep/log")]
+    new = [Path(folder, f"skein-test-{os.getpid()}") for folder in (any_user.folder, "/tmp", "/var/tmp")]
+    names = f"log deep/log {new[0].name} {new[1]} {new[2]}"
+    runs = sweep(any_user, f"echo $SKEIN_SEED | tee -a {names}; cat {names} >$SKEIN_OUT/seen", "--jobs", jobs)
+    seen = [(apps / "app/seen").read_text().split() for apps in runs]
+    assert seen == [["old", seed, "old", seed, seed, seed, seed] for seed in "12"]
+    assert [path.read_text() for path in old] == ["old\n"] * 2
+    assert not any(path.exists() for path in new)
+    assert not list(any_user.folder.glob("data/skein/**/layers"))
+
+
+def test_what_a_run_leaves_in_the_scenarios_folder_is_in_its_result(any_user):
+    give(any_user, "read", "input\n")
+    gone = give(any_user, "build/stale", "old\n")
+    command = "rm -r build && mkdir build && cat read >build/new && echo x >$(mktemp) && ls build"
+    [apps] = sweep(any_user, command, seeds="1")
+    assert (apps / "app.out").read_text() == "new\n" and gone.exists()
+    kept = {
+        str(path.relative_to(apps)): path.read_text() for path in apps.glob("scratch*/**/*") if path.is_file()
+    }
+    assert kept == {"scratch@0/build/new": "input\n"}
+
+
+def test_the_users_files_and_sockets_in_the_temporary_folders_stay_in_reach(skein):
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder, socket.socket(socket.AF_UNIX) as server:
+        Path(folder, "input").write_text("given\n")
+        server.bind(f"{folder}/socket")
+        server.listen()
+        connect = f"import socket; socket.socket(socket.AF_UNIX).connect('{folder}/socket')"
+        [apps] = sweep(skein, f'python3 -S -c "{connect}" && cat {folder}/input', seeds="1")
+    assert (apps / "app.out").read_text() == "given\n"
+
+
+@pytest.mark.parametrize("user", [[], AS_ORDINARY_USER], ids=["root", "ordinary"])
+def test_mounts_in_the_scenarios_folder_are_in_sight_and_not_shared(skein, user):
+    for name in "log", "deep/log", "mounted/hidden":
+        give(skein, name, "old\n")
+    in_own_mounts(skein, "mount -t tmpfs none mounted && echo old >mounted/log")
+    skein.prefix += user
+    names = "log deep/log mounted/log"
+    runs = sweep(skein, f"echo $SKEIN_SEED | tee -a {names} >new; cat {names}", "--jobs", 1)
+    for seed, apps in zip("12", runs, strict=True):
+        assert (apps / "app.out").read_text().split() == ["old", seed] * 3
+        kept = {
+            str(path.relative_to(apps / "scratch@0"))
+            for path in apps.glob("scratch@0/**/*")
+            if path.is_file()
+        }
+        assert kept == {"new", *names.split()}
+
+
+def test_a_store_that_can_hold_no_layer_leaves_them_to_memory(skein):
+    """As in a container, whose own files are an overlay."""
+    overlay = "mount -t overlay -o lowerdir=parts/a,upperdir=parts/b,workdir=parts/c,userxattr none data"
+    in_own_mounts(
+        skein, f"mkdir data parts && mount -t tmpfs none parts && mkdir parts/a parts/b parts/c && {overlay}"
+    )
+    runs = sweep(skein, "echo $SKEIN_SEED >>log", "--jobs", 1)
+    assert [(apps / "scratch@0/log").read_text() for apps in runs] == ["1\n", "2\n"]
+
+
+def test_a_single_run_still_writes_to_the_scenarios_folder(skein):
+    skein.run(scenario(duration="2 s", apps=[{"on": "london", "command": "echo kept >log"}]))
+    assert (skein.folder / "log").read_text() == "kept\n"
