@@ -6,6 +6,9 @@
 
 **Cause.** Output that the disk refused goes into the host's part, which neither its disk nor its lost mirrors take. The short files later go to a peer as if they were whole, and the merge warns only of files that were rescued.
 
-**Fix.** None yet, and none was tried. The merge could warn whenever a host's part has no end, but saved results must keep their warnings. Keeping the output needs the waiting bytes to go with the files.
+**Fix.** What the disk refused goes with the files, wherever they are stored. If no host takes them, it waits in its host's memory until they are rescued, and goes into the records as well.
+If that host dies first, the result says that the output may lack its end. From part format 5 it also warns of any host whose records break off, since they would have named a gap.
 
-**Test.** `tests/open_bugs/test_full_disks.py`.
+**Test.** `test_a_host_that_is_full_and_cut_off_keeps_what_was_printed` in `tests/system/test_output_in_the_store.py`, with a cut that heals before the run's end and one that does not. The open bug's test would have passed on a warning. This one needs every line.
+
+**Cost.** Up to 16 MiB of memory for each such stream, until there is room or the run is removed.

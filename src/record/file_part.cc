@@ -58,7 +58,7 @@ void read_file_pieces(const fs::path& folder, const std::function<void(const Fil
 }
 
 void write_file_part(HostId host, const fs::path& folder, const std::function<void(std::string_view)>& sink,
-                     std::span<const Record> notes) {
+                     std::span<const FilePiece> log_ends) {
   BlockEncoder encoder;
   const auto add = [&](const Record& record) {
     encoder.add(record);
@@ -66,7 +66,10 @@ void write_file_part(HostId host, const fs::path& folder, const std::function<vo
   };
   add(PartStart{.host = host});
   read_file_pieces(folder, add);
-  for (const Record& each : notes) add(each);
+  for (const FilePiece& end : log_ends) {
+    for (size_t at = 0; at < end.bytes.size(); at += kPieceBytes)
+      add(FilePiece{end.path, end.offset + at, end.bytes.substr(at, kPieceBytes)});
+  }
   if (!encoder.plain().empty()) sink(encoder.seal());
 }
 

@@ -19,8 +19,9 @@ void read_file_pieces(const std::filesystem::path& folder,
                       const std::function<void(const FilePiece&)>& visit);
 
 // Hands `sink` the blocks of a part that holds only those files, which become the result's apps/, and then
-// `notes`.
+// `log_ends`, which go on where some of them stop.
 void write_file_part(HostId host, const std::filesystem::path& folder,
-                     const std::function<void(std::string_view)>& sink, std::span<const Record> notes = {});
+                     const std::function<void(std::string_view)>& sink,
+                     std::span<const FilePiece> log_ends = {});
 
 }  // namespace skein

@@ -9,6 +9,7 @@
 
 #include "base/file_descriptor.hh"
 #include "base/long_path.hh"
+#include "record/mirror_index.hh"
 
 namespace skein {
 namespace {
@@ -21,6 +22,11 @@ constexpr uint64_t kCheapToResend = 1 << 20;
 // A larger one is patched. Headers and trailers change most, so the pages at its ends are compared at each
 // change, and the others in turn.
 constexpr size_t kEdgePages = 16, kPagesCheckedPerTurn = 512;
+
+// In one turn, of the files that seem unchanged.
+constexpr size_t kFilesSwept = 64, kPagesSwept = 256;
+// So that a mirror knows until when it was up to date.
+constexpr Nanos kLongestSilence = std::chrono::seconds{1};
 
 // Of paths, in one turn. Further files are sent anew.
 constexpr size_t kMostRenamed = 4 << 20;
@@ -58,6 +64,11 @@ bool FileTail::Followed::is_rewritten(const FileDescriptor& file, const FileVers
     if (has_changed(page)) return true;
   }
   return false;
+}
+
+FileState::Copy FileTail::Followed::state(const FileVersion& now) const {
+  if (version != now || sent < now.size) return FileState::Copy::kBehind;
+  return unchecked > 0 ? FileState::Copy::kUnchecked : FileState::Copy::kWhole;
 }
 
 void FileTail::Followed::extend(std::string_view bytes) {
@@ -106,7 +117,6 @@ uint64_t FileTail::move(const Renames& renames) {
   }
   for (auto& [to, known] : moved) {
     encoder_.add(FileMove{to, known.version.inode, true});
-    encoder_.add(FileTime{to, known.version.modified});
     files_[to] = std::move(known);
   }
   return taken;
@@ -121,17 +131,21 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
       ++file;
       continue;
     }
-    encoder_.add(FilePiece{file->first, kFileRemoved});
+    encoder_.add(FilePiece{file->first, FilePiece::kRemoved});
     taken += file->first.size();
     file = files_.erase(file);
   }
   // Not before all removals, since a file may be in the place of a new path's folder.
   if (taken < most) taken += move(renames);
 
+  sweep(look);
+
   std::multimap<double, std::string> lacking;
   for (const auto& [path, version] : look.files) {
     const Followed& known = files_[path];
-    if (known.version == version && known.sent >= version.size && known.unchecked == 0) continue;
+    if (known.state(version) == FileState::Copy::kWhole &&
+        known.told == std::pair{version.size, FileState::Copy::kWhole})
+      continue;
     const uint64_t kept = known.was_rewritten ? 0 : std::min(known.sent, version.size);
     lacking.emplace(std::ldexp(static_cast<double>(version.size - kept + 1), -known.turns_waited), path);
   }
@@ -140,13 +154,61 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
     const uint64_t bytes =
         taken < most ? follow(path, look.files.at(path), most - taken, taken == for_names) : 0;
     Followed& known = files_[path];
-    if (bytes > 0) encoder_.add(FileTime{path, known.version.modified});
+    if (bytes > 0) tell(path, known.version);  // Which may be later than the look's.
     known.turns_waited = bytes > 0 ? 0 : known.turns_waited + 1;
     taken += bytes;
   }
-  if (taken == 0) return {};
-  encoder_.add(FilesLook{look.number});
+  uint64_t told = 0, untold = 0;
+  for (const auto& [rank, path] : lacking) {
+    const Followed& known = files_[path];
+    const FileVersion& version = look.files.at(path);
+    if (known.turns_waited == 0 || known.told == std::pair{version.size, known.state(version)}) continue;
+    if (told < most) {
+      told += tell(path, version);
+    } else {
+      ++untold;
+    }
+  }
+  if (taken + told == 0 && (!last_block_ || look.time < *last_block_ + kLongestSilence)) return {};
+  last_block_ = look.time;
+  encoder_.add(FilesLook{look.number, look.time, untold});
   return encoder_.seal();
+}
+
+uint64_t FileTail::tell(const std::string& path, const FileVersion& version) {
+  Followed& known = files_[path];
+  known.told = {version.size, known.state(version)};
+  encoder_.add(FileState{path, version.size, known.state(version)});
+  return path.size();
+}
+
+// A file's time does not show every change: Linux sets it only at the first store to a mapped page, and only
+// once in a clock tick. So the pages that were sent are compared in turn, and a file that differs counts as
+// changed.
+void FileTail::sweep(const FolderLook& look) {
+  size_t pages_left = kPagesSwept, files_left = kFilesSwept;
+  auto each = look.files.upper_bound(last_swept_);
+  for (size_t count = 0; count < look.files.size() && files_left > 0 && pages_left > 1; ++count, ++each) {
+    if (each == look.files.end()) each = look.files.begin();
+    const auto& [path, version] = *each;
+    Followed& known = files_[path];
+    const size_t pages = known.digests.size();
+    if (pages == 0 || is_log_path(path) || known.state(version) != FileState::Copy::kWhole) continue;
+    last_swept_ = path;
+    --files_left;
+    const FileDescriptor file = open_to_follow(folder_ / path);
+    if (!file) continue;
+    size_t page = known.restless_page % pages;
+    bool has_changed = known.changed_page(file, page).has_value();
+    for (size_t share = std::min(pages - 1, pages_left / 2); share > 0 && !has_changed;
+         --share, --pages_left) {
+      page = known.next_to_sweep++ % pages;
+      has_changed = known.changed_page(file, page).has_value();
+    }
+    if (!has_changed) continue;
+    known.restless_page = known.next_to_check = page;
+    known.version.modified = ~version.modified;
+  }
 }
 
 uint64_t FileTail::follow(const std::string& path, const FileVersion& seen, uint64_t most, bool is_first) {
@@ -166,11 +228,12 @@ uint64_t FileTail::follow(const std::string& path, const FileVersion& seen, uint
       if (!is_first) return 0;
       most = version.size;
     }
-    known = {.was_rewritten = true};
+    known = {.restless_page = known.restless_page, .was_rewritten = true};
   }
   known.version = version;
-  const uint64_t patched = version.size > kCheapToResend ? patch(path, file, has_changed, most / 2) : 0;
-  if (version.size <= kCheapToResend) known.unchecked = 0;
+  const bool is_patched = version.size > kCheapToResend && !is_log_path(path);
+  const uint64_t patched = is_patched ? patch(path, file, has_changed, most / 2) : 0;
+  if (!is_patched) known.unchecked = 0;
 
   const uint64_t wanted =
       std::min(most - std::min(most, patched), version.size - std::min(version.size, known.sent));

@@ -155,8 +155,11 @@ struct Capture {
   std::string packet;
 };
 
-// A piece of a file under apps/. A file's pieces are in order.
+// A piece of a file under apps/. A file's pieces are in order. In a FileTail's part, one at offset 0 starts
+// its file anew, and one at kRemoved removes it.
 struct FilePiece {
+  static constexpr uint64_t kRemoved = INT64_MAX;
+
   std::string path;
   uint64_t offset = 0;
   std::string bytes;
@@ -172,16 +175,32 @@ struct FilePatch {
 // In a FileTail's part: the pieces and patches since the last of these are from this look of its FolderWatch.
 struct FilesLook {
   uint64_t number = 0;
+  RunTime time{};
+  uint64_t untold = 0;  // Files that have changed, and for whose FileState there was no room.
 };
 
-// Among files that were rescued from a host's disk: a mirror's copy of this one, or with no path of any, is
-// older than they are if it last changed before that look.
+// In a FileTail's part: how long a file is on its host, and how far the copy has got.
+struct FileState {
+  enum class Copy : uint8_t {
+    kWhole,
+    kUnchecked,  // It has the length, but some pages may be of an earlier version.
+    kBehind,     // It is only the beginning, or an earlier version, or nothing.
+    kNoRoom,     // Likewise, and its holder takes no more of it.
+  };
+  std::string path;
+  uint64_t size = 0;
+  Copy copy = Copy::kBehind;
+};
+
+// Only up to format 4. Among files that were rescued from a host's disk: a mirror's copy of this one, or with
+// no path of any, is older than they are if it last changed before that look.
 struct FileOutdated {
   std::string path;
   uint64_t before_look = 0;
 };
 
-// When a file was last changed, by its host's disk. In a FileTail's part, and among rescued files.
+// Only up to format 4. When a file was last changed, by its host's disk. In a FileTail's part, and among
+// rescued files.
 struct FileTime {
   std::string path;
   int64_t modified_unix_ns = 0;
@@ -210,6 +229,6 @@ using Record =
     std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
                  AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage, FilePiece,
                  LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits, Move, BucketSample,
-                 TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated, FileTime, FileMove>;
+                 TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated, FileTime, FileMove, FileState>;
 
 }  // namespace skein

@@ -38,8 +38,8 @@ def start(skein, cluster):
     return run
 
 
-def assert_is_whole(skein, folder):
-    files = folder / "apps/w"
+def assert_is_whole(skein, folder, name="w"):
+    files = folder / "apps" / name
     assert {path.name for path in files.iterdir()} == {"rewritten", "deep", "last"}
     assert (files / "rewritten").read_text() == "new\n"
     assert (files / "deep/log").read_text().split() == [str(n) for n in [*range(1, 300001), *range(1, 6)]]
@@ -59,12 +59,13 @@ def test_the_result_has_a_dead_hosts_output(skein, local_cluster, disk):
     if disk == "lost":
         shutil.rmtree(cluster.folder / "h1")
     else:
-        # As a power cut leaves it: the file is short, and the machine has started again.
+        # As a power cut leaves them.
         os.truncate(next((cluster.folder / "h1").rglob("apps/w/last")), 1000)
-        next((cluster.folder / "h1").rglob("last-look")).write_text("another-boot\n1000")
+        os.truncate(next((cluster.folder / "h1").rglob("apps/w.out")), 1)
     cluster.up()
     skein("fetch", "last", "--revision", "latest", "--out", "after", *cluster.options)
-    assert_is_whole(skein, skein.folder / "after")
+    assert_is_whole(skein, skein.folder / "after", "w" if disk == "lost" else "w+mirror")
+    assert (skein.folder / "after/apps/w/last").stat().st_size == (5_000_000 if disk == "lost" else 1000)
     warnings = Result(skein.folder / "after").summary["warnings"]
     assert any("h1's applications" in each and "may lack its end" in each for each in warnings)
 
@@ -75,6 +76,49 @@ def test_a_run_that_ends_well_keeps_no_mirror_of_its_output(skein, local_cluster
     run.signal(signal.SIGINT)
     assert_is_whole(skein, run.result().folder)
     assert not list(cluster.folder.rglob("*output-*"))
+
+
+def test_a_returned_disk_is_read_while_another_host_is_off(skein, machines):
+    cluster = machines(4)
+    cluster.start(["h0", "h1", "h2"])
+    endpoints = [endpoint("london", host="h1"), endpoint("new-york", host="h0")]
+    app = {"name": "w", "on": "london", "command": "touch $SKEIN_OUT/state; sleep 600"}
+    settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
+    run = skein.start_run(settings, *cluster.options)
+    state = wait_until(lambda: next(cluster.disks["h1"].folder.glob("store/unsaved/*/apps/w/state"), 0), "it")
+    cluster.kill(["h1"])
+    run_id = run.result(DEGRADED).summary["run"]
+    state.write_text("written last")
+    cluster.start(["h1"])
+    skein("fetch", run_id, "--revision", "latest", "--out", "after", *cluster.options)
+    assert (skein.folder / "after/apps/w/state").read_text() == "written last"
+
+
+MAPPER = """import mmap, os, sys, time
+with open(os.environ["SKEIN_OUT"] + "/mapped", "w+b") as file:
+    file.truncate(1000)
+    mapped = mmap.mmap(file.fileno(), 0)
+while True:
+    mapped[:] = open(sys.argv[1], "rb").read()
+    time.sleep(0.02)
+"""
+
+
+def test_a_file_that_changes_through_mmap_is_mirrored(skein, local_cluster):
+    cluster = local_cluster(3)
+    source, draft, program = (skein.folder / name for name in ("source", "draft", "map.py"))
+    source.write_bytes(bytes(1000))
+    program.write_text(MAPPER)
+    endpoints = [endpoint("london", host="h1"), endpoint("new-york", host="h0")]
+    app = {"name": "w", "on": "london", "command": f"python3 {program} {source}"}
+    settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
+    run = skein.start_run(settings, *cluster.options)
+    for _ in range(3):
+        draft.write_bytes(os.urandom(1000))
+        draft.rename(source)
+        wait_until(lambda: mirrors_with(cluster, source.read_bytes()) == 2, "the change", timeout=20)
+    os.kill(cluster.pid("h1"), signal.SIGKILL)
+    assert (run.result(DEGRADED).folder / "apps/w/mapped").read_bytes() == source.read_bytes()
 
 
 RECORDER = """import os, time, wave
@@ -100,7 +144,6 @@ def test_a_long_file_whose_header_is_rewritten_at_each_write_is_mirrored(skein, 
     app = {"name": "w", "on": "london", "command": f"python3 {program}"}
     settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=[app])
     run = skein.start_run(settings, *cluster.options)
-    # A result takes the longer mirror, whose last block may not be whole.
     wait_until(lambda: mirrors_with(cluster, sound[:2_500_032]) == 2, "the sound to be mirrored")
     os.kill(cluster.pid("h1"), signal.SIGKILL)
     with wave.open(str(run.result(DEGRADED).folder / "apps/w/sound.wav")) as mirrored:

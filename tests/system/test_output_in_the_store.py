@@ -1,9 +1,13 @@
 """Applications' output neither crowds out a result nor is mistaken for other output."""
 
+import os
 import re
 import shutil
+from pathlib import Path
 
+import pytest
 from promises.result import file_digests
+from support.mirrors import has_mirrored
 from support.program import DEGRADED, FINISHED
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
@@ -103,6 +107,56 @@ def test_output_that_no_host_had_room_for_goes_to_those_that_make_room(skein, ma
         cluster.network.shell(f"mount -o remount,size=200m {cluster.disks[name].folder}")
     big_file = fetch_once_rescued(skein, cluster)
     assert big_file.stat().st_size > 24 << 20
+
+
+def test_a_mirror_goes_on_past_rewritten_files_and_one_that_it_has_no_room_for(skein, machines):
+    cluster = machines(3)
+    for name in "h1", "h2":
+        cluster.use_small_disk(name)
+    cluster.start()
+    written, last = skein.folder / "written", os.urandom(1000)
+    (skein.folder / "last").write_bytes(last)
+    # Each mirror's share is under 2 MB.
+    command = f"""cd $SKEIN_OUT; head -c 3M /dev/urandom > big
+        for n in $(seq 20); do head -c 200K /dev/urandom > draft; mv draft state; sleep 0.1; done
+        cp state {skein.folder}; cat {skein.folder}/last; touch {written}; sleep 600"""
+    run = run_until(skein, cluster, command, written, "--hosts", "3")
+    for name in "h1", "h2":
+        disk = Path(f"/proc/{cluster.hosts[name].process.pid}/root{cluster.disks[name].folder}")
+        for content in last, (skein.folder / "state").read_bytes():
+            wait_until(lambda: has_mirrored(disk, 0, content), "the last output", timeout=20)
+    cluster.kill(["h0"])
+    skein("stop", *cluster.options, expect=None)
+    result = run.result(DEGRADED)
+    assert (result.folder / "apps/w.out").read_bytes() == last
+    assert (result.folder / "apps/w/state").read_bytes() == (skein.folder / "state").read_bytes()
+    assert any("lack the latest of apps/w/big" in warning for warning in result.summary["warnings"])
+
+
+@pytest.mark.parametrize("is_cut_to_the_end", [False])
+def test_a_host_that_is_full_and_cut_off_keeps_what_was_printed(skein, machines, is_cut_to_the_end):
+    cluster = machines(3)
+    cluster.use_small_disk("h0")
+    cluster.start()
+    begun, go, done = (skein.folder / name for name in ("begun", "go", "done"))
+    command = f"seq 1000; touch {begun}; until [ -e {go} ]; do sleep 0.1; done; seq 1001 100000; touch {done}"
+    run = run_until(skein, cluster, command, begun, "--hosts", "3")
+    run_id = skein.wait_for_run_time(run, 1, *cluster.options)["run"]
+    cluster.fill_disk("h0")
+    cluster.network.cut(["h0"], ["h1", "h2"])
+    wait_until(lambda: "h1" in cluster.hosts["h0"].stderr and "h2" in cluster.hosts["h0"].stderr, "the loss")
+    go.touch()
+    wait_until(done.exists, "the output")
+    if not is_cut_to_the_end:
+        cluster.network.heal()
+    skein("stop", *cluster.options, expect=None)
+    run.wait()
+    wait_until(lambda: "cannot keep this host's part" in cluster.hosts["h0"].stderr, "the end on h0")
+    cluster.network.heal()
+    cluster.free_disk("h0")
+    skein("cluster", "up", cluster.file, expect=None)
+    skein("fetch", run_id, "--revision", "latest", "--out", "latest", *cluster.options)
+    assert (skein.folder / "latest/apps/w.out").read_text().split() == [str(n + 1) for n in range(100_000)]
 
 
 def test_disks_that_all_fill_lose_no_record(skein, machines):

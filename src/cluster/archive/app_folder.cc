@@ -14,7 +14,6 @@
 #include "cluster/store/object_file.hh"
 #include "cluster/transport/connection.hh"
 #include "record/file_part.hh"
-#include "record/folder_watch.hh"
 
 namespace skein {
 namespace {
@@ -35,8 +34,9 @@ void remove_holder(const fs::path& holder) {
   remove_tree(holder, left_for_later);
 }
 
-ContentSource content_of(HostId host, const fs::path& apps, const std::vector<Record>& notes = {}) {
-  return [=](const std::function<void(std::string_view)>& sink) { write_file_part(host, apps, sink, notes); };
+ContentSource content_of(HostId host, const fs::path& apps, std::span<const FilePiece> log_ends) {
+  return
+      [=](const std::function<void(std::string_view)>& sink) { write_file_part(host, apps, sink, log_ends); };
 }
 
 // If the files are `expected` to make a certain object, nothing else is stored.
@@ -54,14 +54,14 @@ void put_files(Store& store, const ObjectKey& key, const ContentSource& content,
 }
 
 // The folder may be a snapshot from any moment of the run, so its object is named for its content.
-ObjectInfo describe_rescued(const std::string& run, HostId host, const ContentSource& content) {
+ObjectInfo describe_rescued(Store& store, const std::string& run, HostId host, const ContentSource& content) {
   ObjectInfo info = describe_content({run, app_files_name(host)}, content);
-  info.key.name = rescued_files_name(host, info.digest);
+  info.key.name = rescued_files_name(host, info.digest, !store.was_enrolled(run));
   return info;
 }
 
 void put_rescued_files(Store& store, const std::string& run, HostId host, const ContentSource& content) {
-  const ObjectInfo info = describe_rescued(run, host, content);
+  const ObjectInfo info = describe_rescued(store, run, host, content);
   if (!store.verify(info.key)) put_files(store, info.key, content, &info);
 }
 
@@ -75,7 +75,7 @@ bool give_rescued_files(Store& store, Replicator& replicator, const std::string&
   const std::optional<ObjectInfo> part = store.find({run, part_name(host)});
   const uint64_t spare = room_for_result(replicator.hosts(), part ? part->bytes : 0);
   const unsigned copies =
-      replicator.save_elsewhere(describe_rescued(run, host, content).key, content, spare).copies;
+      replicator.save_elsewhere(describe_rescued(store, run, host, content).key, content, spare).copies;
   if (copies > 0) replicator.survey_soon();
   return copies > 1;
 }
@@ -91,43 +91,46 @@ std::unique_ptr<FolderLock> lock_if_deserted(Store& store, const ObjectKey& part
 }
 
 // Its caller has the holder's lock. If it throws, the files stay.
-void rescue(Store& store, Replicator* replicator, const std::string& run, HostId host,
-            const fs::path& holder) {
+void rescue(Store& store, Replicator* replicator, const std::string& run, HostId host, const fs::path& holder,
+            LogEnds* waiting) {
   const fs::path apps = holder / kAppsFolder;
   free_reserve(holder);
   if (!store.is_removed(run) && !store.verify({run, app_files_name(host)})) {
     const std::vector<fs::path> files = regular_files_under(apps);
     uintmax_t bytes = 0;
     for (const fs::path& file : files) bytes += fs::file_size(ShortPath(file).get());
-    const auto content = [&] { return content_of(host, apps, notes_on_deserted(apps)); };
+    const LogEnds::Pieces log_ends = waiting != nullptr ? waiting->find(holder) : nullptr;
+    const ContentSource content = content_of(host, apps, log_ends ? *log_ends : std::span<const FilePiece>{});
     try {
       // If the copy cannot fit, trying would fill the disk for every other program too.
       if (bytes > fs::space(holder).available)
         throw std::system_error(std::make_error_code(std::errc::no_space_on_device));
       // A run that never started leaves only empty files.
       if (bytes > 0 || (!files.empty() && store.find({run, part_name(host)})))
-        put_rescued_files(store, run, host, content());
+        put_rescued_files(store, run, host, content);
     } catch (const std::system_error&) {
-      if (replicator == nullptr || !give_rescued_files(store, *replicator, run, host, content())) throw;
+      if (replicator == nullptr || !give_rescued_files(store, *replicator, run, host, content)) throw;
     }
   }
   remove_holder(holder);
+  if (waiting != nullptr) waiting->forget(holder);
 }
 
-void rescue_if_deserted(Store& store, Replicator* replicator, const fs::path& holder) {
+void rescue_if_deserted(Store& store, Replicator* replicator, const fs::path& holder, LogEnds* waiting) {
   remove_if_stray_lock(holder);
   const std::string run = holder.stem(), suffix = holder.extension();
   unsigned host = kMaxHosts;
   if (!suffix.empty()) std::from_chars(suffix.data() + 1, suffix.data() + suffix.size(), host);
   if (host >= kMaxHosts || !is_valid({run, kAppsFolder})) return;
   if (const auto lock = lock_if_deserted(store, {run, part_name(static_cast<HostId>(host))}, holder))
-    rescue(store, replicator, run, static_cast<HostId>(host), holder);
+    rescue(store, replicator, run, static_cast<HostId>(host), holder, waiting);
 }
 
 }  // namespace
 
-AppFolder::AppFolder(Store& store, std::string run, HostId host)
+AppFolder::AppFolder(Store& store, LogEnds& waiting, std::string run, HostId host)
     : store_(store),
+      waiting_(waiting),
       run_(std::move(run)),
       host_(host),
       holder_(store.folder() / kUnsavedFolder / fmt::format("{}.{}", run_, index_of(host))) {
@@ -150,7 +153,7 @@ AppFolder::AppFolder(Store& store, std::string run, HostId host)
 AppFolder::~AppFolder() {
   freeing_ = {};
   try {
-    if (!was_tried_) rescue(store_, nullptr, run_, host_, holder_);
+    if (!was_tried_) rescue(store_, nullptr, run_, host_, holder_, &waiting_);
   } catch (const std::exception& error) {
     spdlog::debug("{} is left for later: {}", path().string(), error.what());
   }
@@ -168,7 +171,7 @@ void AppFolder::set_space_aside() const {
               static_cast<off_t>(std::min(kReserveBytes, fs::space(holder_).available / 8)));
 }
 
-bool AppFolder::keep(Replicator* replicator, uint64_t spare) {
+bool AppFolder::keep(Replicator* replicator, uint64_t spare, const std::vector<FilePiece>& log_ends) {
   // Clearing up can wait, so that a disk that takes no writes does not hold up the last records.
   std::error_code error;
   if (replicator != nullptr && fs::is_empty(path(), error)) {
@@ -180,7 +183,7 @@ bool AppFolder::keep(Replicator* replicator, uint64_t spare) {
   const std::unique_ptr<FolderLock> lock = std::move(lock_);
   if (!fs::exists(path())) throw std::runtime_error("another program has removed " + path().string());
   const ObjectKey key{run_, app_files_name(host_)};
-  const ContentSource content = content_of(host_, path());
+  const ContentSource content = content_of(host_, path(), log_ends);
   try {
     if (regular_files_under(path()).empty()) {
       remove_holder(holder_);
@@ -191,6 +194,7 @@ bool AppFolder::keep(Replicator* replicator, uint64_t spare) {
     free_reserve(holder_);
     const unsigned copies =
         replicator != nullptr ? replicator->save_elsewhere(key, content, spare).copies : 0;
+    if (copies < 2) waiting_.keep(holder_, log_ends);
     if (copies == 0) throw;
     if (copies > 1) remove_holder(holder_);
     return copies > 1;
@@ -199,7 +203,7 @@ bool AppFolder::keep(Replicator* replicator, uint64_t spare) {
   return replicator == nullptr || replicator->save({key}, spare).copies > 1;
 }
 
-std::vector<std::string> rescue_app_folders(Store& store, Replicator* replicator) {
+std::vector<std::string> rescue_app_folders(Store& store, Replicator* replicator, LogEnds* waiting) {
   std::vector<std::string> troubles;
   const auto attempt = [&](const fs::path& folder, const auto& step) {
     try {
@@ -217,7 +221,7 @@ std::vector<std::string> rescue_app_folders(Store& store, Replicator* replicator
     holders.assign(fs::directory_iterator(unsaved), {});
   });
   for (const fs::path& holder : holders)
-    attempt(holder / kAppsFolder, [&] { rescue_if_deserted(store, replicator, holder); });
+    attempt(holder / kAppsFolder, [&] { rescue_if_deserted(store, replicator, holder, waiting); });
   return troubles;
 }
 

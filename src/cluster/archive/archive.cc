@@ -185,7 +185,8 @@ Listing Archive::settle(RunView view, bool or_draft) {
 
   drop_rivals(view, revisions);
   std::vector<std::string> notes;
-  if (standing == Standing::kFixed && view.has_every_host() && !view.running) {
+  // A later revision only adds, so whoever asks for the latest need not wait for every host.
+  if (standing == Standing::kFixed && (or_draft || (view.has_every_host() && !view.running))) {
     try {
       add_late_revision(view, revisions);
     } catch (const std::exception& error) {

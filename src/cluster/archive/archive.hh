@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "cluster/archive/log_ends.hh"
 #include "cluster/archive/results.hh"
 #include "cluster/archive/run_view.hh"
 #include "cluster/store/replicator.hh"
@@ -43,6 +44,7 @@ class Archive final : public Results {
   void remove(const std::string& run) override;
 
   Store& store() { return store_; }
+  LogEnds& log_ends() { return log_ends_; }
   Replicator* replicator() const { return replicator_; }
   bool is_replicated() const { return replicator_ != nullptr; }
   // Copies local objects until they are saved. With no replicator, being here is enough.
@@ -124,6 +126,7 @@ class Archive final : public Results {
   const std::unique_ptr<Mutex> claiming_;  // Held from a claim until the write that uses it.
   const std::unique_ptr<Mutex> sweeping_;  // Guards `watched_`.
   std::map<std::string, Watched> watched_;
+  LogEnds log_ends_;
   std::atomic<uint64_t> greatest_order_seen_ = 0;
 };
 

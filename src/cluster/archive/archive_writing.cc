@@ -83,16 +83,7 @@ Archive::Presence::~Presence() {
 std::string Archive::summarize(const std::string& run, const Revision& revision) {
   if (options_.summarize) return options_.summarize(*this, run, revision);
   const TemporaryFolder folder(store_.folder());
-  // A summary does not depend on applications' files, which may not fit twice.
-  Revision records = revision;
-  std::erase_if(records.parts, [](const PartPrefix& part) {
-    return is_app_files_name(part.name) || is_output_name(part.name);
-  });
-  ResultSources sources = gather(*this, run, records, folder);
-  sources.with_files = hosts_with_files(revision);
-  sources.with_output = hosts_with_output(revision);
-  sources.with_rescued_files = hosts_with_rescued_files(revision);
-  return to_json(merge_summary(sources));
+  return to_json(merge_summary(gather(*this, run, revision, folder, true)));
 }
 
 // The sources are saved first, so a revision never names a part that is less safe than it says.

@@ -8,22 +8,39 @@ namespace skein {
 namespace {
 
 constexpr Spool::Limits kMirrorLimits{.when_full = Spool::WhenFull::kWaitUnlessStalled};
-// A host mirrors two others, which together get an eighth of its room. Records never wait behind output.
-constexpr Spool::Limits kOutputLimits{.when_full = Spool::WhenFull::kGiveUp, .room_per_byte = 16};
 
-void save_torn(Archive& archive, std::map<HostId, Spool>& spools) {
+void seal_as_torn(Spool& spool) { spool.seal(true); }
+void seal_as_torn(OutputMirror& mirror) { mirror.seal(); }
+
+template <typename Stream>
+void save_torn(Archive& archive, std::map<HostId, Stream>& spools) {
   std::vector<ObjectKey> keys;
   for (auto& [from, spool] : spools) {
     try {
-      spool.seal(true);
+      seal_as_torn(spool);
     } catch (const std::exception& error) {
       spdlog::error("cannot keep all of {}: {}", spool.key().name, error.what());
-      if (!archive.store().find(spool.key())) continue;
     }
-    keys.push_back(spool.key());
+    if (archive.store().find(spool.key())) keys.push_back(spool.key());
   }
   spools.clear();
   if (!keys.empty()) archive.save(keys);
+}
+
+// The caller's thread also sends this host's own records, so it must not wait for a disk that does not
+// answer.
+template <typename Stream>
+void discard_soon(std::map<HostId, Stream>& spools, HostId from, std::vector<std::future<void>>& discarding) {
+  auto mirror = spools.extract(from);
+  if (!mirror) return;
+  const auto discard = [mirror = std::make_shared<decltype(mirror)>(std::move(mirror))] {
+    try {
+      mirror->mapped().discard();
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot delete {}: {}", mirror->mapped().key().name, error.what());
+    }
+  };
+  discarding.push_back(std::async(std::launch::async | std::launch::deferred, discard));
 }
 
 }  // namespace
@@ -42,8 +59,12 @@ void Mirrors::append(HostId from, std::string_view bytes) {
 }
 
 void Mirrors::append_output(HostId from, std::string_view bytes) {
-  const ObjectKey key{run_, output_name(from, self_)};
-  outputs_.try_emplace(from, archive_.store(), key, kOutputLimits).first->second.append(bytes);
+  outputs_.try_emplace(from, archive_.store(), run_, from, self_).first->second.append(bytes);
+}
+
+bool Mirrors::takes_output(HostId from) const {
+  const auto found = outputs_.find(from);
+  return found == outputs_.end() || !found->second.is_behind();
 }
 
 void Mirrors::sync_soon() {
@@ -51,20 +72,9 @@ void Mirrors::sync_soon() {
   for (auto& [from, spool] : outputs_) spool.sync_soon();
 }
 
-// The caller's thread also sends this host's own records, so it must not wait for a disk that does not
-// answer.
-void Mirrors::discard_from(std::map<HostId, Spool>& spools, HostId from) {
-  auto mirror = spools.extract(from);
-  if (!mirror) return;
-  const auto discard = [mirror = std::make_shared<decltype(mirror)>(std::move(mirror))] {
-    try {
-      mirror->mapped().discard();
-    } catch (const std::exception& error) {
-      spdlog::warn("cannot delete {}: {}", mirror->mapped().key().name, error.what());
-    }
-  };
-  discarding_.push_back(std::async(std::launch::async | std::launch::deferred, discard));
-}
+void Mirrors::discard(HostId from) { discard_soon(spools_, from, discarding_); }
+
+void Mirrors::discard_output(HostId from) { discard_soon(outputs_, from, discarding_); }
 
 // Apart, so that a host with no room for the output still takes the records.
 void Mirrors::save() {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cluster/archive/archive.hh"
+#include "cluster/archive/output_mirror.hh"
 #include "cluster/archive/spool.hh"
 
 namespace skein {
@@ -20,21 +21,21 @@ class Mirrors {
       : archive_(archive), run_(std::move(run)), self_(self) {}
 
   void append(HostId from, std::string_view bytes);
-  // Output may take a small share of the room on the disk. Its stream ends there.
   void append_output(HostId from, std::string_view bytes);
+  // False while that host's output waits for the disk.
+  bool takes_output(HostId from) const;
   void sync_soon();
-  void discard(HostId from) { discard_from(spools_, from); }
-  void discard_output(HostId from) { discard_from(outputs_, from); }
+  void discard(HostId from);
+  void discard_output(HostId from);
   // Seals and saves those that were not discarded: they may be all that is left of their hosts.
   void save();
 
  private:
-  void discard_from(std::map<HostId, Spool>& spools, HostId from);
-
   Archive& archive_;
   std::string run_;
   HostId self_;
-  std::map<HostId, Spool> spools_, outputs_;
+  std::map<HostId, Spool> spools_;
+  std::map<HostId, OutputMirror> outputs_;
   std::vector<std::future<void>> discarding_;
 };
 

@@ -8,8 +8,28 @@
 #include "cluster/archive/revisions.hh"
 #include "cluster/archive/saved_revision.hh"
 #include "cluster/transport/codec.hh"
+#include "record/part_stream.hh"
 
 namespace skein {
+namespace {
+
+// Gives `take` as much of the object as the revision counts.
+void read_prefix(Results& results, const std::string& run, const PartPrefix& part,
+                 const std::function<void(std::string_view)>& take) {
+  uint64_t missing = part.bytes, length = 0;
+  results.read({run, part.name}, [&](std::string_view piece) {
+    length += piece.size();
+    piece = piece.substr(0, missing);
+    take(piece);
+    missing -= piece.size();
+  });
+  if (missing > 0)
+    throw StoreError(fmt::format("only the beginning of {}/{} is within reach", run, part.name));
+  if (!has_length_of(part, length))
+    throw StoreError(fmt::format("the copy of {}/{} within reach is not the result's", run, part.name));
+}
+
+}  // namespace
 
 const Revision& StoredRun::usual() const {
   if (standing == Standing::kDisputed) throw NotSaved(describe_dispute(*this));
@@ -65,7 +85,7 @@ ScenarioBundle read_bundle(Results& results, const std::string& run) {
 }
 
 ResultSources gather(Results& results, const std::string& run, const Revision& revision,
-                     const TemporaryFolder& folder) {
+                     const TemporaryFolder& folder, bool is_for_summary) {
   ResultSources sources{.run = run,
                         .scenario = read_bundle(results, run),
                         .copies = revision.copies,
@@ -74,28 +94,26 @@ ResultSources gather(Results& results, const std::string& run, const Revision& r
                         .saved_summary = revision.summary,
                         .with_output = hosts_with_output(revision),
                         .with_rescued_files = hosts_with_rescued_files(revision)};
+  size_t count = 0;
   for (const PartPrefix& part : revision.parts) {
-    const bool is_proof = part.name == kProofObject;
-    const std::filesystem::path path =
-        folder.path() /
-        (is_proof ? part.name : std::to_string(sources.parts.size() + sources.outputs.size()));
+    const bool is_output = is_output_name(part.name), is_indexed = has_edition(part.name);
+    const bool is_copied = !is_for_summary || !(is_output || is_app_files_name(part.name));
+    if (!is_copied && !is_indexed) continue;
+    const std::filesystem::path path = folder.path() / std::to_string(count++);
     const std::string attempt = "write " + path.string();
     const FileDescriptor file{::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), attempt};
-    uint64_t missing = part.bytes, length = 0;
-    results.read({run, part.name}, [&](std::string_view piece) {
-      length += piece.size();
-      piece = piece.substr(0, missing);
-      write_all(file.get(), piece, attempt);
-      missing -= piece.size();
+    MirrorIndex index;
+    PartStream records;
+    read_prefix(results, run, part, [&](std::string_view piece) {
+      if (is_copied) write_all(file.get(), piece, attempt);
+      if (is_indexed) records.take(piece, [&](const Record& record) { index.take(record); });
     });
-    if (missing > 0)
-      throw StoreError(fmt::format("only the beginning of {}/{} is within reach", run, part.name));
-    if (!has_length_of(part, length))
-      throw StoreError(fmt::format("the copy of {}/{} within reach is not the result's", run, part.name));
-    if (is_proof) {
+    if (part.name == kProofObject) {
       sources.proof = path;
+    } else if (is_indexed) {
+      sources.mirrors.push_back({std::move(index), path});
     } else {
-      (is_output_name(part.name) ? sources.outputs : sources.parts).push_back(path);
+      (is_output ? sources.outputs : sources.parts).push_back(path);
     }
   }
   return sources;

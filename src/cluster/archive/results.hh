@@ -115,8 +115,9 @@ std::string encode_bundle(const ScenarioBundle& bundle);
 ScenarioBundle decode_bundle(std::string_view bytes);
 ScenarioBundle read_bundle(Results& results, const std::string& run);
 
-// Copies a revision's parts into `folder`, ready to merge.
+// Copies a revision's parts into `folder`, ready to merge. A summary needs no copy of applications' files,
+// which may not fit twice.
 ResultSources gather(Results& results, const std::string& run, const Revision& revision,
-                     const TemporaryFolder& folder);
+                     const TemporaryFolder& folder, bool is_for_summary = false);
 
 }  // namespace skein

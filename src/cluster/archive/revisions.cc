@@ -11,10 +11,10 @@
 namespace skein {
 namespace {
 
-constexpr std::string_view kFault = "fault-";
+constexpr std::string_view kFault = "fault-", kFromCopy = "-copy";
 constexpr std::string_view kPart = "part-", kMirror = "mirror-";
 
-// "mirror-3-on-4" stands in for "part-3", and "files-3-DIGEST" for "files-3". "output-3-on-4" is one of
+// "mirror-3-on-4" stands in for "part-3", and "files-3-DIGEST" for "files-3". "output-3-on-4-1" is one of
 // "output-3". Any other name is its own.
 std::string original_of(const std::string& name) {
   if (is_output_name(name)) return name.substr(0, name.find("-on-"));
@@ -60,17 +60,19 @@ std::string app_files_name(HostId host) { return fmt::format("{}{}", kAppFilesPr
 
 std::string fault_name(HostId host) { return fmt::format("{}{}", kFault, index_of(host)); }
 
-std::string rescued_files_name(HostId host, uint64_t digest) {
-  return fmt::format("{}-{:016x}", app_files_name(host), digest);
+std::string rescued_files_name(HostId host, uint64_t digest, bool is_from_copy) {
+  return fmt::format("{}-{:016x}{}", app_files_name(host), digest, is_from_copy ? kFromCopy : "");
 }
 
 bool is_app_files_name(std::string_view name) { return name.starts_with(kAppFilesPrefix); }
 
-std::string output_name(HostId host, HostId holder) {
-  return fmt::format("{}{}-on-{}", kOutputPrefix, index_of(host), index_of(holder));
+std::string output_name(HostId host, HostId holder, unsigned edition) {
+  return fmt::format("{}{}-on-{}-{}", kOutputPrefix, index_of(host), index_of(holder), edition);
 }
 
 bool is_output_name(std::string_view name) { return name.starts_with(kOutputPrefix); }
+
+bool has_edition(std::string_view name) { return is_output_name(name) && std::ranges::count(name, '-') == 4; }
 
 bool has_length_of(const PartPrefix& counted, uint64_t bytes) {
   return is_app_files_name(counted.name) ? bytes == counted.bytes : bytes >= counted.bytes;
@@ -186,10 +188,12 @@ std::optional<std::vector<PartPrefix>> parts_for_new_revision(std::span<const Ob
 
   std::map<std::string, std::string> best_files;
   for (const auto& [name, bytes] : longest) {
-    if (!is_app_files_name(name) && !is_output_name(name)) continue;
-    // The original's name sorts first.
+    if (!is_app_files_name(name) && (!is_output_name(name) || has_edition(name))) continue;
+    const auto rank = [&](const std::string& each) {
+      return std::tuple(each == original_of(each), !each.ends_with(kFromCopy), longest.at(each));
+    };
     std::string& best = best_files.try_emplace(original_of(name), name).first->second;
-    if (best != original_of(name) && bytes > longest.at(best)) best = name;
+    if (rank(name) > rank(best)) best = name;
   }
 
   std::vector<PartPrefix> parts;
@@ -203,10 +207,8 @@ std::optional<std::vector<PartPrefix>> parts_for_new_revision(std::span<const Ob
          longest.contains(std::string(kAppFilesPrefix) + original.substr(kOutputPrefix.size())));
     if (!is_outranked) parts.push_back({name, bytes});
   }
-  for (const Revision& revision : revisions) {
-    if (std::includes(revision.parts.begin(), revision.parts.end(), parts.begin(), parts.end(), is_before))
-      return {};
-  }
+  // An earlier one that covers them is not enough: hosts that were apart may have given two the same number.
+  if (!revisions.empty() && std::ranges::includes(revisions.back().parts, parts, is_before)) return {};
   return parts;
 }
 

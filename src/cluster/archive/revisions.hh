@@ -19,11 +19,15 @@ std::string mirror_name(HostId host, HostId holder);
 std::string app_files_name(HostId host);
 std::string fault_name(HostId host);
 // Only the host itself makes the first, at the run's end. What it left behind is stored under this name.
-std::string rescued_files_name(HostId host, uint64_t digest);
+// A copy of its disk may be from any moment of the run, so the name says if it was found on one.
+std::string rescued_files_name(HostId host, uint64_t digest, bool is_from_copy = false);
 bool is_app_files_name(std::string_view name);
-// What a mirror was sent of those files during the run.
-std::string output_name(HostId host, HostId holder);
+// What a mirror was sent of those files during the run. Each edition leaves out the versions that were
+// replaced.
+std::string output_name(HostId host, HostId holder, unsigned edition);
 bool is_output_name(std::string_view name);
+// Those of releases up to 0.4.0 have none.
+bool has_edition(std::string_view name);
 
 // Whether an object of that length gives what a revision counts. Only records can have grown since.
 bool has_length_of(const PartPrefix& counted, uint64_t bytes);
@@ -58,9 +62,10 @@ bool has_every_host(const Revision& revision);
 // up.
 HostSet absent_hosts(const Revision& revision, const std::set<std::string>& attendees);
 
-// The parts for a new revision, or nothing if `revisions` has one that covers `objects`. A host's whole part
+// The parts for a new revision, or nothing if the last of `revisions` covers `objects`. A host's whole part
 // stands alone. Without one, all that is left of it counts: the torn part and the mirrors. So do the files
-// that it stored itself, and without them the longest that were rescued and the longest that were mirrored.
+// that it stored itself, and without them one set that was rescued, from its very disk if possible, and all
+// that were mirrored.
 std::optional<std::vector<PartPrefix>> parts_for_new_revision(std::span<const ObjectInfo> objects,
                                                               std::span<const Revision> revisions);
 

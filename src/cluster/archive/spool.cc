@@ -76,7 +76,6 @@ void Spool::discard() {
 
 void Spool::write_until_closed() {
   Deadline next_sync = after(kSyncInterval);
-  uint64_t length = 0;
   for (bool last = false; !last;) {
     std::unique_lock lock(mutex_);
     changed_.wait_until(lock, next_sync,
@@ -88,9 +87,6 @@ void Spool::write_until_closed() {
     lock.unlock();
     changed_.notify_all();
 
-    length += bytes.size();
-    if (limits_.room_per_byte > 0 && !bytes.empty() && length * limits_.room_per_byte > store_.room())
-      throw std::runtime_error("it has had its share of the disk");
     write(bytes);
     if (!sync) continue;
     writer_->sync();

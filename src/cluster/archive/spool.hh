@@ -24,8 +24,6 @@ class Spool {
   struct Limits {
     WhenFull when_full = WhenFull::kWait;
     size_t most_waiting = kMaxWaiting;
-    uint64_t room_per_byte =
-        0;  // The stream ends where the disk would not have this much free for each byte.
   };
 
   Spool(Store& store, ObjectKey key) : Spool(store, std::move(key), {.when_full = WhenFull::kWait}) {}

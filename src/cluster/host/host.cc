@@ -73,8 +73,8 @@ void Host::maintain() {
 std::vector<std::string> Host::rescue_output() {
   constexpr int kRestPerOffer = 20;
   const auto began = std::chrono::steady_clock::now();
-  if (began < next_offer_) return rescue_app_folders(store_);
-  std::vector<std::string> troubles = rescue_app_folders(store_, replicator_.get());
+  if (began < next_offer_) return rescue_app_folders(store_, nullptr, &archive_.log_ends());
+  std::vector<std::string> troubles = rescue_app_folders(store_, replicator_.get(), &archive_.log_ends());
   if (!troubles.empty()) next_offer_ = after(kRestPerOffer * (std::chrono::steady_clock::now() - began));
   return troubles;
 }

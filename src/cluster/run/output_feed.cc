@@ -23,8 +23,8 @@ void rest_for(Nanos span, const std::stop_token& stop) {
 }  // namespace
 
 OutputFeed::OutputFeed(HostId host, const std::filesystem::path& folder, const std::vector<HostId>& holders,
-                       MirrorFeed& mirrors)
-    : mirrors_(mirrors), watch_(folder) {
+                       MirrorFeed& mirrors, const RunClock& clock)
+    : mirrors_(mirrors), clock_(clock), watch_(folder) {
   const auto thread_for = [](auto work) {
     return std::jthread([work](const std::stop_token& stop) {
       guarded([&] {
@@ -50,7 +50,7 @@ void OutputFeed::watch(const std::stop_token& stop) {
   for (Nanos rest = kOutputInterval; !stop.stop_requested();) {
     rest_for(rest, stop);
     const auto began = std::chrono::steady_clock::now();
-    std::shared_ptr<const FolderLook> look = watch_.look();
+    std::shared_ptr<const FolderLook> look = watch_.look(clock_.now());
     rest = std::max<Nanos>(kOutputInterval, kRestPerWork * (std::chrono::steady_clock::now() - began));
     const std::lock_guard lock(mutex_);
     look_ = std::move(look);

@@ -6,6 +6,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/run_clock.hh"
 #include "cluster/run/mirror_feed.hh"
 #include "cluster/run/output_pace.hh"
 #include "record/file_tail.hh"
@@ -17,7 +18,7 @@ namespace skein {
 class OutputFeed {
  public:
   OutputFeed(HostId host, const std::filesystem::path& folder, const std::vector<HostId>& holders,
-             MirrorFeed& mirrors);
+             MirrorFeed& mirrors, const RunClock& clock);
   // Sends each holder one more turn, at once.
   ~OutputFeed();
 
@@ -28,6 +29,7 @@ class OutputFeed {
   void send_evenly(HostId holder, std::string_view bytes, OutputPace& pace, const std::stop_token& stop);
 
   MirrorFeed& mirrors_;
+  const RunClock& clock_;
   FolderWatch watch_;
   std::mutex mutex_;
   std::condition_variable_any looked_;

@@ -34,7 +34,7 @@ OwnPart::OwnPart(const RunPlan& plan, HostId host, Archive& archive, Peers& peer
 // Not made at once: only a host that has joined the others can make them hear of its failure.
 std::filesystem::path OwnPart::app_folder() {
   if (!apps_) {
-    apps_.emplace(archive_.store(), key_.run, host_);
+    apps_.emplace(archive_.store(), archive_.log_ends(), key_.run, host_);
     apps_->set_space_aside();
   }
   return apps_->path();
@@ -46,7 +46,8 @@ void OwnPart::open(const RunHeader& header) {
     spool_.emplace(archive_.store(), key_, spool_limits_);
   }
   append_durably(header);
-  if (!mirror_holders_.empty()) output_.emplace(host_, app_folder(), mirror_holders_, peers_.mirror_feed());
+  if (!mirror_holders_.empty())
+    output_.emplace(host_, app_folder(), mirror_holders_, peers_.mirror_feed(), peers_.mesh().clock());
 }
 
 uint64_t OwnPart::append_durably(std::span<const Record> records) {
@@ -54,14 +55,17 @@ uint64_t OwnPart::append_durably(std::span<const Record> records) {
   return spool_->sync_soon();
 }
 
-void OwnPart::save_app_files() {
+void OwnPart::save_app_files(const std::vector<FilePiece>& log_ends) {
   stop_following_output();
   try {
-    if (apps_->keep(archive_.replicator(), room_for_result(hosts_, part_bytes_)))
-      peers_.mirror_feed().dismiss_output();
+    if (apps_->keep(archive_.replicator(), room_for_result(hosts_, part_bytes_), log_ends))
+      return peers_.mirror_feed().dismiss_output();
   } catch (const std::exception& error) {
     append_durably(NotStored{error.what(), apps_->path()});
   }
+  // The records may find room where the files did not. From here on a slow mirror is waited for.
+  peers_.mirror_feed().catch_up();
+  for (const FilePiece& piece : log_ends) writer_.append(piece);
 }
 
 bool OwnPart::close(RunTime time) {

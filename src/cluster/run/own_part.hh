@@ -33,7 +33,8 @@ class OwnPart {
   // Before the peers are disconnected.
   void stop_following_output() { output_.reset(); }
   // Saves the applications' files, or records why not. Call it once they have all ended.
-  void save_app_files();
+  // `log_ends` are what the disk refused of their standard output and error.
+  void save_app_files(const std::vector<FilePiece>& log_ends);
   // Ends the part, and returns whether it is saved.
   bool close(RunTime time);
 

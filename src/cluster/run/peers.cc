@@ -65,10 +65,16 @@ void Peers::records(HostId from, std::string_view message) {
     if (std::holds_alternative<PartSaved>(body)) return mirrors_.discard(from);
     if (std::holds_alternative<OutputSaved>(body)) return mirrors_.discard_output(from);
     if (const auto* const output = std::get_if<OutputBytes>(&body)) {
-      feed_->acknowledge_output(from);
-      return mirrors_.append_output(from, output->bytes);
+      mirrors_.append_output(from, output->bytes);
+      unacknowledged_ |= only(from);
+    } else {
+      mirrors_.append(from, std::get<PartBytes>(body).bytes);
     }
-    mirrors_.append(from, std::get<PartBytes>(body).bytes);
+    // A host that has to wait still sends records, and so is thought of again.
+    if (contains(unacknowledged_, from) && mirrors_.takes_output(from)) {
+      unacknowledged_ &= ~only(from);
+      feed_->acknowledge_output(from);
+    }
   } catch (const std::exception& error) {
     mesh_->cut(from, error.what());
   }

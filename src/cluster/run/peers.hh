@@ -56,7 +56,8 @@ class Peers final : public RunTransport, private MeshEvents {
   void take(HostId from, PeerMessage message);
   void wake();
 
-  Mirrors mirrors_;  // Used by the mesh's thread for records until disconnect().
+  Mirrors mirrors_;             // Used by the mesh's thread for records until disconnect().
+  HostSet unacknowledged_ = 0;  // Likewise. The hosts that wait to send more output.
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -60,9 +60,7 @@ void LocalWork::finish(RunTime end, RunTime first_stop) {
   finished_at_ = plan_.offline ? std::max(end, writer.facts().latest.time) : now();
   writer.append(Checkpoint{finished_at_, totals()});
   writer.append(NodeTable{shard_->engine().node_totals()});
-  part_.save_app_files();
-  peers_.mirror_feed().catch_up();  // From here on a slow mirror is waited for.
-  for (const FilePiece& piece : unwritten) writer.append(piece);
+  part_.save_app_files(unwritten);
   peers_.mirror_feed().catch_up();
 }
 

@@ -26,6 +26,8 @@ class ObjectWriter {
   virtual void append(std::string_view bytes) = 0;
   // Makes what was appended outlive a power cut.
   virtual void sync() = 0;
+  // Gives `take` all that was appended, in blocks. Throws Damaged.
+  virtual void read_back(const std::function<void(std::string_view)>& take) = 0;
   // Syncs the object and makes it visible. Throws StoreError if its key now holds other bytes.
   virtual ObjectInfo seal(bool torn = false) = 0;
   // In place of seal: deletes what was written.

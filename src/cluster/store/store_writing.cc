@@ -87,6 +87,13 @@ class Store::Writer final : public ObjectWriter {
     guarded([&] { file_->sync(); });
   }
 
+  void read_back(const std::function<void(std::string_view)>& take) override {
+    const std::unique_ptr<DiskFile> file = store_.disk_->open(path_);
+    if (!file) throw StoreError("another program has removed " + store_.disk_->describe(path_));
+    const uint64_t end = file_->size();
+    for (ObjectFileReader reader{*file}; reader.sound_length() < end;) take(reader.next());
+  }
+
   ObjectInfo seal(bool torn) override {
     ObjectInfo info = sum_.describe(key_, torn);
     guarded([&] {

@@ -1,13 +1,14 @@
 #include "results/merge/merge.hh"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <future>
 
 #include "results/merge/app_files.hh"
 #include "results/merge/change_log.hh"
+#include "results/merge/format_4_mirrors.hh"
+#include "results/merge/mirrored_files.hh"
 #include "results/merge/output_file.hh"
+#include "results/merge/output_warnings.hh"
 #include "results/merge/packets.hh"
 #include "results/merge/parted_totals.hh"
 #include "results/merge/pcap.hh"
@@ -44,30 +45,6 @@ void account_for_files(HostFacts& host, const HostGroup& with_files, Evidence& e
   }
 }
 
-// Only a host that ends its part can have stored all that its applications wrote.
-void warn_of_lost_output(const ResultSources& sources, const RunHeader& header, std::span<const Part> parts,
-                         Summary& summary) {
-  if (header.format < 4 || !sources.with_files) return;
-  for (size_t at = 0; at < header.hosts.size(); ++at) {
-    const auto host = static_cast<HostId>(at);
-    const auto has_ended = [&](const Part& part) { return part.facts.host == host && part.facts.ended; };
-    if ((*sources.with_files)[at]) {
-      if (!sources.with_rescued_files[at] || std::ranges::any_of(parts, has_ended)) continue;
-      summary.warnings.push_back(fmt::format(
-          "the output of host {}'s applications is what was left when it died, and may lack its end",
-          header.hosts[at]));
-    } else if (sources.with_output[at]) {
-      summary.warnings.push_back(
-          fmt::format("the output of host {}'s applications is what its mirrors had, and may lack its end",
-                      header.hosts[at]));
-    } else if (std::ranges::none_of(parts, has_ended) &&
-               std::ranges::count(header.host_of_endpoint, host) > 0) {
-      summary.warnings.push_back(
-          fmt::format("if host {} ran applications, their output is missing", header.hosts[at]));
-    }
-  }
-}
-
 Summary summarize(const ResultSources& sources, const RunHeader& header, std::span<const Part> parts,
                   PacketTally packets) {
   Evidence evidence{std::move(packets), find_disputed_epoch(parts), std::vector<RunTime>(header.endpoints)};
@@ -88,7 +65,7 @@ Summary summarize(const ResultSources& sources, const RunHeader& header, std::sp
     is_parted |= count_only_until_parting(parts[at], parts, summary, hosts[at].latest.totals);
   if (is_parted) summary = final_summary(header, hosts, evidence);
   summary.copies = sources.copies;
-  warn_of_lost_output(sources, header, parts, summary);
+  std::ranges::move(warn_of_lost_output(sources, header, parts), std::back_inserter(summary.warnings));
   std::ranges::move(warn_of_other_sides(parts, summary), std::back_inserter(summary.warnings));
   return summary;
 }
@@ -109,7 +86,9 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
   if (selection.is_whole()) {
     if (header.record_pcap) write_captures(header, parts, folder / "pcap");
     write_app_files(file_parts, parts, folder / "apps");
-    for (const fs::path& output : sources.outputs) add_mirrored_files(output, file_parts, folder / "apps");
+    for (const fs::path& output : sources.outputs) add_format_4_mirror(output, file_parts, folder / "apps");
+    add_mirrored_files(sources, header, folder);
+    if (!sources.mirrors.empty()) add_log_ends(parts, folder / "apps");
   }
 
   Summary summary = summarize(sources, header, parts, packets.get());

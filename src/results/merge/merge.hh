@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/scenario/load.hh"
+#include "results/merge/mirror_choice.hh"
 #include "results/merge/selection.hh"
 #include "results/verdict/summary.hh"
 
@@ -22,8 +23,9 @@ struct ResultSources {
   HostGroup absent;             // Hosts that had died by the time that the result was made.
   // The hosts whose applications' files the result has, even if `parts` leaves them out. Nothing if unknown.
   std::optional<HostGroup> with_files;
-  std::string saved_summary;  // If it is stored: summary.json, as the release that saved it wrote it.
-  // What mirrors had of the files of hosts that did not store them, and those hosts, even if it is left out.
+  std::string saved_summary;          // If it is stored: summary.json, as the release that saved it wrote it.
+  std::vector<MirrorSource> mirrors;  // Of the files of hosts that did not store them.
+  // The same in parts up to format 4, and those hosts, even if it is left out.
   std::vector<std::filesystem::path> outputs;
   HostGroup with_output;
   HostGroup with_rescued_files;  // Those of `with_files` whose files were found on their disks afterwards.

@@ -7,7 +7,10 @@ CONTENT, BLOCK_HEADER = 2, 20
 
 def whole_blocks(path):
     """A block of output comes in slices, and counts only once it is whole."""
-    stored, pieces, at = path.read_bytes(), [], 0
+    try:
+        stored, pieces, at = path.read_bytes(), [], 0
+    except FileNotFoundError:  # A new edition has taken its place.
+        return b""
     while at + 8 <= len(stored):
         kind, length = struct.unpack_from("<II", stored, at)
         if kind == CONTENT and at + 16 + length <= len(stored):
@@ -22,7 +25,12 @@ def whole_blocks(path):
     return content[:end]
 
 
+def has_mirrored(data_folder, host, written):
+    """Whether it has the end of these random bytes of that host's output, which are stored as they are."""
+    mirrors = map(whole_blocks, data_folder.glob(f"store/open/*.output-{host}-*"))
+    return any(written[-32:-16] in mirror or written[-16:] in mirror for mirror in mirrors)
+
+
 def mirrors_with(cluster, written):
-    """How many mirrors of h1's output have the end of these random bytes, which are stored as they are."""
-    mirrors = map(whole_blocks, cluster.folder.glob("h*/store/open/*.output-1-*"))
-    return sum(written[-32:-16] in mirror or written[-16:] in mirror for mirror in mirrors)
+    """How many mirrors of h1's output have them."""
+    return sum(has_mirrored(cluster.folder / name, 1, written) for name in cluster.names)

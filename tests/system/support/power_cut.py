@@ -1,7 +1,5 @@
 """One file of output on h1, whose disk a test then leaves as a power cut would."""
 
-import os
-
 from .mirrors import mirrors_with
 from .processes import kill
 from .program import DEGRADED
@@ -18,22 +16,22 @@ def start_with_a_file(skein, cluster):
     return run, wait_until(lambda: next(cluster.folder.glob("h1/store/unsaved/*.1/apps/w/state"), 0), "it")
 
 
-def put_in_place(skein, cluster, path, content, time):
+def put_in_place(skein, cluster, path, content):
     """Returns once both mirrors have it."""
     draft = skein.folder / "draft"
     draft.write_bytes(content)
-    os.utime(draft, (time, time))
     draft.rename(path)
     wait_until(lambda: mirrors_with(cluster, content) == 2, "the output")
 
 
-def cut_power(cluster, run, path):
+def cut_power(cluster, run):
     kill(cluster.pid("h1"))
     run.result(DEGRADED)
-    (path.parents[2] / "last-look").write_text("another-boot\n1")
 
 
 def as_fetched(skein, cluster):
+    """The application's folder in the latest revision, and the mirror's beside it."""
     cluster.up()
     skein("fetch", "last", "--revision", "latest", "--out", "after", *cluster.options)
-    return (skein.folder / "after/apps/w/state").read_bytes()
+    folders = (skein.folder / "after/apps" / name for name in ("w", "w+mirror"))
+    return tuple({path.name: path.read_bytes() for path in folder.glob("*")} for folder in folders)

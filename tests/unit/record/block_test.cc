@@ -50,7 +50,8 @@ std::vector<Record> one_of_each_kind() {
       TakenDown{HostId{1}, run_time(2)},
       Outvoted{5},
       FilePatch{"a", 1, "b"},
-      FilesLook{2},
+      FilesLook{2, run_time(3), 4},
+      FileState{"f", 6, FileState::Copy::kNoRoom},
       FileOutdated{"c", 3},
       FileTime{"d", 4},
       FileMove{"e", 5, true}};

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "record/mirror_index.hh"
 #include "support/scratch_folder.hh"
 
 namespace skein {
@@ -24,6 +25,12 @@ class FileTailTest : public testing::Test {
     content.resize(std::max(content.size(), offset + bytes.size()));
     content.replace(offset, bytes.size(), bytes);
   }
+  // As a store to a mapped page does.
+  void write_unseen(const std::string& name, size_t offset, const std::string& bytes) {
+    const auto before = std::filesystem::last_write_time(files_ / name);
+    write(name, offset, bytes);
+    std::filesystem::last_write_time(files_ / name, before);
+  }
   void append(const std::string& name, const std::string& bytes) {
     write(name, written_[name].size(), bytes);
   }
@@ -33,12 +40,13 @@ class FileTailTest : public testing::Test {
     written_[to] = written_.extract(from).mapped();
   }
 
-  void turn(uint64_t most = kTurn) { turn(*watch_.look(), most); }
+  void turn(uint64_t most = kTurn) { turn(*look(), most); }
+  std::shared_ptr<const FolderLook> look() { return watch_.look(now_ += std::chrono::milliseconds{100}); }
   void turn(const FolderLook& look, uint64_t most = kTurn) {
     const std::string block = tail_.catch_up(look, most);
     if (block.empty()) return;
-    const auto kinds = kKinds<FilePiece, FilePatch, FileMove>;
-    EXPECT_TRUE(decoder_.decode(block, offset_, kinds, [&](const Record& record) {
+    EXPECT_TRUE(decoder_.decode(block, offset_, kAllKinds, [&](const Record& record) {
+      index_.take(record);
       if (const auto* move = std::get_if<FileMove>(&record)) {
         std::swap(mirrored_[move->path], moving_[move->inode]);
         return;
@@ -47,6 +55,7 @@ class FileTailTest : public testing::Test {
         mirrored_[patch->path].replace(patch->offset, patch->bytes.size(), patch->bytes);
         return;
       }
+      if (!std::holds_alternative<FilePiece>(record)) return;
       const auto& piece = std::get<FilePiece>(record);
       if (piece.offset == 0) mirrored_[piece.path].clear();
       mirrored_[piece.path] += piece.bytes;
@@ -61,6 +70,8 @@ class FileTailTest : public testing::Test {
   FileTail tail_{HostId{0}, files_};
   BlockDecoder decoder_;
   uint64_t offset_ = 0;
+  RunTime now_{};
+  MirrorIndex index_;
   std::filesystem::file_time_type modified_ = std::filesystem::file_time_type::clock::now();
   std::map<std::string, std::string> written_, mirrored_;
   std::map<uint64_t, std::string> moving_;
@@ -148,10 +159,10 @@ TEST_F(FileTailTest, ALogThatIsRotatedAfterTheLookKeepsItsCopy) {
   append("log", std::string(5 * kTurn, 'a'));
   for (int count = 0; count < 5; ++count) turn();
   append("log", "last line\n");
-  const auto look = watch_.look();
+  const auto earlier = look();
   rename("log", "log.1");
   append("log", "first line\n");
-  turn(*look);
+  turn(*earlier);
   turn();
   EXPECT_TRUE(is_mirrored("log.1"));
   EXPECT_TRUE(is_mirrored("log"));
@@ -162,14 +173,50 @@ TEST_F(FileTailTest, AFileThatIsReplacedAfterEveryLookIsSentAtItsOwnLength) {
   for (size_t count = 1; count < 6; ++count) {
     // A second name keeps each inode from being used again.
     std::filesystem::create_hard_link(files_ / "state", folder_.path() / std::to_string(count));
-    const auto look = watch_.look();
+    const auto earlier = look();
     append("next", std::string(100 * count, 'n'));
     rename("next", "state");
-    turn(*look);
+    turn(*earlier);
     if (count % 2 == 1) {
       EXPECT_TRUE(is_mirrored("state")) << count;
     }
   }
+}
+
+TEST_F(FileTailTest, AChangeThatLeavesTheTimeAsItWasIsFound) {
+  append("counter", "0");
+  append("table", std::string(2 * kTurn, '.'));
+  for (int count = 0; count < 3; ++count) turn();
+  write_unseen("table", kTurn + 5, "changed");
+  for (int count = 1; count < 10; ++count) {
+    write_unseen("counter", 0, std::to_string(count));
+    turn();
+    EXPECT_TRUE(is_mirrored("counter")) << count;
+  }
+  EXPECT_TRUE(is_mirrored("table"));
+  write_unseen("table", kTurn + 5, "again");
+  for (int count = 0; count < 3; ++count) turn();
+  EXPECT_TRUE(is_mirrored("table"));
+}
+
+TEST_F(FileTailTest, AMirrorKnowsWhatItLacks) {
+  append("first", std::string(2 * kTurn, '.'));
+  append("second", std::string(3 * kTurn, '.'));
+  turn();
+  for (const auto& [name, content] : written_) {
+    EXPECT_EQ(index_.files().at(name).copy, FileState::Copy::kBehind);
+    EXPECT_EQ(index_.files().at(name).host_bytes, content.size());
+  }
+  for (int count = 0; count < 30; ++count) turn();
+  for (const auto& [name, file] : index_.files()) EXPECT_EQ(file.copy, FileState::Copy::kWhole) << name;
+  EXPECT_LT(now_ - index_.look().time, std::chrono::seconds{1});
+}
+
+TEST_F(FileTailTest, FilesThatATurnCannotEvenNameAreCounted) {
+  for (int count = 0; count < 100; ++count) append("file" + std::to_string(count), "text");
+  turn(100);
+  EXPECT_GT(index_.look().untold, 0);
+  EXPECT_EQ(index_.files().size() + index_.look().untold, 100);
 }
 
 }  // namespace

@@ -24,6 +24,34 @@ TEST(AppFiles, AHostsOwnStandAloneAndOtherwiseTheLongestThatWereRescued) {
       ElementsAre(Field(&PartPrefix::name, "files-1"), Field(&PartPrefix::name, objects[3].key.name)));
 }
 
+std::vector<std::string> names_to_merge(const std::map<std::string, uint64_t>& lengths) {
+  std::vector<ObjectInfo> objects;
+  for (const auto& [name, bytes] : lengths) objects.push_back({{"run", name}, bytes});
+  std::vector<std::string> names;
+  const auto parts = parts_for_new_revision(objects, {});
+  for (const PartPrefix& part : parts.value_or(std::vector<PartPrefix>{})) names.push_back(part.name);
+  return names;
+}
+
+TEST(AppFiles, TheVeryDiskOutranksALongerCopyOfIt) {
+  const std::string own = rescued_files_name(HostId{1}, 2), copied = rescued_files_name(HostId{1}, 1, true);
+  EXPECT_THAT(names_to_merge({{own, 5}, {copied, 50}}), ElementsAre(own));
+}
+
+TEST(AppFiles, EveryMirrorCountsButForThoseOfEarlierReleases) {
+  const std::string one = output_name(HostId{1}, HostId{0}, 3), other = output_name(HostId{1}, HostId{2}, 1);
+  EXPECT_THAT(names_to_merge({{one, 5}, {other, 50}}), ElementsAre(one, other));
+  EXPECT_THAT(names_to_merge({{one, 5}, {"files-1", 1}}), ElementsAre("files-1"));
+  EXPECT_THAT(names_to_merge({{"output-1-on-0", 5}, {"output-1-on-2", 50}}), ElementsAre("output-1-on-2"));
+}
+
+TEST(AppFiles, ARevisionThatHasLessDoesNotStayTheLatest) {
+  const std::vector<ObjectInfo> objects{{{"run", "part-0"}, 5}, {{"run", "files-1"}, 5}};
+  const Revision more{.parts = {{"files-1", 5}, {"part-0", 5}}}, less{.parts = {{"part-0", 5}}};
+  EXPECT_TRUE(parts_for_new_revision(objects, std::vector{more, less}));
+  EXPECT_FALSE(parts_for_new_revision(objects, std::vector{less, more}));
+}
+
 // Hosts that hold one saved run, with the given contents for its applications' files.
 class RivalFiles {
  public:

@@ -28,16 +28,6 @@ TEST_P(SpoolTest, OneWithAStandInDoesNotWaitForAStalledDisk) {
   EXPECT_EQ(store_.read(spool.key()), "kept");
 }
 
-TEST_F(SpoolTest, OneWithAShareOfTheDiskTakesNoMore) {
-  Spool spool(store_, {"run", "output-0-on-1"}, {.room_per_byte = store_.room() / 100});
-  spool.append("kept");
-  for (const uint64_t ticket = spool.sync_soon(); !spool.is_synced(ticket) && !spool.is_refused();)
-    std::this_thread::yield();
-  spool.append(std::string(10'000, 'x'));
-  EXPECT_THROW(spool.seal(true), std::runtime_error);
-  EXPECT_EQ(store_.read(spool.key()), "kept");
-}
-
 INSTANTIATE_TEST_SUITE_P(, SpoolTest,
                          testing::Values(Spool::WhenFull::kWaitUnlessStalled, Spool::WhenFull::kGiveUp));
 

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "record/block.hh"
+
+namespace skein {
+
+// Whether a path under apps/ is an application's standard output or error, which only ever grow.
+bool is_log_path(std::string_view path);
+
+struct MirroredFile {
+  uint64_t version = 0;  // The number of the record that began its bytes; 0 if the mirror has none.
+  uint64_t bytes = 0;
+  uint64_t host_bytes = 0;  // As last told.
+  FileState::Copy copy = FileState::Copy::kBehind;
+  std::map<uint64_t, uint64_t> patches;  // By offset, the number of the latest.
+  uint64_t weight = 0;                   // Of its records that still count.
+};
+
+// What a FileTail's part comes to: its files, without their bytes.
+class MirrorIndex {
+ public:
+  // Gives its argument each of a part's records.
+  using Source = std::function<void(const RecordVisitor&)>;
+
+  void take(const Record& record);
+
+  const PartStart& start() const { return start_; }
+  // The last. Its number is 0 if there is none, and the part is then of no use.
+  const FilesLook& look() const { return look_; }
+  const std::map<std::string, MirroredFile>& files() const { return files_; }
+  // About the uncompressed size of all records, and of those that no later one has replaced.
+  uint64_t weight() const { return weight_; }
+  uint64_t live_weight() const { return live_weight_; }
+
+  // Visits the shortest part that comes to the same: it has only each file's latest version, under its latest
+  // name. `source` must have just the records that were taken.
+  void visit_latest(const Source& source, const RecordVisitor& visit) const;
+
+ private:
+  MirroredFile& entry(const std::string& path);
+  void forget(const std::string& path);
+  void weigh(MirroredFile& file, uint64_t weight);
+
+  PartStart start_;
+  FilesLook look_;
+  std::map<std::string, MirroredFile> files_;
+  std::map<uint64_t, MirroredFile> moving_;  // By inode.
+  uint64_t records_ = 0, weight_ = 0, live_weight_ = 0;
+};
+
+}  // namespace skein
