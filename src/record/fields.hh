@@ -67,11 +67,13 @@ inline auto fields(NodeTable& r) { return std::tie(r.nodes); }
 inline auto fields(PeerLoss& r) { return std::tie(r.peer, r.time, r.cause, r.terminals_served); }
 inline auto fields(Stop& r) { return std::tie(r.reason, r.time, r.message, r.is_after_work); }
 inline auto fields(AppExit& r) {
-  return std::tie(r.name, r.endpoint, r.status, r.failed, r.killed, r.never_started);
+  return std::tie(r.name, r.endpoint, r.status, r.failed, r.killed, r.never_started, r.start_late);
 }
 inline auto fields(NotStored& r) { return std::tie(r.cause, r.folder); }
 inline auto fields(Usage& r) { return std::tie(r.startup, r.wall, r.cpu, r.peak_rss_bytes, r.clock_error); }
-inline auto fields(Platform& r) { return std::tie(r.kernel, r.congestion_controls); }
+inline auto fields(Platform& r) {
+  return std::tie(r.kernel, r.congestion_controls, r.stand_in_control, r.may_cut_output);
+}
 inline auto fields(PathSample& r) { return std::tie(r.time, r.nodes, r.places); }
 inline auto fields(AppliedChange& r) { return std::tie(r.epoch, r.text); }
 inline auto fields(Waits& r) {

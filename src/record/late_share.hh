@@ -12,6 +12,8 @@ namespace skein {
 inline constexpr Nanos kUsableWithin = std::chrono::milliseconds{100};
 // A handover notice that is sent later than this makes a run `late`.
 inline constexpr Nanos kNoticeLateAfter = std::chrono::milliseconds{20};
+// So does an application that begins later than this.
+inline constexpr Nanos kStartLateAfter = std::chrono::milliseconds{250};
 
 struct LateShare {
   uint64_t late = 0, total = 0;

@@ -88,6 +88,7 @@ struct AppExit {
   bool failed = false;
   bool killed = false;  // Some process of it outlasted the grace time.
   bool never_started = false;
+  Nanos start_late{0};  // How long past its start it waited, whether or not it then began.
 };
 
 // This host's disk did not take the applications' files, which stay in `folder`; or, with no folder, the
@@ -108,6 +109,9 @@ struct Usage {
 struct Platform {
   std::string kernel;                            // Its release, as uname gives it.
   std::vector<std::string> congestion_controls;  // Every one that some endpoint starts with.
+  // What endpoints that name none have, if the machine does not allow them CUBIC.
+  std::string stand_in_control;
+  bool may_cut_output = false;  // It has applications, and cannot keep their output blocking.
 };
 
 // The route between two endpoints at one instant, both ends included.

@@ -3,6 +3,7 @@
 import os
 import signal
 from pathlib import Path
+from unittest.mock import ANY
 
 from support.processes import ending
 from support.program import DEGRADED, INCOMPLETE
@@ -56,8 +57,8 @@ def test_the_scenario_sets_the_grace_and_what_was_killed_or_never_started_is_rep
     result = run.result()
     assert result.app_output("slow") == "saved\n"
     assert apps_of(result) == {
-        "slow": {"name": "slow", "status": apps_of(result)["slow"]["status"], "failed": False},
-        "daemon": {"name": "daemon", "status": 0, "failed": False, "killed": True},
+        "slow": {"name": "slow", "status": ANY, "failed": False, "start_late_ns": ANY},
+        "daemon": {"name": "daemon", "status": 0, "failed": False, "start_late_ns": ANY, "killed": True},
         "never": {"name": "never", "status": None, "failed": False, "never_started": True},
     }
     assert "daemon" in run.stdout and "never" in run.stdout and "slow" not in run.stdout

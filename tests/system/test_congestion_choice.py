@@ -116,6 +116,7 @@ def test_the_default_is_cubic_or_the_result_says_why_not(any_user):
     assert result.app_output("client").split() == [DEFAULT] * 8
     (host,) = result.summary["hosts"]
     assert (host["kernel"], host["congestion_control"]) == (platform.release(), [DEFAULT])
+    assert [f"TCP was {DEFAULT}" in each for each in warnings_of_tcp(result)] == [True] * (DEFAULT != "cubic")
 
 
 @needs_a_barred_one

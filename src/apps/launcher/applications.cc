@@ -122,7 +122,10 @@ void Applications::make_out_folder(const std::string& name) const {
 
 void Applications::start() {
   const std::set<std::string>& algorithms = sandbox_.congestion_controls();
-  setup_.recorder.describe({kernel_release(), {algorithms.begin(), algorithms.end()}});
+  setup_.recorder.describe({kernel_release(),
+                            {algorithms.begin(), algorithms.end()},
+                            sandbox_.stand_in_control(),
+                            !jobs_.empty() && !sandbox_.keeps_output_blocking()});
   launcher_ = std::thread{[this] { guarded([this] { start_in_turn(); }); }};
 }
 
@@ -168,7 +171,11 @@ void Applications::look_at(std::span<Job> started) {
     if (!job.process.value().has_ended()) continue;
     const AppOutcome& outcome = outcome_of(job);
     if (!outcome.failed || failures_reported_ == kMostEarlyFailures) continue;
-    setup_.recorder.report({outcome.name, outcome.endpoint, outcome.status, outcome.failed});
+    setup_.recorder.report({.name = outcome.name,
+                            .endpoint = outcome.endpoint,
+                            .status = outcome.status,
+                            .failed = true,
+                            .start_late = outcome.start_late});
     ++failures_reported_;
   }
 }

@@ -1,6 +1,7 @@
 #include "results/verdict/packet_notes.hh"
 
 #include <fmt/format.h>
+#include <netinet/in.h>
 
 #include <algorithm>
 
@@ -11,6 +12,7 @@ namespace skein {
 void PacketNoteTally::add(const Ending& packet) {
   const Entry& entry = packet.entry;
   if (packet.detail == Detail::kTtl) ++expired_;
+  if (entry.protocol == IPPROTO_TCP) has_tcp_ = true;
   if (packet.joined > 0) ++joined_;
   if (packet.over_trace > kLateAfter) {
     ++over_trace_;
@@ -22,6 +24,7 @@ void PacketNoteTally::add(const Ending& packet) {
 
 void PacketNoteTally::add(const PacketNoteTally& more) {
   expired_ += more.expired_;
+  has_tcp_ = has_tcp_ || more.has_tcp_;
   joined_ += more.joined_;
   over_trace_ += more.over_trace_;
   worst_over_trace_ = std::max(worst_over_trace_, more.worst_over_trace_);

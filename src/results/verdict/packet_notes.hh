@@ -32,8 +32,10 @@ class PacketNoteTally {
   PacketNotes summarise(const RunHeader& header) const;
   // If routes were slower than the delays of traces.
   std::optional<std::string> trace_warning(const RunHeader& header) const;
+  bool has_tcp() const { return has_tcp_; }
 
  private:
+  bool has_tcp_ = false;
   uint64_t over_trace_ = 0;
   std::tuple<Nanos, NodeId, NodeId> worst_over_trace_{};  // By how much, from and to.
   uint64_t expired_ = 0, joined_ = 0;

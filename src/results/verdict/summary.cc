@@ -215,6 +215,30 @@ bool may_have_other_fates(const Summary& summary, std::span<const HostFacts> hos
          std::ranges::any_of(hosts, built_other_epochs);
 }
 
+void warn_of_platforms(Summary& summary, bool has_tcp) {
+  std::map<std::string, std::vector<std::string>> hosts_of_stand_in;
+  std::vector<std::string> cutting;
+  for (const HostSummary& host : summary.hosts) {
+    const Platform& platform = host.platform;
+    if (has_tcp && !platform.stand_in_control.empty())
+      hosts_of_stand_in[platform.stand_in_control].push_back(host.name);
+    if (platform.may_cut_output) cutting.push_back(host.name);
+  }
+  for (const auto& [control, names] : hosts_of_stand_in) {
+    summary.warnings.push_back(
+        fmt::format("TCP was {} by default on {}, because net.ipv4.tcp_allowed_congestion_control lacks "
+                    "cubic there; add it, "
+                    "or name a `congestion_control`",
+                    control, fmt::join(names, ", ")));
+  }
+  if (cutting.empty()) return;
+  summary.warnings.push_back(
+      fmt::format("the kernel refused a seccomp notifier on {}, so a program that prints without blocking, "
+                  "as Node.js does, "
+                  "may have dropped output as it exited; redirect that to a file in $SKEIN_OUT",
+                  fmt::join(cutting, ", ")));
+}
+
 Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, const Sides& sides,
                   const Evidence* evidence) {
   Summary summary = from_header(header);
@@ -233,6 +257,7 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
     summary.packet_notes = evidence->packets.notes.summarise(header);
     if (const auto warning = evidence->packets.notes.trace_warning(header))
       summary.warnings.push_back(*warning);
+    warn_of_platforms(summary, evidence->packets.notes.has_tcp());
   }
   for (const HostFacts& host : hosts) {
     for (const Stop& stop : host.stops) {

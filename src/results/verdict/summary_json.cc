@@ -188,6 +188,7 @@ std::string to_json(const Summary& summary) {
     Json entry{{"name", app.name},
                {"status", app.never_started ? Json{} : Json(app.status)},
                {"failed", app.failed}};
+    if (summary.part_format >= 5 && !app.never_started) entry["start_late_ns"] = app.start_late.count();
     if (app.killed) entry["killed"] = true;
     if (app.never_started) entry["never_started"] = true;
     json["apps"].push_back(std::move(entry));

@@ -150,6 +150,7 @@ class Judge {
     if (header_.format <= 2) return;
     check_order();
     check_notices();
+    check_starts();
     if (releases.is_too_large() && summary_.reasons.size() == 1) excuse_late_releases(evidence);
   }
 
@@ -181,6 +182,19 @@ class Judge {
     if (summary_.notices_late == 0) return;
     add(Verdict::kLate, fmt::format("{} handover notices were sent over 20 ms late{}", summary_.notices_late,
                                     in_seconds(on_any_host(&HostFacts::late_notices))));
+  }
+
+  // Before format 5 no start was timed.
+  void check_starts() {
+    const std::vector<AppExit>& apps = summary_.apps;
+    const auto count =
+        std::ranges::count_if(apps, [](const AppExit& app) { return app.start_late > kStartLateAfter; });
+    if (count == 0) return;
+    const AppExit& worst = *std::ranges::max_element(apps, {}, &AppExit::start_late);
+    add(Verdict::kLate,
+        fmt::format(
+            "{} of {} applications began over 250 ms after their `start`; the worst was {}, by {:.0f} ms",
+            count, apps.size(), worst.name, 1e3 * to_seconds(worst.start_late)));
   }
 
   // One packet out of order can change a full queue for the rest of the run, and with it packets that never
