@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/errors.hh"
+#include "dataplane/peers/peer_lookahead.hh"
 #include "model/routing/next_hop.hh"
 
 namespace skein {
@@ -162,10 +163,13 @@ Nanos Worker::lookahead_in_next_epoch(RunTime now) {
 }
 
 // The watermark stops short of the next slot until this one is finished, so that buckets can change hands.
+// However long the worker's links are, or if it has none, it may soon let go of a packet that the Dispatcher
+// holds for a satellite that is now another's.
 void Worker::flush() {
   const RunTime now = arrivals_.now();
-  const RunTime watermark = std::min({post_.flush(now), now + std::min(buckets_.lookahead(), cell_lookahead_),
-                                      epoch_end_ + lookahead_in_next_epoch(now)});
+  const Nanos lookahead = std::min({buckets_.lookahead(), cell_lookahead_, PeerLookahead::kLongest});
+  const RunTime watermark =
+      std::min({post_.flush(now), now + lookahead, epoch_end_ + lookahead_in_next_epoch(now)});
   const RunTime slot_end = dispatcher_.present_until();
   watermarks_.workers[number_].raise_to(now < slot_end ? std::min(watermark, slot_end) : watermark);
   watermarks_.progress[number_].raise_to(now);
