@@ -77,7 +77,7 @@ LinkView TraceGaps::with_rates_from(RunTime time, LinkView link) const {
     if (!settings.new_rate_bps && (rates == nullptr || !rates->is_measured(time))) return present_bps;
     return rate_within_cell(
         network_, terminal, direction, time,
-        rates == nullptr ? settings.bucket.rate_bps : rates->mean(time, time + epoch_length_), rates);
+        rates == nullptr ? settings.bucket.rate_bps : rates->mean(time, time + epoch_length_), settings);
   };
   link.up_bps = rate_of(Direction::kUp, link.up_bps);
   link.down_bps = rate_of(Direction::kDown, link.down_bps);

@@ -57,8 +57,7 @@ std::vector<SatelliteInView> satellites_in_view(const Network& network, const Ep
     const BucketChanges::Settings up = settings_of(Direction::kUp), down = settings_of(Direction::kDown);
     const auto rate_of = [&](Direction direction, const BucketChanges::Settings& changed) {
       return rate_within_cell(network, terminal, direction, epoch.start,
-                              terminal_rate_bps(network, epoch, terminal, direction, changed, look),
-                              traced_rates(network, terminal, direction, changed));
+                              terminal_rate_bps(network, epoch, terminal, direction, changed, look), changed);
     };
     seen.push_back({.satellite = satellite,
                     .elevation_deg = trig::degrees(look.elevation()),

@@ -55,7 +55,7 @@ Nanos add_access(const Network& network, const Epoch& epoch, NodeId node, Direct
   if (const std::optional<uint32_t> cell = cell_of(network, node)) {
     const Limiter shared = cell_limiter(network, *cell, direction, epoch.start);
     pass(path, shared);
-    if (is_measured) path.traced_rates.back().cell_bps = shared.rate_bps();
+    if (is_measured) path.traced_rates.back() = {traced, shared.rate_bps(), changed.bucket.burst_bytes};
   }
   const Nanos propagation = terminal < network.endpoints()
                                 ? epoch.endpoints[terminal].propagation

@@ -16,7 +16,8 @@ struct Path {
   // Where an end's rate follows a trace, `rate_bps` has the epoch's mean. These give it at any moment.
   struct TracedEnd {
     const StepSeries* rates = nullptr;
-    double cell_bps = 0;  // 0 if it is in no cell.
+    double cell_bps = 0;      // 0 if it is in no cell.
+    int64_t burst_bytes = 0;  // Only in a cell.
   };
   std::vector<TracedEnd> traced_rates;
   double untraced_bps = 0;  // Of the slowest of the other buckets.

@@ -14,25 +14,27 @@ constexpr double kFullPacketBits = 8.0 * kFullPacketBytes;
 // dataplane/cell/beam.hh. Times are nanoseconds since `from`.
 class LoneMember {
  public:
-  LoneMember(const StepSeries& rates, double cell_bps, RunTime from, RunTime to)
-      : rates_(rates), cell_bps_(cell_bps), from_(from), end_(since_start(to)) {
+  LoneMember(const StepSeries& rates, double cell_bps, double burst_bits, RunTime from, RunTime to)
+      : rates_(rates), cell_bps_(cell_bps), burst_bits_(burst_bits), from_(from), end_(since_start(to)) {
     // What it has ready at `from` depends on the last few bursts.
     RunTime start = from;
     for (int steps = 0; steps < kStepsToSettle && start > RunTime{}; ++steps)
       start = std::max({rates.at(start - Nanos{1}).start, from - kLongestQueueWait, RunTime{}});
     cell_free_ = since_start(start) - kPacketsToSettle * turn_length();
     link_free_ = last_left_ = left_before_ = cell_free_;
+    tokens_ = tokens_at(start);
     while (take_turn()) skip_steady_turns();
   }
 
   // `own_bps` is the trace's mean.
   double rate_bps(double own_bps) const {
+    if (has_spent_tokens_ && !has_cell_idled_) return cell_bps_;
     return std::clamp(has_cell_idled_ ? own_bps - unused_bits_ * 1e9 / end_ : own_bps, 0.0, cell_bps_);
   }
 
  private:
   static constexpr double kPacketsToSettle = 8;
-  static constexpr int kStepsToSettle = 8;
+  static constexpr int kStepsToSettle = 8, kStepsToEarn = 1000;
 
   struct Step {
     double bits_per_ns = 0, start = 0, end = 0;
@@ -49,17 +51,50 @@ class LoneMember {
     return step_ = {step.value / 1e9, std::min(since_start(step.start), time), since_start(step.end)};
   }
 
-  void leave_unused(double time, double until) {
-    until = std::min(until, end_);
-    for (time = std::max(time, 0.0); time < until; time = step_.end) {
-      const Step step = step_at(time);
-      unused_bits_ += step.bits_per_ns * (std::min(step.end, until) - time);
+  // The link earns tokens while it is faster than the cell, spends them while it is slower, and loses them in
+  // a gap. Each step further back narrows what it can have, from `least` to `most`. It is taken to begin with
+  // none, since no link's rate counts its first burst.
+  double tokens_at(RunTime time) const {
+    double least = 0, most = burst_bits_, earned = 0;
+    for (int steps = 0;
+         least < most && steps < kStepsToEarn && rates_.is_measured(time - Nanos{1}) && time > RunTime{};
+         ++steps) {
+      const StepSeries::Step step = rates_.at(time - Nanos{1});
+      const double if_none = std::clamp(earned, least, most);
+      most = step.value == 0 ? if_none : std::clamp(earned + burst_bits_, least, most);
+      least = if_none;
+      const RunTime start = std::max(step.start, RunTime{});
+      earned += (step.value - cell_bps_) * to_seconds(std::exchange(time, start) - start);
     }
+    return std::clamp(earned, least, most);
   }
 
-  double sent_by(double time) {
+  double capacity(double time, double until) {
+    double bits = 0;
+    for (; time < until; time = step_.end) {
+      const Step step = step_at(time);
+      bits += step.bits_per_ns * (std::min(step.end, until) - time);
+    }
+    return bits;
+  }
+
+  // Returns how much of the packet whose turn it is they pay for.
+  double spend_tokens(double turn) {
+    if (burst_bits_ == 0 || link_free_ > turn) return 0;
+    tokens_ =
+        step_at(turn).bits_per_ns == 0 ? 0 : std::min(tokens_ + capacity(link_free_, turn), burst_bits_);
+    const double spent = std::min(tokens_, kFullPacketBits);
+    tokens_ -= spent;
+    if (turn >= 0) {
+      unused_bits_ -= spent;
+      has_spent_tokens_ |= spent > 0;
+    }
+    return spent;
+  }
+
+  double sent_by(double time, double bits) {
     constexpr double kRounding = 1e-3;  // A packet that uses up a step must not wait for the next.
-    for (double bits = kFullPacketBits; time < end_; time = step_.end) {
+    for (; time < end_; time = step_.end) {
       const Step step = step_at(time);
       const double room = step.bits_per_ns * (step.end - time);
       if (bits <= room + kRounding) return std::min(time + bits / step.bits_per_ns, step.end);
@@ -72,10 +107,11 @@ class LoneMember {
   bool take_turn() {
     const double turn = std::max(cell_free_, left_before_);
     has_cell_idled_ |= std::min(turn, end_) > std::max(cell_free_, 0.0);
-    leave_unused(link_free_, turn);
+    unused_bits_ += capacity(std::max(link_free_, 0.0), std::min(turn, end_));
     if (turn >= end_) return false;
     cell_free_ = turn + turn_length();
-    link_free_ = sent_by(std::max(link_free_, turn));
+    const double unpaid = kFullPacketBits - spend_tokens(turn);
+    link_free_ = sent_by(std::max(link_free_, turn), unpaid);
     double leaves = std::max({link_free_, cell_free_, last_left_});
     while (leaves < end_ && step_at(leaves).bits_per_ns == 0 && step_at(leaves - 1).bits_per_ns == 0)
       leaves = step_at(leaves).end;
@@ -88,29 +124,35 @@ class LoneMember {
     const Step step = step_at(left_before_);
     if (step.bits_per_ns == 0) return;
     const bool is_counted = left_before_ >= 0;
-    const double period = std::max(turn_length(), kFullPacketBits / step.bits_per_ns);
+    const double period =
+        tokens_ > 0 ? turn_length() : std::max(turn_length(), kFullPacketBits / step.bits_per_ns);
+    const double spare_bits = step.bits_per_ns * turn_length() - kFullPacketBits;  // In each turn.
     const double until = std::min(step.end, is_counted ? end_ : 0);
-    const double packets = std::floor((until - last_left_) / period) - kPacketsToSettle;
+    double packets = (until - last_left_) / period;
+    if (tokens_ > 0 && spare_bits < 0) packets = std::min(packets, tokens_ / -spare_bits);
+    packets = std::floor(packets) - kPacketsToSettle;
     steady_turns_ = std::exchange(steady_until_, until) == until ? steady_turns_ + 1 : 0;
     if (packets <= 0 || steady_turns_ < kPacketsToSettle) return;
     for (double* time : {&cell_free_, &link_free_, &last_left_, &left_before_}) *time += packets * period;
+    if (period == turn_length()) tokens_ = std::clamp(tokens_ + packets * spare_bits, 0.0, burst_bits_);
     if (!is_counted) return;
     if (period > turn_length()) {
       has_cell_idled_ = true;
     } else {
-      unused_bits_ += packets * (step.bits_per_ns * period - kFullPacketBits);
+      unused_bits_ += packets * spare_bits;
     }
   }
 
   const StepSeries& rates_;
-  const double cell_bps_;
+  const double cell_bps_, burst_bits_;
   const RunTime from_;
   const double end_;
   Step step_;  // The last that was looked up.
   double cell_free_ = 0, link_free_ = 0;
   double last_left_ = 0, left_before_ = 0;  // Only two packets can have had their turns and not left.
   double unused_bits_ = 0;                  // That the link could have sent while it waited for a turn.
-  bool has_cell_idled_ = false;
+  double tokens_ = 0;                       // In bits, as of `link_free_`.
+  bool has_cell_idled_ = false, has_spent_tokens_ = false;
   double steady_until_ = 0;  // The last so many turns were in the step that ends then.
   int steady_turns_ = 0;
 };
@@ -118,14 +160,15 @@ class LoneMember {
 }  // namespace
 
 double rate_within_cell(const Network& network, uint32_t terminal, Direction direction, RunTime time,
-                        double own_bps, const StepSeries* traced) {
+                        double own_bps, const BucketChanges::Settings& settings) {
   const std::optional<uint32_t> cell = network.terminal_settings(terminal).cell;
   if (!cell) return own_bps;
   const double cell_bps = cell_limiter(network, *cell, direction, time).rate_bps();
+  const StepSeries* const traced = traced_rates(network, terminal, direction, settings);
   const RunTime end = time + network.scenario().time.epoch;
   if (traced == nullptr || own_bps == 0 || traced->measured_from() >= end) return std::min(own_bps, cell_bps);
   const RunTime from = std::max(time, traced->measured_from());
-  const LoneMember member{*traced, cell_bps, from, end};
+  const LoneMember member{*traced, cell_bps, 8 * static_cast<double>(settings.bucket.burst_bytes), from, end};
   if (from == time) return member.rate_bps(own_bps);
   const double share = to_seconds(end - from) / to_seconds(end - time), traced_bps = traced->mean(from, end);
   return std::min(own_bps - share * traced_bps, (1 - share) * cell_bps) + share * member.rate_bps(traced_bps);
@@ -137,8 +180,7 @@ double rate_within_cell(const Network& network, const Epoch& epoch, uint32_t end
   if (!network.terminal_settings(endpoint).cell) return own_bps;
   const BucketChanges::Settings settings = terminal_changes(
       {network, *epoch.slot->version.calendar}, index_of(epoch.id), endpoint, link.satellite, direction);
-  return rate_within_cell(network, endpoint, direction, epoch.start, own_bps,
-                          traced_rates(network, endpoint, direction, settings));
+  return rate_within_cell(network, endpoint, direction, epoch.start, own_bps, settings);
 }
 
 }  // namespace skein

@@ -46,13 +46,17 @@ class DeliveryTrace {
  private:
   static constexpr std::chrono::milliseconds kTick{1};
 
+  struct CellMember {
+    double ready = 0, tokens = 0;
+  };
+
   // A slower link behind a traced one evens out its bursts, but only through a short queue, so gaps remain.
   double rate_in_tick(const Path& path, RunTime tick) {
     constexpr double kQueueTicks = 10;
     if (path.traced_rates.empty()) return path.rate_bps;
     double traced = INFINITY;
     for (size_t end = 0; end < path.traced_rates.size(); ++end)
-      traced = std::min(traced, rate_of_end(path.traced_rates[end], tick, ready_.at(end)));
+      traced = std::min(traced, rate_of_end(path.traced_rates[end], tick, members_.at(end)));
     if (path.untraced_bps == 0) return traced;
     const double sent = std::min(queued_ + traced, path.untraced_bps);
     queued_ = std::min(queued_ + traced - sent, kQueueTicks * path.untraced_bps);
@@ -60,19 +64,23 @@ class DeliveryTrace {
   }
 
   // In a cell a burst carries the two packets that are ready, and the whole ones that the cell sends
-  // meanwhile. On average, half a packet is left over.
-  static double rate_of_end(const Path::TracedEnd& end, RunTime tick, double& ready) {
+  // meanwhile. On average, half a packet is left over. With `burst`, what the link could not use becomes
+  // tokens, which a gap takes away.
+  static double rate_of_end(const Path::TracedEnd& end, RunTime tick, CellMember& member) {
     constexpr double kMostReady = 1.5 * 8e3 * kFullPacketBytes;
     const double own = end.rates->mean(tick, tick + kTick);
     if (end.cell_bps == 0) return own;
-    const double sent = std::min(own, ready + end.cell_bps);
+    auto& [ready, tokens] = member;
+    const double usable = own == 0 ? 0 : own + tokens;
+    const double sent = std::min(usable, ready + end.cell_bps);
+    tokens = std::min(usable - sent, 8e3 * static_cast<double>(end.burst_bytes));
     ready = std::min(ready + end.cell_bps - sent, kMostReady);
     return sent;
   }
 
   // These are given as the rate that would send them in one tick.
   double queued_ = 0;
-  std::array<double, 2> ready_{};
+  std::array<CellMember, 2> members_{};
   double credit_bits_ = 0;
   uint64_t millisecond_ = 0, last_line_ = 0;
 };
