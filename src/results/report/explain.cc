@@ -92,11 +92,12 @@ std::string disturbance(const ResultTable& packet) {
   return text;
 }
 
+// With no `to`, it is the wait at the node where the packet was lost.
 struct HopLine {
   std::string from, to, host;
   int64_t epoch = 0, arrived = 0, wait = 0, delay = 0;
 
-  std::string link() const { return from + " > " + to; }
+  std::string link() const { return to.empty() ? "lost at " + from : from + " > " + to; }
 };
 
 std::set<std::string> ground_nodes(const fs::path& folder) {
@@ -147,6 +148,12 @@ std::map<int64_t, HopLine> read_hops(const fs::path& path, const ResultTable& pa
                                   table.integer("left_ns") - arrived,
                                   table.integer("delay_ns")};
   }
+  if (!hops.empty() && packet.text("fate") != "delivered" && packet.has("due_ns")) {
+    const auto& [number, last] = *hops.rbegin();
+    const int64_t lost = packet.integer("due_ns") - packet.integer("sent_ns");
+    if (last.to == packet.text("node") && lost > last.arrived + last.wait + last.delay)
+      hops[number + 1] = {.from = last.to, .arrived = lost};
+  }
   fill_gaps(hops, packet.integer_or_zero("propagation_ns"), ground_nodes(path.parent_path()));
   return hops;
 }
@@ -170,9 +177,14 @@ std::string hop_by_hop(const fs::path& path, const ResultTable& packet) {
            fmt::format("{:>7}{:>13}{:>13}{:>13}{}\n", rest...);
   };
   std::string text = '\n' + line("hop", "link", "host", "epoch", "arrived", "waited", "delay", "");
-  for (const auto& [number, hop] : hops)
-    text += line(number, hop.link(), hop.host, hop.epoch, '+' + ms(hop.arrived), ms(hop.wait), ms(hop.delay),
-                 &hop == longest_wait ? "  <- longest wait" : "");
+  for (const auto& [number, hop] : hops) {
+    const auto if_crossed = [is_crossed = !hop.to.empty()](const std::string& cell) {
+      return is_crossed ? cell : "";
+    };
+    text += line(if_crossed(std::to_string(number)), hop.link(), hop.host,
+                 if_crossed(std::to_string(hop.epoch)), '+' + ms(hop.arrived), ms(hop.wait),
+                 if_crossed(ms(hop.delay)), &hop == longest_wait ? "  <- longest wait" : "");
+  }
   return text;
 }
 
