@@ -77,11 +77,11 @@ void Access::pass_epochs_until(RunTime time) {
 }
 
 void Access::note_backlog(const Epoch& epoch) {
-  const bool is_passed =
-      departures_.cut_at() != kNoCut && epoch.slot->linked_since[endpoint_] > linked_since_;
-  QueueEnd end{queue_.link.busy_until, static_cast<double>(queue_.waiting_bytes()) +
-                                           departures_.room_of_cut(epoch.start, is_passed).bytes};
-  if (is_passed) end.busy_until = std::min<TickTime>(end.busy_until, departures_.cut_at());
+  const CutPackets& cut = departures_.cut();
+  const bool is_passed = cut.from != kNoCut && epoch.slot->linked_since[endpoint_] > linked_since_;
+  QueueEnd end{queue_.link.busy_until,
+               static_cast<double>(queue_.waiting_bytes()) + cut.room_at(epoch.start, is_passed).bytes};
+  if (is_passed) end.busy_until = std::min<TickTime>(end.busy_until, cut.from);
   if (end.busy_until > epoch.start) backlogs_.emplace(epoch.start, end);
 }
 
@@ -122,18 +122,21 @@ bool Access::finds_no_link(Waiting& waiting, RunTime now) {
   return true;
 }
 
-void Access::leave(Waiting waiting, RunTime time) {
-  if (watch_) {
-    last_wait_ = std::max(from_ticks(link_->began()) - waiting.packet->time, 0ns);
-    watch_->note_wait(waiting.packet->time, last_wait_);
-  }
-  departures_.add(std::move(waiting), *link_, time);
-}
+void Access::leave(Waiting waiting, RunTime time) { departures_.add(std::move(waiting), *link_, time); }
 
+// Only now is its wait sure, since a change may have timed it again.
 void Access::depart(Departure departure) {
-  auto& [waiting, time, booking, jitter] = departure;
-  if (booking.fate == Fate::kQueueFull) return overflow(std::move(waiting), time);
-  if (watch_) watch_->go(waiting.packet->time, false);
+  auto& [waiting, time, booking, jitter, wait, refusals] = departure;
+  if (booking.fate == Fate::kQueueFull) {
+    for (const RunTime came : refusals) note_refusal(came);
+    return overflow(std::move(waiting), time);
+  }
+  if (watch_) {
+    last_wait_ = wait;
+    for (const RunTime came : refusals) watch_->note_wait(came, wait);
+    watch_->note_wait(waiting.packet->time, wait);
+    watch_->go(waiting.packet->time, false);
+  }
   if (booking.fate != Fate::kDelivered) return drop(waiting, time, booking.fate, booking.detail);
   hop_.leave(waiting, time, jitter, booking.arrival);
   crossed_.push_back(std::move(waiting.packet));
@@ -142,11 +145,23 @@ void Access::depart(Departure departure) {
 void Access::overflow(Waiting waiting, RunTime time) {
   if (watch_) {
     const RunTime joined = waiting.packet->time;
-    watch_->note_wait(joined, time > joined ? time - joined : last_wait_);
+    time > joined ? watch_->note_wait(joined, time - joined) : note_refusal(joined);
     watch_->go(joined, true);
   }
   waiting.packet->bucket_to = hop_.far_end(waiting.route.satellite);
   drop(waiting, time, Fate::kQueueFull, Detail::kNone);
+}
+
+// A refused packet has met the wait of the last one that was taken. Rows are written in order, so its own
+// stays open until that one has departed.
+void Access::note_refusal(RunTime came) {
+  Departure* const ahead = departures_.last();
+  if (ahead == nullptr) return watch_->note_wait(came, last_wait_);
+  std::vector<RunTime>& refusals = ahead->refusals;
+  const Network& network = context_.network;
+  if (refusals.empty() || network.epoch_at(refusals.back()) != network.epoch_at(came))
+    return refusals.push_back(came);
+  refusals.back() = std::max(refusals.back(), came);
 }
 
 void Access::drop(const Waiting& waiting, RunTime time, Fate fate, Detail detail) const {

@@ -68,6 +68,7 @@ class Access final : private LinkObserver {
   void overflow(Waiting waiting, RunTime time) override;
 
   void depart(Departure departure);
+  void note_refusal(RunTime came);
   void stand_at(RunTime now);
   void pass_epochs_until(RunTime time);
   void note_backlog(const Epoch& epoch);
@@ -100,7 +101,7 @@ class Access final : private LinkObserver {
   uint32_t version_ = 0;                      // Of the sky that gave `limiter_`.
 
   std::unique_ptr<QueueWatch> watch_;
-  Nanos last_wait_{0};  // Of the last packet that had its turn, while it is watched.
+  Nanos last_wait_{0};  // Of the last packet that has departed, while it is watched.
 
   // The queue at each epoch's start that it has passed, unless it was empty.
   std::map<RunTime, QueueEnd> backlogs_;

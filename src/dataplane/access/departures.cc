@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace skein {
+namespace {
+
+Nanos wait_until(TickTime turn, const Waiting& waiting) {
+  return std::max(from_ticks(turn) - waiting.packet->time, Nanos{0});
+}
+
+}  // namespace
 
 Departures::Departures(EpochCursor& cursor, uint32_t endpoint, Direction direction, AccessQueue& queue,
                        Depart depart)
@@ -14,29 +21,11 @@ Departures::Departures(EpochCursor& cursor, uint32_t endpoint, Direction directi
       depart_(std::move(depart)) {}
 
 void Departures::make_way(const Waiting& waiting, RunTime now) {
-  if (cut_at_ != kNoCut) {
-    AccessLink{cursor_, endpoint_, direction_, waiting.route, now, {}}.pass_cut_packets(queue_.link, cut_at_);
-    if (cut_at_ == kNoCut) {
-      for (const auto& [time, room] : std::exchange(to_be_cut_, {})) passed_[time] += room;
-    }
+  if (!cut_.empty()) {
+    AccessLink link{cursor_, endpoint_, direction_, waiting.route, now, {}};
+    cut_.make_way(link, queue_.link, now);
   }
-  passed_.erase(passed_.begin(), passed_.upper_bound(now));
-  queue_.taken = room_of_cut(now);
-}
-
-AccessQueue::Room Departures::room_of_cut(RunTime now, bool past_cut_at) const {
-  AccessQueue::Room sum;
-  const auto add = [&](const auto& rooms) {
-    for (auto one = rooms.upper_bound(now); one != rooms.end(); ++one) sum += one->second;
-  };
-  add(passed_);
-  if (past_cut_at) add(to_be_cut_);
-  return sum;
-}
-
-void Departures::note_cut(const Held& held, AccessLink& link) {
-  const bool waits = held.from >= cut_at_;
-  to_be_cut_[link.cut_time()] += {waits ? held.left : link.capacity(cut_at_, held.sent), waits ? 1 : 0};
+  queue_.taken = cut_.room_at(now);
 }
 
 void Departures::add(Waiting waiting, AccessLink& link, RunTime leaves) {
@@ -44,6 +33,7 @@ void Departures::add(Waiting waiting, AccessLink& link, RunTime leaves) {
   held.left = waiting.packet->entry.bytes;
   held.waiting = std::move(waiting);
   held.from = link.began();
+  held.wait = wait_until(held.from, held.waiting);
   held.deadline = link.deadline();
   book(held, link, leaves);
 }
@@ -52,15 +42,15 @@ void Departures::add(Waiting waiting, AccessLink& link, RunTime leaves) {
 void Departures::book(Held& held, AccessLink& link, RunTime leaves) {
   held.sent = queue_.link.busy_until;
   held.arrival_before = queue_.link.last_arrival;
-  held.cut_before = cut_at_;
+  held.cut_before = cut_.from;
   held.booking = link.cross(queue_.link, leaves, held.waiting.key);
   held.time = held.booking.fate == Fate::kDelivered ? leaves : link.lost_at();
   held.takes_link_until = link.was_cut() ? link.cut_time() : leaves;
   held.jitter = link.jitter();
+  if (!link.was_cut()) return;
   if (is_tail_drop_) {
-    cut_at_ = link.cut_after(cut_at_, held.from);
-    if (link.was_cut()) note_cut(held, link);
-  } else if (link.was_cut()) {
+    cut_.add(link, held.from, held.sent, held.left);
+  } else {
     // The other packets have not had their turns yet.
     queue_.link.busy_until = link.cut_time();
   }
@@ -116,14 +106,16 @@ void Departures::send_until(RunTime time) {
 void Departures::time_again(RunTime now) {
   LinkQueue& queue = queue_.link;
   queue = {held_.front().from, held_.front().arrival_before};
-  cut_at_ = held_.front().cut_before;
-  to_be_cut_.clear();
-  passed_.clear();
+  cut_ = {.from = held_.front().cut_before};
   std::deque<TickTime> turns;
   for (Held& held : std::exchange(held_, {})) {
     shorten_slot(held.waiting);
     make_way(held.waiting, now);
-    if (held.from <= now) queue.busy_until = held.from;
+    if (held.from <= now) {
+      queue.busy_until = held.from;
+    } else {
+      held.wait = wait_until(queue.busy_until, held.waiting);
+    }
     const TickTime turn = held.from = queue.busy_until;
     const RunTime joined = held.waiting.packet->time;
     AccessLink link = link_at(held.waiting, now);
@@ -175,7 +167,9 @@ std::set<NodeId> Departures::satellites() const {
 
 void Departures::end(Held& held, Fate fate) {
   const RunTime joined = held.waiting.packet->time;
-  depart_({std::move(held.waiting), joined, {fate}});
+  held.time = joined;
+  held.booking = {fate};
+  depart_(std::move(held));
 }
 
 void Departures::end_all(Fate fate) {

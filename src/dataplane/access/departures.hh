@@ -2,8 +2,8 @@
 
 #include <deque>
 #include <functional>
-#include <map>
 #include <set>
+#include <vector>
 
 #include "dataplane/queue/access_queue.hh"
 
@@ -15,6 +15,10 @@ struct Departure {
   RunTime time{};  // When its last bit is sent, or it is lost.
   Booking booking;
   Nanos jitter{0};
+  Nanos wait{0};  // For its turn.
+  // With record.buckets: for each epoch in which the queue refused packets right behind this one, when one
+  // came.
+  std::vector<RunTime> refusals;
 };
 
 // The packets that one direction of an endpoint's link has timed, but that a change may still catch. It times
@@ -25,7 +29,7 @@ class Departures {
 
   Departures(EpochCursor& cursor, uint32_t endpoint, Direction direction, AccessQueue& queue, Depart depart);
 
-  // For a packet that is about to join the queue: see AccessLink::pass_cut_packets().
+  // For a packet that is about to join the queue: see CutPackets::make_way().
   void make_way(const Waiting& waiting, RunTime now);
   // For the packet that `link` has just been charged for.
   void add(Waiting waiting, AccessLink& link, RunTime leaves);
@@ -33,12 +37,9 @@ class Departures {
   void release();
   // When one may next be let go, or kNever.
   RunTime next_turn() const { return held_.empty() ? kNever : sure_until_; }
-  // From when the queue holds only packets that their link's end takes, or kNoCut.
-  RunTime cut_at() const { return cut_at_; }
-
-  // Packets that are to be cut keep their room until then. This is that of those which no longer keep the
-  // link busy, or with `past_cut_at`, of those from cut_at() on too.
-  AccessQueue::Room room_of_cut(RunTime now, bool past_cut_at = false) const;
+  // The one that was timed last, or null if that has been let go.
+  Departure* last() { return held_.empty() ? nullptr : &held_.back(); }
+  const CutPackets& cut() const { return cut_; }
 
   // The end of the epoch in which packets are being timed.
   RunTime epoch_end() const { return epoch_end_; }
@@ -58,11 +59,10 @@ class Departures {
     double left = 0;
     TickTime deadline{};
     RunTime takes_link_until{};
-    RunTime arrival_before{}, cut_before{};  // What it found of the link's last arrival, and of `cut_at_`.
+    RunTime arrival_before{}, cut_before{};  // What it found of the link's last arrival, and of `cut_.from`.
   };
 
   AccessLink link_at(const Waiting& waiting, RunTime now) const;
-  void note_cut(const Held& held, AccessLink& link);
   void book(Held& held, AccessLink& link, RunTime leaves);
   void end(Held& held, Fate fate);
   void release_before(RunTime time);
@@ -77,9 +77,7 @@ class Departures {
   AccessQueue& queue_;
   const Depart depart_;
   std::deque<Held> held_;
-  RunTime cut_at_ = kNoCut;
-  // By when they are cut: the packets from `cut_at_` on, and those that later ones have passed.
-  std::map<RunTime, AccessQueue::Room> to_be_cut_, passed_;
+  CutPackets cut_;
   RunTime epoch_end_{};
   RunTime sure_until_{};  // No change that they have yet to meet becomes known before this.
   uint32_t version_ = 0;  // Of the sky that they are timed by.

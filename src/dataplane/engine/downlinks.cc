@@ -69,15 +69,10 @@ bool Downlinks::hand_off(const Epoch& epoch, uint32_t terminal) {
     links_.end_link_here(terminal);
     return !links_.starts_to_outlast(slot, terminal, handoff_time_);
   }
-  const AccessLinks::Remains remains = links_.end_link(slot, terminal);
-  const RunTime due = slot.start + handoff_time_;
-  const uint32_t flow = setup_.demand.flow_to(terminal);
-  const auto send = [&](Handoff::Kind kind, RunTime value) {
-    dispatcher_.send_handoff(Handoff{kind, value - slot.start}.to_crossing(due, flow, satellite), host);
-  };
-  if (remains.busy_until > slot.start) send(Handoff::Kind::kBusyUntil, remains.busy_until);
-  if (remains.cut_at != kNoCut) send(Handoff::Kind::kCutAt, remains.cut_at);
-  if (remains.last_arrival >= due) send(Handoff::Kind::kLastArrival, remains.last_arrival);
+  const Handoff handoff{index_of(epoch.id), links_.end_link(slot, terminal)};
+  for (const Crossing& crossing :
+       handoff.to_crossings(network_, slot.start + handoff_time_, setup_.demand.flow_to(terminal), satellite))
+    dispatcher_.send_handoff(crossing, host);
   return true;
 }
 
@@ -88,13 +83,7 @@ void Downlinks::take_handoffs(const Epoch& epoch, RunTime window_start) {
     const uint32_t terminal = network_.terminal_of(setup_.demand.flows()[crossing.flow].to);
     // In loose order it may have slipped past the next handover.
     if (slot.satellite_of[terminal] != NodeId{crossing.entry_point}) return true;
-    const Handoff handoff = Handoff::from(crossing);
-    const RunTime time = network_.epoch_start(slot.linked_since[terminal]) + handoff.value;
-    AccessLinks::Remains remains;
-    if (handoff.kind == Handoff::Kind::kBusyUntil) remains.busy_until = time;
-    if (handoff.kind == Handoff::Kind::kCutAt) remains.cut_at = time;
-    if (handoff.kind == Handoff::Kind::kLastArrival) remains.last_arrival = time;
-    links_.inherit(epoch, terminal, remains);
+    links_.inherit(epoch, terminal, Handoff::from(network_, slot.linked_since[terminal], crossing).remains);
     watch(epoch, terminal, Fate::kDelivered);
     return true;
   }));

@@ -82,6 +82,9 @@ std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
   if (!enters) {
     const TickTime busy_until = my_.buckets.routers()[index_of(node)].busy_until;
     overflow(std::move(packet), reached, node, RateSchedule::waits_too_long(busy_until, reached));
+  } else if (const std::optional<RunTime> down = time_of_down(node, reached, from_ticks(*enters))) {
+    const RunTime lost_at = packet.is_real() ? *down : reached;
+    drop(std::move(packet), lost_at, Fate::kNoLink, Detail::kNoRoute);
   } else if (port != RouteTable::kHere) {
     take_link(std::move(packet), slot_->first_link[index_of(node)] + port, reached, *enters, bytes);
   } else if (packet.is_real()) {
@@ -90,6 +93,12 @@ std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
     return from_ticks(*enters);
   }
   return std::nullopt;
+}
+
+// A packet that is in a satellite's own bucket as that goes down never comes to a link.
+std::optional<RunTime> Forwarder::time_of_down(NodeId router, RunTime reached, RunTime leaves) const {
+  if (leaves < slot_->end) return std::nullopt;
+  return LinkOutlook{my_.cursor, router, kNoNode, reached}.time_of_down(slot_->end, leaves);
 }
 
 void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, uint32_t bytes) {

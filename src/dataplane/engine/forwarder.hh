@@ -44,6 +44,7 @@ class Forwarder final : CarefulHops {
 
   void drop(Packet packet, RunTime time, Fate fate, Detail detail);
   std::optional<RunTime> careful_hop(Packet& packet, RunTime reached) override;
+  std::optional<RunTime> time_of_down(NodeId router, RunTime reached, RunTime leaves) const;
   void take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, uint32_t bytes);
   void overflow(Packet packet, RunTime time, NodeId bucket_to, bool waits_too_long);
   void cross(Packet packet, uint32_t link, RunTime reached, RunTime arrival);

@@ -80,9 +80,15 @@ void PlaneMover::pack_terminals(const Slot& slot, AccessLinks& links, Outgoing& 
   for (const uint32_t terminal : slot.moves.terminals) {
     const NodeId satellite = slot.satellite_of[terminal];
     if (!leaves(slot, satellite)) continue;
-    if (const std::optional<AccessLinks::Memory> link = links.give_up(slot, terminal)) {
-      outgoing[index_of(slot.host_of[index_of(satellite)])].push_back(
-          {link->queue, terminal, MovedQueue::Of::kTerminal, link->outlasts_slot, link->cut_at});
+    const std::optional<AccessLinks::Memory> link = links.give_up(slot, terminal);
+    if (!link) continue;
+    std::vector<MovedQueue>& queues = outgoing[index_of(slot.host_of[index_of(satellite)])];
+    queues.push_back({link->queue, terminal, MovedQueue::Of::kTerminal, link->outlasts_slot, link->cut.from});
+    for (const auto& [lost_at, is_passed, room] : link->cut.batches) {
+      queues.push_back({.number = terminal,
+                        .of = is_passed ? MovedQueue::Of::kPassedBatch : MovedQueue::Of::kBatch,
+                        .cut_at = lost_at,
+                        .bytes = static_cast<int64_t>(room.bytes)});
     }
   }
 }
@@ -90,8 +96,13 @@ void PlaneMover::pack_terminals(const Slot& slot, AccessLinks& links, Outgoing& 
 void PlaneMover::unpack_terminals(const Slot& slot, std::span<const MovedQueue> queues,
                                   AccessLinks& links) const {
   for (const MovedQueue& moved : queues) {
-    if (moved.of == MovedQueue::Of::kTerminal && moved.number < setup_.network.terminals())
-      links.take_over(slot, moved.number, {moved.queue, moved.cut_at, moved.outlasts_slot != 0});
+    if (moved.number >= setup_.network.terminals()) continue;
+    if (moved.of == MovedQueue::Of::kTerminal)
+      links.take_over(slot, moved.number, {moved.queue, {moved.cut_at}, moved.outlasts_slot != 0});
+    if (const bool is_passed = moved.of == MovedQueue::Of::kPassedBatch;
+        is_passed || moved.of == MovedQueue::Of::kBatch)
+      links.add_cut(moved.number,
+                    {.batches = {{moved.cut_at, is_passed, {static_cast<double>(moved.bytes)}}}});
   }
 }
 

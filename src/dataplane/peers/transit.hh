@@ -16,14 +16,16 @@ namespace skein {
 
 // The state of one queue, as its satellite changes host.
 struct MovedQueue {
-  enum class Of : uint16_t { kSatellite, kLink, kTerminal };
+  // Each batch of a terminal's CutPackets follows it.
+  enum class Of : uint16_t { kSatellite, kLink, kTerminal, kBatch, kPassedBatch };
 
   LinkQueue queue;
   uint32_t number = 0;  // A link's is that of the old slot.
   Of of{};
   // For a terminal.
   uint16_t outlasts_slot = 0;
-  RunTime cut_at = kNoCut;
+  RunTime cut_at = kNoCut;  // For a batch, when it is lost.
+  int64_t bytes = 0;        // Of a batch.
 };
 
 // Carries moved satellites' queues between hosts, in frames of its own that no watermark covers. Any thread

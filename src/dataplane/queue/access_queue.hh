@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "dataplane/queue/backlog.hh"
+#include "model/link/cut_packets.hh"
 
 namespace skein {
 
@@ -32,16 +33,9 @@ class AccessQueue {
     sent_ = sent;
   }
 
-  struct Room {
-    double bytes = 0;
-    int64_t packets = 0;
-
-    void operator+=(const Room& other) { *this = {bytes + other.bytes, packets + other.packets}; }
-  };
-
   LinkQueue link;
   // Tail drop: what the next packet finds in the queue, besides those that `link` is busy with.
-  Room taken;
+  CutPackets::Room taken;
 
  private:
   class Tally;

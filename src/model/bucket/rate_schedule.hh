@@ -35,8 +35,8 @@ class RateSchedule {
     return busy_until - arrival > kLongestQueueWait;
   }
   // Whether a packet that arrives then finds no room, or would wait too long.
-  bool is_full(TickTime busy_until, TickTime arrival) {
-    return waits_too_long(busy_until, arrival) || overflows(busy_until, arrival);
+  bool is_full(TickTime busy_until, TickTime arrival, double more_bytes = 0) {
+    return waits_too_long(busy_until, arrival) || overflows(busy_until, arrival, more_bytes);
   }
   // Whether the bytes in the bucket, and `more_bytes`, are more than its queue holds at `arrival`. A queue
   // that is counted in packets holds any number of bytes.
@@ -51,8 +51,9 @@ class RateSchedule {
   TickTime began() const { return began_; }
   TickTime deadline() const { return deadline_; }
   // Both: when a packet leaves, or nothing if it is dropped.
-  std::optional<TickTime> pass(TickTime& busy_until, TickTime arrival, uint32_t bytes) {
-    if (is_full(busy_until, arrival)) return std::nullopt;
+  std::optional<TickTime> pass(TickTime& busy_until, TickTime arrival, uint32_t bytes,
+                               double more_bytes = 0) {
+    if (is_full(busy_until, arrival, more_bytes)) return std::nullopt;
     return charge(busy_until, arrival, bytes);
   }
 

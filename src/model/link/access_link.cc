@@ -115,11 +115,6 @@ double AccessLink::draw_loss(RunTime leaves, uint64_t packet_key) const {
   return draws.for_burst(real_of(burst.count()), real_of(to_ns(leaves)));
 }
 
-void AccessLink::pass_cut_packets(LinkQueue& queue, RunTime& cut_at) {
-  if (cut_at == kNoCut || (queue.busy_until > cut_at && is_cut(route_.slot_end, cut_at))) return;
-  queue.busy_until = std::min<TickTime>(queue.busy_until, std::exchange(cut_at, kNoCut));
-}
-
 TickTime AccessLink::held_until(RunTime time) {
   const std::optional<Stage> stage = traced_stage_at(time);
   return stage && stage->is_paused ? stage->until : TickTime{time};

@@ -19,8 +19,7 @@ struct LinkQueue {
   RunTime book_arrival(RunTime arrival) { return last_arrival = std::max(arrival, last_arrival + Nanos{1}); }
 };
 
-// A queue may end with packets that their link's end will take. Its owner then keeps the time from which it
-// holds no others, or else this.
+// For CutPackets::from, if the link is not busy with any.
 inline constexpr RunTime kNoCut{};
 
 // What becomes of a packet on a link: kDelivered means that it reaches the far end.
@@ -63,12 +62,9 @@ class AccessLink : public LinkOutlook {
   // A packet's chances are drawn from its `packet_key`.
   // Whether a packet that would join the queue at `time` finds no link.
   bool is_out(RunTime time, uint64_t packet_key) {
-    return (time < route_.outage_end && !is_held(packet_key, route_.outage_end)) ||
-           is_cut(route_.slot_end, time);
+    return (time < route_.outage_end && !is_held(packet_key, route_.outage_end)) || is_cut_by(time);
   }
-  // For a packet that is about to join the queue. Packets that are to be cut at `cut_at` do not delay it,
-  // unless it is cut with them.
-  void pass_cut_packets(LinkQueue& queue, RunTime& cut_at);
+  bool is_cut_by(RunTime time) { return is_cut(route_.slot_end, time); }
   // The end of the trace's stretch at a rate of 0 that holds the link at `time`, or else `time`.
   TickTime held_until(RunTime time);
   // Takes a packet whose last bit is sent at `leaves` to the far end.
@@ -80,10 +76,6 @@ class AccessLink : public LinkOutlook {
   // Whether its link ends before it has left, and if so when.
   bool was_cut() const { return was_cut_; }
   RunTime cut_time() const { return cut_time_; }
-  // What `cut_at` is after cross(), for a packet that had its `turn` then.
-  RunTime cut_after(RunTime cut_at, TickTime turn) const {
-    return was_cut_ && cut_at == kNoCut ? std::max(cut_time_, from_ticks(turn)) : cut_at;
-  }
 
  private:
   Stage fine_stage_at(TickTime time) override;

@@ -60,6 +60,15 @@ bool LinkOutlook::is_cut(RunTime slot_end, RunTime leaves) {
   return false;
 }
 
+std::optional<RunTime> LinkOutlook::time_of_down(RunTime slot_end, RunTime leaves) const {
+  const auto is_down_by = [&](RunTime time) {
+    return time >= slot_end &&
+           calendar_->is_down(from_, network_.epoch_at(slot_end), network_.epoch_at(time));
+  };
+  if (!is_down_by(leaves)) return std::nullopt;
+  return first_time(slot_end, leaves, is_down_by);
+}
+
 // It reads no slot before `leaves`, since the cursor may have given those up.
 Detail LinkOutlook::why_lost(RunTime slot_end, RunTime leaves) {
   if (leaves < slot_end) return Detail::kHandover;

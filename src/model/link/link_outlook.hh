@@ -25,8 +25,9 @@ class LinkOutlook : public RateSchedule {
       : LinkOutlook(cursor, from, to, now, {.until = Limiter::kIdle}) {}
 
   // When a packet leaves, or nothing if it is dropped. That is for good, so changes must wait for it.
-  std::optional<TickTime> pass(TickTime& busy_until, TickTime arrival, uint32_t bytes) {
-    const std::optional<TickTime> leaves = RateSchedule::pass(busy_until, arrival, bytes);
+  std::optional<TickTime> pass(TickTime& busy_until, TickTime arrival, uint32_t bytes,
+                               double more_bytes = 0) {
+    const std::optional<TickTime> leaves = RateSchedule::pass(busy_until, arrival, bytes, more_bytes);
     if (leaves) cursor_.note_departure(*leaves);
     return leaves;
   }
@@ -38,8 +39,10 @@ class LinkOutlook : public RateSchedule {
   RunTime time_of_cut(RunTime slot_end, RunTime leaves) {
     return first_time(slot_end, leaves, [&](RunTime time) { return is_cut(slot_end, time); });
   }
-  // Why such a packet is lost: kNoRoute for a `down`, or an endpoint that has been without a satellite,
-  // or else kHandover.
+  // For a satellite's own bucket: when the satellite goes down with such a packet in it, if it does.
+  std::optional<RunTime> time_of_down(RunTime slot_end, RunTime leaves) const;
+  // Why a packet that is cut is lost: kNoRoute for a `down`, or an endpoint that has been without a
+  // satellite, or else kHandover.
   Detail why_lost(RunTime slot_end, RunTime leaves);
   // For a terminal's link: whether another has taken its place between those times.
   bool is_replaced(RunTime slot_end, RunTime time);

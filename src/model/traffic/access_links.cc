@@ -1,5 +1,7 @@
 #include "model/traffic/access_links.hh"
 
+#include <cmath>
+
 #include "model/link/geometry_lanes.hh"
 #include "model/topology/link_rates.hh"
 
@@ -106,19 +108,37 @@ inline void AccessLinks::start_link(uint32_t terminal, uint32_t linked_since) {
   const RunTime start = network_.epoch_start(linked_since);
   if (linked_since == 0 || (link.epoch_after == 0 && is_shared(terminal))) {
     link.queue = {};
-    set_cut(terminal, kNoCut);
+    take_cut(terminal);
   } else if (!is_shared(terminal)) {
     // The new link's bucket starts with no tokens. Otherwise each handover would allow a burst.
-    const Remains left = direction_ == Direction::kDown ? remains_at(terminal, start) : Remains{};
+    if (direction_ == Direction::kUp) {
+      link.queue = {start, RunTime{}};
+      take_cut(terminal);
+      return;
+    }
+    const Remains left = take_remains(terminal, start);
     link.queue = {std::max(start, left.busy_until), left.last_arrival};
-    set_cut(terminal, left.cut_at);
+    add_cut(terminal, left.cut);
   }
 }
 
-void AccessLinks::set_cut(uint32_t terminal, RunTime time) {
-  State& link = links_[terminal];
-  link.cares = (link.cares & ~kCut) | (time != kNoCut ? kCut : 0);
-  if (time != kNoCut) cuts_[terminal] = time;
+CutPackets& AccessLinks::cut_of(uint32_t terminal) {
+  if (!has_cut(terminal)) cuts_[terminal] = std::make_unique<CutPackets>();
+  links_[terminal].cares |= kCut;
+  return *cuts_[terminal];
+}
+
+CutPackets AccessLinks::take_cut(uint32_t terminal) {
+  if (!has_cut(terminal)) return {};
+  links_[terminal].cares &= ~kCut;
+  return std::move(*std::exchange(cuts_[terminal], nullptr));
+}
+
+void AccessLinks::add_cut(uint32_t terminal, const CutPackets& more) {
+  if (more.empty()) return;
+  CutPackets& cut = cut_of(terminal);
+  cut.from = std::max(cut.from, more.from);
+  cut.batches.insert(cut.batches.end(), more.batches.begin(), more.batches.end());
 }
 
 bool AccessLinks::starts_to_outlast(const Slot& slot, uint32_t terminal, Nanos least_delay) {
@@ -127,18 +147,20 @@ bool AccessLinks::starts_to_outlast(const Slot& slot, uint32_t terminal, Nanos l
          !std::exchange(link.outlasts_slot, true);
 }
 
-AccessLinks::Remains AccessLinks::remains_at(uint32_t terminal, RunTime start) const {
-  const RunTime cut = cut_at(terminal), end = busy_until(terminal);
-  const RunTime last_arrival = links_[terminal].queue.last_arrival;
-  if (cut == kNoCut || cut >= end) return {end, last_arrival};
-  return cut <= start ? Remains{cut, last_arrival} : Remains{end, last_arrival, cut};
+AccessLinks::Remains AccessLinks::take_remains(uint32_t terminal, RunTime start) {
+  Remains left{busy_until(terminal), links_[terminal].queue.last_arrival, take_cut(terminal)};
+  if (left.cut.empty()) return left;
+  left.cut.forget_until(start);
+  if (left.cut.from >= left.busy_until) left.cut.from = kNoCut;
+  if (left.cut.from != kNoCut && left.cut.from <= start)
+    left.busy_until = std::exchange(left.cut.from, kNoCut);
+  return left;
 }
 
 AccessLinks::Remains AccessLinks::end_link(const Slot& slot, uint32_t terminal) {
-  const Remains remains = remains_at(terminal, slot.start);
+  Remains remains = take_remains(terminal, slot.start);
   links_[terminal].outlasts_slot = false;
   links_[terminal].queue = {};
-  set_cut(terminal, kNoCut);
   return remains;
 }
 
@@ -147,7 +169,7 @@ void AccessLinks::inherit(const Epoch& epoch, uint32_t terminal, const Remains& 
   State& link = links_[terminal];
   link.queue.busy_until = std::max<TickTime>(link.queue.busy_until, remains.busy_until);
   link.queue.last_arrival = std::max(link.queue.last_arrival, remains.last_arrival);
-  if (remains.cut_at != kNoCut) set_cut(terminal, remains.cut_at);
+  add_cut(terminal, remains.cut);
 }
 
 std::optional<AccessLinks::Memory> AccessLinks::give_up(const Slot& slot, uint32_t terminal) {
@@ -157,16 +179,16 @@ std::optional<AccessLinks::Memory> AccessLinks::give_up(const Slot& slot, uint32
       return std::nullopt;
     start_link(terminal, since);
   }
-  const RunTime cut = cut_at(terminal);
+  CutPackets cut = take_cut(terminal);
   const State link = std::exchange(links_[terminal], {});
-  return Memory{link.queue, cut, link.outlasts_slot};
+  return Memory{link.queue, std::move(cut), link.outlasts_slot};
 }
 
 void AccessLinks::take_over(const Slot& slot, uint32_t terminal, const Memory& memory) {
   links_[terminal] = {.queue = memory.queue,
                       .epoch_after = static_cast<uint32_t>(network_.epoch_at(slot.start)),
                       .outlasts_slot = memory.outlasts_slot};
-  set_cut(terminal, memory.cut_at);
+  add_cut(terminal, memory.cut);
 }
 
 // As pass(), for a link with cares. A packet that an outage holds is sent as if it came at the outage's end,
@@ -227,13 +249,22 @@ Booking AccessLinks::book_with_care(EpochCursor& cursor, const Epoch& epoch, Ent
                   direction_, AccessRoute::in(slot, terminal, delay, loss),
                   enters,     looks_past ? Limiter{.until = Limiter::kIdle} : state.limiter};
   if (link.is_out(enters, key)) return {Fate::kNoLink};
-  RunTime cut = cut_at(terminal);
-  link.pass_cut_packets(state.queue, cut);
+  double taken_bytes = 0;
+  if (has_cut(terminal)) {
+    CutPackets& cut = cut_of(terminal);
+    cut.make_way(link, state.queue, enters);
+    taken_bytes = cut.room_at(enters).bytes;
+    if (cut.empty()) take_cut(terminal);
+  }
   const TickTime turn = state.queue.busy_until;
-  const std::optional<TickTime> passed = link.pass(state.queue.busy_until, enters, bytes);
-  const Booking booking =
-      passed ? link.cross(state.queue, from_ticks(*passed), key) : Booking{Fate::kQueueFull};
-  set_cut(terminal, link.cut_after(cut, turn));
+  const std::optional<TickTime> passed = link.pass(state.queue.busy_until, enters, bytes, taken_bytes);
+  if (!passed) return {Fate::kQueueFull};
+  const Booking booking = link.cross(state.queue, from_ticks(*passed), key);
+  if (link.was_cut()) {
+    CutPackets& cut = cut_of(terminal);
+    cut.add(link, turn, state.queue.busy_until, bytes);
+    cut.batches.back().room.bytes = std::round(cut.batches.back().room.bytes);
+  }
   return booking;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <utility>
@@ -7,7 +8,7 @@
 
 #include "base/huge_array.hh"
 #include "base/random.hh"
-#include "model/link/access_link.hh"
+#include "model/link/cut_packets.hh"
 #include "model/link/noise_lanes.hh"
 #include "model/traffic/identity.hh"
 
@@ -27,13 +28,14 @@ class AccessLinks {
  public:
   // What a downlink leaves to the one that replaces it.
   struct Remains {
-    RunTime busy_until{}, last_arrival{}, cut_at = kNoCut;
+    RunTime busy_until{}, last_arrival{};
+    CutPackets cut;
   };
 
   // All that a link remembers from one epoch to the next.
   struct Memory {
     LinkQueue queue;
-    RunTime cut_at = kNoCut;
+    CutPackets cut;
     bool outlasts_slot = false;
   };
 
@@ -112,6 +114,8 @@ class AccessLinks {
   // For one of the slot's Moves::terminals, before the slot uses it. Empty if the new host needs nothing.
   std::optional<Memory> give_up(const Slot& slot, uint32_t terminal);
   void take_over(const Slot& slot, uint32_t terminal, const Memory& memory);
+  // Adds to those that inherit() or take_over() has given the link.
+  void add_cut(uint32_t terminal, const CutPackets& more);
   // Whether starts_to_outlast() has been true of its link.
   bool has_outlasted(uint32_t terminal) const { return links_[terminal].outlasts_slot; }
 
@@ -218,20 +222,22 @@ class AccessLinks {
   void refresh_group(const Epoch& epoch, uint32_t group, std::span<const uint32_t> terminals);
   void apply_events(const Epoch& epoch, const GeometryLanes& lanes, std::span<const uint32_t> terminals);
   void note_older_tokens(const Epoch& epoch, std::span<const uint32_t> terminals);
-  Remains remains_at(uint32_t terminal, RunTime start) const;
+  Remains take_remains(uint32_t terminal, RunTime start);
   void start_link(uint32_t terminal, uint32_t linked_since);
   static uint64_t key_for(const Identity& packet) { return key_of(packet.flow, to_ns(packet.born)); }
-  RunTime cut_at(uint32_t terminal) const {
-    return (links_[terminal].cares & kCut) != 0 ? cuts_[terminal] : kNoCut;
-  }
-  void set_cut(uint32_t terminal, RunTime time);
+  bool has_cut(uint32_t terminal) const { return (links_[terminal].cares & kCut) != 0; }
+  // Makes them if the link has none.
+  CutPackets& cut_of(uint32_t terminal);
+  CutPackets take_cut(uint32_t terminal);
   Booking book_with_care(EpochCursor& cursor, const Epoch& epoch, Entrant packet, const Identity& identity);
 
   const Network& network_;
   Direction direction_;
   NoiseLanes::Plan noise_;
   HugeArray<State> links_;
-  std::vector<RunTime> cuts_;  // A State has no room for this, and few need it.
+  // A State has no room for these, and few need them. Their bytes are whole, so that a Handoff can carry
+  // them.
+  std::vector<std::unique_ptr<CutPackets>> cuts_;
   std::vector<uint8_t> is_shared_;
 };
 

@@ -151,6 +151,52 @@ TEST(Handovers, AnAntennaLosesNothingWhenASatelliteThatItHasLeftGoesDown) {
   EXPECT_EQ(run.totals.synthetic.no_link, 0);
 }
 
+// The satellites of the terminal's first slots, in turn.
+std::vector<std::string> first_satellites(const Network& network) {
+  Timeline timeline{network, {.ahead = Nanos{0}}};
+  EpochCursor cursor{timeline};
+  std::vector<std::string> names;
+  for (RunTime time{}; time < RunTime{1500ms}; time += 100ms)
+    names.emplace_back(network.name(cursor.at(time).slot->satellite_of[0]));
+  return names;
+}
+
+// The queue holds 600 kB, which is several slots' packets. No packet is born after the `down`.
+TEST(Handovers, ADownFreesNoRoomInATerminalsQueueBeforeItStarts) {
+  for (const Direction direction : {Direction::kUp, Direction::kDown}) {
+    const Overrides slow{{"terminal.up_rate=10 Mbit/s", "terminal.down_rate=10 Mbit/s",
+                          "terminal.queue=600 kB", "duration=1150 ms"}};
+    const Network plain = lone_terminal(direction, slow);
+    const std::string down =
+        fmt::format("[[events]]\nat = '1200 ms'\nnode = '{}'\ndown = true", first_satellites(plain)[8]);
+    const Totals without = run_everywhere(plain).totals;
+    const Totals with = run_everywhere(lone_terminal(direction, slow, down)).totals;
+    EXPECT_GT(with.synthetic.no_link, without.synthetic.no_link + 20);
+    EXPECT_EQ(with.synthetic.queue_full, without.synthetic.queue_full);
+  }
+}
+
+// Packets for several old satellites wait to be lost at different times, while the queue goes from host to
+// host.
+TEST(Handovers, SatellitesThatGoDownUnderATerminalsQueueEndAsInThePlainModel) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    Random random{seed};
+    const Direction direction = seed % 3 == 0 ? Direction::kUp : Direction::kDown;
+    const Overrides slow{{"terminal.up_rate=25 Mbit/s", "terminal.down_rate=25 Mbit/s",
+                          "terminal.queue=2500 kB", "duration=2 s",
+                          seed % 2 == 0 ? "handover.slot=60 s" : "handover.slot=120 s"}};
+    const std::vector<std::string> used = first_satellites(lone_terminal(direction, slow));
+    std::string events;
+    for (uint32_t slot = 3; slot < used.size(); slot += 1 + random.below(2)) {
+      const uint32_t at_ms = 100 * (slot + 2 + random.below(6));
+      events += fmt::format("[[events]]\nat = '{} ms'\nuntil = '{} ms'\nnode = '{}'\ndown = true\n", at_ms,
+                            at_ms + 100, used[slot]);
+    }
+    SCOPED_TRACE(events);
+    EXPECT_GT(run_everywhere(lone_terminal(direction, slow, events)).totals.synthetic.no_link, 200);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Handovers, QueueMs, testing::Values(2, 20, 500));
 
 // A link's state has 32 bits for each, which is 4.29 s.

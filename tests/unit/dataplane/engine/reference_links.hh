@@ -38,14 +38,41 @@ struct Stage : RateSchedule::Stage {
 };
 using Rates = std::function<Stage(TickTime)>;
 
+// Under tail drop, a packet that its link's end will take. It has its room until then.
+struct CutPacket {
+  RunTime lost_at{};
+  double bytes = 0;  // That the link would have sent after Bucket::cut_at.
+  bool waits = false, is_passed = false;
+};
+
 struct Bucket {
   TickTime busy_until = Limiter::kIdle;
   RunTime last_arrival = RunTime::min();
   uint32_t linked_since = 0;      // Only for a terminal's.
   std::optional<RunTime> cut_at;  // From then on it holds only packets that are lost.
+  std::vector<CutPacket> cut;
 
-  bool is_full(const Rates& rates, TickTime time) const {
-    return busy_until - time > kLongestQueueWait || overflows(rates, time);
+  bool is_full(const Rates& rates, TickTime time, double more_bytes = 0) const {
+    return busy_until - time > kLongestQueueWait || overflows(rates, time, more_bytes);
+  }
+
+  // For the packet that it has just been charged for.
+  void note_cut(const Rates& rates, RunTime lost_at, TickTime turn, double size) {
+    cut_at = cut_at.value_or(std::max(lost_at, from_ticks(turn)));
+    const bool waits = turn >= *cut_at;
+    cut.push_back({lost_at, waits ? size : bytes(rates, *cut_at), waits});
+  }
+
+  // The bytes and the count of those that it still holds, but is no longer busy with.
+  std::pair<double, int64_t> passed_packets(RunTime time) {
+    std::erase_if(cut, [&](const CutPacket& one) { return one.lost_at <= time; });
+    std::pair<double, int64_t> sum;
+    for (CutPacket& one : cut) {
+      one.is_passed |= !cut_at;
+      sum.first += one.is_passed ? one.bytes : 0;
+      sum.second += one.is_passed && one.waits ? 1 : 0;
+    }
+    return sum;
   }
 
   // The bytes that are still in it and `more_bytes`, as time at the present rate, must fit its queue.
@@ -76,8 +103,8 @@ struct Bucket {
     }
   }
 
-  std::optional<TickTime> pass(const Rates& rates, TickTime time, double bytes) {
-    if (is_full(rates, time)) return std::nullopt;
+  std::optional<TickTime> pass(const Rates& rates, TickTime time, double bytes, double more_bytes = 0) {
+    if (is_full(rates, time, more_bytes)) return std::nullopt;
     return charge(rates, time, bytes);
   }
 

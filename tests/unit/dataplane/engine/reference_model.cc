@@ -60,15 +60,7 @@ struct Event {
 };
 
 // One direction of an endpoint's link.
-// Under tail drop, a packet that its link's end will take. It has its room until then.
-struct CutPacket {
-  RunTime lost_at{};
-  double bytes = 0;  // That the link would have sent after Bucket::cut_at.
-  bool waits = false, is_passed = false;
-};
-
 struct EndpointQueue {
-  std::vector<CutPacket> cut;
   TickTime sent{};  // When the packet being sent would end, were it not cut.
   Bucket bucket;
   std::deque<TickTime> turns;         // Tail drop: of the packets that had to wait.
@@ -169,6 +161,12 @@ class Model {
           own_bucket(event.node, index_of(epoch.id)).pass(sky_->rates_of(event.node, kNoNode), time, bytes);
       if (!passed) return end(event, Fate::kQueueFull, Detail::kNone, event.node);
       time = *passed;
+      for (RunTime then = slot.end; then <= from_ticks(time); then = sky_->at(then).end) {
+        const uint64_t number = network_.epoch_at(then);
+        if (!sky_->network().calendar().is_down(event.node, number, number)) continue;
+        if (event.entry != nullptr) event.time = then;
+        return end(event, Fate::kNoLink, Detail::kNoRoute);
+      }
     }
     if (port == RouteTable::kHere)
       return cross_ground(event, epoch, Direction::kDown, from_ticks(time), bytes);
@@ -257,12 +255,14 @@ class Model {
     if (is_lost_in_outage(slot, terminal, direction, key, time) || sky_->is_cut(slot, event.node, next, time))
       return end(event, Fate::kNoLink);
     pass_cut_packets(bucket, slot, event.node, next);
-    const RunTime turn = from_ticks(bucket.busy_until);
-    const auto passed = bucket.pass(sky_->rates_of(event.node, next), time, bytes);
+    const TickTime turn = bucket.busy_until;
+    const reference::Rates rates = sky_->rates_of(event.node, next);
+    const auto passed = bucket.pass(rates, time, bytes, bucket.passed_packets(time).first);
     if (!passed) return end(event, Fate::kQueueFull);
     const RunTime leaves = from_ticks(*passed);
     if (const auto cut = sky_->cut_time(slot, event.node, next, leaves)) {
-      bucket.cut_at = bucket.cut_at.value_or(std::max(*cut, turn));
+      bucket.note_cut(rates, *cut, turn, bytes);
+      bucket.cut.back().bytes = std::round(bucket.cut.back().bytes);
       return end(event, Fate::kNoLink);
     }
     if (is_lost_in_queue(slot, terminal, direction, key, leaves) ||
@@ -442,17 +442,9 @@ class Model {
       return join_backlog(event, most);
     std::erase_if(queue.turns, [&](TickTime turn) { return turn <= event.time; });
     const bool must_wait = bucket.busy_until > event.time;
-    std::erase_if(queue.cut, [&](const CutPacket& one) { return one.lost_at <= event.time; });
-    double cut_bytes = 0;
-    int64_t waiting = std::ssize(queue.turns);
-    for (CutPacket& one : queue.cut) {
-      one.is_passed |= !bucket.cut_at;
-      cut_bytes += one.is_passed ? one.bytes : 0;
-      waiting += one.is_passed && one.waits ? 1 : 0;
-    }
-    if (bucket.busy_until - event.time > kLongestQueueWait ||
-        bucket.overflows(sky_->rates_of(event.node, far_end(event)), event.time, cut_bytes) ||
-        (must_wait && waiting >= most))
+    const auto [cut_bytes, cut_packets] = bucket.passed_packets(event.time);
+    if (bucket.is_full(sky_->rates_of(event.node, far_end(event)), event.time, cut_bytes) ||
+        (must_wait && std::ssize(queue.turns) + cut_packets >= most))
       return end(event, Fate::kQueueFull, Detail::kNone, far_end(event));
     if (must_wait) queue.turns.push_back(bucket.busy_until);
     transmit(event, event.time);
@@ -501,7 +493,6 @@ class Model {
     const reference::Rates rates = sky_->rates_of(event.node, far_end(event));
     const auto from_now = [&](TickTime time) { return rates(std::max<TickTime>(time, now)); };
     const TickTime exact_turn = queue.bucket.busy_until;
-    const RunTime own_turn = from_ticks(exact_turn);
     const RunTime leaves = from_ticks(queue.bucket.charge(from_now, event.time, entry.bytes));
     queue.sent = queue.bucket.busy_until;
     const auto cut = sky_->cut_time(slot_of(event), event.node, far_end(event), leaves);
@@ -512,10 +503,7 @@ class Model {
 
     if (cut) {
       if (network_.terminal_settings(endpoint).discipline == Discipline::kTailDrop) {
-        queue.bucket.cut_at = queue.bucket.cut_at.value_or(std::max(*cut, own_turn));
-        const bool waits = exact_turn >= *queue.bucket.cut_at;
-        queue.cut.push_back(
-            {*cut, waits ? entry.bytes : queue.bucket.bytes(from_now, *queue.bucket.cut_at), waits});
+        queue.bucket.note_cut(from_now, *cut, exact_turn, entry.bytes);
       } else {
         queue.bucket.busy_until = *cut;
       }

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "model/link/access_link.hh"
+
+namespace skein {
+
+// The packets in a terminal's tail-drop queue that their link's end will take. They delay no packet whose
+// link outlasts that, so such a one passes them. But they keep their room until they are lost.
+struct CutPackets {
+  struct Room {
+    double bytes = 0;
+    int64_t packets = 0;
+  };
+  // Those that are lost at one time, which is an epoch's start.
+  struct Batch {
+    RunTime lost_at{};
+    bool is_passed = false;  // The link is no longer busy with them.
+    Room room;
+  };
+
+  bool empty() const { return from == kNoCut && batches.empty(); }
+
+  // For a packet that is about to join the queue, and meets the link so.
+  void make_way(AccessLink& link, LinkQueue& queue, RunTime now);
+  // For a packet that `link` has just cut, and that it was to send from `turn` until `sent`.
+  void add(AccessLink& link, TickTime turn, TickTime sent, double bytes);
+  void forget_until(RunTime time);
+
+  // The room of those that have been passed, or with `or_from`, also of those from `from` on.
+  Room room_at(RunTime now, bool or_from = false) const;
+
+  RunTime from = kNoCut;  // From then on the link is busy only with such packets.
+  std::vector<Batch> batches;
+};
+
+}  // namespace skein
