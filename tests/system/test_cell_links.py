@@ -1,8 +1,7 @@
 """A cell's members have the links that they would have alone, and its queue follows its rate."""
 
 import pytest
-from test_queues_at_link_changes import send, world
-from test_random_cells import MS
+from support.offline import MS, send, world
 
 VAST = {"neighbours": 0, "up_rate": "100 Gbit/s", "down_rate": "100 Gbit/s"}
 # It starts at apogee, 1,430 km up. Half an orbit later it is at 410 km, over 113 degrees west.

@@ -1,8 +1,7 @@
 """A member of a cell gets its max-min share, whatever the sizes of its packets and its neighbours'."""
 
 import pytest
-from test_queues_at_link_changes import send, world
-from test_random_cells import MS
+from support.offline import MS, send, world
 
 
 def delivered(skein, direction, neighbours, their_size, own_mbps, offered_mbps):

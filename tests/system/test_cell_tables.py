@@ -1,8 +1,7 @@
 """The tables put drops and rates down to a cell only when it is their cause."""
 
 import pytest
-from test_queues_at_link_changes import send, world
-from test_random_cells import MS
+from support.offline import MS, send, world
 
 
 @pytest.mark.parametrize("own_mbps, cell_mbps", [(1, 1000), (1000, 1)])

@@ -1,8 +1,7 @@
 """A cell keeps packets no longer than its `queue`, and its tables give the waits that they really had."""
 
 import pytest
-from test_queues_at_link_changes import send, world
-from test_random_cells import MS
+from support.offline import MS, send, world
 
 DURATION = 3000 * MS
 WAYS = pytest.mark.parametrize("way, ends", [("down", "va"), ("up", "av")])

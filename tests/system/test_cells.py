@@ -3,6 +3,7 @@
 import statistics
 
 import pytest
+from support.offline import MS, send, stream
 from support.probes import run_with_probes
 from support.program import FINISHED
 from support.scenario import PLACES, endpoint, scenario
@@ -25,10 +26,13 @@ def full_cell(**cell):
     )
 
 
-def call(skein, sharing, *options):
-    ends = ["madrid", "server"]
-    settings = {**full_cell(sharing=sharing), "record": {"hops": True}}
-    return run_with_probes(skein, settings, ends, ends, *options, probe_options=CALL).result
+def call(skein, sharing, hosts=1, **record):
+    """As CALL, from 0.5 s."""
+    up, down = (
+        stream(*ends, every=10 * MS, start=500 * MS, until=4500 * MS, bytes=1000)
+        for ends in (("madrid", "server"), ("server", "madrid"))
+    )
+    return send(skein, {**full_cell(sharing=sharing), "record": {"hops": True, **record}}, up + down, hosts)
 
 
 def each_way(result):
@@ -37,8 +41,8 @@ def each_way(result):
 
 @pytest.mark.parametrize("hosts", [1, 3])
 def test_with_fair_shares_a_light_call_keeps_its_rate(skein, hosts):
-    for rows in each_way(call(skein, "fair", "--hosts", hosts)):
-        assert len(rows) > 300 and {row["fate"] for row in rows} == {"delivered"}
+    for rows in each_way(call(skein, "fair", hosts)):
+        assert len(rows) == 400 and {row["fate"] for row in rows} == {"delivered"}
         assert statistics.median(row["wait_ns"] for row in rows) < 6e6
 
 
@@ -54,21 +58,18 @@ def test_with_fifo_it_loses_what_its_neighbours_do_and_the_cell_is_named(skein):
         words = skein("explain", result.folder, lost[0]["id"]).stdout
         assert f"the {way}link queue that madrid shares with its cell" in " ".join(words.split())
     for hosts in (1, 3):
-        replay = skein("replay", result.folder, "--hosts", hosts, expect=FINISHED)
+        replay = skein("replay", result.folder, "--hosts", hosts)
         assert "the model's, packet for packet" in replay.stdout
 
 
 def test_buckets_and_links_show_the_cell(skein):
-    ends = ["madrid", "server"]
-    settings = {**full_cell(sharing="fifo"), "record": {"buckets": True}}
-    result = run_with_probes(skein, settings, ends, ends, probe_options=CALL).result
+    result = call(skein, "fifo", buckets=True)
     for rows, way in zip(each_way(result), ("up", "down")):
         cell = [row for row in result.table("buckets") if row["bucket"] == f"cell_{way}link"]
         assert {(row["from"], row["bucket_to"], row["rate_bps"]) for row in cell} == {
             (rows[0]["from"], "madrid", 10_000_000)
         }
-        reached = [row for row in rows if row["sent_ns"] < 5.9e9]
-        assert len(reached) <= sum(row["own_packets"] for row in cell) <= len(rows)
+        assert sum(row["own_packets"] for row in cell) == len(rows)
         dropped = sum(row["queue_full"] for row in cell) / sum(row["packets"] for row in cell)
         assert dropped == pytest.approx(0.52, abs=0.03)
         assert 48e6 < max(row["backlog_ns"] for row in cell) < 56e6

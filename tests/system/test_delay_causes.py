@@ -3,6 +3,7 @@
 import re
 
 import pytest
+from support.offline import MS, Packet, event, send, stream, world
 from support.scenario import SHELL, endpoint, scenario
 from support.view import ANY_PORT, View
 from support.waiting import wait_until
@@ -34,10 +35,10 @@ def test_a_wait_is_not_shown_as_a_links_delay(skein, slow):
         terminal={"queue": "2 s"},
         gateways=[GATEWAY],
         endpoints=[endpoint("london"), SERVER],
-        apps=[{"on": "server", "command": "ping -q -s 1200 -l 150 -c 150 london"}],
         **slow,
     )
-    result = skein.run(settings)
+    burst = [Packet(100 * MS, "server", "london", 1228), Packet(110 * MS, "london", "server", 1228)]
+    result = send(skein, settings, burst * 150)
     packet = max(
         (row for row in result.packets if row["fate"] == "delivered"), key=lambda row: row["wait_ns"]
     )
@@ -53,12 +54,25 @@ def test_a_relaying_gateways_delay_is_no_wait(skein):
         gateway={"delay": "7 ms", "min_elevation": 5, "antennas": 64},
         gateways=[{"name": "relay", "lat": 45.0, "lon": 11.0}],
         endpoints=[endpoint("london"), {"name": "athens", "lat": 38.0, "lon": 20.0}],
-        apps=[{"on": "london", "command": "ping -q -i 0.1 athens"}],
     )
-    result = skein.run(settings)
-    packet = next(row for row in result.packets if row["fate"] == "delivered")
-    assert packet["hops"] >= 4
+    result = send(skein, settings, [Packet(100 * MS, "london", "athens", 84)])
+    (packet,) = result.packets
+    assert packet["fate"] == "delivered" and packet["hops"] >= 4
     assert_hops_add_up(skein, result, packet)
+
+
+@pytest.mark.parametrize("ends", ["av", "va"])
+def test_the_wait_at_the_node_that_lost_a_packet_can_be_its_longest(skein, ends):
+    """The link after the satellite's own queue fades, and refuses packets that have waited there."""
+    fade = event(1000 * MS, 1600 * MS, node="g" if ends == "av" else "a", rate="100 kbit/s")
+    settings = world(satellite={"rate": "1 Mbit/s", "queue": "2 s"}, events=[fade])
+    result = send(skein, settings, stream(*ends, every=2 * MS, until=300 * MS))
+    packet = next(row for row in result.packets if row["fate"] == "queue_full")
+    *_, last = (hop for hop in result.table("hops") if hop["id"] == packet["id"])
+    waited_ms = (packet["due_ns"] - last["left_ns"] - last["delay_ns"]) / MS
+    lines = skein("explain", result.folder, packet["id"]).stdout.splitlines()
+    (longest,) = (line for line in lines if "longest wait" in line)
+    assert waited_ms > 700 and f"lost at {packet['node']}" in longest and f"{waited_ms:.3f} ms" in longest
 
 
 def test_the_metrics_keep_jitter_apart_from_queueing(skein):

@@ -1,9 +1,8 @@
 """A result says by which rule a queue dropped a packet, and `explain` blames its size only if it was full."""
 
 import pytest
-from test_queues_at_link_changes import satellites_of, send, world
+from support.offline import MS, satellites_of, send, world
 from test_link_settings import run_offline
-from test_random_cells import MS
 
 CELL = {"members": "a", "neighbours": 0, "up_rate": "1 Gbit/s", "down_rate": "1 Gbit/s"}
 IN_OR_OUT_OF_A_CELL = pytest.mark.parametrize("cells", [{}, {"cells": [CELL]}], ids=["alone", "in a cell"])

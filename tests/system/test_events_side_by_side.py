@@ -1,9 +1,8 @@
 """An event changes what it names, for as long as it lasts, whatever else holds then."""
 
 import pytest
+from support.offline import EPOCH, MS, event, satellites_of, send, world
 from test_link_settings import run_offline, traffic
-from test_queues_at_link_changes import EPOCH, event, satellites_of, send, world
-from test_random_cells import MS
 
 
 def in_view(skein, settings, at):

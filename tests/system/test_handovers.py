@@ -6,16 +6,16 @@ import statistics
 import sys
 
 import pytest
+from support.offline import MS, send, stream
 from support.probes import run_with_probes
 from support.scenario import background_load, endpoint, scenario
-
-pytestmark = pytest.mark.timing
 
 NAMES = ["london", "new-york"]
 APART = [endpoint("london", host="h0"), endpoint("new-york", host="h1")]
 STAMP_LINES = "import sys, time\nfor line in sys.stdin: print(time.time_ns(), line, end='', flush=True)"
 
 
+@pytest.mark.timing
 def test_a_storm_of_free_handovers_loses_nothing(skein):
     settings = scenario(
         duration="4 s",
@@ -44,23 +44,17 @@ def test_an_outage_loses_just_its_worth(skein, dilation, hosts):
         gateways=[{"name": "g", "lat": 48, "lon": 8}],
         endpoints=[endpoint("london"), {"name": "server", "gateway": "g", "ground_delay": "1 ms"}],
     )
-    probe = ("--rate", 500, "--wait", 0.1)
-    result = run_with_probes(
-        skein, settings, ["london", "server"], ["server"], "--hosts", hosts, probe_options=probe
-    ).result
+    packets = stream("london", "server", every=2 * MS, until=7900 * MS, bytes=200)
+    result = send(skein, settings, packets, hosts)
     handovers = result.table("handovers")
     assert handovers and all(row["outage_ns"] == 100e6 for row in handovers)
 
-    def in_outage(time, before):
-        return any(row["time_ns"] - before <= time < row["time_ns"] + 100e6 for row in handovers)
-
-    rows = [row for row in result.packets if row["from"] == "london"]
-    for row in rows:
-        if in_outage(row["sent_ns"], 0):
-            assert (row["fate"], row["detail"]) == ("no_link", "handover"), row
-        elif not in_outage(row["sent_ns"], 1e6):  # One that is being sent as the link ends is lost too.
-            assert row["fate"] == "delivered", row
-    assert sum(row["fate"] == "no_link" for row in rows) > 0
+    for row in result.packets:
+        is_in_outage = any(0 <= row["sent_ns"] - each["time_ns"] < 100 * MS for each in handovers)
+        assert (row["fate"], row["detail"]) == (
+            ("no_link", "handover") if is_in_outage else ("delivered", "")
+        )
+    assert result.summary["real"]["no_link"] == 50 * len(handovers)
 
 
 def test_dropping_in_flight_loses_only_packets_under_way_at_a_handover(skein):
@@ -70,9 +64,8 @@ def test_dropping_in_flight_loses_only_packets_under_way_at_a_handover(skein):
         handover={"slot": "50 s", "in_flight": "drop"},
         endpoints=APART,
     )
-    result = run_with_probes(
-        skein, settings, NAMES, NAMES, "--hosts", 3, probe_options=("--rate", 500)
-    ).result
+    east, west = (stream(*ends, every=2 * MS, until=4800 * MS, bytes=200) for ends in (NAMES, NAMES[::-1]))
+    result = send(skein, settings, east + west, hosts=3)
     dropped = [row for row in result.packets if row["fate"] != "delivered"]
     assert len(dropped) > 20
     for row in dropped:
@@ -80,6 +73,7 @@ def test_dropping_in_flight_loses_only_packets_under_way_at_a_handover(skein):
         assert any(0 <= each["time_ns"] - row["sent_ns"] < 150e6 for each in result.table("handovers")), row
 
 
+@pytest.mark.timing
 def test_free_handovers_cause_no_delay_spike(skein):
     settings = scenario(
         duration="8 s", time={"dilation": 60}, handover={"slot": "30 s"}, endpoints=APART, **background_load()
@@ -100,6 +94,7 @@ def test_free_handovers_cause_no_delay_spike(skein):
     assert typical_worst_error(0) < 2 * typical_worst_error(300e6) + 1e6
 
 
+@pytest.mark.timing
 def test_notices_come_at_their_time_and_tell_the_truth(skein):
     reader = (
         f"curl --silent --no-buffer $SKEIN_API/notices | {sys.executable} -S -c {shlex.quote(STAMP_LINES)}"

@@ -1,34 +1,16 @@
 """Held outages, events on terminals' links, traces and tracks."""
 
 import random
-import shlex
 import statistics
-import sys
 from collections import Counter
 
 import pytest
+from support.offline import MS, send, stream
 from support.program import FINISHED
 from support.scenario import endpoint, scenario
 from test_link_settings import PACKET_BITS, run_offline, traffic
 
-# Sends UDP to a host: BYTES a packet, in bursts of COUNT every millisecond.
-FLOOD = """
-import socket, sys, time
-out, to = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), (socket.gethostbyname(sys.argv[1]), 9)
-sink = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-sink.bind(("", 9))
-due = time.monotonic()
-while True:
-    for _ in range(int(sys.argv[3])):
-        out.sendto(bytes(int(sys.argv[2]) - 28), to)
-    due += 0.001
-    time.sleep(max(0, due - time.monotonic()))
-"""
 SERVER = {"gateways": [{"name": "gw", "lat": 52.0, "lon": 1.0}]}
-
-
-def flood(on, to, size, count):
-    return {"on": on, "command": shlex.join(["exec", sys.executable, "-c", FLOOD, to, str(size), str(count)])}
 
 
 def with_server(duration, apps=(), **keys):
@@ -131,32 +113,31 @@ def test_an_uplink_that_a_change_fills_gains_nothing_at_handovers(skein, at_ms):
     assert run_offline(skein, planned, "--hosts", 2).summary["synthetic"] == alone
 
 
-@pytest.mark.timing
+def pings(until):
+    return stream("london", "server", every=20 * MS, until=until, bytes=84)
+
+
 def test_a_short_gap_in_a_trace_holds_packets_and_one_with_no_end_loses_them(skein):
     (skein.folder / "link.csv").write_text("time_s,up_mbps\n0,10\n1,0\n1.5,10\n2,0\n")
-    apps = [{"on": "london", "command": "ping -q -i 0.02 server"}]
-    rows = list(skein.run(with_server("3 s", apps, trace="link.csv")).table("packets"))
-
-    def sent(start_s, end_s):
-        return [
-            row for row in rows if row["from"] == "london" and start_s < int(row["sent_ns"]) / 1e9 < end_s
-        ]
-
-    assert {round(int(row["due_ns"]) / 1e9, 1) for row in sent(1, 1.5)} == {1.5}
-    assert {row["detail"] for row in sent(2, 3)} == {"loss"}
+    result = send(skein, with_server("3 s", trace="link.csv") | {"record": {"hops": True}}, pings(3000 * MS))
+    left = [hop["left_ns"] for hop in result.table("hops") if hop["from"] == "london"]
+    assert left[50:75] == pytest.approx([1500 * MS + 67_200 * number for number in range(1, 26)], abs=1)
+    assert {round(row["due_ns"] / 1e9, 1) for row in result.packets[50:75]} == {1.5}
+    assert [row["detail"] or row["fate"] for row in result.packets] == ["delivered"] * 100 + ["loss"] * 50
 
 
-@pytest.mark.timing
 def test_a_mahimahi_trace_gives_each_seconds_throughput(skein):
     draw = random.Random(1)
     lines = sorted(
         1000 * second + draw.randint(1, 1000) for second in range(5) for _ in range(200 + 100 * second)
     )
     (skein.folder / "link.txt").write_text("".join(f"{line}\n" for line in lines + [5000]))
-    apps = [flood("london", "server", 1500, 2), flood("server", "london", 1500, 2)]
-    result = skein.run(
-        with_server("5 s", apps, trace={"up": "link.txt", "down": "link.txt"}, queue="2 s"), "--hosts", 2
+    up, down = (
+        stream(*ends, every=MS // 2, until=5000 * MS, bytes=1500)
+        for ends in (("london", "server"), ("server", "london"))
     )
+    settings = with_server("5 s", trace={"up": "link.txt", "down": "link.txt"}, queue="2 s")
+    result = send(skein, settings, up + down, hosts=2)
     for sender in ("london", "server"):
         rows = delivered(result, sender)
         seconds = Counter(int(row["due_ns"]) // 10**9 for row in rows)
@@ -180,9 +161,8 @@ def test_a_traces_delay_is_the_whole_paths_each_way_and_in_a_replay(skein):
 @pytest.mark.parametrize(("delay_ms", "warnings"), [(1, 1), (80, 0)])
 def test_the_result_warns_of_a_route_that_is_slower_than_its_trace(skein, delay_ms, warnings):
     (skein.folder / "link.csv").write_text(f"time_s,delay_ms\n0,{delay_ms}\n")
-    apps = [{"on": "london", "command": "ping -q -i 0.02 server"}]
-    result = skein.run(with_server("1 s", apps, trace="link.csv"))
-    assert delivered(result, "london")
+    result = send(skein, with_server("1 s", trace="link.csv"), pings(1000 * MS))
+    assert len(delivered(result, "london")) == 50
     assert sum("slower than a trace's delay" in line for line in result.summary["warnings"]) == warnings
 
 

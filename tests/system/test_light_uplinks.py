@@ -1,8 +1,8 @@
 """A synthetic uplink keeps its queue through handovers, however little it is offered."""
 
 import pytest
+from support.offline import SHELL
 from test_link_settings import run_offline, traffic
-from test_queues_at_link_changes import SHELL
 
 
 @pytest.mark.parametrize("load", [0.2, 0.49])

@@ -3,9 +3,8 @@
 import collections
 
 import pytest
+from support.offline import MS, event, send, world
 from test_link_settings import PACKET_BITS, run_offline, traffic
-from test_queues_at_link_changes import event, send, world
-from test_random_cells import MS
 
 HELD = {"outage": "5 ms", "outage_every_slot": True, "during_outage": "hold"}
 

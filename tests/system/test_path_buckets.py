@@ -1,11 +1,13 @@
 """buckets.csv and its plots: the load, backlog and drops of the buckets that real packets use."""
 
 import pytest
+from support.offline import EPOCH, MS, send, stream, world
 from support.program import FINISHED
 from support.scenario import PLACES, endpoint, scenario
-from test_queues_at_link_changes import EPOCH, flood, send, world
+from test_queues_at_link_changes import flood
 
 LAT, LON = PLACES["madrid"]
+PINGS = stream("server", "madrid", every=20 * MS, until=3000 * MS, bytes=84)
 
 
 def crowded_antenna(**settings):
@@ -55,7 +57,7 @@ def test_a_crowded_antenna_shows_its_load_backlog_and_drops_on_any_number_of_hos
 def test_the_report_plots_them_only_if_they_were_recorded(skein, browser):
     titles = ["Load in the sky", "Backlog in the sky", "Drops in the sky"]
     for watched in (True, False):
-        result = skein.run(crowded_antenna(record={"buckets": watched}))
+        result = send(skein, crowded_antenna(record={"buckets": watched}), PINGS)
         browser.open((result.folder / "report.html").as_uri())
         plots = browser.text("#pair-plots")
         assert [title in plots for title in titles] == [watched] * 3
@@ -63,7 +65,7 @@ def test_the_report_plots_them_only_if_they_were_recorded(skein, browser):
 
 
 def test_recording_hops_does_not_watch_buckets(skein):
-    result = skein.run(crowded_antenna(record={"hops": True}))
+    result = send(skein, crowded_antenna(record={"hops": True}), PINGS)
     assert result.table("hops") and not (result.folder / "buckets.csv").exists()
 
 

@@ -6,7 +6,7 @@ import re
 import statistics
 
 import pytest
-from support.probes import run_with_probes
+from support.offline import MS, send, stream
 from support.program import DEGRADED, FINISHED
 from support.scenario import background_load, scenario
 from support.view import ANY_PORT, View
@@ -27,18 +27,22 @@ def rows_of_path(skein, settings, *ends):
     return [row for row in csv.DictReader(io.StringIO(text)) if row["delay_ns"]]
 
 
+def both_ways(first, second, **spacing):
+    return stream(first, second, bytes=84, **spacing) + stream(second, first, bytes=84, **spacing)
+
+
 def delivered(result, sender):
     return [row for row in result.packets if (row["from"], row["fate"]) == (sender, "delivered")]
 
 
 @pytest.mark.parametrize("generation", ["gen1", "gen2"])
 def test_a_terminal_300_km_from_its_pop_has_starlinks_round_trip(skein, generation):
-    ping = {"on": "home", "command": "ping -q -i 0.01 server"}
-    result = skein.run(starlink(generation, duration="6 s", time={"dilation": 10}, apps=[ping]))
+    packets = both_ways("home", "server", every=10 * MS, until=6000 * MS)
+    result = send(skein, starlink(generation, duration="6 s", time={"dilation": 10}), packets)
     each_way = [
         [row["due_ns"] - row["sent_ns"] for row in delivered(result, end)] for end in ("home", "server")
     ]
-    assert min(map(len, each_way)) > 100
+    assert min(map(len, each_way)) > 500
     assert 25e6 <= sum(map(statistics.median, each_way)) <= 40e6
 
 
@@ -73,10 +77,8 @@ def test_servers_at_one_pop_need_no_gateway(skein):
         ],
         record={"hops": True},
     )
-    options = ("--rate", 200, "--seconds", 2.5)
-    result = run_with_probes(skein, settings, "ab", "ab", "--hosts", 2, probe_options=options).result
+    result = send(skein, settings, both_ways("a", "b", every=5 * MS, until=3000 * MS), hosts=2)
     packets = result.packets
-    assert max(row["sent_ns"] for row in packets) > 2.1e9
     assert {(row["fate"], row["propagation_ns"]) for row in packets} == {("delivered", 40_000_000)}
     rows = csv.DictReader(io.StringIO(skein("path", skein.write(settings), "a", "b").stdout))
     assert {(row["delay_ns"], row["path"]) for row in rows} == {("40000000", "a>b")}
@@ -162,9 +164,10 @@ def test_a_server_at_a_gateway_takes_the_sky_where_that_beats_the_gateways_fibre
             {"name": "at-far", "gateway": "far"},
             {"name": "at-near", "gateway": "near"},
         ],
-        "apps": [{"on": "at-far", "command": f"ping -q -i 0.1 {to}"} for to in ("at-pop", "at-near")],
     }
-    packets = [row for row in skein.run(settings).packets if row["fate"] == "delivered"]
+    sent = [both_ways("at-far", to, every=100 * MS, until=1000 * MS) for to in ("at-pop", "at-near")]
+    packets = send(skein, settings, sent[0] + sent[1]).packets
+    assert {row["fate"] for row in packets} == {"delivered"}
     assert len({(row["from"], row["to"]) for row in packets}) == 4
     assert len({(row["propagation_ns"], row["hops"]) for row in packets}) == 1
 

@@ -1,25 +1,25 @@
 """A probe behind Poisson traffic on one slow link measures an M/D/1 queue."""
 
 import math
+import random
 import statistics
 from decimal import Decimal, localcontext
 
 import pytest
+from support.offline import send
 from support.probes import run_with_probes
 from support.scenario import PLACES, endpoint, scenario
-
-pytestmark = pytest.mark.timing
 
 LINK_BPS, SERVICE_NS = 50e6, 200_000  # For 1,250 bytes.
 PROBE_RATE, PROBE_BYTES = 300, 64
 FAST = "100 Gbit/s"
 
 
-def measure(skein, load, seconds, queue):
+def one_slow_link(load, seconds, queue):
     """All traffic meets at the gateway's one antenna; every other link is too fast to matter."""
     place = dict(zip(("lat", "lon"), PLACES["madrid"]))
     rate = load * LINK_BPS - PROBE_RATE * PROBE_BYTES * 8
-    settings = scenario(
+    return scenario(
         duration=f"{seconds} s",
         time={"dilation": 0},
         satellite={"rate": FAST},
@@ -35,8 +35,13 @@ def measure(skein, load, seconds, queue):
         traffic=[{"from": "users", "to": "gateway", "rate": f"{rate:.0f} bit/s", "size": "1250 B"}],
         endpoints=[endpoint("madrid"), {"name": "server", "gateway": "g", "ground_delay": "1 ms"}],
     )
-    probe = ("--poisson", "--rate", PROBE_RATE, "--bytes", PROBE_BYTES, "--seconds", seconds - 2)
-    return run_with_probes(skein, settings, ["madrid", "server"], ["server"], probe_options=probe)
+
+
+def probe_offline(skein, load, seconds, queue):
+    draw, packets, sent = random.Random(1), [], 0
+    while (sent := sent + round(draw.expovariate(PROBE_RATE) * 1e9)) < seconds * 1e9:
+        packets.append((sent, "madrid", "server", PROBE_BYTES))
+    return send(skein, one_slow_link(load, seconds, queue), packets)
 
 
 def chance_of_waiting_over(services, load):
@@ -70,28 +75,41 @@ def measured_waits(evidence):
     return waits
 
 
-# Each tolerance is over four standard errors of a sample path this long. The seed fixes the path but not
-# where the probe samples it, so one that lay near a tolerance would fail now and then.
+def assert_md1(waits, load, tolerance, jitter_ns=0):
+    mean_ns, tail_ns = load * SERVICE_NS / (2 * (1 - load)), percentile_ns(0.95, load)
+    assert abs(statistics.mean(waits) - mean_ns) < tolerance * mean_ns + jitter_ns
+    assert abs(statistics.quantiles(waits, n=20)[-1] - tail_ns) < 1.5 * tolerance * tail_ns + jitter_ns
+
+
+def above_the_least(times):
+    idle = min(times)
+    return [time - idle for time in times]
+
+
+# Each tolerance is over four standard errors of a sample path this long.
 @pytest.mark.parametrize("load, tolerance", [(0.5, 0.10), (0.8, 0.12), (0.9, 0.20)])
 def test_waits_are_those_of_md1(skein, load, tolerance):
-    evidence = measure(skein, load, seconds=30, queue="1 s")
-    idle = min(trip.model_ns for trip in evidence.trips)
-    mean_ns = load * SERVICE_NS / (2 * (1 - load))
-    for waits, jitter_ns in (
-        ([trip.model_ns - idle for trip in evidence.trips], 0),
-        (measured_waits(evidence), 30e3),
-    ):
-        assert abs(statistics.mean(waits) - mean_ns) < tolerance * mean_ns + jitter_ns
-        tail_ns = percentile_ns(0.95, load)
-        assert abs(statistics.quantiles(waits, n=20)[-1] - tail_ns) < 1.5 * tolerance * tail_ns + jitter_ns
+    rows = probe_offline(skein, load, seconds=30, queue="1 s").packets
+    assert {row["fate"] for row in rows} == {"delivered"}
+    assert_md1(above_the_least([row["due_ns"] - row["sent_ns"] for row in rows]), load, tolerance)
+
+
+@pytest.mark.timing
+def test_a_program_measures_the_waits_of_md1(skein):
+    """The seed fixes the sample path, but not where the probe samples it."""
+    load, tolerance, seconds = 0.8, 0.12, 30
+    probe = ("--poisson", "--rate", PROBE_RATE, "--bytes", PROBE_BYTES, "--seconds", seconds - 2)
+    settings = one_slow_link(load, seconds, queue="1 s")
+    evidence = run_with_probes(skein, settings, ["madrid", "server"], ["server"], probe_options=probe)
+    assert_md1(above_the_least([trip.model_ns for trip in evidence.trips]), load, tolerance)
+    assert_md1(measured_waits(evidence), load, tolerance, jitter_ns=30e3)
 
 
 def test_overload_loses_the_excess_and_fills_the_queue(skein):
-    evidence = measure(skein, 1.25, seconds=10, queue="10 ms")
-    sent, received = len(evidence.probes["madrid"].sent), len(evidence.probes["server"].received)
-    assert 1 - received / sent == pytest.approx(0.2, abs=0.03)
-    synthetic = evidence.result.summary["synthetic"]
+    result = probe_offline(skein, 1.25, seconds=10, queue="10 ms")
+    waits = [row["wait_ns"] for row in result.packets if row["fate"] == "delivered"]
+    assert 1 - len(waits) / len(result.packets) == pytest.approx(0.2, abs=0.03)
+    synthetic = result.summary["synthetic"]
     assert synthetic["queue_full"] / synthetic["offered"] == pytest.approx(0.2, abs=0.01)
-    assert {row["fate"] for row in evidence.result.packets} == {"delivered", "queue_full"}
-    waits = [trip.row["wait_ns"] for trip in evidence.trips]
+    assert {row["fate"] for row in result.packets} == {"delivered", "queue_full"}
     assert 9e6 < statistics.median(waits) and max(waits) < 10.02e6

@@ -8,45 +8,10 @@ import collections
 import random
 
 import pytest
-from support.scenario import scenario
+from support.offline import EPOCH, MS, event, satellites_of, send, stream, world
 from test_link_settings import run_offline
-from test_random_cells import MS, replay, result_that_sent
 
-EPOCH, SLOT, DURATION = 20 * MS, 200 * MS, 1600 * MS
-SHELL = {"name": "s", "altitude": "1000 km", "inclination": 60, "planes": 24, "per_plane": 24, "phasing": 1}
-
-
-def world(user=None, **settings):
-    """One endpoint, and a server that it talks to."""
-    return scenario(
-        **{
-            "duration": f"{DURATION} ns",
-            "time": {"dilation": 0, "epoch": f"{EPOCH} ns"},
-            "shells": [SHELL],
-            "gateways": [{"name": "g", "lat": 48, "lon": 8}],
-            "endpoints": [{"name": "a", "lat": 47, "lon": 7, **(user or {})}, {"name": "v", "gateway": "g"}],
-            "record": {"hops": True},
-            **settings,
-        }
-    )
-
-
-def send(skein, settings, packets, hosts=1):
-    """Each packet is (sent_ns, from, to, bytes)."""
-    rows = [
-        {"id": 64 * number, "from": sender, "to": to, "node": to, "bytes": size, "ttl": 64, "sent_ns": sent}
-        for number, (sent, sender, to, size) in enumerate(sorted(packets), 1)
-    ]
-    return replay(skein, result_that_sent(skein, settings, rows), hosts)
-
-
-def satellites_of(result):
-    """For each epoch."""
-    return [row["satellite"] or None for row in result.table("links") if row["endpoint"] == "a"]
-
-
-def event(start, end, **what):
-    return {"at": f"{start} ns", "until": f"{end} ns", **what}
+SLOT = 200 * MS
 
 
 class Case:
@@ -191,7 +156,7 @@ def test_an_endpoints_link_does_what_a_plain_model_does(skein, seed):
 
 def flood(sender, to):
     """20 Mbit/s for 990 ms."""
-    return [(sent, sender, to, 1250) for sent in range(0, 990 * MS, MS // 2)]
+    return stream(sender, to, every=MS // 2, until=990 * MS)
 
 
 def test_what_a_satellite_held_as_it_went_down_takes_no_turn(skein):
@@ -242,6 +207,75 @@ def test_a_down_frees_no_room_in_a_queue_before_it_starts(skein, queue):
     refused, backlogs = outcome(events=[{"at": "1400 ms", **down}])
     for others in ({}, {"changes": [{"known": "1400 ms", **down}]}):
         assert (refused, pytest.approx(backlogs, abs=10)) == outcome(**others)
+
+
+@pytest.mark.parametrize("ends", [("u", "gateway"), ("gateway", "u")], ids=["up", "down"])
+def test_a_down_frees_no_room_in_a_synthetic_terminals_queue_before_it_starts(skein, ends):
+    """The terminal stands where the endpoint does. It leaves its satellite at 1 s, with a full queue."""
+    link = {"up_rate": "1 Mbit/s", "down_rate": "1 Mbit/s", "queue": "125 kB"}
+    settings = world(
+        duration="2 s",
+        time={"dilation": 100, "epoch": f"{EPOCH} ns"},
+        handover={"slot": "100 s"},
+        terminals=[{"name": "u", "count": 1, "lat": 47, "lon": 7, **link}],
+        traffic=[{"from": ends[0], "to": ends[1], "rate": "3 Mbit/s", "size": "1250 B", "stop": "1390 ms"}],
+    )
+    plain = run_offline(skein, settings)
+    used = satellites_of(plain)
+    assert used[49] != used[50]
+    settings["events"] = [event(1400 * MS, 2000 * MS, node=used[49], down=True)]
+    alone, apart = (run_offline(skein, settings, "--hosts", hosts).summary["synthetic"] for hosts in (1, 4))
+    assert alone["queue_full"] == plain.summary["synthetic"]["queue_full"] and alone["no_link"] > 50
+    assert apart == alone
+
+
+ROOMY_CELL = {"members": "a", "neighbours": 0, "up_rate": "1 Gbit/s", "down_rate": "1 Gbit/s"}
+
+
+@pytest.mark.parametrize(
+    "ends, after",
+    [
+        ("va", {}),
+        ("va", {"cells": [ROOMY_CELL]}),
+        ("av", {}),
+        ("av", {"gateway": {"rate": "500 kbit/s", "queue": "1500 ms"}}),
+    ],
+    ids=["downlink", "cell", "antenna", "antenna-that-would-fill"],
+)
+def test_a_packet_in_a_satellites_own_queue_is_lost_as_that_goes_down(skein, ends, after):
+    """The satellite passes a packet in 10 ms, so at most 100 have left its own queue by 1 s."""
+    settings = world(satellite={"rate": "1 Mbit/s", "queue": "4 s"}, **after)
+    satellite = satellites_of(run_offline(skein, settings))[0]
+    settings["events"] = [event(1000 * MS, 1100 * MS, node=satellite, down=True)]
+    result = send(skein, settings, stream(*ends, every=MS, until=400 * MS), hosts=2)
+    assert {(row["fate"], row["detail"], row["node"], row["due_ns"]) for row in result.packets[100:]} == {
+        ("no_link", "no_route", satellite, 1000 * MS)
+    }
+
+
+@pytest.mark.parametrize(
+    "ends, queue, change",
+    [
+        ("av", "100 packets", {"rate": "200 kbit/s"}),
+        ("va", "100 packets", {"rate": "200 kbit/s"}),
+        ("av", "125 kB", {"rate": "8 Mbit/s"}),
+        ("av", "2500 ms", {"rate": "10 kbit/s"}),  # The last would then wait over 60 s.
+        ("av", "100 packets", {"down": True}),
+    ],
+)
+def test_a_change_gives_an_endpoints_link_the_backlogs_that_an_event_does(skein, ends, queue, change):
+    """The queue is full from about 450 ms on, and then refuses all packets of some epochs."""
+    own = {"up_rate": "400 kbit/s", "down_rate": "400 kbit/s", "queue": queue}
+    settings = world(own, record={"buckets": True})
+
+    def backlogs(**what):
+        result = send(skein, {**settings, **what}, stream(*ends, every=4 * MS, until=900 * MS))
+        rows = [row for row in result.table("buckets") if row["bucket"] in ("uplink", "downlink")]
+        return [row["backlog_ns"] for row in rows]
+
+    planned = backlogs(events=[{"at": "1 s", "node": "a", **change}])
+    assert backlogs(changes=[{"known": "1 s", "node": "a", **change}]) == pytest.approx(planned, abs=1000)
+    assert max(planned) > 500 * MS
 
 
 @pytest.mark.parametrize("bucket", ["gateway", "isl"])

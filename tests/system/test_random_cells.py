@@ -1,18 +1,15 @@
 """What a cell promises, judged on seeded random cells from their results' tables alone."""
 
 import bisect
-import csv
 import itertools
-import json
 import random
 
 import pytest
-from promises.result import Result
+from support.offline import MS, Packet, send
 from support.program import DEGRADED
 from support.scenario import PLACES, endpoint, scenario
 from support.trial import Trial
 
-MS = 1_000_000
 DURATION = 1500 * MS
 # A member has at most two packets that have had their turns and have not left.
 SLACK_BYTES = 2 * 1500
@@ -64,30 +61,10 @@ def random_packets(draw, names):
     while (sent := sent + draw.randrange(draw.choice([1] * 30 + [40]) * 4 * MS)) < DURATION:
         sender, receiver = draw.sample(names, 2)
         for _ in range(draw.choice([1, 1, 2, 15])):
-            packet = {"id": 64 * (len(packets) + 1), "from": sender, "to": receiver, "node": receiver}
-            packet.update(protocol=17, src_port=draw.randrange(3), ecn=draw.choice([0, 2]))
-            packet.update(bytes=draw.choice([60, 700, 1500, 1500]), ttl=draw.choice([64] * 20 + [1]))
-            packets.append({**packet, "sent_ns": sent, "due_ns": sent, "released_ns": sent})
+            fields = {"src_port": draw.randrange(3), "ecn": draw.choice([0, 2])}
+            fields.update(bytes=draw.choice([60, 700, 1500, 1500]), ttl=draw.choice([64] * 20 + [1]))
+            packets.append(Packet(sent, sender, receiver, **fields))
     return packets
-
-
-def result_that_sent(skein, settings, packets):
-    """A result's folder that holds these packets, for a replay to send again."""
-    result = skein.run(settings, "--offline")
-    table = result.folder / "packets.csv"
-    columns = table.read_text().strip().split(",")
-    rest = {"fate": "delivered", **dict.fromkeys(("detail", "bucket", "bucket_to", "exact_fate"), "")}
-    with table.open("a", newline="") as file:
-        csv.DictWriter(file, columns, restval=0).writerows({**rest, **packet} for packet in packets)
-    result.summary["real"].update(offered=len(packets), delivered=len(packets))
-    (result.folder / "summary.json").write_text(json.dumps(result.summary))
-    return result.folder
-
-
-def replay(skein, folder, hosts):
-    out = skein.folder / skein.new_name("replay")
-    skein("replay", folder, "--hosts", hosts, "--out", out, expect=(0, 7))
-    return Result(out)
 
 
 class Departures:
@@ -197,15 +174,13 @@ def test_a_random_cell_keeps_its_promises_on_any_hosts(skein, seed):
     draw = random.Random(seed)
     settings = random_cell(draw)
     packets = random_packets(draw, [one["name"] for one in settings["endpoints"]])
-    folder = result_that_sent(skein, settings, packets)
-    alone = replay(skein, folder, 1)
-    assert {packet["id"] for packet in packets} <= {row["id"] for row in alone.packets}
+    alone = send(skein, settings, packets)
     # links.csv has the lesser of a link's rate and its cell's, so a vast cell shows the links' own.
     vast = {**settings["cells"][0], "up_rate": "100 Gbit/s", "down_rate": "100 Gbit/s"}
     own_links = skein.run({**settings, "cells": [vast]}, "--offline").table("links")
     for way in WAYS:
         assert_served_as_promised(alone, own_links, settings["cells"][0], way)
-    assert answers(replay(skein, folder, draw.choice([2, 3, 5]))) == answers(alone)
+    assert answers(send(skein, settings, packets, hosts=draw.choice([2, 3, 5]))) == answers(alone)
 
 
 @pytest.mark.parametrize("traced_mbps", [1, 500])
@@ -214,14 +189,11 @@ def test_a_traced_member_of_a_vast_cell_has_the_burst_of_a_lone_terminal(skein, 
     member = endpoint("madrid", trace="link.csv", burst="20 kB", queue="100 kB")
     lone = scenario(duration="600 ms", endpoints=[member, endpoint("london")], record={"hops": True})
     cell = {"members": "madrid", "neighbours": 0, "up_rate": "100 Gbit/s", "down_rate": "100 Gbit/s"}
-    packet = {"from": "madrid", "to": "london", "node": "london", "bytes": 1000, "ttl": 64}
-    packets = [
-        {**packet, "id": 64 * number, "sent_ns": sent * MS + number}
-        for number, sent in enumerate([10] * 30 + [290] * 30, 1)
-    ]
+    times = [10] * 30 + [290] * 30
+    packets = [(sent * MS + number, "madrid", "london", 1000) for number, sent in enumerate(times, 1)]
 
     def departures(settings):
-        hops = replay(skein, result_that_sent(skein, settings, packets), 1).table("hops")
+        hops = send(skein, settings, packets).table("hops")
         return [hop["left_ns"] for hop in hops if hop["from"] == "madrid"]
 
     expected = departures(lone)
@@ -239,9 +211,7 @@ def test_a_packet_whose_turn_ends_in_a_traces_gap_leaves_as_the_gap_ends(skein, 
         cells=[{"members": "madrid", "neighbours": 0, "up_rate": "80 kbit/s", "down_rate": "80 kbit/s"}],
         record={"hops": True},
     )
-    packet = {"from": "madrid", "to": "london", "node": "london", "bytes": 1000, "ttl": 64}
-    packets = [{**packet, "id": 64 * sent, "sent_ns": sent * MS} for sent in (10, 150)]
-    hops = replay(skein, result_that_sent(skein, settings, packets), 1).table("hops")
+    hops = send(skein, settings, [(sent * MS, "madrid", "london", 1000) for sent in (10, 150)]).table("hops")
     assert [hop["left_ns"] for hop in hops if hop["from"] == "madrid"] == [110 * MS, 330 * MS]
 
 

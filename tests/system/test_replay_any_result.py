@@ -1,10 +1,10 @@
 """Whatever was run can be replayed, and the replay's files do not depend on the wall clock."""
 
 import pytest
+from support.offline import send
 from support.program import FINISHED, VALID
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
-from test_random_cells import replay, result_that_sent
 
 
 @pytest.mark.parametrize("text", ["'''a'''\nb\n", 'a"""\n\\b\'', "\ta\r\nb\x01", "'\n"])
@@ -58,19 +58,17 @@ def test_a_replay_samples_the_paths_that_its_run_did(skein):
 def test_a_pair_that_sends_only_after_the_last_sample_has_a_path(skein, duration_ms, epoch):
     settings = scenario(duration=f"{duration_ms} ms", time={"epoch": epoch})
     sent_ns = (duration_ms - 1) * 10**6
-    packet = {"id": 64, "from": "london", "to": "new-york", "node": "new-york", "bytes": 100, "ttl": 64}
     for hosts in (1, 2):
-        result = replay(skein, result_that_sent(skein, settings, [{**packet, "sent_ns": sent_ns}]), hosts)
+        result = send(skein, settings, [(sent_ns, "london", "new-york", 100)], hosts)
         assert {row["time_ns"] for row in result.table("paths")} == {duration_ms * 10**6}
 
 
 def test_the_last_sample_has_its_satellites_where_they_are_at_its_time(skein):
     """A run that ends at 1 s takes it in the epoch before. A longer one has an epoch that starts then."""
-    packet = {"id": 64, "from": "london", "to": "new-york", "node": "new-york", "bytes": 100, "ttl": 64}
 
     def places(duration):
         settings = scenario(duration=duration, time={"dilation": 10, "epoch": "250 ms"})
-        rows = replay(skein, result_that_sent(skein, settings, [{**packet, "sent_ns": 1}]), 1).table("paths")
+        rows = send(skein, settings, [(1, "london", "new-york", 100)]).table("paths")
         assert {row["time_ns"] for row in rows} == {10**9}
         return [(row["node"], row["lat"], row["lon"]) for row in rows]
 

@@ -4,9 +4,8 @@ import random
 import statistics
 
 import pytest
+from support.offline import MS, send, stream, world
 from support.scenario import to_toml
-from test_queues_at_link_changes import send, world
-from test_random_cells import MS
 
 
 def cell_of(members, mbps, **more):
@@ -108,6 +107,39 @@ def test_links_gives_the_rate_that_a_trace_gets_in_an_idle_cell(skein, name, way
     assert statistics.mean(stated[2:12]) == pytest.approx(carried_bps, rel=0.02)
     if name == "bursts":
         assert max(stated[2:12]) <= 1.1 * carried_bps
+
+
+def wandering(seed):
+    draw = random.Random(seed)
+    return [(ms, draw.choice([0, *[3, 8, 25, 40] * 5])) for ms in range(0, 1700, 10)]
+
+
+@pytest.mark.parametrize("burst", ["1 kB", "8 kB", "60 kB"])
+@pytest.mark.parametrize(
+    "write, rows, mbps",
+    [
+        TRACES["a busy cell"],
+        TRACES["steps"],
+        TRACES["gaps"],
+        (table, wandering(1), 20),
+        (table, [(0, 50), (450, 14), (1100, 2)], 15),
+    ],
+)
+def test_links_and_path_count_what_a_burst_adds_to_a_trace_in_a_cell(skein, write, rows, mbps, burst):
+    """The link earns tokens while the cell holds it back, and spends them when the trace dips."""
+    settings = world(
+        {"trace": write(skein, rows), "queue": "5000 packets", "burst": burst},
+        time={"dilation": 0, "epoch": "20 ms"},
+        cells=cell_of("a", mbps, queue="20 s"),
+    )
+    result = send(skein, settings, stream("a", "v", every=MS // 2, until=1400 * MS, bytes=1500))
+    carried = sum(
+        400 * MS < hop["left_ns"] <= 1400 * MS for hop in result.table("hops") if hop["from"] == "a"
+    )
+    stated = [row["up_bps"] for row in result.table("links") if row["endpoint"] == "a"]
+    assert statistics.mean(stated[20:70]) / 12_000 == pytest.approx(carried, rel=0.02)
+    lines = skein("path", skein.write(settings), "a", "v", "--format", "mahimahi").stdout.split()
+    assert sum(400 < int(line) <= 1400 for line in lines) == pytest.approx(carried, rel=0.02)
 
 
 def test_path_gives_the_rate_that_bursts_get_in_a_cell(skein):

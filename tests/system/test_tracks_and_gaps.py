@@ -1,6 +1,7 @@
 """Endpoints far from where their tracks began, and runs that begin inside a gap of a trace."""
 
 import pytest
+from support.offline import MS, send, stream
 from support.scenario import endpoint, scenario
 from test_impairments import with_server
 
@@ -28,8 +29,8 @@ def test_a_moving_endpoints_link_does_not_depend_on_where_others_stand(skein):
 
 
 def test_a_sampled_path_has_a_moving_endpoint_where_it_then_was(skein):
-    apps = [{"on": "plane", "command": "ping -q -i 0.1 server"}]
-    rows = skein.run(flight_among(skein, [], apps=apps)).table("paths")
+    packets = stream("plane", "server", every=100 * MS, until=9000 * MS)
+    rows = send(skein, flight_among(skein, []), packets).table("paths")
     places = [row for row in rows if row["node"] == "plane" and row["time_ns"] >= 7e9]
     assert places and {(round(float(row["lat"])), round(float(row["lon"]))) for row in places} == {(50, 8)}
 
@@ -37,7 +38,8 @@ def test_a_sampled_path_has_a_moving_endpoint_where_it_then_was(skein):
 @pytest.mark.parametrize("offset", ["4.9 s", "6 s", "49 s"])
 def test_a_run_that_begins_in_a_traces_last_gap_loses_its_packets(skein, offset):
     (skein.folder / "link.csv").write_text("time_s,up_mbps\n0,10\n5,0\n50,0\n")
-    apps = [{"on": "london", "command": "sleep 0.1; exec ping -q -i 0.05 server"}]
-    settings = with_server("2 s", apps, trace="link.csv", trace_offset=offset)
-    rows = skein.run(settings, expect=None, timeout=60).packets
-    assert rows and {(row["fate"], row["detail"]) for row in rows} == {("no_link", "loss")}
+    settings = with_server("2 s", trace="link.csv", trace_offset=offset)
+    rows = send(
+        skein, settings, stream("london", "server", every=50 * MS, start=100 * MS, until=2000 * MS)
+    ).packets
+    assert {(row["fate"], row["detail"]) for row in rows} == {("no_link", "loss")}

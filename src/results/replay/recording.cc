@@ -7,9 +7,8 @@
 #include "base/errors.hh"
 #include "dataplane/packet/real_packet.hh"
 #include "model/scenario/pins.hh"
-#include "record/block.hh"
 #include "results/merge/describe.hh"
-#include "results/merge/output_file.hh"
+#include "results/replay/entry_file.hh"
 #include "results/replay/packet_reader.hh"
 #include "results/report/report_data.hh"
 #include "results/report/result_scenario.hh"
@@ -19,8 +18,6 @@ namespace skein {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr size_t kBlockBytes = 256 << 10;
 
 // Any other setting would make it another run, which proves nothing about this one.
 void check_sets(const std::vector<std::string>& sets) {
@@ -87,8 +84,7 @@ Recording::Recording(fs::path result_folder, std::vector<std::string> sets)
 }
 
 void Recording::write_entries(const fs::path& file) const {
-  OutputFile output(file);
-  BlockEncoder encoder;
+  EntryFile output(file);
   uint64_t count = 0;
   PacketReader reader(folder, header);
   for (std::optional<Ending> packet; (packet = reader.next()); ++count) {
@@ -100,10 +96,9 @@ void Recording::write_entries(const fs::path& file) const {
       throw InputError(fmt::format("packet {} in {} is none of this run's; fetch the result again",
                                    index_of(entry.id), (folder / "packets.csv").string()));
     }
-    encoder.add(entry);
-    if (encoder.plain().size() >= kBlockBytes) output.write(encoder.seal());
+    output.add(entry);
   }
-  if (!encoder.plain().empty()) output.write(encoder.seal());
+  output.finish();
   if (count != facts.real_packets) {
     throw InputError(fmt::format("{} has {} packets, and the run had {}; fetch the result again",
                                  (folder / "packets.csv").string(), count, facts.real_packets));

@@ -3,7 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/remark.hh"
+#include "base/temporary_folder.hh"
 #include "model/topology/sky_check.hh"
+#include "results/replay/packet_list.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/host_rooms.hh"
 #include "tools/cli/outcome.hh"
@@ -11,6 +13,7 @@
 #include "tools/client/client.hh"
 #include "tools/client/interrupts.hh"
 #include "tools/client/launch.hh"
+#include "tools/client/private_cluster.hh"
 #include "tools/client/progress.hh"
 #include "tools/client/working_folder.hh"
 
@@ -27,12 +30,18 @@ void advise(const nlohmann::json& summary) {
 
 class RunCommand final : public Command {
  public:
-  explicit RunCommand(CLI::App& app) : given_(app) {}
+  explicit RunCommand(CLI::App& app) : given_(app) {
+    app.add_option("--packets", packets_, "With --offline: a table of real packets for the endpoints to send")
+        ->type_name("FILE")
+        ->check(CLI::ExistingFile)
+        ->needs("--offline");
+  }
 
   ExitStatus run() override {
     auto [scenario, bundle] = given_.scenario.load_and_warn();
     if (!scenario.events.empty()) check_against_sky(scenario);
     given_.options.working_folder = working_folder_of(given_.scenario.file);
+    if (!packets_.empty()) read_packets(scenario);
     if (!given_.out.empty()) make_result_folder(given_.out);
 
     Client client(given_.hosts.cluster);
@@ -57,6 +66,14 @@ class RunCommand final : public Command {
   }
 
  private:
+  // They enter as a replay's do, but the run is the replay of none.
+  void read_packets(const Scenario& scenario) {
+    std::filesystem::create_directories(data_home());
+    const std::filesystem::path entries = scratch_.emplace(data_home()).path() / "entries";
+    write_listed_entries(Network{scenario}, packets_, entries);
+    given_.options.replay = ReplayPlan{.entries = entries};
+  }
+
   ExitStatus conclude(Client& client) {
     StoredRun stored;
     try {
@@ -75,6 +92,8 @@ class RunCommand final : public Command {
   }
 
   RunArguments given_;
+  std::filesystem::path packets_;
+  std::optional<TemporaryFolder> scratch_;
   std::unique_ptr<LiveView> view_;
   std::shared_ptr<void> shown_;  // A cluster's run may come back into sight until it is saved.
   const std::string id_ = new_run_id();

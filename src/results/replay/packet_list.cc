@@ -1,0 +1,88 @@
+#include "results/replay/packet_list.hh"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "base/csv.hh"
+#include "base/csv_writer.hh"
+#include "base/errors.hh"
+#include "base/files.hh"
+#include "results/replay/entry_file.hh"
+
+namespace skein {
+namespace {
+
+class PacketList {
+ public:
+  PacketList(const Network& network, std::string_view text, const std::string& name)
+      : network_(network), reader_(text, name, columns()) {}
+
+  std::optional<Entry> next() {
+    constexpr int64_t kIpHeaderBytes = 20, kUdp = 17, kUsualTtl = 64;
+    if (!reader_.next()) return std::nullopt;
+    const RunTime sent = run_time(whole(kSent, 0, network_.scenario().duration.count() - 1));
+    if (sent < std::exchange(last_sent_, sent)) reader_.fail("the rows must be in order of sent_ns");
+    const Entry entry{.id = packet_id(HostId{0}, ++rows_),
+                      .from = endpoint(kFrom),
+                      .to = endpoint(kTo),
+                      .protocol = static_cast<uint8_t>(whole(kProtocol, 0, UINT8_MAX, kUdp)),
+                      .src_port = static_cast<uint16_t>(whole(kSrcPort, 0, UINT16_MAX, 0)),
+                      .dst_port = static_cast<uint16_t>(whole(kDstPort, 0, UINT16_MAX, 0)),
+                      .bytes = static_cast<uint16_t>(whole(kBytes, kIpHeaderBytes, UINT16_MAX)),
+                      .sent = sent,
+                      .ttl = static_cast<uint8_t>(whole(kTtl, 1, UINT8_MAX, kUsualTtl)),
+                      .ecn = whole(kEcn, 0, 3, 0) != 0};
+    if (entry.from == entry.to) reader_.fail("a packet from an endpoint to itself never enters the network");
+    return entry;
+  }
+
+ private:
+  enum Column : uint8_t { kSent, kFrom, kTo, kBytes, kProtocol, kSrcPort, kDstPort, kTtl, kEcn };
+
+  static std::vector<CsvColumn> columns() {
+    std::vector<CsvColumn> all;
+    for (const char* const heading :
+         {"sent_ns", "from", "to", "bytes", "protocol", "src_port", "dst_port", "ttl", "ecn"})
+      all.push_back({.headings = {heading}, .required = all.size() <= kBytes});
+    return all;
+  }
+
+  int64_t whole(Column column, int64_t least, int64_t most, std::optional<int64_t> if_empty = {}) const {
+    const std::string_view cell = reader_.text(column);
+    if (cell.empty() && if_empty) return *if_empty;
+    int64_t value = 0;
+    const auto [end, error] = std::from_chars(cell.data(), cell.data() + cell.size(), value);
+    if (error != std::errc() || end != cell.data() + cell.size() || value < least || value > most) {
+      reader_.fail(fmt::format("{} must be a whole number from {} to {}, not \"{}\"", reader_.heading(column),
+                               least, most, cell));
+    }
+    return value;
+  }
+
+  NodeId endpoint(Column column) const {
+    const std::string_view name = without_text_mark(reader_.text(column));
+    const std::optional<NodeId> node = network_.find(name);
+    if (!node || network_.is_router(*node))
+      reader_.fail(fmt::format("the scenario has no endpoint \"{}\"", name));
+    return *node;
+  }
+
+  const Network& network_;
+  CsvReader reader_;
+  RunTime last_sent_{};
+  uint64_t rows_ = 0;
+};
+
+}  // namespace
+
+void write_listed_entries(const Network& network, const std::filesystem::path& list,
+                          const std::filesystem::path& entries) {
+  const std::string text = read_file(list);
+  PacketList packets{network, text, list.string()};
+  EntryFile file{entries};
+  while (const std::optional<Entry> entry = packets.next()) file.add(*entry);
+  file.finish();
+}
+
+}  // namespace skein
