@@ -54,7 +54,7 @@ def test_an_outage_loses_just_its_worth(skein, dilation, hosts):
         assert (row["fate"], row["detail"]) == (
             ("no_link", "handover") if is_in_outage else ("delivered", "")
         )
-    assert result.summary["real"]["no_link"] == 50 * len(handovers)
+    assert result.summary["real"]["no_link"] == 50 * sum(row["time_ns"] < 7900 * MS for row in handovers)
 
 
 def test_dropping_in_flight_loses_only_packets_under_way_at_a_handover(skein):

@@ -129,7 +129,7 @@ def test_links_and_path_count_what_a_burst_adds_to_a_trace_in_a_cell(skein, writ
     """The link earns tokens while the cell holds it back, and spends them when the trace dips."""
     settings = world(
         {"trace": write(skein, rows), "queue": "5000 packets", "burst": burst},
-        time={"dilation": 0, "epoch": "20 ms"},
+        time={"dilation": 0, "epoch": "100 ms"},
         cells=cell_of("a", mbps, queue="20 s"),
     )
     result = send(skein, settings, stream("a", "v", every=MS // 2, until=1400 * MS, bytes=1500))
@@ -137,7 +137,7 @@ def test_links_and_path_count_what_a_burst_adds_to_a_trace_in_a_cell(skein, writ
         400 * MS < hop["left_ns"] <= 1400 * MS for hop in result.table("hops") if hop["from"] == "a"
     )
     stated = [row["up_bps"] for row in result.table("links") if row["endpoint"] == "a"]
-    assert statistics.mean(stated[20:70]) / 12_000 == pytest.approx(carried, rel=0.02)
+    assert statistics.mean(stated[4:14]) / 12_000 == pytest.approx(carried, rel=0.02)
     lines = skein("path", skein.write(settings), "a", "v", "--format", "mahimahi").stdout.split()
     assert sum(400 < int(line) <= 1400 for line in lines) == pytest.approx(carried, rel=0.02)
 
