@@ -175,11 +175,8 @@ describes the code as it was when the decision was made, and a later one may ove
 
 Each page says who found the bug, how it showed, its cause, its fix and its test.
 
-- [A planned `down` frees room in a synthetic terminal's queue before it begins](bug-down-frees-synthetic-room-early.md)
 - [A host that is full and cut off loses printed output, and the result does not say so](bug-full-and-cut-host-output-short-without-a-word.md)
-- [A live change of rate leaves the old backlog in `buckets.csv`](bug-live-fade-leaves-old-backlog.md)
 - [After a power cut, a file that had just been replaced can come back](bug-replaced-file-comes-back-after-power-cut.md)
-- [Packets in a satellite's own queue are dated lost after its `down`](bug-satellite-queue-loss-dated-after-down.md)
 - [A sweep knows failures and totals only by English words](bug-sweep-knows-only-english.md)
 - [A sweep misses a changed file whose name is computed](bug-sweep-misses-computed-name.md)
 
@@ -256,6 +253,12 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`cluster down` stopped another version's hosts before their run was saved](bug-down-cuts-old-hosts-save.md)
 - [A run that never began made every `cluster down` exit 5](bug-down-fails-for-run-that-never-began.md)
 - [A planned `down` freed room in an endpoint's queue before it began](bug-down-frees-room-early.md)
+- [A planned `down` freed room in a synthetic terminal's queue before it began](bug-down-frees-synthetic-room-early.md)
+- [A live change of rate left the old backlog in `buckets.csv`](bug-live-fade-leaves-old-backlog.md)
+- [Packets in a satellite's own queue were dated lost after its `down`](bug-satellite-queue-loss-dated-after-down.md)
+- [A slab with no links could hand over a packet after its window](bug-held-packet-behind-watermark.md)
+- [`links.csv` left out what `burst` adds to a traced link in a cell](bug-cell-rate-leaves-out-burst.md)
+- [`explain` left out the wait at the node that lost a packet](bug-explain-omits-last-wait.md)
 - [A host that was down gave the time of another's loss](bug-down-host-dates-anothers-loss.md)
 - [A run that was about to be refused kept hosts from stopping](bug-down-is-barred-by-refused-run.md)
 - [`cluster down` said nothing of a run whose hosts had all crashed](bug-down-passes-over-crashed-run.md)

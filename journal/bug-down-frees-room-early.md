@@ -8,7 +8,7 @@
 
 **Fix.** `Departures` keeps their bytes and their count until each one's cut, and the queue and its backlog add those.
 
-**Left.** A synthetic terminal's queue [still gives the room away at once](bug-down-frees-synthetic-room-early.md). A live change waits for those queues, so it and a planned event agree there.
+**Later.** A synthetic terminal's queue [got the same rule](bug-down-frees-synthetic-room-early.md).
 
 **Cost.** Such a queue drops more before the event, and a replay of an earlier release's result can differ.
 

@@ -1,11 +1,24 @@
-# A planned `down` frees room in a synthetic terminal's queue before it begins
+# A planned `down` freed room in a synthetic terminal's queue before it began
 
 **Found by** a model's reading of the code.
 
 **How it showed.** A terminal's full queue was draining to the satellite that it had left, which was to go down 400 ms later. From the handover on, it took packets that it refused with no event.
 
-**Cause.** [As it was for endpoints](bug-down-frees-room-early.md): one time stands both for when the link is free and for all that the queue holds.
+**Cause.** [As it was for endpoints](bug-down-frees-room-early.md): one time stood both for when the link is free and for all that the queue holds.
 
-**Fix.** None yet. The endpoints' fix was worked through for these queues, but not built. It keeps the doomed bytes of each cut until its time. A synthetic queue changes host with a handover and with a satellite's move, so both of those messages would need that list. Without them, fates would depend on the number of hosts, which is worse.
+**Fix.** The endpoints' rule moved to `CutPackets` in `model/link/`, and both kinds of queue use it. It keeps the bytes that are to be lost at each time. A synthetic link makes one only while it has such packets, behind the bit that already sent it the careful way, so its 64 bytes of state and the plain paths are as they were.
+The list goes with the queue to another host: as more values of a `Handoff` at a handover, and as more records of a move.
 
-**Test.** `tests/open_bugs/test_queues_at_changes.py`.
+**Options that were not built.**
+
+| option | why not |
+|---|---|
+| One more number for each queue, in place of a list | A queue can hold packets for several old satellites, which go down at different times. One number is right for the first, and a guess after it |
+| Every host books every downlink, as it does uplinks | A downlink's packets are known only on its satellite's host |
+| Queues that hold their packets | It is the right end, but it replaces the vector path of downlinks, and is no mending |
+
+**What it took.** A value of a `Handoff` has 48 bits, so a synthetic queue rounds the part of a packet that was being sent to a whole byte, and a batch of over 256 kB goes as several values. No more terminals need watching at a slot's end: a batch is always lost before its link is free, so a queue that has one is handed off already.
+
+**Cost.** Such a queue drops more before the event. The digest of a scenario that has one changes, so a replay of an earlier release's result then differs, and names both versions. No pinned digest changed.
+
+**Test.** `test_a_down_frees_no_room_in_a_synthetic_terminals_queue_before_it_starts` in `tests/system/test_queues_at_link_changes.py`, each way and on one and four hosts. In `handover_test.cc`, `SatellitesThatGoDownUnderATerminalsQueueEndAsInThePlainModel` takes several old satellites down while planes move at random. It also found [a race between slabs](bug-held-packet-behind-watermark.md).
