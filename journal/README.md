@@ -163,6 +163,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [The figures of release 0.1.0](figures-of-0.1.0.md) | Honest load under the first verdict |
 | [The first working version](first-working.md) | The figures of the first version |
 | [Why the demo is often late on two cores](demo-on-two-cores.md) | The demo's verdict on a small machine |
+| [Tests that need no clock](tests-without-a-clock.md) | A table of real packets for an offline run, and the tests that moved to it |
 
 ## The code
 
