@@ -71,3 +71,12 @@ def test_a_pause_is_not_put_down_to_skeins_own_work(skein, local_cluster):
     skein.wait_for_run_time(run, reached_s + 1.5, *cluster.options)
     skein("stop", *cluster.options)
     assert run.result(LATE).summary["blame"]["cause"] == "stalls"
+
+
+def test_a_wait_for_link_state_is_not_booked_as_work(skein):
+    """Every epoch is a slot, in which all the terminals choose again. There is next to nothing to forward."""
+    settings = scenario(time={"dilation": 150}, endpoints=[], **background_load(100, terminals=100_000))
+    (host,) = skein.run(settings, "--offline", "--workers", 1).summary["hosts"]
+    waits = host["waits"]
+    assert waits["link_state_ns"] > waits["workers_ns"]
+    assert waits["busiest_load"] < 0.5

@@ -12,6 +12,7 @@ WaitMeter::WaitMeter(const EngineSetup& setup, const Watermarks& watermarks, Tim
 void WaitMeter::watch(const SchedulerThread& thread) {
   threads_.push_back(&thread);
   busy_before_.emplace_back();
+  blocked_before_.emplace_back();
   times_.forwarding.emplace_back();
 }
 
@@ -25,20 +26,23 @@ RunTime WaitMeter::turn(RunTime now) {
   const steady_clock::time_point look = steady_clock::now(), last = last_look_.exchange(look);
   if (last == steady_clock::time_point{}) {
     std::ranges::transform(threads_, busy_before_.begin(), &SchedulerThread::busy_time);
+    take_blocked_time();
     spell_.restart(read_times());
     return kNever;
   }
   const Nanos span = look - last;
+  const Nanos blocked = std::clamp(take_blocked_time(), Nanos{0}, span), rest = span - blocked;
   const RunTime progress = watermarks_.progress.least();
   cursor_.move_to(progress);
   const Nanos lag = setup_.is_offline() ? Nanos{0} : now - progress;
   present_.span += span;
   if (lag > kLateAfter) present_.behind += span;
-  // If no thread could even look, the host itself has stood still, whatever is missing by now.
   if (setup_.is_offline() || lag > kLateAfter / 2) {
-    Nanos& cause = span > 2 * kLateAfter ? present_.for_workers : cause_of_wait(progress);
-    cause += span;
-    spell_.note(lag, &cause == &present_.for_workers);
+    present_.for_link_state += blocked;
+    // If no thread could even look, the host itself has stood still, whatever is missing by now.
+    Nanos& cause = rest > 2 * kLateAfter ? present_.for_workers : cause_of_wait(progress);
+    cause += rest;
+    spell_.note(lag, &cause == &present_.for_workers && rest > blocked);
   } else {
     judge_spell(read_times());
     spell_.restart(times_);
@@ -47,6 +51,16 @@ RunTime WaitMeter::turn(RunTime now) {
   if (const RunTime second = std::chrono::floor<std::chrono::seconds>(progress); second > closed_until_)
     close(second);
   return kNever;
+}
+
+// The longest that any thread has waited for link state since the last look. It cannot look meanwhile.
+Nanos WaitMeter::take_blocked_time() {
+  Nanos longest{0};
+  for (size_t thread = 0; thread < threads_.size(); ++thread) {
+    const Nanos before = std::exchange(blocked_before_[thread], threads_[thread]->link_state_time());
+    longest = std::max(longest, blocked_before_[thread] - before);
+  }
+  return longest;
 }
 
 Nanos& WaitMeter::cause_of_wait(RunTime progress) {

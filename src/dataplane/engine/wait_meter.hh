@@ -30,6 +30,7 @@ class WaitMeter final : public Task {
  private:
   bool is_called(RunTime now) const noexcept override;
   RunTime turn(RunTime now) override;
+  Nanos take_blocked_time();
   Nanos& cause_of_wait(RunTime progress);
   const HostTimes& read_times();
   void judge_spell(const HostTimes& times);
@@ -39,7 +40,7 @@ class WaitMeter final : public Task {
   const Watermarks& watermarks_;
   EpochCursor cursor_;
   std::vector<const SchedulerThread*> threads_;
-  std::vector<Nanos> busy_before_;
+  std::vector<Nanos> busy_before_, blocked_before_;
   std::atomic<std::chrono::steady_clock::time_point> last_look_{};
   RunTime closed_until_{};
   Waits present_;

@@ -34,6 +34,8 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
   tasks_ = tasks;
   tasks_waiting_since_.resize(tasks.size());
   if (setup_.clock != nullptr) absences_.start(setup_.plan.shares_cores());
+  epoch_waits_.watch_this_thread();
+  Nanos blocked{0};
   auto start = std::chrono::steady_clock::now();
   while (!finishing.load(std::memory_order_relaxed)) {
     bool had_work = false;
@@ -46,7 +48,9 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
       rest(sight);
     }
     const auto end = std::chrono::steady_clock::now();
-    const Nanos taken = end - std::exchange(start, end) - std::exchange(slept_, 0ns);
+    const Nanos blocked_before = std::exchange(blocked, link_state_time());
+    const Nanos taken =
+        end - std::exchange(start, end) - std::exchange(slept_, 0ns) - (blocked - blocked_before);
     if (had_work) busy_time_.store(busy_time() + taken, std::memory_order_relaxed);
     if (setup_.clock != nullptr) absences_.note(end, taken, had_work);
   }

@@ -8,6 +8,7 @@
 #include "dataplane/scheduler/absence_meter.hh"
 #include "dataplane/scheduler/choice.hh"
 #include "dataplane/scheduler/thread_plan.hh"
+#include "model/timeline/epoch_waits.hh"
 
 namespace skein {
 
@@ -51,6 +52,8 @@ class SchedulerThread {
   void run(std::span<Task* const> tasks, const std::atomic<bool>& finishing);
   // Any thread. How long it has had work so far.
   Nanos busy_time() const { return busy_time_.load(std::memory_order_relaxed); }
+  // Any thread. How long it has been blocked on link state, which is no work.
+  Nanos link_state_time() const { return epoch_waits_.total(); }
   // Any thread. They stay 0 offline.
   ThreadTimes times() const { return absences_.times(); }
 
@@ -81,6 +84,7 @@ class SchedulerThread {
   Nanos slept_{0};       // By choice, in this round of its loop.
   AbsenceMeter absences_;
   alignas(64) std::atomic<Nanos> busy_time_{};
+  EpochWaits epoch_waits_;
 };
 
 }  // namespace skein

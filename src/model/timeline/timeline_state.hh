@@ -6,6 +6,7 @@
 
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/epoch_gate.hh"
+#include "model/timeline/epoch_waits.hh"
 #include "model/timeline/known_events.hh"
 #include "model/timeline/side_epochs.hh"
 #include "model/timeline/timeline.hh"
@@ -27,6 +28,7 @@ struct Timeline::State {
   // Throws what has stopped the builder.
   template <typename Condition>
   void wait_until(const Condition& condition) {
+    const EpochWaits::Wait wait;
     std::unique_lock lock{mutex};
     needed.notify_one();
     while (!condition()) {

@@ -22,9 +22,34 @@ double share_of(Nanos part, Nanos whole) {
   return whole > Nanos{0} ? to_seconds(part) / to_seconds(whole) : 0;
 }
 
-// Stolen time is only a cause if there was about enough of it.
-bool is_robbed(const Waits& waits, Nanos to_explain) {
-  return share_of(waits.stolen, waits.span) >= 0.01 && 4 * waits.stolen >= to_explain;
+// Any guest loses up to a tenth of a core in pieces too short to make anything late, and the kernel's count
+// does not tell those from the rest.
+Nanos surely_stolen(const Waits& waits) { return std::max(waits.stolen - waits.span / 10, Nanos{0}); }
+
+bool accounts_for(Nanos time, Nanos lateness) { return 2 * time >= lateness; }
+
+struct Suspect {
+  Cause cause{};
+  Nanos time{0};  // How much of a host's own waits it can account for.
+};
+
+// Time that was taken from the threads accounts for as much of their waits, and for none of link state's.
+// The last four add up to all of the host's own waits. The first two are reasons for some of those, and so go
+// first. The chief is the first that accounts for half, or else the greatest of the four.
+Cause chief_cause(const Waits& waits) {
+  const Nanos for_threads = waits.for_workers + waits.for_edge;
+  // A guest's kernel may count stolen time as its thread's own work.
+  const Nanos load = waits.busiest_load >= kFullLoad ? waits.for_workers
+                                                     : std::max(waits.self_made - waits.stolen, Nanos{0});
+  const std::array<Suspect, 6> suspects{{{Cause::kHypervisor, std::min(surely_stolen(waits), for_threads)},
+                                         {Cause::kApplications, std::min(waits.crowded, for_threads)},
+                                         {Cause::kLinkState, waits.for_link_state},
+                                         {Cause::kEdge, waits.for_edge},
+                                         {Cause::kLoad, load},
+                                         {Cause::kStalls, waits.for_workers - load}}};
+  for (const Suspect& suspect : suspects)
+    if (accounts_for(suspect.time, waits.for_itself())) return suspect.cause;
+  return std::ranges::max(std::span(suspects).last(4), {}, &Suspect::time).cause;
 }
 
 class Inquiry {
@@ -41,7 +66,7 @@ class Inquiry {
     const HostFacts& slowest =
         host_with_most([](const HostFacts& host) { return host.late_waits.for_itself(); });
     const Nanos own = slowest.late_waits.for_itself();
-    if (own > Nanos{0} && own >= longest_ - own_) return blame_host(slowest);
+    if (own > Nanos{0} && own >= longest_ - own_) return blame(slowest, chief_cause(slowest.late_waits), own);
     if (longest_ > Nanos{0} || !is_in_order(totals_)) return blame_network();
     if (const HostFacts& host = host_with_most(&HostFacts::epochs_late); host.epochs_late > 0) {
       return {Cause::kLinkState, name(host),
@@ -60,54 +85,47 @@ class Inquiry {
   std::string name(const HostFacts& host) const { return std::string(host_name(header_, host.host)); }
   bool is_alone() const { return header_.hosts.size() == 1; }
 
-  Blame blame(const HostFacts& host, Cause cause, Nanos held_for, const std::string& why) const {
+  Blame blame(const HostFacts& host, Cause cause, Nanos held_for) const {
     const std::string what =
         is_alone() ? "The engine fell behind"
                    : fmt::format("{} held the run up for {:.0f}% of the time that it was behind", name(host),
                                  100 * std::min(1.0, share_of(held_for, longest_)));
-    return {cause, name(host), fmt::format("{}, {}", what, why)};
+    return {cause, name(host), fmt::format("{}, {}", what, explain(cause, host.late_waits, held_for))};
   }
 
-  Blame blame_hypervisor(const HostFacts& host, Nanos held_for) const {
-    return blame(host, Cause::kHypervisor, held_for,
-                 fmt::format("and lost {:.2f} of a core to its hypervisor. {}",
-                             share_of(host.late_waits.stolen, host.late_waits.span),
-                             is_alone() ? "Use another machine." : "Leave it out."));
-  }
-
-  Blame blame_host(const HostFacts& host) const {
-    const Waits& waits = host.late_waits;
-    const Nanos own = waits.for_itself();
-    if (is_robbed(waits, own)) return blame_hypervisor(host, own);
-    if (2 * waits.crowded >= own) {
-      return blame(host, Cause::kApplications, own,
-                   fmt::format("and its applications kept its threads from their cores for {:.0f} ms. Give "
-                               "`--cores` some cores and leave the rest to the applications.",
-                               1e3 * to_seconds(waits.crowded)));
+  std::string explain(Cause cause, const Waits& waits, Nanos lateness) const {
+    const auto ms = [](Nanos span) { return 1e3 * to_seconds(span); };
+    const double busy = 100 * waits.busiest_load;
+    switch (cause) {
+      case Cause::kHypervisor:
+        return fmt::format(
+            "and its hypervisor took {:.0f} ms from its cores, against {:.0f} ms of waiting. {}",
+            ms(waits.stolen), ms(lateness), is_alone() ? "Use another machine." : "Leave it out.");
+      case Cause::kApplications:
+        return fmt::format(
+            "and its applications kept its threads from their cores for {:.0f} ms. Give "
+            "`--cores` some cores and leave the rest to the applications.",
+            ms(waits.crowded));
+      case Cause::kLinkState:
+        return fmt::format("waiting for link state. {}", kForLinkState);
+      case Cause::kEdge:
+        return "waiting for its applications' packets to be read. Send fewer, or give it more cores.";
+      case Cause::kLoad:
+        return (waits.busiest_load >= kFullLoad
+                    ? fmt::format("with its busiest thread {:.0f}% busy.", busy)
+                    : fmt::format(
+                          "through bursts of its own work, with its busiest thread {:.0f}% busy on average.",
+                          busy)) +
+               " Lower `--scale`, or add cores or hosts.";
+      case Cause::kStalls:
+        return fmt::format(
+            "with its busiest thread only {:.0f}% busy, so it was stalled. Stop other work on "
+            "its machine; `skein doctor` finds stalls.",
+            busy);
+      case Cause::kNetwork:
+        break;
     }
-    if (waits.for_link_state > std::max(waits.for_workers, waits.for_edge))
-      return blame(host, Cause::kLinkState, own, fmt::format("waiting for link state. {}", kForLinkState));
-    if (waits.for_edge > waits.for_workers) {
-      return blame(host, Cause::kEdge, own,
-                   "waiting for its applications' packets to be read. Send fewer, or give it more cores.");
-    }
-    if (waits.busiest_load >= kFullLoad) {
-      return blame(
-          host, Cause::kLoad, own,
-          fmt::format("with its busiest thread {:.0f}% busy. Lower `--scale`, or add cores or hosts.",
-                      100 * waits.busiest_load));
-    }
-    if (2 * waits.self_made > waits.for_workers && waits.self_made > waits.stolen) {
-      return blame(host, Cause::kLoad, own,
-                   fmt::format("through bursts of its own work, with its busiest thread {:.0f}% busy on "
-                               "average. Lower `--scale`, or add cores or hosts.",
-                               100 * waits.busiest_load));
-    }
-    return blame(
-        host, Cause::kStalls, own,
-        fmt::format("with its busiest thread only {:.0f}% busy, so it was stalled. Stop other work on "
-                    "its machine; `skein doctor` finds stalls.",
-                    100 * waits.busiest_load));
+    return "because its packets were slow to reach the others. Leave it out.";
   }
 
   Nanos waited_for(const HostFacts& peer) const {
@@ -128,9 +146,8 @@ class Inquiry {
               "quicker network; `skein doctor --cluster` measures it."};
     }
     const Nanos held_for = waited_for(far) / (std::ssize(hosts_) - 1);
-    if (is_robbed(far.late_waits, held_for)) return blame_hypervisor(far, held_for);
-    return blame(far, Cause::kNetwork, held_for,
-                 "because its packets were slow to reach the others. Leave it out.");
+    const bool is_robbed = accounts_for(surely_stolen(far.late_waits), held_for);
+    return blame(far, is_robbed ? Cause::kHypervisor : Cause::kNetwork, held_for);
   }
 
   static constexpr std::string_view kForLinkState = "Give it more cores, or lengthen `time.epoch`.";

@@ -42,11 +42,11 @@ TEST(Blame, PassesOverAHostThatWasItselfWaiting) {
   Waits go_between = waiting_for(3, 900ms);
   go_between.for_workers = 100ms;
   const Blame blame =
-      blame_of({waiting_for(2, 1s), waiting_for(2, 1s), go_between, {.for_workers = 920ms, .stolen = 400ms}});
+      blame_of({waiting_for(2, 1s), waiting_for(2, 1s), go_between, {.for_workers = 920ms, .stolen = 600ms}});
   EXPECT_EQ(blame.host, "h3");
   EXPECT_EQ(blame.text,
-            "h3 held the run up for 92% of the time that it was behind, and lost 0.40 of a core to its "
-            "hypervisor. Leave it out.");
+            "h3 held the run up for 92% of the time that it was behind, and its hypervisor took 600 ms from "
+            "its cores, against 920 ms of waiting. Leave it out.");
 }
 
 TEST(Blame, TellsAHostsOwnCausesApart) {
@@ -58,10 +58,29 @@ TEST(Blame, TellsAHostsOwnCausesApart) {
   EXPECT_EQ(blame_of({{.for_workers = 4ms, .stolen = 9ms, .self_made = 4ms}}).cause, Cause::kStalls);
   EXPECT_EQ(blame_of({{.for_workers = 100ms, .for_edge = 400ms}}).cause, Cause::kEdge);
   EXPECT_EQ(blame_of({{.for_workers = 100ms, .for_link_state = 400ms}}).cause, Cause::kLinkState);
-  EXPECT_THAT(blame_of({{.for_workers = 50ms, .stolen = 50ms}}).text, HasSubstr("Use another machine"));
+  EXPECT_THAT(blame_of({{.for_workers = 150ms, .stolen = 200ms}}).text, HasSubstr("Use another machine"));
   EXPECT_EQ(blame_of({{.for_workers = 500ms, .crowded = 400ms}}).cause, Cause::kApplications);
   EXPECT_EQ(blame_of({{.for_workers = 500ms, .crowded = 20ms}}).cause, Cause::kStalls);
   EXPECT_EQ(blame_of({Waits{}}).cause, Cause::kApplications);
+}
+
+TEST(Blame, NamesOnlyWhatCanAccountForTheLateness) {
+  const auto cause_of = [](const Waits& waits) { return blame_of({waits}).cause; };
+  EXPECT_EQ(cause_of({.for_workers = 200ms, .stolen = 60ms}), Cause::kStalls);
+  EXPECT_EQ(cause_of({.for_workers = 200ms, .busiest_load = 0.9, .stolen = 60ms}), Cause::kLoad);
+  EXPECT_EQ(cause_of({.for_workers = 200ms, .stolen = 60ms, .self_made = 200ms}), Cause::kLoad);
+  EXPECT_EQ(cause_of({.for_edge = 200ms, .stolen = 60ms}), Cause::kEdge);
+  EXPECT_EQ(cause_of({.for_workers = 30ms, .stolen = 60ms}), Cause::kStalls);
+  EXPECT_EQ(cause_of({.for_workers = 200ms, .busiest_load = 0.9, .stolen = 210ms}), Cause::kHypervisor);
+  // However much was taken from the threads, they would have had to wait.
+  EXPECT_EQ(cause_of({.for_workers = 1s, .for_link_state = 14s, .stolen = 20s}), Cause::kLinkState);
+  EXPECT_EQ(cause_of({.for_workers = 1s, .for_link_state = 14s, .crowded = 20s}), Cause::kLinkState);
+  // Neither its load nor its stalls took as long as link state did.
+  EXPECT_EQ(cause_of({.for_workers = 600ms, .for_link_state = 400ms, .self_made = 300ms}), Cause::kLinkState);
+
+  Waits far = waiting_for(2, 200ms);
+  far.stolen = 60ms;
+  EXPECT_EQ(blame_of({waiting_for(1, 200ms), far, waiting_for(1, 200ms)}).cause, Cause::kNetwork);
 }
 
 TEST(Blame, HostsThatOnlyWaitForEachOtherHaveASlowNetwork) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "record/late_share.hh"
+#include "results/report/result_table.hh"
 #include "support/fake_run.hh"
 
 namespace skein {
@@ -228,8 +229,10 @@ TEST(Verdict, APacketsErrorIsUnknownOnceTheRunHasBeenDisturbed) {
     fault(run);
     run.end_all();
     run.merge();
-    return std::ranges::count_if(run.rows("packets.csv"),
-                                 [](const auto& row) { return !row.ends_with(",,,"); });
+    int known = 0;
+    for (ResultTable rows(run.scratch / "out/packets.csv", {"off_ns"}); rows.next();)
+      known += rows.has("off_ns") ? 1 : 0;
+    return known;
   };
   EXPECT_EQ(known_with([](FakeRun&) {}), 3);
   EXPECT_EQ(known_with([](FakeRun& run) { run.hosts[1].add(Stop{Stop::Reason::kAsked, at_ms(1500)}); }), 2);

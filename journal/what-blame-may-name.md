@@ -1,0 +1,36 @@
+# Blame names only what can account for the lateness
+
+**Problem.** Blame named the hypervisor for 0.06 of a core, and for a run that had waited 14 s for link state. An independent check run by a model saw both.
+Stolen time was tried first, against a quarter of all of a host's waits, whatever they were for. Five more tests followed, each with a threshold of its own.
+
+**The rule.** Each cause has a measured time that it can account for. The first that accounts for half of the host's own waits is named, or else the longest.
+
+| cause, in order | accounts for |
+|---|---|
+| `hypervisor` | Stolen time, less a tenth of a core. At most the waits for the host's threads |
+| `applications` | The time that they kept its threads from their cores, with the same bound |
+| `link_state`, `edge` | The waits for those |
+| `load` | The waits for workers if a thread was 85% busy. Otherwise those that [no absence explains](bug-blame-names-the-machine.md), less stolen time |
+| `stalls` | The rest of the waits for workers |
+
+The last four add up to the whole. The first two explain parts of those, so they are named only with a half. The hypervisor's text gives both times.
+
+| option | |
+|---|---|
+| Only raise the least share of a core, from 0.01 | It would still be named for a wait for link state, or for four times as much lateness as it took |
+| Credit a theft with the time to catch up too, 1 / (1 - load) times its length | True to a queue, but at a load of 0.8 it names 0.06 of a core for 600 ms of lateness, where the old rule stopped at 240 |
+| Let stolen time explain waits for link state | It is summed over all cores, and nothing says that the builders' were among them |
+| Time for time, with no allowance | Tried first. On three cores of a guest that was overloaded by other programs, it named the hypervisor for 170 ms in 6 s, against 179 ms behind. |
+| **Time for time, beyond a tenth of a core** | Errs towards `stalls`, which still names the host and `skein doctor` |
+
+The others were compared on made-up waits, since a hypervisor cannot be told to steal, and the tenth is a judgement. Two unit tests had the hypervisor named for 400 ms of 920, and for 0.05 of a core. The rule allows neither, so they now steal more.
+
+## A wait for link state was booked as work
+
+A thread that needs an epoch blocks in the timeline. The meter of waits is a task of those same threads, so it got no look, and it booked any gap of over 2 ms to the workers. The blocked time also counted as busy.
+An offline run that did little but wait for link state thus showed a full load. In real time the same wait read as `load` or `stalls`.
+
+The meter cannot tell afterwards, since the epoch is there by the time that it looks. A counter in each cursor would include the API's threads, which wait for far epochs and hold nobody up.
+So each forwarding thread has an `EpochWaits`, which the timeline's one blocking call runs. That time goes to link state, and is neither load nor an absence. It costs one load in each round of a thread's loop.
+
+**Tests.** `Blame.NamesOnlyWhatCanAccountForTheLateness`, and `test_a_wait_for_link_state_is_not_booked_as_work` in `test_blame.py`.
