@@ -29,12 +29,12 @@ def open_report(browser, result):
     browser.open((result.folder / "report.html").as_uri())
     assert browser.text("#verdict") == result.summary["verdict"]
     lost = [
-        f"lost with {host['name']}: {', '.join(each['name'] for each in host['endpoints_down'])}"
+        f"endpoints lost with {host['name']}: {', '.join(each['name'] for each in host['endpoints_down'])}"
         for host in result.summary["hosts"]
         if host["endpoints_down"]
     ]
     blame = [result.summary["blame"]["text"]] if result.summary.get("blame") else []
-    expected = result.summary["reasons"] + blame + lost + result.summary["warnings"]
+    expected = lost + result.summary["reasons"] + blame + result.summary["warnings"]
     assert [item.text for item in browser.all("#reasons li")] == expected
 
 
@@ -81,7 +81,7 @@ def test_the_report_draws_what_the_tables_hold(skein, browser):
     assert {"h0", "h1"} <= set(texts(browser.export("Late releases")))
     assert max(result.table("nodes"), key=lambda row: row["packets"])["node"] in browser.text("#nodes")
     assert re.search(r"london › s/\d+/\d+ › .*new-york", browser.text("#map"))
-    assert texts(browser.export("Paths")) == ["london", "new-york"]
+    assert texts(browser.export("Paths")) == ["Paths, london → new-york, at 1.0 s", "london", "new-york"]
 
     browser.all("#pairs tbody tr")[1].click()
     assert browser.text("#pair-name") == "new-york → london"

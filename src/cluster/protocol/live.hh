@@ -39,6 +39,9 @@ struct Live {
   std::vector<NodeTotals> nodes;  // Empty if the reader has this sample already.
   std::vector<Notice> notices;    // But no false alarms.
   bool is_last = false;           // The host is done with the run, and this is all that was left.
+  // The endpoints that an event had taken down, or a server's gateways, when `paths` were sampled.
+  RunTime paths_time{};
+  std::vector<NodeId> endpoints_down;
 };
 
 // Answer: Scene.

@@ -37,7 +37,7 @@ inline auto fields(LiveBookmark& m) {
 inline auto fields(AskLive& m) { return std::tie(m.run, m.bookmark); }
 inline auto fields(Live& m) {
   return std::tie(m.bookmark, m.flows, m.handovers, m.seconds, m.paths, m.nodes_time, m.nodes, m.notices,
-                  m.is_last);
+                  m.is_last, m.paths_time, m.endpoints_down);
 }
 inline auto fields(AskScene& m) { return std::tie(m.run); }
 inline auto fields(Scene& m) { return std::tie(m.header, m.machine, m.critical_cores); }

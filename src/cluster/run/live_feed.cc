@@ -54,6 +54,8 @@ void LiveFeed::sample(RunTime now, const Probes& probes) {
   now_ = now;
   if (now >= next_paths_ && std::exchange(paths_wanted_, false)) {
     next_paths_ = now + kPathsInterval;
+    paths_time_ = now;
+    endpoints_down_ = probes.endpoints_down();
     paths_.clear();
     std::erase_if(last_packet_, [&](const auto& each) { return now - each.second > kPathOutlivesPackets; });
     for (const auto& [ends, heard] : last_packet_) {
@@ -78,7 +80,9 @@ Live LiveFeed::read(LiveBookmark bookmark) {
             .seconds = seconds_.since(bookmark.seconds),
             .paths = paths_,
             .nodes_time = nodes_time_,
-            .notices = notices_.since(bookmark.notices)};
+            .notices = notices_.since(bookmark.notices),
+            .paths_time = paths_time_,
+            .endpoints_down = endpoints_down_};
   if (std::exchange(bookmark.node_samples, node_samples_) != node_samples_) live.nodes = nodes_;
   live.bookmark = bookmark;
   return live;

@@ -37,6 +37,7 @@ class LiveFeed {
   struct Probes {
     std::function<std::vector<NodeTotals>()> nodes;
     std::function<std::vector<NodeId>(NodeId from, NodeId to)> path;  // Empty if there is none.
+    std::function<std::vector<NodeId>()> endpoints_down;
   };
 
   // Takes every record of the host's part.
@@ -58,8 +59,9 @@ class LiveFeed {
   std::map<std::pair<NodeId, NodeId>, RunTime> last_packet_;
 
   bool paths_wanted_ = false, nodes_wanted_ = false;
-  RunTime now_{}, next_paths_{}, next_nodes_{}, nodes_time_{};
+  RunTime now_{}, next_paths_{}, next_nodes_{}, paths_time_{}, nodes_time_{};
   std::vector<PathSample> paths_;
+  std::vector<NodeId> endpoints_down_;
   uint32_t routers_ = 0;
   RealDrops real_drops_;
   std::vector<NodeTotals> nodes_;

@@ -3,8 +3,6 @@
 #include "base/process.hh"
 #include "base/random.hh"
 #include "base/thread_failures.hh"
-#include "model/routing/path.hh"
-#include "results/merge/describe.hh"
 
 namespace skein {
 namespace {
@@ -155,6 +153,11 @@ void Shard::stop_traffic(RunTime time) {
   if (replay_edge_) replay_edge_->close_entry();
 }
 
+void Shard::lose(HostId peer) {
+  lost_.hosts |= only(peer);
+  engine_.lose(peer);
+}
+
 // Offline, a packet ends as soon as its last hop is booked, which may be long before that hop's epoch.
 bool Shard::is_empty() {
   return engine_.is_drained() && engine_.real_pool().in_use() == 0 &&
@@ -178,12 +181,13 @@ std::vector<EpochDigest> Shard::take_digests(PartWriter& paths) {
   std::vector<EpochDigest> digests;
   for (const RunTime reached = engine_.progress();;) {
     if (std::min(digested_, reached) >= end_ && !std::exchange(has_last_paths_, true))
-      record_last_paths(layout_.network, cursor_.at(present_), std::max(end_, present_), paths);
+      record_last_paths(layout_.network, cursor_.at(present_), lost_, std::max(end_, present_), paths);
     const Epoch* const epoch = digested_ < reached ? cursor_.try_at(digested_) : nullptr;
     if (epoch == nullptr) break;
     digest_.digest = key_of(digest_.digest, epoch->digest);
     // Offline, how far the engine runs past the end is chance.
-    if (epoch->start < end_ || (edge_ && epoch->start > end_)) record_paths(layout_.network, *epoch, paths);
+    if (epoch->start < end_ || (edge_ && epoch->start > end_))
+      record_paths(layout_.network, *epoch, lost_, paths);
     cursor_.move_to(present_ = digested_);
     digested_ = epoch->end;
     const auto second = static_cast<uint32_t>(to_ns(digested_) / std::nano::den);
@@ -196,11 +200,16 @@ void Shard::sample_live(LiveFeed& feed) {
   const Epoch* const epoch = cursor_.try_at(present_);
   if (epoch == nullptr) return;
   const Network& network = layout_.network;
-  const auto path = [&](NodeId from, NodeId to) {
-    return is_endpoint_pair(network, from, to) ? trace_path(network, *epoch, from, to).nodes
-                                               : std::vector<NodeId>{};
+  const auto path = [&](NodeId from, NodeId to) { return open_route(network, *epoch, lost_, from, to); };
+  const auto endpoints_down = [&] {
+    std::vector<NodeId> down;
+    for (uint32_t endpoint = 0; endpoint < network.endpoints(); ++endpoint)
+      if (epoch->endpoints[endpoint].down) down.push_back(network.terminal_node(endpoint));
+    return down;
   };
-  feed.sample(now(), {.nodes = [&] { return engine_.node_totals(); }, .path = path});
+  feed.sample(
+      now(),
+      {.nodes = [&] { return engine_.node_totals(); }, .path = path, .endpoints_down = endpoints_down});
 }
 
 uint64_t Shard::terminals_served_by(HostId host) {

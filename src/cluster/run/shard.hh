@@ -12,6 +12,7 @@
 #include "dataplane/edge/replay_edge.hh"
 #include "dataplane/engine/engine.hh"
 #include "record/part_writer.hh"
+#include "results/merge/describe.hh"
 
 namespace skein {
 
@@ -61,6 +62,8 @@ class Shard {
   bool has_packets_to_replay() const { return replay_edge_ && !replay_edge_->is_spent(); }
   // Ends synthetic traffic early, and a replay's packets at once.
   void stop_traffic(RunTime time);
+  // As Engine::lose. No route through that peer's nodes is shown from now on.
+  void lose(HostId peer);
   void fence() { fence_.close(); }
   // Call it often, so that a long wait for an epoch is not taken for a pause.
   bool is_fenced() const { return edge_ ? !fence_.is_open(clock_.now()) : fence_.is_closed(); }
@@ -96,6 +99,7 @@ class Shard {
   RunTime digested_{};         // The start of the first epoch that `digest_` does not cover.
   RunTime end_ = layout_.end;  // Or the time of a stop.
   bool has_last_paths_ = false;
+  LostHosts lost_{.host_of_endpoint = layout_.placement.host_of_endpoint};
   RunTime present_{};  // The start of the last that it does. A look at the next would settle it too soon.
   EpochDigest digest_;
 

@@ -23,7 +23,7 @@ std::string explain_no_satellite(const Network& network, const Epoch& epoch, Nod
   const uint64_t now = index_of(epoch.id);
   std::string_view remark;
   if (Horizon{reach}.admits(look)) {
-    remark = network.calendar().is_severed(highest, node, now, now)
+    remark = epoch.slot->version.calendar->is_severed(highest, node, now, now)
                  ? " but is down"
                  : " but is not in reach for the whole slot";
   }
@@ -36,7 +36,7 @@ std::string explain_no_satellite(const Network& network, const Epoch& epoch, Nod
 
 std::string explain_if_down(const Network& network, const Epoch& epoch, NodeId node) {
   const auto is_down = [&](NodeId a, NodeId b) {
-    return network.calendar().is_down(a, b, index_of(epoch.id), index_of(epoch.id));
+    return epoch.slot->version.calendar->is_down(a, b, index_of(epoch.id), index_of(epoch.id));
   };
   if (is_down(node, kNoNode)) return fmt::format("{} is down", network.name(node));
   if (!network.is_server(node)) return {};
@@ -84,7 +84,7 @@ std::string explain_no_path(const Network& network, const Epoch& epoch, NodeId f
   const Slot& slot = *epoch.slot;
   if (share_a_pop(network, from, to)) {
     const auto is_down = [&](NodeId server) {
-      return network.calendar().is_down(server, index_of(epoch.id), index_of(epoch.id));
+      return slot.version.calendar->is_down(server, index_of(epoch.id), index_of(epoch.id));
     };
     return is_down(from) || is_down(to) ? explain_if_down(network, epoch, is_down(from) ? from : to) : "";
   }

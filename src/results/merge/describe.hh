@@ -9,16 +9,22 @@ namespace skein {
 // placement.
 RunHeader describe_network(const Network& network);
 
-// Whether these are two different endpoints.
-bool is_endpoint_pair(const Network& network, NodeId from, NodeId to);
+// The peers that a host has cut. The model may not know yet, and never takes their endpoints down.
+struct LostHosts {
+  HostSet hosts = 0;
+  std::span<const HostId> host_of_endpoint;
+};
 
-// The route between two nodes, on the map. It has no nodes if there is no route.
-PathSample describe_path(const Network& network, const Epoch& epoch, NodeId from, NodeId to);
+// The route between two endpoints, both included. It is empty unless a packet could get through in this
+// epoch.
+std::vector<NodeId> open_route(const Network& network, const Epoch& epoch, const LostHosts& lost, NodeId from,
+                               NodeId to);
 
 // Appends the route of each pair of endpoints that has sent since the last sample. Call it for every epoch
 // that the engine has entered. It samples the first of each second, or fewer in a run of over ten minutes.
-void record_paths(const Network& network, const Epoch& epoch, PartWriter& writer);
+void record_paths(const Network& network, const Epoch& epoch, const LostHosts& lost, PartWriter& writer);
 // The same as the run ends, with its last epoch. Call it once the engine has reached `end`.
-void record_last_paths(const Network& network, const Epoch& epoch, RunTime end, PartWriter& writer);
+void record_last_paths(const Network& network, const Epoch& epoch, const LostHosts& lost, RunTime end,
+                       PartWriter& writer);
 
 }  // namespace skein

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/text.hh"
 
@@ -23,8 +24,11 @@ std::string roughly(const Json& count) {
   return fmt::format("{:.{}f} G", value, value < 10 ? 2 : value < 100 ? 1 : 0);
 }
 
+// To the nearest, as the pages give it, but 100% only for the whole.
 std::string percent(const Json& part, const Json& whole) {
-  return fmt::format("{:.2f}%", whole == 0 ? 0 : 100 * part.get<double>() / whole.get<double>());
+  const double share = whole == 0 ? 0 : 100 * part.get<double>() / whole.get<double>();
+  const double nearest = std::round(100 * share) / 100;
+  return fmt::format("{:.2f}%", part < whole ? std::min(nearest, 99.99) : nearest);
 }
 
 double seconds(const Json& nanoseconds) { return nanoseconds.get<double>() / 1e9; }

@@ -147,6 +147,7 @@ Json Board::state() const {
   return {{"stage", is_silent() ? "silent" : kNames.at(index_of(stage_))},
           {"summary", summary_},
           {"awaited", stage_ == Stage::kSaving ? Json(awaited_) : Json::array()},
+          {"down", history_ ? Json(history_->endpoints_down()) : Json::array()},
           {"next_slot_ns", present ? Json(to_ns(sky_->next_slot(time_of(summary_)))) : Json()},
           {"reel", present ? Json(*present) : Json()}};
 }

@@ -38,7 +38,12 @@ void LiveHistory::add(HostId host, Live live) {
   for (const Notice& notice : live.notices) add_notice(notice);
   for (const HostSecond& second : live.seconds) history.seconds[second.time] = second;
   if (!live.seconds.empty()) history.last_second = live.seconds.back().time;
-  if (now_ <= end_ || history.paths.empty()) history.paths = std::move(live.paths);
+  // A view that opens after the end has to take a later sample.
+  if (now_ <= end_ || history.paths_time == RunTime{} || end_ - history.paths_time > kPathsLast) {
+    history.paths_time = live.paths_time;
+    history.paths = std::move(live.paths);
+    history.endpoints_down = std::move(live.endpoints_down);
+  }
   if (live.nodes_time > history.nodes_time && live.nodes_time <= end_)
     add_nodes(history, live.nodes_time, live.nodes);
 }
@@ -136,6 +141,16 @@ void LiveHistory::move_to(RunTime now, RunTime complete) {
   std::erase_if(pairs_, [](const auto& each) { return each.second.rows.empty(); });
   std::erase_if(planned_, [&](const auto& each) { return each.second.at < since_; });
   std::erase_if(handovers_, [&](const Handover& handover) { return handover.time < since_; });
+}
+
+std::vector<std::string> LiveHistory::endpoints_down() const {
+  const HostHistory* latest = nullptr;
+  for (const HostHistory& host : hosts_)
+    if (!is_lost(host) && (latest == nullptr || host.paths_time > latest->paths_time)) latest = &host;
+  std::vector<std::string> names;
+  if (latest == nullptr) return names;
+  for (const NodeId endpoint : latest->endpoints_down) names.emplace_back(node_name(header_, endpoint));
+  return names;
 }
 
 std::vector<LiveHistory::NodeRates> LiveHistory::busiest_nodes(size_t count) const {

@@ -38,6 +38,8 @@ class LiveHistory {
   const RunHeader& header() const { return header_; }
   const std::map<Ends, Pair>& pairs() const { return pairs_; }
   std::vector<NodeRates> busiest_nodes(size_t count) const;
+  // By events, and not with their host.
+  std::vector<std::string> endpoints_down() const;
 
   // Traffic, PairDetail and a list of every PairDetail, in web/live.d.ts.
   nlohmann::json traffic() const;
@@ -45,12 +47,17 @@ class LiveHistory {
   nlohmann::json all_pair_details() const;
 
  private:
+  // A host that stalls leaves its last paths behind.
+  static constexpr Nanos kPathsLast = std::chrono::seconds{2};
+
   struct HostHistory {
     std::map<RunTime, HostSecond> seconds{{RunTime{}, {}}};
     RunTime last_second{};
     RunTime flows_from = kNever, down_at = kNever;  // It has told of all that was sent from the first on.
     uint64_t flows_read = 0;
+    RunTime paths_time{};
     std::vector<PathSample> paths;
+    std::vector<NodeId> endpoints_down;
     RunTime nodes_time{};
     Nanos nodes_interval{0};  // Between its last two samples.
     std::vector<NodeTotals> nodes;
@@ -59,6 +66,7 @@ class LiveHistory {
 
   void add_notice(const Notice& notice);
   void add_link_change(const Handover& change);
+  bool is_lost(const HostHistory& host) const { return host.down_at <= std::min(now_, end_); }
   RunTime known_from(Ends ends) const;
   void count_known_rows();
   Rows known_rows(Ends ends) const;

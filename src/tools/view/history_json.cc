@@ -10,8 +10,6 @@ using namespace std::chrono_literals;
 using Json = nlohmann::json;
 
 constexpr size_t kHotSpots = 120, kLeastOfAKind = 8;
-// A host that is lost leaves its last paths behind.
-constexpr Nanos kPathsLast = 2s;
 // Long enough for a ping's next packet.
 constexpr Nanos kDelayLasts = 2s;
 
@@ -64,6 +62,7 @@ Json LiveHistory::link_news(NodeId end) const {
 Json LiveHistory::pairs_json() const {
   std::map<Ends, const PathSample*> latest;
   for (const HostHistory& host : hosts_) {
+    if (is_lost(host)) continue;
     for (const PathSample& path : host.paths) {
       if (path.nodes.empty() || std::min(now_, end_) - path.time > kPathsLast) continue;
       const PathSample*& known = latest[{path.nodes.front(), path.nodes.back()}];

@@ -17,14 +17,15 @@ export function span(nanoseconds) {
 }
 
 /**
- * Never rounds to 100%.
+ * To the nearest, as the command prints it, but 100% only for the whole.
  * @param {number} part
  * @param {number} whole
  */
 export function percent(part, whole) {
   if (whole === 0) return '–';
   const share = 100 * part / whole;
-  return `${share >= 99 ? Math.floor(share * 100) / 100 : figures(share)}%`;
+  if (share < 1) return `${figures(share)}%`;
+  return `${Math.min(Math.round(share * 100), part < whole ? 9999 : Infinity) / 100}%`;
 }
 
 /** @param {Values} values */

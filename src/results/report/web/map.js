@@ -1,7 +1,11 @@
 // The endpoints' paths over the world.
 import {figure, html, svg} from 'dom';
 
-const WIDTH = 640, HEIGHT = 320;
+const WIDTH = 640, HEIGHT = 320, TITLE_HEIGHT = 22;
+const FONT = {
+  'font-family': 'sans-serif',
+  'font-size': 12
+};
 // The land's outlines are too coarse for more.
 const GREATEST_ZOOM = 5;
 
@@ -12,6 +16,8 @@ const GREATEST_ZOOM = 5;
  * @returns {Path|undefined}
  */
 const pathAt = (pair, time) => pair.paths.filter((path) => path.time_ns <= time).pop() ?? pair.paths[0];
+
+const secondOf = (/** @type {Path} */ path) => `${(path.time_ns / 1e9).toFixed(1)} s`;
 
 const line = (/** @type {Path|undefined} */ path) => path?.nodes.map(([lon, lat]) => [lon, lat]) ?? [];
 
@@ -29,15 +35,26 @@ export class PathMap {
     this.projection = d3.geoEqualEarth();
     this.base = svg('g');
     this.routes = svg('g', {fill: 'none', 'stroke-linejoin': 'round'});
-    const picture =
-        svg('svg', {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, 'font-family': 'sans-serif', 'font-size': 12},
-            this.base, this.routes);
+    const picture = svg('svg', {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, ...FONT}, this.base, this.routes);
     this.slider = html('input', {type: 'range', min: 0, value: 0, 'aria-label': 'Run time'});
     this.slider.oninput = () => this.drawRoutes();
     this.caption = html('p', {class: 'note'});
     this.element = figure(
-        'Paths', html('div', {}, picture, this.slider, this.caption), () => picture,
+        'Paths', html('div', {}, picture, this.slider, this.caption), () => this.titled(),
         () => this.chosen ? `${this.chosen.from} ${this.chosen.to}` : '');
+  }
+
+  get shown() { return this.chosen?.paths[this.slider.valueAsNumber]; }
+
+  /** The map as it is, for a paper. */
+  titled() {
+    const {chosen, shown} = this;
+    const title = ['Paths', chosen && `${chosen.from} → ${chosen.to}`, shown && `at ${secondOf(shown)}`];
+    return svg(
+        'svg', {viewBox: `0 0 ${WIDTH} ${TITLE_HEIGHT + HEIGHT}`, ...FONT},
+        svg('text', {x: 2, y: 14, 'font-weight': 'bold'}, title.filter(Boolean).join(', ')),
+        svg('svg', {y: TITLE_HEIGHT, width: WIDTH, height: HEIGHT}, this.base.cloneNode(true),
+            this.routes.cloneNode(true)));
   }
 
   /** @param {Pair|undefined} pair */
@@ -99,8 +116,9 @@ export class PathMap {
   }
 
   drawRoutes() {
-    const shown = this.chosen?.paths[this.slider.valueAsNumber];
-    const all = this.pairs.map((pair) => line(pathAt(pair, shown?.time_ns ?? 0)));
+    const {shown} = this;
+    // A pair with no sample of that moment may have had no path.
+    const all = this.pairs.map((pair) => line(pair.paths.find((path) => path.time_ns === shown?.time_ns)));
     const dots = (shown?.nodes ?? []).map(([lon, lat, name]) => {
       const [cx, cy] = this.projection([lon, lat]);
       return svg(
@@ -121,7 +139,7 @@ export class PathMap {
         this.shape({type: 'LineString', coordinates: line(shown)}, {stroke: '#d55e00', 'stroke-width': 2}),
         ...dots, ...labels);
     this.caption.textContent = shown ?
-        `At ${(shown.time_ns / 1e9).toFixed(1)} s: ${shown.nodes.map((node) => node[2]).join(' › ')}` :
+        `At ${secondOf(shown)}: ${shown.nodes.map((node) => node[2]).join(' › ')}` :
         'Endpoints are black, and gateways green.';
   }
 }

@@ -80,9 +80,9 @@ export function reasons(summary) {
   /** @type {any[]} */
   const hosts = summary.hosts;
   const lost = hosts.filter((host) => endpointsDown(host).length > 0)
-                   .map((host) => `lost with ${host.name}: ${endpointsDown(host).join(', ')}`);
+                   .map((host) => `endpoints lost with ${host.name}: ${endpointsDown(host).join(', ')}`);
   const blame = summary.blame ? [summary.blame.text] : [];
-  return [...summary.reasons, ...blame, ...lost, ...failures, ...killed, ...unused, ...warnings].map(
+  return [...lost, ...summary.reasons, ...blame, ...failures, ...killed, ...unused, ...warnings].map(
       (text) => html('li', {}, text));
 }
 

@@ -40,6 +40,21 @@ function doubt({stage, summary, awaited, disconnected}) {
 }
 
 /**
+ * The summary's hosts. One is `up` only if that is news.
+ * @param {State} state
+ * @returns {any[]}
+ */
+export function hostsNow(state) {
+  const {stage, awaited, summary} = state;
+  const isStale = doubt(state) !== undefined && (stage === 'ended' || state.disconnected);
+  return summary.hosts.map((/** @type {any} */ host) => {
+    if (host.state !== 'up') return host;
+    if (stage === 'silent' || awaited.includes(host.name)) return {...host, state: 'no answer'};
+    return isStale ? {...host, state: 'unknown'} : host;
+  });
+}
+
+/**
  * What goes before the run's time.
  * @type {(state: State, isPastEnd: boolean) => string}
  */
@@ -68,5 +83,8 @@ export function showBanner(state) {
         `${(time_ns / 1e9).toFixed(1)} of ${summary.duration_ns / 1e9} s`,
   };
   for (const [id, text] of Object.entries(texts)) refresh(byId(id), new Text(text));
-  refresh(byId('reasons'), ...(explanation ? [html('li', {}, explanation)] : []), ...reasons(summary));
+  const down =
+      state.down.length > 0 && `${isLive(state) ? 'down' : 'last seen down'}: ${state.down.join(', ')}`;
+  const news = [explanation, down].flatMap((text) => text ? [html('li', {}, text)] : []);
+  refresh(byId('reasons'), ...news, ...reasons(summary));
 }

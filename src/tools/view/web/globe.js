@@ -45,6 +45,8 @@ export class Globe {
     this.chosen = undefined;
     /** @type {Set<string>} The names of the nodes that are down with their hosts. */
     this.lost = new Set();
+    /** @type {Set<string>} Endpoints that an event has taken down. */
+    this.down = new Set();
   }
 
   shellSigns() {
@@ -54,9 +56,11 @@ export class Globe {
   }
 
   signs() {
+    const red =
+        [this.lost.size > 0 && 'host lost', this.down.size > 0 && 'down'].filter(Boolean).join(', or ');
     return [
       sign(ENDPOINT, 'endpoint'), sign(GATEWAY, 'gateway'), sign(ROUTE, 'path'), sign(HOT, 'hot spot'),
-      sign(DROPPING, 'queue full'), ...(this.lost.size > 0 ? [sign(LOST, 'host lost')] : [])
+      sign(DROPPING, 'queue full'), ...(red ? [sign(LOST, red)] : [])
     ];
   }
 
@@ -158,7 +162,8 @@ export class Globe {
   drawGround() {
     const {satellites, gateways, names} = this.scene, {endpoints} = this;
     for (let node = satellites; node < satellites + gateways; ++node) this.dot(node, 1.7, GATEWAY);
-    for (const node of endpoints) this.dot(node, 2.8, this.lost.has(names[node]) ? LOST : ENDPOINT);
+    for (const node of endpoints)
+      this.dot(node, 2.8, this.lost.has(names[node]) || this.down.has(names[node]) ? LOST : ENDPOINT);
     this.drawLabels([...new Set([...this.chosen?.ends ?? [], ...endpoints])]);
   }
 

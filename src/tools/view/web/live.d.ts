@@ -8,6 +8,8 @@ interface State {
   next_slot_ns: number|null;
   /** While it is `saving`, the hosts that do not answer. */
   awaited: string[];
+  /** The endpoints that an event has taken down, or left with no gateway. */
+  down: string[];
   /** Set by the page, when the server does not answer. */
   disconnected?: boolean;
 }

@@ -1,5 +1,5 @@
 // Polls the server. The verdict and the hosts' health have a loop of their own, which nothing else can delay.
-import {isLive, showBanner} from 'banner';
+import {hostsNow, isLive, showBanner} from 'banner';
 import {choice, choose, filtered, followFilter} from 'choices';
 import {byId, embedded, refresh} from 'dom';
 import {Globe} from 'globe';
@@ -16,7 +16,7 @@ const SILENCE_MS = 2000;
 
 const clock = new SmoothClock();
 /** @type {State} */
-let state = {stage: 'waiting', summary: null, reel: null, next_slot_ns: null, awaited: []};
+let state = {stage: 'waiting', summary: null, reel: null, next_slot_ns: null, awaited: [], down: []};
 /** @type {Globe|undefined} */
 let globe;
 /** @type {PairList} Made with the globe. */
@@ -77,15 +77,10 @@ async function followState() {
   state = next;
   if (globe && isLive(state) !== wasLive) showPairs(globe);
   const {stage, summary} = state;
-  /** @type {any[]} */
-  const hosts = summary.hosts;
   byId('run').hidden = false;
   showBanner(state);
   refresh(byId('headline'), ...headline(summary));
-  refresh(
-      byId('hosts'),
-      hostTable(hosts.map(
-          (host) => stage === 'silent' && host.state === 'up' ? {...host, state: 'no answer'} : host)));
+  refresh(byId('hosts'), hostTable(hostsNow(state)));
   clock.steer(summary.time_ns, stage === 'running' && !summary.offline);
 }
 
@@ -93,6 +88,7 @@ function loseServer() {
   if (!state.summary || state.disconnected) return;
   state.disconnected = true;
   showBanner(state);
+  refresh(byId('hosts'), hostTable(hostsNow(state)));
   clock.steer(state.summary.time_ns, false);
   if (globe) showPairs(globe);
 }
@@ -100,6 +96,7 @@ function loseServer() {
 /** @param {Globe} shown */
 function animate(shown) {
   shown.lost = new Set(state.summary.hosts.flatMap((/** @type {any} */ host) => host.nodes_down));
+  shown.down = new Set(state.down);
   shown.draw(clock.now());
   requestAnimationFrame(() => animate(shown));
 }

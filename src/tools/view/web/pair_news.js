@@ -74,6 +74,8 @@ export function pairNews({from, to, minute}, state, servers, areAllFollowed) {
     const lost = hosts.find((/** @type {any} */ host) => endpointsDown(host).includes(name));
     if (lost)
       return line(html('b', {class: 'bad'}, `lost with ${lost.name} at ${seconds(lost.down_at_ns)}.`));
+    if (servers.includes(name) && state.down.includes(name))
+      return line(html('b', {class: 'bad'}, `a server, and ${isLive(state) ? 'is' : 'was'} down.`));
     if (servers.includes(name)) return line('a server, with no satellite.');
     if (!minute) return [];
     const {last, next} = minute.news[end];

@@ -28,13 +28,32 @@ TEST(Describe, RecordsTheRoutesOfPairsThatSent) {
   for (const auto& [from, to] : {std::pair{a, b}, {a, b}, {a, a}, {a, kNoNode}, {NodeId{0}, a}})
     writer.write(Entry{.from = from, .to = to});
   writer.append(describe_network(network));
-  record_paths(network, epoch, writer);
+  record_paths(network, epoch, {}, writer);
 
   ASSERT_EQ(paths.size(), 1U);
   EXPECT_EQ(describe_network(network).node_names.at(index_of(paths[0].nodes.back())), "b");
   EXPECT_NEAR(paths[0].places.front().lat_deg, 50, 1e-6);
   EXPECT_NEAR(paths[0].places.back().lon_deg, -70, 1e-6);
   EXPECT_NEAR(paths[0].places[1].lat_deg, 50, 10);
+}
+
+TEST(Describe, ARouteIsOpenOnlyIfAPacketCouldTakeIt) {
+  const auto is_open = [](const std::string& rest, HostSet lost = 0) {
+    const Network network(scenario_from_toml(R"(
+      shells = [{name = "s", altitude = "550 km", inclination = 53, planes = 72, per_plane = 22, phasing = 5}]
+      endpoints = [{name = "a", lat = 50, lon = 0}, {name = "b", lat = 40, lon = -70}]
+    )" + rest));
+    Epoch epoch;
+    EpochBuilder{network, {}}.build_next(epoch);
+    const std::array hosts{HostId{1}, HostId{2}};  // The satellites are on the first.
+    return !open_route(network, epoch, {lost, hosts}, network.endpoint_node(EndpointId{0}),
+                       network.endpoint_node(EndpointId{1}))
+                .empty();
+  };
+  EXPECT_TRUE(is_open("", only(HostId{3})));
+  for (const HostId host : {HostId{0}, HostId{1}, HostId{2}}) EXPECT_FALSE(is_open("", only(host)));
+  EXPECT_TRUE(is_open("events = [{ at = '0 s', node = 'b', loss = '99 %' }]"));
+  EXPECT_FALSE(is_open("events = [{ at = '0 s', node = 'b', loss = '100 %' }]"));
 }
 
 TEST(Describe, WarnsOfAHandoverThatWillNotHappen) {

@@ -47,7 +47,8 @@ TEST(LiveFeed, SamplesAtOnePaceForAnyNumberOfReadersAndNotForNone) {
     LiveFeed feed;
     int samples = 0;
     const LiveFeed::Probes probes{
-        .nodes = [&] { return std::vector<NodeTotals>(static_cast<size_t>(++samples)); }};
+        .nodes = [&] { return std::vector<NodeTotals>(static_cast<size_t>(++samples)); },
+        .endpoints_down = [] { return std::vector<NodeId>{}; }};
     for (RunTime now{}; now < RunTime{10s}; now += 10ms) {
       for (int reader = 0; reader < readers; ++reader) feed.read({});
       feed.sample(now, probes);
@@ -150,12 +151,29 @@ TEST(LiveHistory, ALongDrainLeavesThePairsAsTheyWereAtTheEnd) {
   history.end_at(RunTime{3s});
   Live before = flows_of({packet(2500ms)});
   before.paths = {{RunTime{2900ms}, {kFrom, kSatellite, kTo}}};
+  before.paths_time = RunTime{2900ms};
   history.add(kFirst, before);
   history.move_to(RunTime{3s}, RunTime{3s});
   const nlohmann::json at_the_end = history.traffic()["pairs"];
   history.move_to(RunTime{100s}, RunTime{100s});
   history.add(kFirst, {.handovers = {{RunTime{90s}, EndpointId{0}, kSatellite, kTo}}});
   EXPECT_EQ(history.traffic()["pairs"], at_the_end);
+}
+
+TEST(LiveHistory, WhatALostHostSaidOfThePresentLapsesWithIt) {
+  LiveHistory history(header());
+  Live live = flows_of({packet(500ms)});
+  live.paths = {{RunTime{900ms}, {kFrom, kSatellite, kTo}}};
+  live.paths_time = RunTime{900ms};
+  live.endpoints_down = {kTo};
+  history.add(kFirst, live);
+  history.add(HostId{1}, {.paths_time = RunTime{800ms}});
+  history.move_to(RunTime{1s}, RunTime{1s});
+  EXPECT_EQ(history.traffic()["pairs"][0]["route"].size(), 3);
+  EXPECT_EQ(history.endpoints_down(), std::vector<std::string>{"2"});
+  history.note_down(kFirst, RunTime{950ms});
+  EXPECT_EQ(history.traffic()["pairs"][0]["route"].size(), 0);
+  EXPECT_EQ(history.endpoints_down(), std::vector<std::string>{});
 }
 
 TEST(LiveHistory, SaysWhenPairsAreLeftOut) {
