@@ -126,6 +126,8 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Replaying a run](replay.md) | Judging a run by replaying its real packets offline |
 | [What loose order may call valid](loose-order.md) | Why a loose run once replayed itself, and how fast a backlog enters |
 | [The verdict `usable`, and blame](usable-and-blame.md) | Why the proof went, and how lateness is traced to its cause |
+| [What blame may name](what-blame-may-name.md) | One rule for the cause of lateness, and waits for link state |
+| [A packet whose TTL runs out is lost](loss-is-loss.md) | Why no probe is guessed at, and how ECN and DSCP are recorded |
 | [The report is drawn from the result's own small tables](report-from-tables.md) | What `report.html` is made from |
 | [Watching the buckets on real paths](watching-buckets.md) | Measuring them without touching the plain loop |
 | [Pages that a reader can trust, and what a study needs](pages-and-studies.md) | Throughput, marks, distributions, variables and intervals |
@@ -621,4 +623,5 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [The view said `no answer` while two hosts of three answered](bug-view-says-no-answer-while-hosts-answer.md)
 - [After `cluster down`, the view stayed at `saving`](bug-view-stays-saving-after-down.md)
 - [Columns headed as west or as radians were read as degrees east](bug-west-and-radians-pass.md)
+- [Paths were shown that no packet could take](bug-paths-that-no-packet-takes.md)
 - [Some commands exited with the wrong status](bug-wrong-exit-statuses.md)
