@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import signal
+import tempfile
 import time
 from pathlib import Path
 
@@ -27,8 +28,15 @@ from support.waiting import wait_until
 
 RATES = ("--vary", "isl.rate=1 Mbit/s,1 Gbit/s")
 PING = {"on": "london", "name": "ping", "command": "ping -i 0.1 new-york"}
-# Each run leaves a file named after its start, in the scenario's folder.
-MARK = {"on": "london", "name": "mark", "command": "touch started-$(date +%s%N)"}
+MARK = {"on": "london", "name": "mark", "command": 'touch "$MARKS/started-$(date +%s%N)"'}
+
+
+@pytest.fixture(autouse=True)
+def marks(skein):
+    """Each run leaves a file there. It would keep one in the scenario's folder or in /tmp to itself."""
+    with tempfile.TemporaryDirectory(dir="/run/lock") as folder:
+        skein.environment["MARKS"] = folder
+        yield
 
 
 def loaded(**settings):
@@ -57,7 +65,7 @@ def summary(skein, row):
 
 
 def starts(skein):
-    return len(list(skein.folder.glob("started-*")))
+    return len(list(Path(skein.environment["MARKS"]).glob("started-*")))
 
 
 def assert_all_whole(skein, count):

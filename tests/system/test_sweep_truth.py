@@ -6,7 +6,6 @@ import shutil
 import signal
 import time
 
-import pytest
 from support import program
 from support.program import BAD_INPUT, FINISHED
 from support.scenario import endpoint, scenario
@@ -30,8 +29,8 @@ def table(skein, name):
 
 def test_a_sweep_does_not_resume_with_another_program(skein):
     script = skein.folder / "my app.sh"
-    script.write_text('echo 10 >"$SKEIN_OUT/score"; date +%N >"$2"\n')
-    file = with_command(skein, "sh 'my app.sh' --log log.txt")
+    script.write_text('echo 10 >"$SKEIN_OUT/score"\n')
+    file = with_command(skein, "sh 'my app.sh'")
     sweep(skein, file, "1-2")
     script.touch()
     sweep(skein, file, "1-3")
@@ -42,25 +41,6 @@ def test_a_sweep_does_not_resume_with_another_program(skein):
     script.write_text(original)
     sweep(skein, file, "1-4")
     assert [row["value"] for row in table(skein, "sweep-values") if row["subject"] == "a/score"] == ["10"] * 4
-
-
-@pytest.mark.parametrize(
-    "command, seed", [("sh sub/app.sh", 2), ("cd sub && sh app.sh", 1), ('sh "$PWD/sub/app.sh"', 1)]
-)
-def test_a_program_that_changes_during_a_sweep_gets_no_run(skein, command, seed):
-    (skein.folder / "sub").mkdir()
-    (skein.folder / "sub/app.sh").write_text('echo 10 >"$SKEIN_OUT/score"\n')
-    edit = f'[ "$SKEIN_SEED" != {seed} ] || sed -i s/10/90/ "{skein.folder}"/su?/app.s?'
-    assert "app.sh" in sweep(skein, with_command(skein, f"{command}; {edit}"), "1-3", BAD_INPUT).stderr
-    assert [row["value"] for row in table(skein, "sweep-values") if row["subject"] == "a/score"] == ["10"] * (
-        seed - 1
-    ), "the sweep cannot know which program that run had"
-
-
-def test_a_log_that_only_some_runs_write_is_no_program(skein):
-    file = with_command(skein, '[ "$SKEIN_SEED" = 2 ] || echo retried >>errors.log')
-    sweep(skein, file, "1-4")
-    sweep(skein, file, "1-5")
 
 
 def test_a_run_that_sent_nothing_has_its_zeros_among_the_values(skein):
@@ -85,7 +65,8 @@ def test_killed_applications_and_runs_warnings_are_shown(skein):
 def test_a_sweep_outlasts_a_new_install(skein):
     installed, fresh = (shutil.copy(program.PROGRAM, skein.folder / name) for name in ("skein", "fresh"))
     file = with_command(skein, "true")
-    running = skein.spawn([installed, "sweep", file, "--seeds", "1-3", "--jobs", 1, "--out", "s"], "sweep")
+    options = ("--seeds", "1-3", "--jobs", 1, "--out", "s", "--ignore", "fresh", "--ignore", "skein")
+    running = skein.spawn([installed, "sweep", file, *options], "sweep")
     wait_until(lambda: "runs to do" in running.stderr, "the sweep to start")
     os.replace(fresh, installed)
     running.wait(FINISHED)
@@ -101,3 +82,14 @@ def test_a_run_that_a_pause_ends_is_done_again(skein, local_cluster):
     os.kill(cluster.pid("h0"), signal.SIGCONT)
     running.wait(FINISHED)
     assert "will try again" in running.stderr and table(skein, "sweep")[0]["verdict"] in ("valid", "late")
+
+
+def test_a_run_with_live_changes_is_kept_under_another_releases_name(skein):
+    file = skein.write(scenario(duration="8 s"))
+    started = skein.start("sweep", file, "--out", "study")
+    wait_until(lambda: skein("event", "node=london", "loss=1%", expect=None).status == 0, "a change")
+    started.wait(FINISHED)
+    (run,) = (skein.folder / "study/runs").iterdir()
+    assert "[[changes]]" in (run / "scenario.toml").read_text()
+    run.rename(run.with_name("seed1-000000000000"))
+    assert "0 of 1 runs to do" in skein("sweep", file, "--out", "study", expect=FINISHED).stderr

@@ -23,8 +23,13 @@ class SweepCommand final : public Command {
     app.add_option("--out", out_, "The sweep's folder. Runs that it has already are not done again")
         ->required()
         ->type_name("DIR");
-    app.add_flag("--redo", redo_, "Also repeat finished runs that do not count, or are another release's");
-    add_strict_option(app, strict_);
+    app.add_flag("--redo", options_.redo,
+                 "Also repeat finished runs that do not count, had other files, or are another release's");
+    app.add_option("--ignore", options_.ignored,
+                   "Do not watch this in the scenario's folder; a pattern, and repeatable")
+        ->type_name("NAME")
+        ->allow_extra_args(false);
+    add_strict_option(app, options_.strict);
     add_cluster_option(app, request_.cluster);
     app.add_option("--hosts", request_.hosts,
                    "Hosts for each run: started here, or of the cluster; by default, as few as it fits")
@@ -47,7 +52,7 @@ class SweepCommand final : public Command {
         rooms_of(hosts_of(request_.cluster, request_.cluster.empty() ? request_.hosts : 0), request_.options);
     const std::vector<Allocation> allocations = make_allocations(plan, request_);
     const SweepFolder folder(out_);
-    Sweep sweep(plan, folder, redo_, strict_);
+    Sweep sweep(plan, folder, options_);
     catch_interrupts(static_cast<int>(ExitStatus::kIncomplete));
     sweep.run(allocations);
 
@@ -63,7 +68,7 @@ class SweepCommand final : public Command {
   std::vector<std::string> varied_;
   std::optional<std::string> seeds_;
   std::filesystem::path out_;
-  bool redo_ = false, strict_ = false;
+  SweepOptions options_;
   AllocationRequest request_;
 };
 

@@ -80,6 +80,12 @@ OwnFiles::OwnFiles(fs::path folder) : folder_(std::move(folder)) {
   }
 }
 
+std::set<std::string> OwnFiles::entries() const {
+  std::set<std::string> entries;
+  for (const auto& [path, digest] : lines_) entries.insert(path.substr(0, path.find('/')));
+  return entries;
+}
+
 void OwnFiles::check(std::span<const std::string> entries, std::string_view remedy) const {
   for (const std::string& path : paths_under(folder_, entries)) {
     const auto line = lines_.lower_bound({path, ""});

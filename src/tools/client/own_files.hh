@@ -16,6 +16,9 @@ class OwnFiles {
 
   explicit OwnFiles(std::filesystem::path folder);
 
+  // Those that it lists, whatever they hold now.
+  std::set<std::string> entries() const;
+
   // Throws InputError, ending in `remedy`, unless all that there is of these entries is as skein wrote it.
   void check(std::span<const std::string> entries, std::string_view remedy) const;
   // Removes `entries`, in that order, and moves in all that `draft` holds, with the first of `entries` last.

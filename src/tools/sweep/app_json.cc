@@ -3,137 +3,167 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
+#include <memory>
 #include <nlohmann/json.hpp>
-#include <set>
 #include <sstream>
+#include <utility>
 
 #include "base/text.hh"
-#include "tools/sweep/failure_words.hh"
-#include "tools/sweep/statistic_words.hh"
+#include "tools/sweep/json_pointer.hh"
 
 namespace skein {
 namespace {
 
-// What a value holds, at any depth.
-struct JsonContent {
-  std::set<std::string> numbers;  // Their names.
-  std::string failure;            // The first report of one.
-  std::string statistic;          // The labels of a total or the like, outside any list.
-  std::string remark;             // The first field with any other words, outside any list.
-  std::string unexplained;        // The first such field of a row that lacks a number which others have.
+void add_value(const nlohmann::json* value, Series& series) {
+  if (value == nullptr || value->is_null()) {
+    series.add_gap();
+  } else if (value->is_number()) {
+    series.add(value->get<double>());
+  } else if (value->is_string()) {
+    series.add_text(value->get_ref<const std::string&>());
+  } else {
+    series.add_word(value->is_boolean() ? value->dump() : value->is_array() ? "[...]" : "{...}");
+  }
+}
 
-  void take(JsonContent part) {
-    numbers.merge(part.numbers);
-    if (failure.empty()) failure = std::move(part.failure);
-    if (!statistic.empty() && !part.statistic.empty()) statistic += ", ";
-    statistic += part.statistic;
-    if (remark.empty()) remark = std::move(part.remark);
-    if (unexplained.empty()) unexplained = std::move(part.unexplained);
+// All that a file has at one pointer, with * for the entries of lists.
+struct JsonPlace {
+  size_t visits = 0, lists = 0;
+  Series series;  // Of what is neither a list nor an object.
+  std::map<std::string, JsonPlace> members;
+  std::unique_ptr<JsonPlace> entries;
+
+  // Whether each visit found numbers under the same keys, and nothing else.
+  bool is_row_of_numbers() const {
+    if (members.empty()) return series.numbers() == visits;
+    return std::ranges::all_of(members, [&](const auto& member) {
+      return member.second.visits == visits && member.second.is_row_of_numbers();
+    });
   }
 };
 
-// A list's entries, or a file's values. One that reports a failure is a word for each number that it lacks.
-// One that is a total is a word for each number that it shares with other rows.
-class JsonRows {
+// Gathers a file's values by their places, and tells which have a mean that needs no guess.
+class JsonSurvey {
  public:
-  void add(JsonContent row) {
-    if (!row.failure.empty()) {
-      ++failures_;
-      for (const std::string& name : row.numbers) ++failures_with_[name];
-    }
-    for (const std::string& name : row.numbers) {
-      const std::string& first = first_labels_.try_emplace(name, row.statistic).first->second;
-      if (first != row.statistic)
-        mixed_.try_emplace(name, first.size() < row.statistic.size() ? row.statistic : first);
-    }
-    if (row.statistic.empty()) {
-      sampled_.insert(row.numbers.begin(), row.numbers.end());
-      if (!row.remark.empty() && row.failure.empty() && row.numbers.size() < barest_.first)
-        barest_ = {row.numbers.size(), row.remark};
-    }
-    row.statistic.clear();
-    row.remark.clear();
-    all_.take(std::move(row));
-  }
+  explicit JsonSurvey(FileMeans& means) : means_(means) {}
 
-  JsonContent end(FileMeans& means) {
-    for (const std::string& name : all_.numbers) {
-      if (failures_ > 0 && failures_with_[name] < failures_) means.add_word(name, all_.failure);
+  void add(const nlohmann::json& value) { add(value, top_, 0); }
+
+  void end() {
+    const JsonPlace& rows = top_.visits == 1 && top_.entries ? *top_.entries : top_;
+    is_table_ = !rows.members.empty() && rows.is_row_of_numbers();
+    list(top_, "", top_.visits > 1, false);
+    const auto has_number = [](const FileMeans::Found& found) { return found.series.numbers() > 0; };
+    if (places_ > kMostPlaces ||
+        std::cmp_greater(std::ranges::count_if(means_.found, has_number), kMostMeasuresInFile)) {
+      means_.found.clear();
+      if (means_.asked.empty()) means_.refuse(too_many_names());
     }
-    for (const auto& [name, label] : mixed_) means.add_word(name, label);
-    if (all_.unexplained.empty() && barest_.first < sampled_.size()) all_.unexplained = barest_.second;
-    return std::move(all_);
+    // As /a.b and /a/b would.
+    std::map<std::string, size_t> uses;
+    for (const FileMeans::Found& found : means_.found) uses[found.name] += has_number(found) ? 1 : 0;
+    for (FileMeans::Found& found : means_.found) {
+      if (uses[found.name] > 1 && found.doubt.empty()) found.name = found.entry.name;
+    }
   }
 
  private:
-  JsonContent all_;
-  size_t failures_ = 0;
-  std::map<std::string, size_t> failures_with_;
-  std::map<std::string, std::string> first_labels_, mixed_;
-  std::set<std::string> sampled_;  // The names in rows that are no totals.
-  std::pair<size_t, std::string> barest_{SIZE_MAX,
-                                         ""};  // The fewest numbers beside a remark, and that remark.
+  static constexpr size_t kMostPlaces = 20 * kMostMeasuresInFile;
+  static constexpr int kDeepest = 64;
+
+  void add(const nlohmann::json& value, JsonPlace& place, int depth) {
+    if (depth > kDeepest) means_.refuse("it is nested too deeply");
+    if (place.visits++ == 0) ++places_;
+    if (value.is_array()) {
+      if (place.lists++ == 0) place.entries = std::make_unique<JsonPlace>();
+      for (const nlohmann::json& entry : value) add(entry, *place.entries, depth + 1);
+    } else if (value.is_object()) {
+      for (const auto& [key, entry] : value.get_ref<const nlohmann::json::object_t&>())
+        add(entry, places_ > kMostPlaces ? overflow_ : place.members[key], depth + 1);
+    } else {
+      add_value(&value, place.series);
+    }
+  }
+
+  void list(const JsonPlace& place, const std::string& pointer, bool is_in_rows, bool has_gaps) {
+    const Series& series = place.series;
+    if (series.numbers() + series.words() + series.gaps() > 0) {
+      FileMeans::Found found{
+          RowPointer{pointer}.name(), series, {.form = NamedMeasure::Form::kPointer, .name = pointer}};
+      const bool is_missing_in_places = has_gaps || series.gaps() > 0;
+      if (is_missing_in_places) found.entry.skip = {""};
+      if (is_in_rows && !is_table_) {
+        found.doubt = series.words() > 0     ? fmt::format("it is {} in places", series.first_word())
+                      : is_missing_in_places ? "some rows lack it, as those of failures would"
+                                             : "it is in rows that may not all be samples";
+      }
+      means_.found.push_back(std::move(found));
+    }
+    for (const auto& [key, member] : place.members)
+      list(member, pointer + RowPointer::step_to(key), is_in_rows, has_gaps || member.visits < place.visits);
+    if (place.entries) {
+      list(*place.entries, pointer + "/*", is_in_rows || place.entries->visits > 1,
+           has_gaps || place.lists < place.visits);
+    }
+  }
+
+  FileMeans& means_;
+  JsonPlace top_, overflow_;
+  size_t places_ = 0;
+  bool is_table_ = false;
 };
 
-std::string with_key(const std::string& keys, const std::string& key) {
-  return keys.empty() ? key : fmt::format("{}.{}", keys, key);
+void report_failure(std::string_view key, const nlohmann::json& value, FileMeans& means) {
+  if (means.failure.empty() && is_set_value(value))
+    means.fail(key, value.is_string() ? value.get<std::string>() : value.dump());
 }
 
-// "summary" is one. "all_acked" and "above_average" tell of a sample.
-bool is_flag_of_total(std::string_view path) {
-  constexpr std::array kKeys{"summary", "total", "aggregate", "is_summary", "is_total"};
-  return std::ranges::count(kKeys, path.substr(path.rfind('.') + 1)) > 0;
+void look_for_key(const nlohmann::json& value, const std::string& key, FileMeans& means) {
+  if (!value.is_structured()) return;
+  if (const auto member = value.find(key); member != value.end()) report_failure(key, *member, means);
+  for (const nlohmann::json& inner : value) look_for_key(inner, key, means);
 }
 
-// The entries of a list share its name. `path` has the keys from the nearest list down.
-JsonContent add_json(const nlohmann::json& value, const std::string& name, const std::string& path, int depth,
-                     StatisticLabels& labels, FileMeans& means) {
-  constexpr int kDeepest = 64;
-  if (depth > kDeepest) means.refuse("it is nested too deeply");
-  JsonContent content;
-  if (value.is_array()) {
-    JsonRows rows;
-    for (const nlohmann::json& entry : value) rows.add(add_json(entry, name, "", depth + 1, labels, means));
-    content = rows.end(means);
-  } else if (value.is_object()) {
-    for (const auto& [key, entry] : value.items())
-      content.take(add_json(entry, with_key(name, key), with_key(path, key), depth + 1, labels, means));
-  } else if (value.is_number()) {
-    means.add(name, value.get<double>());
-    content.numbers.insert(name);
-  } else if (const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
-             means.add_text(name, text)) {
-    content.numbers.insert(name);
-  } else if (is_failed_field(path, text)) {
-    content.failure = path.empty() ? text : fmt::format("{}: {}", path, text);
-  } else if (labels.has(text)) {
-    content.statistic = text;
-  } else if (text == "true" && is_flag_of_total(path)) {
-    content.statistic = path;
-  } else if (!is_missing_value(text)) {
-    content.remark = path.empty() ? text : fmt::format("{}: {}", path, text);
+// `failure` is a pointer, or a key at any depth.
+void look_for_failure(const nlohmann::json& value, const std::string& failure, FileMeans& means) {
+  if (!failure.starts_with('/')) return look_for_key(value, failure, means);
+  RowPointer{failure}.follow(value, {}, [&](const nlohmann::json* found) {
+    if (found != nullptr) report_failure(failure.substr(1), *found, means);
+  });
+}
+
+std::set<std::string> failures_to_look_for(const FileMeans& means) {
+  std::set<std::string> failures;
+  for (const FileMeans::Asked& asked : means.asked) {
+    if (asked.entry->failure) failures.insert(*asked.entry->failure);
   }
-  return content;
+  if (failures.erase("") == 0) failures.insert("/error");
+  return failures;
 }
 
 }  // namespace
 
 void read_app_json(std::string_view text, FileMeans& means) {
+  const std::set<std::string> failures = failures_to_look_for(means);
+  std::vector<RowPointer> pointers;
+  for (FileMeans::Asked& asked : means.asked) asked.name = pointers.emplace_back(asked.entry->name).name();
   std::istringstream stream{std::string(text)};
-  JsonRows rows;
-  StatisticLabels labels;
+  JsonSurvey survey{means};
   try {
-    for (nlohmann::json value; !(stream >> std::ws).eof() && stream >> value;)
-      rows.add(add_json(value, "", "", 0, labels, means));
+    for (nlohmann::json value; !(stream >> std::ws).eof() && stream >> value;) {
+      survey.add(value);  // First, since it bounds the depth.
+      for (const std::string& failure : failures) look_for_failure(value, failure, means);
+      for (size_t at = 0; at < pointers.size(); ++at) {
+        FileMeans::Asked& asked = means.asked[at];
+        pointers[at].follow(value, asked.entry->skip,
+                            [&](const nlohmann::json* found) { add_value(found, asked.series); });
+      }
+    }
   } catch (const nlohmann::json::exception&) {
     means.refuse("it is not JSON, or was cut short");
   }
-  if (const std::string field = rows.end(means).unexplained; !field.empty())
-    means.note(
-        fmt::format("rows such as that with {} lack numbers that others have; its means are of the rest",
-                    excerpt(field)));
+  survey.end();
 }
 
 }  // namespace skein

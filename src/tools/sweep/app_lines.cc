@@ -3,25 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cctype>
+#include <map>
 #include <set>
 
 #include "base/text.hh"
-#include "tools/sweep/failure_words.hh"
 
 namespace skein {
 namespace {
 
 constexpr std::string_view kGaps = " \t:=";
-
-// Whether a word of it starts with a digit, as one of "took 40ms to" does, and none of "p99 delay".
-bool has_numeral(std::string_view text) {
-  for (size_t at = 0; at < text.size(); ++at) {
-    if (is_digit(text[at]) && (at == 0 || std::isalnum(static_cast<unsigned char>(text[at - 1])) == 0))
-      return true;
-  }
-  return false;
-}
 
 std::string_view name_before(std::string_view line, size_t at) {
   return line.substr(0, line.substr(0, at).find_last_not_of(kGaps) + 1);
@@ -59,17 +49,11 @@ std::optional<NamedNumber> number_in_line(std::string_view line) {
   return std::nullopt;
 }
 
-// The same, unless the number is part of a report of a failure.
-std::optional<NamedNumber> measure_in_line(std::string_view line, bool& has_failed) {
-  const std::optional<NamedNumber> number = number_in_line(line);
-  has_failed =
-      number ? is_numbered_failure({line.begin(), number->text.begin()}, number->unit) : is_failure(line);
-  return has_failed ? std::nullopt : number;
-}
+using LineNames = std::set<std::string_view>;
 
 // The longest of `names` with which the line begins, before `end`, where one of `gaps` follows.
 std::optional<std::string_view> name_at_start(std::string_view line, size_t end, std::string_view gaps,
-                                              const std::set<std::string_view>& names) {
+                                              const LineNames& names) {
   constexpr size_t kLongestName = 200;
   for (size_t at = std::min(end, kLongestName); at-- > 1;) {
     if (gaps.find(line[at]) != std::string_view::npos && names.contains(name_before(line, at)))
@@ -78,57 +62,116 @@ std::optional<std::string_view> name_at_start(std::string_view line, size_t end,
   return std::nullopt;
 }
 
+// A line that gives a name a value, which need not be a number.
+struct Field : NamedNumber {
+  void add_to(Series& series) const {
+    if (plain) {
+      series.add(*plain, unit);
+    } else {
+      series.add_text(text);
+    }
+  }
+};
+
+// "rtt timed out" and "rtt: timeout after 1000 ms" are fields of rtt, if that is among `names`. With any
+// other name a field has a number, or one word after a colon or an equals sign.
+std::optional<Field> field_in(std::string_view line, const LineNames& names) {
+  const auto after = [&](std::string_view name) {
+    return Field{{name, line.substr(std::min(line.find_first_not_of(kGaps, name.size()), line.size()))}};
+  };
+  const std::optional<NamedNumber> number = number_in_line(line);
+  const std::optional<std::string_view> known = number ? name_at_start(line, number->name.size(), ":=", names)
+                                                       : name_at_start(line, line.size(), kGaps, names);
+  if (known) return after(*known);
+  if (number) return Field{*number};
+  const size_t sign = line.find_first_of(":=");
+  if (sign == std::string_view::npos) return std::nullopt;
+  const Field field = after(name_before(line, sign));
+  const bool is_word = field.text.find_first_of(" \t=") == std::string_view::npos;
+  return is_word && !field.name.empty() ? std::optional{field} : std::nullopt;
+}
+
 template <typename Take>
 void for_each_line(std::string_view text, const Take& take) {
   while (!text.empty()) {
-    if (const std::string_view line = trimmed(take_line(text)); !line.empty()) take(line);
+    const std::string_view line = trimmed(take_line(text));
+    if (!line.empty() && !line.starts_with('#')) take(line);
   }
+}
+
+// Those that have a number.
+LineNames names_in(std::string_view text) {
+  LineNames names;
+  for_each_line(text, [&](std::string_view line) {
+    if (names.size() > kMostMeasuresInFile) return;
+    if (const std::optional<NamedNumber> number = number_in_line(line)) names.insert(number->name);
+  });
+  return names;
+}
+
+// A line that is no field may say that a sample is missing, and so may one named as JSON's failures are.
+void survey_lines(std::string_view text, FileMeans& means) {
+  const LineNames names = names_in(text);
+  if (names.size() > kMostMeasuresInFile) {
+    if (means.asked.empty()) means.refuse(too_many_names());
+    return;
+  }
+  std::map<std::string_view, Series> by_name;
+  std::string_view remark;
+  size_t lines = 0;
+  for_each_line(text, [&](std::string_view line) {
+    ++lines;
+    const std::optional<Field> field = field_in(line, names);
+    if (field && (names.contains(field->name) || by_name.size() < 2 * kMostMeasuresInFile))
+      field->add_to(by_name[field->name]);
+    const bool is_error =
+        field && field->name == "error" && !names.contains("error") && is_set_field(field->text);
+    if (remark.empty() && (!field || is_error)) remark = line;
+  });
+  for (const auto& [name, series] : by_name) {
+    FileMeans::Found found{
+        std::string{name}, series, {.form = NamedMeasure::Form::kLine, .name = std::string{name}}};
+    if (series.numbers() + series.words() < lines) found.entry.skip = {""};
+    if (series.words() > 0) {
+      found.doubt = fmt::format("it is {} in places", series.first_word());
+    } else if (!remark.empty()) {
+      found.doubt = fmt::format("the line {} may tell of a failure", excerpt(remark));
+    } else if (name.empty() ? series.numbers() < lines : series.numbers() + series.gaps() > 1) {
+      found.doubt = "it is in lines that may not all be samples";
+    }
+    means.found.push_back(std::move(found));
+  }
+  if (names.empty() && means.asked.empty()) means.note("no line is a name, one number and at most a unit");
+}
+
+// Every line is a row of each measure, but for the lines of the others.
+void read_asked_lines(std::string_view text, FileMeans& means) {
+  LineNames names;
+  for (FileMeans::Asked& asked : means.asked) {
+    if (asked.entry->form == NamedMeasure::Form::kLine) names.insert(asked.name = asked.entry->name);
+  }
+  for_each_line(text, [&](std::string_view line) {
+    const auto is_in_line = [&](const std::string& part) {
+      return !part.empty() && line.find(part) != std::string_view::npos;
+    };
+    const std::optional<Field> field = field_in(line, names);
+    for (FileMeans::Asked& asked : means.asked) {
+      if (asked.entry->failure && is_in_line(*asked.entry->failure)) means.fail("a failure", line);
+      if (std::ranges::any_of(asked.entry->skip, is_in_line)) continue;
+      if (field && field->name == asked.name) {
+        field->add_to(asked.series);
+      } else if (!field || !names.contains(field->name)) {
+        asked.series.add_gap();
+      }
+    }
+  });
 }
 
 }  // namespace
 
-// "rtt timed out" and "rtt: timeout after 1000 ms" are words for rtt, if other lines give that a number.
-// A failure that names nothing may be any name's.
 void read_app_lines(std::string_view text, FileMeans& means) {
-  std::set<std::string_view> names;
-  bool has_failed = false, has_series = false;
-  for_each_line(text, [&](std::string_view line) {
-    const std::optional<NamedNumber> number = measure_in_line(line, has_failed);
-    if (number && names.size() <= kMostMeasuresInFile) has_series |= !names.insert(number->name).second;
-  });
-  std::string_view first_unread, first_remark;
-  for_each_line(text, [&](std::string_view line) {
-    const std::optional<NamedNumber> number = measure_in_line(line, has_failed);
-    const std::optional<std::string_view> known = number
-                                                      ? name_at_start(line, number->name.size(), ":=", names)
-                                                      : name_at_start(line, line.size(), kGaps, names);
-    if (known) {
-      means.add_text(*known,
-                     line.substr(std::min(line.find_first_not_of(kGaps, known->size()), line.size())));
-    } else if (number && number->plain) {
-      means.add(number->name, *number->plain, number->unit);
-    } else if (number) {
-      means.add_text(number->name, number->text);
-    } else if (has_failed) {
-      for (const std::string_view name : names) means.add_word(name, line);
-    } else if (has_numeral(line)) {
-      if (first_unread.empty()) first_unread = line;
-    } else if (names.contains("") && !line.starts_with('#')) {
-      means.add_text("", line);
-    } else {
-      const size_t sign = line.find_first_of(":=");
-      const size_t start = (sign != std::string_view::npos ? sign : line.find_last_of(kGaps)) + 1;
-      means.add_text(name_before(line, start), line.substr(start));
-      const bool may_be_failure =
-          !line.starts_with('#') && !says_all_is_well(line) && (has_series || sign == std::string_view::npos);
-      if (may_be_failure && first_remark.empty()) first_remark = line;
-    }
-  });
-  if (!first_unread.empty())
-    means.note(fmt::format("lines such as {} are not a name, one number and a unit", excerpt(first_unread)));
-  else if (!first_remark.empty() && !names.empty())
-    means.note(
-        fmt::format("lines such as {} have no number; its means are of the rest", excerpt(first_remark)));
+  if (!means.asked.empty()) read_asked_lines(text, means);
+  survey_lines(text, means);
 }
 
 }  // namespace skein

@@ -4,7 +4,7 @@
 
 namespace skein {
 
-// Adds each line of an application's text that is a name, one number and at most a unit.
+// An application's text, in which a measure's line is a name, one number and at most a unit.
 void read_app_lines(std::string_view text, FileMeans& means);
 
 }  // namespace skein

@@ -1,6 +1,7 @@
 #include "tools/sweep/app_measures.hh"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 #include <zlib.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include "base/errors.hh"
 #include "base/long_path.hh"
 #include "base/text.hh"
+#include "base/utf8.hh"
 #include "tools/sweep/app_json.hh"
 #include "tools/sweep/app_lines.hh"
 #include "tools/sweep/app_tables.hh"
@@ -30,16 +32,13 @@ std::string_view whole_lines(std::string_view text, FileMeans& means) {
   return text.substr(0, end);
 }
 
-void read_table(std::string_view text, FileMeans& means) { read_app_table(whole_lines(text, means), means); }
-void read_lines(std::string_view text, FileMeans& means) { read_app_lines(whole_lines(text, means), means); }
-
 // At most a little over the limit.
-std::string unpacked(FileDescriptor file, const std::string& name, const FileMeans& means) {
+std::string unpacked(FileDescriptor file, size_t limit, const FileMeans& means) {
   const std::unique_ptr<gzFile_s, int (*)(gzFile)> packed(gzdopen(file.get(), "rb"), gzclose);
-  if (!packed) throw std::system_error(errno, std::generic_category(), "read " + name);
+  if (!packed) throw std::system_error(errno, std::generic_category(), "read " + means.file);
   file.release();
   std::string bytes, piece(1 << 16, '\0');
-  for (int count = 0; bytes.size() <= kLargestMeasuredFile &&
+  for (int count = 0; bytes.size() <= limit &&
                       (count = gzread(packed.get(), piece.data(), static_cast<unsigned>(piece.size()))) > 0;)
     bytes.append(piece, 0, static_cast<size_t>(count));
   int error = Z_OK;
@@ -48,50 +47,108 @@ std::string unpacked(FileDescriptor file, const std::string& name, const FileMea
   return bytes;
 }
 
-void measure_file(const fs::path& result, const std::string& name, AppMeasurements& found) {
-  const fs::path file = fs::path{"apps"} / name;
-  static const std::map<std::string, void (*)(std::string_view, FileMeans&)> readers{
-      {".json", read_app_json}, {".jsonl", read_app_json}, {".ndjson", read_app_json},
-      {".csv", read_table},     {".tsv", read_table},      {".txt", read_lines},
-      {"", read_lines}};
+using Form = NamedMeasure::Form;
+
+// As `measures` says, or else by the extension.
+Form form_of(const fs::path& extension, FileMeans& means) {
+  static const std::map<std::string, Form> forms{
+      {".json", Form::kPointer}, {".jsonl", Form::kPointer}, {".ndjson", Form::kPointer},
+      {".csv", Form::kColumn},   {".tsv", Form::kColumn},    {".txt", Form::kLine},
+      {"", Form::kLine}};
+  std::set<Form> told;
+  for (const FileMeans::Asked& asked : means.asked) told.insert(asked.entry->form);
+  told.erase(Form::kNone);
+  if (told.size() > 1) means.refuse("`measures` must keep to one of column, pointer and line for it");
+  if (!told.empty()) return *told.begin();
+  if (const auto form = forms.find(extension); form != forms.end()) return form->second;
+  if (means.asked.empty()) return Form::kNone;
+  return means.asked.front().entry->failure.value_or("").starts_with('/') ? Form::kPointer : Form::kLine;
+}
+
+void measure_file(const fs::path& result, FileMeans& means, AppMeasurements& found) {
+  const fs::path file = fs::path{"apps"} / means.file;
   std::string lower = file.filename();
   std::ranges::transform(lower, lower.begin(), [](unsigned char c) { return std::tolower(c); });
   const fs::path kind = lower;
   const bool is_packed = kind.extension() == ".gz";
-  const auto reader = readers.find((is_packed ? kind.stem() : kind).extension());
-  if (reader == readers.end()) return found.other_files.push_back(name);
-  FileMeans means(name);
+  const Form form = form_of((is_packed ? kind.stem() : kind).extension(), means);
+  if (form == Form::kNone) return found.other_files.push_back(means.file);
+  const size_t limit = means.asked.empty() ? kLargestMeasuredFile : kLargestNamedFile;
   const auto check_size = [&](size_t size) {
     if (size == 0) means.refuse("it is empty");
-    if (size > kLargestMeasuredFile)
-      means.refuse(fmt::format("it is over {} MiB", kLargestMeasuredFile >> 20));
+    if (size > limit) {
+      means.refuse(fmt::format("it is over {} MiB{}", limit >> 20,
+                               means.asked.empty() ? ", and `measures` does not name it" : ""));
+    }
   };
   check_size(fs::file_size(ShortPath(result / file).get()));
-  const std::string bytes = is_packed ? unpacked(open_data_file(result, file), name, means)
-                                      : read_data_file(result, file, kLargestMeasuredFile);
+  const std::string bytes =
+      is_packed ? unpacked(open_data_file(result, file), limit, means) : read_data_file(result, file, limit);
   check_size(bytes.size());
-  reader->second(plain_text(bytes, name), means);
+  const std::string_view text = plain_text(bytes, means.file);
+  if (form == Form::kPointer) {
+    read_app_json(text, means);
+  } else {
+    (form == Form::kColumn ? read_app_table : read_app_lines)(whole_lines(text, means), means);
+  }
+  if (!is_utf8(means.file)) means.refuse("its name is not UTF-8");
   means.give_to(found);
 }
 
-}  // namespace
+std::vector<FileMeans::Asked> asked_of(const fs::path& file, const NamedMeasures& named) {
+  std::vector<FileMeans::Asked> asked;
+  const auto entries = named.find(*file.begin());
+  if (entries == named.end()) return asked;
+  const std::string within = file.lexically_relative(*file.begin());
+  for (const NamedMeasure& entry : entries->second) {
+    const std::string pattern = fs::path{entry.file}.lexically_normal();
+    if (pattern == within || ::fnmatch(pattern.c_str(), within.c_str(), FNM_PATHNAME) == 0)
+      asked.push_back({.entry = &entry});
+  }
+  return asked;
+}
 
-AppMeasurements measure_apps(const fs::path& result) {
-  AppMeasurements found;
-  if (!has_data_folder(result, "apps")) return found;
+// Within apps/, in order. What runs left in the scenario's folder is no application's.
+std::set<fs::path> files_of_apps(const fs::path& result) {
+  std::set<fs::path> files;
+  if (!has_data_folder(result, "apps")) return files;
   const fs::path apps = result / "apps";
   for (std::vector<fs::path> unvisited = paths_in(apps); !unvisited.empty();) {
     const fs::path path = std::move(unvisited.back());
     unvisited.pop_back();
+    const bool is_at_top = path.parent_path() == apps;
+    if (is_at_top && path.filename().native().starts_with("scratch@")) continue;
     const fs::file_status status = fs::symlink_status(ShortPath(path).get());
     if (fs::is_directory(status)) std::ranges::move(paths_in(path), std::back_inserter(unvisited));
-    if (path.parent_path() == apps || !fs::is_regular_file(status)) continue;
+    if (!is_at_top && fs::is_regular_file(status)) files.insert(path.lexically_relative(apps));
+  }
+  return files;
+}
+
+}  // namespace
+
+AppMeasurements measure_apps(const fs::path& result, const NamedMeasures& named) {
+  AppMeasurements found;
+  std::set<const NamedMeasure*> met;
+  std::set<std::string> notes;
+  for (const fs::path& file : files_of_apps(result)) {
+    FileMeans means{.file = file, .asked = asked_of(file, named)};
+    for (const FileMeans::Asked& asked : means.asked) met.insert(asked.entry);
     try {
-      measure_file(result, path.lexically_relative(apps), found);
+      measure_file(result, means, found);
     } catch (const InputError& error) {
-      found.unread.emplace_back(error.what());
+      means.notes = {error.what()};
+    }
+    notes.insert(means.notes.begin(), means.notes.end());
+    if (!means.failure.empty()) found.failures.push_back(means.failure);
+  }
+  for (const auto& [app, entries] : named) {
+    for (const NamedMeasure& entry : entries) {
+      if (!met.contains(&entry) && entry.form != Form::kNone)
+        notes.insert(fmt::format("{}/{}: `measures` names it, but there is no such file", app, entry.file));
     }
   }
+  found.unread.assign(notes.begin(), notes.end());
   return found;
 }
 

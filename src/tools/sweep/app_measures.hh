@@ -2,21 +2,29 @@
 
 #include <filesystem>
 
+#include "model/scenario/scenario.hh"
 #include "tools/sweep/measure.hh"
 
 namespace skein {
 
 inline constexpr size_t kLargestMeasuredFile = 32 << 20, kMostMeasuresInFile = 500;
+// For a file that `measures` names.
+inline constexpr size_t kLargestNamedFile = 256 << 20;
+
+// Each application's `measures`, by its name.
+using NamedMeasures = std::map<std::string, std::vector<NamedMeasure>>;
 
 struct AppMeasurements {
   Measurements measurements;
   std::vector<std::string> unread;  // A file and the reason, for all that is left out and might be a number.
   Measurements words;               // Names with no number, which another run may have. Each value is 0.
   std::vector<std::string> other_files;  // Of kinds that are not read.
+  std::vector<UnsureNumber> unsure;
+  std::vector<std::string> failures;  // That files report, quoted.
 };
 
-// The numbers in the JSON, CSV and text files that a result's applications wrote to $SKEIN_OUT. A name that
-// comes more than once in a file gives its mean. A file that cannot be parsed gives nothing.
-AppMeasurements measure_apps(const std::filesystem::path& result);
+// The means in the files that a result's applications wrote to $SKEIN_OUT: those that are `named`, and those
+// that need no guess. A file that cannot be parsed gives none.
+AppMeasurements measure_apps(const std::filesystem::path& result, const NamedMeasures& named);
 
 }  // namespace skein

@@ -3,13 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/csv.hh"
 #include "base/errors.hh"
 #include "base/text.hh"
-#include "tools/sweep/failure_words.hh"
-#include "tools/sweep/statistic_words.hh"
 
 namespace skein {
 namespace {
@@ -58,9 +55,9 @@ bool has_sample(const RowCells& row, const RowCells& below = {}) {
 // The first row that is neither a comment nor a title. If that holds numbers, a comment above may name them.
 RowCells header_of(std::string_view text, const FileMeans& means) {
   const std::vector<std::string_view> lines = first_lines(text);
-  const char separator = separator_of(lines, means.file());
+  const char separator = separator_of(lines, means.file);
   const auto cells = [&](size_t at) {
-    return at < lines.size() ? CsvReader::cells_of(lines[at], separator, means.file()) : RowCells{};
+    return at < lines.size() ? CsvReader::cells_of(lines[at], separator, means.file) : RowCells{};
   };
   const auto is_comment = [&](size_t at) { return trimmed(lines[at]).starts_with('#'); };
   const auto filled = [](const RowCells& row) { return std::ssize(row) - std::ranges::count(row, ""); };
@@ -107,85 +104,127 @@ bool may_group_thousands(std::string_view number) {
   return comma != std::string_view::npos && comma + 4 == number.size() && !number.starts_with("0,");
 }
 
-// Finds a row of totals, wherever its label is. A word that fills its whole column, as a setting's value may,
-// sets no row apart, unless it is in the first.
-class StatisticRows {
+// A table's rows, with its numbers as its own decimal mark has them. What would be refused among a scenario's
+// files throws InputError.
+class TableRows {
  public:
-  explicit StatisticRows(size_t columns) : columns_(columns) {}
+  TableRows(std::string_view text, const RowCells& header, FileMeans& means)
+      : means_(means),
+        file_{means.file, text},
+        columns_(every_column(header)),
+        rows_(file_, columns_),
+        has_failed_(header.size()) {}
 
-  void check(const CsvReader& rows, const FileMeans& means) {
-    for (size_t place = 0; place < columns_.size(); ++place) {
-      Column& column = columns_[place];
-      const std::string_view cell = rows.text(place);
-      if (column.first == cell) continue;
-      if (labels_.has(cell)) column.label = cell;
-      if (!column.label.empty() && (place == 0 || column.first))
-        means.refuse(
-            fmt::format("the row {} is a total or a statistic, and no sample", excerpt(column.label)));
-      if (!column.first) column.first = cell;
-    }
+  bool next() {
+    if (rows_.next()) return ++count_ > 0;
+    if (count_ == 0) means_.refuse("it has no row below its header");
+    for (const std::string& warning : file_.warnings) means_.note(warning.substr(file_.name.size() + 2));
+    return false;
+  }
+
+  size_t count() const { return count_; }
+  std::string_view text(size_t column) const { return rows_.text(column); }
+  // True for a number.
+  bool add_to(Series& series, size_t column) {
+    return series.add_text(text(column),
+                           [this, column](std::string_view cell) { return number(cell, column); });
   }
 
  private:
-  struct Column {
-    std::optional<std::string> first;
-    std::string label;
-  };
-  std::vector<Column> columns_;
-  StatisticLabels labels_;
-};
-
-// Finds a total by its sum. A sample may have that sum by chance, so it is sure only of a row that lacks the
-// label of those above it.
-class SummedRows {
- public:
-  explicit SummedRows(size_t columns) : sums_(columns) {}
-
-  void check(const CsvReader& rows, const FileMeans& means) {
-    bool has_sum = false;
-    for (size_t place = 1; place < sums_.size(); ++place) {
-      const double value = parse_number(rows.text(place)).value_or(0);
-      constexpr double kRounding = 1e-3;
-      has_sum |= rows_ >= 2 && std::abs(value - sums_[place]) < kRounding * std::abs(value);
-      sums_[place] += value;
+  std::optional<double> number(std::string_view cell, size_t column) {
+    if (std::ranges::none_of(cell, is_digit)) return plain_number(cell);
+    if (has_failed_[column] || cell.find_first_not_of("0123456789.,+-eE\u2212") != std::string_view::npos ||
+        std::ranges::count(cell, '.') > 1 || (rows_.separator() != ';' && may_group_thousands(cell)))
+      return std::nullopt;
+    try {
+      return rows_.number_in(cell, column);
+    } catch (const InputError&) {
+      has_failed_[column] = true;
+      return std::nullopt;
     }
-    const std::string_view first = rows.text(0);
-    const bool is_label = !first.empty() && !is_measurement(first);
-    if (has_sum && first.empty() && labels_ == rows_)
-      means.refuse("a row with no label is the total of those above it, and no sample");
-    doubtful_ = has_sum && is_label ? first : "";
-    ++rows_;
-    labels_ += is_label ? 1 : 0;
   }
 
-  void end(FileMeans& means) const {
-    if (doubtful_.empty()) return;
-    means.note(fmt::format("its last row, {}, has the sum of those above it, but is taken for a sample",
-                           excerpt(doubtful_)));
-  }
-
- private:
-  std::vector<double> sums_;
-  size_t rows_ = 0, labels_ = 0;
-  std::string doubtful_;
+  FileMeans& means_;
+  InputFile file_;
+  std::vector<CsvColumn> columns_;
+  CsvReader rows_;
+  std::vector<bool> has_failed_;  // A refusal is too slow to have in every row.
+  size_t count_ = 0;
 };
 
-// The message of a probe that failed, written in place of its row.
-bool is_failed_row(const CsvReader& rows, size_t columns) {
-  for (size_t place = 1; place < columns; ++place) {
-    if (is_measurement(rows.text(place))) return false;
+// Only words tell a total or a failure from a sample, and a gap may be a failure's. So a table of several
+// rows has means only if it has neither.
+void survey_table(std::string_view text, const RowCells& header, FileMeans& means) {
+  const RowCells names = names_of(header);
+  std::vector<Series> columns(header.size());
+  std::string last_word;
+  TableRows rows{text, header, means};
+  while (rows.next()) {
+    for (size_t column = columns.size(); column-- > 0;) {
+      const size_t words = columns[column].words();
+      if (!rows.add_to(columns[column], column) && columns[column].words() > words)
+        last_word = rows.text(column);
+    }
   }
-  return !parse_number(rows.text(0)) && is_failure(rows.text(0));
+  std::string doubt;
+  if (!last_word.empty())
+    doubt = fmt::format("a row with words, such as {}, may be no sample", excerpt(last_word));
+  for (size_t column = 0; column < columns.size() && doubt.empty(); ++column) {
+    const Series& series = columns[column];
+    if (series.numbers() == 0 && header[column].empty()) continue;  // Each row ends in a separator.
+    if (series.gaps() > 0) {
+      doubt = fmt::format("a row with nothing under {} may be no sample", excerpt(names[column]));
+    } else if (!series.mean()) {
+      doubt =
+          fmt::format("{} has units that cannot be converted ({})", excerpt(names[column]), series.units());
+    }
+  }
+  for (size_t column = 0; column < columns.size(); ++column) {
+    const Series& series = columns[column];
+    FileMeans::Found found{
+        names[column], series, {.form = NamedMeasure::Form::kColumn, .name = names[column]}};
+    if (series.gaps() > 0) found.entry.skip = {""};
+    if (rows.count() > 1) found.doubt = doubt;
+    means.found.push_back(std::move(found));
+  }
 }
 
-// The cell that says why others in its row have no value, as in "3,,timeout". Empty if there is none.
-std::string_view cause_of_gaps(const CsvReader& rows, const RowCells& header) {
-  bool has_gap = false;
-  for (size_t place = 0; place < header.size(); ++place) has_gap |= is_missing_value(rows.text(place));
-  for (size_t place = 0; has_gap && place < header.size(); ++place) {
-    if (is_failed_field(header[place], rows.text(place))) return rows.text(place);
+std::string without_skipped_rows(std::string_view text, const RowCells& header, const NamedMeasure& entry,
+                                 const std::string& file) {
+  const char separator = separator_of(first_lines(text), file);
+  std::string kept;
+  for (std::string_view rest = text; !rest.empty();) {
+    const std::string_view before = rest, line = take_line(rest);
+    const auto has_cell = [&](const std::string& cell) {
+      if (cell.empty() || line.find(cell) == std::string_view::npos) return false;
+      const RowCells row = CsvReader::cells_of(line, separator, file);
+      return row != header && std::ranges::count(row, cell) > 0;
+    };
+    kept += std::ranges::any_of(entry.skip, has_cell) ? "\n" : before.substr(0, before.size() - rest.size());
   }
-  return {};
+  return kept;
+}
+
+void read_asked_column(std::string_view text, const RowCells& header, FileMeans::Asked& asked,
+                       FileMeans& means) {
+  const NamedMeasure& entry = *asked.entry;
+  const RowCells names = names_of(header);
+  const auto place_of = [&](const std::string& name) {
+    return static_cast<size_t>(std::ranges::find(names, name) - names.begin());
+  };
+  const size_t column = entry.form == NamedMeasure::Form::kNone ? names.size() : place_of(entry.name);
+  const std::string failure = entry.failure.value_or("");
+  const size_t failures = failure.empty() ? names.size() : place_of(failure);
+  if (!failure.empty() && failures == names.size())
+    means.note(fmt::format("it has no column {}, which `failure` names", excerpt(failure)));
+  const std::string kept = without_skipped_rows(text, header, entry, means.file);
+  for (TableRows rows{kept, header, means}; rows.next();) {
+    if (failures < names.size() && is_set_field(rows.text(failures)))
+      means.fail(failure, rows.text(failures));
+    if (column < names.size()) rows.add_to(asked.series, column);
+  }
+  if (entry.form != NamedMeasure::Form::kNone && column == names.size())
+    means.refuse(fmt::format("it has no column {}, only {}", excerpt(entry.name), listed_excerpts(names)));
 }
 
 }  // namespace
@@ -194,43 +233,17 @@ void read_app_table(std::string_view text, FileMeans& means) {
   const RowCells header = header_of(text, means);
   if (header.size() > kMostMeasuresInFile)
     means.refuse(fmt::format("it has over {} columns", kMostMeasuresInFile));
-  const RowCells names = names_of(header);
-  const std::vector<CsvColumn> columns = every_column(header);
-  InputFile file{means.file(), text};
-  CsvReader rows(file, columns);
-  size_t column = 0;
-  std::vector<bool> has_failed(columns.size());  // A refusal is too slow to have in every row.
-  const NumberReader read = [&](std::string_view cell) -> std::optional<double> {
-    if (std::ranges::none_of(cell, is_digit)) return plain_number(cell);
-    if (has_failed[column] || cell.find_first_not_of("0123456789.,+-eE\u2212") != std::string_view::npos ||
-        std::ranges::count(cell, '.') > 1 || (rows.separator() != ';' && may_group_thousands(cell)))
-      return std::nullopt;
-    try {
-      return rows.number_in(cell, column);
-    } catch (const InputError&) {
-      has_failed[column] = true;
-      return std::nullopt;
+  for (FileMeans::Asked& asked : means.asked) try {
+      asked.name = asked.entry->name;
+      read_asked_column(text, header, asked, means);
+    } catch (const InputError& error) {
+      asked.problem = error.what();
     }
-  };
-  bool has_rows = false;
-  StatisticRows statistics{columns.size()};
-  SummedRows totals{columns.size()};
-  for (; rows.next(); has_rows = true) {
-    statistics.check(rows, means);
-    totals.check(rows, means);
-    const bool is_message = is_failed_row(rows, columns.size());
-    const std::string_view cause = cause_of_gaps(rows, header);
-    for (column = 0; column < columns.size(); ++column) {
-      if (is_message || (!cause.empty() && is_missing_value(rows.text(column)))) {
-        means.add_word(names[column], is_message ? rows.text(0) : cause);
-      } else {
-        means.add_text(names[column], rows.text(column), read);
-      }
-    }
+  try {
+    survey_table(text, header, means);
+  } catch (const InputError&) {
+    if (means.asked.empty()) throw;  // Otherwise `skip` may have left out the row at fault.
   }
-  if (!has_rows) means.refuse("it has no row below its header");
-  totals.end(means);
-  for (const std::string& warning : file.warnings) means.note(warning.substr(file.name.size() + 2));
 }
 
 }  // namespace skein

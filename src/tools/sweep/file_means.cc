@@ -3,134 +3,124 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <cctype>
-#include <charconv>
 #include <cmath>
 
 #include "base/errors.hh"
 #include "base/text.hh"
 #include "base/utf8.hh"
-#include "tools/sweep/measure_units.hh"
+#include "model/scenario/section.hh"
 
 namespace skein {
 namespace {
 
-std::string name_or_default(std::string_view name) { return std::string(name.empty() ? "value" : name); }
+std::string name_or_default(const std::string& name) { return name.empty() ? "value" : name; }
 
-// As "<1ms", "1,234" and "1m30s" do. Labels, paths, addresses and dates do not.
-bool seems_a_number(std::string_view word) {
-  return std::ranges::any_of(word, is_digit) && std::isalpha(static_cast<unsigned char>(word.front())) == 0 &&
-         word.front() != '/' && std::ranges::count(word, '.') < 3 && std::ranges::count(word, '-') < 2 &&
-         word.find("::") == std::string_view::npos;
+std::string line_to_add(const std::string& file, const NamedMeasure& entry) {
+  using enum NamedMeasure::Form;
+  return fmt::format("measures = [{{ file = {}, {} = {}{} }}]", toml_string(file.substr(file.find('/') + 1)),
+                     entry.form == kColumn    ? "column"
+                     : entry.form == kPointer ? "pointer"
+                                              : "line",
+                     toml_string(entry.name), skips(entry, "") ? R"(, skip = "")" : "");
+}
+
+// As "<1ms", "1,234" and "1m30s" have. JSON sets its numbers apart from its texts, so it needs no such look.
+bool has_numeral_first(const Series& series) {
+  const std::string& quoted = series.first_word();
+  return std::ranges::any_of(quoted, is_digit) && std::isalpha(static_cast<unsigned char>(quoted[1])) == 0;
+}
+
+// A mean of the rest would flatter a run whose probes timed out.
+std::string flaw_of(const Series& series, bool skips_gaps) {
+  if (series.words() > 0) return fmt::format("is {} in places", series.first_word());
+  if (series.numbers() == 0) return "has no number";
+  if (series.gaps() > 0 && !skips_gaps)
+    return R"(is missing from some rows, which skip = "" would leave out)";
+  const std::optional<Series::Mean> mean = series.mean();
+  if (!mean) return fmt::format("has units that cannot be converted ({})", series.units());
+  if (!is_utf8(mean->unit)) return "has a unit that is not UTF-8";
+  return std::isfinite(mean->value) ? "" : "is infinite";
+}
+
+// Or a note that says why there is none.
+void give_mean(FileMeans& means, Measure measure, const Series& series, bool skips_gaps,
+               AppMeasurements& all) {
+  if (const std::string flaw = flaw_of(series, skips_gaps); !flaw.empty()) {
+    means.note(fmt::format("{} {}, so it has no mean", excerpt(measure.name), flaw));
+    return;
+  }
+  if (series.gaps() > 0)
+    means.note(fmt::format("{} is missing from some rows; its mean is of the rest", excerpt(measure.name)));
+  const Series::Mean mean = series.mean().value_or(Series::Mean{});
+  measure.unit = mean.unit;
+  all.measurements[measure] = mean.value;
+}
+
+// Returns their names.
+std::set<std::string> give_asked(FileMeans& means, AppMeasurements& all) {
+  std::set<std::string> names;
+  for (const FileMeans::Asked& asked : means.asked) {
+    if (!asked.problem.empty()) means.notes.push_back(asked.problem);
+    if (asked.entry->form == NamedMeasure::Form::kNone) continue;
+    std::string name = name_or_default(asked.name);
+    for (int twin = 2; !names.insert(name).second; ++twin)
+      name = fmt::format("{} ({})", name_or_default(asked.name), twin);
+    if (!asked.problem.empty()) continue;
+    // To name what has a mean already takes nothing from it.
+    const auto sure = std::ranges::find_if(means.found, [&](const FileMeans::Found& found) {
+      return found.doubt.empty() && found.entry.name == asked.entry->name && asked.entry->skip.empty();
+    });
+    give_mean(means, {means.file, Measure::Kind::kNamed, name},
+              sure == means.found.end() ? asked.series : sure->series, skips(*asked.entry, ""), all);
+  }
+  return names;
 }
 
 }  // namespace
 
-std::optional<double> plain_number(std::string_view text) {
-  if (const std::optional<double> number = parse_number(text)) return number;
-  if (text.starts_with('+')) text.remove_prefix(1);
-  double value = 0;
-  const bool is_whole = std::from_chars(text.begin(), text.end(), value).ptr == text.end();
-  return is_whole && std::isinf(value) ? std::optional{value} : std::nullopt;
+std::string too_many_names() {
+  return fmt::format("it has over {} names; `measures` can ask for some", kMostMeasuresInFile);
 }
 
-bool is_missing_value(std::string_view text) {
-  constexpr std::array<std::string_view, 9> kMissing{"",    "-",    "nan",  "-nan", "na",
-                                                     "n/a", "#n/a", "null", "none"};
-  return std::ranges::any_of(kMissing, [&](std::string_view missing) {
-    return std::ranges::equal(text, missing, {}, [](unsigned char c) { return std::tolower(c); });
-  });
-}
-
-bool is_measurement(std::string_view text) {
-  const size_t end = text.find_last_of("0123456789") + 1;
-  const std::string_view unit = trimmed(text.substr(end));
-  return parse_number(text.substr(0, end)) && (unit.empty() || size_of_unit(unit));
+bool skips(const NamedMeasure& entry, std::string_view text) {
+  return std::ranges::count(entry.skip, text) > 0;
 }
 
 void FileMeans::refuse(std::string_view problem) const {
-  throw InputError(fmt::format("{}: {}", file_, problem));
+  throw InputError(fmt::format("{}: {}", file, problem));
 }
 
-void FileMeans::note(std::string_view problem) { notes_.push_back(fmt::format("{}: {}", file_, problem)); }
+void FileMeans::note(std::string_view problem) { notes.push_back(fmt::format("{}: {}", file, problem)); }
 
-void FileMeans::add(std::string_view name, double value, std::string_view unit) {
-  Sum& sum = sums_[name_or_default(name)][std::string(unit)];
-  sum.total += value;
-  if (++sum.count > 1) return;
-  if (++sum_count_ > kMostMeasuresInFile) refuse(fmt::format("it has over {} names", kMostMeasuresInFile));
-  if (!is_utf8(file_) || !is_utf8(name) || !is_utf8(unit)) refuse("a name or a unit is not UTF-8");
+void FileMeans::fail(std::string_view key, std::string_view text) {
+  constexpr size_t kLongestQuote = 300;
+  if (!failure.empty()) return;
+  std::string quote = without_controls(text.substr(0, kLongestQuote));
+  while (!is_utf8(quote)) quote.pop_back();
+  failure = fmt::format("{} reports {}: \"{}{}\"", file, key, quote, quote.size() < text.size() ? "..." : "");
 }
 
-bool FileMeans::add_text(std::string_view name, std::string_view text, const NumberReader& read) {
-  text = trimmed(text);
-  const size_t last_digit = text.find_last_of("0123456789");
-  const size_t end =
-      last_digit == std::string_view::npos || text.ends_with('.') ? text.size() : last_digit + 1;
-  const std::string_view unit = trimmed(text.substr(end));
-  // Letters that touch a number are a unit only if they are known, since "3fa" may be a hash.
-  const bool is_unit =
-      unit.empty() || size_of_unit(unit) || (text[end] == ' ' && unit.find(' ') == unit.npos);
-  if (const std::optional<double> number = is_unit ? read(text.substr(0, end)) : std::nullopt) {
-    add(name, *number, unit);
-    return true;
-  }
-  if (is_missing_value(text)) {
-    ++others_[name_or_default(name)].missing;
-  } else {
-    add_word(name, text);
-  }
-  return false;
-}
-
-void FileMeans::add_word(std::string_view name, std::string_view text) {
-  Others& others = others_[name_or_default(name)];
-  if (++others.words == 1) others.first_word = excerpt(text);
-  if (others.first_numeral.empty() && seems_a_number(text)) others.first_numeral = excerpt(text);
-}
-
-// A mean of the rest would flatter a run whose probes timed out.
-void FileMeans::give_means(const std::string& name, const std::map<std::string, Sum>& by_unit,
-                           AppMeasurements& found) {
-  const Others& others = others_[name];
-  if (others.words > 0)
-    return note(fmt::format("{} is {} in places, so it has no mean", excerpt(name), others.first_word));
-  if (others.missing > 0) note(fmt::format("{} has missing values; its mean is of the rest", excerpt(name)));
-  CommonUnits units;
-  for (const auto& [unit, sum] : by_unit) units.add({file_, Measure::Kind::kApplication, name, unit});
-  std::map<Measure, Sum> merged;
-  for (const auto& [unit, sum] : by_unit) {
-    const auto [measure, factor] = units.of({file_, Measure::Kind::kApplication, name, unit});
-    merged[measure].total += sum.total * factor;
-    merged[measure].count += sum.count;
-  }
-  for (const auto& [measure, sum] : merged) {
-    if (std::isfinite(sum.total)) {
-      found.measurements[measure] = sum.total / sum.count;
+void FileMeans::give_to(AppMeasurements& all) {
+  const std::set<std::string> named = give_asked(*this, all);
+  for (const Found& each : found) {
+    const Measure measure{file, Measure::Kind::kApplication, name_or_default(each.name)};
+    if (named.contains(measure.name)) continue;
+    if (!is_utf8(each.name)) {
+      if (each.series.numbers() > 0) note("a name is not UTF-8, so it has no mean");
+    } else if (each.series.numbers() == 0) {
+      all.words[measure] = 0;
+      if (each.entry.form != NamedMeasure::Form::kPointer && has_numeral_first(each.series)) {
+        all.unsure.push_back(
+            {file, measure.name,
+             fmt::format("it is {}, which is no plain number with a known unit", each.series.first_word())});
+      }
+    } else if (each.doubt.empty()) {
+      give_mean(*this, measure, each.series, false, all);
     } else {
-      note(fmt::format("{} is infinite, so it has no mean", excerpt(name)));
+      all.unsure.push_back({file, measure.name, each.doubt, line_to_add(file, each.entry)});
     }
   }
-}
-
-void FileMeans::give_to(AppMeasurements& found) {
-  size_t without_number = 0;
-  for (const auto& [name, others] : others_) {
-    if (sums_.contains(name)) continue;
-    if (++without_number > kMostMeasuresInFile) {
-      note(fmt::format("over {} of its names have no number", kMostMeasuresInFile));
-      break;
-    }
-    if (others.first_numeral.empty()) {
-      found.words[{file_, Measure::Kind::kApplication, name, ""}] = 0;
-    } else {
-      note(fmt::format("{} is {}, which is no plain number with a unit that skein knows", excerpt(name),
-                       others.first_numeral));
-    }
-  }
-  for (const auto& [name, by_unit] : sums_) give_means(name, by_unit, found);
-  found.unread.insert(found.unread.end(), notes_.begin(), notes_.end());
 }
 
 }  // namespace skein

@@ -15,6 +15,7 @@ struct Measure {
   enum class Kind {
     kThroughput,  // Of a pair. A run that lacks one of these sent nothing there, so its number is 0.
     kQuality,     // Of what a pair's packets met, which depends on how many they were.
+    kNamed,       // By an application's `measures`.
     kApplication,
     kWholeRun
   };
@@ -23,6 +24,7 @@ struct Measure {
   Kind kind = Kind::kWholeRun;
   std::string name, unit;
 
+  bool is_of_app() const { return kind == Kind::kNamed || kind == Kind::kApplication; }
   bool operator<(const Measure& other) const {
     return std::tie(subject, kind, name, unit) < std::tie(other.subject, other.kind, other.name, other.unit);
   }
@@ -39,6 +41,14 @@ struct MeasuredValue {
   double value = 0;
 };
 
+// A number in an application's file, whose mean would be a guess.
+struct UnsureNumber {
+  std::string file, name, doubt;
+  std::string line;  // Of the scenario, that would ask for its mean. Empty if none would.
+
+  auto operator<=>(const UnsureNumber&) const = default;
+};
+
 // Holds each measure once, since thousands of runs may have the same thousands of them. Any thread may call
 // it.
 class MeasurePool {
@@ -52,10 +62,18 @@ class MeasurePool {
       values.push_back({&*measures_.insert(measure).first, value});
     return values;
   }
+  std::vector<const UnsureNumber*> share_unsure(const std::vector<UnsureNumber>& numbers) {
+    const std::lock_guard lock(mutex_);
+    std::vector<const UnsureNumber*> shared;
+    shared.reserve(numbers.size());
+    for (const UnsureNumber& number : numbers) shared.push_back(&*unsure_.insert(number).first);
+    return shared;
+  }
 
  private:
   std::mutex mutex_;
   std::set<Measure> measures_;
+  std::set<UnsureNumber> unsure_;
 };
 
 }  // namespace skein

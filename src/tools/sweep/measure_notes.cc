@@ -15,7 +15,7 @@ std::unordered_set<const Measure*> measures_of_apps(std::span<const RunFigures> 
   std::unordered_set<const Measure*> measures;
   for (const RunFigures& run : figures) {
     for (const MeasuredValue& each : run.values) {
-      if (each.measure->kind == Measure::Kind::kApplication) measures.insert(each.measure);
+      if (each.measure->is_of_app()) measures.insert(each.measure);
     }
   }
   return measures;
@@ -39,6 +39,36 @@ std::vector<RunFigures> in_common_units(std::vector<RunFigures> figures, Measure
     }
   }
   return figures;
+}
+
+std::vector<RunFigures> without_unsure(std::vector<RunFigures> figures) {
+  std::set<std::pair<std::string_view, std::string_view>> unsure;
+  for (const RunFigures& run : figures) {
+    if (!run.counts()) continue;
+    for (const UnsureNumber* number : run.unsure) unsure.emplace(number->file, number->name);
+  }
+  for (RunFigures& run : figures) {
+    std::erase_if(run.values, [&](const MeasuredValue& each) {
+      return each.measure->kind == Measure::Kind::kApplication &&
+             unsure.contains({each.measure->subject, each.measure->name});
+    });
+  }
+  return figures;
+}
+
+std::vector<const UnsureNumber*> unsure_numbers(std::span<const RunFigures> figures) {
+  std::map<std::pair<std::string_view, std::string_view>, const UnsureNumber*> by_name;
+  for (const RunFigures& run : figures) {
+    for (const UnsureNumber* number : run.unsure) {
+      // The longer line is the one that skips gaps.
+      const UnsureNumber*& kept = by_name[{number->file, number->name}];
+      if (kept == nullptr || number->line.size() > kept->line.size()) kept = number;
+    }
+  }
+  std::vector<const UnsureNumber*> numbers;
+  numbers.reserve(by_name.size());
+  for (const auto& [name, number] : by_name) numbers.push_back(number);
+  return numbers;
 }
 
 std::vector<std::string> notes_on_measures(std::span<const RunFigures> figures) {

@@ -60,13 +60,14 @@ std::vector<std::string> killed_in(const Json& summary) {
   return lines;
 }
 
-std::string reasons_of(const Json& summary) {
+std::string reasons_of(const Json& summary, std::span<const std::string> failures) {
   std::vector<std::string> reasons = summary.at("reasons");
   for (const Json& app : summary.at("apps")) {
     if (app.at("failed") == true)
       reasons.push_back(
           fmt::format("{} exited with status {}", cell_of(app.at("name")), cell_of(app.at("status"))));
   }
+  if (!failures.empty()) reasons.push_back(first_few(failures));
   std::ranges::move(killed_in(summary), std::back_inserter(reasons));
   return fmt::format("{}", fmt::join(reasons, "; "));
 }
@@ -110,11 +111,8 @@ bool was_cut_short(const Json& summary) {
          std::ranges::none_of(summary.at("hosts"), [](const Json& host) { return host.at("state") == "up"; });
 }
 
-bool has_failed_app(const Json& summary) {
-  return std::ranges::any_of(summary.at("apps"), [](const Json& app) { return app.at("failed") == true; });
-}
-
-RunFigures read_figures(const std::filesystem::path& result, bool strict, MeasurePool& pool) {
+RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures& named, bool strict,
+                        MeasurePool& pool) {
   const Json summary = read_summary(result);
   RunFigures figures{.verdict = summary.at("verdict"),
                      .exit_status = exit_status_of_json(summary.dump(), strict)};
@@ -128,19 +126,23 @@ RunFigures read_figures(const std::filesystem::path& result, bool strict, Measur
   figures.cells["hosts"] = std::to_string(summary.at("hosts").size());
   figures.cells["version"] = summary.at("version");
   figures.cells["run"] = summary.at("run");
-  figures.cells["reasons"] = reasons_of(summary);
+  auto [measurements, unread, words, other_files, unsure, failures] = measure_apps(result, named);
+  figures.cells["reasons"] = reasons_of(summary, failures);
   figures.warnings = killed_in(summary);
   for (const Json& warning : summary.value("warnings", Json::array()))
     figures.warnings.push_back(cell_of(warning));
   figures.was_cut_short = was_cut_short(summary);
-  figures.has_failed_app = has_failed_app(summary);
+  figures.has_failed_app = !failures.empty() || std::ranges::any_of(summary.at("apps"), [](const Json& app) {
+    return app.at("failed") == true;
+  });
+  if (figures.has_failed_app && figures.exit_status == 0) figures.exit_status = 6;
 
-  auto [measurements, unread, words, other_files] = measure_apps(result);
   measurements.merge(measure_pairs(result));
   measurements.merge(measure_totals(figures));
   figures.values = pool.share(measurements);
   figures.unread = std::move(unread);
   figures.words = pool.share(words);
+  figures.unsure = pool.share_unsure(unsure);
   figures.other_files = std::move(other_files);
   return figures;
 }

@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "tools/sweep/measure.hh"
+#include "tools/sweep/app_measures.hh"
 
 namespace skein {
 
@@ -47,8 +47,10 @@ struct RunFigures {
   // As in AppMeasurements.
   std::vector<std::string> unread, other_files;
   std::vector<MeasuredValue> words;
-  std::vector<std::string> warnings;  // The run's own, and applications that were killed.
-  bool was_cut_short = false, has_failed_app = false;
+  std::vector<const UnsureNumber*> unsure;
+  std::vector<std::string> warnings;                   // The run's own, and applications that were killed.
+  bool was_cut_short = false, has_failed_app = false;  // By its status, or by a report in its files.
+  bool had_other_files = false;                        // It has a result, but no figures.
 
   // Whether it goes into the comparison of arms.
   bool counts() const { return exit_status == 0; }
@@ -62,9 +64,9 @@ struct RunFigures {
 
 // Whether a fault of its hosts ended the run early, by its summary.json.
 bool was_cut_short(const nlohmann::json& summary);
-bool has_failed_app(const nlohmann::json& summary);
 
 // Reads a result's files. It leaves the `folder` cell out. `strict` takes `usable` for `late`.
-RunFigures read_figures(const std::filesystem::path& result, bool strict, MeasurePool& pool);
+RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures& named, bool strict,
+                        MeasurePool& pool);
 
 }  // namespace skein

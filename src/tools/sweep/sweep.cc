@@ -69,14 +69,19 @@ std::optional<RunFigures> unfinished(const StoredRun& stored) {
   return figures;
 }
 
-AppFiles::Ending ending_of(bool has_failed_app) {
-  return has_failed_app ? AppFiles::Ending::kAppFailed : AppFiles::Ending::kSucceeded;
-}
-
 void print_first_notes(std::span<const std::string> notes) {
   constexpr size_t kMostNotes = 5;
   for (size_t at = 0; at < std::min(notes.size(), kMostNotes); ++at) remark("{}\n", printable(notes[at]));
   if (notes.size() > kMostNotes) remark("sweep.html has {} more such notes\n", notes.size() - kMostNotes);
+}
+
+void print_first_line_to_add(std::span<const UnsureNumber* const> unsure) {
+  if (unsure.empty()) return;
+  remark("sweep.html lists {} with no mean, and the line that gives each one\n",
+         counted(unsure.size(), "number"));
+  const auto first =
+      std::ranges::find_if(unsure, [](const UnsureNumber* each) { return !each->line.empty(); });
+  if (first != unsure.end()) remark("for {}: {}\n", printable((*first)->file), printable((*first)->line));
 }
 
 RunFigures failure(const std::exception& error, int exit_status) {
@@ -101,40 +106,38 @@ std::map<std::string, std::string> results_by_present_name(const SweepPlan& plan
 
 }  // namespace
 
-Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, bool redo, bool strict)
-    : plan_(plan), folder_(folder), strict_(strict), app_files_(plan, folder), figures_(plan.runs().size()) {
+Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, const SweepOptions& options)
+    : plan_(plan),
+      folder_(folder),
+      strict_(options.strict),
+      watch_(plan, folder, options.ignored),
+      figures_(plan.runs().size()) {
   const std::map<std::string, std::string> results = results_by_present_name(plan, folder);
+  // A run that failed says nothing of what the files must hold, so its program can be mended.
+  std::vector<InputWatch::Result> succeeded;
+  for (size_t at = 0; at < figures_.size(); ++at) {
+    const PlannedRun& run = plan.runs()[at];
+    if (!results.contains(run.name)) continue;
+    figures_[at] = figures_in(run, results.at(run.name));
+    if (!figures_[at].has_failed_app && !figures_[at].was_cut_short)
+      succeeded.push_back({&run, results.at(run.name)});
+  }
+  const std::set<std::string> outdated = watch_.outdated(succeeded, options.redo);
   size_t finished = 0, of_other_releases = 0;
   for (size_t at = 0; at < figures_.size(); ++at) {
     const auto result = results.find(plan.runs()[at].name);
-    if (result == results.end()) {
-      to_do_.push_back(at);
-      continue;
-    }
-    ++finished;
-    figures_[at] = figures_in(result->second);
-    if (!app_files_.recall_result(plan.runs()[at], result->second, ending_of(figures_[at].has_failed_app))) {
+    finished += result != results.end() ? 1 : 0;
+    if (result == results.end() || outdated.contains(result->second)) {
       figures_[at] = {};
       to_do_.push_back(at);
       continue;
     }
     const bool is_of_other_release = figures_[at].cells.at("version") != SKEIN_VERSION;
-    if (figures_[at].was_cut_short || (redo && (!figures_[at].counts() || is_of_other_release))) {
+    if (figures_[at].was_cut_short || (options.redo && (!figures_[at].counts() || is_of_other_release))) {
       to_do_.push_back(at);
     } else if (is_of_other_release) {
       ++of_other_releases;
     }
-  }
-  for (const PlannedRun& run : plan.runs()) app_files_.recall_try(run);
-  const std::vector<size_t> spoiled = leave_out_spoiled_runs();
-  to_do_.insert(to_do_.end(), spoiled.begin(), spoiled.end());
-  std::ranges::sort(to_do_);
-  to_do_.erase(std::unique(to_do_.begin(), to_do_.end()), to_do_.end());
-  std::set<const std::set<std::string>*> checked;
-  for (const PlannedRun& run : plan.runs()) {
-    if (!checked.insert(run.commands).second) continue;
-    app_files_.recall_old_tries(run);
-    app_files_.check(run);
   }
   for (const size_t run : to_do_) folder.check_replaceable(plan.runs()[run].name);
   ended_ = figures_.size() - to_do_.size();
@@ -159,10 +162,10 @@ void Sweep::run(const std::vector<Allocation>& allocations) {
     work_at(job, allocations[job]);
     return true;
   });
-  leave_out_spoiled_runs();
   write_tables();
   print_first_notes(notes_on_runs(figures_, plan_.warnings()));
   print_first_notes(notes_on_measures(in_common_units(figures_, measures_)));
+  print_first_line_to_add(unsure_numbers(figures_));
 }
 
 int Sweep::exit_status() const {
@@ -230,11 +233,10 @@ void Sweep::see_through(size_t job, size_t run, const Allocation& allocation, co
 
 RunFigures Sweep::attempt(const PlannedRun& run, const Allocation& allocation, const Release& release,
                           bool& has_started) const {
-  if (recover(run, allocation)) return figures_in(run.name);
+  if (std::optional<RunFigures> recovered = recover(run, allocation)) return std::move(*recovered);
   if (!wait_while([&] { return allocation.state().is_taken; }, "waiting for hosts that have another run"))
     return {};
-  app_files_.check(run);
-  app_files_.note_start(run);
+  watch_.note_start(run);
   const std::string id = new_run_id();
   folder_.note_start(run.name, id);
   std::optional<HostHold> hold;
@@ -254,37 +256,38 @@ RunFigures Sweep::attempt(const PlannedRun& run, const Allocation& allocation, c
 }
 
 // A run that was started before may have ended without its sweep, and on a cluster may still be going.
-bool Sweep::recover(const PlannedRun& run, const Allocation& allocation) const {
+std::optional<RunFigures> Sweep::recover(const PlannedRun& run, const Allocation& allocation) const {
   const std::optional<std::string> id = folder_.started_as(run.name);
   if (!id || !wait_while([&] { return is_running(allocation.client(), *id); },
                          fmt::format("waiting for run {}", *id)))
-    return false;
+    return std::nullopt;
   try {
     Client client = allocation.client();
     const StoredRun stored = client.settle(*id);
-    return is_run_of(client, stored, run) && app_files_.is_current(run) &&
-           collect(run, client, stored, [] {}).cells.contains("folder");
+    if (!is_run_of(client, stored, run) || unfinished(stored) || !watch_.is_current(run)) return std::nullopt;
+    return collect(run, client, stored, [] {});
   } catch (const InputError&) {  // It never started, or is in another store.
-    return false;
+    return std::nullopt;
   } catch (const NotSaved&) {  // Its hosts are gone.
-    return false;
+    return std::nullopt;
   }
 }
 
 RunFigures Sweep::collect(const PlannedRun& run, Client& client, const StoredRun& stored,
                           const Release& release) const {
-  std::optional<RunFigures> if_unfinished = unfinished(stored);
-  app_files_.note_end(run, if_unfinished
-                               ? AppFiles::Ending::kUnfinished
-                               : ending_of(has_failed_app(nlohmann::json::parse(stored.usual().summary))));
-  if (if_unfinished) return std::move(*if_unfinished);
+  if (std::optional<RunFigures> if_unfinished = unfinished(stored)) return std::move(*if_unfinished);
+  const ChangedFiles changed = watch_.note_end(run);
   client.fetch(stored, stored.usual(), folder_.new_draft(run.name), release);
   folder_.keep(run.name);
-  return figures_in(run.name);
+  if (changed.empty()) return figures_in(run, run.name);
+  return {.verdict = "failed",
+          .cells = {{"run", stored.run}, {"reasons", why_left_out(changed)}},
+          .had_other_files = true};
 }
 
-RunFigures Sweep::figures_in(const std::string& name) const {
-  RunFigures figures = read_figures(folder_.result(name), strict_, measures_);
+RunFigures Sweep::figures_in(const PlannedRun& run, const std::string& name) const {
+  RunFigures figures =
+      read_figures(folder_.result(name), run.apps ? run.apps->measures : NamedMeasures{}, strict_, measures_);
   figures.cells["folder"] = SweepFolder::relative_result(name);
   return figures;
 }
@@ -304,7 +307,8 @@ void Sweep::record(size_t job, size_t run, RunFigures figures, RunQueue::Failure
   const std::lock_guard lock(mutex_);
   const auto now = std::chrono::steady_clock::now();
   bool will_retry = false;
-  if (figures.cells.contains("folder") || figures.verdict == "stopped" || was_interrupted()) {
+  const bool has_result = figures.cells.contains("folder") || figures.had_other_files;
+  if (has_result || figures.verdict == "stopped" || was_interrupted()) {
     queue_->finish(job);
   } else {
     will_retry = queue_->fail(job, run, if_failed, now);
@@ -315,13 +319,11 @@ void Sweep::record(size_t job, size_t run, RunFigures figures, RunQueue::Failure
          printable(plan_.describe(plan_.runs()[run])), figures.verdict, reasons.empty() ? "" : "; ",
          printable(reasons));
   // A second try that came to nothing leaves the first in place.
-  if (figures.cells.contains("folder") || !figures_[run].cells.contains("folder"))
-    figures_[run] = std::move(figures);
+  if (has_result || !figures_[run].cells.contains("folder")) figures_[run] = std::move(figures);
   // The larger the tables, the less often they are rewritten, so that they cost each run the same.
   if (now < next_tables_) return;
   next_tables_ = now;
   for (const RunFigures& each : figures_) next_tables_ += 1ms + 20us * each.values.size();
-  leave_out_spoiled_runs();
   try {
     write_tables();
   } catch (const std::exception&) {
@@ -329,27 +331,10 @@ void Sweep::record(size_t job, size_t run, RunFigures figures, RunQueue::Failure
   }
 }
 
-// Returns those that had counted until now.
-std::vector<size_t> Sweep::leave_out_spoiled_runs() {
-  const std::map<std::string, std::string> spoiled = app_files_.spoiled_runs();
-  std::vector<size_t> left_out;
-  for (size_t at = 0; at < figures_.size() && !spoiled.empty(); ++at) {
-    const auto file = spoiled.find(plan_.runs()[at].name);
-    if (file == spoiled.end() || !figures_[at].cells.contains("folder")) continue;
-    const InputError why{
-        fmt::format("\"{}\" changed during the run, so it must be done again. If the command "
-                    "itself writes that file, put it in $SKEIN_OUT",
-                    without_controls(file->second))};
-    remark("{}: {}\n", printable(plan_.describe(plan_.runs()[at])), why.what());
-    figures_[at] = failure(why, 5);
-    left_out.push_back(at);
-  }
-  return left_out;
-}
-
 void Sweep::write_tables() const {
   const std::vector<RunFigures> figures = in_common_units(figures_, measures_);
-  const std::vector<Arm> arms = arms_of(plan_, figures);
+  const std::vector<RunFigures> compared = without_unsure(figures);
+  const std::vector<Arm> arms = arms_of(plan_, compared);
   const std::vector<ComparedSubject> subjects = compare_arms(arms);
   folder_.write_tables({.runs = table_as_csv(plan_, figures),
                         .values = values_as_csv(plan_, figures),

@@ -6,19 +6,23 @@
 #include <mutex>
 
 #include "tools/sweep/allocation.hh"
-#include "tools/sweep/app_files.hh"
+#include "tools/sweep/input_watch.hh"
 #include "tools/sweep/run_figures.hh"
 #include "tools/sweep/run_queue.hh"
 #include "tools/sweep/sweep_folder.hh"
 
 namespace skein {
 
+struct SweepOptions {
+  bool redo = false;    // Finished runs are done again, unless they count and this release made them.
+  bool strict = false;  // A usable run does not count.
+  std::vector<std::string> ignored;  // Patterns for what is not watched in the scenario's folder.
+};
+
 // Does the runs of a plan that its folder lacks, one thread to an allocation, and reports on stderr.
 class Sweep {
  public:
-  // With `redo`, finished runs are done again unless they count and this release made them. With `strict`, a
-  // usable run does not count.
-  Sweep(const SweepPlan& plan, const SweepFolder& folder, bool redo, bool strict = false);
+  Sweep(const SweepPlan& plan, const SweepFolder& folder, const SweepOptions& options);
 
   // Returns once each run has been tried, or after an interrupt. The folder then has the table.
   void run(const std::vector<Allocation>& allocations);
@@ -37,14 +41,13 @@ class Sweep {
   void see_through(size_t job, size_t run, const Allocation& allocation, const Release& release);
   RunFigures attempt(const PlannedRun& run, const Allocation& allocation, const Release& release,
                      bool& has_started) const;
-  bool recover(const PlannedRun& run, const Allocation& allocation) const;
+  std::optional<RunFigures> recover(const PlannedRun& run, const Allocation& allocation) const;
   RunFigures collect(const PlannedRun& run, Client& client, const StoredRun& stored,
                      const Release& release) const;
-  RunFigures figures_in(const std::string& name) const;
+  RunFigures figures_in(const PlannedRun& run, const std::string& name) const;
   void count_hosts(size_t job, size_t answering);
   void give_back(size_t job, size_t run, const Unreachable& why);
   void record(size_t job, size_t run, RunFigures figures, RunQueue::Failure if_failed);
-  std::vector<size_t> leave_out_spoiled_runs();
   void write_tables() const;
 
   const SweepPlan& plan_;
@@ -52,7 +55,7 @@ class Sweep {
   const bool strict_;
   std::deque<size_t> to_do_;
   mutable MeasurePool measures_;
-  mutable AppFiles app_files_;
+  mutable InputWatch watch_;
 
   std::mutex mutex_;  // Guards all below.
   std::optional<RunQueue> queue_;

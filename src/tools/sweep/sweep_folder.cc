@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <sstream>
 
 #include "base/data_folder.hh"
 #include "base/files.hh"
@@ -16,6 +17,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kPending = ".pending";
 constexpr const char* kResultNotes = ".skein.files";
+constexpr const char *kAlone = "alone", *kLogs = "logs";
 constexpr size_t kLongestId = 128;
 constexpr std::string_view kRunRemedy = "move it away, so that the run can be done again";
 constexpr std::string_view kTableRemedy = "move it away, and the same command writes the table again";
@@ -33,7 +35,7 @@ const fs::path& prepared(const fs::path& path) {
 }
 
 std::string notes_in(const fs::path& folder, const fs::path& entry) {
-  constexpr size_t kLongestNotes = 16 << 20;
+  constexpr size_t kLongestNotes = size_t{1} << 30;
   return fs::exists(folder / entry) ? read_data_file(folder, entry, kLongestNotes) : "";
 }
 
@@ -43,9 +45,12 @@ SweepFolder::SweepFolder(const fs::path& path) : path_(prepared(path)), lock_(pa
   if (!lock_.is_held())
     throw InputError(fmt::format("another sweep is using {}; wait for it to end", path_.string()));
   OwnFiles(path_).check(table_entries(), kTableRemedy);
-  for (const char* const entry : {kPending, "runs"}) {
+  const bool is_alone =
+      !has_data_folder(path_, kWatch) && (entries_in(path_).empty() || has_data_folder(path_, "runs"));
+  for (const char* const entry : {kWatch, kPending, "runs"}) {
     if (!has_data_folder(path_, entry)) fs::create_directory(path_ / entry);
   }
+  if (is_alone) note_watched(kAlone, "");
   sync_path(path_);
 }
 
@@ -73,14 +78,6 @@ std::optional<std::string> SweepFolder::started_as(const std::string& name) cons
   return read_data_file(path_, fs::path{kPending} / (name + ".id"), kLongestId);
 }
 
-std::vector<std::string> SweepFolder::started() const {
-  std::vector<std::string> names;
-  for (const fs::path& entry : fs::directory_iterator(path_ / kPending)) {
-    if (entry.extension() == ".id") names.push_back(entry.stem());
-  }
-  return names;
-}
-
 void SweepFolder::note_files(const std::string& name, std::string_view text) const {
   write_data_file(path_, fs::path{kPending} / (name + ".files"), text);
 }
@@ -90,7 +87,11 @@ std::string SweepFolder::files_of_try(const std::string& name) const {
 }
 
 std::string SweepFolder::files_of_result(const std::string& name) const {
-  return notes_in(path_, relative_result(name) / kResultNotes);
+  std::string notes = notes_in(path_, relative_result(name) / kResultNotes);
+  if (!notes.empty()) return notes;
+  // Release 0.3.1 kept them as a try's, so a later try wrote over them.
+  const std::string of_try = files_of_try(name);
+  return !of_try.starts_with('\n') ? "" : started_as(name) ? "lost\n" : of_try;
 }
 
 void SweepFolder::put_notes_into(const fs::path& result, std::string_view text) const {
@@ -100,11 +101,36 @@ void SweepFolder::put_notes_into(const fs::path& result, std::string_view text) 
   OwnFiles(result).replace(std::vector<std::string>{kResultNotes}, draft.path(), kRunRemedy);
 }
 
-void SweepFolder::note_files_of_result(const std::string& name, std::string_view text) const {
-  put_notes_into(result(name), text);
+void SweepFolder::note_watched(const std::string& name, std::string_view text) const {
+  write_data_file(path_, fs::path{kWatch} / name, text);
 }
 
-void SweepFolder::forget_files_of_try(const std::string& name) const { fs::remove(pending(name + ".files")); }
+std::string SweepFolder::watched(const std::string& name) const {
+  return notes_in(path_, fs::path{kWatch} / name);
+}
+
+bool SweepFolder::has_folder_to_itself(const fs::path& path) {
+  std::error_code none;
+  return fs::exists(path / kWatch / kAlone, none);
+}
+
+std::set<std::string> SweepFolder::logs_of(const fs::path& path) try {
+  std::set<std::string> logs;
+  std::istringstream text{notes_in(path, fs::path{kWatch} / kLogs)};
+  for (std::string log; std::getline(text, log, '\0');) logs.insert(log);
+  return logs;
+} catch (const std::exception&) {
+  return {};
+}
+
+void SweepFolder::note_logs(std::set<std::string> logs) const {
+  const std::set<std::string> known = logs_of(path_);
+  if (std::ranges::includes(known, logs)) return;
+  logs.insert(known.begin(), known.end());
+  std::string text;
+  for (const std::string& log : logs) text += log + '\0';
+  note_watched(kLogs, text);
+}
 
 void SweepFolder::check_replaceable(const std::string& name) const {
   if (!has_data_folder(path_, relative_result(name)) && !fs::exists(result(name))) return;
@@ -124,7 +150,7 @@ void SweepFolder::keep(const std::string& name) const {
   fs::rename(pending(name), result(name));
   sync_path(path_ / "runs");
   fs::remove(pending(name + ".id"));
-  forget_files_of_try(name);
+  fs::remove(pending(name + ".files"));
   remove_tree(pending(name + ".old"));
 }
 

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,16 +18,26 @@ struct SweepTables {
 // someone else's, so no link in it is followed.
 //
 //   runs/NAME/              a finished run's result, which appears whole or not at all
-//   runs/NAME/.skein.files  what AppFiles noted of the try that gave that result
+//   runs/NAME/.skein.files  the FileNotes of the try that gave that result
 //   .pending/NAME.id        the id under which a try was started, written before it starts
-//   .pending/NAME.files     what AppFiles noted of that try. Release 0.3.1 left a result's notes here too
+//   .pending/NAME.files     the FileNotes of that try. Release 0.3.1 left a result's notes here too
 //   .pending/NAME/          a result that is being written
+//   .skein.watch/ID         a FileList
+//   .skein.watch/NAME       FileNotes for an earlier release's result, from when this one first met it
+//   .skein.watch/logs       the paths of the files that have had the command's own output
+//   .skein.watch/alone      says that the folder held nothing before the sweep
 //   sweep.csv, sweep-values.csv, sweep-means.csv, sweep.html
 class SweepFolder {
  public:
   // Throws InputError if it holds something else, or another sweep is using it.
   explicit SweepFolder(const std::filesystem::path& path);
 
+  static constexpr const char* kWatch = ".skein.watch";
+  // These two take any folder, and do not throw.
+  static bool has_folder_to_itself(const std::filesystem::path& path);
+  static std::set<std::string> logs_of(const std::filesystem::path& path);
+
+  const std::filesystem::path& path() const { return path_; }
   static std::filesystem::path relative_result(const std::string& name) {
     return std::filesystem::path{"runs"} / name;
   }
@@ -36,15 +47,14 @@ class SweepFolder {
 
   void note_start(const std::string& name, const std::string& id) const;
   std::optional<std::string> started_as(const std::string& name) const;
-  // The names of all that have an id and no result of it yet.
-  std::vector<std::string> started() const;
   void note_files(const std::string& name, std::string_view text) const;
   // Empty if nothing was noted.
   std::string files_of_try(const std::string& name) const;
   std::string files_of_result(const std::string& name) const;
-  // For a result that has none.
-  void note_files_of_result(const std::string& name, std::string_view text) const;
-  void forget_files_of_try(const std::string& name) const;
+  void note_watched(const std::string& name, std::string_view text) const;
+  std::string watched(const std::string& name) const;
+  // Adds to them. For one thread at a time.
+  void note_logs(std::set<std::string> logs) const;
 
   // Throws InputError if the user has changed or added to the result that the run has.
   void check_replaceable(const std::string& name) const;

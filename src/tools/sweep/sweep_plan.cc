@@ -7,9 +7,10 @@
 #include <sstream>
 
 #include "base/errors.hh"
-#include "model/scenario/environment.hh"
+#include "base/text.hh"
 #include "model/topology/sky_check.hh"
 #include "tools/client/working_folder.hh"
+#include "tools/sweep/file_list.hh"
 
 namespace skein {
 namespace {
@@ -27,13 +28,21 @@ std::string what_runs(std::string_view scenario) {
   return text.str();
 }
 
-// Only the variables that it uses are added, so that runs can share it.
-std::string script_of(const App& app, const Scenario& scenario) {
-  std::string script = fmt::format("{}\n{}", app.exports, app.command);
-  for (const auto& [name, value] : scenario_variables(scenario, app.endpoint)) {
-    if (script.find(name) != std::string::npos) script.insert(0, export_command(name, value));
+PlannedApps planned_apps(const Scenario& scenario, const std::filesystem::path& folder) {
+  PlannedApps planned;
+  for (const App& app : scenario.apps) {
+    if (!app.measures.empty()) planned.measures[app.name] = app.measures;
+    for (const std::string& input : app.inputs) {
+      std::error_code out_of_reach;
+      if (!planned.inputs.insert(listed_path(folder, input)).second || exists(folder / input, out_of_reach))
+        continue;
+      throw InputError(
+          fmt::format("{}: inputs: there is no {} on this machine; give a path from the scenario's "
+                      "folder, or a whole one",
+                      app.name, without_controls((folder / input).string())));
+    }
   }
-  return script;
+  return planned;
 }
 
 void check_sky_of(const Scenario& scenario, bool is_later_seed) try {
@@ -65,7 +74,10 @@ ScenarioBundle PlannedRun::bundle() const {
 
 SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& overrides,
                      std::vector<GridAxis> axes, const std::vector<uint64_t>& seeds, bool offline)
-    : origin_(scenario.filename()), working_folder_(working_folder_of(scenario)), axes_(std::move(axes)) {
+    : origin_(scenario.filename()),
+      file_(std::filesystem::absolute(scenario)),
+      working_folder_(working_folder_of(scenario)),
+      axes_(std::move(axes)) {
   for (const std::string& set : overrides.sets) origin_ += " --set " + set;
   if (overrides.scale != 1) origin_ += fmt::format(" --scale {}", overrides.scale);
   if (offline) origin_ += " --offline";
@@ -94,11 +106,8 @@ void SweepPlan::add(const LoadedScenario& loaded, const std::vector<std::string>
                                  describe(runs_[twin->second]), describe(run)));
   }
   for (const auto& [path, text] : loaded.bundle) run.files[path] = &*texts_.insert(text).first;
-  std::set<std::string> commands;
-  for (const App& app : loaded.scenario.apps) {
-    if (!offline) commands.insert(script_of(app, loaded.scenario));
-  }
-  run.commands = &*commands_.insert(std::move(commands)).first;
+  if (!offline && !loaded.scenario.apps.empty())
+    run.apps = std::make_shared<PlannedApps>(planned_apps(loaded.scenario, working_folder_));
   warnings_.insert(loaded.scenario.warnings.begin(), loaded.scenario.warnings.end());
   if (runs_.empty()) name_ = loaded.scenario.name;
   runs_.push_back(std::move(run));

@@ -2,9 +2,11 @@
 
 #include <filesystem>
 #include <map>
+#include <memory>
 #include <set>
 
 #include "model/scenario/load.hh"
+#include "tools/sweep/app_measures.hh"
 #include "tools/sweep/grid.hh"
 
 namespace skein {
@@ -13,13 +15,18 @@ namespace skein {
 // so a result under this name is a result of this very run.
 std::string run_name(const LoadedScenario& loaded, bool offline);
 
+// What a run's applications tell the sweep.
+struct PlannedApps {
+  std::set<std::string> inputs;  // As ListedFile has paths.
+  NamedMeasures measures;
+};
+
 struct PlannedRun {
   std::vector<std::string> values;  // One for each axis.
   uint64_t seed = 0;
   std::string name;
   std::map<std::string, const std::string*> files;  // Held by the plan.
-  const std::set<std::string>* commands =
-      nullptr;  // Its applications', with their variables. Held by the plan.
+  std::shared_ptr<const PlannedApps> apps;          // Null if none will run.
 
   ScenarioBundle bundle() const;
 };
@@ -37,6 +44,7 @@ class SweepPlan {
   const std::string& name() const { return name_; }
   // The scenario's file, with the overrides that all runs share.
   const std::string& origin() const { return origin_; }
+  const std::filesystem::path& file() const { return file_; }
   // Where its applications start.
   const std::filesystem::path& working_folder() const { return working_folder_; }
   const std::vector<GridAxis>& axes() const { return axes_; }
@@ -52,12 +60,11 @@ class SweepPlan {
   void add(const LoadedScenario& loaded, const std::vector<std::string>& values, bool offline);
 
   std::string name_, origin_;
-  std::filesystem::path working_folder_;
+  std::filesystem::path file_, working_folder_;
   std::vector<GridAxis> axes_;
   std::vector<PlannedRun> runs_;
   std::set<std::string> warnings_;
   std::map<std::string, size_t> run_named_;
-  std::set<std::set<std::string>> commands_;
   std::set<std::string> texts_;  // Runs share their large input files.
 };
 

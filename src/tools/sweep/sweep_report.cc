@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "results/report/page.hh"
 #include "tools/sweep/measure_notes.hh"
@@ -116,10 +117,11 @@ class SweepPage {
     // An application's settings, which it may print beside its results, go last.
     std::vector<const ComparedMeasure*> measures;
     for (const ComparedMeasure& compared : subject) measures.push_back(&compared);
-    if (first.kind == Measure::Kind::kApplication) {
+    if (first.is_of_app()) {
       if (app_measures_ < kMostAppMeasuresShown)
-        std::stable_partition(measures.begin(), measures.end(),
-                              [&](const auto* each) { return !is_constant(*each, arms_); });
+        std::stable_partition(measures.begin(), measures.end(), [&](const auto* each) {
+          return each->measure->kind == Measure::Kind::kNamed || !is_constant(*each, arms_);
+        });
       measures.resize(
           std::min({measures.size(), kMostAppMeasuresShown - app_measures_, kMostAppMeasuresShown / 2}));
       app_measures_ += measures.size();
@@ -197,21 +199,58 @@ std::string unread_notes(std::span<const std::string> notes) {
   return notes.size() > kMostUnfolded ? html + "</details>" : html;
 }
 
+// A file at a time, as far as the page has room.
+std::string unsure_section(std::span<const UnsureNumber* const> numbers) {
+  constexpr size_t kMostListed = 2000;
+  if (numbers.empty()) return "";
+  std::string html =
+      R"(<section id="unsure"><h2>Numbers with no mean</h2><p class="note">Their means would be )"
+      "guesses. If each row is a sample, add the line to the application in the scenario, and give the same "
+      "command "
+      "again: no run is repeated. Several entries go in one list. <code>skip</code> leaves out rows, such as "
+      "a "
+      "total, and <code>failure</code> names what keeps a run from counting.</p>\n";
+  for (auto begin = numbers.begin(); begin != numbers.end();) {
+    if (std::cmp_greater(begin - numbers.begin(), kMostListed))
+      return html +
+             fmt::format(R"(<p class="note">{} more are not listed.</p></section>)", numbers.end() - begin);
+    const std::string& file = (*begin)->file;
+    const auto end =
+        std::find_if(begin, numbers.end(), [&](const UnsureNumber* each) { return each->file != file; });
+    html += fmt::format(
+        "<details{}><summary>{}</summary><table><thead><tr><th>number<th>why<th>line to add<tbody>\n",
+        std::cmp_less_equal(end - begin, kMostMeasuresUnfolded) ? " open" : "", html_text(file));
+    for (; begin != end; ++begin) {
+      html += fmt::format("<tr><td>{}<td>{}<td><code>{}</code>\n", html_text((*begin)->name),
+                          html_text((*begin)->doubt), html_text((*begin)->line));
+    }
+    html += "</table></details>\n";
+  }
+  return html + "</section>\n";
+}
+
 }  // namespace
 
 std::string sweep_report(const SweepPlan& plan, std::span<const RunFigures> figures,
                          std::span<const Arm> arms, std::span<const ComparedSubject> subjects) {
   SweepPage page(plan, arms);
+  const std::vector<const UnsureNumber*> numbers = unsure_numbers(figures);
+  const std::string unsure = unsure_section(numbers);
+  const std::string pointer =
+      numbers.empty() ? ""
+                      : fmt::format(R"(<p class="note"><a href="#unsure">Numbers with no mean</a>: {}.</p>)",
+                                    numbers.size());
   const auto valid = std::ranges::count_if(figures, &RunFigures::counts);
-  return fill_page(web_assets().at("sweep.html"), {{"state", valid == std::ssize(figures) ? "valid" : "late"},
-                                                   {"name", html_text(plan.name())},
-                                                   {"origin", html_text(plan.origin())},
-                                                   {"valid", fmt::to_string(valid)},
-                                                   {"runs", fmt::to_string(figures.size())},
-                                                   {"unread", unread_notes(reasons_for_leaving_out(arms)) +
-                                                                  unread_notes(notes_on_runs(figures)) +
-                                                                  unread_notes(notes_on_measures(figures))},
-                                                   {"sections", page.verdicts() + page.subjects(subjects)}});
+  return fill_page(
+      web_assets().at("sweep.html"),
+      {{"state", valid == std::ssize(figures) ? "valid" : "late"},
+       {"name", html_text(plan.name())},
+       {"origin", html_text(plan.origin())},
+       {"valid", fmt::to_string(valid)},
+       {"runs", fmt::to_string(figures.size())},
+       {"unread", unread_notes(reasons_for_leaving_out(arms)) + unread_notes(notes_on_runs(figures)) +
+                      unread_notes(notes_on_measures(figures)) + pointer},
+       {"sections", page.verdicts() + page.subjects(subjects) + unsure}});
 }
 
 }  // namespace skein

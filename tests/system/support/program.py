@@ -98,6 +98,8 @@ class Skein:
         return self.start(*arguments, stdin=stdin).wait(expect, timeout)
 
     def start(self, *arguments, stdin=""):
+        if arguments[0] == "sweep":  # It watches the scenario's folder, where the tests keep files too.
+            arguments += ("--ignore", "commands", "--ignore", "disk-*.synced")
         return self.spawn([*self.prefix, PROGRAM, *arguments], arguments[0].strip("-"), stdin=stdin)
 
     def spawn(self, argv, label, stdin="", kind=Command):

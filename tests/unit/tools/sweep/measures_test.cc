@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 #include <zlib.h>
 
+#include "base/errors.hh"
 #include "base/files.hh"
+#include "model/scenario/load.hh"
 #include "support/scratch_folder.hh"
 #include "tools/sweep/app_measures.hh"
 #include "tools/sweep/comparison.hh"
@@ -23,14 +25,50 @@ Numbers by_label(const Measurements& measurements) {
   return numbers;
 }
 
+std::optional<double> mean_of(const AppMeasurements& found, const std::string& name) {
+  for (const auto& [measure, value] : found.measurements) {
+    if (measure.name == name) return value;
+  }
+  return std::nullopt;
+}
+
 class Measures : public testing::Test {
  protected:
-  AppMeasurements of_file(const std::string& name, std::string_view bytes) {
+  // `line` is the application's `measures`.
+  AppMeasurements of_file(const std::string& name, std::string_view bytes, const std::string& line = "") {
     std::filesystem::remove_all(result_.path() / "apps");
     std::filesystem::create_directories(result_.path() / "apps/a");
     write_file(result_.path() / "apps/a.out", "printed 1\n");
     write_file(result_.path() / "apps/a" / name, bytes);
-    return measure_apps(result_.path());
+    if (line.empty()) return measure_apps(result_.path(), {});
+    const Scenario scenario = scenario_from_toml(R"(
+        shells = [{ name = "s", altitude = "1000 km", inclination = 60, planes = 4, per_plane = 4 }]
+        endpoints = [{ name = "e", lat = 0, lon = 0 }]
+        [[apps]]
+        on = "e"
+        command = "true"
+        )" + line);
+    return measure_apps(result_.path(), {{"a", scenario.apps.at(0).measures}});
+  }
+
+  AppMeasurements told(const std::string& name, std::string_view bytes, const std::string& keys) {
+    return of_file(name, bytes, fmt::format("measures = [{{ file = '{}', {} }}]", name, keys));
+  }
+
+  // With the line that the page offers for that number.
+  AppMeasurements as_offered(const std::string& name, std::string_view bytes, const std::string& number) {
+    const std::vector<UnsureNumber> unsure = of_file(name, bytes).unsure;
+    const auto offer = std::ranges::find(unsure, number, &UnsureNumber::name);
+    EXPECT_TRUE(offer != unsure.end()) << bytes;
+    return offer == unsure.end() ? AppMeasurements{} : of_file(name, bytes, offer->line);
+  }
+
+  // It has none of its own accord, and the page says so.
+  void expect_no_mean(const std::string& name, const std::string& bytes, const std::string& number) {
+    const AppMeasurements found = of_file(name, bytes);
+    EXPECT_FALSE(mean_of(found, number)) << bytes;
+    EXPECT_TRUE(std::ranges::count(found.unsure, number, &UnsureNumber::name) > 0 || !found.unread.empty())
+        << bytes;
   }
 
   Numbers numbers_in(const std::string& name, std::string_view bytes) {
@@ -93,29 +131,92 @@ TEST_F(Measures, AShortTransfersTimeIsNotRoundedToIntervals) {
   EXPECT_DOUBLE_EQ(numbers.at("all pairs|packets lost|%"), 100.0 / 3);
 }
 
-TEST_F(Measures, JsonGivesEachNumberByItsPath) {
-  EXPECT_EQ(
-      numbers_in(
-          "r.json",
-          R"({"end": {"bps": 5e6, "ok": true, "at": "10.0.0.1", "s": "7"}, "steps": [{"ms": 1}, {"ms": 4}]})"),
-      (Numbers{{"a/r.json|end.bps|", 5e6}, {"a/r.json|end.s|", 7}, {"a/r.json|steps.ms|", 2.5}}));
-  EXPECT_EQ(numbers_in("r.jsonl", "\xef\xbb\xbf{\"x\": 1}\r\n{\"x\": 2}\r\n"),
-            (Numbers{{"a/r.jsonl|x|", 1.5}}));
+TEST_F(Measures, JsonGivesEachNumberThatComesOnceByItsPath) {
+  const std::string report =
+      R"({"end": {"bps": 5e6, "ok": true, "at": "10.0.0.1", "s": "7", "streams": [{"n": 2}]},
+                                 "cookie": "3ijwl4hm", "steps": [{"ms": 1}, {"ms": 4}]})";
+  EXPECT_EQ(numbers_in("r.json", report),
+            (Numbers{{"a/r.json|end.bps|", 5e6}, {"a/r.json|end.s|", 7}, {"a/r.json|end.streams.n|", 2}}));
+  const std::vector<UnsureNumber> unsure = of_file("r.json", report).unsure;
+  ASSERT_EQ(unsure.size(), 1);
+  EXPECT_EQ(unsure[0].line, R"(measures = [{ file = "r.json", pointer = "/steps/*/ms" }])");
+  EXPECT_EQ(mean_of(as_offered("r.json", report, "steps.ms"), "steps.ms"), 2.5);
   EXPECT_EQ(numbers_in("r.json", "12"), (Numbers{{"a/r.json|value|", 12}}));
+  EXPECT_EQ(numbers_in("r.json", R"({"a.b": 1, "a": {"b": 2}})"),
+            (Numbers{{"a/r.json|/a.b|", 1}, {"a/r.json|/a/b|", 2}}));
 }
 
-TEST_F(Measures, ATableGivesTheMeanOfEachColumnOfNumbers) {
+TEST_F(Measures, JsonRowsThatAreAllNumbersAreATable) {
+  for (const char* text : {"\xef\xbb\xbf{\"x\": 1}\r\n{\"x\": 2}\r\n", R"([{"x": 1}, {"x": 2}])"})
+    EXPECT_EQ(numbers_in("r.jsonl", text), (Numbers{{"a/r.jsonl|x|", 1.5}}));
+  for (const char* text :
+       {R"({"x": 1} {"x": 2, "sum": 1})", R"({"x": 1} {})", R"({"x": 1} 3)", R"({"x": 1} {"x": null})",
+        R"({"x": [1, 2]} {"x": [3]})", R"([{"x": 1}, {"x": 2}, []])"})
+    expect_no_mean("r.json", text, "x");
+}
+
+TEST_F(Measures, APointerTakesAnEntryEveryEntryOrAnyKey) {
+  const std::string text =
+      R"({"by": {"a": {"n": 1}, "b": {"n": 3}, "all": {"n": 4}}, "l": [5, 7], "a/b~\"": [1, 3]})";
+  EXPECT_EQ(mean_of(told("r.log", text, "pointer = '/l/1'"), "l.1"), 7);
+  EXPECT_EQ(mean_of(told("r.log", text, "pointer = '/by/*/n', skip = 'all'"), "by.n"), 2);
+  EXPECT_EQ(mean_of(as_offered("r.json", text, "a/b~\""), "a/b~\""), 2);
+  for (const char* wrong : {"pointer = '/l'", "pointer = '/l/2'", "pointer = '/by/c'"})
+    EXPECT_THAT(told("r.json", text, wrong).unread, ElementsAre(HasSubstr("no mean"))) << wrong;
+}
+
+TEST_F(Measures, AnEntryThatFindsNothingSaysSo) {
+  EXPECT_THAT(told("t.csv", "a,b\n1,2\n", "column = 'c'").unread, ElementsAre(HasSubstr(R"(only "a", "b")")));
+  EXPECT_THAT(told("t.csv", "a,b\n1,2\n", "column = 'a', failure = 'c'").unread,
+              ElementsAre(HasSubstr("`failure`")));
+  EXPECT_THAT(of_file("t.csv", "a\n1\n", "measures = [{ file = 'u.csv', column = 'a' }]").unread,
+              ElementsAre(HasSubstr("no such file")));
+  EXPECT_EQ(mean_of(of_file("t7.dat", "a\n1\n3\n", "measures = [{ file = 't*.dat', column = 'a' }]"), "a"),
+            2);
+  for (const char* keys : {"column = 'a', line = 'a'", "pointer = 'a'", "pointer = '/~2'", "skip = 'a'"})
+    EXPECT_THROW(told("t.csv", "", keys), InputError) << keys;
+}
+
+TEST_F(Measures, AnErrorAtTheTopOfJsonIsQuoted) {
+  const std::string refused = R"({"start": {}, "intervals": [], "error": "unable to connect"})";
+  for (const std::string& text : {refused, refused + "\niperf3: error\n", R"({"n": 1} )" + refused})
+    EXPECT_THAT(of_file("i.json", text).failures,
+                ElementsAre(R"(a/i.json reports error: "unable to connect")"));
+  EXPECT_THAT(of_file("i.json", R"({"error": {"code": 7}})").failures,
+              ElementsAre(HasSubstr(R"({"code":7})")));
+  EXPECT_THAT(told("i.json", refused, "failure = '/other'").failures, testing::SizeIs(1));
+  EXPECT_THAT(told("i.json", refused, "failure = ''").failures, testing::IsEmpty());
+  for (const std::string none : {"null", "false", "0", "\"\"", "[]", "{}"})
+    EXPECT_THAT(of_file("i.json", R"({"in": {"error": "x"}, "error": )" + none + "}").failures,
+                testing::IsEmpty());
+}
+
+TEST_F(Measures, AnyOtherFailureCanBeNamed) {
+  for (const auto& [name, good, bad, keys] : std::vector<std::array<std::string, 4>>{
+           {"q.json", R"({"p": [{"rtt": 1, "fehler": null}]})", R"({"p": [{"fehler": "weg"}]})",
+            "failure = 'fehler'"},
+           {"q.log", R"({"p": [{"rtt": 1}]})", R"({"p": [{"fehler": "weg"}]})", "failure = '/p/*/fehler'"},
+           {"q.csv", "rtt,fehler\n1,\n2,0\n", "rtt,fehler\n1,\n,weg\n", "column = 'rtt', failure = 'fehler'"},
+           {"q.txt", "rtt 1\n", "rtt 1\nProbe 2 ist weg\n", "line = 'rtt', failure = 'ist weg'"}}) {
+    EXPECT_THAT(told(name, good, keys).failures, testing::IsEmpty()) << good;
+    EXPECT_THAT(told(name, bad, keys).failures, ElementsAre(HasSubstr("weg"))) << bad;
+  }
+}
+
+TEST_F(Measures, ATableThatIsAllNumbersGivesTheMeanOfEachColumn) {
   const Numbers expected{{"a/t.csv|ms|", 2}, {"a/t.csv|size (B)|", 10}};
-  EXPECT_EQ(numbers_in("t.csv", "host,ms,size (B)\nh1,1.5,10\nh2,2.5,10\n"), expected);
-  EXPECT_EQ(numbers_in("t.csv", "\xef\xbb\xbfhost;ms;size (B)\r\nh1;1,5;10\r\nh2;2,5;10\r\n"), expected);
-  EXPECT_EQ(numbers_in("t.tsv", "# made by a\n\nhost\tms\tsize (B)\nh1\t2\t10\n").size(), 2);
+  for (const char* text :
+       {"ms,size (B)\n1.5,10\n2.5,10\n", "\xef\xbb\xbfms;size (B)\r\n1,5;10\r\n2,5;10\r\n",
+        "ms,size (B),\n1.5,10,\n2.5,10,\n", "# made by a\n\nhost\tms\tsize (B)\nh1\t2\t10\n"})
+    EXPECT_EQ(numbers_in("t.csv", text), expected) << text;
   EXPECT_EQ(numbers_in("t.csv", "load time\n1\n2\n"), (Numbers{{"a/t.csv|load time|", 1.5}}));
 }
 
-TEST_F(Measures, TextGivesEachLineThatIsANameAndANumber) {
-  EXPECT_EQ(numbers_in("s.txt", "stalls=3\nstalls = 5\nload time: 1.5 s\np99 -2e-3\ndone\n"),
+TEST_F(Measures, TextGivesEachNameThatComesOnceWithANumber) {
+  EXPECT_EQ(numbers_in("s.txt", "stalls=4\nrtt 1\nrtt 2\nload time: 1.5 s\np99 -2e-3\nalgo: bbr\n"),
             (Numbers{{"a/s.txt|stalls|", 4}, {"a/s.txt|load time|s", 1.5}, {"a/s.txt|p99|", -0.002}}));
   EXPECT_EQ(numbers_in("score", "0.5\n"), (Numbers{{"a/score|value|", 0.5}}));
+  EXPECT_EQ(numbers_in("score", "# in ms\n1\n2\n"), (Numbers{{"a/score|value|", 1.5}}));
   EXPECT_EQ(numbers_in("x.pcap", "1\n"), Numbers{});
   EXPECT_THAT(of_file("x.log", "1\n").other_files, ElementsAre("a/x.log"));
 }
@@ -126,24 +227,31 @@ TEST_F(Measures, AUnitMayTouchItsNumberAndUnitsOfOneKindAreConverted) {
                                                {"q.CSV", "peer;rtt\na;40 ms\nb;0,06s\n"},
                                                {"q.txt", "rtt 40ms\nrtt = 0.06 secs\n"},
                                                {"q.json", R"({"rtt": ["40ms", "0.06s"]})"}})
-    EXPECT_EQ(numbers_in(name, bytes), (Numbers{{"a/" + name + "|rtt|ms", 50}}));
-  EXPECT_EQ(numbers_in("r", "rate 500 Kbits/sec\nrate 1.5 Mbits/sec\n"),
+    EXPECT_EQ(by_label(as_offered(name, bytes, "rtt").measurements),
+              (Numbers{{"a/" + name + "|rtt|ms", 50}}));
+  EXPECT_EQ(by_label(as_offered("r", "rate 500 Kbits/sec\nrate 1.5 Mbits/sec\n", "rate").measurements),
             (Numbers{{"a/r|rate|Kbits/sec", 1000}}));
 }
 
-TEST_F(Measures, WhatMayBeANumberIsNeverLeftOutInSilence) {
-  for (const auto& [name, bytes, shown] :
-       std::vector<std::array<std::string, 3>>{{"q.csv", "n,rtt\n1,40\n1,timeout\n", "timeout"},
-                                               {"q.csv", "n,rtt\n1,<1ms\n", "<1ms"},
-                                               {"q.csv", "n,rtt\n1,950\n1,\"1,234\"\n", "1,234"},
-                                               {"q.tsv", "n\trtt\n1\t1m30s\n", "1m30s"},
-                                               {"q.txt", "n 1\nrtt: timed out\nrtt: 40\n", "timed out"},
-                                               {"q.txt", "n 1\nrtt 40\nrtt lost\n", "lost"},
-                                               {"q.txt", "n 1\nrtt 1,5 s\n", "1,5"},
-                                               {"q.txt", "n 1\n64 bytes from a: 3 ms\n", "64 bytes"},
-                                               {"q.json", R"({"n": 1, "rtt": [40, "lost"]})", "lost"}}) {
-    const AppMeasurements found = of_file(name, bytes);
-    EXPECT_EQ(by_label(found.measurements), (Numbers{{"a/" + name + "|n|", 1}})) << bytes;
+TEST_F(Measures, AWordAmongNumbersLeavesNoMeanEvenIfTheyAreNamed) {
+  for (const auto& [name, bytes, keys, shown] : std::vector<std::array<std::string, 4>>{
+           {"q.csv", "n,rtt\n1,40\n1,timeout\n", "column = 'rtt'", "timeout"},
+           {"q.csv", "n,rtt\n1,<1ms\n", "column = 'rtt'", "<1ms"},
+           {"q.csv", "n,rtt\n1,950\n1,\"1,234\"\n", "column = 'rtt'", "1,234"},
+           {"q.tsv", "n\trtt\n1\t1m30s\n", "column = 'rtt'", "1m30s"},
+           {"q.csv", "rtt\n40\n3 timeout\n", "column = 'rtt'", "timeout"},
+           {"q.txt", "rtt: timed out\nrtt: 40\n", "line = 'rtt'", "timed out"},
+           {"q.txt", "rtt 40\nrtt lost\n", "line = 'rtt'", "lost"},
+           {"q.txt", "rtt 1,5 s\n", "line = 'rtt'", "1,5"},
+           {"q.txt", "rtt: timeout after 1000 ms\nrtt: 40 ms\n", "line = 'rtt'", "timeout"},
+           {"q.txt", "rtt 40 ms\nrtt 900 ms after 2 tries\n", "line = 'rtt'", "after"},
+           {"q.txt", "rtt=40ms loss=0\n", "line = 'rtt'", "loss"},
+           {"q.txt", "rtt=3,loss=4\n", "line = 'rtt'", "loss"},
+           {"q.txt", "rtt=3; loss=4\n", "line = 'rtt'", "loss"},
+           {"q.json", R"({"n": 1, "rtt": [40, "lost"]})", "pointer = '/rtt/*'", "lost"}}) {
+    expect_no_mean(name, bytes, "rtt");
+    const AppMeasurements found = told(name, bytes, keys + ", skip = ''");
+    EXPECT_FALSE(mean_of(found, "rtt")) << bytes;
     EXPECT_THAT(found.unread, ElementsAre(testing::AllOf(HasSubstr(name), HasSubstr(shown))));
   }
 }
@@ -155,9 +263,8 @@ TEST_F(Measures, ATablesHeaderAndSeparatorAreFoundAsAPersonWould) {
            {"t.csv", "# by a\n# host,n,ms\na,1,40\nb,3,50\n"},
            {"t.tsv", "host (a, b)\tn\tms\na\t1\t40\nb\t3\t50\n"},
            {"t.csv", "at,n,ms\n\"12:00:00,250\",1.0,40.0\n\"12:00:01,250\",3.0,50.0\n"}}) {
-    EXPECT_EQ(by_label(of_file(name, bytes).measurements),
-              (Numbers{{"a/" + name + "|n|", 2}, {"a/" + name + "|ms|", 45}}))
-        << bytes;
+    EXPECT_EQ(mean_of(as_offered(name, bytes, "n"), "n"), 2) << bytes;
+    EXPECT_EQ(mean_of(as_offered(name, bytes, "ms"), "ms"), 45) << bytes;
   }
   EXPECT_EQ(numbers_in("t.csv", ",mean,50%\nrtt,42,40\n"),
             (Numbers{{"a/t.csv|mean|", 42}, {"a/t.csv|50%|", 40}}));
@@ -167,14 +274,12 @@ TEST_F(Measures, ATablesHeaderAndSeparatorAreFoundAsAPersonWould) {
                                                                 {"a/t.csv|value (column 4)|", 4}}));
 }
 
-TEST_F(Measures, ARowThatIsNoSampleIsNeverAveraged) {
+TEST_F(Measures, ATableThatCannotBeReadSurelyIsLeftOut) {
   for (const auto& [bytes, reason] : std::vector<std::array<std::string, 2>>{
            {"10.0.0.1,5001,130000\n10.0.0.1,5001,120000\n", "name its columns"},
            {"a,40ms\nb,50ms\n", "name its columns"},
            {"host,n\na,1\nb,3\nTotal,4\n", "total"},
-           {"try,rtt\n1,10\n2,20\nAverage,15\nMax,20\n", "statistic"},
-           {",rtt\ncount,1000\nmean,15\nstd,7\n", "statistic"},
-           {"d\xe9lai,x\n5,1\n", "UTF-8"},
+           {"d\xe9lai\n5\n", "UTF-8"},
            {"host;n\na;1,200\nb;800\n", "could be"},
            {"host;n\na;1.234\nb;987\n", "could be"},
            {"n,ms,lost\n1,40,0\n1,4", "cut short"}}) {
@@ -184,19 +289,37 @@ TEST_F(Measures, ARowThatIsNoSampleIsNeverAveraged) {
   }
 }
 
-TEST_F(Measures, ARowOfTotalsIsFoundWhereverItsLabelIs) {
-  for (const char* text :
-       {",flow,n\n0,a,1\n1,b,3\n2,Total,4\n", "seed,flow,n\n1,total,4\n1,a,1\n1,b,3\n",
-        "id,flow,n\n1,a,1\n2,b,3\n,max,3\n", "type,name,n\nGET,/a,1\n,Aggregated,1\n",
-        "flow,n\na,1\nb,3\nAll,4\n", "flow,n\na,1\nb,3\n[SUM],4\n", "n,flow\n1,\n3,\n4,sum\n",
-        "flow,n\na,1\nb,3\nTotal bytes,4\n", "flow,n\na,1\nb,3\nflows_total,4\n"}) {
-    const AppMeasurements found = of_file("t.csv", text);
-    EXPECT_THAT(found.measurements, testing::IsEmpty()) << text;
-    EXPECT_THAT(found.unread, ElementsAre(HasSubstr("total"))) << text;
+TEST_F(Measures, NoTotalOrStatisticIsAveragedWhateverItIsCalled) {
+  for (const auto& [text, label] : std::vector<std::array<std::string, 2>>{
+           {",flow,n\n0,a,1\n1,b,3\n2,Total,4\n", "'Total'"},
+           {"flow,n\na,1\nb,3\nTotal,4\n", "'Total'"},
+           {"seed,flow,n\n1,total,4\n1,a,1\n1,b,3\n", "'total'"},
+           {"id,flow,n\n1,a,1\n2,b,3\n,max,3\n", "'max'"},
+           {"type,name,n\nGET,/a,2\n,Aggregated,1\n", "'Aggregated'"},
+           {"flow,n\na,1\nb,3\nAll,4\n", "'All'"},
+           {"flow,n\na,1\nb,3\n[SUM],4\n", "'[SUM]'"},
+           {"n,flow\n1,\n3,\n4,sum\n", "'sum'"},
+           {"flow,n\na,1\nb,3\nTotal bytes,4\n", "'Total bytes'"},
+           {"flow,n\na,1\nb,3\nflows_total,4\n", "'flows_total'"},
+           {"flow;n\na;1\nb;3\nSumme;4\n", "'Summe'"},
+           {"try,n\n1,1\n2,3\nAverage,2\nMax,3\n", "['Average', 'Max']"},
+           {",n\ncount,1000\nmean,2\nstd,7\n", "['count', 'std']"},
+           {"seq,n\n1,1\n2,3\np99,600\n", "'p99'"},
+           {"seq,n\n1,1\n2,3\n95th percentile,600\n", "'95th percentile'"},
+           {"seq,n\n1,1\n2,3\n99%,600\n", "'99%'"}}) {
+    expect_no_mean("t.csv", text, "n");
+    EXPECT_EQ(mean_of(told("t.csv", text, "column = 'n', skip = " + label), "n"), 2) << text;
   }
-  for (const char* text : {"flow,mode,n\na,max,1\nb,max,3\n", "flow,n\nmin-rtt,1\n/api/count,3\n",
-                           "flow,n\nsummer,1\nhttp://a/total,3\n"})
-    EXPECT_EQ(numbers_in("t.csv", text), (Numbers{{"a/t.csv|n|", 2}})) << text;
+  expect_no_mean("t.csv", "flow,n\na,1\nb,3\n,4\n", "n");
+  expect_no_mean("t.csv", "flow,n\n1,1\n2,3\n,4\n", "n");
+  for (const auto& [row, label] :
+       std::vector<std::array<std::string, 2>>{{R"({"flow":"total","n":4})", "total"},
+                                               {R"({"summary":true,"n":100})", "summary"},
+                                               {R"({"n":100,"of":{"type":"Summe"}})", "Summe"}}) {
+    const std::string text = R"({"n":1,"summary":false} {"n":3} )" + row;
+    expect_no_mean("t.json", text, "n");
+    EXPECT_EQ(mean_of(told("t.json", text, "pointer = '/n', skip = '" + label + "'"), "n"), 2) << text;
+  }
 }
 
 TEST_F(Measures, ANameThatReadsLikeAFailureIsStillAMeasure) {
@@ -205,164 +328,115 @@ TEST_F(Measures, ANameThatReadsLikeAFailureIsStillAMeasure) {
     EXPECT_EQ(numbers_in("q.txt", "rtt 40\n" + line + "\n").size(), 2) << line;
 }
 
-TEST_F(Measures, ATotalInJsonOrWithNoLabelIsNoSample) {
-  const std::string rows = R"({"flow":"a","n":1} {"flow":"b","n":3} )";
-  for (const AppMeasurements& found :
-       {of_file("t.json", rows + R"({"flow":"total","n":4})"), of_file("t.csv", "flow,n\na,1\nb,3\n,4\n")}) {
-    EXPECT_THAT(found.measurements, testing::IsEmpty());
-    EXPECT_THAT(found.unread, ElementsAre(HasSubstr("total")));
-  }
-  EXPECT_EQ(numbers_in("t.json", rows + R"({"flow":"total","all":4})").size(), 2);
-  EXPECT_EQ(numbers_in("t.json", R"([{"mode":"max","n":1},{"mode":"max","n":3}])").size(), 1);
-  EXPECT_EQ(numbers_in("t.csv", "flow,n\na,1\nb,3\n,5\n"), (Numbers{{"a/t.csv|n|", 3}}));
-}
-
-TEST_F(Measures, ATotalInUnknownWordsIsFoundByItsSum) {
-  EXPECT_THAT(of_file("t.csv", "flow,n\na,10\nb,30\nSumme,40\n").unread, ElementsAre(HasSubstr("Summe")));
-  EXPECT_EQ(numbers_in("t.csv", "flow,n\na,1\nb,2\nc,3\nd,4\n"), (Numbers{{"a/t.csv|n|", 2.5}}));
-  EXPECT_EQ(numbers_in("t.csv", "flow,n\n1,1\n2,2\n3,3\n").at("a/t.csv|n|"), 2);
-}
-
-TEST_F(Measures, SamplesThatOnlyLookLikeTotalsKeepTheirMean) {
+TEST_F(Measures, SamplesBesideWordsGetTheirMeanFromTheLineThatIsOffered) {
   for (const auto& [name, bytes] : std::vector<std::array<std::string, 2>>{
            {"t.json", R"({"ms":10,"all_acked":true} {"ms":30,"all_acked":false})"},
+           {"t.json", R"({"event":"start"} {"ms":10} {"ms":30})"},
            {"t.csv", "limit,streams,ms\n10,1,10\n20,2,30\nunlimited,3,20\n"},
-           {"t.csv", "peer,ms\np25,10\np26,20\np27,30\n"}})
-    EXPECT_EQ(by_label(of_file(name, bytes).measurements)["a/" + name + "|ms|"], 20) << bytes;
+           {"t.csv", "flow,mode,ms\nmin-rtt,max,10\nhttp://a/total,max,30\n"},
+           {"it's \"t\".csv", "peer,ms\np25,10\np26,20\np27,30\n"},
+           {"t.txt", "ms 10\nloss 0\nms 30\nloss 1\n"},
+           {"t.txt", "ms 20\nall done\n"}})
+    EXPECT_EQ(mean_of(as_offered(name, bytes, "ms"), "ms"), 20) << bytes;
+  const AppMeasurements both =
+      of_file("t.txt", "ms 10\nloss 0\nms 30\nloss 1\n",
+              "measures = [{ file = 't.txt', line = 'ms' }, { file = 't.txt', line = 'loss' }]");
+  EXPECT_EQ(by_label(both.measurements), (Numbers{{"a/t.txt|ms|", 20}, {"a/t.txt|loss|", 0.5}}));
+  EXPECT_EQ(mean_of(told("t.txt", "ms 20\nloss 0\n", "line = 'ms'"), "ms"), 20);
 }
 
-TEST_F(Measures, WordsThatMayReportAFailureAreNeverPassedOverInSilence) {
-  for (const auto& [name, bytes, shown] : std::vector<std::array<std::string, 3>>{
-           {"q.txt", "rtt 10\nkeine Antwort\n", "keine Antwort"},
-           {"q.txt", "rtt 10\nFehler: keine Antwort\nrtt 30\n", "keine Antwort"},
-           {"q.txt", "rtt 10\nrtt 30\nupload: timed out\n", "timed out"},
-           {"q.txt", "rtt 10\nnot done\n", "not done"},
-           {"q.json", R"({"rtt":10} {"fehler":"keine Antwort"})", "keine Antwort"},
-           {"q.json", R"({"a":[{"n":1,"to":"b","rtt":10},{"n":2,"state":"dropped"}]})", "dropped"}})
-    EXPECT_THAT(of_file(name, bytes).unread, ElementsAre(HasSubstr(shown))) << bytes;
-  EXPECT_EQ(numbers_in("q.json", R"({"to":"a","rtt":10} {"to":"b","rtt":30})").size(), 1);
-}
-
-TEST_F(Measures, PercentilesFlaggedTotalsAndLoggedFailuresLeaveNoMean) {
-  for (const auto& [name, bytes] : std::vector<std::array<std::string, 2>>{
-           {"t.csv", "seq,rtt\n1,40\n2,60\np99,600\n"},
-           {"t.csv", "seq,rtt\n1,40\n2,60\n95th percentile,600\n"},
-           {"t.json", R"({"n":40} {"n":60} {"summary":true,"n":100})"},
-           {"t.json", R"({"n":40,"algo":"min"} {"n":100,"algo":"min","type":"total"})"},
-           {"t.json", R"({"r":{"rtt":40,"ok":true}} {"r":{"ok":false}})"},
-           {"t.txt", "rtt: 40\nrtt: 60\nWARNING: timeout\n"},
-           {"t.txt", "stream 1 40ms\nstream 2 60ms\n"}}) {
-    const AppMeasurements found = of_file(name, bytes);
-    EXPECT_THAT(found.measurements, testing::IsEmpty()) << bytes;
-    EXPECT_THAT(found.unread, testing::SizeIs(1)) << bytes;
-  }
-  EXPECT_EQ(numbers_in("t.csv", "peer,n\np1,1\np50,3\n"), (Numbers{{"a/t.csv|n|", 2}}));
-}
-
-TEST_F(Measures, ARowThatReportsAFailureLeavesNoMeanForWhatItLacks) {
-  const auto with_row = [&](const std::string& row) {
-    const std::string first = R"({"rtt":10})", last = R"({"rtt":30})";
-    return std::array{of_file("q.json", first + "\n" + row + "\n" + last),
-                      of_file("q.json", "[" + first + "," + row + "," + last + "]")};
-  };
-  for (const char* row :
+TEST_F(Measures, ARowThatLacksANumberLeavesItNoMeanEvenIfItIsNamed) {
+  for (const std::string row :
        {R"({"error":"timeout"})", R"({"error":"ECONNRESET"})", R"({"status":"timed out"})",
-        R"({"rtt":null,"lost":true})", R"({"ok":false})", R"({"error":{"text":"x"}})", R"("timeout")"}) {
-    for (const AppMeasurements& found : with_row(row)) {
-      EXPECT_THAT(found.measurements, testing::IsEmpty()) << row;
-      EXPECT_THAT(found.unread, ElementsAre(HasSubstr("no mean"))) << row;
+        R"({"rtt":null,"lost":true})", R"({"ok":false})", R"({"error":{"text":"x"}})", R"("timeout")",
+        R"({"fehler":"keine Antwort"})", R"({"n":2,"state":"dropped"})"}) {
+    for (const auto& [text, pointer] :
+         {std::pair{R"({"rtt":10} )" + row + R"( {"rtt":30})", "pointer = '/rtt'"},
+          {R"([{"rtt":10},)" + row + R"(,{"rtt":30}])", "pointer = '/*/rtt'"},
+          {R"([{"rtt":10},)" + row + "]", "pointer = '/*/rtt'"}}) {
+      expect_no_mean("q.json", text, "rtt");
+      const AppMeasurements found = told("q.json", text, pointer);
+      EXPECT_FALSE(mean_of(found, "rtt")) << text;
+      EXPECT_THAT(found.unread, ElementsAre(HasSubstr("no mean"))) << text;
     }
   }
-  for (const char* row : {R"({"error":null})", R"({"error":""})", R"({"timeout":"5 s"})", R"({"lost":false})",
-                          R"({"event":"start","ok":true})", R"({"rtt":20,"error":"late"})"}) {
-    for (const AppMeasurements& found : with_row(row))
-      EXPECT_EQ(by_label(found.measurements)["a/q.json|rtt|"], 20) << row;
+  expect_no_mean("t.json", R"({"r":{"rtt":40,"ok":true}} {"r":{"ok":false}})", "r.rtt");
+  for (const char* text : {"seq,rtt,status\n1,10,ok\n2,,timeout\n3,30,ok\n", "seq,rtt\n1,10\n2,\n3,30\n"}) {
+    expect_no_mean("t.csv", text, "rtt");
+    EXPECT_FALSE(mean_of(told("t.csv", text, "column = 'rtt'"), "rtt"));
   }
-  EXPECT_EQ(by_label(of_file("t.csv", "seq,rtt,status\n1,10,ok\n2,,timeout\n3,30,ok\n").measurements),
-            (Numbers{{"a/t.csv|seq|", 2}}));
-  EXPECT_EQ(by_label(of_file("t.csv", "rtt,error\n10,\n,\n30,\n").measurements),
-            (Numbers{{"a/t.csv|rtt|", 20}}));
 }
 
-TEST_F(Measures, AFailureWithANumberOrAColonLeavesNoMean) {
-  for (const std::string failure :
-       {"curl: (28) Connection timed out after 1001 milliseconds", "timeout after 1000 ms", "probe 3 failed",
-        "Request timeout for icmp_seq 3", "no answer yet for icmp_seq=3", "TimeoutError: timed out",
-        "error: connection reset by peer", "12:00:01 request timed out", "12:00:01: timeout", "error: code 7",
-        "curl: (6) Could not resolve host: a", "ping: connect: Network is unreachable", "seq=3 timeout",
-        "timeout seq=3", "3 timeout", "seq=3 timeout 1000 ms", "HTTP error 503", "connect: refused",
-        "probe: timeout"}) {
-    for (const char* samples : {"rtt 10 ms\nrtt 30 ms\n", "10\n30\n"}) {
-      const AppMeasurements found = of_file("q.txt", samples + failure + "\n");
-      EXPECT_THAT(found.measurements, testing::IsEmpty()) << failure;
-      EXPECT_THAT(found.unread, ElementsAre(HasSubstr("no mean"))) << failure;
+TEST_F(Measures, NoLineAmongSamplesIsPassedOverWhateverItSays) {
+  for (const std::string failure : {"curl: (28) Connection timed out after 1001 milliseconds",
+                                    "timeout after 1000 ms",
+                                    "probe 3 failed",
+                                    "Request timeout for icmp_seq 3",
+                                    "no answer yet for icmp_seq=3",
+                                    "TimeoutError: timed out",
+                                    "error: connection reset by peer",
+                                    "12:00:01 request timed out",
+                                    "12:00:01: timeout",
+                                    "error: code 7",
+                                    "curl: (6) Could not resolve host: a",
+                                    "ping: connect: Network is unreachable",
+                                    "seq=3 timeout",
+                                    "timeout seq=3",
+                                    "3 timeout",
+                                    "seq=3 timeout 1000 ms",
+                                    "HTTP error 503",
+                                    "connect: refused",
+                                    "probe: timeout",
+                                    "keine Antwort",
+                                    "Fehler: keine Antwort",
+                                    "upload: timed out",
+                                    "not done",
+                                    "WARNING: timeout",
+                                    "Abbruch nach 1000 ms"}) {
+    for (const auto& [name, samples, keys, number] : std::vector<std::array<std::string, 4>>{
+             {"q.txt", "rtt 10 ms\nrtt 30 ms\n", "line = 'rtt'", "rtt"},
+             {"q.txt", "10\n30\n", "line = ''", "value"},
+             {"t.csv", "seq,rtt\n1,10\n2,30\n", "column = 'rtt'", "rtt"}}) {
+      expect_no_mean(name, samples + failure + "\n", number);
+      const AppMeasurements found = told(name, samples + failure + "\n", keys);
+      EXPECT_FALSE(mean_of(found, number)) << failure;
+      EXPECT_THAT(found.unread, testing::Contains(HasSubstr("no mean"))) << failure;
     }
-    EXPECT_THAT(of_file("t.csv", "seq,rtt\n1,10\n2,30\n" + failure + "\n").measurements, testing::IsEmpty())
-        << failure;
   }
-  for (const std::string other :
-       {"timeout 30 s", "Failed requests: 0", "packets: 3 lost", "lost to queues: 3", "lost in handover 3",
-        "error: none", "upload: timed out", "sent=9 lost=0 late=1", "lost=0 late=1", "timeout=5",
-        "100 sent, 100 received, 0 lost", "3 lost", "mean error 3"})
-    EXPECT_EQ(by_label(of_file("q.txt", "rtt 10\nrtt 30\n" + other).measurements)["a/q.txt|rtt|"], 20)
-        << other;
+  expect_no_mean("t.txt", "stream 1 40ms\nstream 2 60ms\n", "stream");
 }
 
 TEST_F(Measures, ALastLineThatABufferMayHaveCutIsLeftOut) {
   std::string table = "bps\n", lines;
   while (table.size() < 4096) table += "1500000\n";
-  while (lines.size() < 4096) lines += "bps 1500000\n";
-  for (const auto& [name, bytes] : {std::pair{"t.csv", table + "15"}, {"t.txt", lines + "bps 15"}}) {
+  while (lines.size() < 4096) lines += "1500000\n";
+  for (const auto& [name, bytes] : {std::pair{"t.csv", table + "15"}, {"t.txt", lines + "15"}}) {
     const AppMeasurements found = of_file(name, bytes);
-    EXPECT_EQ(by_label(found.measurements), (Numbers{{fmt::format("a/{}|bps|", name), 1500000}}));
+    EXPECT_THAT(found.measurements, ElementsAre(testing::Pair(testing::_, 1500000)));
     EXPECT_THAT(found.unread, ElementsAre(HasSubstr("cut short")));
   }
   EXPECT_EQ(numbers_in("t.txt", "a 1\nb 2").size(), 2);
 }
 
-TEST_F(Measures, AFailureThatNamesNothingLeavesNoMean) {
-  for (const char* text :
-       {"13.2\ntimed out\n", "Request timed out.\n13.2\n", "13.2\nerror: timeout\n",
-        "13.2\nnothing came back\n", "rtt 13.2\ntimeout\n", "rtt 13.2\nRequest timeout for probe 2 of 6\n"}) {
-    const AppMeasurements found = of_file("q.txt", text);
-    EXPECT_THAT(found.measurements, testing::IsEmpty()) << text;
-    EXPECT_THAT(found.unread, ElementsAre(HasSubstr("no mean"))) << text;
-  }
+TEST_F(Measures, OneSampleBesideWhatMayBeAFailureHasNoMean) {
+  for (const char* text : {"13.2\ntimed out\n", "Request timed out.\n13.2\n", "13.2\nerror: timeout\n",
+                           "13.2\nnothing came back\n"})
+    expect_no_mean("q.txt", text, "value");
+  for (const char* text : {"rtt 13.2\ntimeout\n", "rtt 13.2\nRequest timeout for probe 2 of 6\n",
+                           "rtt 10\nkeine Antwort\n", "rtt 13.2\nerror: timeout\n", "rtt 13.2\nrtt: nan\n"})
+    expect_no_mean("q.txt", text, "rtt");
   EXPECT_EQ(numbers_in("q.txt", "# round trips, or lost\n13.2\n").size(), 1);
-  EXPECT_EQ(numbers_in("q.txt", "timeout: off\nrtt 13.2\nlost 2\nall done\n").size(), 2);
-}
-
-TEST_F(Measures, ALineThatFailsToGiveItsNamesNumberLeavesNoMean) {
-  for (const char* text :
-       {"rtt 40 ms\nrtt timed out\n", "rtt: timeout after 1000 ms\nrtt: 40 ms\n",
-        "rtt 40 ms\nrtt 900 ms after 2 tries\n", "rtt=40ms loss=0\n", "rtt=3,loss=4\n", "rtt=3; loss=4\n"}) {
-    const AppMeasurements found = of_file("q.txt", text);
-    EXPECT_THAT(found.measurements, testing::IsEmpty()) << text;
-    EXPECT_THAT(found.unread, ElementsAre(HasSubstr("rtt"))) << text;
-  }
+  EXPECT_EQ(numbers_in("q.txt", "timeout: off\nrtt 13.2\nlost 2\nerror: none\n").size(), 2);
   EXPECT_EQ(numbers_in("q.txt", "rtt 40\nrtt max 90\nstats: loss 2\n").size(), 3);
 }
 
-TEST_F(Measures, MissingValuesAreNoted) {
+TEST_F(Measures, MissingValuesThatAreSkippedAreNoted) {
   for (const auto& [name, bytes] : std::vector<std::array<std::string, 2>>{
            {"q.csv", "at,rtt\na,40\nb,\nc,NaN\n"}, {"q.json", R"({"rtt": [40, null]})"}}) {
-    const AppMeasurements found = of_file(name, bytes);
+    const AppMeasurements found = as_offered(name, bytes, "rtt");
     EXPECT_EQ(by_label(found.measurements), (Numbers{{"a/" + name + "|rtt|", 40}}));
-    EXPECT_THAT(found.unread, ElementsAre(HasSubstr("missing values")));
+    EXPECT_THAT(found.unread, ElementsAre(HasSubstr("of the rest")));
   }
-}
-
-TEST_F(Measures, WhatIsNotedLeavesTheRestOfItsFileAsItWas) {
-  const auto numbers = [&](const std::string& name, std::string_view bytes) {
-    const AppMeasurements found = of_file(name, bytes);
-    EXPECT_THAT(found.unread, testing::Not(testing::IsEmpty())) << bytes;
-    return by_label(found.measurements);
-  };
-  const Numbers expected{{"a/t.csv|ms|", 2}, {"a/t.csv|size (B)|", 10}};
-  EXPECT_EQ(numbers("t.csv", "host,ms,size (B)\n1,1.5,10\nh2,2.5,nan\n"), expected);
-  EXPECT_EQ(numbers("t.csv", "\xef\xbb\xbfhost;ms;size (B)\r\nh1;1,5;10\r\nh2;2,5;\r\n"), expected);
-  EXPECT_EQ(numbers("s.txt", "stalls=3\n64 bytes from a: 3 ms\nstalls = 5\ndone\n"),
-            (Numbers{{"a/s.txt|stalls|", 4}}));
 }
 
 TEST_F(Measures, AGzippedFileIsReadLikeThePlainOne) {
@@ -401,7 +475,7 @@ TEST_F(Measures, RunsShareAUnitOrThePageSaysWhyNot) {
 
 TEST_F(Measures, AnInfiniteValueLeavesItsNameWithNoMean) {
   for (const auto& [name, bytes] : std::vector<std::array<std::string, 2>>{
-           {"q.csv", "psnr,fps\n30,25\ninf,25\n40,25\n"}, {"q.txt", "psnr 30\npsnr -Infinity\nfps 25\n"}}) {
+           {"q.csv", "psnr,fps\n30,25\ninf,25\n40,25\n"}, {"q.txt", "psnr -Infinity\nfps 25\n"}}) {
     const AppMeasurements found = of_file(name, bytes);
     EXPECT_EQ(by_label(found.measurements), (Numbers{{"a/" + name + "|fps|", 25}}));
     EXPECT_THAT(found.unread, ElementsAre(testing::AllOf(HasSubstr("psnr"), HasSubstr("infinite"))));
@@ -423,6 +497,27 @@ TEST_F(Measures, AFileThatCannotBeReadWholeGivesOnlyItsReason) {
     EXPECT_TRUE(found.measurements.empty());
     EXPECT_THAT(found.unread, ElementsAre(testing::AllOf(HasSubstr(name), HasSubstr(reason))));
   }
+}
+
+TEST_F(Measures, ANamedFileMayBeLargerAndHaveMoreNames) {
+  std::string many;
+  for (size_t at = 0; at <= kMostMeasuresInFile; ++at) many += fmt::format(R"("n{0}": {0}, )", at);
+  const std::string text = "{" + many + std::string(kLargestMeasuredFile, ' ') + R"("last": 1})";
+  EXPECT_EQ(by_label(told("r.json", text, "pointer = '/n7'").measurements), (Numbers{{"a/r.json|n7|", 7}}));
+}
+
+TEST_F(Measures, ANumberThatIsUnsureInOneRunIsComparedInNone) {
+  MeasurePool pool;
+  std::vector<RunFigures> runs;
+  for (const char* text : {"rtt\n10\n20\n", "rtt\n10\ntimeout\n"}) {
+    const AppMeasurements found = of_file("r.csv", text);
+    runs.push_back({.exit_status = 0,
+                    .values = pool.share(found.measurements),
+                    .unsure = pool.share_unsure(found.unsure)});
+  }
+  EXPECT_THAT(without_unsure(runs)[0].values, testing::IsEmpty());
+  runs[1].exit_status = 6;
+  EXPECT_THAT(without_unsure(runs)[0].values, testing::SizeIs(1));
 }
 
 TEST(Comparison, ARunThatCarriedNothingHasNoThroughputButNoDelayOfZero) {

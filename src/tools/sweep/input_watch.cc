@@ -1,0 +1,261 @@
+#include "tools/sweep/input_watch.hh"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/errors.hh"
+#include "base/remark.hh"
+#include "base/text.hh"
+#include "tools/client/private_cluster.hh"
+#include "tools/sweep/earlier_notes.hh"
+#include "tools/sweep/own_outputs.hh"
+
+namespace skein {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Stands for the files of a list that is missing.
+constexpr const char* kWholeFolder = ".";
+
+template <typename Same>
+ChangedFiles differences(const FileList& before, const FileList& after, const Same& same) {
+  ChangedFiles changed;
+  auto old = before.files.begin();
+  for (const ListedFile& file : after.files) {
+    for (; old != before.files.end() && old->path < file.path; ++old) changed.insert(old->path);
+    if (old == before.files.end() || old->path != file.path || !same(*old++, file)) changed.insert(file.path);
+  }
+  for (; old != before.files.end(); ++old) changed.insert(old->path);
+  std::erase_if(changed, [&](const std::string& path) { return !after.covers(path); });
+  return changed;
+}
+
+bool is_alike(const ListedFile& a, const ListedFile& b) { return a.is_like(b); }
+// A file that was changed and put back has its old content, but a run may have read the other.
+bool is_unwritten(const ListedFile& a, const ListedFile& b) { return a.stamp == b.stamp && a.is_like(b); }
+
+std::string quoted_files(const ChangedFiles& changed) {
+  std::vector<std::string> names;
+  for (const std::string& path : changed) {
+    constexpr size_t kMostNamed = 5;
+    names.push_back(names.size() >= kMostNamed ? "" : fmt::format("\"{}\"", without_controls(path)));
+  }
+  return first_few(names);
+}
+
+std::string advice_to_ignore(const ChangedFiles& changed) {
+  return fmt::format("If no application reads {}, --ignore NAME leaves a file or a folder unwatched",
+                     changed.size() == 1 ? "it" : "them");
+}
+
+}  // namespace
+
+std::string why_left_out(const ChangedFiles& changed) {
+  return fmt::format(
+      "{} changed during the sweep, so this run may have had other files than the rest. {}, and "
+      "the run then counts",
+      quoted_files(changed), advice_to_ignore(changed));
+}
+
+InputWatch::InputWatch(const SweepPlan& plan, const SweepFolder& folder,
+                       const std::vector<std::string>& ignored)
+    : folder_(folder), request_{.folder = plan.working_folder(), .ignored = {".git"}} {
+  if (std::ranges::all_of(plan.runs(), [](const PlannedRun& run) { return run.apps == nullptr; })) return;
+  for (const PlannedRun& run : plan.runs()) {
+    if (run.apps != nullptr) request_.inputs.insert(run.apps->inputs.begin(), run.apps->inputs.end());
+  }
+  for (const std::string& pattern : ignored) request_.ignored.insert(listed_path(request_.folder, pattern));
+  // An edit to the scenario gives its runs other names, if it changes them.
+  request_.own = SweepFolder::logs_of(folder.path());
+  request_.own.insert({plan.file(), data_home()});
+  first_ = look();
+  first_id_ = id_of_list(*first_);
+}
+
+// Runs that end together share one look.
+InputWatch::SharedList InputWatch::look() {
+  const auto asked = std::chrono::steady_clock::now();
+  const std::lock_guard lock(mutex_);
+  if (latest_ && latest_begun_ > asked) return latest_;
+  latest_begun_ = std::chrono::steady_clock::now();
+  static const FileList nothing;
+  latest_ = std::make_shared<FileList>(list_files(request_, latest_ ? *latest_ : nothing));
+  folder_.note_logs(own_logs());
+  return latest_;
+}
+
+FileNotes InputWatch::notes_of(const FileList& now) {
+  FileNotes notes{.list = first_id_, .begun_ns = now.begun_ns};
+  for (const std::string& path : differences(*first_, now, is_alike)) {
+    const ListedFile* const state = now.find(path);
+    notes.other[path] = state == nullptr ? std::nullopt : std::optional{*state};
+  }
+  const std::lock_guard lock(mutex_);
+  if (!is_first_saved_) folder_.note_watched(first_id_, text_of_list(*first_));
+  is_first_saved_ = true;
+  return notes;
+}
+
+const std::optional<InputWatch::EarlierList>& InputWatch::earlier_list(const std::string& id) {
+  const std::lock_guard lock(mutex_);
+  const auto [earlier, is_new] = earlier_.try_emplace(id);
+  if (!is_new) return earlier->second;
+  std::optional<FileList> list = list_from_text(folder_.watched(id));
+  if (id == first_id_) {
+    earlier->second.emplace();
+  } else if (list && id_of_list(*list) == id) {
+    ChangedFiles changed = differences(*list, *first_, is_alike);
+    earlier->second = {std::move(*list), std::move(changed)};
+  }
+  return earlier->second;
+}
+
+// Another arm may have other `inputs`.
+bool InputWatch::concerns(const PlannedRun& run, const std::string& path) const {
+  const auto has_it = [&](const std::string& input) { return lies_within(path, input); };
+  return first_->covers(path) && (std::ranges::any_of(run.apps->inputs, has_it) ||
+                                  (lies_within(path, ".") && !first_->ignores(path)));
+}
+
+// From the files with which its own sweep began.
+ChangedFiles InputWatch::departures(const PlannedRun& run, const FileNotes& notes) const {
+  ChangedFiles changed = notes.unsteady;
+  for (const auto& [path, state] : notes.other) changed.insert(path);
+  std::erase_if(changed, [&](const std::string& path) { return !concerns(run, path); });
+  return changed;
+}
+
+// A file that was not watched then has changed if it has been written since.
+ChangedFiles InputWatch::changed_since(const PlannedRun& run, const FileNotes& notes) {
+  const std::optional<EarlierList>& earlier = earlier_list(notes.list);
+  if (!earlier) return {kWholeFolder};
+  ChangedFiles changed = notes.unsteady;
+  for (const std::string& path : earlier->changed) {
+    const ListedFile* const now = first_->find(path);
+    const bool is_as_then = now != nullptr && !earlier->list.covers(path) && now->changed_ns < notes.begun_ns;
+    if (!is_as_then && !notes.other.contains(path)) changed.insert(path);
+  }
+  for (const auto& [path, then] : notes.other) {
+    const ListedFile* const now = first_->find(path);
+    if (then && now != nullptr ? !then->is_like(*now) : then || now != nullptr) changed.insert(path);
+  }
+  std::erase_if(changed, [&](const std::string& path) { return !concerns(run, path); });
+  return changed;
+}
+
+std::set<std::string> InputWatch::outdated(std::span<const Result> results, bool redo) {
+  std::map<std::string, std::optional<FileNotes>> notes;
+  EarlierNotes earlier{request_.folder};
+  std::set<std::string> of_earlier_release;
+  for (const auto& [run, name] : results) {
+    if (run->apps == nullptr) continue;
+    const std::string text = folder_.files_of_result(name);
+    if ((notes[name] = FileNotes::from_text(text))) continue;
+    of_earlier_release.insert(name);
+    earlier.add(name, text);
+    notes[name] = FileNotes::from_text(folder_.watched(name));
+  }
+  std::set<std::string> outdated;
+  std::vector<std::string> unwatched;
+  ChangedFiles refused;
+  size_t counted = 0;
+  for (const auto& [run, name] : results) {
+    if (run->apps == nullptr) continue;
+    const std::optional<FileNotes>& its_notes = notes.at(name);
+    ChangedFiles changed = its_notes ? changed_since(*run, *its_notes) : ChangedFiles{};
+    if (of_earlier_release.contains(name)) {
+      changed.merge(earlier.changed_since(name));
+      std::erase_if(changed, [&](const std::string& path) {
+        return first_->find(path) == nullptr && first_->ignores(path);
+      });
+    }
+    const bool was_left_out = of_earlier_release.contains(name)
+                                  ? earlier.is_spoiled(name)
+                                  : !changed.empty() && !departures(*run, *its_notes).empty();
+    if (was_left_out || !changed.empty()) {
+      outdated.insert(name);
+    } else if (!its_notes) {
+      unwatched.push_back(name);
+    }
+    if (was_left_out || changed.empty()) continue;
+    ++counted;
+    refused.merge(changed);
+  }
+  if (counted > 0) {
+    const std::string problem =
+        fmt::format("{}, which applications may read, {} changed since {} of the sweep's runs",
+                    quoted_files(refused), refused.size() == 1 ? "has" : "have", counted);
+    if (!redo) {
+      throw InputError(
+          fmt::format("{}; undo that, or give --redo to repeat those runs, or give a new --out. {}", problem,
+                      advice_to_ignore(refused)));
+    }
+    remark("{}, so those are done again\n", problem);
+  }
+  adopt(unwatched);
+  return outdated;
+}
+
+// From now on, an earlier release's results are taken to have had today's files.
+void InputWatch::adopt(std::span<const std::string> results) {
+  if (results.empty()) return;
+  const std::string notes = notes_of(*first_).text();
+  auto first_end = fs::file_time_type::max();
+  for (const std::string& name : results) {
+    folder_.note_watched(name, notes);
+    first_end = std::min(first_end, fs::last_write_time(folder_.result(name) / "summary.json"));
+  }
+  const int64_t first_end_ns =
+      std::chrono::nanoseconds{std::chrono::file_clock::to_sys(first_end).time_since_epoch()}.count();
+  ChangedFiles newer;
+  for (const ListedFile& file : first_->files) {
+    if (file.changed_ns > first_end_ns) newer.insert(file.path);
+  }
+  if (newer.empty()) return;
+  remark(
+      "an earlier release made {} of the runs, and watched only the files that commands name. These have "
+      "been "
+      "written since: {}. If that changed what applications do, give --redo\n",
+      results.size(), quoted_files(newer));
+}
+
+void InputWatch::note_start(const PlannedRun& run) {
+  if (run.apps == nullptr) return;
+  SharedList now = look();
+  folder_.note_files(run.name, notes_of(*now).text());
+  const std::lock_guard lock(mutex_);
+  at_start_[run.name] = std::move(now);
+}
+
+// Nobody saw what happened in between, so only times can tell of a change that was undone.
+bool InputWatch::is_current(const PlannedRun& run) {
+  if (run.apps == nullptr) return true;
+  const std::optional<FileNotes> notes = FileNotes::from_text(folder_.files_of_try(run.name));
+  if (!notes || !changed_since(run, *notes).empty()) return false;
+  SharedList now = look();
+  const auto is_newer = [&](const ListedFile& file) {
+    return file.changed_ns >= notes->begun_ns && concerns(run, file.path);
+  };
+  if (std::ranges::any_of(now->files, is_newer)) return false;
+  const std::lock_guard lock(mutex_);
+  at_start_[run.name] = std::move(now);
+  return true;
+}
+
+ChangedFiles InputWatch::note_end(const PlannedRun& run) {
+  if (run.apps == nullptr) return {};
+  const SharedList now = look();
+  std::unique_lock lock(mutex_);
+  const SharedList start = std::move(at_start_.extract(run.name).mapped());
+  lock.unlock();
+  FileNotes notes = notes_of(*start);
+  notes.unsteady = differences(*start, *now, is_unwritten);
+  folder_.note_files(run.name, notes.text());
+  ChangedFiles changed = departures(run, notes);
+  std::erase_if(changed, [&](const std::string& path) { return !now->covers(path); });
+  return changed;
+}
+
+}  // namespace skein

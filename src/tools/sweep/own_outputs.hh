@@ -1,0 +1,19 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <span>
+#include <string>
+
+// Tells what skein wrote from the user's files, by what skein recorded and never by a likely name.
+namespace skein {
+
+// Of the `names` in a folder, those of results, sweeps and clusters. `is_top` is for a folder that is watched
+// for its own sake, which never belongs to a sweep or a host as a whole.
+std::set<std::string> own_entries_of(const std::filesystem::path& folder, std::span<const std::string> names,
+                                     bool is_top);
+
+// The files that get this process's standard output or error, directly or down a pipeline, as with tee.
+std::set<std::string> own_logs();
+
+}  // namespace skein

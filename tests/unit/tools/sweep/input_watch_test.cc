@@ -1,0 +1,254 @@
+#include "tools/sweep/input_watch.hh"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <xxhash.h>
+
+#include "base/errors.hh"
+#include "base/files.hh"
+#include "support/scratch_folder.hh"
+#include "tools/client/result_folder.hh"
+
+namespace skein {
+namespace {
+
+namespace fs = std::filesystem;
+
+class WatchedSweep : public testing::Test {
+ protected:
+  // One `skein sweep`, whose runs are only acted out.
+  struct Command {
+    Command(const fs::path& work, const fs::path& out, const std::vector<std::string>& ignored)
+        : plan(work / "s.toml", {}, {}, {1, 2}, false), folder(out), watch(plan, folder, ignored) {}
+
+    ChangedFiles run(
+        size_t at, const std::function<void()>& meanwhile = [] {}) {
+      const PlannedRun& run = plan.runs()[at];
+      watch.note_start(run);
+      meanwhile();
+      ChangedFiles changed = watch.note_end(run);
+      fs::create_directory(folder.new_draft(run.name));
+      folder.keep(run.name);
+      write_file(folder.result(run.name) / "summary.json", "{}");
+      return changed;
+    }
+
+    size_t outdated(bool redo = false) {
+      std::vector<InputWatch::Result> results;
+      for (const PlannedRun& run : plan.runs()) {
+        if (folder.is_finished(run.name)) results.push_back({&run, run.name});
+      }
+      return watch.outdated(results, redo).size();
+    }
+
+    SweepPlan plan;
+    SweepFolder folder;
+    InputWatch watch;
+  };
+
+  void SetUp() override {
+    write_scenario("");
+    put("conf", "a");
+  }
+
+  void write_scenario(const std::string& app_keys) {
+    put("s.toml", R"(duration = "1 s"
+        shells = [{ name = "s", altitude = "1000 km", inclination = 60, planes = 24, per_plane = 24 }]
+        endpoints = [{ name = "e", lat = 47, lon = 7 }]
+        [[apps]]
+        on = "e"
+        command = "true"
+        )" + app_keys);
+  }
+
+  void put(const fs::path& name, std::string_view bytes) {
+    fs::create_directories((work_ / name).parent_path());
+    write_file(work_ / name, bytes);
+  }
+
+  // The kernel's clock for files ticks every few milliseconds.
+  void let_file_clock_tick() {
+    const auto now = fs::file_time_type::clock::now();
+    do write_file(scratch_.path() / "tick", "x");
+    while (fs::last_write_time(scratch_.path() / "tick") <= now);
+  }
+
+  Command sweep(const std::vector<std::string>& ignored = {}) { return {work_, out_, ignored}; }
+
+  std::string refusal(const std::vector<std::string>& ignored = {}) {
+    try {
+      EXPECT_EQ(sweep(ignored).outdated(), 0);
+      return "";
+    } catch (const InputError& error) {
+      return error.what();
+    }
+  }
+
+  void write_earlier_result(size_t at, char use, std::string_view bytes) {
+    const Command command = sweep();
+    const fs::path result = command.folder.result(command.plan.runs()[at].name);
+    put(result / "summary.json", "{}");
+    put(result / ".skein.files", fmt::format("ended\n{:016x}{:016x}{}conf\n",
+                                             XXH3_64bits(bytes.data(), bytes.size()), bytes.size(), use));
+  }
+
+  ScratchFolder scratch_;
+  fs::path work_ = scratch_.path() / "work", out_ = work_ / "study";
+};
+
+TEST_F(WatchedSweep, AnyChangeInTheFolderIsRefusedUntilItIsUndone) {
+  const std::vector<std::string> names{"conf", "empty", ".env", "x/y/in 2", "caf\xe9\n"};
+  for (const std::string& name : names) put(name, name == "empty" ? "" : "a");
+  EXPECT_THAT(sweep().run(0), testing::IsEmpty());
+  for (const std::string& name : names) {
+    const std::string old = read_file(work_ / name);
+    put(name, "b");
+    EXPECT_THAT(refusal(), testing::HasSubstr(name.substr(0, 4)));
+    fs::remove(work_ / name);
+    EXPECT_NE(refusal(), "");
+    put(name, old);
+    EXPECT_EQ(refusal(), "");
+  }
+  put("x/new", "");
+  EXPECT_THAT(refusal(), testing::HasSubstr("x/new"));
+  fs::remove(work_ / "x/new");
+  fs::permissions(work_ / "conf", fs::perms::owner_exec, fs::perm_options::add);
+  EXPECT_NE(refusal(), "");
+  EXPECT_EQ(sweep().outdated(true), 1);
+}
+
+TEST_F(WatchedSweep, LinksAreFollowedAndMayLoop) {
+  for (const char* name : {"../lib/a", "../file", "v1/p", "v2/p"}) put(name, name);
+  for (const auto& [target, link] :
+       {std::pair{"../lib", "lib"}, {"../file", "file"}, {"v1", "now"}, {".", "self"}, {"/proc", "proc"}})
+    fs::create_symlink(target, work_ / link);
+  sweep().run(0);
+  EXPECT_EQ(refusal(), "");
+  for (const char* name : {"../lib/a", "../file"}) put(name, "b");
+  fs::remove(work_ / "now");
+  fs::create_symlink("v2", work_ / "now");
+  EXPECT_THAT(refusal(), testing::StartsWith(R"("file", "lib/a", "now", which)"));
+}
+
+TEST_F(WatchedSweep, SkeinsOwnOutputsAreAsideButNoFileBesideThem) {
+  put("shared/app", "a");
+  put("result/app", "a");
+  sweep().run(0);
+  write_result_folder(work_ / "result",
+                      [](const fs::path& draft) { write_file(draft / "summary.json", "{}"); });
+  for (const char* other : {"second", "shared", "."}) Command{work_, work_ / other, {}}.run(0);
+  for (const char* name : {"study/figure.png", "lab/c.toml", "lab/c.keys/authority.pem", "lab/c.keys/h0.pem",
+                           "lab/h0.log", "lab/h0/store/layout-2", ".git/index"})
+    put(name, "a");
+  write_scenario("# A comment.");
+  EXPECT_EQ(refusal(), "");
+  for (const char* name : {"shared/app", "result/app", "lab/app"}) put(name, "b");
+  EXPECT_THAT(refusal(), testing::StartsWith(R"("lab/app", "result/app", "shared/app", which)"));
+}
+
+TEST_F(WatchedSweep, InputsAreWatchedWhereverTheyAreAndWhateverIsIgnored) {
+  for (const char* name : {"../lib/a", "../tool", "notes"}) put(name, "a");
+  write_scenario(fmt::format("inputs = ['../lib/', '{}', './conf']", (scratch_.path() / "tool").string()));
+  sweep({"*"}).run(0);
+  put("notes", "b");
+  EXPECT_EQ(refusal({"*"}), "");
+  for (const char* name : {"../lib/a", "../tool", "conf"}) {
+    put(name, "b");
+    EXPECT_THAT(refusal({"*"}), testing::HasSubstr(fs::path{name}.filename().string() + '"'));
+    put(name, "a");
+  }
+  write_scenario("inputs = 'typo'");
+  EXPECT_THAT(refusal(), testing::HasSubstr("there is no"));
+}
+
+TEST_F(WatchedSweep, AFileThatWasNotWatchedThenIsJudgedByItsTime) {
+  put("../tool", "a");
+  sweep({"conf"}).run(0);
+  write_scenario("inputs = '../tool'");
+  EXPECT_EQ(refusal(), "");
+  let_file_clock_tick();
+  for (const char* name : {"../tool", "conf"}) put(name, "b");
+  EXPECT_THAT(refusal(), testing::StartsWith(R"("../tool", "conf", which)"));
+}
+
+TEST_F(WatchedSweep, RunsFromAChangeOnAreLeftOutAndAreDoneAgainOnlyIfItMatters) {
+  {
+    Command command = sweep();
+    EXPECT_THAT(command.run(0, [&] { put("conf", "b"); }), testing::ElementsAre("conf"));
+    EXPECT_THAT(command.run(1), testing::ElementsAre("conf"));
+  }
+  EXPECT_EQ(sweep().outdated(), 1);
+  EXPECT_EQ(sweep({"con?"}).outdated(), 0);
+  put("conf", "a");
+  EXPECT_EQ(sweep().outdated(), 2);
+}
+
+TEST_F(WatchedSweep, AChangeThatIsUndoneWithinARunLeavesOutOnlyThatRun) {
+  Command command = sweep();
+  const auto there_and_back = [&] {
+    let_file_clock_tick();
+    for (const char* bytes : {"b", "a"}) put("conf", bytes);
+  };
+  EXPECT_THAT(command.run(0, there_and_back), testing::ElementsAre("conf"));
+  EXPECT_THAT(command.run(1), testing::IsEmpty());
+}
+
+TEST_F(WatchedSweep, ATryThatOutlivedItsSweepCountsOnlyIfNothingWasWrittenSince) {
+  const auto is_current = [&] {
+    Command command = sweep();
+    return command.watch.is_current(command.plan.runs()[0]);
+  };
+  {
+    Command killed = sweep();
+    killed.watch.note_start(killed.plan.runs()[0]);
+  }
+  EXPECT_TRUE(is_current());
+  let_file_clock_tick();
+  fs::remove(work_ / "conf");
+  EXPECT_FALSE(is_current());
+  put("conf", "a");
+  EXPECT_FALSE(is_current());
+}
+
+TEST_F(WatchedSweep, ACopyOfTheRunsAloneKnowsItsFiles) {
+  sweep().run(0);
+  fs::copy(work_, scratch_.path() / "copy", fs::copy_options::recursive);
+  work_ = scratch_.path() / "copy";
+  out_ = work_ / "study";
+  fs::remove_all(out_ / SweepFolder::kWatch);
+  EXPECT_EQ(refusal(), "");
+  put("conf", "b");
+  EXPECT_NE(refusal(), "");
+}
+
+TEST_F(WatchedSweep, AFileTooLargeToReadIsKnownByItsTimes) {
+  fs::resize_file(work_ / "conf", uintmax_t{1} << 30);
+  sweep().run(0);
+  EXPECT_EQ(refusal(), "");
+  let_file_clock_tick();
+  const fs::file_time_type written = fs::last_write_time(work_ / "conf");
+  put("conf", "b");
+  fs::resize_file(work_ / "conf", uintmax_t{1} << 30);
+  fs::last_write_time(work_ / "conf", written);
+  EXPECT_NE(refusal(), "");
+}
+
+TEST_F(WatchedSweep, AnEarlierReleasesRunsKeepTheirNotesAndAreWatchedFromNowOn) {
+  write_earlier_result(0, '=', "a");
+  write_earlier_result(1, '~', "a");
+  put("conf", "b");
+  EXPECT_THAT(refusal(), testing::HasSubstr("conf"));
+  put("conf", "a");
+  EXPECT_EQ(sweep().outdated(), 1);
+  put("unnamed", "a");
+  EXPECT_THAT(refusal(), testing::HasSubstr("unnamed"));
+}
+
+TEST_F(WatchedSweep, WhatAnEarlierReleasesRunsWroteIsNoInput) {
+  write_earlier_result(0, '+', "x");
+  write_earlier_result(1, '~', "y");
+  EXPECT_EQ(refusal(), "");
+}
+
+}  // namespace
+}  // namespace skein
