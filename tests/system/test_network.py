@@ -55,6 +55,8 @@ def test_stock_programs_work_over_both_ip_versions(any_user, hosts):
     fetch = (
         "curl -sS --retry 5 --retry-connrefused --retry-delay 1 -o /dev/null -w '%{remote_ip} %{http_code}\n'"
     )
+    # After its last request, a ping that has had replies waits only one interval, which a stall can outlast.
+    pings = "for v in 4 4 6 6 6 6 6 6 6 6 6 6; do ping -$v -c 1 server; sleep 0.15; done"
     settings = london_and_server(
         hosts,
         duration="6 s",
@@ -62,14 +64,14 @@ def test_stock_programs_work_over_both_ip_versions(any_user, hosts):
             app("web", "/usr/bin/python3 -m http.server --bind :: 80", on="server"),
             app("irtt-server", "irtt server -i 0", on="server"),
             app("tcpdump", "tcpdump -nl icmp6", on="server"),
-            app("ping", "ping -c 2 -i 0.1 server && ping -6 -c 10 -i 0.2 server", start="1 s"),
+            app("ping", pings, start="1 s"),
             app("curl", f"{fetch} http://server && {fetch} -6 http://server", start="1 s"),
             app("irtt", "irtt client -Q -i 10ms -d 500ms -o - server", start="1 s"),
             app("self", "uname -n; ls /sys/class/net/eth0/mtu; curl -sS $SKEIN_API/link"),
         ],
     )
     result = any_user.run(settings, "--hosts", hosts)
-    assert re.findall(r"(\d+) received", result.app_output("ping")) == ["2", "10"]
+    assert re.findall(r"(\d+) received", result.app_output("ping")) == ["1"] * 12
     assert "from server (10.0.0.2)" in result.app_output("ping")
     assert "fd00::1 > fd00::2: ICMP6, echo request" in result.app_output("tcpdump")
     assert result.app_output("curl") == "10.0.0.2 200\nfd00::2 200\n"
