@@ -81,3 +81,19 @@ def test_tcpdump_writes_its_output_under_debians_apparmor_profile(tmp_path):
     assert "Permission denied" in (output / "hidden.err").read_text(), "the profile is in force"
     assert (output / "file/x.pcap").stat().st_size > 100, log
     assert "ICMP echo request" in (output / "lines.out").read_text(), log
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest runs this machine's programs")
+def test_an_ordinary_users_sweep_gives_each_run_its_own_scratch_files(tmp_path):
+    command = "echo $SKEIN_SEED | tee -a notes >>/tmp/notes; cat notes /tmp/notes >$SKEIN_OUT/seen"
+    settings = scenario(
+        duration="3 s", grace="20 s", apps=[{"name": "app", "on": "london", "command": command}]
+    )
+    script = f"""
+        echo {shlex.quote(to_toml(settings))} >scenario.toml
+        echo old | tee notes >/tmp/notes
+        skein sweep scenario.toml --seeds 1-2 --jobs 1 --out study
+        echo seen $(cat study/runs/*/apps/app/seen), left $(cat notes /tmp/notes)
+    """
+    log = run_as_ordinary_user(script, tmp_path)
+    assert "seen old 1 old 1 old 2 old 2, left old old" in log, log

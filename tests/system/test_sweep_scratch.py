@@ -58,6 +58,14 @@ def test_what_a_run_leaves_in_the_scenarios_folder_is_in_its_result(any_user):
     assert kept == {"scratch@0/build/new": "input\n"}
 
 
+def test_a_run_may_write_in_a_folder_that_the_user_shares_with_others(any_user):
+    (any_user.folder / "lab/out").mkdir(parents=True)  # For `nobody`, these two are root's.
+    for name in "lab", "lab/out":
+        (any_user.folder / name).chmod(0o777)
+    [apps] = sweep(any_user, "echo new >lab/out/file", seeds="1")
+    assert (apps / "scratch@0/lab/out/file").read_text() == "new\n"
+
+
 def test_the_users_files_and_sockets_in_the_temporary_folders_stay_in_reach(skein):
     with tempfile.TemporaryDirectory(dir="/var/tmp") as folder, socket.socket(socket.AF_UNIX) as server:
         Path(folder, "input").write_text("given\n")

@@ -14,7 +14,7 @@ inline constexpr std::string_view kHelperArgument = "--internal-sandbox";
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationSpec, host_name, ipv4, ipv6, receiving_core, mtu,
                                    congestion_control, name_servers)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScratchSpec, folders, shared, layers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScratchSpec, folders, shared, foreign, layers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SandboxSpec, stations, hosts_file, receiving_sockets, sending_sockets,
                                    cores, needed_folders, scratch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchSpec, station, command, environment, folder, terminal, bind_from,

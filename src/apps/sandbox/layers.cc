@@ -19,7 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uintmax_t kLargestCopy = 4 << 20;
+constexpr uintmax_t kLargestCopy = 4 << 20, kLeastRoom = 16 << 20;
 
 // A user namespace may not drop the flags that the machine's mount has. statvfs gives them mount's numbers.
 void bind_read_only(const fs::path& from, const fs::path& to) {
@@ -33,8 +33,9 @@ void bind_read_only(const fs::path& from, const fs::path& to) {
 
 class Overlays {
  public:
-  explicit Overlays(const ScratchSpec& spec) : mounts_(mount_places()), layers_(hold_place(spec.layers)) {
-    // NFS cannot hold a layer, and nor can a container's own overlay.
+  explicit Overlays(const ScratchSpec& spec)
+      : mounts_(mount_places()), foreign_(spec.foreign), layers_(hold_place(spec.layers)) {
+    // NFS cannot hold a layer, and nor can a container's own overlay or a full disk.
     if (!can_hold_layers()) {
       for (const fs::directory_entry& entry : fs::directory_iterator{spec.layers}) fs::remove_all(entry);
       mount_new("tmpfs", spec.layers, 0, "mode=700");
@@ -150,6 +151,10 @@ class Overlays {
   // Only the machine's root may set trusted attributes, which let a folder that was there be renamed.
   bool mount_overlay(const fs::path& original, const fs::path& lower, const fs::path& place) {
     const fs::path layer = new_layer(original);  // Even a mount that fails spoils its layer.
+    for (const fs::path folder : foreign_) {
+      if (is_at_or_below(folder, place))
+        fs::create_directories(layer / "written" / folder.lexically_relative(place));
+    }
     const bool is_trusted = setxattr(layer.c_str(), "trusted.skein", "", 0, 0) == 0;
     const std::string options =
         fmt::format("lowerdir={0},upperdir={1}/written,workdir={1}/work,volatile,index=off,metacopy=off,{2}",
@@ -163,6 +168,7 @@ class Overlays {
   }
 
   bool can_hold_layers() {
+    if (fs::space(path_of_held(layers_)).available < kLeastRoom) return false;
     const fs::path trial = new_folder();
     if (!mount_overlay(trial, trial, trial)) return false;
     check_call(umount2(trial.c_str(), MNT_DETACH), "remove a trial overlay");
@@ -170,6 +176,7 @@ class Overlays {
   }
 
   const std::vector<fs::path> mounts_;
+  const std::vector<std::string>& foreign_;
   FileDescriptor layers_;
   std::map<fs::path, Original> planned_;  // A folder comes before what is in it.
   unsigned count_ = 0;

@@ -1,7 +1,10 @@
 #include "apps/sandbox/scratch.hh"
 
+#include <sys/stat.h>
+
 #include <fstream>
 
+#include "apps/sandbox/capabilities.hh"
 #include "apps/sandbox/layers.hh"
 #include "apps/sandbox/mount_calls.hh"
 #include "base/errors.hh"
@@ -30,6 +33,19 @@ std::vector<std::string> sockets_in_use() {
   return paths;
 }
 
+// It looks no further than they go, so a tree of the user's own costs one listing.
+void add_foreign_below(const fs::path& folder, std::vector<std::string>& foreign) {
+  std::error_code gone;
+  for (const fs::path& entry : paths_in(folder, gone)) {
+    struct stat status {};
+    if (lstat(entry.c_str(), &status) < 0 || !S_ISDIR(status.st_mode)) continue;
+    if ((status.st_uid == geteuid() && status.st_gid == getegid()) || access(entry.c_str(), W_OK) < 0)
+      continue;
+    foreign.push_back(entry);
+    add_foreign_below(entry, foreign);
+  }
+}
+
 void move_written(const fs::path& from, const fs::path& to, std::error_code& first_error) {
   std::error_code error;
   const fs::file_status kind = fs::symlink_status(from, error);
@@ -54,7 +70,10 @@ Scratch::Scratch(const fs::path& working_folder, const fs::path& out_folder, con
                                                              : made_folder(room_.path() / "empty");
   if (working_folder_ == working_folder_.root_path())
     throw InputError("a sweep cannot give each run its own copy of /; move the scenario into a folder");
-  spec_ = {{working_folder_}, sockets_in_use(), made_folder(room_.path() / "layers")};
+  spec_ = {.folders = {working_folder_},
+           .shared = sockets_in_use(),
+           .layers = made_folder(room_.path() / "layers")};
+  if (!can_administer_namespaces()) add_foreign_below(working_folder_, spec_.foreign);
   spec_.shared.push_back(fs::canonical(out_folder));
   for (const fs::path& folder : {fs::path{"/tmp"}, fs::path{"/var/tmp"}, temporary}) {
     if (folder.is_absolute() && folder.has_relative_path() && fs::is_directory(folder, absent))

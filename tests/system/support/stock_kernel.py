@@ -12,7 +12,7 @@ from pathlib import Path
 
 from .program import PROGRAM
 
-MODULES = ("virtio_pci", "9pnet_virtio", "9p", "veth")
+MODULES = ("virtio_pci", "9pnet_virtio", "9p", "veth", "overlay")
 USER = 1000
 
 INIT = f"""#!/busybox sh
