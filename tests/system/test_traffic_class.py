@@ -1,10 +1,9 @@
 """packets.csv has each packet's DSCP and ECN codepoint, as sent and as delivered."""
 
 import pytest
+from support.offline import MS, send, stream, world
 from support.program import LATE, Result
 from support.scenario import scenario
-from test_queues_at_link_changes import world
-from test_random_cells import MS, replay, result_that_sent
 
 NOT_ECT, ECT_1, ECT_0, CE = range(4)
 COLUMNS = ("dscp", "ecn", "delivered_dscp", "delivered_ecn")
@@ -35,17 +34,8 @@ def test_a_mark_shows_only_in_what_was_delivered(skein, ends):
         "queue": "300 packets",
         "discipline": "fq_codel",
     }
-    packet = {
-        "from": ends[0],
-        "to": ends[1],
-        "node": ends[1],
-        "bytes": 1500,
-        "ttl": 64,
-        "dscp": 10,
-        "ecn": ECT_0,
-    }
-    rows = [{**packet, "id": 64 * number, "sent_ns": number * MS // 2} for number in range(1, 1000)]
-    result = replay(skein, result_that_sent(skein, world(link), rows), 2)
+    packets = stream(*ends, every=MS // 2, until=500 * MS, bytes=1500, dscp=10, ecn=ECT_0)
+    result = send(skein, world(link), packets, hosts=2)
     assert {(row["fate"], *(row[column] for column in COLUMNS)) for row in result.packets} == {
         ("delivered", 10, ECT_0, 10, ECT_0),
         ("delivered", 10, ECT_0, 10, CE),

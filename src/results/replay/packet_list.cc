@@ -23,6 +23,7 @@ class PacketList {
     if (!reader_.next()) return std::nullopt;
     const RunTime sent = run_time(whole(kSent, 0, network_.scenario().duration.count() - 1));
     if (sent < std::exchange(last_sent_, sent)) reader_.fail("the rows must be in order of sent_ns");
+    const auto ecn = static_cast<uint8_t>(whole(kEcn, 0, 3, 0));
     const Entry entry{.id = packet_id(HostId{0}, ++rows_),
                       .from = endpoint(kFrom),
                       .to = endpoint(kTo),
@@ -32,18 +33,19 @@ class PacketList {
                       .bytes = static_cast<uint16_t>(whole(kBytes, kIpHeaderBytes, UINT16_MAX)),
                       .sent = sent,
                       .ttl = static_cast<uint8_t>(whole(kTtl, 1, UINT8_MAX, kUsualTtl)),
-                      .ecn = whole(kEcn, 0, 3, 0) != 0};
+                      .ecn = ecn != 0,
+                      .traffic_class = traffic_class_of(static_cast<uint8_t>(whole(kDscp, 0, 63, 0)), ecn)};
     if (entry.from == entry.to) reader_.fail("a packet from an endpoint to itself never enters the network");
     return entry;
   }
 
  private:
-  enum Column : uint8_t { kSent, kFrom, kTo, kBytes, kProtocol, kSrcPort, kDstPort, kTtl, kEcn };
+  enum Column : uint8_t { kSent, kFrom, kTo, kBytes, kProtocol, kSrcPort, kDstPort, kTtl, kEcn, kDscp };
 
   static std::vector<CsvColumn> columns() {
     std::vector<CsvColumn> all;
     for (const char* const heading :
-         {"sent_ns", "from", "to", "bytes", "protocol", "src_port", "dst_port", "ttl", "ecn"})
+         {"sent_ns", "from", "to", "bytes", "protocol", "src_port", "dst_port", "ttl", "ecn", "dscp"})
       all.push_back({.headings = {heading}, .required = all.size() <= kBytes});
     return all;
   }

@@ -25,6 +25,7 @@ class Packet(NamedTuple):
     dst_port: int = 0
     ttl: int = 64
     ecn: int = 0
+    dscp: int = 0
 
 
 def stream(sender, to, every, until, start=0, **fields):
