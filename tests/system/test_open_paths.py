@@ -1,5 +1,7 @@
 """No table, page or command shows a path that a packet could not take."""
 
+import csv
+import io
 import os
 import signal
 
@@ -101,3 +103,15 @@ def test_the_report_draws_no_pair_on_a_path_that_it_has_lost(skein, browser):
     assert "At 4.0 s" in browser.text("#map")
     (others,) = browser.all("#map path[stroke='#0072b2']")
     assert others.get_attribute("d").count("M") == 2, "london and madrid, each way"
+
+
+@pytest.mark.parametrize("ends", [("london", "new-york"), ("new-york", "london")])
+def test_the_command_gives_no_path_over_a_link_that_loses_everything(skein, ends):
+    events = [{"at": "1 s", "until": "2 s", "node": "london", "loss": "100 %"}]
+    text = skein("path", skein.write(scenario(events=events)), *ends, "--step", "1 s").stdout
+    rows = list(csv.DictReader(io.StringIO(text)))
+    assert [(bool(row["delay_ns"]), ">" in row["path"]) for row in rows] == [
+        (True,) * 2,
+        (False,) * 2,
+        (True,) * 2,
+    ]

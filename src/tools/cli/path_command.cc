@@ -163,7 +163,8 @@ class PathCommand final : public Command {
     if (format_ == "mahimahi") return trace_.add(path, start, end, text_);
     const bool is_open = !path.nodes.empty() && path.opens <= start;
     const std::optional<Nanos> delay = is_open ? std::optional{path.delay} : std::nullopt;
-    if (format_ == "path") return append_row(text_, start, delay, path_cell(network, path, start));
+    if (format_ == "path")
+      return append_row(text_, start, path.is_silent ? std::nullopt : delay, path_cell(network, path, start));
     if (is_open && path.rate_bps == 0) return append_row(text_, start, delay, "");
     append_row(text_, start, delay, is_open && !path.is_silent ? std::llround(path.rate_bps) : 0);
   }
@@ -172,6 +173,7 @@ class PathCommand final : public Command {
   std::string path_cell(const Network& network, const Path& path, RunTime start) {
     if (path.nodes.empty()) return csv_cell(path.why_not);
     if (path.opens > start) return fmt::format("handover outage until {} ns", to_ns(path.opens));
+    if (path.is_silent) return "an end has no rate or loses every packet";
     if (path.nodes == named_nodes_) return names_;
     named_nodes_ = path.nodes;
     std::vector<std::string> names;
