@@ -7,7 +7,7 @@ Stolen time was tried first, against a quarter of all of a host's waits, whateve
 
 | cause, in order | accounts for |
 |---|---|
-| `hypervisor` | Stolen time, less a tenth of a core. At most the waits for the host's threads |
+| `hypervisor` | Time stolen from the forwarding threads, less a tenth of a core. At most the waits for the host's threads |
 | `applications` | The time that they kept its threads from their cores, with the same bound |
 | `link_state`, `edge` | The waits for those |
 | `load` | The waits for workers if a thread was 85% busy. Otherwise those that [no absence explains](bug-blame-names-the-machine.md), less stolen time |
@@ -15,11 +15,13 @@ Stolen time was tried first, against a quarter of all of a host's waits, whateve
 
 The last four add up to the whole. The first two explain parts of those, so they are named only with a half. The hypervisor's text gives both times.
 
+A sum over 32 cores says little of one thread. So a host reads each core's stolen time, and records that of its threads' cores. Threads that are not pinned are taken to have been on the cores that lost most.
+
 | option | |
 |---|---|
 | Only raise the least share of a core, from 0.01 | It would still be named for a wait for link state, or for four times as much lateness as it took |
 | Credit a theft with the time to catch up too, 1 / (1 - load) times its length | True to a queue, but at a load of 0.8 it names 0.06 of a core for 600 ms of lateness, where the old rule stopped at 240 |
-| Let stolen time explain waits for link state | It is summed over all cores, and nothing says that the builders' were among them |
+| Let stolen time explain waits for link state | Nothing says that the builders were on those cores |
 | Time for time, with no allowance | Tried first. On three cores of a guest that was overloaded by other programs, it named the hypervisor for 170 ms in 6 s, against 179 ms behind. |
 | **Time for time, beyond a tenth of a core** | Errs towards `stalls`, which still names the host and `skein doctor` |
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <numeric>
 #include <sstream>
 
 namespace skein {
@@ -13,9 +14,10 @@ namespace {
 // A core's line is "cpuN" and then these, in clock ticks: see proc(5).
 enum Field : uint8_t { kUser, kNice, kSystem, kIdle, kIoWait, kIrq, kSoftIrq, kSteal, kFields };
 
-Nanos time_in(std::initializer_list<Field> wanted, const Cores& cores,
-              const std::filesystem::path& stat_file) {
-  int64_t total = 0;
+std::vector<Nanos> times_in(std::initializer_list<Field> wanted, const Cores& cores,
+                            const std::filesystem::path& stat_file) {
+  const Nanos tick = Nanos{std::chrono::seconds{1}} / ::sysconf(_SC_CLK_TCK);
+  std::vector<Nanos> times(cores.size());
   std::ifstream file(stat_file);
   for (std::string line; std::getline(file, line) && line.starts_with("cpu");) {
     if (line.starts_with("cpu ")) continue;
@@ -24,20 +26,28 @@ Nanos time_in(std::initializer_list<Field> wanted, const Cores& cores,
     std::array<int64_t, kFields> ticks{};
     fields >> core;
     for (int64_t& count : ticks) fields >> count;
-    if (!fields || std::ranges::find(cores, core) == cores.end()) continue;
-    for (const Field field : wanted) total += ticks.at(field);
+    const auto place = std::ranges::find(cores, core);
+    if (!fields || place == cores.end()) continue;
+    for (const Field field : wanted)
+      times[static_cast<size_t>(place - cores.begin())] += tick * ticks.at(field);
   }
-  return Nanos{std::chrono::seconds{1}} / ::sysconf(_SC_CLK_TCK) * total;
+  return times;
 }
+
+Nanos sum_over_cores(const std::vector<Nanos>& times) { return std::reduce(times.begin(), times.end()); }
 
 }  // namespace
 
 Nanos stolen_time(const Cores& cores, const std::filesystem::path& stat_file) {
-  return time_in({kSteal}, cores, stat_file);
+  return sum_over_cores(stolen_times(cores, stat_file));
+}
+
+std::vector<Nanos> stolen_times(const Cores& cores, const std::filesystem::path& stat_file) {
+  return times_in({kSteal}, cores, stat_file);
 }
 
 Nanos working_time(const Cores& cores, const std::filesystem::path& stat_file) {
-  return time_in({kUser, kNice, kSystem, kIrq, kSoftIrq}, cores, stat_file);
+  return sum_over_cores(times_in({kUser, kNice, kSystem, kIrq, kSoftIrq}, cores, stat_file));
 }
 
 }  // namespace skein

@@ -78,7 +78,7 @@ inline auto fields(PathSample& r) { return std::tie(r.time, r.nodes, r.places); 
 inline auto fields(AppliedChange& r) { return std::tie(r.epoch, r.text); }
 inline auto fields(Waits& r) {
   return std::tie(r.time, r.span, r.for_workers, r.for_edge, r.for_link_state, r.for_peer, r.behind,
-                  r.busiest_load, r.mean_load, r.stolen, r.crowded, r.self_made);
+                  r.busiest_load, r.mean_load, r.stolen, r.crowded, r.self_made, r.stolen_from_threads);
 }
 inline auto fields(Move& r) { return std::tie(r.time, r.first, r.count, r.from, r.to); }
 inline auto fields(TakenDown& r) { return std::tie(r.host, r.time); }

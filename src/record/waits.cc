@@ -12,8 +12,9 @@ Waits& Waits::operator+=(const Waits& later) {
   const double weight = to_seconds(later.span) / to_seconds(span + later.span);
   for (auto load : {&Waits::busiest_load, &Waits::mean_load})
     this->*load += weight * (later.*load - this->*load);
-  for (auto sum : {&Waits::span, &Waits::for_workers, &Waits::for_edge, &Waits::for_link_state,
-                   &Waits::behind, &Waits::stolen, &Waits::crowded, &Waits::self_made})
+  for (auto sum :
+       {&Waits::span, &Waits::for_workers, &Waits::for_edge, &Waits::for_link_state, &Waits::behind,
+        &Waits::stolen, &Waits::crowded, &Waits::self_made, &Waits::stolen_from_threads})
     this->*sum += later.*sum;
   for (unsigned host = 0; host < kMaxHosts; ++host) for_peer[host] += later.for_peer[host];
   return *this;

@@ -25,6 +25,7 @@ struct Waits {
   Nanos stolen{0};     // By the hypervisor, summed over the host's cores. The engine leaves it 0.
   Nanos crowded{0};    // How long applications kept its threads from their cores, summed. Likewise.
   Nanos self_made{0};  // Of `for_workers`, what no absence of its threads explains. 0 if not measured.
+  Nanos stolen_from_threads{0};  // Of `stolen`, the most that the scheduler's threads can have lost.
 
   int64_t second() const { return to_ns(time - Nanos{1}) / std::nano::den; }
   Nanos for_itself() const { return for_workers + for_edge + for_link_state; }

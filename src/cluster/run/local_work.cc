@@ -52,7 +52,7 @@ bool LocalWork::record_seconds(RunTime end) {
 
 void LocalWork::record_waits(RunTime end) {
   std::vector<Waits> seconds = shard_->engine().take_waits();
-  if (!steal_) steal_.emplace(plan_.cores.empty() ? affinity_.original() : plan_.cores);
+  if (!steal_) steal_.emplace(plan_.cores.empty() ? affinity_.original() : plan_.cores, layout_->threads);
   steal_->add_to(seconds);
   if (crowding_) crowding_->add_to(seconds);
   for (const Waits& second : seconds)

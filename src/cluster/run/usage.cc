@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <numeric>
 #include <string>
 #include <utility>
 
@@ -43,12 +44,30 @@ Usage UsageMeter::read(Nanos clock_error) {
           .clock_error = clock_error};
 }
 
-StealMeter::StealMeter(Cores cores) : cores_(std::move(cores)), stolen_(stolen_time(cores_)) {}
+StealMeter::StealMeter(Cores cores, const ThreadPlan& threads, std::filesystem::path stat_file)
+    : cores_(std::move(cores)),
+      threads_cores_(threads.shares_cores() ? cores_ : threads.own_cores),
+      threads_(threads.threads()),
+      stat_file_(std::move(stat_file)),
+      stolen_(stolen_times(cores_, stat_file_)) {}
 
+// Threads that are not pinned are taken to have been on the cores that lost most.
 void StealMeter::add_to(std::span<Waits> seconds) {
   if (seconds.empty()) return;
-  const Nanos before = std::exchange(stolen_, stolen_time(cores_));
-  for (Waits& second : seconds) second.stolen = std::max(Nanos{0}, stolen_ - before) / std::ssize(seconds);
+  const std::vector<Nanos> before = std::exchange(stolen_, stolen_times(cores_, stat_file_));
+  Nanos from_all{0};
+  std::vector<Nanos> losses;
+  for (size_t core = 0; core < cores_.size(); ++core) {
+    const Nanos loss = std::max(Nanos{0}, stolen_[core] - before[core]);
+    from_all += loss;
+    if (std::ranges::count(threads_cores_, cores_[core]) > 0) losses.push_back(loss);
+  }
+  std::ranges::sort(losses, std::greater{});
+  losses.resize(threads_);
+  for (Waits& second : seconds) {
+    second.stolen = from_all / std::ssize(seconds);
+    second.stolen_from_threads = std::reduce(losses.begin(), losses.end()) / std::ssize(seconds);
+  }
 }
 
 }  // namespace skein

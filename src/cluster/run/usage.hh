@@ -1,9 +1,11 @@
 #pragma once
 
 #include <chrono>
+#include <filesystem>
 #include <span>
 
 #include "base/cores.hh"
+#include "dataplane/scheduler/thread_plan.hh"
 #include "record/run_records.hh"
 
 namespace skein {
@@ -29,14 +31,16 @@ class UsageMeter {
 // Gives a host's Waits the time that its hypervisor stole during them.
 class StealMeter {
  public:
-  explicit StealMeter(Cores cores);
+  StealMeter(Cores cores, const ThreadPlan& threads, std::filesystem::path stat_file = "/proc/stat");
 
   // Shares out what was stolen since the last seconds, or since the meter was made.
   void add_to(std::span<Waits> seconds);
 
  private:
-  Cores cores_;
-  Nanos stolen_;
+  Cores cores_, threads_cores_;  // The second are where its forwarding threads may run.
+  size_t threads_;
+  std::filesystem::path stat_file_;
+  std::vector<Nanos> stolen_;  // From each of `cores_`.
 };
 
 }  // namespace skein

@@ -24,7 +24,9 @@ double share_of(Nanos part, Nanos whole) {
 
 // Any guest loses up to a tenth of a core in pieces too short to make anything late, and the kernel's count
 // does not tell those from the rest.
-Nanos surely_stolen(const Waits& waits) { return std::max(waits.stolen - waits.span / 10, Nanos{0}); }
+Nanos surely_stolen(const Waits& waits) {
+  return std::max(waits.stolen_from_threads - waits.span / 10, Nanos{0});
+}
 
 bool accounts_for(Nanos time, Nanos lateness) { return 2 * time >= lateness; }
 
@@ -39,8 +41,9 @@ struct Suspect {
 Cause chief_cause(const Waits& waits) {
   const Nanos for_threads = waits.for_workers + waits.for_edge;
   // A guest's kernel may count stolen time as its thread's own work.
-  const Nanos load = waits.busiest_load >= kFullLoad ? waits.for_workers
-                                                     : std::max(waits.self_made - waits.stolen, Nanos{0});
+  const Nanos load = waits.busiest_load >= kFullLoad
+                         ? waits.for_workers
+                         : std::max(waits.self_made - waits.stolen_from_threads, Nanos{0});
   const std::array<Suspect, 6> suspects{{{Cause::kHypervisor, std::min(surely_stolen(waits), for_threads)},
                                          {Cause::kApplications, std::min(waits.crowded, for_threads)},
                                          {Cause::kLinkState, waits.for_link_state},
@@ -99,8 +102,9 @@ class Inquiry {
     switch (cause) {
       case Cause::kHypervisor:
         return fmt::format(
-            "and its hypervisor took {:.0f} ms from its cores, against {:.0f} ms of waiting. {}",
-            ms(waits.stolen), ms(lateness), is_alone() ? "Use another machine." : "Leave it out.");
+            "and its hypervisor took {:.0f} ms from its threads, against {:.0f} ms of waiting. {}",
+            ms(waits.stolen_from_threads), ms(lateness),
+            is_alone() ? "Use another machine." : "Leave it out.");
       case Cause::kApplications:
         return fmt::format(
             "and its applications kept its threads from their cores for {:.0f} ms. Give "

@@ -24,6 +24,7 @@ FakeRun& fill(FakeRun& run, std::vector<Waits> hosts) {
   for (size_t host = 0; host < hosts.size(); ++host) {
     hosts[host].time = at_ms(1000);
     hosts[host].span = 1s;
+    if (hosts[host].stolen_from_threads == 0ns) hosts[host].stolen_from_threads = hosts[host].stolen;
     hosts[host].behind = hosts[host].in_all();
     run.hosts[host].add(hosts[host]);
   }
@@ -46,7 +47,7 @@ TEST(Blame, PassesOverAHostThatWasItselfWaiting) {
   EXPECT_EQ(blame.host, "h3");
   EXPECT_EQ(blame.text,
             "h3 held the run up for 92% of the time that it was behind, and its hypervisor took 600 ms from "
-            "its cores, against 920 ms of waiting. Leave it out.");
+            "its threads, against 920 ms of waiting. Leave it out.");
 }
 
 TEST(Blame, TellsAHostsOwnCausesApart) {
@@ -72,6 +73,7 @@ TEST(Blame, NamesOnlyWhatCanAccountForTheLateness) {
   EXPECT_EQ(cause_of({.for_edge = 200ms, .stolen = 60ms}), Cause::kEdge);
   EXPECT_EQ(cause_of({.for_workers = 30ms, .stolen = 60ms}), Cause::kStalls);
   EXPECT_EQ(cause_of({.for_workers = 200ms, .busiest_load = 0.9, .stolen = 210ms}), Cause::kHypervisor);
+  EXPECT_EQ(cause_of({.for_workers = 200ms, .stolen = 900ms, .stolen_from_threads = 30ms}), Cause::kStalls);
   // However much was taken from the threads, they would have had to wait.
   EXPECT_EQ(cause_of({.for_workers = 1s, .for_link_state = 14s, .stolen = 20s}), Cause::kLinkState);
   EXPECT_EQ(cause_of({.for_workers = 1s, .for_link_state = 14s, .crowded = 20s}), Cause::kLinkState);
