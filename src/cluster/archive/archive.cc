@@ -30,8 +30,7 @@ uint32_t fewest_copies(const RunView& view, const std::vector<PartPrefix>& objec
 }
 
 [[noreturn]] void refuse_unknown(const RunView& view) {
-  if (view.removed || view.has_every_host())
-    throw InputError(fmt::format("there is no run \"{}\"; `skein runs` lists them", view.run));
+  if (view.removed || view.has_every_host()) refuse_missing(view.run);
   throw NotSaved(
       fmt::format("run {} was not found: {}, and may hold it", view.run, silence_of(view.unreachable)));
 }
@@ -47,18 +46,18 @@ std::string why_no_result(const RunView& view) {
                      silence_of(view.unreachable));
 }
 
-}  // namespace
-
-std::string silence_of(const std::vector<std::string>& unreachable) {
-  return fmt::format("{} did not answer", fmt::join(unreachable, ", "));
+Sight sight_of(const Catalog& catalog, size_t hosts) {
+  Sight sight{static_cast<uint32_t>(hosts), first_hosts(hosts), catalog.unreachable, catalog.has_every_run(),
+              catalog.has_every_removal()};
+  for (const HostId host : catalog.reachable) sight.unreached &= ~only(host);
+  return sight;
 }
+
+}  // namespace
 
 Listing Archive::list(const std::vector<std::string>& running) {
   const Catalog all = catalog({});
-  Listing listing{.unreached = first_hosts(hosts()), .hosts = static_cast<uint32_t>(hosts())};
-  for (const HostId host : all.reachable) listing.unreached &= ~only(host);
-  if (!all.has_every_run())
-    listing.notes.push_back(silence_of(all.unreachable) + ", and may hold runs that no other host does");
+  Listing listing{.sight = sight_of(all, hosts())};
   std::vector<RunView> views;
   for (auto& [run, view] : views_of(all)) {
     const bool is_running = std::ranges::count(running, run) > 0;
@@ -79,8 +78,8 @@ Listing Archive::list(const std::vector<std::string>& running) {
     if (stored.standing == Standing::kLost && view_of(catalog(view.run), view.run).removed) continue;
     stored.order = view.start().value_or(RunStart{}).order;
     stored.has_records = view.has_records();
+    stored.notes = std::move(notes);
     listing.runs.push_back(std::move(stored));
-    listing.notes.insert(listing.notes.end(), notes.begin(), notes.end());
   }
   return listing;
 }
@@ -137,21 +136,37 @@ StoredRun Archive::describe(RunView view, std::vector<std::string>& notes) {
   return stored;
 }
 
-RunView Archive::look_up(const std::string& run, size_t least_hosts) {
-  RunView view = view_of(catalog(run), run);
+RunView Archive::look_up(const Catalog& catalog, const std::string& run, size_t least_hosts) const {
+  RunView view = view_of(catalog, run);
   if (hosts() - view.unreachable.size() < least_hosts) throw NotSaved(silence_of(view.unreachable));
   if (view.is_empty() && (view.removed || !view.running)) refuse_unknown(view);
   return view;
 }
 
 Listing Archive::settle(const std::string& run, bool or_draft, size_t least_hosts) {
-  RunView view = look_up(run, least_hosts);
+  const Catalog seen = catalog(run);
+  RunView view = look_up(seen, run, least_hosts);
   try {
-    return settle(std::move(view), or_draft);
+    Listing listing = settle(std::move(view), or_draft);
+    listing.sight = sight_of(seen, hosts());
+    listing.sight.has_every_run = true;  // No other was asked for.
+    return listing;
   } catch (const std::runtime_error&) {
     refuse_if_removed(view_of(catalog(run), run));
     throw;
   }
+}
+
+Listing Archive::keep_revision(const std::string& run, const std::string& revision) {
+  RunView view = look_up(run, 0);
+  StoredRun stored{.run = run, .revisions = read_revisions(view)};
+  const Revision& wanted = stored.revision(revision);
+  std::vector<ObjectKey> keys = bring_sources(run, wanted);
+  keys.push_back({run, revision_name(wanted)});
+  SaveReport report = save(keys);
+  stored.saved = report.saved;
+  stored.copies = report.copies;
+  return {{std::move(stored)}, std::move(report.problems)};
 }
 
 Listing Archive::conclude(const std::string& run) {
@@ -197,13 +212,7 @@ Listing Archive::settle(RunView view, bool or_draft) {
   for (const Holding& holding : view.holdings) {
     if (start_named(holding.info.key.name)) bring(holding);
   }
-  Listing kept =
-      keep({.run = view.run, .revisions = std::move(revisions), .standing = *standing}, std::move(notes));
-  if (StoredRun& stored = kept.runs.front(); stored.revisions.size() > 1) {
-    const RunView now = view_of(catalog(view.run), view.run);
-    stored.latest_copies = fewest_copies(now, sources_of(stored.revisions.back()));
-  }
-  return kept;
+  return keep({.run = view.run, .revisions = std::move(revisions), .standing = *standing}, std::move(notes));
 }
 
 Listing Archive::keep(StoredRun stored, std::vector<std::string> notes) {

@@ -38,6 +38,7 @@ class Archive final : public Results {
   Listing settle(const std::string& run, bool or_draft) override { return settle(run, or_draft, 0); }
   // Throws NotSaved, and changes nothing, if fewer hosts than that can be reached.
   Listing settle(const std::string& run, bool or_draft, size_t least_hosts);
+  Listing keep_revision(const std::string& run, const std::string& revision) override;
   // Only for a single store.
   Listing conclude(const std::string& run) override;
   void read(const ObjectKey& key, const std::function<void(std::string_view)>& take) override;
@@ -90,7 +91,10 @@ class Archive final : public Results {
   size_t hosts() const { return replicator_ != nullptr ? replicator_->hosts() : 1; }
   Catalog catalog(const std::string& run);
   // Throws unless the run exists and enough hosts answer.
-  RunView look_up(const std::string& run, size_t least_hosts);
+  RunView look_up(const std::string& run, size_t least_hosts) {
+    return look_up(catalog(run), run, least_hosts);
+  }
+  RunView look_up(const Catalog& catalog, const std::string& run, size_t least_hosts) const;
   bool bring(const Holding& holding);
   std::vector<Revision> read_revisions(RunView& view);
   StoredRun describe(RunView view, std::vector<std::string>& notes);
@@ -136,8 +140,5 @@ class RecordsMissing : public NotSaved {
  public:
   using NotSaved::NotSaved;
 };
-
-// Such as "h1, h2 did not answer".
-std::string silence_of(const std::vector<std::string>& unreachable);
 
 }  // namespace skein

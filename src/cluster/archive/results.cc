@@ -58,6 +58,37 @@ std::string describe_dispute(const StoredRun& run) {
       run.run, fmt::join(ids, " and "));
 }
 
+void Sight::widen(const Sight& other) {
+  unreached &= other.unreached;
+  std::erase_if(unreachable,
+                [&](const std::string& name) { return std::ranges::count(other.unreachable, name) == 0; });
+  has_every_run = has_every_run || other.has_every_run || unreached == 0;
+  has_every_removal = has_every_removal || other.has_every_removal || unreached == 0;
+}
+
+std::string silence_of(const std::vector<std::string>& unreachable) {
+  return fmt::format("{} did not answer", fmt::join(unreachable, ", "));
+}
+
+std::vector<std::string> notes_of(const Listing& listing) {
+  std::vector<std::string> notes;
+  const std::string silence = silence_of(listing.sight.unreachable);
+  if (!listing.sight.has_every_run) notes.push_back(silence + ", and may hold runs that no other host does");
+  if (!listing.sight.has_every_removal && !listing.runs.empty()) {
+    notes.push_back(fmt::format(
+        "cannot tell whether {} been removed: {}, and no host that did has caught up since it started",
+        listing.runs.size() == 1 ? fmt::format("run {} has", listing.runs[0].run) : "any of these runs has",
+        silence));
+  }
+  notes.insert(notes.end(), listing.notes.begin(), listing.notes.end());
+  for (const StoredRun& run : listing.runs) notes.insert(notes.end(), run.notes.begin(), run.notes.end());
+  return notes;
+}
+
+void refuse_missing(const std::string& run) {
+  throw InputError(fmt::format("there is no run \"{}\"; `skein runs` lists them", run));
+}
+
 void refuse_unended(const std::string& run) {
   throw InputError(fmt::format("run {} has not ended; wait for it, or end it with `skein stop`", run));
 }

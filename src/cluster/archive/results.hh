@@ -50,10 +50,9 @@ struct StoredRun {
   bool saved = false;
   uint32_t copies = 0;
   Standing standing = Standing::kFixed;
-  uint64_t order = 0;        // As in RunStart. Only in listings.
-  bool has_records = false;  // A run that never began has none. Only in listings.
-  // Of the parts of its latest revision, if it has several. Not in listings.
-  uint32_t latest_copies = 0;
+  uint64_t order = 0;              // As in RunStart. Only in listings.
+  bool has_records = false;        // A run that never began has none. Only in listings.
+  std::vector<std::string> notes;  // Why it cannot be fetched, if so. Only in listings.
 
   // The saved result: what plain `fetch` gives. Throws NotSaved if it is disputed.
   const Revision& usual() const;
@@ -61,14 +60,26 @@ struct StoredRun {
   const Revision& revision(std::string_view id) const;
 };
 
+// How much of a cluster an answer rests on.
+struct Sight {
+  uint32_t hosts = 1;                                   // In the cluster file.
+  HostSet unreached = 0;                                // By position in it.
+  std::vector<std::string> unreachable;                 // Their names.
+  bool has_every_run = true, has_every_removal = true;  // As in Catalog.
+
+  // Adds that of a host on another side of a partition.
+  void widen(const Sight& other);
+};
+
 struct Listing {
   std::vector<StoredRun> runs;
-  std::vector<std::string> notes;  // Trouble that the user should hear of.
-  // Only from list():
-  std::vector<std::string> removed;  // The runs that have a tombstone.
-  HostSet unreached = 0;             // By position in the cluster file.
-  uint32_t hosts = 1;                // In that file.
+  std::vector<std::string> notes;
+  std::vector<std::string> removed;  // The runs that have a tombstone. Only from list().
+  Sight sight;                       // Only from list() and settle().
 };
+
+// All the trouble that the user should hear of.
+std::vector<std::string> notes_of(const Listing& listing);
 
 // Something could not be stored as safely as promised, or needs hosts that do not answer: exit status 5.
 class NotSaved : public std::runtime_error {
@@ -90,8 +101,10 @@ class Results {
   // One run's result, which is also copied until it is saved. Throws InputError if there is no such run. If
   // the result may be on hosts that do not answer, it throws NotSaved, or with `or_draft` gives a draft.
   virtual Listing settle(const std::string& run, bool or_draft) = 0;
-  // The same for the client that started the run, which may call it once. It alone can fix a result without
-  // every host.
+  // Copies one revision of a settled run until it is saved. `saved` and `copies` then speak of that one.
+  virtual Listing keep_revision(const std::string& run, const std::string& revision) = 0;
+  // As settle(), for the client that started the run, which may call it once. It alone can fix a result
+  // without every host.
   virtual Listing conclude(const std::string& run) = 0;
   // Gives `take` the object's bytes, in pieces.
   virtual void read(const ObjectKey& key, const std::function<void(std::string_view)>& take) = 0;
@@ -102,6 +115,11 @@ class Results {
 // Names the revisions that may each be the run's result.
 std::string describe_dispute(const StoredRun& run);
 
+// Such as "h1, h2 did not answer".
+std::string silence_of(const std::vector<std::string>& unreachable);
+
+// Throws the InputError for asking about a run that was removed, or never was.
+[[noreturn]] void refuse_missing(const std::string& run);
 // Throws the InputError for asking about the result of a run that is under way.
 [[noreturn]] void refuse_unended(const std::string& run);
 

@@ -23,6 +23,10 @@ struct Answers {
     send(archive.settle(request.run, request.or_draft, request.least_hosts));
   }
 
+  void operator()(const AskKeepRevision& request) const {
+    send(archive.keep_revision(request.run, request.revision));
+  }
+
   void operator()(const AskObject& request) const {
     archive.read(request.key, [&](std::string_view bytes) { send(Piece{.bytes = std::string(bytes)}); });
     send(Done{});

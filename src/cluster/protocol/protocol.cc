@@ -51,6 +51,7 @@ inline auto fields(Setup& m) { return std::tie(m.names, m.places, m.data, m.is_b
 inline auto fields(Hold& m) { return std::tie(m.run, m.bars_runs); }
 inline auto fields(AskList& m) { return std::tie(m.running); }
 inline auto fields(AskSettle& m) { return std::tie(m.run, m.least_hosts, m.or_draft); }
+inline auto fields(AskKeepRevision& m) { return std::tie(m.run, m.revision); }
 inline auto fields(AskDraft& m) { return std::tie(m.run, m.least_hosts); }
 inline auto fields(AskLeaveToHosts& m) { return std::tie(m.run); }
 inline auto fields(AskCommit& m) { return std::tie(m.run, m.draft); }
@@ -60,9 +61,12 @@ inline auto fields(Revision& m) {
   return std::tie(m.id, m.number, m.parts, m.copies, m.summary, m.saved_id, m.absent, m.author);
 }
 inline auto fields(StoredRun& m) {
-  return std::tie(m.run, m.revisions, m.saved, m.copies, m.standing, m.order, m.has_records, m.latest_copies);
+  return std::tie(m.run, m.revisions, m.saved, m.copies, m.standing, m.order, m.has_records, m.notes);
 }
-inline auto fields(Listing& m) { return std::tie(m.runs, m.notes, m.removed, m.unreached, m.hosts); }
+inline auto fields(Sight& m) {
+  return std::tie(m.hosts, m.unreached, m.unreachable, m.has_every_run, m.has_every_removal);
+}
+inline auto fields(Listing& m) { return std::tie(m.runs, m.notes, m.removed, m.sight); }
 inline auto fields(AskObject& m) { return std::tie(m.key.run, m.key.name); }
 inline auto fields(AskRemove& m) { return std::tie(m.run); }
 inline auto fields(AskHoldings& m) { return std::tie(m.run); }

@@ -150,6 +150,9 @@ struct AskSettle {
   uint32_t least_hosts = 0;  // Decline, unless this many can be reached, this one included.
   bool or_draft = false;
 };
+struct AskKeepRevision {
+  std::string run, revision;
+};
 struct AskDraft {
   std::string run;
   uint32_t least_hosts = 0;
@@ -246,7 +249,7 @@ using ControlMessage =
                  AskRepair, AskShutDown, AskList, AskSettle, Listing, AskObject, AskRemove, Piece, WindowSize,
                  AskExec, Elsewhere, Signal, Exited, AskCheckup, AskPeerCheckup, AskEcho, Echo, AskHoldings,
                  Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade, LockstepPlan, LockstepReport,
-                 Hold, HostReserved, AskSetup, Setup, AskLeaveToHosts>;
+                 Hold, HostReserved, AskSetup, Setup, AskLeaveToHosts, AskKeepRevision>;
 
 // With no `data`.
 Setup setup_of(const Cluster& cluster);

@@ -20,6 +20,7 @@ Catalog combine(const std::vector<std::pair<HostId, Inventory>>& inventories) {
     catalog.reachable.push_back(host);
     catalog.witnesses += inventory.witness ? 1 : 0;
     catalog.all_caught_up = catalog.all_caught_up && inventory.caught_up;
+    catalog.any_caught_up = catalog.any_caught_up || inventory.caught_up;
   }
   const auto is_removed = [&](const ObjectKey& key) { return holdings.contains({key.run, kTombstone}); };
   for (const auto& [key, holding] : holdings) {

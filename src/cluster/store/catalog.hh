@@ -32,11 +32,13 @@ struct Catalog {
   // In a catalog of one run: the hosts that were in it and certainly have the same disk, and their number.
   std::set<std::string> attendees;
   size_t witnesses = 0;
-  bool all_caught_up = true;
+  bool all_caught_up = true, any_caught_up = false;
 
   bool has_every_host() const { return unreachable.empty(); }
   // Whatever is saved is on two hosts, so one silent host hides nothing, unless another lost its copy.
   bool has_every_run() const { return has_every_host() || (unreachable.size() == 1 && all_caught_up); }
+  // A removal succeeds only on every host. But one that has yet to catch up may have a disk from before it.
+  bool has_every_removal() const { return has_every_host() || any_caught_up; }
 };
 
 Catalog combine(const std::vector<std::pair<HostId, Inventory>>& inventories);

@@ -69,8 +69,9 @@ class Store {
   void recover();
 
   // Copies into place what a restored backup has put in other folders under runs/. With no run: of all runs.
-  // Returns the objects that it could not copy, and lacks.
-  std::vector<ObjectKey> take_in_nested(std::string_view run);
+  // Returns the objects that it could not copy, and lacks. `will_read` is told each file's size beforehand.
+  using WillRead = std::function<void(const ObjectKey& key, uint64_t bytes)>;
+  std::vector<ObjectKey> take_in_nested(std::string_view run, const WillRead& will_read);
 
   // An object that exists only once it is sealed.
   std::unique_ptr<ObjectWriter> create(const ObjectKey& key);

@@ -81,12 +81,15 @@ void Store::copy_in(const ObjectKey& key, const DiskFile& file) {
   copy->seal(info.torn);
 }
 
-std::vector<ObjectKey> Store::take_in_nested(std::string_view run) {
+std::vector<ObjectKey> Store::take_in_nested(std::string_view run, const WillRead& will_read) {
   std::vector<ObjectKey> failed;
   for (const auto& [key, path] : nested_objects(*disk_, run)) {
     if (!may_be_object(key) || is_removed(key.run)) continue;
     try {
-      if (const std::unique_ptr<DiskFile> file = open_object_file(*disk_, path)) copy_in(key, *file);
+      const std::unique_ptr<DiskFile> file = open_object_file(*disk_, path);
+      if (!file) continue;
+      if (will_read) will_read(key, file->size());
+      copy_in(key, *file);
     } catch (const std::runtime_error& error) {
       if (note_doubt(path, {error.what()}))
         spdlog::warn("{} cannot be restored: {}", disk_->describe(path), error.what());

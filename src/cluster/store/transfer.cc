@@ -16,7 +16,8 @@ using Kind = StoreMessage::Kind;
 constexpr uint64_t kSlowDiskRate = 10'000'000;
 
 bool has_info(Kind kind) {
-  return kind == Kind::kGet || kind == Kind::kOffer || kind == Kind::kInfo || kind == Kind::kDamaged;
+  return kind == Kind::kGet || kind == Kind::kOffer || kind == Kind::kInfo || kind == Kind::kDamaged ||
+         kind == Kind::kBusy;
 }
 
 }  // namespace
@@ -34,7 +35,7 @@ std::string encode(const StoreMessage& message) {
 StoreMessage decode_store_message(std::string_view bytes) {
   FieldReader fields{bytes};
   StoreMessage message{.kind = fields.number<Kind>()};
-  if (message.kind > Kind::kYieldToAttendee) throw WireError("an unknown kind of store message");
+  if (message.kind > Kind::kBusy) throw WireError("an unknown kind of store message");
   if (ObjectInfo& info = message.info; has_info(message.kind)) {
     info.key.run = fields.text();
     info.key.name = fields.text();
@@ -48,8 +49,8 @@ StoreMessage decode_store_message(std::string_view bytes) {
   return message;
 }
 
-void Inventory::add(Store& store, std::string_view run) {
-  damaged = store.take_in_nested(run);
+void Inventory::add(Store& store, std::string_view run, const Store::WillRead& will_read) {
+  damaged = store.take_in_nested(run, will_read);
   StoreContents contents = store.contents(run);
   witness = attended || store.was_enrolled(std::string{run});
   objects = std::move(contents.objects);
@@ -57,7 +58,8 @@ void Inventory::add(Store& store, std::string_view run) {
 }
 
 // A run that ends while the store is being listed must not seem to have ended with only what was listed.
-Inventory take_inventory(Store& store, Attendance& attendance, std::string_view run, Kind request) {
+Inventory take_inventory(Store& store, Attendance& attendance, std::string_view run, Kind request,
+                         const Store::WillRead& will_read) {
   Inventory inventory{.caught_up = attendance.is_caught_up(), .attended = attendance.has_attended(run)};
   const auto note_running = [&] {
     for (std::string& open : attendance.open_runs()) {
@@ -66,7 +68,7 @@ Inventory take_inventory(Store& store, Attendance& attendance, std::string_view 
   };
   note_running();
   if (request != Kind::kList) attendance.yield(std::string{run}, request == Kind::kYieldToAttendee);
-  inventory.add(store, run);
+  inventory.add(store, run, will_read);
   note_running();
   return inventory;
 }
@@ -103,6 +105,9 @@ Inventory Transfer::list(std::string_view run, Kind request) {
         break;
       case Kind::kRunning:
         inventory.running.emplace_back(item.text);
+        break;
+      case Kind::kBusy:
+        allow_for(item.info.bytes);
         break;
       case Kind::kCaughtUp:
         inventory.caught_up = true;
@@ -203,7 +208,14 @@ void Transfer::answer(const StoreMessage& request, Attendance& attendance) {
   if (request.kind == Kind::kOffer) return accept(request.info, request.spare);
   if (request.kind != Kind::kList && request.kind != Kind::kYield && request.kind != Kind::kYieldToAttendee)
     throw WireError("a store message is out of turn");
-  send_inventory(take_inventory(store_, attendance, request.text, request.kind));
+  const auto will_read = [this](const ObjectKey& key, uint64_t bytes) {
+    try {
+      send({.kind = Kind::kBusy, .info = {key, bytes}});
+    } catch (const WireError&) {
+      return;  // That is no fault of the file's, and the next message will fail too.
+    }
+  };
+  send_inventory(take_inventory(store_, attendance, request.text, request.kind, will_read));
 }
 
 void Transfer::reply(const std::function<void()>& work) {

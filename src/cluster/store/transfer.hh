@@ -28,6 +28,7 @@ struct StoreMessage {
     kAttended,
     kWitness,
     kYieldToAttendee,  // As kYield, from a host that has attended the run.
+    kBusy,  // Before an Inventory's items: the host will first read a file of a backup, of that size.
   };
 
   Kind kind = Kind::kDone;
@@ -52,12 +53,12 @@ struct Inventory {
   bool witness = false;              // It was in that run, and certainly has the disk that it had then.
 
   // With no run: of all runs.
-  void add(Store& store, std::string_view run);
+  void add(Store& store, std::string_view run, const Store::WillRead& will_read = {});
 };
 
 // `request` is kList, or one of the two that first take away the host's right to write the run's result.
 Inventory take_inventory(Store& store, Attendance& attendance, std::string_view run,
-                         StoreMessage::Kind request);
+                         StoreMessage::Kind request, const Store::WillRead& will_read = {});
 
 // One end of it. A StoreError or std::system_error leaves the connection fit for use; a WireError does not.
 class Transfer {

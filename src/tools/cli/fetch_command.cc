@@ -19,13 +19,17 @@ class FetchCommand final : public Command {
   ExitStatus run() override {
     check_result_folder(out_);
     Client client(cluster_);
-    const StoredRun stored = client.settle(run_, revision_ == "latest");
+    StoredRun stored = client.settle(run_, revision_ == "latest");
     const Revision& revision = stored.revision(revision_);
+    const bool is_later = stored.standing == Standing::kFixed && revision.id != stored.usual().id;
+    if (is_later) client.keep_revision(stored, revision.id);
     present(client, stored, revision, out_);
     if (revision_.empty() && revision.id != stored.revisions.back().id) {
       remark("skein: more of this run has turned up since; `--revision latest` includes it\n");
     }
-    return stored.standing == Standing::kDraft ? ExitStatus::kIncomplete : ExitStatus::kOk;
+    // The run's result is given with 0 even from its last copy. Its client was told whether it was saved.
+    const bool is_short = stored.standing == Standing::kDraft || (is_later && !stored.saved);
+    return is_short ? ExitStatus::kIncomplete : ExitStatus::kOk;
   }
 
  private:

@@ -12,12 +12,8 @@ void announce(const StoredRun& run, const Revision& revision) {
   const char* const outlook = run.standing == Standing::kDraft
                                   ? "; this is a draft, and the result may differ"
                                   : "; hosts copy it once they can";
-  // A later revision has parts of its own, for which other hosts may have no room.
-  const bool is_later = run.standing == Standing::kFixed && revision.id != run.usual().id;
-  const uint32_t copies = is_later ? std::min(run.copies, run.latest_copies) : run.copies;
-  const bool is_saved = run.saved && copies == run.copies;
-  fmt::print("{}: run {}, revision {}, {} {}{}\n", is_saved ? "saved" : "not saved", run.run, revision.id,
-             copies, copies == 1 ? "copy" : "copies", is_saved ? "" : outlook);
+  fmt::print("{}: run {}, revision {}, {} {}{}\n", run.saved ? "saved" : "not saved", run.run, revision.id,
+             run.copies, run.copies == 1 ? "copy" : "copies", run.saved ? "" : outlook);
   std::fflush(stdout);
 }
 

@@ -69,8 +69,10 @@ class RunsCommand final : public Command {
         rows.push_back(row_of(status.run, "running", status.summary));
       }
     }
+    for (Json& row : rows)
+      row["may_be_removed"] = !listing.sight.has_every_removal && row["state"] != "running";
     json_ ? fmt::print("{}\n", rows.dump(2)) : print_table(rows);
-    for (const std::string& note : listing.notes) remark("skein: {}\n", note);
+    for (const std::string& note : notes_of(listing)) remark("skein: {}\n", note);
     return ExitStatus::kOk;
   }
 

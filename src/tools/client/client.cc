@@ -22,7 +22,7 @@ bool contains(const std::vector<std::string>& runs, const std::string& run) {
 }
 
 StoredRun only_run_of(Listing listing) {
-  for (const std::string& note : listing.notes) remark("skein: {}\n", note);
+  for (const std::string& note : notes_of(listing)) remark("skein: {}\n", note);
   return std::move(listing.runs.front());
 }
 
@@ -123,6 +123,12 @@ StoredRun Client::settle(const std::string& run, bool or_draft) {
     if (!has_host) throw;
   }
   refuse_unended(id);
+}
+
+void Client::keep_revision(StoredRun& run, const std::string& revision) {
+  const StoredRun kept = only_run_of(results().keep_revision(run.run, revision));
+  run.saved = kept.saved;
+  run.copies = kept.copies;
 }
 
 // One copy would not be saved anyway, so nothing is gained by fixing what may be the wrong side's account.

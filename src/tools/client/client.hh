@@ -44,6 +44,8 @@ class Client {
   // The same, once, for a run that this process started. If that turns out to be going on, it is followed
   // again.
   StoredRun conclude(const std::string& run, bool shows_progress = false);
+  // Saves a later revision of a settled run, whose `saved` and `copies` then speak of that one.
+  void keep_revision(StoredRun& run, const std::string& revision);
   // Returns the id.
   std::string remove(const std::string& run);
   // Writes a revision's files into `folder`, in place of any result that is there.

@@ -41,12 +41,14 @@ bool is_better(const StoredRun& a, const StoredRun& b) {
   return worth(a) > worth(b);
 }
 
-HostSet reach_of(const Listing& listing) { return first_hosts(listing.hosts) & ~listing.unreached; }
+HostSet reach_of(const Listing& listing) {
+  return first_hosts(listing.sight.hosts) & ~listing.sight.unreached;
+}
 
 // Adds what another host knows of the same runs.
 void improve(Listing& listing, const Listing& other) {
   const bool are_apart = (reach_of(listing) & reach_of(other)) == 0;
-  listing.unreached &= other.unreached;
+  listing.sight.widen(other.sight);
   for (StoredRun& run : listing.runs) {
     const auto theirs = std::ranges::find(other.runs, run.run, &StoredRun::run);
     if (theirs == other.runs.end()) continue;
@@ -54,19 +56,17 @@ void improve(Listing& listing, const Listing& other) {
                         theirs->standing == Standing::kFixed && run.usual().id == theirs->usual().id;
     if (add_up) {
       run.copies = std::min<uint32_t>(run.copies + theirs->copies, kWantedCopies);
-      run.saved |= is_saved(run.copies, std::popcount(reach_of(listing)), listing.hosts);
+      run.saved |= is_saved(run.copies, std::popcount(reach_of(listing)), listing.sight.hosts);
     } else if (is_better(*theirs, run)) {
       run = *theirs;
     }
   }
 }
 
-// Adds the runs that only another side has, unless it has missed their removal.
+// Adds the runs that only another side has.
 void add_further_runs(Listing& listing, const Listing& other) {
   for (const StoredRun& run : other.runs) {
-    if (std::ranges::count(listing.runs, run.run, &StoredRun::run) > 0 ||
-        std::ranges::count(listing.removed, run.run) > 0)
-      continue;
+    if (std::ranges::count(listing.runs, run.run, &StoredRun::run) > 0) continue;
     const auto is_later = [&](const StoredRun& each) { return each.order > run.order; };
     listing.runs.insert(std::ranges::find_if(listing.runs, is_later), run);
   }
@@ -120,26 +120,36 @@ Answer ClusterResults::ask_any(const ControlMessage& request) {
   return answer;
 }
 
-// A host lists only what it reaches, so one on each side of a partition is asked.
-Listing ClusterResults::list(const std::vector<std::string>& running) {
-  std::vector<Listing> sides{ask_any<Listing>(AskList{running})};
-  HostSet unreached = sides.front().unreached;
+std::vector<Listing> ClusterResults::list_beyond(const Sight& sight,
+                                                 const std::vector<std::string>& running) {
+  std::vector<Listing> sides;
+  HostSet unreached = sight.unreached;
   for (const size_t host : hosts_) {
     if (!contains(unreached, static_cast<HostId>(host))) continue;
     try {
-      unreached &= sides.emplace_back(ask<Listing>(host, AskList{running})).unreached;
+      unreached &= sides.emplace_back(ask<Listing>(host, AskList{running})).sight.unreached;
     } catch (const std::runtime_error&) {
-      // The first listing names it among the hosts that did not answer.
+      // It stays among the hosts that did not answer.
     }
   }
-  std::ranges::stable_sort(sides, {}, [](const Listing& side) { return std::popcount(side.unreached); });
+  return sides;
+}
+
+// A host lists only what it reaches. A run that any side has removed is gone: it goes as soon as they meet.
+Listing ClusterResults::list(const std::vector<std::string>& running) {
+  auto first = ask_any<Listing>(AskList{running});
+  std::vector<Listing> sides = list_beyond(first.sight, running);
+  sides.insert(sides.begin(), std::move(first));
+  std::ranges::stable_sort(sides, {},
+                           [](const Listing& side) { return std::popcount(side.sight.unreached); });
   Listing all = sides.front();
-  const std::span others = std::span(sides).subspan(1);
-  for (const Listing& other : others) std::ranges::copy(other.removed, std::back_inserter(all.removed));
-  for (const Listing& other : others) {
+  for (const Listing& other : std::span(sides).subspan(1)) {
+    std::ranges::copy(other.removed, std::back_inserter(all.removed));
     improve(all, other);
     add_further_runs(all, other);
   }
+  std::erase_if(all.runs,
+                [&](const StoredRun& each) { return std::ranges::count(all.removed, each.run) > 0; });
   return all;
 }
 
@@ -182,7 +192,18 @@ Listing ClusterResults::ask_best_placed(const std::vector<size_t>& hosts,
 }
 
 Listing ClusterResults::settle(const std::string& run, bool or_draft) {
-  return ask_best_placed(hosts_, [&](uint32_t least_hosts) { return AskSettle{run, least_hosts, or_draft}; });
+  Listing listing = ask_best_placed(hosts_, [&](uint32_t least_hosts) {
+    return AskSettle{run, least_hosts, or_draft};
+  });
+  for (const Listing& side : list_beyond(listing.sight, {})) {
+    if (std::ranges::count(side.removed, run) > 0) refuse_missing(run);
+    listing.sight.widen(side.sight);
+  }
+  return listing;
+}
+
+Listing ClusterResults::keep_revision(const std::string& run, const std::string& revision) {
+  return best_answer(hosts_, AskKeepRevision{run, revision});
 }
 
 Listing ClusterResults::conclude(const std::string& run) {

@@ -25,6 +25,7 @@ class ClusterResults final : public Results {
   Listing list(const std::vector<std::string>& running) override;
   std::string last(const std::vector<std::string>& running, bool to_remove) override;
   Listing settle(const std::string& run, bool or_draft) override;
+  Listing keep_revision(const std::string& run, const std::string& revision) override;
   Listing conclude(const std::string& run) override;
   // Its two steps. The first gives the result if there is one, or else a draft, or no run before its end.
   Listing draft_of_up_side(const std::string& run);
@@ -41,6 +42,8 @@ class ClusterResults final : public Results {
   Answer ask(size_t host, const ControlMessage& request);
   template <typename Answer>
   Answer ask_any(const ControlMessage& request);
+  // The listing of one host on each side of a partition that `sight` is not of.
+  std::vector<Listing> list_beyond(const Sight& sight, const std::vector<std::string>& running);
   Listing best_answer(const std::vector<size_t>& hosts, const ControlMessage& request);
   // `request` is given the number of hosts that one must reach to answer.
   Listing ask_best_placed(const std::vector<size_t>& hosts,

@@ -90,9 +90,20 @@ void Checker::told_result(const StoredRun& stored, const std::string& content, M
   losses_seen_ = 0;
 }
 
+void Checker::check_removals(const Listing& listing, Moment began) {
+  for (const StoredRun& stored : listing.runs) {
+    const Run& run = runs_[stored.run];
+    if (!run.removed || run.removed->time >= began.time) continue;
+    require(!listing.sight.has_every_removal, stored.run,
+            "it was served after rm had succeeded, with no word of doubt");
+    lab_.simulation.count("removed runs served, in doubt");
+  }
+}
+
 void Checker::told_listing(const Listing& listing, Moment began) {
   for (const StoredRun& stored : listing.runs) check_identity(stored, began);
-  if (!listing.notes.empty()) return;
+  check_removals(listing, began);
+  if (!listing.sight.has_every_run) return;
   for (const auto& [id, run] : runs_) {
     if (std::ranges::count(listing.runs, id, &StoredRun::run) == 0) told_no_such_run(id, began);
   }

@@ -27,6 +27,8 @@ class Checker {
   void told_started(const std::string& run, Moment began);
   // `content` is empty if it could not be downloaded.
   void told_result(const StoredRun& stored, const std::string& content, Moment began);
+  // Whatever has become of the disks, a removed run is at most served in doubt.
+  void check_removals(const Listing& listing, Moment began);
   void told_listing(const Listing& listing, Moment began);
   void told_no_such_run(const std::string& run, Moment began);
   void told_last(const std::string& run, Moment began);

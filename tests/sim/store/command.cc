@@ -96,7 +96,9 @@ std::optional<StoredRun> Command::fetch(const std::string& run, bool or_draft) {
     ClusterResults results = connect();
     const std::string id = resolve(results, run, false);
     try {
-      stored = download(results, results.settle(id, or_draft));
+      Listing listing = results.settle(id, or_draft);
+      checker_.check_removals(listing, began_);
+      stored = download(results, std::move(listing));
     } catch (const InputError& error) {
       if (std::string_view{error.what()}.starts_with("there is no run"))
         checker_.told_no_such_run(id, began_);

@@ -94,7 +94,7 @@ TEST_F(OneResultTest, ARunThatIsRemovedWhileItIsListedIsLeftOut) {
                    return std::vector<std::string>{};
                  }});
   const Listing listing = racing.list({});
-  EXPECT_TRUE(listing.runs.empty() && listing.notes.empty());
+  EXPECT_TRUE(listing.runs.empty() && notes_of(listing).empty());
 }
 
 TEST_F(OneResultTest, TheClientsResultWinsEvenOverOneWithMoreRecords) {

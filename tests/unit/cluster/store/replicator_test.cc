@@ -254,6 +254,34 @@ TEST(Replicator, ARunHasNotEndedWhileARestartedHostIsStoringItsOutput) {
   EXPECT_THAT(stores[0].catalog("run-1").running, IsEmpty());
 }
 
+// Keeps what is sent, and plays back what it was given.
+struct ScriptedChannel final : MessageChannel {
+  void send(std::string_view message, Nanos /*patience*/) override { sent.emplace_back(message); }
+  std::string receive(Nanos patience) override {
+    waits.push_back(patience);
+    if (waits.size() > script.size()) throw WireError("hung up");
+    return script[waits.size() - 1];
+  }
+
+  std::vector<std::string> script, sent;
+  std::vector<Nanos> waits;
+};
+
+TEST(Replicator, AHostThatTakesInABackupKeepsItsCallerWaitingForEachFile) {
+  Stores stores{2};
+  const std::string run = "20270101-000000-abcdef";
+  for (const char* const name : {"one", "two"})
+    stores.store(0).put({run, name}, std::string(10'000'000, 'c'));
+  fs::copy(stores.disk(0) / "runs", stores.disk(1) / "runs/backup", fs::copy_options::recursive);
+  ScriptedChannel host, caller;
+  host.script = {encode({.kind = StoreMessage::Kind::kList})};
+  stores[1].serve(host);
+  caller.script = host.sent;
+  EXPECT_EQ(Transfer(stores.store(0), caller).list({}, StoreMessage::Kind::kList).objects.size(), 2);
+  EXPECT_GT(caller.waits.at(1), caller.waits.at(0));
+  EXPECT_EQ(decode_store_message(host.sent.at(1)).kind, StoreMessage::Kind::kBusy);
+}
+
 TEST(Replicator, ACallThatFailsAtOnceDoesNotMakeAHostDown) {
   Stores stores{3};
   stores.break_calls(2, 1);

@@ -1,0 +1,58 @@
+"""A removed run is not served by a host that has missed its removal, or only with a word of doubt."""
+
+import pytest
+from promises.result import file_digests
+from support.program import BAD_INPUT, INCOMPLETE
+from support.scenario import scenario
+
+pytestmark = pytest.mark.faults
+DOUBT = "been removed"
+
+
+def save_a_run(cluster):
+    return cluster.skein.run(scenario(duration="200 ms"), "--offline", *cluster.options)
+
+
+def test_a_lone_host_gives_its_copy_and_says_that_it_cannot_tell(skein, machines):
+    cluster = machines(3)
+    cluster.start()
+    kept, removed = save_a_run(cluster), save_a_run(cluster)
+    run = removed.summary["run"]
+    cluster.kill(["h0"])
+    cluster.disks["h0"].take_snapshot()
+    cluster.start()
+    skein("rm", run, *cluster.options)
+
+    # It has caught up, so it can tell.
+    cluster.kill(["h1", "h2"])
+    assert [row["may_be_removed"] for row in skein("runs", "--json", *cluster.options).json()] == [False]
+    assert DOUBT not in skein("fetch", kept.summary["run"], "--out", "sure", *cluster.options).stderr
+
+    cluster.kill(["h0"])
+    cluster.disks["h0"].restore_snapshot()
+    cluster.start(["h0"])
+    listing = skein("runs", "--json", *cluster.options)
+    assert [row["may_be_removed"] for row in listing.json()] == [True, True] and DOUBT in listing.stderr
+    assert DOUBT in skein("fetch", run, "--out", "removed", *cluster.options).stderr
+    assert DOUBT in skein("fetch", kept.summary["run"], "--out", "kept", *cluster.options).stderr
+    assert file_digests(skein.folder / "kept") == file_digests(kept.folder)
+
+    # A host that it cannot reach has the tombstone, and the client reaches both.
+    cluster.network.reject(["h0"], ["h1"])
+    cluster.network.reject(["h1"], ["h0"])
+    cluster.start(["h1"])
+    assert "no run" in skein("fetch", run, "--out", "gone", *cluster.options, expect=BAD_INPUT).stderr
+
+
+def test_a_run_that_the_smaller_side_has_removed_is_gone(skein, machines):
+    cluster = machines(3)
+    cluster.start()
+    run = save_a_run(cluster).summary["run"]
+    cluster.network.reject(["h0", "h1"], ["h2"])
+    cluster.network.reject(["h2"], ["h0", "h1"])
+    skein.prefix = cluster.network.on("h2")
+    skein("rm", run, *cluster.options, expect=INCOMPLETE)
+    skein.prefix = cluster.network.on("client")
+    listing = skein("runs", "--json", *cluster.options)
+    assert listing.json() == [] and listing.stderr == ""
+    assert "no run" in skein("fetch", run, "--out", "gone", *cluster.options, expect=BAD_INPUT).stderr
