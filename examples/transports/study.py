@@ -58,6 +58,7 @@ def main() -> int:
     arguments, options = parser.parse_known_args()
 
     grid = ["--vary", f"{SETTING}={arguments.transports}", "--seeds", arguments.seeds]
+    grid += ["--ignore", "study.py"]  # No application reads it, so an edit repeats no run.
     signal.signal(signal.SIGINT, lambda *_: None)  # Ctrl-C is the sweep's to handle.
     sweep = [arguments.skein, "sweep", HERE / "transports.toml", "--out", arguments.out, *grid, *options]
     status = subprocess.run(sweep).returncode

@@ -5,7 +5,6 @@ Options that are not listed here go to `skein sweep`: --hosts, --cluster, --jobs
 """
 
 import argparse
-import hashlib
 import os
 import signal
 import subprocess
@@ -21,14 +20,14 @@ BUILT = HERE.parents[1] / "build/skein"
 VALID, DEGRADED, LATE = 0, 3, 4
 # Two handovers in nine seconds, by running the sky at four times its speed.
 SHORT = ["--set", "duration=9s", "--set", "time.dilation=4"]
+# The sweep watches the rest of this folder, so these can be edited with no call repeated.
+NOT_READ_BY_CALLS = ("study.py", "measure.py", "figure.py", "README.md", "__pycache__")
 
 
 def sweep(skein: str, out: Path, options: list[str]) -> int:
-    # A sweep cannot see that an application has changed, so the scenario's name carries the programs' hash.
-    programs = b"".join((HERE / name).read_bytes() for name in ("call.py", "sender.py", "receiver.py"))
-    name = f"name=video call {hashlib.sha256(programs).hexdigest()[:8]}"
     commands = ",".join(f"exec ./sender.py --notices {arm}" for arm in measure.ARMS)
-    grid = ["--set", name, "--vary", f"{measure.COMMAND}={commands}"]
+    grid = ["--vary", f"{measure.COMMAND}={commands}"]
+    grid += [f"--ignore={name}" for name in NOT_READ_BY_CALLS]
     # Ctrl-C is the sweep's to handle.
     signal.signal(signal.SIGINT, lambda *_: None)
     return subprocess.run([skein, "sweep", HERE / "call.toml", "--out", out, *grid, *options]).returncode

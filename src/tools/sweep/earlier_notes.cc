@@ -18,7 +18,7 @@ constexpr char kLeftAlone = '=', kTouched = '^', kWritten = '~', kMade = '+';
 
 std::string earlier_digest_of(const std::filesystem::path& path) try {
   if (!std::filesystem::is_regular_file(path)) return "";
-  const MappedFile file{path};
+  const MappedFile file{std::filesystem::canonical(path)};
   return fmt::format("{:016x}", XXH3_64bits(file.bytes().data(), file.bytes().size()));
 } catch (const std::exception&) {
   return "";

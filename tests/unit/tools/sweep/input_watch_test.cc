@@ -234,6 +234,8 @@ TEST_F(WatchedSweep, AFileTooLargeToReadIsKnownByItsTimes) {
 }
 
 TEST_F(WatchedSweep, AnEarlierReleasesRunsKeepTheirNotesAndAreWatchedFromNowOn) {
+  fs::rename(work_ / "conf", work_ / "../linked");
+  fs::create_symlink("../linked", work_ / "conf");
   write_earlier_result(0, '=', "a");
   write_earlier_result(1, '~', "a");
   put("conf", "b");
