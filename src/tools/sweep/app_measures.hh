@@ -9,7 +9,7 @@ namespace skein {
 
 inline constexpr size_t kLargestMeasuredFile = 32 << 20, kMostMeasuresInFile = 500;
 // For a file that `measures` names.
-inline constexpr size_t kLargestNamedFile = 256 << 20;
+inline constexpr size_t kLargestNamedFile = 128 << 20;
 
 // Each application's `measures`, by its name.
 using NamedMeasures = std::map<std::string, std::vector<NamedMeasure>>;

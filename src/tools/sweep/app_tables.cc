@@ -52,13 +52,21 @@ bool has_sample(const RowCells& row, const RowCells& below = {}) {
   return false;
 }
 
-// The first row that is neither a comment nor a title. If that holds numbers, a comment above may name them.
+// The first row with a column that `measures` names, or else that is neither a comment nor a title. If that
+// holds numbers, a comment above may name them.
 RowCells header_of(std::string_view text, const FileMeans& means) {
   const std::vector<std::string_view> lines = first_lines(text);
   const char separator = separator_of(lines, means.file);
   const auto cells = [&](size_t at) {
     return at < lines.size() ? CsvReader::cells_of(lines[at], separator, means.file) : RowCells{};
   };
+  for (size_t at = 0; at < lines.size() && !means.asked.empty(); ++at) {
+    RowCells row = cells(at);
+    const auto is_in_row = [&](const FileMeans::Asked& asked) {
+      return !asked.entry->name.empty() && std::ranges::count(row, asked.entry->name) > 0;
+    };
+    if (std::ranges::any_of(means.asked, is_in_row)) return row;
+  }
   const auto is_comment = [&](size_t at) { return trimmed(lines[at]).starts_with('#'); };
   const auto filled = [](const RowCells& row) { return std::ssize(row) - std::ranges::count(row, ""); };
   for (size_t at = 0; at < lines.size(); ++at) {
@@ -122,12 +130,9 @@ class TableRows {
     return false;
   }
 
-  size_t count() const { return count_; }
   std::string_view text(size_t column) const { return rows_.text(column); }
-  // True for a number.
-  bool add_to(Series& series, size_t column) {
-    return series.add_text(text(column),
-                           [this, column](std::string_view cell) { return number(cell, column); });
+  void add_to(Series& series, size_t column) {
+    series.add_text(text(column), [this, column](std::string_view cell) { return number(cell, column); });
   }
 
  private:
@@ -157,21 +162,26 @@ class TableRows {
 void survey_table(std::string_view text, const RowCells& header, FileMeans& means) {
   const RowCells names = names_of(header);
   std::vector<Series> columns(header.size());
-  std::string last_word;
-  TableRows rows{text, header, means};
-  while (rows.next()) {
-    for (size_t column = columns.size(); column-- > 0;) {
-      const size_t words = columns[column].words();
-      if (!rows.add_to(columns[column], column) && columns[column].words() > words)
-        last_word = rows.text(column);
+  std::string last_word, doubt;
+  size_t count = 0;
+  try {
+    for (TableRows rows{text, header, means}; rows.next(); ++count) {
+      for (size_t column = columns.size(); column-- > 0;) {
+        const size_t words = columns[column].words();
+        rows.add_to(columns[column], column);
+        if (columns[column].words() > words) last_word = rows.text(column);
+      }
     }
+    if (!last_word.empty() && count > 1)
+      doubt = fmt::format("a row with words, such as {}, may be no sample", excerpt(last_word));
+  } catch (const InputError& error) {
+    doubt = error.what();
+    if (means.asked.empty())
+      means.notes.push_back(doubt);  // Otherwise `skip` may leave out the row at fault.
   }
-  std::string doubt;
-  if (!last_word.empty())
-    doubt = fmt::format("a row with words, such as {}, may be no sample", excerpt(last_word));
-  for (size_t column = 0; column < columns.size() && doubt.empty(); ++column) {
+  for (size_t column = 0; column < columns.size() && count > 1 && doubt.empty(); ++column) {
     const Series& series = columns[column];
-    if (series.numbers() == 0 && header[column].empty()) continue;  // Each row ends in a separator.
+    if (series.numbers() == 0 && series.words() == 0) continue;  // It sets no row apart.
     if (series.gaps() > 0) {
       doubt = fmt::format("a row with nothing under {} may be no sample", excerpt(names[column]));
     } else if (!series.mean()) {
@@ -184,7 +194,7 @@ void survey_table(std::string_view text, const RowCells& header, FileMeans& mean
     FileMeans::Found found{
         names[column], series, {.form = NamedMeasure::Form::kColumn, .name = names[column]}};
     if (series.gaps() > 0) found.entry.skip = {""};
-    if (rows.count() > 1) found.doubt = doubt;
+    found.doubt = doubt;
     means.found.push_back(std::move(found));
   }
 }
@@ -233,17 +243,15 @@ void read_app_table(std::string_view text, FileMeans& means) {
   const RowCells header = header_of(text, means);
   if (header.size() > kMostMeasuresInFile)
     means.refuse(fmt::format("it has over {} columns", kMostMeasuresInFile));
-  for (FileMeans::Asked& asked : means.asked) try {
+  for (FileMeans::Asked& asked : means.asked) {
+    try {
       asked.name = asked.entry->name;
       read_asked_column(text, header, asked, means);
     } catch (const InputError& error) {
       asked.problem = error.what();
     }
-  try {
-    survey_table(text, header, means);
-  } catch (const InputError&) {
-    if (means.asked.empty()) throw;  // Otherwise `skip` may have left out the row at fault.
   }
+  survey_table(text, header, means);
 }
 
 }  // namespace skein

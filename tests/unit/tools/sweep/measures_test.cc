@@ -266,6 +266,10 @@ TEST_F(Measures, ATablesHeaderAndSeparatorAreFoundAsAPersonWould) {
     EXPECT_EQ(mean_of(as_offered(name, bytes, "n"), "n"), 2) << bytes;
     EXPECT_EQ(mean_of(as_offered(name, bytes, "ms"), "ms"), 45) << bytes;
   }
+  EXPECT_EQ(mean_of(told("t.csv", "Report,May\nhost,ms\na,40\nb,50\n", "column = 'ms'"), "ms"), 45);
+  EXPECT_EQ(mean_of(as_offered("t.csv", "Total,n\na,1\nb,3\n", "n"), "n"), 2);
+  EXPECT_THAT(of_file("t.csv", "flow,n\na,1\nb,3\nTotal,4\n").unsure, testing::SizeIs(1));
+  EXPECT_EQ(numbers_in("t.csv", "ms,error\n40,\n50,\n"), (Numbers{{"a/t.csv|ms|", 45}}));
   EXPECT_EQ(numbers_in("t.csv", ",mean,50%\nrtt,42,40\n"),
             (Numbers{{"a/t.csv|mean|", 42}, {"a/t.csv|50%|", 40}}));
   EXPECT_EQ(numbers_in("t.csv", "ms,ms,,\n1,2,3,4\n"), (Numbers{{"a/t.csv|ms (column 1)|", 1},
