@@ -67,6 +67,8 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Keeping the output of a program that does not wait](output-that-does-not-block.md) | Node.js and pipes, and `skein exec`'s own streams |
 | [Starting applications on time](starting-applications.md) | Shells that wait at a gate, and the limit on open files |
 | [Where applications run, and as whom](endpoint-sandbox.md) | Namespaces without root, and cleaning up after SIGKILL |
+| [Endpoints share nothing by accident](endpoints-share-nothing.md) | Shared memory, identity, and a next hop that answers |
+| [Each run of a sweep has its own scratch files](scratch-files-of-a-sweep.md) | Overlays without root |
 | [An endpoint's eth0, as applications may change it](endpoint-interface.md) | Offloads, MTU changes, and an interface that is taken down |
 | [How the edge waits for a packet's instant](waking-for-a-release.md) | Sleeping or polling before a release |
 | [When an edge thread stalls, or is busy](covering-for-the-edge.md) | The edge's work as tasks that any thread may take |

@@ -21,5 +21,5 @@ stopped in 0.03 s and were torn down in 0.15 s.
 
 **SIGINT goes to every process**, not to each application's group. `sh -c` passes on no signal, and a daemon leaves its group.
 
-**One next hop.** An endpoint has a /32 address and a default route through an address that nobody holds, with ARP off. On a shared
+**One next hop.** An endpoint has a /32 address and a default route through an address that no interface holds, with ARP off. On a shared
 subnet each would keep a neighbour entry for every peer, in a table that all namespaces share and that holds 1,024 by default.

@@ -13,5 +13,4 @@ Independent checks run by models saw each of these once or twice, or read it in 
 | | A run that never began is listed as `not saved` until it is removed |
 | | A dead host's output that only one peer has room for makes each `cluster up` exit 5 |
 | Over ssh | New keys together with another ssh user may start hosts empty. A cluster file that is a link fails |
-| Model | A server that is itself down gets a row to itself for each packet that is too big |
 | Commands | `--hosts 010` is read as 8 |

@@ -1,0 +1,37 @@
+# Each run of a sweep has its own scratch files
+
+**Found by** an independent check run by a model. A command kept `pings.txt` in the scenario's folder, and took its measure from it. With two runs at a time, one arm reported the other's round trip, and nothing warned.
+Runs one after another had the same fault with a file that is appended to.
+
+**The rule.** A sweep's run reads the user's files, and its changes are its own. That holds in the scenario's folder, `/tmp`, `/var/tmp` and `$TMPDIR`. It must need no root.
+
+| option | for | against |
+|---|---|---|
+| An empty folder for each run | Simple | `./client.py` is no longer there |
+| A copy of the folder | Any kernel | It costs the size of the user's data for each run, and `/tmp` cannot be copied |
+| A new folder with each entry mounted into it | Any kernel | A `pings.txt` left by `skein run`, or any subfolder, is still shared. That is the usual case |
+| **An overlay** | Covers every kind of change, at the cost of one mount | Needs Linux 5.11 without root, and has the limits below |
+
+Only the overlay was built. Where the kernel refuses one, the run fails with the cause; we did not want a quiet return to shared files.
+The two arms now give 53.9 and 373.9 ms side by side, as they do one at a time.
+
+**What becomes of the files.** Discarding them all would silently lose the output of a sweep that writes `result-$SKEIN_SEED.txt` beside its scenario, which 0.4.0 allowed.
+So the files that a run leaves in the scenario's folder move to its result, as `apps/scratch@HOST/`. Those in the temporary folders are discarded.
+
+## What an overlay does not do by itself
+
+| limit | answer |
+|---|---|
+| It hides mounts below its folder, and a user namespace may not use such a folder at all | Each mount gets its own overlay. Without root, the parent's lies on a copy of its top level, and each subfolder gets one too |
+| A user namespace cannot copy a folder whose owner or group it does not know | Writable folders of that kind are made in the layer first. Such a file still cannot be changed in place |
+| No connection reaches a Unix socket through it | Sockets that `/proc/net/unix` lists are mounted through |
+| NFS, a container's own overlay and a full disk cannot hold a layer | A trial mount decides, and the layers then go to memory |
+| Unmounting syncs the layer's whole disk | `volatile`. The price is that `fsync` of a scratch file does nothing |
+
+**What failed.** We tried the second mount on the layer that a refused first one had used. The kernel refused that too, since even a failed `volatile` mount marks its work folder. Each attempt now has a new layer.
+And a host with a full disk failed while it made its layers, with advice about user namespaces; an existing fault test caught that.
+
+**Not taken.** Covering the home folder or the scenario's parent. A path that leads out of the scenario's folder is how runs share a cache on purpose.
+Two hosts of one run have separate layers even on one machine, since the kernel does not let two overlays share one.
+
+**Tests.** `tests/system/test_sweep_scratch.py`, and one on Debian 12's own kernel in `tests/system/test_stock_kernel.py`.
