@@ -145,6 +145,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Resuming a sweep](resuming-a-sweep.md) | Which of a sweep's earlier rows still count |
 | [A sweep on a cluster](a-sweep-on-a-cluster.md) | One run on each host, and resuming after an upgrade |
 | [What a failure costs a sweep](sweep-retries.md) | Retries, hosts that come back, and runs that were cut short |
+| [A sweep is told, and does not guess](a-sweep-is-told.md) | Which files it watches, and which numbers get a mean |
 | [What a sweep compares](comparing-arms.md) | Throughput's denominator, applications' numbers and their units |
 
 ## Testing and measuring
@@ -182,8 +183,6 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 
 - [A host that is full and cut off loses printed output, and the result does not say so](bug-full-and-cut-host-output-short-without-a-word.md)
 - [After a power cut, a file that had just been replaced can come back](bug-replaced-file-comes-back-after-power-cut.md)
-- [A sweep knows failures and totals only by English words](bug-sweep-knows-only-english.md)
-- [A sweep misses a changed file whose name is computed](bug-sweep-misses-computed-name.md)
 
 ## Bugs that are fixed
 
@@ -552,6 +551,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A sweep kept a run that a pause had cut short](bug-sweep-keeps-paused-run.md)
 - [A sweep kept a run that its host's shutdown had cut short](bug-sweep-keeps-run-cut-by-sigterm.md)
 - [A sweep kept the run during which a program was edited](bug-sweep-keeps-run-of-edited-program.md)
+- [A sweep knew failures and totals only by English words](bug-sweep-knows-only-english.md)
 - [A sweep's mean skipped failures that named nothing](bug-sweep-mean-skips-bare-timeouts.md)
 - [A sweep's mean left out JSON rows that reported a failure](bug-sweep-mean-skips-failed-json-rows.md)
 - [A sweep's mean skipped failures that had a number or a colon](bug-sweep-mean-skips-numbered-timeouts.md)
@@ -559,6 +559,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A sweep averaged percentiles, flagged totals and logged failures](bug-sweep-mean-takes-percentile-rows.md)
 - [A sweep still mixed two programs' runs](bug-sweep-misses-changed-program.md)
 - [A sweep missed nine ways of changing a settings file](bug-sweep-misses-changed-settings-file.md)
+- [A sweep missed a changed file whose name was computed](bug-sweep-misses-computed-name.md)
 - [A sweep missed a changed file that was named behind braces](bug-sweep-misses-file-behind-braces.md)
 - [A sweep missed a changed file that a loop's second line named](bug-sweep-misses-file-in-continued-loop.md)
 - [A sweep missed a changed file whose name was part of a word](bug-sweep-misses-file-named-by-endpoint.md)

@@ -11,3 +11,5 @@
 **Test.** `test_a_copy_of_the_runs_alone_knows_their_files` in `tests/system/test_sweep_inputs.py`.
 
 **Cost.** None. A sweep of 0.3.1 must be resumed once before its `runs/` alone has them.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -9,3 +9,5 @@
 **Fix.** A run's notes have each file's size. A run with no noted end is compared with the files as they are now, by the usual rules.
 
 **Test.** `test_a_log_that_only_an_interrupted_run_wrote_is_output` in `tests/system/test_sweep_programs.py`.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

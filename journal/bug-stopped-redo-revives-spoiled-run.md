@@ -11,3 +11,5 @@
 **Test.** `test_a_spoiled_run_stays_out_when_its_second_try_is_interrupted` in `tests/system/test_sweep_inputs.py`.
 
 **Cost.** One more small file for each run with applications.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

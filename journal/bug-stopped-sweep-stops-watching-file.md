@@ -11,3 +11,5 @@
 **Test.** `test_a_program_that_was_supplied_after_an_interrupt_is_watched`, `test_settings_that_were_added_after_an_interrupt_are_refused` and `test_a_program_that_a_killed_sweeps_run_made_is_output` in `tests/system/test_sweep_inputs.py`.
 
 **Cost.** A resume is refused, with the file's name, if only the killed run wrote a file that finished runs name too, and nothing marks it as output.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -11,3 +11,5 @@
 **Test.** `Measures.ATotalInJsonOrWithNoLabelIsNoSample`.
 
 **Cost.** A sample that looks like such a total costs its mean too.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

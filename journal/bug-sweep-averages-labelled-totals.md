@@ -11,3 +11,5 @@
 **Test.** `Measures.ARowOfTotalsIsFoundWhereverItsLabelIs`.
 
 **Cost.** A table in which some samples are labelled `max` or `all` is left out too, with a note. The rule still rests on a list of English words.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -11,3 +11,5 @@
 **Test.** `Measures.ARowThatReportsAFailureLeavesNoMeanForWhatItLacks`.
 
 **Cost.** A log that mixes samples with unrelated errors gives no mean either. The rule rests on a list of English words.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

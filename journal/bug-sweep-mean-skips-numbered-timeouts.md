@@ -11,3 +11,5 @@
 **Test.** `Measures.AFailureWithANumberOrAColonLeavesNoMean`.
 
 **Cost.** The rule still rests on a list of English words. A measure named like `lost after handover 3` needs a colon before its number.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -9,3 +9,5 @@
 **Fix.** The names that have numbers are found first. A line that starts with one of them, and does not give its number, is a word for it, and the name then has no mean.
 
 **Test.** `Measures.ALineThatFailsToGiveItsNamesNumberLeavesNoMean`.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -11,3 +11,5 @@
 **Test.** `Measures.PercentilesFlaggedTotalsAndLoggedFailuresLeaveNoMean`.
 
 **Cost.** A table whose first peer is named like `p50` is left out, with a note.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

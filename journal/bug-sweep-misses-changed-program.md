@@ -9,3 +9,5 @@
 **Fix.** They are also looked up after each `cd`, with `$PWD`, `$HOME` and `~` filled in. A script or an executable is never output.
 
 **Test.** `test_a_program_that_changes_during_a_sweep_gets_no_run` in `tests/system/test_sweep_truth.py`.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

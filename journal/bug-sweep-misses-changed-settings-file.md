@@ -15,3 +15,5 @@ The first try also refused a user who had added the file for want of which every
 **Cost.** An existing file that only some runs rewrite, with no redirection in the command, is refused. The message says to put it in `$SKEIN_OUT`.
 
 **Test.** `tests/system/test_sweep_inputs.py`.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -11,3 +11,5 @@
 **Test.** `test_a_file_named_by_a_range_is_seen` and `test_a_changed_program_is_seen` in `tests/system/test_sweep_programs.py`.
 
 **Cost.** None. A word gives at most 1,024 names, so [the rest are not seen](bug-sweep-misses-computed-name.md).
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -11,3 +11,5 @@
 **Test.** `test_a_changed_program_is_seen` in `tests/system/test_sweep_programs.py`.
 
 **Cost.** None. Ranges such as `{1..3}` [came later](bug-sweep-misses-file-behind-braces.md).
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -11,3 +11,5 @@
 **Test.** `test_a_change_between_sweeps_is_refused` in `tests/system/test_sweep_inputs.py`.
 
 **Cost.** A few more files are looked for before each run.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -11,3 +11,5 @@
 **Test.** `tests/system/test_sweep_programs.py`.
 
 **Failed tries.** Noting every program on `PATH` under its bare name would have refused a sweep that varies `PATH` on purpose. Such a program is noted under its path.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

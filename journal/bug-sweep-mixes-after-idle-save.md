@@ -11,3 +11,5 @@
 **Test.** `test_a_file_that_every_run_so_far_has_only_touched_is_watched` and `test_a_run_that_touched_a_file_is_done_again_if_later_runs_had_another` in `tests/system/test_sweep_inputs.py`.
 
 **Cost.** A sweep is refused if the user removes a file that each run rewrote unchanged, and that no command redirects to.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

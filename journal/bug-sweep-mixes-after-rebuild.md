@@ -11,3 +11,5 @@
 **Test.** `test_a_program_that_is_rebuilt_between_runs_side_by_side_stays_watched` in `tests/system/test_sweep_inputs.py`.
 
 **Cost.** Runs that come due during a rebuild fail, as they did with one job, and need a resume.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

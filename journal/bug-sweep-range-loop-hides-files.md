@@ -11,3 +11,5 @@
 **Test.** `test_a_file_named_by_a_range_is_seen` in `tests/system/test_sweep_programs.py`.
 
 **Cost.** None.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -11,3 +11,5 @@
 **Test.** `test_a_command_may_make_its_own_program` and `test_a_log_that_only_an_interrupted_run_wrote_is_output` in `tests/system/test_sweep_programs.py`.
 
 **Cost.** An existing program that a run rewrites in another way, as `make` with varied flags does, cannot be told from one that is edited meanwhile. That is still refused, and the message says to build it in `$SKEIN_OUT`.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

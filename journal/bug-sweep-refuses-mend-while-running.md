@@ -11,3 +11,5 @@
 **Test.** `test_a_failing_program_may_be_mended_while_the_sweep_goes_on` in `tests/system/test_sweep_inputs.py`.
 
 **Cost.** None.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

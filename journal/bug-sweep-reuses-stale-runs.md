@@ -13,3 +13,5 @@
 **Failed tries.** Putting the digests in the run's name would redo every run of a command that names its own log. Taking any file that changed during a run for output would miss a script that is edited then. Taking for output only what changed during every run [refused logs](bug-sweep-takes-log-for-program.md), and [missed an edit in the first run](bug-sweep-misses-changed-program.md).
 
 **Cost.** Each such file is read once, and again whenever its time changes. Runs of earlier releases have no notes, and are not checked.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

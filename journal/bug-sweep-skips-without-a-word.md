@@ -9,3 +9,5 @@
 **Fix.** [Every value is a number, a missing value or a word](comparing-arms.md#what-a-mean-leaves-out). A word leaves its name with no mean, and the page says so. Units and gzip are read.
 
 **Test.** `Measures.WhatMayBeANumberIsNeverLeftOutInSilence` and `AGzippedFileIsReadLikeThePlainOne`.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -11,3 +11,5 @@
 **Test.** `test_a_log_that_only_some_runs_write_is_no_program` in `tests/system/test_sweep_truth.py`.
 
 **Cost.** A file of settings that is edited during a run is taken for output.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -11,3 +11,5 @@
 **Test.** `Measures.ANameThatReadsLikeAFailureIsStillAMeasure` and `Measures.AFailureWithANumberOrAColonLeavesNoMean`.
 
 **Cost.** None. The rule still rests on lists of English words.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

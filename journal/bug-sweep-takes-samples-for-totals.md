@@ -11,3 +11,5 @@
 **Test.** `Measures.SamplesThatOnlyLookLikeTotalsKeepTheirMean`.
 
 **Cost.** None.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -11,3 +11,5 @@
 **Test.** `test_a_run_that_outlived_its_sweep_is_done_again_if_a_file_has_appeared` in `tests/system/test_sweep_inputs.py`.
 
 **Cost.** A first run that made a named file itself, outside `$SKEIN_OUT`, is done twice after a kill.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -11,3 +11,5 @@
 **Test.** `test_a_log_that_only_an_earlier_releases_killed_try_wrote_is_output` in `tests/system/test_sweep_inputs.py`.
 
 **Cost.** None.
+
+**Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

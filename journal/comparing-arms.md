@@ -22,6 +22,8 @@ My first page put throughput beside each pair's delay, and still showed the old 
 
 ## Applications' numbers
 
+This section and the next describe releases up to 0.4.0. [A sweep is now told](a-sweep-is-told.md#which-numbers) which repeated names to average.
+
 A file with a fixed name and format would be simplest to read, but iperf3 and most other tools already write JSON or CSV. So every such file is read, by its extension,
 under one rule: a name that repeats gives its mean. iperf3's report gives about 65 measures, so the page folds it and puts those that never vary last.
 Asking the table reader for "the first row with two cells" took `h1;1,5` for a header, at the comma; the header is now always the first line.

@@ -27,3 +27,4 @@ alone is collected and not repeated.
 A run stopped by Ctrl-C can be `valid`, so the verdict alone would have let half a run into the table; the stop's reason is checked too.
 
 **Left out.** Applications' own files are not hashed. Guessing them from a shell command would catch files that it writes, and then nothing would ever resume.
+That was built all the same, and [later replaced](a-sweep-is-told.md#which-files).

@@ -126,7 +126,7 @@ def test_a_sweep_compares_throughput_and_applications_numbers_and_links_to_its_r
 def test_one_command_takes_transports_over_five_skies_to_a_figure(skein):
     transports = [name for name in ("cubic", "bbr", "reno") if name in ALLOWED]
     study = [REPOSITORY / "examples/transports/study.py", "--skein", PROGRAM, "--out", "study"]
-    study += ["--set", "duration=3s", "--set", "terminal.down_rate=20 Mbit/s", "--jobs", 3]
+    study += ["--set", "duration=5s", "--set", "terminal.down_rate=20 Mbit/s", "--jobs", 3]
     study += ["--transports", ",".join(transports)]
     skein.spawn(study, "study").wait((*FINISHED, 1))
     count_late_runs(skein)
