@@ -84,5 +84,5 @@ Five small files were also rewritten in 166 ways that spreadsheets and people us
 ## Tests
 
 `tests/unit/tools/sweep/input_watch_test.cc` and `measures_test.cc`, and `tests/system/test_sweep_inputs.py` and `test_sweep_measures.py`.
-Every file of the old tests that had to give no mean still must. Those that had a mean by a guess now get it from the line that the page offers.
+Every kind of file in the old tests that had to give no mean still must. Those that had a mean by a guess now get it from the line that the page offers.
 The tests of each way to name a file went, since no name is read. So did those that told a run's output from its input, since a run's writes stay its own.
