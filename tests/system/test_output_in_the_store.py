@@ -109,6 +109,27 @@ def test_output_that_no_host_had_room_for_goes_to_those_that_make_room(skein, ma
     assert big_file.stat().st_size > 24 << 20
 
 
+def test_output_that_only_one_peer_has_room_for_is_not_saved_until_another_has(skein, machines):
+    cluster = machines(3)
+    for name in "h0", "h1":
+        cluster.use_small_disk(name)
+    cluster.start()
+    written = skein.folder / "written"
+    run = run_until(skein, cluster, f"head -c 20M /dev/urandom > $SKEIN_OUT/big; touch {written}", written)
+    cluster.network.shell(f"head -c 15M /dev/zero > {cluster.disks['h1'].folder}/.ballast")
+    cluster.kill(["h0"])
+    skein("stop", *cluster.options, expect=None)
+    run.wait()
+    cluster.start()
+    told = skein("cluster", "up", cluster.file, expect=5).stderr
+    assert "unsaved/" in told and "make room" in told
+    skein("fetch", "last", "--revision", "latest", "--out", "meanwhile", *cluster.options, expect=None)
+    assert (skein.folder / "meanwhile/apps/w/big").stat().st_size == 20 << 20
+    cluster.network.shell(f"mount -o remount,size=200m {cluster.disks['h1'].folder}")
+    fetch_once_rescued(skein, cluster)
+    skein("cluster", "up", cluster.file)
+
+
 def test_a_mirror_goes_on_past_rewritten_files_and_one_that_it_has_no_room_for(skein, machines):
     cluster = machines(3)
     for name in "h1", "h2":
@@ -133,7 +154,7 @@ def test_a_mirror_goes_on_past_rewritten_files_and_one_that_it_has_no_room_for(s
     assert any("lack the latest of apps/w/big" in warning for warning in result.summary["warnings"])
 
 
-@pytest.mark.parametrize("is_cut_to_the_end", [False])
+@pytest.mark.parametrize("is_cut_to_the_end", [False, True])
 def test_a_host_that_is_full_and_cut_off_keeps_what_was_printed(skein, machines, is_cut_to_the_end):
     cluster = machines(3)
     cluster.use_small_disk("h0")
@@ -151,7 +172,7 @@ def test_a_host_that_is_full_and_cut_off_keeps_what_was_printed(skein, machines,
         cluster.network.heal()
     skein("stop", *cluster.options, expect=None)
     run.wait()
-    wait_until(lambda: "cannot keep this host's part" in cluster.hosts["h0"].stderr, "the end on h0")
+    wait_until(lambda: "has ended" in cluster.hosts["h0"].stderr, "the end on h0")
     cluster.network.heal()
     cluster.free_disk("h0")
     skein("cluster", "up", cluster.file, expect=None)

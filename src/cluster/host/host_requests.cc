@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/archive/app_folder.hh"
 #include "cluster/host/exec_session.hh"
 #include "cluster/host/host.hh"
 #include "cluster/host/result_requests.hh"
@@ -173,7 +174,12 @@ void Host::answer(ControlChannel& client, const AskExec& request) {
 
 void Host::answer(ControlChannel& client, const AskRepair& /*request*/) {
   wait_until_restored();
-  client.send(Done{repair(true, true)});
+  const std::vector<std::string> unsaved =
+      rescue_app_folders(store_, replicator_.get(), &archive_.log_ends());
+  std::vector<std::string> trouble = repair(true, true);
+  // They may be what takes the room.
+  if (!trouble.empty()) trouble.insert(trouble.end(), unsaved.begin(), unsaved.end());
+  client.send(Done{std::move(trouble)});
 }
 
 void Host::answer(ControlChannel& client, const AskShutDown& /*request*/) {

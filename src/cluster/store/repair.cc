@@ -11,6 +11,17 @@ namespace {
 // A host that is gone for good tells nobody, so even a quiet cluster counts its copies now and then.
 constexpr Nanos kSurveyInterval = std::chrono::minutes{5};
 
+std::string describe_unrestored(Store& store, const ObjectInfo& info) {
+  const std::string problem = info.key.text() + " could not be restored";
+  try {
+    store.reserve_room(info, 0);
+    return problem;
+  } catch (const std::system_error&) {
+    return fmt::format("{}: this disk has no room for its {} kB; make room, or `skein rm {}`", problem,
+                       info.bytes / 1000, info.key.run);
+  }
+}
+
 }  // namespace
 
 RepairReport Replicator::repair(bool scrub) {
@@ -79,7 +90,7 @@ size_t Replicator::mend(const Holding& holding, const std::vector<HostId>& reach
     if (!fetch(in_reach)) {
       amiss_ = true;
       if (is_extra) return copies;
-      report.problems.push_back(fmt::format("{} could not be restored", key.text()));
+      report.problems.push_back(describe_unrestored(store_, holding.info));
       report.complete = false;
       return copies;
     }
