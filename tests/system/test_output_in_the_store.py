@@ -139,7 +139,7 @@ def test_a_mirror_goes_on_past_rewritten_files_and_one_that_it_has_no_room_for(s
     (skein.folder / "last").write_bytes(last)
     # Each mirror's share is under 2 MB.
     command = f"""cd $SKEIN_OUT; head -c 3M /dev/urandom > big
-        for n in $(seq 20); do head -c 200K /dev/urandom > draft; mv draft state; sleep 0.1; done
+        for n in $(seq 20); do head -c 200K /dev/urandom 1<> state; sleep 0.1; done
         cp state {skein.folder}; cat {skein.folder}/last; touch {written}; sleep 600"""
     run = run_until(skein, cluster, command, written, "--hosts", "3")
     for name in "h1", "h2":

@@ -125,11 +125,13 @@ void OutputMirror::take(const Record& record) {
 // size.
 bool OutputMirror::admits(const std::string& path, bool is_new_version, uint64_t bytes) {
   const auto found = edition_.index.files().find(path);
-  const bool goes_on = !is_new_version && found != edition_.index.files().end();
-  if (goes_on && found->second.copy == FileState::Copy::kNoRoom) return false;
-  const uint64_t share = room_ / kRoomPerShare * (is_log_path(path) ? 2 : 1);
-  const uint64_t spare = share - std::min(share, edition_.stored(edition_.index.live_weight()) + bytes);
-  if (edition_.stored(goes_on ? found->second.weight : 0) + bytes <= kSizePerSpare * spare) return true;
+  const bool is_known = found != edition_.index.files().end();
+  if (is_known && !is_new_version && found->second.copy == FileState::Copy::kNoRoom) return false;
+  const uint64_t own = is_known ? found->second.weight : 0;
+  const uint64_t size = (is_new_version ? 0 : edition_.stored(own)) + bytes;
+  const uint64_t used = edition_.stored(edition_.index.live_weight() - own) + size;
+  const uint64_t share = (room_ + edition_.length) / kRoomPerShare * (is_log_path(path) ? 2 : 1);
+  if (used <= share && size <= kSizePerSpare * (share - used)) return true;
   edition_.add(FileState{path, 0, FileState::Copy::kNoRoom});
   return false;
 }
