@@ -54,7 +54,7 @@ While the holder is busy or its disk is full, it withholds its receipt, and the 
 Files that really are too large must not stop the rest. A file may grow to four times what is left of the share, so the first stops at 80% of it, and small ones go on. Logs have twice the share.
 With the state file above, lines now reach 14.7 s of a host lost at 15 s, against 14.8 s with a state file of 400 bytes.
 
-**Wrong at first.** A new version was weighed on top of the one that it replaced, and the share shrank as the mirror itself grew, so a file that fitted was refused. The test also wrote its state file by
+**Wrong at first.** A new version was weighed on top of the one that it replaced, and the share shrank as the mirror itself grew, so a file that fitted could be refused. The test also wrote its state file by
 renaming a draft, which needs room for two. It passed once and then failed, and now rewrites the file in place.
 
 ## Changes that leave no trace

@@ -93,7 +93,7 @@ def test_a_later_revision_that_is_on_one_disk_is_not_called_saved(skein, machine
     wait_until(
         lambda: len(skein("runs", "--json", *cluster.options).json()[0]["revisions"]) > 1, "the rescue"
     )
-    told = skein("fetch", first, "--revision", "latest", "--out", "latest", *cluster.options).stdout
+    told = skein("fetch", first, "--revision", "latest", "--out", "latest", *cluster.options, expect=5).stdout
     assert re.search(r"(?m)^not saved: .*, 1 copy", told)
     assert re.search(
         r"(?m)^saved: .*, 3 copies", skein("fetch", first, "--out", "first", *cluster.options).stdout
