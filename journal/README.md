@@ -122,6 +122,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [A result is a list of parts, fixed when someone asks](revisions.md) | Results that never change, though lost hosts come back |
 | [Who may write a run's result](one-result.md) | One first revision for each run |
 | [Keeping what applications wrote](keeping-output.md) | Applications' output through crashes and full disks |
+| [One source for a folder of output](one-source-for-a-folder.md) | Disk or mirror after a power cut, which mirror, and dropping replaced versions |
 | [What the kernel does not promise](trusting-the-kernel.md) | Assumptions about the kernel that did not hold |
 | [Merging parts in flat memory](merging-parts.md) | How hosts' parts become the result's tables |
 | [What counts as late](what-counts-as-late.md) | The rules behind the verdict |
@@ -181,8 +182,6 @@ describes the code as it was when the decision was made, and a later one may ove
 
 Each page says who found the bug, how it showed, its cause, its fix and its test.
 
-- [A host that is full and cut off loses printed output, and the result does not say so](bug-full-and-cut-host-output-short-without-a-word.md)
-- [After a power cut, a file that had just been replaced can come back](bug-replaced-file-comes-back-after-power-cut.md)
 
 ## Bugs that are fixed
 
@@ -258,7 +257,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A run that never began made every `cluster down` exit 5](bug-down-fails-for-run-that-never-began.md)
 - [A planned `down` freed room in an endpoint's queue before it began](bug-down-frees-room-early.md)
 - [A planned `down` freed room in a synthetic terminal's queue before it began](bug-down-frees-synthetic-room-early.md)
+- [A host that is full and cut off loses printed output, and the result does not say so](bug-full-and-cut-host-output-short-without-a-word.md)
 - [A live change of rate left the old backlog in `buckets.csv`](bug-live-fade-leaves-old-backlog.md)
+- [After a power cut, a file that had just been replaced can come back](bug-replaced-file-comes-back-after-power-cut.md)
 - [Packets in a satellite's own queue were dated lost after its `down`](bug-satellite-queue-loss-dated-after-down.md)
 - [A slab with no links could hand over a packet after its window](bug-held-packet-behind-watermark.md)
 - [`links.csv` left out what `burst` adds to a traced link in a cell](bug-cell-rate-leaves-out-burst.md)
