@@ -56,11 +56,12 @@ RepairReport Replicator::try_repair() {
   report.unreachable = all.unreachable;
   // Whatever is saved is on two hosts at least, and this one may have lost its copy.
   report.complete = peers_.count() == 0 || all.unreachable.size() < std::min<size_t>(2, peers_.count());
-  bool has_lone_copy = false;
+  bool is_behind = false;
   for (const Holding& holding : all.objects) {
-    if (mend(holding, all.reachable, report) < std::min<size_t>(2, hosts())) has_lone_copy = true;
+    if (mend(holding, all.reachable, report) < std::min<size_t>(2, hosts())) is_behind = true;
+    if (holding.info.key.name == kTombstone && !store_.is_removed(holding.info.key.run)) is_behind = true;
   }
-  if (all.has_every_host() && !has_lone_copy) attendance_.mark_caught_up();
+  if (all.has_every_host() && !is_behind) attendance_.mark_caught_up();
   for (const auto& [key, why] : store_.contents().damaged) {
     report.problems.push_back(
         fmt::format("{} is damaged, and no sound copy could be had ({})", key.text(), why));
