@@ -10,6 +10,14 @@ option(SKEIN_TESTS "Build the tests and benchmarks" ON)
 # A newer compiler's new warnings must not stop a user's build.
 option(SKEIN_WERROR "Make warnings errors" ${SKEIN_TESTS})
 set(SKEIN_SANITIZE "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
+option(SKEIN_SYNTAX_ONLY "Check each file and write no object, for scripts/lint" OFF)
+
+# With ccache installed, a second checkout or build folder costs seconds. The options let it keep precompiled headers.
+find_program(SKEIN_CCACHE ccache)
+if(SKEIN_CCACHE AND SKEIN_TESTS AND NOT CMAKE_CXX_COMPILER_LAUNCHER)
+  set(CMAKE_CXX_COMPILER_LAUNCHER env "CCACHE_BASEDIR=${PROJECT_SOURCE_DIR}" CCACHE_NOHASHDIR=1
+      CCACHE_SLOPPINESS=pch_defines,time_macros,include_file_mtime,include_file_ctime "${SKEIN_CCACHE}")
+endif()
 
 # Most of a file's time goes to the libraries' headers and templates, so a folder pays for them once.
 option(CMAKE_UNITY_BUILD "Compile each folder as one translation unit" ON)
@@ -31,6 +39,9 @@ elseif(NOT CMAKE_UNITY_BUILD)
   add_compile_options(-Wshadow)
 endif()
 add_compile_definitions(SKEIN_VERSION="${PROJECT_VERSION}")
+if(SKEIN_SYNTAX_ONLY)
+  add_compile_options(-fsyntax-only)
+endif()
 if(SKEIN_SANITIZE)
   add_compile_options(-fsanitize=${SKEIN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)
   # GCC's warnings misread instrumented code, so only the plain build gives them.

@@ -48,7 +48,7 @@ function(skein_library name)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_FILTER "-${alone}"
                          PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_FILTER "${alone}"
-                         PROPERTIES RUN_SERIAL TRUE)
+                         PROPERTIES LABELS alone)
   endif()
 
   file(GLOB benchmarks CONFIGURE_DEPENDS "${PROJECT_SOURCE_DIR}/bench/micro/${folder}/*.cc")

@@ -9,11 +9,24 @@ import pytest
 from support import program
 from support.browser import Browser
 from support.cluster import LocalCluster
+from support.cores import pytest_runtest_protocol  # noqa: F401
+from support.durations import pytest_collection_modifyitems, pytest_terminal_summary  # noqa: F401
 from support.machines import Machines
 from support.program import Skein
 from support.skips import pytest_runtest_makereport  # noqa: F401
 
 NOBODY = 65534
+
+
+def pytest_addoption(parser):
+    parser.addoption("--note-durations", action="store_true", help="write the slow tests to durations.txt")
+    parser.addoption("--repeat", type=int, default=1, help="run each test this many times")
+
+
+def pytest_generate_tests(metafunc):
+    if metafunc.config.option.repeat > 1:
+        metafunc.fixturenames.append("_repeat")
+        metafunc.parametrize("_repeat", range(metafunc.config.option.repeat))
 
 
 @pytest.fixture

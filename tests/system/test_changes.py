@@ -167,6 +167,7 @@ def lose_a_side(trial):
 
 
 @pytest.mark.faults
+@pytest.mark.busy
 @pytest.mark.parametrize("lose", [lose_by_kill, lose_in_silence, lose_two_in_a_row, lose_a_side])
 def test_routes_avoid_a_lost_host(skein, machines, lose):
     """Gateways join what is left of the shell, whichever planes are lost."""

@@ -9,7 +9,7 @@ from support.program import DEGRADED, FINISHED
 from support.scenario import SHELL, background_load
 from support.trial import Trial
 
-pytestmark = pytest.mark.faults
+pytestmark = [pytest.mark.faults, pytest.mark.busy]
 
 # No planes move under a lighter load.
 LOAD = background_load(packets_per_s=750_000, terminals=20_000)
@@ -17,8 +17,6 @@ SKY = {"shells": [{**SHELL, "planes": 24, "per_plane": 12, "altitude": "1400 km"
 SLOW = "h2"
 # Planes never move in loose order, which a busy moment in the lockstep test would choose.
 EXACT = ("--sync", "exact")
-# Each run keeps three cores busy, and many at once could fall so far behind that they stop.
-H1_LOST, SLOW_LOST = (pytest.mark.xdist_group(f"moves-{name}") for name in ("h1", SLOW))
 
 
 def slow_until_planes_are_to_move(trial):
@@ -48,7 +46,7 @@ def count_at_start(trial, name):
     return sum(len(satellites_of(host)) for host in trial.summary["hosts"] if host["name"] == name)
 
 
-@pytest.mark.alone
+@pytest.mark.alone(cores=9)
 @pytest.mark.parametrize("pause_s", [0, 1])
 def test_planes_leave_a_slow_host_and_no_packet_changes(machines, pause_s):
     """Nothing else may slow a host, and this one is slow in every second by which the hosts are judged."""
@@ -88,7 +86,7 @@ def test_a_move_is_listed_though_the_run_was_stopped_before_it(machines):
 
 @pytest.mark.parametrize("early_s", [5, 0.03, -0.3], ids=["once-agreed", "between-shipments", "after"])
 @pytest.mark.parametrize("fault", ["kill", "cut"])
-@pytest.mark.parametrize("victim", [pytest.param(SLOW, marks=SLOW_LOST), pytest.param("h1", marks=H1_LOST)])
+@pytest.mark.parametrize("victim", [SLOW, "h1"])
 def test_a_host_is_lost_at_a_move(machines, victim, fault, early_s):
     trial = Trial(machines(3), 11, *EXACT, **LOAD, **SKY).wait_for_traffic()
     move = slow_until_planes_are_to_move(trial)

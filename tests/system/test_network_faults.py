@@ -69,6 +69,7 @@ def test_packet_loss_between_hosts_costs_only_time(machines):
     assert_late_but_whole(trial)
 
 
+@pytest.mark.busy
 @needs_delay_line
 def test_delay_in_one_direction_makes_nothing_early(machines):
     """Uneven delay is the worst case for the run clock. The fresh run starts with it already in force."""

@@ -4,6 +4,8 @@ import pytest
 from support.program import VALID
 from support.scenario import PLACES, SHELL, endpoint, scenario
 
+pytestmark = pytest.mark.busy
+
 POLAR = {
     "name": "p",
     "altitude": "700 km",

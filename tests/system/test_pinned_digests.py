@@ -10,6 +10,8 @@ import pytest
 from harness import scenario, scenario_files
 from support.program import BAD_INPUT, VALID
 
+pytestmark = pytest.mark.busy
+
 # For Halyard and files in bench/scenarios: the digests of FULL and of TENTH.
 PINNED = {
     "halyard": ("54b80e697bfe85f4", "6e8768eaed6f0017"),

@@ -19,12 +19,10 @@ pytestmark = pytest.mark.faults
 
 # Over twice what a ring holds, and a fifth of what the default uplink carries in 2 s.
 DATAGRAMS = 80_000
-# The sender and the ring's keeper share it, so a core that stalls cannot stop the keeper alone.
-CORE = max(os.sched_getaffinity(0))
 BURST = f"""
-import os, socket, time
+import os, socket, sys, time
 sender, peer = socket.socket(type=socket.SOCK_DGRAM), (socket.gethostbyname("new-york"), 9)
-os.sched_setaffinity(0, [{CORE}])
+os.sched_setaffinity(0, [int(sys.argv[1])])
 open("ready", "w").close()
 while not os.path.exists("go"):
     time.sleep(0.01)
@@ -45,11 +43,16 @@ def keepers_of(host):
 def test_a_short_pause_drops_none_of_the_smallest_packets(skein, local_cluster):
     cluster = local_cluster(2)
     ends = [endpoint("london", host="h0"), endpoint("new-york", host="h1")]
-    app = {"on": "london", "command": f"cd {skein.folder}; exec {sys.executable} -c {shlex.quote(BURST)}"}
+    # The sender and the ring's keeper share it, so a core that stalls cannot stop the keeper alone.
+    core = max(os.sched_getaffinity(0))
+    app = {
+        "on": "london",
+        "command": f"cd {skein.folder}; exec {sys.executable} -c {shlex.quote(BURST)} {core}",
+    }
     run = skein.start_run(scenario(duration="600 s", endpoints=ends, apps=[app]), *cluster.options)
     wait_until((skein.folder / "ready").exists, "the application")
     for keeper in wait_until(lambda: keepers_of(cluster.pid("h0")), "the ring's keeper"):
-        os.sched_setaffinity(keeper, [CORE])
+        os.sched_setaffinity(keeper, [core])
     with cluster.paused("h0"):
         (skein.folder / "go").touch()
         time.sleep(1)

@@ -28,6 +28,8 @@ sender.send(b"".join(bytes([number]) * 1200 for number in range(10)))
 """
 RECEIVE = """
 import socket
+
+pytestmark = pytest.mark.busy
 receiver = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
 receiver.bind(("", 9000))
 while True:
