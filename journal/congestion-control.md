@@ -26,9 +26,11 @@ The manual listed four more ways in which the route won. Each gave a wrong answe
 **Choice.** An algorithm that the scenario names becomes the namespace's default, or the run is refused with the `sysctl` line that allows it. An endpoint that names none has CUBIC if that is allowed, and otherwise the machine's own.
 The result lists each host's algorithms, and if TCP crossed the network under such a stand-in, a warning says why. About 480 lines, two threads and a descriptor for each endpoint went.
 
-A kernel allows Reno and each algorithm that has been its default since it booted. So Debian's and Ubuntu's allow CUBIC, even after `sysctl` has made BBR the default.
+A kernel allows Reno, BBR, and each algorithm that has been its default since it booted. So one that was built with CUBIC as its default allows all three, even after `sysctl` has made BBR the default.
 
-**Cost.** On those, `congestion_control = "bbr"` needs root for a `sysctl` as well as for `modprobe`. On a kernel that was built with BBR as its default, a scenario that names no algorithm now runs BBR, and one that names CUBIC is refused.
+**Wrong guess.** That BBR would need the sysctl on a stock kernel. On Debian's Linux 6.1 in QEMU an ordinary user ran it after `modprobe` alone: `tcp_bbr.c` marks it as open to all.
+
+**Cost.** Other algorithms, such as Vegas, need root for a `sysctl` as well as for `modprobe`. On a kernel that was built with BBR as its default, a scenario that names no algorithm now runs BBR, and one that names CUBIC is refused.
 
 ## Where Reno is not allowed
 

@@ -46,6 +46,28 @@ def test_a_program_that_writes_without_blocking_and_exits_loses_nothing(any_user
     ] * 2
 
 
+# Runs a program where seccomp() fails, as it does under a container manager that has a notifier.
+WITHOUT_NOTIFIERS = """
+import ctypes, errno, os, platform, struct, sys
+SECCOMP = {"x86_64": 317, "aarch64": 277}[platform.machine()]
+LOAD, IF_EQUAL, RETURN, FAIL, ALLOW = 0x20, 0x15, 0x06, 0x50000, 0x7FFF0000
+steps = [(LOAD, 0, 0, 0), (IF_EQUAL, 0, 1, SECCOMP),
+         (RETURN, 0, 0, FAIL | errno.EBUSY), (RETURN, 0, 0, ALLOW)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+prctl = lambda *words: ctypes.CDLL(None).prctl(*words, *[ctypes.c_long(0)] * 3)
+assert prctl(38, ctypes.c_long(1)) == 0
+assert prctl(22, ctypes.c_long(2), struct.pack("HP", len(steps), ctypes.addressof(code))) == 0
+os.execv(sys.argv[1], sys.argv[1:])
+"""
+
+
+def test_the_result_warns_where_output_cannot_be_kept_blocking(skein):
+    skein.prefix = [sys.executable, "-c", WITHOUT_NOTIFIERS]
+    result = run_until_ready(skein, {"plain": "echo kept; touch plain"})
+    assert result.app_output("plain") == "kept\n"
+    assert any("may have dropped output" in warning for warning in result.summary["warnings"])
+
+
 def test_only_skeins_own_pipes_are_kept_blocking(any_user):
     program = """
 import os

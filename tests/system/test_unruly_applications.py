@@ -34,7 +34,7 @@ def test_env_and_variables_are_on_no_command_line(skein):
     app = {"on": "london", "env": own, "command": "env > draft; mv draft seen; sleep 600; echo still-a-shell"}
     run = skein.start_run(scenario(duration="600 s", variables={"PASSWORD": "made-up-password"}, apps=[app]))
     wait_until(seen.exists, "the application")
-    shells = [line for line in command_lines() if "still-a-shell" in line]
+    shells = [line for line in command_lines() if "$SKEIN_COMMAND" in line]
     assert shells and not [line for line in shells if "made-up" in line]
     values = {line for line in seen.read_text().splitlines() if "made-up" in line}
     assert values == {f"{name}={value}" for name, value in {**own, "PASSWORD": "made-up-password"}.items()}

@@ -58,13 +58,17 @@ void choose_congestion_control(Station& station) {
     station.congestion_control = wanted;
   } catch (const std::system_error& error) {
     if (!is_named) return;
-    const bool is_loaded = error.code() == std::errc::operation_not_permitted;
-    const std::string allowed = read_file(option_file("ipv4/tcp_allowed_congestion_control"));
-    throw std::runtime_error(fmt::format(
-        R"({0} asks for congestion_control "{1}", which this kernel {2}; choose another, or as root run )"
-        R"(`{3}sysctl net.ipv4.tcp_allowed_congestion_control="{4} {1}"`)",
-        station.host_name, wanted, is_loaded ? "does not allow to endpoints" : "has not loaded",
-        is_loaded ? "" : fmt::format("modprobe tcp_{} && ", wanted), trimmed(allowed)));
+    const std::string refusal =
+        fmt::format(R"({} asks for congestion_control "{}")", station.host_name, wanted);
+    if (error.code() != std::errc::operation_not_permitted) {
+      throw std::runtime_error(fmt::format(
+          "{}, which this kernel has not loaded; choose another, or run `modprobe tcp_{}` as root", refusal,
+          wanted));
+    }
+    throw std::runtime_error(
+        fmt::format("{}, which this machine does not allow; choose another, or run "
+                    R"(`sysctl net.ipv4.tcp_allowed_congestion_control="{} {}"` as root)",
+                    refusal, trimmed(read_file(option_file("ipv4/tcp_allowed_congestion_control"))), wanted));
   }
 }
 

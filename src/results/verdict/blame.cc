@@ -55,6 +55,10 @@ Cause chief_cause(const Waits& waits) {
   return std::ranges::max(std::span(suspects).last(4), {}, &Suspect::time).cause;
 }
 
+Nanos latest_start(const HostFacts& host) {
+  return host.apps.empty() ? Nanos{0} : std::ranges::max(host.apps, {}, &AppExit::start_late).start_late;
+}
+
 class Inquiry {
  public:
   Inquiry(const RunHeader& header, std::span<const HostFacts> hosts) : header_(header), hosts_(hosts) {
@@ -74,6 +78,13 @@ class Inquiry {
     if (const HostFacts& host = host_with_most(&HostFacts::epochs_late); host.epochs_late > 0) {
       return {Cause::kLinkState, name(host),
               fmt::format("{} did not build its link state in time. {}", name(host), kForLinkState)};
+    }
+    if (const HostFacts& host = host_with_most(latest_start); latest_start(host) > kStartLateAfter) {
+      return {
+          Cause::kApplications, name(host),
+          fmt::format("The engine kept time, but applications on {} began late. Spread out their `start`, "
+                      "stop other work, or add cores.",
+                      name(host))};
     }
     return {Cause::kApplications, "",
             "The engine kept time, but the threads that serve applications did not. Stop other work, or give "

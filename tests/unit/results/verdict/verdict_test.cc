@@ -164,6 +164,20 @@ TEST(Verdict, ALateNoticeMakesARunLate) {
   EXPECT_EQ(with(late, 2).verdict, Verdict::kValid);
 }
 
+TEST(Verdict, AnApplicationThatBeginsLateMakesARunLate) {
+  const auto with_start_late = [](Nanos late) {
+    return [late](FakeRun& run) {
+      run.hosts[0].add(AppExit{.name = "punctual"});
+      run.hosts[1].add(AppExit{.name = "tardy", .start_late = late});
+    };
+  };
+  EXPECT_EQ(run_with(with_start_late(kStartLateAfter)).verdict, Verdict::kValid);
+  expect(4, "1 of 2 applications began over 250 ms after their `start`; the worst was tardy, by 251 ms",
+         with_start_late(std::chrono::milliseconds{251}));
+  EXPECT_THAT(to_json(run_with(with_start_late(std::chrono::seconds{1}))),
+              HasSubstr("Spread out their `start`"));
+}
+
 TEST(Verdict, AResultOfFormat2StaysLate) {
   EXPECT_EQ(with_a_late_engine([](FakeRun&) {}, 2).verdict, Verdict::kLate);
 }
