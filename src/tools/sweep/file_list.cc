@@ -100,11 +100,11 @@ class FileLister {
     });
     read_contents(earlier);
     for (Entry& entry : entries_) {
-      if (!list_.own.contains(entry.state.path)) list_.files.push_back(std::move(entry.state));
+      if (!entry.is_report) list_.files.push_back(std::move(entry.state));
     }
     std::ranges::stable_sort(list_.files, {}, &ListedFile::path);
-    const auto twins = std::ranges::unique(list_.files, {}, &ListedFile::path);
-    list_.files.erase(twins.begin(), twins.end());
+    const auto are_twins = [](const ListedFile& a, const ListedFile& b) { return a.path == b.path; };
+    list_.files.erase(std::unique(list_.files.begin(), list_.files.end(), are_twins), list_.files.end());
     return std::move(list_);
   }
 
@@ -114,7 +114,7 @@ class FileLister {
     FileId id;
     off_t size = 0;
     int depth = 0;  // Below its top, and less for `inputs`.
-    bool is_executable = false;
+    bool is_executable = false, is_report = false;
   };
   struct Folder {
     std::string path;
@@ -211,7 +211,8 @@ class FileLister {
       if (state.content != 0) continue;
       const std::optional<uint64_t> content = content_of(request_.folder / state.path, entry.is_executable);
       state.content = content.value_or(0);
-      if (!content) list_.own.insert(state.path);
+      entry.is_report = !content;
+      if (entry.is_report) list_.own.insert(state.path);
     }
   }
 
@@ -263,9 +264,14 @@ bool FileList::ignores(std::string_view path) const {
 
 bool FileList::covers(std::string_view path) const {
   if (find(path) != nullptr) return true;
-  if (any_level(path, [&](const std::string& level) { return own.contains(level); })) return false;
-  const auto has_it = [&](const std::string& input) { return lies_within(path, input); };
-  return std::ranges::any_of(inputs, has_it) || (is_in_folder(path) && !ignores(path));
+  // An input may itself be part of a result.
+  const auto is_under = [&](const std::string& top) {
+    const size_t above = top == "." ? 0 : top.size();
+    return lies_within(path, top) && !any_level(path, [&](const std::string& level) {
+             return level.size() > above && own.contains(level);
+           });
+  };
+  return std::ranges::any_of(inputs, is_under) || (is_under(".") && !ignores(path));
 }
 
 FileList list_files(const ListRequest& request, const FileList& earlier) {

@@ -46,7 +46,9 @@ struct UnsureNumber {
   std::string file, name, doubt;
   std::string line;  // Of the scenario, that would ask for its mean. Empty if none would.
 
-  auto operator<=>(const UnsureNumber&) const = default;
+  bool operator<(const UnsureNumber& other) const {
+    return std::tie(file, name, doubt, line) < std::tie(other.file, other.name, other.doubt, other.line);
+  }
 };
 
 // Holds each measure once, since thousands of runs may have the same thousands of them. Any thread may call

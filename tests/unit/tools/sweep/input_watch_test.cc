@@ -161,6 +161,19 @@ TEST_F(WatchedSweep, InputsAreWatchedWhereverTheyAreAndWhateverIsIgnored) {
   EXPECT_THAT(refusal(), testing::HasSubstr("there is no"));
 }
 
+TEST_F(WatchedSweep, AResultsFileIsWatchedIfItIsAnInput) {
+  const auto write_result = [&](std::string_view bytes) {
+    write_result_folder(work_ / "result", [&](const fs::path& draft) {
+      for (const char* name : {"summary.json", "links.csv"}) write_file(draft / name, bytes);
+    });
+  };
+  write_result("a");
+  write_scenario("inputs = 'result/links.csv'");
+  sweep().run(0);
+  write_result("b");
+  EXPECT_THAT(refusal(), testing::StartsWith(R"("result/links.csv", which)"));
+}
+
 TEST_F(WatchedSweep, AFileThatWasNotWatchedThenIsJudgedByItsTime) {
   put("../tool", "a");
   sweep({"conf"}).run(0);
