@@ -23,12 +23,13 @@ So the files that a run leaves in the scenario's folder move to its result, as `
 | limit | answer |
 |---|---|
 | It hides mounts below its folder, and a user namespace may not use such a folder at all | Each mount gets its own overlay. Without root, the parent's lies on a copy of its top level, and each subfolder gets one too |
-| A user namespace cannot copy a folder whose owner or group it does not know | Writable folders of that kind are made in the layer first. Such a file still cannot be changed in place |
+| A user namespace cannot copy a file or folder whose owner or group it does not know, as in a lab's shared folder | The user's own copies lie between the original and the layer: up to 64 MiB, from the shallowest 10,000 entries |
 | No connection reaches a Unix socket through it | Sockets that `/proc/net/unix` lists are mounted through |
 | NFS, a container's own overlay and a full disk cannot hold a layer | A trial mount decides, and the layers then go to memory |
 | Unmounting syncs the layer's whole disk | `volatile`. The price is that `fsync` of a scratch file does nothing |
 
 **What failed.** We tried the second mount on the layer that a refused first one had used. The kernel refused that too, since even a failed `volatile` mount marks its work folder. Each attempt now has a new layer.
+At first only folders of another group got copies, since a refused write seemed loud enough. But in `ping > old.txt; awk ... old.txt` the shell goes on, and the run reports the old figure.
 And a host with a full disk failed while it made its layers, with advice about user namespaces; an existing fault test caught that.
 
 **Not taken.** Covering the home folder or the scenario's parent. A path that leads out of the scenario's folder is how runs share a cache on purpose.

@@ -59,10 +59,14 @@ def test_what_a_run_leaves_in_the_scenarios_folder_is_in_its_result(any_user):
 
 
 def test_a_run_may_write_in_a_folder_that_the_user_shares_with_others(any_user):
-    (any_user.folder / "lab/out").mkdir(parents=True)  # For `nobody`, these two are root's.
+    (any_user.folder / "lab/out").mkdir(parents=True)  # For `nobody`, all of these are root's.
     for name in "lab", "lab/out":
         (any_user.folder / name).chmod(0o777)
-    [apps] = sweep(any_user, "echo new >lab/out/file", seeds="1")
+    old = any_user.folder / "lab/old"
+    old.write_text("old\n")
+    old.chmod(0o666)
+    [apps] = sweep(any_user, "echo new | tee -a lab/old >lab/out/file", seeds="1")
+    assert (apps / "scratch@0/lab/old").read_text() == "old\nnew\n" and old.read_text() == "old\n"
     assert (apps / "scratch@0/lab/out/file").read_text() == "new\n"
 
 

@@ -31,16 +31,27 @@ void bind_read_only(const fs::path& from, const fs::path& to) {
              fmt::format("make {} read-only", to.string()));
 }
 
+// False, with no copy left, if it cannot be read or there is no room.
+bool copy_with_time(const fs::path& file, const fs::path& copy) {
+  std::error_code error;
+  if (!fs::copy_file(file, copy, error)) {
+    fs::remove(copy, error);
+    return false;
+  }
+  fs::last_write_time(copy, fs::last_write_time(file, error), error);
+  return true;
+}
+
 class Overlays {
  public:
-  explicit Overlays(const ScratchSpec& spec)
-      : mounts_(mount_places()), foreign_(spec.foreign), layers_(hold_place(spec.layers)) {
+  explicit Overlays(const ScratchSpec& spec) : mounts_(mount_places()), layers_(hold_place(spec.layers)) {
     // NFS cannot hold a layer, and nor can a container's own overlay or a full disk.
     if (!can_hold_layers()) {
       for (const fs::directory_entry& entry : fs::directory_iterator{spec.layers}) fs::remove_all(entry);
       mount_new("tmpfs", spec.layers, 0, "mode=700");
       layers_ = hold_place(spec.layers);
     }
+    if (!spec.foreign.empty()) make_stand_ins(spec.foreign);
     for (const std::string& folder : spec.folders) plan(folder, Use::kNeedsLayer);
     for (const std::string& place : spec.shared) {
       const auto holds_it = [&](const std::string& folder) { return is_at_or_below(place, folder); };
@@ -117,15 +128,32 @@ class Overlays {
       const fs::file_status kind = fs::symlink_status(entry, error);
       if (fs::is_symlink(kind)) {
         fs::copy_symlink(entry, copy / name, error);
-      } else if (fs::is_regular_file(kind) && fs::file_size(entry, error) <= kLargestCopy &&
-                 fs::copy_file(entry, copy / name, error)) {
-        fs::last_write_time(copy / name, fs::last_write_time(entry, error), error);
-      } else {
+      } else if (!fs::is_regular_file(kind) || fs::file_size(entry, error) > kLargestCopy ||
+                 !copy_with_time(entry, copy / name)) {
         fs::is_directory(kind) ? void(fs::create_directory(copy / name)) : write_file(copy / name, "");
         plan_below(held, place, name);
       }
     }
     return copy;
+  }
+
+  // The user's own copies, which lie between the originals and the layer. They have a file system to
+  // themselves, since one lower folder of an overlay may not be inside another.
+  void make_stand_ins(const std::vector<std::string>& foreign) {
+    stand_ins_ = new_folder();
+    mount_new("tmpfs", stand_ins_, 0, "mode=700");
+    for (const std::string& original : foreign) {
+      const fs::path copy = stand_ins_ / fs::path{original}.relative_path();
+      std::error_code gone;
+      const bool is_folder = fs::is_directory(original, gone);
+      fs::create_directories(is_folder ? copy : copy.parent_path());
+      if (!is_folder) copy_with_time(original, copy);
+    }
+  }
+
+  FileDescriptor stand_ins_for(const fs::path& place) const {
+    const fs::path folder = stand_ins_ / place.relative_path();
+    return !stand_ins_.empty() && fs::exists(folder) ? hold_place(folder) : FileDescriptor{};
   }
 
   fs::path new_folder() {
@@ -151,14 +179,12 @@ class Overlays {
   // Only the machine's root may set trusted attributes, which let a folder that was there be renamed.
   bool mount_overlay(const fs::path& original, const fs::path& lower, const fs::path& place) {
     const fs::path layer = new_layer(original);  // Even a mount that fails spoils its layer.
-    for (const fs::path folder : foreign_) {
-      if (is_at_or_below(folder, place))
-        fs::create_directories(layer / "written" / folder.lexically_relative(place));
-    }
+    const FileDescriptor stand_ins = stand_ins_for(place);
+    const std::string lowers = (stand_ins ? path_of_held(stand_ins).string() + ':' : "") + lower.string();
     const bool is_trusted = setxattr(layer.c_str(), "trusted.skein", "", 0, 0) == 0;
     const std::string options =
         fmt::format("lowerdir={0},upperdir={1}/written,workdir={1}/work,volatile,index=off,metacopy=off,{2}",
-                    lower.string(), layer.string(), is_trusted ? "redirect_dir=on" : "userxattr");
+                    lowers, layer.string(), is_trusted ? "redirect_dir=on" : "userxattr");
     if (mount("overlay", place.c_str(), "overlay", 0, options.c_str()) < 0) {
       refusal_ = {errno, std::generic_category()};
       return false;
@@ -176,8 +202,8 @@ class Overlays {
   }
 
   const std::vector<fs::path> mounts_;
-  const std::vector<std::string>& foreign_;
   FileDescriptor layers_;
+  fs::path stand_ins_;                    // Has them under their whole paths, if there are any.
   std::map<fs::path, Original> planned_;  // A folder comes before what is in it.
   unsigned count_ = 0;
   std::error_code refusal_;

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "apps/sandbox/capabilities.hh"
@@ -33,17 +34,30 @@ std::vector<std::string> sockets_in_use() {
   return paths;
 }
 
-// It looks no further than they go, so a tree of the user's own costs one listing.
-void add_foreign_below(const fs::path& folder, std::vector<std::string>& foreign) {
-  std::error_code gone;
-  for (const fs::path& entry : paths_in(folder, gone)) {
+// The folder may be of any size, and scratch files are seldom deep in it. So the shallowest come first.
+std::vector<std::string> foreign_entries_in(const fs::path& top) {
+  constexpr size_t kMostLooks = 10'000;
+  constexpr off_t kMostBytes = 64 << 20;
+  std::vector<std::string> foreign;
+  std::vector<fs::path> entries = {top};
+  off_t bytes = 0;
+  for (size_t at = 0; at < std::min(entries.size(), kMostLooks); ++at) {
+    const fs::path entry = entries[at];
     struct stat status {};
-    if (lstat(entry.c_str(), &status) < 0 || !S_ISDIR(status.st_mode)) continue;
-    if ((status.st_uid == geteuid() && status.st_gid == getegid()) || access(entry.c_str(), W_OK) < 0)
-      continue;
-    foreign.push_back(entry);
-    add_foreign_below(entry, foreign);
+    if (lstat(entry.c_str(), &status) < 0) continue;
+    const bool is_foreign = status.st_uid != geteuid() || status.st_gid != getegid();
+    if (S_ISDIR(status.st_mode)) {
+      if (is_foreign) foreign.push_back(entry);
+      std::error_code hidden;
+      if (entries.size() < kMostLooks)
+        std::ranges::move(paths_in(entry, hidden), std::back_inserter(entries));
+    } else if (is_foreign && S_ISREG(status.st_mode) && access(entry.c_str(), R_OK | W_OK) == 0 &&
+               bytes + status.st_size <= kMostBytes) {
+      bytes += status.st_size;
+      foreign.push_back(entry);
+    }
   }
+  return foreign;
 }
 
 void move_written(const fs::path& from, const fs::path& to, std::error_code& first_error) {
@@ -73,7 +87,7 @@ Scratch::Scratch(const fs::path& working_folder, const fs::path& out_folder, con
   spec_ = {.folders = {working_folder_},
            .shared = sockets_in_use(),
            .layers = made_folder(room_.path() / "layers")};
-  if (!can_administer_namespaces()) add_foreign_below(working_folder_, spec_.foreign);
+  if (!can_administer_namespaces()) spec_.foreign = foreign_entries_in(working_folder_);
   spec_.shared.push_back(fs::canonical(out_folder));
   for (const fs::path& folder : {fs::path{"/tmp"}, fs::path{"/var/tmp"}, temporary}) {
     if (folder.is_absolute() && folder.has_relative_path() && fs::is_directory(folder, absent))

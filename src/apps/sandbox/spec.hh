@@ -28,8 +28,8 @@ struct StationSpec {
 struct ScratchSpec {
   std::vector<std::string> folders;  // If there are none, it has no such place.
   std::vector<std::string> shared;   // Files and folders in those that stay the machine's.
-  // Folders in those whose owner or group a user namespace does not know, parents first. An overlay would
-  // refuse to copy them, and so any change below them.
+  // Files and folders in those whose owner or group a user namespace does not know. An overlay would refuse
+  // to copy them, and so any change to or below them.
   std::vector<std::string> foreign;
   std::string layers;  // An empty folder, to hold the changes.
 };
