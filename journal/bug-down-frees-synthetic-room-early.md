@@ -6,7 +6,7 @@
 
 **Cause.** [As it was for endpoints](bug-down-frees-room-early.md): one time stood both for when the link is free and for all that the queue holds.
 
-**Fix.** The endpoints' rule moved to `CutPackets` in `model/link/`, and both kinds of queue use it. It keeps the bytes that are to be lost at each time. A synthetic link makes one only while it has such packets, behind the bit that already sent it the careful way, so its 64 bytes of state and the plain paths are as they were.
+**Fix.** The endpoints' rule moved to `CutPackets` in `model/link/`, and both kinds of queue use it. It keeps the bytes that are to be lost at each time. A synthetic link keeps such a list only for a `down`, behind the bit that already sent it the careful way, so its 64 bytes of state and the plain paths are as they were.
 The list goes with the queue to another host: as more values of a `Handoff` at a handover, and as more records of a move.
 
 **Options that were not built.**
@@ -18,6 +18,9 @@ The list goes with the queue to another host: as more values of a `Handoff` at a
 | Queues that hold their packets | It is the right end, but it replaces the vector path of downlinks, and is no mending |
 
 **What it took.** A value of a `Handoff` has 48 bits, so a synthetic queue rounds the part of a packet that was being sent to a whole byte, and a batch of over 256 kB goes as several values. No more terminals need watching at a slot's end: a batch is always lost before its link is free, so a queue that has one is handed off already.
+
+**A first version** kept the list for every cut, an outage's too. With 10,000 overloaded terminals and an outage four times a second, that took 1.13 s of processor time against 1.02 (medians of 14, on a busy machine), mostly in allocation and cache misses. But a handover cuts every packet that comes before it, so none can pass those. Without their list it was 1.05 s against 1.03. The plain model still keeps every cut packet, and so checks that argument.
+Halyard at 0.3 of its load took 4.4 to 5.1 s with the three fixes of queues, and 4.7 to 5.4 s without, with the same digest.
 
 **Cost.** Such a queue drops more before the event. The digest of a scenario that has one changes, so a replay of an earlier release's result then differs, and names both versions. No pinned digest changed.
 

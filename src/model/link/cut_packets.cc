@@ -13,7 +13,7 @@ void CutPackets::make_way(AccessLink& link, LinkQueue& queue, RunTime now) {
 }
 
 void CutPackets::add(AccessLink& link, TickTime turn, TickTime sent, double bytes) {
-  if (from == kNoCut) from = std::max(link.cut_time(), from_ticks(turn));
+  add(link, turn);
   if (batches.empty() || batches.back().is_passed || batches.back().lost_at != link.cut_time())
     batches.push_back({link.cut_time()});
   const bool waits = turn >= from;

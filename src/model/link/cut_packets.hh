@@ -26,6 +26,10 @@ struct CutPackets {
   void make_way(AccessLink& link, LinkQueue& queue, RunTime now);
   // For a packet that `link` has just cut, and that it was to send from `turn` until `sent`.
   void add(AccessLink& link, TickTime turn, TickTime sent, double bytes);
+  // The same, if no packet can pass it before it is lost. It then needs no batch.
+  void add(const AccessLink& link, TickTime turn) {
+    if (from == kNoCut) from = std::max(link.cut_time(), from_ticks(turn));
+  }
   void forget_until(RunTime time);
 
   // The room of those that have been passed, or with `or_from`, also of those from `from` on.

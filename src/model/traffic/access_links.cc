@@ -122,23 +122,28 @@ inline void AccessLinks::start_link(uint32_t terminal, uint32_t linked_since) {
   }
 }
 
-CutPackets& AccessLinks::cut_of(uint32_t terminal) {
-  if (!has_cut(terminal)) cuts_[terminal] = std::make_unique<CutPackets>();
-  links_[terminal].cares |= kCut;
-  return *cuts_[terminal];
+CutPackets AccessLinks::take_cut(uint32_t terminal) {
+  State& link = links_[terminal];
+  if ((link.cares & kCut) == 0) return {};
+  link.cares &= ~kCut;
+  Cut kept = std::move(cuts_[terminal]);
+  return kept.batches ? CutPackets{kept.from, std::move(*kept.batches)} : CutPackets{kept.from};
 }
 
-CutPackets AccessLinks::take_cut(uint32_t terminal) {
-  if (!has_cut(terminal)) return {};
-  links_[terminal].cares &= ~kCut;
-  return std::move(*std::exchange(cuts_[terminal], nullptr));
+void AccessLinks::set_cut(uint32_t terminal, CutPackets cut) {
+  if (cut.empty()) return;
+  links_[terminal].cares |= kCut;
+  cuts_[terminal] = {cut.from};
+  if (!cut.batches.empty())
+    cuts_[terminal].batches = std::make_unique<std::vector<CutPackets::Batch>>(std::move(cut.batches));
 }
 
 void AccessLinks::add_cut(uint32_t terminal, const CutPackets& more) {
   if (more.empty()) return;
-  CutPackets& cut = cut_of(terminal);
+  CutPackets cut = take_cut(terminal);
   cut.from = std::max(cut.from, more.from);
   cut.batches.insert(cut.batches.end(), more.batches.begin(), more.batches.end());
+  set_cut(terminal, std::move(cut));
 }
 
 bool AccessLinks::starts_to_outlast(const Slot& slot, uint32_t terminal, Nanos least_delay) {
@@ -249,22 +254,23 @@ Booking AccessLinks::book_with_care(EpochCursor& cursor, const Epoch& epoch, Ent
                   direction_, AccessRoute::in(slot, terminal, delay, loss),
                   enters,     looks_past ? Limiter{.until = Limiter::kIdle} : state.limiter};
   if (link.is_out(enters, key)) return {Fate::kNoLink};
-  double taken_bytes = 0;
-  if (has_cut(terminal)) {
-    CutPackets& cut = cut_of(terminal);
-    cut.make_way(link, state.queue, enters);
-    taken_bytes = cut.room_at(enters).bytes;
-    if (cut.empty()) take_cut(terminal);
-  }
+  CutPackets cut = take_cut(terminal);
+  if (!cut.empty()) cut.make_way(link, state.queue, enters);
   const TickTime turn = state.queue.busy_until;
-  const std::optional<TickTime> passed = link.pass(state.queue.busy_until, enters, bytes, taken_bytes);
-  if (!passed) return {Fate::kQueueFull};
-  const Booking booking = link.cross(state.queue, from_ticks(*passed), key);
-  if (link.was_cut()) {
-    CutPackets& cut = cut_of(terminal);
+  const std::optional<TickTime> passed =
+      link.pass(state.queue.busy_until, enters, bytes, cut.room_at(enters).bytes);
+  const Booking booking =
+      passed ? link.cross(state.queue, from_ticks(*passed), key) : Booking{Fate::kQueueFull};
+  // A handover that cuts it cuts every packet that comes before then, so only a `down` lets one pass it.
+  if (link.was_cut() &&
+      cursor.calendar().is_severed(slot.satellite_of[terminal], network_.terminal_node(terminal),
+                                   network_.epoch_at(slot.end), network_.epoch_at(link.cut_time()))) {
     cut.add(link, turn, state.queue.busy_until, bytes);
     cut.batches.back().room.bytes = std::round(cut.batches.back().room.bytes);
+  } else if (link.was_cut()) {
+    cut.add(link, turn);
   }
+  set_cut(terminal, std::move(cut));
   return booking;
 }
 

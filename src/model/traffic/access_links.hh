@@ -149,6 +149,12 @@ class AccessLinks {
     kPutOff = 16,    // A packet of the present block awaits book_with_care(), so those after it must too.
   };
 
+  // A link's CutPackets. Few have batches, and their bytes are whole, so that a Handoff can carry them.
+  struct Cut {
+    RunTime from = kNoCut;
+    std::unique_ptr<std::vector<CutPackets::Batch>> batches;
+  };
+
   static constexpr TickTime kNeedsCare = TickTime::min();
   // A span that does not fit in a State, and must be worked out again.
   static constexpr uint32_t kLong = UINT32_MAX;
@@ -225,19 +231,16 @@ class AccessLinks {
   Remains take_remains(uint32_t terminal, RunTime start);
   void start_link(uint32_t terminal, uint32_t linked_since);
   static uint64_t key_for(const Identity& packet) { return key_of(packet.flow, to_ns(packet.born)); }
-  bool has_cut(uint32_t terminal) const { return (links_[terminal].cares & kCut) != 0; }
-  // Makes them if the link has none.
-  CutPackets& cut_of(uint32_t terminal);
+  // It leaves the link with none.
   CutPackets take_cut(uint32_t terminal);
+  void set_cut(uint32_t terminal, CutPackets cut);
   Booking book_with_care(EpochCursor& cursor, const Epoch& epoch, Entrant packet, const Identity& identity);
 
   const Network& network_;
   Direction direction_;
   NoiseLanes::Plan noise_;
   HugeArray<State> links_;
-  // A State has no room for these, and few need them. Their bytes are whole, so that a Handoff can carry
-  // them.
-  std::vector<std::unique_ptr<CutPackets>> cuts_;
+  std::vector<Cut> cuts_;  // A State has no room for this, and few need it.
   std::vector<uint8_t> is_shared_;
 };
 
