@@ -1,5 +1,7 @@
 """Whatever was run can be replayed, and the replay's files do not depend on the wall clock."""
 
+import json
+
 import pytest
 from support.offline import send
 from support.program import FINISHED, VALID
@@ -17,6 +19,21 @@ def test_any_command_is_replayed_without_its_endpoints_host(skein, text):
     assert [line for line in again.splitlines() if line.startswith("command")] == [
         line for line in result.scenario_text.splitlines() if line.startswith("command")
     ]
+
+
+def test_a_result_of_another_release_that_differs_is_told_of_both_versions(skein):
+    result = skein.run(scenario(duration="1 s"), "--offline")
+
+    def reasons(version, digest, status):
+        summary = {**result.summary, "version": version}
+        summary["synthetic"] = {**summary["synthetic"], "digest": digest}
+        (result.folder / "summary.json").write_text(json.dumps(summary))
+        return skein("replay", result.folder, "--json", expect=status).json()["reasons"]
+
+    own = result.summary["version"]
+    assert reasons("0.3.0", result.summary["synthetic"]["digest"], VALID) == []
+    assert f"between skein 0.3.0, which made the run, and {own}" in reasons("0.3.0", "1" * 16, 7)[-1]
+    assert reasons(own, "1" * 16, 7) == ["the run says that it was exact, but its synthetic digest differs"]
 
 
 def test_a_results_scenario_may_be_longer_than_a_users_file(skein):

@@ -35,6 +35,12 @@ void Comparison::judge_answer() {
   if (run_.in_order && is_digest_comparable() && run_.digest != replay_.digest)
     differences_.emplace_back("the run says that it was exact, but its synthetic digest differs");
   std::ranges::move(judged_.differences(header_), std::back_inserter(differences_));
+  if (!differences_.empty() && run_.version != replay_.version) {
+    differences_.push_back(
+        fmt::format("the model may have changed between skein {}, which made the run, and {}; the changelog "
+                    "lists the answers that did",
+                    run_.version, replay_.version));
+  }
 }
 
 // A degraded run has said already that its answer is not the model's.
