@@ -13,6 +13,7 @@ The count is `expired` in `flows.csv` and the summary, "by TTL" in the pages' ta
 
 **Stored results.** Tables are merged again at each fetch, so the change needed part format 5. `flows.csv` of formats 2 to 4 still lacks those packets, and its `expired` is empty.
 What is drawn afresh from the summary or `packets.csv` counts them, and the report of such a result says what its pairs' figures leave out.
+A resumed sweep takes them from such a run's `packets.csv`, or its old and new runs would disagree. If that file was removed, the run gives no loss for pairs.
 
 ## ECN and DSCP
 

@@ -234,6 +234,12 @@ Json read_summary(const fs::path& folder) {
   return summary;
 }
 
+uint64_t expired_left_out(const Json& summary) {
+  return flows_lack_expired(summary.value("part_format", 1U))
+             ? summary.at("real").value("expired", uint64_t{0})
+             : 0;
+}
+
 Json report_data(const fs::path& folder) {
   const Json summary = read_summary(folder);
   const auto run_ns = std::max<int64_t>(0, summary.at("time_ns").get<int64_t>());
@@ -243,14 +249,12 @@ Json report_data(const fs::path& folder) {
                {"handovers", handovers(folder, false)},
                {"outages", handovers(folder, true)},
                {"events", events(folder)},
+               {"expired_left_out", expired_left_out(summary)},
                {"step_s", step_s},
                {"seconds", host_seconds(folder, summary.at("hosts"), step_s)},
                {"busiest", busiest_nodes(folder, summary.at("nodes").at("satellites"))},
                {"busiest_links", busiest_links(folder)},
                {"places", places(folder)}};
-  data["expired_left_out"] = flows_lack_expired(summary.value("part_format", 1U))
-                                 ? summary.at("real").value("expired", uint64_t{0})
-                                 : 0;
   const std::map<Ends, size_t> chosen = choose_pairs(folder, data);
   add_flows(folder, chosen, data["pairs"]);
   add_delays(folder, chosen, data["pairs"]);

@@ -34,12 +34,20 @@ std::map<Direction, DirectionTotals> totals_in(const std::filesystem::path& flow
   return totals;
 }
 
+void add_expired(const std::filesystem::path& packets, std::map<Direction, DirectionTotals>& totals) {
+  for (ResultTable table(packets, {"from", "to", "detail"}); table.next();)
+    if (table.text("detail") == "ttl") ++totals[{table.text("from"), table.text("to")}].packets;
+}
+
 // Whole intervals would understate a short transfer's rate, and by more in the arm that is quicker.
 void narrow_to_packets(const std::filesystem::path& packets, std::map<Direction, DirectionTotals>& totals) {
-  for (auto& [direction, sums] : totals) std::swap(sums.begin_ns, sums.end_ns);
-  for (ResultTable table(packets, {"from", "to", "sent_ns", "released_ns", "detail"}); table.next();) {
+  for (auto& [direction, sums] : totals) {
+    sums.begin_ns = INT64_MAX;
+    sums.end_ns = 0;
+  }
+  for (ResultTable table(packets, {"from", "to", "sent_ns", "released_ns"}); table.next();) {
     const auto found = totals.find({table.text("from"), table.text("to")});
-    if (found == totals.end() || table.text("detail") == "ttl") continue;
+    if (found == totals.end()) continue;
     DirectionTotals& sums = found->second;
     const int64_t sent_ns = table.integer("sent_ns");
     sums.begin_ns = std::min(sums.begin_ns, sent_ns);
@@ -49,16 +57,18 @@ void narrow_to_packets(const std::filesystem::path& packets, std::map<Direction,
 
 // Over the run's length, every transfer of a fixed size would have one throughput, and the transport that
 // resent most would lead. So the time is that for which either end was sending, stalls included.
-void add_flows(const std::filesystem::path& result, Measurements& measurements) {
+void add_flows(const std::filesystem::path& result, bool lacks_expired, Measurements& measurements) {
   std::map<Direction, DirectionTotals> totals = totals_in(result / "flows.csv");
   // It is by far the largest table, so it may have been removed for room.
-  if (exists(result / "packets.csv")) narrow_to_packets(result / "packets.csv", totals);
+  const bool has_packets = exists(result / "packets.csv");
+  if (has_packets && lacks_expired) add_expired(result / "packets.csv", totals);
+  if (has_packets) narrow_to_packets(result / "packets.csv", totals);
   const auto add_throughput = [&](const std::string& subject, double bytes, int64_t span_ns) {
     measurements[{subject, Measure::Kind::kThroughput, kThroughputName, "Mbit/s"}] =
         span_ns > 0 ? 8e3 * bytes / static_cast<double>(span_ns) : 0;
   };
   const auto add_loss = [&](const std::string& subject, const DirectionTotals& sums) {
-    if (sums.packets == 0) return;
+    if (sums.packets == 0 || (lacks_expired && !has_packets)) return;
     measurements[{subject, Measure::Kind::kQuality, "packets lost", "%"}] =
         100 * (sums.packets - sums.delivered) / sums.packets;
   };
@@ -99,9 +109,9 @@ void add_percentiles(const std::filesystem::path& delays, Measurements& measurem
 
 }  // namespace
 
-Measurements measure_pairs(const std::filesystem::path& result) {
+Measurements measure_pairs(const std::filesystem::path& result, bool lacks_expired) {
   Measurements measurements;
-  add_flows(result, measurements);
+  add_flows(result, lacks_expired, measurements);
   add_percentiles(result / "delays.csv", measurements);
   return measurements;
 }

@@ -7,7 +7,7 @@
 namespace skein {
 
 // The throughput, data, delay percentiles and loss from each endpoint to each other, from a result's tables.
-// Also the throughput and loss of them all.
-Measurements measure_pairs(const std::filesystem::path& result);
+// Also the throughput and loss of them all. If flows.csv `lacks_expired` packets, the loss needs packets.csv.
+Measurements measure_pairs(const std::filesystem::path& result, bool lacks_expired = false);
 
 }  // namespace skein

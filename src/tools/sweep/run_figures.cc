@@ -79,6 +79,7 @@ Measurements measure_totals(const RunFigures& run) {
     if (value) measurements.emplace(std::move(measure), *value);
   };
   add({kAllPairs, kQuality, "mean delay", "ms"}, run.mean_delay_ms("real"));
+  add({"whole run", kWholeRun, "real packets whose TTL ran out", ""}, run.number("real.expired"));
   add({"whole run", kWholeRun, "synthetic packets lost", "%"}, run.percent_lost("synthetic"));
   add({"whole run", kWholeRun, "synthetic packets' mean delay", "ms"}, run.mean_delay_ms("synthetic"));
   add({"whole run", kWholeRun, "terminals' handovers", ""}, run.number("handovers.total"));
@@ -93,10 +94,9 @@ std::optional<double> RunFigures::number(std::string_view column) const {
 }
 
 std::optional<double> RunFigures::percent_lost(const std::string& kind) const {
-  const double meant_to_arrive =
-      number(kind + ".offered").value_or(0) - number(kind + ".expired").value_or(0);
-  if (meant_to_arrive <= 0) return std::nullopt;
-  return 100 * (1 - number(kind + ".delivered").value_or(0) / meant_to_arrive);
+  const double offered = number(kind + ".offered").value_or(0);
+  if (offered <= 0) return std::nullopt;
+  return 100 * (1 - number(kind + ".delivered").value_or(0) / offered);
 }
 
 std::optional<double> RunFigures::mean_delay_ms(const std::string& kind) const {
@@ -137,7 +137,7 @@ RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures
   });
   if (figures.has_failed_app && figures.exit_status == 0) figures.exit_status = 6;
 
-  measurements.merge(measure_pairs(result));
+  measurements.merge(measure_pairs(result, expired_left_out(summary) > 0));
   measurements.merge(measure_totals(figures));
   figures.values = pool.share(measurements);
   figures.unread = std::move(unread);

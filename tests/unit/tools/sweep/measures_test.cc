@@ -10,6 +10,7 @@
 #include "tools/sweep/comparison.hh"
 #include "tools/sweep/measure_notes.hh"
 #include "tools/sweep/pair_measures.hh"
+#include "tools/sweep/run_figures.hh"
 
 namespace skein {
 namespace {
@@ -115,10 +116,26 @@ TEST_F(Measures, ATransferThatTakesLongerIsSlowerThoughItSendsMore) {
   EXPECT_GT(rate("100000000,100000000,a,b,1,1,1000\n"), rate("900000000,100000000,a,b,2,2,2000\n"));
 }
 
+TEST_F(Measures, ExpiredPacketsAreLostEvenIfAnOldResultsFlowsLackThem) {
+  of_pairs("0,100000000,a,b,3,3,1500\n", "");
+  EXPECT_FALSE(by_label(measure_pairs(result_.path(), true)).contains("a → b|packets lost|%"));
+  write_file(result_.path() / "packets.csv",
+             "from,to,sent_ns,released_ns,detail\na,b,1,,ttl\na,c,2,,ttl\na,b,3,6,\na,b,4,7,\na,b,5,8,\n");
+  const Numbers numbers = by_label(measure_pairs(result_.path(), true));
+  EXPECT_DOUBLE_EQ(numbers.at("a → b|packets lost|%"), 25);
+  EXPECT_DOUBLE_EQ(numbers.at("a → c|packets lost|%"), 100);
+  EXPECT_DOUBLE_EQ(numbers.at("all pairs|packets lost|%"), 40);
+}
+
+TEST(RunFigures, ExpiredPacketsAreLost) {
+  const RunFigures run{.cells = {{"real.offered", "8"}, {"real.delivered", "6"}, {"real.expired", "2"}}};
+  EXPECT_EQ(run.percent_lost("real"), 25);
+}
+
 TEST_F(Measures, AShortTransfersTimeIsNotRoundedToIntervals) {
   write_file(result_.path() / "packets.csv",
              "from,to,sent_ns,released_ns,detail\n"
-             "a,b,10000000,,ttl\na,,20000000,,no_route\na,c,30000000,,loss\n"
+             "a,,20000000,,no_route\na,c,30000000,,loss\n"
              "a,b,90000000,100000000,\nb,a,100000000,110000000,\n");
   const Numbers numbers = of_pairs(
       "0,100000000,a,b,1,1,0\n0,100000000,a,c,1,0,0\n0,100000000,a,,1,0,0\n"
