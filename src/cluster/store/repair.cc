@@ -12,7 +12,7 @@ namespace {
 constexpr Nanos kSurveyInterval = std::chrono::minutes{5};
 
 std::string describe_unrestored(Store& store, const ObjectInfo& info) {
-  const std::string problem = info.key.text() + " could not be restored";
+  std::string problem = info.key.text() + " could not be restored";
   try {
     store.reserve_room(info, 0);
     return problem;

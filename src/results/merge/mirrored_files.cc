@@ -123,8 +123,8 @@ class MirrorMerge {
 
   void list(const std::string& name, const MirroredEntry& entry, const std::string& suffix, const char* use) {
     for (const auto& [path, file] : entry.files) {
-      append_row(rows_, csv_cell("apps/" + name + suffix + path.substr(name.size())), csv_cell(host_),
-                 std::string_view{use}, entry.mirror->index.look().time,
+      append_row(rows_, csv_cell(fmt::format("apps/{}{}{}", name, suffix, path.substr(name.size()))),
+                 csv_cell(host_), std::string_view{use}, entry.mirror->index.look().time,
                  std::string_view{kCopyNames[static_cast<size_t>(file->copy)]},
                  file->version == 0 ? std::nullopt : std::optional(file->bytes), file->host_bytes);
     }
