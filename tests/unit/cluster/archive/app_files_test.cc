@@ -26,6 +26,7 @@ TEST(AppFiles, AHostsOwnStandAloneAndOtherwiseTheLongestThatWereRescued) {
 
 std::vector<std::string> names_to_merge(const std::map<std::string, uint64_t>& lengths) {
   std::vector<ObjectInfo> objects;
+  objects.reserve(lengths.size());
   for (const auto& [name, bytes] : lengths) objects.push_back({{"run", name}, bytes});
   std::vector<std::string> names;
   const auto parts = parts_for_new_revision(objects, {});
