@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/fate.hh"
 #include "model/timeline/slot_builder.hh"
 #include "model/timeline/timeline.hh"
 #include "model/topology/link_rates.hh"
