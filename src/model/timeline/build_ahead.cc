@@ -29,7 +29,7 @@ std::vector<uint64_t> extra_slots(const Network& network) {
     }
   }
   std::ranges::sort(starts);
-  starts.erase(std::ranges::unique(starts).begin(), starts.end());
+  starts.erase(std::unique(starts.begin(), starts.end()), starts.end());
   return starts;
 }
 

@@ -271,7 +271,7 @@ TEST(Replicator, AHostThatTakesInABackupKeepsItsCallerWaitingForEachFile) {
   Stores stores{2};
   const std::string run = "20270101-000000-abcdef";
   for (const char* const name : {"one", "two"})
-    stores.store(0).put({run, name}, std::string(10'000'000, 'c'));
+    stores.store(0).put({run, name}, kContent + kContent + kContent);
   fs::copy(stores.disk(0) / "runs", stores.disk(1) / "runs/backup", fs::copy_options::recursive);
   ScriptedChannel host, caller;
   host.script = {encode({.kind = StoreMessage::Kind::kList})};
