@@ -46,9 +46,9 @@ std::string why_no_result(const RunView& view) {
                      silence_of(view.unreachable));
 }
 
-Sight sight_of(const Catalog& catalog, size_t hosts) {
-  Sight sight{static_cast<uint32_t>(hosts), first_hosts(hosts), catalog.unreachable, catalog.has_every_run(),
-              catalog.has_every_removal()};
+StoreSight sight_of(const Catalog& catalog, size_t hosts) {
+  StoreSight sight{static_cast<uint32_t>(hosts), first_hosts(hosts), catalog.unreachable,
+                   catalog.has_every_run(), catalog.has_every_removal()};
   for (const HostId host : catalog.reachable) sight.unreached &= ~only(host);
   return sight;
 }

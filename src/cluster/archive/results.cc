@@ -58,7 +58,7 @@ std::string describe_dispute(const StoredRun& run) {
       run.run, fmt::join(ids, " and "));
 }
 
-void Sight::widen(const Sight& other) {
+void StoreSight::widen(const StoreSight& other) {
   unreached &= other.unreached;
   std::erase_if(unreachable,
                 [&](const std::string& name) { return std::ranges::count(other.unreachable, name) == 0; });

@@ -61,21 +61,21 @@ struct StoredRun {
 };
 
 // How much of a cluster an answer rests on.
-struct Sight {
+struct StoreSight {
   uint32_t hosts = 1;                                   // In the cluster file.
   HostSet unreached = 0;                                // By position in it.
   std::vector<std::string> unreachable;                 // Their names.
   bool has_every_run = true, has_every_removal = true;  // As in Catalog.
 
   // Adds that of a host on another side of a partition.
-  void widen(const Sight& other);
+  void widen(const StoreSight& other);
 };
 
 struct Listing {
   std::vector<StoredRun> runs;
   std::vector<std::string> notes;
   std::vector<std::string> removed;  // The runs that have a tombstone. Only from list().
-  Sight sight;                       // Only from list() and settle().
+  StoreSight sight;                  // Only from list() and settle().
 };
 
 // All the trouble that the user should hear of.

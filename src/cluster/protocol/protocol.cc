@@ -63,7 +63,7 @@ inline auto fields(Revision& m) {
 inline auto fields(StoredRun& m) {
   return std::tie(m.run, m.revisions, m.saved, m.copies, m.standing, m.order, m.has_records, m.notes);
 }
-inline auto fields(Sight& m) {
+inline auto fields(StoreSight& m) {
   return std::tie(m.hosts, m.unreached, m.unreachable, m.has_every_run, m.has_every_removal);
 }
 inline auto fields(Listing& m) { return std::tie(m.runs, m.notes, m.removed, m.sight); }

@@ -120,7 +120,7 @@ Answer ClusterResults::ask_any(const ControlMessage& request) {
   return answer;
 }
 
-std::vector<Listing> ClusterResults::list_beyond(const Sight& sight,
+std::vector<Listing> ClusterResults::list_beyond(const StoreSight& sight,
                                                  const std::vector<std::string>& running) {
   std::vector<Listing> sides;
   HostSet unreached = sight.unreached;

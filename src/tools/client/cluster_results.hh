@@ -43,7 +43,7 @@ class ClusterResults final : public Results {
   template <typename Answer>
   Answer ask_any(const ControlMessage& request);
   // The listing of one host on each side of a partition that `sight` is not of.
-  std::vector<Listing> list_beyond(const Sight& sight, const std::vector<std::string>& running);
+  std::vector<Listing> list_beyond(const StoreSight& sight, const std::vector<std::string>& running);
   Listing best_answer(const std::vector<size_t>& hosts, const ControlMessage& request);
   // `request` is given the number of hosts that one must reach to answer.
   Listing ask_best_placed(const std::vector<size_t>& hosts,

@@ -270,8 +270,8 @@ struct ScriptedChannel final : MessageChannel {
 TEST(Replicator, AHostThatTakesInABackupKeepsItsCallerWaitingForEachFile) {
   Stores stores{2};
   const std::string run = "20270101-000000-abcdef";
-  for (const char* const name : {"one", "two"})
-    stores.store(0).put({run, name}, kContent + kContent + kContent);
+  const std::string large(3 * kMaxBlock, 'c');
+  for (const char* const name : {"one", "two"}) stores.store(0).put({run, name}, large);
   fs::copy(stores.disk(0) / "runs", stores.disk(1) / "runs/backup", fs::copy_options::recursive);
   ScriptedChannel host, caller;
   host.script = {encode({.kind = StoreMessage::Kind::kList})};
