@@ -16,19 +16,23 @@ The result has each lateness, and one over 250 ms makes the run `late`. So does 
 
 Only the third was built.
 
-## What is left is the program
+## What a start costs
 
-Each of 1,000 applications ran one command at the same `start`. The run had four cores, on a machine that was so busy with other work that it got about one core's worth of them.
+Each of 1,000 applications ran one command at the same `start`. The runs had four cores, which other work shared, so the figures are rough.
 
-| | command | the median began | the last | verdict |
+| | runs | command | the median began | the last |
 |---|---|---|---|---|
-| 0.4.0, one run | `date` | 1,385 ms late, by `date` | 2,892 ms | `valid` |
-| With the gate, three runs | `date` | 523 to 695 ms, by `date` | 1,137 to 1,491 ms | `late` |
-| The same runs | | 385 to 658 ms, as recorded | 1,115 to 1,410 ms | |
-| With the gate, three runs | `exec sleep 9` | 239 to 333 ms, as recorded | 495 to 684 ms | `late` |
+| 0.4.0 | 1 | `date` | 1,385 ms late | 2,892 ms |
+| With the gate | 6 | `date` | 523 to 779 ms | 1,137 to 1,491 ms |
+| And with mount namespaces kept | 4 | `date` | 331 to 406 ms | 667 to 816 ms |
+| The same | 1 | `:` | 82 ms | 157 ms |
 
-Preparing them took 2 to 3 s before the run. In a profile of the starts, each cost 0.88 ms of a core in `date`, 0.25 ms in its shell, and 0.05 ms in skein's launcher and init.
-So the aim of 50 ms for 1,000 such programs needs about 24 idle cores. That has not been measured. The recorded time is the shell's, and under such a load the program ran up to 150 ms later.
+The last row is as the result recorded it, and the others are by `date`. The recorded time is the shell's: the last `date` ran 4 to 150 ms after it. Preparing took 2 to 3 s before the run.
+
+**Wrong guess.** A profile of skein's own processes put nearly all of a start in `date`, so I took the removal of an application's mount namespace to be free. But such a profile ends before a process gives up its namespaces.
+One of the whole cores showed them half idle, and 0.8 ms of each application in removing its mounts, much of it under a lock of the whole machine. More cores would not have helped. Init now keeps those namespaces until the sandbox ends, which then pays that cost.
+
+What is left for each is 1.0 ms of a core in `date`, 0.4 ms in its shell and 0.05 ms in skein. So the aim of 50 ms for 1,000 such programs needs about 30 idle cores. That has not been measured.
 
 Mainsail's 380 applications start a few milliseconds apart. At `--scale 0.01` on the same cores, with `--cores` taking three, the median began 64 ms late and the last 178 ms.
 
@@ -36,7 +40,7 @@ Mainsail's 380 applications start a few milliseconds apart. At `--scale 0.01` on
 
 ## Open files
 
-A host with too low a limit made every endpoint, which took 46 s for 4,000, and then failed with "Too many open files". It now counts first: four for each endpoint and two for each application in the host, two and five in the sandbox's init, and 128 for the rest.
+A host with too low a limit made every endpoint, which took 46 s for 4,000, and then failed with "Too many open files". It now counts first: four for each endpoint and two for each application in the host, two and six in the sandbox's init, and 128 for the rest.
 That assumes that all applications are alive at once, as they now are before the run.
 
 **Tests.** `tests/system/test_app_starts.py`. The test of a host that runs out of descriptors in mid-run now sets a low `ulimit -u`, so that applications are still prepared during its run.

@@ -22,6 +22,16 @@ def test_every_shell_is_on_its_endpoint_when_the_run_begins(skein):
     assert run_until_done(skein, [*apps, first]).app_output("first") == "51\n"
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root's applications may look into init")
+def test_an_application_that_ends_leaves_its_mounts_for_later(skein):
+    look = "until [ -s space ] && ls -l /proc/1/fd | grep -Ff space; do sleep 0.05; done; touch done"
+    apps = [
+        {"on": "london", "command": "readlink /proc/self/ns/mnt >space"},
+        {"name": "look", "on": "london", "command": look},
+    ]
+    assert "mnt:" in run_until_done(skein, apps).app_output("look")
+
+
 def test_one_that_begins_late_makes_the_run_late_and_is_named(skein):
     """One application holds the other's waiting shell, so nothing else is held up."""
     hold = "for p in $(pgrep -x sh); do [ $p = $$ ] || { kill -STOP $p; sleep 3; kill -CONT $p; }; done"
@@ -36,7 +46,7 @@ def test_one_that_begins_late_makes_the_run_late_and_is_named(skein):
 
 
 def test_one_that_waits_does_nothing_and_cannot_be_found_by_its_command(any_user):
-    look = "pgrep -fc 'touc[h] early'; ls /proc/$$/fd; env | grep -cE '^SKEIN_(GATE|ENV|COMMAND)'; touch done"
+    look = "pgrep -fc 'touc[h] early'; ls /proc/$$/fd; env | grep -cE '^SKEIN_(GA|ENV|COM|RE)'; touch done"
     apps = [
         {"name": "later", "on": "london", "start": "500 s", "command": "touch early"},
         {"name": "look", "on": "london", "command": look},
@@ -50,6 +60,13 @@ def test_one_that_waits_does_nothing_and_cannot_be_found_by_its_command(any_user
         "failed": False,
         "never_started": True,
     }
+
+
+def test_the_longest_command_passes_the_gate_whole(skein):
+    end = "; touch done"
+    word = "x" * (131_071 - len("echo ") - len(end))
+    result = run_until_done(skein, [{"name": "long", "on": "london", "command": f"echo {word}{end}"}])
+    assert result.app_output("long") == word + "\n"
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root goes on under so low a limit")

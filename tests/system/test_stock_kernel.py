@@ -5,9 +5,12 @@ import shlex
 
 import pytest
 from promises.result import Result
+from support import hasty
 from support.program import FINISHED
 from support.scenario import endpoint, scenario, to_toml
 from support.stock_kernel import USER, run_as_ordinary_user
+
+pytestmark = pytest.mark.busy
 
 # What QUIC stacks do: one call sends ten datagrams. Before Linux 6.11 it needs checksum offload.
 SEND = """
@@ -28,8 +31,6 @@ sender.send(b"".join(bytes([number]) * 1200 for number in range(10)))
 """
 RECEIVE = """
 import socket
-
-pytestmark = pytest.mark.busy
 receiver = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
 receiver.bind(("", 9000))
 while True:
@@ -43,23 +44,28 @@ while True:
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest runs this machine's programs")
 def test_an_ordinary_user_sends_segmented_udp(tmp_path):
+    """The same boot shows that the user has CUBIC, and that output is kept blocking."""
     settings = scenario(
         duration="15 s",
         endpoints=[endpoint("london"), endpoint("new-york")],
         apps=[
             {"name": "send", "on": "london", "command": f"python3 -S -c {shlex.quote(SEND)}"},
             {"name": "receive", "on": "new-york", "command": f"python3 -S -c {shlex.quote(RECEIVE)}"},
+            {"name": "tcp", "on": "london", "command": "cat /proc/sys/net/ipv4/tcp_congestion_control"},
+            {"name": "hasty", "on": "london", "command": hasty.COMMAND},
         ],
     )
     script = f"""
-        python3 -S -c 'import socket, time'  # Files come slowly the first time.
+        python3 -S -c 'import fcntl, socket, time'  # Files come slowly the first time.
         echo {shlex.quote(to_toml(settings))} >scenario.toml
         skein run scenario.toml --out result
         echo "status $?, user $(id -u)"
     """
     log = run_as_ordinary_user(script, tmp_path)
     assert any(f"status {status}, user {USER}" in log for status in FINISHED), log
-    assert Result(tmp_path / "result").app_output("receive").splitlines() == [f"1200 {n}" for n in range(10)]
+    result = Result(tmp_path / "result")
+    assert result.app_output("receive").splitlines() == [f"1200 {n}" for n in range(10)]
+    assert (result.app_output("tcp"), len(result.app_output("hasty"))) == ("cubic\n", hasty.SIZE)
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest runs this machine's programs")

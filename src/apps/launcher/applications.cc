@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 constexpr Nanos kLookInterval = std::chrono::milliseconds{200};
 // Past this the run begins without the rest, since a shell may be stuck on a dead file system.
 constexpr Nanos kLongestWaitForShell = std::chrono::seconds{10};
+constexpr size_t kLongestPiece = 100'000;  // Of a command, in one variable.
 // Hosts keep telling each other of these. Any more are recorded at the end.
 constexpr size_t kMostEarlyFailures = 32;
 
@@ -96,6 +97,7 @@ Applications::Applications(const AppSetup& setup, Sandbox& sandbox,
   for (const Job& job : std::span{jobs_}.first(prepared_)) {
     if (!job.gate.value().wait_for_shell(kLongestWaitForShell)) break;
   }
+  sandbox_.keep_mounts();
 }
 
 Applications::~Applications() { stop_launching(); }
@@ -136,7 +138,10 @@ void Applications::prepare(Job& job) {
                   .folder = setup_.working_folder,
                   .logs = true};
   set_variable(spec.environment, "SKEIN_ENV", app.exports);
-  set_variable(spec.environment, "SKEIN_COMMAND", app.command);
+  // The longest command would leave a single variable no room for its name.
+  const size_t cut = std::min(app.command.size(), kLongestPiece);
+  set_variable(spec.environment, "SKEIN_COMMAND", app.command.substr(0, cut));
+  set_variable(spec.environment, "SKEIN_REST", app.command.substr(cut));
   place(spec, EndpointId{app.endpoint}, app.name);
   const FileDescriptor out = create_log(folder_ / log_name(app, STDOUT_FILENO)),
                        err = create_log(folder_ / log_name(app, STDERR_FILENO)),

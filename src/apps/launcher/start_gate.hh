@@ -17,7 +17,7 @@ class StartGate {
   // shell.
   static constexpr std::string_view kScript =
       R"(echo >&3; read SKEIN_GATE <&3 || exit; echo >&3; exec 3>&-; eval "$SKEIN_ENV"; )"
-      R"(eval "unset SKEIN_GATE SKEIN_ENV SKEIN_COMMAND; $SKEIN_COMMAND")";
+      R"(eval "unset SKEIN_GATE SKEIN_ENV SKEIN_COMMAND SKEIN_REST; $SKEIN_COMMAND$SKEIN_REST")";
 
   StartGate();
 

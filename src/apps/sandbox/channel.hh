@@ -31,6 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Harm, killed, unwritten, lost_output)
 //         {keeps_output_blocking}
 //   host: {launch, process, open_files} with in, out, err, any gate, and a socket that gets the ProcessEnd
 //         {signal, process}
+//         {keep_mounts}
 //         {stop_within_ns} with a channel that gets the Harms when all have gone
 class Channel {
  public:

@@ -185,6 +185,8 @@ SandboxProcess Sandbox::launch(const LaunchSpec& spec, int in, int out, int err,
   return {channel_, number, std::move(end.kept)};
 }
 
+void Sandbox::keep_mounts() { channel_->send({{"keep_mounts", true}}); }
+
 Harms Sandbox::stop(Nanos grace) {
   SocketPair gone = make_socket_pair();
   channel_->send({{"stop_within_ns", grace.count()}}, {gone.given.get()});

@@ -91,6 +91,10 @@ class Sandbox {
   std::vector<uint64_t> frames_refused() const;
   // A command that cannot start says why on `err`, and ends with 126 or 127. A `gate` becomes descriptor 3.
   SandboxProcess launch(const LaunchSpec& spec, int in, int out, int err, int gate = -1);
+  // The mount namespaces of the commands that now run last as long as the sandbox. Removing one takes about
+  // 1 ms under a lock that all of the machine's look-ups of paths need, so commands that end would hold up
+  // those that begin.
+  void keep_mounts();
   // Ends every process as WindDown describes, and returns when all have gone and their logs are written, with
   // the launches that came to harm. The network stays. Later launches end at once.
   Harms stop(Nanos grace);

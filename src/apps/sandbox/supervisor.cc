@@ -1,5 +1,7 @@
 #include "apps/sandbox/supervisor.hh"
 
+#include <fcntl.h>
+#include <fmt/format.h>
 #include <poll.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
@@ -83,6 +85,8 @@ class Supervisor {
              std::span{request.files}.first(request.files.size() - 1));
     } else if (body.contains("signal")) {
       signal_group(body["process"].get<uint64_t>(), body["signal"].get<int>());
+    } else if (body.contains("keep_mounts")) {
+      keep_mounts();
     } else {
       stop(Nanos{body["stop_within_ns"].get<int64_t>()});
       stop_waiters_.push_back(std::move(request.files.back()));
@@ -108,6 +112,13 @@ class Supervisor {
     if (process == 0) become_command(spec, open_files, stations_.at(spec.station), files);
     hosts_pipes_.insert(pipe_at(getpid(), files[STDIN_FILENO].get()));
     children_.emplace(process, std::move(child));
+  }
+
+  void keep_mounts() {
+    for (const auto& [process, child] : children_) {
+      const int space = open(fmt::format("/proc/{}/ns/mnt", process).c_str(), O_RDONLY | O_CLOEXEC);
+      if (space >= 0) mounts_.emplace_back(space, "keep a mount namespace");
+    }
   }
 
   void signal_group(uint64_t child_number, int signal) const {
@@ -156,6 +167,7 @@ class Supervisor {
   std::set<std::string> hosts_pipes_;  // Given as standard input.
   BlockingOutput blocking_output_;
   std::map<pid_t, Child> children_;
+  std::vector<FileDescriptor> mounts_;
   Lineages lineages_;
   std::optional<WindDown> wind_down_;
   std::vector<FileDescriptor> stop_waiters_;

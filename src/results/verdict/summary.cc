@@ -1,6 +1,9 @@
 #include "results/verdict/summary.hh"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <map>
 
 #include "results/verdict/evidence.hh"
 #include "results/verdict/largest_partition.hh"
