@@ -23,11 +23,15 @@ endif()
 option(CMAKE_UNITY_BUILD "Compile each folder as one translation unit" ON)
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
 
-# The largest unit needs about 2 GiB.
+# The largest unit needs about 2.5 GiB.
 cmake_host_system_information(RESULT memory_mib QUERY TOTAL_PHYSICAL_MEMORY)
 math(EXPR compilers "1 + ${memory_mib} / 3072")
 set_property(GLOBAL PROPERTY JOB_POOLS compilers=${compilers})
 set(CMAKE_JOB_POOL_COMPILE compilers)
+# GCC would spend an eighth of its time on keeping under that. The tests' builds let it, as several run at once.
+if(NOT SKEIN_TESTS AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  add_compile_options(--param=ggc-min-heapsize=2097152)
+endif()
 
 # Every host must compute the same epochs and traffic, so the compiler may not fuse multiply and add.
 add_compile_options(-ffp-contract=off -fno-math-errno -Wall -Wextra $<$<BOOL:${SKEIN_WERROR}>:-Werror>
