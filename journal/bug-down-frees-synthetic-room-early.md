@@ -24,4 +24,4 @@ Halyard at 0.3 of its load took 4.4 to 5.1 s with the three fixes of queues, and
 
 **Cost.** Such a queue drops more before the event. The digest of a scenario that has one changes, so a replay of an earlier release's result then differs, and names both versions. No pinned digest changed.
 
-**Test.** `test_a_down_frees_no_room_in_a_synthetic_terminals_queue_before_it_starts` in `tests/system/test_queues_at_link_changes.py`, each way and on one and four hosts. In `handover_test.cc`, `SatellitesThatGoDownUnderATerminalsQueueEndAsInThePlainModel` takes several old satellites down while planes move at random. It also found [a race between slabs](bug-held-packet-behind-watermark.md).
+**Test.** `test_a_down_frees_no_room_in_a_synthetic_terminals_queue_before_it_starts` in `tests/system/test_queues_at_link_changes.py`, each way and on one and four hosts. In `handover_test.cc`, `SatellitesThatGoDownUnderATerminalsQueueEndAsInThePlainModel` takes several old satellites down while planes move at random. Its first form still passed with the list left out of a move, because no link outlasted a slot. It now fails for each of four faults that were planted in the two messages. It also found [a race between slabs](bug-held-packet-behind-watermark.md).

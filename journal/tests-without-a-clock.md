@@ -20,7 +20,7 @@ The client turns the table into the file of entries that a replay sends to its h
 
 ## What moved
 
-All tests that forged a result now use the table. So do these, which ran for 175 s of real time between them:
+All tests that forged a result now use the table. So do these 28 cases, whose scenarios ran for 205 s of real time between them. One of 30 s was kept beside its offline twin. Offline they took 48 s on a busy machine, with their replays and a browser.
 
 | file | tests | still in real time |
 |---|---|---|
