@@ -18,6 +18,10 @@ EpochWaits::Wait::~Wait() {
   if (this_threads_waits != nullptr) this_threads_waits->mark_ = this_threads_waits->total();
 }
 
+EpochWaits::~EpochWaits() {
+  if (this_threads_waits == this) this_threads_waits = nullptr;
+}
+
 void EpochWaits::watch_this_thread() { this_threads_waits = this; }
 
 Nanos EpochWaits::total() const {

@@ -17,7 +17,9 @@ class EpochWaits {
     ~Wait();
   };
 
-  // This must outlive the thread's last wait.
+  ~EpochWaits();
+
+  // This must outlive the thread's last wait, unless that thread destroys it.
   void watch_this_thread();
   // Any thread. It includes a wait that is under way.
   Nanos total() const;
