@@ -3,6 +3,7 @@
 #include "base/remark.hh"
 #include "cluster/host/whereabouts.hh"
 #include "tools/cli/command.hh"
+#include "tools/cli/whole_number.hh"
 #include "tools/client/carry_over.hh"
 #include "tools/client/cluster_down.hh"
 #include "tools/client/cluster_up.hh"
@@ -30,7 +31,7 @@ class ClusterCommand final : public Command {
     CLI::Option* const hosts =
         up_->add_option("--hosts", hosts_, "Make a cluster of this many, on this machine");
     CLI::Option* const folder = up_->add_option("--dir", folder_, "Where that cluster's file and data go");
-    hosts->type_name("N")->check(CLI::Range(1U, kMaxHosts))->needs(folder)->excludes(file);
+    hosts->type_name("N")->transform(whole_number(1, kMaxHosts))->needs(folder)->excludes(file);
     folder->type_name("DIR")->needs(hosts);
     up_->add_option("--here", here_, "Start only this host, on this machine")->type_name("NAME")->needs(file);
     // For the command that `cluster up` runs over ssh.

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "tools/cli/whole_number.hh"
 #include "tools/client/launch.hh"
 
 namespace skein {
@@ -15,7 +16,7 @@ inline void add_core_options(CLI::App& app, RunOptions& options) {
   app.add_option("--workers", options.workers,
                  "Forwarding threads on each host; by default, sized to the load")
       ->type_name("N")
-      ->check(CLI::Range(1, 64));
+      ->transform(whole_number(1, 64));
 }
 
 inline void add_strict_option(CLI::App& app, bool& strict) {

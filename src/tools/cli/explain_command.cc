@@ -10,6 +10,7 @@
 #include "results/report/explain_flow.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/result_options.hh"
+#include "tools/cli/whole_number.hh"
 
 namespace skein {
 namespace {
@@ -25,7 +26,8 @@ RunTime time_typed(const std::string& text) {
 class ExplainCommand final : public Command {
  public:
   explicit ExplainCommand(CLI::App& app) : result_(app) {
-    CLI::Option* const id = app.add_option("ID", id_, "A packet's id, from packets.csv");
+    CLI::Option* const id =
+        app.add_option("ID", id_, "A packet's id, from packets.csv")->transform(whole_number());
     app.add_option("--to", query_.to, "Explain the flows to this endpoint instead")
         ->type_name("ENDPOINT")
         ->excludes(id);

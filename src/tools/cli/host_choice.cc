@@ -2,6 +2,7 @@
 
 #include "cluster/run/core_affinity.hh"
 #include "tools/cli/host_rooms.hh"
+#include "tools/cli/whole_number.hh"
 #include "tools/client/follow.hh"
 
 namespace skein {
@@ -9,7 +10,7 @@ namespace skein {
 void HostChoice::add_to(CLI::App& app) {
   app.add_option("--hosts", count, "Shard over this many hosts: started here, or the first of the cluster")
       ->type_name("N")
-      ->check(CLI::Range(1U, kMaxHosts));
+      ->transform(whole_number(1, kMaxHosts));
   add_cluster_option(app, cluster);
 }
 

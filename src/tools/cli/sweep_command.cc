@@ -4,6 +4,7 @@
 #include "tools/cli/engine_options.hh"
 #include "tools/cli/host_rooms.hh"
 #include "tools/cli/options.hh"
+#include "tools/cli/whole_number.hh"
 #include "tools/client/interrupts.hh"
 #include "tools/client/working_folder.hh"
 #include "tools/sweep/sweep.hh"
@@ -34,10 +35,10 @@ class SweepCommand final : public Command {
     app.add_option("--hosts", request_.hosts,
                    "Hosts for each run: started here, or of the cluster; by default, as few as it fits")
         ->type_name("N")
-        ->check(CLI::Range(1U, kMaxHosts));
+        ->transform(whole_number(1, kMaxHosts));
     app.add_option("--jobs", request_.jobs, "Runs at a time; by default, as many as hosts or cores allow")
         ->type_name("N")
-        ->check(CLI::Range(1, 256));
+        ->transform(whole_number(1, 256));
     add_engine_options(app, request_.options);
   }
 

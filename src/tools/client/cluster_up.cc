@@ -6,6 +6,7 @@
 
 #include <regex>
 
+#include "base/decimal.hh"
 #include "base/files.hh"
 #include "base/process.hh"
 #include "cluster/host/whereabouts.hh"
@@ -149,7 +150,7 @@ HostSpec parse_host(const std::string& text, size_t position) {
   }
   const std::string name = found[1].matched ? found[1].str() : fmt::format("h{}", position);
   return {.name = name,
-          .address = found[2].str() + found[3].str(),
+          .address = without_leading_zeros(found[2].str() + found[3].str()),
           .port = static_cast<uint16_t>(port),
           .data = name};
 }

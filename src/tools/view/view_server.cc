@@ -7,6 +7,7 @@
 #include <regex>
 #include <thread>
 
+#include "base/decimal.hh"
 #include "base/errors.hh"
 #include "base/remark.hh"
 #include "cluster/transport/socket.hh"
@@ -29,7 +30,7 @@ std::optional<Authority> parse_authority(const std::string& text) {
   static const std::regex kForm(R"((?:\[([^\]]+)\]|([^:\[\]]+))(?::([0-9]{1,5}))?)");
   std::smatch found;
   if (text.size() > 300 || !std::regex_match(text, found, kForm)) return std::nullopt;
-  return Authority{found[1].str() + found[2].str(),
+  return Authority{without_leading_zeros(found[1].str() + found[2].str()),
                    found[3].matched ? std::optional(std::stoi(found[3])) : std::nullopt};
 }
 
