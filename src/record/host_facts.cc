@@ -27,8 +27,15 @@ void absorb_epoch(HostFacts& facts, const AppliedEpoch& epoch) {
   facts.late_epochs.add(epoch.due);
 }
 
+// Once the run is over, applications are being stopped, and nothing is promised of time.
+bool is_due_after_end(const HostFacts& facts, const Notice& notice) {
+  const auto came_before = [&](const Stop& stop) { return stop.time <= notice.due; };
+  return notice.due >= facts.planned_end || std::ranges::any_of(facts.stops, came_before);
+}
+
 void absorb_notice(HostFacts& facts, const Notice& notice) {
   if (notice.missed || notice.sent - notice.due <= kNoticeLateAfter) return;
+  if (facts.format >= 5 && is_due_after_end(facts, notice)) return;
   ++facts.notices_late;
   facts.late_notices.add(notice.due);
 }
@@ -78,7 +85,11 @@ bool HostFacts::is_down_in_own_log() const {
 }
 
 void HostFacts::absorb(const Record& record) {
-  std::visit(Overloaded{[&](const PartStart& start) { host = start.host; },
+  std::visit(Overloaded{[&](const PartStart& start) {
+                          host = start.host;
+                          format = start.format;
+                        },
+                        [&](const RunHeader& header) { planned_end = RunTime{header.duration}; },
                         [&](const Checkpoint& checkpoint) { absorb_checkpoint(*this, checkpoint); },
                         [&](const AppliedEpoch& epoch) { absorb_epoch(*this, epoch); },
                         [&](const Notice& notice) { absorb_notice(*this, notice); },

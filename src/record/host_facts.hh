@@ -48,6 +48,9 @@ struct HostFacts {
   HostSet outvoted = 0;
   bool ended = false;
   RunTime end{};
+  // Only for absorb(), and not stored.
+  uint32_t format = kPartFormat;
+  RunTime planned_end = kNever;
 
   void absorb(const Record& record);
   bool is_down_in_own_log() const;
