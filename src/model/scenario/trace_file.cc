@@ -176,6 +176,23 @@ BothWays read_trace(Reading& reading, Section& section, const Endpoint& endpoint
   return trace;
 }
 
+// A measurement has its own handovers in it, and a made-up trace has none. Only the user knows which this is.
+void settle_outages(Reading& reading, const Section& section, Endpoint& endpoint) {
+  if (endpoint.settings.outages.has_outages()) {
+    if (reading.scenario.format >= 6) {
+      section.refuse(
+          "trace",
+          "a trace of rates or delays may hold outages already, and the scenario's handovers have "
+          R"(them too; give this endpoint handover = { outage = "0 ms" } to follow the trace alone, )"
+          "or handover = {} to add those");
+    }
+    reading.warn(fmt::format(
+        "{} has no outages at handovers, as it follows a trace; give it handover = {{}} to add them",
+        endpoint.name));
+  }
+  endpoint.settings.outages = {};
+}
+
 // Takes from the endpoint's settings what the trace replaces.
 void follow_trace(Reading& reading, Section& section, BothWays both, const DrawnTime& offset,
                   Endpoint& endpoint) {
@@ -209,8 +226,7 @@ void follow_trace(Reading& reading, Section& section, BothWays both, const Drawn
     settings.access_delay = settings.delay_spread = settings.up_noise.jitter = settings.down_noise.jitter =
         Nanos{0};
   }
-  // A measurement has its own handovers in it.
-  if ((has_rates || has_delays) && !section.has("handover")) settings.outages = {};
+  if ((has_rates || has_delays) && !section.has("handover")) settle_outages(reading, section, endpoint);
   for (auto [trace, bucket, noise] : {std::tuple{&up, &settings.up, &settings.up_noise},
                                       std::tuple{&down, &settings.down, &settings.down_noise}}) {
     if (trace->rate_bps.empty()) continue;
