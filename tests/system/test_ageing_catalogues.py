@@ -27,7 +27,7 @@ def sky(skein, objects, **settings):
 
 def preview(skein, start_minutes, minutes):
     time = {"offset": f"{start_minutes} min", "dilation": 60, "epoch": "1 s"}
-    settings = sky(skein, [STEADY, SINKING], time=time, duration=f"{minutes} s")
+    settings = sky(skein, [STEADY, SINKING], time=time, handover={"slot": "1 min"}, duration=f"{minutes} s")
     return skein("check", skein.write(settings), "--json").json()
 
 
@@ -69,6 +69,7 @@ def test_links_follow_the_satellites_as_they_drift(skein, hosts):
         settings = drifting(
             skein,
             time={"offset": f"{offset_s} s", "dilation": 100_000, "epoch": "1 ms"},
+            handover={"slot": "100 s"},
             duration=f"{start_ms + 100} ms",
             traffic=[{"from": "u", "to": "u", "rate": "200 Mbit/s", "start": f"{start_ms} ms"}],
         )

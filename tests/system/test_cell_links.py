@@ -22,6 +22,7 @@ def test_a_satellite_that_sinks_is_as_near_to_a_cell(skein):
         {"lat": 0, "lon": -113.4},
         duration="3200 ms",
         time={"dilation": 1000, "epoch": "10 ms"},
+        handover={"slot": "20 s"},
         shells=[{"name": "s", "elements": "oval.tle", "isl": "none"}],
         gateways=[{"name": "g", "lat": 0, "lon": -113}],
     )

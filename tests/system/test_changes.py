@@ -6,7 +6,7 @@ import time
 
 import pytest
 from promises.result import Result
-from support.congestion import congested_scenario
+from support.congestion import congested_scenario, whole_epochs_ms
 from support.program import BAD_INPUT, DEGRADED, FINISHED, INCOMPLETE, REPOSITORY, VALID
 from support.scenario import SHELL, background_load, scenario
 from support.trial import Trial
@@ -101,7 +101,7 @@ def random_event(draw, settings):
             [f"node={satellite()}", "down=true"],
             [f"node={satellite()}", "rate=1Mbit/s"],
         ]
-    ) + [f"for={draw.randint(50, 600)}ms"]
+    ) + [f"for={whole_epochs_ms(settings['time'], draw.randint(50, 600))}ms"]
 
 
 @pytest.mark.alone

@@ -74,6 +74,7 @@ def test_an_idle_cell_adds_no_delay_at_perigee(skein):
     settings = scenario(
         duration="3200 ms",
         time={"dilation": 1000, "epoch": "10 ms"},
+        handover={"slot": "20 s"},
         shells=[{"name": "s", "elements": "cube.tle", "isl": "none"}],
         endpoints=[],
         terminal={"min_elevation": 5},

@@ -112,7 +112,9 @@ def test_a_change_of_rate_leaves_the_tokens_that_an_event_does(skein):
 
 
 def test_a_handover_with_no_end_replaces_an_earlier_one(skein):
-    settings = world(duration="4 s", time={"dilation": 100, "epoch": f"{EPOCH} ns"})
+    settings = world(
+        duration="4 s", time={"dilation": 100, "epoch": f"{EPOCH} ns"}, handover={"slot": "16 s"}
+    )
     sky = skein("sky", skein.write(settings), "a", "--at", "0 s", "--json").json()["satellites"]
     pairs = ((one["satellite"], other["satellite"]) for one in sky[:3] for other in sky[:3] if one != other)
     for first, second in pairs:

@@ -37,7 +37,7 @@ def test_a_result_of_another_release_that_differs_is_told_of_both_versions(skein
 
 
 def test_a_results_scenario_may_be_longer_than_a_users_file(skein):
-    head = skein.write(scenario(duration="1 s")).read_text()
+    head = skein.write(scenario(duration="1 s", format=5)).read_text()  # It rounds such short events.
     rows = "".join(
         f'{{at="{4 * n}us",until="{4 * n + 4}us",node="london",loss="1%",rate="{10 + n % 9}Mbps"}},\n'
         for n in range(195_000)

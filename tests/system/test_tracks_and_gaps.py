@@ -14,7 +14,9 @@ def flight_among(skein, others, **settings):
     ends = [{"name": "plane", "track": "flight.csv"}, {"name": "server", "gateway": "gw"}, *others]
     gateways = [{"name": "gw", "lat": 50, "lon": 9}]
     time = {"dilation": 1000, "epoch": "10 ms"}
-    return scenario(duration="9 s", time=time, gateways=gateways, endpoints=ends, **settings)
+    return scenario(
+        duration="9 s", time=time, handover={"slot": "20 s"}, gateways=gateways, endpoints=ends, **settings
+    )
 
 
 def test_a_moving_endpoints_link_does_not_depend_on_where_others_stand(skein):

@@ -10,13 +10,15 @@ LinkView view_link(const Network& network, const Epoch& epoch, EndpointId endpoi
   const Endpoint& settings = network.scenario().endpoints[index_of(endpoint)];
   if (settings.gateway) return {.is_up = !link.down, .delay = link.propagation};
   if (link.satellite == kNoNode) return {};
+  const RunTime tail_end =
+      epoch.slot->version.calendar->tail_end(network.endpoint_node(endpoint), index_of(epoch.id));
   return {.satellite = link.satellite,
           .is_up = true,
           .elevation_deg = link.elevation_deg,
           .delay = link.propagation + link.added_delay + settings.settings.access_delay,
           .up_bps = rate_within_cell(network, epoch, index_of(endpoint), Direction::kUp),
           .down_bps = rate_within_cell(network, epoch, index_of(endpoint), Direction::kDown),
-          .outage_end = epoch.slot->outage_end(index_of(endpoint))};
+          .outage_end = std::max(epoch.slot->outage_end(index_of(endpoint)), tail_end)};
 }
 
 }  // namespace skein

@@ -194,6 +194,7 @@ Json preview_json(const Preview& preview, double scale) {
       {"format", 1},
       {"name", scenario.name},
       {"duration_ns", scenario.duration.count()},
+      {"epoch_ns", scenario.time.epoch.count()},
       {"nodes",
        {{"satellites", header.satellites}, {"terminals", header.terminals}, {"gateways", header.gateways}}},
       {"endpoints", header.endpoints},

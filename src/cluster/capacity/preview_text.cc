@@ -12,6 +12,7 @@ using Json = nlohmann::ordered_json;
 
 // --json lists them all.
 constexpr size_t kMostNamed = 8, kMostShells = 24;
+constexpr Nanos kUsualEpoch = std::chrono::milliseconds{100};
 
 std::string text_of(const Json& value) { return value.get<std::string>(); }
 double seconds_of(const Json& nanoseconds) { return nanoseconds.get<double>() / 1e9; }
@@ -194,6 +195,8 @@ Lines verdict(const Json& preview) {
 std::string preview_text(const Json& preview) {
   std::string text = fmt::format("{} is valid, and runs for {:g} s\n", text_of(preview["name"]),
                                  seconds_of(preview["duration_ns"]));
+  if (const Nanos epoch{preview["epoch_ns"].get<int64_t>()}; epoch != kUsualEpoch)
+    text += headed("epoch", {fmt::format("{:g} ms", to_seconds(epoch) * 1e3)});
   text += headed("nodes", nodes(preview));
   text += headed("shells", shells(preview["shells"]));
   text += headed("left out", left_out(preview["left_out"]));

@@ -1,6 +1,7 @@
 #include "dataplane/access/access.hh"
 
 #include "model/routing/ground_routes.hh"
+#include "model/topology/link_rates.hh"
 
 namespace skein {
 
@@ -21,7 +22,7 @@ Access::Access(const AccessContext& context, EndpointId endpoint, Direction dire
 
 void Access::offer(RealHandle packet) {
   const Epoch& epoch = context_.cursor.at(packet->reached);
-  const NodeId router = router_in(epoch, packet->entry);
+  const NodeId router = router_in(epoch, packet->entry, packet->reached);
   if (router == kNoNode) return context_.accounts.drop(*packet, Fate::kNoLink, Detail::kNoRoute);
   if (spec_.gateway) return cross_ground(std::move(packet), epoch, router);
 
@@ -29,7 +30,9 @@ void Access::offer(RealHandle packet) {
   const EndpointLink& link = epoch.endpoints[endpoint_];
   const QueueLimit& limit = (direction_ == Direction::kUp ? link.up : link.down_link).queue;
   const RunTime enters = packet->time;
-  Offer offer{{std::move(packet), epoch.id, AccessRoute::in(slot, endpoint_, fixed_delay(epoch), link.loss),
+  const std::optional<double> loss =
+      link.loss ? event_loss(context_.network, slot, endpoint_, packet->reached).share : std::nullopt;
+  Offer offer{{std::move(packet), epoch.id, AccessRoute::in(slot, endpoint_, fixed_delay(epoch), loss),
                limit.unit == QueueLimit::Unit::kPackets ? limit.amount : INT64_MAX, link.added_delay},
               slot.linked_since[endpoint_]};
   if (enters >= context_.cursor.sure_until(slot)) {
@@ -261,15 +264,16 @@ Nanos Access::fixed_delay(const Epoch& epoch) const {
   return skein::fixed_delay(context_.network, epoch, endpoint_);
 }
 
-NodeId Access::router_in(const Epoch& epoch, const Entry& entry) const {
+NodeId Access::router_in(const Epoch& epoch, const Entry& entry, RunTime time) const {
   const EndpointLink& link = epoch.endpoints[endpoint_];
   if (!spec_.gateway) return link.satellite;
   const Network& network = context_.network;
   const uint64_t now = index_of(epoch.id);
-  const bool is_down = share_a_pop(network, entry.from, entry.to)
-                           ? epoch.slot->version.calendar->is_down(network.terminal_node(endpoint_), now, now)
-                           : link.down;
-  return is_down ? kNoNode : network.gateway_node(*spec_.gateway);
+  const Calendar& calendar = *epoch.slot->version.calendar;
+  const NodeId server = network.terminal_node(endpoint_);
+  const bool is_down =
+      share_a_pop(network, entry.from, entry.to) ? calendar.is_down(server, now, now) : link.down;
+  return is_down || time < calendar.tail_end(server, now) ? kNoNode : network.gateway_node(*spec_.gateway);
 }
 
 }  // namespace skein

@@ -78,7 +78,7 @@ class Access final : private LinkObserver {
   void drop(const Waiting& waiting, RunTime time, Fate fate, Detail detail) const;
   void cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway);
   void cross(RealHandle packet, EpochId epoch, NodeId router, Nanos delay, RunTime arrival);
-  NodeId router_in(const Epoch& epoch, const Entry& entry) const;
+  NodeId router_in(const Epoch& epoch, const Entry& entry, RunTime time) const;
 
   AccessContext context_;
   const uint32_t endpoint_;

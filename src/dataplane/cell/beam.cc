@@ -249,6 +249,8 @@ void Beam::arrive(Arrival arrival) {
   if (packet.route.satellite == kNoNode) {
     packet.epoch = epoch_->id;
     packet.route = member.route;
+    if (packet.route.loss && member.terminal < context_.network.endpoints())
+      packet.route.loss = event_loss(context_.network, *epoch_->slot, member.terminal, now_).share;
     packet.added_delay = member.added_delay;
     if (packet.route.satellite == kNoNode)
       return turn_away(member, std::move(packet), Fate::kNoLink, Detail::kNoRoute);

@@ -62,7 +62,8 @@ class AccessLink : public LinkOutlook {
   // A packet's chances are drawn from its `packet_key`.
   // Whether a packet that would join the queue at `time` finds no link.
   bool is_out(RunTime time, uint64_t packet_key) {
-    return (time < route_.outage_end && !is_held(packet_key, route_.outage_end)) || is_cut_by(time);
+    return (time < route_.outage_end && !is_held(packet_key, route_.outage_end)) || is_in_tail(time) ||
+           is_cut_by(time);
   }
   bool is_cut_by(RunTime time) { return is_cut(route_.slot_end, time); }
   // The end of the trace's stretch at a rate of 0 that holds the link at `time`, or else `time`.

@@ -44,7 +44,7 @@ BucketChanges::Settings LinkOutlook::terminal_settings_at(RunTime time) {
 
 bool LinkOutlook::is_cut(RunTime slot_end, RunTime leaves) {
   if (leaves < slot_end) return false;
-  if (calendar_->is_severed(from_, to_, network_.epoch_at(slot_end), network_.epoch_at(leaves))) return true;
+  if (calendar_->is_cut_off(from_, to_, network_.epoch_at(slot_end), network_.epoch_at(leaves))) return true;
 
   const HandoverSettings& handover = network_.scenario().handover;
   if (const NodeId station = std::max(from_, to_); !network_.is_router(station)) {
@@ -71,8 +71,9 @@ std::optional<RunTime> LinkOutlook::time_of_down(RunTime slot_end, RunTime leave
 
 // It reads no slot before `leaves`, since the cursor may have given those up.
 Detail LinkOutlook::why_lost(RunTime slot_end, RunTime leaves) {
+  if (is_in_tail(leaves)) return Detail::kNoRoute;
   if (leaves < slot_end) return Detail::kHandover;
-  if (calendar_->is_severed(from_, to_, network_.epoch_at(slot_end), network_.epoch_at(leaves)))
+  if (calendar_->is_cut_off(from_, to_, network_.epoch_at(slot_end), network_.epoch_at(leaves)))
     return Detail::kNoRoute;
   const NodeId station = std::max(from_, to_);
   if (network_.is_router(station)) return Detail::kHandover;

@@ -50,6 +50,11 @@ class LinkOutlook : public RateSchedule {
   bool meets_outage(RunTime slot_end, RunTime time);
 
  protected:
+  // Whether the link is an endpoint's that is down for the first part of this epoch.
+  bool is_in_tail(RunTime time) const {
+    return calendar_->has_tails() &&
+           time < calendar_->tail_end(std::max(from_, to_), network_.epoch_at(time));
+  }
   // The first time from `slot_end` and now on at which `holds` is true. It must be true from some slot's
   // start on, and by `latest`.
   template <typename Predicate>

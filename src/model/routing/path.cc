@@ -23,6 +23,12 @@ void pass(Path& path, const Limiter& limiter, const StepSeries* traced = nullptr
 // An event's loss wins over a trace's, and that over the usual one.
 void add_loss(const Network& network, const Epoch& epoch, uint32_t terminal, Direction direction,
               std::optional<double> by_event, Path& path) {
+  for (RunTime time = epoch.start; by_event >= 1.0;) {
+    time = event_loss(network, *epoch.slot, terminal, time).until;
+    if (time >= epoch.end) break;
+    path.opens = std::max(path.opens, time);
+    by_event = event_loss(network, *epoch.slot, terminal, time).share;
+  }
   const LinkTrace* const trace = network.trace(terminal, direction);
   if (!by_event && trace != nullptr && trace->loss.is_measured(epoch.end - Nanos{1})) {
     path.traced_losses.push_back(&trace->loss);
@@ -36,6 +42,7 @@ void add_loss(const Network& network, const Epoch& epoch, uint32_t terminal, Dir
 // a traced path's delay.
 Nanos add_access(const Network& network, const Epoch& epoch, NodeId node, Direction direction, Path& path) {
   const uint32_t terminal = network.terminal_of(node);
+  path.opens = std::max(path.opens, epoch.slot->version.calendar->tail_end(node, index_of(epoch.id)));
   if (network.is_server(node)) {
     path.delay += epoch.endpoints[terminal].propagation;
     return Nanos{0};

@@ -6,6 +6,7 @@
 
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/scenario/held_times.hh"
 #include "model/scenario/layers.hh"
 #include "model/scenario/load.hh"
 #include "model/scenario/reading.hh"
@@ -32,8 +33,8 @@ std::string toml_time(RunTime time) { return fmt::format("\"{} ms\"", to_ns(time
 struct Entry {
   Section* section = nullptr;
   std::vector<Event> events;  // All with the same times.
-  std::optional<Nanos> length;
-  bool is_settled = false;  // A run has chosen its time.
+  bool keeps_length = false;  // If it is put off. Otherwise it keeps its end.
+  bool is_settled = false;    // A run has chosen its time.
 
   RunTime known() const { return events.front().known; }
   RunTime at() const { return events.front().at; }
@@ -46,13 +47,10 @@ struct Entry {
   }
 
   void put_off(RunTime time) {
-    section->resolve("at", toml_time(time));
-    const bool is_over = !length && until() <= time;
-    if (is_over) section->resolve("until", toml_time(time + std::chrono::milliseconds{1}));
-    for (Event& event : events) {
-      event.at = time;
-      if (length || is_over) event.until = time + length.value_or(std::chrono::milliseconds{1});
-    }
+    RunTime end = until();
+    if (keeps_length && end != kNever) end += time - at();
+    if (end <= time) end = time + std::chrono::milliseconds{1};
+    for (Event& event : events) move_event({section, &event}, time, end);
   }
 };
 
@@ -85,12 +83,10 @@ Entry read_change(const Reading& reading, Section& section) {
   }
   if (section.has("for")) {
     section.forbid({"until"}, "for is given too; keep one of the two");
-    entry.length = section.time("for", kSpans);
+    entry.events.front().until = entry.at() + section.time("for", kSpans);
   }
-  for (Event& event : entry.events) {
-    event.known = known;
-    if (entry.length) event.until = event.at + *entry.length;
-  }
+  entry.keeps_length = section.has("for") || reading.scenario.format >= 6;
+  for (Event& event : entry.events) event.known = known;
   return entry;
 }
 
@@ -153,8 +149,14 @@ void read_changes(Reading& reading) {
   std::vector<Entry> entries;
   for (Section* section : reading.top.tables("changes", change_keys(), kMaxChanges))
     entries.push_back(read_change(reading, *section));
-  if (!entries.empty()) put_off_entries(reading, entries);
   std::vector<Event>& events = reading.scenario.events;
+  std::vector<WrittenEvent> written;
+  for (size_t at = 0; at < events.size(); ++at) written.push_back({reading.events[at], &events[at]});
+  for (Entry& entry : entries) {
+    for (Event& event : entry.events) written.push_back({entry.section, &event, entry.is_settled});
+  }
+  hold_times(reading, written);
+  if (!entries.empty()) put_off_entries(reading, entries);
   for (Entry& entry : entries) std::ranges::move(entry.events, std::back_inserter(events));
   std::ranges::stable_sort(events, {}, &Event::known);
 }
@@ -199,11 +201,15 @@ Change ChangeReader::read(const ChangeRequest& request, RunTime known, SeenQueue
       section.refuse(key, "times count from the run's start, not from now; leave out the +");
   }
   Entry entry = read_change(context_->reading, section);
+  const bool has_length = section.has("for") || section.has("at");
+  entry.keeps_length &= has_length;
+  for (Event& event : entry.events)
+    hold_times_in_run(context_->reading.scenario, {&section, &event}, has_length);
   Change change;
   if (!entry.is_settled) {
     const RunTime time = entry.first_chance(context_->horizon, seen);
     change.is_put_off = is_after(time, entry, context_->reading.scenario);
-    if (change.is_put_off && !entry.length && entry.until() <= time) {
+    if (change.is_put_off && !section.has("for") && entry.until() <= time) {
       section.refuse("until", fmt::format("that is too soon: with the packets that may be queued, the change "
                                           "can hold only from {:g} s",
                                           seconds_of(time)));

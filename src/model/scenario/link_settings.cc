@@ -273,8 +273,8 @@ void read_links(Reading& reading) {
                                          "max_range", "rate_at_min_elevation", "relay"}),
                    reading.scale);
   reading.terminal = read_terminal(top.table("terminal", with_terminal_keys({})), {}, Role::kDefaults);
-  scenario.handover = read_handover(
-      top.table("handover", outage_keys({"slot", "phase", "policy", "in_flight", "by_apps"})), scenario.seed);
+  reading.handover = &top.table("handover", outage_keys({"slot", "phase", "policy", "in_flight", "by_apps"}));
+  scenario.handover = read_handover(*reading.handover, scenario.seed);
   reading.terminal.outages = scenario.handover;
   scenario.notices =
       read_notices(top.table("notices", {"lead", "jitter", "miss", "false_alarm", "outage_error"}));

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "model/scenario/limits.hh"
+#include "model/scenario/reading.hh"
 
 namespace skein {
 namespace {
@@ -39,7 +40,8 @@ bool may_overlap(const Area& a, const Area& b) {
 
 double bytes_in_queue(const QueueLimit& queue, double rate_bps) {
   const auto amount = static_cast<double>(queue.amount);
-  if (queue.unit == QueueLimit::Unit::kNanoseconds) return amount / 1e9 * rate_bps / 8;
+  if (queue.unit == QueueLimit::Unit::kNanoseconds)
+    return std::max(amount / 1e9 * rate_bps / 8, static_cast<double>(queue.least_bytes));
   return queue.unit == QueueLimit::Unit::kPackets ? amount * kFullPacketBytes : amount;
 }
 
@@ -89,14 +91,6 @@ bool QueueHorizon::is_satellite(const std::string& name) const {
   return !gateways_.contains(name) && !endpoints_.contains(name);
 }
 
-QueueHorizon::Name QueueHorizon::name_of(const Event& event) {
-  if (const std::optional<Area>& area = event.area)
-    return {"", area->group, fmt::format("{} {} {}", area->lat_deg, area->lon_deg, area->radius_m)};
-  Name name = event.names;
-  std::ranges::sort(name);
-  return name;
-}
-
 // No other event gives a synthetic terminal a handover, and so an outage.
 bool QueueHorizon::may_move_terminals(const Event& event) const {
   const auto leads = [this](const std::string& name) { return lead_terminals_.contains(name); };
@@ -106,7 +100,7 @@ bool QueueHorizon::may_move_terminals(const Event& event) const {
 }
 
 void QueueHorizon::add(const Event& event, bool was_put_off) {
-  const Name name = name_of(event);
+  const Name name = subject_of(event);
   const RunTime start = next_epoch(event.at), until = std::max(next_epoch(event.until), start + epoch_);
   if (was_put_off) put_off_until_[name] = start;
   if (counts_every_slot_ ? sets_links(event) : may_move_terminals(event)) extra_slots_.insert({start, until});
@@ -141,7 +135,7 @@ void QueueHorizon::set(Steps& steps, RunTime until, const Setting& setting) {
 
 RunTime QueueHorizon::first_chance(const Event& change, SeenQueues seen) {
   const RunTime known = next_epoch(change.known);
-  const auto put_off = put_off_until_.find(name_of(change));
+  const auto put_off = put_off_until_.find(subject_of(change));
   const RunTime first = put_off == put_off_until_.end() ? known : std::max(known, put_off->second);
   const RunTime horizon = concerned(change, {known, seen});
   return horizon > known ? std::max(first, next_epoch(horizon + 1ns)) : first;
@@ -152,7 +146,7 @@ RunTime QueueHorizon::concerned(const Event& change, const Query& query) {
   RunTime horizon = query.known;
   const auto include = [&](RunTime time) { horizon = std::max(horizon, time); };
   if (!sets_buckets(change) && !sets_links(change)) return horizon;
-  const Name name = name_of(change);
+  const Name name = subject_of(change);
   const auto satellites = std::ranges::count_if(change.names, [&](auto& one) { return is_satellite(one); });
   const auto gateway = std::ranges::find_if(change.names, [&](auto& one) { return gateways_.contains(one); });
   const auto endpoint =
@@ -239,7 +233,7 @@ RunTime QueueHorizon::at_terminals(const Event& change, const Query& query) {
       continue;
     const RunTime joined = direction == Direction::kUp ? query.known : at_satellites({}, query);
     const OutageSettings& outages = settings.outages;
-    const Name whole = name_of({.area = Area{group}});
+    const Name whole = subject_of({.area = Area{group}});
     const Buckets of_group{whole,
                            settings.bucket(direction),
                            find({whole}),

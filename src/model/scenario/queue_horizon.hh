@@ -78,7 +78,6 @@ class QueueHorizon {
     SeenQueues seen;
   };
 
-  static Name name_of(const Event& event);
   static void set(Steps& steps, RunTime until, const Setting& setting);
   static Limits limits_at(const Buckets& buckets, RunTime time);
   RunTime next_epoch(RunTime time) const;

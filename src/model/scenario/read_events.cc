@@ -1,9 +1,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/text.hh"
 #include "model/scenario/link_settings.hh"
+#include "model/scenario/queue_horizon.hh"
 #include "model/scenario/reading.hh"
 
 namespace skein {
@@ -73,6 +75,8 @@ void read_bucket_change(const Reading& reading, Section& section, Event& event) 
   if (section.has("rate"))
     event.rate_bps = read_rate(section, "rate", kLinkRates, is_terminal ? 1 : reading.scale);
   if (section.has("queue")) event.queue = read_queue(section, "queue", is_endpoint);
+  if (event.queue && event.queue->least_bytes > 0 && !is_endpoint)
+    event.queue->least_bytes = std::llround(largest_packet_bytes(reading.scenario));
   if (section.has("burst")) event.burst_bytes = read_burst(section);
   if (!event.changes_buckets()) {
     section.refuse("down",
@@ -90,7 +94,22 @@ void read_bucket_change(const Reading& reading, Section& section, Event& event) 
   }
 }
 
+bool is_endpoints_outage(const Reading& reading, const Event& event) {
+  const bool is_loss_alone = event.loss && !event.rate_for(Direction::kUp) &&
+                             !event.rate_for(Direction::kDown) && !event.queue && !event.burst_bytes &&
+                             !event.delay;
+  return event.names.size() == 1 && endpoint_of(reading, event) != nullptr && (event.down || is_loss_alone);
+}
+
 }  // namespace
+
+std::vector<std::string> subject_of(const Event& event) {
+  if (const std::optional<Area>& area = event.area)
+    return {"", area->group, fmt::format("{} {} {}", area->lat_deg, area->lon_deg, area->radius_m)};
+  std::vector<std::string> names = event.names;
+  std::ranges::sort(names);
+  return names;
+}
 
 Event read_event(const Reading& reading, Section& section, std::optional<RunTime> usual_start) {
   Event event;
@@ -118,6 +137,7 @@ Event read_event(const Reading& reading, Section& section, std::optional<RunTime
   } else {
     read_bucket_change(reading, section, event);
   }
+  event.ends_exactly = is_endpoints_outage(reading, event);
   return event;
 }
 
@@ -127,9 +147,8 @@ Words event_keys() {
 }
 
 void read_events(Reading& reading) {
-  for (Section* section : reading.top.tables("events", event_keys(), kMaxEvents)) {
-    reading.scenario.events.push_back(read_event(reading, *section));
-  }
+  reading.events = reading.top.tables("events", event_keys(), kMaxEvents);
+  for (Section* section : reading.events) reading.scenario.events.push_back(read_event(reading, *section));
 }
 
 }  // namespace skein

@@ -210,6 +210,7 @@ void read_sky(Reading& reading) {
                        R"(there are no satellites; add [[shells]], or presets = ["starlink-gen1"])");
   }
   scenario.time = read_time(time, scenario);
+  reading.time = &time;
   const OrbitTime first = scenario.time.orbit_time({}),
                   last = scenario.time.orbit_time(RunTime{scenario.duration});
   for (const ShellSpec& shell : scenario.shells) {

@@ -36,6 +36,9 @@ struct Reading {
   Inputs& inputs;
   double scale = 1;
   Scenario scenario;
+  // Their times are settled once all events are read.
+  Section *time = nullptr, *handover = nullptr;
+  std::vector<Section*> events;
   TerminalSettings terminal;  // What groups and endpoints inherit.
   Names shells{"shell"}, gateways{"gateway"}, pops{"PoP"}, groups{"group of terminals"},
       endpoints{"endpoint"};
@@ -67,10 +70,13 @@ void read_pops(Reading& reading);  // A part of read_ground.
 void read_cells(Reading& reading);
 void read_apps(Reading& reading);
 void read_traffic(Reading& reading);
+void size_least_queues(Reading& reading);
 void read_events(Reading& reading);
-void read_changes(Reading& reading);
+void read_changes(Reading& reading);  // Also settles the epoch, and the times of events and slots.
 
 Words event_keys();
+// The same for all events on one node, link or area.
+std::vector<std::string> subject_of(const Event& event);
 // Without `usual_start`, `at` is required.
 Event read_event(const Reading& reading, Section& section, std::optional<RunTime> usual_start = {});
 

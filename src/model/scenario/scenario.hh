@@ -20,6 +20,7 @@ struct QueueLimit {
   enum class Unit : uint8_t { kNanoseconds, kBytes, kPackets };  // Only endpoints count packets.
   Unit unit = Unit::kNanoseconds;
   int64_t amount = 0;
+  int64_t least_bytes = 0;  // One that is given as a time holds this much at any rate.
 };
 
 struct BucketSpec {
@@ -264,6 +265,7 @@ struct Event {
   std::string handover_to;
   // For a change during the run: packets that join a queue before this time are timed without it.
   RunTime known{};
+  bool ends_exactly = false;  // An endpoint's outage, which starts with an epoch and may end within one.
 
   bool changes_buckets() const {
     return rate_bps || up_rate_bps || down_rate_bps || queue || burst_bytes || loss || delay;

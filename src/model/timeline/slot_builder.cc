@@ -182,6 +182,10 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
   slot.forced = last_->forced;
   selector_.choose(sky_, epoch, slot.satellite_of, slot.forced);
 
+  for (uint32_t endpoint = 0; endpoint < network_.endpoints(); ++endpoint) {
+    if (sky_.calendar->tail_end(network_.terminal_node(endpoint), epoch) > slot.start)
+      slot.linked_since[endpoint] = static_cast<uint32_t>(epoch);
+  }
   const bool may_pause = !slot.outage_ends.empty() && network_.calendar().starts_regular_slot(epoch);
   for (uint32_t terminal = 0; terminal < network_.terminals(); ++terminal) {
     const NodeId from = last_->satellite_of[terminal], to = slot.satellite_of[terminal];

@@ -4,10 +4,11 @@
 
 #include "model/scenario/limits.hh"
 #include "model/topology/calendar.hh"
+#include "model/topology/event_epochs.hh"
 
 namespace skein {
 
-BucketChanges::BucketChanges(std::span<const PlannedEvent> events) {
+BucketChanges::BucketChanges(std::span<const PlannedEvent> events, Nanos epoch) : epoch_(epoch) {
   std::map<Subject, std::vector<const PlannedEvent*>> events_of;
   for (const PlannedEvent& planned : events) {
     if (planned.changes_buckets()) events_of[{planned.node, planned.other}].push_back(&planned);
@@ -19,15 +20,19 @@ BucketChanges::BucketChanges(std::span<const PlannedEvent> events) {
   }
 }
 
-std::vector<BucketChanges::Step> BucketChanges::flatten(std::span<const PlannedEvent* const> events) {
-  std::set<uint64_t> boundaries;
-  for (const PlannedEvent* planned : events) boundaries.insert({planned->first_epoch, planned->end_epoch});
+std::vector<BucketChanges::Step> BucketChanges::flatten(std::span<const PlannedEvent* const> events) const {
+  const auto end_of = [&](const PlannedEvent* planned) {
+    return std::max(start_of(planned->end_epoch), planned->tail_end);
+  };
+  std::set<RunTime> boundaries;
+  for (const PlannedEvent* planned : events)
+    boundaries.insert({start_of(planned->first_epoch), end_of(planned)});
 
   std::vector<Step> steps;
   std::array<std::vector<const PlannedEvent*>, kSettings> started;  // For each setting, newest last.
   auto next = events.begin();
-  for (const uint64_t epoch : boundaries) {
-    for (; next != events.end() && (*next)->first_epoch <= epoch; ++next) {
+  for (const RunTime time : boundaries) {
+    for (; next != events.end() && start_of((*next)->first_epoch) <= time; ++next) {
       const Event& event = *(*next)->event;
       if (event.rate_bps) started[kRate].push_back(*next);
       if (event.up_rate_bps) started[kUpRate].push_back(*next);
@@ -37,22 +42,22 @@ std::vector<BucketChanges::Step> BucketChanges::flatten(std::span<const PlannedE
       if (event.queue) started[kQueue].push_back(*next);
       if (event.burst_bytes) started[kBurst].push_back(*next);
     }
-    Step& step = steps.emplace_back(Step{epoch});
+    Step& step = steps.emplace_back(Step{time});
     for (size_t setting = 0; setting < kSettings; ++setting) {
       std::vector<const PlannedEvent*>& stack = started[setting];
-      while (!stack.empty() && !stack.back()->covers(epoch)) stack.pop_back();
+      while (!stack.empty() && end_of(stack.back()) <= time) stack.pop_back();
       if (!stack.empty()) step.winners[setting] = stack.back();
     }
   }
   return steps;
 }
 
-void BucketChanges::find(uint64_t epoch, Subject subject, Found& found) const {
+void BucketChanges::find(RunTime time, Subject subject, Found& found) const {
   const auto entry = steps_.find(subject);
   if (entry == steps_.end()) return;
   const std::vector<Step>& steps = entry->second;
-  const auto next = std::ranges::upper_bound(steps, epoch, {}, &Step::first_epoch);
-  if (next != steps.end()) found.end_epoch = std::min(found.end_epoch, next->first_epoch);
+  const auto next = std::ranges::upper_bound(steps, time, {}, &Step::start);
+  if (next != steps.end()) found.until = std::min(found.until, next->start);
   if (next == steps.begin()) return;
   for (size_t setting = 0; setting < kSettings; ++setting)
     found.newest[setting] = std::max(found.newest[setting], std::prev(next)->winners[setting], std::less{});
@@ -61,24 +66,25 @@ void BucketChanges::find(uint64_t epoch, Subject subject, Found& found) const {
 BucketChanges::Settings BucketChanges::in(uint64_t epoch, const BucketSpec& usual, Subject first,
                                           Subject second) const {
   Found found;
-  for (const Subject& subject : {first, second}) find(epoch, subject, found);
+  for (const Subject& subject : {first, second}) find(start_of(epoch), subject, found);
   return apply(found, usual, Direction::kUp);
 }
 
-BucketChanges::Settings BucketChanges::of_terminal(uint64_t epoch, const BucketSpec& usual,
-                                                   Direction direction, NodeId terminal, NodeId satellite,
+BucketChanges::Settings BucketChanges::of_terminal(RunTime time, const BucketSpec& usual, Direction direction,
+                                                   NodeId terminal, NodeId satellite,
                                                    std::span<const NodeId> areas) const {
   Found found;
-  find(epoch, {terminal, kNoNode}, found);
-  find(epoch, {satellite, terminal}, found);
-  for (const NodeId area : areas) find(epoch, {area, kNoNode}, found);
+  find(time, {terminal, kNoNode}, found);
+  find(time, {satellite, terminal}, found);
+  for (const NodeId area : areas) find(time, {area, kNoNode}, found);
   return apply(found, usual, direction);
 }
 
 BucketChanges::Settings BucketChanges::apply(const Found& found, const BucketSpec& usual,
-                                             Direction direction) {
+                                             Direction direction) const {
   const Winners& newest = found.newest;
-  Settings settings{.bucket = usual, .end_epoch = found.end_epoch};
+  Settings settings{.bucket = usual, .until = found.until};
+  if (found.until != kNever) settings.end_epoch = first_epoch_from(found.until, epoch_);
   if (newest == Winners{}) return settings;
   if (newest[kLoss]) settings.loss = newest[kLoss]->event->loss;
   if (newest[kDelay]) settings.added_delay = *newest[kDelay]->event->delay;

@@ -25,11 +25,12 @@ class BucketChanges {
     std::optional<double> new_rate_bps, loss;  // If events set them.
     Nanos added_delay{0};
     uint64_t end_epoch = UINT64_MAX;  // The next in which they may differ.
+    RunTime until = kNever;  // The same to the nanosecond: an endpoint's loss may end within an epoch.
   };
 
   BucketChanges() = default;
   // The events are in the order in which they start, and must outlive it.
-  explicit BucketChanges(std::span<const PlannedEvent> events);
+  BucketChanges(std::span<const PlannedEvent> events, Nanos epoch);
 
   // Those that some event changes, at any time.
   const std::vector<Subject>& subjects() const { return subjects_; }
@@ -39,27 +40,31 @@ class BucketChanges {
   Settings in(uint64_t epoch, const BucketSpec& usual, Subject first,
               Subject second = {kNoNode, kNoNode}) const;
   // The same for one direction of a terminal's link, whose areas' events count too.
-  Settings of_terminal(uint64_t epoch, const BucketSpec& usual, Direction direction, NodeId terminal,
+  Settings of_terminal(RunTime time, const BucketSpec& usual, Direction direction, NodeId terminal,
                        NodeId satellite, std::span<const NodeId> areas) const;
 
  private:
   enum Setting : uint8_t { kRate, kUpRate, kDownRate, kQueue, kBurst, kLoss, kDelay, kSettings };
   using Winners = std::array<const PlannedEvent*, kSettings>;  // Null for a setting that is as usual.
   struct Step {
-    uint64_t first_epoch = 0;
+    RunTime start{};
     Winners winners{};
   };
 
-  // The newest events that hold in an epoch, over several subjects.
+  // The newest events that hold at some time, over several subjects.
   struct Found {
     Winners newest{};
-    uint64_t end_epoch = UINT64_MAX;
+    RunTime until = kNever;
   };
 
-  void find(uint64_t epoch, Subject subject, Found& found) const;
-  static Settings apply(const Found& found, const BucketSpec& usual, Direction direction);
-  static std::vector<Step> flatten(std::span<const PlannedEvent* const> events);
+  RunTime start_of(uint64_t epoch) const {
+    return epoch == UINT64_MAX ? kNever : RunTime{epoch_ * static_cast<int64_t>(epoch)};
+  }
+  void find(RunTime time, Subject subject, Found& found) const;
+  Settings apply(const Found& found, const BucketSpec& usual, Direction direction) const;
+  std::vector<Step> flatten(std::span<const PlannedEvent* const> events) const;
 
+  Nanos epoch_{1};
   std::map<Subject, std::vector<Step>> steps_;
   std::vector<Subject> subjects_;
   std::set<NodeId> link_ends_;

@@ -156,6 +156,10 @@ PlannedEvent plan_event(const Network& network, const Event& event) {
   PlannedEvent planned{&event, first_epoch_from(event.at, epoch), UINT64_MAX};
   if (!event.area) planned.node = look_up(network, event, event.names[0]);
   if (event.until != kNever) planned.end_epoch = end_epoch_of(event.at, event.until, epoch);
+  if (event.ends_exactly && event.until != kNever && event.until < network.epoch_start(planned.end_epoch)) {
+    --planned.end_epoch;
+    planned.tail_end = event.until;
+  }
   if (event.names.size() > 1) planned.other = look_up(network, event, event.names[1]);
   if (planned.other < planned.node) std::swap(planned.node, planned.other);
   if (!event.handover_to.empty()) planned.handover_to = look_up(network, event, event.handover_to);
@@ -237,7 +241,7 @@ Calendar::Calendar(const Network& network, std::vector<PlannedEvent> events)
     if (planned.event->down) add_down(planned);
   }
   std::ranges::sort(extra_slots_);
-  changes_ = BucketChanges{events_};
+  changes_ = BucketChanges{events_, network.scenario().time.epoch};
 }
 
 // Events come in the order in which they start, so only the last spell can overlap a new one.
@@ -245,6 +249,9 @@ void Calendar::add_down(const PlannedEvent& planned) {
   std::map<uint64_t, uint64_t>& spells = downs_[{planned.node, planned.other}];
   const uint64_t first = std::max(planned.first_epoch, spells.empty() ? 0 : spells.rbegin()->first);
   if (first < planned.end_epoch) spells[planned.end_epoch] = first;
+  if (planned.tail_end == RunTime{}) return;
+  RunTime& tail = tails_[{planned.node, planned.end_epoch}];
+  tail = std::max(tail, planned.tail_end);
 }
 
 uint64_t Calendar::stretch_end(uint64_t epoch) const {

@@ -24,6 +24,8 @@ struct PlannedEvent {
   NodeId other = kNoNode;  // For a link: its end with the higher number.
   NodeId handover_to = kNoNode;
   uint64_t known_epoch = 0;  // For a change, which always starts a slot there.
+  // An endpoint's outage may have a tail: it goes on into `end_epoch`, until this time.
+  RunTime tail_end{};
 
   bool covers(uint64_t epoch) const { return first_epoch <= epoch && epoch < end_epoch; }
   bool changes_buckets() const { return event->changes_buckets(); }
@@ -81,6 +83,20 @@ class Calendar {
     return is_down(a, first, last) || is_down(b, first, last) || is_down(a, b, first, last);
   }
 
+  // Those are whole epochs. In the epoch of a `down`'s tail an endpoint has its satellite and its routes, but
+  // its link is new and carries nothing until this time. Zero in any other epoch.
+  RunTime tail_end(NodeId endpoint, uint64_t epoch) const {
+    const auto tail = tails_.find({endpoint, epoch});
+    return tail == tails_.end() ? RunTime{} : tail->second;
+  }
+  bool has_tails() const { return !tails_.empty(); }
+  // Whether packets that were queued before `first` have lost their link by `last`, to a tail or otherwise.
+  bool is_cut_off(NodeId a, NodeId b, uint64_t first, uint64_t last) const {
+    const NodeId station = std::max(a, b);
+    const auto tail = tails_.lower_bound({station, first});
+    return (tail != tails_.end() && tail->first <= std::pair{station, last}) || is_severed(a, b, first, last);
+  }
+
  private:
   uint64_t into_regular_slot(uint64_t epoch) const {
     return (epoch + epochs_before_run_) % epochs_per_regular_slot_;
@@ -96,6 +112,7 @@ class Calendar {
   std::vector<uint64_t> extra_slots_;
   // For each node or link that goes down: the end of each spell, and its first epoch. No two overlap.
   std::map<std::pair<NodeId, NodeId>, std::map<uint64_t, uint64_t>> downs_;
+  std::map<std::pair<NodeId, uint64_t>, RunTime> tails_;
 };
 
 // The calendar as a run knows it between two changes.

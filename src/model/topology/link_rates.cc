@@ -92,8 +92,9 @@ BucketChanges::Settings terminal_changes(KnownNetwork known, uint64_t epoch, uin
                                          NodeId satellite, Direction direction) {
   const NodeId node = known.network.terminal_node(terminal);
   const TerminalSettings& usual = known.network.terminal_settings(terminal);
-  BucketChanges::Settings settings = known.calendar.changes().of_terminal(
-      epoch, usual.bucket(direction), direction, node, satellite, known.calendar.areas().around(node));
+  BucketChanges::Settings settings =
+      known.calendar.changes().of_terminal(known.network.epoch_start(epoch), usual.bucket(direction),
+                                           direction, node, satellite, known.calendar.areas().around(node));
   double spread_bps = usual.noise(direction).rate_spread_bps;
   if (const StepSeries* const traced = traced_rates(known.network, terminal, direction, settings);
       traced != nullptr && !traced->is_measured(known.network.epoch_start(epoch))) {
@@ -106,6 +107,15 @@ BucketChanges::Settings terminal_changes(KnownNetwork known, uint64_t epoch, uin
   if ((usual.varies_by_slot() || spread_bps != 0) && !known.network.is_server(node))
     vary_by_slot(known, epoch, terminal, direction, spread_bps, settings);
   return settings;
+}
+
+EventLoss event_loss(const Network& network, const Slot& slot, uint32_t terminal, RunTime time) {
+  const Calendar& calendar = *slot.version.calendar;
+  const NodeId node = network.terminal_node(terminal);
+  const BucketChanges::Settings settings =
+      calendar.changes().of_terminal(time, network.terminal_settings(terminal).up, Direction::kUp, node,
+                                     slot.satellite_of[terminal], calendar.areas().around(node));
+  return {settings.loss, settings.until};
 }
 
 Nanos drawn_delay(const Network& network, uint64_t epoch, uint32_t terminal) {

@@ -36,6 +36,13 @@ Limiter terminal_limiter(KnownNetwork known, uint64_t epoch, const Epoch* sky, u
 // What events and the slot's draws make of one direction of a terminal's link to `satellite`.
 BucketChanges::Settings terminal_changes(KnownNetwork known, uint64_t epoch, uint32_t terminal,
                                          NodeId satellite, Direction direction);
+// The loss that events give a terminal's link at one instant of a slot. Within an epoch an endpoint's may
+// end, but none begins. So it need not be asked for in an epoch that starts with none.
+struct EventLoss {
+  std::optional<double> share;
+  RunTime until = kNever;
+};
+EventLoss event_loss(const Network& network, const Slot& slot, uint32_t terminal, RunTime time);
 // The part of its `added_delay` that is the slot's draw, and no event's.
 Nanos drawn_delay(const Network& network, uint64_t epoch, uint32_t terminal);
 // The rates that an endpoint's link follows in place of its usual one, from when they were measured: null if

@@ -74,7 +74,10 @@ std::vector<DescribedEvent> events_of_result(const std::filesystem::path& folder
   try {
     const toml::table scenario = toml::parse(text);
     const toml::table* const time = scenario["time"].as_table();
-    const Nanos epoch = std::max(Nanos{1}, time ? time_in(*time, "epoch", {}).time_since_epoch() : Nanos{0});
+    // From format 6 a result has the times that held.
+    const bool is_rounded = time != nullptr && scenario["format"].value_or(1) < 6;
+    const Nanos epoch =
+        std::max(Nanos{1}, is_rounded ? time_in(*time, "epoch", {}).time_since_epoch() : Nanos{0});
     for (const toml::array* list : {scenario["events"].as_array(), scenario["changes"].as_array()}) {
       if (list == nullptr) continue;
       for (const toml::node& entry : *list) {

@@ -10,10 +10,18 @@ from .scenario import PLACES, SHELL, endpoint, scenario
 POLAR = {"name": "s", "altitude": "1100 km", "inclination": 89, "planes": 16, "per_plane": 24, "phasing": 0}
 
 
-def _events(draw, names, shell):
+def whole_epochs_ms(time, milliseconds):
+    """Rounded up. `time` is the scenario's table."""
+    epoch_ms = int(time["epoch"].removesuffix(" ms"))
+    return -(-milliseconds // epoch_ms) * epoch_ms
+
+
+def _events(draw, names, shell, time):
     def span():
         start = draw.randint(300, 3000)
-        return {"at": f"{start} ms", "until": f"{start + draw.randint(50, 900)} ms"}
+        at = whole_epochs_ms(time, start)
+        until = whole_epochs_ms(time, max(start + draw.randint(50, 900), at + 1))
+        return {"at": f"{at} ms", "until": f"{until} ms"}
 
     def satellite():
         return f"s/{draw.randrange(shell['planes'])}/{draw.randrange(shell['per_plane'])}"
@@ -33,11 +41,12 @@ def congested_scenario(draw, shell=None, seconds=4):
     everyone = [*names, "server"]
     seed = draw.randrange(1000)
     sender = [sys.executable, "-S", str(Path(__file__).with_name("mixed_sender.py")), str(seed), *everyone]
+    time = {"dilation": draw.choice([1, 15]), "epoch": draw.choice(["20 ms", "100 ms"])}
     return scenario(
         seed=seed,
         duration=f"{seconds} s",
         shells=[shell],
-        time={"dilation": draw.choice([1, 15]), "epoch": draw.choice(["20 ms", "100 ms"])},
+        time=time,
         handover={"slot": "15 s", "outage": draw.choice(["0 ms", "30 ms"])},
         isl={"rate": f"{draw.choice([3, 6])} Mbit/s", "queue": "30 ms"},
         gateway={"rate": "8 Mbit/s", "min_elevation": 15},
@@ -58,7 +67,7 @@ def congested_scenario(draw, shell=None, seconds=4):
             {"from": "users", "to": "users", "rate": "100 Mbit/s"},
             {"from": "users", "to": "gateway", "rate": "6 Mbit/s", "size": "300 B"},
         ],
-        events=_events(draw, draw.sample(names, 2), shell),
+        events=_events(draw, draw.sample(names, 2), shell, time),
         apps=[
             {"on": everyone, "command": f"exec {shlex.join(sender)}"},
             {"on": names[0], "start": "200 ms", "command": "traceroute -n -q 1 -w 0.5 server || true"},

@@ -387,7 +387,7 @@ TEST_F(EdgeTest, TheWatermarkIsTheLeastUplinkDelayPastWhatHasEntered) {
 
 TEST_F(EdgeTest, ADownlinkTakesTheOldSatellitesPacketsBeforeTheNewOnes) {
   b_ = "lat = 50, lon = 0";
-  settings_ = "time = { dilation = 600, epoch = '100 ms' }\nrecord.hops = true";
+  settings_ = "time = { dilation = 600, epoch = '100 ms' }\nhandover.slot = '60 s'\nrecord.hops = true";
   start("echo >/dev/udp/b/9; echo >/dev/udp/b/9");
   EpochCursor truth(*timeline_);
   const auto reaching_at = [&](RunTime time) {

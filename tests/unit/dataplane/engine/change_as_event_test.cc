@@ -105,10 +105,10 @@ class ChangeAsEvent : public testing::TestWithParam<int> {};
 TEST_P(ChangeAsEvent, EveryPacketEndsAsIfTheChangesHadBeenPlanned) {
   Random random{key_of(GetParam(), 57)};
   std::string toml = random_world(random);
-  toml += random_changes(random, Network{scenario_from_toml(toml)});
+  toml += random_changes(random, Network{with_rounded_times(toml)});
   const unsigned hosts = 1 + GetParam() % 3;
   SCOPED_TRACE(fmt::format("{} hosts\n{}", hosts, toml));
-  const Network live{scenario_from_toml(toml)}, planned{reference::as_planned(live.scenario())};
+  const Network live{with_rounded_times(toml)}, planned{reference::as_planned(live.scenario())};
   const std::vector<Entry> entries = random_entries(random, live, {}, 5'000'000);
 
   TestCluster foreseen{planned, 1, 1}, changed{live, hosts, 2};
@@ -148,7 +148,7 @@ up_rate = "{}"
                   pick(random, {"group = 'light'", "region = { lat = 35, lon = 20, radius = '2000 km' }"}),
                   pick(random, {"200 kbit/s", "1500 kbit/s"}));
   SCOPED_TRACE(toml);
-  const Network live{scenario_from_toml(toml)}, planned{reference::as_planned(live.scenario())};
+  const Network live{with_rounded_times(toml)}, planned{reference::as_planned(live.scenario())};
   const Totals expected = run_reference_model(planned).totals;
   for (const Network* network : {&live, &planned})
     expect_synthetic_totals(TestCluster(*network, 1 + GetParam() % 3, 2).run_offline(), expected);

@@ -5,6 +5,7 @@
 
 #include "base/random.hh"
 #include "dataplane/engine/test_cluster.hh"
+#include "model/scenario/load.hh"
 
 // What the tests that compare the engine with the reference model share.
 namespace skein {
@@ -12,6 +13,37 @@ namespace skein {
 template <typename Choice>
 Choice pick(Random& random, std::initializer_list<Choice> choices) {
   return choices.begin()[random.below(static_cast<uint32_t>(choices.size()))];
+}
+
+// For a scenario whose times were drawn with no regard to its epoch. Format 5 rounds those that the present
+// one would refuse. The engine then runs it by the present rules.
+inline Scenario with_rounded_times(const ScenarioBundle& bundle, Overrides overrides = {}) {
+  overrides.sets.emplace_back("format=5");
+  Scenario scenario = resolve_bundle(bundle, overrides).scenario;
+  scenario.format = kScenarioFormat;
+  return scenario;
+}
+inline Scenario with_rounded_times(const std::string& toml, const Overrides& overrides = {}) {
+  return with_rounded_times(ScenarioBundle{{"scenario.toml", toml}}, overrides);
+}
+
+// Outages of these endpoints that end within epochs of 20 ms, some of them unforeseen. A region's loss and a
+// lesser one lie beneath.
+inline std::string random_outages(Random& random, std::initializer_list<const char*> terminals,
+                                  const char* server) {
+  std::string toml =
+      "[[events]]\nat = '200 ms'\nregion = { lat = 0, lon = 0, radius = '20000 km' }\nloss = '3 %'\n";
+  const auto add = [&](const char* node, std::initializer_list<const char*> choices) {
+    for (uint32_t at_ms = 20 + random.below(80); at_ms < 560; at_ms += 90 + random.below(100)) {
+      const uint32_t until_us = 1000 * at_ms + 1 + random.below(pick(random, {15'000U, 65'000U}));
+      toml += pick(random, {"[[events]]\nat", "[[changes]]\nknown"});
+      toml += fmt::format(" = '{} ms'\nuntil = '{} us'\nnode = '{}'\n{}\n", at_ms, until_us, node,
+                          pick(random, choices));
+    }
+  };
+  for (const char* node : terminals) add(node, {"down = true", "down = true", "loss = 1", "loss = '40 %'"});
+  add(server, {"down = true"});
+  return toml;
 }
 
 // Named g0 and on.

@@ -258,7 +258,7 @@ TEST_P(Oracle, EngineEqualsThePlainModelPacketForPacket) {
   const unsigned hosts = pick(random, {1, 2, 3, 5});
   const unsigned workers = pick(random, {1, 2, 4});
   SCOPED_TRACE(fmt::format("{} hosts x {} workers\n{}", hosts, workers, toml));
-  const Network network{load_bundle({{"scenario.toml", toml}})};
+  const Network network{with_rounded_times(toml)};
 
   const Totals expected = run_reference_model(network).totals;
   ASSERT_GT(expected.synthetic.delivered, 1000U);
@@ -289,7 +289,7 @@ TEST_P(Oracle, RealPacketsEndAsInThePlainModel) {
   const unsigned hosts = 1 + GetParam() % 5;
   const unsigned workers = pick(random, {1, 2, 4});
   SCOPED_TRACE(fmt::format("{} hosts x {} workers\n{}", hosts, workers, toml));
-  const Network network{load_bundle({{"scenario.toml", toml}})};
+  const Network network{with_rounded_times(toml)};
   compare_real_packets(random, network, hosts, workers);
 }
 
@@ -313,7 +313,7 @@ TEST_P(Oracle, HeldOutagesImpairmentsAndTracesEndAsInThePlainModel) {
       fmt::format("{} hosts x {} workers\n{}\n{}", hosts, workers, fmt::join(overrides.sets, "\n"), toml));
   ScenarioBundle bundle = impairment_files();
   bundle["scenario.toml"] = toml;
-  compare_real_packets(random, Network{resolve_bundle(bundle, overrides).scenario}, hosts, workers);
+  compare_real_packets(random, Network{with_rounded_times(bundle, overrides)}, hosts, workers);
 }
 
 TEST_P(Oracle, RandomTracesAndLiveChangesEndAsInThePlainModel) {
@@ -327,7 +327,7 @@ TEST_P(Oracle, RandomTracesAndLiveChangesEndAsInThePlainModel) {
   const unsigned hosts = 1 + GetParam() % 5;
   const unsigned workers = pick(random, {1, 2, 4});
   SCOPED_TRACE(fmt::format("{} hosts x {} workers\n{}", hosts, workers, toml));
-  compare_real_packets(random, Network{load_bundle(bundle)}, hosts, workers);
+  compare_real_packets(random, Network{with_rounded_times(bundle)}, hosts, workers);
 }
 
 constexpr const char* kPops = R"(
@@ -378,7 +378,7 @@ TEST_P(Oracle, ServersAtPopsAndThePolicyGroundEndAsInThePlainModel) {
   const unsigned workers = pick(random, {1, 2, 4});
   SCOPED_TRACE(
       fmt::format("{} hosts x {} workers\n{}\n{}", hosts, workers, fmt::join(overrides.sets, "\n"), toml));
-  compare_real_packets(random, Network{scenario_from_toml(toml, overrides)}, hosts, workers);
+  compare_real_packets(random, Network{with_rounded_times(toml, overrides)}, hosts, workers);
 }
 
 // Two cells with endpoints, whose neighbours overload them each way. The first is so wide that its members
@@ -438,7 +438,7 @@ TEST_P(Oracle, CellsEndAsInThePlainModel) {
   const unsigned workers = pick(random, {1, 2, 4});
   SCOPED_TRACE(
       fmt::format("{} hosts x {} workers\n{}\n{}", hosts, workers, fmt::join(overrides.sets, "\n"), toml));
-  compare_real_packets(random, Network{resolve_bundle(bundle, overrides).scenario}, hosts, workers);
+  compare_real_packets(random, Network{with_rounded_times(bundle, overrides)}, hosts, workers);
 }
 
 TEST_P(Oracle, LinksThatVaryBySlotEndAsInThePlainModel) {
@@ -471,7 +471,7 @@ TEST_P(Oracle, LinksThatVaryBySlotEndAsInThePlainModel) {
   const unsigned workers = pick(random, {1, 2, 4});
   SCOPED_TRACE(
       fmt::format("{} hosts x {} workers\n{}\n{}", hosts, workers, fmt::join(overrides.sets, "\n"), toml));
-  compare_real_packets(random, Network{resolve_bundle(bundle, overrides).scenario}, hosts, workers);
+  compare_real_packets(random, Network{with_rounded_times(bundle, overrides)}, hosts, workers);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Oracle, testing::Range(1, 41));

@@ -191,6 +191,26 @@ class Links {
                             at(time).slot->satellite_of[terminal], direction);
   }
 
+  // By the scenario's own times, which for an endpoint's outage need not be whole epochs.
+  bool is_down_at(NodeId node, RunTime time) const {
+    return std::ranges::any_of(network_.calendar().events(), [&](const PlannedEvent& one) {
+      return one.node == node && one.event->down && one.event->ends_exactly && holds_at(one, time);
+    });
+  }
+
+  std::optional<double> loss_by_event(uint32_t terminal, RunTime time) {
+    const NodeId node = network_.terminal_node(terminal);
+    std::optional<double> loss;
+    for (const PlannedEvent& one : network_.calendar().events()) {
+      if (!one.event->loss || !holds_at(one, time)) continue;
+      const bool is_on_link = one.other == node && one.node == at(time).slot->satellite_of[terminal];
+      if (one.node == node || is_on_link ||
+          std::ranges::count(network_.calendar().areas().around(node), one.node) > 0)
+        loss = one.event->loss;
+    }
+    return loss;
+  }
+
   // Whether a trace has a gap so long that it loses every packet.
   bool is_dead(uint32_t terminal, Direction direction, RunTime time) {
     const StepSeries* const rates =
@@ -209,7 +229,9 @@ class Links {
       BucketSpec spec = settings.bucket;
       spec.rate_bps = network_.terminal_settings(terminal).bucket(direction).rate_bps;
       if (spec.queue.unit == QueueLimit::Unit::kNanoseconds)
-        spec.queue = {QueueLimit::Unit::kBytes, std::llround(spec.queue.amount / 1e9 * spec.rate_bps / 8)};
+        spec.queue = {QueueLimit::Unit::kBytes,
+                      std::max<int64_t>(std::llround(spec.queue.amount / 1e9 * spec.rate_bps / 8),
+                                        spec.queue.least_bytes)};
       if (step.value > 0) spec.rate_bps = step.value;
       const uint64_t end_epoch =
           std::min(settings.end_epoch, network_.epoch_at(time + kLongestQueueWait) + 1);
@@ -267,7 +289,9 @@ class Links {
     const NodeId outer = std::max(from, to);
     for (RunTime time = slot.end; time <= leaves; time = cursor_.at(time).end) {
       const Epoch& epoch = cursor_.at(time);
-      if (network_.calendar().is_severed(from, to, index_of(epoch.id), index_of(epoch.id))) return time;
+      if (network_.calendar().is_severed(from, to, index_of(epoch.id), index_of(epoch.id)) ||
+          is_down_at(outer, time))
+        return time;
       if (network_.is_router(outer)) {
         if (handover.drop_in_flight && epoch.slot->find_link(from, to) == kNoSuchLink) return time;
       } else if (const uint32_t terminal = network_.terminal_of(outer);
@@ -281,10 +305,13 @@ class Links {
   }
 
   Detail why_lost(const Slot& slot, NodeId from, NodeId to, RunTime leaves) {
-    for (uint64_t epoch = network_.epoch_at(slot.end); epoch <= network_.epoch_at(leaves); ++epoch) {
-      if (network_.calendar().is_severed(from, to, epoch, epoch)) return Detail::kNoRoute;
-    }
     const NodeId outer = std::max(from, to);
+    for (uint64_t epoch = network_.epoch_at(slot.end); epoch <= network_.epoch_at(leaves); ++epoch) {
+      if (network_.calendar().is_severed(from, to, epoch, epoch) ||
+          is_down_at(outer, network_.epoch_start(epoch)))
+        return Detail::kNoRoute;
+    }
+    if (is_down_at(outer, leaves)) return Detail::kNoRoute;
     if (network_.is_router(outer)) return Detail::kHandover;
     return why_moved(network_.terminal_of(outer), slot.end - Nanos{1}, leaves);
   }
@@ -299,6 +326,11 @@ class Links {
   }
 
  private:
+  bool holds_at(const PlannedEvent& one, RunTime time) const {
+    return one.event->ends_exactly ? one.event->at <= time && time < one.event->until
+                                   : one.covers(network_.epoch_at(time));
+  }
+
   const Network& network_;
   Timeline timeline_;
   EpochCursor cursor_;

@@ -297,6 +297,8 @@ class Model {
             ? epoch.slot->version.calendar->is_down(network_.terminal_node(server), now, now)
             : link.down)
       return end(event, Fate::kNoLink, Detail::kNoRoute);
+    if (sky_->is_down_at(network_.terminal_node(server), event.time))
+      return end(event, Fate::kNoLink, Detail::kNoRoute);
     if (network_.pop_of(network_.terminal_node(server)) != nullptr) return cross_fibre(event, epoch, server);
     event.propagation += link.propagation;
     if (!is_going_up(event)) return reach(event, event.packet.to, event.time + link.propagation);
@@ -420,7 +422,8 @@ class Model {
       queue.repeats = std::exchange(queue.last_key, key) == key ? queue.repeats + 1 : 0;
       event.key = key_of(key, queue.repeats);
     }
-    if (!is_lost_in_outage(slot_of(event), endpoint_of(event), direction_of(event), event.key, event.time))
+    if (!sky_->is_down_at(network_.terminal_node(endpoint_of(event)), event.time) &&
+        !is_lost_in_outage(slot_of(event), endpoint_of(event), direction_of(event), event.key, event.time))
       return !is_lost_with_link(event, event.time);
     end(event, Fate::kNoLink, why_lost(event, event.time));
     return false;
@@ -584,7 +587,7 @@ class Model {
     const LinkTrace* const trace = network_.trace(terminal, direction);
     const bool is_traced = trace != nullptr && trace->loss.is_measured(leaves);
     if (is_traced) loss = trace->loss.at(leaves).value;
-    const std::optional<double> by_event = sky_->changes(terminal, direction, reached).loss;
+    const std::optional<double> by_event = sky_->loss_by_event(terminal, reached);
     const int64_t burst_ns = network_.terminal_settings(terminal).noise(direction).loss_burst.count();
     const uint64_t seed = network_.scenario().seed;
     const uint64_t key =

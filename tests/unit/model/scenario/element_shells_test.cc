@@ -114,7 +114,7 @@ TEST(ElementShells, OldElementsAreReportedHoweverTheRunGetsFarFromThem) {
               ElementsAre(HasSubstr(
                   "2 of 2 satellites fly more than 14 days from their elements' epoch, and up to 151")));
   EXPECT_THAT(warnings({"time.offset=-20d"}), ElementsAre(HasSubstr("up to 20")));
-  EXPECT_THAT(warnings({"time.dilation=43200"}), ElementsAre(HasSubstr("up to 30")));
+  EXPECT_THAT(warnings({"time.dilation=43200", "handover.slot=12h"}), ElementsAre(HasSubstr("up to 30")));
 }
 
 TEST(ElementShells, AFilterMatchesATagInBrackets) {

@@ -82,7 +82,7 @@ class Fingerprint {
   void add_one(RunTime time) { add_one(time.time_since_epoch()); }
   void add_one(OrbitTime time) { add_one(time.time_since_epoch()); }
   void add_one(const LatLon& v) { add(v.lat_deg, v.lon_deg); }
-  void add_one(const QueueLimit& v) { add(v.unit, v.amount); }
+  void add_one(const QueueLimit& v) { add(v.unit, v.amount, v.least_bytes); }
   void add_one(const BucketSpec& v) { add(v.rate_bps, v.queue, v.burst_bytes); }
   void add_one(const Reach& v) { add(v.min_elevation_deg, v.max_range_m, v.rate_at_min_elevation); }
   void add_one(const TerminalSettings& v) {
@@ -104,7 +104,7 @@ class Fingerprint {
     add(v.from, v.to, v.rate_bps, v.sizes, v.zipf, v.on, v.off, v.start, v.stop);
   }
   void add_one(const Event& v) {
-    add(v.at, v.until, v.names, v.down, v.rate_bps, v.queue, v.burst_bytes, v.handover_to);
+    add(v.at, v.until, v.names, v.down, v.rate_bps, v.queue, v.burst_bytes, v.handover_to, v.ends_exactly);
   }
   void add_one(const ElementSet& v) { add(v.name, v.catalogue_number, v.epoch, v.mean_motion_rev_day); }
   void add_one(const WalkerOrbits& v) { add(v.altitude_m, v.inclination_deg, v.raan_deg, v.raan_spread_deg); }

@@ -99,8 +99,8 @@ TEST(KnownEvents, ForgetsEndlessChangesOnceReplacedAndKeepsWhatTheySet) {
       for (uint32_t terminal = 0; terminal < 3; ++terminal) {
         const auto settings = [&](const Calendar& from) {
           const NodeId node = network.terminal_node(terminal);
-          const auto found =
-              from.changes().of_terminal(*epoch, {}, direction, node, NodeId{0}, from.areas().around(node));
+          const auto found = from.changes().of_terminal(network.epoch_start(*epoch), {}, direction, node,
+                                                        NodeId{0}, from.areas().around(node));
           return std::pair{found.new_rate_bps, found.loss};
         };
         ASSERT_EQ(settings(calendar), settings(network.calendar())) << *epoch;

@@ -45,20 +45,21 @@ std::vector<uint32_t> slot_numbers(const Scenario& scenario, size_t epochs) {
 }
 
 TEST(Slots, LastAWholeNumberOfEpochs) {
-  EXPECT_THAT(slot_numbers(ring("", "time.dilation = 60"), 7), ElementsAre(0, 0, 0, 1, 1, 1, 2));
-  EXPECT_THAT(slot_numbers(ring("", "time.dilation = 1000"), 3), ElementsAre(0, 1, 2));
+  EXPECT_THAT(slot_numbers(ring("", "time.dilation = 60"), 7), ElementsAre(0, 0, 0, 0, 0, 1, 1));
+  EXPECT_THAT(slot_numbers(ring("", "time.dilation = 60\nformat = 5"), 7), ElementsAre(0, 0, 0, 1, 1, 1, 2));
+  EXPECT_THAT(slot_numbers(ring("", "time.dilation = 1000\nformat = 5"), 3), ElementsAre(0, 1, 2));
   EXPECT_EQ(slot_numbers(ring(""), 400).back(), 0);
 }
 
 TEST(Slots, OnlyEventsThatChangeLinksAddOneAndTheRestKeepTheirTimes) {
-  const char* const events = R"({ at = "150 ms", until = "151 ms", node = "s/0/9", down = true },
+  const char* const events = R"({ at = "150 ms", until = "250 ms", node = "s/0/9", down = true },
                                 { at = "500 ms", node = "s/0/9", rate = "1 Mbit/s" })";
   EXPECT_THAT(slot_numbers(ring(events, "time.dilation = 37.5"), 9), ElementsAre(0, 0, 1, 2, 3, 3, 3, 3, 4));
 }
 
 TEST(Events, TakeNodesAndLinksDownAndBringThemBack) {
   const auto down = [](std::string_view what) {
-    return ring(fmt::format(R"({{ at = "1 ms", until = "200 ms", {}, down = true }})", what));
+    return ring(fmt::format(R"({{ at = "1 ms", until = "101 ms", {}, down = true }})", what));
   };
   EXPECT_THAT(paths(down(R"(node = "s/0/0")"), 3), ElementsAre("a0123b", "a123b", "a0123b"));
   EXPECT_THAT(paths(down(R"(link = ["a", "s/0/0"])"), 3), ElementsAre("a0123b", "a123b", "a0123b"));

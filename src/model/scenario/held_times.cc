@@ -1,0 +1,277 @@
+#include "model/scenario/held_times.hh"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <cmath>
+#include <map>
+#include <optional>
+
+#include "model/scenario/reading.hh"
+
+namespace skein {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kMostChange = 0.05;
+// The usual epoch and its divisors, so that a time which fits that one fits them all.
+constexpr std::array<Nanos, 9> kEpochChoices{100ms, 50ms, 25ms, 20ms, 10ms, 5ms, 4ms, 2ms, 1ms};
+// No run lasts longer, and a scenario can name no later time.
+constexpr RunTime kLatestTime{24h};
+
+bool is_near(double held, double written) { return std::fabs(held - written) <= kMostChange * written; }
+bool is_near(Nanos held, Nanos written) {
+  return is_near(static_cast<double>(held.count()), static_cast<double>(written.count()));
+}
+
+std::string in_ms(double ns) { return fmt::format("{:.9g} ms", ns / 1e6); }
+std::string in_ms(Nanos span) { return in_ms(static_cast<double>(span.count())); }
+
+std::string exact_toml(Nanos time) {
+  return time % 1ms == 0ns ? fmt::format("\"{} ms\"", time / 1ms) : fmt::format("\"{} ns\"", time.count());
+}
+
+RunTime up_to_epoch(RunTime time, Nanos epoch) {
+  return RunTime{(time.time_since_epoch() + epoch - 1ns) / epoch * epoch};
+}
+
+struct HeldSpan {
+  RunTime at{}, until = kNever;
+
+  bool operator==(const HeldSpan&) const = default;
+};
+
+// Both ends go up to an epoch, so events that touch still do.
+HeldSpan rounded_up(const Event& event, Nanos epoch) {
+  const RunTime at = up_to_epoch(event.at, epoch);
+  return {at, event.until == kNever ? kNever : std::max(up_to_epoch(event.until, epoch), at + epoch)};
+}
+
+// A scenario with some epoch.
+class EpochTrial {
+ public:
+  // What that epoch would change, and where it was written.
+  struct Misfit {
+    const Section* section = nullptr;
+    std::string_view key;
+    std::string problem;
+  };
+  using Verdict = std::optional<Misfit>;
+
+  EpochTrial(const Scenario& scenario, Nanos epoch) : scenario_(scenario), epoch_(epoch) {}
+
+  HeldSpan held(const Event& event) const {
+    const HeldSpan span = rounded_up(event, epoch_);
+    if (event.until == kNever) return span;
+    const Nanos length = event.until - event.at;
+    if (event.ends_exactly) return {span.at, span.at + length};
+    if (is_after_run(event.until) || is_near(span.until - span.at, length)) return span;
+    return {span.at, span.at + std::max<int64_t>((length + epoch_ / 2) / epoch_, 1) * epoch_};
+  }
+
+  // In orbit time, as the calendar counts it.
+  Nanos whole_epochs(Nanos orbit_span, double least) const {
+    const double epoch_ns = scenario_.time.dilation * static_cast<double>(epoch_.count());
+    const double epochs = std::round(static_cast<double>(orbit_span.count()) / epoch_ns);
+    return Nanos{std::llround(std::max(epochs, least) * epoch_ns)};
+  }
+
+  Verdict of_slot(const Section& handover) const {
+    const double dilation = scenario_.time.dilation;
+    const Nanos slot = scenario_.handover.slot;
+    if (dilation == 0 || is_near(whole_epochs(slot, 1), slot)) return {};
+    const auto in_run_time = [&](Nanos span) { return in_ms(static_cast<double>(span.count()) / dilation); };
+    return Misfit{&handover, "slot",
+                  fmt::format("at a time.dilation of {:g} a slot is {} of the run, but would last {}",
+                              dilation, in_run_time(slot), in_run_time(whole_epochs(slot, 1)))};
+  }
+
+  Verdict of_length(const WrittenEvent& written) const {
+    const Event& event = *written.event;
+    const HeldSpan span = held(event);
+    if (is_after_run(event.until) || is_near(span.until - span.at, event.until - event.at)) return {};
+    return Misfit{written.section, written.section->has("for") ? "for" : "until",
+                  fmt::format("this event of {} would last {}", in_ms(event.until - event.at),
+                              in_ms(span.until - span.at))};
+  }
+
+  Verdict of_start(const WrittenEvent& written) const {
+    if (is_after_run(written.event->at) || !is_after_run(held(*written.event).at)) return {};
+    return Misfit{written.section, "at", "this event would start only once the run is over"};
+  }
+
+  // Two events that set one thing on one subject keep their order, and still touch or are still apart. The
+  // second gives the first its length if it replaces that for good.
+  Verdict of_pair(const WrittenEvent& first, const WrittenEvent& second) const {
+    const Event &a = *first.event, &b = *second.event;
+    const bool is_a_over = a.until <= b.at;
+    const Nanos written = b.at - (is_a_over ? a.until : a.at);
+    const Nanos gap = held(b).at - (is_a_over ? held(a).until : held(a).at);
+    const bool is_length = a.until == kNever && b.until == kNever && !a.down;
+    if (is_after_run(b.at) || (is_length || written == 0ns ? is_near(gap, written) : gap > 0ns)) return {};
+    return Misfit{second.section, "at",
+                  fmt::format("this comes {} after the {} of the event at {}, but would come {} after it",
+                              in_ms(written), is_a_over ? "end" : "start", a.where, in_ms(gap))};
+  }
+
+ private:
+  bool is_after_run(RunTime time) const { return time >= RunTime{scenario_.duration}; }
+
+  const Scenario& scenario_;
+  Nanos epoch_;
+};
+
+using EventPair = std::pair<const WrittenEvent*, const WrittenEvent*>;
+
+// Each event, and the next that sets the same thing on the same subject.
+std::vector<EventPair> successions(std::span<const WrittenEvent> events) {
+  std::vector<const WrittenEvent*> order;
+  for (const WrittenEvent& written : events) {
+    if (!written.is_settled) order.push_back(&written);
+  }
+  std::ranges::stable_sort(order, {}, [](const WrittenEvent* written) { return written->event->at; });
+  constexpr size_t kSettings = 8;
+  std::map<std::vector<std::string>, std::array<const WrittenEvent*, kSettings>> latest;
+  std::vector<EventPair> pairs;
+  for (const WrittenEvent* written : order) {
+    const Event& event = *written->event;
+    const std::array<bool, kSettings> sets{event.rate_for(Direction::kUp).has_value(),
+                                           event.rate_for(Direction::kDown).has_value(),
+                                           event.queue.has_value(),
+                                           event.burst_bytes.has_value(),
+                                           event.loss.has_value(),
+                                           event.delay.has_value(),
+                                           event.down,
+                                           !event.handover_to.empty()};
+    auto& of_subject = latest[subject_of(event)];
+    for (size_t setting = 0; setting < kSettings; ++setting) {
+      if (!sets[setting]) continue;
+      if (const WrittenEvent* before = std::exchange(of_subject[setting], written))
+        pairs.emplace_back(before, written);
+    }
+  }
+  return pairs;
+}
+
+template <typename Judge>
+std::optional<Nanos> longest_epoch_that_fits(const Judge& misfit_at) {
+  const auto found = std::ranges::find_if(kEpochChoices, [&](Nanos epoch) { return !misfit_at(epoch); });
+  return found == kEpochChoices.end() ? std::nullopt : std::optional{*found};
+}
+
+[[noreturn]] void refuse_misfit(const EpochTrial::Misfit& misfit, Nanos epoch, std::string_view remedy) {
+  misfit.section->refuse(misfit.key,
+                         fmt::format("{}, as time.epoch is {}; {}", misfit.problem, in_ms(epoch), remedy));
+}
+
+constexpr std::string_view kNoEpochFits = "no epoch is shorter than 1 ms, so make it a whole number of those";
+
+void hold_event(const EpochTrial& trial, Nanos epoch, const WrittenEvent& written) {
+  Event& event = *written.event;
+  const HeldSpan span = trial.held(event);
+  if (span.at >= kLatestTime) return;
+  if (const RunTime known = up_to_epoch(event.known, epoch); known != event.known) {
+    event.known = known;
+    written.section->resolve("known", exact_toml(known.time_since_epoch()));
+  }
+  move_event(written, span.at, span.until);
+}
+
+void hold_slots(const EpochTrial& trial, Reading& reading) {
+  if (reading.scenario.time.dilation == 0) return;
+  HandoverSettings& handover = reading.scenario.handover;
+  const Nanos slot = trial.whole_epochs(handover.slot, 1);
+  const Nanos phase = trial.whole_epochs(handover.phase % handover.slot, 0);
+  // Past these a scenario cannot state it. The calendar comes to the same epochs from what was written.
+  if (slot < 1ms || slot > 365 * 24h) return;
+  if (slot != handover.slot) reading.handover->resolve("slot", exact_toml(slot));
+  if (phase != handover.phase % slot) {
+    reading.handover->resolve("phase", exact_toml(phase));
+    handover.phase = phase;
+  }
+  handover.slot = slot;
+}
+
+}  // namespace
+
+void move_event(const WrittenEvent& written, RunTime at, RunTime until) {
+  Section& section = *written.section;
+  Event& event = *written.event;
+  if (until != kNever && at < kLatestTime) until = std::min(until, std::max(kLatestTime, event.until));
+  if (at != event.at) section.resolve("at", exact_toml(at.time_since_epoch()));
+  if (section.has("for")) {
+    if (until - at != event.until - event.at) section.resolve("for", exact_toml(until - at));
+  } else if (until != event.until) {
+    section.resolve("until", exact_toml(until.time_since_epoch()));
+  }
+  event.at = at;
+  event.until = until;
+}
+
+void hold_times(Reading& reading, std::span<const WrittenEvent> events) {
+  Scenario& scenario = reading.scenario;
+  Nanos& epoch = scenario.time.epoch;
+  const std::vector<EventPair> pairs = successions(events);
+  const auto misfit_at = [&](Nanos length) -> EpochTrial::Verdict {
+    const EpochTrial trial{scenario, length};
+    EpochTrial::Verdict misfit = trial.of_slot(*reading.handover);
+    for (auto one = events.begin(); one != events.end() && !misfit; ++one) {
+      misfit = trial.of_length(*one);
+      if (!misfit && !one->is_settled) misfit = trial.of_start(*one);
+    }
+    for (auto pair = pairs.begin(); pair != pairs.end() && !misfit; ++pair)
+      misfit = trial.of_pair(*pair->first, *pair->second);
+    return misfit;
+  };
+  const EpochTrial::Verdict misfit = misfit_at(epoch);
+
+  if (scenario.format < 6) {
+    const auto differs = [&, trial = EpochTrial{scenario, epoch}](const WrittenEvent& written) {
+      return trial.held(*written.event) != rounded_up(*written.event, epoch);
+    };
+    if (misfit || std::ranges::any_of(events, differs)) {
+      reading.warn(
+          fmt::format("format {} rounds events and slots to epochs of {}, which changes some lengths; "
+                      "set format = {} to keep them",
+                      scenario.format, in_ms(epoch), kScenarioFormat));
+    }
+    for (const WrittenEvent& written : events) written.event->ends_exactly = false;
+    return;
+  }
+  if (misfit) {
+    const std::optional<Nanos> fitting = longest_epoch_that_fits(misfit_at);
+    if (!fitting) refuse_misfit(misfit_at(kEpochChoices.back()).value(), kEpochChoices.back(), kNoEpochFits);
+    if (reading.time->has("epoch"))
+      refuse_misfit(*misfit, epoch, fmt::format("set time.epoch = \"{}\", or leave it out", in_ms(*fitting)));
+    epoch = *fitting;
+    reading.time->resolve("epoch", exact_toml(epoch));
+  }
+  const EpochTrial trial{scenario, epoch};
+  for (const WrittenEvent& written : events) hold_event(trial, epoch, written);
+  hold_slots(trial, reading);
+}
+
+void hold_times_in_run(const Scenario& scenario, const WrittenEvent& change, bool has_length) {
+  Event& event = *change.event;
+  const Nanos epoch = scenario.time.epoch;
+  if (scenario.format < 6) {
+    event.ends_exactly = false;
+    return;
+  }
+  if (!has_length) {
+    if (!event.ends_exactly) move_event(change, event.at, rounded_up(event, epoch).until);
+    return;
+  }
+  const auto misfit_at = [&](Nanos length) { return EpochTrial{scenario, length}.of_length(change); };
+  if (const EpochTrial::Verdict misfit = misfit_at(epoch)) {
+    const std::optional<Nanos> fitting = longest_epoch_that_fits(misfit_at);
+    refuse_misfit(*misfit, epoch,
+                  fitting ? fmt::format("give a multiple of that, or start the run with time.epoch = \"{}\"",
+                                        in_ms(*fitting))
+                          : "give a multiple of that");
+  }
+  hold_event(EpochTrial{scenario, epoch}, epoch, change);
+}
+
+}  // namespace skein
