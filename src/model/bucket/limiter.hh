@@ -31,8 +31,12 @@ struct Limiter {
     const auto bounded_time_for = [&](int64_t bytes) {
       return limiter.time_for(std::min(static_cast<double>(bytes), limiter.bytes_in(kLongestQueueWait)));
     };
-    if (spec.queue.unit == QueueLimit::Unit::kNanoseconds)
+    if (spec.queue.unit == QueueLimit::Unit::kNanoseconds) {
       limiter.queue = std::min(Nanos{spec.queue.amount}, kLongestQueueWait);
+      if (limiter.ticks_per_byte * static_cast<double>(spec.queue.least_bytes) >
+          static_cast<double>(limiter.queue.count()))
+        limiter.queue = bounded_time_for(spec.queue.least_bytes);
+    }
     if (spec.queue.unit == QueueLimit::Unit::kBytes) limiter.queue = bounded_time_for(spec.queue.amount);
     if (spec.burst_bytes != 0) limiter.burst = bounded_time_for(spec.burst_bytes);
     return limiter;

@@ -74,8 +74,9 @@ QueueLimit AccessLink::queue_at(TickTime time) {
   const RunTime whole = std::max(std::chrono::floor<Nanos>(time), now_);
   const QueueLimit queue = terminal_settings_at(whole).bucket.queue;
   if (queue.unit != QueueLimit::Unit::kNanoseconds || traced_rates_at(whole) == nullptr) return queue;
-  return {QueueLimit::Unit::kBytes,
-          std::llround(to_seconds(Nanos{queue.amount}) * settings_.bucket(direction_).rate_bps / 8)};
+  const int64_t bytes =
+      std::llround(to_seconds(Nanos{queue.amount}) * settings_.bucket(direction_).rate_bps / 8);
+  return {QueueLimit::Unit::kBytes, std::max(bytes, queue.least_bytes)};
 }
 
 std::optional<RateSchedule::Stage> AccessLink::traced_stage_at(RunTime time) {

@@ -15,6 +15,7 @@ namespace {
 using Unit = QueueLimit::Unit;
 
 constexpr Range kBufferSizes{Dimension::kSize, "0 B", "1000 TB"};
+constexpr std::string_view kOrOnePacket = " or 1 packet";
 constexpr Range kElevations{Dimension::kAngle, "0 deg", "89 deg"};
 
 // A table of defaults gives every key a value; an entry that inherits from one reads only the keys it has.
@@ -44,20 +45,22 @@ void check_low_elevation(const BucketSpec& bucket, const Reach& reach, const Sec
   section.refuse("rate_at_min_elevation", "the link would fall below 1 kbit/s; raise this or its rate");
 }
 
-BucketSpec read_bucket(Section& section, double scale, std::string_view rate, std::string_view burst) {
-  const BucketSpec bucket{read_rate(section, "rate", kLinkRates, scale, rate),
-                          read_queue(section, "queue", false, "20 ms"), read_burst(section, burst)};
+BucketSpec read_bucket(Section& section, const Reading& reading, std::string_view rate,
+                       std::string_view burst) {
+  const BucketSpec bucket{read_rate(section, "rate", kLinkRates, reading.scale, rate),
+                          read_queue(section, "queue", false, usual_queue(reading.scenario, "20 ms")),
+                          read_burst(section, burst)};
   check_bucket(bucket, section, "rate");
   return bucket;
 }
 
-void read_terminal_buckets(Section& section, TerminalSettings& settings, Role role) {
+void read_terminal_buckets(Section& section, TerminalSettings& settings, Role role, std::string_view queue) {
   const auto reads = [&](std::string_view key) { return should_read(section, key, role); };
   const bool allows_packets = role != Role::kGroup;
   if (reads("up_rate")) settings.up.rate_bps = section.quantity("up_rate", kLinkRates, "50 Mbit/s");
   if (reads("down_rate")) settings.down.rate_bps = section.quantity("down_rate", kLinkRates, "200 Mbit/s");
   if (reads("queue"))
-    settings.up.queue = settings.down.queue = read_queue(section, "queue", allows_packets, "50 ms");
+    settings.up.queue = settings.down.queue = read_queue(section, "queue", allows_packets, queue);
   if (section.has("up_queue")) settings.up.queue = read_queue(section, "up_queue", allows_packets);
   if (section.has("down_queue")) settings.down.queue = read_queue(section, "down_queue", allows_packets);
   if (reads("burst")) settings.up.burst_bytes = settings.down.burst_bytes = read_burst(section, "0 B");
@@ -130,9 +133,10 @@ void read_outages(Section& section, OutageSettings& settings, Role role) {
   if (reads("overlap")) settings.overlap = section.time("overlap", kOutages, "0 ms");
 }
 
-TerminalSettings read_terminal(Section& section, TerminalSettings settings, Role role) {
+TerminalSettings read_terminal(Section& section, TerminalSettings settings, Role role,
+                               std::string_view queue = {}) {
   const auto reads = [&](std::string_view key) { return should_read(section, key, role); };
-  read_terminal_buckets(section, settings, role);
+  read_terminal_buckets(section, settings, role, queue);
   if (reads("discipline")) {
     settings.discipline =
         static_cast<Discipline>(section.choice("discipline", {"tail_drop", "head_drop", "fq_codel"}));
@@ -149,10 +153,10 @@ TerminalSettings read_terminal(Section& section, TerminalSettings settings, Role
   return settings;
 }
 
-GatewaySettings read_gateway(Section& section, double scale) {
+GatewaySettings read_gateway(Section& section, const Reading& reading) {
   GatewaySettings gateway;
   gateway.antennas = static_cast<uint32_t>(section.integer("antennas", 1, kMaxAntennas, 8));
-  gateway.bucket = read_bucket(section, scale, "20 Gbit/s", "0 B");
+  gateway.bucket = read_bucket(section, reading, "20 Gbit/s", "0 B");
   gateway.delay = section.time("delay", kDelays, "2 ms");
   read_reach(section, gateway.reach, Role::kDefaults);
   check_low_elevation(gateway.bucket, gateway.reach, section);
@@ -200,6 +204,15 @@ double read_rate(Section& section, std::string_view key, const Range& range, dou
 
 QueueLimit read_queue(Section& section, std::string_view key, bool allows_packets,
                       std::string_view fallback) {
+  const bool is_text = section.has_text(key) || (!section.has(key) && !fallback.empty());
+  if (const std::string text = is_text ? section.text(key, fallback) : ""; text.ends_with(kOrOnePacket)) {
+    const std::string time_text = text.substr(0, text.size() - kOrOnePacket.size());
+    const std::optional<Quantity> time = parse_quantity(time_text);
+    if (!time || time->dimension != Dimension::kTime || time->value < 0 ||
+        time->value > kMaxQueueSeconds * 1e9)
+      section.refuse(key, R"(start this with a time of up to 30 s, like "50 ms or 1 packet")");
+    return {Unit::kNanoseconds, std::llround(time->value), kFullPacketBytes};
+  }
   const Quantity limit = section.any_quantity(
       key,
       {{Dimension::kTime, "0 s", "30 s"}, kBufferSizes, {Dimension::kPackets, "1 packet", "1000000 packets"}},
@@ -210,6 +223,10 @@ QueueLimit read_queue(Section& section, std::string_view key, bool allows_packet
   }
   if (!allows_packets) section.refuse(key, R"(only an endpoint counts packets; write "20 ms" or "1.5 MB")");
   return {Unit::kPackets, std::llround(limit.value)};
+}
+
+std::string usual_queue(const Scenario& scenario, std::string_view time) {
+  return fmt::format("{}{}", time, scenario.format < 6 ? "" : kOrOnePacket);
 }
 
 int64_t read_burst(Section& section, std::string_view fallback) {
@@ -261,18 +278,38 @@ TerminalSettings read_group_settings(Section& section, TerminalSettings settings
   return settings;
 }
 
+// A packet is the largest that can reach the queue. No real one passes kFullPacketBytes.
+void size_least_queues(Reading& reading) {
+  Scenario& scenario = reading.scenario;
+  const auto raise = [](QueueLimit& queue, int64_t bytes) {
+    if (queue.least_bytes > 0) queue.least_bytes = std::max(queue.least_bytes, bytes);
+  };
+  for (const Traffic& traffic : scenario.traffic) {
+    const int64_t bytes = std::ranges::max(traffic.sizes, {}, &SizeShare::bytes).bytes;
+    for (BucketSpec* shared : {&scenario.satellite, &scenario.isl, &scenario.gateway.bucket})
+      raise(shared->queue, bytes);
+    for (const Direction direction : {Direction::kUp, Direction::kDown}) {
+      for (const uint32_t group : direction == Direction::kUp ? traffic.from : traffic.to) {
+        TerminalSettings& settings = scenario.terminal_groups[group].settings;
+        raise((direction == Direction::kUp ? settings.up : settings.down).queue, bytes);
+        if (settings.cell) raise(scenario.cells[*settings.cell].queue, bytes);
+      }
+    }
+  }
+}
+
 void read_links(Reading& reading) {
   Scenario& scenario = reading.scenario;
   Section& top = reading.top;
   const Words bucket_keys{"rate", "queue", "burst"};
-  scenario.satellite =
-      read_bucket(top.table("satellite", bucket_keys), reading.scale, "200 Gbit/s", "1500 B");
-  scenario.isl = read_bucket(top.table("isl", bucket_keys), reading.scale, "100 Gbit/s", "0 B");
+  scenario.satellite = read_bucket(top.table("satellite", bucket_keys), reading, "200 Gbit/s", "1500 B");
+  scenario.isl = read_bucket(top.table("isl", bucket_keys), reading, "100 Gbit/s", "0 B");
   scenario.gateway =
       read_gateway(top.table("gateway", {"antennas", "rate", "queue", "burst", "delay", "min_elevation",
                                          "max_range", "rate_at_min_elevation", "relay"}),
-                   reading.scale);
-  reading.terminal = read_terminal(top.table("terminal", with_terminal_keys({})), {}, Role::kDefaults);
+                   reading);
+  reading.terminal = read_terminal(top.table("terminal", with_terminal_keys({})), {}, Role::kDefaults,
+                                   usual_queue(scenario, "50 ms"));
   reading.handover = &top.table("handover", outage_keys({"slot", "phase", "policy", "in_flight", "by_apps"}));
   scenario.handover = read_handover(*reading.handover, scenario.seed);
   reading.terminal.outages = scenario.handover;

@@ -80,8 +80,8 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   reading.scenario.format =
       static_cast<int>(top.integer("format", 1, kScenarioFormat, implied_format(table)));
   read_run(top, reading.scenario, file);
-  for (const auto step :
-       {read_sky, read_links, read_ground, read_cells, read_apps, read_traffic, read_events, read_changes})
+  for (const auto step : {read_sky, read_links, read_ground, read_cells, read_apps, read_traffic,
+                          size_least_queues, read_events, read_changes})
     step(reading);
   read_record(top.table("record", {"hops", "buckets", "pcap"}), reading.scenario);
   warn_of_late_starts(reading);

@@ -8,6 +8,7 @@
 
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/scenario/queue_horizon.hh"
 #include "model/topology/sky_check.hh"
 #include "tools/client/working_folder.hh"
 #include "tools/sweep/file_list.hh"
@@ -15,9 +16,41 @@
 namespace skein {
 namespace {
 
-// Without what changes no run: comments, and what applications tell the sweep.
-std::string what_runs(std::string_view scenario) {
-  toml::table table = toml::parse(scenario);
+// Whether some link may be so slow that a default queue is a packet, and not its time.
+bool has_slow_link(const Scenario& scenario) {
+  double least_bps =
+      std::min({scenario.satellite.rate_bps, scenario.isl.rate_bps, scenario.gateway.bucket.rate_bps});
+  double least_share = scenario.gateway.reach.rate_at_min_elevation;
+  const auto include = [&](const TerminalSettings& settings) {
+    least_bps = std::min({least_bps, settings.up.rate_bps, settings.down.rate_bps});
+    least_share = std::min(least_share, settings.reach.rate_at_min_elevation);
+  };
+  for (const Endpoint& endpoint : scenario.endpoints) include(endpoint.settings);
+  for (const TerminalGroup& group : scenario.terminal_groups) include(group.settings);
+  for (const Cell& cell : scenario.cells)
+    least_bps = std::min({least_bps, cell.up.least_bps, cell.down.least_bps});
+  for (const Event& event : scenario.events) {
+    for (const auto direction : {skein::Direction::kUp, skein::Direction::kDown})
+      least_bps = std::min(least_bps, event.rate_for(direction).value_or(least_bps));
+  }
+  constexpr double kShortestDefaultS = 0.02;
+  return least_bps * least_share * kShortestDefaultS < 8 * largest_packet_bytes(scenario);
+}
+
+// Without what changes no run: comments, what applications tell the sweep, and a default queue's least size
+// where it is never reached. So runs of earlier releases, whose queues had none, still count.
+std::string what_runs(std::string_view resolved, const Scenario& scenario) {
+  toml::table table = toml::parse(resolved);
+  const auto plain_queue = [](toml::node& node) {
+    toml::table* const link = node.as_table();
+    for (const std::string time : {"20 ms", "50 ms"}) {
+      if (link != nullptr && (*link)["queue"] == time + " or 1 packet") link->insert_or_assign("queue", time);
+    }
+  };
+  if (!has_slow_link(scenario)) {
+    for (auto&& [key, node] : table) plain_queue(node);
+    if (toml::array* cells = table["cells"].as_array()) std::ranges::for_each(*cells, plain_queue);
+  }
   if (toml::array* apps = table["apps"].as_array()) {
     for (toml::node& app : *apps) {
       for (const char* key : {"inputs", "measures"}) app.as_table()->erase(key);
@@ -61,7 +94,7 @@ std::string run_name(const LoadedScenario& loaded, bool offline) {
   };
   for (const auto& [path, text] : loaded.bundle) {
     fold(path);
-    fold(path == "scenario.toml" ? what_runs(text) : text);
+    fold(path == "scenario.toml" ? what_runs(text, loaded.scenario) : text);
   }
   return fmt::format("seed{}-{:012x}", loaded.scenario.seed, digest >> 16);
 }

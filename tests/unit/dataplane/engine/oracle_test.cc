@@ -441,6 +441,28 @@ TEST_P(Oracle, CellsEndAsInThePlainModel) {
   compare_real_packets(random, Network{with_rounded_times(bundle, overrides)}, hosts, workers);
 }
 
+// Its antennas and endpoints are so slow that their default queues are one packet.
+TEST_P(Oracle, ShortOutagesAndDefaultQueuesEndAsInThePlainModel) {
+  Random random{key_of(GetParam(), 61)};
+  const auto text = [&](std::initializer_list<const char*> choices) { return pick(random, choices); };
+  const auto without_events = [](const std::string& part) { return part.substr(0, part.find("[[events]]")); };
+  std::string toml = without_events(random_scenario(random));
+  toml += without_events(random_endpoints(random));
+  toml += random_cells(random);
+  toml += random_outages(random, {"e0", "e1", "e2", "e3", "c0", "c2"}, "near");
+  const Overrides overrides{
+      {"time.epoch=20 ms",
+       text({"handover.during_outage=hold", "handover.during_outage=60 %", "handover.during_outage=drop"}),
+       text({"handover.outage=0 ms", "handover.outage=15 ms"}), "gateway.queue=2 ms or 1 packet",
+       "endpoints.e0.queue=50 ms or 1 packet", "endpoints.e0.up_rate=100 kbit/s",
+       "endpoints.e1.queue=300 ms"}};
+  const unsigned hosts = 1 + GetParam() % 5;
+  const unsigned workers = pick(random, {1, 2, 4});
+  SCOPED_TRACE(
+      fmt::format("{} hosts x {} workers\n{}\n{}", hosts, workers, fmt::join(overrides.sets, "\n"), toml));
+  compare_real_packets(random, Network{scenario_from_toml(toml, overrides)}, hosts, workers);
+}
+
 TEST_P(Oracle, LinksThatVaryBySlotEndAsInThePlainModel) {
   Random random{key_of(GetParam(), 25)};
   const auto text = [&](std::initializer_list<const char*> choices) { return pick(random, choices); };
