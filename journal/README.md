@@ -15,6 +15,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Routes: one flat table, filled by vector sweeps](route-tables.md) | How that table is filled |
 | [How long a route table is kept](routes-held.md) | When a table is built and freed |
 | [Epochs far ahead](far-epochs.md) | Why epochs far ahead are built sparsely, beside the timeline |
+| [Time is as written, or is refused](time-as-written.md) | Outages that end within an epoch, and an epoch that is chosen to fit |
 | [A queue whose rate changes](changing-rates.md) | A token bucket that stays one number when its rate changes |
 | [Queues under traces and live changes](queues-under-traces-and-changes.md) | Queue sizes, traced delays, and a fade that is ended live |
 | [One rate through handovers](one-rate-through-handovers.md) | Why an old and a new link never add up to more than a terminal's rate |
@@ -258,7 +259,9 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A planned `down` freed room in an endpoint's queue before it began](bug-down-frees-room-early.md)
 - [A planned `down` freed room in a synthetic terminal's queue before it began](bug-down-frees-synthetic-room-early.md)
 - [A host that is full and cut off loses printed output, and the result does not say so](bug-full-and-cut-host-output-short-without-a-word.md)
+- [`--hosts 010` was read as 8](bug-leading-zero-is-octal.md)
 - [A live change of rate left the old backlog in `buckets.csv`](bug-live-fade-leaves-old-backlog.md)
+- [Notices that were due after the end made a run late](bug-notices-after-end-count.md)
 - [After a power cut, a file that had just been replaced can come back](bug-replaced-file-comes-back-after-power-cut.md)
 - [Packets in a satellite's own queue were dated lost after its `down`](bug-satellite-queue-loss-dated-after-down.md)
 - [A slab with no links could hand over a packet after its window](bug-held-packet-behind-watermark.md)
@@ -272,6 +275,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [`cluster down` waited for minutes while runs were being refused](bug-down-waits-for-refused-runs.md)
 - [A host that was taken out of the cluster file was still awaited](bug-dropped-host-still-awaited.md)
 - [Many `down`s cost more memory than anyone foresaw](bug-many-downs-cost-too-much.md)
+- [A slow link's default queue held less than a packet](bug-slow-link-has-no-queue.md)
 - [Three ordinary set-ups that failed](bug-three-ordinary-set-ups.md)
 - [A program that dropped root could not write its output](bug-dropped-root-cannot-write-output.md)
 - [Ctrl-C during a short stall marked a healthy application as failed](bug-early-stop-fails-healthy-app.md)
@@ -597,6 +601,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A run that began inside a trace's last gap hung its host](bug-trace-offset-in-last-gap-hangs.md)
 - [A trace's empty cells removed a link's bursts of loss](bug-trace-removes-own-bursts.md)
 - [A trace's `rtt` beside its `delay` was unused, with no warning](bug-trace-rtt-unused-in-silence.md)
+- [A trace switched its endpoint's outages off in silence](bug-trace-switches-outages-off.md)
 - [One drive's track and trace were 30 s out of step](bug-track-and-trace-out-of-step.md)
 - [A first point dated 1970 made a track stand still](bug-track-bad-first-date.md)
 - [A logger's west was read as east](bug-track-hemisphere-columns.md)

@@ -11,4 +11,3 @@ Independent checks run by models saw each of these once or twice, or read it in 
 | | `fetch` gives a revision that is neither first nor latest the latest one's count of copies, which may be too low. It exits 0 for any result that it could fetch, even one that reads `not saved` |
 | | A run that never began is listed as `not saved` until it is removed |
 | Over ssh | New keys together with another ssh user may start hosts empty. A cluster file that is a link fails |
-| Commands | `--hosts 010` is read as 8 |
