@@ -10,4 +10,5 @@
 
 **Wrong guess.** The packet's time lay just after an epoch's start, so it was first taken for one that had missed its antenna as a slot began.
 
-**Test.** `SatellitesThatGoDownUnderATerminalsQueueEndAsInThePlainModel` in `tests/unit/dataplane/engine/handover_test.cc`. It shows the fault only when a thread is held up. With the fix, the case that had failed passed 232 times of 232 on the same cores.
+**Test.** `APacketThatIsHeldForAnotherSlabComesBeforeItsWindow` in `tests/unit/dataplane/engine/handover_test.cc` is that case alone. It shows the fault only when a thread is held up, so it is a weak guard: six at a time on three cores, it stopped in 4 of 257 runs without the fix, and in none of 475 with it.
+The same queue with no `down` did not show it in 134 runs. The case of long links was reasoned, and not run.

@@ -161,6 +161,11 @@ std::vector<std::string> first_satellites(const Network& network) {
   return names;
 }
 
+std::string brief_down(const std::string& satellite, uint32_t epoch) {
+  return fmt::format("[[events]]\nat = '{} ms'\nuntil = '{} ms'\nnode = '{}'\ndown = true\n", 100 * epoch,
+                     100 * (epoch + 1), satellite);
+}
+
 // The queue holds 600 kB, which is several slots' packets. No packet is born after the `down`.
 TEST(Handovers, ADownFreesNoRoomInATerminalsQueueBeforeItStarts) {
   for (const Direction direction : {Direction::kUp, Direction::kDown}) {
@@ -192,13 +197,24 @@ TEST(Handovers, SatellitesThatGoDownUnderATerminalsQueueEndAsInThePlainModel) {
     std::string events;
     for (uint32_t slot = 3; slot + 1 < used.size(); ++slot) {
       if (used[slot] == used[slot + 1] || random.below(4) == 0) continue;
-      const uint32_t at_ms = 100 * (slot + 2 + random.below(9));
-      events += fmt::format("[[events]]\nat = '{} ms'\nuntil = '{} ms'\nnode = '{}'\ndown = true\n", at_ms,
-                            at_ms + 100, used[slot]);
+      events += brief_down(used[slot], slot + 2 + random.below(9));
     }
     SCOPED_TRACE(fmt::format("seed {}\n{}", seed, events));
     EXPECT_GT(run_everywhere(lone_terminal(direction, slow, events)).totals.synthetic.no_link, 0);
   }
+}
+
+// The uplink's packets are held for 800 ms, by a slab that may have no link left by then. The `down`s cut the
+// slabs afresh. A wrong watermark shows only if one thread is held up while the other runs ahead.
+TEST(Handovers, APacketThatIsHeldForAnotherSlabComesBeforeItsWindow) {
+  const Overrides slow{
+      {"terminal.up_rate=25 Mbit/s", "terminal.queue=2500 kB", "duration=2 s", "handover.slot=120 s"}};
+  const std::vector<std::string> used = first_satellites(lone_terminal(Direction::kUp, slow));
+  Random random{3};
+  std::string events;
+  for (uint32_t slot = 3; slot < used.size(); slot += 1 + random.below(2))
+    events += brief_down(used[slot], slot + 2 + random.below(6));
+  run_everywhere(lone_terminal(Direction::kUp, slow, events));
 }
 
 INSTANTIATE_TEST_SUITE_P(Handovers, QueueMs, testing::Values(2, 20, 500));
