@@ -37,6 +37,18 @@ def test_a_host_that_is_taken_out_of_the_file_is_not_awaited(skein, local_cluste
         skein("rm", run, *cluster.options)
 
 
+def test_a_host_that_is_taken_out_of_the_file_gives_no_earlier_run_as_the_last(skein, local_cluster):
+    cluster = local_cluster(2)
+    save_a_run(skein, cluster)
+    whole = cluster.file.read_text()
+    drop_last_host(cluster)
+    cluster.up()
+    save_a_run(skein, cluster)
+    cluster.down()
+    cluster.file.write_text(whole)
+    skein("fetch", "last", "--out", "last", *cluster.options, expect=INCOMPLETE)
+
+
 def test_a_host_that_cannot_be_restarted_is_named(skein, local_cluster):
     cluster = local_cluster(2)
     client = skein.start_run(scenario(duration="600 s"), *cluster.options)

@@ -149,6 +149,20 @@ def test_over_ssh_another_user_starts_no_empty_twin(skein):
     lab.assert_has("lab/cluster.toml", result)
 
 
+def test_over_ssh_another_user_with_new_keys_starts_no_empty_twin(skein):
+    lab = Lab(skein, False)
+    lab.start("lab/cluster.toml", ["m0"])
+    result = lab.save_a_run("lab/cluster.toml")
+    skein("cluster", "down", "lab/cluster.toml")
+    remove_file_and_keys(skein, "lab/cluster.toml")
+    as_first_user = lab.ssh.read_text()
+    lab.ssh.write_text(as_first_user.replace("home-", "other-"))
+    assert "h0 has its runs in" in lab.start("lab/cluster.toml", ["m0"], expect=1).stderr
+    lab.ssh.write_text(as_first_user)
+    lab.up("lab/cluster.toml")
+    lab.assert_has("lab/cluster.toml", result)
+
+
 @pytest.mark.parametrize("shell", ["sh", "tcsh"])
 def test_over_ssh_any_login_shell_starts_a_host(skein, shell):
     lab = Lab(skein, False, shell)

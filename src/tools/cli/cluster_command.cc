@@ -8,6 +8,7 @@
 #include "tools/client/cluster_down.hh"
 #include "tools/client/cluster_up.hh"
 #include "tools/client/host_process.hh"
+#include "tools/client/places.hh"
 
 namespace skein {
 namespace {
@@ -52,6 +53,7 @@ class ClusterCommand final : public Command {
     std::vector<HostSpec> hosts;
     for (const std::string& machine : machines_) hosts.push_back(parse_host(machine, hosts.size()));
     const Cluster cluster = create_cluster(file_, hosts);
+    inherit_whereabouts(cluster);
     fmt::print("wrote {0}, and credentials in {1}; start the hosts with `skein cluster up {0}`\n",
                file_.string(), cluster.credentials.string());
     return ExitStatus::kOk;

@@ -79,8 +79,8 @@ void start_host_there(const Cluster& cluster, const HostSpec& host, const Remote
 }
 
 // A host reads the cluster file only as it starts. Returns the trouble, or an empty text.
-std::string end_if_outdated(const HostDirectory& directory, size_t position) {
-  const Setup own = setup_of(directory.cluster()), theirs = learn_setup(directory, position);
+std::string end_if_outdated(const HostDirectory& directory, size_t position, const Setup& theirs) {
+  const Setup own = setup_of(directory.cluster());
   const bool can_restart = theirs.is_by_cluster_up;
   // A file that someone else has given it may rightly have other addresses.
   if (theirs.names == own.names && (theirs.places == own.places || !can_restart)) return {};
@@ -106,8 +106,9 @@ bool nobody_listens(const HostDirectory& directory, size_t position) {
   }
 }
 
-// Returns the trouble, or an empty text.
-std::string bring_up_host(const HostDirectory& directory, size_t position, const RemoteShell& shell) {
+// Returns the trouble, or an empty text. A host that is restarted leaves what it went by in `former`.
+std::string bring_up_host(const HostDirectory& directory, size_t position, const RemoteShell& shell,
+                          Setup& former) {
   const Cluster& cluster = directory.cluster();
   const HostSpec& host = cluster.hosts[position];
   Reply reply = directory.ask(position);
@@ -117,8 +118,10 @@ std::string bring_up_host(const HostDirectory& directory, size_t position, const
                               cluster.file.string()));
   }
   if (reply.status) {
-    std::string trouble = end_if_outdated(directory, position);
+    const Setup theirs = learn_setup(directory, position);
+    std::string trouble = end_if_outdated(directory, position, theirs);
     if (!trouble.empty() || !nobody_listens(directory, position)) return trouble;
+    former = theirs;
   } else if (const std::string why = why_unfit(directory, position); !why.empty()) {
     throw NotSaved(why);
   }
@@ -156,8 +159,10 @@ HostSpec parse_host(const std::string& text, size_t position) {
 }
 
 std::vector<std::string> bring_up(const HostDirectory& directory, const RemoteShell& shell) {
-  std::vector<std::string> trouble =
-      in_parallel(directory.size(), [&](size_t host) { return bring_up_host(directory, host, shell); });
+  std::vector<Setup> former(directory.size());
+  std::vector<std::string> trouble = in_parallel(
+      directory.size(), [&](size_t host) { return bring_up_host(directory, host, shell, former[host]); });
+  std::ranges::move(end_dropped_hosts(directory.cluster(), former), std::back_inserter(trouble));
   std::erase(trouble, "");
   const auto repair = [&](size_t host) {
     return directory.ask_patiently<Done>(*directory.connect(host), AskRepair{});

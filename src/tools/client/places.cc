@@ -1,0 +1,37 @@
+#include "tools/client/places.hh"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/files.hh"
+#include "cluster/host/whereabouts.hh"
+#include "tools/client/private_cluster.hh"
+
+namespace skein {
+namespace {
+
+std::filesystem::path note_of_place(const HostSpec& host) {
+  return data_home() / "places" / fmt::format("{}-{}", host.address, host.port);
+}
+
+}  // namespace
+
+void remember_place(const HostSpec& host, const std::filesystem::path& data) try {
+  const std::filesystem::path note = note_of_place(host);
+  std::filesystem::create_directories(note.parent_path());
+  if (!std::filesystem::exists(note) || read_file(note) != data) replace_file(note, data.string());
+} catch (const std::runtime_error& error) {
+  spdlog::debug("{}'s data folder is not remembered: {}", host.name, error.what());
+}
+
+void inherit_whereabouts(const Cluster& cluster) {
+  for (const HostSpec& host : cluster.hosts) {
+    try {
+      note_whereabouts(cluster, host.name, read_file(note_of_place(host)));
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("{} takes no known host's place: {}", host.name, error.what());
+    }
+  }
+}
+
+}  // namespace skein
