@@ -116,7 +116,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | entry | about |
 |---|---|
 | [What a stored object is](store-objects.md) | The format of a stored object |
-| [A disk from before an `rm`](old-disk-and-rm.md) | Why such a disk serves the run again, and why that has no fix |
+| [A host that may have missed an `rm` says so](old-disk-and-rm.md) | Why it cannot refuse the run, and when it knows that it may have missed the removal |
 | [A lost host's last packets](last-packets-of-a-lost-host.md) | Why they may have no row, and why that has no fix |
 | [A long drain](a-drain-takes-its-time.md) | Why a stop does not cut the drain short |
 | [Two lost packets are not a dead host](dialling-a-store.md) | Why a host is dialled several times at once |
@@ -276,6 +276,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A host that was taken out of the cluster file was still awaited](bug-dropped-host-still-awaited.md)
 - [Many `down`s cost more memory than anyone foresaw](bug-many-downs-cost-too-much.md)
 - [A slow link's default queue held less than a packet](bug-slow-link-has-no-queue.md)
+- [Nine leads on faults, the store and ssh](leads-on-faults-and-the-store.md)
 - [Three ordinary set-ups that failed](bug-three-ordinary-set-ups.md)
 - [A program that dropped root could not write its output](bug-dropped-root-cannot-write-output.md)
 - [Ctrl-C during a short stall marked a healthy application as failed](bug-early-stop-fails-healthy-app.md)
