@@ -114,6 +114,29 @@ class JsonSurvey {
   bool is_table_ = false;
 };
 
+// Python's own JSON has NaN and Infinity. They become null and text, which a series knows.
+std::string as_strict_json(std::string_view text) {
+  std::string strict;
+  size_t copied = 0;
+  bool is_in_string = false;
+  for (size_t at = 0; at < text.size(); ++at) {
+    if (text[at] == '\\') {
+      ++at;
+    } else if (text[at] == '"') {
+      is_in_string = !is_in_string;
+    } else if (!is_in_string && (text[at] == 'N' || text[at] == 'I' || text[at] == '-')) {
+      for (const auto& [word, instead] : {std::pair<std::string_view, std::string_view>{"NaN", "null"},
+                                          {"Infinity", R"("inf")"},
+                                          {"-Infinity", R"("-inf")"}}) {
+        if (at < copied || !text.substr(at).starts_with(word)) continue;
+        strict.append(text.substr(copied, at - copied)).append(instead);
+        copied = at + word.size();
+      }
+    }
+  }
+  return strict.append(text.substr(copied));
+}
+
 void report_failure(std::string_view key, const nlohmann::json& value, FileMeans& means) {
   if (means.failure.empty() && is_set_value(value))
     means.fail(key, value.is_string() ? value.get<std::string>() : value.dump());
@@ -148,7 +171,7 @@ void read_app_json(std::string_view text, FileMeans& means) {
   const std::set<std::string> failures = failures_to_look_for(means);
   std::vector<RowPointer> pointers;
   for (FileMeans::Asked& asked : means.asked) asked.name = pointers.emplace_back(asked.entry->name).name();
-  std::istringstream stream{std::string(text)};
+  std::istringstream stream{as_strict_json(text)};
   JsonSurvey survey{means};
   try {
     for (nlohmann::json value; !(stream >> std::ws).eof() && stream >> value;) {

@@ -40,13 +40,19 @@ std::optional<NamedNumber> number_in_line(std::string_view line) {
     if (stop != std::string_view::npos && plain_number(word.substr(0, stop)) &&
         (stop + 1 == word.size() || !is_digit(word[stop + 1])))
       return std::nullopt;
-    // A name may hold one, as in "1s average: 3", but not as its value.
+    // A name may hold one, as in "1s average: 3", but not as its value, nor as one of several.
+    if (is_measurement(word) && is_measurement(unit.substr(0, unit.find_first_of(kGaps))))
+      return std::nullopt;
     const bool is_value = unit.empty() || line.substr(name.size(), begin - name.size()).find_first_of(":=") !=
                                               std::string_view::npos;
     if (is_value && is_measurement(word))
       return unit.empty() ? std::optional{NamedNumber{name, word}} : std::nullopt;
   }
   return std::nullopt;
+}
+
+bool ends_in_number(std::string_view text) {
+  return plain_number(text.substr(text.find_last_of(kGaps) + 1)).has_value();
 }
 
 using LineNames = std::set<std::string_view>;
@@ -86,6 +92,9 @@ std::optional<Field> field_in(std::string_view line, const LineNames& names) {
   if (number) return Field{*number};
   const size_t sign = line.find_first_of(":=");
   if (sign == std::string_view::npos) return std::nullopt;
+  if (line[sign] == ':' && sign + 1 < line.size() && is_digit(line[sign + 1]) &&
+      ends_in_number(line.substr(0, sign)))
+    return std::nullopt;  // As in "took 1:30".
   const Field field = after(name_before(line, sign));
   const bool is_word = field.text.find_first_of(" \t=") == std::string_view::npos;
   return is_word && !field.name.empty() ? std::optional{field} : std::nullopt;
@@ -96,6 +105,13 @@ void for_each_line(std::string_view text, const Take& take) {
   while (!text.empty()) {
     const std::string_view line = trimmed(take_line(text));
     if (!line.empty() && !line.starts_with('#')) take(line);
+  }
+}
+
+// Among bare numbers, each stands for one that is missing: `echo $(probe)` writes it when the probe fails.
+void add_blank_lines(std::string_view text, Series& series) {
+  while (!text.empty()) {
+    if (trimmed(take_line(text)).empty()) series.add_gap();
   }
 }
 
@@ -128,15 +144,17 @@ void survey_lines(std::string_view text, FileMeans& means) {
         field && field->name == "error" && !names.contains("error") && is_set_field(field->text);
     if (remark.empty() && (!field || is_error)) remark = line;
   });
+  if (by_name.contains("")) add_blank_lines(text, by_name[""]);
   for (const auto& [name, series] : by_name) {
     FileMeans::Found found{
         std::string{name}, series, {.form = NamedMeasure::Form::kLine, .name = std::string{name}}};
-    if (series.numbers() + series.words() < lines) found.entry.skip = {""};
+    if (series.gaps() > 0 || series.numbers() + series.words() < lines) found.entry.skip = {""};
     if (series.words() > 0) {
       found.doubt = fmt::format("it is {} in places", series.first_word());
     } else if (!remark.empty()) {
       found.doubt = fmt::format("the line {} may tell of a failure", excerpt(remark));
-    } else if (name.empty() ? series.numbers() < lines : series.numbers() + series.gaps() > 1) {
+    } else if (name.empty() ? series.numbers() < lines || series.gaps() > 0
+                            : series.numbers() + series.gaps() > 1) {
       found.doubt = "it is in lines that may not all be samples";
     }
     means.found.push_back(std::move(found));
@@ -148,7 +166,9 @@ void survey_lines(std::string_view text, FileMeans& means) {
 void read_asked_lines(std::string_view text, FileMeans& means) {
   LineNames names;
   for (FileMeans::Asked& asked : means.asked) {
-    if (asked.entry->form == NamedMeasure::Form::kLine) names.insert(asked.name = asked.entry->name);
+    if (asked.entry->form != NamedMeasure::Form::kLine) continue;
+    names.insert(asked.name = asked.entry->name);
+    if (asked.name.empty()) add_blank_lines(text, asked.series);
   }
   for_each_line(text, [&](std::string_view line) {
     const auto is_in_line = [&](const std::string& part) {

@@ -157,9 +157,26 @@ class TableRows {
   size_t count_ = 0;
 };
 
+// TableRows passes over some rows that may each stand for a sample: those with no cell filled, and
+// whole rows that start with #. Blank lines may end a table of several columns.
+bool has_rows_passed_over(std::string_view text, const RowCells& header, const std::string& file) {
+  const char separator = separator_of(first_lines(text), file);
+  const auto cells = [&](std::string_view line) { return CsvReader::cells_of(line, separator, file); };
+  while (!text.empty() && cells(take_line(text)) != header) continue;
+  const bool is_wide = header.size() > 1;
+  if (is_wide) text = text.substr(0, text.find_last_not_of("\r\n ") + 1);
+  while (!text.empty()) {
+    const std::string_view line = take_line(text);
+    const bool is_blank = line.find_first_not_of(" \t,;|\"") == std::string_view::npos;
+    if (is_blank || (is_wide && trimmed(line).starts_with('#') && cells(line).size() == header.size()))
+      return true;
+  }
+  return false;
+}
+
 // Only words tell a total or a failure from a sample, and a gap may be a failure's. So a table of several
 // rows has means only if it has neither.
-void survey_table(std::string_view text, const RowCells& header, FileMeans& means) {
+void survey_table(std::string_view text, const RowCells& header, bool has_passed_rows, FileMeans& means) {
   const RowCells names = names_of(header);
   std::vector<Series> columns(header.size());
   std::string last_word, doubt;
@@ -171,6 +188,10 @@ void survey_table(std::string_view text, const RowCells& header, FileMeans& mean
         rows.add_to(columns[column], column);
         if (columns[column].words() > words) last_word = rows.text(column);
       }
+    }
+    if (has_passed_rows) {
+      ++count;
+      for (Series& series : columns) series.add_gap();
     }
     if (!last_word.empty() && count > 1)
       doubt = fmt::format("a row with words, such as {}, may be no sample", excerpt(last_word));
@@ -243,15 +264,17 @@ void read_app_table(std::string_view text, FileMeans& means) {
   const RowCells header = header_of(text, means);
   if (header.size() > kMostMeasuresInFile)
     means.refuse(fmt::format("it has over {} columns", kMostMeasuresInFile));
+  const bool has_passed_rows = has_rows_passed_over(text, header, means.file);
   for (FileMeans::Asked& asked : means.asked) {
     try {
       asked.name = asked.entry->name;
+      if (has_passed_rows) asked.series.add_gap();
       read_asked_column(text, header, asked, means);
     } catch (const InputError& error) {
       asked.problem = error.what();
     }
   }
-  survey_table(text, header, means);
+  survey_table(text, header, has_passed_rows, means);
 }
 
 }  // namespace skein

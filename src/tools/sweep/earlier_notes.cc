@@ -60,6 +60,14 @@ bool EarlierNotes::is_spoiled(const std::string& run) const {
          });
 }
 
+std::set<std::string> EarlierNotes::names() const {
+  std::set<std::string> names;
+  for (const auto& [run, files] : by_run_) {
+    for (const Noted& file : files) names.insert(file.name);
+  }
+  return names;
+}
+
 std::set<std::string> EarlierNotes::changed_since(const std::string& run) {
   std::set<std::string> changed;
   for (const Noted& file : by_run_.at(run)) {

@@ -17,6 +17,8 @@ class EarlierNotes {
 
   // Once all have been added. Whether its notes are lost, or a file that is no output was written during it.
   bool is_spoiled(const std::string& run) const;
+  // As commands spelled them.
+  std::set<std::string> names() const;
   // The files that it read, and that are no longer so.
   std::set<std::string> changed_since(const std::string& run);
 

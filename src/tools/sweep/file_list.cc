@@ -45,8 +45,9 @@ bool is_in_folder(std::string_view path) { return !path.starts_with('/') && !lie
 bool matches_any(const std::set<std::string>& patterns, const std::string& path) {
   const char* const name = path.c_str() + (path.rfind('/') + 1);
   return std::ranges::any_of(patterns, [&](const std::string& pattern) {
-    const bool is_of_name = pattern.find('/') == std::string::npos;
-    return pattern == path || ::fnmatch(pattern.c_str(), is_of_name ? name : path.c_str(), FNM_PATHNAME) == 0;
+    const char* const wanted = pattern.c_str() + (pattern.starts_with("./") ? 2 : 0);
+    const char* const found = pattern.find('/') == std::string::npos ? name : path.c_str();
+    return wanted == path || ::fnmatch(wanted, found, FNM_PATHNAME) == 0;
   });
 }
 

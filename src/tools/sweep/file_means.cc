@@ -16,9 +16,11 @@ namespace {
 
 std::string name_or_default(const std::string& name) { return name.empty() ? "value" : name; }
 
+std::string file_as_named(const std::string& file) { return toml_string(file.substr(file.find('/') + 1)); }
+
 std::string line_to_add(const std::string& file, const NamedMeasure& entry) {
   using enum NamedMeasure::Form;
-  return fmt::format("measures = [{{ file = {}, {} = {}{} }}]", toml_string(file.substr(file.find('/') + 1)),
+  return fmt::format("measures = [{{ file = {}, {} = {}{} }}]", file_as_named(file),
                      entry.form == kColumn    ? "column"
                      : entry.form == kPointer ? "pointer"
                                               : "line",
@@ -99,6 +101,10 @@ void FileMeans::fail(std::string_view key, std::string_view text) {
   std::string quote = without_controls(text.substr(0, kLongestQuote));
   while (!is_utf8(quote)) quote.pop_back();
   failure = fmt::format("{} reports {}: \"{}{}\"", file, key, quote, quote.size() < text.size() ? "..." : "");
+  if (std::ranges::none_of(asked, [](const Asked& each) { return each.entry->failure.has_value(); })) {
+    failure += fmt::format(R"(; if that is no failure, add measures = [{{ file = {}, failure = "" }}])",
+                           file_as_named(file));
+  }
 }
 
 void FileMeans::give_to(AppMeasurements& all) {

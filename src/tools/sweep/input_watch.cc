@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/errors.hh"
 #include "base/remark.hh"
 #include "base/text.hh"
 #include "tools/client/private_cluster.hh"
-#include "tools/sweep/earlier_notes.hh"
 #include "tools/sweep/own_outputs.hh"
 
 namespace skein {
@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 
 // Stands for the files of a list that is missing.
 constexpr const char* kWholeFolder = ".";
+// Git and editors write these while the user only looks. An edit itself shows in the file that was edited.
+constexpr std::array kAlwaysIgnored{".git", ".*.sw[a-p]", "*~", ".#*", "#*#", ".~lock.*#"};
 
 template <typename Same>
 ChangedFiles differences(const FileList& before, const FileList& after, const Same& same) {
@@ -61,15 +63,20 @@ std::string why_left_out(const ChangedFiles& changed) {
 
 InputWatch::InputWatch(const SweepPlan& plan, const SweepFolder& folder,
                        const std::vector<std::string>& ignored)
-    : folder_(folder), request_{.folder = plan.working_folder(), .ignored = {".git"}} {
+    : folder_(folder),
+      request_{.folder = plan.working_folder(), .ignored = {kAlwaysIgnored.begin(), kAlwaysIgnored.end()}} {
   if (std::ranges::all_of(plan.runs(), [](const PlannedRun& run) { return run.apps == nullptr; })) return;
   for (const PlannedRun& run : plan.runs()) {
     if (run.apps != nullptr) request_.inputs.insert(run.apps->inputs.begin(), run.apps->inputs.end());
   }
-  for (const std::string& pattern : ignored) request_.ignored.insert(listed_path(request_.folder, pattern));
+  for (const std::string& pattern : ignored) {
+    const bool is_path = pattern.find('/') < pattern.size() - 1;
+    request_.ignored.insert((is_path ? "./" : "") + listed_path(request_.folder, pattern));
+  }
   // An edit to the scenario gives its runs other names, if it changes them.
   request_.own = SweepFolder::logs_of(folder.path());
   request_.own.insert({plan.file(), data_home()});
+  if (folder.has_folder_to_itself()) request_.own.insert(folder.path());
   first_ = look();
   first_id_ = id_of_list(*first_);
 }
@@ -145,7 +152,7 @@ ChangedFiles InputWatch::changed_since(const PlannedRun& run, const FileNotes& n
   return changed;
 }
 
-std::set<std::string> InputWatch::outdated(std::span<const Result> results, bool redo) {
+std::set<std::string> InputWatch::outdated(std::span<const Result> results, bool is_complete, bool redo) {
   std::map<std::string, std::optional<FileNotes>> notes;
   EarlierNotes earlier{request_.folder};
   std::set<std::string> of_earlier_release;
@@ -183,6 +190,21 @@ std::set<std::string> InputWatch::outdated(std::span<const Result> results, bool
     ++counted;
     refused.merge(changed);
   }
+  const ChangedFiles newer = written_since(unwatched, earlier);
+  if (!newer.empty() && is_complete && unwatched.size() == results.size()) {
+    // No run is about to join them, and those files may be what they wrote.
+    remark("an earlier release made the runs, and did not watch {}, written since; --redo repeats them\n",
+           quoted_files(newer));
+    if (!redo) return outdated;
+  }
+  if (!newer.empty()) {
+    outdated.insert(unwatched.begin(), unwatched.end());
+    counted += unwatched.size();
+    refused.insert(newer.begin(), newer.end());
+  } else if (!unwatched.empty()) {  // From now on they are taken to have had today's files.
+    const std::string of_today = notes_of(*first_).text();
+    for (const std::string& name : unwatched) folder_.note_watched(name, of_today);
+  }
   if (counted > 0) {
     const std::string problem =
         fmt::format("{}, which applications may read, {} changed since {} of the sweep's runs",
@@ -194,31 +216,24 @@ std::set<std::string> InputWatch::outdated(std::span<const Result> results, bool
     }
     remark("{}, so those are done again\n", problem);
   }
-  adopt(unwatched);
   return outdated;
 }
 
-// From now on, an earlier release's results are taken to have had today's files.
-void InputWatch::adopt(std::span<const std::string> results) {
-  if (results.empty()) return;
-  const std::string notes = notes_of(*first_).text();
+// Of the files that an earlier release did not note, only times can tell. A copy may keep mtime, but not
+// ctime.
+ChangedFiles InputWatch::written_since(std::span<const std::string> results,
+                                       const EarlierNotes& noted) const {
+  if (results.empty()) return {};
   auto first_end = fs::file_time_type::max();
-  for (const std::string& name : results) {
-    folder_.note_watched(name, notes);
+  for (const std::string& name : results)
     first_end = std::min(first_end, fs::last_write_time(folder_.result(name) / "summary.json"));
-  }
-  const int64_t first_end_ns =
-      std::chrono::nanoseconds{std::chrono::file_clock::to_sys(first_end).time_since_epoch()}.count();
   ChangedFiles newer;
   for (const ListedFile& file : first_->files) {
-    if (file.changed_ns > first_end_ns) newer.insert(file.path);
+    std::error_code dangling;
+    if (fs::last_write_time(request_.folder / file.path, dangling) > first_end) newer.insert(file.path);
   }
-  if (newer.empty()) return;
-  remark(
-      "an earlier release made {} of the runs, and watched only the files that commands name. These have "
-      "been "
-      "written since: {}. If that changed what applications do, give --redo\n",
-      results.size(), quoted_files(newer));
+  for (const std::string& name : noted.names()) newer.erase(listed_path(request_.folder, name));
+  return newer;
 }
 
 void InputWatch::note_start(const PlannedRun& run) {

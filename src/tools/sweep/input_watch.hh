@@ -4,6 +4,7 @@
 #include <mutex>
 #include <span>
 
+#include "tools/sweep/earlier_notes.hh"
 #include "tools/sweep/file_notes.hh"
 #include "tools/sweep/sweep_folder.hh"
 #include "tools/sweep/sweep_plan.hh"
@@ -24,8 +25,8 @@ class InputWatch {
     std::string name;  // Under which it is kept.
   };
   // The names of those that must be done again, since they had other files. Throws InputError for one that
-  // its own sweep counted, unless `redo`.
-  std::set<std::string> outdated(std::span<const Result> results, bool redo);
+  // its own sweep counted, unless `redo`. `is_complete` says that no run of the plan is left to do.
+  std::set<std::string> outdated(std::span<const Result> results, bool is_complete, bool redo);
 
   void note_start(const PlannedRun& run);
   // Whether a try that an earlier sweep began has had today's files throughout.
@@ -47,7 +48,7 @@ class InputWatch {
   bool concerns(const PlannedRun& run, const std::string& path) const;
   ChangedFiles departures(const PlannedRun& run, const FileNotes& notes) const;
   ChangedFiles changed_since(const PlannedRun& run, const FileNotes& notes);
-  void adopt(std::span<const std::string> results);
+  ChangedFiles written_since(std::span<const std::string> results, const EarlierNotes& noted) const;
 
   const SweepFolder& folder_;
   ListRequest request_;

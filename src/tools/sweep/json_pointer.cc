@@ -53,7 +53,8 @@ void follow_steps(const nlohmann::json& row, std::span<const std::string> steps,
 
 bool is_set_value(const nlohmann::json& value) {
   if (value.is_string()) return is_set_field(value.get_ref<const std::string&>());
-  return !value.empty() && value != false && value != 0;
+  // Go and JavaScript write an error as {}.
+  return value.is_object() || (!value.empty() && value != false && value != 0);
 }
 
 RowPointer::RowPointer(std::string_view text) {

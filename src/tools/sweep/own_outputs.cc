@@ -7,7 +7,6 @@
 
 #include "base/long_path.hh"
 #include "tools/client/own_files.hh"
-#include "tools/sweep/sweep_folder.hh"
 
 namespace skein {
 namespace {
@@ -52,8 +51,7 @@ std::set<std::string> own_entries_of(const fs::path& folder, std::span<const std
   std::set<std::string> own;
   const auto has = [&](std::string_view name) { return std::ranges::count(names, name) > 0; };
   std::error_code none;
-  const bool is_of_host = has("store") && fs::exists(folder / "store/layout-2", none);
-  if (!is_top && (is_of_host || (has(SweepFolder::kWatch) && SweepFolder::has_folder_to_itself(folder))))
+  if (!is_top && has("store") && fs::exists(folder / "store/layout-2", none))
     return {names.begin(), names.end()};
   if (has(".pending") && has("runs")) own = {".pending", "runs"};
   if (has(OwnFiles::kListFile)) try {

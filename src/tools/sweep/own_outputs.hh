@@ -9,7 +9,7 @@
 namespace skein {
 
 // Of the `names` in a folder, those of results, sweeps and clusters. `is_top` is for a folder that is watched
-// for its own sake, which never belongs to a sweep or a host as a whole.
+// for its own sake, which never belongs to a host as a whole.
 std::set<std::string> own_entries_of(const std::filesystem::path& folder, std::span<const std::string> names,
                                      bool is_top);
 

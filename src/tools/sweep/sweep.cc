@@ -81,7 +81,9 @@ void print_first_line_to_add(std::span<const UnsureNumber* const> unsure) {
          counted(unsure.size(), "number"));
   const auto first =
       std::ranges::find_if(unsure, [](const UnsureNumber* each) { return !each->line.empty(); });
-  if (first != unsure.end()) remark("for {}: {}\n", printable((*first)->file), printable((*first)->line));
+  if (first == unsure.end()) return;
+  remark("in {}, {}; if each row is a sample, add {}\n", printable((*first)->file),
+         printable((*first)->doubt), printable((*first)->line));
 }
 
 RunFigures failure(const std::exception& error, int exit_status) {
@@ -115,14 +117,16 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, const SweepOption
   const std::map<std::string, std::string> results = results_by_present_name(plan, folder);
   // A run that failed says nothing of what the files must hold, so its program can be mended.
   std::vector<InputWatch::Result> succeeded;
+  size_t whole = 0;
   for (size_t at = 0; at < figures_.size(); ++at) {
     const PlannedRun& run = plan.runs()[at];
     if (!results.contains(run.name)) continue;
     figures_[at] = figures_in(run, results.at(run.name));
-    if (!figures_[at].has_failed_app && !figures_[at].was_cut_short)
-      succeeded.push_back({&run, results.at(run.name)});
+    if (figures_[at].was_cut_short) continue;
+    ++whole;
+    if (!figures_[at].has_failed_app) succeeded.push_back({&run, results.at(run.name)});
   }
-  const std::set<std::string> outdated = watch_.outdated(succeeded, options.redo);
+  const std::set<std::string> outdated = watch_.outdated(succeeded, whole == figures_.size(), options.redo);
   size_t finished = 0, of_other_releases = 0;
   for (size_t at = 0; at < figures_.size(); ++at) {
     const auto result = results.find(plan.runs()[at].name);

@@ -109,10 +109,7 @@ std::string SweepFolder::watched(const std::string& name) const {
   return notes_in(path_, fs::path{kWatch} / name);
 }
 
-bool SweepFolder::has_folder_to_itself(const fs::path& path) {
-  std::error_code none;
-  return fs::exists(path / kWatch / kAlone, none);
-}
+bool SweepFolder::has_folder_to_itself() const { return fs::exists(path_ / kWatch / kAlone); }
 
 std::set<std::string> SweepFolder::logs_of(const fs::path& path) try {
   std::set<std::string> logs;

@@ -33,8 +33,7 @@ class SweepFolder {
   explicit SweepFolder(const std::filesystem::path& path);
 
   static constexpr const char* kWatch = ".skein.watch";
-  // These two take any folder, and do not throw.
-  static bool has_folder_to_itself(const std::filesystem::path& path);
+  // It takes any folder, and does not throw.
   static std::set<std::string> logs_of(const std::filesystem::path& path);
 
   const std::filesystem::path& path() const { return path_; }
@@ -42,6 +41,7 @@ class SweepFolder {
     return std::filesystem::path{"runs"} / name;
   }
   std::filesystem::path result(const std::string& name) const { return path_ / relative_result(name); }
+  bool has_folder_to_itself() const;
   bool is_finished(const std::string& name) const;
   std::vector<std::string> finished() const;
 

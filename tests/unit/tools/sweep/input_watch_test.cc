@@ -38,7 +38,7 @@ class WatchedSweep : public testing::Test {
       for (const PlannedRun& run : plan.runs()) {
         if (folder.is_finished(run.name)) results.push_back({&run, run.name});
       }
-      return watch.outdated(results, redo).size();
+      return watch.outdated(results, results.size() == plan.runs().size(), redo).size();
     }
 
     SweepPlan plan;
@@ -84,12 +84,13 @@ class WatchedSweep : public testing::Test {
     }
   }
 
-  void write_earlier_result(size_t at, char use, std::string_view bytes) {
+  void write_earlier_result(size_t at, char use, std::string_view bytes, std::string_view name = "conf") {
     const Command command = sweep();
     const fs::path result = command.folder.result(command.plan.runs()[at].name);
     put(result / "summary.json", "{}");
-    put(result / ".skein.files", fmt::format("ended\n{:016x}{:016x}{}conf\n",
-                                             XXH3_64bits(bytes.data(), bytes.size()), bytes.size(), use));
+    put(result / ".skein.files",
+        fmt::format("ended\n{:016x}{:016x}{}{}\n", XXH3_64bits(bytes.data(), bytes.size()), bytes.size(), use,
+                    name));
   }
 
   ScratchFolder scratch_;
@@ -144,6 +145,33 @@ TEST_F(WatchedSweep, SkeinsOwnOutputsAreAsideButNoFileBesideThem) {
   EXPECT_EQ(refusal(), "");
   for (const char* name : {"shared/app", "result/app", "lab/app"}) put(name, "b");
   EXPECT_THAT(refusal(), testing::StartsWith(R"("lab/app", "result/app", "shared/app", which)"));
+}
+
+TEST_F(WatchedSweep, TheUsersFileInAnotherSweepsFolderIsWatched) {
+  Command{work_, work_ / "pilot", {}}.run(0);
+  put("pilot/fitted", "a");
+  sweep().run(0);
+  put("pilot/fitted", "b");
+  EXPECT_THAT(refusal(), testing::StartsWith(R"("pilot/fitted", which)"));
+}
+
+TEST_F(WatchedSweep, AnOpenEditorIsNoChange) {
+  const auto open_editors = [&] {
+    for (const char* name : {".s.toml.swp", "lib/.a.swo", "s.toml~", "#s.toml#", ".~lock.t.csv#"})
+      put(name, "a");
+    fs::create_symlink("me@here.1", work_ / ".#s.toml");
+  };
+  EXPECT_THAT(sweep().run(0, open_editors), testing::IsEmpty());
+  EXPECT_EQ(refusal(), "");
+}
+
+TEST_F(WatchedSweep, APathThatIsIgnoredSparesNoNamesake) {
+  put("lib/conf", "a");
+  sweep().run(0);
+  for (const char* name : {"conf", "lib/conf"}) put(name, "b");
+  for (const std::string& path : {std::string{"./conf"}, (work_ / "conf").string()})
+    EXPECT_THAT(refusal({path}), testing::StartsWith(R"("lib/conf", which)"));
+  EXPECT_EQ(refusal({"conf"}), "");
 }
 
 TEST_F(WatchedSweep, InputsAreWatchedWhereverTheyAreAndWhateverIsIgnored) {
@@ -206,6 +234,15 @@ TEST_F(WatchedSweep, AChangeThatIsUndoneWithinARunLeavesOutOnlyThatRun) {
   EXPECT_THAT(command.run(1), testing::IsEmpty());
 }
 
+TEST_F(WatchedSweep, ARunThatWasLeftOutStaysOutWhenItsSecondTryIsInterrupted) {
+  sweep().run(0, [&] { put("conf", "b"); });
+  {
+    Command killed = sweep();
+    killed.watch.note_start(killed.plan.runs()[0]);
+  }
+  EXPECT_EQ(sweep().outdated(), 1);
+}
+
 TEST_F(WatchedSweep, ATryThatOutlivedItsSweepCountsOnlyIfNothingWasWrittenSince) {
   const auto is_current = [&] {
     Command command = sweep();
@@ -257,6 +294,27 @@ TEST_F(WatchedSweep, AnEarlierReleasesRunsKeepTheirNotesAndAreWatchedFromNowOn) 
   EXPECT_EQ(sweep().outdated(), 1);
   put("unnamed", "a");
   EXPECT_THAT(refusal(), testing::HasSubstr("unnamed"));
+}
+
+TEST_F(WatchedSweep, NoRunJoinsAnEarlierReleasesIfAFileThatItDidNotNoteIsNewer) {
+  write_earlier_result(0, '=', "a");
+  let_file_clock_tick();
+  for (const char* name : {"conf", "unnamed"}) put(name, "a");
+  EXPECT_THAT(refusal(), testing::StartsWith(R"("unnamed", which)"));
+  EXPECT_EQ(sweep().outdated(true), 1);
+  write_earlier_result(1, '=', "a");
+  EXPECT_EQ(refusal(), "") << "a finished sweep still opens";
+  fs::remove_all(out_ / "runs" / sweep().plan.runs()[1].name);
+  EXPECT_NE(refusal(), "");
+  EXPECT_EQ(refusal({"unnamed"}), "");
+  EXPECT_EQ(refusal(), "");
+}
+
+TEST_F(WatchedSweep, AProgramThatAnEarlierReleaseFoundOnThePathIsStillChecked) {
+  write_earlier_result(0, '=', "another shell", "sh on PATH");
+  EXPECT_THAT(refusal(), testing::HasSubstr("sh on PATH"));
+  write_earlier_result(0, '=', read_file("/bin/sh"), "sh on PATH");
+  EXPECT_EQ(refusal(), "");
 }
 
 TEST_F(WatchedSweep, WhatAnEarlierReleasesRunsWroteIsNoInput) {

@@ -198,12 +198,17 @@ TEST_F(Measures, AnErrorAtTheTopOfJsonIsQuoted) {
   const std::string refused = R"({"start": {}, "intervals": [], "error": "unable to connect"})";
   for (const std::string& text : {refused, refused + "\niperf3: error\n", R"({"n": 1} )" + refused})
     EXPECT_THAT(of_file("i.json", text).failures,
-                ElementsAre(R"(a/i.json reports error: "unable to connect")"));
+                ElementsAre(testing::StartsWith(R"(a/i.json reports error: "unable to connect")")));
+  const std::string quote = of_file("i.json", refused).failures.at(0);
+  ASSERT_THAT(quote, HasSubstr("measures = "));
+  EXPECT_THAT(of_file("i.json", refused, quote.substr(quote.find("measures = "))).failures,
+              testing::IsEmpty());
+  EXPECT_THAT(of_file("i.json", R"({"error": {}})").failures, testing::SizeIs(1));
   EXPECT_THAT(of_file("i.json", R"({"error": {"code": 7}})").failures,
               ElementsAre(HasSubstr(R"({"code":7})")));
   EXPECT_THAT(told("i.json", refused, "failure = '/other'").failures, testing::SizeIs(1));
   EXPECT_THAT(told("i.json", refused, "failure = ''").failures, testing::IsEmpty());
-  for (const std::string none : {"null", "false", "0", "\"\"", "[]", "{}"})
+  for (const std::string none : {"null", "false", "0", "\"\"", "[]"})
     EXPECT_THAT(of_file("i.json", R"({"in": {"error": "x"}, "error": )" + none + "}").failures,
                 testing::IsEmpty());
 }
@@ -425,6 +430,42 @@ TEST_F(Measures, NoLineAmongSamplesIsPassedOverWhateverItSays) {
     }
   }
   expect_no_mean("t.txt", "stream 1 40ms\nstream 2 60ms\n", "stream");
+}
+
+// As `echo $(probe)` writes when the probe fails.
+TEST_F(Measures, ABlankRowIsOneThatLacksItsNumber) {
+  for (const auto& [name, bytes, keys, number] :
+       std::vector<std::array<std::string, 4>>{{"q.txt", "10\n\n30\n", "line = ''", "value"},
+                                               {"q.txt", "20\n\n", "line = ''", "value"},
+                                               {"q.csv", "rtt\n10\n\n30\n", "column = 'rtt'", "rtt"},
+                                               {"q.csv", "rtt\r\n20\r\n\r\n", "column = 'rtt'", "rtt"},
+                                               {"q.csv", "rtt\n10\n\"\"\n30\n", "column = 'rtt'", "rtt"},
+                                               {"q.csv", "n,rtt\n1,10\n\n3,30\n", "column = 'rtt'", "rtt"},
+                                               {"q.csv", "n,rtt\n#1,5\n2,20\n", "column = 'rtt'", "rtt"},
+                                               {"q.tsv", "n\trtt\n1,0\t20\n\t\n", "column = 'rtt'", "rtt"}}) {
+    expect_no_mean(name, bytes, number);
+    EXPECT_FALSE(mean_of(told(name, bytes, keys), number)) << bytes;
+    EXPECT_EQ(mean_of(as_offered(name, bytes, number), number), 20) << bytes;
+  }
+  EXPECT_EQ(numbers_in("q.csv", "Title\n\nn,rtt\n1,10\n# warm\n3,30\n\n").size(), 2);
+  EXPECT_EQ(numbers_in("q.txt", "rtt 10\n\nloss 0\n").size(), 2);
+}
+
+TEST_F(Measures, PartOfAValueIsNotTakenForAName) {
+  for (const char* text : {"took 1:30\n", "12:30\n", "rtt 10ms 30ms\n", "rtt 10ms 30\n"}) {
+    const AppMeasurements found = of_file("q.txt", text);
+    EXPECT_THAT(found.measurements, testing::IsEmpty()) << text;
+    EXPECT_THAT(found.unsure, testing::IsEmpty()) << text;
+  }
+  EXPECT_EQ(numbers_in("q.txt", "p99:30\nstream 1: 40\n1s average: 3\nwithin 1s: 5ms\n").size(), 4);
+}
+
+TEST_F(Measures, JsonMayHaveTheNanAndInfinityThatPythonWrites) {
+  const std::string text = R"({"a \" NaN": 3, "rtt": [10, NaN, 30], "psnr": -Infinity})";
+  const AppMeasurements found = as_offered("q.json", text, "rtt");
+  EXPECT_EQ(by_label(found.measurements), (Numbers{{"a/q.json|a \" NaN|", 3}, {"a/q.json|rtt|", 20}}));
+  EXPECT_THAT(found.unread, testing::Contains(HasSubstr("infinite")));
+  EXPECT_THAT(of_file("q.json", R"({"rtt": NaN, "error": "no reply"})").failures, testing::SizeIs(1));
 }
 
 TEST_F(Measures, ALastLineThatABufferMayHaveCutIsLeftOut) {
