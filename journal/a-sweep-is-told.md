@@ -18,7 +18,7 @@ Models that tried the product found two more: six runs whose `iperf3 --json` had
 The first three were reasoned about, not built. The whole folder became possible once each run's writes were its own: every change in it is now the user's or skein's.
 skein's are known by its own records, and not by likely names: a result's list of files, a sweep's marker, a store's layout file, a cluster's keys.
 `skein sweep ... | tee log` would have spoiled every run, so the files that standard output and error reach, down any pipeline, are skein's too.
-`.git` is the one name that is left out, since editors and prompts rewrite it all day. `inputs = ".git"` brings it back.
+`.git` is left out, since editors and prompts rewrite it all day. So are editors' swap, lock and backup files: to open the scenario in vim spoiled every later run, and an edit shows in the edited file anyway. `inputs` brings any of them back.
 
 The price is that an edit to a note or to a plotting script is a change too. So the aim was that a false alarm costs no run.
 
@@ -46,7 +46,8 @@ These are wall times, once each, with a warm cache, on three cores of a 32-core 
 With `--ignore '*'`, one run in the largest folder took 0.7 s.
 
 **Earlier releases' runs** have notes of named files only. Those are still checked, and the rest of the folder is watched from the first resume on.
-To refuse if any file is newer than such a run was weighed and dropped: those runs wrote their scratch files and logs into the folder, so most old sweeps would not have opened. The sweep names such files instead.
+Those runs wrote their scratch files and logs into the folder, so to refuse for any newer file would have kept most old sweeps from opening. The first version only named such files, and so let new runs join old ones that had other files.
+Now a finished sweep opens with that remark, and one with runs to do is refused. One command with `--ignore` gets past an old log.
 My first reader of the old notes followed no link, so a real sweep of 0.4.0 was refused for `sh`. The unit test had used a plain file.
 
 ## Which numbers
@@ -61,7 +62,7 @@ Only words tell a total or a failure from a sample. So a mean is given unasked o
 | `skip` also takes a row's label | Without it a table with a total could never be averaged rightly |
 | `measures` adds to the means that need no guess | To replace them would make the page's own advice remove figures |
 | `measures` and `inputs` are no part of a run's name | Adding the line would repeat the study |
-| `error` that is null, false, 0 or empty is no failure | Many programs always write the key |
+| `error` that is null, false, 0, `""` or `[]` is no failure | Many programs always write the key |
 | A text in JSON is a label, whatever it starts with | That was the `cookie` |
 
 A total with no words at all, in a table of numbers, is still averaged. So is a labelled one that the user names without `skip`; the page quotes the last label beside the line that it offers.
@@ -80,6 +81,27 @@ Processor time for a whole command over one file of 30 MB, on the same machine, 
 
 One JSON value takes 14 times its size, which is why a named file may have only 128 MiB.
 Five small files were also rewritten in 166 ways that spreadsheets and people use. None gave a wrong mean. Three were turned down needlessly, and are mended: a named column below a title of two cells, a column that is all blank, and a total that got no line to add.
+
+## What a second look found
+
+A model that had not written the code ran studies with iperf3, irtt and ping, and tried new files. Each of these has a test that failed first.
+
+| sample | what happened | now |
+|---|---|---|
+| `10`, a blank line, `30`, as `echo $(probe)` leaves. Also `,` or `#1,10` in a table | A mean of the rest, in most cases with no note | The row lacks its number |
+| `took 1:30`, `rtt 10ms 30ms` | 30, under the name `took 1` or `rtt 10ms` | No number |
+| `{"error": {}}`, which is how Go and JavaScript write an error | The run counted | It fails |
+| Python's `NaN` in JSON | The file was left out, and its `error` with it | A missing value |
+| A table whose only row is labelled `total` | Refused, by the list of words that scenarios' tables use | A total needs a row above it |
+| A user's file in another sweep's folder, such as parameters fitted to a pilot | Not watched | Only the sweep's own folder is left out whole |
+| `--ignore ./conf` | `lib/conf` went unwatched too | A path is a path |
+| `iperf3 --server --json` | Every run failed, with no way out shown | The reason has the line to add |
+
+To watch the user's files in the sweep's own folder too was weighed and dropped: that is where figures are saved.
+`> log`, `| tee`, `>(tee)`, two sweeps side by side, and `inputs` that vary by arm all worked. A log that `script` writes needs `--ignore`, since it is behind a terminal.
+
+The folder grew by about 500 lines, where 1,700 were expected to go. The shell imitation and the word lists did go. What took their place is the lister, its stored notes, the reader of earlier releases' notes and `measures`.
+Only the old notes' reader (120 lines) could be spared, and times alone would miss a changed program on `PATH` and a run that 0.4.0 had found spoiled. So it stays.
 
 ## Tests
 

@@ -8,6 +8,6 @@
 
 **Fix.** They are cut off first. Every release has put the same line before them.
 
-**Test.** `test_a_run_with_live_changes_is_kept_under_another_releases_name` in `tests/system/test_sweep_programs.py`.
+**Test.** `test_a_run_with_live_changes_is_kept_under_another_releases_name` in `tests/system/test_sweep_truth.py`.
 
 **Since then** [one rule](a-sweep-is-told.md) has replaced this mend, and its tests stand for those above.

@@ -273,6 +273,7 @@ void CsvReader::check_width(size_t width, bool has_line_end) {
 }
 
 void CsvReader::check_for_total() {
+  if (!std::exchange(has_row_above_, true)) return;
   total_line_ = is_among(fields_[0], kTotals) ? row_line_ : 0;
   for (size_t place = 0; place < field_count_; ++place) {
     if (fields_[place].empty()) continue;

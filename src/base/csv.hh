@@ -138,6 +138,7 @@ class CsvReader {
   bool whole_cell_has_decimals_ = false;  // A spreadsheet leaves a cell such as "48.2,9.3" as it was.
   size_t total_line_ = 0;                 // The latest row's, if that is labelled as a spreadsheet's total.
   size_t sure_total_line_ = 0;            // Of any row whose label can mean nothing else.
+  bool has_row_above_ = false;
   std::string short_row_;  // The message about the first row whose cells may be cut or shifted.
   std::vector<std::string> short_lines_;  // Of rows that end before a column that is read.
   std::vector<std::string> hash_lines_;   // Of rows that start with # and have every column.

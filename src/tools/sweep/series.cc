@@ -50,7 +50,7 @@ void Series::add(double value, std::string_view unit) {
   ++numbers_;
 }
 
-bool Series::add_text(std::string_view text, const NumberReader& read) {
+void Series::add_text(std::string_view text, const NumberReader& read) {
   text = trimmed(text);
   const size_t last_digit = text.find_last_of("0123456789");
   const size_t end =
@@ -61,14 +61,11 @@ bool Series::add_text(std::string_view text, const NumberReader& read) {
                        (text[end] == ' ' && unit.find(' ') == unit.npos);
   if (const std::optional<double> number = is_unit ? read(text.substr(0, end)) : std::nullopt) {
     add(*number, unit);
-    return true;
-  }
-  if (is_missing_value(text)) {
+  } else if (is_missing_value(text)) {
     add_gap();
   } else {
     add_word(text);
   }
-  return false;
 }
 
 void Series::add_word(std::string_view text) {

@@ -32,8 +32,8 @@ class Series {
   };
 
   void add(double value, std::string_view unit = {});
-  // A number, with or without a unit; a missing value, which is a gap; or a word. True for a number.
-  bool add_text(std::string_view text, const NumberReader& read = plain_number);
+  // A number, with or without a unit; a missing value, which is a gap; or a word.
+  void add_text(std::string_view text, const NumberReader& read = plain_number);
   void add_word(std::string_view text);
   void add_gap() { ++gaps_; }
 
@@ -41,7 +41,6 @@ class Series {
   size_t words() const { return words_; }
   size_t gaps() const { return gaps_; }
   const std::string& first_word() const { return first_word_; }
-  bool has_only_numbers() const { return numbers_ > 0 && words_ + gaps_ == 0; }
 
   // Of its numbers, in their smallest unit. Nothing if there are none, or their units cannot be converted.
   std::optional<Mean> mean() const;

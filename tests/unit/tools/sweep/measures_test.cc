@@ -348,6 +348,11 @@ TEST_F(Measures, NoTotalOrStatisticIsAveragedWhateverItIsCalled) {
   }
 }
 
+TEST_F(Measures, ASingleRowIsNoTotalOfOthers) {
+  for (const std::string label : {"total", "Average", "Summe"})
+    EXPECT_EQ(numbers_in("t.csv", "of,n\n" + label + ",4\n"), (Numbers{{"a/t.csv|n|", 4}})) << label;
+}
+
 TEST_F(Measures, ANameThatReadsLikeAFailureIsStillAMeasure) {
   for (const std::string line : {"lost_at_handover=3", "failed_to_connect 3", "frames_lost_on_uplink=3",
                                  "lostAtHandover 3", "lost at handover = 3", "last_failed_seq=3"})
