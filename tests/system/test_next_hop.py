@@ -3,7 +3,7 @@
 import shlex
 
 import pytest
-from support.program import FINISHED
+from support.program import DEGRADED, FINISHED
 from support.scenario import scenario
 
 NEXT_HOP = "02:00:00:00:00:02"
@@ -18,6 +18,25 @@ for target in "10.9.9.9", "10.255.255.254":
     link.send(b"\\xff" * 6 + own[:6] + request)
 answer = link.recv(100)
 print(answer[21], answer[22:28].hex(":"), socket.inet_ntoa(answer[28:32]), answer[32:42] == own)
+"""
+# Answers come in order, so all have come once the last question has its own.
+FLOOD = """
+import itertools, select, socket
+def ask(link, number):
+    own = link.getsockname()[4] + number.to_bytes(4, "big")
+    request = bytes.fromhex("0806 0001 0800 0604 0001") + own + bytes(6) + socket.inet_aton("10.255.255.254")
+    link.send(b"\\xff" * 6 + own[:6] + request)
+    return own
+link = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+link.bind(("eth0", 0x806))
+for _ in range(200_000):
+    ask(link, 0)
+for number in itertools.count(1):
+    own = ask(link, number)
+    while select.select([link], [], [], 0.1)[0]:
+        if link.recv(100)[32:42] == own:
+            print(200_000 + number - int(open("/sys/class/net/eth0/statistics/rx_packets").read()))
+            raise SystemExit
 """
 # Prints the TTL in each router's quote, and whether an IPv4 quote's checksum is right.
 TRACE = """
@@ -42,6 +61,13 @@ def test_a_program_that_asks_for_the_next_hop_is_answered_and_loses_nothing(any_
     result = run_on_london(any_user, f"python3 -S -c {shlex.quote(ASK)}")
     assert result.app_output("app") == f"2 {NEXT_HOP} 10.255.255.254 True\n"
     assert [row["detail"] for row in result.packets] == ["no_route"]
+
+
+@pytest.mark.alone  # Questions outrun their answers only on four cores or more.
+def test_each_question_of_a_flood_has_an_answer_or_a_row(skein):
+    app = {"name": "app", "on": "london", "command": f"python3 -S -c {shlex.quote(FLOOD)}"}
+    result = skein.run(scenario(duration="4 s", apps=[app]), expect=(*FINISHED, DEGRADED))
+    assert len(result.packets) == int(result.app_output("app"))
 
 
 @pytest.mark.parametrize("version, next_hop", [(4, "10.255.255.254"), (6, "fe80::1")])

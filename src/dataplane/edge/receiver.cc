@@ -92,14 +92,16 @@ void Receiver::read_ring(uint64_t most, RunTime since) {
 
 void Receiver::enter(const RingReader::TimedFrame& timed) {
   const PacketRing::Frame& frame = timed.frame;
-  if (std::string answer = next_hops_answer(frame.ethernet); !answer.empty())
-    return transmitter_of(frame.station).post_answer(frame.station, std::move(answer));
-
   const EndpointId endpoint = setup_.stations.endpoint_at(frame.station);
+  const NodeId from = setup_.network.endpoint_node(endpoint);
+  // A question that gets no answer is lost as any other frame for the next hop is.
+  if (std::string answer = next_hops_answer(frame.ethernet);
+      !answer.empty() && transmitter_of(frame.station).post_answer(from, std::move(answer)))
+    return;
+
   if (setup_.pcap != nullptr && !frame.packet.empty())
     setup_.pcap->capture(endpoint, timed.sent, frame.packet);
 
-  const NodeId from = setup_.network.endpoint_node(endpoint);
   const auto admit = [&](std::string_view bytes, size_t size) {
     Entry entry = describe_entry(setup_.network, from, bytes, size, timed.sent);
     entry.lag = timed.lag;

@@ -55,10 +55,12 @@ void Transmitter::post(RealHandle packet) noexcept {
     setup_.accounts.drop(*refused, Fate::kHostLost);
 }
 
-void Transmitter::post_answer(uint32_t station, std::string frame) {
+bool Transmitter::post_answer(NodeId asker, std::string frame) {
   const std::lock_guard lock{answers_mutex_};
-  if (answers_.size() < kMostAnswers) answers_.emplace_back(station, std::move(frame));
+  if (answers_.size() >= kMostAnswers) return false;
+  answers_.emplace_back(asker, std::move(frame));
   has_answers_ = true;
+  return true;
 }
 
 void Transmitter::finish() {
@@ -102,12 +104,18 @@ void Transmitter::send_answers() {
   const auto answers = std::exchange(answers_, {});
   has_answers_ = false;
   lock.unlock();
-  for (const auto& [station, frame] : answers) {
+  for (const auto& [asker, frame] : answers) {
+    const uint32_t station = setup_.stations.station_of(asker);
     const size_t place = share_.place_of(station);
     const PacketSender& sender = destinations_[place].sender;
     const auto system_now = std::chrono::system_clock::now();
     const RunTime now = setup_.clock.now();
-    if (!sender.send_frame(station, frame)) continue;
+    if (!sender.send_frame(station, frame)) {
+      destinations_[place].next_look = RunTime::min();
+      if (refusal_by_interface(place, frame.size(), now) == Detail::kNone)
+        setup_.accounts.turn_away({.from = asker, .sent = now});
+      continue;
+    }
     const RunTime written = time_handed_over(sender, now, system_now);
     await_taking(place, {0, PacketSender::kLeastOverhead + frame.size(), written, written});
   }

@@ -39,8 +39,9 @@ class Transmitter final : public Task {
 
   // Any thread. The packet is due at packet->time.
   void post(RealHandle packet) noexcept;
-  // Any thread. A frame of the next hop's own, which is due at once and is no packet of the run.
-  void post_answer(uint32_t station, std::string frame);
+  // Any thread. A frame of the next hop's own, which is due at once and is no packet of the run. False if too
+  // many wait.
+  [[nodiscard]] bool post_answer(NodeId asker, std::string frame);
   // What is held, or posted later, is host_lost.
   void finish();
 
@@ -90,7 +91,7 @@ class Transmitter final : public Task {
   const Nanos look_every_;
   RealQueue posted_;
   BriefMutex answers_mutex_;
-  std::vector<std::pair<uint32_t, std::string>> answers_;  // Each with its station.
+  std::vector<std::pair<NodeId, std::string>> answers_;  // Each with its endpoint.
   std::atomic<bool> has_answers_{false};
   alignas(64) std::deque<Destination> destinations_;
   TimerTree timers_;
