@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from support.program import FINISHED
-from support.scenario import scenario
+from support.scenario import scenario, to_toml
 
 AS_ORDINARY_USER = ["unshare", "--map-user=1000", "--map-group=1000"]
 
@@ -49,7 +49,7 @@ def test_a_run_sees_the_users_files_and_its_own_changes_only(any_user, jobs):
 def test_what_a_run_leaves_in_the_scenarios_folder_is_in_its_result(any_user):
     give(any_user, "read", "input\n")
     gone = give(any_user, "build/stale", "old\n")
-    command = "rm -r build && mkdir build && cat read >build/new && echo x >$(mktemp) && ls build"
+    command = "rm -r build && mkdir build && cat read >build/new && : >>read && rm $(mktemp) && ls build"
     [apps] = sweep(any_user, command, seeds="1")
     assert (apps / "app.out").read_text() == "new\n" and gone.exists()
     kept = {
@@ -58,16 +58,62 @@ def test_what_a_run_leaves_in_the_scenarios_folder_is_in_its_result(any_user):
     assert kept == {"scratch@0/build/new": "input\n"}
 
 
+def test_what_a_run_leaves_in_the_temporary_folders_is_in_its_result(any_user):
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as others:  # For `nobody`, it is root's.
+        os.chmod(others, 0o1777)
+        names = [f"/tmp/skein-test-{os.getpid()}", f"{others}/result"]
+        runs = sweep(any_user, f"echo $SKEIN_SEED | tee {' '.join(names)}")
+    for seed, apps in zip("12", runs, strict=True):
+        assert [Path(f"{apps}/scratch@0+tmp{name}").read_text() for name in names] == [f"{seed}\n"] * 2
+
+
 def test_a_run_may_write_in_a_folder_that_the_user_shares_with_others(any_user):
     (any_user.folder / "lab/out").mkdir(parents=True)  # For `nobody`, all of these are root's.
     for name in "lab", "lab/out":
         (any_user.folder / name).chmod(0o777)
+    for number in range(10_000):
+        (any_user.folder / f"lab/{number}").symlink_to("old")
+    (any_user.folder / "lab/out/deep").mkdir()
+    (any_user.folder / "lab/out/deep").chmod(0o777)
     old = any_user.folder / "lab/old"
     old.write_text("old\n")
     old.chmod(0o666)
-    [apps] = sweep(any_user, "echo new | tee -a lab/old >lab/out/file", seeds="1")
+    [apps] = sweep(any_user, "echo new | tee -a lab/old >lab/out/deep/file", seeds="1")
     assert (apps / "scratch@0/lab/old").read_text() == "old\nnew\n" and old.read_text() == "old\n"
-    assert (apps / "scratch@0/lab/out/file").read_text() == "new\n"
+    assert (apps / "scratch@0/lab/out/deep/file").read_text() == "new\n"
+
+
+def large_file(path, size):
+    with path.open("w") as file:
+        file.truncate(size)
+    path.chmod(0o666)
+
+
+def test_a_run_replaces_a_large_file_of_another_user_and_keeps_no_copy_of_the_rest(any_user):
+    large_file(any_user.folder / "capture", 65 << 20)
+    large_file(any_user.folder / "input", 10)
+    [apps] = sweep(any_user, "echo new >capture; wc -c <capture", seeds="1")
+    assert (apps / "app.out").read_text() == "4\n"
+    assert [path.name for path in apps.glob("scratch*/*")] == ["capture"]
+
+
+def test_a_large_file_beside_a_mount_is_replaced_or_the_sweep_says_why_not(skein):
+    (skein.folder / "mounted").mkdir()
+    in_own_mounts(skein, "mount -t tmpfs none mounted")
+    skein.prefix += AS_ORDINARY_USER
+    capture = skein.folder / "capture"
+    large_file(capture, 5 << 20)
+    file = skein.write(
+        scenario(
+            duration="2 s", apps=[{"name": "app", "on": "london", "command": "echo >capture; wc -c <capture"}]
+        )
+    )
+    options = "--seeds", 1, "--ignore", "capture", "--out"
+    skein("sweep", file, *options, "study", expect=FINISHED)
+    assert [path.read_text() for path in skein.folder.glob("study/runs/*/apps/app.out")] == ["1\n"]
+    large_file(capture, 2 << 30)
+    refused = skein("sweep", file, *options, "second", expect=None)
+    assert refused.status not in FINISHED and f"its own copy of {capture}" in refused.output
 
 
 def test_the_users_files_and_sockets_in_the_temporary_folders_stay_in_reach(skein):
@@ -106,6 +152,19 @@ def test_a_store_that_can_hold_no_layer_leaves_them_to_memory(skein):
     )
     runs = sweep(skein, "echo $SKEIN_SEED >>log", "--jobs", 1)
     assert [(apps / "scratch@0/log").read_text() for apps in runs] == ["1\n", "2\n"]
+
+
+def test_a_host_that_lacks_the_scenarios_folder_gives_each_run_an_empty_one(skein, local_cluster):
+    apps = [{"name": "app", "on": "london", "command": "ls; echo $SKEIN_SEED >>log; cat log"}]
+    file = skein.folder / "laptop/work/scenario.toml"
+    file.parent.mkdir(parents=True)
+    file.write_text(to_toml(scenario(duration="2 s", apps=apps)))
+    in_own_mounts(skein, "mount -t tmpfs none laptop")
+    cluster = local_cluster(1)
+    skein.prefix = []
+    skein("sweep", file, "--seeds", "1-2", "--out", "study", *cluster.options, expect=FINISHED)
+    for seed, apps in zip("12", sorted(skein.folder.glob("study/runs/*/apps")), strict=True):
+        assert (apps / "app.out").read_text() == (apps / "scratch@0/log").read_text() == f"{seed}\n"
 
 
 def test_a_single_run_still_writes_to_the_scenarios_folder(skein):

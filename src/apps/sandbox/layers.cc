@@ -9,17 +9,19 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "apps/sandbox/mount_calls.hh"
 #include "base/files.hh"
 #include "base/long_path.hh"
+#include "base/temporary_folder.hh"
 
 namespace skein {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uintmax_t kLargestCopy = 4 << 20, kLeastRoom = 16 << 20;
+constexpr uintmax_t kSmallFile = 4 << 20, kMostCopied = 1 << 30, kLeastRoom = 16 << 20;
 
 // A user namespace may not drop the flags that the machine's mount has. statvfs gives them mount's numbers.
 void bind_read_only(const fs::path& from, const fs::path& to) {
@@ -31,27 +33,40 @@ void bind_read_only(const fs::path& from, const fs::path& to) {
              fmt::format("make {} read-only", to.string()));
 }
 
-// False, with no copy left, if it cannot be read or there is no room.
-bool copy_with_time(const fs::path& file, const fs::path& copy) {
-  std::error_code error;
-  if (!fs::copy_file(file, copy, error)) {
-    fs::remove(copy, error);
-    return false;
+bool is_writable(const fs::path& file) { return access(file.c_str(), W_OK) == 0; }
+
+// Any other is mounted read-only. A small one is copied even so, since it can then be removed or replaced.
+bool is_worth_a_copy(const fs::path& file) {
+  std::error_code gone;
+  return access(file.c_str(), R_OK) == 0 && (is_writable(file) || fs::file_size(file, gone) <= kSmallFile);
+}
+
+// Makes the folders on the way to `name`, and that one, with their originals' modes.
+void copy_folders(const fs::path& from, const fs::path& to, const fs::path& name) {
+  fs::path done;
+  for (const fs::path& step : name) {
+    done /= step;
+    if (std::error_code gone; fs::create_directory(to / done, from / done, gone)) unprotect_folder(to / done);
   }
-  fs::last_write_time(copy, fs::last_write_time(file, error), error);
-  return true;
+}
+
+[[noreturn]] void refuse_to_copy(const fs::path& file, std::string_view cause) {
+  throw std::runtime_error(fmt::format(
+      "without root, each run of a sweep needs its own copy of {}, which cannot be made: {}. Make it "
+      "read-only, or move it elsewhere and link to it: see Scratch files in docs/sweep.md",
+      file.string(), cause));
 }
 
 class Overlays {
  public:
-  explicit Overlays(const ScratchSpec& spec) : mounts_(mount_places()), layers_(hold_place(spec.layers)) {
+  explicit Overlays(const ScratchSpec& spec)
+      : mounts_(mount_places()), foreign_(spec.foreign), layers_(hold_place(spec.layers)) {
     // NFS cannot hold a layer, and nor can a container's own overlay or a full disk.
     if (!can_hold_layers()) {
       for (const fs::directory_entry& entry : fs::directory_iterator{spec.layers}) fs::remove_all(entry);
       mount_new("tmpfs", spec.layers, 0, "mode=700");
       layers_ = hold_place(spec.layers);
     }
-    if (!spec.foreign.empty()) make_stand_ins(spec.foreign);
     for (const std::string& folder : spec.folders) plan(folder, Use::kNeedsLayer);
     for (const std::string& place : spec.shared) {
       const auto holds_it = [&](const std::string& folder) { return is_at_or_below(place, folder); };
@@ -93,8 +108,8 @@ class Overlays {
     if (original.use == Use::kNeedsLayer) {
       throw std::runtime_error(fmt::format(
           "a sweep gives each run its own changes to {}, but the kernel mounts no overlay there: {}. That "
-          "needs "
-          "the module `overlay`, Linux 5.11 or later, and a file system that tells upper case from lower",
+          "needs the module `overlay`, Linux 5.11 or later, and a file system that tells upper case from "
+          "lower",
           place.string(), refusal_.message()));
     }
     if (fs::exists(place, gone)) bind_read_only(held, place);
@@ -128,8 +143,8 @@ class Overlays {
       const fs::file_status kind = fs::symlink_status(entry, error);
       if (fs::is_symlink(kind)) {
         fs::copy_symlink(entry, copy / name, error);
-      } else if (!fs::is_regular_file(kind) || fs::file_size(entry, error) > kLargestCopy ||
-                 !copy_with_time(entry, copy / name)) {
+      } else if (!fs::is_regular_file(kind) || !is_worth_a_copy(entry) ||
+                 !copy_file(entry, copy / name, place / name)) {
         fs::is_directory(kind) ? void(fs::create_directory(copy / name)) : write_file(copy / name, "");
         plan_below(held, place, name);
       }
@@ -137,23 +152,36 @@ class Overlays {
     return copy;
   }
 
-  // The user's own copies, which lie between the originals and the layer. They have a file system to
-  // themselves, since one lower folder of an overlay may not be inside another.
-  void make_stand_ins(const std::vector<std::string>& foreign) {
-    stand_ins_ = new_folder();
-    mount_new("tmpfs", stand_ins_, 0, "mode=700");
-    for (const std::string& original : foreign) {
-      const fs::path copy = stand_ins_ / fs::path{original}.relative_path();
+  // Those below a place that is still to be covered are left to that place's layer.
+  void copy_foreign(const fs::path& original, const fs::path& written, const fs::path& place) {
+    for (const fs::path entry : foreign_) {
+      if (entry == place || !is_at_or_below(entry, place)) continue;
+      fs::path cover = entry;
+      while (cover != place && !planned_.contains(cover)) cover = cover.parent_path();
+      if (cover != place) continue;
+      const fs::path name = entry.lexically_relative(place);
       std::error_code gone;
-      const bool is_folder = fs::is_directory(original, gone);
-      fs::create_directories(is_folder ? copy : copy.parent_path());
-      if (!is_folder) copy_with_time(original, copy);
+      const bool is_folder = fs::is_directory(original / name, gone);
+      copy_folders(original, written, is_folder ? name : name.parent_path());
+      if (!is_folder) copy_file(original / name, written / name, entry);
     }
   }
 
-  FileDescriptor stand_ins_for(const fs::path& place) const {
-    const fs::path folder = stand_ins_ / place.relative_path();
-    return !stand_ins_.empty() && fs::exists(folder) ? hold_place(folder) : FileDescriptor{};
+  // False if it has gone. Leaving one out would not do: after a refused write, a script reads the old file.
+  bool copy_file(const fs::path& file, const fs::path& copy, const fs::path& known_as) {
+    std::error_code error;
+    const uintmax_t bytes = fs::file_size(file, error);
+    if (error) return false;
+    if (copied_.insert(known_as).second) copied_bytes_ += bytes;
+    if (bytes > largest_.first) largest_ = {bytes, known_as};
+    if (copied_bytes_ > kMostCopied) refuse_to_copy(largest_.second, "the copies would take over 1 GiB");
+    if (fs::copy_file(file, copy, error)) {
+      if (is_writable(file)) fs::permissions(copy, fs::perms::owner_write, fs::perm_options::add);
+      fs::last_write_time(copy, fs::last_write_time(file, error), error);
+      return true;
+    }
+    if (error != std::errc::no_such_file_or_directory) refuse_to_copy(known_as, error.message());
+    return false;
   }
 
   fs::path new_folder() {
@@ -179,12 +207,11 @@ class Overlays {
   // Only the machine's root may set trusted attributes, which let a folder that was there be renamed.
   bool mount_overlay(const fs::path& original, const fs::path& lower, const fs::path& place) {
     const fs::path layer = new_layer(original);  // Even a mount that fails spoils its layer.
-    const FileDescriptor stand_ins = stand_ins_for(place);
-    const std::string lowers = (stand_ins ? path_of_held(stand_ins).string() + ':' : "") + lower.string();
+    copy_foreign(original, layer / "written", place);
     const bool is_trusted = setxattr(layer.c_str(), "trusted.skein", "", 0, 0) == 0;
     const std::string options =
         fmt::format("lowerdir={0},upperdir={1}/written,workdir={1}/work,volatile,index=off,metacopy=off,{2}",
-                    lowers, layer.string(), is_trusted ? "redirect_dir=on" : "userxattr");
+                    lower.string(), layer.string(), is_trusted ? "redirect_dir=on" : "userxattr");
     if (mount("overlay", place.c_str(), "overlay", 0, options.c_str()) < 0) {
       refusal_ = {errno, std::generic_category()};
       return false;
@@ -202,10 +229,13 @@ class Overlays {
   }
 
   const std::vector<fs::path> mounts_;
+  const std::vector<std::string>& foreign_;
   FileDescriptor layers_;
-  fs::path stand_ins_;                    // Has them under their whole paths, if there are any.
   std::map<fs::path, Original> planned_;  // A folder comes before what is in it.
   unsigned count_ = 0;
+  std::set<fs::path> copied_;  // A file is copied again if its first mount is refused.
+  uintmax_t copied_bytes_ = 0;
+  std::pair<uintmax_t, fs::path> largest_;
   std::error_code refusal_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <set>
 
 #include "apps/sandbox/capabilities.hh"
 #include "apps/sandbox/layers.hh"
@@ -34,40 +35,54 @@ std::vector<std::string> sockets_in_use() {
   return paths;
 }
 
-// The folder may be of any size, and scratch files are seldom deep in it. So the shallowest come first.
-std::vector<std::string> foreign_entries_in(const fs::path& top) {
+// Such as a result or a sweep, which grows with every run.
+bool is_skeins_output(const std::vector<fs::path>& entries) {
+  return std::ranges::any_of(
+      entries, [](const fs::path& entry) { return entry.filename().native().starts_with(".skein."); });
+}
+
+// A home folder may be of any size, and is almost all the user's own. So only its shallowest entries are
+// looked at, but a group's folder is looked at whole. What others leave in a temporary folder is left out.
+void list_foreign(const fs::path& top, bool is_temporary, std::set<std::string>& foreign) {
   constexpr size_t kMostLooks = 10'000;
-  constexpr off_t kMostBytes = 64 << 20;
-  std::vector<std::string> foreign;
   std::vector<fs::path> entries = {top};
-  off_t bytes = 0;
-  for (size_t at = 0; at < std::min(entries.size(), kMostLooks); ++at) {
+  for (size_t at = 0; at < entries.size(); ++at) {
     const fs::path entry = entries[at];
     struct stat status {};
     if (lstat(entry.c_str(), &status) < 0) continue;
-    const bool is_foreign = status.st_uid != geteuid() || status.st_gid != getegid();
-    if (S_ISDIR(status.st_mode)) {
-      if (is_foreign) foreign.push_back(entry);
+    const bool is_others = status.st_uid != geteuid(), is_foreign = is_others || status.st_gid != getegid();
+    const auto allows = [&](int use) { return access(entry.c_str(), use) == 0; };
+    if (S_ISDIR(status.st_mode) && allows(X_OK)) {
+      if (is_foreign) foreign.insert(entry);
+      const bool is_groups = !is_temporary && is_foreign && allows(W_OK);
+      if (entries.size() >= kMostLooks && !is_groups) continue;
       std::error_code hidden;
-      if (entries.size() < kMostLooks)
-        std::ranges::move(paths_in(entry, hidden), std::back_inserter(entries));
-    } else if (is_foreign && S_ISREG(status.st_mode) && access(entry.c_str(), R_OK | W_OK) == 0 &&
-               bytes + status.st_size <= kMostBytes) {
-      bytes += status.st_size;
-      foreign.push_back(entry);
+      std::vector<fs::path> inside = paths_in(entry, hidden);
+      if (entry == top || !is_skeins_output(inside)) std::ranges::move(inside, std::back_inserter(entries));
+    } else if (is_foreign && S_ISREG(status.st_mode) && !(is_temporary && is_others) && allows(R_OK | W_OK)) {
+      foreign.insert(entry);
     }
   }
-  return foreign;
 }
 
-void move_written(const fs::path& from, const fs::path& to, std::error_code& first_error) {
+// A layer also has the files that were copied in case of a change, or were only opened for one.
+bool is_unchanged(const fs::path& file, const fs::path& original) {
+  struct stat now {
+  }, before{};
+  return lstat(file.c_str(), &now) == 0 && lstat(original.c_str(), &before) == 0 &&
+         now.st_size == before.st_size && now.st_mtim.tv_sec == before.st_mtim.tv_sec &&
+         now.st_mtim.tv_nsec == before.st_mtim.tv_nsec;
+}
+
+void move_written(const fs::path& from, const fs::path& original, const fs::path& to,
+                  std::error_code& first_error) {
   std::error_code error;
   const fs::file_status kind = fs::symlink_status(from, error);
   if (fs::is_directory(kind)) {
     unprotect_folder(from);
     for (const fs::path& entry : paths_in(from, error))
-      move_written(entry, to / entry.filename(), first_error);
-  } else if (fs::is_regular_file(kind) || fs::is_symlink(kind)) {
+      move_written(entry, original / entry.filename(), to / entry.filename(), first_error);
+  } else if ((fs::is_regular_file(kind) || fs::is_symlink(kind)) && !is_unchanged(from, original)) {
     fs::create_directories(to.parent_path(), error);
     if (!error) fs::rename(from, to, error);
     if (error == std::errc::cross_device_link) fs::copy(from, to, fs::copy_options::copy_symlinks, error);
@@ -87,12 +102,16 @@ Scratch::Scratch(const fs::path& working_folder, const fs::path& out_folder, con
   spec_ = {.folders = {working_folder_},
            .shared = sockets_in_use(),
            .layers = made_folder(room_.path() / "layers")};
-  if (!can_administer_namespaces()) spec_.foreign = foreign_entries_in(working_folder_);
   spec_.shared.push_back(fs::canonical(out_folder));
   for (const fs::path& folder : {fs::path{"/tmp"}, fs::path{"/var/tmp"}, temporary}) {
     if (folder.is_absolute() && folder.has_relative_path() && fs::is_directory(folder, absent))
       spec_.folders.push_back(fs::canonical(folder));
   }
+  if (can_administer_namespaces()) return;
+  std::set<std::string> foreign;
+  for (const std::string& folder : std::set(spec_.folders.begin(), spec_.folders.end()))
+    list_foreign(folder, folder != working_folder_, foreign);
+  spec_.foreign.assign(foreign.begin(), foreign.end());
 }
 
 // Only the layers' own path lets a file be renamed, and it is empty if they are in memory.
@@ -100,10 +119,10 @@ std::error_code Scratch::keep(const FileDescriptor& layers, const fs::path& plac
   std::error_code first_error;
   for (const Layer& layer :
        layers_in(fs::is_empty(spec_.layers) ? path_of_held(layers) : fs::path{spec_.layers})) {
-    if (is_at_or_below(layer.place, working_folder_)) {
-      move_written(layer.written,
-                   (place / layer.place.lexically_relative(working_folder_)).lexically_normal(), first_error);
-    }
+    const fs::path to = is_at_or_below(layer.place, working_folder_)
+                            ? place / layer.place.lexically_relative(working_folder_)
+                            : fs::path{place}.concat("+tmp") / layer.place.relative_path();
+    move_written(layer.written, layer.place, to.lexically_normal(), first_error);
   }
   return first_error;
 } catch (const std::system_error& error) {

@@ -20,8 +20,9 @@ class Scratch {
   // The one that was asked for, or an empty one if this machine lacks that.
   const std::filesystem::path& working_folder() const { return working_folder_; }
 
-  // Moves the files that were made or changed in the working folder to `place`, which is made only if there
-  // are any. Call it once the applications have gone. Returns the first error, having moved all that it can.
+  // Moves the files that were made or changed in the working folder to `place`, and those in the temporary
+  // folders to PLACE+tmp, under their whole paths. Each is made only if there are any. Call it once the
+  // applications have gone. Returns the first error, having moved all that it can.
   std::error_code keep(const FileDescriptor& layers, const std::filesystem::path& place) const;
 
  private:

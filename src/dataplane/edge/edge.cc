@@ -87,7 +87,7 @@ struct Edge::Parts {
     require_open_files(setup.network.scenario(), setup.placement, setup.host);
     setup.pool.prepare_for(usual_in_flight(setup.network.scenario()));
     std::filesystem::create_directories(setup.apps_folder);
-    if (setup.own_scratch)
+    if (setup.own_scratch && !setup.network.scenario().apps.empty())
       scratch.emplace(setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment));
     sandbox = std::make_unique<Sandbox>(describe_sandbox(setup, stations, share_count, scratch));
     applications.emplace(
