@@ -16,14 +16,17 @@ Only the overlay was built. Where the kernel refuses one, the run fails with the
 The two arms now give 53.9 and 373.9 ms side by side, as they do one at a time.
 
 **What becomes of the files.** Discarding them all would silently lose the output of a sweep that writes `result-$SKEIN_SEED.txt` beside its scenario, which 0.4.0 allowed.
-So the files that a run leaves in the scenario's folder move to its result, as `apps/scratch@HOST/`. Those in the temporary folders are discarded.
+So the files that a run leaves in the scenario's folder move to its result, as `apps/scratch@HOST/`.
+Those in the temporary folders were at first discarded. A second check by a model wrote `/tmp/result-$SKEIN_SEED`, as 0.4.0 allowed, and the sweep lost it and said `valid`.
+They now go to `apps/scratch@HOST+tmp/`. We weighed a limit on their size with a list of the rest, but any limit loses somebody's capture. The price is that a download left in `/tmp` is stored with every run.
+A file whose size and time are still its original's is not kept, since opening a database for writing copies it whole.
 
 ## What an overlay does not do by itself
 
 | limit | answer |
 |---|---|
 | It hides mounts below its folder, and a user namespace may not use such a folder at all | Each mount gets its own overlay. Without root, the parent's lies on a copy of its top level, and each subfolder gets one too |
-| A user namespace cannot copy a file or folder whose owner or group it does not know, as in a lab's shared folder | The user's own copies lie between the original and the layer: up to 64 MiB, from the shallowest 10,000 entries |
+| A user namespace cannot copy a file or folder whose owner or group it does not know, as in a lab's shared folder | The user's own copies are put in the layer beforehand. Past 1 GiB the run is refused |
 | No connection reaches a Unix socket through it | Sockets that `/proc/net/unix` lists are mounted through |
 | NFS, a container's own overlay and a full disk cannot hold a layer | A trial mount decides, and the layers then go to memory |
 | Unmounting syncs the layer's whole disk | `volatile`. The price is that `fsync` of a scratch file does nothing |
@@ -31,6 +34,14 @@ So the files that a run leaves in the scenario's folder move to its result, as `
 **What failed.** We tried the second mount on the layer that a refused first one had used. The kernel refused that too, since even a failed `volatile` mount marks its work folder. Each attempt now has a new layer.
 At first only folders of another group got copies, since a refused write seemed loud enough. But in `ping > old.txt; awk ... old.txt` the shell goes on, and the run reports the old figure.
 And a host with a full disk failed while it made its layers, with advice about user namespaces; an existing fault test caught that.
+
+The first limits brought that same fault back: copies stopped at 64 MiB and 10,000 entries, and a file of over 4 MiB beside a mount was read-only. An old capture is just such a file.
+Now every writable one is copied, or the run is refused. The copies moved from a lower layer in memory to the upper one on disk, which also took less code.
+A group's folder of 50,000 files costs each run about 11 s on a crowded machine. Results in it are passed over, or each run would copy those before it.
+The user's own folders are still searched only to 10,000 entries, since a home folder on NFS would take minutes for each run.
+
+**Tried by that check, as root and as `nobody`.** Python's `multiprocessing`, SQLite with WAL, `git commit` and `git gc`, bubblewrap and Chromium work. As root, so did `skein exec` and a host that lacks the scenario's folder.
+A store that filled during a run made it `degraded`. `rename(2)` from `/tmp` to the scenario's folder fails with `EXDEV`, and the kernel remembers that a name was missing; the manual lists both.
 
 **Not taken.** Covering the home folder or the scenario's parent. A path that leads out of the scenario's folder is how runs share a cache on purpose.
 Two hosts of one run have separate layers even on one machine, since the kernel does not let two overlays share one.
