@@ -4,18 +4,19 @@ import platform
 import subprocess
 
 import pytest
-from support.program import FINISHED
+from support.program import BAD_INPUT, FINISHED
 from support.scenario import scenario
 from support.tcp import ALLOWED, BARRED, DEFAULT, LOADED
 from test_standard_streams import wait_for_files
 
 SYSCTL = "net.ipv4.tcp_allowed_congestion_control"
 COMMON = """
-import os, signal, socket, subprocess, sys, threading, time
+import contextlib, os, signal, socket, subprocess, sys, threading, time
 def tcp(family, choice):
     made = socket.socket(family)
     if choice:
-        made.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, choice.encode())
+        with contextlib.suppress(FileNotFoundError):
+            made.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, choice.encode())
     return made
 def algorithm(peer):
     return peer.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\\0").decode()
@@ -36,9 +37,9 @@ open("listening", "w")
 CLIENT = """
 while not os.path.exists("listening"):
     time.sleep(0.05)
-for family, address in (socket.AF_INET, "10.0.0.2"), (socket.AF_INET6, "fd00::2"):
-    for port, choice in (2, sys.argv[1]), (1, None):
-        peer = tcp(family, choice)
+for address in "10.0.0.2", "fd00::2", "::ffff:10.0.0.2":
+    for port, choice in (2, sys.argv[1]), (1, None), (2, "imaginary"):
+        peer = tcp(socket.AF_INET6 if ":" in address else socket.AF_INET, choice)
         peer.connect((address, port))
         print(algorithm(peer), peer.recv(16).decode())
 """
@@ -102,7 +103,8 @@ def warnings_of_tcp(result):
 def test_a_choice_before_connecting_or_listening_holds_for_that_socket_alone(any_user, usual):
     choice = other_than(usual)
     result = run_programs(any_user, choice, CLIENT, endpoint={"congestion_control": usual})
-    assert result.app_output("client").splitlines() == [f"{choice} {usual}", f"{usual} {choice}"] * 2
+    each_way = [f"{choice} {usual}", f"{usual} {choice}", f"{usual} {usual}"]
+    assert result.app_output("client").splitlines() == each_way * 3
     assert warnings_of_tcp(result) == []
 
 
@@ -113,7 +115,7 @@ def test_neither_routes_nor_signals_nor_threads_change_the_algorithm(any_user):
 
 def test_the_default_is_cubic_or_the_result_says_why_not(any_user):
     result = run_programs(any_user, DEFAULT, CLIENT)
-    assert result.app_output("client").split() == [DEFAULT] * 8
+    assert result.app_output("client").split() == [DEFAULT] * 18
     (host,) = result.summary["hosts"]
     assert (host["kernel"], host["congestion_control"]) == (platform.release(), [DEFAULT])
     assert [f"TCP was {DEFAULT}" in each for each in warnings_of_tcp(result)] == [True] * (DEFAULT != "cubic")
@@ -124,6 +126,17 @@ def test_an_algorithm_that_the_machine_does_not_allow_is_refused_with_the_remedy
     run = any_user.start_run(scenario(endpoint={"congestion_control": BARRED[0]})).wait()
     assert run.status not in FINISHED
     assert f'sysctl {SYSCTL}="{" ".join([*ALLOWED, BARRED[0]])}"' in run.stderr
+    assert f"iperf3 -C {BARRED[0]}" in run.stderr
+
+
+@needs_a_barred_one
+def test_check_refuses_it_too_unless_the_run_is_offline(skein):
+    file = skein.write(scenario())
+    setting = "endpoint.congestion_control="
+    refusal = skein("check", file, "--set", setting + BARRED[0], expect=BAD_INPUT).stderr
+    assert f'sysctl {SYSCTL}="{" ".join([*ALLOWED, BARRED[0]])}"' in refusal
+    skein("check", file, "--set", setting + BARRED[0], "--offline")
+    skein("check", file, "--set", setting + ALLOWED[0])
 
 
 # Gives the answer that an ordinary user gets where the sysctl lacks reno.

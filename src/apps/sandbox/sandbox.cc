@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "apps/sandbox/channel.hh"
+#include "apps/sandbox/congestion_control.hh"
 #include "apps/sandbox/mounts.hh"
 #include "apps/sandbox/netlink.hh"
 #include "apps/sandbox/stations.hh"

@@ -9,11 +9,11 @@
 
 #include <filesystem>
 
+#include "apps/sandbox/congestion_control.hh"
 #include "apps/sandbox/identity.hh"
 #include "apps/sandbox/segmentation.hh"
 #include "apps/sandbox/steering.hh"
 #include "base/files.hh"
-#include "base/text.hh"
 
 namespace skein {
 namespace {
@@ -45,33 +45,6 @@ void set_station_options() {
   set_option("ipv6/conf/default/accept_ra", "0");
 }
 
-// A namespace starts with the machine's default, and may change to an algorithm that the machine allows to
-// everyone. A route could name any other, but would overrule programs: see journal/congestion-control.md.
-void choose_congestion_control(Station& station) {
-  constexpr std::string_view kOption = "ipv4/tcp_congestion_control";
-  const bool is_named = !station.congestion_control.empty();
-  const std::string wanted = is_named ? station.congestion_control : std::string{kDefaultCongestionControl};
-  station.congestion_control = trimmed(read_file(option_file(kOption)));
-  if (station.congestion_control == wanted) return;
-  try {
-    set_option(kOption, wanted);
-    station.congestion_control = wanted;
-  } catch (const std::system_error& error) {
-    if (!is_named) return;
-    const std::string refusal =
-        fmt::format(R"({} asks for congestion_control "{}")", station.host_name, wanted);
-    if (error.code() != std::errc::operation_not_permitted) {
-      throw std::runtime_error(fmt::format(
-          "{}, which this kernel has not loaded; choose another, or run `modprobe tcp_{}` as root", refusal,
-          wanted));
-    }
-    throw std::runtime_error(
-        fmt::format("{}, which this machine does not allow; choose another, or run "
-                    R"(`sysctl net.ipv4.tcp_allowed_congestion_control="{} {}"` as root)",
-                    refusal, trimmed(read_file(option_file("ipv4/tcp_allowed_congestion_control"))), wanted));
-  }
-}
-
 void bring_up_interfaces(const Station& station) {
   Netlink netlink;
   netlink.bring_up(static_cast<int>(if_nametoindex("lo")));
@@ -101,7 +74,7 @@ Station Hub::add_station(const StationSpec& spec, StationSockets& sockets) {
                   own_network(),
                   {open("/proc/thread-self/ns/ipc", O_RDONLY | O_CLOEXEC), "open an IPC namespace"}};
   set_station_options();
-  choose_congestion_control(station);
+  station.congestion_control = choose_congestion_control(spec.host_name, spec.congestion_control);
   station.is_steered = !spec.receiving_core.empty() && steer_new_interfaces(spec.receiving_core.front());
   netlink_.add_veth(fmt::format("{}{}", kHubInterfacePrefix, station.number),
                     kFirstHubInterface + static_cast<int>(station.number), kInterface, station.network.get(),

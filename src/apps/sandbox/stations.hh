@@ -8,9 +8,6 @@
 
 namespace skein {
 
-// For a station that names none, if the machine allows it. Otherwise that station has the machine's own.
-inline constexpr std::string_view kDefaultCongestionControl = "cubic";
-
 struct Station : StationSpec {
   uint32_t number = 0;
   FileDescriptor network, ipc;  // Its namespaces.

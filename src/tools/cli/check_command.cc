@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "apps/sandbox/congestion_control.hh"
+#include "base/errors.hh"
 #include "base/remark.hh"
 #include "cluster/capacity/engine_probe.hh"
 #include "cluster/capacity/preview.hh"
@@ -28,6 +30,13 @@ void ignore_host_names(Scenario& scenario) {
       fmt::join(names, ", "));
 }
 
+void check_congestion_controls(const Scenario& scenario) {
+  for (const Endpoint& endpoint : scenario.endpoints) {
+    if (const auto refusal = foresee_refusal(endpoint.name, endpoint.stack.congestion_control))
+      throw InputError(*refusal);
+  }
+}
+
 class CheckCommand final : public Command {
  public:
   explicit CheckCommand(CLI::App& app) : given_(app) {
@@ -45,6 +54,7 @@ class CheckCommand final : public Command {
     Preview preview{std::move(scenario), std::move(rooms), kThoroughSurvey};
     if (std::ranges::all_of(hosts, &HostSpec::is_loopback)) {
       const CoreAffinity refuses_missing_cores{given_.options.cores};
+      if (!given_.options.offline) check_congestion_controls(preview.network.scenario());
       check_timeline_fits(preview.network, epochs_ahead(preview.network, TimelineOptions{}.ahead),
                           preview.found.largest_slot);
       if (const std::optional<double> hop_ns = time_scenario(preview, given_.options.cores))
