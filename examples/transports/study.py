@@ -20,7 +20,20 @@ BUILT = HERE.parents[1] / "build/skein"
 RUNS_ARE_FINISHED = (0, 3, 4, 6)
 SETTING = "endpoint.congestion_control"
 SUBJECT = "server → home"
+TRANSPORTS = ("cubic", "bbr", "reno")
+ALLOWED = Path("/proc/sys/net/ipv4/tcp_allowed_congestion_control")
 MEASURES = {"throughput": "Throughput", "delay p50": "Delay, median", "delay p95": "Delay, p95"}
+
+
+def usual_transports(options: list[str]) -> str:
+    """All three, less any that this machine does not allow if it is to do the runs."""
+    if any(option.partition("=")[0] == "--cluster" for option in options) or not ALLOWED.exists():
+        return ",".join(TRANSPORTS)
+    allowed = ALLOWED.read_text().split()
+    for name in TRANSPORTS:
+        if name not in allowed:
+            print(f"{name} is left out: this machine does not allow it; see `skein doctor`", file=sys.stderr)
+    return ",".join(name for name in TRANSPORTS if name in allowed)
 
 
 def draw(folder: Path) -> plt.Figure:
@@ -52,12 +65,15 @@ def draw(folder: Path) -> plt.Figure:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="the sweep's folder")
-    parser.add_argument("--transports", default="cubic,bbr,reno", help="the first is the baseline")
+    parser.add_argument(
+        "--transports", help="the first is the baseline; by default cubic,bbr,reno, if allowed"
+    )
     parser.add_argument("--seeds", default="1-5")
     parser.add_argument("--skein", default=os.environ.get("SKEIN", BUILT if BUILT.exists() else "skein"))
     arguments, options = parser.parse_known_args()
 
-    grid = ["--vary", f"{SETTING}={arguments.transports}", "--seeds", arguments.seeds]
+    transports = arguments.transports or usual_transports(options)
+    grid = ["--vary", f"{SETTING}={transports}", "--seeds", arguments.seeds]
     grid += ["--ignore", "study.py"]  # No application reads it, so an edit repeats no run.
     signal.signal(signal.SIGINT, lambda *_: None)  # Ctrl-C is the sweep's to handle.
     sweep = [arguments.skein, "sweep", HERE / "transports.toml", "--out", arguments.out, *grid, *options]

@@ -127,8 +127,8 @@ def test_one_command_takes_transports_over_five_skies_to_a_figure(skein):
     transports = [name for name in ("cubic", "bbr", "reno") if name in ALLOWED]
     study = [REPOSITORY / "examples/transports/study.py", "--skein", PROGRAM, "--out", "study"]
     study += ["--set", "duration=5s", "--set", "terminal.down_rate=20 Mbit/s", "--jobs", 3]
-    study += ["--transports", ",".join(transports)]
-    skein.spawn(study, "study").wait((*FINISHED, 1))
+    said = skein.spawn(study, "study").wait((*FINISHED, 1)).stderr
+    assert sorted(re.findall(r"(\w+) is left out", said) + transports) == ["bbr", "cubic", "reno"]
     count_late_runs(skein)
     assert f"0 of {5 * len(transports)} runs to do" in skein.spawn(study, "study").wait(0).stderr
     assert (skein.folder / "study/figure.pdf").read_bytes().startswith(b"%PDF")
