@@ -3,6 +3,7 @@
 import os
 import shlex
 import signal
+import subprocess
 import sys
 
 import pytest
@@ -44,6 +45,33 @@ def test_a_program_that_writes_without_blocking_and_exits_loses_nothing(any_user
     assert [(result.folder / f"apps/hasty.{end}").stat().st_size for end in ("out", "err")] == [
         hasty.SIZE
     ] * 2
+
+
+# The same for 32-bit x86, by each of its three calls.
+HASTY_32 = """
+static char text[1 << 20];
+static int on = 1;
+#define CALL(number, b, c, d) __asm__ volatile("mov %0, %%eax; int $0x80" \\
+    : : "i"(number), "b"(b), "c"(c), "d"(d) : "eax", "memory")
+void _start(void) {
+  CALL(54, 1, 0x5421, &on);  // ioctl, FIONBIO
+  CALL(55, 1, 4, 04000);     // fcntl, F_SETFL, O_NONBLOCK
+  CALL(221, 1, 4, 04000);    // fcntl64
+  CALL(4, 1, text, sizeof text);
+  CALL(1, 0, 0, 0);
+}
+"""
+
+
+def test_a_32_bit_program_loses_nothing_either(any_user):
+    program = any_user.folder / "hasty32"
+    build = ["cc", "-m32", "-nostdlib", "-static", "-fno-pic", "-o", program, "-xc", "-"]
+    try:
+        subprocess.run(build, input=HASTY_32, text=True, check=True)
+        subprocess.run(program, stdout=subprocess.DEVNULL, check=True)
+    except (OSError, subprocess.CalledProcessError):
+        pytest.skip("this machine runs no 32-bit x86 programs")
+    assert len(run_until_ready(any_user, {"hasty": "./hasty32; touch hasty"}).app_output("hasty")) == 1 << 20
 
 
 # Runs a program where seccomp() fails, as it does under a container manager that has a notifier.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/audit.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/ioctl.h>
@@ -20,19 +21,30 @@ constexpr uint32_t place_of_argument(size_t number) {
          (std::endian::native == std::endian::big ? 4 : 0);
 }
 
-// Gives nothing if the kernel refuses, as it does where a container's manager already listens. Another
-// architecture's calls of the same numbers do not take such arguments.
+// Gives nothing if the kernel refuses, as it does where a container's manager already listens.
 FileDescriptor listen_for_requests() {
-  std::array<sock_filter, 14> steps{{
+  constexpr uint32_t kIoctl32 = 54, kFcntl32 = 55, kLongFcntl32 = 221;  // The same on x86 and ARM.
+  std::array<sock_filter, 20> steps{{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, arch)),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, __AUDIT_ARCH_64BIT, 4, 0),
+      // A 32-bit program.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ioctl, 0, 2),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kIoctl32, 5, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kFcntl32, 6, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kLongFcntl32, 5, 13),
+      // A 64-bit one.
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ioctl, 1, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fcntl, 2, 10),
+      // ioctl.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(1)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, FIONBIO, 5, 9),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fcntl, 0, 8),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, FIONBIO, 4, 8),
+      // fcntl.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(1)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, F_SETFL, 0, 6),
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(2)),
       BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, O_NONBLOCK, 0, 4),
+      // Either has asked not to block.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(0)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, STDOUT_FILENO, 1, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, STDERR_FILENO, 0, 1),
@@ -56,7 +68,8 @@ FileDescriptor listen_for_requests() {
 bool asks_to_block(const seccomp_notif& call) {
   int is_on = 1;
   const iovec here{&is_on, sizeof is_on}, there{std::bit_cast<void*>(call.data.args[2]), sizeof is_on};
-  if (call.data.nr == SYS_ioctl) process_vm_readv(static_cast<pid_t>(call.pid), &here, 1, &there, 1, 0);
+  if (static_cast<uint32_t>(call.data.args[1]) == FIONBIO)
+    process_vm_readv(static_cast<pid_t>(call.pid), &here, 1, &there, 1, 0);
   return is_on == 0;
 }
 
