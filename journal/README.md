@@ -183,6 +183,8 @@ describes the code as it was when the decision was made, and a later one may ove
 
 Each page says who found the bug, how it showed, its cause, its fix and its test.
 
+- [Output can still be dropped past the notifier](bug-output-dropped-past-the-notifier.md)
+- [Programs can tell that skein has a seccomp notifier](bug-programs-can-tell-the-notifier.md)
 
 ## Bugs that are fixed
 

@@ -32,6 +32,10 @@ A kernel allows Reno, BBR, and each algorithm that has been its default since it
 
 **Cost.** Other algorithms, such as Vegas, need root for a `sysctl` as well as for `modprobe`. On a kernel that was built with BBR as its default, a scenario that names no algorithm now runs BBR, and one that names CUBIC is refused.
 
+`skein check` first passed a scenario that no run could start. It now gives the same refusal for an algorithm that is loaded and not allowed. One that is not loaded passes, since a run by root may load it.
+A sweep is not refused as a whole, because it may only be making its table again. Each such run fails at once, with the remedy.
+The transports study leaves out what the machine does not allow, and says so. A program's own `iperf3 -C cubic` held at both ends, as root and as an ordinary user, on a machine that allows only Reno and BBR.
+
 ## Where Reno is not allowed
 
 Writing that sysctl replaces the whole list, so a user who added BBR alone lost Reno. Hosts choose Reno for their own connections, and took the refusal for a fault: no run started, even offline.

@@ -38,6 +38,20 @@ Mainsail's 380 applications start a few milliseconds apart. At `--scale 0.01` on
 
 **Wrong guess.** That tearing down the mount namespaces of applications which end at once would hold up the rest. In the profile all of the shell's work was a quarter of `date`'s.
 
+## An independent check
+
+A model ran about 30 shell commands under 0.4.0 and under the gate. Traps, aliases, here-documents, `set -e`, `exec`, `$0` and the environment were the same. Three things differ:
+the shell's errors name `eval`, a command that begins with `-` is no longer taken for the shell's option, and `pkill -f` no longer finds an application's shell by its command.
+Running `exec sh -c` after the gate would undo all three, but loads a second shell after `start`. It was not built.
+
+| applications | cores | the median began | the last |
+|---|---|---|---|
+| 42 of Python, at one `start` | 2 | 36 ms late | 87 ms |
+| 3,000 of `echo`, 2 ms apart | 4 | 0.2 ms | 7.6 ms |
+
+Mainsail at `--scale 0.01` without `--cores` was `late` on four cores, where the engine fell behind while it waited for link state. With eight busy loops on those cores it was `degraded`:
+the packet ring overflowed during the stall, and lost 2,690 frames, so that verdict is right. The last application began 174 and 252 ms late.
+
 ## Open files
 
 A host with too low a limit made every endpoint, which took 46 s for 4,000, and then failed with "Too many open files". It now counts first: four for each endpoint and two for each application in the host, two and six in the sandbox's init, and 128 for the rest.
