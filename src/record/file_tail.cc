@@ -22,6 +22,8 @@ constexpr uint64_t kCheapToResend = 1 << 20;
 // A larger one is patched. Headers and trailers change most, so the pages at its ends are compared at each
 // change, and the others in turn.
 constexpr size_t kEdgePages = 16, kPagesCheckedPerTurn = 512;
+// Of all files' bytes, in memory.
+constexpr uint64_t kMostHeld = 128 << 20;
 
 // In one turn, of the files that seem unchanged.
 constexpr size_t kFilesSwept = 64, kPagesSwept = 256;
@@ -55,7 +57,7 @@ std::optional<std::string> FileTail::Followed::changed_page(const FileDescriptor
 
 bool FileTail::Followed::is_rewritten(const FileDescriptor& file, const FileVersion& now) const {
   if (sent == 0) return false;
-  if (now.inode != version.inode || now.size < sent) return true;
+  if (is_to_resend || now.inode != version.inode || now.size < sent) return true;
   const size_t pages = digests.size();
   const auto has_changed = [&](size_t page) { return changed_page(file, page).has_value(); };
   if (now.size > kCheapToResend)
@@ -67,7 +69,7 @@ bool FileTail::Followed::is_rewritten(const FileDescriptor& file, const FileVers
 }
 
 FileState::Copy FileTail::Followed::state(const FileVersion& now) const {
-  if (version != now || sent < now.size) return FileState::Copy::kBehind;
+  if (is_to_resend || version != now || sent < now.size) return FileState::Copy::kBehind;
   return unchecked > 0 ? FileState::Copy::kUnchecked : FileState::Copy::kWhole;
 }
 
@@ -96,6 +98,8 @@ FileTail::Renames FileTail::find_renames(const FolderLook& look) const {
   for (const auto& [path, version] : look.files) {
     const auto old = gone.extract(version.inode);
     if (!old || bytes > kMostRenamed) continue;
+    if (const auto replaced = files_.find(path); replaced != files_.end() && !replaced->second.held.empty())
+      continue;
     // A new file may have been given the inode of one that was removed.
     const Followed& known = files_.at(old.mapped());
     const FileDescriptor file = open_to_follow(folder_ / path);
@@ -117,6 +121,11 @@ uint64_t FileTail::move(const Renames& renames) {
   }
   for (auto& [to, known] : moved) {
     encoder_.add(FileMove{to, known.version.inode, true});
+    if (const Followed& replaced = files_[to]; replaced.sent > 0) {
+      known.outruns_copy |= replaced.outruns_copy || replaced.sent < replaced.version.size;
+      // A holder with no room for both has refused the draft, and will take it in the other's place.
+      known.is_to_resend = known.version.size <= kCheapToResend;
+    }
     files_[to] = std::move(known);
   }
   return taken;
@@ -151,10 +160,17 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
   }
   const uint64_t for_names = taken;
   for (const auto& [rank, path] : lacking) {
-    const uint64_t bytes =
-        taken < most ? follow(path, look.files.at(path), most - taken, taken == for_names) : 0;
     Followed& known = files_[path];
-    if (bytes > 0) tell(path, known.version);  // Which may be later than the look's.
+    const FileVersion& seen = look.files.at(path);
+    uint64_t bytes = 0;
+    if (taken < most && !known.held.empty()) {
+      bytes = send_held(path, most - taken);
+      tell(path, known.version);
+      if (known.version != seen) tell(path, seen);
+    } else if (taken < most) {
+      bytes = follow(path, seen, most - taken, taken == for_names);
+      if (bytes > 0) tell(path, known.version);  // Which may be later than the look's.
+    }
     known.turns_waited = bytes > 0 ? 0 : known.turns_waited + 1;
     taken += bytes;
   }
@@ -219,8 +235,8 @@ uint64_t FileTail::follow(const std::string& path, const FileVersion& seen, uint
   // The file that was sent may have been renamed since the look, and only the next look can tell.
   const bool is_replaced = facts.st_ino != seen.inode;
   if (is_replaced && known.sent > 0 && known.version.inode == seen.inode) return 0;
-  const FileVersion version = is_replaced ? version_of(facts) : seen;
-  const bool has_changed = known.version != version;
+  const FileVersion version = version_of(facts);
+  const bool has_changed = known.is_to_resend || known.version != version;
   known.was_rewritten = has_changed && known.is_rewritten(file, version);
   if (known.was_rewritten) {
     // Its beginning alone would replace a whole copy, perhaps at every turn.
@@ -228,7 +244,9 @@ uint64_t FileTail::follow(const std::string& path, const FileVersion& seen, uint
       if (!is_first) return 0;
       most = version.size;
     }
-    known = {.restless_page = known.restless_page, .was_rewritten = true};
+    known = {.restless_page = known.restless_page,
+             .was_rewritten = true,
+             .outruns_copy = known.outruns_copy || known.sent < known.version.size};
   }
   known.version = version;
   const bool is_patched = version.size > kCheapToResend && !is_log_path(path);
@@ -241,7 +259,31 @@ uint64_t FileTail::follow(const std::string& path, const FileVersion& seen, uint
   const FilePiece piece{path, known.sent, read_stretch(file, known.sent, wanted)};
   encoder_.add(piece);
   known.extend(piece.bytes);
+  // One that has changed in place since the look is still being written.
+  if (known.outruns_copy && (is_replaced || version == seen)) hold_rest(known, file);
   return patched + path.size() + piece.bytes.size();
+}
+
+void FileTail::hold_rest(Followed& known, const FileDescriptor& file) const {
+  if (known.sent >= known.version.size) return;
+  const uint64_t rest = known.version.size - known.sent;
+  uint64_t all = rest;
+  for (const auto& [path, other] : files_) all += other.held.size();
+  if (all > kMostHeld) return;
+  std::string bytes = read_stretch(file, known.sent, rest);
+  struct stat facts {};
+  if (bytes.size() == rest && ::fstat(file.get(), &facts) == 0 && version_of(facts) == known.version)
+    known.held = std::move(bytes);
+}
+
+uint64_t FileTail::send_held(const std::string& path, uint64_t most) {
+  Followed& known = files_[path];
+  const uint64_t rest = known.version.size - known.sent;
+  const FilePiece piece{path, known.sent, known.held.substr(known.held.size() - rest, most)};
+  encoder_.add(piece);
+  known.extend(piece.bytes);
+  if (known.sent == known.version.size) std::string().swap(known.held);
+  return path.size() + piece.bytes.size();
 }
 
 uint64_t FileTail::patch(const std::string& path, const FileDescriptor& file, bool has_changed,

@@ -35,6 +35,11 @@ class FileTail {
     size_t unchecked = 0, next_to_check = 0;
     size_t next_to_sweep = 0, restless_page = 0;  // The second is where a sweep last found a change.
     bool was_rewritten = false;
+    // It has been replaced before it was all sent. The rest of each version is then held, and sent to its
+    // end.
+    bool outruns_copy = false;
+    std::string held;  // The end of `version`.
+    bool is_to_resend = false;
     std::optional<std::pair<uint64_t, FileState::Copy>> told;
     int turns_waited = 0;
 
@@ -54,8 +59,10 @@ class FileTail {
   void sweep(const FolderLook& look);
   // Says how far the copy of that version has got. Returns how many bytes it took.
   uint64_t tell(const std::string& path, const FileVersion& version);
-  // Both return how many bytes they took: none if the file has to wait.
+  void hold_rest(Followed& known, const FileDescriptor& file) const;
+  // These return how many bytes they took: none if the file has to wait.
   uint64_t follow(const std::string& path, const FileVersion& seen, uint64_t most, bool is_first);
+  uint64_t send_held(const std::string& path, uint64_t most);
   uint64_t patch(const std::string& path, const FileDescriptor& file, bool has_changed, uint64_t most);
 
   const std::filesystem::path folder_;

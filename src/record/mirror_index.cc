@@ -6,6 +6,8 @@ namespace skein {
 namespace {
 
 constexpr uint64_t kRecordWeight = 16;
+// Before the path of a version that is set aside. No file's path begins so.
+constexpr char kAside = '/';
 
 }  // namespace
 
@@ -13,31 +15,40 @@ bool is_log_path(std::string_view path) {
   return path.find('/') == std::string_view::npos && (path.ends_with(".out") || path.ends_with(".err"));
 }
 
+bool is_lacking(const MirroredFile& file) {
+  return file.copy == FileState::Copy::kBehind || file.copy == FileState::Copy::kNoRoom;
+}
+
 void MirrorIndex::take(const Record& record) {
   ++records_;
   weight_ += kRecordWeight;
   const auto take_piece = [&](const FilePiece& piece) {
     weight_ += piece.path.size() + piece.bytes.size();
-    if (piece.offset == 0 || piece.offset == FilePiece::kRemoved) forget(piece.path);
-    if (piece.offset == FilePiece::kRemoved) return;
+    if (piece.offset == FilePiece::kRemoved) {
+      forget(kAside + piece.path);
+      return forget(piece.path);
+    }
+    if (piece.offset == 0) set_aside(piece.path);
     MirroredFile& file = entry(piece.path);
     if (piece.offset == 0) file.version = records_;
     file.bytes += piece.bytes.size();
-    weigh(file, kRecordWeight + piece.path.size() + piece.bytes.size());
+    weigh(piece.path, file, kRecordWeight + piece.path.size() + piece.bytes.size());
   };
   const auto take_patch = [&](const FilePatch& patch) {
     weight_ += patch.path.size() + patch.bytes.size();
     MirroredFile& file = entry(patch.path);
     if (file.patches.insert_or_assign(patch.offset, records_).second)
-      weigh(file, kRecordWeight + patch.path.size() + patch.bytes.size());
+      weigh(patch.path, file, kRecordWeight + patch.path.size() + patch.bytes.size());
   };
   const auto take_move = [&](const FileMove& move) {
     weight_ += move.path.size();
     if (move.is_arrival) {
-      forget(move.path);
+      set_aside(move.path);
       if (auto moved = moving_.extract(move.inode)) files_[move.path] = std::move(moved.mapped());
+      forget_replaced(move.path);
     } else if (auto moved = files_.extract(move.path)) {
       moving_[move.inode] = std::move(moved.mapped());
+      forget(kAside + move.path);
     }
   };
   const auto take_state = [&](const FileState& state) {
@@ -45,6 +56,7 @@ void MirrorIndex::take(const Record& record) {
     MirroredFile& file = entry(state.path);
     file.host_bytes = state.size;
     if (file.copy != FileState::Copy::kNoRoom) file.copy = state.copy;
+    forget_replaced(state.path);
   };
   std::visit(Overloaded{take_piece, take_patch, take_move, take_state,
                         [&](const PartStart& start) { start_ = start; },
@@ -52,19 +64,55 @@ void MirrorIndex::take(const Record& record) {
              record);
 }
 
+void MirrorIndex::finish() {
+  for (auto next = files_.lower_bound({kAside}); next != files_.end() && next->first.starts_with(kAside);) {
+    auto aside = files_.extract(next++);
+    const auto latest = files_.find(aside.key().substr(1));
+    if (latest == files_.end() || !is_lacking(latest->second)) continue;
+    aside.mapped().host_bytes = latest->second.host_bytes;
+    aside.mapped().copy = latest->second.copy;
+    latest->second = std::move(aside.mapped());
+  }
+}
+
 MirroredFile& MirrorIndex::entry(const std::string& path) {
   const auto [found, is_new] = files_.try_emplace(path);
-  if (is_new) weigh(found->second, kRecordWeight + path.size());  // For its FileState.
+  if (is_new) weigh(path, found->second, kRecordWeight + path.size());  // For its FileState.
   return found->second;
 }
 
 void MirrorIndex::forget(const std::string& path) {
-  if (const auto file = files_.extract(path)) live_weight_ -= file.mapped().weight;
+  if (const auto file = files_.extract(path)) total_for(path) -= file.mapped().weight;
 }
 
-void MirrorIndex::weigh(MirroredFile& file, uint64_t weight) {
+// If one is aside already, this one never arrived.
+void MirrorIndex::set_aside(const std::string& path) {
+  const auto found = files_.find(path);
+  if (found == files_.end() || found->second.bytes == 0 || files_.contains(kAside + path))
+    return forget(path);
+  auto file = files_.extract(found);
+  live_weight_ -= file.mapped().weight;
+  aside_weight_ += file.mapped().weight;
+  file.key() = kAside + path;
+  files_.insert(std::move(file));
+}
+
+// A file that is empty is often about to be written. One that grows faster than it is sent never arrives, and
+// its beginning is then worth more than a version of half the length.
+void MirrorIndex::forget_replaced(const std::string& path) {
+  const auto latest = files_.find(path), aside = files_.find(kAside + path);
+  if (latest == files_.end() || aside == files_.end()) return;
+  if (latest->second.bytes > (is_lacking(latest->second) ? 2 * aside->second.bytes : 0))
+    forget(kAside + path);
+}
+
+void MirrorIndex::weigh(const std::string& path, MirroredFile& file, uint64_t weight) {
   file.weight += weight;
-  live_weight_ += weight;
+  total_for(path) += weight;
+}
+
+uint64_t& MirrorIndex::total_for(const std::string& path) {
+  return path.starts_with(kAside) ? aside_weight_ : live_weight_;
 }
 
 void MirrorIndex::visit_latest(const Source& source, const RecordVisitor& visit) const {

@@ -21,13 +21,19 @@ struct MirroredFile {
   uint64_t weight = 0;                   // Of its records that still count.
 };
 
-// What a FileTail's part comes to: its files, without their bytes.
+// Whether it is known to lack bytes that its host had, or to have older ones.
+bool is_lacking(const MirroredFile& file);
+
+// What a FileTail's part comes to: its files, without their bytes. A new version may take many turns to
+// arrive, so the one that it replaces is set aside, under a name of its own, until it has.
 class MirrorIndex {
  public:
   // Gives its argument each of a part's records.
   using Source = std::function<void(const RecordVisitor&)>;
 
   void take(const Record& record);
+  // After the last record. Each file whose new version has not arrived goes back to the one set aside.
+  void finish();
 
   const PartStart& start() const { return start_; }
   // The last. Its number is 0 if there is none, and the part is then of no use.
@@ -36,6 +42,8 @@ class MirrorIndex {
   // About the uncompressed size of all records, and of those that no later one has replaced.
   uint64_t weight() const { return weight_; }
   uint64_t live_weight() const { return live_weight_; }
+  // Of the versions that are set aside, which live_weight() leaves out.
+  uint64_t aside_weight() const { return aside_weight_; }
 
   // Visits the shortest part that comes to the same: it has only each file's latest version, under its latest
   // name. `source` must have just the records that were taken.
@@ -44,13 +52,16 @@ class MirrorIndex {
  private:
   MirroredFile& entry(const std::string& path);
   void forget(const std::string& path);
-  void weigh(MirroredFile& file, uint64_t weight);
+  void set_aside(const std::string& path);
+  void forget_replaced(const std::string& path);
+  void weigh(const std::string& path, MirroredFile& file, uint64_t weight);
+  uint64_t& total_for(const std::string& path);
 
   PartStart start_;
   FilesLook look_;
   std::map<std::string, MirroredFile> files_;
   std::map<uint64_t, MirroredFile> moving_;  // By inode.
-  uint64_t records_ = 0, weight_ = 0, live_weight_ = 0;
+  uint64_t records_ = 0, weight_ = 0, live_weight_ = 0, aside_weight_ = 0;
 };
 
 }  // namespace skein

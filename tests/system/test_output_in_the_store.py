@@ -130,7 +130,46 @@ def test_output_that_only_one_peer_has_room_for_is_not_saved_until_another_has(s
     skein("cluster", "up", cluster.file)
 
 
-def test_a_mirror_goes_on_past_rewritten_files_and_one_that_it_has_no_room_for(skein, machines):
+def wait_for_mirror(cluster, holder, content):
+    disk = Path(f"/proc/{cluster.hosts[holder].process.pid}/root{cluster.disks[holder].folder}")
+    wait_until(lambda: has_mirrored(disk, 0, content), "the last output", timeout=20)
+
+
+def test_a_mirror_with_no_room_for_a_draft_takes_it_once_it_replaces_the_file(skein, machines):
+    cluster = machines(3)
+    for name in "h1", "h2":
+        cluster.use_small_disk(name)
+    cluster.start()
+    begun = skein.folder / "begun"
+    run = run_until(skein, cluster, f"touch {begun}; sleep 600", begun, "--hosts", "3")
+    files = next(cluster.disks["h0"].folder.glob("store/unsaved/*/apps/w"))
+    # Each mirror's share is under 2 MB. Once it has the mark, it has been sent some of the draft.
+    old, new, mark = os.urandom(1_000_000), os.urandom(1_000_000), os.urandom(100)
+
+    def wait_for(content):
+        for name in "h1", "h2":
+            wait_for_mirror(cluster, name, content)
+
+    (files / "state").write_bytes(old)
+    wait_for(old)
+    (files / "draft").write_bytes(new)
+    (files / "mark").write_bytes(mark)
+    wait_for(mark)
+    (files / "draft").rename(files / "state")
+    wait_for(new)
+    cluster.kill(["h0"])
+    skein("stop", *cluster.options, expect=None)
+    assert (run.result(DEGRADED).folder / "apps/w/state").read_bytes() == new
+
+
+REWRITES = {
+    "in place": "head -c 200K /dev/urandom 1<> state",
+    "renamed": "head -c 200K /dev/urandom > draft; mv draft state",
+}
+
+
+@pytest.mark.parametrize("way", REWRITES)
+def test_a_mirror_goes_on_past_rewritten_files_and_one_that_it_has_no_room_for(skein, machines, way):
     cluster = machines(3)
     for name in "h1", "h2":
         cluster.use_small_disk(name)
@@ -139,13 +178,12 @@ def test_a_mirror_goes_on_past_rewritten_files_and_one_that_it_has_no_room_for(s
     (skein.folder / "last").write_bytes(last)
     # Each mirror's share is under 2 MB.
     command = f"""cd $SKEIN_OUT; head -c 3M /dev/urandom > big
-        for n in $(seq 20); do head -c 200K /dev/urandom 1<> state; sleep 0.1; done
+        for n in $(seq 20); do {REWRITES[way]}; sleep 0.1; done
         cp state {skein.folder}; cat {skein.folder}/last; touch {written}; sleep 600"""
     run = run_until(skein, cluster, command, written, "--hosts", "3")
     for name in "h1", "h2":
-        disk = Path(f"/proc/{cluster.hosts[name].process.pid}/root{cluster.disks[name].folder}")
         for content in last, (skein.folder / "state").read_bytes():
-            wait_until(lambda: has_mirrored(disk, 0, content), "the last output", timeout=20)
+            wait_for_mirror(cluster, name, content)
     cluster.kill(["h0"])
     skein("stop", *cluster.options, expect=None)
     result = run.result(DEGRADED)

@@ -150,7 +150,8 @@ void OutputMirror::end_turn() {
   edition_.length += block.size();
   const uint64_t least_waste = std::min(kLeastWaste, room_ / kRoomPerShare);
   const MirrorIndex& index = edition_.index;
-  if (edition_.length >= 2 * renewed_length_ && index.weight() >= index.live_weight() + least_waste) renew();
+  const uint64_t needed = index.live_weight() + index.aside_weight();
+  if (edition_.length >= 2 * renewed_length_ && index.weight() >= needed + least_waste) renew();
 }
 
 // The old edition goes only once the new one is synced. One that breaks off has no look, and so never counts.

@@ -142,6 +142,7 @@ ResultSources gather(Results& results, const std::string& run, const Revision& r
     if (part.name == kProofObject) {
       sources.proof = path;
     } else if (is_indexed) {
+      index.finish();
       sources.mirrors.push_back({std::move(index), path});
     } else {
       (is_output ? sources.outputs : sources.parts).push_back(path);

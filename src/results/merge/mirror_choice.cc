@@ -27,10 +27,6 @@ bool adds_to(const MirroredEntry& best, const MirroredEntry& other) {
 
 }  // namespace
 
-bool is_lacking(const MirroredFile& file) {
-  return file.copy == FileState::Copy::kBehind || file.copy == FileState::Copy::kNoRoom;
-}
-
 std::map<std::string, std::vector<MirroredEntry>> choose_mirrors(std::span<const MirrorSource> mirrors,
                                                                  HostId host) {
   std::map<std::string, std::vector<MirroredEntry>> entries;

@@ -27,7 +27,4 @@ struct MirroredEntry {
 std::map<std::string, std::vector<MirroredEntry>> choose_mirrors(std::span<const MirrorSource> mirrors,
                                                                  HostId host);
 
-// Whether it is known to lack bytes that its host had, or to have older ones.
-bool is_lacking(const MirroredFile& file);
-
 }  // namespace skein

@@ -64,5 +64,69 @@ TEST(OutputMirror, KeepsOnlyTheLatestVersionOfEachFile) {
   EXPECT_TRUE(files_under(folder / "out/apps") == files_under(apps));
 }
 
+// The host is lost while its mirror is being sent a checkpoint.
+class MirroredCheckpoint : public testing::TestWithParam<bool> {
+ protected:
+  MirroredCheckpoint() {
+    fs::create_directories(apps_ / "w");
+    store_.put({"fake", kScenarioObject}, "");
+  }
+
+  // In place, or by way of a draft that a look sees.
+  void write_version() {
+    std::string& bytes = versions_.emplace_back(4'500'000 + versions_.size(), '\0');
+    for (char& each : bytes) each = static_cast<char>(random_());
+    const bool has_draft = GetParam();
+    std::ofstream(apps_ / (has_draft ? "w/draft" : "w/state")) << bytes;
+    if (!has_draft) return;
+    turn();
+    fs::rename(apps_ / "w/draft", apps_ / "w/state");
+  }
+
+  void turn() { mirror_.append(tail_.catch_up(*watch_.look({}), 1 << 20)); }
+
+  // Its number, or how many there are if it is none of them.
+  size_t mirrored_version() {
+    mirror_.seal();
+    const ObjectInfo kept = store_.find(mirror_.key()).value_or(ObjectInfo{});
+    Archive archive{store_};
+    const TemporaryFolder parts(folder_.path());
+    merge_result(gather(archive, "fake", {.parts = {{kept.key.name, kept.bytes}}}, parts), folder_ / "out");
+    const auto files = files_under(folder_ / "out/apps");
+    EXPECT_EQ(files.size(), 1);
+    EXPECT_NE(read_file(folder_ / "out/mirrored.csv").find(",behind,"), std::string::npos);
+    return static_cast<size_t>(std::ranges::find(versions_, files.at("w/state")) - versions_.begin());
+  }
+
+  const ScratchFolder folder_;
+  const fs::path apps_ = folder_ / "apps";
+  Store store_{folder_ / "store"};
+  FolderWatch watch_{apps_};
+  FileTail tail_{HostId{0}, apps_};
+  OutputMirror mirror_{store_, "fake", HostId{0}, HostId{1}};
+  std::mt19937_64 random_{1};
+  std::vector<std::string> versions_;
+};
+
+TEST_P(MirroredCheckpoint, StaysWholeUntilTheNextHasArrived) {
+  write_version();
+  for (int count = 0; count < 10; ++count) turn();
+  write_version();
+  turn();
+  EXPECT_EQ(mirrored_version(), 0);
+}
+
+TEST_P(MirroredCheckpoint, IsWholeAndRecentThoughEachIsReplacedBeforeItCanBeSent) {
+  for (int count = 0; count < 20; ++count) {
+    write_version();
+    turn();
+  }
+  const size_t version = mirrored_version();
+  EXPECT_GE(version, 8);
+  EXPECT_LT(version, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(, MirroredCheckpoint, testing::Bool());
+
 }  // namespace
 }  // namespace skein
