@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <set>
 
 #include "base/csv_writer.hh"
 #include "base/long_path.hh"
@@ -64,8 +65,14 @@ void copy_over(const fs::path& from, const fs::path& to) {
 // Adds one host's mirrors.
 class MirrorMerge {
  public:
-  MirrorMerge(const fs::path& folder, std::string host, bool has_disk, std::string& rows)
-      : apps_(folder / "apps"), scratch_(folder), host_(std::move(host)), has_disk_(has_disk), rows_(rows) {}
+  MirrorMerge(const fs::path& folder, std::string host, bool has_disk, const std::set<std::string>& names,
+              std::string& rows)
+      : apps_(folder / "apps"),
+        scratch_(folder),
+        host_(std::move(host)),
+        has_disk_(has_disk),
+        names_(names),
+        rows_(rows) {}
 
   void add(const std::string& name, const MirroredEntry& entry, bool is_best) {
     const fs::path mirrored = unpacked(*entry.mirror), place = inside(apps_, name);
@@ -77,7 +84,7 @@ class MirrorMerge {
       return list(name, entry, "", "lengthens");
     }
     std::string suffix = "+mirror";
-    for (int count = 2; fs::exists(apps_ / (name + suffix)); ++count)
+    for (int count = 2; names_.contains(name + suffix) || fs::exists(apps_ / (name + suffix)); ++count)
       suffix = fmt::format("+mirror{}", count);
     put(name, entry, suffix, "beside");
   }
@@ -134,6 +141,7 @@ class MirrorMerge {
   const TemporaryFolder scratch_;
   const std::string host_;
   const bool has_disk_;
+  const std::set<std::string>& names_;  // Of every mirror's entries.
   std::string& rows_;
   std::map<const MirrorSource*, fs::path> folders_;
 };
@@ -141,12 +149,16 @@ class MirrorMerge {
 }  // namespace
 
 void add_mirrored_files(const ResultSources& sources, const RunHeader& header, const fs::path& folder) {
+  std::set<std::string> names;
+  for (const MirrorSource& mirror : sources.mirrors) {
+    for (const auto& [path, file] : mirror.index.files()) names.insert(path.substr(0, path.find('/')));
+  }
   std::string rows;
   for (const HostId host : hosts_in(first_hosts(kMaxHosts))) {
     const auto entries = choose_mirrors(sources.mirrors, host);
     if (entries.empty()) continue;
     const bool has_disk = sources.with_files.value_or(HostGroup{})[index_of(host)];
-    MirrorMerge merge(folder, std::string(host_name(header, host)), has_disk, rows);
+    MirrorMerge merge(folder, std::string(host_name(header, host)), has_disk, names, rows);
     for (const auto& [name, copies] : entries) {
       for (const MirroredEntry& copy : copies) merge.add(name, copy, &copy == &copies.front());
     }

@@ -108,16 +108,21 @@ std::vector<FileMeans::Asked> asked_of(const fs::path& file, const NamedMeasures
   return asked;
 }
 
-// Within apps/, in order. What runs left in the scenario's folder is no application's.
+// Within apps/, in order. What runs left in the scenario's folder is no application's, and nor is a mirror's
+// copy beside a folder.
 std::set<fs::path> files_of_apps(const fs::path& result) {
   std::set<fs::path> files;
   if (!has_data_folder(result, "apps")) return files;
   const fs::path apps = result / "apps";
+  const bool has_mirrors = fs::exists(result / "mirrored.csv");
   for (std::vector<fs::path> unvisited = paths_in(apps); !unvisited.empty();) {
     const fs::path path = std::move(unvisited.back());
     unvisited.pop_back();
     const bool is_at_top = path.parent_path() == apps;
-    if (is_at_top && path.filename().native().starts_with("scratch@")) continue;
+    const std::string name = path.filename();
+    if (is_at_top &&
+        (name.starts_with("scratch@") || (has_mirrors && name.find("+mirror") != std::string::npos)))
+      continue;
     const fs::file_status status = fs::symlink_status(ShortPath(path).get());
     if (fs::is_directory(status)) std::ranges::move(paths_in(path), std::back_inserter(unvisited));
     if (!is_at_top && fs::is_regular_file(status)) files.insert(path.lexically_relative(apps));

@@ -73,6 +73,8 @@ TEST(Refusals, NameTheSetThatCausedThem) {
       {"apps.1.name=x-a", "is taken by the application"},
       {"apps.1.name=x-a.out", "is taken by the application"},
       {"apps.1.name=exec-a", "keeps the files of skein exec"},
+      {"apps.1.name=x-a+mirror", "a mirror's copy"},
+      {"apps.1.name=scratch@0", "a sweep's run"},
       {"apps.0.on=c", "no endpoint is called"},
       {"shells.w.planes=25000", "past the limit of 200000"},
       {"shells.g.planes=2", "do not match the file's 1 objects"},

@@ -82,6 +82,12 @@ TEST_F(MirroredFiles, ADisksFolderIsLeftAsItIsAndTheMirrorsGoesBesideIt) {
   EXPECT_THAT(warnings_, Contains(AllOf(HasSubstr("may lack its end"), HasSubstr("mirrored.csv"))));
 }
 
+TEST_F(MirroredFiles, ACopyBesideAFolderTakesNoOtherApplicationsName) {
+  in_mirror(6000, {{"a/big", "12345"}});
+  in_mirror(12000, {{"a/big", "12"}, {"a+mirror/own", "x"}}, {{"a/big", 5}});
+  EXPECT_EQ(merged(), (Files{{"a/big", "12"}, {"a+mirror/own", "x"}, {"a+mirror2/big", "12345"}}));
+}
+
 TEST_F(MirroredFiles, OnlyALogIsLengthened) {
   on_disk({{"a.out", "1\0"s}, {"a.err", "123"}, {"a/own.out", "1"}, {"b.out", "other"}});
   in_mirror(1000,
