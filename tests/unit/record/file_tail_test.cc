@@ -199,6 +199,27 @@ TEST_F(FileTailTest, AChangeThatLeavesTheTimeAsItWasIsFound) {
   EXPECT_TRUE(is_mirrored("table"));
 }
 
+TEST_F(FileTailTest, ALongFileThatChangesUnseenIsNeverCalledWholeAgain) {
+  append("table", std::string(8 * kTurn, '.'));
+  for (int count = 0; count < 10; ++count) turn();
+  write_unseen("table", 4 * kTurn, "first");
+  for (int count = 0; count < 40; ++count) turn();
+  ASSERT_TRUE(is_mirrored("table"));
+  for (const uint64_t offset : {2 * kTurn, 6 * kTurn}) write_unseen("table", offset, "second");
+  turn();
+  ASSERT_FALSE(is_mirrored("table"));
+  EXPECT_EQ(index_.files().at("table").copy, FileState::Copy::kUnchecked);
+}
+
+TEST_F(FileTailTest, AFileThatIsRewrittenAfterTheLookIsNoMixture) {
+  append("state", std::string(2 * kTurn, 'a'));
+  turn();
+  const auto earlier = look();
+  write("state", 0, std::string(2 * kTurn, 'b'));
+  turn(*earlier);
+  EXPECT_TRUE(written_["state"].starts_with(mirrored_["state"]));
+}
+
 TEST_F(FileTailTest, AMirrorKnowsWhatItLacks) {
   append("first", std::string(2 * kTurn, '.'));
   append("second", std::string(3 * kTurn, '.'));
