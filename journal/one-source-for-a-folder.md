@@ -24,7 +24,7 @@ The first two have one root. A short or missing file is what a lost write leaves
 | Take whichever whole folder is newer | The same question, asked once. A mirror's files are also from different instants, which no program is written to recover from |
 | **The disk's folder, untouched. The mirror's goes beside it** | What a power cut leaves is the one state that programs are written for, and nothing is thrown away |
 
-A mirror's folder goes beside the disk's whole, as `NAME+mirror`, since half of a database's files are of no use. No application's name has a `+`. It is left out if it has only beginnings of the disk's files.
+A mirror's folder goes beside the disk's whole, as `NAME+mirror`, since half of a database's files are of no use. An application's name could have a `+`, which this page at first denied, so format 6 refuses `+mirror` in one, and a sweep passes such folders over. It is left out if it has only beginnings of the disk's files.
 Standard output and error are the exception, because skein alone writes them, and only at their ends: a mirror lengthens them and fills their holes. One that differs otherwise goes beside too.
 
 The notes of the boot and of what shrank are gone, with their sync each second. The old rule remains in `format_4_mirrors.cc`, only because a stored result must give the bytes that it was saved with.
@@ -55,12 +55,33 @@ Files that really are too large must not stop the rest. A file may grow to four 
 With the state file above, lines now reach 14.7 s of a host lost at 15 s, against 14.8 s with a state file of 400 bytes.
 
 **Wrong at first.** A new version was weighed on top of the one that it replaced, and the share shrank as the mirror itself grew, so a file that fitted could be refused. The test also wrote its state file by
-renaming a draft, which needs room for two. It passed once and then failed, and now rewrites the file in place.
+renaming a draft, which needs room for two. It passed once and then failed, and was changed to rewrite the file in place, which hid a bug: a draft that the holder had refused was then renamed over the
+whole copy, and nothing more was sent. A file of up to 1 MiB that is renamed over another is now sent again. The test has both workloads, and another forces that order.
+
+## Checkpoints
+
+A soak run by a model lost two hosts at random instants, while applications replaced files of 4 and 5 MiB every 0.3 s, one in place and one by renaming. The mirror's copy was a fragment in 14 of 14,
+since the sender began again at each version and the holder dropped the old one at the new one's first piece. A checkpoint that is replaced rarely was a fragment too, for as long as it took to send.
+
+| considered | |
+|---|---|
+| Send each version under a draft's name, and then move it | The sender cannot know that a file which it follows will be renamed over another |
+| Keep the replaced file open until it is sent | No help if it is rewritten in place, and it takes room on the application's disk for as long as a holder is slow |
+| **The index sets the replaced version aside until the new one has arrived. A sender that was once overtaken holds the rest of a version in memory** | No new record. Memory only for files that need it, and 128 MiB at most |
+
+With both, 12 of 12 were whole, and from 0.9 to 5.8 s old. A version that is aside does not count towards the share, like any other that was replaced. A log that is emptied and then grows faster than it is sent
+never arrives, so the old version also goes once the new one is twice as long. Checkpoints with numbered names get none of this: once the old one is removed, the mirror removes it too.
+
+The sender also took a file's version from the look, which can be a turn old. A file that was rewritten in between got the new version's end after the old one's beginning, and was called whole. It now asks the open file.
+
+**Not solved.** A busy SQLite database of over 1 MiB is patched page by page, and its mirror failed `integrity_check` after 7 of 7 lost disks in journal mode, and 1 of 7 in WAL mode. The warning names it. One instant's copy of the
+file would not do, since its journal must be of the same instant. That needs a snapshot of the file system. After a power cut, the disk's own database was sound each time.
 
 ## Changes that leave no trace
 
 Reading `/proc/*/maps` would find mapped files, but not two writes within one tick of the file system's clock, which hide in the same way. So each turn compares up to 256 pages of up to 64 files that seem unchanged
 with what was sent, and first the page where it last found a change. That reads up to about 12 MiB/s for each mirror, however much output there is. A change deep in a mapped file of 1 GB can take 200 s to be found.
+So once such a change has been found in a file of over 1 MiB, its copy is `unchecked` for good. Until the first is found, it still passes for `whole`.
 
 ## The latest revision
 
