@@ -156,7 +156,7 @@ def test_check_gives_the_share_of_time_in_outages(skein, dilation):
 
 
 def test_an_offline_run_has_the_handovers_and_links_of_a_real_one(skein):
-    settings = scenario(duration="2 s", time={"dilation": 100}, handover={"outage": "30 ms"})
+    settings = scenario(duration="2 s", time={"dilation": 100}, handover={"slot": "20 s", "outage": "30 ms"})
 
     def tables(result):
         wanted = {
