@@ -46,7 +46,8 @@ def test_after_a_change_during_the_sweep_no_run_counts_until_it_is_undone_or_ign
     wait_for_try(skein, 2)
     (skein.folder / "conf").write_text("b")
     (skein.folder / "notes").write_text("b")
-    assert '"conf", "notes" changed during the sweep' in started.wait(INCOMPLETE).stderr
+    done = started.wait(INCOMPLETE)
+    assert '"conf", "notes" changed during the sweep' in done.stderr and "add --ignore" in done.stdout
     assert seen(skein) == ["a"]
     assert "0 of 2 runs to do" in skein(*sweep, "--ignore", "*", expect=FINISHED).stderr
     (skein.folder / "conf").write_text("a")

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "tools/cli/command.hh"
 #include "tools/cli/engine_options.hh"
 #include "tools/cli/host_rooms.hh"
@@ -59,8 +61,12 @@ class SweepCommand final : public Command {
 
     fmt::print("{}written to {}\n", table_as_text(plan, sweep.figures()), folder.table().string());
     const auto status = static_cast<ExitStatus>(sweep.exit_status());
-    if (status == ExitStatus::kIncomplete || status == ExitStatus::kOther)
+    if (std::ranges::any_of(sweep.figures(), &RunFigures::had_other_files)) {
+      fmt::print(
+          "files changed during the sweep; undo that or add --ignore, and the same command resumes it\n");
+    } else if (status == ExitStatus::kIncomplete || status == ExitStatus::kOther) {
       fmt::print("some runs are not finished; the same command resumes the sweep\n");
+    }
     return status;
   }
 
