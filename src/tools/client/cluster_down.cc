@@ -149,42 +149,6 @@ std::string why_unfit(const HostDirectory& directory, size_t position) {
   return {};
 }
 
-// Such a host still counts on what is saved being on two of its file's, and would give an earlier run as the
-// last. Nor would `cluster down` ever stop it.
-std::vector<std::string> end_dropped_hosts(Cluster cluster, const std::vector<Setup>& former) {
-  const Setup own = setup_of(cluster);
-  cluster.hosts.clear();
-  for (const Setup& setup : former) {
-    for (size_t at = 0; at < setup.names.size(); ++at) {
-      const std::string &name = setup.names[at], &place = setup.places.at(at);
-      if (std::ranges::count(own.names, name) > 0 ||
-          std::ranges::count(cluster.hosts, name, &HostSpec::name) > 0)
-        continue;
-      const size_t space = place.rfind(' ');
-      cluster.hosts.push_back(
-          {name, place.substr(0, space), static_cast<uint16_t>(std::stoul(place.substr(space)))});
-    }
-  }
-  const HostDirectory dropped{cluster};
-  return in_parallel(dropped.size(), [&](size_t host) -> std::string {
-    std::string running =
-        cluster.hosts[host].name + " is no longer in the cluster file, but is running; stop it";
-    try {
-      const std::unique_ptr<ControlChannel> channel = dropped.connect(host);
-      const auto theirs = channel->ask<Setup>(AskSetup{}, HostDirectory::kAnswerWithin);
-      if (std::ranges::find_first_of(theirs.names, own.names) == theirs.names.end()) return {};
-      if (!theirs.is_by_cluster_up) return running;
-      channel->ask<Done>(AskShutDown{}, HostDirectory::kAnswerWithin);
-      poll_until(30s, [&] { return !dropped.ask(host).status; });
-      return {};
-    } catch (const WireError&) {
-      return {};  // Most are taken out because their machine is gone.
-    } catch (const HostDeclined&) {
-      return running;
-    }
-  });
-}
-
 std::string end_host(const HostDirectory& directory, size_t position) {
   const HostSpec& host = directory.cluster().hosts[position];
   const std::string unfit = why_unfit(directory, position);

@@ -20,8 +20,4 @@ std::string why_unfit(const HostDirectory& directory, size_t position);
 // Also notes where the host keeps its data, if `cluster up` did not start it.
 Setup learn_setup(const HostDirectory& directory, size_t position);
 
-// Stops the hosts that are in a `former` file and no longer in the cluster's, if they answer. Returns the
-// trouble with each, or an empty text.
-std::vector<std::string> end_dropped_hosts(Cluster cluster, const std::vector<Setup>& former);
-
 }  // namespace skein

@@ -12,6 +12,7 @@
 #include "cluster/host/whereabouts.hh"
 #include "tools/client/carry_over.hh"
 #include "tools/client/cluster_down.hh"
+#include "tools/client/dropped_hosts.hh"
 #include "tools/client/host_process.hh"
 #include "tools/client/in_parallel.hh"
 #include "tools/client/other_version.hh"
@@ -79,8 +80,8 @@ void start_host_there(const Cluster& cluster, const HostSpec& host, const Remote
 }
 
 // A host reads the cluster file only as it starts. Returns the trouble, or an empty text.
-std::string end_if_outdated(const HostDirectory& directory, size_t position, const Setup& theirs) {
-  const Setup own = setup_of(directory.cluster());
+std::string end_if_outdated(const HostDirectory& directory, size_t position) {
+  const Setup own = setup_of(directory.cluster()), theirs = learn_setup(directory, position);
   const bool can_restart = theirs.is_by_cluster_up;
   // A file that someone else has given it may rightly have other addresses.
   if (theirs.names == own.names && (theirs.places == own.places || !can_restart)) return {};
@@ -106,9 +107,9 @@ bool nobody_listens(const HostDirectory& directory, size_t position) {
   }
 }
 
-// Returns the trouble, or an empty text. A host that is restarted leaves what it went by in `former`.
+// Returns the trouble, or an empty text.
 std::string bring_up_host(const HostDirectory& directory, size_t position, const RemoteShell& shell,
-                          Setup& former) {
+                          bool may_restart) {
   const Cluster& cluster = directory.cluster();
   const HostSpec& host = cluster.hosts[position];
   Reply reply = directory.ask(position);
@@ -118,10 +119,9 @@ std::string bring_up_host(const HostDirectory& directory, size_t position, const
                               cluster.file.string()));
   }
   if (reply.status) {
-    const Setup theirs = learn_setup(directory, position);
-    std::string trouble = end_if_outdated(directory, position, theirs);
+    if (!may_restart) return {};
+    std::string trouble = end_if_outdated(directory, position);
     if (!trouble.empty() || !nobody_listens(directory, position)) return trouble;
-    former = theirs;
   } else if (const std::string why = why_unfit(directory, position); !why.empty()) {
     throw NotSaved(why);
   }
@@ -159,10 +159,10 @@ HostSpec parse_host(const std::string& text, size_t position) {
 }
 
 std::vector<std::string> bring_up(const HostDirectory& directory, const RemoteShell& shell) {
-  std::vector<Setup> former(directory.size());
-  std::vector<std::string> trouble = in_parallel(
-      directory.size(), [&](size_t host) { return bring_up_host(directory, host, shell, former[host]); });
-  std::ranges::move(end_dropped_hosts(directory.cluster(), former), std::back_inserter(trouble));
+  std::vector<std::string> trouble = retire_dropped_hosts(directory);
+  const bool may_restart = trouble.empty();
+  const auto start = [&](size_t host) { return bring_up_host(directory, host, shell, may_restart); };
+  std::ranges::move(in_parallel(directory.size(), start), std::back_inserter(trouble));
   std::erase(trouble, "");
   const auto repair = [&](size_t host) {
     return directory.ask_patiently<Done>(*directory.connect(host), AskRepair{});

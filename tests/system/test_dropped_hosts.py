@@ -1,0 +1,81 @@
+"""`cluster up` with a file that lacks hosts which are running: no result and no run is lost by it."""
+
+import shutil
+
+from promises.result import file_digests
+from support.program import INCOMPLETE
+from support.scenario import scenario
+
+
+def save_a_run(skein, cluster):
+    return skein.run(scenario(duration="200 ms"), "--offline", *cluster.options)
+
+
+def file_with(cluster, *names):
+    head, *hosts = cluster.file.read_text().split("[[hosts]]")
+    file = cluster.file.with_name("-".join(names) + ".toml")
+    file.write_text("[[hosts]]".join([head, *(hosts[cluster.names.index(name)] for name in names)]))
+    return file
+
+
+def folder_of(cluster, name, result):
+    return cluster.folder / name / "store/runs" / result.summary["run"]
+
+
+def is_running(skein, cluster, name):
+    return skein("status", "--cluster", file_with(cluster, name), expect=None).status != 1
+
+
+def test_results_that_only_dropped_hosts_have_are_taken_over(skein, local_cluster):
+    cluster = local_cluster(3)
+    kept, removed = save_a_run(skein, cluster), save_a_run(skein, cluster)
+    skein("rm", removed.summary["run"], *cluster.options)
+    shutil.rmtree(folder_of(cluster, "h0", kept))
+    alone = file_with(cluster, "h0")
+    told = skein("cluster", "up", alone).stderr
+    skein("fetch", "last", "--out", "fetched", "--cluster", alone)
+    assert file_digests(skein.folder / "fetched") == file_digests(kept.folder)
+    for name in "h1", "h2":
+        assert f"{name} is no longer" in told and not is_running(skein, cluster, name)
+
+
+def test_a_host_goes_on_while_its_result_cannot_be_taken_over(skein, local_cluster):
+    cluster = local_cluster(2)
+    result = save_a_run(skein, cluster)
+    for name in cluster.names:
+        (folder_of(cluster, name, result) / "part-0").unlink()
+    (folder_of(cluster, "h0", result) / "scenario").unlink()
+    alone = file_with(cluster, "h0")
+    assert result.summary["run"] in skein("cluster", "up", alone, expect=INCOMPLETE).stderr
+    assert is_running(skein, cluster, "h1")
+    skein("rm", result.summary["run"], *cluster.options)
+    skein("cluster", "up", alone)
+    assert not is_running(skein, cluster, "h1")
+
+
+def test_a_dropped_host_is_not_forgotten_while_it_is_in_a_run(skein, local_cluster):
+    cluster = local_cluster(2)
+    client = skein.start_run(scenario(duration="600 s"), "--hosts", 1, *cluster.options)
+    (busy,) = [host["name"] for host in skein.wait_for_run_time(client, 0.1, *cluster.options)["hosts"]]
+    alone = file_with(cluster, *(name for name in cluster.names if name != busy))
+    for _ in range(2):
+        skein("cluster", "up", alone, expect=INCOMPLETE)
+    skein("stop", *cluster.options)
+    run = client.result().summary["run"]
+    skein("cluster", "up", alone)
+    assert not is_running(skein, cluster, busy)
+    skein("fetch", run, "--out", "fetched", "--cluster", alone)
+
+
+def test_a_file_that_is_split_gives_two_clusters_that_leave_each_other_alone(skein, local_cluster):
+    cluster = local_cluster(4)
+    results = [save_a_run(skein, cluster) for _ in range(2)]
+    first, second = file_with(cluster, "h0"), file_with(cluster, "h1", "h2", "h3")
+    for file in first, second:
+        skein("cluster", "up", file)
+    pids = list(map(cluster.pid, cluster.names))
+    for file in first, second:
+        skein("cluster", "up", file)
+    assert list(map(cluster.pid, cluster.names)) == pids
+    for result in results:
+        skein("fetch", result.summary["run"], "--out", "fetched", "--cluster", first)
