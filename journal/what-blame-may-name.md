@@ -10,7 +10,7 @@ Stolen time was tried first, against a quarter of all of a host's waits, whateve
 | `hypervisor` | Time stolen from the forwarding threads, less a tenth of a core. At most the waits for the host's threads |
 | `applications` | The time that they kept its threads from their cores, with the same bound |
 | `link_state`, `edge` | The waits for those |
-| `load` | The waits for workers if a thread was 85% busy. Otherwise those that [no absence explains](bug-blame-names-the-machine.md), less stolen time |
+| `load` | The waits for workers if a thread was 85% busy. Otherwise those that [no absence explains](bug-blame-names-the-machine.md), less the hypervisor's time and 10 ms more of what was stolen |
 | `stalls` | The rest of the waits for workers |
 
 The last four add up to the whole. The first two explain parts of those, so they are named only with a half. The hypervisor's text gives both times.
@@ -26,6 +26,10 @@ A sum over 32 cores says little of one thread. So a host reads each core's stole
 | **Time for time, beyond a tenth of a core** | Errs towards `stalls`, which still names the host and `skein doctor` |
 
 The others were compared on made-up waits, since a hypervisor cannot be told to steal, and the tenth is a judgement. Two unit tests had the hypervisor named for 400 ms of 920, and for 0.05 of a core. The rule allows neither, so they now steal more.
+
+All stolen time was at first taken off `load`, though only what passed the tenth went to `hypervisor`. The rest fell to `stalls`. So a burst that kept a run 150 ms behind, with or without theft,
+read "stop other work" when 200 ms were stolen in 3 s. That was seen in 3 of 12 runs on a busy guest, where 0.4.0 named the hypervisor for as little as 0.05 of a core.
+The 10 ms keep a wait of 4 ms beside 9 ms of theft from being called `load`. The test of a burst still needs a quiet machine: at a quarter of a core stolen, both releases rightly name the hypervisor.
 
 ## A wait for link state was booked as work
 

@@ -17,6 +17,8 @@ using Cause = Blame::Cause;
 
 // A thread that is this busy on average has no slack in its worse moments.
 constexpr double kFullLoad = 0.85;
+// The step in which the kernel reports stolen time.
+constexpr Nanos kShortPiece = std::chrono::milliseconds{10};
 
 double share_of(Nanos part, Nanos whole) {
   return whole > Nanos{0} ? to_seconds(part) / to_seconds(whole) : 0;
@@ -40,10 +42,11 @@ struct Suspect {
 // first. The chief is the first that accounts for half, or else the greatest of the four.
 Cause chief_cause(const Waits& waits) {
   const Nanos for_threads = waits.for_workers + waits.for_edge;
-  // A guest's kernel may count stolen time as its thread's own work.
-  const Nanos load = waits.busiest_load >= kFullLoad
-                         ? waits.for_workers
-                         : std::max(waits.self_made - waits.stolen_from_threads, Nanos{0});
+  // A guest's kernel may count stolen time as its thread's own work. The short pieces are spread over the
+  // whole span, so few of them fall in a burst.
+  const Nanos miscounted = std::min(waits.stolen_from_threads, surely_stolen(waits) + kShortPiece);
+  const Nanos load =
+      waits.busiest_load >= kFullLoad ? waits.for_workers : std::max(waits.self_made - miscounted, Nanos{0});
   const std::array<Suspect, 6> suspects{{{Cause::kHypervisor, std::min(surely_stolen(waits), for_threads)},
                                          {Cause::kApplications, std::min(waits.crowded, for_threads)},
                                          {Cause::kLinkState, waits.for_link_state},

@@ -70,6 +70,8 @@ TEST(Blame, NamesOnlyWhatCanAccountForTheLateness) {
   EXPECT_EQ(cause_of({.for_workers = 200ms, .stolen = 60ms}), Cause::kStalls);
   EXPECT_EQ(cause_of({.for_workers = 200ms, .busiest_load = 0.9, .stolen = 60ms}), Cause::kLoad);
   EXPECT_EQ(cause_of({.for_workers = 200ms, .stolen = 60ms, .self_made = 200ms}), Cause::kLoad);
+  // What is too little to name the hypervisor does not turn a burst into a stall either.
+  EXPECT_EQ(cause_of({.for_workers = 150ms, .stolen = 90ms, .self_made = 146ms}), Cause::kLoad);
   EXPECT_EQ(cause_of({.for_edge = 200ms, .stolen = 60ms}), Cause::kEdge);
   EXPECT_EQ(cause_of({.for_workers = 30ms, .stolen = 60ms}), Cause::kStalls);
   EXPECT_EQ(cause_of({.for_workers = 200ms, .busiest_load = 0.9, .stolen = 210ms}), Cause::kHypervisor);
