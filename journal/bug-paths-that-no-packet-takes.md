@@ -11,15 +11,22 @@
 | A link that loses everything, or is in an outage for the whole epoch, still has a route | Such a route is not shown, and `skein path` says why |
 | The report drew each other pair's last path before the slider's time, or its first, however far off | It draws only samples of that instant |
 
-One function, `open_route`, now decides for both the records and the view. Each host also tells the view which endpoints are down.
+One rule now decides for both the records and the view. Each host also tells the view which endpoints are down.
 `skein path` has all changes in its calendar from the start, and the API reads the epoch, so neither had the first bug.
 
 **Considered.** Filtering `paths.csv` in the merge would have needed each satellite's host at each time, and would not have mended the view.
 A row for "no path" would break programs that expect a node in every row.
 
-**What is left.** A host is cut after 2 s of silence. In exact order its peers stand still meanwhile, and take no sample. In loose order they go on, so up to two samples before its `down_at_ns` may still cross it.
+**A second check,** by a model that had written none of this, found two more kinds. `PathSampler` now holds the whole rule: a sample names a route that a packet could take at its time.
 
-**Tests.** `test_open_paths.py`, `Describe.ARouteIsOpenOnlyIfAPacketCouldTakeIt` and `LiveHistory.WhatALostHostSaidOfThePresentLapsesWithIt`.
+| cause | fix |
+|---|---|
+| A host is cut after 2 s of silence, and in loose order its peers run on. A host that was paused at 2.1 s was on the paths of 3 s and 4 s | A sample is written only once every peer has passed its time, and dropped if one of its hosts is cut first. The live view cannot wait, and shows the route until the cut |
+| A sample in an outage of 7 ms showed a path that `skein path` denied. One in an outage of over an epoch was left out, so a pair whose outages fell on whole seconds had no paths, and no busiest links | The sample is taken as the outage ends, also one of a trace's losses |
+
+Leaving out every sample in an outage would be simpler, but slots begin on whole seconds, just where samples fall.
+
+**Tests.** `test_open_paths.py`, `Describe.RecordsTheRoutesOfPairsThatSent`, `Describe.ARouteIsOpenOnlyIfAPacketCouldTakeIt` and `LiveHistory.WhatALostHostSaidOfThePresentLapsesWithIt`.
 
 ## Smaller faults of the pages
 

@@ -6,6 +6,7 @@ import os
 import signal
 
 import pytest
+from support.offline import MS, event, send, stream, world
 from support.program import DEGRADED
 from support.scenario import endpoint, scenario
 from support.view import ANY_PORT, View
@@ -115,3 +116,53 @@ def test_the_command_gives_no_path_over_a_link_that_loses_everything(skein, ends
         (False,) * 2,
         (True,) * 2,
     ]
+
+
+@pytest.mark.faults
+def test_in_loose_order_no_path_crosses_a_host_that_is_dead_but_not_yet_cut(skein, local_cluster):
+    cluster, way = local_cluster(3), ("london", "server")
+    ends = [endpoint("london", host="h0"), {**GROUND["endpoints"][1], "host": "h2"}]
+    settings = scenario(duration="600 s", apps=[sender(*way)], **{**GROUND, "endpoints": ends})
+    run = skein.start_run(settings, *cluster.options, "--sync", "loose", *ANY_PORT)
+    view = View(run)
+    skein.wait_for_run_time(run, 2.1, *cluster.options)
+    os.kill(cluster.pid("h2"), signal.SIGSTOP)  # Its connections stay open, so only its silence tells.
+    try:
+        down_ns = wait_until(lambda: view.json("state.json")["summary"]["hosts"][2]["down_at_ns"], "the loss")
+    finally:
+        os.kill(cluster.pid("h2"), signal.SIGKILL)
+    times = sampled(stop(run, DEGRADED), way)
+    assert times and max(times) < down_ns - SECOND, "a host is cut after 2 s of silence"
+
+
+def world_with_outages(length):
+    return world(
+        time={"epoch": "20 ms"}, handover={"slot": "1 s", "outage": length, "outage_every_slot": True}
+    )
+
+
+def world_with_a_trace(skein):
+    (skein.folder / "loss.csv").write_text("time,loss\n0 s,0 %\n1 s,100 %\n1.007 s,0 %\n9 s,0 %\n")
+    return world({"trace": "loss.csv"})
+
+
+@pytest.mark.parametrize(
+    "settings, opens_ms",
+    [
+        (lambda _: world(events=[event(1000 * MS, 1007 * MS, node="a", down=True)]), 1007),
+        (lambda _: world(events=[event(1000 * MS, 1007 * MS, node="a", loss="100 %")]), 1007),
+        (lambda _: world_with_outages("7 ms"), 1007),
+        (lambda _: world_with_outages("130 ms"), 1130),
+        (world_with_a_trace, 1007),
+    ],
+    ids=["down", "loss", "handover", "long-handover", "trace"],
+)
+def test_a_pair_that_is_in_an_outage_is_sampled_as_that_ends(skein, settings, opens_ms):
+    result = send(skein, settings(skein), stream("a", "v", every=10 * MS, until=1500 * MS), hosts=2)
+    assert sampled(result, ("a", "v")) == {opens_ms * MS, 1600 * MS}
+
+
+def test_a_run_whose_packets_expire_is_not_told_to_look_for_a_missing_path(skein):
+    (skein.folder / "packets.csv").write_text("sent_ns,from,to,bytes,ttl\n1000,a,v,100,1\n")
+    done = skein("run", skein.write(world()), "--offline", "--packets", skein.folder / "packets.csv")
+    assert "1 whose TTL ran out" in done.stdout and "skein path" not in done.stderr

@@ -81,7 +81,9 @@ def test_the_report_draws_what_the_tables_hold(skein, browser):
     assert {"h0", "h1"} <= set(texts(browser.export("Late releases")))
     assert max(result.table("nodes"), key=lambda row: row["packets"])["node"] in browser.text("#nodes")
     assert re.search(r"london › s/\d+/\d+ › .*new-york", browser.text("#map"))
-    assert texts(browser.export("Paths")) == ["Paths, london → new-york, at 1.0 s", "london", "new-york"]
+    first_s = next(row["time_ns"] for row in result.table("paths") if row["from"] == "london") / 1e9
+    title = f"Paths, london → new-york, at {first_s:.1f} s"
+    assert texts(browser.export("Paths")) == [title, "london", "new-york"]
 
     browser.all("#pairs tbody tr")[1].click()
     assert browser.text("#pair-name") == "new-york → london"

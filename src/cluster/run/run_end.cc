@@ -56,6 +56,7 @@ void LocalWork::finish(RunTime end, RunTime first_stop) {
   } catch (const std::exception& error) {
     writer.append(Stop{Stop::Reason::kFailed, now(), cause_of(error)});
   }
+  shard_->finish_paths(writer);
   shard_->finish();
   record_seconds(end);
   finished_at_ = plan_.offline ? std::max(end, writer.facts().latest.time) : now();

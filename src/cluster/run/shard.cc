@@ -154,7 +154,7 @@ void Shard::stop_traffic(RunTime time) {
 }
 
 void Shard::lose(HostId peer) {
-  lost_.hosts |= only(peer);
+  paths_.lose(peer);
   engine_.lose(peer);
 }
 
@@ -181,26 +181,31 @@ std::vector<EpochDigest> Shard::take_digests(PartWriter& paths) {
   std::vector<EpochDigest> digests;
   for (const RunTime reached = engine_.progress();;) {
     if (std::min(digested_, reached) >= end_ && !std::exchange(has_last_paths_, true))
-      record_last_paths(layout_.network, cursor_.at(present_), lost_, std::max(end_, present_), paths);
+      paths_.sample_last(cursor_.at(present_), std::max(end_, present_), paths);
     const Epoch* const epoch = digested_ < reached ? cursor_.try_at(digested_) : nullptr;
     if (epoch == nullptr) break;
     digest_.digest = key_of(digest_.digest, epoch->digest);
     // Offline, how far the engine runs past the end is chance.
-    if (epoch->start < end_ || (edge_ && epoch->start > end_))
-      record_paths(layout_.network, *epoch, lost_, paths);
+    if (epoch->start < end_ || (edge_ && epoch->start > end_)) paths_.sample(*epoch, paths);
     cursor_.move_to(present_ = digested_);
     digested_ = epoch->end;
     const auto second = static_cast<uint32_t>(to_ns(digested_) / std::nano::den);
     if (std::exchange(digest_.second, second) != second) digests.push_back(digest_);
   }
+  paths_.write([&](RunTime time) { return engine_.have_all_passed(time); }, paths);
   return digests;
+}
+
+// The hosts that drained together have all outlived the run.
+void Shard::finish_paths(PartWriter& paths) {
+  if (!fence_.is_closed()) paths_.write([](RunTime) { return true; }, paths);
 }
 
 void Shard::sample_live(LiveFeed& feed) {
   const Epoch* const epoch = cursor_.try_at(present_);
   if (epoch == nullptr) return;
   const Network& network = layout_.network;
-  const auto path = [&](NodeId from, NodeId to) { return open_route(network, *epoch, lost_, from, to); };
+  const auto path = [&](NodeId from, NodeId to) { return paths_.open_route(*epoch, from, to); };
   const auto endpoints_down = [&] {
     std::vector<NodeId> down;
     for (uint32_t endpoint = 0; endpoint < network.endpoints(); ++endpoint)

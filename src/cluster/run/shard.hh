@@ -12,7 +12,7 @@
 #include "dataplane/edge/replay_edge.hh"
 #include "dataplane/engine/engine.hh"
 #include "record/part_writer.hh"
-#include "results/merge/describe.hh"
+#include "results/merge/path_sampler.hh"
 
 namespace skein {
 
@@ -78,6 +78,8 @@ class Shard {
   // One for each whole second that the engine has passed since the last call. Those seconds' routes go to
   // `paths`.
   std::vector<EpochDigest> take_digests(PartWriter& paths);
+  // Writes the routes that still wait for word of a peer, unless this host has left the run.
+  void finish_paths(PartWriter& paths);
   // These go by the epoch that take_digests has reached.
   void sample_live(LiveFeed& feed);
   uint64_t terminals_served_by(HostId host);
@@ -99,7 +101,7 @@ class Shard {
   RunTime digested_{};         // The start of the first epoch that `digest_` does not cover.
   RunTime end_ = layout_.end;  // Or the time of a stop.
   bool has_last_paths_ = false;
-  LostHosts lost_{.host_of_endpoint = layout_.placement.host_of_endpoint};
+  PathSampler paths_{layout_.network, layout_.placement.host_of_endpoint};
   RunTime present_{};  // The start of the last that it does. A look at the next would settle it too soon.
   EpochDigest digest_;
 

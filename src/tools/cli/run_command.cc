@@ -24,7 +24,9 @@ namespace {
 void advise(const nlohmann::json& summary) {
   std::fflush(stdout);
   const nlohmann::json& real = summary["real"];
-  if (2 * real["no_link"].get<uint64_t>() > real["offered"].get<uint64_t>())
+  const uint64_t offered = real["offered"], no_link = real["no_link"];
+  // A packet whose TTL ran out had a path, and the summary's line has said why it was lost.
+  if (2 * (no_link - real.value("expired", uint64_t{0})) > offered)
     remark("skein: most real packets had no link; `skein path SCENARIO FROM TO` says why\n");
 }
 

@@ -6,6 +6,7 @@
 #include "model/scenario/load.hh"
 #include "model/timeline/epoch_builder.hh"
 #include "record/block.hh"
+#include "results/merge/path_sampler.hh"
 
 namespace skein {
 namespace {
@@ -28,7 +29,17 @@ TEST(Describe, RecordsTheRoutesOfPairsThatSent) {
   for (const auto& [from, to] : {std::pair{a, b}, {a, b}, {a, a}, {a, kNoNode}, {NodeId{0}, a}})
     writer.write(Entry{.from = from, .to = to});
   writer.append(describe_network(network));
-  record_paths(network, epoch, {}, writer);
+  const std::array hosts{HostId{1}, HostId{2}};  // The satellites are on the first.
+  PathSampler sampler(network, hosts);
+  sampler.sample(epoch, writer);
+  sampler.write([](RunTime) { return false; }, writer);
+  EXPECT_TRUE(paths.empty()) << "a peer may be dead";
+  PathSampler bereft = sampler;
+  bereft.lose(HostId{2});
+  bereft.write([](RunTime) { return true; }, writer);
+  EXPECT_TRUE(paths.empty());
+  sampler.lose(HostId{3});
+  sampler.write([](RunTime) { return true; }, writer);
 
   ASSERT_EQ(paths.size(), 1U);
   EXPECT_EQ(describe_network(network).node_names.at(index_of(paths[0].nodes.back())), "b");
@@ -38,7 +49,7 @@ TEST(Describe, RecordsTheRoutesOfPairsThatSent) {
 }
 
 TEST(Describe, ARouteIsOpenOnlyIfAPacketCouldTakeIt) {
-  const auto is_open = [](const std::string& rest, HostSet lost = 0) {
+  const auto is_open = [](const std::string& rest, HostId lost = HostId{3}) {
     const Network network(scenario_from_toml(R"(
       shells = [{name = "s", altitude = "550 km", inclination = 53, planes = 72, per_plane = 22, phasing = 5}]
       endpoints = [{name = "a", lat = 50, lon = 0}, {name = "b", lat = 40, lon = -70}]
@@ -46,12 +57,14 @@ TEST(Describe, ARouteIsOpenOnlyIfAPacketCouldTakeIt) {
     Epoch epoch;
     EpochBuilder{network, {}}.build_next(epoch);
     const std::array hosts{HostId{1}, HostId{2}};  // The satellites are on the first.
-    return !open_route(network, epoch, {lost, hosts}, network.endpoint_node(EndpointId{0}),
-                       network.endpoint_node(EndpointId{1}))
+    PathSampler sampler(network, hosts);
+    sampler.lose(lost);
+    return !sampler
+                .open_route(epoch, network.endpoint_node(EndpointId{0}), network.endpoint_node(EndpointId{1}))
                 .empty();
   };
-  EXPECT_TRUE(is_open("", only(HostId{3})));
-  for (const HostId host : {HostId{0}, HostId{1}, HostId{2}}) EXPECT_FALSE(is_open("", only(host)));
+  EXPECT_TRUE(is_open(""));
+  for (const HostId host : {HostId{0}, HostId{1}, HostId{2}}) EXPECT_FALSE(is_open("", host));
   EXPECT_TRUE(is_open("events = [{ at = '0 s', node = 'b', loss = '99 %' }]"));
   EXPECT_FALSE(is_open("events = [{ at = '0 s', node = 'b', loss = '100 %' }]"));
 }
