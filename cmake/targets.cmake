@@ -1,6 +1,12 @@
 include("${CMAKE_CURRENT_LIST_DIR}/embed.cmake")
 include("${CMAKE_CURRENT_LIST_DIR}/precompiled.cmake")
 
+if(SKEIN_TESTS)
+  add_library(test_support STATIC tests/unit/support/source_folder.cc)
+  target_include_directories(test_support PUBLIC tests/unit)
+  target_compile_definitions(test_support PRIVATE SKEIN_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+endif()
+
 # skein_library(NAME [CONTROL] LIBRARY... [TESTS_USE LIBRARY...]) builds src/FOLDER, the current folder, as skein_NAME.
 # CONTROL marks a folder that does nothing for each packet, record or terminal. It is optimised less, to build sooner.
 # With SKEIN_TESTS it also builds tests/unit/FOLDER/*.cc as NAME_test, and each bench/micro/FOLDER/FILE.cc as
@@ -38,10 +44,8 @@ function(skein_library name)
     add_executable(${name}_test ${tests})
     add_dependencies(unit_tests ${name}_test)
     skein_use_precompiled(${name}_test test)
-    target_include_directories(${name}_test PRIVATE "${PROJECT_SOURCE_DIR}/tests/unit")
-    target_compile_definitions(${name}_test PRIVATE SKEIN_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
     target_link_libraries(${name}_test PRIVATE skein_${name} ${arg_TESTS_USE} GTest::gmock GTest::gtest_main
-                                               ${rapidcheck_library})
+                                               ${rapidcheck_library} test_support)
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}/tests")
     # This test needs its threads to be on a core: an engine rightly blames itself for a wait that it slept through.
     set(alone "RealTime.AWaitIsPutDownTo*")
@@ -55,9 +59,7 @@ function(skein_library name)
   foreach(source IN LISTS benchmarks)
     get_filename_component(program "${source}" NAME_WE)
     add_executable(${program} "${source}")
-    target_include_directories(${program} PRIVATE "${PROJECT_SOURCE_DIR}/tests/unit")
-    target_compile_definitions(${program} PRIVATE SKEIN_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
-    target_link_libraries(${program} PRIVATE skein_${name} ${arg_TESTS_USE} benchmark::benchmark_main)
+    target_link_libraries(${program} PRIVATE skein_${name} ${arg_TESTS_USE} benchmark::benchmark_main test_support)
     set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}/bench")
   endforeach()
 endfunction()

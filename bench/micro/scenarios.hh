@@ -1,11 +1,12 @@
 #pragma once
 
 #include "model/scenario/load.hh"
+#include "support/source_folder.hh"
 
 namespace skein {
 
 inline Scenario halyard(std::vector<std::string> sets = {}) {
-  return load_scenario(SKEIN_SOURCE_DIR "/examples/halyard/halyard.toml", {std::move(sets)}).scenario;
+  return load_scenario(source_folder() + "/examples/halyard/halyard.toml", {std::move(sets)}).scenario;
 }
 
 // 42,000 satellites, 4 million terminals, and a gateway in each of the 3,000 largest cities.

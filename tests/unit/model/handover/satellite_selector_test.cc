@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "support/source_folder.hh"
 #include "support/worlds.hh"
 
 namespace skein {
@@ -147,7 +148,7 @@ TEST(Choice, EqualsAPlainSearchInHalyard) {
   for (const char* policy :
        {"handover.policy=highest", "handover.policy=longest", "handover.policy=ground"}) {
     const Overrides overrides{{policy, "time.epoch=1500ms", "earth.model=wgs84"}};
-    Scenario scenario = load_scenario(SKEIN_SOURCE_DIR "/examples/halyard/halyard.toml", overrides).scenario;
+    Scenario scenario = load_scenario(source_folder() + "/examples/halyard/halyard.toml", overrides).scenario;
     scenario.terminal_groups.front().count = 60'000;
     expect_plain_choices(Network{scenario}, 1, 97);
   }

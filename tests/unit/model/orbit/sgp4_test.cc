@@ -7,6 +7,7 @@
 #include "base/text.hh"
 #include "model/orbit/element_file.hh"
 #include "model/orbit/sky.hh"
+#include "support/source_folder.hh"
 
 namespace skein {
 namespace {
@@ -15,7 +16,7 @@ using namespace std::chrono_literals;
 
 // The file has wrong checksums on purpose, and more columns after them.
 std::map<uint32_t, ElementSet> verification_sets() {
-  const std::string file = read_file(SKEIN_SOURCE_DIR "/tests/data/sgp4/SGP4-VER.TLE");
+  const std::string file = read_file(source_folder() + "/tests/data/sgp4/SGP4-VER.TLE");
   std::string text;
   for (std::string_view rest = file; !rest.empty();) text.append(take_line(rest).substr(0, 68)) += '\n';
   std::map<uint32_t, ElementSet> sets;
@@ -29,7 +30,7 @@ Sgp4::Fix fix_after(const ElementSet& set, double minutes) {
 
 TEST(Sgp4, MatchesEveryNearEarthVerificationCaseToAMillimetre) {
   const auto sets = verification_sets();
-  std::istringstream file(read_file(SKEIN_SOURCE_DIR "/tests/data/sgp4/tcppver.out"));
+  std::istringstream file(read_file(source_folder() + "/tests/data/sgp4/tcppver.out"));
   uint32_t number = 0;
   std::map<uint32_t, int> rows;
   double worst_m = 0;

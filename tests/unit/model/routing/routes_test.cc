@@ -5,6 +5,7 @@
 
 #include "base/files.hh"
 #include "model/orbit/element_file.hh"
+#include "support/source_folder.hh"
 #include "support/worlds.hh"
 
 namespace skein {
@@ -127,7 +128,7 @@ TEST(Routes, EqualDijkstraWhenShortStepsAddUpPastSixteenBits) {
 }
 
 TEST(Routes, EqualDijkstraInHalyard) {
-  const Network network{load_scenario(SKEIN_SOURCE_DIR "/examples/halyard/halyard.toml").scenario};
+  const Network network{load_scenario(source_folder() + "/examples/halyard/halyard.toml").scenario};
   expect_shortest_routes(network, *first_epochs(network, 1, {.threads = 2})[0].slot, 97);
 }
 
@@ -137,7 +138,7 @@ TEST(Routes, EqualDijkstraInRealCatalogues) {
   if (shared == nullptr) GTEST_SKIP() << "SKEIN_SHARED is not set";
   for (const char* file :
        {"starlink-2026-08-21.tle", "analyst-2026-04-25.omm.json", "oneweb-2026-03-26.tle"}) {
-    Scenario scenario = load_scenario(SKEIN_SOURCE_DIR "/examples/halyard/halyard.toml").scenario;
+    Scenario scenario = load_scenario(source_folder() + "/examples/halyard/halyard.toml").scenario;
     const auto objects = parse_elements(read_file(fmt::format("{}/data/elements/{}", shared, file)), file);
     scenario.shells = {{"real", ElementOrbits{objects}}};
     scenario.time.start = median_epoch(objects);

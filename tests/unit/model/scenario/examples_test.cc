@@ -4,6 +4,7 @@
 #include "model/orbit/constellation.hh"
 #include "model/scenario/presets.hh"
 #include "model/scenario/support.hh"
+#include "support/source_folder.hh"
 
 namespace skein {
 namespace {
@@ -12,7 +13,7 @@ using namespace std::chrono_literals;
 
 TEST(Examples, AllLoadAndResolve) {
   size_t examples = 0;
-  for (const auto& entry : std::filesystem::recursive_directory_iterator{SKEIN_SOURCE_DIR "/examples"}) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator{source_folder() + "/examples"}) {
     if (entry.path().extension() != ".toml") continue;
     const LoadedScenario loaded = load_scenario(entry.path());
     EXPECT_EQ(fingerprint(load_bundle(loaded.bundle)), fingerprint(loaded.scenario)) << entry.path();
@@ -23,7 +24,7 @@ TEST(Examples, AllLoadAndResolve) {
 }
 
 TEST(Examples, HalyardHasAllItsParts) {
-  const Scenario scenario = load_scenario(SKEIN_SOURCE_DIR "/examples/halyard/halyard.toml").scenario;
+  const Scenario scenario = load_scenario(source_folder() + "/examples/halyard/halyard.toml").scenario;
   EXPECT_EQ(scenario.gateways.size(), 300);
   EXPECT_EQ(scenario.endpoints.size(), 41);
   EXPECT_EQ(scenario.apps.size(), 42);

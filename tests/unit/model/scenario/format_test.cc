@@ -1,5 +1,6 @@
 #include "model/orbit/constellation.hh"
 #include "model/scenario/support.hh"
+#include "support/source_folder.hh"
 
 namespace skein {
 namespace {
@@ -10,7 +11,7 @@ using testing::Field;
 using testing::HasSubstr;
 
 // As skein 0.1.0 stored it. It has each kind of file that later releases read differently.
-const std::filesystem::path kStored = SKEIN_SOURCE_DIR "/tests/unit/model/scenario/format-1/scenario.toml";
+const std::filesystem::path kStored = source_folder() + "/tests/unit/model/scenario/format-1/scenario.toml";
 
 std::vector<uint32_t> shell_sizes(const Scenario& scenario) {
   const Constellation sky(scenario.shells, scenario.earth, scenario.time.start, scenario.time.start);

@@ -1,4 +1,5 @@
 #include "model/scenario/support.hh"
+#include "support/source_folder.hh"
 
 namespace skein {
 namespace {
@@ -94,7 +95,7 @@ TEST(Bundle, HoldsEachFileOnceAndNeedsNoPreset) {
 TEST(Bundle, NeverReadsTheDisk) {
   EXPECT_THAT(
       refusal_of([] {
-        load_with_shell("gateways = [{ file = '" SKEIN_SOURCE_DIR "/presets/starlink-gateways.csv' }]");
+        load_with_shell("gateways = [{ file = '" + source_folder() + "/presets/starlink-gateways.csv' }]");
       }),
       HasSubstr("has no file"));
 }

@@ -1,5 +1,6 @@
 #include "model/scenario/limits.hh"
 #include "model/scenario/support.hh"
+#include "support/source_folder.hh"
 
 namespace skein {
 namespace {
@@ -111,8 +112,9 @@ TEST(Refusals, CoverScale) {
 TEST(Refusals, CoverFilesThatAreNoScenario) {
   EXPECT_THAT(refusal_of([] { scenario_from_toml(""); }),
               StartsWith("scenario.toml:1: shells: there are no satellites"));
-  EXPECT_THAT(refusal_of([] { load_scenario(SKEIN_SOURCE_DIR "/missing.toml"); }), HasSubstr("No such file"));
-  EXPECT_THAT(refusal_of([] { load_scenario(SKEIN_SOURCE_DIR); }), HasSubstr("Is a directory"));
+  EXPECT_THAT(refusal_of([] { load_scenario(source_folder() + "/missing.toml"); }),
+              HasSubstr("No such file"));
+  EXPECT_THAT(refusal_of([] { load_scenario(source_folder()); }), HasSubstr("Is a directory"));
   EXPECT_THAT(refusal_of([] { load_scenario("/dev/zero"); }), HasSubstr("limit of 16 MB"));
 }
 

@@ -5,11 +5,12 @@
 #include <nlohmann/json.hpp>
 
 #include "support/fake_run.hh"
+#include "support/source_folder.hh"
 
 namespace skein {
 namespace {
 
-const std::filesystem::path kStored = SKEIN_SOURCE_DIR "/tests/unit/results/merge/format-1";
+const std::filesystem::path kStored = source_folder() + "/tests/unit/results/merge/format-1";
 
 void expect_same_leading_columns(const std::string& stored, const std::string& merged) {
   std::istringstream stored_rows(stored), merged_rows(merged);

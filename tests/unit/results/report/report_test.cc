@@ -7,6 +7,7 @@
 #include "results/report/report_data.hh"
 #include "results/report/scenario_events.hh"
 #include "support/fake_run.hh"
+#include "support/source_folder.hh"
 
 namespace skein {
 namespace {
@@ -88,7 +89,7 @@ TEST(Explain, NamesTheBucketOfADropAndNodesCsvCountsIt) {
 }
 
 TEST(Explain, ReadsStoredResultsOfFormat1) {
-  const std::string text = explain_packet(SKEIN_SOURCE_DIR "/tests/unit/results/merge/format-1/merged", 64);
+  const std::string text = explain_packet(source_folder() + "/tests/unit/results/merge/format-1/merged", 64);
   EXPECT_THAT(text, HasSubstr("84 B of ICMP from london to rome"));
   EXPECT_THAT(text, HasSubstr("  1  london > s/"));
 }
