@@ -7,7 +7,12 @@ from support.scenario import SHELL, endpoint, scenario
 
 def test_a_version_stands_for_one_model(skein):
     """When the model moves this digest, give the new one a new version."""
-    digests = {"0.3.0": "0dc4066b77f2e334", "0.3.1": "029cad165d867bc2", "0.4.0": "9a4f9dac29fa675d"}
+    digests = {
+        "0.3.0": "0dc4066b77f2e334",
+        "0.3.1": "029cad165d867bc2",
+        "0.4.0": "9a4f9dac29fa675d",
+        "0.4.1": "9a4f9dac29fa675d",
+    }
     settings = {
         "duration": "2 s",
         "shells": [SHELL],
