@@ -4,7 +4,7 @@
 
 **How it showed.** Two programs wrote 2,000,000 bytes through a copy of their standard output, and exited. The result was `valid`, with no warning.
 It had 65,536 bytes from Node.js (`new net.Socket({fd: 3})` under `3>&1`), and 393,216 from Python's asyncio (`connect_write_pipe` on `os.dup(1)`).
-Where the kernel refuses skein a notifier, the same happens on descriptors 1 and 2, and the result has a warning.
+The kernel told each that the pipe had taken only a part, and each exited without writing the rest, as it would before `| cat`. Neither call accepts a file.
 
 These lost nothing: Node.js with `2>&1`, `>/dev/stdout` and `>/dev/stderr`, with `writeFileSync` to `/dev/stdout` or to a copy, and from a worker thread; asyncio on `sys.stdout`; and Java. Go and tokio were not tried.
 
@@ -20,4 +20,4 @@ These lost nothing: Node.js with `2>&1`, `>/dev/stdout` and `>/dev/stderr`, with
 
 A FUSE file that only grows would be right for every program, where there is a `/dev/fuse`.
 
-**Tests.** The first two in `tests/open_bugs/test_output_notifier.py`.
+**Test.** The first in `tests/open_bugs/test_output_notifier.py`.

@@ -21,7 +21,7 @@ The filter passes only `FIONBIO`, and `F_SETFL` with `O_NONBLOCK`, on descriptor
 
 **Cost.** Such a request waits for init, and a signal whose handler lacks `SA_RESTART` can make it fail with `EINTR`, as [a choice of congestion control could](bug-congestion-choice-fails-with-eintr.md). libuv tries again, and programs ask once.
 Applications [cannot install a seccomp notifier of their own](bug-programs-can-tell-the-notifier.md). A program that sets the flag [through a copy of the descriptor](bug-output-dropped-past-the-notifier.md) gets the non-blocking pipe that it asked for.
-Before Linux 5.7, or under a container manager that already listens through seccomp, the kernel refuses the filter, and the result has a warning.
+Before Linux 5.7, or under a container manager that already listens through seccomp, the kernel refuses a notifier. At first output was then dropped, with a warning. Now the same filter answers by itself there, so output is whole, a program's own pipe or socket on descriptor 1 or 2 blocks too, and the result says so.
 
 **Tests.** In `tests/system/test_standard_streams.py` and `test_exec_output.py`, a program writes 5 MB to each stream with one non-blocking call.
 The first filter knew only the 64-bit numbers of these calls, so a 32-bit program still lost output. It now has those of 32-bit x86 and ARM, of which only x86 was run.

@@ -72,7 +72,7 @@ inline auto fields(AppExit& r) {
 inline auto fields(NotStored& r) { return std::tie(r.cause, r.folder); }
 inline auto fields(Usage& r) { return std::tie(r.startup, r.wall, r.cpu, r.peak_rss_bytes, r.clock_error); }
 inline auto fields(Platform& r) {
-  return std::tie(r.kernel, r.congestion_controls, r.stand_in_control, r.may_cut_output);
+  return std::tie(r.kernel, r.congestion_controls, r.stand_in_control, r.forces_blocking);
 }
 inline auto fields(PathSample& r) { return std::tie(r.time, r.nodes, r.places); }
 inline auto fields(AppliedChange& r) { return std::tie(r.epoch, r.text); }

@@ -111,7 +111,7 @@ struct Platform {
   std::vector<std::string> congestion_controls;  // Every one that some endpoint starts with.
   // What endpoints that name none have, if the machine does not allow them CUBIC.
   std::string stand_in_control;
-  bool may_cut_output = false;  // It has applications, and cannot keep their output blocking.
+  bool forces_blocking = false;  // Its applications' descriptors 1 and 2 always block.
 };
 
 // The route between two endpoints at one instant, both ends included.

@@ -5,7 +5,7 @@ import sys
 
 from marks import open_bug
 from support import hasty
-from test_standard_streams import WITHOUT_NOTIFIERS, run_until_ready
+from test_standard_streams import run_until_ready
 
 THROUGH_A_COPY = f"""
 import os
@@ -44,12 +44,6 @@ def python(program):
 @open_bug("output-dropped-past-the-notifier")
 def test_a_program_that_writes_through_a_copy_of_its_output_loses_nothing(skein):
     assert len(output_of(skein, python(THROUGH_A_COPY))) == hasty.SIZE
-
-
-@open_bug("output-dropped-past-the-notifier")
-def test_nothing_is_lost_where_skein_can_have_no_notifier(skein):
-    skein.prefix = [sys.executable, "-c", WITHOUT_NOTIFIERS]
-    assert len(output_of(skein, hasty.COMMAND)) == hasty.SIZE
 
 
 @open_bug("programs-can-tell-the-notifier")

@@ -89,11 +89,11 @@ os.execv(sys.argv[1], sys.argv[1:])
 """
 
 
-def test_the_result_warns_where_output_cannot_be_kept_blocking(skein):
-    skein.prefix = [sys.executable, "-c", WITHOUT_NOTIFIERS]
-    result = run_until_ready(skein, {"plain": "echo kept; touch plain"})
-    assert result.app_output("plain") == "kept\n"
-    assert any("may have dropped output" in warning for warning in result.summary["warnings"])
+def test_nothing_is_lost_where_skein_can_have_no_notifier(any_user):
+    any_user.prefix += [sys.executable, "-c", WITHOUT_NOTIFIERS]
+    result = run_until_ready(any_user, {"app": f"{hasty.COMMAND}; touch app"})
+    assert len(result.app_output("app")) == hasty.SIZE
+    assert any("refused a seccomp notifier" in warning for warning in result.summary["warnings"])
 
 
 def test_only_skeins_own_pipes_are_kept_blocking(any_user):

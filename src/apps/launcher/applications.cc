@@ -127,7 +127,7 @@ void Applications::start() {
   setup_.recorder.describe({kernel_release(),
                             {algorithms.begin(), algorithms.end()},
                             sandbox_.stand_in_control(),
-                            !jobs_.empty() && !sandbox_.keeps_output_blocking()});
+                            !jobs_.empty() && !sandbox_.has_notifier()});
   launcher_ = std::thread{[this] { guarded([this] { start_in_turn(); }); }};
 }
 

@@ -6,6 +6,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -21,10 +22,10 @@ constexpr uint32_t place_of_argument(size_t number) {
          (std::endian::native == std::endian::big ? 4 : 0);
 }
 
-// Gives nothing if the kernel refuses, as it does where a container's manager already listens.
-FileDescriptor listen_for_requests() {
+// A filter that gives `action` to each request not to block on descriptor 1 or 2.
+std::array<sock_filter, 20> filter_requests(uint32_t action) {
   constexpr uint32_t kIoctl32 = 54, kFcntl32 = 55, kLongFcntl32 = 221;  // The same on x86 and ARM.
-  std::array<sock_filter, 20> steps{{
+  return {{
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, arch)),
       BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, __AUDIT_ARCH_64BIT, 4, 0),
       // A 32-bit program.
@@ -48,9 +49,15 @@ FileDescriptor listen_for_requests() {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(0)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, STDOUT_FILENO, 1, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, STDERR_FILENO, 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF),
+      BPF_STMT(BPF_RET | BPF_K, action),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
   }};
+}
+
+// Where the kernel refuses a listener, as it does if a container's manager has one, this gives nothing, and
+// the filter itself answers every request with success.
+FileDescriptor intercept_requests() {
+  auto steps = filter_requests(SECCOMP_RET_USER_NOTIF);
   const sock_fprog program{steps.size(), steps.data()};
   // TSYNC_ESRCH only makes Linux before 5.7 refuse, since not all of those can let a call go on. Linux before
   // 5.19 lacks the flag that keeps signals from a call which has been received.
@@ -61,6 +68,9 @@ FileDescriptor listen_for_requests() {
         static_cast<int>(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, kFlags | shield, &program));
     if (listener >= 0) return {listener, "listen to system calls"};
   }
+  steps = filter_requests(SECCOMP_RET_ERRNO);
+  check_call(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program),
+             "install the seccomp filter that keeps applications' output whole");
   return {};
 }
 
@@ -75,7 +85,7 @@ bool asks_to_block(const seccomp_notif& call) {
 
 }  // namespace
 
-BlockingOutput::BlockingOutput() : listener_(listen_for_requests()) {}
+BlockingOutput::BlockingOutput() : listener_(intercept_requests()) {}
 
 void BlockingOutput::keep(const FileDescriptor& output) {
   struct stat status {};

@@ -14,7 +14,8 @@ namespace skein {
 // any pipe, drops what did not fit when it exits. As with a file, the request succeeds and changes no write.
 //
 // Seccomp reports each such request for descriptor 1 or 2 by a process that the constructing thread forks
-// later. That thread must make none itself. Where the kernel refuses to report, nothing is kept.
+// later. That thread must make none itself. Where the kernel refuses to report, every such request is
+// ignored, whatever the descriptor leads to.
 class BlockingOutput {
  public:
   BlockingOutput();

@@ -28,7 +28,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Harm, killed, unwritten, lost_output)
 //   init: {error}, or {} with one file each: the stations' folder, any layers, the hub's counters, packet
 //   sockets
 //         {interface, congestion_control} with its StationSockets, for each station
-//         {keeps_output_blocking}
+//         {has_notifier}
 //   host: {launch, process, open_files} with in, out, err, any gate, and a socket that gets the ProcessEnd
 //         {signal, process}
 //         {keep_mounts}

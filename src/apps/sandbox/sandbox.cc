@@ -109,7 +109,7 @@ void Sandbox::receive_sockets(const SandboxSpec& spec) {
     congestion_controls_.insert(control);
     if (asked.congestion_control.empty() && control != kDefaultCongestionControl) stand_in_control_ = control;
   }
-  keeps_output_blocking_ = receive_step(*channel_).body.at("keeps_output_blocking").get<bool>();
+  has_notifier_ = receive_step(*channel_).body.at("has_notifier").get<bool>();
 }
 
 void Sandbox::end_helper() noexcept {

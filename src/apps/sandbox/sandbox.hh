@@ -84,7 +84,7 @@ class Sandbox {
   // What stations that name none have, if the machine does not allow them the default. Otherwise empty.
   const std::string& stand_in_control() const { return stand_in_control_; }
   // See BlockingOutput.
-  bool keeps_output_blocking() const { return keeps_output_blocking_; }
+  bool has_notifier() const { return has_notifier_; }
   // How many frames each station has sent so far.
   std::vector<uint64_t> frames_sent() const;
   // And how many more never reached the hub: the sender's core had a full backlog.
@@ -114,7 +114,7 @@ class Sandbox {
   const uint64_t users_open_files_;
   std::shared_ptr<Channel> channel_;
   pid_t helper_ = 0;
-  bool is_steered_ = false, keeps_output_blocking_ = false;
+  bool is_steered_ = false, has_notifier_ = false;
   std::vector<FileDescriptor> receiving_sockets_, sending_sockets_, listeners_;
   std::vector<Probe> probes_;
   mutable std::mutex asking_;  // From a request on a probe until its answer.

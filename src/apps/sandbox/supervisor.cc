@@ -44,7 +44,7 @@ class Supervisor {
   }
 
   void run() {
-    channel_.send({{"keeps_output_blocking", blocking_output_.requests() >= 0}});
+    channel_.send({{"has_notifier", blocking_output_.requests() >= 0}});
     while (true) {
       std::array<pollfd, 3> ready{{{channel_.fd(), POLLIN, 0},
                                    {child_signals_.get(), POLLIN, 0},

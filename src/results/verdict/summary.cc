@@ -220,12 +220,12 @@ bool may_have_other_fates(const Summary& summary, std::span<const HostFacts> hos
 
 void warn_of_platforms(Summary& summary, bool has_tcp) {
   std::map<std::string, std::vector<std::string>> hosts_of_stand_in;
-  std::vector<std::string> cutting;
+  std::vector<std::string> forcing;
   for (const HostSummary& host : summary.hosts) {
     const Platform& platform = host.platform;
     if (has_tcp && !platform.stand_in_control.empty())
       hosts_of_stand_in[platform.stand_in_control].push_back(host.name);
-    if (platform.may_cut_output) cutting.push_back(host.name);
+    if (platform.forces_blocking) forcing.push_back(host.name);
   }
   for (const auto& [control, names] : hosts_of_stand_in) {
     summary.warnings.push_back(
@@ -234,12 +234,11 @@ void warn_of_platforms(Summary& summary, bool has_tcp) {
                     "or name a `congestion_control`",
                     control, fmt::join(names, ", ")));
   }
-  if (cutting.empty()) return;
+  if (forcing.empty()) return;
   summary.warnings.push_back(
-      fmt::format("the kernel refused a seccomp notifier on {}, so a program that prints without blocking, "
-                  "as Node.js does, "
-                  "may have dropped output as it exited; redirect that to a file in $SKEIN_OUT",
-                  fmt::join(cutting, ", ")));
+      fmt::format("the kernel refused a seccomp notifier on {}, so applications there could not make "
+                  "descriptor 1 or 2 non-blocking, even if it was a pipe or a socket of their own",
+                  fmt::join(forcing, ", ")));
 }
 
 Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, const Sides& sides,
