@@ -29,7 +29,6 @@ apps = [
 REPLAY = """
 duration = "121 s"
 presets = ["starlink-gen2", "starlink-gateways", "starlink"]
-handover.outage = "0 ms" # The traces hold their own.
 apps = [
   {{ on = "server", command = "iperf3 -s" }},
   {{ on = "rates", command = "iperf3 -c server -u -b 90M -l 1472 -t 120", start = "200 ms" }},

@@ -226,6 +226,7 @@ void read_ground(Reading& reading) {
   for (Section* section : endpoints)
     scenario.endpoints.push_back(read_endpoint(reading, *section, host_names));
   read_stack_settings(reading, endpoints);
+  warn_of_traced_outages(reading);
 }
 
 }  // namespace skein

@@ -176,21 +176,14 @@ BothWays read_trace(Reading& reading, Section& section, const Endpoint& endpoint
   return trace;
 }
 
-// A measurement has its own handovers in it, and a made-up trace has none. Only the user knows which this is.
-void settle_outages(Reading& reading, const Section& section, Endpoint& endpoint) {
-  if (endpoint.settings.outages.has_outages()) {
-    if (reading.scenario.format >= 6) {
-      section.refuse(
-          "trace",
-          "a trace of rates or delays may hold outages already, and the scenario's handovers have "
-          R"(them too; give this endpoint handover = { outage = "0 ms" } to follow the trace alone, )"
-          "or handover = {} to add those");
-    }
-    reading.warn(fmt::format(
-        "{} has no outages at handovers, as it follows a trace; give it handover = {{}} to add them",
-        endpoint.name));
+// A measurement has its own handovers in it.
+void switch_outages_off(const Reading& reading, Section& section, OutageSettings& outages) {
+  if (outages.has_outages() && reading.scenario.format >= 6) {
+    Section& stated = section.table("handover", {"outage", "overlap"});
+    stated.resolve("outage", toml_string("0 ms"));
+    if (outages.overlap > Nanos{0}) stated.resolve("overlap", toml_string("0 ms"));
   }
-  endpoint.settings.outages = {};
+  outages = {};
 }
 
 // Takes from the endpoint's settings what the trace replaces.
@@ -226,7 +219,8 @@ void follow_trace(Reading& reading, Section& section, BothWays both, const Drawn
     settings.access_delay = settings.delay_spread = settings.up_noise.jitter = settings.down_noise.jitter =
         Nanos{0};
   }
-  if ((has_rates || has_delays) && !section.has("handover")) settle_outages(reading, section, endpoint);
+  if ((has_rates || has_delays) && !section.has("handover"))
+    switch_outages_off(reading, section, settings.outages);
   for (auto [trace, bucket, noise] : {std::tuple{&up, &settings.up, &settings.up_noise},
                                       std::tuple{&down, &settings.down, &settings.down_noise}}) {
     if (trace->rate_bps.empty()) continue;
@@ -280,6 +274,25 @@ void read_place_and_link(Reading& reading, Section& section, Endpoint& endpoint)
   }
   if (!endpoint.track.empty()) start_on_track(reading, section, track_start.offset, endpoint);
   compare_with_other_endpoints(reading, track_start.dated ? track_start : trace_start);
+}
+
+// It goes by the outcome, so that hosts and replays, which read the resolved scenario, say the same.
+void warn_of_traced_outages(Reading& reading) {
+  if (!reading.scenario.handover.has_outages()) return;
+  std::vector<std::string> names;
+  for (const Endpoint& endpoint : reading.scenario.endpoints) {
+    const auto replaces_link = [](const LinkTrace& trace) {
+      return !trace.rate_bps.empty() || !trace.delay_ns.empty();
+    };
+    if ((replaces_link(endpoint.up_trace) || replaces_link(endpoint.down_trace)) &&
+        !endpoint.settings.outages.has_outages())
+      names.push_back(endpoint.name);
+  }
+  if (names.empty()) return;
+  reading.warn(
+      fmt::format("a trace of rates or delays switches off the outages at handovers of {}, as a measurement "
+                  "has its own; give an endpoint handover = {{}} to keep them",
+                  first_few(names, 5)));
 }
 
 }  // namespace skein

@@ -120,23 +120,23 @@ TEST(TrackFile, AFlightMayCrossZeroZeroOrLeaveLateInOrbitTime) {
 TEST(TraceFile, ItReplacesWhatThePresetWouldAddAgain) {
   const TerminalSettings settings = traced("time_s,delay_ms\n0,20\n").settings;
   EXPECT_EQ(settings.access_delay + settings.up_noise.jitter + settings.down_noise.jitter, 0ms);
+  EXPECT_FALSE(settings.outages.has_outages());
+  EXPECT_TRUE(traced("time_s,loss\n0,0.1\n").settings.outages.has_outages());
 }
 
-TEST(TraceFile, BesideAScenariosOutagesItsEndpointMustSayWhichHold) {
-  const auto load = [](const std::string& text, const std::string& keys = "",
-                       const char* format = "format=6") {
-    return scenario_with(kTraced + keys, text, {.sets = {"handover.outage=80ms", format}});
-  };
-  const auto outage = [](const Scenario& scenario) { return scenario.endpoints[0].settings.outages.outage; };
+TEST(TraceFile, OutagesThatItSwitchesOffAreStatedAndWarnedOf) {
+  const auto warns = testing::Contains(HasSubstr("switches off the outages at handovers of"));
   for (const char* text : {"time_s,rate_mbps\n0,20\n", "time_s,delay_ms\n0,20\n"}) {
-    EXPECT_THAT(refusal_of([&] { load(text); }), HasSubstr("or handover = {} to add those"));
-    EXPECT_EQ(outage(load(text, "handover = {}")), 80ms);
-    EXPECT_EQ(outage(load(text, "handover = { outage = '0 ms' }")), 0ms);
-    const Scenario stored = load(text, "", "format=5");
-    EXPECT_EQ(outage(stored), 0ms);
-    EXPECT_THAT(stored.warnings, testing::Contains(HasSubstr("a has no outages at handovers")));
+    const Scenario present = scenario_with(kTraced, text),
+                   stored = scenario_with(kTraced, text, {.sets = {"format=5"}});
+    EXPECT_FALSE(present.endpoints[0].settings.outages.has_outages());
+    EXPECT_FALSE(stored.endpoints[0].settings.outages.has_outages());
+    EXPECT_THAT(present.warnings, warns);
+    EXPECT_THAT(stored.warnings, warns);
+    const Scenario kept = scenario_with(kTraced + std::string{"handover = {}"}, text);
+    EXPECT_TRUE(kept.endpoints[0].settings.outages.has_outages());
+    EXPECT_THAT(kept.warnings, testing::Not(warns));
   }
-  EXPECT_EQ(outage(load("time_s,loss\n0,0.1\n")), 80ms);
 }
 
 TEST(TraceFile, ItsLastRowWeighsInTheMeanUntilTheRunEnds) {
