@@ -2,7 +2,7 @@
 
 import pytest
 from promises.result import Result
-from support.offline import MS, send, stream
+from support.offline import MS, send, stream, world
 from support.program import BAD_INPUT, FINISHED
 from support.scenario import endpoint, scenario
 
@@ -41,6 +41,45 @@ def test_an_endpoints_outage_lasts_as_written_on_any_hosts(skein, node, what, ce
         assert lost == [*range(100, 120), *range(300, 490), *range(700, 740)]
     held = result.scenario["events"][1]
     assert (held["at"], held["until"]) == ("300 ms", "490 ms")
+
+
+@pytest.mark.parametrize("epoch_ms, length_ms", [(20, 20), (100, 100), (100, 120)])
+@pytest.mark.parametrize(
+    "node, server, cells",
+    [
+        ("london", {"gateway": "g"}, []),
+        ("london", {"pop": "p"}, CELLS),
+        ("server", {"gateway": "g"}, []),
+        ("server", {"pop": "p"}, []),
+    ],
+)
+def test_packets_from_afar_are_lost_only_while_an_endpoint_is_down(
+    skein, node, server, cells, epoch_ms, length_ms
+):
+    settings = world(
+        duration="800 ms",
+        time={"dilation": 0, "epoch": f"{epoch_ms} ms"},
+        gateways=[{"name": "g", "lat": 40, "lon": -75}],
+        pops=[{"name": "p", "lat": 40.5, "lon": -75}],
+        endpoints=[endpoint("london"), {"name": "server", **server}],
+        cells=cells,
+        events=[{"at": "200 ms", "until": f"{200 + length_ms} ms", "node": node, "down": True}],
+        changes=[{"known": "500 ms", "for": f"{length_ms} ms", "node": node, "down": True}],
+    )
+    other = "london" if node == "server" else "server"
+    for hosts in (1, 3):
+        result = send(skein, settings, stream(other, node, MS, 700 * MS, bytes=100), hosts)
+        assert sum(row["fate"] != "delivered" for row in result.packets) == 2 * length_ms
+
+
+def test_a_trace_that_switches_outages_off_says_so(skein):
+    (skein.folder / "rates.csv").write_text("time_s,rate_mbps\n0,20\n")
+    settings = world({"trace": "rates.csv"}, handover={"outage": "80 ms"})
+    said = "switches off the outages at handovers of"
+    assert said in skein("check", skein.write(settings)).stdout
+    result = skein.run(settings, "--offline", "--hosts", 2)
+    assert said in " ".join(result.summary["warnings"])
+    assert result.scenario["endpoints"][0]["handover"] == {"outage": "0 ms"}
 
 
 def test_notices_and_an_exported_trace_give_a_short_outage_its_length(skein):

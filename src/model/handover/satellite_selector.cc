@@ -23,17 +23,19 @@ SatelliteSelector::SatelliteSelector(const Network& network, ThreadPool& pool)
 
 // A terminal that is down chooses like the rest, and only then loses its satellite. So its cell goes where it
 // would have gone, and no other member moves as it leaves or returns.
-void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, std::span<NodeId> chosen,
-                               std::vector<PlannedEvent>& forced) {
+void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, Slot& slot) {
+  const std::span<NodeId> chosen = slot.satellite_of, of_endpoints = chosen.first(network_.endpoints());
   const auto cells = static_cast<uint32_t>(network_.scenario().cells.size());
   for (uint32_t cell = 0; cell < cells; ++cell) rejoin_cell(members_of(network_, cell), chosen);
   choose_for_endpoints(sky, epoch, chosen);
-  const std::vector<uint32_t> held = force_handovers(sky, epoch, chosen, forced);
+  const std::vector<uint32_t> held = force_handovers(sky, epoch, chosen, slot.forced);
   for (const auto& [horizon, tree] : network_.terminal_trees())
     choose_for_tree(tree, horizon, sky, epoch, chosen);
   for (uint32_t cell = 0; cell < cells; ++cell)
     gather_cell(members_of(network_, cell), sky, epoch, chosen, held);
+  slot.routed_to.assign(of_endpoints.begin(), of_endpoints.end());
   take_down(sky, epoch, chosen);
+  if (!routes_to_down_endpoints(network_.scenario())) std::ranges::copy(of_endpoints, slot.routed_to.begin());
 }
 
 // The members take the first of their own choices that all can use. Failing that the first member chooses

@@ -4,6 +4,7 @@
 
 #include "base/thread_pool.hh"
 #include "model/topology/network.hh"
+#include "model/topology/slot.hh"
 
 namespace skein {
 
@@ -12,9 +13,9 @@ class SatelliteSelector {
  public:
   SatelliteSelector(const Network& network, ThreadPool& pool);
 
-  // `chosen` holds the last slot's choice, and gets that of the slot which starts with `epoch`. So it is
-  // with `forced`, the handover_to events that are not over.
-  void choose(const Sky& sky, uint64_t epoch, std::span<NodeId> chosen, std::vector<PlannedEvent>& forced);
+  // The slot starts with `epoch`. Its `satellite_of` and `forced` come as the last slot's, and become its
+  // own. It also gets its `routed_to`.
+  void choose(const Sky& sky, uint64_t epoch, Slot& slot);
 
  private:
   void choose_for_endpoints(const Sky& sky, uint64_t epoch, std::span<NodeId> chosen);

@@ -1,5 +1,6 @@
 #include "model/routing/columns.hh"
 
+#include "model/routing/ground_routes.hh"
 #include "model/topology/epoch.hh"
 
 namespace skein {
@@ -64,12 +65,13 @@ void Columns::assign(const Sky& sky, uint64_t epoch, Slot& slot) {
     return router == kNoNode ? RouteTable::kUnreachable : columns[index_of(router)];
   };
   std::ranges::transform(slot.satellite_of, slot.column_of.begin() + routers, column_of);
+  std::ranges::transform(slot.routed_to, slot.column_of.begin() + routers, column_of);
   for (uint32_t endpoint = 0; endpoint < network_.endpoints(); ++endpoint) {
     const NodeId node = network_.terminal_node(endpoint);
     if (network_.pop_of(node) != nullptr) {
       slot.column_of[index_of(node)] = slot.ground_routes[slot.ground_routes_of[endpoint]].column;
     } else if (network_.is_server(node) &&
-               !calendar.is_severed(node, network_.gateway_of_server(node), epoch, epoch)) {
+               is_routed_through(network_, slot, node, network_.gateway_of_server(node))) {
       slot.column_of[index_of(node)] = column_of(network_.gateway_of_server(node));
     }
   }
@@ -77,8 +79,10 @@ void Columns::assign(const Sky& sky, uint64_t epoch, Slot& slot) {
 
 void Columns::find_serving(const Sky& sky, Slot& slot) {
   constexpr uint32_t kServes = RouteTable::kUnreachable + 1;
-  for (const NodeId satellite : slot.satellite_of) {
-    if (satellite != kNoNode) slot.column_of[index_of(satellite)] = kServes;
+  for (const auto* satellites : {&slot.satellite_of, &slot.routed_to}) {
+    for (const NodeId satellite : *satellites) {
+      if (satellite != kNoNode) slot.column_of[index_of(satellite)] = kServes;
+    }
   }
   serving_.clear();
   for (uint32_t satellite = 0; satellite < network_.satellites(); ++satellite) {

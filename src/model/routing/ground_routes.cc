@@ -85,8 +85,14 @@ void find_ground_routes(const Network& network, const Slot& slot, GroundRoutes& 
   add_ways_up(network, slot, routes);
 }
 
-void route_to_pops(const Network& network, Slot& slot) {
+bool is_routed_through(const Network& network, const Slot& slot, NodeId server, NodeId gateway) {
+  const Calendar& calendar = *slot.version.calendar;
   const uint64_t epoch = network.epoch_at(slot.start);
+  if (!routes_to_down_endpoints(network.scenario()) && calendar.is_down(server, epoch, epoch)) return false;
+  return !calendar.is_down(gateway, epoch, epoch) && !calendar.is_down(server, gateway, epoch, epoch);
+}
+
+void route_to_pops(const Network& network, Slot& slot) {
   slot.ground_routes.clear();
   slot.ground_routes_of.assign(network.scenario().pops.empty() ? 0 : network.endpoints(), 0);
   for (uint32_t endpoint = 0; endpoint < slot.ground_routes_of.size(); ++endpoint) {
@@ -95,7 +101,7 @@ void route_to_pops(const Network& network, Slot& slot) {
     if (pop == nullptr) continue;
     std::vector<Fibre> fibres = pop->fibres;
     std::erase_if(fibres, [&](const Fibre& fibre) {
-      return slot.version.calendar->is_severed(server, network.gateway_node(fibre.gateway), epoch, epoch);
+      return !is_routed_through(network, slot, server, network.gateway_node(fibre.gateway));
     });
     const auto found = std::ranges::find(slot.ground_routes, fibres, &GroundRoutes::fibres);
     slot.ground_routes_of[endpoint] = static_cast<uint32_t>(found - slot.ground_routes.begin());
@@ -134,7 +140,9 @@ NodeId best_gateway(const Network& network, const Slot& slot, NodeId server, Nod
     };
     return network.gateway_node(std::ranges::min(own.fibres, {}, whole_km).gateway);
   }
-  const NodeId last = router_of(network, slot, to);
+  const bool has_dish =
+      !network.is_router(to) && !network.is_server(to) && network.terminal_of(to) < network.endpoints();
+  const NodeId last = has_dish ? slot.routed_to[network.terminal_of(to)] : router_of(network, slot, to);
   const NodeId best = last == kNoNode ? kNoNode : way_from(slot, own, last).last_gateway;
   return best == kNoNode ? nearest : best;
 }

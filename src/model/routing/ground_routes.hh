@@ -11,6 +11,9 @@ namespace skein {
 // there.
 void find_ground_routes(const Network& network, const Slot& slot, GroundRoutes& routes);
 
+// Whether routes to a server may end at one of its gateways. They still do while only the server is down.
+bool is_routed_through(const Network& network, const Slot& slot, NodeId server, NodeId gateway);
+
 // Fills the slot's ground_routes and ground_routes_of, for the servers that are at PoPs. Requires its links.
 void route_to_pops(const Network& network, Slot& slot);
 

@@ -236,6 +236,17 @@ void hold_times(Reading& reading, std::span<const WrittenEvent> events) {
                       "set format = {} to keep them",
                       scenario.format, in_ms(epoch), kScenarioFormat));
     }
+    const auto may_take_endpoint_down = [&](const WrittenEvent& written) {
+      const Event& event = *written.event;
+      return event.down &&
+             (event.ends_exactly || (event.area && event.area->group.empty() && !scenario.endpoints.empty()));
+    };
+    if (std::ranges::any_of(events, may_take_endpoint_down)) {
+      reading.warn(
+          fmt::format("format {} drops packets for an endpoint that is down wherever they are, which "
+                      "lengthens its outage by a path's delay; set format = {} to lose them at its link",
+                      scenario.format, kScenarioFormat));
+    }
     for (const WrittenEvent& written : events) written.event->ends_exactly = false;
     return;
   }

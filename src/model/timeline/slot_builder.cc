@@ -173,14 +173,14 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
     slot.stranded_at.assign(network_.endpoints(), RunTime{});
     slot.outage_ends.assign(network_.has_outages() ? network_.terminals() : 0, RunTime{});
     slot.forced.clear();
-    return selector_.choose(sky_, epoch, slot.satellite_of, slot.forced);
+    return selector_.choose(sky_, epoch, slot);
   }
   slot.satellite_of = last_->satellite_of;
   slot.linked_since = last_->linked_since;
   slot.stranded_at = last_->stranded_at;
   slot.outage_ends = last_->outage_ends;
   slot.forced = last_->forced;
-  selector_.choose(sky_, epoch, slot.satellite_of, slot.forced);
+  selector_.choose(sky_, epoch, slot);
 
   for (uint32_t endpoint = 0; endpoint < network_.endpoints(); ++endpoint) {
     if (sky_.calendar->tail_end(network_.terminal_node(endpoint), epoch) > slot.start)

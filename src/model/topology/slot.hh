@@ -15,6 +15,9 @@ namespace skein {
 
 inline constexpr uint32_t kNoSuchLink = UINT32_MAX;
 
+// Earlier formats drop a packet for an endpoint that is down wherever it is.
+inline bool routes_to_down_endpoints(const Scenario& scenario) { return scenario.format >= 6; }
+
 // One direction of a link between two routers.
 struct Link {
   NodeId from{}, to{};
@@ -104,6 +107,9 @@ struct Slot {
   // outage begins a new link, even to the same satellite.
   std::vector<NodeId> satellite_of;
   std::vector<uint32_t> linked_since;
+  // For each endpoint, the satellite to which its packets are routed: its own, or while it is down the one
+  // that it would have. So they are lost at its link, and none that is still on its way when it returns.
+  std::vector<NodeId> routed_to;
   // For each endpoint, when it last lost its satellite and found no other. Zero if it never has.
   std::vector<RunTime> stranded_at;
 

@@ -237,7 +237,10 @@ class Model {
       event.bound_for = kNoNode;
       return events_.push(event);
     }
-    if (satellite == kNoNode) return end(event, Fate::kNoLink, Detail::kNoRoute);
+    if (satellite == kNoNode) {
+      event.time = time;
+      return end(event, Fate::kNoLink, Detail::kNoRoute);
+    }
     if (event.entry != nullptr) {
       event.kind = Event::Kind::kEnter;
       event.reached = std::exchange(event.time, time);
