@@ -105,6 +105,13 @@ def test_an_epoch_is_chosen_to_fit_unless_it_is_set(skein):
     assert "would last 100 ms" in refusal and 'time.epoch = "20 ms"' in refusal
 
 
+def test_a_sweep_says_that_its_runs_have_different_epochs(skein):
+    settings = with_server(time={}, events=[{"at": "200 ms", "until": "300 ms", "node": "g", "down": True}])
+    sweep = ("sweep", skein.write(settings), "--offline", "--vary", "events.0.until=220ms,300ms", "--out")
+    assert "epochs from 20 to 100 ms" in skein(*sweep, skein.folder / "mixed").stderr
+    assert "epochs from" not in skein(*sweep, skein.folder / "alike", "--set", "time.epoch=20ms").stderr
+
+
 @pytest.mark.parametrize(
     "slow",
     [

@@ -117,6 +117,7 @@ SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& ove
   const size_t rounds = std::max<size_t>(seeds.size(), 1);
   const std::vector<std::vector<std::string>> choices = combinations(axes_, rounds);
   std::set<Nanos> offsets;  // A seed may draw them.
+  std::set<Nanos> epochs;
   for (size_t round = 0; round < rounds; ++round) {
     for (const std::vector<std::string>& values : choices) {
       Overrides own = overrides;
@@ -127,7 +128,17 @@ SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& ove
       const bool is_new_sky = offsets.insert(loaded.scenario.time.offset).second;
       if (is_new_sky || !loaded.scenario.events.empty()) check_sky_of(loaded.scenario, round > 0);
       add(loaded, values, offline);
+      epochs.insert(loaded.scenario.time.epoch);
     }
+  }
+  const auto varies_time = [](const GridAxis& axis) {
+    return axis.key == "time" || axis.key == "time.epoch";
+  };
+  if (epochs.size() > 1 && std::ranges::none_of(axes_, varies_time)) {
+    warnings_.insert(
+        fmt::format("the runs have epochs from {:g} to {:g} ms, chosen to fit their times; set time.epoch to "
+                    "give them one",
+                    to_seconds(*epochs.begin()) * 1e3, to_seconds(*epochs.rbegin()) * 1e3));
   }
 }
 
