@@ -34,6 +34,22 @@ These lengths turned out to be rounded too, and now count:
 
 A run's duration, applications' and traffic's starts, traces' steps, handovers' outages and notices' leads were read for the same fault, and are not rounded.
 
+## The other direction
+
+The first version was measured only from the endpoint outwards. A slot in which an endpoint was `down` had no route to it, so packets were dropped wherever they were, and the path was empty when it returned.
+A check run by a model sent a packet each millisecond to such an endpoint, over a path of 28 ms:
+
+| written | epoch | lost before | lost now |
+|---|---|---|---|
+| 20 ms | 20 ms | 48 | 20 |
+| 100 ms | 100 ms | 128 | 100 |
+| 120 ms | 100 ms | 128 | 120 |
+| 120 ms | 20 ms | 148 | 120 |
+
+Terminals, cells' members and servers were alike. Treating the whole outage as a tail would mend it, but `links.csv`, notices and cells would then see a satellite where there is none.
+So from format 6 only the routes stay: they lead to the satellite that the endpoint would have (`Slot::routed_to`), or to a server's gateways, and the packet is lost there.
+Synthetic terminals are left as they were, and so is their digest. Earlier formats keep their routes, so that stored results replay, and warn.
+
 ## Wrong guesses
 
 - **Rounding the length to the nearest epoch is enough.** From 1,090 ms until 11,010 ms then ends at 11,000, and an event that follows from 11,010 starts at 11,100: a gap opens between two that touched. So both ends go up where that is within 5%, and the nearest length is the fall-back.
@@ -42,10 +58,10 @@ A run's duration, applications' and traffic's starts, traces' steps, handovers' 
 
 ## What is left
 
-- Packets for an endpoint that is `down` for whole epochs are dropped wherever they are, as before. So its downlink is silent for up to a path's delay longer than the event. With `loss` it is not.
+- Under `in_flight = "drop"` a `down` also loses what was on its way as it began, as any change of link does.
 - `links.csv` samples each epoch's start, and has a satellite in a tail's epoch.
 - A live change is judged alone, not against others on its subject. Its reply says when it holds.
-- Runs of one sweep may get different epochs. Set `time.epoch` to give them one.
+- Runs of one sweep may get different epochs. The sweep then says so. Set `time.epoch` to give them one.
 
 ## Tests
 
