@@ -53,6 +53,7 @@ Synthetic terminals are left as they were, and so is their digest. Earlier forma
 ## Wrong guesses
 
 - **Rounding the length to the nearest epoch is enough.** From 1,090 ms until 11,010 ms then ends at 11,000, and an event that follows from 11,010 starts at 11,100: a gap opens between two that touched. So both ends go up where that is within 5%, and the nearest length is the fall-back.
+- **A down endpoint's routes can follow its choice in every slot.** With no satellite to keep, it chooses afresh, so a slot that only a change's news started moved them. `ChangeAsEvent` found live and planned runs apart.
 - **The tail can be the slot's `outage_end`.** With `during_outage = "hold"` that would hold packets which a `down` must lose.
 - **A crash of the engine's tests came from this work, or else from the tests' watch on sleeps.** It was neither. A thread's pointer to its `EpochWaits` outlived that object, and the next test's stack was written through it.
 

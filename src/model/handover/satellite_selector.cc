@@ -24,7 +24,7 @@ SatelliteSelector::SatelliteSelector(const Network& network, ThreadPool& pool)
 // A terminal that is down chooses like the rest, and only then loses its satellite. So its cell goes where it
 // would have gone, and no other member moves as it leaves or returns.
 void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, Slot& slot) {
-  const std::span<NodeId> chosen = slot.satellite_of, of_endpoints = chosen.first(network_.endpoints());
+  const std::span<NodeId> chosen = slot.satellite_of;
   const auto cells = static_cast<uint32_t>(network_.scenario().cells.size());
   for (uint32_t cell = 0; cell < cells; ++cell) rejoin_cell(members_of(network_, cell), chosen);
   choose_for_endpoints(sky, epoch, chosen);
@@ -33,9 +33,7 @@ void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, Slot& slot) {
     choose_for_tree(tree, horizon, sky, epoch, chosen);
   for (uint32_t cell = 0; cell < cells; ++cell)
     gather_cell(members_of(network_, cell), sky, epoch, chosen, held);
-  slot.routed_to.assign(of_endpoints.begin(), of_endpoints.end());
-  take_down(sky, epoch, chosen);
-  if (!routes_to_down_endpoints(network_.scenario())) std::ranges::copy(of_endpoints, slot.routed_to.begin());
+  take_down(sky, epoch, slot);
 }
 
 // The members take the first of their own choices that all can use. Failing that the first member chooses
@@ -68,9 +66,18 @@ void SatelliteSelector::gather_cell(std::vector<uint32_t> members, const Sky& sk
 }
 
 // Only an area can take a synthetic terminal down.
-void SatelliteSelector::take_down(const Sky& sky, uint64_t epoch, std::span<NodeId> chosen) const {
+void SatelliteSelector::take_down(const Sky& sky, uint64_t epoch, Slot& slot) const {
+  const std::span<NodeId> chosen = slot.satellite_of;
   for (uint32_t endpoint = 0; endpoint < network_.endpoints(); ++endpoint) {
-    if (sky.calendar->is_down(network_.terminal_node(endpoint), epoch, epoch)) chosen[endpoint] = kNoNode;
+    const NodeId choice = chosen[endpoint];
+    const bool is_down = sky.calendar->is_down(network_.terminal_node(endpoint), epoch, epoch);
+    if (is_down) chosen[endpoint] = kNoNode;
+    if (!is_down || !routes_to_down_endpoints(network_.scenario())) {
+      slot.routed_to[endpoint] = chosen[endpoint];
+    } else if (slot.is_planned) {  // It chooses afresh in each slot, but news of a change must alter no
+                                   // route.
+      slot.routed_to[endpoint] = choice;
+    }
   }
   if (sky.calendar->areas().empty()) return;
   for (uint32_t terminal = network_.endpoints(); terminal < network_.terminals(); ++terminal) {

@@ -13,8 +13,8 @@ class SatelliteSelector {
  public:
   SatelliteSelector(const Network& network, ThreadPool& pool);
 
-  // The slot starts with `epoch`. Its `satellite_of` and `forced` come as the last slot's, and become its
-  // own. It also gets its `routed_to`.
+  // The slot starts with `epoch`. Its `satellite_of`, `routed_to` and `forced` come as the last slot's, and
+  // become its own.
   void choose(const Sky& sky, uint64_t epoch, Slot& slot);
 
  private:
@@ -24,7 +24,7 @@ class SatelliteSelector {
   // Returns the endpoints that events hold in this slot.
   std::vector<uint32_t> force_handovers(const Sky& sky, uint64_t epoch, std::span<NodeId> chosen,
                                         std::vector<PlannedEvent>& forced) const;
-  void take_down(const Sky& sky, uint64_t epoch, std::span<NodeId> chosen) const;
+  void take_down(const Sky& sky, uint64_t epoch, Slot& slot) const;
   void gather_cell(std::vector<uint32_t> members, const Sky& sky, uint64_t epoch, std::span<NodeId> chosen,
                    std::span<const uint32_t> held) const;
   bool can_use(uint32_t endpoint, NodeId satellite, const Sky& sky, uint64_t epoch) const;

@@ -169,6 +169,7 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
   reserve_huge(slot.outage_ends, network_.has_outages() ? network_.terminals() : 0);
   if (!last_) {
     slot.satellite_of.assign(network_.terminals(), kNoNode);
+    slot.routed_to.assign(network_.endpoints(), kNoNode);
     slot.linked_since.assign(network_.terminals(), 0);
     slot.stranded_at.assign(network_.endpoints(), RunTime{});
     slot.outage_ends.assign(network_.has_outages() ? network_.terminals() : 0, RunTime{});
@@ -176,6 +177,7 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
     return selector_.choose(sky_, epoch, slot);
   }
   slot.satellite_of = last_->satellite_of;
+  slot.routed_to = last_->routed_to;
   slot.linked_since = last_->linked_since;
   slot.stranded_at = last_->stranded_at;
   slot.outage_ends = last_->outage_ends;
