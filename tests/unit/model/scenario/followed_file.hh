@@ -7,7 +7,8 @@ namespace skein {
 // The endpoint has `keys`, and the file "f" holds `text`. It is read again from the resolved scenario.
 inline Scenario scenario_with(const std::string& keys, const std::string& text,
                               const Overrides& overrides = {}) {
-  const std::string toml = "presets = [\"iridium\", \"starlink\"]\n[[endpoints]]\nname = \"a\"\n" + keys;
+  const std::string toml =
+      "presets = ['iridium', 'starlink']\n[[endpoints]]\nname = 'a'\n" + keys + "\n[handover]\noutage = 0\n";
   return load_bundle(resolve_bundle({{"scenario.toml", toml}, {"f", text}}, overrides).bundle);
 }
 inline Endpoint endpoint_with(const std::string& keys, const std::string& text) {

@@ -120,23 +120,24 @@ TEST(TrackFile, AFlightMayCrossZeroZeroOrLeaveLateInOrbitTime) {
 TEST(TraceFile, ItReplacesWhatThePresetWouldAddAgain) {
   const TerminalSettings settings = traced("time_s,delay_ms\n0,20\n").settings;
   EXPECT_EQ(settings.access_delay + settings.up_noise.jitter + settings.down_noise.jitter, 0ms);
-  EXPECT_FALSE(settings.outages.has_outages());
-  EXPECT_TRUE(traced("time_s,loss\n0,0.1\n").settings.outages.has_outages());
 }
 
 TEST(TraceFile, OutagesThatItSwitchesOffAreStatedAndWarnedOf) {
-  const auto warns = testing::Contains(HasSubstr("switches off the outages at handovers of"));
+  const auto has_outages = [](const std::string& text, const std::string& keys,
+                              const char* format = "format=6") {
+    const Scenario scenario = scenario_with(kTraced + keys, text, {.sets = {"handover.outage=80ms", format}});
+    const bool has = scenario.endpoints[0].settings.outages.has_outages();
+    EXPECT_THAT(
+        scenario.warnings,
+        testing::Contains(HasSubstr("switches off the outages at handovers of a")).Times(has ? 0 : 1));
+    return has;
+  };
   for (const char* text : {"time_s,rate_mbps\n0,20\n", "time_s,delay_ms\n0,20\n"}) {
-    const Scenario present = scenario_with(kTraced, text),
-                   stored = scenario_with(kTraced, text, {.sets = {"format=5"}});
-    EXPECT_FALSE(present.endpoints[0].settings.outages.has_outages());
-    EXPECT_FALSE(stored.endpoints[0].settings.outages.has_outages());
-    EXPECT_THAT(present.warnings, warns);
-    EXPECT_THAT(stored.warnings, warns);
-    const Scenario kept = scenario_with(kTraced + std::string{"handover = {}"}, text);
-    EXPECT_TRUE(kept.endpoints[0].settings.outages.has_outages());
-    EXPECT_THAT(kept.warnings, testing::Not(warns));
+    EXPECT_FALSE(has_outages(text, ""));
+    EXPECT_FALSE(has_outages(text, "", "format=5"));
+    EXPECT_TRUE(has_outages(text, "handover = {}"));
   }
+  EXPECT_TRUE(has_outages("time_s,loss\n0,0.1\n", ""));
 }
 
 TEST(TraceFile, ItsLastRowWeighsInTheMeanUntilTheRunEnds) {

@@ -82,12 +82,17 @@ TEST(Events, ThatOverlapKeepANodeDownUntilTheLastEnds) {
   EXPECT_EQ(states, ".xxxxx.xx");
 }
 
-TEST(Events, ADownDestinationIsUnreachable) {
+TEST(Events, ADownGatewayIsUnreachableAndADownEndpointHasOnlyItsRoutes) {
   const Network network{
       ring(R"({ at = "0 s", node = "g", down = true }, { at = "0 s", node = "b", down = true })")};
   const Epoch epoch = first_epochs(network, 1)[0];
-  for (const char* name : {"g", "server", "b"})
+  for (const char* name : {"g", "server"})
     EXPECT_EQ(epoch.slot->column_of[index_of(node(network, name))], RouteTable::kUnreachable);
+  const Epoch usual = first_epochs(Network{ring("")}, 1)[0];
+  EXPECT_EQ(epoch.slot->satellite_of[1], kNoNode);
+  EXPECT_EQ(epoch.slot->column_of[index_of(node(network, "b"))],
+            epoch.slot->column_of.at(index_of(usual.endpoints[1].satellite)));
+  EXPECT_NE(epoch.slot->column_of[index_of(node(network, "b"))], RouteTable::kUnreachable);
   EXPECT_THAT((std::array{epoch.endpoints[0].down, epoch.endpoints[1].down, epoch.endpoints[2].down}),
               ElementsAre(false, true, true));
 }
