@@ -238,7 +238,7 @@ class Model {
       return events_.push(event);
     }
     if (satellite == kNoNode) {
-      event.time = time;
+      if (!is_in_cell(event)) event.time = time;  // A cell turns it away as it reaches the satellite.
       return end(event, Fate::kNoLink, Detail::kNoRoute);
     }
     if (event.entry != nullptr) {
