@@ -70,7 +70,9 @@ since the sender began again at each version and the holder dropped the old one 
 | **The index sets the replaced version aside until the new one has arrived. A sender that was once overtaken holds the rest of a version in memory** | No new record. Memory only for files that need it, and 128 MiB at most |
 
 With both, 12 of 12 were whole, and from 0.9 to 5.8 s old. A version that is aside does not count towards the share, like any other that was replaced. A log that is emptied and then grows faster than it is sent
-never arrives, so the old version also goes once the new one is twice as long. Checkpoints with numbered names get none of this: once the old one is removed, the mirror removes it too.
+never arrives, so the old version also goes once the new one is twice as long.
+A longer soak gave 1 fragment in 22. A likely cause was then reproduced: a draft that had been sent as far as it was written counted as whole when it was renamed. The holder now waits to be told.
+A file that is written in place and slowly can still be mirrored half-written, as its disk has it. Checkpoints with numbered names get none of this: once the old one is removed, the mirror removes it too.
 
 The sender also took a file's version from the look, which can be a turn old. A file that was rewritten in between got the new version's end after the old one's beginning, and was called whole. It now asks the open file.
 

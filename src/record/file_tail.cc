@@ -123,6 +123,7 @@ uint64_t FileTail::move(const Renames& renames) {
     encoder_.add(FileMove{to, known.version.inode, true});
     if (const Followed& replaced = files_[to]; replaced.sent > 0) {
       known.outruns_copy |= replaced.outruns_copy || replaced.sent < replaced.version.size;
+      known.told.reset();  // The holder keeps the replaced one until it hears that this one is whole.
       // A holder with no room for both has refused the draft, and will take it in the other's place.
       known.is_to_resend = known.version.size <= kCheapToResend;
     }

@@ -45,7 +45,6 @@ void MirrorIndex::take(const Record& record) {
     if (move.is_arrival) {
       set_aside(move.path);
       if (auto moved = moving_.extract(move.inode)) files_[move.path] = std::move(moved.mapped());
-      forget_replaced(move.path);
     } else if (auto moved = files_.extract(move.path)) {
       moving_[move.inode] = std::move(moved.mapped());
       forget(kAside + move.path);

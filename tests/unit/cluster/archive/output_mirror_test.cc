@@ -116,6 +116,17 @@ TEST_P(MirroredCheckpoint, StaysWholeUntilTheNextHasArrived) {
   EXPECT_EQ(mirrored_version(), 0);
 }
 
+TEST_P(MirroredCheckpoint, StaysWholeThoughAllThatADraftHadSoFarWasSent) {
+  write_version();
+  for (int count = 0; count < 10; ++count) turn();
+  std::ofstream(apps_ / "w/draft") << std::string(1'500'000, 'a');
+  for (int count = 0; count < 3; ++count) turn();
+  std::ofstream(apps_ / "w/draft", std::ios::app) << std::string(3'000'000, 'b');
+  fs::rename(apps_ / "w/draft", apps_ / "w/state");
+  turn();
+  EXPECT_EQ(mirrored_version(), 0);
+}
+
 TEST_P(MirroredCheckpoint, IsWholeAndRecentThoughEachIsReplacedBeforeItCanBeSent) {
   for (int count = 0; count < 20; ++count) {
     write_version();
