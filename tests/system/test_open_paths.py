@@ -24,11 +24,11 @@ GROUND = {
 
 
 def sender(on, to):
-    """It does not stop for want of answers."""
+    """It does not stop for want of answers. Untrapped, bash ignores a SIGINT that comes as `sleep` ends."""
     return {
         "on": on,
         "name": f"{on}-{to}",
-        "command": f"bash -c 'while sleep 0.05; do echo >/dev/udp/{to}/9; done'",
+        "command": f"bash -c 'trap exit INT; while sleep 0.05; do echo >/dev/udp/{to}/9; done'",
     }
 
 
