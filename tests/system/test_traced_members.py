@@ -114,7 +114,7 @@ def wandering(seed):
     return [(ms, draw.choice([0, *[3, 8, 25, 40] * 5])) for ms in range(0, 1700, 10)]
 
 
-@pytest.mark.parametrize("burst", ["1 kB", "8 kB", "60 kB"])
+@pytest.mark.parametrize("burst, epoch_ms", [("1 kB", 20), ("8 kB", 20), ("60 kB", 20), ("8 kB", 100)])
 @pytest.mark.parametrize(
     "write, rows, mbps",
     [
@@ -125,11 +125,13 @@ def wandering(seed):
         (table, [(0, 50), (450, 14), (1100, 2)], 15),
     ],
 )
-def test_links_and_path_count_what_a_burst_adds_to_a_trace_in_a_cell(skein, write, rows, mbps, burst):
+def test_links_and_path_count_what_a_burst_adds_to_a_trace_in_a_cell(
+    skein, write, rows, mbps, burst, epoch_ms
+):
     """The link earns tokens while the cell holds it back, and spends them when the trace dips."""
     settings = world(
         {"trace": write(skein, rows), "queue": "5000 packets", "burst": burst},
-        time={"dilation": 0, "epoch": "100 ms"},
+        time={"dilation": 0, "epoch": f"{epoch_ms} ms"},
         cells=cell_of("a", mbps, queue="20 s"),
     )
     result = send(skein, settings, stream("a", "v", every=MS // 2, until=1400 * MS, bytes=1500))
@@ -137,7 +139,9 @@ def test_links_and_path_count_what_a_burst_adds_to_a_trace_in_a_cell(skein, writ
         400 * MS < hop["left_ns"] <= 1400 * MS for hop in result.table("hops") if hop["from"] == "a"
     )
     stated = [row["up_bps"] for row in result.table("links") if row["endpoint"] == "a"]
-    assert statistics.mean(stated[4:14]) / 12_000 == pytest.approx(carried, rel=0.02)
+    assert statistics.mean(stated[400 // epoch_ms : 1400 // epoch_ms]) / 12_000 == pytest.approx(
+        carried, rel=0.02
+    )
     lines = skein("path", skein.write(settings), "a", "v", "--format", "mahimahi").stdout.split()
     assert sum(400 < int(line) <= 1400 for line in lines) == pytest.approx(carried, rel=0.02)
 

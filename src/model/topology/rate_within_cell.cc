@@ -26,10 +26,10 @@ class LoneMember {
     while (take_turn()) skip_steady_turns();
   }
 
-  // `own_bps` is the trace's mean.
+  // `own_bps` is the trace's mean. Two packets that had their turns before may add to what the cell sends.
   double rate_bps(double own_bps) const {
-    if (has_spent_tokens_ && !has_cell_idled_) return cell_bps_;
-    return std::clamp(has_cell_idled_ ? own_bps - unused_bits_ * 1e9 / end_ : own_bps, 0.0, cell_bps_);
+    if (has_cell_idled_) return std::max(own_bps - unused_bits_ * 1e9 / end_, 0.0);
+    return has_spent_tokens_ ? cell_bps_ : std::min(own_bps, cell_bps_);
   }
 
  private:
