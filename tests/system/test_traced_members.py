@@ -146,6 +146,17 @@ def test_links_and_path_count_what_a_burst_adds_to_a_trace_in_a_cell(
     assert sum(400 < int(line) <= 1400 for line in lines) == pytest.approx(carried, rel=0.02)
 
 
+def test_a_trace_just_below_its_cell_is_not_given_the_cells_rate_in_short_epochs(skein):
+    settings = world(
+        {"trace": table(skein, [(0, 50), (450, 14)]), "burst": "8 kB"},
+        time={"dilation": 0, "epoch": "5 ms"},
+        cells=cell_of("a", 15),
+    )
+    links = skein.run(settings, "--offline").table("links")
+    stated = [row["up_bps"] for row in links if row["endpoint"] == "a"]
+    assert statistics.mean(stated[120:]) == pytest.approx(14e6, rel=0.02)
+
+
 def test_path_gives_the_rate_that_bursts_get_in_a_cell(skein):
     settings = world({"trace": mahimahi(skein, [10] * 10)}, cells=cell_of("a", 30))
     (skein.folder / "bursts.toml").write_text(to_toml(settings))

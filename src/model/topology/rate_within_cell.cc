@@ -28,8 +28,9 @@ class LoneMember {
 
   // `own_bps` is the trace's mean. Two packets that had their turns before may add to what the cell sends.
   double rate_bps(double own_bps) const {
-    if (has_cell_idled_) return std::max(own_bps - unused_bits_ * 1e9 / end_, 0.0);
-    return has_spent_tokens_ ? cell_bps_ : std::min(own_bps, cell_bps_);
+    const double sent_bps = std::max(own_bps - unused_bits_ * 1e9 / end_, 0.0);
+    if (has_cell_idled_) return sent_bps;
+    return std::min(has_spent_tokens_ ? sent_bps : own_bps, cell_bps_);
   }
 
  private:
