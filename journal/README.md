@@ -163,7 +163,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [A cost for each stage of a hop](stages-of-a-hop.md) | Counting instructions where timings are too noisy, and each stage's budget |
 | [What 200 busy cells cost](cost-of-busy-cells.md) | Four costs that were not the cells' own work, and what is left |
 | [What the bug fixes cost in speed and availability](cost-of-fixes.md) | Old and new commits in turns, up to 0.4.0 against 0.3.0 |
-| [Leads that nobody has followed](leads-left.md) | What the last checks saw, and had no time for |
+| [Every host is silent on crowded cores](hosts-silent-on-crowded-cores.md) | Handshakes for callers that had gone, and a test that allowed a fixed time |
 | [What skein is measured against](baselines.md) | The simulator and the kernel emulator that skein is compared with |
 | [One host's figures, run by run](figures-of-one-host.md) | Every run behind the figures for one host, of release 0.3.0 and since. Twice its load was missed |
 | [Every run behind the figures for several hosts](runs-between-machines.md) | Every run behind the figures for several hosts, with its stolen time |

@@ -45,7 +45,7 @@ void Strangers::wait(int listener) {
   Deadline first = Deadline::max();
   for (const auto& [origin, callers] : by_origin_) {
     first = std::min(first, callers.front().deadline);
-    for (const Stranger& stranger : callers) wanted.push_back(stranger.wanted);
+    for (const Stranger& stranger : callers) wanted.emplace_back(stranger.wanted).events |= POLLRDHUP;
   }
   wait_for(wanted, first);
   auto answer = wanted.begin();
@@ -60,6 +60,9 @@ std::vector<std::unique_ptr<TlsStream>> Strangers::advance(int listener) {
   std::vector<std::unique_ptr<TlsStream>> known;
   for (auto next = by_origin_.begin(); next != by_origin_.end();) {
     std::list<Stranger>& callers = next->second;
+    // A host that is short of a core would otherwise spend it on callers that have given up, while the rest
+    // wait until they give up too.
+    callers.remove_if([](const Stranger& each) { return (each.wanted.revents & POLLRDHUP) != 0; });
     const auto ready =
         std::ranges::find_if(callers, [](const Stranger& each) { return each.wanted.revents != 0; });
     if (ready != callers.end() && step(*ready)) {

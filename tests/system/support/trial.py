@@ -119,7 +119,15 @@ class Trial:
 def assert_fresh_run_works(machines):
     """With nothing cleaned up: the network is mended, and hosts that died are started as they are."""
     machines.network.heal()
-    trial = Trial(machines, 2)
+    # On busy cores probes and packets may be seconds late, so the run lasts until all have been heard.
+    trial = Trial(machines, 600)
+    trial.skein.wait_for_run_time(trial.run, 2, *machines.options)
+    for name in trial.endpoint_of.values():
+        heard = f" {name} 1\n"
+        wait_until(
+            lambda: any(heard in log.read_text() for log in trial.logs.glob("*.log")), f"{name}'s word"
+        )
+    trial.skein("stop", *machines.options)
     evidence = trial.check(trial.finish())
     real = evidence.result.summary["real"]
     assert real["delivered"] == real["offered"]

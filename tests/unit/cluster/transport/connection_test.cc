@@ -8,6 +8,7 @@
 
 #include "cluster/transport/dialer.hh"
 #include "cluster/transport/socket.hh"
+#include "cluster/transport/strangers.hh"
 #include "cluster/transport/tls_stream.hh"
 #include "support/wire_testing.hh"
 
@@ -183,6 +184,31 @@ TEST_F(EchoHost, CallersThatOnlySayHelloHoldNoThread) {
   }
   EXPECT_EQ(call()->peer(), "h0");
   EXPECT_LE(threads(), before + 10);
+}
+
+TEST_F(EchoHost, CallersThatHaveGivenUpKeepNoneWaiting) {
+  const FileDescriptor port = listen_on("127.0.0.1", 0);
+  Strangers strangers{lab_.credentials(0)};
+  const auto say_hello = [&] {
+    FileDescriptor socket = connect_to("127.0.0.1", bound_port(port.get()), patiently());
+    check_call(::fcntl(socket.get(), F_SETFL, O_NONBLOCK), "make a socket non-blocking");
+    auto caller = std::make_unique<TlsStream>(client_, std::move(socket), TlsStream::Role::kDialer);
+    caller->advance_handshake();
+    EXPECT_TRUE(wait_for(port.get(), POLLIN, patiently()));
+    FileDescriptor taken{::accept4(port.get(), nullptr, nullptr, SOCK_NONBLOCK), "accept a caller"};
+    return std::pair{std::move(caller), std::move(taken)};
+  };
+  for (int count = 0; count < 3; ++count) {
+    auto [caller, taken] = say_hello();
+    caller.reset();
+    ASSERT_TRUE(wait_for(taken.get(), POLLRDHUP, patiently()));
+    strangers.add(std::move(taken));
+  }
+  auto [caller, taken] = say_hello();
+  ASSERT_TRUE(wait_for(taken.get(), POLLIN, patiently()));
+  strangers.add(std::move(taken));
+  strangers.advance(port.get());
+  EXPECT_TRUE(wait_for(caller->records().descriptor(), POLLIN, patiently()));
 }
 
 TEST_F(EchoHost, AnOversizedFrameEndsOnlyItsConnection) {
