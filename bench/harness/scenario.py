@@ -11,6 +11,7 @@ from harness.settings import ROOT, BenchError
 Scenario = dict[str, Any]
 
 HALYARD = ROOT / "examples/halyard/halyard.toml"
+MAINSAIL = ROOT / "examples/mainsail/mainsail.toml"
 
 _PREFIXES = {"": 1.0, "k": 1e3, "M": 1e6, "G": 1e9, "T": 1e12}
 _UNITS = {

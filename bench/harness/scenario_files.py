@@ -5,7 +5,7 @@ import re
 from pathlib import Path
 
 from harness import scenario
-from harness.scenario import HALYARD, Scenario
+from harness.scenario import HALYARD, MAINSAIL, Scenario
 from harness.settings import ROOT, Settings
 
 FOLDER = ROOT / "bench/scenarios"
@@ -15,8 +15,12 @@ CALLEE = re.compile(r"irtt client .* (\S+)$|iperf3 --client (\S+)")
 City = dict[str, str]
 
 
-def names() -> list[str]:
+def variations() -> list[str]:
     return ["halyard", *sorted(file.stem for file in FOLDER.glob("*.toml"))]
+
+
+def names() -> list[str]:
+    return [*variations(), MAINSAIL.stem]
 
 
 def _cities() -> list[City]:
@@ -92,6 +96,8 @@ def _generated(wanted: Scenario, base: Scenario, settings: Settings, stem: Path)
 
 def write(settings: Settings, name: str) -> Path | None:
     """Writes the whole scenario, or nothing if it needs --elements and there is none."""
+    if name == MAINSAIL.stem:
+        return MAINSAIL
     file = settings.out / "scenarios" / f"{name}.toml"
     file.parent.mkdir(parents=True, exist_ok=True)
     base = scenario.load(HALYARD)

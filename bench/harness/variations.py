@@ -12,7 +12,7 @@ LONGEST_OFFLINE_S = 10
 
 
 def cases(settings: Settings) -> list[tuple[Path, float, Path]]:
-    files = scenario_files.chosen(settings, scenario_files.names())
+    files = scenario_files.chosen(settings, scenario_files.variations())
     scales = settings.scales or [1.0]
     return [(file, scale, program) for file in files for scale in scales for program in settings.programs]
 
