@@ -166,6 +166,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Every host is silent on crowded cores](hosts-silent-on-crowded-cores.md) | Handshakes for callers that had gone, and a test that allowed a fixed time |
 | [What skein is measured against](baselines.md) | The simulator and the kernel emulator that skein is compared with |
 | [One host's figures, run by run](figures-of-one-host.md) | Every run behind the figures for one host, of release 0.3.0 and since. Twice its load was missed |
+| [Is it the network that stops eight machines?](what-limits-eight-machines.md) | A floor with no skein, that sends the same bytes |
 | [Every run behind the figures for several hosts](runs-between-machines.md) | Every run behind the figures for several hosts, with its stolen time |
 | [The figures of release 0.1.0](figures-of-0.1.0.md) | Honest load under the first verdict |
 | [The first working version](first-working.md) | The figures of the first version |
