@@ -32,4 +32,6 @@ A host answers for the hosts that it reaches, and the client may reach more. `ru
 Now an answer carries its **sight**: who took part, and whether that is enough to have every run and every removal. The client asks a host on each further side, joins the sights, and words the notes itself. A tombstone on any side wins, as it will when the sides meet.
 That costs a `fetch` one more wait of 2 s for each further side, and nothing without a partition.
 
+`rm` asks each host in turn, and reported the first failure. So one side could say that it had not found the run, while the other removed it. A removal that has taken effect anywhere is now what it reports.
+
 **Tests.** `tests/system/test_removals.py`. The simulator's world `store` checks that a removed run is only ever served in doubt, whatever has become of the disks. Before, it excused every answer once a disk had gone back.

@@ -56,3 +56,15 @@ def test_a_run_that_the_smaller_side_has_removed_is_gone(skein, machines):
     listing = skein("runs", "--json", *cluster.options)
     assert listing.json() == [] and listing.stderr == ""
     assert "no run" in skein("fetch", run, "--out", "gone", *cluster.options, expect=BAD_INPUT).stderr
+
+
+def test_an_rm_that_one_side_refuses_and_another_carries_out_says_so(skein, machines):
+    cluster = machines(3)
+    cluster.start(["h1", "h2"])
+    run = save_a_run(cluster).summary["run"]
+    cluster.network.reject(["h0"], ["h1", "h2"])
+    cluster.network.reject(["h1", "h2"], ["h0"])
+    cluster.start()
+    told = skein("rm", run, *cluster.options, expect=INCOMPLETE).stderr
+    assert skein("runs", "--json", *cluster.options).json() == []
+    assert "not yet removed from every host" in told

@@ -312,9 +312,8 @@ void Archive::remove(const std::string& run) {
   if (!is_replicated()) return store_.remove(run);
   const SaveReport report = replicator_->remove(run);
   if (report.saved) return;
-  throw NotSaved(fmt::format(
-      "run {0} is not yet removed from every host ({1}); once they are back, `skein rm {0}` makes sure", run,
-      fmt::join(report.problems, "; ")));
+  throw NotSaved(fmt::format("run {0} {2} ({1}); once they are back, `skein rm {0}` makes sure", run,
+                             fmt::join(report.problems, "; "), kPartlyRemoved));
 }
 
 SaveReport Archive::save(const std::vector<ObjectKey>& keys) {

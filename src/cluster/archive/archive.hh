@@ -141,4 +141,7 @@ class RecordsMissing : public NotSaved {
   using NotSaved::NotSaved;
 };
 
+// In the failure of a removal that has taken effect on some hosts, by which a client knows it.
+inline constexpr std::string_view kPartlyRemoved = "is not yet removed from every host";
+
 }  // namespace skein

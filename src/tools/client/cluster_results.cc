@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <span>
 
+#include "cluster/archive/archive.hh"
 #include "cluster/store/replicator.hh"
 #include "tools/client/other_sides.hh"
 
@@ -157,7 +158,24 @@ std::string ClusterResults::last(const std::vector<std::string>& running, bool t
   return ask_any<Done>(AskLast{running, to_remove}).notes.at(0);
 }
 
-void ClusterResults::remove(const std::string& run) { ask_any<Done>(AskRemove{run}); }
+// One side of a partition may refuse, and another remove the run. The user must then hear of the removal.
+void ClusterResults::remove(const std::string& run) {
+  std::exception_ptr partly;
+  try {
+    try_hosts(hosts_, [&](size_t host) {
+      try {
+        ask<Done>(host, AskRemove{run});
+        return true;
+      } catch (const std::runtime_error& error) {
+        if (!partly && std::string_view{error.what()}.find(kPartlyRemoved) != std::string_view::npos)
+          partly = std::current_exception();
+        throw;
+      }
+    });
+  } catch (const std::runtime_error&) {
+    std::rethrow_exception(partly ? partly : std::current_exception());
+  }
+}
 
 // A host that is cut off from some that this client reaches, or whose disk is full, cannot save as well as
 // another might.
