@@ -24,6 +24,16 @@ TIMESPEC = struct.Struct("@ll")
 ALIVE_EVERY_NS = 100_000_000
 
 
+def clock_name() -> str:
+    """When the monotonic clock began, to the nanosecond. A boot id will not do: each endpoint has its own."""
+    realtime_coarse, monotonic_coarse = 5, 6  # Linux moves these two together, once a tick.
+    while True:
+        tick = time.clock_gettime_ns(monotonic_coarse)
+        date = time.clock_gettime_ns(realtime_coarse)
+        if time.clock_gettime_ns(monotonic_coarse) == tick:
+            return str(date - tick)
+
+
 def payload(sender: str, number: int, size: int) -> bytes:
     label = f"{sender} {number} ".encode()
     return label + hashlib.shake_128(label).digest(size - len(label))
@@ -42,7 +52,7 @@ class Probe:
         self.wall_offset = time.time_ns() - time.monotonic_ns()
         folder.mkdir(parents=True, exist_ok=True)
         self.log = (folder / f"{name}.log").open("w", buffering=1)
-        self.write("listening", self.empty_at, Path("/proc/sys/kernel/random/boot_id").read_text().strip())
+        self.write("listening", self.empty_at, clock_name())
 
     def write(self, *words: object) -> None:
         self.log.write(" ".join(map(str, words)) + "\n")
