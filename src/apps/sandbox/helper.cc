@@ -9,6 +9,7 @@
 #include "apps/sandbox/capabilities.hh"
 #include "apps/sandbox/channel.hh"
 #include "apps/sandbox/interface_keeper.hh"
+#include "apps/sandbox/interface_news.hh"
 #include "apps/sandbox/layers.hh"
 #include "apps/sandbox/mounts.hh"
 #include "apps/sandbox/process_limit.hh"
@@ -60,6 +61,7 @@ std::vector<Station> set_up(const SandboxSpec& spec, Channel& channel, Channel& 
   const FileDescriptor counters{open("/proc/self/net/dev", O_RDONLY | O_CLOEXEC), "open the veths' counters"};
   hand_over(counters);
   to_helper.send({}, {counters.get()});
+  hand_over(listen_for_link_changes());
   for (unsigned made = 0; made < spec.receiving_sockets + spec.sending_sockets; ++made) {
     const FileDescriptor packets{socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), "open a packet socket"};
     hand_over(packets);

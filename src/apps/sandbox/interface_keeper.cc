@@ -5,25 +5,14 @@
 #include <netlink/msg.h>
 #include <sys/socket.h>
 
+#include "apps/sandbox/interface_news.hh"
 #include "apps/sandbox/quiet_thread.hh"
 #include "apps/sandbox/segmentation.hh"
-#include "base/errors.hh"
 
 namespace skein {
 namespace {
 
 constexpr uint32_t kLeastIpv6Mtu = 1280;
-
-// The hub knows every station's namespace by its veth, so one socket hears of them all.
-FileDescriptor listen_for_link_changes() {
-  constexpr std::string_view kAttempt = "watch the endpoints' interfaces";
-  FileDescriptor news{socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), kAttempt};
-  const int on = 1;
-  check_call(setsockopt(news.get(), SOL_NETLINK, NETLINK_LISTEN_ALL_NSID, &on, sizeof on), kAttempt);
-  const sockaddr_nl links{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK};
-  check_call(bind(news.get(), reinterpret_cast<const sockaddr*>(&links), sizeof links), kAttempt);
-  return news;
-}
 
 uint32_t link_attribute(nlmsghdr* message, int type) {
   nlattr* const attribute = nlmsg_find_attr(message, sizeof(ifinfomsg), type);

@@ -96,6 +96,7 @@ void Sandbox::receive_sockets(const SandboxSpec& spec) {
   stations_folder_ = receive_file(*channel_);
   if (!spec.scratch.folders.empty()) layers_ = receive_file(*channel_);
   hub_counters_ = receive_file(*channel_);
+  interface_news_.emplace(receive_file(*channel_));
   while (receiving_sockets_.size() < spec.receiving_sockets)
     receiving_sockets_.push_back(receive_file(*channel_));
   while (sending_sockets_.size() < spec.sending_sockets) sending_sockets_.push_back(receive_file(*channel_));

@@ -6,9 +6,11 @@
 #include <chrono>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <vector>
 
+#include "apps/sandbox/interface_news.hh"
 #include "apps/sandbox/spec.hh"
 #include "base/file_descriptor.hh"
 #include "base/time.hh"
@@ -75,6 +77,8 @@ class Sandbox {
   void append_to_hosts_file(uint32_t station, std::string_view lines) const noexcept;
   // Asks the kernel, which takes about a microsecond.
   InterfaceState interface_of(uint32_t station) const noexcept;
+  // What interface_of() says after this holds until this gives another number.
+  uint64_t interfaces_version() const noexcept { return interface_news_->version(); }
   // Whether stations take packets in on cores of their own, and so some time after they are sent.
   bool is_steered() const { return is_steered_; }
   // How many frames a steered station's core has taken in since the last call.
@@ -117,6 +121,7 @@ class Sandbox {
   bool is_steered_ = false, has_notifier_ = false;
   std::vector<FileDescriptor> receiving_sockets_, sending_sockets_, listeners_;
   std::vector<Probe> probes_;
+  mutable std::optional<InterfaceNews> interface_news_;
   mutable std::mutex asking_;  // From a request on a probe until its answer.
   std::set<std::string> congestion_controls_;
   std::string stand_in_control_;

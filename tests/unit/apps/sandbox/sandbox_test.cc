@@ -57,6 +57,18 @@ TEST_F(SandboxTest, AStationReceivesOnTheCoreThatItIsGiven) {
   EXPECT_EQ(shell(script).wait().status, 0);
 }
 
+TEST_F(SandboxTest, AChangeToAnInterfaceIsNewsAsSoonAsItIsMade) {
+  // The last has more messages than the socket holds.
+  for (const char* change : {"ip link set eth0 mtu 1400", "ip link set eth0 address 02:00:00:00:77:77",
+                             "ip link set eth0 down", "ip link set eth0 name other",
+                             "seq -f 'link set other mtu %g' 1000 1500 | ip -batch -", "ip link del other"}) {
+    uint64_t before = sandbox_->interfaces_version();
+    for (uint64_t now = 0; (now = sandbox_->interfaces_version()) != before;) before = now;
+    ASSERT_EQ(shell(fmt::format("PATH=$PATH:/usr/sbin:/sbin; {}", change), 1).wait().status, 0) << output();
+    EXPECT_NE(sandbox_->interfaces_version(), before) << change;
+  }
+}
+
 TEST(Steering, IsOnlyForKernelsThatReportAFullQueue) {
   for (const char* release : {"5.15.0-91-generic", "6.1.0-37-amd64", "6.5.13"})
     EXPECT_FALSE(reports_veth_drops(release)) << release;

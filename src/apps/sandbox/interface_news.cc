@@ -1,0 +1,38 @@
+#include "apps/sandbox/interface_news.hh"
+
+#include <linux/rtnetlink.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+
+#include "base/errors.hh"
+
+namespace skein {
+
+// The hub knows every station's namespace by its veth, so one socket hears of them all.
+FileDescriptor listen_for_link_changes() {
+  constexpr std::string_view kAttempt = "watch the endpoints' interfaces";
+  FileDescriptor news{socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), kAttempt};
+  const int on = 1;
+  check_call(setsockopt(news.get(), SOL_NETLINK, NETLINK_LISTEN_ALL_NSID, &on, sizeof on), kAttempt);
+  const sockaddr_nl links{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK};
+  check_call(bind(news.get(), reinterpret_cast<const sockaddr*>(&links), sizeof links), kAttempt);
+  return news;
+}
+
+// Changes are rare, so any message counts for every station, and so does the loss of some to a full socket.
+uint64_t InterfaceNews::version() noexcept {
+  constexpr int kMostAtOnce = 64;  // The rest is news for the next call.
+  pollfd news{.fd = socket_.get(), .events = POLLIN};
+  if (poll(&news, 1, 0) == 0 && readers_ == 0) return version_;
+  ++readers_;
+  for (int taken = 0; taken < kMostAtOnce; ++taken) {
+    if (recv(socket_.get(), nullptr, 0, MSG_DONTWAIT) < 0 && errno != ENOBUFS) break;
+  }
+  const uint64_t version = ++version_;
+  --readers_;
+  return version;
+}
+
+}  // namespace skein
