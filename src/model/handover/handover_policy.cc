@@ -1,6 +1,7 @@
 #include "model/handover/handover_policy.hh"
 
 #include "base/random.hh"
+#include "model/handover/spread_draws.hh"
 #include "model/routing/ground_routes.hh"
 
 namespace skein {
@@ -210,10 +211,18 @@ NodeId HandoverPolicy::longest(const Site& site, std::span<const uint32_t> candi
 }
 
 // Each satellite has a draw of its own, so the choice does not depend on which others are candidates.
+// Most candidates are in reach, so one of the first few nearly always is.
 NodeId HandoverPolicy::any(uint32_t terminal, const Site& site, std::span<const uint32_t> candidates) const {
+  constexpr size_t kTries = 6;
   const uint64_t key = key_of(spread_key_, terminal);
+  if (candidates.size() > kTries && candidates.size() <= SpreadDraws::kMost) {
+    SpreadDraws draws{key, candidates};
+    for (size_t tries = 0; tries < kTries; ++tries, draws.drop_top()) {
+      if (sky_.holds(site, horizon_, candidates[draws.top()])) return NodeId{candidates[draws.top()]};
+    }
+  }
   return best_of(candidates, sky_, site, horizon_,
-                 [&](uint32_t satellite) { return Random{key_of(key, satellite)}.uniform(); });
+                 [&](uint32_t satellite) { return static_cast<double>(spread_draw(key, satellite)); });
 }
 
 }  // namespace skein

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/random.hh"
 #include "support/source_folder.hh"
 #include "support/worlds.hh"
 
@@ -228,6 +229,33 @@ TEST(Choice, SpreadSharesACrowdEvenly) {
   EXPECT_GE(crowds.size(), in_view);
   for (const auto& [satellite, terminals] : crowds)
     EXPECT_LT(terminals, 1.4 * 2000 / static_cast<double>(in_view));
+}
+
+// Scattered terminals have many candidates that are out of reach, and the lowest horizon has too many to
+// rank.
+TEST(Choice, SpreadTakesTheHighestDrawInReach) {
+  const Network network{parse(R"(
+    shells = [{ name = "low", altitude = "400 km", inclination = 53, planes = 60, per_plane = 60 },
+              { name = "high", altitude = "2000 km", inclination = 30, planes = 150, per_plane = 150 }]
+    time.dilation = 150
+    handover.policy = "spread"
+    terminals = [{ name = "city", count = 200, lat = 45, lon = 10, radius = "100 km" },
+                 { name = "scattered", count = 200, lat_range = [-90, 90], min_elevation = "60 deg" },
+                 { name = "flat", count = 20, lat = 20, lon = 10, radius = "100 km", min_elevation = "1 deg" }]
+  )")};
+  const std::vector<Epoch> epochs = first_epochs(network, 2, {.routes = false});
+  const PlainSky sky{network, epochs[0].positions, epochs[1].positions};
+  const uint64_t key = key_of(network.scenario().seed, Purpose::kSpread, network.calendar().regular_slot(0));
+  for (uint32_t terminal = 0; terminal < network.terminals(); ++terminal) {
+    const std::vector<NodeId> options =
+        sky.in_view(network.terminal_site(terminal), network.terminal_settings(terminal).reach);
+    const auto draw = [&](NodeId satellite) {
+      return Random{key_of(key, terminal, index_of(satellite))}.uniform();
+    };
+    ASSERT_EQ(epochs[0].slot->satellite_of[terminal],
+              options.empty() ? kNoNode : std::ranges::max(options, {}, draw))
+        << terminal;
+  }
 }
 
 TEST(Choice, AMemberThatIsDownForAWhileMovesNoOther) {
