@@ -6,6 +6,7 @@
 
 #include "base/errors.hh"
 #include "base/spare_pages.hh"
+#include "base/thread_pool.hh"
 
 namespace skein {
 namespace {
@@ -19,6 +20,16 @@ void Unmap::operator()(void* pages) const noexcept { spare_pages().give({static_
 void advise_huge(void* start, size_t bytes) {
   if (std::align(kHugePage, kHugePage, start, bytes) != nullptr)
     ::madvise(start, bytes / kHugePage * kHugePage, MADV_HUGEPAGE);
+}
+
+void fault_in(void* start, size_t bytes) {
+  constexpr size_t kPage = 4096, kShare = 4 * kHugePage;
+  auto* const pages = static_cast<volatile char*>(start);
+  ThreadPool{1, setup_threads(bytes / kShare)}.run(
+      (bytes + kShare - 1) / kShare, [&](size_t share, unsigned) {
+        for (size_t at = share * kShare; at < std::min(bytes, (share + 1) * kShare); at += kPage)
+          pages[at] = 0;
+      });
 }
 
 std::unique_ptr<void, Unmap> map_huge(size_t bytes) {

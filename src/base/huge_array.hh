@@ -19,12 +19,18 @@ std::unique_ptr<void, Unmap> map_huge(size_t bytes);
 // Asks for huge pages for as much of this memory as can have them.
 void advise_huge(void* start, size_t bytes);
 
-// Makes room in a vector that is large and read at random. Only memory that is not yet touched gains.
+// Writes a zero to each page of this memory. Much of it is shared out among the caller's cores, since the
+// kernel takes from 0.2 to 2 s to clear a gigabyte.
+void fault_in(void* start, size_t bytes);
+
+// Makes room in a vector that is large, read at random and about to be filled. Only memory that is not yet
+// touched gains.
 template <typename T>
 void reserve_huge(std::vector<T>& items, size_t count) {
   if (items.capacity() >= count) return;
   items.reserve(count);
   advise_huge(items.data(), count * sizeof(T));
+  fault_in(items.data() + items.size(), (count - items.size()) * sizeof(T));
 }
 
 // A fixed-size array for large tables that are read at random. Elements start as all-zero bytes.
@@ -43,10 +49,7 @@ class HugeArray {
   size_t size() const { return size_; }
 
   // Faults in the first `count` elements now, so that no time-critical thread has to.
-  void touch(size_t count) {
-    auto* const bytes = static_cast<volatile char*>(pages_.get());
-    for (size_t at = 0; at < count * sizeof(T); at += 4096) bytes[at] = 0;
-  }
+  void touch(size_t count) { fault_in(pages_.get(), count * sizeof(T)); }
 
  private:
   std::unique_ptr<void, Unmap> pages_;

@@ -4,7 +4,7 @@
 #include <ctime>
 #include <utility>
 
-#include "base/cgroup.hh"
+#include "base/thread_pool.hh"
 #include "cluster/capacity/phases.hh"
 #include "model/routing/path.hh"
 #include "model/timeline/epoch_builder.hh"
@@ -20,12 +20,10 @@ constexpr double kMostRouterEpochs = 1e7, kMostRoutes = 5e8;
 // Of every thread, since a large table is shared out.
 double process_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
-// A thread for each gigabyte that the route table could have.
+// A run's preview must be over before its hosts have started.
 unsigned threads_for(const Network& network) {
-  constexpr unsigned kMostThreads = 8;
-  const double columns = std::min(network.terminals(), network.satellites()) + network.gateways();
-  return static_cast<unsigned>(
-      std::min<double>(1 + columns * network.routers() / 1e9, std::min(usable_cores(), kMostThreads)));
+  constexpr double kShareS = 0.05;
+  return setup_threads(static_cast<size_t>(slot_cpu_seconds(network) / kShareS));
 }
 
 void note(std::vector<HotSpot>& hottest, const HotSpot& spot) {

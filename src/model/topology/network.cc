@@ -19,6 +19,12 @@ std::vector<uint32_t> numbers(uint32_t first, size_t count) {
   return all;
 }
 
+size_t terminals_in(const Scenario& scenario) {
+  size_t total = scenario.endpoints.size();
+  for (const TerminalGroup& group : scenario.terminal_groups) total += group.count;
+  return total;
+}
+
 }  // namespace
 
 Network::Network(Scenario scenario)
@@ -27,24 +33,25 @@ Network::Network(Scenario scenario)
                      scenario_.time.orbit_time(RunTime{})),
       satellites_(constellation_.size()),
       routers_(satellites_ + static_cast<uint32_t>(scenario_.gateways.size())) {
-  place_nodes();
-  plant_terminal_trees();
+  ThreadPool pool{1, setup_threads(terminals_in(scenario_) / ThreadPool::kRange)};
+  place_nodes(pool);
+  plant_terminal_trees(pool);
+  reserve_huge(nearest_gateways_, terminals());
   nearest_gateways_.assign(terminals(), kNoNode);
-  find_nearest_gateways(endpoint_tree_);
-  for (const auto& entry : terminal_trees_) find_nearest_gateways(entry.second);
+  find_nearest_gateways(endpoint_tree_, pool);
+  for (const auto& entry : terminal_trees_) find_nearest_gateways(entry.second, pool);
   // In descending order, so that a name which an endpoint shares with a router finds the endpoint.
   for (uint32_t node = routers_ + endpoints(); node-- > 0;)
     nodes_by_name_.emplace(name(NodeId{node}), NodeId{node});
   calendar_ = Calendar{*this};
 }
 
-void Network::place_nodes() {
+void Network::place_nodes(ThreadPool& pool) {
   for (const Gateway& gateway : scenario_.gateways)
     gateway_sites_.push_back(site_at(scenario_.earth, gateway.place));
-  gateway_tree_ = SiteTree{gateway_sites_, numbers(0, gateways())};
+  gateway_tree_ = SiteTree{gateway_sites_, numbers(0, gateways()), pool};
 
-  size_t total = endpoints();
-  for (const TerminalGroup& group : scenario_.terminal_groups) total += group.count;
+  const size_t total = terminals_in(scenario_);
   reserve_huge(terminal_sites_, total);
   reserve_huge(weights_, total);
   for (const Endpoint& endpoint : scenario_.endpoints) {
@@ -52,11 +59,11 @@ void Network::place_nodes() {
     weights_.push_back(1);
     horizons_.emplace_back(endpoint.settings.reach);
   }
-  endpoint_tree_ = SiteTree{terminal_sites_, numbers(0, endpoints())};
+  endpoint_tree_ = SiteTree{terminal_sites_, numbers(0, endpoints()), pool};
 
   for (const TerminalGroup& group : scenario_.terminal_groups) {
     group_starts_.push_back(terminals());
-    place_group(scenario_, group, terminal_sites_, weights_);
+    place_group(scenario_, group, terminal_sites_, weights_, pool);
     horizons_.emplace_back(group.settings.reach);
     group_of_block_.resize((terminals() + kTerminalsInBlock - 1) / kTerminalsInBlock,
                            static_cast<uint32_t>(group_starts_.size() - 1));
@@ -64,24 +71,29 @@ void Network::place_nodes() {
   if (!group_starts_.empty()) group_of_block_.push_back(static_cast<uint32_t>(group_starts_.size() - 1));
 }
 
-void Network::plant_terminal_trees() {
-  std::map<std::pair<double, double>, std::vector<uint32_t>> alike;
+void Network::plant_terminal_trees(ThreadPool& pool) {
+  std::map<std::pair<double, double>, std::vector<uint32_t>> groups_alike;
   for (uint32_t group = 0; group < group_starts_.size(); ++group) {
     const Horizon& horizon = horizons_[endpoints() + group];
-    std::vector<uint32_t>& members = alike[{horizon.min_sine(), horizon.max_range_m()}];
-    const uint32_t count = scenario_.terminal_groups[group].count;
-    members.resize(members.size() + count);
-    std::iota(members.end() - count, members.end(), group_starts_[group]);
+    groups_alike[{horizon.min_sine(), horizon.max_range_m()}].push_back(group);
   }
-  for (auto& entry : alike) {
-    std::vector<uint32_t>& members = entry.second;
-    if (members.empty()) continue;
+  for (const auto& [reach, groups] : groups_alike) {
+    size_t total = 0;
+    for (const uint32_t group : groups) total += scenario_.terminal_groups[group].count;
+    if (total == 0) continue;
+    std::vector<uint32_t> members;
+    reserve_huge(members, total);
+    for (const uint32_t group : groups) {
+      const uint32_t count = scenario_.terminal_groups[group].count;
+      members.resize(members.size() + count);
+      std::iota(members.end() - count, members.end(), group_starts_[group]);
+    }
     const Horizon& horizon = terminal_horizon(members.front());
-    terminal_trees_.emplace_back(horizon, SiteTree{terminal_sites_, std::move(members)});
+    terminal_trees_.emplace_back(horizon, SiteTree{terminal_sites_, std::move(members), pool});
   }
 }
 
-void Network::find_nearest_gateways(const SiteTree& terminals) {
+void Network::find_nearest_gateways(const SiteTree& terminals, ThreadPool& pool) {
   const auto distance_squared = [&](uint32_t gateway, const Site& site) {
     return Look{site, gateway_sites_[gateway].position}.range_squared;
   };
@@ -103,7 +115,8 @@ void Network::find_nearest_gateways(const SiteTree& terminals) {
   };
   if (gateways() == 0) return;
   const std::vector<uint32_t> all = numbers(0, gateways());
-  for (const uint32_t region : terminals.regions()) terminals.search(region, all, narrow, visit);
+  pool.run(terminals.regions().size(),
+           [&](size_t task, unsigned) { terminals.search(terminals.regions()[task], all, narrow, visit); });
 }
 
 Site Network::terminal_site(uint32_t terminal, uint64_t epoch) const {

@@ -132,9 +132,9 @@ class Network {
   const std::vector<std::pair<Horizon, SiteTree>>& terminal_trees() const { return terminal_trees_; }
 
  private:
-  void place_nodes();
-  void plant_terminal_trees();
-  void find_nearest_gateways(const SiteTree& terminals);
+  void place_nodes(ThreadPool& pool);
+  void plant_terminal_trees(ThreadPool& pool);
+  void find_nearest_gateways(const SiteTree& terminals, ThreadPool& pool);
 
   Scenario scenario_;
   Horizon gateway_horizon_{scenario_.gateway.reach};

@@ -52,6 +52,37 @@ uint32_t first_half_size(std::span<const Site> sites, std::span<const uint32_t> 
   return static_cast<uint32_t>(middle - members.begin());
 }
 
+// A search starts at a region, so a larger cell needs no patch.
+struct Region {
+  uint32_t first = 0, end = 0;
+  std::vector<Patch> patches{};
+  size_t depth = 0;
+};
+
+void add_regions(std::span<const Site> sites, std::span<const uint32_t> members, uint32_t first, uint32_t end,
+                 std::vector<Region>& regions) {
+  if (end - first <= kMostInRegion) return regions.push_back({first, end});
+  const uint32_t middle = first + first_half_size(sites, members.subspan(first, end - first));
+  add_regions(sites, members, first, middle, regions);
+  add_regions(sites, members, middle, end, regions);
+}
+
+// Returns how many levels it has added.
+size_t add_patches(std::span<const Site> sites, std::span<const uint32_t> members, uint32_t first,
+                   uint32_t end, std::vector<Patch>& patches) {
+  const std::span<const uint32_t> inside = members.subspan(first, end - first);
+  const size_t at = patches.size();
+  Patch& patch = patches.emplace_back(enclose(sites, inside));
+  patch.first = first;
+  patch.end = end;
+  const bool wide = inside.size() >= kFewestToSplit && patch.radius_m > kWidestLeafM;
+  if (inside.size() <= kMostInLeaf && !wide) return 1;
+  const uint32_t middle = first + first_half_size(sites, inside);
+  const size_t depth = add_patches(sites, members, first, middle, patches);
+  patches[at].second_half = static_cast<uint32_t>(patches.size() - at);
+  return 1 + std::max(depth, add_patches(sites, members, middle, end, patches));
+}
+
 }  // namespace
 
 uint32_t cell_key(Vec3 direction) {
@@ -64,34 +95,25 @@ void sort_keyed(std::span<uint64_t> keyed, std::span<uint32_t> items) {
   std::ranges::transform(keyed, items.begin(), [](uint64_t pair) { return static_cast<uint32_t>(pair); });
 }
 
-SiteTree::SiteTree(std::span<const Site> sites, std::vector<uint32_t> members)
+SiteTree::SiteTree(std::span<const Site> sites, std::vector<uint32_t> members, ThreadPool& pool)
     : members_(std::move(members)) {
   if (members_.empty()) return;
-  sort_by_cell(members_, [&](uint32_t member) { return sites[member].up; });
-  add_patch(sites, 0, static_cast<uint32_t>(members_.size()), 1);
-  add_regions(0);
-}
-
-void SiteTree::add_patch(std::span<const Site> sites, uint32_t first, uint32_t end, size_t depth) {
-  depth_ = std::max(depth_, depth);
-  const auto inside = std::span{members_}.subspan(first, end - first);
-  const size_t at = patches_.size();
-  // A search starts at a region, so a larger patch needs no bounds.
-  Patch& patch = patches_.emplace_back(inside.size() <= kMostInRegion ? enclose(sites, inside) : Patch{});
-  patch.first = first;
-  patch.end = end;
-  const bool wide = inside.size() >= kFewestToSplit && patch.radius_m > kWidestLeafM;
-  if (inside.size() <= kMostInLeaf && !wide) return;
-  const uint32_t middle = first + first_half_size(sites, inside);
-  add_patch(sites, first, middle, depth + 1);
-  patches_[at].second_half = static_cast<uint32_t>(patches_.size());
-  add_patch(sites, middle, end, depth + 1);
-}
-
-void SiteTree::add_regions(uint32_t at) {
-  if (patches_[at].end - patches_[at].first <= kMostInRegion) return regions_.push_back(at);
-  add_regions(at + 1);
-  add_regions(patches_[at].second_half);
+  sort_by_cell(
+      members_, [&](uint32_t member) { return sites[member].up; }, pool);
+  std::vector<Region> regions;
+  add_regions(sites, members_, 0, static_cast<uint32_t>(members_.size()), regions);
+  pool.run(regions.size(), [&](size_t task, unsigned) {
+    Region& region = regions[task];
+    region.depth = add_patches(sites, members_, region.first, region.end, region.patches);
+  });
+  size_t patches = 0;
+  for (const Region& region : regions) patches += region.patches.size();
+  reserve_huge(patches_, patches);
+  for (const Region& region : regions) {
+    regions_.push_back(static_cast<uint32_t>(patches_.size()));
+    patches_.insert(patches_.end(), region.patches.begin(), region.patches.end());
+    depth_ = std::max(depth_, region.depth);
+  }
 }
 
 }  // namespace skein

@@ -4,6 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "base/huge_array.hh"
+#include "base/thread_pool.hh"
 #include "model/orbit/earth.hh"
 
 namespace skein {
@@ -12,7 +14,12 @@ namespace skein {
 uint32_t cell_key(Vec3 direction);
 // Reorders `items` along that curve.
 template <typename DirectionOf>
-void sort_by_cell(std::span<uint32_t> items, DirectionOf direction_of);
+void sort_by_cell(std::span<uint32_t> items, DirectionOf direction_of, ThreadPool& pool);
+template <typename DirectionOf>
+void sort_by_cell(std::span<uint32_t> items, DirectionOf direction_of) {
+  ThreadPool alone{1};
+  sort_by_cell(items, direction_of, alone);
+}
 
 // Sites that lie in one cell, and how far they are from its centre.
 struct Patch {
@@ -20,7 +27,7 @@ struct Patch {
   double radius_m = 0;
   double tilt = 0;  // The most that a site's `up` differs from the centre's.
   uint32_t first = 0, end = 0;
-  uint32_t second_half = 0;  // The first half is the next patch. 0 for a leaf.
+  uint32_t second_half = 0;  // How many patches further on it is; the first half is the next. 0 for a leaf.
 };
 
 // An index of fixed ground sites: nested cells, each half of the one before. A search carries a list of
@@ -29,7 +36,7 @@ class SiteTree {
  public:
   SiteTree() = default;
   // `members` are positions in `sites`.
-  SiteTree(std::span<const Site> sites, std::vector<uint32_t> members);
+  SiteTree(std::span<const Site> sites, std::vector<uint32_t> members, ThreadPool& pool);
 
   std::span<const uint32_t> members(const Patch& patch) const {
     return std::span{members_}.subspan(patch.first, patch.end - patch.first);
@@ -48,9 +55,6 @@ class SiteTree {
   }
 
  private:
-  void add_patch(std::span<const Site> sites, uint32_t first, uint32_t end, size_t depth);
-  void add_regions(uint32_t at);
-
   template <typename Narrow, typename Visit>
   void descend(uint32_t at, std::span<const uint32_t> from, std::vector<uint32_t>* list, Narrow& narrow,
                Visit& visit) const {
@@ -60,7 +64,7 @@ class SiteTree {
     if (kept.empty()) return;
     if (patch.second_half == 0) return visit(patch, kept);
     descend(at + 1, kept, list + 1, narrow, visit);
-    descend(patch.second_half, kept, list + 1, narrow, visit);
+    descend(at + patch.second_half, kept, list + 1, narrow, visit);
   }
 
   std::vector<uint32_t> members_;
@@ -73,10 +77,14 @@ class SiteTree {
 void sort_keyed(std::span<uint64_t> keyed, std::span<uint32_t> items);
 
 template <typename DirectionOf>
-void sort_by_cell(std::span<uint32_t> items, DirectionOf direction_of) {
+void sort_by_cell(std::span<uint32_t> items, DirectionOf direction_of, ThreadPool& pool) {
   std::vector<uint64_t> keyed;
-  keyed.reserve(items.size());
-  for (const uint32_t item : items) keyed.push_back(uint64_t{cell_key(direction_of(item))} << 32 | item);
+  reserve_huge(keyed, items.size());
+  keyed.resize(items.size());
+  pool.run_ranges(items.size(), [&](size_t first, size_t end) {
+    for (size_t at = first; at < end; ++at)
+      keyed[at] = uint64_t{cell_key(direction_of(items[at]))} << 32 | items[at];
+  });
   sort_keyed(keyed, items);
 }
 

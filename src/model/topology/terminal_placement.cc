@@ -26,6 +26,8 @@ class Zone {
         lowest_(lowest),
         highest_(highest) {}
 
+  static constexpr uint64_t kDraws = 2;  // That one direction takes.
+
   Vec3 draw(Random& random) const {
     const double height = lowest_ + (highest_ - lowest_) * random.uniform();
     const trig::SinCos bearing = trig::sincos(trig::kTurn * random.uniform());
@@ -38,51 +40,78 @@ class Zone {
   double lowest_, highest_;
 };
 
-// Each place gets its share to within one terminal; the seed decides which shares are rounded up.
-void draw_around(const TerminalGroup& group, Random& random, std::vector<Vec3>& directions) {
+// The terminals before `end`, and after those of the last, are drawn from this zone.
+struct ZoneShare {
+  Zone zone;
+  size_t end = 0;
+};
+
+// Each place gets its share to within one terminal; `offset` decides which shares are rounded up.
+std::vector<ZoneShare> zones_around(const TerminalGroup& group, double offset) {
   const double angle = std::min(group.radius_m / equator_radius_m(EarthModel::kSphere), trig::kPi);
   double total = 0, so_far = 0;
   for (const WeightedPlace& place : group.places) total += place.weight;
-  const double offset = random.uniform();
+  std::vector<ZoneShare> shares;
   for (const WeightedPlace& place : group.places) {
     so_far += place.weight;
     const auto until = std::min(group.count, static_cast<uint32_t>(so_far / total * group.count + offset));
-    const Zone cap{place.place, trig::cos(angle), 1};
-    while (directions.size() < until) directions.push_back(cap.draw(random));
+    if (until > (shares.empty() ? 0 : shares.back().end))
+      shares.push_back({{place.place, trig::cos(angle), 1}, until});
   }
+  return shares;
 }
 
-std::vector<Vec3> draw_directions(const TerminalGroup& group, Random random) {
+// The draws are those of one generator with this key, which each task enters at its own first terminal.
+std::vector<Vec3> draw_directions(const TerminalGroup& group, uint64_t key, ThreadPool& pool) {
   std::vector<Vec3> directions;
   reserve_huge(directions, group.count);
   if (group.layout == TerminalGroup::Layout::kListed) {
     for (const WeightedPlace& place : group.places) directions.push_back(direction_of(place.place));
-  } else if (group.layout == TerminalGroup::Layout::kAround) {
-    draw_around(group, random, directions);
+    return directions;
+  }
+  std::vector<ZoneShare> shares;
+  if (group.layout == TerminalGroup::Layout::kAround) {
+    shares = zones_around(group, Random{key}.uniform());
+    key += kGoldenStep;
   } else {
     const Zone band{
         {90, 0}, trig::sin(trig::radians(group.min_lat_deg)), trig::sin(trig::radians(group.max_lat_deg))};
-    while (directions.size() < group.count) directions.push_back(band.draw(random));
+    shares.push_back({band, group.count});
   }
+  directions.resize(shares.empty() ? 0 : shares.back().end);
+  pool.run_ranges(directions.size(), [&](size_t first, size_t end) {
+    Random random{key + first * Zone::kDraws * kGoldenStep};
+    auto share = std::ranges::upper_bound(shares, first, {}, &ZoneShare::end);
+    for (size_t at = first; at < end; ++at) {
+      if (at == share->end) ++share;
+      directions[at] = share->zone.draw(random);
+    }
+  });
   return directions;
 }
 
 }  // namespace
 
 void place_group(const Scenario& scenario, const TerminalGroup& group, std::vector<Site>& sites,
-                 std::vector<double>& weights) {
+                 std::vector<double>& weights, ThreadPool& pool) {
   const uint64_t key =
       key_of(scenario.seed, Purpose::kPlacement, XXH3_64bits(group.name.data(), group.name.size()));
-  const std::vector<Vec3> directions = draw_directions(group, Random{key});
+  const std::vector<Vec3> directions = draw_directions(group, key, pool);
   std::vector<uint32_t> order(directions.size());
   std::iota(order.begin(), order.end(), 0);
-  sort_by_cell(order, [&](uint32_t drawn) { return directions[drawn]; });
+  sort_by_cell(
+      order, [&](uint32_t drawn) { return directions[drawn]; }, pool);
 
   const bool listed = group.layout == TerminalGroup::Layout::kListed;
-  for (const uint32_t drawn : order) {
-    sites.push_back(site_facing(scenario.earth, directions[drawn]));
-    weights.push_back(listed ? group.places[drawn].weight : 1);
-  }
+  const size_t before = sites.size();
+  sites.resize(before + order.size());
+  weights.resize(before + order.size());
+  pool.run_ranges(order.size(), [&](size_t first, size_t end) {
+    for (size_t at = first; at < end; ++at) {
+      sites[before + at] = site_facing(scenario.earth, directions[order[at]]);
+      weights[before + at] = listed ? group.places[order[at]].weight : 1;
+    }
+  });
 }
 
 }  // namespace skein

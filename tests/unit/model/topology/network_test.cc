@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "support/worlds.hh"
 
 namespace skein {
@@ -43,6 +45,22 @@ TEST(Network, PlacesShareTerminalsByWeightAndFillTheirCirclesEvenly) {
   EXPECT_EQ(within({10, 180}, 200e3), 3000);
   EXPECT_EQ(within({-90, 0}, 200e3), 1000);
   EXPECT_NEAR(within({10, 180}, 100e3), 750, 80);
+}
+
+// Large groups are drawn in many ranges at once. None may repeat another's draws, or start at the wrong
+// place.
+TEST(Network, ALargeGroupHasItsSharesAndNoPlaceTwice) {
+  const Network network{with_group({"t",
+                                    TerminalGroup::Layout::kAround,
+                                    65'536,
+                                    {{{10, 0}, 2}, {{0, 0}, 0}, {{-40, 0}, 5}, {{60, 0}, 1}},
+                                    200e3})};
+  EXPECT_EQ(count_terminals(network, [](const Site& site) { return site.up.z < 0; }), 40'960);
+  EXPECT_EQ(count_terminals(network, [](const Site& site) { return site.up.z > 0.5; }), 8192);
+  std::set<double> places;
+  for (uint32_t terminal = 0; terminal < network.terminals(); ++terminal)
+    places.insert(network.terminal_site(terminal).position.y);
+  EXPECT_EQ(places.size(), 65'536);
 }
 
 TEST(Network, ABandIsEvenByAreaAndNeighboursInNumberAreNear) {
