@@ -21,23 +21,40 @@ struct NoiseDraws {
   // Jitter must be continuous in time, and uniform at every instant. Linear interpolation between two draws
   // would not be uniform. So a point moves round a circle, by the shorter arc from one random angle to the
   // next, and the jitter is its distance along the circle from angle 0.
-  [[gnu::always_inline]] static double jitter_ns(uint64_t key, double most_ns, double time_ns) {
-    const double leg = std::max(2 * most_ns, 1.0), stop = std::trunc(time_ns / leg);
-    const auto from_top = [](double angle) { return angle - std::floor(angle + 0.5); };
-    const double from = first_uniform(key_of(key, whole_of(stop)));
-    const double to = first_uniform(key_of(key, whole_of(stop) + 1));
-    const double progress = (time_ns - stop * leg) / leg;
-    return std::trunc(most_ns * (2 * std::fabs(from_top(from + progress * from_top(to - from)))));
+  static double jitter_ns(uint64_t key, double most_ns, double time_ns) {
+    const Leg leg = leg_at(most_ns, time_ns);
+    return jitter_between(first_uniform(key_of(key, leg.stop)), first_uniform(key_of(key, leg.stop + 1)),
+                          leg.progress, most_ns);
   }
-  uint64_t jitter_key() const { return key_of(seed, Purpose::kJitter, terminal, direction); }
+  uint64_t jitter_key() const { return link_key(Purpose::kJitter); }
 
   // A packet is lost if one of these is below the link's loss. Bursts are spans of time.
   double for_packet(uint64_t packet_key) const {
     return first_uniform(key_of(seed, Purpose::kLoss, direction, packet_key));
   }
-  [[gnu::always_inline]] double for_burst(double burst_ns, double time_ns) const {
-    const int64_t span = whole_of(std::trunc(time_ns / burst_ns));
-    return first_uniform(key_of(seed, Purpose::kLossBurst, terminal, direction, span));
+  double for_burst(double burst_ns, double time_ns) const {
+    return first_uniform(key_of(link_key(Purpose::kLossBurst), span_at(burst_ns, time_ns)));
+  }
+
+  // Their steps, which NoiseLanes takes for many packets at a time.
+  struct Leg {
+    int64_t stop;     // The number of the angle that the point has left.
+    double progress;  // From 0 to 1.
+  };
+  [[gnu::always_inline]] uint64_t link_key(Purpose purpose) const {
+    return key_of(seed, purpose, terminal, direction);
+  }
+  [[gnu::always_inline]] static Leg leg_at(double most_ns, double time_ns) {
+    const double leg = std::max(2 * most_ns, 1.0), stop = std::trunc(time_ns / leg);
+    return {whole_of(stop), (time_ns - stop * leg) / leg};
+  }
+  [[gnu::always_inline]] static double jitter_between(double from, double to, double progress,
+                                                      double most_ns) {
+    const auto from_top = [](double angle) { return angle - std::floor(angle + 0.5); };
+    return std::trunc(most_ns * (2 * std::fabs(from_top(from + progress * from_top(to - from)))));
+  }
+  [[gnu::always_inline]] static int64_t span_at(double burst_ns, double time_ns) {
+    return whole_of(std::trunc(time_ns / burst_ns));
   }
 };
 

@@ -13,24 +13,48 @@
 HWY_BEFORE_NAMESPACE();
 namespace skein::HWY_NAMESPACE {
 
+// Each step of a hash waits for the one before, so short loops keep more lanes in flight than one long one.
 HWY_FLATTEN void draw_noise(NoiseLanes& lanes, const NoiseLanes::Plan& plan, size_t count) {
   const uint64_t seed = plan.seed;
   const Direction direction = plan.direction;
   constexpr int64_t kLost = NoiseLanes::kLost.count();
+  alignas(64) std::array<uint64_t, NoiseLanes::kCount> key, next;
+  alignas(64) std::array<int64_t, NoiseLanes::kCount> stop;
+  alignas(64) std::array<double, NoiseLanes::kCount> progress, from, to;
+  const auto each = [count](auto step) {
+    for (size_t at = 0; at < count; ++at) step(at);
+  };
+  const auto key_links = [&](Purpose purpose) {
+    each([&](size_t at) { key[at] = NoiseDraws{seed, direction, lanes.terminal[at]}.link_key(purpose); });
+  };
   if (plan.has_jitter) {
-    for (size_t at = 0; at < count; ++at) {
-      const uint64_t key = NoiseDraws{seed, direction, lanes.terminal[at]}.jitter_key();
-      lanes.added[at] = whole_of(NoiseDraws::jitter_ns(key, lanes.jitter_ns[at], real_of(lanes.leaves[at])));
-    }
+    key_links(Purpose::kJitter);
+    each([&](size_t at) {
+      const NoiseDraws::Leg leg = NoiseDraws::leg_at(lanes.jitter_ns[at], real_of(lanes.leaves[at]));
+      stop[at] = leg.stop;
+      progress[at] = leg.progress;
+    });
+    each([&](size_t at) {
+      next[at] = key_of(key[at], stop[at] + 1);
+      key[at] = key_of(key[at], stop[at]);
+    });
+    each([&](size_t at) {
+      from[at] = first_uniform(key[at]);
+      to[at] = first_uniform(next[at]);
+    });
+    each([&](size_t at) {
+      lanes.added[at] =
+          whole_of(NoiseDraws::jitter_between(from[at], to[at], progress[at], lanes.jitter_ns[at]));
+    });
   } else {
     lanes.added.fill(0);
   }
   if (plan.loses_bursts) {
-    for (size_t at = 0; at < count; ++at) {
-      const NoiseDraws draws{seed, direction, lanes.terminal[at]};
-      const double draw = draws.for_burst(lanes.burst_ns[at], real_of(lanes.leaves[at]));
-      lanes.added[at] |= draw < lanes.burst_loss[at] ? kLost : 0;
-    }
+    key_links(Purpose::kLossBurst);
+    each([&](size_t at) {
+      key[at] = key_of(key[at], NoiseDraws::span_at(lanes.burst_ns[at], real_of(lanes.leaves[at])));
+    });
+    each([&](size_t at) { lanes.added[at] |= first_uniform(key[at]) < lanes.burst_loss[at] ? kLost : 0; });
   }
   if (plan.loses_packets) {
     for (size_t at = 0; at < count; ++at) {
