@@ -49,10 +49,13 @@ function(skein_library name)
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}/tests")
     # This test needs its threads to be on a core: an engine rightly blames itself for a wait that it slept through.
     set(alone "RealTime.AWaitIsPutDownTo*")
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_FILTER "-${alone}"
-                         PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_FILTER "${alone}"
-                         PROPERTIES LABELS alone)
+    # Under a sanitizer these take minutes, so they start first.
+    set(longest "*DenseOracle.*:Detours.*:LossBursts.*:LooseOrder.*:Handovers.*")
+    set(discovery DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+    set(seeded ENVIRONMENT "RC_PARAMS=seed=1")
+    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "-${alone}:${longest}" PROPERTIES ${seeded})
+    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "${longest}" PROPERTIES ${seeded} COST 100)
+    gtest_discover_tests(${name}_test ${discovery} TEST_FILTER "${alone}" PROPERTIES LABELS alone)
   endif()
 
   file(GLOB benchmarks CONFIGURE_DEPENDS "${PROJECT_SOURCE_DIR}/bench/micro/${folder}/*.cc")
