@@ -37,6 +37,14 @@ def options_of(skein, command):
     return {line.split()[0] for line in lines if line.startswith("  --")}
 
 
+def test_check_reads_a_table_of_packets(skein):
+    file, table = skein.write(scenario()), skein.folder / "packets.csv"
+    for to, status in (("new-york", 0), ("nowhere", BAD_INPUT)):
+        table.write_text(f"from,to,sent_ns,bytes\nlondon,{to},1000,100\n")
+        done = skein("check", file, "--offline", "--packets", table, expect=status)
+    assert "nowhere" in done.stderr
+
+
 def test_check_takes_runs_options(skein):
     assert "--offline" in options_of(skein, "run") and options_of(skein, "run") <= options_of(skein, "check")
     file = skein.write(scenario())

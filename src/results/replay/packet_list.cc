@@ -87,4 +87,9 @@ void write_listed_entries(const Network& network, const std::filesystem::path& l
   file.finish();
 }
 
+void check_listed_entries(const Network& network, const std::filesystem::path& list) {
+  const std::string text = read_file(list);
+  for (PacketList packets{network, text, list.string()}; packets.next();) continue;
+}
+
 }  // namespace skein

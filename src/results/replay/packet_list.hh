@@ -10,5 +10,7 @@ namespace skein {
 // Throws InputError.
 void write_listed_entries(const Network& network, const std::filesystem::path& list,
                           const std::filesystem::path& entries);
+// Throws as that would.
+void check_listed_entries(const Network& network, const std::filesystem::path& list);
 
 }  // namespace skein

@@ -10,6 +10,7 @@
 #include "cluster/run/core_affinity.hh"
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/timeline.hh"
+#include "results/replay/packet_list.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/host_rooms.hh"
 #include "tools/cli/run_arguments.hh"
@@ -52,6 +53,7 @@ class CheckCommand final : public Command {
     const std::optional<size_t> fewer = fewer_hosts(scenario, hosts, given_.options, hosts.size());
     std::vector<HostRoom> rooms = rooms_for(scenario, hosts, given_.options);
     Preview preview{std::move(scenario), std::move(rooms), kThoroughSurvey};
+    if (!given_.packets.empty()) check_listed_entries(preview.network, given_.packets);
     if (std::ranges::all_of(hosts, &HostSpec::is_loopback)) {
       const CoreAffinity refuses_missing_cores{given_.options.cores};
       if (!given_.options.offline) check_congestion_controls(preview.network.scenario());

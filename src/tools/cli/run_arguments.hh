@@ -16,10 +16,14 @@ struct RunArguments {
     add_engine_options(app, options);
     add_strict_option(app, strict);
     view.add_to(app);
+    app.add_option("--packets", packets, "With --offline: a table of real packets for the endpoints to send")
+        ->type_name("FILE")
+        ->check(CLI::ExistingFile)
+        ->needs("--offline");
   }
 
   ScenarioOptions scenario;
-  std::filesystem::path out;
+  std::filesystem::path out, packets;
   HostChoice hosts;
   RunOptions options;
   bool strict = false;

@@ -32,18 +32,13 @@ void advise(const nlohmann::json& summary) {
 
 class RunCommand final : public Command {
  public:
-  explicit RunCommand(CLI::App& app) : given_(app) {
-    app.add_option("--packets", packets_, "With --offline: a table of real packets for the endpoints to send")
-        ->type_name("FILE")
-        ->check(CLI::ExistingFile)
-        ->needs("--offline");
-  }
+  explicit RunCommand(CLI::App& app) : given_(app) {}
 
   ExitStatus run() override {
     auto [scenario, bundle] = given_.scenario.load_and_warn();
     if (!scenario.events.empty()) check_against_sky(scenario);
     given_.options.working_folder = working_folder_of(given_.scenario.file);
-    if (!packets_.empty()) read_packets(scenario);
+    if (!given_.packets.empty()) read_packets(scenario);
     if (!given_.out.empty()) make_result_folder(given_.out);
 
     Client client(given_.hosts.cluster);
@@ -72,7 +67,7 @@ class RunCommand final : public Command {
   void read_packets(const Scenario& scenario) {
     std::filesystem::create_directories(data_home());
     const std::filesystem::path entries = scratch_.emplace(data_home()).path() / "entries";
-    write_listed_entries(Network{scenario}, packets_, entries);
+    write_listed_entries(Network{scenario}, given_.packets, entries);
     given_.options.replay = ReplayPlan{.entries = entries};
   }
 
@@ -94,7 +89,6 @@ class RunCommand final : public Command {
   }
 
   RunArguments given_;
-  std::filesystem::path packets_;
   std::optional<TemporaryFolder> scratch_;
   std::unique_ptr<LiveView> view_;
   std::shared_ptr<void> shown_;  // A cluster's run may come back into sight until it is saved.
