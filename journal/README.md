@@ -59,6 +59,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [A leaner hop, and what is left against the roofline](a-leaner-hop.md) | Each change to the hop loop, the sort and filing, with its own gain, and the losers |
 | [A cheaper hop with small slabs, and a slot's first window](cheaper-hops.md) | Every option for a cheaper hop, with its numbers |
 | [Terminals' links in batches, and a packet's end](terminals-links.md) | Jitter, loss, geometry and delivery in vectors, and why held outages were late |
+| [No new hop engine](no-new-hop-engine.md) | Four designs that lost, and what is left in work that is done once a packet |
 
 ## Endpoints and applications
 
@@ -179,6 +180,7 @@ describes the code as it was when the decision was made, and a later one may ove
 |---|---|
 | [Folders by subject, and the field's words](layout.md) | The folders of `src/`, and the words that the code uses |
 | [One translation unit a folder, for lint and the sanitizers](one-unit-a-folder.md) | Unity builds for lint and the sanitizers |
+| [A build in minutes, and a CI of a quarter of an hour](quick-builds-and-ci.md) | Unity builds for all, leased cores, and caches |
 
 ## Bugs that are open
 

@@ -1,0 +1,62 @@
+# A build in minutes, and a CI of a quarter of an hour
+
+**Problem.** A user's first build took 45 processor minutes, and CI took 45 minutes on 32 cores. CI had also refused three of five commits, each for one test that failed now and then.
+
+## The build
+
+Nearly all of a file's time went to the libraries' headers and their templates, again for each of about 500 files. Processor time for `scripts/build`, on EPYC guests:
+
+| | minutes | |
+|---|---|---|
+| File by file, at `-O3` | 44.8 | 32 jobs on an idle machine. A busy one that ran fewer at once took 35 |
+| A folder as one unit | 14.4 | A prototype |
+| With `-O1` for control code, and two precompiled headers | 11.3 | 32 jobs on an idle machine, and 49 s in all. 9.2 on the busy one |
+
+For the largest unit, `tools/client`, these were single runs on busy cores:
+
+| options | seconds |
+|---|---|
+| `-O1` | 38.8 |
+| And `--param ggc-min-heapsize=2097152` | 29.8, with 1.8 GB in place of 1.4 |
+| `-Og` | 30.7, for much slower code |
+| `-O0` | 33.9 |
+| `-Os` | 40.9 |
+| `-fno-inline` | 51.2 |
+| `-fsyntax-only` | 15.2 |
+
+**Wrong guess:** that `-O0` would be far quicker. It emits every instance of every template, and assembling those costs what the optimiser did.
+
+Of several copies of an inline function the linker keeps the first, so the program names the `-O3` folders' objects before the others. The engine is no slower. In M packets a second offline on 16 cores, four runs in turns, with equal digests:
+
+| | file by file | now |
+|---|---|---|
+| Halyard at scale 3 | 55.1 to 58.6 | 55.8 to 59.4 |
+| Mainsail at scale 0.2 | 58.4 to 62.7 | 58.9 to 64.0 |
+| True link rates, two hops a packet | 127 to 143 | 140 to 142 |
+
+One unit hides a file's missing includes and confuses `-Wshadow`, so lint checks each file's syntax by itself. The tests' builds keep the garbage collector, since CI runs several at once. Jobs are limited to one for each 3 GiB.
+
+## Where CI's time went
+
+1,350 system tests took 7,400 s in all, and used 5,100 s of processor time: 0.7 of a core each. Eight ran at once, and each skein planned for 32 cores. Half of the tests take under 3 s, and together a ninth of the time.
+
+| considered | |
+|---|---|
+| Two cores of its own for each test | 16 at once, mostly idle |
+| 32 at once, on any core | Every run plans for the whole machine, and all pin to the same cores |
+| Pack tests by their measured processor time | A test's daemons escape `getrusage`, and bursts defeat a mean |
+| **A test owns one, two or four cores by its mark, and sees four** | Neighbours borrow what it leaves idle, and none has the same lowest core |
+
+The sanitizers' unit tests are the largest part: about 150 processor minutes under TSan and 55 under ASan, against 17 without. **Wrong guesses:** that this was threads spinning while they waited, and that `-O2` would help. One core took the same processor time as four, and `-O2` saved 4%.
+Half of it is link state that is built seconds ahead of runs of 600 ms, and a third is the reference model. So those tests, which need no clock, run at the lowest priority beside the system tests.
+
+ccache serves any checkout once its path is out of the options: only one object of the tests has it. Lint marks a unit as clean by a digest of all that it includes.
+
+## Times
+
+On 32 cores of an EPYC guest, from a fresh clone:
+
+| | caches | minutes |
+|---|---|---|
+| Release 0.4.0 | None | 45 |
+| Leased cores, and stages side by side | Empty | 18.7. Three builds and their unit tests 6.3, system tests 6.9, the rest of TSan's seeds 3.6, tests that need idle cores 1.9 |
