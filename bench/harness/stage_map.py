@@ -21,7 +21,7 @@ OUTSIDE = ["link state", WAITING]
 # template's source is any one that uses it.
 _RULES = [
     (WAITING, r"^dataplane/scheduler/|\[kernel\]|sched_yield|nanosleep|clock_gettime|UnpacedEngine"),
-    (WAITING, r"(Worker|BirthSupply)::(turn|is_ready|may_start)$|::low_watermark"),
+    (WAITING, r"(Worker|BirthSupply)::(turn|is_ready|has_room_for)$|::low_watermark"),
     ("between slabs", r"(In|Out)box<|Intake::receive|send_leavers"),
     ("filing", r"TimingWheel::|^dataplane/engine/\S+ (.*::)?file\w*$"),
     ("between slabs", r"^dataplane/(exchange/|engine/(post|dispatcher|worker_slabs))"),

@@ -63,9 +63,6 @@ class Dispatcher {
   // Sends on all that were added.
   void dispatch(const Slot& present);
 
-  void send_handoff(const Crossing& handoff, HostId host) {
-    fates_.send_handoff(handoff, host, post_.to_host(host));
-  }
   void add_to(Census& census) {
     for (const Waiting& waiting : waiting_) census.add(waiting.packet);
     held_.show_all([&](const Packet& packet) { census.add(packet); });
@@ -75,7 +72,6 @@ class Dispatcher {
     }
   }
   unsigned worker() const { return worker_; }
-  std::vector<Crossing> handoffs;  // From other hosts, until they are due.
 
  private:
   static constexpr Nanos kPrepareAhead = std::chrono::milliseconds{20};

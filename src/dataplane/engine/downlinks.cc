@@ -1,16 +1,17 @@
 #include "dataplane/engine/downlinks.hh"
 
 #include "dataplane/engine/plain_downlinks.hh"
-#include "dataplane/peers/handoff.hh"
-#include "dataplane/peers/peer_lookahead.hh"
 
 namespace skein {
 
-Downlinks::Downlinks(const EngineSetup& setup, AccessLinks& links, BufferPool& buffers, EpochCursor& cursor,
-                     Deliveries& deliveries, Fates& fates, Dispatcher& dispatcher)
+Downlinks::Downlinks(const EngineSetup& setup, AccessLinks& links, Transit& transit, HandoffDealer& dealer,
+                     BufferPool& buffers, EpochCursor& cursor, Deliveries& deliveries, Fates& fates,
+                     Dispatcher& dispatcher)
     : setup_(setup),
       network_(setup.network),
       links_(links),
+      transit_(transit),
+      dealer_(dealer),
       buffers_(buffers),
       cursor_(cursor),
       deliveries_(deliveries),
@@ -21,7 +22,13 @@ Downlinks::Downlinks(const EngineSetup& setup, AccessLinks& links, BufferPool& b
 void Downlinks::adopt(const Epoch& epoch) {
   if (epoch.start != epoch.slot->start || setup_.placement.hosts == 1) return;
   if (epoch.slot->moves.gainers != 0) follow_moves(epoch);
-  if (epoch.start < epoch.slot->earlier_plans_end) return hand_off_unforeseen(epoch);
+  outgoing_.resize(setup_.placement.hosts);
+  epoch.start < epoch.slot->earlier_plans_end ? hand_off_unforeseen(epoch) : hand_off_watched(epoch);
+  transit_.send(std::exchange(outgoing_, {}));
+  awaits_handoffs_ = epoch.slot->number > 0;
+}
+
+void Downlinks::hand_off_watched(const Epoch& epoch) {
   // Nothing of these terminals is in the cache, and every worker waits for this one.
   constexpr size_t kAhead = 16;
   size_t kept = 0;
@@ -69,33 +76,34 @@ bool Downlinks::hand_off(const Epoch& epoch, uint32_t terminal) {
     links_.end_link_here(terminal);
     return !links_.starts_to_outlast(slot, terminal, handoff_time_);
   }
-  const Handoff handoff{index_of(epoch.id), links_.end_link(slot, terminal)};
-  for (const Crossing& crossing :
-       handoff.to_crossings(network_, slot.start + handoff_time_, setup_.demand.flow_to(terminal), satellite))
-    dispatcher_.send_handoff(crossing, host);
+  auto [busy_until, last_arrival, cut] = links_.end_link(slot, terminal);
+  if (busy_until > slot.start || last_arrival >= slot.start + handoff_time_ || !cut.empty()) {
+    outgoing_[index_of(host)].push_back({.cargo = Cargo::kDownlinks,
+                                         .epoch = index_of(epoch.id),
+                                         .number = terminal,
+                                         .queue = {busy_until, last_arrival},
+                                         .cut = std::move(cut)});
+  }
   return true;
 }
 
-void Downlinks::take_handoffs(const Epoch& epoch, RunTime window_start) {
-  const Slot& slot = *epoch.slot;
-  fates_.count_entries(std::erase_if(dispatcher_.handoffs, [&](const Crossing& crossing) {
-    if (crossing.time >= window_start + kWindow) return false;
-    const uint32_t terminal = network_.terminal_of(setup_.demand.flows()[crossing.flow].to);
-    // In loose order it may have slipped past the next handover.
-    if (slot.satellite_of[terminal] != NodeId{crossing.entry_point}) return true;
-    links_.inherit(epoch, terminal, Handoff::from(network_, slot.linked_since[terminal], crossing).remains);
-    watch(epoch, terminal, Fate::kDelivered);
-    return true;
-  }));
+void Downlinks::take_handoffs(const Epoch& epoch) {
+  awaits_handoffs_ = false;
+  late_queues_ = transit_.late();
+  Transit::Queues queues = dealer_.take(epoch, dispatcher_.worker());
+  stale_.clear();
+  for (const QueueState& state : queues) stale_.append() = state.number;
+  links_.refresh_all(epoch, stale_);
+  for (QueueState& state : queues) {
+    links_.inherit(epoch, state.number,
+                   {from_ticks(state.queue.busy_until), state.queue.last_arrival, std::move(state.cut)});
+    watch(epoch, state.number);
+  }
 }
 
-// A lost packet ends at once but still takes its turn, so its queue may be handed off when no packet is left.
-// The host has not drained until all hosts are past that.
-void Downlinks::watch(const Epoch& epoch, uint32_t terminal, Fate fate) {
-  if (setup_.placement.hosts == 1) return;
-  if (links_.starts_to_outlast(*epoch.slot, terminal, handoff_time_)) watched_.push_back(terminal);
-  if (const RunTime end = links_.busy_until(terminal); fate == Fate::kNoLink && end > epoch.end)
-    lost_packets_end_ = std::max(lost_packets_end_, end + 2 * PeerLookahead::kLongest);
+void Downlinks::watch(const Epoch& epoch, uint32_t terminal) {
+  if (setup_.placement.hosts > 1 && links_.starts_to_outlast(*epoch.slot, terminal, handoff_time_))
+    watched_.push_back(terminal);
 }
 
 // Whether the satellite's own bucket has kept the packet until the queue has gone to another. With one hop
@@ -180,7 +188,7 @@ void Downlinks::book_singly(std::span<TimedPacket> packets, const Epoch& epoch, 
   const auto take = [ =, this, &epoch ](size_t at, Booking booking) __attribute__((always_inline)) {
     Packet packet = std::move(all[at].packet);
     if (booking.fate != Fate::kDelivered || booking.arrival > slot_end) [[unlikely]] {
-      watch(epoch, terminal_of(packet), booking.fate);
+      watch(epoch, terminal_of(packet));
       const RunTime reached = window_start + Nanos{packet.course.offset_ns()};
       if (booking.fate != Fate::kDelivered)
         return fates_.drop(std::move(packet), reached, booking.fate, Detail::kNone);
@@ -225,12 +233,13 @@ void Downlinks::book_held(const Epoch& epoch, RunTime now) {
 void Downlinks::book_all(std::span<TimedPacket> packets, const Epoch& epoch, RunTime window_start) {
   if (window_start < epoch.slot->start + handoff_time_ && epoch.slot->number > 0) [[unlikely]] {
     packets = hold_for_new_links(packets, epoch, window_start);
-  } else if (!dispatcher_.handoffs.empty() || !held_windows_.empty()) [[unlikely]] {
-    take_handoffs(epoch, window_start);
-    book_held(epoch, window_start);
+  } else {
+    if (awaits_handoffs_ || transit_.late() != late_queues_) [[unlikely]]
+      take_handoffs(epoch);
+    if (!held_windows_.empty()) [[unlikely]]
+      book_held(epoch, window_start);
   }
   book(packets, epoch, window_start);
-  fates_.may_hand_off = window_start < lost_packets_end_;
 }
 
 }  // namespace skein

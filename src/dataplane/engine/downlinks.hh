@@ -7,6 +7,7 @@
 #include "dataplane/engine/deliveries.hh"
 #include "dataplane/engine/dispatcher.hh"
 #include "dataplane/engine/fates.hh"
+#include "dataplane/peers/handoff.hh"
 #include "model/traffic/access_links.hh"
 
 namespace skein {
@@ -15,8 +16,9 @@ namespace skein {
 // One queue serves a terminal's old link and then its new one: see dataplane/peers/handoff.hh.
 class Downlinks {
  public:
-  Downlinks(const EngineSetup& setup, AccessLinks& links, BufferPool& buffers, EpochCursor& cursor,
-            Deliveries& deliveries, Fates& fates, Dispatcher& dispatcher);
+  Downlinks(const EngineSetup& setup, AccessLinks& links, Transit& transit, HandoffDealer& dealer,
+            BufferPool& buffers, EpochCursor& cursor, Deliveries& deliveries, Fates& fates,
+            Dispatcher& dispatcher);
 
   // At a slot's start, hands off the queues of terminals with a new link on another host. Every worker of
   // this host must have finished the old slot, and none may run the window of the handoff until this one has
@@ -44,9 +46,10 @@ class Downlinks {
            epoch.slot->satellite_of[terminal] != kNoNode;
   }
   void follow_moves(const Epoch& epoch);
+  void hand_off_watched(const Epoch& epoch);
   void hand_off_unforeseen(const Epoch& epoch);
   bool hand_off(const Epoch& epoch, uint32_t terminal);
-  void take_handoffs(const Epoch& epoch, RunTime window_start);
+  void take_handoffs(const Epoch& epoch);
   std::span<TimedPacket> hold_for_new_links(std::span<TimedPacket> packets, const Epoch& epoch,
                                             RunTime window_start);
   void book_held(const Epoch& epoch, RunTime now);
@@ -55,11 +58,13 @@ class Downlinks {
   std::span<TimedPacket> follow_terminals(std::span<TimedPacket> packets, const Slot& slot);
   bool has_left(const Slot& slot, const Packet& packet, RunTime enters);
   void follow_terminal(Packet packet, RunTime enters);
-  void watch(const Epoch& epoch, uint32_t terminal, Fate fate);
+  void watch(const Epoch& epoch, uint32_t terminal);
 
   const EngineSetup& setup_;
   const Network& network_;
   AccessLinks& links_;
+  Transit& transit_;
+  HandoffDealer& dealer_;
   BufferPool& buffers_;
   EpochCursor& cursor_;
   Deliveries& deliveries_;
@@ -73,7 +78,9 @@ class Downlinks {
   std::vector<uint32_t> watched_;
   Batch<TimedPacket> held_{4096};  // For new links, until their handoffs are due.
   std::vector<HeldWindow> held_windows_;
-  RunTime lost_packets_end_{};  // No queue is busy with a lost packet after this.
+  std::vector<Transit::Queues> outgoing_;  // For each host.
+  bool awaits_handoffs_ = false;           // Those of this slot.
+  uint64_t late_queues_ = 0;               // Transit::late(), when it last took any.
 };
 
 }  // namespace skein

@@ -1,5 +1,6 @@
 #include "dataplane/engine/engine.hh"
 
+#include <functional>
 #include <thread>
 
 #include "base/session_priority.hh"
@@ -46,29 +47,36 @@ struct Engine::Parts {
                                  .assign_workers = [this](const Slot& slot) { return slabs.cut(slot); },
                                  .held_from = setup.held_from}),
         pools(setup),
-        births(setup.network, setup.demand,
-               {setup.placement.hosts, setup.host, setup.threads.slabs(),
-                [this](const Slot& slot, AccessLinks& uplinks) { return mover.move_uplinks(slot, uplinks); },
-                [this](uint32_t cell, RunTime time) { return keeper_here(cell, time); }}),
+        births(setup.network, setup.demand, local_share()),
         downlinks(setup.network, Direction::kDown),
         buckets(setup.network, setup.threads.slabs()),
         transit(setup.placement.hosts),
+        handoffs(transit, setup.host, setup.threads.slabs()),
         mover(setup, buckets, downlinks, transit),
         exchange(setup.threads.slabs(), setup.placement.hosts, pools.real,
                  {setup.network, setup.placement, setup.threads.slabs()}),
         real_exits(setup, pools.real, exchange),
         ledger(setup.threads.slabs(), setup.recorder),
         watermarks(setup.threads.slabs(), setup.placement.hosts),
+        uplink_mover(setup, exchange, watermarks, transit),
         wait_meter(setup, watermarks, timeline) {
     if (setup.threads.hurries) priority.emplace();
     if (setup.placement.hosts > 1)
       border.emplace(setup, timeline, pools.real, exchange, watermarks, real_exits, transit);
-    const Worker::Shared shared{setup,    timeline,   pools,  births,     downlinks, buckets,
-                                exchange, real_exits, ledger, watermarks, mover,     lull};
+    const Worker::Shared shared{setup,   timeline, pools,      births,       downlinks,
+                                buckets, exchange, real_exits, ledger,       watermarks,
+                                transit, handoffs, mover,      uplink_mover, lull};
     for (unsigned number = 0; number < setup.threads.slabs(); ++number)
       worker_tasks.push_back(workers.emplace_back(std::make_unique<Worker>(shared, number)).get());
     for (unsigned number = 0; number < setup.threads.threads(); ++number)
       wait_meter.watch(scheduler.emplace_back(*this, number).scheduler);
+  }
+
+  LocalShare local_share() {
+    LocalShare share{setup.placement.hosts, setup.host, setup.threads.slabs()};
+    if (share.hosts > 1) share.move_uplinks = std::bind_front(&UplinkMover::prepare, &uplink_mover);
+    share.keeper_of = std::bind_front(&Parts::keeper_here, this);
+    return share;
   }
 
   std::optional<unsigned> keeper_here(uint32_t cell, RunTime time) const {
@@ -113,11 +121,13 @@ struct Engine::Parts {
   AccessLinks downlinks;
   BucketStore buckets;
   Transit transit;
+  HandoffDealer handoffs;
   PlaneMover mover;
   Exchange exchange;
   RealExits real_exits;
   Ledger ledger;
   Watermarks watermarks;
+  UplinkMover uplink_mover;
   Lull lull;
   WaitMeter wait_meter;
   std::optional<SessionPriority> priority;

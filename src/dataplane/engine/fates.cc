@@ -20,14 +20,8 @@ void Fates::drop_at_border(Packet packet, RunTime time, HostId host) {
                           : drop(std::move(packet), time, Fate::kQueueFull, Detail::kEmulator);
 }
 
-void Fates::send_handoff(const Crossing& handoff, HostId host, Outbox<Crossing>& outbox) {
-  if (exchange_.is_lost(host)) return;
-  outbox.append(handoff.time) = handoff;
-  ++totals.synthetic_sent[index_of(host)];
-}
-
 const Totals& Fates::count_in_flight() {
-  totals.in_flight = buffers_.held() - entries_ + (may_hand_off || has_more_to_record ? 1 : 0);
+  totals.in_flight = buffers_.held() - entries_ + (has_more_to_record ? 1 : 0);
   return totals;
 }
 

@@ -88,15 +88,12 @@ class Fates {
     buffers_.give_back(std::move(packet));
   }
 
-  // Between hosts a Handoff is counted as a packet.
-  void send_handoff(const Crossing& handoff, HostId host, Outbox<Crossing>& outbox);
-
   // Leaves out those that came from the Border, which adds all that it has received.
   const Totals& count_in_flight();
 
   Totals totals;
-  // A Handoff that may yet be sent counts as in flight, and so do the last rows that a cell will record.
-  bool may_hand_off = false, has_more_to_record = false;
+  // The last rows that a cell will record count as in flight.
+  bool has_more_to_record = false;
 
  private:
   void drop_at_border(Packet packet, RunTime time, HostId host);

@@ -10,8 +10,8 @@ Forwarder::Forwarder(const Parts& parts)
     : my_(parts),
       leavers_(parts.pools.expected_per_worker / 16),
       plain_hops_(parts.setup.network.satellites(), parts.buckets, parts.arrivals, leavers_, *this),
-      downlinks_(parts.setup, parts.downlinks, parts.pools.buffers, parts.cursor, parts.deliveries,
-                 parts.fates, parts.dispatcher) {
+      downlinks_(parts.setup, parts.downlinks, parts.transit, parts.handoffs, parts.pools.buffers,
+                 parts.cursor, parts.deliveries, parts.fates, parts.dispatcher) {
   if (parts.setup.network.scenario().record_buckets)
     watch_.emplace(parts.setup.network, parts.setup.recorder, parts.buckets);
 }

@@ -20,6 +20,8 @@ class Forwarder final : CarefulHops {
     const EngineSetup& setup;
     Pools& pools;
     AccessLinks& downlinks;
+    Transit& transit;
+    HandoffDealer& handoffs;
     RealExits& real_exits;
     EpochCursor& cursor;
     Buckets& buckets;

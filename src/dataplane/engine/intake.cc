@@ -1,7 +1,6 @@
 #include "dataplane/engine/intake.hh"
 
 #include "dataplane/frame/entry_point.hh"
-#include "dataplane/peers/handoff.hh"
 
 namespace skein {
 
@@ -84,12 +83,8 @@ void Intake::receive() {
 void Intake::receive_from_hosts(std::span<const Crossing> crossings) {
   const Demand& demand = setup_.demand;
   for (const Crossing& crossing : crossings) __builtin_prefetch(&demand.flows()[crossing.flow]);
+  fates_.count_entries(crossings.size());
   for (const Crossing& crossing : crossings) {
-    if (Handoff::is(setup_.network, crossing)) [[unlikely]] {
-      dispatcher_.handoffs.push_back(crossing);
-      continue;
-    }
-    fates_.count_entries(1);
     const bool is_for_cell = enters_cell(setup_.network, crossing.entry_point);
     const NodeId router = is_for_cell ? NodeId{} : router_at(setup_.network, crossing.entry_point);
     std::optional<Packet> packet = fates_.admit(

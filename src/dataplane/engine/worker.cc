@@ -16,6 +16,7 @@ Worker::Worker(const Shared& shared, unsigned number)
       ledger_(shared.ledger),
       watermarks_(shared.watermarks),
       mover_(shared.mover),
+      uplink_mover_(shared.uplink_mover),
       lull_(shared.lull),
       number_(number),
       cursor_(shared.timeline),
@@ -36,8 +37,8 @@ Worker::Worker(const Shared& shared, unsigned number)
               dispatcher_, post_, cells_.get()),
       due_(shared.pools),
       lateness_(fates_.totals.releases),
-      forwarder_({setup_, shared.pools, shared.downlinks, shared.real_exits, cursor_, buckets_, arrivals_,
-                  deliveries_, fates_, dispatcher_, lateness_, cells_.get()}) {}
+      forwarder_({setup_, shared.pools, shared.downlinks, shared.transit, shared.handoffs, shared.real_exits,
+                  cursor_, buckets_, arrivals_, deliveries_, fates_, dispatcher_, lateness_, cells_.get()}) {}
 
 void Worker::run_window() {
   const RunTime start = arrivals_.now();
@@ -107,7 +108,7 @@ bool Worker::is_ready() {
 bool Worker::has_moved_in(RunTime start) {
   const Slot& slot = *cursor_.at(start).slot;
   if (slot.start != start || epoch_ == nullptr) return true;
-  return slot.moves.gainers == 0 || mover_.move_the_rest(*epoch_->slot, slot);
+  return slot.moves.gainers == 0 || mover_.move(*epoch_->slot, slot);
 }
 
 void Worker::finish() {
@@ -129,7 +130,7 @@ void Worker::adopt_epoch(RunTime start) {
   cursor_.move_to(start);
   epoch_end_ = epoch_->end;
   cursor_.stand_at(*epoch_);
-  if (epoch_->slot->moves.gainers != 0) mover_.finish(*epoch_->slot);
+  if (start == epoch_->slot->start && start >= births_.stop_time()) uplink_mover_.finish();
   buckets_.adopt(*epoch_);
   forwarder_.adopt(*epoch_);
 

@@ -7,6 +7,7 @@
 #include "dataplane/engine/ledger.hh"
 #include "dataplane/engine/lull.hh"
 #include "dataplane/engine/plane_mover.hh"
+#include "dataplane/engine/uplink_mover.hh"
 
 namespace skein {
 
@@ -27,7 +28,10 @@ class Worker final : public Task {
     RealExits& real_exits;
     Ledger& ledger;
     Watermarks& watermarks;
+    Transit& transit;
+    HandoffDealer& handoffs;
     PlaneMover& mover;
+    UplinkMover& uplink_mover;
     Lull& lull;
   };
 
@@ -58,6 +62,7 @@ class Worker final : public Task {
   Ledger& ledger_;
   Watermarks& watermarks_;
   PlaneMover& mover_;
+  UplinkMover& uplink_mover_;
   Lull& lull_;
   unsigned number_;
   EpochCursor cursor_;

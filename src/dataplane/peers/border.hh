@@ -17,17 +17,15 @@ class Border final : public PeerPort {
       : exchange_(exchange),
         watermarks_(watermarks),
         transit_(transit),
-        intake_(setup, timeline, real_pool, exchange, watermarks, real_exits, payloads_),
-        output_(setup, timeline, real_pool, exchange, watermarks, real_exits, payloads_) {}
+        intake_(setup, timeline, real_pool, exchange, watermarks, real_exits, payloads_, transit),
+        output_(setup, timeline, real_pool, exchange, watermarks, real_exits, payloads_, transit) {}
 
   void collect(HostId to, std::string& frame) override {
-    if (transit_.collect(to, frame)) return;
     std::unique_lock lock{mutex_};
     output_.collect(to, frame, lock);
   }
 
   bool receive(HostId from, std::string_view frame) override {
-    if (Transit::is_its(frame)) return transit_.receive(from, frame);
     const std::lock_guard receiving{receiving_[index_of(from)]};
     std::unique_lock lock{mutex_, std::defer_lock};
     return intake_.receive(from, frame, lock);
@@ -65,6 +63,7 @@ class Border final : public PeerPort {
   void add_counts(Totals& totals) const {
     intake_.add_counts(totals);
     output_.add_counts(totals);
+    totals.releases.out_of_order += transit_.late();
   }
 
  private:

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <mutex>
 #include <vector>
 
-#include "dataplane/frame/crossings.hh"
-#include "model/traffic/access_links.hh"
+#include "dataplane/peers/transit.hh"
+#include "model/topology/epoch.hh"
 
 // When a synthetic terminal's new satellite is on another host, what is left of its downlink's queue follows
 // it there. That is known only once the old slot has run, so it is due handoff_time() into the new one. Until
@@ -13,20 +14,22 @@ namespace skein {
 // The least delay from a satellite to the ground, in whole windows, and less than an epoch.
 Nanos handoff_time(const Network& network);
 
-// What a downlink leaves to the link that starts with `epoch`. It travels a value at a time, each as a
-// Crossing that no packet can be: one that reaches a satellite with no hop made. Its flow is any that ends at
-// the terminal. The values may arrive in any order.
-struct Handoff {
-  uint64_t epoch = 0;
-  AccessLinks::Remains remains;
+// Deals the downlinks that come to a host among its workers. Any thread.
+class HandoffDealer {
+ public:
+  HandoffDealer(Transit& transit, HostId host, unsigned workers)
+      : transit_(transit), host_(host), dealt_(workers) {}
 
-  static bool is(const Network& network, const Crossing& crossing) {
-    return crossing.hops == 0 && crossing.entry_point < network.satellites();
-  }
-  // Has only that one value.
-  static Handoff from(const Network& network, uint64_t epoch, const Crossing& crossing);
-  std::vector<Crossing> to_crossings(const Network& network, RunTime due, uint32_t flow,
-                                     NodeId satellite) const;
+  // A worker's share of those that have come for this epoch's slot. In loose order there may be some for
+  // earlier slots too, if their links still last.
+  Transit::Queues take(const Epoch& epoch, unsigned worker);
+
+ private:
+  Transit& transit_;
+  HostId host_;
+  std::mutex mutex_;
+  std::vector<Transit::Queues> dealt_;
+  uint32_t dealt_in_ = 0;  // The number of that slot.
 };
 
 }  // namespace skein

@@ -17,13 +17,14 @@ bool follows(const FrameMarks& marks, const FrameMarks& last) {
 }  // namespace
 
 PeerIntake::PeerIntake(const EngineSetup& setup, Timeline& timeline, RealPool& real_pool, Exchange& exchange,
-                       Watermarks& watermarks, RealExits& real_exits, Payloads& payloads)
+                       Watermarks& watermarks, RealExits& real_exits, Payloads& payloads, Transit& transit)
     : setup_(setup),
       real_pool_(real_pool),
       exchange_(exchange),
       watermarks_(watermarks),
       real_exits_(real_exits),
       payloads_(payloads),
+      transit_(transit),
       ingress_(setup, timeline, exchange, watermarks, real_exits),
       spares_(exchange.crossing_parcels) {
   while (peers_.size() < setup.placement.hosts) peers_.emplace_back(exchange, setup.threads.slabs());
@@ -44,8 +45,11 @@ bool PeerIntake::receive(HostId from, std::string_view frame, std::unique_lock<B
   Peer& peer = peers_[index_of(from)];
   const std::optional<FrameMarks> marks = open_frame(frame, peer.entering);
   const std::optional<FrameMarks> earliest = marks ? check_crossings(peer) : std::nullopt;
+  Transit::Queues queues;
+  if (!earliest || !take_queues(frame, setup_.network, queues)) return false;
+  transit_.receive(from, std::move(queues), marks->shipped);
   lock.lock();
-  if (!earliest || !follows(*marks, peer.latest)) return false;
+  if (!follows(*marks, peer.latest)) return false;
   const bool is_exact = exchange_.sync == Sync::kExact;
   if (is_exact &&
       (earliest->watermark < peer.latest.watermark || earliest->at_gateways < peer.latest.at_gateways))

@@ -11,19 +11,20 @@
 #include "dataplane/exchange/ingress.hh"
 #include "dataplane/peers/payloads.hh"
 #include "dataplane/peers/slip.hh"
+#include "dataplane/peers/transit.hh"
 
 namespace skein {
 
 // Hands other hosts' packets to this host's workers and edge, and turns their watermarks into one. Loose
-// order begins and ends here: the workers only ever see exact order. For one thread at a time, except where
-// noted.
+// order for packets begins and ends here: the workers only ever see exact order. For one thread at a time,
+// except where noted.
 class PeerIntake {
  public:
   // In loose order, how long a window waits for another host. The rest of kLateAfter is for running it.
   static constexpr Nanos kPatience = std::chrono::microseconds{300};
 
   PeerIntake(const EngineSetup& setup, Timeline& timeline, RealPool& real_pool, Exchange& exchange,
-             Watermarks& watermarks, RealExits& real_exits, Payloads& payloads);
+             Watermarks& watermarks, RealExits& real_exits, Payloads& payloads, Transit& transit);
 
   // These two are PeerPort's. `lock` is not held. It keeps other threads out, and is taken only for what
   // peers share, so one peer's synthetic packets are decoded and routed beside another's.
@@ -77,6 +78,7 @@ class PeerIntake {
   Watermarks& watermarks_;
   RealExits& real_exits_;
   Payloads& payloads_;
+  Transit& transit_;
   Ingress ingress_;
   std::deque<Peer> peers_;
   HostSet unsettled_ = 0;                 // Peers whose marks are not their latest.

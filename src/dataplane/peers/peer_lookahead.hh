@@ -9,7 +9,8 @@
 namespace skein {
 
 // How soon a packet that is at one of this host's routers can reach another host's: by the shortest link that
-// is cut between the two, or by way of a gateway. At a slot's start a Handoff can too. For one thread.
+// is cut between the two, or by way of a gateway. At a slot's start a downlink's queue can too. For one
+// thread.
 class PeerLookahead {
  public:
   // More would save nothing, and would have to look through more epochs.

@@ -19,13 +19,15 @@ Nanos last_link(const Endpoint& endpoint) {
 }  // namespace
 
 PeerOutput::PeerOutput(const EngineSetup& setup, Timeline& timeline, RealPool& real_pool, Exchange& exchange,
-                       const Watermarks& watermarks, RealExits& real_exits, Payloads& payloads)
+                       const Watermarks& watermarks, RealExits& real_exits, Payloads& payloads,
+                       Transit& transit)
     : setup_(setup),
       real_pool_(real_pool),
       exchange_(exchange),
       watermarks_(watermarks),
       real_exits_(real_exits),
       payloads_(payloads),
+      transit_(transit),
       lookahead_(setup.network, setup.placement, setup.host, timeline, exchange.cells.lookahead()) {
   while (peers_.size() < setup.placement.hosts) peers_.emplace_back(exchange);
   // A packet leaves an endpoint's queue only once its satellite's host has said that it is past that time.
@@ -55,20 +57,22 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
   const RunTime watermark = round_to_window(std::min(from_workers, from_edge));
   const RunTime at_gateways = round_to_window(std::min(workers_at_gateways, edge_at_gateways));
   const RunTime paced = is_exact ? watermark : round_to_window(from_workers);
+  const CargoMarks shipped = transit_.closed(to);
   gather_real(to);
-  if (!is_due(peer, paced, progress)) return;
+  if (shipped == peer.sent.shipped && !is_due(peer, paced, progress)) return;
 
   lock.unlock();
   const bool has_all_synthetic = encode_synthetic(to, frame);
+  const bool has_all_queues = transit_.append(to, frame);
   lock.lock();
   for (; !peer.real.empty() && frame.size() < kFullFrame; peer.real.pop_front()) {
     const auto& [packet, bound] = peer.real.front();
     append_real(*packet, bound, frame);
     if (bound <= Bound::kForEndpoint) ++peer.real_sent;
   }
-  if (has_all_synthetic && peer.real.empty()) {
+  if (has_all_synthetic && has_all_queues && peer.real.empty()) {
     peer.sent = {std::max(watermark, peer.sent.watermark), progress,
-                 std::max(std::min(at_gateways, watermark), peer.sent.at_gateways)};
+                 std::max(std::min(at_gateways, watermark), peer.sent.at_gateways), shipped};
     peer.paced = paced;
     while (!peer.awaited.empty() && peer.awaited.top().needs_progress <= progress) peer.awaited.pop();
   }

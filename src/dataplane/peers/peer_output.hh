@@ -10,6 +10,7 @@
 #include "dataplane/exchange/real_exits.hh"
 #include "dataplane/peers/payloads.hh"
 #include "dataplane/peers/peer_lookahead.hh"
+#include "dataplane/peers/transit.hh"
 
 namespace skein {
 
@@ -19,7 +20,7 @@ namespace skein {
 class PeerOutput {
  public:
   PeerOutput(const EngineSetup& setup, Timeline& timeline, RealPool& real_pool, Exchange& exchange,
-             const Watermarks& watermarks, RealExits& real_exits, Payloads& payloads);
+             const Watermarks& watermarks, RealExits& real_exits, Payloads& payloads, Transit& transit);
 
   // As PeerPort::collect. `lock` keeps other threads out, and is let go while synthetic packets are encoded.
   void collect(HostId to, std::string& frame, std::unique_lock<BriefMutex>& lock);
@@ -72,6 +73,7 @@ class PeerOutput {
   const Watermarks& watermarks_;
   RealExits& real_exits_;
   Payloads& payloads_;
+  Transit& transit_;
   PeerLookahead lookahead_;
   std::deque<Peer> peers_;
   RunTime next_audit_{};

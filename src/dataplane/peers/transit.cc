@@ -1,86 +1,83 @@
 #include "dataplane/peers/transit.hh"
 
-#include <cstring>
-
-#include "base/bytes.hh"
-#include "dataplane/frame/frame.hh"
+#include <algorithm>
+#include <iterator>
 
 namespace skein {
 namespace {
 
-// Any other frame starts with its watermark, which is never this.
-constexpr RunTime kTransitTag = RunTime::min();
-static_assert(offsetof(FrameMarks, watermark) == 0);
-
-struct TransitHeader {
-  RunTime tag = kTransitTag;
-  RunTime slot_start{};
-  Transit::Cargo cargo{};
-  uint32_t is_last = 0;
-};
-static_assert(std::has_unique_object_representations_v<TransitHeader> &&
-              std::has_unique_object_representations_v<MovedQueue>);
+void raise_mark(std::atomic<RunTime>& mark, RunTime time) {
+  for (RunTime known = mark; known < time && !mark.compare_exchange_weak(known, time);) {
+  }
+}
 
 }  // namespace
 
-void Transit::send(HostId to, Shipment shipment, std::span<const MovedQueue> queues) {
-  const std::lock_guard lock{mutex_};
-  if (contains(lost_, to)) return;
-  do {
-    const std::span<const MovedQueue> piece =
-        queues.first(std::min(queues.size(), kFullFrame / sizeof(MovedQueue)));
-    queues = queues.subspan(piece.size());
-    const TransitHeader header{
-        .slot_start = shipment.slot_start, .cargo = shipment.cargo, .is_last = queues.empty()};
-    std::string& frame = outgoing_[index_of(to)].emplace_back(bytes_of(header));
-    frame.reserve(sizeof header + piece.size_bytes());
-    for (const MovedQueue& queue : piece) frame.append(bytes_of(queue));
-  } while (!queues.empty());
-  has_outgoing_ |= only(to);
+void Transit::send(std::vector<Queues> outgoing) {
+  for (size_t host = 0; host < outgoing.size(); ++host) {
+    if (outgoing[host].empty()) continue;
+    Peer& peer = peers_[host];
+    const std::lock_guard lock{peer.mutex};
+    if (!peer.is_lost) std::ranges::move(outgoing[host], std::back_inserter(peer.outgoing));
+  }
 }
 
-std::optional<std::vector<MovedQueue>> Transit::take(HostSet from, Shipment shipment) {
-  const std::lock_guard lock{mutex_};
-  Arrivals& arrivals = incoming_[shipment];
-  if ((from & ~(arrivals.complete | lost_)) != 0) return std::nullopt;
-  std::vector<MovedQueue> queues = std::move(arrivals.queues);
-  incoming_.erase(shipment);
-  return queues;
+void Transit::close(HostSet to, Cargo cargo, RunTime time) {
+  for (const HostId host : hosts_in(to))
+    raise_mark(peers_[index_of(host)].closed_here[index_of(cargo)], time);
+}
+
+bool Transit::has_come(HostSet from, Cargo cargo, RunTime slot_start) const {
+  for (; from != 0; from &= from - 1) {
+    if (peers_[index_of(lowest_of(from))].closed_there[index_of(cargo)].load() <= slot_start) return false;
+  }
+  return true;
+}
+
+Transit::Queues Transit::take(Cargo cargo, uint32_t epoch) {
+  const std::lock_guard lock{arrivals_mutex_};
+  auto& [by_epoch, taken] = arrivals_[index_of(cargo)];
+  taken = std::max(taken, epoch);
+  Queues all;
+  while (!by_epoch.empty() && by_epoch.begin()->first <= epoch) {
+    std::ranges::move(by_epoch.begin()->second, std::back_inserter(all));
+    by_epoch.erase(by_epoch.begin());
+  }
+  return all;
 }
 
 void Transit::lose(HostId peer) {
-  const std::lock_guard lock{mutex_};
-  lost_ |= only(peer);
-  has_outgoing_ &= ~only(peer);
-  outgoing_[index_of(peer)].clear();
+  Peer& lost = peers_[index_of(peer)];
+  const std::lock_guard lock{lost.mutex};
+  lost.is_lost = true;
+  lost.outgoing.clear();
+  for (std::atomic<RunTime>& mark : lost.closed_there) mark = kNever;
 }
 
-bool Transit::collect(HostId to, std::string& frame) {
-  if (!contains(has_outgoing_.load(std::memory_order_relaxed), to)) return false;
-  const std::lock_guard lock{mutex_};
-  std::deque<std::string>& frames = outgoing_[index_of(to)];
-  if (frames.empty()) return false;
-  frame = std::move(frames.front());
-  frames.pop_front();
-  if (frames.empty()) has_outgoing_ &= ~only(to);
-  return true;
+CargoMarks Transit::closed(HostId to) const {
+  const Marks& marks = peers_[index_of(to)].closed_here;
+  return {marks[0].load(), marks[1].load()};
 }
 
-bool Transit::is_its(std::string_view frame) { return frame.starts_with(bytes_of(kTransitTag)); }
+bool Transit::append(HostId to, std::string& frame) {
+  Peer& peer = peers_[index_of(to)];
+  const std::lock_guard lock{peer.mutex};
+  for (; !peer.outgoing.empty() && frame.size() < kFullFrame; peer.outgoing.pop_front())
+    append_queue(peer.outgoing.front(), frame);
+  return peer.outgoing.empty();
+}
 
-bool Transit::receive(HostId from, std::string_view frame) {
-  TransitHeader header;
-  if (frame.size() < sizeof header || (frame.size() - sizeof header) % sizeof(MovedQueue) != 0) return false;
-  std::memcpy(&header, frame.data(), sizeof header);
-  if (header.cargo > Cargo::kTheRest) return false;
-  const std::lock_guard lock{mutex_};
-  if (contains(lost_, from)) return true;
-  Arrivals& arrivals = incoming_[{header.slot_start, header.cargo}];
-  if (contains(arrivals.complete, from)) return false;
-  for (size_t at = sizeof header; at < frame.size(); at += sizeof(MovedQueue))
-    std::memcpy(&arrivals.queues.emplace_back(), &frame[at], sizeof(MovedQueue));
-  if (header.is_last != 0) arrivals.complete |= only(from);
-  return true;
+void Transit::receive(HostId from, Queues queues, const CargoMarks& marks) {
+  if (!queues.empty()) {
+    const std::lock_guard lock{arrivals_mutex_};
+    for (QueueState& state : queues) {
+      Arrivals& arrivals = arrivals_[index_of(state.cargo)];
+      if (state.epoch <= arrivals.taken) ++late_;
+      arrivals.by_epoch[state.epoch].push_back(std::move(state));
+    }
+  }
+  for (size_t cargo = 0; cargo < marks.size(); ++cargo)
+    raise_mark(peers_[index_of(from)].closed_there[cargo], marks[cargo]);
 }
 
 }  // namespace skein

@@ -4,69 +4,58 @@
 #include <deque>
 #include <map>
 #include <mutex>
-#include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "base/host_set.hh"
-#include "model/link/access_link.hh"
+#include "dataplane/frame/frame.hh"
 
 namespace skein {
 
-// The state of one queue, as its satellite changes host.
-struct MovedQueue {
-  // Each batch of a terminal's CutPackets follows it.
-  enum class Of : uint16_t { kSatellite, kLink, kTerminal, kBatch, kPassedBatch };
-
-  LinkQueue queue;
-  uint32_t number = 0;  // A link's is that of the old slot.
-  Of of{};
-  // For a terminal.
-  uint16_t outlasts_slot = 0;
-  RunTime cut_at = kNoCut;  // For a batch, when it is lost.
-  int64_t bytes = 0;        // Of a batch.
-};
-
-// Carries moved satellites' queues between hosts, in frames of its own that no watermark covers. Any thread
-// may call it.
+// Holds the queues that change host, between the engine and the frames. Any thread may call it.
+//
+//   send(), close() ──► closed(), append() ── frames ──► receive() ──► has_come(), take()
 class Transit {
  public:
-  // Births are drawn ahead, so a move has two shipments, and the uplinks' goes first.
-  enum class Cargo : uint32_t { kUplinks, kTheRest };
-  struct Shipment {
-    RunTime slot_start{};
-    Cargo cargo{};
+  using Queues = std::vector<QueueState>;
 
-    bool operator<(const Shipment& other) const {
-      return std::pair{slot_start, cargo} < std::pair{other.slot_start, other.cargo};
-    }
-  };
+  explicit Transit(unsigned hosts) : peers_(hosts) {}
 
-  explicit Transit(unsigned hosts) : outgoing_(hosts) {}
-
-  // Once for each shipment and host, even if it is empty.
-  void send(HostId to, Shipment shipment, std::span<const MovedQueue> queues);
-  // All that these hosts have sent of it, once each has sent everything or is lost.
-  std::optional<std::vector<MovedQueue>> take(HostSet from, Shipment shipment);
+  // `outgoing` has a list for each host. They go with the next frames.
+  void send(std::vector<Queues> outgoing);
+  // These hosts have been sent all of a cargo for the slots that start before `time`. That makes a frame due.
+  void close(HostSet to, Cargo cargo, RunTime time);
+  // Whether each of these hosts has closed it for the slot that starts then, or is lost.
+  bool has_come(HostSet from, Cargo cargo, RunTime slot_start) const;
+  // All that has come for slots that start with this epoch or before. Any more for those is late.
+  Queues take(Cargo cargo, uint32_t epoch);
+  // How many queues have come late, which takes loose order. The next take() gives them.
+  uint64_t late() const { return late_.load(std::memory_order_acquire); }
   void lose(HostId peer);
 
-  // As those of PeerPort. False if there is no frame to collect.
-  bool collect(HostId to, std::string& frame);
-  static bool is_its(std::string_view frame);
-  bool receive(HostId from, std::string_view frame);
+  // For a frame's marks. Read it before append().
+  CargoMarks closed(HostId to) const;
+  // False if the frame is full, and some are left for the next.
+  bool append(HostId to, std::string& frame);
+  void receive(HostId from, Queues queues, const CargoMarks& marks);
 
  private:
+  using Marks = std::array<std::atomic<RunTime>, std::tuple_size_v<CargoMarks>>;
+  struct Peer {
+    Marks closed_here{}, closed_there{};
+    std::mutex mutex;  // Guards the rest.
+    std::deque<QueueState> outgoing;
+    bool is_lost = false;
+  };
   struct Arrivals {
-    HostSet complete = 0;
-    std::vector<MovedQueue> queues;
+    std::map<uint32_t, Queues> by_epoch;
+    uint32_t taken = 0;  // No queue is for the first epoch.
   };
 
-  std::mutex mutex_;
-  std::vector<std::deque<std::string>> outgoing_;  // For each host.
-  std::atomic<HostSet> has_outgoing_{0};
-  std::map<Shipment, Arrivals> incoming_;
-  HostSet lost_ = 0;
+  std::deque<Peer> peers_;
+  std::mutex arrivals_mutex_;
+  std::array<Arrivals, kCargoes> arrivals_;
+  std::atomic<uint64_t> late_{0};
 };
 
 }  // namespace skein

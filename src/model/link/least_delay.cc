@@ -15,4 +15,11 @@ Nanos least_ground_delay(const Network& network, Nanos most) {
   return std::min(most, link_delay(std::clamp(height_m, 0.0, kFarthestM)));
 }
 
+Nanos least_access_delay(const Scenario& scenario) {
+  Nanos least = scenario.terminal_groups.empty() ? Nanos{0} : Nanos::max();
+  for (const TerminalGroup& group : scenario.terminal_groups)
+    least = std::min(least, group.settings.access_delay);
+  return least;
+}
+
 }  // namespace skein

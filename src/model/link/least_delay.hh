@@ -8,4 +8,7 @@ namespace skein {
 // is less.
 Nanos least_ground_delay(const Network& network, Nanos most);
 
+// The least `access_delay` of any synthetic terminal. Events, the slots' draws and jitter only add to it.
+Nanos least_access_delay(const Scenario& scenario);
+
 }  // namespace skein

@@ -13,7 +13,7 @@ AccessLinks::AccessLinks(const Network& network, Direction direction)
       noise_(network.scenario(), direction),
       links_(network.terminals()),
       cuts_(network.terminals()),
-      is_shared_(network.terminals()) {
+      keeps_queue_(direction == Direction::kUp ? network.terminals() : 0) {
   if (!network.scenario().traffic.empty()) links_.touch(links_.size());
 }
 
@@ -106,10 +106,11 @@ void AccessLinks::note_older_tokens(const Epoch& epoch, std::span<const uint32_t
 inline void AccessLinks::start_link(uint32_t terminal, uint32_t linked_since) {
   State& link = links_[terminal];
   const RunTime start = network_.epoch_start(linked_since);
-  if (linked_since == 0 || (link.epoch_after == 0 && is_shared(terminal))) {
+  const bool keeps_queue = direction_ == Direction::kUp && keeps_queue_[terminal] != 0;
+  if (linked_since == 0 || (link.epoch_after == 0 && keeps_queue)) {
     link.queue = {};
     take_cut(terminal);
-  } else if (!is_shared(terminal)) {
+  } else if (!keeps_queue) {
     // The new link's bucket starts with no tokens. Otherwise each handover would allow a burst.
     if (direction_ == Direction::kUp) {
       link.queue = {start, RunTime{}};
@@ -177,11 +178,27 @@ void AccessLinks::inherit(const Epoch& epoch, uint32_t terminal, const Remains& 
   add_cut(terminal, remains.cut);
 }
 
+std::optional<AccessLinks::Memory> AccessLinks::release(const Slot& slot, uint32_t terminal) {
+  CutPackets cut = take_cut(terminal);
+  const State link = std::exchange(links_[terminal], {});
+  if (keeps_queue_[terminal] == 0 && link.epoch_after <= slot.linked_since[terminal]) return std::nullopt;
+  return Memory{link.queue, std::move(cut)};
+}
+
+void AccessLinks::merge(const Slot& slot, uint32_t terminal, uint32_t since, const Memory& memory) {
+  State& link = links_[terminal];
+  const uint32_t linked_since = slot.linked_since[terminal];
+  if (keeps_queue_[terminal] == 0 && since <= linked_since) return;
+  if (linked_since >= link.epoch_after) start_link(terminal, linked_since);
+  link.epoch_after = std::max(link.epoch_after, since);
+  link.queue.busy_until = std::max(link.queue.busy_until, memory.queue.busy_until);
+  link.queue.last_arrival = std::max(link.queue.last_arrival, memory.queue.last_arrival);
+  add_cut(terminal, memory.cut);
+}
+
 std::optional<AccessLinks::Memory> AccessLinks::give_up(const Slot& slot, uint32_t terminal) {
-  if (is_shared(terminal)) return std::nullopt;
   if (const uint32_t since = slot.linked_since[terminal]; links_[terminal].epoch_after <= since) {
-    if (direction_ == Direction::kUp || !has_remains(terminal, network_.epoch_start(since)))
-      return std::nullopt;
+    if (!has_remains(terminal, network_.epoch_start(since))) return std::nullopt;
     start_link(terminal, since);
   }
   CutPackets cut = take_cut(terminal);

@@ -20,10 +20,9 @@ struct GeometryLanes;
 // packet in each epoch. One thread at a time may use any one terminal.
 //
 // A terminal's state is kept on its satellite's host, and a handover can change that. The old and the new
-// link together must not exceed the terminal's rate, though the new host lacks the old state. Every host
-// books the uplinks whose queues go on: see share_with_all_hosts(). A downlink's state passes to its next
-// link, on another host through end_link() and inherit(). When the satellite itself changes host, see
-// give_up() and take_over().
+// link together must not exceed the terminal's rate, so the state follows. An uplink's does that through
+// release() and merge(): see busy_uplinks.hh. A downlink's passes to its next link, on another host through
+// end_link() and inherit(). When its satellite itself changes host, see give_up() and take_over().
 class AccessLinks {
  public:
   // What a downlink leaves to the one that replaces it.
@@ -47,11 +46,8 @@ class AccessLinks {
 
   AccessLinks(const Network& network, Direction direction);
 
-  // The terminal's queue is to carry on through handovers. Every host must then book all its packets.
-  void share_with_all_hosts(uint32_t terminal) { is_shared_[terminal] = 1; }
-  bool is_shared(uint32_t terminal) const {
-    return direction_ == Direction::kUp && is_shared_[terminal] != 0;
-  }
+  // For an uplink whose queue is to carry on through handovers. Any other starts each link empty.
+  void keep_queue(uint32_t terminal) { keeps_queue_[terminal] = 1; }
 
   [[gnu::always_inline]] void prefetch(uint32_t terminal) const { __builtin_prefetch(&links_[terminal], 1); }
   bool is_fresh(const Epoch& epoch, uint32_t terminal) const {
@@ -111,11 +107,24 @@ class AccessLinks {
   // The terminal's link in this epoch is busy for at least that long.
   void inherit(const Epoch& epoch, uint32_t terminal, const Remains& remains);
 
-  // For one of the slot's Moves::terminals, before the slot uses it. Empty if the new host needs nothing.
+  // These four are for uplinks. Whether this host has any state of it.
+  bool is_used(uint32_t terminal) const { return links_[terminal].epoch_after != 0; }
+  // Whether a packet that comes from `time` on could tell it from an unused link, other than by its tokens.
+  bool is_busy_at(uint32_t terminal, RunTime time, Nanos least_delay) const {
+    const State& link = links_[terminal];
+    return link.queue.busy_until > time || link.queue.last_arrival >= time + least_delay ||
+           (link.cares & kCut) != 0;
+  }
+  // Leaves it unused. Empty if its link in this slot starts afresh.
+  std::optional<Memory> release(const Slot& slot, uint32_t terminal);
+  // Adds what release() gave for the slot that starts with epoch `since`, which is `slot` or an earlier one.
+  // This host may have older state of it, and in loose order newer.
+  void merge(const Slot& slot, uint32_t terminal, uint32_t since, const Memory& memory);
+
+  // For a downlink among the slot's Moves::terminals, before the slot uses it. Empty if the new host needs
+  // nothing.
   std::optional<Memory> give_up(const Slot& slot, uint32_t terminal);
   void take_over(const Slot& slot, uint32_t terminal, const Memory& memory);
-  // Adds to those that inherit() or take_over() has given the link.
-  void add_cut(uint32_t terminal, const CutPackets& more);
   // Whether starts_to_outlast() has been true of its link.
   bool has_outlasted(uint32_t terminal) const { return links_[terminal].outlasts_slot; }
 
@@ -149,7 +158,7 @@ class AccessLinks {
     kPutOff = 16,    // A packet of the present block awaits book_with_care(), so those after it must too.
   };
 
-  // A link's CutPackets. Few have batches, and their bytes are whole, so that a Handoff can carry them.
+  // A link's CutPackets. Few have batches, and their bytes are whole.
   struct Cut {
     RunTime from = kNoCut;
     std::unique_ptr<std::vector<CutPackets::Batch>> batches;
@@ -234,6 +243,7 @@ class AccessLinks {
   // It leaves the link with none.
   CutPackets take_cut(uint32_t terminal);
   void set_cut(uint32_t terminal, CutPackets cut);
+  void add_cut(uint32_t terminal, const CutPackets& more);
   Booking book_with_care(EpochCursor& cursor, const Epoch& epoch, Entrant packet, const Identity& identity);
 
   const Network& network_;
@@ -241,7 +251,7 @@ class AccessLinks {
   NoiseLanes::Plan noise_;
   HugeArray<State> links_;
   std::vector<Cut> cuts_;  // A State has no room for this, and few need it.
-  std::vector<uint8_t> is_shared_;
+  std::vector<uint8_t> keeps_queue_;
 };
 
 }  // namespace skein

@@ -32,10 +32,9 @@ class BirthBins {
     uint32_t* starts_;
   };
 
-  // It uses `room`, which must outlive it, until more births come than fit there. There are bins for one
-  // worker more, which nobody takes.
+  // It uses `room`, which must outlive it, until more births come than fit there.
   BirthBins(size_t workers, Nanos block_length, std::span<Birth> room)
-      : tranches_(tranches_in(block_length)), births_(room), starts_((workers + 1) * tranches_ + 2) {}
+      : tranches_(tranches_in(block_length)), births_(room), starts_(workers * tranches_ + 2) {}
 
   // A birth's bin is the sum of these two.
   uint32_t first_bin(unsigned worker) const { return worker * tranches_; }

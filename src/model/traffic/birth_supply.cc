@@ -15,7 +15,7 @@ BirthSupply::BirthSupply(const Network& network, const Demand& demand, const Loc
   for (Reader& reader : readers_) reader.block = blocks_[0];
   make_bins();
   const size_t tranches = BirthBins::tranches_in(blocks_.longest());
-  ensure((readers_.size() + 1) * tranches <= BirthBins::kMostBins, "every bin of births has a number");
+  ensure(readers_.size() * tranches <= BirthBins::kMostBins, "every bin of births has a number");
   for (Reader& reader : readers_) {
     reader.rows.resize(chunks_.size() * tranches + 2 * kMostRowsAhead);
     reader.first_row.resize(tranches + 1);
@@ -44,13 +44,11 @@ GeneratorScratch BirthSupply::make_scratch() const {
   return {demand_, BirthChunk::kMostFlows, most};
 }
 
-// Block n may start once block n - 1 is drawn, since flows keep state, and block n - 2 is released, since n
-// reuses its buffers.
-bool BirthSupply::may_start(uint64_t block_number) const {
-  return done_.load(std::memory_order_acquire) == block_number * chunks_.size() &&
-         std::all_of(readers_.begin(), readers_.end(), [&](const Reader& reader) {
-           return reader.blocks_released.load(std::memory_order_acquire) + 1 >= block_number;
-         });
+// Block n reuses the buffers of block n - 2.
+bool BirthSupply::has_room_for(uint64_t block_number) const {
+  return std::ranges::all_of(readers_, [&](const Reader& reader) {
+    return reader.blocks_released.load(std::memory_order_acquire) + 1 >= block_number;
+  });
 }
 
 bool BirthSupply::work(EpochCursor& cursor, GeneratorScratch& scratch) {
@@ -58,11 +56,16 @@ bool BirthSupply::work(EpochCursor& cursor, GeneratorScratch& scratch) {
   uint64_t task = claimed_.load(std::memory_order_acquire);
   const uint64_t block_number = task / chunks_.size();
   const size_t chunk_number = task % chunks_.size();
-  if (chunk_number == 0 && !may_start(block_number)) return false;
+  // Flows keep state, so a block waits for the one before.
+  if (chunk_number == 0 && done_.load(std::memory_order_acquire) != task) return false;
+  const bool has_room = chunk_number != 0 || has_room_for(block_number);
+  if (!has_room && !generator_.trades_uplinks()) return false;
   const Block block = blocks_[block_number];
-  if (block.start >= stop_time()) return false;
+  // Uplinks go to other hosts as soon as they can, but no epoch is settled sooner for that.
+  if (block.start >= stop_time() || (!has_room && block.start >= cursor.settled_until())) return false;
   const Epoch* const epoch = cursor.try_at(block.start);
-  if (epoch == nullptr || (chunk_number == 0 && !generator_.is_ready_for(*epoch->slot, block))) return false;
+  if (epoch == nullptr || (chunk_number == 0 && !generator_.is_ready_for(*epoch, block)) || !has_room)
+    return false;
   if (!claimed_.compare_exchange_strong(task, task + 1, std::memory_order_acq_rel)) return true;
 
   const BirthChunk& chunk = chunks_[chunk_number];

@@ -83,7 +83,7 @@ class BirthSupply {
   }
 
   void make_bins();
-  bool may_start(uint64_t block_number) const;
+  bool has_room_for(uint64_t block_number) const;
   void find_rows(unsigned worker);
   void step(Reader& reader) const;
 

@@ -114,12 +114,7 @@ Demand::Demand(const Network& network)
                          [&](const Flow& a, const Flow& b) { return order(a) < order(b); });
     }
   }
-  flow_to_.resize(network.terminals());
-  for (uint32_t number = 0; number < flows_.size(); ++number) {
-    const Flow& flow = flows_[number];
-    packets_per_s_ += flow.packets_per_s;
-    if (!network.is_router(flow.to)) flow_to_[network.terminal_of(flow.to)] = number;
-  }
+  for (const Flow& flow : flows_) packets_per_s_ += flow.packets_per_s;
 }
 
 double mean_packet_bytes(const Traffic& traffic) {

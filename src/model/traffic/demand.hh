@@ -23,8 +23,6 @@ class Demand {
 
   // Those from terminals come first, by sender; then those from gateways, by receiver.
   const std::vector<Flow>& flows() const { return flows_; }
-  // Any one of the flows that end at a terminal, which must have one.
-  uint32_t flow_to(uint32_t terminal) const { return flow_to_[terminal]; }
   // The sum over all flows.
   double packets_per_s() const { return packets_per_s_; }
 
@@ -54,7 +52,6 @@ class Demand {
   uint64_t size_key_;
   std::vector<uint16_t> only_sizes_;  // For each entry.
   std::vector<Flow> flows_;
-  std::vector<uint32_t> flow_to_;
   double packets_per_s_ = 0;
   bool has_mixed_sizes_ = false;
 };

@@ -3,8 +3,9 @@
 #include <functional>
 #include <optional>
 
-#include "model/traffic/access_links.hh"
 #include "model/traffic/birth.hh"
+#include "model/traffic/blocks.hh"
+#include "model/traffic/busy_uplinks.hh"
 #include "model/traffic/flow_record.hh"
 
 namespace skein {
@@ -14,9 +15,9 @@ struct LocalShare {
   unsigned hosts = 1;
   HostId host{};
   unsigned workers = 1;
-  // Before the births of a slot with Moves are drawn, trades the uplinks' state with other hosts. It is
-  // called until it returns true.
-  std::function<bool(const Slot&, AccessLinks& uplinks)> move_uplinks;
+  // With several hosts, trades uplinks with the others before a block is drawn. Any thread calls it until it
+  // returns true, and some may again after that.
+  std::function<bool(const Epoch&, const Block&, BusyUplinks&)> move_uplinks;
   // The worker that takes the births of a cell's members, if it is this host's.
   std::function<std::optional<unsigned>(uint32_t cell, RunTime time)> keeper_of = [](uint32_t, RunTime) {
     return 0U;

@@ -20,6 +20,7 @@ struct alignas(64) FlowRecord {
   uint16_t entry = 0;
   uint16_t bytes = 0;  // 0 if they differ.
   uint16_t cell = kNoCell;
+  bool is_passed_over = false;  // It last rang as another host's, so its state may be ahead of the run.
 
   // A piece has no long gaps. Their share is negative here, which leaves room for the rest of the Bursts.
   static Gaps gaps_within(const Bursts& bursts) { return {bursts.gap_ns, bursts.pause_ns, -bursts.burst_ns}; }

@@ -47,7 +47,9 @@ Generator::Generator(const Network& network, const Demand& demand, const Sources
     flows_[number].set_state(state);
     alarms_.set(number, state.next_birth, RunTime{});
     stops_ns_[flow.entry] = FlowRecord::ns_of(sources.stop(flow));
-    if (keeps_its_queue(network, flow.from)) uplinks_.share_with_all_hosts(network.terminal_of(flow.from));
+    if (keeps_its_queue(network, flow.from)) uplinks_.keep_queue(network.terminal_of(flow.from));
+    if (!busy_ && local_share.move_uplinks && !network.is_router(flow.from))
+      busy_.emplace(network, uplinks_, local_share.host);
   }
 }
 
@@ -73,8 +75,10 @@ void Generator::generate(EpochCursor& cursor, const Epoch& epoch, const Block& b
   }
   const BirthFiler::Task task{{scratch.drawn.data(), job.births}, scratch.senders.data(), block.start};
   if (from_gateways) return scratch.filer.file_from_gateways(task, bins);
-  uplinks_.refresh_all(epoch, std::span{scratch.terminals}.first(job.terminals));
+  const std::span<uint32_t> terminals = std::span{scratch.terminals}.first(job.terminals);
+  uplinks_.refresh_all(epoch, terminals);
   scratch.filer.file_from_terminals(task, bins, uplinks_, cursor, epoch);
+  if (busy_) busy_->note(epoch, terminals);
 }
 
 // A flow that was another host's may have been passed over to the planned end of a slot, which a change has
@@ -83,10 +87,11 @@ void Generator::step_back(const Epoch& epoch, uint32_t first, uint32_t end) {
   const FirstHops hops{network_, *epoch.slot, epoch.start, local_share_};
   for (uint32_t number = first; number < end; ++number) {
     FlowRecord& flow = flows_[number];
-    const bool is_booked_here = network_.is_router(flow.from) ? hops.from_gateway(flow).is_here
-                                                              : !uplinks_.is_shared(hops.terminal(flow)) &&
-                                                                    hops.from_terminal(flow).is_here;
-    if (flow.has_ended() || !is_booked_here) continue;
+    if (!flow.is_passed_over || flow.has_ended()) continue;
+    const bool is_booked_here =
+        (network_.is_router(flow.from) ? hops.from_gateway(flow) : hops.from_terminal(flow)).is_here;
+    if (!is_booked_here) continue;
+    flow.is_passed_over = false;
     FlowState state = flow.state();
     sources_.step_back(number, state, epoch.start);
     flow.set_state(state);
@@ -98,10 +103,10 @@ void Generator::step_back(const Epoch& epoch, uint32_t first, uint32_t end) {
 template <bool kFromGateways>
 void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_before) {
   const FirstHops hops{network_, *job.epoch.slot, job.epoch.start, local_share_};
-  const FlowRecord* const records = flows_.data();
+  FlowRecord* const records = flows_.data();
   const double* const stops_ns = stops_ns_.data();
   const double start_ns = job.start_ns, end_ns = job.end_ns;
-  const uint32_t worker_bins = job.bins.first_bin(1), nobody = local_share_.workers;
+  const uint32_t worker_bins = job.bins.first_bin(1);
   const bool are_links_stale = job.block.start == job.epoch.start;  // Later, most are fresh.
   Sender* const senders = job.scratch.senders.data();
   uint32_t* terminals = job.scratch.terminals.data() + job.terminals;
@@ -119,18 +124,15 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
     hops.prefetch<kFromGateways>(records[ahead[kTablesAhead]]);
 
     const uint32_t number = ringing;
-    const FlowRecord& flow = records[number];
+    FlowRecord& flow = records[number];
     const FirstHops::Start start = kFromGateways ? hops.from_gateway(flow) : hops.from_terminal(flow);
-    const uint32_t terminal = kFromGateways ? 0 : hops.terminal(flow);
-    unsigned worker = start.worker;
+    flow.is_passed_over = !start.is_here;
     if (!start.is_here) {
-      if (kFromGateways || !uplinks_.is_shared(terminal)) {
-        add_elsewhere(job, name_of(number, kNotBooked));
-        continue;
-      }
-      worker = nobody;  // Its packets are only booked, to keep its uplink's queue.
+      add_elsewhere(job, name_of(number, kNotBooked));
+      continue;
     }
 
+    const uint32_t terminal = kFromGateways ? 0 : hops.terminal(flow);
     Sender& sender = senders[booked];
     sender = {{number, flow.to, {start.router, hops.column(flow), kFromGateways ? 0U : 1U}, flow.bytes},
               terminal,
@@ -149,7 +151,7 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
         shares_uplink = true;
       }
     }
-    const uint64_t name = name_of(number, BirthTag::of(booked++, shares_uplink, worker * worker_bins));
+    const uint64_t name = name_of(number, BirthTag::of(booked++, shares_uplink, start.worker * worker_bins));
     // This is add_here()'s usual case.
     const double until_ns = std::min(std::min(end_ns, stops_ns[flow.entry]), flow.piece_end_ns);
     if (flow.next_ns >= start_ns && flow.next_ns < until_ns) [[likely]] {

@@ -35,15 +35,17 @@ struct GeneratorScratch {
 
 // Draws packets, and queues them on their terminals' uplinks. Only a terminal's own packets use its uplink,
 // so that can be done ahead of time, among neighbours, instead of at random through memory. A flow sleeps
-// until its next birth. Every host follows every flow, so any can take one over at a new slot.
+// until its next birth. Only the host of a flow's first satellite draws it. The others follow it cheaply, so
+// any can take it over at a new slot.
 class Generator {
  public:
   Generator(const Network& network, const Demand& demand, const Sources& sources,
             const LocalShare& local_share);
 
+  bool trades_uplinks() const { return busy_.has_value(); }
   // Whether a block has what it needs from other hosts. Ask once the one before is drawn.
-  bool is_ready_for(const Slot& slot, const Block& block) {
-    return slot.moves.gainers == 0 || block.start != slot.start || local_share_.move_uplinks(slot, uplinks_);
+  bool is_ready_for(const Epoch& epoch, const Block& block) {
+    return !busy_ || local_share_.move_uplinks(epoch, block, *busy_);
   }
   // Draws one block for flows [first, end), which must all be from terminals or all from gateways, and not
   // split a terminal's. Each flow's blocks must be drawn in order; threads may draw different flows at once.
@@ -77,6 +79,7 @@ class Generator {
   const Sources& sources_;
   LocalShare local_share_;
   AccessLinks uplinks_;
+  std::optional<BusyUplinks> busy_;  // If there are uplinks, and other hosts to trade them with.
   HugeArray<FlowRecord> flows_;
   Alarms alarms_;
   std::vector<double> stops_ns_;  // For each entry.

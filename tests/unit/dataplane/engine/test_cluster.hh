@@ -116,6 +116,9 @@ class TestCluster {
 
   Fence fence;
   std::function<bool(unsigned from, unsigned to)> is_stalled = [](unsigned, unsigned) { return false; };
+  // Sees each frame as it is received.
+  std::function<void(unsigned from, std::string_view frame)> look_at_frame = [](unsigned, std::string_view) {
+  };
   Demand demand;
   Placement placement;
   std::deque<KeptRecords> records;
@@ -161,6 +164,7 @@ class TestCluster {
     }
     if (!engines[to].peer_port().receive(static_cast<HostId>(from), stream.frames.front()))
       throw std::logic_error("malformed frame");
+    look_at_frame(from, stream.frames.front());
     stream.frames.pop_front();
     stream.until_receive = stream.draw_pause();
     return true;

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "dataplane/exchange/engine_setup.hh"
+#include "dataplane/exchange/exchange.hh"
+#include "dataplane/peers/transit.hh"
+#include "model/traffic/blocks.hh"
+#include "model/traffic/busy_uplinks.hh"
+
+namespace skein {
+
+// Only the host of a terminal's satellite books its uplink. Once the last births of a slot are drawn, each
+// host sends its busy uplinks to their next hosts, and waits for theirs before it draws on. Births are drawn
+// a block or two ahead, which hides the trip. The uplinks of a host that is lost start empty.
+//
+// In loose order it waits only until the workers are half a block from the slot. An uplink that comes after
+// that counts as out of order, and holds up only the packets that are drawn from then on.
+//
+// Any thread may call it.
+class UplinkMover {
+ public:
+  UplinkMover(const EngineSetup& setup, const Exchange& exchange, const Watermarks& watermarks,
+              Transit& transit)
+      : hosts_(setup.placement.hosts),
+        peers_(first_hosts(hosts_) & ~only(setup.host)),
+        exchange_(exchange),
+        watermarks_(watermarks),
+        transit_(transit) {}
+
+  // As LocalShare::move_uplinks.
+  bool prepare(const Epoch& epoch, const Block& block, BusyUplinks& uplinks);
+  // This host draws no more births. Another may not have heard of that yet, and must not wait for it.
+  void finish();
+
+ private:
+  void send(const Epoch& epoch, BusyUplinks& uplinks);
+  bool must_wait(const Block& block) const;
+
+  unsigned hosts_;
+  HostSet peers_;
+  const Exchange& exchange_;
+  const Watermarks& watermarks_;
+  Transit& transit_;
+  std::mutex mutex_;
+  // The ends of the last epoch whose uplinks are sent, and of the last block that may be drawn.
+  RunTime sent_until_{};
+  std::atomic<RunTime> ready_until_{};
+};
+
+}  // namespace skein
