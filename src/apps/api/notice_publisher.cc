@@ -24,11 +24,9 @@ Notice::Kind outcome_of(const LinkChange& change) {
 // else with the last of all.
 RunTime known_at(const Network& network, const Epoch& epoch) {
   const SkyVersion& version = epoch.slot->version;
-  const uint64_t now = index_of(epoch.id);
   uint64_t known = 0;
-  for (const PlannedEvent& planned : version.calendar->events()) {
-    if (planned.first_epoch == now || planned.end_epoch == now) known = std::max(known, planned.known_epoch);
-  }
+  for (const PlannedEvent* planned : version.calendar->events_at(index_of(epoch.id)))
+    known = std::max(known, planned->known_epoch);
   return network.epoch_start(known > 0 ? known : version.first_epoch);
 }
 

@@ -13,8 +13,7 @@ enum class Bearing : uint8_t { kNone, kMaySwayCell, kDirect };
 
 Bearing bearing_of(const Network& network, const PlannedEvent& planned, uint64_t now,
                    const LinkChange& change) {
-  if (!planned.changes_links() || (planned.first_epoch != now && planned.end_epoch != now))
-    return Bearing::kNone;
+  if (!planned.changes_links()) return Bearing::kNone;
   const NodeId endpoint = network.endpoint_node(change.endpoint);
   const std::optional<uint32_t> cell = cell_of(network, endpoint);
   // Events name no synthetic terminal, and the nodes past those stand for areas.
@@ -40,9 +39,9 @@ bool is_unannounced(const Network& network, const Epoch& epoch, const LinkChange
   const Calendar& calendar = *epoch.slot->version.calendar;
   const uint64_t now = index_of(epoch.id);
   Bearing announced = Bearing::kNone, unannounced = Bearing::kNone;
-  for (const PlannedEvent& planned : calendar.events()) {
-    Bearing& closest = planned.event->announced ? announced : unannounced;
-    closest = std::max(closest, bearing_of(network, planned, now, change));
+  for (const PlannedEvent* planned : calendar.events_at(now)) {
+    Bearing& closest = planned->event->announced ? announced : unannounced;
+    closest = std::max(closest, bearing_of(network, *planned, now, change));
   }
   if (unannounced != Bearing::kMaySwayCell) return unannounced == Bearing::kDirect;
   return announced != Bearing::kDirect && now != calendar.stretch_start(now);

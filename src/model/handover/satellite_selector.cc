@@ -16,21 +16,87 @@ void rejoin_cell(std::span<const uint32_t> members, std::span<NodeId> chosen) {
   }
 }
 
+bool have_same_links(const Slot& a, const Slot& b) {
+  return a.first_link == b.first_link && std::ranges::equal(a.links, b.links, {}, &Link::to, &Link::to);
+}
+
+std::vector<NodeId> areas_down(const Calendar& calendar, uint64_t epoch) {
+  std::vector<NodeId> down;
+  std::ranges::copy_if(calendar.areas().all(), std::back_inserter(down),
+                       [&](NodeId area) { return calendar.is_down(area, kNoNode, epoch, epoch); });
+  return down;
+}
+
 }  // namespace
+
+// Which of a precedent's choices still stand, for synthetic terminals with one horizon.
+class SatelliteSelector::Recall {
+ public:
+  Recall(const Network& network, const Sky& sky, const Horizon& horizon, Precedent precedent)
+      : network_(network), sky_(sky), horizon_(horizon), precedent_(precedent) {
+    const Slot& slot = *precedent.slot;
+    for (uint32_t satellite = 0; satellite < network.satellites(); ++satellite) {
+      if (sky.is_up[satellite] != slot.is_up[satellite]) changed_.push_back(satellite);
+    }
+    in_reach_.aim({.at_start = sky.at_start, .at_end = sky.at_end, .up = changed_}, horizon);
+    has_cells_ =
+        std::ranges::any_of(network.scenario().cells, [](const Cell& cell) { return !cell.groups.empty(); });
+    is_local_ = precedent.before == nullptr && !has_cells_ &&
+                areas_down(*slot.version.calendar, network.epoch_at(slot.start)).empty();
+  }
+
+  // Gives the terminals whose choices stand their satellites, and calls `review` for the others.
+  template <typename Review>
+  void apply(const SiteTree& tree, const Patch& patch, std::span<NodeId> chosen, Review review) const {
+    std::vector<uint32_t> rivals(changed_.size());
+    rivals.resize(in_reach_(patch, changed_, rivals.data()));
+    if (rivals.empty() && is_local_) return;
+    std::erase_if(rivals, [&](uint32_t satellite) { return !sky_.is_up[satellite]; });
+    const Slot* const before = precedent_.before;
+    for (const uint32_t terminal : tree.members(patch)) {
+      const NodeId had = precedent_.slot->satellite_of[terminal];
+      const auto holds = [&](uint32_t rival) {
+        return sky_.holds(network_.terminal_site(terminal), horizon_, rival);
+      };
+      // A cell's members were left with the cell's choice, and not their own.
+      if (had != kNoNode && sky_.is_up[index_of(had)] &&
+          (before == nullptr || before->satellite_of[terminal] == chosen[terminal]) &&
+          !(has_cells_ && network_.terminal_settings(terminal).cell) && std::ranges::none_of(rivals, holds)) {
+        chosen[terminal] = had;
+      } else {
+        review(terminal);
+      }
+    }
+  }
+
+ private:
+  const Network& network_;
+  const Sky& sky_;
+  const Horizon& horizon_;
+  Precedent precedent_;
+  std::vector<uint32_t> changed_;  // The satellites that have gone down or come back.
+  InReach in_reach_;               // Of those.
+  bool has_cells_ = false;
+  bool is_local_ = false;  // Nothing differs out of their reach.
+};
 
 SatelliteSelector::SatelliteSelector(const Network& network, ThreadPool& pool)
     : network_(network), pool_(pool) {}
 
 // A terminal that is down chooses like the rest, and only then loses its satellite. So its cell goes where it
 // would have gone, and no other member moves as it leaves or returns.
-void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, Slot& slot) {
+void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, Slot& slot, Precedent precedent) {
   const std::span<NodeId> chosen = slot.satellite_of;
+  slot.terminals_reviewed = 0;
   const auto cells = static_cast<uint32_t>(network_.scenario().cells.size());
   for (uint32_t cell = 0; cell < cells; ++cell) rejoin_cell(members_of(network_, cell), chosen);
   choose_for_endpoints(sky, epoch, chosen);
   const std::vector<uint32_t> held = force_handovers(sky, epoch, chosen, slot.forced);
+  if (precedent.before != nullptr && HandoverPolicy::needs_links(network_.scenario()) &&
+      !have_same_links(slot, *precedent.slot))
+    precedent = {};
   for (const auto& [horizon, tree] : network_.terminal_trees())
-    choose_for_tree(tree, horizon, sky, epoch, chosen);
+    slot.terminals_reviewed += choose_for_tree(tree, horizon, sky, epoch, chosen, precedent);
   for (uint32_t cell = 0; cell < cells; ++cell)
     gather_cell(members_of(network_, cell), sky, epoch, chosen, held);
   take_down(sky, epoch, slot);
@@ -79,9 +145,10 @@ void SatelliteSelector::take_down(const Sky& sky, uint64_t epoch, Slot& slot) co
       slot.routed_to[endpoint] = choice;
     }
   }
-  if (sky.calendar->areas().empty()) return;
+  const std::vector<NodeId> down = areas_down(*sky.calendar, epoch);
+  if (down.empty()) return;
+  const auto is_down = [&](NodeId area) { return std::ranges::binary_search(down, area); };
   for (uint32_t terminal = network_.endpoints(); terminal < network_.terminals(); ++terminal) {
-    const auto is_down = [&](NodeId area) { return sky.calendar->is_down(area, kNoNode, epoch, epoch); };
     if (std::ranges::any_of(sky.calendar->areas().around(network_.terminal_node(terminal)), is_down))
       chosen[terminal] = kNoNode;
   }
@@ -140,10 +207,9 @@ std::vector<uint32_t> SatelliteSelector::force_handovers(const Sky& sky, uint64_
                                                          std::span<NodeId> chosen,
                                                          std::vector<PlannedEvent>& forced) const {
   const Calendar& calendar = *sky.calendar;
-  const auto first = std::ranges::lower_bound(calendar.events(), epoch, {}, &PlannedEvent::first_epoch);
-  const auto last = std::ranges::upper_bound(calendar.events(), epoch, {}, &PlannedEvent::first_epoch);
-  for (const PlannedEvent& planned : std::span{first, last}) {
-    if (planned.handover_to == kNoNode ||
+  for (const PlannedEvent* const event : calendar.events_at(epoch)) {
+    const PlannedEvent& planned = *event;
+    if (planned.first_epoch != epoch || planned.handover_to == kNoNode ||
         calendar.is_severed(planned.node, planned.handover_to, epoch, epoch))
       continue;
     std::erase_if(forced, [&](const PlannedEvent& older) {
@@ -164,9 +230,11 @@ std::vector<uint32_t> SatelliteSelector::force_handovers(const Sky& sky, uint64_
   return held;
 }
 
-void SatelliteSelector::choose_for_tree(const SiteTree& tree, const Horizon& horizon, const Sky& sky,
-                                        uint64_t epoch, std::span<NodeId> chosen) {
+size_t SatelliteSelector::choose_for_tree(const SiteTree& tree, const Horizon& horizon, const Sky& sky,
+                                          uint64_t epoch, std::span<NodeId> chosen, Precedent precedent) {
   const HandoverPolicy policy{network_, sky, horizon, epoch};
+  std::optional<Recall> recall;
+  if (precedent.slot != nullptr) recall.emplace(network_, sky, horizon, precedent);
   const auto is_free = [&](uint32_t terminal) { return chosen[terminal] == kNoNode; };
   const auto narrow = [&](const Patch& patch, std::span<const uint32_t> from, uint32_t* to) -> size_t {
     if (std::ranges::none_of(tree.members(patch), is_free)) return 0;
@@ -178,13 +246,24 @@ void SatelliteSelector::choose_for_tree(const SiteTree& tree, const Horizon& hor
     }
   };
   in_reach_.aim(sky, horizon);
+  std::atomic<size_t> reviewed{0};
   pool_.run(tree.regions().size(), [&](size_t task, unsigned) {
     const uint32_t region = tree.regions()[task];
-    for (const uint32_t terminal : tree.members(tree.patch(region))) {
+    size_t count = 0;
+    const auto review = [&](uint32_t terminal) {
+      ++count;
       if (!policy.keeps(network_.terminal_site(terminal), chosen[terminal])) chosen[terminal] = kNoNode;
+    };
+    if (recall) {
+      recall->apply(tree, tree.patch(region), chosen, review);
+    } else {
+      std::ranges::for_each(tree.members(tree.patch(region)), review);
     }
+    if (count == 0) return;
+    reviewed += count;
     tree.search(region, sky.up, narrow, visit);
   });
+  return reviewed;
 }
 
 }  // namespace skein

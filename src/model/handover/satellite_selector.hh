@@ -8,6 +8,13 @@
 
 namespace skein {
 
+// A slot of the same stretch whose terminals have chosen already: the one before, or one with the same start
+// that a change has displaced. Synthetic terminals choose again only if something that they go by differs.
+struct Precedent {
+  const Slot* slot = nullptr;
+  const Slot* before = nullptr;  // The one before a displaced slot.
+};
+
 // Gives each terminal its satellite, slot after slot, by the scenario's policy and events.
 class SatelliteSelector {
  public:
@@ -15,12 +22,15 @@ class SatelliteSelector {
 
   // The slot starts with `epoch`. Its `satellite_of`, `routed_to` and `forced` come as the last slot's, and
   // become its own.
-  void choose(const Sky& sky, uint64_t epoch, Slot& slot);
+  void choose(const Sky& sky, uint64_t epoch, Slot& slot, Precedent precedent = {});
 
  private:
+  class Recall;
+
   void choose_for_endpoints(const Sky& sky, uint64_t epoch, std::span<NodeId> chosen);
-  void choose_for_tree(const SiteTree& tree, const Horizon& horizon, const Sky& sky, uint64_t epoch,
-                       std::span<NodeId> chosen);
+  // Returns how many terminals it had to review.
+  size_t choose_for_tree(const SiteTree& tree, const Horizon& horizon, const Sky& sky, uint64_t epoch,
+                         std::span<NodeId> chosen, Precedent precedent);
   // Returns the endpoints that events hold in this slot.
   std::vector<uint32_t> force_handovers(const Sky& sky, uint64_t epoch, std::span<NodeId> chosen,
                                         std::vector<PlannedEvent>& forced) const;

@@ -1,34 +1,53 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
-#include "model/routing/shortest_paths.hh"
+#include "model/routing/route_mender.hh"
 
 namespace skein {
 
 using VisitColumns = std::function<void(ColumnRange)>;
 
-// Keeps route tables' memory, and has the routing algorithm fill them.
+// Keeps route tables' memory, and fills them with the least work. A slot shares a table that has its links
+// and destinations. Failing that it gets a mended copy of the nearest in its stretch, or else a newly solved
+// one.
 class RouteBuilder {
  public:
-  RouteBuilder(const Network& network, const Columns& columns, ThreadPool& pool);
+  // Beyond this share of a table's columns, it is quicker to solve them all than to mend it.
+  static constexpr double kMostMended = 0.25;
 
-  // Requires the slot's columns and links. Writes nothing but its ports.
+  RouteBuilder(const Network& network, const Columns& columns, ThreadPool& pool,
+               double most_mended = kMostMended);
+
+  // Requires the slot's columns and links. Writes nothing but its `routes`.
   void fill_table(Slot& slot);
   // The same in about `most_bytes`, for one who reads the table once. It holds a range of its columns at a
   // time, and `visit` is called for each range in turn. Afterwards the slot has no ports.
   void fill_in_parts(Slot& slot, size_t most_bytes, const VisitColumns& visit);
   // Takes a slot's ports away, for a later slot to use.
-  void take_back_table(Slot& slot) { spare_tables_.push_back(std::exchange(slot.routes.ports, {})); }
+  static void take_back_table(Slot& slot) { slot.routes = {.stride = slot.routes.stride}; }
 
  private:
-  void solve(Slot& slot, const VisitColumns& visit);
+  // A table stays right after its slots have given it back, which they do when a change displaces them too.
+  struct Kept {
+    std::shared_ptr<SolvedTable> table;
+    RunTime start{};                  // Of the slot that had it last.
+    std::optional<uint32_t> stretch;  // The same, if the table is whole.
+  };
+
+  std::vector<NodeId> destinations_in(const Slot& slot) const;
+  const SolvedTable* nearest_to(const Slot& slot, const SolvedTable::Inputs& inputs) const;
+  Kept& spare_for(const Slot& slot, const SolvedTable* but);
+  static void lend(Kept& kept, Slot& slot);
+  void solve(Slot& slot, std::span<const NodeId> destinations, const VisitColumns& visit);
 
   const Columns& columns_;
   size_t routers_;
+  double most_mended_;
   ShortestPaths algorithm_;
-  std::vector<NodeId> destinations_;
-  std::vector<HugeArray<uint8_t>> spare_tables_;
+  RouteMender mender_;
+  std::vector<Kept> kept_;
 };
 
 }  // namespace skein

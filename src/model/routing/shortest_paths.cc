@@ -27,6 +27,13 @@ void ShortestPaths::fill(const TablePart& part) {
   sweep(part);
 }
 
+void ShortestPaths::fill_and_keep_distances(const TablePart& part) {
+  while (kept_spaces_.size() < part.destinations.size() / kBlockColumns) kept_spaces_.emplace_back(graph_);
+  keeps_distances_ = true;
+  fill(part);
+  keeps_distances_ = false;
+}
+
 bool ShortestPaths::sweep(const TablePart& part) {
   const size_t first = part.first_column, end = first + part.destinations.size();
   const size_t seeded = std::clamp(first_seeded_, first, end);
@@ -39,8 +46,8 @@ bool ShortestPaths::sweep_blocks(const TablePart& part, size_t first, size_t end
     const size_t column = first + block * kBlockColumns;
     const TablePart own{column, destinations_.subspan(column, kBlockColumns),
                         part.ports + (column - part.first_column), part.stride};
-    if (fits &&
-        !sweep_block(graph_, {own, destinations_, wide_, first_seeded_, seeds_.data()}, spaces_[thread]))
+    SweepSpace& space = keeps_distances_ ? kept_spaces_[column / kBlockColumns] : spaces_[thread];
+    if (fits && !sweep_block(graph_, {own, destinations_, wide_, first_seeded_, seeds_.data()}, space))
       fits = false;
   });
   return fits;

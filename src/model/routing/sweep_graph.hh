@@ -20,6 +20,7 @@ struct SweepGraph {
 
   struct Way {
     uint32_t to = 0, km = kFar;
+    bool operator==(const Way&) const = default;
   };
   struct Pull {
     uint32_t satellite = 0;
@@ -45,6 +46,8 @@ struct SweepGraph {
 
   explicit SweepGraph(const Network& network);
   void lay_out(const Slot& slot);
+  // What passing through a router costs.
+  uint32_t toll_km(uint32_t router) const { return router < satellites ? 0 : relay_km; }
 
   uint32_t satellites = 0, routers = 0;
   std::vector<ShellPlanes> shells;

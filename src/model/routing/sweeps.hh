@@ -13,6 +13,14 @@ struct SweepSpace {
   explicit SweepSpace(const SweepGraph& graph)
       : distances(graph.routers * kBlockColumns), stale(graph.planes.size()) {}
 
+  // A satellite's distance in one column of the block that was solved here last, or SweepGraph::kFar.
+  uint32_t km(uint32_t satellite, size_t lane, bool wide) const {
+    const size_t at = satellite * kBlockColumns + lane;
+    if (wide) return distances[at];
+    const uint16_t narrow = reinterpret_cast<const uint16_t*>(distances.data())[at];
+    return narrow == UINT16_MAX ? SweepGraph::kFar : narrow;
+  }
+
   HugeArray<uint32_t> distances;
   std::vector<uint8_t> stale;  // For each plane, a bit for each side that has changed since it last pulled.
 };

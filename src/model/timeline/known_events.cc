@@ -66,9 +66,10 @@ KnownEvents::KnownEvents(const Network& network)
     : network_(network), version_(whole_sky(network)), may_have_tokens_(has_link_bursts(network.scenario())) {
   for (const Event& event : network.scenario().events) {
     const PlannedEvent planned = plan_event(network, event);
-    (event.is_change() ? pending_[planned.known_epoch] : known_).push_back(planned);
+    (event.is_change() ? pending_[planned.known_epoch] : layers_.front()).push_back(planned);
   }
-  if (!pending_.empty()) version_.calendar = std::make_shared<Calendar>(network, known_);
+  note_tokens(layers_.front());
+  if (!pending_.empty()) version_.calendar = std::make_shared<Calendar>(network, layers_.front());
 }
 
 void KnownEvents::add(Event event) {
@@ -85,19 +86,39 @@ std::vector<PlannedEvent> KnownEvents::take_next() {
   return std::move(pending_.extract(pending_.begin()).mapped());
 }
 
-// Events that are over or replaced are left out, so a long series of changes does not make each one dearer.
-// So are handovers that have begun and have no end: the slots carry those on. What went down is kept for as
-// long as a packet that it cut off may still wait, at its satellite and then for its link. A rate is kept for
-// as long as tokens that were earned at it count.
+// A layer is made again only once those after it have a good share of its size. So there are few, and an
+// event is laid a few dozen times in all, however many others there are.
 void KnownEvents::apply(uint64_t epoch, const std::vector<PlannedEvent>& events) {
-  const uint64_t longest_wait = network_.epoch_at(RunTime{3 * kLongestQueueWait});
-  may_have_tokens_ = may_have_tokens_ || std::ranges::any_of(known_, [&](const PlannedEvent& planned) {
+  constexpr size_t kFewestShared = 128, kRatio = 8;
+  std::vector<PlannedEvent> top;
+  for (; !layers_.empty(); layers_.pop_back()) {
+    if (layers_.back().size() >= std::max(kFewestShared, kRatio * (top.size() + events.size()))) break;
+    top.insert(top.begin(), layers_.back().begin(), layers_.back().end());
+  }
+  forget_spent(epoch, top);
+  top.insert(top.end(), events.begin(), events.end());
+  note_tokens(events);
+  events_laid_ += top.size();
+  version_ = {version_.number + 1,
+              std::make_shared<Calendar>(network_, *version_.calendar, layers_.size(), top), epoch};
+  layers_.push_back(std::move(top));
+}
+
+void KnownEvents::note_tokens(const std::vector<PlannedEvent>& events) {
+  may_have_tokens_ = may_have_tokens_ || std::ranges::any_of(events, [&](const PlannedEvent& planned) {
                        const bool is_on_satellite =
                            planned.other == kNoNode && network_.is_satellite(planned.node);
                        return planned.event->burst_bytes || (is_on_satellite && planned.changes_buckets());
                      });
+}
+
+// Events that are over or replaced are left out. So are handovers that have begun and have no end: the slots
+// carry those on. What went down is kept for as long as a packet that it cut off may still wait, at its
+// satellite and then for its link. A rate is kept for as long as tokens that were earned at it count.
+void KnownEvents::forget_spent(uint64_t epoch, std::vector<PlannedEvent>& events) const {
+  const uint64_t longest_wait = network_.epoch_at(RunTime{3 * kLongestQueueWait});
   const uint64_t tokens_last = may_have_tokens_ ? network_.epoch_at(RunTime{kLongestQueueWait}) + 1 : 0;
-  std::erase_if(known_, [&](const PlannedEvent& planned) {
+  std::erase_if(events, [&](const PlannedEvent& planned) {
     const bool is_carried = planned.handover_to != kNoNode && planned.end_epoch == UINT64_MAX;
     const uint64_t kept_for = planned.event->down         ? longest_wait
                               : planned.changes_buckets() ? tokens_last
@@ -105,9 +126,7 @@ void KnownEvents::apply(uint64_t epoch, const std::vector<PlannedEvent>& events)
     const bool is_over = planned.end_epoch < epoch && epoch - planned.end_epoch > kept_for;
     return is_over || (is_carried && planned.first_epoch < epoch);
   });
-  forget_replaced(network_, epoch - std::min(epoch, tokens_last), known_);
-  known_.insert(known_.end(), events.begin(), events.end());
-  version_ = {version_.number + 1, std::make_shared<Calendar>(network_, known_), epoch};
+  forget_replaced(network_, epoch - std::min(epoch, tokens_last), events);
 }
 
 }  // namespace skein

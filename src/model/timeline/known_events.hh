@@ -25,12 +25,18 @@ class KnownEvents {
   void apply(uint64_t epoch, const std::vector<PlannedEvent>& events);
 
   const SkyVersion& version() const { return version_; }
+  // The work that changes have cost: how many events they have put into calendars.
+  uint64_t events_laid() const { return events_laid_; }
 
  private:
+  void note_tokens(const std::vector<PlannedEvent>& events);
+  void forget_spent(uint64_t epoch, std::vector<PlannedEvent>& events) const;
+
   const Network& network_;
   std::deque<Event> added_;
   std::map<uint64_t, std::vector<PlannedEvent>> pending_;
-  std::vector<PlannedEvent> known_;
+  std::vector<std::vector<PlannedEvent>> layers_{1};  // What those of the calendar were made from.
+  uint64_t events_laid_ = 0;
   SkyVersion version_;
   bool may_have_tokens_ = false;  // Some bucket that an event changes may have had a burst.
 };

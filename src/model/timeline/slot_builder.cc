@@ -49,11 +49,9 @@ std::shared_ptr<Slot> SlotBuilder::begin(uint64_t epoch, std::span<const Vec3> a
   slot->cut_at = kNever;
   slot->earlier_plans_end = last_ ? std::max(last_->earlier_plans_end, last_->end) : RunTime{};
   slot->number = last_ ? last_->number + 1 : 0;
-  const auto cuts_here = [epoch](const PlannedEvent& planned) {
-    return planned.changes_links() && (planned.first_epoch == epoch || planned.end_epoch == epoch);
-  };
+  const auto cuts_here = [](const PlannedEvent* planned) { return planned->changes_links(); };
   slot->is_planned = epoch != version_.first_epoch || epoch == sky_.calendar->stretch_start(epoch) ||
-                     std::ranges::any_of(sky_.calendar->events(), cuts_here);
+                     std::ranges::any_of(sky_.calendar->events_at(epoch), cuts_here);
   slot->stretch_number =
       last_ ? last_->stretch_number + (epoch == sky_.calendar->stretch_start(epoch) ? 1 : 0) : 0;
   slot->start = network_.epoch_start(epoch);
@@ -88,6 +86,7 @@ std::shared_ptr<const Slot> SlotBuilder::build(uint64_t epoch, std::span<const V
   for (const GroundRoutes& routes : slot->ground_routes) slot->digest = digest_of(slot->digest, routes.km);
   if (options_.routes_on_request) {
     unrouted_.push_back(slot);
+    if (last_ && last_->stretch_number != slot->stretch_number) first_slots_[slot->start] = {slot, last_};
   } else {
     route(*slot);
   }
@@ -146,6 +145,14 @@ void SlotBuilder::drop_routes_until(RunTime time) {
   for (; !routed_.empty() && routed_.front()->actual_end() <= time; routed_.pop_front())
     route_builder_.take_back_table(*routed_.front());
   placements_.erase(placements_.begin(), std::prev(placements_.upper_bound(time)));
+  first_slots_.erase(first_slots_.begin(), first_slots_.upper_bound(time));
+}
+
+Precedent SlotBuilder::precedent_for(const Slot& slot) const {
+  if (last_->stretch_number == slot.stretch_number) return {last_.get()};
+  const auto displaced = first_slots_.find(slot.start);
+  if (displaced == first_slots_.end()) return {};
+  return {displaced->second[0].get(), displaced->second[1].get()};
 }
 
 // SGP4 can give a position again after it has called an object decayed, so failure is remembered.
@@ -160,6 +167,7 @@ void SlotBuilder::survey_sky(uint64_t epoch, Slot& slot) {
         !slot.has_failed[satellite] && !sky_.calendar->is_down(NodeId{satellite}, epoch, epoch);
     if (sky_.is_up[satellite]) sky_.up.push_back(satellite);
   }
+  slot.is_up = sky_.is_up;
 }
 
 void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
@@ -182,7 +190,7 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
   slot.stranded_at = last_->stranded_at;
   slot.outage_ends = last_->outage_ends;
   slot.forced = last_->forced;
-  selector_.choose(sky_, epoch, slot);
+  selector_.choose(sky_, epoch, slot, precedent_for(slot));
 
   for (uint32_t endpoint = 0; endpoint < network_.endpoints(); ++endpoint) {
     if (sky_.calendar->tail_end(network_.terminal_node(endpoint), epoch) > slot.start)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -63,6 +64,7 @@ class SlotBuilder {
                               bool with_links);
   void place(Slot& slot, const Slot* before) const;
   void route(Slot& slot);
+  Precedent precedent_for(const Slot& slot) const;
   void survey_sky(uint64_t epoch, Slot& slot);
   void attach_terminals(uint64_t epoch, Slot& slot);
   RunTime draw_outage_end(uint32_t terminal, uint64_t epoch) const;
@@ -80,6 +82,8 @@ class SlotBuilder {
   std::shared_ptr<Slot> newest_;  // The last that was built here.
   std::deque<std::shared_ptr<Slot>> unrouted_, routed_;
   std::map<RunTime, std::vector<HostId>> placements_;  // By their starts.
+  // By their starts: the first slot of each stretch that a change may yet displace, and the slot before it.
+  std::map<RunTime, std::array<std::shared_ptr<const Slot>, 2>> first_slots_;
   Sky sky_;
 };
 

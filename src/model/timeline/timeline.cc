@@ -68,8 +68,9 @@ void Timeline::State::keep_ahead(EpochBuilder& builder, Nanos stagger) {
     lock.unlock();
     if (must_route) {
       const Clock::time_point start = Clock::now();
+      const uint64_t first = network.epoch_at(routed_until);
       routed_until = builder.slots().route_next();
-      routes_time = Clock::now() - start;
+      routes_time.note(network.calendar().stretch_end(first), Clock::now() - start);
     } else {
       build_next(builder);
     }
@@ -87,7 +88,7 @@ void Timeline::State::build_next(EpochBuilder& builder) {
   spares.pop_back();
   builder.build_next(epoch);
   place_of(built).store(&epoch, std::memory_order_release);
-  if (epoch.start == epoch.slot->start) links_time = Clock::now() - start;
+  links_time.note(network.calendar().stretch_end(built), Clock::now() - start);
 }
 
 // A change from the scenario's own list is applied about as late as a live one could be, so that a rerun's

@@ -48,7 +48,7 @@ class Timeline {
   // Ends the hold. Epochs are built again from the one in which the events become known, which must not be
   // before that of the hold. Each must have passed check_change().
   void release(std::vector<Event> events);
-  // About how long the first of those epochs takes.
+  // About how long the first of those epochs may take.
   Nanos rebuild_time() const;
   // The latest that any cursor has been given by note_departure().
   RunTime last_departure() const;

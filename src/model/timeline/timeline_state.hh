@@ -13,6 +13,23 @@
 
 namespace skein {
 
+// What the first slot of the newest stretch took, when it was first built. Other slots take most of theirs
+// from that one. But a change may have to wait for such a slot, or may touch as much.
+class WholeSlotTime {
+ public:
+  void note(uint64_t stretch_end, Nanos taken) {
+    if (stretch_end <= newest_end_) return;
+    newest_end_ = stretch_end;
+    time_ = taken;
+  }
+  // Any thread may call it.
+  Nanos load() const { return time_; }
+
+ private:
+  uint64_t newest_end_ = 0;
+  std::atomic<Nanos> time_{};
+};
+
 // What a timeline's builder thread shares with its cursors. Epochs [oldest, built) are in the ring, and those
 // in [oldest_routed, routed) have their routes. A change lowers `built` and `routed` to its epoch. The epochs
 // that it displaces move to `side_epochs`, so a cursor that has just read one from the ring can still use it.
@@ -56,7 +73,7 @@ struct Timeline::State {
   std::vector<std::atomic<const Epoch*>> ring;
   std::atomic<uint64_t> built{0}, routed{0};
   std::atomic<uint32_t> version{0};
-  std::atomic<Nanos> links_time{}, routes_time{};  // What the latest slot's took to build.
+  WholeSlotTime links_time, routes_time;
   EpochGate gate;
   SideEpochs side_epochs{network};
 

@@ -1,6 +1,7 @@
 #include "model/topology/areas.hh"
 
 #include <algorithm>
+#include <array>
 
 #include "model/orbit/trig.hh"
 #include "model/topology/network.hh"
@@ -21,26 +22,32 @@ struct Cap {
   }
 
   bool holds(const Site& site) const { return dot(site.up, axis) >= least_cosine; }
+  // By the chords between directions, which obey the triangle inequality.
+  bool may_hold_some_of(const Patch& patch) const {
+    constexpr double kRounding = 1e-6;
+    const Vec3 offset = patch.centre.up - axis;
+    return std::sqrt(dot(offset, offset)) <= std::sqrt(2 - 2 * least_cosine) + patch.tilt + kRounding;
+  }
 };
 
 }  // namespace
 
-Areas::Areas(const Network& network, std::vector<PlannedEvent>& events)
-    : first_synthetic_(network.routers() + network.endpoints()) {
-  std::vector<Area> known;
+std::shared_ptr<const Areas> Areas::extend(std::shared_ptr<const Areas> known, const Network& network,
+                                           std::vector<PlannedEvent>& events) {
+  std::shared_ptr<Areas> copy;
   for (PlannedEvent planned : std::exchange(events, {})) {
     const std::optional<Area>& area = planned.event->area;
     if (!area) {
       events.push_back(planned);
       continue;
     }
-    const auto number = static_cast<uint32_t>(std::ranges::find(known, *area) - known.begin());
-    planned.node = network.terminal_node(network.terminals() + number);
-    events.push_back(planned);
-    if (number == known.size()) {
-      known.push_back(*area);
-      add(network, planned);
+    const auto number = static_cast<size_t>(std::ranges::find(known->areas_, *area) - known->areas_.begin());
+    if (number == known->areas_.size()) {
+      if (!copy) known = copy = std::make_shared<Areas>(*known);
+      copy->add(network, *area);
     }
+    planned.node = known->nodes_[number];
+    events.push_back(planned);
     const Cap cap{network.scenario(), *area};
     for (uint32_t endpoint = 0; endpoint < network.endpoints() && area->group.empty(); ++endpoint) {
       planned.node = network.terminal_node(endpoint);
@@ -48,27 +55,41 @@ Areas::Areas(const Network& network, std::vector<PlannedEvent>& events)
         events.push_back(planned);
     }
   }
+  return known;
 }
 
-void Areas::add(const Network& network, const PlannedEvent& planned) {
-  const Area& area = planned.event->area.value();
-  const Cap cap{network.scenario(), area};
-  const std::vector<TerminalGroup>& groups = network.scenario().terminal_groups;
+void Areas::add(const Network& network, const Area& area) {
+  const NodeId node = network.terminal_node(network.terminals() + static_cast<uint32_t>(areas_.size()));
+  areas_.push_back(area);
+  nodes_.push_back(node);
+  first_synthetic_ = network.routers() + network.endpoints();
   set_of_.resize(network.terminals() - network.endpoints());
+
+  const Cap cap{network.scenario(), area};
+  std::vector<bool> is_named;
+  for (const TerminalGroup& group : network.scenario().terminal_groups)
+    is_named.push_back(area.group.empty() || area.group == group.name);
   std::vector<uint32_t> grown(sets_.size());  // What each set becomes with this area in it, once known.
-  for (uint32_t group = 0; group < groups.size(); ++group) {
-    if (!area.group.empty() && area.group != groups[group].name) continue;
-    const uint32_t first = network.first_terminal_of_group(group);
-    for (uint32_t terminal = first; terminal < first + groups[group].count; ++terminal) {
-      if (!cap.holds(network.terminal_site(terminal))) continue;
-      uint32_t& set = set_of_[terminal - network.endpoints()];
-      if (grown[set] == 0) {
-        grown[set] = static_cast<uint32_t>(sets_.size());
-        sets_.push_back(sets_[set]);
-        sets_.back().push_back(planned.node);
-      }
-      set = grown[set];
+  const auto include = [&](uint32_t terminal) {
+    if (!is_named[network.group_of(terminal)] || !cap.holds(network.terminal_site(terminal))) return;
+    uint32_t& set = set_of_[terminal - network.endpoints()];
+    if (grown[set] == 0) {
+      grown[set] = static_cast<uint32_t>(sets_.size());
+      sets_.push_back(sets_[set]);
+      sets_.back().push_back(node);
     }
+    set = grown[set];
+  };
+  // The cap is the search's one candidate.
+  const auto narrow = [&](const Patch& patch, std::span<const uint32_t>, uint32_t*) -> size_t {
+    return cap.may_hold_some_of(patch) ? 1 : 0;
+  };
+  for (const auto& entry : network.terminal_trees()) {
+    const SiteTree& tree = entry.second;
+    const auto visit = [&](const Patch& patch, std::span<const uint32_t>) {
+      std::ranges::for_each(tree.members(patch), include);
+    };
+    for (const uint32_t region : tree.regions()) tree.search(region, std::array{0U}, narrow, visit);
   }
 }
 

@@ -1,23 +1,39 @@
 #include "model/topology/bucket_changes.hh"
 
 #include <algorithm>
+#include <utility>
 
 #include "model/scenario/limits.hh"
 #include "model/topology/calendar.hh"
 #include "model/topology/event_epochs.hh"
 
 namespace skein {
+namespace {
 
-BucketChanges::BucketChanges(std::span<const PlannedEvent> events, Nanos epoch) : epoch_(epoch) {
+// Null stands for no event.
+const PlannedEvent* newer_of(const PlannedEvent* a, const PlannedEvent* b) {
+  return a == nullptr || (b != nullptr && a->precedes(*b)) ? b : a;
+}
+
+}  // namespace
+
+BucketChanges::BucketChanges(const BucketChanges& before, size_t kept, std::span<const PlannedEvent> events,
+                             Nanos epoch)
+    : epoch_(epoch), layers_(before.layers_) {
   std::map<Subject, std::vector<const PlannedEvent*>> events_of;
   for (const PlannedEvent& planned : events) {
     if (planned.changes_buckets()) events_of[{planned.node, planned.other}].push_back(&planned);
   }
+  const auto added = std::make_shared<Layer>();
   for (const auto& [subject, its_events] : events_of) {
-    steps_[subject] = flatten(its_events);
-    subjects_.push_back(subject);
-    link_ends_.insert(subject.second);
+    added->steps[subject] = flatten(its_events);
+    added->subjects.push_back(subject);
+    added->link_ends.insert(subject.second);
   }
+  layers_.resize(kept);
+  layers_.push_back(added);
+  for (const auto& layer : layers_)
+    std::ranges::set_union(std::exchange(subjects_, {}), layer->subjects, std::back_inserter(subjects_));
 }
 
 std::vector<BucketChanges::Step> BucketChanges::flatten(std::span<const PlannedEvent* const> events) const {
@@ -53,14 +69,16 @@ std::vector<BucketChanges::Step> BucketChanges::flatten(std::span<const PlannedE
 }
 
 void BucketChanges::find(RunTime time, Subject subject, Found& found) const {
-  const auto entry = steps_.find(subject);
-  if (entry == steps_.end()) return;
-  const std::vector<Step>& steps = entry->second;
-  const auto next = std::ranges::upper_bound(steps, time, {}, &Step::start);
-  if (next != steps.end()) found.until = std::min(found.until, next->start);
-  if (next == steps.begin()) return;
-  for (size_t setting = 0; setting < kSettings; ++setting)
-    found.newest[setting] = std::max(found.newest[setting], std::prev(next)->winners[setting], std::less{});
+  for (const auto& layer : layers_) {
+    const auto entry = layer->steps.find(subject);
+    if (entry == layer->steps.end()) continue;
+    const std::vector<Step>& steps = entry->second;
+    const auto next = std::ranges::upper_bound(steps, time, {}, &Step::start);
+    if (next != steps.end()) found.until = std::min(found.until, next->start);
+    if (next == steps.begin()) continue;
+    for (size_t setting = 0; setting < kSettings; ++setting)
+      found.newest[setting] = newer_of(found.newest[setting], std::prev(next)->winners[setting]);
+  }
 }
 
 BucketChanges::Settings BucketChanges::in(uint64_t epoch, const BucketSpec& usual, Subject first,
@@ -89,7 +107,7 @@ BucketChanges::Settings BucketChanges::apply(const Found& found, const BucketSpe
   if (newest[kLoss]) settings.loss = newest[kLoss]->event->loss;
   if (newest[kDelay]) settings.added_delay = *newest[kDelay]->event->delay;
   const Setting own_rate = direction == Direction::kUp ? kUpRate : kDownRate;
-  if (const PlannedEvent* const last = std::max(newest[kRate], newest[own_rate], std::less{}))
+  if (const PlannedEvent* const last = newer_of(newest[kRate], newest[own_rate]))
     settings.new_rate_bps = last->event->rate_for(direction);
   BucketSpec& bucket = settings.bucket;
   bucket.rate_bps = settings.new_rate_bps.value_or(bucket.rate_bps);

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
@@ -29,13 +31,17 @@ class BucketChanges {
   };
 
   BucketChanges() = default;
-  // The events are in the order in which they start, and must outlive it.
-  BucketChanges(std::span<const PlannedEvent> events, Nanos epoch);
+  // Shares the first `kept` layers of `before` (see Calendar), and adds one of these events. They are in the
+  // order in which they start, and must outlive it.
+  BucketChanges(const BucketChanges& before, size_t kept, std::span<const PlannedEvent> events, Nanos epoch);
 
   // Those that some event changes, at any time.
   const std::vector<Subject>& subjects() const { return subjects_; }
   // Whether some event changes a link between this station and one satellite.
-  bool changes_a_link_of(NodeId station) const { return link_ends_.contains(station); }
+  bool changes_a_link_of(NodeId station) const {
+    return std::ranges::any_of(layers_,
+                               [&](const auto& layer) { return layer->link_ends.contains(station); });
+  }
   // `usual` after the events that name either subject.
   Settings in(uint64_t epoch, const BucketSpec& usual, Subject first,
               Subject second = {kNoNode, kNoNode}) const;
@@ -49,6 +55,12 @@ class BucketChanges {
   struct Step {
     RunTime start{};
     Winners winners{};
+  };
+
+  struct Layer {
+    std::map<Subject, std::vector<Step>> steps;
+    std::vector<Subject> subjects;
+    std::set<NodeId> link_ends;
   };
 
   // The newest events that hold at some time, over several subjects.
@@ -65,9 +77,8 @@ class BucketChanges {
   std::vector<Step> flatten(std::span<const PlannedEvent* const> events) const;
 
   Nanos epoch_{1};
-  std::map<Subject, std::vector<Step>> steps_;
+  std::vector<std::shared_ptr<const Layer>> layers_;
   std::vector<Subject> subjects_;
-  std::set<NodeId> link_ends_;
 };
 
 }  // namespace skein

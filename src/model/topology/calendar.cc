@@ -76,7 +76,7 @@ void check_group(const Network& network, const Event& event, const std::string& 
   refuse(event, fmt::format("no group of terminals is named {}; {}", excerpt(name), suggest(name, names)));
 }
 
-// Each area costs a pass over the terminals, and each event on one a pass over the endpoints.
+// An area may cost a pass over the terminals, and each event on one costs a pass over the endpoints.
 void check_area_limits(const Scenario& scenario) {
   constexpr size_t kMostAreas = 250, kMostCopies = 2'000'000;
   std::vector<Area> areas;
@@ -221,37 +221,71 @@ bool stays_in_reach(const Network& network, const Calendar& calendar, const Plan
 // A change may spoil a handover that was sound when it was asked for, which is no mistake of the scenario's.
 Calendar::Calendar(const Network& network) : Calendar(network, plan_scenario(network)) {
   const Calendar foreseen = known_outages(network, {}, RunTime{});
-  for (const PlannedEvent& planned : events_) {
+  for (const PlannedEvent& planned : events()) {
     if (planned.handover_to != kNoNode) check_handover(network, foreseen, planned);
   }
 }
 
 Calendar::Calendar(const Network& network, std::vector<PlannedEvent> events)
+    : Calendar(network, Calendar{}, 0, std::move(events)) {}
+
+Calendar::Calendar(const Network& network, const Calendar& before, size_t kept,
+                   std::vector<PlannedEvent> events)
     : epochs_per_regular_slot_(count_epochs_per_slot(network.scenario())),
       epochs_per_stretch_(count_epochs_per_stretch(network.scenario(), epochs_per_regular_slot_)),
       epochs_before_run_(count_epochs_before_run(network.scenario(), epochs_per_regular_slot_)),
       latest_end_(network.epoch_at(RunTime{kLongestSlot})),
-      events_(std::move(events)) {
-  areas_ = Areas{network, events_};
-  std::ranges::stable_sort(events_, {}, &PlannedEvent::first_epoch);
-  for (const PlannedEvent& planned : events_) {
+      layers_(before.layers_),
+      areas_(Areas::extend(before.areas_, network, events)) {
+  layers_.resize(kept);
+  layers_.push_back(std::make_shared<Layer>(std::move(events), kept == 0 ? 0 : layers_.back()->end_rank));
+  changes_ = BucketChanges{before.changes_, kept, layers_.back()->events, network.scenario().time.epoch};
+  has_tails_ = std::ranges::any_of(layers_, [](const auto& layer) { return !layer->tails.empty(); });
+}
+
+Calendar::Layer::Layer(std::vector<PlannedEvent> unsorted, size_t first_rank)
+    : events(std::move(unsorted)), end_rank(first_rank) {
+  std::ranges::stable_sort(events, {}, &PlannedEvent::first_epoch);
+  for (PlannedEvent& planned : events) {
+    planned.rank = end_rank++;
+    if (planned.end_epoch != UINT64_MAX && planned.end_epoch != planned.first_epoch)
+      ends.emplace_back(planned.end_epoch, planned.rank - first_rank);
     if (planned.changes_links())
-      extra_slots_.insert(extra_slots_.end(), {planned.first_epoch, planned.end_epoch});
-    if (planned.event->is_change()) extra_slots_.push_back(planned.known_epoch);
+      extra_slots.insert(extra_slots.end(), {planned.first_epoch, planned.end_epoch});
+    if (planned.event->is_change()) extra_slots.push_back(planned.known_epoch);
     if (planned.event->down) add_down(planned);
   }
-  std::ranges::sort(extra_slots_);
-  changes_ = BucketChanges{events_, network.scenario().time.epoch};
+  std::ranges::sort(ends);
+  std::ranges::sort(extra_slots);
 }
 
 // Events come in the order in which they start, so only the last spell can overlap a new one.
-void Calendar::add_down(const PlannedEvent& planned) {
-  std::map<uint64_t, uint64_t>& spells = downs_[{planned.node, planned.other}];
+void Calendar::Layer::add_down(const PlannedEvent& planned) {
+  std::map<uint64_t, uint64_t>& spells = downs[{planned.node, planned.other}];
   const uint64_t first = std::max(planned.first_epoch, spells.empty() ? 0 : spells.rbegin()->first);
   if (first < planned.end_epoch) spells[planned.end_epoch] = first;
   if (planned.tail_end == RunTime{}) return;
-  RunTime& tail = tails_[{planned.node, planned.end_epoch}];
+  RunTime& tail = tails[{planned.node, planned.end_epoch}];
   tail = std::max(tail, planned.tail_end);
+}
+
+const std::vector<PlannedEvent>& Calendar::events() const {
+  ensure(layers_.size() == 1, "only a calendar of one layer lists its events");
+  return layers_.front()->events;
+}
+
+std::vector<const PlannedEvent*> Calendar::events_at(uint64_t epoch) const {
+  std::vector<const PlannedEvent*> found;
+  for (const auto& layer : layers_) {
+    for (auto planned = std::ranges::lower_bound(layer->events, epoch, {}, &PlannedEvent::first_epoch);
+         planned != layer->events.end() && planned->first_epoch == epoch; ++planned)
+      found.push_back(&*planned);
+    for (auto end = std::ranges::lower_bound(layer->ends, std::pair{epoch, size_t{0}});
+         end != layer->ends.end() && end->first == epoch; ++end)
+      found.push_back(&layer->events[end->second]);
+  }
+  std::ranges::sort(found, [](const PlannedEvent* a, const PlannedEvent* b) { return a->precedes(*b); });
+  return found;
 }
 
 uint64_t Calendar::stretch_end(uint64_t epoch) const {
@@ -260,16 +294,39 @@ uint64_t Calendar::stretch_end(uint64_t epoch) const {
 }
 
 uint64_t Calendar::slot_end(uint64_t epoch) const {
-  const uint64_t regular = stretch_end(epoch);
-  const auto extra = std::ranges::upper_bound(extra_slots_, epoch);
-  return extra == extra_slots_.end() ? regular : std::min(regular, *extra);
+  uint64_t end = stretch_end(epoch);
+  for (const auto& layer : layers_) {
+    const auto extra = std::ranges::upper_bound(layer->extra_slots, epoch);
+    if (extra != layer->extra_slots.end()) end = std::min(end, *extra);
+  }
+  return end;
 }
 
 bool Calendar::is_down(NodeId a, NodeId b, uint64_t first, uint64_t last) const {
-  const auto spells = downs_.find({std::min(a, b), std::max(a, b)});
-  if (spells == downs_.end()) return false;
-  const auto spell = spells->second.upper_bound(first);
-  return spell != spells->second.end() && spell->second <= last;
+  return std::ranges::any_of(layers_, [&](const auto& layer) {
+    const auto spells = layer->downs.find({std::min(a, b), std::max(a, b)});
+    if (spells == layer->downs.end()) return false;
+    const auto spell = spells->second.upper_bound(first);
+    return spell != spells->second.end() && spell->second <= last;
+  });
+}
+
+RunTime Calendar::tail_end(NodeId endpoint, uint64_t epoch) const {
+  RunTime end{};
+  for (const auto& layer : layers_) {
+    const auto tail = layer->tails.find({endpoint, epoch});
+    if (tail != layer->tails.end()) end = std::max(end, tail->second);
+  }
+  return end;
+}
+
+bool Calendar::is_cut_off(NodeId a, NodeId b, uint64_t first, uint64_t last) const {
+  const NodeId station = std::max(a, b);
+  const auto has_tail = [&](const auto& layer) {
+    const auto tail = layer->tails.lower_bound({station, first});
+    return tail != layer->tails.end() && tail->first <= std::pair{station, last};
+  };
+  return std::ranges::any_of(layers_, has_tail) || is_severed(a, b, first, last);
 }
 
 }  // namespace skein

@@ -26,7 +26,11 @@ struct PlannedEvent {
   uint64_t known_epoch = 0;  // For a change, which always starts a slot there.
   // An endpoint's outage may have a tail: it goes on into `end_epoch`, until this time.
   RunTime tail_end{};
+  size_t rank = 0;  // Orders a calendar's events that start together.
 
+  bool precedes(const PlannedEvent& later) const {
+    return std::pair{first_epoch, rank} < std::pair{later.first_epoch, later.rank};
+  }
   bool covers(uint64_t epoch) const { return first_epoch <= epoch && epoch < end_epoch; }
   bool changes_buckets() const { return event->changes_buckets(); }
   bool changes_links() const { return event->down || handover_to != kNoNode; }
@@ -36,6 +40,9 @@ struct PlannedEvent {
 //
 // Links are chosen for a stretch: a regular slot, or a part of one that is too long to judge by its two ends.
 // A slot is a stretch, or what events cut one into.
+//
+// Events are kept in layers, in the order in which they became known. The calendar that a change makes shares
+// the older layers of the one before, so the events in those cost it nothing.
 class Calendar {
  public:
   Calendar() = default;
@@ -43,9 +50,8 @@ class Calendar {
   explicit Calendar(const Network& network);
   // With these events in place of the scenario's. They are not checked.
   Calendar(const Network& network, std::vector<PlannedEvent> events);
-  // It points into itself, which only a move keeps right.
-  Calendar(Calendar&&) = default;
-  Calendar& operator=(Calendar&&) = default;
+  // The same on top of the first `kept` layers of `before`.
+  Calendar(const Network& network, const Calendar& before, size_t kept, std::vector<PlannedEvent> events);
 
   // In a whole stretch.
   uint64_t epochs_per_slot() const { return epochs_per_stretch_; }
@@ -65,16 +71,19 @@ class Calendar {
   uint64_t slot_end(uint64_t epoch) const;
 
   // In the order in which they start, then in the file's. Of two that set the same thing, the later wins.
-  const std::vector<PlannedEvent>& events() const { return events_; }
+  // Requires a calendar of one layer, as a network's own is.
+  const std::vector<PlannedEvent>& events() const;
+  // Those that start or end with this epoch, in the same order.
+  std::vector<const PlannedEvent*> events_at(uint64_t epoch) const;
 
   const BucketChanges& changes() const { return changes_; }
 
-  const Areas& areas() const { return areas_; }
+  const Areas& areas() const { return *areas_; }
 
   // Whether an event takes the node down in any of the epochs from `first` to `last`.
   bool is_down(NodeId node, uint64_t first, uint64_t last) const {
     const auto takes = [&](NodeId subject) { return is_down(subject, kNoNode, first, last); };
-    return takes(node) || std::ranges::any_of(areas_.around(node), takes);
+    return takes(node) || std::ranges::any_of(areas_->around(node), takes);
   }
   // The same for events that name the link itself.
   bool is_down(NodeId a, NodeId b, uint64_t first, uint64_t last) const;
@@ -85,34 +94,36 @@ class Calendar {
 
   // Those are whole epochs. In the epoch of a `down`'s tail an endpoint has its satellite and its routes, but
   // its link is new and carries nothing until this time. Zero in any other epoch.
-  RunTime tail_end(NodeId endpoint, uint64_t epoch) const {
-    const auto tail = tails_.find({endpoint, epoch});
-    return tail == tails_.end() ? RunTime{} : tail->second;
-  }
-  bool has_tails() const { return !tails_.empty(); }
+  RunTime tail_end(NodeId endpoint, uint64_t epoch) const;
+  bool has_tails() const { return has_tails_; }
   // Whether packets that were queued before `first` have lost their link by `last`, to a tail or otherwise.
-  bool is_cut_off(NodeId a, NodeId b, uint64_t first, uint64_t last) const {
-    const NodeId station = std::max(a, b);
-    const auto tail = tails_.lower_bound({station, first});
-    return (tail != tails_.end() && tail->first <= std::pair{station, last}) || is_severed(a, b, first, last);
-  }
+  bool is_cut_off(NodeId a, NodeId b, uint64_t first, uint64_t last) const;
 
  private:
+  struct Layer {
+    Layer(std::vector<PlannedEvent> unsorted, size_t first_rank);
+    void add_down(const PlannedEvent& planned);
+
+    std::vector<PlannedEvent> events;
+    size_t end_rank;
+    std::vector<std::pair<uint64_t, size_t>> ends;  // Epochs, and the positions of events that end there.
+    std::vector<uint64_t> extra_slots;
+    // For each node or link that goes down: the end of each spell, and its first epoch. No two overlap.
+    std::map<std::pair<NodeId, NodeId>, std::map<uint64_t, uint64_t>> downs;
+    std::map<std::pair<NodeId, uint64_t>, RunTime> tails;
+  };
+
   uint64_t into_regular_slot(uint64_t epoch) const {
     return (epoch + epochs_before_run_) % epochs_per_regular_slot_;
   }
-  void add_down(const PlannedEvent& planned);
 
   uint64_t epochs_per_regular_slot_ = 1, epochs_per_stretch_ = 1;
   uint64_t epochs_before_run_ = 0;  // Of the first regular slot, which handover.phase cuts short.
   uint64_t latest_end_ = 0;         // Of any slot.
-  std::vector<PlannedEvent> events_;
-  Areas areas_;
+  std::vector<std::shared_ptr<const Layer>> layers_;
+  std::shared_ptr<const Areas> areas_ = std::make_shared<Areas>();
   BucketChanges changes_;
-  std::vector<uint64_t> extra_slots_;
-  // For each node or link that goes down: the end of each spell, and its first epoch. No two overlap.
-  std::map<std::pair<NodeId, NodeId>, std::map<uint64_t, uint64_t>> downs_;
-  std::map<std::pair<NodeId, uint64_t>, RunTime> tails_;
+  bool has_tails_ = false;
 };
 
 // The calendar as a run knows it between two changes.

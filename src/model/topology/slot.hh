@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <memory>
+#include <span>
 #include <vector>
 
 #include "base/host_set.hh"
@@ -44,7 +46,9 @@ struct RouteTable {
   // neighbouring columns, so that a router's busy entries share cache lines.
   size_t stride = 0;
   // Row by row. A port is a position among the router's links; there are at most 254.
-  HugeArray<uint8_t> ports;
+  std::span<uint8_t> ports;
+  std::shared_ptr<const void> owner;  // Of the ports. Slots with the same links and columns share them.
+  size_t columns_solved = 0;          // The work that this slot's took.
 
   // A copy that a loop can keep in registers.
   struct View {
@@ -121,6 +125,7 @@ struct Slot {
 
   // Terminals that changed satellite at `start`, and those of them whose satellite is on another host.
   uint64_t handovers = 0, cross_host_handovers = 0;
+  size_t terminals_reviewed = 0;  // The work that it took: synthetic terminals that had to look at the sky.
 
   // As far as is known yet.
   RunTime actual_end() const { return std::min(end, cut_at.load(std::memory_order_acquire)); }
@@ -148,8 +153,8 @@ struct Slot {
   uint64_t digest = 0;
 
   // What the next slot is built from, besides terminals' links.
-  std::vector<uint8_t> has_failed;   // For each satellite.
-  std::vector<PlannedEvent> forced;  // The handover_to events that still hold their endpoints.
+  std::vector<uint8_t> has_failed, is_up;  // For each satellite.
+  std::vector<PlannedEvent> forced;        // The handover_to events that still hold their endpoints.
 };
 
 }  // namespace skein

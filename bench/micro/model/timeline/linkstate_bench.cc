@@ -6,8 +6,10 @@
 
 #include "../../scenarios.hh"
 #include "base/files.hh"
+#include "base/random.hh"
 #include "model/orbit/element_file.hh"
 #include "model/timeline/epoch_builder.hh"
+#include "model/timeline/known_events.hh"
 #include "model/timeline/timeline.hh"
 
 namespace skein {
@@ -85,6 +87,44 @@ void paced(benchmark::State& state, const Scenario& scenario, unsigned threads) 
   state.counters["peak_MB"] = static_cast<double>(usage().ru_maxrss) / 1000;
 }
 
+// The slot that each of a series of changes starts, under 42,000 satellites with 10 million terminals. A
+// `down` takes a random satellite; if it `returns`, it does so in every other slot.
+void change(benchmark::State& state, bool down, bool returns) {
+  const Network network{scenario_from_toml(R"(
+    presets = ["starlink-gateways"]
+    shells = [{ name = "s", altitude = "550 km", inclination = 53, planes = 210, per_plane = 200, phasing = 7 }]
+    terminals = [{ name = "users", count = 10_000_000, lat_range = [-50, 50] }]
+    endpoints = [{ name = "a", lat = 50, lon = 0 }])")};
+  KnownEvents known{network};
+  EpochBuilder builder{network};
+  Epoch epoch;
+  builder.build_next(epoch);
+  Random random{key_of(1)};
+  const auto make_change = [&] {
+    const uint64_t number = index_of(epoch.id) + 1;
+    Event event{.at = epoch.end, .names = {"a"}, .rate_bps = 1e7, .known = epoch.end};
+    if (down && (!returns || number % 2 == 1)) {
+      event = {.at = epoch.end,
+               .until = returns ? network.epoch_start(number + 1) : kNever,
+               .names = {network.name(NodeId{random.below(network.satellites())})},
+               .down = true,
+               .known = epoch.end};
+    }
+    known.add(event);
+    known.apply(number, known.take_next());
+    builder.resume(known.version(), number, epoch.slot);
+    builder.build_next(epoch);
+  };
+  for (int warm_up = 0; warm_up < 4; ++warm_up) make_change();
+  double columns = 0;
+  for ([[maybe_unused]] auto round : state) {
+    make_change();
+    columns += static_cast<double>(epoch.slot->routes.columns_solved);
+  }
+  state.counters["columns_solved"] = {columns, benchmark::Counter::kAvgIterations};
+  state.counters["columns"] = static_cast<double>(epoch.slot->routes.stride);
+}
+
 void terminal_links(benchmark::State& state) {
   const Network network{halyard()};
   Epoch epoch;
@@ -120,6 +160,9 @@ BENCHMARK_CAPTURE(start_up, grown, grown(), 4)->Apply(once);
 BENCHMARK_CAPTURE(paced, halyard, halyard(), 1)->Apply(once);
 BENCHMARK_CAPTURE(paced, sticky_1s, sticky_1s(), 1)->Apply(once);
 BENCHMARK_CAPTURE(paced, grown, grown(), 4)->Apply(once);
+BENCHMARK_CAPTURE(change, rate, false, false)->Apply(once)->Iterations(30);
+BENCHMARK_CAPTURE(change, down, true, false)->Apply(once)->Iterations(30);
+BENCHMARK_CAPTURE(change, down_and_return, true, true)->Apply(once)->Iterations(30);
 BENCHMARK(terminal_links);
 
 }  // namespace
