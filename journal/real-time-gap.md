@@ -83,4 +83,8 @@ Where cores are still shared, blame takes the time for which forwarding threads 
 
 **Priority.** With autogroups, a worker at nice -20 kept 51% of its core beside one busy process. With its session raised too, it keeps 99%. A real-time policy would have worked across cgroups as well, but the kernel stops such a thread for 50 ms of each second by default.
 
+A host that was started by hand is in its shell's session, which it leaves alone, and at first it still put its workers at nice -20. Linux divides a session's weight among cores by its threads' weights, so the worker's core got 99% of it.
+On the other core one busy application, in a session of its own, then starved the threads that build epochs and send notices. An independent check run by a model found that the same host kept time when it was denied the right.
+Such a host now keeps its workers at the ordinary priority, which loses only their lead over programs of the same terminal (`test_priority.py`). Raising the shell's session would outlast a host that is killed. Raising every thread of the host would starve that terminal's other programs.
+
 **Wrong guesses.** That only threads that poll need cores of their own on a small machine. That drawing births slows the windows beside it by emptying their cache: moving a quarter of it to another core changed nothing.

@@ -17,6 +17,24 @@
 #include "base/errors.hh"
 
 namespace skein {
+namespace {
+
+// On Linux a nice value belongs to a thread. RLIMIT_NICE may allow an ordinary user part of the way.
+bool take_best_nice() {
+  constexpr int kHighestPriority = -20;
+  for (int nice = kHighestPriority; nice < 0; ++nice) {
+    if (setpriority(PRIO_PROCESS, 0, nice) == 0) return true;
+  }
+  return false;
+}
+
+bool shares_autogroup() {
+  bool has_autogroups = false;
+  std::ifstream{"/proc/sys/kernel/sched_autogroup_enabled"} >> has_autogroups;
+  return has_autogroups && getsid(0) != getpid();
+}
+
+}  // namespace
 
 Cores parse_cores(std::string_view text) {
   const auto refusal = [&] {
@@ -110,20 +128,15 @@ void name_and_pin_thread(const char* name, const Cores& cores) {
   check_call(sched_setaffinity(0, sizeof set, &set), fmt::format("move thread {} to its cores", name));
 }
 
-// On Linux a nice value belongs to a thread. RLIMIT_NICE may allow an ordinary user part of the way.
-bool hurry_thread() {
-  constexpr int kHighestPriority = -20;
-  for (int nice = kHighestPriority; nice < 0; ++nice) {
-    if (setpriority(PRIO_PROCESS, 0, nice) == 0) return true;
-  }
-  return false;
-}
+// A process in another's session can have no SessionPriority. Linux divides a session's weight among cores by
+// its threads' weights, so the thread would gain nothing on other sessions, and leave the rest of its own 1%.
+bool hurry_thread() { return !shares_autogroup() && take_best_nice(); }
 
 // On a thread of its own, whose priority ends with it.
 int best_nice() {
   return std::async(std::launch::async,
                     [] {
-                      hurry_thread();
+                      take_best_nice();
                       return ::getpriority(PRIO_PROCESS, 0);
                     })
       .get();
