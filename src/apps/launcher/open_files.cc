@@ -9,14 +9,14 @@
 
 namespace skein {
 
-// The host has an endpoint's four sockets, and an application's gate and end. The sandbox's init has an
-// endpoint's two namespaces, and an application's end, mount namespace, two pipes and two files.
+// The host has an endpoint's four sockets and an application's gate. The output's relay has an application's
+// two pipes and two files. The sandbox's init and its helper have fewer than the host.
 void require_open_files(const Scenario& scenario, const Placement& placement, HostId host) {
   constexpr rlim_t kForTheRest = 128;
   const auto endpoints = static_cast<rlim_t>(std::ranges::count(placement.host_of_endpoint, host));
   const auto apps = static_cast<rlim_t>(std::ranges::count(
       scenario.apps, host, [&](const App& app) { return placement.host_of_endpoint[app.endpoint]; }));
-  const rlim_t needed = kForTheRest + std::max(4 * endpoints + 2 * apps, 2 * endpoints + 6 * apps);
+  const rlim_t needed = kForTheRest + std::max(4 * endpoints + apps, 4 * apps);
   rlimit limit{};
   check_call(getrlimit(RLIMIT_NOFILE, &limit), "read the limit on open files");
   if (needed <= limit.rlim_max) return;

@@ -8,7 +8,7 @@
 namespace skein {
 namespace {
 
-constexpr size_t kMostFiles = 5;
+constexpr size_t kMostFiles = 4;
 
 struct alignas(cmsghdr) FileSpace {
   std::array<char, CMSG_SPACE(kMostFiles * sizeof(int))> bytes{};
@@ -68,6 +68,13 @@ rlimit open_file_limit() {
 }
 
 }  // namespace
+
+SocketPair make_socket_pair(int type) {
+  constexpr std::string_view kAttempt = "make a socket pair";
+  std::array<int, 2> ends{};
+  check_call(socketpair(AF_UNIX, type | SOCK_CLOEXEC, 0, ends.data()), kAttempt);
+  return {{ends[0], kAttempt}, {ends[1], kAttempt}};
+}
 
 bool Channel::send(const nlohmann::json& body, const std::vector<int>& files) {
   // Not JSON text: a command or an environment need not be UTF-8.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/socket.h>
+
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -22,14 +24,19 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchSpec, station, command, environment, fo
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnwrittenLog, stream, offset, bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Harm, killed, unwritten, lost_output)
 
+struct SocketPair {
+  FileDescriptor kept, given;
+};
+SocketPair make_socket_pair(int type = SOCK_STREAM);
+
 // A stream socket between a host and its sandbox's init, which carries messages and open files.
 //
 //   host: SandboxSpec
-//   init: {error}, or {} with one file each: the stations' folder, any layers, the hub's counters, packet
-//   sockets
+//   init: {error}, or {} with one file each: the stations' folder, any layers
 //         {interface, congestion_control} with its StationSockets, for each station
-//         {has_notifier}
-//   host: {launch, process, open_files} with in, out, err, any gate, and a socket that gets the ProcessEnd
+//         {} with one file each: the hub's counters, its news of interfaces, packet sockets
+//         {has_notifier} with the socket for ProcessEnds
+//   host: {launch, process, open_files} with in, out, err and any gate
 //         {signal, process}
 //         {keep_mounts}
 //         {stop_within_ns} with a channel that gets the Harms when all have gone

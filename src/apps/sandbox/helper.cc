@@ -25,6 +25,7 @@ namespace {
 struct InitStart {
   Channel& channel;
   Channel& to_helper;
+  Channel& to_relay;
   bool in_user_namespace = false;
   uid_t user = 0;
   gid_t group = 0;
@@ -57,28 +58,25 @@ std::vector<Station> set_up(const SandboxSpec& spec, Channel& channel, Channel& 
   hand_over(mount_common_files(spec.hosts_file));
   if (!spec.scratch.folders.empty()) hand_over(cover_with_layers(spec.scratch));
   for (const std::string& folder : spec.needed_folders) keep_in_sight(folder);
-  Hub hub;
+  to_helper.send({}, {make_socket_pair().kept.get()});
+  std::vector<Station> stations =
+      make_stations(spec.stations, [&](const Station& made, const StationSockets& sockets) {
+        std::vector<int> files{sockets.listener.get(), sockets.probe.get()};
+        if (sockets.tap) {
+          files.push_back(sockets.tap.get());
+          to_helper.send(kPacketSocket, {sockets.tap.get()});
+        }
+        channel.send({{"interface", made.interface}, {"congestion_control", made.congestion_control}}, files);
+        to_helper.send({}, {made.network.get()});
+      });
+  // These come last, since the kernel shows each new veth to every packet socket of the hub.
   const FileDescriptor counters{open("/proc/self/net/dev", O_RDONLY | O_CLOEXEC), "open the veths' counters"};
   hand_over(counters);
-  to_helper.send({}, {counters.get()});
   hand_over(listen_for_link_changes());
   for (unsigned made = 0; made < spec.receiving_sockets + spec.sending_sockets; ++made) {
     const FileDescriptor packets{socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), "open a packet socket"};
     hand_over(packets);
     if (made >= spec.receiving_sockets) to_helper.send(kPacketSocket, {packets.get()});
-  }
-  std::vector<Station> stations;
-  for (const StationSpec& station : spec.stations) {
-    StationSockets sockets;
-    const Station& made = stations.emplace_back(hub.add_station(station, sockets));
-    std::vector<int> files{sockets.listener.get(), sockets.probe.get()};
-    if (sockets.tap) {
-      files.push_back(sockets.tap.get());
-      to_helper.send(kPacketSocket, {sockets.tap.get()});
-    }
-    channel.send({{"interface", made.interface}, {"congestion_control", made.congestion_control}}, files);
-    to_helper.send({}, {made.network.get()});
-    forget_proc_names();
   }
   return stations;
 }
@@ -88,15 +86,29 @@ int run_init(void* argument) {
   std::vector<Station> stations;
   try {
     if (start.in_user_namespace) map_own_identity(start);
-    if (const std::optional<Channel::Message> spec = start.channel.receive()) {
-      stations = set_up(spec->body.get<SandboxSpec>(), start.channel, start.to_helper);
+    const LeanFork lean_fork;
+    if (const std::optional<Channel::Message> request = start.channel.receive()) {
+      const auto spec = request->body.get<SandboxSpec>();
+      OutputRelay relay{start.to_relay};
+      relay.keep_to(spec.cores);
+      stations = set_up(spec, start.channel, start.to_helper);
       keep_interfaces(stations);
-      supervise(start.channel, stations);
+      supervise(start.channel, stations, lean_fork, relay);
     }
   } catch (const std::exception& error) {
     report(start.channel, error);
   }
   _exit(0);  // Returning would end only this thread.
+}
+
+// Returns the process, and init's channel to it.
+std::pair<pid_t, FileDescriptor> start_relay(const Channel& to_host) {
+  SocketPair ends = make_socket_pair();
+  const pid_t relay = check_call(fork(), "start the relay of applications' output");
+  if (relay > 0) return {relay, std::move(ends.kept)};
+  close(to_host.fd());
+  ends.kept = {};
+  relay_output(Channel{std::move(ends.given)});
 }
 
 // The helper exists because only a new process can be the first of a PID namespace, and because the host,
@@ -107,11 +119,11 @@ int run_init(void* argument) {
   name_and_pin_thread("skein-helper", {});
   Channel channel{FileDescriptor{STDIN_FILENO, "open the sandbox's channel"}};
   try {
-    constexpr std::string_view kAttempt = "connect the helper to init";
-    std::array<int, 2> ends{};
-    check_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), kAttempt);
-    Channel from_init{FileDescriptor{ends[0], kAttempt}}, to_helper{FileDescriptor{ends[1], kAttempt}};
-    InitStart start{channel, to_helper, !can_administer_namespaces(), geteuid(), getegid()};
+    auto [relay, relays_socket] = start_relay(channel);
+    SocketPair ends = make_socket_pair();
+    Channel from_init{std::move(ends.kept)}, to_helper{std::move(ends.given)},
+        to_relay{std::move(relays_socket)};
+    InitStart start{channel, to_helper, to_relay, !can_administer_namespaces(), geteuid(), getegid()};
     const int spaces =
         CLONE_NEWPID | CLONE_NEWNS | CLONE_NEWNET | (start.in_user_namespace ? CLONE_NEWUSER : 0);
     leave_threads_for_the_host();
@@ -120,8 +132,9 @@ int run_init(void* argument) {
     // With this copy open, the host would not learn that init had died.
     close(channel.fd());
     close(to_helper.fd());
+    close(to_relay.fd());
     Removal removal{from_init};
-    TEMP_FAILURE_RETRY(waitpid(init, nullptr, 0));
+    for (const pid_t child : {init, relay}) TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));
     removal.start();
   } catch (const std::exception& error) {
     report(channel, error);

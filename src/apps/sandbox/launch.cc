@@ -18,8 +18,8 @@ namespace {
 constexpr int kGate = 3;
 
 // It replaces one of init's descriptors, so nothing may need those later.
-void pass_on_gate(const FileDescriptor& gate) {
-  check_call(dup2(gate.get(), kGate), "pass on the gate");
+void pass_on_gate(int gate) {
+  check_call(dup2(gate, kGate), "pass on the gate");
   check_call(fcntl(kGate, F_SETFD, 0), "pass on the gate");
 }
 
@@ -31,9 +31,9 @@ void restore_signals() {
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
 }
 
-void enter_station(const Station& station, const std::string& folder) {
-  enter_network(station.network);
-  check_call(setns(station.ipc.get(), CLONE_NEWIPC), "enter an IPC namespace");
+void enter_station(const Station& station, int network, int ipc, const std::string& folder) {
+  check_call(setns(network, CLONE_NEWNET), "enter a network namespace");
+  check_call(setns(ipc, CLONE_NEWIPC), "enter an IPC namespace");
   const std::string name = station.host_name.substr(0, HOST_NAME_MAX);
   check_call(sethostname(name.data(), name.size()), "set the host name");
   mount_station_files(station, station.number, folder);
@@ -58,18 +58,19 @@ std::vector<char*> null_terminated(std::vector<std::string>& words) {
 }  // namespace
 
 void become_command(LaunchSpec spec, uint64_t open_files, const Station& station,
-                    std::span<const FileDescriptor> files) {
+                    std::span<const int> files) {
+  const std::span<const int> own = files.subspan(2);
   int status = 126;
   try {
     for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-      check_call(dup2(files[static_cast<size_t>(standard)].get(), standard), "attach a standard stream");
+      check_call(dup2(own[static_cast<size_t>(standard)], standard), "attach a standard stream");
     }
     check_call(setsid(), "start a session");
     if (spec.terminal) check_call(ioctl(STDIN_FILENO, TIOCSCTTY, 0), "control the terminal");
-    enter_station(station, spec.folder);
+    enter_station(station, files[0], files[1], spec.folder);
     if (!spec.bind_at.empty()) show_folder(spec.bind_from, spec.bind_at);
     pass_on_network_capabilities();
-    if (files.size() > kGate) pass_on_gate(files[kGate]);
+    if (own.size() > kGate) pass_on_gate(own[kGate]);
     set_open_file_limit(open_files);
     restore_signals();
     run(spec);

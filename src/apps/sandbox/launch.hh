@@ -6,9 +6,10 @@
 
 namespace skein {
 
-// Turns a newly forked process into the command, in a session of its own on the station. `files` become its
-// first descriptors. The process must have a host-name namespace of its own.
+// Turns a newly forked process into the command, in a session of its own on the station. `files` are the
+// station's network and IPC namespaces, and then what become its first descriptors. The process must have a
+// host-name namespace of its own.
 [[noreturn]] void become_command(LaunchSpec spec, uint64_t open_files, const Station& station,
-                                 std::span<const FileDescriptor> files);
+                                 std::span<const int> files);
 
 }  // namespace skein

@@ -1,48 +1,36 @@
 #pragma once
 
 #include <cstdint>
-#include <list>
+#include <optional>
 #include <set>
-#include <string>
-#include <thread>
 
-#include "apps/sandbox/spec.hh"
-#include "base/file_descriptor.hh"
+#include "apps/sandbox/channel.hh"
 
 namespace skein {
 
-// Copies what commands write to pipes into files, on a thread of its own. A command that held the file itself
-// would empty it by opening /dev/stdout. Init does this, and not the host, so that output is kept up to the
-// moment at which the host dies. For one thread, which must have every signal blocked.
+// Copies what commands write to pipes into files. A command that held the file itself would empty it by
+// opening /dev/stdout. The copying is done by a process of its own, which outlasts the host, so that output
+// is kept up to the moment at which the host dies, and whose four descriptors for each command add to
+// nobody's.
+//
+// This is init's end of the channel to that process.
 class OutputRelay {
  public:
-  OutputRelay();
-  ~OutputRelay() { finish(); }
+  explicit OutputRelay(Channel& to_relay) : channel_(to_relay) {}
 
+  void keep_to(const Cores& cores);
   // Returns the end of a pipe that leads to `file`. Not after finish().
   FileDescriptor open(uint64_t launch, int descriptor, const FileDescriptor& file);
-  // Writes what the pipes hold, and stops. Returns what the files lack.
+  // Has what the pipes hold written, and stops. Returns what the files lack.
   Harms finish();
 
  private:
-  struct Stream {
-    uint64_t launch = 0;
-    int descriptor = 0;
-    FileDescriptor pipe, file;
-    std::string unwritten;  // While the disk refuses.
-    uint64_t written = 0;
-    int error = 0;  // Of the last write that failed.
-    bool has_gap = false;
-  };
-
-  void serve(const std::stop_token& stop);
-  void copy(Stream& stream);
-  static bool write_out(Stream& stream);
-
-  const FileDescriptor epoll_, alarm_;
-  std::list<Stream> streams_;  // The thread knows them only by their addresses.
-  std::set<Stream*> refused_;
-  std::jthread thread_;
+  Channel& channel_;
+  std::set<uint64_t> launches_;
+  std::optional<Harms> harms_;  // Once it has finished.
 };
+
+// What that process does. It ends after finish(), or when init has gone.
+[[noreturn]] void relay_output(Channel from_init);
 
 }  // namespace skein

@@ -1,61 +1,59 @@
 #include "apps/sandbox/removal.hh"
 
-#include <algorithm>
-#include <array>
-#include <future>
+#include <net/if.h>
+#include <sys/ioctl.h>
+
 #include <thread>
+
+#include "apps/sandbox/side_by_side.hh"
+#include "base/process.hh"
 
 namespace skein {
 
 Removal::Removal(Channel& from_init) {
   while (std::optional<Channel::Message> message = from_init.receive()) {
     std::vector<FileDescriptor>& kept = message->body == kPacketSocket ? sockets_ : networks_;
-    (hub_counters_ ? kept.emplace_back() : hub_counters_) = std::move(message->files.at(0));
+    (in_hub_ ? kept.emplace_back() : in_hub_) = std::move(message->files.at(0));
   }
 }
 
 void Removal::start() {
-  close_sockets();
-  if (networks_.size() <= kStationsRemovedAtOnce || fork() != 0) return;
+  constexpr size_t kClosedAtOnce = 128;
+  PipeEnds parents_copies = make_pipe();
+  const pid_t heir = networks_.size() > kStationsRemovedAtOnce ? fork() : -1;
+  if (heir < 0) return close_side_by_side(std::move(sockets_), kClosedAtOnce);
+  if (heir > 0) return sockets_.clear();
   // It must keep nobody waiting for the end of a pipe, and no disk busy.
   for (const int standard : {STDOUT_FILENO, STDERR_FILENO}) close(standard);
-  if (chdir("/") == 0) free_in_turn();
+  const bool may_linger = chdir("/") == 0;
+  // The last close must be this process's.
+  parents_copies.write = {};
+  char none = 0;
+  TEMP_FAILURE_RETRY(read(parents_copies.read.get(), &none, 1));
+  close_side_by_side(std::move(sockets_), kClosedAtOnce);
+  if (may_linger) free_in_turn();
   _exit(0);
-}
-
-// One that gets no thread is closed on this one.
-void Removal::close_sockets() {
-  constexpr size_t kMostAtOnce = 128;
-  while (!sockets_.empty()) {
-    std::vector<std::future<void>> closing;
-    for (; !sockets_.empty() && closing.size() < kMostAtOnce; sockets_.pop_back()) {
-      closing.push_back(std::async(std::launch::async | std::launch::deferred,
-                                   [socket = std::move(sockets_.back())]() mutable { socket = {}; }));
-    }
-  }
 }
 
 // A station's veth leaves the hub when the kernel gets to it.
 void Removal::free_in_turn() {
   while (networks_.size() > kStationsRemovedAtOnce) {
-    const size_t before = hub_interfaces();
     networks_.resize(networks_.size() - kStationsRemovedAtOnce);
     const auto deadline = std::chrono::steady_clock::now() + kRemovalPatience;
-    while (hub_interfaces() + kStationsRemovedAtOnce / 2 > before) {
+    while (veths_left(networks_.size(), kStationsRemovedAtOnce) > kStationsRemovedAtOnce / 2) {
       if (std::chrono::steady_clock::now() > deadline) return;
       std::this_thread::sleep_for(std::chrono::milliseconds{20});
     }
   }
 }
 
-// Give or take the file's heading.
-size_t Removal::hub_interfaces() const {
-  std::array<char, 16'384> buffer{};
-  size_t lines = 0;
-  ssize_t count = 0;
-  for (off_t at = 0; (count = pread(hub_counters_.get(), buffer.data(), buffer.size(), at)) > 0; at += count)
-    lines += static_cast<size_t>(std::count(buffer.begin(), buffer.begin() + count, '\n'));
-  return lines;
+size_t Removal::veths_left(size_t first, size_t count) const {
+  size_t left = 0;
+  for (size_t station = first; station < first + count; ++station) {
+    ifreq request{.ifr_ifru{.ifru_ivalue = kFirstHubInterface + static_cast<int>(station)}};
+    if (ioctl(in_hub_.get(), SIOCGIFNAME, &request) == 0) ++left;
+  }
+  return left;
 }
 
 }  // namespace skein

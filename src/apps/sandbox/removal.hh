@@ -22,19 +22,18 @@ inline constexpr std::string_view kPacketSocket = "packet socket";
 // once.
 class Removal {
  public:
-  // Receives the hub's /proc/net/dev and then the packet sockets and each station's namespace, until init
+  // Receives any socket in the hub, and then each station's namespace and the packet sockets, until init
   // has gone.
   explicit Removal(Channel& from_init);
 
-  // Closes the sockets. If there are many stations, a new process frees them, and ends when it has.
+  // Closes the sockets. If there are many stations, a new process does that and frees them, and then ends.
   void start();
 
  private:
-  void close_sockets();
   void free_in_turn();
-  size_t hub_interfaces() const;
+  size_t veths_left(size_t first, size_t count) const;
 
-  FileDescriptor hub_counters_;
+  FileDescriptor in_hub_;
   std::vector<FileDescriptor> sockets_, networks_;
 };
 

@@ -2,12 +2,10 @@
 
 #include <fcntl.h>
 #include <net/if.h>
-#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
-#include <csignal>
 #include <cstring>
 #include <sstream>
 
@@ -21,17 +19,6 @@
 
 namespace skein {
 namespace {
-
-struct SocketPair {
-  FileDescriptor kept, given;
-};
-
-SocketPair make_socket_pair() {
-  constexpr std::string_view kAttempt = "make a socket pair";
-  std::array<int, 2> ends{};
-  check_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), kAttempt);
-  return {{ends[0], kAttempt}, {ends[1], kAttempt}};
-}
 
 // In its own session, so that Ctrl-C reaches the host alone, which then stops applications in good order.
 pid_t spawn_helper(const FileDescriptor& channel) {
@@ -61,21 +48,15 @@ std::string read_from_start(const FileDescriptor& file) {
 
 }  // namespace
 
-SandboxProcess::SandboxProcess(std::shared_ptr<Channel> channel, uint64_t number, FileDescriptor end_socket)
-    : channel_(std::move(channel)), number_(number), end_socket_(std::move(end_socket)) {}
+SandboxProcess::SandboxProcess(std::shared_ptr<Channel> channel, std::shared_ptr<ProcessEnds> ends,
+                               uint64_t number)
+    : channel_(std::move(channel)), ends_(std::move(ends)), number_(number) {}
 
 void SandboxProcess::signal(int number) const { channel_->send({{"signal", number}, {"process", number_}}); }
 
-bool SandboxProcess::has_ended() const {
-  pollfd end{.fd = end_socket_.get(), .events = POLLIN};
-  return poll(&end, 1, 0) == 1;
-}
+bool SandboxProcess::has_ended() const { return ends_->has_ended(number_); }
 
-ProcessEnd SandboxProcess::wait() const {
-  ProcessEnd end;
-  if (TEMP_FAILURE_RETRY(read(end_socket_.get(), &end, sizeof end)) == sizeof end) return end;
-  return {.status = 128 + SIGKILL, .time = std::chrono::steady_clock::now()};
-}
+ProcessEnd SandboxProcess::wait() const { return ends_->wait_for(number_); }
 
 Sandbox::Sandbox(const SandboxSpec& spec) : users_open_files_(raise_open_file_limit()) {
   SocketPair ends = make_socket_pair();
@@ -95,11 +76,6 @@ Sandbox::~Sandbox() { end_helper(); }
 void Sandbox::receive_sockets(const SandboxSpec& spec) {
   stations_folder_ = receive_file(*channel_);
   if (!spec.scratch.folders.empty()) layers_ = receive_file(*channel_);
-  hub_counters_ = receive_file(*channel_);
-  interface_news_.emplace(receive_file(*channel_));
-  while (receiving_sockets_.size() < spec.receiving_sockets)
-    receiving_sockets_.push_back(receive_file(*channel_));
-  while (sending_sockets_.size() < spec.sending_sockets) sending_sockets_.push_back(receive_file(*channel_));
   for (const StationSpec& asked : spec.stations) {
     Channel::Message station = receive_step(*channel_);
     listeners_.push_back(std::move(station.files.at(0)));
@@ -110,7 +86,14 @@ void Sandbox::receive_sockets(const SandboxSpec& spec) {
     congestion_controls_.insert(control);
     if (asked.congestion_control.empty() && control != kDefaultCongestionControl) stand_in_control_ = control;
   }
-  has_notifier_ = receive_step(*channel_).body.at("has_notifier").get<bool>();
+  hub_counters_ = receive_file(*channel_);
+  interface_news_.emplace(receive_file(*channel_));
+  while (receiving_sockets_.size() < spec.receiving_sockets)
+    receiving_sockets_.push_back(receive_file(*channel_));
+  while (sending_sockets_.size() < spec.sending_sockets) sending_sockets_.push_back(receive_file(*channel_));
+  Channel::Message ready = receive_step(*channel_);
+  has_notifier_ = ready.body.at("has_notifier").get<bool>();
+  ends_ = std::make_shared<ProcessEnds>(std::move(ready.files.at(0)));
 }
 
 void Sandbox::end_helper() noexcept {
@@ -180,11 +163,11 @@ std::vector<uint64_t> Sandbox::hub_counts(unsigned column) const {
 
 SandboxProcess Sandbox::launch(const LaunchSpec& spec, int in, int out, int err, int gate) {
   const uint64_t number = launches_++;
-  SocketPair end = make_socket_pair();
-  std::vector<int> files{in, out, err, gate, end.given.get()};
+  std::vector<int> files{in, out, err, gate};
   std::erase(files, -1);
-  channel_->send({{"launch", spec}, {"process", number}, {"open_files", users_open_files_}}, files);
-  return {channel_, number, std::move(end.kept)};
+  if (!channel_->send({{"launch", spec}, {"process", number}, {"open_files", users_open_files_}}, files))
+    ends_->give_up(number);
+  return {channel_, ends_, number};
 }
 
 void Sandbox::keep_mounts() { channel_->send({{"keep_mounts", true}}); }

@@ -3,7 +3,6 @@
 #include <sys/types.h>
 
 #include <atomic>
-#include <chrono>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -11,6 +10,7 @@
 #include <vector>
 
 #include "apps/sandbox/interface_news.hh"
+#include "apps/sandbox/process_ends.hh"
 #include "apps/sandbox/spec.hh"
 #include "base/file_descriptor.hh"
 #include "base/time.hh"
@@ -19,21 +19,16 @@
 //        │                                  hub: station0 ═══ eth0 (station 0's namespace)
 //        └── packet sockets, made in the hub ─── station1 ═══ eth0 (station 1's namespace)
 //
+// The helper also starts the relay of applications' output, outside init's namespaces.
 // Init ends when the channel closes, however the host died, and the kernel then ends all that is inside.
 namespace skein {
 
 class Channel;
 
-struct ProcessEnd {
-  int status = 0;  // As a shell gives it.
-  bool was_told_to_stop = false;
-  std::chrono::steady_clock::time_point time;
-};
-
 // A process inside the sandbox, with its process group. It may outlive the sandbox.
 class SandboxProcess {
  public:
-  SandboxProcess(std::shared_ptr<Channel> channel, uint64_t number, FileDescriptor end_socket);
+  SandboxProcess(std::shared_ptr<Channel> channel, std::shared_ptr<ProcessEnds> ends, uint64_t number);
 
   uint64_t number() const { return number_; }
   // Does nothing once it has ended.
@@ -45,8 +40,8 @@ class SandboxProcess {
 
  private:
   std::shared_ptr<Channel> channel_;
+  std::shared_ptr<ProcessEnds> ends_;
   uint64_t number_;
-  FileDescriptor end_socket_;
 };
 
 // A station's eth0, as its applications have left it.
@@ -117,6 +112,7 @@ class Sandbox {
   // Applications get this limit back: some close every possible descriptor, or size a table by it.
   const uint64_t users_open_files_;
   std::shared_ptr<Channel> channel_;
+  std::shared_ptr<ProcessEnds> ends_;
   pid_t helper_ = 0;
   bool is_steered_ = false, has_notifier_ = false;
   std::vector<FileDescriptor> receiving_sockets_, sending_sockets_, listeners_;

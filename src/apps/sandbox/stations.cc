@@ -11,7 +11,9 @@
 
 #include "apps/sandbox/congestion_control.hh"
 #include "apps/sandbox/identity.hh"
+#include "apps/sandbox/mounts.hh"
 #include "apps/sandbox/segmentation.hh"
+#include "apps/sandbox/side_by_side.hh"
 #include "apps/sandbox/steering.hh"
 #include "base/files.hh"
 
@@ -21,6 +23,8 @@ namespace {
 constexpr const char* kInterface = "eth0";
 // Half of a socket's buffer is window: 64 MB fills 1 Gbit/s over a round trip of 250 ms.
 constexpr std::string_view kTcpBuffers = "4096 131072 67108864";
+// About half of the work is under a lock of the whole machine, so more threads would only wait for it.
+constexpr size_t kMostMadeAtOnce = 6;
 
 FileDescriptor own_network() {
   return {open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC), "open a network namespace"};
@@ -61,33 +65,47 @@ FileDescriptor listen_on_service_port() {
   return listener;
 }
 
-}  // namespace
-
-Hub::Hub() : network_(own_network()) {
-  if (kernel_has_ipv6()) set_option("ipv6/conf/default/disable_ipv6", "1");
-}
-
-Station Hub::add_station(const StationSpec& spec, StationSockets& sockets) {
+// The calling thread is in `hub` before and after.
+std::pair<Station, StationSockets> make_station(const StationSpec& spec, uint32_t number,
+                                                const FileDescriptor& hub) {
+  Netlink in_hub;
   check_call(unshare(CLONE_NEWNET | CLONE_NEWIPC), "make an endpoint's namespaces");
   Station station{spec,
-                  stations_++,
+                  number,
                   own_network(),
                   {open("/proc/thread-self/ns/ipc", O_RDONLY | O_CLOEXEC), "open an IPC namespace"}};
   set_station_options();
   station.congestion_control = choose_congestion_control(spec.host_name, spec.congestion_control);
   station.is_steered = !spec.receiving_core.empty() && steer_new_interfaces(spec.receiving_core.front());
-  netlink_.add_veth(fmt::format("{}{}", kHubInterfacePrefix, station.number),
-                    kFirstHubInterface + static_cast<int>(station.number), kInterface, station.network.get(),
-                    spec.mtu, hardware_address_of(spec));
+  in_hub.add_veth(fmt::format("{}{}", kHubInterfacePrefix, station.number),
+                  kFirstHubInterface + static_cast<int>(station.number), kInterface, station.network.get(),
+                  spec.mtu, hardware_address_of(spec));
   station.interface = static_cast<int>(if_nametoindex(kInterface));
   turn_off_segmentation_offload(station.interface);
   bring_up_interfaces(station);
   configure_interface(station, {.ipv4 = true, .ipv6 = true});
-  sockets = {listen_on_service_port(),
-             {socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "open a socket"}};
+  StationSockets sockets{listen_on_service_port(),
+                         {socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "open a socket"}};
   if (station.is_steered) sockets.tap = open_tap(station.interface);
-  enter_network(network_);
-  return station;
+  enter_network(hub);
+  return {std::move(station), std::move(sockets)};
+}
+
+}  // namespace
+
+std::vector<Station> make_stations(const std::vector<StationSpec>& specs,
+                                   const std::function<void(const Station&, const StationSockets&)>& made) {
+  const FileDescriptor hub = own_network();
+  if (kernel_has_ipv6()) set_option("ipv6/conf/default/disable_ipv6", "1");
+  std::vector<Station> stations;
+  side_by_side(
+      specs.size(), std::min(allowed_cores().size(), kMostMadeAtOnce),
+      [&](size_t number) { return make_station(specs[number], static_cast<uint32_t>(number), hub); },
+      [&](std::pair<Station, StationSockets> next) {
+        made(stations.emplace_back(std::move(next.first)), next.second);
+        forget_proc_names();
+      });
+  return stations;
 }
 
 void configure_interface(const Station& station, InterfaceParts parts) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <string>
+#include <vector>
 
 #include "apps/sandbox/netlink.hh"
 #include "apps/sandbox/spec.hh"
@@ -22,20 +24,12 @@ struct StationSockets {
   FileDescriptor tap;       // If it is steered.
 };
 
-// The calling process's network namespace, where every station's veth ends. It has no addresses, so nothing
-// passes from one station to another but through a packet socket.
-class Hub {
- public:
-  Hub();
-
-  // The station's `congestion_control` is the one in use, even if `spec` left it to the default.
-  Station add_station(const StationSpec& spec, StationSockets& sockets);
-
- private:
-  FileDescriptor network_;
-  Netlink netlink_;
-  uint32_t stations_ = 0;
-};
+// The calling thread's network namespace becomes the hub, where every station's veth ends. It has no
+// addresses, so nothing passes from one station to another but through a packet socket. `made` is called for
+// each station in turn. A station's `congestion_control` is the one in use, even if its spec left it to the
+// default.
+std::vector<Station> make_stations(const std::vector<StationSpec>& specs,
+                                   const std::function<void(const Station&, const StationSockets&)>& made);
 
 struct InterfaceParts {
   bool ipv4 = false, ipv6 = false;  // An address and a route.

@@ -13,9 +13,9 @@
 
 #include "apps/sandbox/blocking_output.hh"
 #include "apps/sandbox/launch.hh"
-#include "apps/sandbox/output_relay.hh"
+#include "apps/sandbox/process_ends.hh"
 #include "apps/sandbox/processes.hh"
-#include "apps/sandbox/sandbox.hh"
+#include "apps/sandbox/side_by_side.hh"
 #include "apps/sandbox/wind_down.hh"
 
 namespace skein {
@@ -35,29 +35,34 @@ FileDescriptor block_signals_and_watch_children() {
 
 class Supervisor {
  public:
-  Supervisor(Channel& channel, const std::vector<Station>& stations)
-      : channel_(channel), stations_(stations), child_signals_(block_signals_and_watch_children()) {}
+  Supervisor(Channel& channel, const std::vector<Station>& stations, const LeanFork& lean_fork,
+             OutputRelay& relay)
+      : channel_(channel),
+        stations_(stations),
+        fork_(lean_fork),
+        relay_(relay),
+        child_signals_(block_signals_and_watch_children()) {}
   // The host has gone. The kernel would end them too, but only after the relay's last look at their pipes.
   ~Supervisor() {
     ensure(getpid() == 1, "the sandbox has its own PID namespace");
     kill(-1, SIGKILL);
+    close_side_by_side(std::move(mounts_), kMountsFreedAtOnce);
   }
 
   void run() {
-    channel_.send({{"has_notifier", blocking_output_.requests() >= 0}});
+    channel_.send({{"has_notifier", blocking_output_.requests() >= 0}}, {ends_.take_hosts_socket().get()});
     while (true) {
-      std::array<pollfd, 3> ready{{{channel_.fd(), POLLIN, 0},
+      std::array<pollfd, 4> ready{{{channel_.fd(), POLLIN, 0},
                                    {child_signals_.get(), POLLIN, 0},
-                                   {blocking_output_.requests(), POLLIN, 0}}};
+                                   {blocking_output_.requests(), POLLIN, 0},
+                                   {ends_.backlog(), POLLOUT, 0}}};
       poll(ready.data(), ready.size(), stop_waiters_.empty() ? -1 : kStoppingPollMs);
       if ((ready[2].revents & POLLIN) != 0) blocking_output_.answer();
+      if (ready[3].revents != 0) ends_.go_on();
       signalfd_siginfo seen{};
       if (ready[1].revents != 0) check_call(read(child_signals_.get(), &seen, sizeof seen), "read a signal");
-      if (!reap()) {
-        answer_stop_waiters();
-      } else if (wind_down_) {
-        wind_down_->advance();
-      }
+      // To find that no child has ended, the kernel looks at each.
+      if (ready[1].revents != 0 || is_stopping()) follow_children();
       if (ready[0].revents == 0) continue;
       std::optional<Channel::Message> request = channel_.receive();
       if (!request) return;
@@ -67,22 +72,29 @@ class Supervisor {
 
  private:
   static constexpr int kStoppingPollMs = 5;
+  static constexpr size_t kMountsFreedAtOnce = 4;
 
   struct Child {
     uint64_t number = 0;
     bool has_terminal = false;
-    FileDescriptor end_socket;
   };
 
   bool is_stopping() const { return wind_down_.has_value(); }
+
+  void follow_children() {
+    if (!reap()) {
+      answer_stop_waiters();
+    } else if (wind_down_) {
+      wind_down_->advance();
+    }
+  }
 
   void obey(Channel::Message& request) {
     const nlohmann::json& body = request.body;
     if (body.contains("launch")) {
       const auto spec = body["launch"].get<LaunchSpec>();
-      launch(spec, body["open_files"].get<uint64_t>(),
-             {body["process"].get<uint64_t>(), spec.terminal, std::move(request.files.back())},
-             std::span{request.files}.first(request.files.size() - 1));
+      launch(spec, body["open_files"].get<uint64_t>(), {body["process"].get<uint64_t>(), spec.terminal},
+             request.files);
     } else if (body.contains("signal")) {
       signal_group(body["process"].get<uint64_t>(), body["signal"].get<int>());
     } else if (body.contains("keep_mounts")) {
@@ -104,14 +116,21 @@ class Supervisor {
       blocking_output_.keep(files[STDOUT_FILENO]);
       blocking_output_.keep(files[STDERR_FILENO]);
       lineages_.begin(child.number);
-      process = check_call(fork(), "cannot start a process");
+      process = fork_command(spec, open_files, files);
     } catch (const std::system_error& error) {
       dprintf(files[STDERR_FILENO].get(), "skein: %s\n", error.what());
       return report_end(child, 126);
     }
-    if (process == 0) become_command(spec, open_files, stations_.at(spec.station), files);
     hosts_pipes_.insert(pipe_at(getpid(), files[STDIN_FILENO].get()));
-    children_.emplace(process, std::move(child));
+    children_.emplace(process, child);
+  }
+
+  pid_t fork_command(const LaunchSpec& spec, uint64_t open_files,
+                     std::span<const FileDescriptor> files) const {
+    const Station& station = stations_.at(spec.station);
+    std::vector<int> needed{station.network.get(), station.ipc.get()};
+    for (const FileDescriptor& file : files) needed.push_back(file.get());
+    return fork_(needed, [&](std::span<const int> own) { become_command(spec, open_files, station, own); });
   }
 
   void keep_mounts() {
@@ -131,6 +150,7 @@ class Supervisor {
   // Everyone gets SIGINT, since a shell passes none on and a daemon leaves its group. An interactive shell
   // ignores it, and ends on a hang-up.
   void stop(Nanos grace) {
+    reap();  // These have ended unasked.
     wind_down_.emplace(grace, hosts_pipes_, lineages_);
     for (const auto& [process, child] : children_) {
       if (child.has_terminal) kill(process, SIGHUP);
@@ -155,15 +175,16 @@ class Supervisor {
     return process == 0;
   }
 
-  void report_end(const Child& child, int status) const {
-    const ProcessEnd end{status, is_stopping(), Clock::now()};
-    [[maybe_unused]] const ssize_t unheard = write(child.end_socket.get(), &end, sizeof end);
+  void report_end(const Child& child, int status) {
+    ends_.tell({child.number, {status, is_stopping(), Clock::now()}});
   }
 
   Channel& channel_;
   const std::vector<Station>& stations_;
+  const LeanFork& fork_;
+  OutputRelay& relay_;
   FileDescriptor child_signals_;
-  OutputRelay relay_;                  // Made once the signals are blocked.
+  EndTeller ends_;
   std::set<std::string> hosts_pipes_;  // Given as standard input.
   BlockingOutput blocking_output_;
   std::map<pid_t, Child> children_;
@@ -175,8 +196,9 @@ class Supervisor {
 
 }  // namespace
 
-void supervise(Channel& channel, const std::vector<Station>& stations) {
-  Supervisor{channel, stations}.run();
+void supervise(Channel& channel, const std::vector<Station>& stations, const LeanFork& lean_fork,
+               OutputRelay& relay) {
+  Supervisor{channel, stations, lean_fork, relay}.run();
 }
 
 }  // namespace skein
