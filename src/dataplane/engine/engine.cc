@@ -3,6 +3,7 @@
 #include <functional>
 #include <thread>
 
+#include "base/cgroup.hh"
 #include "base/session_priority.hh"
 #include "base/thread_failures.hh"
 #include "dataplane/engine/birth_drawer.hh"
@@ -40,12 +41,15 @@ struct Engine::Parts {
   explicit Parts(const EngineSetup& given)
       : setup(given),
         slabs(setup),
-        timeline(setup.network, {.threads = setup.threads.builders,
-                                 .cores = setup.threads.other_cores,
-                                 .stagger = setup.threads.stagger * index_of(setup.host),
-                                 .host_of_satellite = setup.placement.host_of_satellite,
-                                 .assign_workers = [this](const Slot& slot) { return slabs.cut(slot); },
-                                 .held_from = setup.held_from}),
+        timeline(setup.network,
+                 {.threads = setup.threads.builders,
+                  .cores = setup.threads.other_cores,
+                  .start_threads = std::max(setup.threads.threads(), usable_cores() / setup.placement.hosts),
+                  .keeps_time = !setup.is_offline(),
+                  .stagger = setup.threads.stagger * index_of(setup.host),
+                  .host_of_satellite = setup.placement.host_of_satellite,
+                  .assign_workers = [this](const Slot& slot) { return slabs.cut(slot); },
+                  .held_from = setup.held_from}),
         pools(setup),
         births(setup.network, setup.demand, local_share()),
         downlinks(setup.network, Direction::kDown),

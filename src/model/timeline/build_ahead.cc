@@ -86,6 +86,19 @@ uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size
          epochs.links * epoch_bytes + network.gateways() * size.stride * kBytesPerSeed;
 }
 
+uint64_t epochs_early(const Network& network, BuildAhead ahead, SlotSize size, Nanos build_time) {
+  constexpr uint64_t kMost = 10'000;
+  const auto wanted = static_cast<uint64_t>(2 * build_time / network.scenario().time.epoch) + 2;
+  if (wanted <= ahead.routes) return 0;
+  const auto bytes_with = [&](uint64_t early) {
+    return static_cast<double>(timeline_bytes(network, {ahead.links + early, ahead.routes + early}, size));
+  };
+  const double most_bytes = std::min(1.25 * bytes_with(0), usable_memory_bytes() / 2);
+  uint64_t early = std::min(wanted - ahead.routes, kMost);
+  while (early > 0 && bytes_with(early) > most_bytes) early = early * 7 / 8;
+  return early;
+}
+
 double slot_cpu_seconds(const Network& network) {
   const double columns =
       std::min<double>(network.terminals(), 0.3 * network.satellites()) + network.gateways();

@@ -27,6 +27,10 @@ SlotSize size_of(const Network& network, const Slot& slot);
 // About how much memory a timeline takes once it runs.
 uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size);
 
+// How many epochs a timeline adds to `ahead`, so that it begins a slot twice its `build_time` before the slot
+// is needed. They may add a quarter to its memory.
+uint64_t epochs_early(const Network& network, BuildAhead ahead, SlotSize size, Nanos build_time);
+
 // How often, over the whole run, an event starts a slot within a regular one.
 double extra_slots_per_s(const Network& network);
 

@@ -19,7 +19,7 @@ bool pauses_every_slot(const OutageSettings& settings) {
 SlotBuilder::SlotBuilder(const Network& network, BuildOptions options)
     : network_(network),
       options_(std::move(options)),
-      pool_(options_.threads),
+      pool_(options_.threads, options_.start_threads),
       router_links_(network),
       selector_(network, pool_),
       columns_(network, options_.only_to),
@@ -27,6 +27,11 @@ SlotBuilder::SlotBuilder(const Network& network, BuildOptions options)
       version_(whole_sky(network)) {
   std::vector<HostId>& first = placements_[RunTime{}] = std::move(options_.host_of_satellite);
   first.resize(network.satellites());
+}
+
+Nanos SlotBuilder::time_saved() const {
+  const unsigned more = pool_.size() - options_.threads;
+  return more == 0 ? Nanos{0} : pool_.help() * more / ((pool_.size() - 1) * options_.threads);
 }
 
 void SlotBuilder::resume(SkyVersion version, RunTime start, std::shared_ptr<const Slot> before) {
@@ -196,8 +201,21 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
     if (sky_.calendar->tail_end(network_.terminal_node(endpoint), epoch) > slot.start)
       slot.linked_since[endpoint] = static_cast<uint32_t>(epoch);
   }
+  std::atomic<uint64_t> handovers{0};
+  pool_.run_ranges(network_.terminals(), [&](size_t first, size_t end) {
+    handovers += start_links(epoch, static_cast<uint32_t>(first), static_cast<uint32_t>(end), slot);
+  });
+  slot.handovers = handovers;
+}
+
+// Returns how many of those terminals change satellite.
+uint64_t SlotBuilder::start_links(uint64_t epoch, uint32_t first, uint32_t end, Slot& slot) const {
   const bool may_pause = !slot.outage_ends.empty() && network_.calendar().starts_regular_slot(epoch);
-  for (uint32_t terminal = 0; terminal < network_.terminals(); ++terminal) {
+  if (!may_pause &&
+      std::equal(&slot.satellite_of[first], slot.satellite_of.data() + end, &last_->satellite_of[first]))
+    return 0;
+  uint64_t handovers = 0;
+  for (uint32_t terminal = first; terminal < end; ++terminal) {
     const NodeId from = last_->satellite_of[terminal], to = slot.satellite_of[terminal];
     if (from == to && !(may_pause && pauses_every_slot(network_.terminal_settings(terminal).outages)))
       continue;
@@ -205,10 +223,11 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
     if (from != kNoNode && to == kNoNode && terminal < network_.endpoints())
       slot.stranded_at[terminal] = slot.start;
     if (from == kNoNode || to == kNoNode) continue;
-    slot.handovers += from != to;
+    handovers += from != to;
     if (slot.outage_ends.empty()) continue;
     slot.outage_ends[terminal] = std::max(slot.outage_ends[terminal], draw_outage_end(terminal, epoch));
   }
+  return handovers;
 }
 
 // 0 if the overlap leaves no outage.

@@ -15,6 +15,7 @@ namespace skein {
 
 struct BuildOptions {
   unsigned threads = 1;
+  unsigned start_threads = 0;  // If more, it has these until SlotBuilder::end_start().
   // See TimelineOptions.
   std::vector<HostId> host_of_satellite;
   std::function<std::vector<uint8_t>(const Slot&)> assign_workers;
@@ -36,6 +37,11 @@ class SlotBuilder {
   // Goes on from the slot `before`, which ends at `start`, by another calendar. Forgets all later slots.
   void resume(SkyVersion version, RunTime start, std::shared_ptr<const Slot> before);
   const SkyVersion& version() const { return version_; }
+
+  // Goes on with BuildOptions::threads, on the caller's present cores.
+  void end_start() { pool_.shrink(options_.threads); }
+  // About how much longer all its work so far would have taken without BuildOptions::start_threads.
+  Nanos time_saved() const;
 
   // Each slot's `epoch` is the one at which the last ended. Positions are those at its stretch's ends.
   std::shared_ptr<const Slot> build(uint64_t epoch, std::span<const Vec3> at_start,
@@ -67,6 +73,7 @@ class SlotBuilder {
   Precedent precedent_for(const Slot& slot) const;
   void survey_sky(uint64_t epoch, Slot& slot);
   void attach_terminals(uint64_t epoch, Slot& slot);
+  uint64_t start_links(uint64_t epoch, uint32_t first, uint32_t end, Slot& slot) const;
   RunTime draw_outage_end(uint32_t terminal, uint64_t epoch) const;
 
   const Network& network_;

@@ -11,10 +11,14 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+constexpr const char* kBuilderName = "skein-linkstate";
 // Cursors make no system call when they move, so the builder looks at them this often.
 constexpr auto kPollInterval = std::chrono::milliseconds{5};
 // Room for cursors to drift apart: more than a minute, at the shortest epoch.
 constexpr uint64_t kSpareEpochs = 65'536;
+
+// Times work as it will be during the run, when the builder has only its own threads.
+Clock::time_point work_clock(EpochBuilder& builder) { return Clock::now() + builder.slots().time_saved(); }
 
 }  // namespace
 
@@ -27,8 +31,12 @@ Timeline::State::State(const Network& of, const TimelineOptions& options)
 void Timeline::State::run(TimelineOptions options) {
   std::optional<EpochBuilder> builder;
   try {
-    name_and_pin_thread("skein-linkstate", options.cores);
+    constexpr double kWorthAThreadS = 0.005;
+    const unsigned start_threads = setup_threads(std::min<size_t>(
+        options.start_threads, static_cast<size_t>(slot_cpu_seconds(network) / kWorthAThreadS)));
+    name_and_pin_thread(kBuilderName, start_threads > options.threads ? Cores{} : options.cores);
     builder.emplace(network, BuildOptions{.threads = options.threads,
+                                          .start_threads = start_threads,
                                           .host_of_satellite = std::move(options.host_of_satellite),
                                           .assign_workers = std::move(options.assign_workers),
                                           .routes_on_request = true});
@@ -41,7 +49,7 @@ void Timeline::State::run(TimelineOptions options) {
       built = 1;
     }
     published.notify_all();
-    keep_ahead(*builder, options.stagger);
+    keep_ahead(*builder, options);
   } catch (const std::exception&) {
     note_failure(std::current_exception());
     std::unique_lock lock{mutex};
@@ -51,26 +59,29 @@ void Timeline::State::run(TimelineOptions options) {
   }
 }
 
-void Timeline::State::keep_ahead(EpochBuilder& builder, Nanos stagger) {
+void Timeline::State::keep_ahead(EpochBuilder& builder, const TimelineOptions& options) {
   std::unique_lock lock{mutex};
   Clock::time_point last_idle = Clock::time_point::min();
   while (!stopping) {
     retire(builder);
     while (!placements.empty()) apply_placement(builder, lock);
     if (is_change_due()) apply_change(builder, lock);
+    if (!is_ready && routed >= ahead.routes + early && built >= ahead.links + early) {
+      name_and_pin_thread(kBuilderName, options.cores);
+      builder.slots().end_start();
+      is_ready = true;
+      published.notify_all();
+    }
     const bool is_idle = is_ahead(0);
     if (is_idle) last_idle = Clock::now();
-    if (is_idle || (is_ahead(1) && Clock::now() < last_idle + stagger)) {
+    if (is_idle || (is_ahead(1) && Clock::now() < last_idle + options.stagger)) {
       needed.wait_for(lock, kPollInterval);
       continue;
     }
     const bool must_route = routed < std::min(built.load(), target(Needs::kRoutes, 0));
     lock.unlock();
     if (must_route) {
-      const Clock::time_point start = Clock::now();
-      const uint64_t first = network.epoch_at(routed_until);
-      routed_until = builder.slots().route_next();
-      routes_time.note(network.calendar().stretch_end(first), Clock::now() - start);
+      route_next(builder, options.keeps_time);
     } else {
       build_next(builder);
     }
@@ -81,14 +92,24 @@ void Timeline::State::keep_ahead(EpochBuilder& builder, Nanos stagger) {
   }
 }
 
+void Timeline::State::route_next(EpochBuilder& builder, bool keeps_time) {
+  const Clock::time_point start = work_clock(builder);
+  const uint64_t first = network.epoch_at(routed_until);
+  routed_until = builder.slots().route_next();
+  if (routes_time.note(network.calendar().stretch_end(first), work_clock(builder) - start) && keeps_time) {
+    early = epochs_early(network, ahead, size_of(network, *epochs.back()->slot),
+                         links_time.load() + routes_time.load());
+  }
+}
+
 void Timeline::State::build_next(EpochBuilder& builder) {
-  const Clock::time_point start = Clock::now();
+  const Clock::time_point start = work_clock(builder);
   if (spares.empty()) spares.push_back(std::make_unique<Epoch>());
   Epoch& epoch = *epochs.emplace_back(std::move(spares.back()));
   spares.pop_back();
   builder.build_next(epoch);
   place_of(built).store(&epoch, std::memory_order_release);
-  links_time.note(network.calendar().stretch_end(built), Clock::now() - start);
+  links_time.note(network.calendar().stretch_end(built), work_clock(builder) - start);
 }
 
 // A change from the scenario's own list is applied about as late as a live one could be, so that a rerun's
@@ -175,7 +196,7 @@ bool Timeline::State::is_ahead(uint64_t slack) const {
 // clock draw the builder only so far past the workers, who keep all that lies between.
 uint64_t Timeline::State::target(Needs needs, uint64_t slack) const {
   const bool is_for_links = needs == Needs::kLinks;
-  const uint64_t lead = is_for_links ? ahead.links : ahead.routes;
+  const uint64_t lead = (is_for_links ? ahead.links : ahead.routes) + early;
   uint64_t wanted = lead - slack, awaited = 0;
   std::optional<uint64_t> workers;
   for (const EpochCursor* cursor : cursors) {
@@ -206,7 +227,7 @@ Timeline::~Timeline() {
 
 void Timeline::wait_until_ready() {
   State& state = *state_;
-  state.wait_until([&] { return state.routed >= state.ahead.routes && state.built >= state.ahead.links; });
+  state.wait_until([&] { return state.is_ready; });
 }
 
 Nanos Timeline::rebuild_time() const { return state_->links_time.load() + state_->routes_time.load(); }

@@ -15,6 +15,10 @@ namespace skein {
 struct TimelineOptions {
   unsigned threads = 1;  // That build epochs.
   Cores cores;
+  // Until the timeline is ready it may have this many, on all the cores of the thread that made it.
+  unsigned start_threads = 0;
+  // Whether cursors follow a clock. Slots that are slow to build are then begun earlier: see epochs_early().
+  bool keeps_time = false;
   // Epochs are built this far past the foremost cursor, and further for one that waits. The timeline adds
   // what the scenario needs: for links but not routes, its longest wait or the notices' lead.
   Nanos ahead = std::chrono::seconds{2};
@@ -36,7 +40,7 @@ class Timeline {
   Timeline(const Network& network, TimelineOptions options);
   ~Timeline();
 
-  // Returns once the first `ahead` of the run is built.
+  // Returns once the first `ahead` of the run is built, and any slot that must be begun as early.
   void wait_until_ready();
 
   // A change is made in two steps, between which hosts agree on it. hold() keeps cursors out of the epochs

@@ -17,10 +17,12 @@ namespace skein {
 // from that one. But a change may have to wait for such a slot, or may touch as much.
 class WholeSlotTime {
  public:
-  void note(uint64_t stretch_end, Nanos taken) {
-    if (stretch_end <= newest_end_) return;
+  // Returns whether it is such a slot.
+  bool note(uint64_t stretch_end, Nanos taken) {
+    if (stretch_end <= newest_end_) return false;
     newest_end_ = stretch_end;
     time_ = taken;
+    return true;
   }
   // Any thread may call it.
   Nanos load() const { return time_; }
@@ -56,7 +58,8 @@ struct Timeline::State {
 
   // The builder's thread.
   void run(TimelineOptions options);
-  void keep_ahead(EpochBuilder& builder, Nanos stagger);
+  void keep_ahead(EpochBuilder& builder, const TimelineOptions& options);
+  void route_next(EpochBuilder& builder, bool keeps_time);
   void build_next(EpochBuilder& builder);
   void apply_change(EpochBuilder& builder, std::unique_lock<std::mutex>& lock);
   void apply_placement(EpochBuilder& builder, std::unique_lock<std::mutex>& lock);
@@ -88,13 +91,14 @@ struct Timeline::State {
   bool is_changing = false;  // At `last_change`.
   // Those of Timeline::place_from() that the slots do not show yet, with their epochs.
   std::deque<std::pair<uint64_t, std::vector<HostId>>> placements;
-  bool stopping = false;
+  bool is_ready = false, stopping = false;
   std::exception_ptr failure;
 
   // The builder's own.
   std::deque<std::unique_ptr<Epoch>> epochs;  // From `oldest` on.
   std::vector<std::unique_ptr<Epoch>> spares;
   RunTime routed_until{};
+  uint64_t early = 0;  // Epochs that it adds to `ahead`.
   std::jthread thread;
 };
 
