@@ -8,6 +8,7 @@
 #include "base/errors.hh"
 #include "base/huge_array.hh"
 #include "base/random.hh"
+#include "base/thread_pool.hh"
 #include "model/traffic/gaps.hh"
 #include "model/traffic/logarithm.hh"
 
@@ -18,7 +19,10 @@ namespace {
 std::vector<uint32_t> terminals_of(const Network& network, std::vector<uint32_t> groups) {
   std::sort(groups.begin(), groups.end());
   groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
+  size_t total = 0;
+  for (const uint32_t group : groups) total += network.scenario().terminal_groups[group].count;
   std::vector<uint32_t> terminals;
+  reserve_huge(terminals, total);
   for (const uint32_t group : groups) {
     const uint32_t count = network.scenario().terminal_groups[group].count;
     terminals.resize(terminals.size() + count);
@@ -43,7 +47,8 @@ std::vector<double> shares_of(const Network& network, uint32_t entry,
   return shares;
 }
 
-void add_flows(const Network& network, uint32_t entry, std::vector<Flow>& flows) {
+// `room` has a place for each of the entry's terminals. Returns the part that it has filled.
+std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flow> room) {
   const Traffic& traffic = network.scenario().traffic[entry];
   const bool from_gateways = traffic.from.empty();
   const std::vector<uint32_t> terminals = terminals_of(network, from_gateways ? traffic.to : traffic.from);
@@ -63,6 +68,7 @@ void add_flows(const Network& network, uint32_t entry, std::vector<Flow>& flows)
     while (peer == terminal) peer = peers[random.below(static_cast<uint32_t>(peers.size()))];
     return network.terminal_node(peer);
   };
+  size_t count = 0;
   for (size_t at = 0; at < terminals.size(); ++at) {
     Flow flow{network.terminal_node(terminals[at]), other_end(terminals[at]), entry,
               static_cast<float>(shares[at] * packets_per_share)};
@@ -79,8 +85,46 @@ void add_flows(const Network& network, uint32_t entry, std::vector<Flow>& flows)
                       entry + 1, network.name(flow.from), peak));
     }
     if (from_gateways) std::swap(flow.from, flow.to);
-    if (flow.packets_per_s > 0) flows.push_back(flow);
+    if (flow.packets_per_s > 0) room[count++] = flow;
   }
+  return room.first(count);
+}
+
+size_t most_flows(const Scenario& scenario, const Traffic& traffic) {
+  size_t most = 0;
+  for (const uint32_t group : traffic.from.empty() ? traffic.to : traffic.from)
+    most += scenario.terminal_groups[group].count;
+  return most;
+}
+
+// Fills `flows` entry by entry, and returns where each starts. Of several errors it throws the first entry's.
+std::vector<ptrdiff_t> draw_entries(const Network& network, std::vector<Flow>& flows, ThreadPool& pool) {
+  const Scenario& scenario = network.scenario();
+  std::vector<size_t> bounds{0};
+  for (const Traffic& traffic : scenario.traffic)
+    bounds.push_back(bounds.back() + most_flows(scenario, traffic));
+  reserve_huge(flows, bounds.back());
+  flows.resize(bounds.back());
+  std::vector<std::span<Flow>> drawn(scenario.traffic.size());
+  std::vector<std::exception_ptr> errors(drawn.size());
+  pool.run(drawn.size(), [&](size_t entry, unsigned) {
+    try {
+      drawn[entry] = draw_flows(network, static_cast<uint32_t>(entry),
+                                std::span{flows}.subspan(bounds[entry], bounds[entry + 1] - bounds[entry]));
+    } catch (const InputError&) {
+      errors[entry] = std::current_exception();
+    }
+  });
+  std::vector<ptrdiff_t> starts;
+  Flow* end = flows.data();
+  for (size_t entry = 0; entry < drawn.size(); ++entry) {
+    if (errors[entry]) std::rethrow_exception(errors[entry]);
+    starts.push_back(end - flows.data());
+    if (end != drawn[entry].data()) std::ranges::copy(drawn[entry], end);
+    end += drawn[entry].size();
+  }
+  flows.resize(static_cast<size_t>(end - flows.data()));
+  return starts;
 }
 
 }  // namespace
@@ -90,29 +134,24 @@ Demand::Demand(const Network& network)
   const auto order = [&](const Flow& flow) {
     return network.is_router(flow.from) ? std::pair{true, flow.to} : std::pair{false, flow.from};
   };
-  size_t most = 0;
   for (const Traffic& traffic : entries_) {
-    for (const uint32_t group : traffic.from.empty() ? traffic.to : traffic.from)
-      most += network.scenario().terminal_groups[group].count;
+    only_sizes_.push_back(traffic.sizes.size() == 1 ? static_cast<uint16_t>(traffic.sizes.front().bytes) : 0);
+    has_mixed_sizes_ |= traffic.sizes.size() > 1;
   }
-  reserve_huge(flows_, most);
-  std::vector<ptrdiff_t> starts;  // Of each entry's flows, which come in order.
-  for (uint32_t entry = 0; entry < entries_.size(); ++entry) {
-    const std::vector<SizeShare>& sizes = entries_[entry].sizes;
-    only_sizes_.push_back(sizes.size() == 1 ? static_cast<uint16_t>(sizes.front().bytes) : 0);
-    has_mixed_sizes_ |= sizes.size() > 1;
-    starts.push_back(std::ssize(flows_));
-    add_flows(network, entry, flows_);
-  }
+  ThreadPool pool{1,
+                  setup_threads(std::min<size_t>(entries_.size(), network.terminals() / ThreadPool::kRange))};
+  const std::vector<ptrdiff_t> starts =
+      draw_entries(network, flows_, pool);  // Each one's flows come in order.
   // Merging neighbours in rounds moves each flow once a round, and not once for each later entry.
   const auto start = [&](size_t entry) {
     return entry < starts.size() ? flows_.begin() + starts[entry] : flows_.end();
   };
   for (size_t width = 1; width < starts.size(); width *= 2) {
-    for (size_t left = 0; left + width < starts.size(); left += 2 * width) {
+    pool.run((starts.size() + width - 1) / (2 * width), [&](size_t pair, unsigned) {
+      const size_t left = pair * 2 * width;
       std::inplace_merge(start(left), start(left + width), start(left + 2 * width),
                          [&](const Flow& a, const Flow& b) { return order(a) < order(b); });
-    }
+    });
   }
   for (const Flow& flow : flows_) packets_per_s_ += flow.packets_per_s;
 }

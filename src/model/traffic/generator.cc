@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/thread_pool.hh"
 #include "model/topology/cells.hh"
 
 namespace skein {
@@ -33,7 +34,7 @@ Generator::Generator(const Network& network, const Demand& demand, const Sources
       alarms_(demand.flows().size()),
       stops_ns_(network.scenario().traffic.size()) {
   static_assert(kMaxTrafficEntries <= UINT16_MAX && kMaxCells < FlowRecord::kNoCell);
-  for (uint32_t number = 0; number < flows_.size(); ++number) {
+  const auto start = [&](uint32_t number) {
     const Flow& flow = demand.flows()[number];
     const FlowState state = sources.start(number);
     flows_[number] = {
@@ -46,6 +47,12 @@ Generator::Generator(const Network& network, const Demand& demand, const Sources
         .cell = static_cast<uint16_t>(cell_of(network, flow.from).value_or(FlowRecord::kNoCell))};
     flows_[number].set_state(state);
     alarms_.set(number, state.next_birth, RunTime{});
+  };
+  ThreadPool{1, setup_threads(flows_.size() / ThreadPool::kRange)}.run_ranges(
+      flows_.size(), [&](size_t first, size_t end) {
+        for (size_t number = first; number < end; ++number) start(static_cast<uint32_t>(number));
+      });
+  for (const Flow& flow : demand.flows()) {
     stops_ns_[flow.entry] = FlowRecord::ns_of(sources.stop(flow));
     if (keeps_its_queue(network, flow.from)) uplinks_.keep_queue(network.terminal_of(flow.from));
     if (!busy_ && local_share.move_uplinks && !network.is_router(flow.from))
