@@ -187,6 +187,10 @@ describes the code as it was when the decision was made, and a later one may ove
 Each page says who found the bug, how it showed, its cause, its fix and its test.
 
 - [Output can still be dropped past the notifier](bug-output-dropped-past-the-notifier.md)
+- [Without root, a sweep's run cannot change another user's temporary file](bug-sweep-cannot-change-others-temporary-file.md)
+- [Hosts that get no core leave the client with no result](bug-silent-hosts-leave-no-result.md)
+- [The lockstep test can keep a slow host, and choose loose order](bug-lockstep-test-keeps-a-slow-host.md)
+- [A group's live fade puts off the change that lifts it](bug-fade-puts-off-its-lifting.md)
 - [Programs can tell that skein has a seccomp notifier](bug-programs-can-tell-the-notifier.md)
 
 ## Bugs that are fixed
