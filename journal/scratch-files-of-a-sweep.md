@@ -10,7 +10,7 @@ Runs one after another had the same fault with a file that is appended to.
 | An empty folder for each run | Simple | `./client.py` is no longer there |
 | A copy of the folder | Any kernel | It costs the size of the user's data for each run, and `/tmp` cannot be copied |
 | A new folder with each entry mounted into it | Any kernel | A `pings.txt` left by `skein run`, or any subfolder, is still shared. That is the usual case |
-| **An overlay** | Covers every kind of change, at the cost of one mount | Needs Linux 5.11 without root, and has the limits below |
+| **An overlay** | Covers every kind of change, at the cost of one mount | Needs Linux 5.12, and has the limits below |
 
 Only the overlay was built. Where the kernel refuses one, the run fails with the cause; we did not want a quiet return to shared files.
 The two arms now give 53.9 and 373.9 ms side by side, as they do one at a time.
@@ -25,7 +25,7 @@ A file whose size and time are still its original's is not kept, since opening a
 
 | limit | answer |
 |---|---|
-| It hides mounts below its folder, and a user namespace may not use such a folder at all | Each mount gets its own overlay. Without root, the parent's lies on a copy of its top level, and each subfolder gets one too |
+| It hides mounts below its folder, and a user namespace may not use such a folder at all | In the scenario's folder, each mount gets its own overlay. Without root, the parent's lies on a copy of its top level, and each subfolder gets one too |
 | A user namespace cannot copy a file or folder whose owner or group it does not know, as in a lab's shared folder | The user's own copies are put in the layer beforehand. Past 1 GiB the run is refused |
 | No connection reaches a Unix socket through it | Sockets that `/proc/net/unix` lists are mounted through |
 | NFS, a container's own overlay and a full disk cannot hold a layer | A trial mount decides, and the layers then go to memory |
@@ -36,7 +36,7 @@ At first only folders of another group got copies, since a refused write seemed 
 And a host with a full disk failed while it made its layers, with advice about user namespaces; an existing fault test caught that.
 
 The first limits brought that same fault back: copies stopped at 64 MiB and 10,000 entries, and a file of over 4 MiB beside a mount was read-only. An old capture is just such a file.
-Now every writable one is copied, or the run is refused. The copies moved from a lower layer in memory to the upper one on disk, which also took less code.
+Now every writable one in the scenario's folder is copied, or the run is refused. The copies moved from a lower layer in memory to the upper one on disk, which also took less code.
 A group's folder of 50,000 files costs each run about 11 s on a crowded machine. Results in it are passed over, or each run would copy those before it.
 The user's own folders are still searched only to 10,000 entries, since a home folder on NFS would take minutes for each run.
 
@@ -46,4 +46,27 @@ A store that filled during a run made it `degraded`. `rename(2)` from `/tmp` to 
 **Not taken.** Covering the home folder or the scenario's parent. A path that leads out of the scenario's folder is how runs share a cache on purpose.
 Two hosts of one run have separate layers even on one machine, since the kernel does not let two overlays share one.
 
-**Tests.** `tests/system/test_sweep_scratch.py`, and one on Debian 12's own kernel in `tests/system/test_stock_kernel.py`.
+## Other programs' files in the temporary folders
+
+**Found by** CI. A sweep's test failed on what another test had in `/tmp` just then: a file on a FUSE mount gave `EIO` when it was copied, and a FUSE mount was taken for a file.
+The temporary folders had the rule of the scenario's: give everything a layer, or refuse. So set-up walked, copied and mounted whatever anyone kept there. It also called `stat` on every socket of the machine.
+
+**The rule.** In a temporary folder skein looks into no mount, bounds its mounts and copies, and shows read-only what gets no layer. Only an entry of the scenario's folder can cause a refusal.
+
+| option | verdict |
+|---|---|
+| Catch each error of the walk | A hung mount gives no error, and a large file still costs its size |
+| An empty `/tmp` | Inputs and sockets there are lost |
+| Copy nothing, with all old entries read-only when there is a mount below | The simplest. But somebody's AppImage would then decide whether `ping >/tmp/old; awk ... /tmp/old` reports an old figure |
+| **Layers and small copies for 256 entries, and the rest read-only** | Keeps that usual case right at a bounded cost |
+| A mount for every entry | A namespace holds 100,000 mounts, and each application copies them all. Entries past the 256 are links into one read-only view |
+
+Only the chosen one was built. `openat2` with `RESOLVE_NO_XDEV` stops at a mount without asking it anything, even one that came a moment ago.
+`open_tree`, `mount_setattr` and `move_mount` make a whole tree read-only before it is in sight. The old remount needed a `statvfs`, which hangs, and left deeper mounts writable. The price is Linux 5.12 in place of 5.11.
+
+Before the change, 14 of the 20 cases of `tests/system/test_sweep_beside_others.py` failed: all 10 without root, and as root those with a hung mount or a write to a mount.
+
+**What is left.** Without root and with a mount below the folder, a write to an old file past the bounds fails with `EROFS`, and a script that ignores this reads the old file.
+Listing the folder's top still takes time for each entry. A scenario that lies directly in `/tmp` makes that its own folder, with the strict rule.
+
+**Tests.** `tests/system/test_sweep_scratch.py`, `tests/system/test_sweep_beside_others.py`, and one on Debian 12's own kernel in `tests/system/test_stock_kernel.py`.

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,12 +27,19 @@ struct StationSpec {
 
 // Where the sandbox keeps its changes from the rest of the machine. All paths are canonical.
 struct ScratchSpec {
-  std::vector<std::string> folders;  // If there are none, it has no such place.
-  std::vector<std::string> shared;   // Files and folders in those that stay the machine's.
+  // The scenario's, then the temporary ones. If there are none, it has no such place.
+  std::vector<std::string> folders;
+  // What stays the machine's: sockets, which no connection reaches through a layer, then the output folder.
+  std::vector<std::string> shared;
   // Files and folders in those whose owner or group a user namespace does not know. An overlay would refuse
-  // to copy them, and so any change to or below them.
+  // to copy them, and so any change to or below them. They are sorted.
   std::vector<std::string> foreign;
   std::string layers;  // An empty folder, to hold the changes.
+
+  const std::string& working() const { return folders.front(); }
+  std::span<const std::string> temporary() const { return std::span{folders}.subspan(1); }
+  std::span<const std::string> sockets() const { return std::span{shared}.first(shared.size() - 1); }
+  const std::string& output() const { return shared.back(); }
 };
 
 struct SandboxSpec {
