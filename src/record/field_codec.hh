@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bit>
+#include <iterator>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -22,14 +23,46 @@ concept HasFields = requires(T& value) {
   fields(value);
 };
 
-inline void put_varint(std::string& bytes, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) bytes.push_back(static_cast<char>(value | 0x80));
-  bytes.push_back(static_cast<char>(value));
+template <typename T>
+concept Scalar =
+    std::is_arithmetic_v<T> || std::is_enum_v<T> || std::is_same_v<T, Nanos> || std::is_same_v<T, RunTime>;
+
+template <Scalar T>
+constexpr uint64_t stored_word(T value) {
+  if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+    return static_cast<uint64_t>(value);
+  } else {
+    return std::bit_cast<uint64_t>(value);
+  }
+}
+
+// False if no T has this word.
+template <Scalar T>
+constexpr bool set_from_stored(T& value, uint64_t word) {
+  if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+    value = static_cast<T>(word);
+  } else {
+    value = std::bit_cast<T>(word);
+  }
+  return stored_word(value) == word && word <= kGreatest<T>;
+}
+
+constexpr uint64_t zigzag(uint64_t word) { return (word << 1) ^ (0 - (word >> 63)); }
+constexpr uint64_t unzigzag(uint64_t word) { return (word >> 1) ^ (0 - (word & 1)); }
+
+inline constexpr size_t kMostVarintBytes = 10;
+
+// Returns where it ends.
+template <typename Out>
+Out put_varint(Out out, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *out++ = static_cast<char>(value | 0x80);
+  *out++ = static_cast<char>(value);
+  return out;
 }
 
 inline bool take_varint(std::string_view& bytes, uint64_t& value) {
   value = 0;
-  for (size_t at = 0; at < bytes.size() && at < 10; ++at) {
+  for (size_t at = 0; at < bytes.size() && at < kMostVarintBytes; ++at) {
     const auto byte = static_cast<uint8_t>(bytes[at]);
     value |= uint64_t{byte & 0x7fU} << (7 * at);
     if (byte < 0x80) {
@@ -49,12 +82,10 @@ class FieldEncoder {
     // fields() only makes references, so nothing is changed through the cast.
     std::apply([this](const auto&... each) { (this->put(each), ...); }, fields(const_cast<T&>(value)));
   }
-  template <typename T>
-  requires std::is_integral_v<T> || std::is_enum_v<T>
-  void put(T value) { put_word(static_cast<uint64_t>(value)); }
-  void put(double value) { put_word(std::bit_cast<uint64_t>(value)); }
-  void put(Nanos value) { put(value.count()); }
-  void put(RunTime value) { put(to_ns(value)); }
+  template <Scalar T>
+  void put(T value) {
+    put_word(stored_word(value));
+  }
   void put(const std::string& text) {
     put(text.size());
     bytes_ += text;
@@ -77,7 +108,7 @@ class FieldEncoder {
  private:
   void put_word(uint64_t word) {
     if (words_ < previous_.size()) word -= std::exchange(previous_[words_++], word);
-    put_varint(bytes_, (word << 1) ^ (0 - (word >> 63)));
+    put_varint(std::back_inserter(bytes_), zigzag(word));
   }
 
   std::string& bytes_;
@@ -102,19 +133,14 @@ class FieldDecoder {
   }
 
  private:
-  template <typename T>
-  requires std::is_integral_v<T> || std::is_enum_v<T>
+  template <Scalar T>
   bool take(T& value) {
     uint64_t word = 0;
     if (!take_varint(bytes_, word)) return false;
-    word = (word >> 1) ^ (0 - (word & 1));
+    word = unzigzag(word);
     if (words_ < previous_.size()) word = previous_[words_++] += word;
-    value = static_cast<T>(word);
-    return static_cast<uint64_t>(value) == word && word <= kGreatest<T>;
+    return set_from_stored(value, word);
   }
-  bool take(double& value) { return take_bits(value); }
-  bool take(Nanos& value) { return take_bits(value); }
-  bool take(RunTime& value) { return take_bits(value); }
   bool take(std::string& text) {
     size_t size = 0;
     if (!take(size) || size > bytes_.size()) return false;
@@ -141,13 +167,6 @@ class FieldDecoder {
   bool take(std::optional<T>& item) {
     bool present = false;
     return take(present) && (!present || take(item.emplace()));
-  }
-  template <typename T>
-  bool take_bits(T& value) {
-    uint64_t word = 0;
-    if (!take(word)) return false;
-    value = std::bit_cast<T>(word);
-    return true;
   }
 
   std::string_view bytes_;

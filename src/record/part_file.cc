@@ -16,8 +16,8 @@ PartFile::PartFile(const std::filesystem::path& path)
       file_(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "open " + path.string()),
       size_(std::filesystem::file_size(path)) {}
 
-uint64_t PartFile::read(Extent extent, BlockDecoder& decoder, Kinds wanted,
-                        const RecordVisitor& visit) const {
+uint64_t PartFile::read(Extent extent, BlockDecoder& decoder, Kinds wanted, const RecordVisitor& visit,
+                        const BatchVisitor& visit_batch) const {
   std::string buffer;
   std::string_view ahead;  // The buffered bytes from `offset` on.
   uint64_t offset = extent.begin;
@@ -27,16 +27,17 @@ uint64_t PartFile::read(Extent extent, BlockDecoder& decoder, Kinds wanted,
   };
   while (offset < extent.end && have(kBlockHeaderBytes)) {
     const std::optional<size_t> size = BlockDecoder::block_size(ahead);
-    if (!size || !have(*size) || !decoder.decode(ahead.substr(0, *size), offset, wanted, visit)) break;
+    if (!size || !have(*size) || !decoder.decode(ahead.substr(0, *size), offset, wanted, visit, visit_batch))
+      break;
     ahead.remove_prefix(*size);
     offset += *size;
   }
   return offset;
 }
 
-void PartFile::read_again(Extent extent, BlockDecoder& decoder, Kinds wanted,
-                          const RecordVisitor& visit) const {
-  if (read(extent, decoder, wanted, visit) != extent.end)
+void PartFile::read_again(Extent extent, BlockDecoder& decoder, Kinds wanted, const RecordVisitor& visit,
+                          const BatchVisitor& visit_batch) const {
+  if (read(extent, decoder, wanted, visit, visit_batch) != extent.end)
     throw std::runtime_error(path_.string() + " changed while it was being read");
 }
 

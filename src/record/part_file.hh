@@ -22,9 +22,11 @@ class PartFile {
 
   // Visits the wanted records of the blocks that start in `extent`, up to the first that is torn or damaged.
   // Returns where the last good block ends.
-  uint64_t read(Extent extent, BlockDecoder& decoder, Kinds wanted, const RecordVisitor& visit) const;
+  uint64_t read(Extent extent, BlockDecoder& decoder, Kinds wanted, const RecordVisitor& visit,
+                const BatchVisitor& visit_batch = {}) const;
   // The same for blocks that have been read before. Throws if they are no longer intact.
-  void read_again(Extent extent, BlockDecoder& decoder, Kinds wanted, const RecordVisitor& visit) const;
+  void read_again(Extent extent, BlockDecoder& decoder, Kinds wanted, const RecordVisitor& visit,
+                  const BatchVisitor& visit_batch = {}) const;
 
  private:
   std::string bytes_at(uint64_t offset, size_t size) const;

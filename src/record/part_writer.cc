@@ -8,8 +8,10 @@
 #include <thread>
 
 #include "base/bytes.hh"
+#include "base/cores.hh"
 #include "base/thread_failures.hh"
 #include "record/block.hh"
+#include "record/lanes.hh"
 #include "record/message_queue.hh"
 
 namespace skein {
@@ -17,7 +19,8 @@ namespace {
 
 constexpr size_t kFullBlockBytes = size_t{128} << 10;
 constexpr size_t kMaxActivePairs = 4096;
-using Pairs = std::map<std::pair<NodeId, NodeId>, RunTime>;  // With when each first sent.
+using Pairs = TallyMap<std::pair<NodeId, NodeId>, RunTime>;  // With when each first sent.
+using Sheets = std::span<const Sheet* const>;
 
 struct CaptureHead {
   EndpointId endpoint;
@@ -41,7 +44,10 @@ void unpack(uint8_t tag, std::string_view bytes, Record& record) {
 }  // namespace
 
 struct PartWriter::State {
-  explicit State(PartOptions given) : options(std::move(given)), queue(options.queue_bytes) {}
+  explicit State(PartOptions given)
+      : options(std::move(given)),
+        queue(options.queue_bytes),
+        lanes(options.queue_bytes, options.make_tally) {}
 
   template <typename Kind>
   void push(std::string_view head, std::string_view tail = {}) noexcept {
@@ -67,7 +73,12 @@ struct PartWriter::State {
     for (const Record& record : last) add(record);
     seal();
     closed = !last.empty() && std::holds_alternative<PartEnd>(last.back());
-    if (closed) has_ended = true;
+    if (closed) end();
+  }
+
+  void end() {
+    has_ended = true;
+    lanes.end();
   }
 
   void drain() {
@@ -78,30 +89,61 @@ struct PartWriter::State {
         std::this_thread::yield();
         continue;
       }
-      unpack<Entry, Ending, Hop, Handover, Notice, LinkSample, AppliedEpoch, BucketSample>(tag, message,
-                                                                                           record);
+      unpack<Handover, Notice, LinkSample, AppliedEpoch, BucketSample>(tag, message, record);
       add(record);
     }
-    const uint64_t lost_now = lost.load(std::memory_order_relaxed);
+    lanes.collect([this](Sheets sheets) { add_round(sheets); });
+    const uint64_t lost_now = lost.load(std::memory_order_relaxed) + lanes.lost();
     if (std::exchange(lost_written, lost_now) != lost_now) add(LostRecords{lost_now});
+  }
+
+  // Entries go first, so that wherever the part breaks off, its endings' entries on this host are in it.
+  void add_round(Sheets sheets) {
+    if (std::ranges::any_of(sheets, [](const Sheet* sheet) { return !sheet->batches<Entry>().empty(); })) {
+      encoder.add(EntryRound{.is_open = true});
+      add_batches<Entry>(sheets);
+      encoder.add(EntryRound{.is_open = false});
+    }
+    add_batches<Ending>(sheets);
+    add_batches<Hop>(sheets);
+    for (const Sheet* const sheet : sheets) remember(sheet->first_sent());
+    seal();  // Their room is free only once the sink has them.
+  }
+
+  template <typename Kind>
+  void add_batches(Sheets sheets) {
+    for (const Sheet* const sheet : sheets) {
+      for (const std::string& batch : sheet->batches<Kind>()) {
+        encoder.add_batch(tag_of<Kind>(), batch);
+        seal_if_full();
+      }
+    }
   }
 
   void add(const Record& record) {
     remember(record);
     options.observe(record);
     encoder.add(record);
-    if (encoder.plain().size() >= kFullBlockBytes) seal();
+    seal_if_full();
   }
 
   void remember(const Record& record) {
     const std::scoped_lock lock(knowing);
     facts.absorb(record);
-    const auto* entry = std::get_if<Entry>(&record);
-    if (entry == nullptr) return;
-    Pairs& pairs = active_pairs[std::chrono::floor<std::chrono::seconds>(entry->sent.time_since_epoch())];
-    if (pairs.size() >= kMaxActivePairs) return;
-    RunTime& first = pairs.try_emplace({entry->from, entry->to}, entry->sent).first->second;
-    first = std::min(first, entry->sent);
+  }
+
+  void remember(const Sheet::FirstSent& first_sent) {
+    for (const auto& [key, sent] : first_sent) {
+      const auto [second, from, to] = key;
+      Pairs& pairs = active_pairs[std::chrono::seconds{second}];
+      if (pairs.size() >= kMaxActivePairs) continue;
+      RunTime& first = pairs.at({from, to}, sent);
+      first = std::min(first, sent);
+    }
+  }
+
+  void seal_if_full() {
+    if (encoder.plain().size() >= kFullBlockBytes) seal();
   }
 
   void seal() {
@@ -116,7 +158,7 @@ struct PartWriter::State {
   }
 
   void run(const std::stop_token& stop) {
-    name_and_pin_thread("skein-record", options.cores);
+    name_and_pin_thread("skein-record", {});
     while (!stop.stop_requested()) {
       std::this_thread::sleep_for(options.interval);
       flush({});
@@ -125,8 +167,8 @@ struct PartWriter::State {
 
   const PartOptions options;
   MessageQueue queue;
+  RecordLanes lanes;
   std::atomic<uint64_t> lost{0};
-  std::atomic<RunTime> last_hop{RunTime::min()};
   std::atomic<bool> has_ended = false;  // The part is closed, or its thread has failed.
 
   std::mutex writing;  // Held across the sink. Its holder is the queue's consumer.
@@ -135,10 +177,10 @@ struct PartWriter::State {
   uint64_t lost_written = 0;
   bool closed = false;
   std::exception_ptr failure;
+  std::map<std::chrono::seconds, Pairs> active_pairs;
 
   std::mutex knowing;
   HostFacts facts;
-  std::map<std::chrono::seconds, Pairs> active_pairs;
 
   std::jthread thread;
 };
@@ -147,7 +189,7 @@ PartWriter::PartWriter(PartOptions options) : state_(std::make_unique<State>(std
   state_->add(PartStart{.host = state_->options.host});
   state_->thread = std::jthread([state = state_.get()](const std::stop_token& stop) {
     guarded([&] { state->run(stop); });
-    state->has_ended = true;
+    state->end();
   });
 }
 
@@ -156,14 +198,9 @@ PartWriter::~PartWriter() {
   guarded([this] { state_->flush({}); });
 }
 
-void PartWriter::write(const Entry& record) noexcept { state_->push<Entry>(bytes_of(record)); }
-void PartWriter::write(const Ending& record) noexcept { state_->push<Ending>(bytes_of(record)); }
-void PartWriter::write(const Hop& record) noexcept {
-  RunTime last = state_->last_hop;
-  while (last < record.arrived && !state_->last_hop.compare_exchange_weak(last, record.arrived)) {
-  }
-  state_->push<Hop>(bytes_of(record));
-}
+void PartWriter::write(const Entry& record) noexcept { state_->lanes.write(record); }
+void PartWriter::write(const Ending& record) noexcept { state_->lanes.write(record); }
+void PartWriter::write(const Hop& record) noexcept { state_->lanes.write(record); }
 void PartWriter::write(const Handover& record) noexcept { state_->push<Handover>(bytes_of(record)); }
 void PartWriter::write(const Notice& record) noexcept { state_->push<Notice>(bytes_of(record)); }
 void PartWriter::write(const LinkSample& record) noexcept { state_->push<LinkSample>(bytes_of(record)); }
@@ -184,7 +221,7 @@ void PartWriter::close(RunTime time) {
   if (state_->failure) std::rethrow_exception(state_->failure);
 }
 
-RunTime PartWriter::last_hop() const { return state_->last_hop; }
+RunTime PartWriter::last_hop() const { return state_->lanes.last_hop(); }
 
 HostFacts PartWriter::facts() const {
   const std::scoped_lock lock(state_->knowing);
@@ -193,15 +230,17 @@ HostFacts PartWriter::facts() const {
 
 std::vector<std::pair<NodeId, NodeId>> PartWriter::take_active_pairs(RunTime before) {
   state_->flush({});
-  const std::scoped_lock lock(state_->knowing);
+  const std::scoped_lock lock(state_->writing);
   auto& seconds = state_->active_pairs;
   std::set<std::pair<NodeId, NodeId>> pairs;
   for (auto second = seconds.begin(); second != seconds.end() && RunTime{second->first} < before;) {
-    std::erase_if(second->second, [&](const Pairs::value_type& sent) {
-      if (sent.second < before && pairs.size() < kMaxActivePairs) pairs.insert(sent.first);
-      return sent.second < before;
-    });
-    second = second->second.empty() ? seconds.erase(second) : std::next(second);
+    Pairs later;
+    for (const auto& [pair, sent] : second->second.sorted()) {
+      if (sent >= before) later.at(pair, sent);
+      if (sent < before && pairs.size() < kMaxActivePairs) pairs.insert(pair);
+    }
+    second->second = std::move(later);
+    second = second->second.size() == 0 ? seconds.erase(second) : std::next(second);
   }
   return {pairs.begin(), pairs.end()};
 }

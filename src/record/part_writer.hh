@@ -6,26 +6,29 @@
 #include <utility>
 #include <vector>
 
-#include "base/cores.hh"
 #include "record/host_facts.hh"
 #include "record/recorder.hh"
+#include "record/sheet.hh"
 
 namespace skein {
 
 struct PartOptions {
   HostId host{};
   // Gets the part's next bytes, whole blocks at a time, in order and never from two threads at once. Their
-  // concatenation is the part, and any prefix of it is readable. While it blocks, records wait in the queue,
+  // concatenation is the part, and any prefix of it is readable. While it blocks, records wait in memory,
   // and once that is full their writers do. If it throws, it is not called again, and close() rethrows.
   std::function<void(std::string_view bytes)> sink;
-  // Sees each record before the sink does, never from two threads at once.
+  // Sees each record but entries, endings and hops, before the sink does, and never from two threads at once.
   std::function<void(const Record&)> observe = [](const Record&) {};
+  // If set, makes the tallies that see every ending. Any thread may call it.
+  std::function<std::unique_ptr<EndingTally>()> make_tally;
   Nanos interval = std::chrono::milliseconds{5};
-  size_t queue_bytes = size_t{32} << 20;  // About 300,000 real packets' records.
-  Cores cores;                            // For the writer's thread. Empty leaves it unpinned.
+  // For about 800,000 real packets' entries and endings, and as much again for captures and the rest.
+  size_t queue_bytes = size_t{32} << 20;
 };
 
-// Writes one host's part of a result. Any thread may call it.
+// Writes one host's part of a result. Any thread may call it. Entries, endings and hops are packed and summed
+// by the threads that write them (lanes.hh). The rest go through one queue, in order.
 class PartWriter final : public Recorder {
  public:
   explicit PartWriter(PartOptions options);

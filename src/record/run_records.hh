@@ -223,16 +223,22 @@ struct LostRecords {
   uint64_t count = 0;
 };
 
+// Between one that opens and one that closes, entries are in no order. Everywhere else, a part that has an
+// entry has all that came before it.
+struct EntryRound {
+  bool is_open = false;
+};
+
 // The last record of a whole part. The last Checkpoint before it holds the host's final totals.
 struct PartEnd {
   RunTime time{};
 };
 
 // A record's position here is its tag on disk, so add new kinds only at the end.
-using Record =
-    std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
-                 AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage, FilePiece,
-                 LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits, Move, BucketSample,
-                 TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated, FileTime, FileMove, FileState>;
+using Record = std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
+                            AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage,
+                            FilePiece, LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits,
+                            Move, BucketSample, TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated,
+                            FileTime, FileMove, FileState, EntryRound>;
 
 }  // namespace skein

@@ -23,21 +23,45 @@ HostSecond second_totals(const Checkpoint& checkpoint) {
 
 }  // namespace
 
+class LiveFeed::Tally final : public EndingTally {
+ public:
+  explicit Tally(LiveFeed& feed) : feed_(feed) {}
+
+  void add(std::span<const Ending> packets) override {
+    flows_.add(packets);
+    drops_.add(packets);
+  }
+  size_t bytes() const override { return flows_.bytes(); }
+  void hand_in() override {
+    if (flows_.size() == 0) return;
+    feed_.add(flows_, drops_);
+    flows_.clear();
+    drops_.clear();
+  }
+
+ private:
+  LiveFeed& feed_;
+  Flows flows_{kLiveInterval};
+  RealDrops drops_;
+};
+
 std::string machine_id() { return read_file("/proc/sys/kernel/random/boot_id"); }
 
 void LiveFeed::observe(const Record& record) {
   const std::lock_guard lock(mutex_);
   if (const auto* header = std::get_if<RunHeader>(&record)) routers_ = header->satellites + header->gateways;
-  if (const auto* packet = std::get_if<Ending>(&record)) add(*packet);
   if (const auto* handover = std::get_if<Handover>(&record)) handovers_.add(*handover);
   if (const auto* notice = std::get_if<Notice>(&record); notice != nullptr && !notice->false_alarm)
     notices_.add(*notice);
   if (const auto* checkpoint = std::get_if<Checkpoint>(&record)) seconds_.add(second_totals(*checkpoint));
 }
 
-void LiveFeed::add(const Ending& packet) {
-  open_flows_.add(packet);
-  real_drops_.add(packet);
+std::unique_ptr<EndingTally> LiveFeed::make_tally() { return std::make_unique<Tally>(*this); }
+
+void LiveFeed::add(const Flows& flows, const RealDrops& drops) {
+  const std::lock_guard lock(mutex_);
+  open_flows_.add(flows);
+  real_drops_.add(drops);
   if (open_flows_.size() >= kMaxOpenRows) close_flows();
 }
 

@@ -3,10 +3,12 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <utility>
 
 #include "cluster/protocol/live.hh"
+#include "record/sheet.hh"
 #include "results/merge/real_drops.hh"
 
 namespace skein {
@@ -40,14 +42,17 @@ class LiveFeed {
     std::function<std::vector<NodeId>()> endpoints_down;
   };
 
-  // Takes every record of the host's part.
+  // For PartOptions. Between them they take every record of the host's part.
   void observe(const Record& record);
+  std::unique_ptr<EndingTally> make_tally();
   // Call it often. It uses the probes at a fixed pace however many read, and not at all if none does.
   void sample(RunTime now, const Probes& probes);
   Live read(LiveBookmark bookmark);
 
  private:
-  void add(const Ending& packet);
+  class Tally;
+
+  void add(const Flows& flows, const RealDrops& drops);
   void close_flows();
 
   std::mutex mutex_;

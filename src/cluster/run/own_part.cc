@@ -29,7 +29,8 @@ OwnPart::OwnPart(const RunPlan& plan, HostId host, Archive& archive, Peers& peer
       spool_limits_(limits_of_spool(!mirror_holders_.empty(), plan.offline)),
       writer_({.host = host,
                .sink = [this](std::string_view bytes) { sink(bytes); },
-               .observe = [this](const Record& record) { live_.observe(record); }}) {}
+               .observe = [this](const Record& record) { live_.observe(record); },
+               .make_tally = [this] { return live_.make_tally(); }}) {}
 
 // Not made at once: only a host that has joined the others can make them hear of its failure.
 std::filesystem::path OwnPart::app_folder() {

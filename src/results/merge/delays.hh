@@ -1,11 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <string>
 #include <string_view>
-#include <utility>
+#include <tuple>
 
+#include "base/tally_map.hh"
 #include "record/records.hh"
 #include "results/verdict/names.hh"
 
@@ -18,10 +18,11 @@ class Delays {
 
   void add(const Ending& packet);
   void add(const Delays& more);
+  void clear() { counts_.clear(); }
   std::string rows(const Cells& cells) const;
 
  private:
-  std::map<std::pair<NodeId, NodeId>, std::map<uint64_t, uint64_t>> counts_;  // By each bin's upper end.
+  TallyMap<std::tuple<NodeId, NodeId, uint64_t>, uint64_t> counts_;  // By pair, and bin's upper end.
 };
 
 }  // namespace skein

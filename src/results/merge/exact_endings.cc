@@ -38,14 +38,14 @@ ExactEndings::ExactEndings(RunTime exact_until, const Part* proof, KeyRange wind
   });
 }
 
-std::optional<Ending> ExactEndings::of(const Ending& packet) const {
+const Ending* ExactEndings::of(const Ending& packet) const {
   // A lost host's totals may not have counted it yet.
-  if (packet.slip > Nanos{0} && !has_proof_) return std::nullopt;
+  if (packet.slip > Nanos{0} && !has_proof_) return nullptr;
   const auto found = differing_.find(packet.entry.id);
   const Ending& exact = found == differing_.end() ? packet : found->second;
   if (packet.detail == Detail::kUnconfirmed || std::max(packet.due, exact.due) >= known_until_)
-    return std::nullopt;
-  return exact;
+    return nullptr;
+  return &exact;
 }
 
 }  // namespace skein

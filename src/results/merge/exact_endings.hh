@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <unordered_map>
 
 #include "results/merge/part.hh"
@@ -18,8 +17,8 @@ class ExactEndings {
   // no longer judged.
   ExactEndings(RunTime exact_until, const Part* proof, KeyRange window);
 
-  // Only its fate, detail and due time may differ from the packet's own.
-  std::optional<Ending> of(const Ending& packet) const;
+  // Null if it is not known. Only its fate, detail and due time may differ from the packet's own.
+  const Ending* of(const Ending& packet) const;
 
  private:
   bool has_proof_;

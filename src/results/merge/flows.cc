@@ -38,33 +38,42 @@ void Flows::add(const Ending& packet) {
   const Entry& entry = packet.entry;
   latest_ = entry.sent.time_since_epoch() / interval_;
   if (packet.detail == Detail::kTtl && flows_lack_expired(part_format_)) return;
-  FlowSums& sums = sums_[{latest_, entry.from, entry.to}];
+  FlowSums& sums = sums_.at({latest_, entry.from, entry.to});
   sums.fates.add(packet.fate);
   if (packet.detail == Detail::kHandover) ++sums.handover;
   if (packet.detail == Detail::kNoRoute) ++sums.no_route;
   if (packet.detail == Detail::kLoss) ++sums.loss;
   if (packet.detail == Detail::kTtl) ++sums.expired;
   if (packet.fate != Fate::kDelivered) return;
-  const int64_t arrival = std::max(latest_, packet.released.time_since_epoch() / interval_);
-  sums_[{arrival, entry.from, entry.to}].arrived_bytes += entry.bytes;
   sums.propagation += packet.propagation;
   sums.wait += packet.wait;
   sums.jitter += packet.jitter;
   sums.error += packet.lateness();
   sums.max_delay = std::max(sums.max_delay, packet.released - entry.sent + entry.lag);
+  const int64_t arrival = std::max(latest_, packet.released.time_since_epoch() / interval_);
+  (arrival == latest_ ? sums : sums_.at({arrival, entry.from, entry.to})).arrived_bytes += entry.bytes;
+}
+
+void Flows::add(std::span<const Ending> packets) {
+  for (const Ending& packet : packets) add(packet);
 }
 
 void Flows::add(const Flows& later) {
   latest_ = std::max(latest_, later.latest_);
-  for (const auto& [key, more] : later.sums_) sums_[key] += more;
+  for (const auto& [key, more] : later.sums_) sums_.at(key) += more;
 }
 
 std::vector<FlowRow> Flows::take(bool all) {
   std::vector<FlowRow> rows;
-  while (!sums_.empty() && (all || std::get<0>(sums_.begin()->first) < latest_)) {
-    const auto [number, from, to] = sums_.begin()->first;
-    rows.push_back({RunTime{number * interval_}, from, to, sums_.begin()->second});
-    sums_.erase(sums_.begin());
+  const auto sorted = sums_.sorted();
+  sums_.clear();
+  for (const auto& [key, sums] : sorted) {
+    const auto [number, from, to] = key;
+    if (all || number < latest_) {
+      rows.push_back({RunTime{number * interval_}, from, to, sums});
+    } else {
+      sums_.at(key, sums);
+    }
   }
   return rows;
 }

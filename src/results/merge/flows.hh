@@ -1,11 +1,12 @@
 #pragma once
 
-#include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <tuple>
 #include <vector>
 
+#include "base/tally_map.hh"
 #include "record/run_records.hh"
 #include "results/verdict/names.hh"
 
@@ -48,8 +49,14 @@ class Flows {
       : interval_(interval), part_format_(part_format) {}
 
   void add(const Ending& packet);
+  void add(std::span<const Ending> packets);
   void add(const Flows& later);
   size_t size() const { return sums_.size(); }
+  size_t bytes() const { return sums_.bytes(); }
+  void clear() {
+    sums_.clear();
+    latest_ = INT64_MIN;
+  }
   // Each removes the intervals that are over, or all, and returns their rows.
   std::vector<FlowRow> take(bool all);
   std::string take_rows(const Cells& cells, bool all);
@@ -58,7 +65,7 @@ class Flows {
   Nanos interval_;
   uint32_t part_format_;
   int64_t latest_ = INT64_MIN;  // The interval in which the last packet was sent.
-  std::map<std::tuple<int64_t, NodeId, NodeId>, FlowSums> sums_;
+  TallyMap<std::tuple<int64_t, NodeId, NodeId>, FlowSums> sums_;
 };
 
 }  // namespace skein

@@ -1,11 +1,14 @@
 #include "results/merge/packets.hh"
 
+#include <mutex>
+
 #include "base/csv_writer.hh"
 #include "results/merge/delays.hh"
 #include "results/merge/error_histogram.hh"
 #include "results/merge/exact_endings.hh"
 #include "results/merge/flows.hh"
 #include "results/merge/output_file.hh"
+#include "results/merge/packet_join.hh"
 #include "results/merge/windows.hh"
 
 namespace skein {
@@ -17,31 +20,50 @@ constexpr std::string_view kHeading =
     "propagation_ns,wait_ns,jitter_ns,bucket,bucket_to,ttl,lag_ns,slip_ns,fragment,ecn,joined,"
     "off_ns,exact_fate,drop_rule,dscp,delivered_dscp,delivered_ecn\n";
 
-// One record of a packet. An Entry is treated as an unconfirmed Ending, and sorts after the packet's real
-// Endings.
-struct Sighting {
-  static constexpr uint8_t kEntryRank = 255;
-
-  RunTime sent;
-  PacketId id;
-  uint8_t rank;    // Of two endings, the one that says more comes first: see Fate's order.
-  uint32_t index;  // Among the window's records.
-
-  bool operator<(const Sighting& other) const {
-    return std::tie(sent, id, rank, index) < std::tie(other.sent, other.id, other.rank, other.index);
-  }
-};
-
+// What one window adds up to. Its memory serves for a later one, since fresh pages cost as much as the work.
 struct Window {
-  PacketTally tally;
-  std::vector<Nanos> errors;
+  void start(const PacketTally& none) {
+    tally = none;
+    pairs.clear();
+    errors.clear();
+    flows.clear();
+    delays.clear();
+    rows.clear();
+  }
+
   Flows flows;
+  PacketJoin packets;
+  PacketTally tally;  // Without its pairs.
+  TallyMap<NodePair, LateShare> pairs;
+  std::vector<Nanos> errors;
   Delays delays;
   std::string rows;
 };
 
+class SpareWindows {
+ public:
+  explicit SpareWindows(Flows no_flows) : no_flows_(std::move(no_flows)) {}
+
+  Window take() {
+    const std::scoped_lock lock(mutex_);
+    if (spare_.empty()) return {.flows = no_flows_};
+    Window window = std::move(spare_.back());
+    spare_.pop_back();
+    return window;
+  }
+  void give(Window window) {
+    const std::scoped_lock lock(mutex_);
+    spare_.push_back(std::move(window));
+  }
+
+ private:
+  const Flows no_flows_;
+  std::mutex mutex_;
+  std::vector<Window> spare_;
+};
+
 void append_packet(std::string& rows, const RunHeader& header, const Cells& cells, const Ending& packet,
-                   const std::optional<Ending>& exact) {
+                   const Ending* exact) {
   const bool has_other_fate = exact && !has_same_fate(packet, *exact);
   const Entry& entry = packet.entry;
   const bool known = packet.detail != Detail::kUnconfirmed;
@@ -64,15 +86,14 @@ void append_packet(std::string& rows, const RunHeader& header, const Cells& cell
 }
 
 // Once a packet's error is known, it no longer matters whether the packet slipped.
-bool is_late(const Ending& packet, const std::optional<Ending>& exact) {
+bool is_late(const Ending& packet, const Ending* exact) {
   if (!exact) return packet.is_late();
   const Nanos off = packet.due - exact->due;
   return !has_same_fate(packet, *exact) ||
          std::max({packet.lateness(), std::chrono::abs(off), off + packet.lateness()}) > kLateAfter;
 }
 
-void count(Window& window, const RunHeader& header, const Ending& packet,
-           const std::optional<Ending>& exact) {
+void count(Window& window, const RunHeader& header, const Ending& packet, const Ending* exact) {
   PacketTally& tally = window.tally;
   tally.fates.add(packet.fate);
   tally.notes.add(packet);
@@ -86,39 +107,13 @@ void count(Window& window, const RunHeader& header, const Ending& packet,
   if (tally.proof && exact) tally.proof->add(header, packet, *exact);
   if (packet.slip > Nanos{0}) ++tally.slipped;
   if (is_endpoint(header, packet.entry.from) && is_endpoint(header, packet.entry.to))
-    tally.pairs[{packet.entry.from, packet.entry.to}].add(packet, late);
+    window.pairs.at({packet.entry.from, packet.entry.to}).add(packet, late);
   if (packet.fate != Fate::kDelivered) {
     if (late) ++tally.late_drops;
     return;
   }
   window.errors.push_back(packet.lateness());
   if (packet.released < packet.due) ++tally.early;
-}
-
-// Calls `take` once for each packet sent in `keys`, in order, with the best that is known of it.
-template <typename Take>
-void join(std::span<const Part> parts, KeyRange keys, PacketTally& tally, const Take& take) {
-  std::vector<Ending> records;
-  std::vector<Sighting> sightings;
-  read_window(parts, kPacketKinds, keys, [&](HostId /*host*/, const Record& record) {
-    const auto* entry = std::get_if<Entry>(&record);
-    const auto index = static_cast<uint32_t>(records.size());
-    const Ending& added = records.emplace_back(
-        entry != nullptr ? Ending{*entry, Fate::kHostLost, Detail::kUnconfirmed} : std::get<Ending>(record));
-    sightings.push_back({added.entry.sent, added.entry.id,
-                         entry != nullptr ? Sighting::kEntryRank : index_of(added.fate), index});
-  });
-  std::sort(sightings.begin(), sightings.end());
-
-  for (auto next = sightings.begin(); next != sightings.end();) {
-    const Sighting best = *next;
-    uint64_t entries = 0, endings = 0;
-    for (; next != sightings.end() && next->id == best.id; ++next)
-      ++(next->rank == Sighting::kEntryRank ? entries : endings);
-    if (entries == 0) ++tally.unentered;
-    if (entries > 1 || endings > 1) ++tally.repeats;
-    take(records[best.index]);
-  }
 }
 
 void add(PacketTally& sum, const PacketTally& later) {
@@ -129,7 +124,6 @@ void add(PacketTally& sum, const PacketTally& later) {
                      &PacketTally::repeats, &PacketTally::unpunctual})
     sum.*count += later.*count;
   if (sum.proof) *sum.proof += later.proof.value();
-  for (const auto& [ends, share] : later.pairs) sum.pairs[ends] += share;
   for (size_t endpoint = 0; endpoint < sum.last_packet.size(); ++endpoint)
     if (later.last_packet[endpoint]) sum.last_packet[endpoint] = later.last_packet[endpoint];
 }
@@ -181,11 +175,13 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
   const RunTime known_until = exact_until(header, parts);
   PacketTally none{.last_packet = std::vector<std::optional<PacketId>>(header.endpoints)};
   if (proof != nullptr) none.proof.emplace();
+  SpareWindows spares(Flows(interval, header.format));
   const auto merge_window = [&](KeyRange keys) {
-    Window window{.tally = none, .flows = Flows(interval, header.format)};
+    Window window = spares.take();
+    window.start(none);
     const ExactEndings exact_endings(known_until, proof, keys);
-    join(parts, keys, window.tally, [&](const Ending& packet) {
-      const std::optional<Ending> exact = exact_endings.of(packet);
+    window.packets.join(parts, keys, window.tally, [&](const Ending& packet) {
+      const Ending* const exact = exact_endings.of(packet);
       count(window, header, packet, exact);
       if (folder == nullptr) return;
       if (selection.has(packet.entry.id)) append_packet(window.rows, header, cells, packet, exact);
@@ -200,13 +196,15 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
   ErrorHistogram errors;
   std::optional<PacketFiles> files;
   if (folder != nullptr) files.emplace(*folder, cells, Flows(interval, header.format));
-  in_order(cut_windows(parts, kPacketKinds), merge_window, [&](const Window& window) {
+  in_order(cut_windows(parts, kPacketKinds), merge_window, [&](Window window) {
     add(tally, window.tally);
+    for (const auto& [ends, share] : window.pairs) tally.pairs[ends] += share;
     for (const Nanos error : window.errors) {
       errors.add(error);
       tally.worst_error = std::max(tally.worst_error, error);
     }
     if (files) files->add(window);
+    spares.give(std::move(window));
   });
   if (files) files->finish();
   tally.error_p99 = errors.percentile(99);

@@ -3,11 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <map>
 
 #include "record/overloaded.hh"
 #include "results/merge/in_order.hh"
-#include "results/verdict/names.hh"
+#include "results/merge/packet_index.hh"
 
 namespace skein {
 namespace {
@@ -45,11 +46,6 @@ void add_second(Part& part, const Checkpoint& next) {
     part.seconds.back().*count += after.*count - before.*count;
 }
 
-void note_fault(Part& part, const Ending& packet) {
-  if (packet.fate == Fate::kHostLost || packet.detail == Detail::kEmulator)
-    part.first_fault = std::min(part.first_fault, packet.entry.sent);
-}
-
 void note_fault(Part& part, const Checkpoint& next) {
   if (next.totals.emulator_drops > 0) part.first_fault = std::min(part.first_fault, part.facts.latest.time);
 }
@@ -70,15 +66,6 @@ void absorb(Part& part, Segment& segment, const Record& record) {
                           // Format 1 had no choice: its hosts waited for each other only offline.
                           if (part.format == 1 && !header.offline) part.header->sync = Sync::kLoose;
                           part.last_entry.resize(header.endpoints);
-                        },
-                        [&](const Entry& entry) {
-                          if (part.header && is_endpoint(*part.header, entry.from))
-                            part.last_entry[endpoint_index(*part.header, entry.from)] = entry.sent;
-                        },
-                        // In format 1 the engine counted some of them, and the rest stay uncounted.
-                        [&](const Ending& packet) {
-                          if (part.format > 1) part.real_drops.add(packet);
-                          note_fault(part, packet);
                         },
                         [&](const Checkpoint& checkpoint) {
                           add_second(part, checkpoint);
@@ -107,9 +94,9 @@ void complete_facts(HostFacts& facts, const Part& addition) {
 
 std::optional<int64_t> sort_key(const Record& record) {
   using Key = std::optional<int64_t>;
-  return std::visit(Overloaded{[](const Entry& entry) -> Key { return to_ns(entry.sent); },
-                               [](const Ending& ending) -> Key { return to_ns(ending.entry.sent); },
-                               [](const Hop& hop) -> Key { return to_ns(hop.arrived); },
+  return std::visit(Overloaded{[](const Entry& entry) -> Key { return sort_key(entry); },
+                               [](const Ending& ending) -> Key { return sort_key(ending); },
+                               [](const Hop& hop) -> Key { return sort_key(hop); },
                                [](const BucketSample& bucket) -> Key { return to_ns(bucket.time); },
                                [](const Handover& handover) -> Key { return to_ns(handover.time); },
                                [](const Notice& notice) -> Key { return to_ns(notice.due); },
@@ -129,16 +116,27 @@ KeyRange Segment::keys(Kinds kinds) const {
   return range;
 }
 
-Part::Part(const std::filesystem::path& path) : file(path) {
-  BlockDecoder decoder;
-  for (;;) {
-    Segment segment{.extent = {intact_bytes, intact_bytes + kSegmentBytes}};
-    segment.extent.end = file.read(segment.extent, decoder, kAllKinds,
+Kinds Segment::kinds_in(KeyRange window, Kinds kinds) const {
+  Kinds found = 0;
+  for (Kinds rest = kinds; rest != 0; rest &= rest - 1) {
+    const int tag = std::countr_zero(rest);
+    if (keys_by_tag.at(tag).meets(window)) found |= Kinds{1} << tag;
+  }
+  return found;
+}
+
+Part::Part(const std::filesystem::path& path, uint64_t most_bytes) : file(path) {
+  for (BlockDecoder decoder;;) {
+    Segment segment{.extent = {intact_bytes, std::min(most_bytes, intact_bytes + kSegmentBytes)}};
+    segment.extent.end = file.read(segment.extent, decoder, ~kPerPacketKinds,
                                    [&](const Record& record) { absorb(*this, segment, record); });
-    if (segment.extent.end == intact_bytes) return;
+    if (segment.extent.end == intact_bytes) break;
     intact_bytes = segment.extent.end;
     segments.push_back(segment);
   }
+  if (!header && files_offset) return;
+  if (const uint64_t well_formed = index_packets(*this); well_formed < intact_bytes)
+    *this = Part(path, well_formed);
 }
 
 std::vector<Part> read_parts(std::span<const std::filesystem::path> paths, std::vector<Part>* file_parts) {

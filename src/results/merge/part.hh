@@ -14,6 +14,9 @@ namespace skein {
 // Where a record sorts in its table. Only the kinds that grow with the run have one. A packet's entry and its
 // ending share theirs.
 std::optional<int64_t> sort_key(const Record& record);
+inline int64_t sort_key(const Entry& entry) { return to_ns(entry.sent); }
+inline int64_t sort_key(const Ending& packet) { return to_ns(packet.entry.sent); }
+inline int64_t sort_key(const Hop& hop) { return to_ns(hop.arrived); }
 
 struct KeyRange {
   int64_t first = INT64_MAX, last = INT64_MIN;
@@ -30,6 +33,8 @@ struct Segment {
   std::array<KeyRange, kRecordKinds> keys_by_tag;
 
   KeyRange keys(Kinds kinds) const;
+  // Those of `kinds` that may have a key in `window`.
+  Kinds kinds_in(KeyRange window, Kinds kinds) const;
 };
 
 // What a host did in one second of run time.
@@ -48,7 +53,7 @@ struct SyntheticTotals {
 // A part is all that one host recorded during a run. This is what is intact of one: its small records, and an
 // index of the others.
 struct Part {
-  explicit Part(const std::filesystem::path& path);
+  explicit Part(const std::filesystem::path& path, uint64_t most_bytes = UINT64_MAX);
 
   PartFile file;
   uint64_t intact_bytes = 0;
@@ -61,7 +66,8 @@ struct Part {
   std::vector<SecondTotals> seconds;
   std::vector<SyntheticTotals> synthetic{{}};  // At the start, and at each checkpoint.
   std::vector<size_t> synthetic_at_loss;       // For each of facts.losses, the last of those before it.
-  std::vector<RunTime> last_entry;  // For each endpoint, when its last packet recorded here was sent.
+  // For each endpoint, when its last packet recorded here was sent. No earlier one is missing.
+  std::vector<RunTime> last_entry;
   // Before this, the host dropped no packet that the model would have carried.
   RunTime first_fault = kNever;
   std::vector<Segment> segments;

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <map>
+#include <span>
 #include <vector>
 
+#include "base/tally_map.hh"
 #include "record/records.hh"
 
 namespace skein {
@@ -12,15 +13,18 @@ namespace skein {
 class RealDrops {
  public:
   void add(const Ending& packet) {
-    if (packet.fate == Fate::kNoLink) ++nodes_[packet.node].no_link;
-    if (packet.bucket_to != kNoNode) ++nodes_[packet.node].queue_full;
+    if (packet.fate == Fate::kNoLink) ++nodes_.at({packet.node}).no_link;
+    if (packet.bucket_to != kNoNode) ++nodes_.at({packet.node}).queue_full;
   }
+  void add(std::span<const Ending> packets);
+  void add(const RealDrops& more);
+  void clear() { nodes_.clear(); }
 
   // The engine's totals with these added, in order of node. Nodes from `routers` on are left out.
   std::vector<NodeTotals> added_to(const std::vector<NodeTotals>& engine, uint32_t routers) const;
 
  private:
-  std::map<NodeId, NodeTotals> nodes_;
+  TallyMap<std::tuple<NodeId>, NodeTotals> nodes_;
 };
 
 }  // namespace skein

@@ -33,15 +33,17 @@ std::vector<KeyRange> cut_windows(std::span<const Part> parts, Kinds kinds) {
 }
 
 void read_window(std::span<const Part> parts, Kinds kinds, KeyRange window,
-                 const std::function<void(HostId, const Record&)>& visit) {
+                 const std::function<void(HostId, const Record&)>& visit, const BatchVisitor& visit_batch) {
   BlockDecoder decoder;
   for (const Part& part : parts) {
     const RecordVisitor sift = [&](const Record& record) {
       const std::optional<int64_t> key = sort_key(record);
       if (key && window.holds(*key)) visit(part.facts.host, record);
     };
-    for (const Segment& segment : part.segments)
-      if (segment.keys(kinds).meets(window)) part.file.read_again(segment.extent, decoder, kinds, sift);
+    for (const Segment& segment : part.segments) {
+      if (const Kinds found = segment.kinds_in(window, kinds); found != 0)
+        part.file.read_again(segment.extent, decoder, found, sift, visit_batch);
+    }
   }
 }
 

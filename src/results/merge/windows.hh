@@ -15,8 +15,10 @@ namespace skein {
 std::vector<KeyRange> cut_windows(std::span<const Part> parts, Kinds kinds);
 
 // Visits the records of these kinds whose keys are in `window`, part by part and in the order written.
+// If there is a `visit_batch`, it gets batches whole, with any other keys that they hold.
 void read_window(std::span<const Part> parts, Kinds kinds, KeyRange window,
-                 const std::function<void(HostId, const Record&)>& visit);
+                 const std::function<void(HostId, const Record&)>& visit,
+                 const BatchVisitor& visit_batch = {});
 
 template <typename Kind>
 struct Written {

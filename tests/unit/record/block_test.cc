@@ -54,7 +54,8 @@ std::vector<Record> one_of_each_kind() {
       FileState{"f", 6, FileState::Copy::kNoRoom},
       FileOutdated{"c", 3},
       FileTime{"d", 4},
-      FileMove{"e", 5, true}};
+      FileMove{"e", 5, true},
+      EntryRound{true}};
 }
 
 std::string plain_bytes(const std::vector<Record>& records) {

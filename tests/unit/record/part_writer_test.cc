@@ -4,6 +4,8 @@
 
 #include <future>
 #include <map>
+#include <mutex>
+#include <random>
 #include <thread>
 
 #include "base/files.hh"
@@ -59,6 +61,81 @@ TEST(PartWriter, KeepsEachThreadsRecordsInOrder) {
   EXPECT_TRUE(std::holds_alternative<PartEnd>(collector.records.back()));
 }
 
+struct CountingTally final : EndingTally {
+  explicit CountingTally(uint64_t& sum) : total(sum) {}
+  void add(std::span<const Ending> packets) override { count += packets.size(); }
+  size_t bytes() const override { return 0; }
+  void hand_in() override { total += std::exchange(count, 0); }
+
+  uint64_t& total;
+  uint64_t count = 0;
+};
+
+TEST(PartWriter, KeepsAndCountsEveryThreadsPacketsOnce) {
+  constexpr uint64_t kThreads = 4, kEach = 5001;
+  Collector collector;
+  uint64_t counted = 0;
+  PartWriter writer({.sink = std::ref(collector),
+                     .make_tally = [&] { return std::make_unique<CountingTally>(counted); },
+                     .interval = Nanos{50'000},
+                     .queue_bytes = 4096});
+  const auto write_share = [&](uint64_t share) {
+    for (uint64_t number = share * kEach; number < (share + 1) * kEach; ++number) {
+      const Entry entry{.id = PacketId{number}, .from = static_cast<NodeId>(share), .to = NodeId{9}};
+      writer.write(entry);
+      writer.write(Hop{.id = entry.id, .arrived = run_time(static_cast<int64_t>(number))});
+      writer.write(Ending{entry});
+    }
+  };
+  // The second set of threads may inherit the first's lanes.
+  for (uint64_t share = 0; share < 2 * kThreads;) {
+    std::vector<std::jthread> threads(kThreads);
+    for (std::jthread& thread : threads) thread = std::jthread(write_share, share++);
+  }
+  EXPECT_EQ(writer.last_hop(), run_time(2 * kThreads * kEach - 1));
+  EXPECT_EQ(writer.take_active_pairs(run_time(1)).size(), 2 * kThreads);
+  writer.close(run_time(1));
+
+  std::vector<std::string> seen(2 * kThreads * kEach);
+  for (const Record& record : collector.records) {
+    if (const auto* entry = std::get_if<Entry>(&record)) seen[index_of(entry->id)] += 'e';
+    if (const auto* packet = std::get_if<Ending>(&record)) seen[index_of(packet->entry.id)] += 'x';
+    if (const auto* hop = std::get_if<Hop>(&record)) seen[index_of(hop->id)] += 'h';
+  }
+  for (const std::string& kinds : seen) ASSERT_TRUE(kinds == "exh" || kinds == "ehx") << kinds;
+  EXPECT_EQ(counted, seen.size());
+}
+
+// What a lost host's `unrecorded_after_ns` rests on. Threads take turns at one endpoint.
+TEST(PartWriter, NoEntryIsMissingWhenARoundCloses) {
+  constexpr uint64_t kEntries = 200'000;
+  Collector collector;
+  PartWriter writer({.sink = std::ref(collector), .interval = Nanos{10'000}});
+  std::mutex turn;
+  uint64_t last = 0;
+  const auto take_turns = [&] {
+    for (std::unique_lock lock(turn); last < kEntries; lock.lock()) {
+      writer.write(Entry{.id = PacketId{++last}});
+      lock.unlock();
+    }
+  };
+  { const std::jthread first(take_turns), second(take_turns), third(take_turns); }
+  writer.close(run_time(1));
+
+  uint64_t count = 0, greatest = 0;
+  bool is_open = false;
+  for (const Record& record : collector.records) {
+    if (const auto* round = std::get_if<EntryRound>(&record)) is_open = round->is_open;
+    if (const auto* entry = std::get_if<Entry>(&record)) {
+      ++count;
+      greatest = std::max(greatest, index_of(entry->id));
+    }
+    ASSERT_TRUE(is_open || count == greatest);
+  }
+  EXPECT_EQ(count, kEntries);
+  EXPECT_FALSE(is_open);
+}
+
 TEST(PartWriter, LosesNothingToASinkThatIsOnlySlow) {
   Collector collector;
   const auto sink = [&](std::string_view block) {
@@ -95,6 +172,32 @@ TEST(PartWriter, WaitsForAStuckSink) {
   EXPECT_EQ(collector.all<Entry>().size(), 10'000U);
 }
 
+TEST(PartWriter, KeepsNobodyWaitingForAStuckSinkWhileThereIsRoom) {
+  constexpr size_t kPackets = 300'000;
+  std::promise<void> unstick;
+  const std::future<void> unstuck = unstick.get_future();
+  BlockDecoder decoder;
+  size_t offset = 0, records = 0;
+  PartWriter writer({.sink = [&](std::string_view block) {
+    unstuck.wait();
+    decoder.decode(block, offset, kKinds<Entry, Ending>, [&](const Record&) { ++records; });
+    offset += block.size();
+  }});
+  auto writing = std::async(std::launch::async, [&] {
+    std::mt19937_64 random(1);
+    for (size_t number = 0; number < kPackets; ++number) {
+      const Entry entry{.id = PacketId{random()}, .lag = Nanos{random()}};
+      writer.write(entry);
+      writer.write(Ending{.entry = entry, .wait = Nanos{random()}});
+    }
+  });
+  EXPECT_EQ(writing.wait_for(std::chrono::seconds{60}), std::future_status::ready);
+  unstick.set_value();
+  writing.get();
+  writer.close(run_time(1));
+  EXPECT_EQ(records, 2 * kPackets);
+}
+
 TEST(PartWriter, KeepsNobodyWaitingOnceItIsClosed) {
   Collector collector;
   PartWriter writer({.sink = std::ref(collector), .queue_bytes = 4096});
@@ -109,7 +212,9 @@ TEST(PartWriter, AppendReturnsOnceTheSinkHasEverything) {
   writer.write(Entry{.from = NodeId{1}, .to = NodeId{2}});
   writer.append(PeerLoss{.peer = HostId{1}});
 
-  ASSERT_EQ(collector.records.size(), 3U);
+  ASSERT_EQ(collector.records.size(), 3 + collector.all<EntryRound>().size());
+  EXPECT_EQ(collector.all<Entry>().size(), 1U);
+  EXPECT_TRUE(std::holds_alternative<PeerLoss>(collector.records.back()));
   EXPECT_EQ(std::get<PartStart>(collector.records[0]).host, HostId{2});
   EXPECT_EQ(writer.facts().losses.size(), 1U);
   EXPECT_TRUE(writer.take_active_pairs(RunTime{std::chrono::seconds{0}}).empty());

@@ -165,6 +165,20 @@ TEST(Merge, JoinsAcrossWindows) {
   EXPECT_EQ(to_json(merge_summary(run.sources())), to_json(summary));
 }
 
+// The rest of a round may hold earlier entries, from other threads.
+TEST(Merge, ARoundThatBreaksOffDoesNotSayHowFarEntriesAreWhole) {
+  FakeRun run(1);
+  for (const int time_ms : {5, 9}) {
+    run.hosts[0].add(EntryRound{.is_open = true});
+    run.enter(0, 0, at_ms(time_ms));
+    run.enter(0, 0, at_ms(time_ms - 1));
+    if (time_ms == 5) run.hosts[0].add(EntryRound{.is_open = false});
+    run.hosts[0].seal();
+  }
+  EXPECT_THAT(read_parts(run.sources().parts)[0].last_entry, ElementsAre(at_ms(5)));
+  EXPECT_EQ(run.merge().totals.real.offered, 4U);
+}
+
 TEST(Merge, BytesDependOnNeitherOrderNorShorterCopies) {
   FakeRun run(2);
   run.deliver(run.enter(0, 1, at_ms(5)));

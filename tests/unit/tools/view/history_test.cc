@@ -28,12 +28,18 @@ Ending packet(Nanos sent, Fate fate = Fate::kDelivered, NodeId to = kTo) {
           .propagation = 30ms};
 }
 
+void end(LiveFeed& feed, const Ending& packet) {
+  const std::unique_ptr<EndingTally> tally = feed.make_tally();
+  tally->add({&packet, 1});
+  tally->hand_in();
+}
+
 TEST(LiveFeed, EachReaderGetsEachPacketOnce) {
   LiveFeed feed;
   std::array<LiveBookmark, 2> bookmarks;
   std::array<uint64_t, 2> counted{};
   for (size_t number = 0; number < 30; ++number) {
-    feed.observe(packet(static_cast<int>(number) * 7ms));
+    end(feed, packet(static_cast<int>(number) * 7ms));
     const size_t reader = number % 3 == 0 ? 0 : 1;
     const Live live = feed.read(bookmarks[reader]);
     bookmarks[reader] = live.bookmark;
@@ -59,7 +65,7 @@ TEST(LiveFeed, SamplesAtOnePaceForAnyNumberOfReadersAndNotForNone) {
 
 TEST(LiveFeed, ALateReaderGetsOnlyTheRecentPast) {
   LiveFeed feed;
-  for (int interval = 0; interval < 100'000; ++interval) feed.observe(packet(interval * kLiveInterval));
+  for (int interval = 0; interval < 100'000; ++interval) end(feed, packet(interval * kLiveInterval));
   const Live live = feed.read({});
   EXPECT_LT(live.flows.size(), 40'000);
   EXPECT_EQ(live.flows.back().time, RunTime{99'999 * kLiveInterval});
@@ -67,7 +73,7 @@ TEST(LiveFeed, ALateReaderGetsOnlyTheRecentPast) {
 
 Live flows_of(const std::vector<Ending>& packets) {
   LiveFeed feed;
-  for (const Ending& each : packets) feed.observe(each);
+  for (const Ending& each : packets) end(feed, each);
   return feed.read({});
 }
 
