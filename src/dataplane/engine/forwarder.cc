@@ -55,6 +55,19 @@ void Forwarder::send_leavers(RunTime window_start) {
       my_.cells != nullptr ? my_.cells->send_down(going_down, my_.cursor, *slot_, window_start) : going_down,
       *epoch_, window_start);
   for (Batch<TimedPacket>& list : leavers_.by_exit) list.clear();
+  if (leavers_.refused.size() != 0) drop_refused();
+}
+
+void Forwarder::drop_refused() {
+  constexpr size_t kAhead = 16;
+  const std::span<TimedPacket> refused = leavers_.refused;
+  for (size_t at = 0; at < refused.size() + kAhead; ++at) {
+    if (at < refused.size()) __builtin_prefetch(&my_.pools.buffers[refused[at].packet.buffer()]);
+    if (at < kAhead) continue;
+    TimedPacket& one = refused[at - kAhead];
+    my_.fates.drop(std::move(one.packet), one.time, Fate::kQueueFull, Detail::kNone);
+  }
+  leavers_.refused.clear();
 }
 
 void Forwarder::drop(Packet packet, RunTime time, Fate fate, Detail detail) {

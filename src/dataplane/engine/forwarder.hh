@@ -43,6 +43,7 @@ class Forwarder final : CarefulHops {
 
  private:
   void send_leavers(RunTime window_start);
+  void drop_refused();
 
   void drop(Packet packet, RunTime time, Fate fate, Detail detail);
   std::optional<RunTime> careful_hop(Packet& packet, RunTime reached) override;

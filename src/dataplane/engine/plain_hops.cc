@@ -175,7 +175,18 @@ HWY_INLINE bool hop_together(Loop& loop, const Addresses& block, size_t place, h
   return true;
 }
 
-// The same for one packet. A vector with one lane would take twice as long.
+// A hot satellite can drop more packets than a whole slab forwards in the same time, and every slab and host
+// waits for that one. So drops are listed too, and their buffers are fetched together.
+HWY_NOINLINE void refuse(Loop& loop, size_t place) {
+  Packet& packet = loop.due[place];
+  TimedPacket& refused = loop.leavers.refused.append();
+  refused.time = loop.window_start + Nanos{packet.course.offset_ns()};
+  refused.packet = std::move(packet);
+  loop.times[place] = 0;
+  loop.far_ends[place] = std::bit_cast<int64_t>(FarEnd{Exit::kEnded});
+}
+
+// As hop_together(), for one packet, which it may also drop. A vector with one lane would take twice as long.
 HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
   RouterState& router = *at_address<RouterState>(block.router[place]);
   LinkState& link = *at_address<LinkState>(block.link[place]);
@@ -189,13 +200,26 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
   const TickTime enters = std::max(reached, router_busy);
   const TickTime now_busy = std::max(link_busy, enters - link.burst) + Ticks{terms.on_link[place]};
   const TickTime passed = std::max(enters, now_busy);
-  if (!loop.due[place].course.is_plain() || router.needs_care() ||
-      loop.satellite.is_full(router.busy_until, reached) || link_busy - enters > link.longest_wait ||
-      passed > TickTime{Ticks{terms.until[place]}})
-    return false;
+  const TickTime until{Ticks{terms.until[place]}};
+  if (!loop.due[place].course.is_plain() || router.needs_care()) return false;
+  // Whether RateSchedule::overflows() must agree with Limiter::is_full(). It counts a long queue in bytes.
+  const auto is_sure = [=](Ticks queue, TickTime busy) {
+    return queue <= kLongestQueueWait / 2 && busy <= until;
+  };
+  if (loop.satellite.is_full(router.busy_until, reached)) [[unlikely]] {
+    if (!is_sure(loop.satellite.queue, router.busy_until)) return false;
+    refuse(loop, place);
+    return true;
+  }
+  const bool is_link_full = link_busy - enters > link.longest_wait;
+  if (is_link_full ? !is_sure(link.longest_wait, link_busy) : passed > until) return false;
 
   router.busy_until = router_busy;
   router.counts += static_cast<uint64_t>(terms.counts[place]);
+  if (is_link_full) [[unlikely]] {
+    refuse(loop, place);
+    return true;
+  }
   link.queue = {now_busy, run_time(to_ns(link.queue.last_arrival) & stays)};
   loop.times[place] = to_ns(link.queue.book_arrival(from_ticks(passed) + delay));
   return true;

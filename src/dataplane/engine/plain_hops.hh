@@ -32,6 +32,8 @@ struct Leavers {
   // Those for kHome arrive in a later slot, or past the wheel's rim. The time of those for kDown is when they
   // have passed their satellite's bucket.
   std::array<Batch<TimedPacket>, index_of(Exit::kEnded) + 1> by_exit;
+  // Plain packets that found a queue full, with when they reached its router.
+  Batch<TimedPacket> refused{1024};
 };
 
 // The engine's inner loop. It takes several packets at once in vectors, with no branch that depends on a
@@ -39,7 +41,8 @@ struct Leavers {
 // one block before.
 //
 // A hop needs care if its packet is not plain, has no route, is its router's first in the epoch, meets an
-// unusual satellite, finds a queue full, or leaves after a change of rate or the slot's end.
+// unusual satellite, finds a queue full that is very long or whose rate will change, or leaves after a change
+// of rate or the slot's end.
 class PlainHops {
  public:
   static constexpr size_t kBlock = 64, kMostLanes = 4;
