@@ -73,20 +73,12 @@ void deal_into_bins(std::span<const std::span<Packet>> parts, int shift, std::sp
     });
   }
   sum_counts(ends);
-  // A store that misses holds up all later ones, so a batch's lines are asked for in a loop of their own.
-  std::array<uint32_t, 64> places;
-  for (std::span<Packet> part : parts) {
-    for (size_t count = 0; (count = std::min(places.size(), part.size())) != 0; part = part.subspan(count)) {
-#pragma GCC unroll 8
-      for (size_t at = 0; at < count; ++at) {
-        uint32_t& end = end_of(part[at]);
-        places[at] = std::exchange(end, end + sizeof(Packet));
-        __builtin_prefetch(at_address<Packet>(address_of(sorted) + places[at]), 1);
-      }
-#pragma GCC unroll 8
-      for (size_t at = 0; at < count; ++at)
-        *at_address<Packet>(address_of(sorted) + places[at]) = std::move(part[at]);
-    }
+  for (const std::span<Packet> part : parts) {
+    for_each_packet(part, [=](Packet& packet, bool /*starts_line*/) {
+      uint32_t& end = end_of(packet);
+      const uint32_t place = std::exchange(end, end + sizeof(Packet));
+      *at_address<Packet>(address_of(sorted) + place) = std::move(packet);
+    });
   }
 }
 
