@@ -1,6 +1,7 @@
 #include "dataplane/engine/downlinks.hh"
 
 #include "dataplane/engine/plain_downlinks.hh"
+#include "model/link/least_delay.hh"
 
 namespace skein {
 
@@ -17,7 +18,8 @@ Downlinks::Downlinks(const EngineSetup& setup, AccessLinks& links, Transit& tran
       deliveries_(deliveries),
       fates_(fates),
       dispatcher_(dispatcher),
-      handoff_time_(handoff_time(network_)) {}
+      handoff_time_(handoff_time(network_)),
+      least_delay_(handoff_time_ + least_access_delay(network_.scenario())) {}
 
 void Downlinks::adopt(const Epoch& epoch) {
   if (epoch.start != epoch.slot->start || setup_.placement.hosts == 1) return;
@@ -74,10 +76,10 @@ bool Downlinks::hand_off(const Epoch& epoch, uint32_t terminal) {
   const HostId host = slot.host_of[index_of(satellite)];
   if (host == setup_.host) {
     links_.end_link_here(terminal);
-    return !links_.starts_to_outlast(slot, terminal, handoff_time_);
+    return !links_.starts_to_outlast(slot, terminal, least_delay_);
   }
   auto [busy_until, last_arrival, cut] = links_.end_link(slot, terminal);
-  if (busy_until > slot.start || last_arrival >= slot.start + handoff_time_ || !cut.empty()) {
+  if (busy_until > slot.start || last_arrival >= slot.start + least_delay_ || !cut.empty()) {
     outgoing_[index_of(host)].push_back({.cargo = Cargo::kDownlinks,
                                          .epoch = index_of(epoch.id),
                                          .number = terminal,
@@ -102,7 +104,7 @@ void Downlinks::take_handoffs(const Epoch& epoch) {
 }
 
 void Downlinks::watch(const Epoch& epoch, uint32_t terminal) {
-  if (setup_.placement.hosts > 1 && links_.starts_to_outlast(*epoch.slot, terminal, handoff_time_))
+  if (setup_.placement.hosts > 1 && links_.starts_to_outlast(*epoch.slot, terminal, least_delay_))
     watched_.push_back(terminal);
 }
 
@@ -162,7 +164,7 @@ void Downlinks::book(std::span<TimedPacket> packets, const Epoch& epoch, RunTime
   if (links_.has_noise()) return book_singly(packets, epoch, window_start);
 
   const PlainDownlinks plain{deliveries_, AccessLinks::quick_until(epoch),
-                             std::min(epoch.slot->end, deliveries_.soon_until())};
+                             std::min(epoch.slot->end + least_delay_ - Nanos{1}, deliveries_.soon_until())};
   // Where groups keep failing, as in an outage, they are tried less often.
   for (size_t at = 0, singly = 0; at < packets.size(); at += singly) {
     const size_t booked = plain.book(packets.subspan(at), states + at);
@@ -211,8 +213,9 @@ std::span<TimedPacket> Downlinks::hold_for_new_links(std::span<TimedPacket> pack
   return packets.first(others);
 }
 
-// Only a satellite that has sunk further during the drain could land a packet before `now`.
-void Downlinks::book_held(const Epoch& epoch, RunTime now) {
+// Only a satellite that has sunk further during the drain could land a packet sooner than least_delay_.
+void Downlinks::book_held(const Epoch& epoch) {
+  const RunTime soonest = epoch.slot->start + least_delay_;
   std::span<TimedPacket> left{held_};
   for (const auto& [start, count] : held_windows_) {
     const std::span<TimedPacket> packets = left.first(count);
@@ -223,7 +226,8 @@ void Downlinks::book_held(const Epoch& epoch, RunTime now) {
       stale_.append() = network_.terminal_of(one.packet.to());
     }
     links_.refresh_all(epoch, stale_);
-    for (const uint32_t terminal : stale_) links_.inherit(epoch, terminal, {.last_arrival = now - Nanos{1}});
+    for (const uint32_t terminal : stale_)
+      links_.inherit(epoch, terminal, {.last_arrival = soonest - Nanos{1}});
     book(packets, epoch, start);
   }
   held_.clear();
@@ -237,7 +241,7 @@ void Downlinks::book_all(std::span<TimedPacket> packets, const Epoch& epoch, Run
     if (awaits_handoffs_ || transit_.late() != late_queues_) [[unlikely]]
       take_handoffs(epoch);
     if (!held_windows_.empty()) [[unlikely]]
-      book_held(epoch, window_start);
+      book_held(epoch);
   }
   book(packets, epoch, window_start);
 }

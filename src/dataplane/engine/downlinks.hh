@@ -52,7 +52,7 @@ class Downlinks {
   void take_handoffs(const Epoch& epoch);
   std::span<TimedPacket> hold_for_new_links(std::span<TimedPacket> packets, const Epoch& epoch,
                                             RunTime window_start);
-  void book_held(const Epoch& epoch, RunTime now);
+  void book_held(const Epoch& epoch);
   void book(std::span<TimedPacket> packets, const Epoch& epoch, RunTime window_start);
   void book_singly(std::span<TimedPacket> packets, const Epoch& epoch, RunTime window_start);
   std::span<TimedPacket> follow_terminals(std::span<TimedPacket> packets, const Slot& slot);
@@ -71,6 +71,8 @@ class Downlinks {
   Fates& fates_;
   Dispatcher& dispatcher_;
   const Nanos handoff_time_;
+  const Nanos
+      least_delay_;  // Of any synthetic downlink. No packet can overtake one that lands sooner into a slot.
   Batch<uint32_t> stale_{4096};  // Terminals with their first packet of the epoch.
   Batch<int64_t> states_{4096};  // The address of each packet's link.
   // With several hosts, each terminal whose link is busy past the end of a slot. It stays here until that
