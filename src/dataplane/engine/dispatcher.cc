@@ -12,7 +12,7 @@ constexpr Nanos kLeastSight = PeerLookahead::kLongest + std::chrono::millisecond
 }  // namespace
 
 Dispatcher::Dispatcher(const EngineSetup& setup, Pools& pools, Post& post, RealExits& real_exits,
-                       unsigned worker, EpochCursor& cursor, TimingWheel& wheel, Fates& fates)
+                       unsigned worker, EpochCursor& cursor, RouterWheels& wheel, Fates& fates)
     : setup_(setup),
       buffers_(pools.buffers),
       real_pool_(pools.real),

@@ -22,7 +22,7 @@ namespace skein {
 class Dispatcher {
  public:
   Dispatcher(const EngineSetup& setup, Pools& pools, Post& post, RealExits& real_exits, unsigned worker,
-             EpochCursor& cursor, TimingWheel& wheel, Fates& fates);
+             EpochCursor& cursor, RouterWheels& wheel, Fates& fates);
 
   // Call it at the start of each turn. Settles the epochs that packets may now be routed into.
   void look_ahead(const Slot& present) {
@@ -142,7 +142,7 @@ class Dispatcher {
   RealExits& real_exits_;
   unsigned worker_;
   EpochCursor& cursor_;
-  TimingWheel& wheel_;
+  RouterWheels& wheel_;
   Fates& fates_;
   Post& post_;
   Batch<Waiting> waiting_;

@@ -19,13 +19,15 @@ DueList::DueList(Pools& pools)
   spans_.reserve(1024);
 }
 
-void DueList::fill(TimingWheel& wheel) {
+void DueList::fill(std::initializer_list<TimingWheel*> wheels) {
   size_ = newborn_ = 0;
   spans_.clear();
-  wheel.turn([&](std::span<Packet> due) {
-    spans_.push_back(due);
-    size_ += due.size();
-  });
+  for (TimingWheel* const wheel : wheels) {
+    wheel->turn([&](std::span<Packet> due) {
+      spans_.push_back(due);
+      size_ += due.size();
+    });
+  }
   if (size_ == 0) return;
   if (size_ + kSlack > packets_.size()) packets_.resize(2 * size_ + kSlack);
 
@@ -38,26 +40,6 @@ void DueList::fill(TimingWheel& wheel) {
   newborn_ = find_unsettled_bins(packets(), shift, unsettled_);
   std::for_each(unsettled_.begin(), std::unique(unsettled_.begin(), unsettled_.end()),
                 [&](uint32_t bin) { sort_bin(bin); });
-}
-
-void DueList::put_off_gateways(const Network& network, RunTime start, TimingWheel& wheel) {
-  const NodeId first_gateway{network.satellites()};
-  at_gateways_.clear();
-  at_gateways_.make_room(size_);
-  Packet* kept = packets_.data();
-  for (Packet& packet : packets()) {
-    // It is written to both lists, and stays in one.
-    const bool is_put_off = packet.course.node() >= first_gateway;
-    at_gateways_.append_if(is_put_off) = std::move(packet);
-    *kept = std::move(packet);  // NOLINT(bugprone-use-after-move): a move leaves the handle as it was.
-    kept += is_put_off ? 0 : 1;
-  }
-  size_ -= at_gateways_.size();
-  for (Packet& packet : at_gateways_) {
-    const Course course = packet.course;
-    newborn_ -= course.hops() == 0 ? 1 : 0;
-    wheel.add(std::move(packet), start + Nanos{course.offset_ns()});
-  }
 }
 
 void DueList::sort_bin(uint32_t bin) {

@@ -19,10 +19,8 @@ class DueList {
  public:
   explicit DueList(Pools& pools);
 
-  // Takes the wheel's present window.
-  void fill(TimingWheel& wheel);
-  // Moves those at gateways to `wheel`. The window starts at `start`.
-  void put_off_gateways(const Network& network, RunTime start, TimingWheel& wheel);
+  // Takes the present window of these wheels, which must be the same.
+  void fill(std::initializer_list<TimingWheel*> wheels);
 
   // Courses and times may still be read here after the packets have been moved on.
   std::span<Packet> packets() { return {packets_.data(), size_}; }
@@ -39,7 +37,6 @@ class DueList {
   std::vector<Packet> packets_;
   std::vector<uint32_t> bin_ends_;
   Batch<uint32_t> unsettled_{1024};
-  Batch<Packet> at_gateways_{1024};
   size_t size_ = 0, newborn_ = 0;
 };
 

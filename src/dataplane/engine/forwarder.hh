@@ -25,7 +25,7 @@ class Forwarder final : CarefulHops {
     RealExits& real_exits;
     EpochCursor& cursor;
     Buckets& buckets;
-    TimingWheel& arrivals;  // At routers.
+    TimingWheel& arrivals;  // At satellites.
     Deliveries& deliveries;
     Fates& fates;
     Dispatcher& dispatcher;

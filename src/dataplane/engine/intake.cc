@@ -5,7 +5,7 @@
 namespace skein {
 
 Intake::Intake(const EngineSetup& setup, BirthSupply& births, Exchange& exchange, RealExits& real_exits,
-               unsigned worker, TimingWheel& arrivals, Fates& fates, Dispatcher& dispatcher, Post& post,
+               unsigned worker, RouterWheels& arrivals, Fates& fates, Dispatcher& dispatcher, Post& post,
                CellKeeper* cells)
     : setup_(setup),
       births_(births),
@@ -38,7 +38,7 @@ void Intake::take_births(EpochCursor& cursor) {
 [[gnu::always_inline]] inline size_t Intake::take_ordinary(std::span<const Birth> births,
                                                            RunTime block_start) {
   BufferCache::Run buffers{fates_.buffers()};
-  TimingWheel& arrivals = arrivals_;
+  RouterWheels& arrivals = arrivals_;
   const RunTime present_until = dispatcher_.present_until();
   for (const Birth& birth : births.first(std::min(births.size(), buffers.left()))) {
     const Identity identity = birth.ordinary_identity(block_start);

@@ -13,7 +13,7 @@ namespace skein {
 class Intake {
  public:
   Intake(const EngineSetup& setup, BirthSupply& births, Exchange& exchange, RealExits& real_exits,
-         unsigned worker, TimingWheel& arrivals, Fates& fates, Dispatcher& dispatcher, Post& post,
+         unsigned worker, RouterWheels& arrivals, Fates& fates, Dispatcher& dispatcher, Post& post,
          CellKeeper* cells);
 
   // Whether a tranche of births starts with the wheel's present window.
@@ -37,7 +37,7 @@ class Intake {
   RealExits& real_exits_;
   unsigned worker_;
   Exchange::WorkerQueues& queues_;
-  TimingWheel& arrivals_;
+  RouterWheels& arrivals_;
   Fates& fates_;
   Dispatcher& dispatcher_;
   Post& post_;

@@ -12,10 +12,8 @@ bool is_due_later(const TimedPacket& a, const TimedPacket& b) { return a.time > 
 }  // namespace
 
 // Each window may have one chunk that is not full.
-TimingWheel::TimingWheel(size_t expected, size_t capacity, TimingWheel* trailing)
-    : trailing_(trailing),
-      next_chunk_(capacity / kChunk + kWindows + 2),
-      packets_(next_chunk_.size() * kChunk) {
+TimingWheel::TimingWheel(size_t expected, size_t capacity)
+    : next_chunk_(capacity / kChunk + kWindows + 2), packets_(next_chunk_.size() * kChunk) {
   const size_t chunks = std::min(expected / kChunk + 256, next_chunk_.size());
   next_chunk_.touch(chunks);
   packets_.touch(chunks * kChunk);
@@ -36,7 +34,6 @@ Packet* TimingWheel::extend(size_t list) {
 }
 
 void TimingWheel::add_outside(Packet packet, RunTime time) {
-  if (time < now_ && trailing_ != nullptr) return trailing_->add(std::move(packet), time);
   ensure(time >= now_, "no packet comes after its window");
   far_.push_back({std::move(packet), time});
   std::push_heap(far_.begin(), far_.end(), is_due_later);

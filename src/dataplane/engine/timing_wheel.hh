@@ -22,8 +22,7 @@ class TimingWheel {
   static constexpr auto kWindowNs = static_cast<uint32_t>(kWindow.count());
 
   // Memory for `expected` packets is made ready now. There must never be more than `capacity`.
-  // Packets that come after their window go to `trailing`.
-  TimingWheel(size_t expected, size_t capacity, TimingWheel* trailing = nullptr);
+  TimingWheel(size_t expected, size_t capacity);
 
   // The start of the window that turn() gives next.
   RunTime now() const { return now_; }
@@ -108,7 +107,6 @@ class TimingWheel {
   void add_outside(Packet packet, RunTime time);
   void pull_near();
 
-  TimingWheel* trailing_;
   RunTime now_{}, lap_start_{};
   uint32_t position_ = 0;
   uint32_t free_chunks_ = 0;  // A stack, so that the chunk just read is the next written.
@@ -119,6 +117,18 @@ class TimingWheel {
   std::array<uint32_t, kWindows> heads_{};
   std::array<Packet*, kWindows> tails_{};
   std::vector<TimedPacket> far_;
+};
+
+// A worker's packets at routers. Gateways have a wheel of their own, since they may run behind the
+// satellites: see dataplane/scheduler/uplink_trail.hh.
+struct RouterWheels {
+  RunTime now() const { return satellites.now(); }
+  [[gnu::always_inline]] void add(Packet packet, RunTime time) {
+    (packet.course.node() < first_gateway ? satellites : gateways).add(std::move(packet), time);
+  }
+
+  NodeId first_gateway;
+  TimingWheel satellites, gateways;
 };
 
 }  // namespace skein

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "base/errors.hh"
 #include "dataplane/peers/peer_lookahead.hh"
 #include "model/routing/next_hop.hh"
 
@@ -20,8 +19,9 @@ Worker::Worker(const Shared& shared, unsigned number)
       lull_(shared.lull),
       number_(number),
       cursor_(shared.timeline),
-      uplinks_(0, shared.pools.capacity()),
-      arrivals_(2 * shared.pools.expected_per_worker, shared.pools.capacity(), &uplinks_),
+      arrivals_{NodeId{setup_.network.satellites()},
+                {2 * shared.pools.expected_per_worker, shared.pools.capacity()},
+                {shared.pools.expected_per_worker / 8, shared.pools.capacity()}},
       buckets_(setup_.network, setup_.host, number, shared.buckets, cursor_),
       fates_(setup_.demand, shared.pools.buffers, shared.exchange, shared.buckets.counts[number].data()),
       deliveries_(shared.pools, fates_),
@@ -38,7 +38,8 @@ Worker::Worker(const Shared& shared, unsigned number)
       due_(shared.pools),
       lateness_(fates_.totals.releases),
       forwarder_({setup_, shared.pools, shared.downlinks, shared.transit, shared.handoffs, shared.real_exits,
-                  cursor_, buckets_, arrivals_, deliveries_, fates_, dispatcher_, lateness_, cells_.get()}) {}
+                  cursor_, buckets_, arrivals_.satellites, deliveries_, fates_, dispatcher_, lateness_,
+                  cells_.get()}) {}
 
 void Worker::run_window() {
   const RunTime start = arrivals_.now();
@@ -49,11 +50,10 @@ void Worker::run_window() {
   receive();
   if (!run_uplinks(std::min(at_gateways, start))) return;
 
-  due_.fill(arrivals_);
   if (at_gateways < start + kWindow) {
-    due_.put_off_gateways(setup_.network, start, uplinks_);
+    due_.fill({&arrivals_.satellites});
   } else {
-    uplinks_.turn([](std::span<Packet>) { ensure(false, "no packet is put off before its window"); });
+    due_.fill({&arrivals_.satellites, &arrivals_.gateways});
   }
   forwarder_.forward(due_.packets(), start);
   if (cells_) run_cells(start + kWindow);
@@ -71,9 +71,9 @@ void Worker::run_window() {
 // Runs the gateways' windows that were put off, and end by `until`: see uplink_trail.hh. False once the host
 // has been paused.
 bool Worker::run_uplinks(RunTime until) {
-  while (uplinks_.now() + kWindow <= until) {
-    const RunTime start = uplinks_.now();
-    due_.fill(uplinks_);
+  while (arrivals_.gateways.now() + kWindow <= until) {
+    const RunTime start = arrivals_.gateways.now();
+    due_.fill({&arrivals_.gateways});
     if (due_.packets().empty()) continue;
     forwarder_.forward(due_.packets(), start);
     dispatcher_.dispatch(*epoch_->slot);
@@ -117,7 +117,7 @@ void Worker::finish() {
 }
 
 void Worker::add_to(Census& census) {
-  for (TimingWheel* wheel : {&uplinks_, &arrivals_})
+  for (TimingWheel* wheel : {&arrivals_.satellites, &arrivals_.gateways})
     wheel->show_all([&](const Packet& packet) { census.add(packet); });
   deliveries_.add_to(census);
   dispatcher_.add_to(census);

@@ -70,8 +70,7 @@ class Worker final : public Task {
   RunTime epoch_end_{};
   uint64_t epoch_waits_ = 0;
 
-  TimingWheel uplinks_;  // Packets at gateways whose windows `arrivals_` has passed.
-  TimingWheel arrivals_;
+  RouterWheels arrivals_;
   Buckets buckets_;
   Fates fates_;
   Deliveries deliveries_;
