@@ -9,7 +9,6 @@ Intake::Intake(const EngineSetup& setup, BirthSupply& births, Exchange& exchange
                CellKeeper* cells)
     : setup_(setup),
       births_(births),
-      exchange_(exchange),
       real_exits_(real_exits),
       worker_(worker),
       queues_(exchange.queues_of(worker)),
@@ -64,7 +63,7 @@ void Intake::take_any(const Birth& birth, RunTime block_start, const Slot& slot)
   arrivals_.add(std::move(*packet), arrival);
 }
 
-void Intake::receive(const Slot& present) {
+void Intake::receive() {
   queues_.from_workers.drain(post_.packet_spares, [&](std::span<TimedPacket> parcel) {
     for (TimedPacket& timed : parcel) dispatcher_.keep(std::move(timed.packet), timed.time);
   });
@@ -72,7 +71,7 @@ void Intake::receive(const Slot& present) {
     for (TimedPacket& timed : parcel) cells_->take_down(std::move(timed.packet), timed.time);
   });
   queues_.from_hosts.drain(post_.crossing_spares,
-                           [&](std::span<Crossing> parcel) { receive_from_hosts(parcel, present); });
+                           [&](std::span<Crossing> parcel) { receive_from_hosts(parcel); });
 
   queues_.mailbox.drain([&](RealHandle real) {
     if (real->for_cell != ForCell::kNo) return cells_->take(std::move(real));
@@ -81,33 +80,19 @@ void Intake::receive(const Slot& present) {
   });
 }
 
-// In exact order the border has chosen the worker by the slot in which a packet enters. So one that enters in
-// the present slot needs only its column, and not the dispatcher.
-void Intake::receive_from_hosts(std::span<const Crossing> crossings, const Slot& present) {
-  const Network& network = setup_.network;
+void Intake::receive_from_hosts(std::span<const Crossing> crossings) {
   const Demand& demand = setup_.demand;
-  const Flow* const flows = demand.flows().data();
-  const uint32_t* const column_of = present.column_of.data();
-  const RunTime routed_until = exchange_.sync == Sync::kExact ? dispatcher_.present_until() : RunTime{};
-  for (const Crossing& crossing : crossings) __builtin_prefetch(&flows[crossing.flow]);
-  for (const Crossing& crossing : crossings)
-    __builtin_prefetch(&column_of[index_of(flows[crossing.flow].to)]);
+  for (const Crossing& crossing : crossings) __builtin_prefetch(&demand.flows()[crossing.flow]);
   fates_.count_entries(crossings.size());
   for (const Crossing& crossing : crossings) {
-    const bool is_for_cell = enters_cell(network, crossing.entry_point);
-    const NodeId router = is_for_cell ? NodeId{} : router_at(network, crossing.entry_point);
-    const NodeId to = flows[crossing.flow].to;
-    std::optional<Packet> packet =
-        fates_.admit({crossing.born, crossing.flow, to}, demand.packet_bytes(crossing.flow, crossing.born),
-                     {router, column_of[index_of(to)], crossing.hops});
+    const bool is_for_cell = enters_cell(setup_.network, crossing.entry_point);
+    const NodeId router = is_for_cell ? NodeId{} : router_at(setup_.network, crossing.entry_point);
+    std::optional<Packet> packet = fates_.admit(
+        {crossing.born, crossing.flow, demand.flows()[crossing.flow].to},
+        demand.packet_bytes(crossing.flow, crossing.born), {router, RouteTable::kUnreachable, crossing.hops});
     if (!packet) continue;
-    if (is_for_cell) {
-      cells_->take_down(std::move(*packet), crossing.time);
-    } else if (crossing.time < routed_until) {
-      arrivals_.add(std::move(*packet), crossing.time);
-    } else {
-      dispatcher_.add(std::move(*packet), crossing.time, nullptr);
-    }
+    is_for_cell ? cells_->take_down(std::move(*packet), crossing.time)
+                : dispatcher_.add(std::move(*packet), crossing.time, nullptr);
   }
 }
 

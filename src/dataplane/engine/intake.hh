@@ -24,17 +24,16 @@ class Intake {
   // just freed, while those are in the cache, and no window takes much longer than the others.
   void take_births(EpochCursor& cursor);
   // The caller then runs the dispatcher.
-  void receive(const Slot& present);
+  void receive();
 
  private:
   // Takes births up to the first that needs any care, and returns how many.
   size_t take_ordinary(std::span<const Birth> births, RunTime block_start);
   void take_any(const Birth& birth, RunTime block_start, const Slot& slot);
-  void receive_from_hosts(std::span<const Crossing> crossings, const Slot& present);
+  void receive_from_hosts(std::span<const Crossing> crossings);
 
   const EngineSetup& setup_;
   BirthSupply& births_;
-  const Exchange& exchange_;
   RealExits& real_exits_;
   unsigned worker_;
   Exchange::WorkerQueues& queues_;

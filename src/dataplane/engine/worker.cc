@@ -144,7 +144,7 @@ void Worker::adopt_epoch(RunTime start) {
 }
 
 void Worker::receive() {
-  intake_.receive(*epoch_->slot);
+  intake_.receive();
   dispatcher_.dispatch(*epoch_->slot);
 }
 
