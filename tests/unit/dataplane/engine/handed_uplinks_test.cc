@@ -80,10 +80,14 @@ TEST_P(HandedUplinkSeeds, EndAsInThePlainModel) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, HandedUplinkSeeds, testing::Range(1, 21));
 
-// Its tokens date from its last packet, which another host booked several slots ago.
+// Its tokens date from its last packet, which another host booked several slots ago. A flood then uses them
+// up.
 TEST(HandedUplinks, AnIdleOneIsGivenABurstThatNothingForesaw) {
+  const Overrides traffic{{"duration=700 ms", R"(traffic=[
+      {from = "light", to = "heavy", rate = "500 kbit/s", size = "200 B", stop = "400 ms"},
+      {from = "light", to = "heavy", rate = "150 Mbit/s", size = "1500 B", start = "550 ms"}])"}};
   const Network network =
-      slow_uplinks({}, "[[changes]]\nknown = '550 ms'\ngroup = 'light'\nburst = '12 kB'\n");
+      slow_uplinks(traffic, "[[changes]]\nknown = '550 ms'\ngroup = 'light'\nburst = '12 kB'\n");
   expect_the_plain_models_answer(network, Random{1}, 4, 1);
 }
 

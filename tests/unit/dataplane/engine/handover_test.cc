@@ -3,6 +3,7 @@
 
 #include "dataplane/engine/reference_model.hh"
 #include "dataplane/engine/test_cluster.hh"
+#include "dataplane/frame/frame.hh"
 #include "model/scenario/load.hh"
 
 namespace skein {
@@ -215,6 +216,30 @@ TEST(Handovers, APacketThatIsHeldForAnotherSlabComesBeforeItsWindow) {
   for (uint32_t slot = 3; slot < used.size(); slot += 1 + random.below(2))
     events += brief_down(used[slot], slot + 2 + random.below(6));
   run_everywhere(lone_terminal(Direction::kUp, slow, events));
+}
+
+// Every terminal has packets in the air at each handover. But its new link has the same access delay, so only
+// those that it has just sent could be overtaken.
+TEST(Handovers, OnlyADownlinkThatCouldBeOvertakenIsHandedOff) {
+  const Network network{scenario_from_toml(R"(
+    duration = "500 ms"
+    shells = [{name = "s", altitude = "1200 km", inclination = 53, planes = 12, per_plane = 12, phasing = 1}]
+    time = {dilation = 900}
+    handover = {slot = "90 s"}
+    terminal = {min_elevation = 5, access_delay = "40 ms"}
+    terminals = [{name = "u", count = 400, lat_range = [-45, 45]}]
+    traffic = [{from = "u", to = "u", rate = "16 Mbit/s", size = "100 B"}])")};
+  TestCluster cluster{network, 4, 1};
+  int64_t handed_off = 0;
+  cluster.look_at_frame = [&](unsigned, std::string_view frame) {
+    std::vector<Crossing> crossings;
+    std::vector<QueueState> queues;
+    ASSERT_TRUE(open_frame(frame, crossings) && take_queues(frame, network, queues));
+    handed_off += std::ranges::count(queues, Cargo::kDownlinks, &QueueState::cargo);
+  };
+  EXPECT_EQ(cluster.run_offline().synthetic_digest, run_reference_model(network).totals.synthetic_digest);
+  EXPECT_GT(handed_off, 0);
+  EXPECT_LT(handed_off, 80);
 }
 
 INSTANTIATE_TEST_SUITE_P(Handovers, QueueMs, testing::Values(2, 20, 500));
