@@ -18,3 +18,5 @@ work no longer falls as hosts are added. It is spared with `in_flight = "drop"`,
 
 **Failed tries.** None was built. Sending a queue's end to its new host would be cheaper, but births are drawn ahead, and would then wait for every host at each
 slot, in loose order too.
+
+**Since then** queues are [handed on](handing-uplinks-on.md), and only one host books each.

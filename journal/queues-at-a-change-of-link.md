@@ -35,6 +35,7 @@ host has that long to send two times: the queue's end and its last arrival. The 
 
 The two times travel as crossings that no packet can be, so frames, watermarks and the counts between hosts are unchanged. A lost packet still takes its turn,
 so a handoff can be due after the last packet has ended. The host counts it as in flight, or a run could end between its sending and its receipt.
+[A typed message](handing-uplinks-on.md) has since replaced both.
 
 **Not cured.** A 2 ms queue still carries 96% of its rate here. The test shows that the link is never idle while it has a packet: after a handover, none
 reaches the new satellite for some milliseconds. An endpoint's link has the same gap. To close it, routes would have to aim at the next satellite before the handover.
