@@ -25,6 +25,9 @@ BucketChanges::BucketChanges(const BucketChanges& before, size_t kept, std::span
     if (planned.changes_buckets()) events_of[{planned.node, planned.other}].push_back(&planned);
   }
   const auto added = std::make_shared<Layer>();
+  added->gives_an_area_a_burst = std::ranges::any_of(events, [](const PlannedEvent& planned) {
+    return planned.event->area && planned.event->burst_bytes.value_or(0) != 0;
+  });
   for (const auto& [subject, its_events] : events_of) {
     added->steps[subject] = flatten(its_events);
     added->subjects.push_back(subject);

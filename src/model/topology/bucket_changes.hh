@@ -42,6 +42,10 @@ class BucketChanges {
     return std::ranges::any_of(layers_,
                                [&](const auto& layer) { return layer->link_ends.contains(station); });
   }
+  // Whether some event gives a group or a region a burst.
+  bool gives_an_area_a_burst() const {
+    return std::ranges::any_of(layers_, [](const auto& layer) { return layer->gives_an_area_a_burst; });
+  }
   // `usual` after the events that name either subject.
   Settings in(uint64_t epoch, const BucketSpec& usual, Subject first,
               Subject second = {kNoNode, kNoNode}) const;
@@ -61,6 +65,7 @@ class BucketChanges {
     std::map<Subject, std::vector<Step>> steps;
     std::vector<Subject> subjects;
     std::set<NodeId> link_ends;
+    bool gives_an_area_a_burst = false;
   };
 
   // The newest events that hold at some time, over several subjects.

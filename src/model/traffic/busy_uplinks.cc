@@ -68,9 +68,7 @@ void BusyUplinks::look_for_bursts(const Slot& slot) {
   has_tokens_ =
       std::ranges::any_of(network_.scenario().terminal_groups,
                           [](const TerminalGroup& group) { return group.settings.up.burst_bytes != 0; }) ||
-      std::ranges::any_of(slot.version.calendar->events(), [](const PlannedEvent& planned) {
-        return planned.event->area && planned.event->burst_bytes.value_or(0) != 0;
-      });
+      slot.version.calendar->changes().gives_an_area_a_burst();
   if (!has_tokens_ || slot.number == 0) return;
   for (uint32_t terminal = 0; terminal < network_.terminals(); ++terminal) {
     if (links_.is_used(terminal)) add(terminal);

@@ -80,6 +80,15 @@ TEST_P(HandedUplinkSeeds, EndAsInThePlainModel) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, HandedUplinkSeeds, testing::Range(1, 21));
 
+// Each change adds a layer to the calendar, and only the last brings a burst.
+TEST(HandedUplinks, AreLookedAtAfterEachOfManyChanges) {
+  std::string changes;
+  for (int ms = 100; ms < 550; ms += 50)
+    changes += fmt::format("[[changes]]\nknown = '{0} ms'\ngroup = 'heavy'\ndelay = '{0} us'\n", ms);
+  changes += "[[changes]]\nknown = '550 ms'\ngroup = 'light'\nburst = '12 kB'\n";
+  expect_the_plain_models_answer(slow_uplinks({{"duration=700 ms"}}, changes), Random{1}, 4, 1);
+}
+
 // Its tokens date from its last packet, which another host booked several slots ago. A flood then uses them
 // up.
 TEST(HandedUplinks, AnIdleOneIsGivenABurstThatNothingForesaw) {
