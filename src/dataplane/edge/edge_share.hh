@@ -22,6 +22,7 @@ class EdgeShare {
   void finish();
 
  private:
+  SendTick tick_;
   std::deque<Transmitter> transmitters_;
   Receiver receiver_;
 };

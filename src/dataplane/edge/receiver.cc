@@ -7,8 +7,10 @@
 namespace skein {
 namespace {
 
-// Few enough that a burst from one application holds up no release for long.
-constexpr uint32_t kFramesPerTurn = 32;
+// A turn empties the ring unless that takes longer, so that one application's burst holds up no release for
+// long. A limit on frames would be one on the share's rate, since a busy thread gives it few turns.
+constexpr Nanos kLongestReading = std::chrono::microseconds{100};
+constexpr uint32_t kFramesPerLookAtClock = 16;
 // Booking is a link's delay ahead of its time, and costs less in batches.
 constexpr Nanos kTurnEvery = std::chrono::microseconds{50};
 constexpr Nanos kAuditEvery = std::chrono::milliseconds{50};
@@ -19,11 +21,12 @@ constexpr uint32_t kMostReadAhead = 32'768;
 }  // namespace
 
 Receiver::Receiver(const Setup& setup, StationShare share, FileDescriptor socket, EndpointLinks::Setup links,
-                   std::deque<Transmitter>& transmitters)
+                   std::deque<Transmitter>& transmitters, SendTick& tick)
     : setup_(setup),
       share_(share),
       ring_(std::move(socket), share, setup.stations.size(), setup.keeping),
       transmitters_(transmitters),
+      tick_(tick),
       links_(std::move(links)),
       reader_(ring_, setup.sandbox, share, setup.clock) {}
 
@@ -52,7 +55,9 @@ bool Receiver::is_called(RunTime now) const noexcept {
 RunTime Receiver::turn(RunTime now) {
   if (!setup_.fence.is_open(now)) links_.abandon();
   const RunTime entered = receive(now);
-  for (RealHandle& packet : links_.advance(entered)) transmit(std::move(packet));
+  const std::span<RealHandle> landing = links_.advance(entered);
+  for (RealHandle& packet : landing) transmit(std::move(packet));
+  if (setup_.sandbox.is_steered()) tick_.count(landing.size(), now);
   is_behind_.store(is_listening(now) && ring_.has_frame() && !is_far_ahead(), std::memory_order_relaxed);
   return kNever;
 }
@@ -71,7 +76,9 @@ RunTime Receiver::receive(RunTime now) {
     next_audit_ = now + kAuditEvery;
   }
   if (reader_.watermark() - kLongestLead <= links_.least_progress()) read_ahead_ = 0;
-  if (!is_far_ahead()) read_ring(kFramesPerTurn, now);
+  while (!is_far_ahead() && read_ring(kFramesPerLookAtClock, now) &&
+         setup_.clock.now() < now + kLongestReading) {
+  }
   return reader_.watermark();
 }
 
@@ -80,14 +87,16 @@ bool Receiver::is_far_ahead() const {
   return read_ahead_ >= kMostReadAhead && !links_.has_buffers_to_spare();
 }
 
-void Receiver::read_ring(uint64_t most, RunTime since) {
+// False if the ring had fewer.
+bool Receiver::read_ring(uint64_t most, RunTime since) {
   for (; most > 0; --most) {
     const std::optional<RingReader::TimedFrame> timed = reader_.next(since);
-    if (!timed) return;
+    if (!timed) return false;
     enter(*timed);
     ring_.pop();
     ++read_ahead_;
   }
+  return true;
 }
 
 void Receiver::enter(const RingReader::TimedFrame& timed) {

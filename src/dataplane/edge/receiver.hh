@@ -34,7 +34,7 @@ class Receiver final : public Task {
 
   // The share's stations are dealt to `transmitters` in turn.
   Receiver(const Setup& setup, StationShare share, FileDescriptor socket, EndpointLinks::Setup links,
-           std::deque<Transmitter>& transmitters);
+           std::deque<Transmitter>& transmitters, SendTick& tick);
 
   // Any thread.
   void arrive(RealHandle packet) noexcept { links_.arrive(std::move(packet)); }
@@ -53,7 +53,7 @@ class Receiver final : public Task {
 
   bool is_listening(RunTime now) const noexcept;
   RunTime receive(RunTime now);
-  void read_ring(uint64_t most, RunTime since);
+  bool read_ring(uint64_t most, RunTime since);
   bool is_far_ahead() const;
   void enter(const RingReader::TimedFrame& timed);
   void audit_ring();
@@ -65,6 +65,7 @@ class Receiver final : public Task {
   const StationShare share_;
   PacketRing ring_;
   std::deque<Transmitter>& transmitters_;
+  SendTick& tick_;
   std::atomic<Entrance> entrance_{Entrance::kOpen};
   std::atomic<bool> is_behind_{false};
 

@@ -13,9 +13,9 @@ constexpr Nanos kLongestTurn = std::chrono::microseconds{40};
 // when their station has taken none for a while.
 constexpr Nanos kRetryAfter = std::chrono::microseconds{100},
                 kLongestRefusal = std::chrono::milliseconds{500};
-// How stale the transmitter's knowledge of a station may be: of its interface, and of what it has taken. A
-// kernel that would drop a packet in silence is asked about the interface before every send.
+// How stale the transmitter's knowledge of a station may be: of its interface, and of what it has taken.
 constexpr Nanos kLookEvery = std::chrono::microseconds{100};
+static_assert(SendTick::kTick <= kLookEvery);
 // Segments are joined only when a station has this many packets overdue, which would take 50 to 200 us to
 // send one by one. Otherwise it sees the very packets that were sent.
 constexpr size_t kBacklogToJoin = 16;
@@ -27,10 +27,10 @@ void prefetch(std::string_view bytes) {
   for (size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at]);
 }
 
-SegmentRun first_run_of(const std::deque<RealHandle>& ready) {
+SegmentRun first_run_of(const std::deque<RealHandle>& ready, RunTime overdue_by) {
   SegmentRun run{ready.front()->bytes()};
-  while (ready.size() >= kBacklogToJoin && run.size() < ready.size() &&
-         run.extend(ready[run.size()]->bytes())) {
+  const bool is_behind = ready.size() >= kBacklogToJoin && ready[kBacklogToJoin - 1]->time <= overdue_by;
+  while (is_behind && run.size() < ready.size() && run.extend(ready[run.size()]->bytes())) {
   }
   if (run.size() < ready.size()) prefetch(ready[run.size()]->bytes());
   return run;
@@ -38,10 +38,11 @@ SegmentRun first_run_of(const std::deque<RealHandle>& ready) {
 
 }  // namespace
 
-Transmitter::Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox)
+Transmitter::Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox, const SendTick& tick)
     : setup_(setup),
       share_(share),
-      look_every_(kernel_reports_veth_drops() ? kLookEvery : Nanos{0}),
+      tick_(tick),
+      hears_of_drops_(kernel_reports_veth_drops()),
       posted_(setup.pool),
       timers_(share.size_among(setup.stations.size())) {
   for (size_t place = 0; place < share.size_among(setup.stations.size()); ++place) {
@@ -71,20 +72,24 @@ void Transmitter::finish() {
   abandon();
 }
 
-bool Transmitter::is_called(RunTime /*now*/) const noexcept {
-  return posted_.has_packets() || has_answers_.load(std::memory_order_relaxed) ||
+bool Transmitter::is_called(RunTime now) const noexcept {
+  const bool rests = tick_.length() > Nanos{0} && last_turn() >= tick_.last_by(now);
+  return (!rests && posted_.has_packets()) || has_answers_.load(std::memory_order_relaxed) ||
          (due() != kNever && setup_.fence.is_closed());
 }
 
 RunTime Transmitter::turn(RunTime now) {
   posted_.drain([this](RealHandle packet) { keep(std::move(packet)); });
   if (setup_.fence.is_closed()) abandon();
+  // Before the sends, which their cores cannot have taken by the end of this turn.
+  if (setup_.sandbox.is_steered()) record_taken();
   const RunTime end = now + kLongestTurn;
   while (timers_.first().time <= now && now < end && release_to(timers_.first().place, now))
     now = setup_.clock.now();
   if (has_answers_.load(std::memory_order_relaxed)) send_answers();
-  record_taken();
-  return std::min(timers_.first().time, with_untaken_.empty() ? kNever : now + kLookEvery);
+  if (!setup_.sandbox.is_steered()) record_taken();
+  return std::min(tick_.first_from(timers_.first().time),
+                  with_untaken_.empty() ? kNever : tick_.last_by(now + kLookEvery));
 }
 
 void Transmitter::keep(RealHandle packet) {
@@ -111,7 +116,7 @@ void Transmitter::send_answers() {
     const auto system_now = std::chrono::system_clock::now();
     const RunTime now = setup_.clock.now();
     if (!sender.send_frame(station, frame)) {
-      destinations_[place].next_look = RunTime::min();
+      destinations_[place].asked_in.reset();
       if (refusal_by_interface(place, frame.size(), now) == Detail::kNone)
         setup_.accounts.turn_away({.from = asker, .sent = now});
       continue;
@@ -125,7 +130,7 @@ void Transmitter::send_answers() {
 bool Transmitter::release_to(size_t place, RunTime due_by) {
   Destination& destination = destinations_[place];
   std::deque<RealHandle>& ready = destination.queue.ready(due_by, SegmentRun::kMostSegments);
-  SegmentRun run = first_run_of(ready);
+  SegmentRun run = first_run_of(ready, due_by - tick_.length());
   const Detail refusal = refusal_by_interface(place, run.first().size(), due_by);
   const auto system_now = std::chrono::system_clock::now();  // First, so that any error is toward later.
   const RunTime now = setup_.clock.now();
@@ -145,16 +150,21 @@ bool Transmitter::release_to(size_t place, RunTime due_by) {
   return true;
 }
 
-// Applications may change their interface at any time.
+// Applications may change their interface at any time. News of a change comes a little after it, so a kernel
+// that would drop a packet in silence is asked before every send.
 Detail Transmitter::refusal_by_interface(size_t place, size_t bytes, RunTime now) {
   Destination& destination = destinations_[place];
   const auto refusal = [&] {
     if (!destination.interface.is_up) return Detail::kEth0Down;
     return bytes > destination.interface.mtu ? Detail::kEth0Mtu : Detail::kNone;
   };
-  if (now >= destination.next_look || refusal() != Detail::kNone) {
+  if (hears_of_drops_ && now >= next_news_) {
+    interfaces_version_ = setup_.sandbox.interfaces_version();
+    next_news_ = tick_.last_by(now + kLookEvery);
+  }
+  if (!hears_of_drops_ || destination.asked_in != interfaces_version_ || refusal() != Detail::kNone) {
     destination.interface = setup_.sandbox.interface_of(share_.station_at(place));
-    destination.next_look = now + look_every_;
+    destination.asked_in = interfaces_version_;
   }
   return refusal();
 }
@@ -184,7 +194,7 @@ void Transmitter::await_taking(size_t place, const Send& send) {
 }
 
 void Transmitter::retry_or_drop(Destination& destination, std::deque<RealHandle>& ready, RunTime now) {
-  destination.next_look = RunTime::min();
+  destination.asked_in.reset();
   destination.refusing_since = std::min(destination.refusing_since, now);
   if (now - destination.refusing_since < kLongestRefusal) {
     destination.served += kRetryAfter;

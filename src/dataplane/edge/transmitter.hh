@@ -8,6 +8,7 @@
 #include "dataplane/access/accounts.hh"
 #include "dataplane/access/timer_tree.hh"
 #include "dataplane/edge/release_queue.hh"
+#include "dataplane/edge/send_tick.hh"
 #include "dataplane/edge/station_map.hh"
 #include "dataplane/io/packet_ring.hh"
 #include "dataplane/io/packet_sender.hh"
@@ -35,7 +36,7 @@ class Transmitter final : public Task {
 
   // Each station has a sending socket of its own, which this takes from `sandbox`. Packets count against it
   // while they wait in a queue that the station has set up with tc, and must take no room from others.
-  Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox);
+  Transmitter(const Setup& setup, StationShare share, Sandbox& sandbox, const SendTick& tick);
 
   // Any thread. The packet is due at packet->time.
   void post(RealHandle packet) noexcept;
@@ -61,7 +62,7 @@ class Transmitter final : public Task {
     RunTime served{};  // Its next send is no sooner.
     RunTime refusing_since = kNever;
     InterfaceState interface;
-    RunTime next_look = RunTime::min();  // At its interface.
+    std::optional<uint64_t> asked_in;  // The interfaces' version when `interface` was read, if it may hold.
     // Sends that may still wait in the kernel, oldest first, and their packets.
     std::deque<Send> untaken;
     std::deque<RealHandle> unrecorded;
@@ -88,13 +89,16 @@ class Transmitter final : public Task {
 
   const Setup setup_;
   const StationShare share_;
-  const Nanos look_every_;
+  const SendTick& tick_;
+  const bool hears_of_drops_;  // The kernel says when it drops a send.
   RealQueue posted_;
   BriefMutex answers_mutex_;
   std::vector<std::pair<NodeId, std::string>> answers_;  // Each with its endpoint.
   std::atomic<bool> has_answers_{false};
   alignas(64) std::deque<Destination> destinations_;
   TimerTree timers_;
+  uint64_t interfaces_version_ = 0;
+  RunTime next_news_ = RunTime::min();
   std::vector<size_t> with_untaken_;  // Places in `destinations_`.
 };
 

@@ -76,12 +76,23 @@ PacketRing::PacketRing(FileDescriptor socket, StationShare share, uint32_t stati
       tally_(*new (&ring_.tally()) SharedRing::Tally{::getpid(), keeping.most_bytes}),
       keeper_(socket_.get(), spill_file_.get(), keeping.cores) {}
 
-bool PacketRing::has_frame() const noexcept { return ring_.has_come(next_) || next_ < tally_.freeing; }
+bool PacketRing::has_come(uint64_t number) const noexcept {
+  return ring_.has_come(number) || number < tally_.freeing;
+}
+
+bool PacketRing::has_frame() const noexcept { return has_come(next_); }
+
+// Other cores wrote the frames, so each line is a miss. Here the headers' misses overlap.
+uint32_t PacketRing::count_waiting(uint32_t most) noexcept {
+  for (counted_ = next_; counted_ < next_ + most && has_come(counted_);) ++counted_;
+  return static_cast<uint32_t>(counted_ - next_);
+}
 
 uint64_t PacketRing::most_waiting() const noexcept { return tally_.freeing + SharedRing::kSlots - next_; }
 
 bool PacketRing::fetch() {
   if (ring_.has_come(next_)) {
+    if (next_ + 1 < counted_) ring_.prefetch(next_ + 1);
     ring_.copy(next_, oldest_);
     // A plain load could be done before the copy.
     if (next_ >= tally_.freeing.fetch_add(0)) return true;

@@ -41,6 +41,8 @@ class PacketRing {
 
   // All of these are for one thread at a time.
   bool has_frame() const noexcept;
+  // How many frames are waiting now, or `most`.
+  uint32_t count_waiting(uint32_t most) noexcept;
   // No more frames than this are waiting.
   uint64_t most_waiting() const noexcept;
   // The oldest frame, valid until pop().
@@ -50,6 +52,7 @@ class PacketRing {
   uint32_t take_overflows() const;
 
  private:
+  bool has_come(uint64_t number) const noexcept;
   bool fetch();
   void fetch_spilled();
   std::string_view take_spilled(size_t count);
@@ -58,7 +61,8 @@ class PacketRing {
   SharedRing ring_;
   SharedRing::Tally& tally_;
   RingKeeper keeper_;
-  uint64_t next_ = 0;  // The oldest frame's number.
+  uint64_t next_ = 0;     // The oldest frame's number.
+  uint64_t counted_ = 0;  // Frames before this are known to have come.
   SharedRing::Slot oldest_{};
   bool has_oldest_ = false;
   std::string spilled_;  // Read from the file, and used up to `spilled_at_`.

@@ -6,6 +6,7 @@ namespace {
 // Two clocks read further apart than this had an interruption between them.
 constexpr Nanos kCleanReading = std::chrono::microseconds{2};
 constexpr int kReadingTries = 4;
+constexpr uint32_t kFramesPerReading = 32;
 
 }  // namespace
 
@@ -16,15 +17,20 @@ RingReader::RingReader(PacketRing& ring, const Sandbox& sandbox, StationShare sh
       clock_(clock),
       accounted_(sandbox.frames_sent().size()) {}
 
+// One comparison of the clocks serves all the frames that were seen before it.
 std::optional<RingReader::TimedFrame> RingReader::next(RunTime since) {
-  const std::optional<PacketRing::Frame> frame = ring_.peek();
-  const RunTime now = compare_clocks();
+  if (seen_ == 0) {
+    seen_ = ring_.count_waiting(kFramesPerReading);
+    compared_ = compare_clocks();
+  }
+  const std::optional<PacketRing::Frame> frame = seen_ > 0 ? ring_.peek() : std::nullopt;
   if (!frame) {
     stamps_.start_afresh();
     watermark_ = std::max(watermark_, since);
     return std::nullopt;
   }
-  const RunTime stamp = std::max(std::min(stamps_.to_run_time(frame->stamp), now), RunTime{});
+  --seen_;
+  const RunTime stamp = std::max(std::min(stamps_.to_run_time(frame->stamp), compared_), RunTime{});
   watermark_ = std::max(watermark_, stamp);
   ++accounted_[frame->station];
   return TimedFrame{*frame, watermark_, watermark_ - stamp};

@@ -44,6 +44,8 @@ class RingReader {
   const StationShare share_;
   const RunClock& clock_;
   StampClock stamps_;
+  RunTime compared_{};
+  uint32_t seen_ = 0;  // Frames that had come by then, and are still to be given out.
   RunTime watermark_{};
   std::vector<uint64_t> accounted_;  // For each station: frames taken or missed.
   uint64_t unblamed_ = 0;

@@ -16,6 +16,11 @@ std::atomic_ref<uint32_t> status_of(char* slot) {
   return std::atomic_ref{reinterpret_cast<tpacket2_hdr*>(slot)->tp_status};
 }
 
+size_t bytes_in(const char* slot) {
+  const auto& header = *reinterpret_cast<const tpacket2_hdr*>(slot);
+  return std::min<size_t>(size_t{header.tp_mac} + header.tp_snaplen, SharedRing::kSlotBytes);
+}
+
 }  // namespace
 
 SharedRing::Tally::Tally(pid_t readers_id, uint64_t most_bytes)
@@ -52,10 +57,14 @@ bool SharedRing::has_come(uint64_t number) const noexcept {
 
 size_t SharedRing::copy(uint64_t number, Slot& into) const noexcept {
   const char* const slot = slot_of(number);
-  const auto& header = *reinterpret_cast<const tpacket2_hdr*>(slot);
-  const size_t size = std::min<size_t>(size_t{header.tp_mac} + header.tp_snaplen, kSlotBytes);
+  const size_t size = bytes_in(slot);
   std::memcpy(into.bytes.data(), slot, size);
   return size;
+}
+
+void SharedRing::prefetch(uint64_t number) const noexcept {
+  const char* const slot = slot_of(number);
+  for (size_t at = 64, size = bytes_in(slot); at < size; at += 64) __builtin_prefetch(slot + at);
 }
 
 // The kernel may fill a slot as soon as it is free. So all are marked first, and a second try can tell those

@@ -61,6 +61,9 @@ class SharedRing {
   // Returns how much of the slot the frame fills.
   size_t copy(uint64_t number, Slot& into) const noexcept;
 
+  // Starts to bring a frame that has come into this core's cache.
+  void prefetch(uint64_t number) const noexcept;
+
   // Gives the slots of earlier frames back, unless the other process is giving some back just now. If that
   // was killed in the middle, this finishes its work.
   void free_before(uint64_t number) noexcept;

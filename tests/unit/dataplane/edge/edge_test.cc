@@ -15,6 +15,7 @@
 
 #include "apps/sandbox/steering.hh"
 #include "base/files.hh"
+#include "dataplane/edge/send_tick.hh"
 #include "dataplane/io/packet_ring.hh"
 #include "model/timeline/timeline.hh"
 #include "support/kept_records.hh"
@@ -346,6 +347,69 @@ TEST_F(ShapedEdgeTest, AWaitInTheEndpointsOwnQueueIsNot) {
   tick_until([&] { return edge_->totals().real.delivered == 2; });
   edge_->finish();
   EXPECT_LT(std::ranges::max_element(records_.endings, {}, &Ending::released)->released, queued + 250ms);
+}
+
+// The kernel would take a frame for the old address, and the station would then ignore it.
+TEST_F(EdgeTest, APacketGoesToTheAddressThatItsInterfaceHasNow) {
+  start("echo >/dev/udp/b/9; echo >/dev/udp/b/9");
+  wait_for_script();
+  clock_.time = RunTime{1ms};
+  RealHandle first = next_injected(), second = next_injected();
+  edge_->arrive(std::move(first));
+  clock_.time = RunTime{20ms};
+  EXPECT_EQ(network_->name(next_injected()->entry.from), "b");
+  ASSERT_EQ(start_on_b("ip link set eth0 address 02:00:00:00:77:77")->wait(), 0);
+  clock_.time = RunTime{21ms};
+  edge_->arrive(std::move(second));
+  wait_until([&] { return edge_->totals().real.delivered == 2; });
+  edge_->finish();
+  EXPECT_EQ(edge_->totals().real.offered, 4) << "each datagram gets a `port unreachable`";
+}
+
+TEST_F(EdgeTest, OneTurnEmptiesTheRing) {
+  constexpr uint32_t kSent = 1000;
+  intercept_ = [](RealHandle) {};
+  start("true");
+  threads_.clear();
+  ASSERT_EQ(start_on_b(fmt::format("for _ in $(seq {}); do echo >/dev/udp/a/9; done", kSent))->wait(), 0);
+  edge_->tasks().front()->try_turn(clock_.now());
+  EXPECT_EQ(edge_->totals().real.offered, kSent);
+}
+
+TEST_F(EdgeTest, ABusySteeredShareSendsOnTicksAndNeverEarly) {
+  if (!kernel_reports_veth_drops() || allowed_cores().size() < 2) GTEST_SKIP() << "packets are not steered";
+  edge_cores_ = {allowed_cores().front()};
+  app_cores_ = {allowed_cores().back()};
+  constexpr size_t kSent = SendTick::kBusyCount;
+  start(fmt::format("for _ in $(seq {}); do echo >/dev/udp/b/9; done", kSent), 1, 4 * kSent);
+  wait_for_script();
+  clock_.time = RunTime{1ms};
+  std::vector<RealHandle> packets(kSent);
+  for (RealHandle& packet : packets) packet = next_injected();
+  threads_.clear();
+
+  // They are due one each microsecond. The tasks are served as a scheduler's thread would.
+  constexpr RunTime kFirstDue{25ms};
+  for (size_t at = 0; at < kSent; ++at) {
+    packets[at]->reached = packets[at]->time = kFirstDue - 5ms + at * 1us;
+    edge_->arrive(std::move(packets[at]));
+  }
+  const auto serve_at = [&, tasks = edge_->tasks()](RunTime now) {
+    clock_.time = now;
+    for (Task* const task : tasks) {
+      if (task->waiting_since(now) <= now) task->try_turn(now);
+    }
+  };
+  for (RunTime now{20ms}; now <= kFirstDue + kSent * 1us; now += 1us) serve_at(now);
+  edge_->finish();
+  size_t delivered = 0;
+  for (const Ending& one : records_.endings) {
+    if (one.fate != Fate::kDelivered) continue;
+    ++delivered;
+    EXPECT_GE(one.released, one.due);
+    EXPECT_EQ(one.released.time_since_epoch() % SendTick::kTick, 0ns);
+  }
+  EXPECT_EQ(delivered, kSent);
 }
 
 TEST_F(EdgeTest, APacketThatIsRefusedForLongIsDropped) {
