@@ -33,6 +33,7 @@ up, where the unfinished sum is the inner packet's. The header cannot say that S
 ## What eth0 can take
 A refused send does not say why, and an older kernel may not refuse. So the outlet asks the kernel for the interface's state, MTU and hardware address: before each send on an older kernel,
 and otherwise at most every 100 us, and after any refusal. Mirroring netlink's news into the host would save those calls, but would always be a little behind the program that made the change.
+The outlet [later](a-million-real-packets.md) came to poll a netlink socket itself, which is not behind.
 
 Routes come back by a thread in the sandbox's init. One netlink socket with `NETLINK_LISTEN_ALL_NSID` hears every endpoint's changes in order. Watching the hub's ends of the veths would show only
 the carrier, and so miss an MTU under 1280, which also removes IPv6. It acts only when the interface becomes usable again, so a route that a program deletes stays deleted.

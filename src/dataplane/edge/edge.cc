@@ -10,6 +10,7 @@
 #include "dataplane/access/addresses.hh"
 #include "dataplane/edge/admission.hh"
 #include "dataplane/edge/edge_share.hh"
+#include "dataplane/scheduler/terminal_rates.hh"
 
 namespace skein {
 namespace {
@@ -49,13 +50,13 @@ SandboxSpec describe_sandbox(const EdgeSetup& setup, const StationMap& stations,
   return spec;
 }
 
-// Half a second of the fastest link covers a bulk flow's queue, its path and its acknowledgements.
-uint32_t usual_in_flight(const Scenario& scenario) {
-  constexpr double kSeconds = 0.5, kFewest = 1 << 13, kMost = 1 << 17;
-  double fastest_bps = 0;
-  for (const Endpoint& endpoint : scenario.endpoints)
-    fastest_bps = std::max(fastest_bps, endpoint.settings.top_rate_bps());
-  return static_cast<uint32_t>(std::clamp(kSeconds * fastest_bps / (8 * kMtu), kFewest, kMost));
+// Half a second of the fastest link covers a bulk flow's queue, its path and its acknowledgements. Few links
+// are full at once, so a tenth of that does for them all.
+uint32_t usual_in_flight(const Scenario& scenario, unsigned hosts) {
+  constexpr double kSeconds = 0.5, kShareInUse = 0.1, kFewest = 1 << 13, kMost = 1 << 17;
+  const TerminalRates rates = terminal_rates(scenario);
+  const double bps = std::max(rates.fastest_bps, kShareInUse * rates.total_bps / hosts);
+  return static_cast<uint32_t>(std::clamp(kSeconds * bps / (8 * kMtu), kFewest, kMost));
 }
 
 // 4 GiB is over 2 s of 10 Gbit/s.
@@ -85,7 +86,7 @@ struct Edge::Parts {
 
   void open_endpoints(uint32_t share_count) {
     require_open_files(setup.network.scenario(), setup.placement, setup.host);
-    setup.pool.prepare_for(usual_in_flight(setup.network.scenario()));
+    setup.pool.prepare_for(usual_in_flight(setup.network.scenario(), setup.placement.hosts));
     std::filesystem::create_directories(setup.apps_folder);
     if (setup.own_scratch && !setup.network.scenario().apps.empty())
       scratch.emplace(setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment));

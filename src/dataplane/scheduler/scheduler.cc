@@ -14,6 +14,9 @@ using namespace std::chrono_literals;
 
 namespace {
 
+// A turn that takes longer has been stalled, which is no reason for a larger crew.
+constexpr Nanos kLongestTaskTurn = 300us;
+
 // For a microsecond or two. A thread that looks for work without a break slows its SMT sibling.
 void leave_core_to_sibling() {
   constexpr int kPauses = 100;
@@ -33,13 +36,15 @@ SchedulerThread::SchedulerThread(const Setup& setup, Groundwork& groundwork)
 void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>& finishing) {
   tasks_ = tasks;
   tasks_waiting_since_.resize(tasks.size());
+  is_anothers_task_.resize(tasks.size());
   if (setup_.clock != nullptr) absences_.start(setup_.plan.shares_cores());
   epoch_waits_.watch_this_thread();
   Nanos blocked{0};
   auto start = std::chrono::steady_clock::now();
   while (!finishing.load(std::memory_order_relaxed)) {
     bool had_work = false;
-    if (const Sight sight = look(); is_in_lull_ && setup_.number != 0) {
+    const Sight sight = look();
+    if (is_in_lull_ && setup_.number != 0) {
       sleep_for(1ms);  // The first thread takes its slabs.
     } else if (work(sight)) {
       had_work = true;
@@ -52,26 +57,43 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
     const Nanos taken =
         end - std::exchange(start, end) - std::exchange(slept_, 0ns) - (blocked - blocked_before);
     if (had_work) busy_time_.store(busy_time() + taken, std::memory_order_relaxed);
+    if (std::exchange(served_task_, false)) crew_.add_work(std::min(taken, kLongestTaskTurn), sight.now);
     if (setup_.clock != nullptr) absences_.note(end, taken, had_work);
   }
 }
 
-// A window or a piece of drawing would keep a real packet waiting, and a host has such a thread only if it
-// has cores to spare. One that naps is no quicker for being idle.
-bool SchedulerThread::only_serves_tasks() const {
-  return setup_.number >= setup_.plan.workers && setup_.plan.nap == 0ns;
+// A worker that joins the crew lets its slabs fall due, and the others then take them.
+void SchedulerThread::take_role() {
+  if (is_in_crew_ == crew_.has(setup_.number)) return;
+  is_in_crew_ = !is_in_crew_;
+  for (size_t slab = 0; slab < slabs_.size(); ++slab) look_at_slab(slab);
 }
 
 // A send runs an endpoint's network stack, which costs more on a core that has not run it lately, and pushes
-// a slab out of that core's cache. So tasks are left to a thread that only serves them, while it keeps up.
+// a slab out of that core's cache. So tasks are left to the crew, while it keeps up.
 bool SchedulerThread::must_look_at_tasks(RunTime now) {
   // Empty windows cost far less than the frames that they would send, so tasks wait until no window can run.
   constexpr Nanos kLongestStride = 10ms;
   if (is_in_lull_) return now >= rested_at_ + kLongestStride;
-  if (only_serves_tasks()) return true;
+  if (is_in_crew_) return true;
   if (tasks_done_at_ < now - kLeftToOwner)
     tasks_done_at_ = setup_.tasks_done.at.load(std::memory_order_relaxed);
   return tasks_done_at_ < now - kLeftToOwner;
+}
+
+// Within the crew too, a task is left to the thread whose cache holds it, until that falls behind.
+void SchedulerThread::look_at_tasks(RunTime now) {
+  constexpr Nanos kFullLookEvery = 20us;
+  const bool looks_at_all = !is_in_crew_ || now >= next_full_look_;
+  if (looks_at_all) next_full_look_ = now + kFullLookEvery;
+  for (size_t task = 0; task < tasks_.size(); ++task) {
+    RunTime& since = tasks_waiting_since_[task] = kNever;
+    if (!looks_at_all && is_anothers_task_[task] != 0) continue;
+    const unsigned owner = tasks_[task]->owner();
+    is_anothers_task_[task] = is_in_crew_ && owner != setup_.number && crew_.has(owner) ? 1 : 0;
+    since = tasks_[task]->waiting_since(now);
+    if (is_anothers_task_[task] != 0 && since != kNever) since += kLeftToIdle;
+  }
 }
 
 void SchedulerThread::note_tasks_done(RunTime now) {
@@ -83,11 +105,12 @@ void SchedulerThread::note_tasks_done(RunTime now) {
 
 void SchedulerThread::look_at_slab(size_t slab) {
   const Task& task = *setup_.slabs[slab];
-  slabs_[slab] = {task.due(), task.owner() == setup_.number, task.is_held()};
+  slabs_[slab] = {task.due(), !is_in_crew_ && task.owner() == setup_.number, task.is_held()};
 }
 
 // Reading what another thread writes slows them both, so it reads only what could change its choice.
 Sight SchedulerThread::look() {
+  take_role();
   RunTime hindmost = kNever;
   own_due_ = kNever;
   for (size_t slab = 0; slab < slabs_.size(); ++slab) {
@@ -105,7 +128,7 @@ Sight SchedulerThread::look() {
   Sight sight{.now = now,
               .last_window = std::min(last_window_, now),
               .left_to_owner = setup_.clock != nullptr ? kLeftToOwner + setup_.plan.nap : 0ns,
-              .slabs = std::span{slabs_}.first(only_serves_tasks() ? 0 : slabs_.size())};
+              .slabs = std::span{slabs_}.first(is_in_crew_ ? 0 : slabs_.size())};
   if (low_watermark_ < sight.now) low_watermark_ = groundwork_.low_watermark(sight.now);
   sight.horizon = std::min(sight.now, low_watermark_);
   if (own_due_ > sight.horizon) {
@@ -116,8 +139,7 @@ Sight SchedulerThread::look() {
   }
   if (setup_.clock == nullptr || own_due_ < sight.now - kLateAfter) sight.warm_slab = last_slab_;
   if (must_look_at_tasks(sight.now)) {
-    for (size_t task = 0; task < tasks_.size(); ++task)
-      tasks_waiting_since_[task] = tasks_[task]->waiting_since(sight.now);
+    look_at_tasks(sight.now);
     sight.tasks = tasks_waiting_since_;
   }
   return sight;
@@ -125,13 +147,15 @@ Sight SchedulerThread::look() {
 
 bool SchedulerThread::work(const Sight& sight) {
   const std::optional<Choice> choice = choose(sight);
-  if (!choice && only_serves_tasks()) {
+  if (!choice && is_in_crew_) {
     note_tasks_done(sight.now);
-    return false;
+    // A piece of drawing would keep a real packet waiting. But a worker's core was not one to spare.
+    return setup_.number < setup_.plan.workers && groundwork_.work_ahead();
   }
   if (!choice) return groundwork_.work_ahead();
   if (choice->kind == Choice::Kind::kTask) {
-    tasks_[choice->index]->try_turn(sight.now, setup_.number);
+    served_task_ = tasks_[choice->index]->try_turn(sight.now, setup_.number);
+    is_anothers_task_[choice->index] = 0;
     return true;
   }
   // Offline no window is late, so it is better to work ahead than to take a slab from its cache.

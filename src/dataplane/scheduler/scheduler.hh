@@ -7,6 +7,7 @@
 #include "base/task.hh"
 #include "dataplane/scheduler/absence_meter.hh"
 #include "dataplane/scheduler/choice.hh"
+#include "dataplane/scheduler/task_crew.hh"
 #include "dataplane/scheduler/thread_plan.hh"
 #include "model/timeline/epoch_waits.hh"
 
@@ -26,11 +27,6 @@ class Groundwork {
 
  protected:
   ~Groundwork() = default;
-};
-
-// When a thread that only serves tasks last found that none had work. A host's threads share one.
-struct TasksDone {
-  alignas(64) std::atomic<RunTime> at{RunTime::min()};
 };
 
 // One of the threads that do all of a host's time-critical work. Each does what choose()
@@ -59,8 +55,9 @@ class SchedulerThread {
 
  private:
   Sight look();
-  bool only_serves_tasks() const;
+  void take_role();
   bool must_look_at_tasks(RunTime now);
+  void look_at_tasks(RunTime now);
   void note_tasks_done(RunTime now);
   void look_at_slab(size_t slab);
   bool work(const Sight& sight);
@@ -71,10 +68,15 @@ class SchedulerThread {
 
   const Setup setup_;
   Groundwork& groundwork_;
+  TaskCrew crew_{setup_.plan, setup_.tasks_done};
   std::span<Task* const> tasks_;
   // A slab's due time only rises, so an old sight of it is never too late.
   std::vector<SlabSight> slabs_;
   std::vector<RunTime> tasks_waiting_since_;
+  std::vector<uint8_t> is_anothers_task_;  // Another of the crew ran it last.
+  RunTime next_full_look_ = RunTime::min();
+  bool is_in_crew_ = false;
+  bool served_task_ = false;  // In this round of its loop.
   RunTime own_due_{}, low_watermark_{}, last_window_{};
   RunTime tasks_done_at_ = RunTime::min();  // As last read or written.
   std::optional<size_t> last_slab_;

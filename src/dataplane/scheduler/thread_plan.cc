@@ -8,6 +8,7 @@
 
 #include "base/cgroup.hh"
 #include "base/errors.hh"
+#include "dataplane/scheduler/terminal_rates.hh"
 #include "model/timeline/build_ahead.hh"
 
 namespace skein {
@@ -30,17 +31,19 @@ unsigned builders_needed(const Network& network) {
   return 1 + static_cast<unsigned>(2 * slot_cpu_seconds(network) * slots_per_s);
 }
 
-// One edge thread carries about 800 Mbit/s.
-bool has_fast_endpoint(const Scenario& scenario) {
-  constexpr double kFastBps = 500e6;
-  return std::any_of(scenario.endpoints.begin(), scenario.endpoints.end(), [](const Endpoint& endpoint) {
-    return !endpoint.gateway && endpoint.settings.top_rate_bps() > kFastBps;
-  });
+// If applications filled every terminal's link. One flow's sends cannot be shared out, so a fast link needs
+// threads that have little else to do. See journal/a-million-real-packets.md.
+unsigned edge_threads_wanted(const Scenario& scenario, unsigned hosts) {
+  constexpr double kBpsPerThread = 2e9, kFastBps = 500e6, kForAFastLink = 4;
+  const TerminalRates rates = terminal_rates(scenario);
+  const double threads = std::ceil(rates.total_bps / hosts / kBpsPerThread);
+  return static_cast<unsigned>(
+      std::clamp<double>(threads, rates.fastest_bps > kFastBps ? kForAFastLink : 1, kMaxWorkers));
 }
 
-unsigned edge_shares_for(const Network& network, unsigned hosts, unsigned cores) {
-  if (cores < 6 || !has_fast_endpoint(network.scenario())) return 1;
-  return std::clamp(network.endpoints() / hosts, 1U, cores < 8 ? 2U : 4U);
+unsigned edge_shares_for(unsigned threads, unsigned endpoints, unsigned cores) {
+  if (cores < 6) return 1;
+  return std::clamp(std::min(threads, endpoints), 1U, cores < 8 ? 2U : 4U);
 }
 
 unsigned cores_of(const ThreadRequest& request) {
@@ -108,14 +111,21 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   const double wanted =
       std::min(workers_at(kPacketsPerWorker / (request.has_network ? 4 : 1)),
                is_free ? std::max(cores / 2.0, workers_at(kPacketsPerBusyWorker)) : INFINITY);
-  plan.workers = request.workers > 0 ? request.workers
-                                     : static_cast<unsigned>(std::min<double>(wanted, plan.most_workers));
+  const unsigned edge_threads = has_edge ? edge_threads_wanted(network.scenario(), placement.hosts) : 1;
+  // A real packet's hops cost about a third of what its way in and out does.
+  const double for_real_hops = pinned ? std::round(std::min(edge_threads, cores / 2) / 3.0) : 0;
+  plan.workers =
+      request.workers > 0
+          ? request.workers
+          : static_cast<unsigned>(std::min<double>(std::max(wanted, for_real_hops), plan.most_workers));
 
   // Any thread serves the edge and the network, but one with nothing else to do keeps real packets more
   // exact.
-  plan.edge_shares = has_edge ? edge_shares_for(network, placement.hosts, cores) : 1;
+  plan.edge_shares = edge_shares_for(edge_threads, network.endpoints() / placement.hosts, cores);
   const unsigned spare = most_threads - std::min(plan.workers, most_threads);
-  plan.io_threads = has_tasks ? std::min(spare, plan.edge_shares) : 0;
+  // Cores that it was given would otherwise be idle.
+  const unsigned for_tasks = std::max(plan.edge_shares, pinned ? std::min(edge_threads, cores / 2) : 0);
+  plan.io_threads = has_tasks ? std::min(spare, for_tasks) : 0;
   plan.support_cores = plan.builders + plan.io_threads;
 
   // Between machines the hosts wait for frames more than for one slab, so a second each only adds work.
@@ -129,7 +139,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.other_cores = request.cores;
   plan.keeps_time = !request.offline;
   if (has_room) divide_cores(plan, request, has_edge);
-  plan.steers = has_edge && has_fast_endpoint(network.scenario()) && plan.may_move_to.empty();
+  plan.steers = edge_threads > 1 && plan.may_move_to.empty();
   // Those that nap must not go ahead of whatever carries their frames.
   plan.hurries = !plan.own_cores.empty() && plan.nap == Nanos{0};
   return plan;

@@ -14,14 +14,24 @@ class OneThread final : RunClock, Groundwork {
  public:
   static constexpr RunTime kEnd{2ms};
 
+  explicit OneThread(unsigned workers = 1, unsigned io_threads = 1)
+      : plan_{.workers = workers, .io_threads = io_threads, .nap = 0ns} {}
+
   // Returns when the task had its first turn, or kNever.
   RunTime run(unsigned number) {
     const std::vector<Task*> slabs{&slab_}, tasks{&task_};
-    const ThreadPlan plan{.workers = 1, .io_threads = 1, .nap = 0ns};
-    SchedulerThread{{plan, this, slabs, tasks_done, number}, *this}.run(tasks, finishing_);
+    SchedulerThread{{plan_, this, slabs, tasks_done, number}, *this}.run(tasks, finishing_);
     return task_.first_turn;
   }
   void give_task_no_work() { task_.has_work = false; }
+
+  // As if that thread had given it a turn at time 0.
+  void give_task_to(unsigned thread) {
+    task_.try_turn(RunTime{}, thread);
+    task_.first_turn = kNever;
+  }
+  void give_slab_to(unsigned thread) { slab_.give_to(thread); }
+  RunTime slab_due() const { return slab_.due(); }
 
   TasksDone tasks_done;
 
@@ -51,6 +61,7 @@ class OneThread final : RunClock, Groundwork {
   void keep_up(RunTime) override {}
   bool is_in_lull(RunTime) override { return false; }
 
+  const ThreadPlan plan_;
   mutable RunTime now_{};
   mutable std::atomic<bool> finishing_{false};
   Slab slab_;
@@ -76,6 +87,66 @@ TEST(SchedulerThread, AThreadForTasksSaysThatItKeepsUpOnlyIfItDoes) {
   EXPECT_GT(idle.tasks_done.at.load(), OneThread::kEnd - 20us);
 }
 
+TEST(SchedulerThread, OneOfTheCrewLeavesAnothersTaskToItForAWhile) {
+  OneThread own{1, 2}, anothers{1, 2}, a_workers{1, 2};
+  own.give_task_to(2);
+  anothers.give_task_to(1);
+  a_workers.give_task_to(0);
+  EXPECT_EQ(own.run(2), RunTime{1us});
+  EXPECT_EQ(a_workers.run(2), RunTime{1us});
+  const RunTime taken = anothers.run(2);
+  EXPECT_GE(taken, RunTime{kLeftToIdle});
+  EXPECT_LT(taken, RunTime{kLeftToOwner});
+}
+
+TEST(SchedulerThread, AWorkerRunsNoWindowsWhileItIsInTheCrew) {
+  OneThread lent{4, 0}, kept{4, 0};
+  lent.tasks_done.lent_workers = 1;
+  for (OneThread* const thread : {&lent, &kept}) {
+    thread->give_slab_to(3);
+    thread->give_task_no_work();
+    thread->run(3);
+  }
+  EXPECT_EQ(lent.slab_due(), RunTime{kWindow});
+  EXPECT_GT(kept.slab_due(), OneThread::kEnd - kWindow);
+}
+
+// The crew's size after its tasks have kept so many threads busy for so long.
+class CrewUnderLoad {
+ public:
+  explicit CrewUnderLoad(const ThreadPlan& plan) : plan_(plan) {}
+
+  unsigned after(Nanos span, double busy_threads) {
+    for (const RunTime end = now_ + span; now_ < end;)
+      crew_.add_work(std::chrono::duration_cast<Nanos>(busy_threads * 1ms), now_ += 1ms);
+    unsigned size = 0;
+    for (unsigned thread = 0; thread < plan_.threads(); ++thread) size += crew_.has(thread) ? 1 : 0;
+    return size;
+  }
+
+ private:
+  const ThreadPlan plan_;
+  TasksDone done_;
+  TaskCrew crew_{plan_, done_};
+  RunTime now_{};
+};
+
+TEST(TaskCrew, GrowsAtOnceWithItsWorkAndShrinksSlowly) {
+  CrewUnderLoad crew{{.workers = 14, .io_threads = 1, .nap = 0ns}};
+  EXPECT_EQ(crew.after(1s, 0.7), 1);
+  EXPECT_EQ(crew.after(TaskCrew::kReviewEvery, 2.5), 4);
+  EXPECT_EQ(crew.after(TaskCrew::kKeptFor - TaskCrew::kReviewEvery, 0), 4);
+  EXPECT_EQ(crew.after(TaskCrew::kReviewEvery, 0), 3);
+  EXPECT_EQ(crew.after(10s, 0), 1);
+}
+
+TEST(TaskCrew, LeavesWindowsTheirThreads) {
+  EXPECT_EQ(CrewUnderLoad({.workers = 14, .io_threads = 1, .nap = 0ns}).after(1s, 15), 7);
+  EXPECT_EQ(CrewUnderLoad({.workers = 7, .nap = 0ns}).after(1s, 0.4), 0);
+  EXPECT_EQ(CrewUnderLoad({.workers = 1, .nap = 0ns}).after(1s, 1), 0);
+  EXPECT_EQ(CrewUnderLoad({.workers = 14, .io_threads = 1, .nap = kWindow}).after(1s, 5), 0);
+}
+
 TEST(ThreadPlan, AFullHostWithApplicationsKeepsACoreForTasksIfItHasMany) {
   const auto threads_with = [](unsigned cores, const std::string& apps) {
     const Network network{scenario_from_toml(apps + R"(
@@ -93,6 +164,23 @@ TEST(ThreadPlan, AFullHostWithApplicationsKeepsACoreForTasksIfItHasMany) {
   EXPECT_EQ(threads_with(16, app), std::pair(14U, 1U));
   EXPECT_EQ(threads_with(16, ""), std::pair(15U, 0U));
   EXPECT_EQ(threads_with(8, app), std::pair(7U, 0U));
+}
+
+TEST(ThreadPlan, ManySlowLinksGetWhatOneFastLinkDoes) {
+  const auto plan_for = [](unsigned endpoints, unsigned cores) {
+    std::string toml =
+        R"(shells = [{ altitude = "1200 km", inclination = 53, planes = 20, per_plane = 20 }])";
+    for (unsigned made = 0; made < endpoints; ++made)
+      toml += "\n[[endpoints]]\nlat = 40\nlon = 0\nname = 'home" + std::to_string(made) + "'";
+    const Network network{scenario_from_toml(toml, {})};
+    const ThreadPlan plan = plan_threads(network, Demand{network}, {.hosts = 1},
+                                         {.cores = parse_cores("1-" + std::to_string(cores))});
+    return std::tuple{plan.edge_shares, plan.io_threads, plan.steers};
+  };
+  EXPECT_EQ(plan_for(4, 16), std::tuple(1U, 1U, false));
+  EXPECT_EQ(plan_for(15, 16), std::tuple(2U, 2U, true));
+  EXPECT_EQ(plan_for(100, 16), std::tuple(4U, 8U, true));
+  EXPECT_EQ(plan_for(100, 2), std::tuple(1U, 0U, true));
 }
 
 }  // namespace
