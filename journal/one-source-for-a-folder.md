@@ -83,7 +83,10 @@ file would not do, since its journal must be of the same instant. That needs a s
 
 Reading `/proc/*/maps` would find mapped files, but not two writes within one tick of the file system's clock, which hide in the same way. So each turn compares up to 256 pages of up to 64 files that seem unchanged
 with what was sent, and first the page where it last found a change. That reads up to about 12 MiB/s for each mirror, however much output there is. A change deep in a mapped file of 1 GB can take 200 s to be found.
-So once such a change has been found in a file of over 1 MiB, its copy is `unchecked` for good. Until the first is found, it still passes for `whole`.
+At first a file of over 1 MiB was `unchecked` only once such a change had been found, and until then a stale copy passed for `whole`. Now every such file is, but for standard output and error.
+The price is that the warning also names a long file that is sound. Three ways to tell a mapped file were weighed, and not built: `/proc/*/maps` costs a read of every process, a lease can fail an application's `open`,
+and writing its pages back, so that the next store sets its time, changes the application's timing.
+`AMirrorKnowsWhatItLacks` had two long files end as `whole`. It now has a short one, a log and a long one, and also compares their bytes.
 
 ## The latest revision
 

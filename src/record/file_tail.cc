@@ -195,9 +195,9 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
 uint64_t FileTail::tell(const std::string& path, const FileVersion& version) {
   Followed& known = files_[path];
   known.told = {version.size, known.state(version)};
-  // A sweep takes many turns over a long file, which may have changed behind it.
-  const bool is_in_doubt = known.changes_unseen && version.size > kCheapToResend &&
-                           known.state(version) == FileState::Copy::kWhole;
+  // A sweep takes many turns over a long file, which may have changed ahead of it or behind it.
+  const bool is_in_doubt =
+      version.size > kCheapToResend && !is_log_path(path) && known.state(version) == FileState::Copy::kWhole;
   encoder_.add(
       FileState{path, version.size, is_in_doubt ? FileState::Copy::kUnchecked : known.state(version)});
   return path.size();
@@ -228,7 +228,6 @@ void FileTail::sweep(const FolderLook& look) {
     }
     if (!has_changed) continue;
     known.restless_page = known.next_to_check = page;
-    known.changes_unseen = true;
     known.version.modified = ~version.modified;
   }
 }
@@ -251,7 +250,6 @@ uint64_t FileTail::follow(const std::string& path, const FileVersion& seen, uint
       most = version.size;
     }
     known = {.restless_page = known.restless_page,
-             .changes_unseen = known.changes_unseen,
              .was_rewritten = true,
              .outruns_copy = known.outruns_copy || known.sent < known.version.size};
   }

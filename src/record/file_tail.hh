@@ -34,7 +34,6 @@ class FileTail {
     // Pages that have not been compared since the file last changed, counted from the next in turn.
     size_t unchecked = 0, next_to_check = 0;
     size_t next_to_sweep = 0, restless_page = 0;  // The second is where a sweep last found a change.
-    bool changes_unseen = false;                  // A sweep has found one.
     bool was_rewritten = false;
     // It has been replaced before it was all sent. The rest of each version is then held, and sent to its
     // end.

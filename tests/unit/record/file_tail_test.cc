@@ -211,6 +211,15 @@ TEST_F(FileTailTest, ALongFileThatChangesUnseenIsNeverCalledWholeAgain) {
   EXPECT_EQ(index_.files().at("table").copy, FileState::Copy::kUnchecked);
 }
 
+TEST_F(FileTailTest, ALongFileIsNotCalledWholeBeforeItsFirstUnseenChangeIsFound) {
+  append("table", std::string(8 * kTurn, '.'));
+  for (int count = 0; count < 20; ++count) turn();
+  write_unseen("table", 7 * kTurn, "first");
+  turn();
+  ASSERT_FALSE(is_mirrored("table"));
+  EXPECT_EQ(index_.files().at("table").copy, FileState::Copy::kUnchecked);
+}
+
 TEST_F(FileTailTest, AFileThatIsRewrittenAfterTheLookIsNoMixture) {
   append("state", std::string(2 * kTurn, 'a'));
   turn();
@@ -221,15 +230,19 @@ TEST_F(FileTailTest, AFileThatIsRewrittenAfterTheLookIsNoMixture) {
 }
 
 TEST_F(FileTailTest, AMirrorKnowsWhatItLacks) {
-  append("first", std::string(2 * kTurn, '.'));
-  append("second", std::string(3 * kTurn, '.'));
-  turn();
+  append("short", std::string(kTurn, '.'));
+  append("log.out", std::string(2 * kTurn, '.'));
+  append("long", std::string(3 * kTurn, '.'));
+  turn(kTurn / 2);
   for (const auto& [name, content] : written_) {
     EXPECT_EQ(index_.files().at(name).copy, FileState::Copy::kBehind);
     EXPECT_EQ(index_.files().at(name).host_bytes, content.size());
   }
   for (int count = 0; count < 30; ++count) turn();
-  for (const auto& [name, file] : index_.files()) EXPECT_EQ(file.copy, FileState::Copy::kWhole) << name;
+  for (const auto& [name, file] : index_.files()) {
+    EXPECT_TRUE(is_mirrored(name)) << name;
+    EXPECT_EQ(file.copy, name == "long" ? FileState::Copy::kUnchecked : FileState::Copy::kWhole) << name;
+  }
   EXPECT_LT(now_ - index_.look().time, std::chrono::seconds{1});
 }
 
