@@ -83,6 +83,18 @@ def test_a_run_may_write_in_a_folder_that_the_user_shares_with_others(any_user):
     assert (apps / "scratch@0/lab/out/deep/file").read_text() == "new\n"
 
 
+def test_a_run_may_change_anothers_file_deep_in_the_users_own_folder(any_user):
+    give(any_user, "data/own", "")
+    give(any_user, "data/deep/own", "")
+    for number in range(10_000):
+        (any_user.folder / f"data/{number}").symlink_to("own")
+    old = any_user.folder / "data/deep/old"  # For `nobody`, it is root's.
+    old.write_text("old\n")
+    old.chmod(0o666)
+    [apps] = sweep(any_user, "echo new >data/deep/old; cat data/deep/old", seeds="1")
+    assert (apps / "app.out").read_text() == "new\n" and old.read_text() == "old\n"
+
+
 def large_file(path, size):
     with path.open("w") as file:
         file.truncate(size)

@@ -50,8 +50,7 @@ bool is_foreign(const struct stat& status) {
   return status.st_uid != geteuid() || status.st_gid != getegid();
 }
 
-// A home folder may be of any size, and is almost all the user's own. So only its shallowest entries are
-// looked at, but a group's folder is looked at whole.
+// All of it is looked at, whatever its size: after a refused write, a script reads the old file.
 void list_foreign_in_working(const fs::path& top, std::set<std::string>& foreign) {
   std::vector<fs::path> entries = {top};
   for (size_t at = 0; at < entries.size(); ++at) {
@@ -61,7 +60,6 @@ void list_foreign_in_working(const fs::path& top, std::set<std::string>& foreign
     const auto allows = [&](int use) { return access(entry.c_str(), use) == 0; };
     if (S_ISDIR(status.st_mode) && allows(X_OK)) {
       if (is_foreign(status)) foreign.insert(entry);
-      if (entries.size() >= kMostLooks && !(is_foreign(status) && allows(W_OK))) continue;
       std::error_code hidden;
       std::vector<fs::path> inside = paths_in(entry, hidden);
       if (entry == top || !is_output_of_skein(inside)) std::ranges::move(inside, std::back_inserter(entries));
