@@ -48,6 +48,8 @@ The receiver spots an ARP request or neighbour solicitation for the next hop, an
 A later check by a model sent 200,000 requests in a burst. 29,648 had neither an answer nor a row, since only 1,024 answers may wait, and the run was `valid`. 0.4.0 gave each a row.
 A question that finds no room is now `no_route`, as it was then, and one whose answer the kernel refuses is an emulator's drop. In the same flood, 148,618 answers and 51,382 rows made up the whole.
 
+A solicitation that named the next hop but was addressed to another endpoint was answered too, and so had no row. It is now a packet like any other.
+
 The permanent neighbour entries stay, so that no packet waits for an answer when a program turns ARP on. We expected no other traffic then, but the kernel sends two multicast listener reports. They are `no_route`, as any multicast is.
 
 **"Time exceeded" quoted the TTL as sent.** Hops do not touch a packet's bytes, so the quote had the first TTL, which scamper reads as a hidden MPLS tunnel. It now has 1, with the checksum to match.

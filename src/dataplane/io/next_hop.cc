@@ -60,6 +60,8 @@ std::string answer_solicitation(std::string_view packet) {
   const auto asked = header_at<nd_neighbor_solicit>(packet, sizeof asker);
   if (asker.ip6_nxt != IPPROTO_ICMPV6 || asked.nd_ns_type != ND_NEIGHBOR_SOLICIT) return {};
   const auto own = parsed<in6_addr>(AF_INET6, kNextHop6);
+  // One that is addressed to another endpoint is a packet like any other.
+  if (!IN6_IS_ADDR_MULTICAST(&asker.ip6_dst) && bytes_of(asker.ip6_dst) != bytes_of(own)) return {};
   if (bytes_of(asked.nd_ns_target) != bytes_of(own) || asker.ip6_hlim != kUnforwardedHopLimit ||
       icmp6_checksum(asker, packet.substr(sizeof asker, ntohs(asker.ip6_plen))) != 0)
     return {};

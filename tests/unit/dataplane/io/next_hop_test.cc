@@ -31,6 +31,17 @@ TEST(NextHop, AnswersASolicitation) {
                "000000000000000000018800999be0000000fe8000000000000000000000000000010201020000000002"));
 }
 
+TEST(NextHop, AnswersOnlyASolicitationThatIsAddressedToIt) {
+  const auto answer_if_sent_to = [](const std::string& address, const std::string& checksum) {
+    constexpr size_t kDestination = 38, kChecksum = 56;
+    return next_hops_answer(solicitation()
+                                .replace(kDestination, 16, frame_of(address))
+                                .replace(kChecksum, 2, frame_of(checksum)));
+  };
+  EXPECT_NE(answer_if_sent_to("fe800000000000000000000000000001", "719d"), "");
+  EXPECT_EQ(answer_if_sent_to("fd000000000000000000000000000002", "731c"), "");
+}
+
 TEST(NextHop, DoesNotAnswerAQuestionThatIsCutShort) {
   for (const std::string& whole : {arp_request(), solicitation()}) {
     for (size_t size = 0; size < whole.size(); ++size)
