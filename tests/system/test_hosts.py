@@ -70,6 +70,7 @@ def test_a_hosts_session_has_its_workers_priority_while_it_runs(skein, local_clu
     wait_until(lambda: session_nice() == 0, "the session to be ordinary again")
 
 
+@pytest.mark.busy(cores=9)  # So that each of the two hosts has several.
 @pytest.mark.parametrize("on_cluster", [False, True])
 def test_the_emulator_keeps_to_its_cores_and_applications_to_the_others(skein, local_cluster, on_cluster):
     allowed = sorted(os.sched_getaffinity(0))

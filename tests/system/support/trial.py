@@ -119,16 +119,24 @@ class Trial:
 def assert_fresh_run_works(machines):
     """With nothing cleaned up: the network is mended, and hosts that died are started as they are."""
     machines.network.heal()
-    # On busy cores probes and packets may be seconds late, so the run lasts until all have been heard.
-    trial = Trial(machines, 600)
-    trial.skein.wait_for_run_time(trial.run, 2, *machines.options)
-    for name in trial.endpoint_of.values():
-        heard = f" {name} 1\n"
-        wait_until(
-            lambda: any(heard in log.read_text() for log in trial.logs.glob("*.log")), f"{name}'s word"
-        )
-    trial.skein("stop", *machines.options)
+    trial = Trial(machines, 2)
+    unheard = _unheard_in_a_sound_result(trial)
+    assert trial.summary["stopped"] is None
+    if unheard and trial.summary["verdict"] == "late":
+        # On busy cores probes and packets may be seconds late, so this run lasts until all have been heard.
+        trial = Trial(machines, 600)
+        for name in unheard:
+            heard = f" {name} 1\n"
+            wait_until(
+                lambda: any(heard in log.read_text() for log in trial.logs.glob("*.log")), f"{name}'s word"
+            )
+        trial.skein("stop", *machines.options)
+        unheard &= _unheard_in_a_sound_result(trial)
+    assert not unheard
+
+
+def _unheard_in_a_sound_result(trial):
     evidence = trial.check(trial.finish())
     real = evidence.result.summary["real"]
     assert real["delivered"] == real["offered"]
-    assert {trip.datagram.sender for trip in evidence.trips} == set(trial.endpoint_of.values())
+    return set(trial.endpoint_of.values()) - {trip.datagram.sender for trip in evidence.trips}
