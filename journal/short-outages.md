@@ -46,3 +46,37 @@ With the same three cuts the run is now exact, and delivers every real packet.
 
 **Wrong at first.** The send time was worked out with the clock's offset, which is taken as 0 for a peer with this kernel's boot id
 until a round trip contradicts it. In time namespaces the first heartbeat so looked two hours old, and no run started.
+
+## Short pauses of two hosts lost one
+
+**Found by** an independent check run by a model.
+
+**How it showed.** One host stood still for 1.5 s, and just before it woke another did for 1.3 s. The second was lost, as "silent for 2 s".
+
+**Cause.** Only a round trip is a sign of life, and none begins while a host stands still. So it counted its own stall as its peer's silence, although that peer's heartbeats lay waiting in its socket.
+
+| considered | |
+|---|---|
+| Stop the count during a host's own stall | A peer that died as a stall of 1.9 s began would be lost after 4.2 s, and promise 5 allows 3 |
+| Take any heartbeat for a sign of life | One end of a one-way cut would not notice it |
+| **Count a heartbeat that was sent during the stall, from when it was sent** | A dead peer sends none, so it is lost as soon as before |
+
+**Fix.** The last; the others were not built. Such a heartbeat must echo one from just before the stall, or the peer had already stopped hearing. Earlier echoes bound the difference of the two clocks, which dates it.
+The first tick after a stall also gives up only on peers that were overdue before it, since a stall may fall between the reading and the tick.
+
+The simulator had kept short faults 250 ms apart, and so never saw this. Its new world `pauses` overlaps them.
+
+| | `pauses`, of seeds 0 to 999 | `runs` |
+|---|---|---|
+| Before | 392 failed | |
+| First try | 24 failed | 8 failed |
+| Now | None, to seed 9,999 | None, to seed 29,999 |
+
+**The first try had two faults.** It dated a heartbeat by how long its own echo had been held. But a peer that has itself just stalled reads that echo late, so the date came out too early.
+And it allowed the usual 2.3 s from that date. In a one-way cut that begins during the stall, TCP goes on sending for 0.6 s, so the loss was recorded after 2.9 s where the simulator allows 2.8.
+A peer that has only paused needs no time for probes, so it now gets 2 s and two heartbeats.
+
+**What is left.** A machine that is frozen with its kernel acknowledges nothing, so TCP soon stops sending to it. If its peer is frozen too before it wakes, it has no word of that peer, and cannot tell it from one that died.
+That is a cut as well as a pause, and cuts add up. This was reasoned, and not run.
+
+**Tests.** `AStalledMember` in `membership_test.cc`, and `test_short_pauses_of_two_hosts_do_not_add_up` in `tests/system/test_host_loss.py`.

@@ -2,6 +2,7 @@
 
 import re
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -178,6 +179,19 @@ def test_a_short_pause_is_late_and_loses_nothing(machines, seconds, settings):
     assert result.summary["real"]["late"] > 0
     assert result.summary["releases"]["max_late_ns"] > 250e6
     assert_fresh_run_works(cluster)
+
+
+def test_short_pauses_of_two_hosts_do_not_add_up(machines):
+    trial = Trial(machines(3), 6, "--sync", "exact").wait_for_traffic()
+    trial.pause(["h0"], 1.4)
+    time.sleep(1.3)
+    trial.pause(["h1"], 1.3)
+    time.sleep(0.1)
+    trial.machines.signal(["h0"], signal.SIGCONT)
+    trial.resume()
+    result = trial.finish(LATE)
+    trial.check(result)
+    assert result.summary["real"]["delivered"] == result.summary["real"]["offered"] > 0
 
 
 @pytest.mark.parametrize(

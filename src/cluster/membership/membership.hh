@@ -32,6 +32,7 @@ class Membership {
   Membership(HostId self, size_t hosts, Nanos outage);
 
   // Only a round trip is a sign of life, so that both ends of a one-way cut notice it at the same time.
+  // But none can begin while this host stands still, so a peer that kept sending then was alive.
   void hear_heartbeat(HostId peer, const Heartbeat& beat, Nanos now);
   void hear_probe(HostId peer, Nanos answered);
   // All the streams to this peer moved at that time.
@@ -54,11 +55,19 @@ class Membership {
   struct Peer {
     Nanos heartbeat{};
     Nanos alive{};
+    Nanos lag = Nanos::min() / 2;  // Its clock is at least this far behind this host's.
     Nanos next_probe{};
     Nanos renewed{}, next_renewal{};
     bool needs_renewal = false;
   };
 
+  // A gap between two ticks.
+  struct Stall {
+    Nanos start{}, end{};
+  };
+
+  // Returns whether this host has stood still since its last tick.
+  bool note_stall(Nanos now);
   HostSet silent_for(Nanos length, Nanos now) const;
 
   bool is_due_for_renewal(Peer& peer, Nanos now) const;
@@ -68,6 +77,8 @@ class Membership {
   std::vector<Peer> peers_;
   HostSet present_;
   HostSet heard_ = 0;  // The rest are still connecting to others, which has a deadline of its own.
+  Nanos last_tick_{};
+  Stall stall_;  // The latest.
 };
 
 }  // namespace skein

@@ -14,13 +14,15 @@ constexpr Nanos kBetweenFaults = 250ms;
 
 class RunWorld {
  public:
-  explicit RunWorld(Simulation& simulation) : simulation_(simulation), wires_(simulation) {
+  enum class Faults : uint8_t { kMixed, kShortPauses };
+
+  RunWorld(Simulation& simulation, Faults faults) : simulation_(simulation), wires_(simulation) {
     const size_t count = 2 + simulation.below(kMostRunHosts - 1);
     for (size_t host = 0; host < count; ++host) header_->hosts.push_back(fmt::format("h{}", host));
     header_->run = "run";
     header_->duration = simulation.between(1s, 9s);
     add_hosts();
-    plan_faults();
+    faults == Faults::kMixed ? plan_faults() : plan_short_pauses();
     if (simulation.chance(0.1))
       simulation.after(simulation.between(0s, header_->duration),
                        [this] { any_host().life().ask_to_stop(); });
@@ -94,6 +96,20 @@ class RunWorld {
     }
   }
 
+  // Each host has its own, so they overlap in every way. Sometimes a host dies among them.
+  void plan_short_pauses() {
+    for (const auto& host : hosts_) {
+      Nanos time = 400ms;
+      for (uint32_t pauses = simulation_.below(3); pauses > 0; --pauses) {
+        const Nanos length = simulation_.between(simulation_.chance(0.7) ? 1s : 1ms, kLongestHarmlessPause);
+        time += simulation_.between(0s, 3s);
+        simulation_.after(time, [length, &victim = *host, this] { pause(victim, length); });
+        time += length + kBetweenFaults;
+      }
+    }
+    if (simulation_.chance(0.3)) simulation_.after(simulation_.between(400ms, 5s), [this] { crash(); });
+  }
+
   void strike() {
     const Nanos length = simulation_.chance(0.2) ? simulation_.between(2s, kSurelyFatal)
                                                  : simulation_.between(kSurelyFatal, 12s);
@@ -114,8 +130,8 @@ class RunWorld {
     how == 0 ? victim.life().abandon() : victim.kill(how % 2 == 0);
   }
 
-  void pause(Nanos length) {
-    Member& victim = any_host();
+  void pause(Nanos length) { pause(any_host(), length); }
+  void pause(Member& victim, Nanos length) {
     if (!victim.is_awake()) return;
     simulation_.note("h{} is paused for {:.3f} s", index_of(victim.self()), to_seconds(length));
     if (note_fault(length, kLongestHarmlessPause))
@@ -178,11 +194,15 @@ class RunWorld {
   LossChecker checker_{simulation_, hosts_, header_};
 };
 
-const World kRuns{"runs", [](Simulation& simulation) {
-                    RunWorld world(simulation);
-                    simulation.run();
-                    world.check_result();
-                  }};
+template <RunWorld::Faults kFaults>
+void play_run(Simulation& simulation) {
+  RunWorld world(simulation, kFaults);
+  simulation.run();
+  world.check_result();
+}
+
+const World kRuns{"runs", play_run<RunWorld::Faults::kMixed>};
+const World kPauses{"pauses", play_run<RunWorld::Faults::kShortPauses>};
 
 }  // namespace
 }  // namespace skein::sim

@@ -55,6 +55,64 @@ TEST_F(TwoMembers, APeerThatIsHeardButNoLongerHearsIsSilent) {
   EXPECT_EQ(membership_.tick(kHeard + 3300ms).silent, only(kPeer));
 }
 
+class AStalledMember : public TwoMembers {
+ protected:
+  static constexpr Nanos kPeersClock = 5h, kPeriod = 20ms;
+
+  AStalledMember() { membership_.tick(kHeard); }
+
+  // At that time after kHeard, the peer sent a heartbeat that echoed this host's of `echoed`.
+  void hear(Nanos echoed, Nanos sent, Nanos now) {
+    const Trip echo{kHeard + echoed, kPeersClock + echoed};
+    membership_.hear_heartbeat(kPeer, {.sent = kPeersClock + sent, .echo = echo}, kHeard + now);
+  }
+  Nanos cut_when_ticking_from(Nanos now, Nanos period = kPeriod) {
+    while (now < 1min && membership_.tick(kHeard + now).silent == 0) now += period;
+    return now;
+  }
+};
+
+TEST_F(AStalledMember, CountsSilenceFromTheLastThatItsPeerSentInTheStall) {
+  hear(0s, 1400ms, 1500ms);
+  EXPECT_EQ(cut_when_ticking_from(1500ms), 1400ms + 2100ms);
+}
+
+TEST_F(AStalledMember, IsNotMisledByAnEchoThatItsPeerReadLate) {
+  hear(-20ms, 0s, 0s);
+  const Trip echo{kHeard, kPeersClock + 900ms};
+  membership_.hear_heartbeat(kPeer, {.sent = kPeersClock + 1400ms, .echo = echo}, kHeard + 1500ms);
+  EXPECT_EQ(cut_when_ticking_from(1500ms), 1400ms + 2100ms);
+}
+
+TEST_F(AStalledMember, GivesUpAPeerThatDiedAsTheStallBeganNoLater) {
+  EXPECT_EQ(cut_when_ticking_from(1900ms), 2300ms);
+}
+
+TEST_F(AStalledMember, ExcusesNoPeerThatHadStoppedHearingItBefore) {
+  hear(-500ms, 1400ms, 1500ms);
+  EXPECT_EQ(cut_when_ticking_from(1500ms), 2300ms);
+}
+
+TEST_F(AStalledMember, ExcusesAPeerThatNoLongerHearsItOnlyForTheStall) {
+  membership_.tick(kHeard + 1s);
+  for (Nanos now = 1s; now < 3100ms; now += kPeriod) {
+    hear(0s, now, now);
+    ASSERT_EQ(membership_.tick(kHeard + now).silent, 0);
+  }
+  EXPECT_EQ(cut_when_ticking_from(3100ms), 3100ms);
+}
+
+TEST_F(AStalledMember, ReadsOnceMoreBeforeItGivesUpAPeer) {
+  for (Nanos now = 0s; now <= 1s; now += kPeriod) membership_.tick(kHeard + now);
+  EXPECT_EQ(membership_.tick(kHeard + 2500ms).silent, 0);
+  hear(1s, 2400ms, 2510ms);
+  EXPECT_EQ(cut_when_ticking_from(2520ms), 2400ms + 2100ms);
+}
+
+TEST_F(AStalledMember, GivesUpAPeerThoughItStallsAtEveryTick) {
+  EXPECT_EQ(cut_when_ticking_from(500ms, 500ms), 3s);
+}
+
 TEST(Membership, AfterAnOutageTheDialerRenewsItsStreamsUntilThatSucceeds) {
   constexpr HostId kFirst{0};
   Membership membership{kPeer, 2, 2s};
