@@ -40,7 +40,7 @@ SeenQueues LiveSky::seen_queues() const {
 
 // Room is left for every host's loss.
 RunTime LiveSky::append(const ChangeRequest& request, uint64_t epoch, SeenQueues queues) {
-  constexpr size_t kMostAreas = 250;  // Each costs every later change a pass over the terminals.
+  constexpr size_t kMostAreas = 250;  // Each is kept to the run's end.
   if (count_ + kMaxHosts >= kMaxChanges) throw InputError("the run's log of changes is full");
   Change change = reader_.read(request, network_.epoch_start(epoch), queues);
   for (const Event& event : change.events) {

@@ -54,10 +54,12 @@ NodeId look_up(const Network& network, const Event& event, const std::string& na
 
 using SatellitePairs = std::set<std::pair<NodeId, NodeId>>;
 
-SatellitePairs grid_of(const Network& network) {
+SatellitePairs grid_of(const Network& network, std::optional<NodeId> only_low = {}) {
   SatellitePairs grid;
-  for (const LinkPair& pair : network.constellation().link_pairs())
-    grid.emplace(NodeId{std::min(pair.a, pair.b)}, NodeId{std::max(pair.a, pair.b)});
+  for (const LinkPair& pair : network.constellation().link_pairs()) {
+    const NodeId low{std::min(pair.a, pair.b)};
+    if (low == only_low.value_or(low)) grid.emplace(low, NodeId{std::max(pair.a, pair.b)});
+  }
   return grid;
 }
 
@@ -167,11 +169,17 @@ PlannedEvent plan_event(const Network& network, const Event& event) {
   return planned;
 }
 
-Calendar known_outages(const Network& network, std::span<const Event> changes, RunTime time) {
+Calendar known_outages(const Network& network, std::span<const Event> changes, RunTime time,
+                       std::optional<uint64_t> only_in) {
+  const Nanos length = network.scenario().time.epoch;
+  const auto may_hold = [&](const Event& event) {
+    return !only_in || (first_epoch_from(event.at, length) <= *only_in &&
+                        (event.until == kNever || end_epoch_of(event.at, event.until, length) > *only_in));
+  };
   std::vector<PlannedEvent> outages;
   for (const std::span<const Event> events : {std::span<const Event>{network.scenario().events}, changes}) {
     for (const Event& event : events) {
-      if (event.down && event.known <= time) outages.push_back(plan_event(network, event));
+      if (event.down && event.known <= time && may_hold(event)) outages.push_back(plan_event(network, event));
     }
   }
   return {network, std::move(outages)};
@@ -179,9 +187,11 @@ Calendar known_outages(const Network& network, std::span<const Event> changes, R
 
 void check_change(const Network& network, std::span<const Event> earlier, const Event& event) {
   const PlannedEvent planned = plan_event(network, event);
-  check_target(network, network.is_satellite(planned.other) ? grid_of(network) : SatellitePairs{}, planned);
+  check_target(network,
+               network.is_satellite(planned.other) ? grid_of(network, planned.node) : SatellitePairs{},
+               planned);
   if (planned.handover_to == kNoNode) return;
-  const Calendar calendar = known_outages(network, earlier, event.known);
+  const Calendar calendar = known_outages(network, earlier, event.known, planned.first_epoch);
   if (calendar.is_down(planned.node, planned.first_epoch, planned.first_epoch))
     refuse(event, fmt::format("{} is down then", network.name(planned.node)));
   check_handover(network, calendar, planned);

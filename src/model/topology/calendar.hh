@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -139,7 +140,9 @@ SkyVersion whole_sky(const Network& network);
 // Throws InputError for a name that no node has.
 PlannedEvent plan_event(const Network& network, const Event& event);
 // A calendar of only what goes down, by the events of the scenario and of `changes` that are known at `time`.
-Calendar known_outages(const Network& network, std::span<const Event> changes, RunTime time);
+// With `only_in`, it is right for that epoch alone.
+Calendar known_outages(const Network& network, std::span<const Event> changes, RunTime time,
+                       std::optional<uint64_t> only_in = {});
 // Throws InputError unless the event can happen in a run that has had the changes `earlier`.
 void check_change(const Network& network, std::span<const Event> earlier, const Event& event);
 
