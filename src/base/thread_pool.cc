@@ -53,6 +53,12 @@ void ThreadPool::shrink(unsigned size) {
   open(size, size);
 }
 
+void ThreadPool::grow(unsigned wanted) {
+  const unsigned least = size();
+  close();
+  open(least, wanted);
+}
+
 void ThreadPool::run_ranges(size_t items, const std::function<void(size_t first, size_t end)>& task) {
   run((items + kRange - 1) / kRange,
       [&](size_t range, unsigned) { task(range * kRange, std::min(items, (range + 1) * kRange)); });

@@ -31,6 +31,8 @@ class ThreadPool {
 
   // Goes on with fewer threads, which run on the caller's present cores.
   void shrink(unsigned size);
+  // The same with more, as far as the system gives them.
+  void grow(unsigned wanted);
   // The processor time that tasks have taken on other threads than number 0.
   std::chrono::nanoseconds help() const { return help_; }
 

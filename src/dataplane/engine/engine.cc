@@ -16,6 +16,18 @@
 
 namespace skein {
 
+namespace {
+
+unsigned spare_cores(const EngineSetup& setup) {
+  const ThreadPlan& plan = setup.threads;
+  const auto others = static_cast<unsigned>(plan.other_cores.size());
+  if (!plan.own_cores.empty()) return others;
+  const unsigned shared = others > 0 ? others : usable_cores() / setup.placement.hosts;
+  return shared - std::min(shared, plan.threads());
+}
+
+}  // namespace
+
 struct Engine::Parts {
   // One of the scheduler's threads, with what it needs of the engine.
   struct Thread final : Groundwork {
@@ -45,6 +57,7 @@ struct Engine::Parts {
                  {.threads = setup.threads.builders,
                   .cores = setup.threads.other_cores,
                   .start_threads = std::max(setup.threads.threads(), usable_cores() / setup.placement.hosts),
+                  .spare_cores = spare_cores(setup),
                   .keeps_time = !setup.is_offline(),
                   .stagger = setup.threads.stagger * index_of(setup.host),
                   .host_of_satellite = setup.placement.host_of_satellite,

@@ -40,6 +40,12 @@ class SlotBuilder {
 
   // Goes on with BuildOptions::threads, on the caller's present cores.
   void end_start() { pool_.shrink(options_.threads); }
+  // After that, goes on with more, but with no more than it has had.
+  void widen(unsigned threads) {
+    if (std::min(threads, widest_) <= pool_.size()) return;
+    pool_.grow(std::min(threads, widest_));
+    widest_ = options_.threads = pool_.size();
+  }
   // About how much longer all its work so far would have taken without BuildOptions::start_threads.
   Nanos time_saved() const;
 
@@ -79,6 +85,7 @@ class SlotBuilder {
   const Network& network_;
   BuildOptions options_;
   ThreadPool pool_;
+  unsigned widest_ = pool_.size();
   RouterLinks router_links_;
   SatelliteSelector selector_;
   Columns columns_;

@@ -60,6 +60,9 @@ void Timeline::State::run(TimelineOptions options) {
 }
 
 void Timeline::State::keep_ahead(EpochBuilder& builder, const TimelineOptions& options) {
+  // No plan can foresee changes, and each epoch may bring one that touches a whole slot's worth.
+  const auto threads_for_changes = static_cast<unsigned>(std::min<double>(
+      options.spare_cores, 1 + slot_cpu_seconds(network) / to_seconds(network.scenario().time.epoch)));
   std::unique_lock lock{mutex};
   Clock::time_point last_idle = Clock::time_point::min();
   while (!stopping) {
@@ -72,6 +75,7 @@ void Timeline::State::keep_ahead(EpochBuilder& builder, const TimelineOptions& o
       is_ready = true;
       published.notify_all();
     }
+    if (is_ready && version > 0) builder.slots().widen(threads_for_changes);
     const bool is_idle = is_ahead(0);
     if (is_idle) last_idle = Clock::now();
     if (is_idle || (is_ahead(1) && Clock::now() < last_idle + options.stagger)) {

@@ -17,6 +17,8 @@ struct TimelineOptions {
   Cores cores;
   // Until the timeline is ready it may have this many, on all the cores of the thread that made it.
   unsigned start_threads = 0;
+  // How many of `cores` no forwarding thread has. Once the run has had a change, it may use that many.
+  unsigned spare_cores = 0;
   // Whether cursors follow a clock. Slots that are slow to build are then begun earlier: see epochs_early().
   bool keeps_time = false;
   // Epochs are built this far past the foremost cursor, and further for one that waits. The timeline adds

@@ -199,6 +199,20 @@ TEST(CostOfChanges, ASatelliteThatGoesAndReturnsCostsASmallShareOfASlot) {
   EXPECT_EQ(mended, 8);
 }
 
+TEST(CostOfChanges, ABuilderMayTakeMoreThreadsForThem) {
+  const Network network =
+      large_sky_with(R"({ node = "s/9/9", down = true, known = "100 ms", settled = true })");
+  EpochBuilder builder{network, {.start_threads = 3}};
+  Epoch first, epoch;
+  builder.build_next(first);
+  builder.slots().end_start();
+  builder.slots().widen(8);
+  builder.build_next(epoch);
+  EXPECT_EQ(builder.slots().time_saved(), Nanos{0});
+  expect_whole_solution(network, *epoch.slot);
+  expect_fresh_choices(network, *first.slot, *epoch.slot);
+}
+
 // Nothing here is ever over or replaced, so nothing can be forgotten.
 TEST(CostOfChanges, DoesNotGrowWithTheEventsAndChangesBefore) {
   constexpr uint32_t kEvents = 20'000, kChanges = 3000;
