@@ -89,6 +89,7 @@ describes the code as it was when the decision was made, and a later one may ove
 |---|---|
 | [No consensus](no-consensus.md) | Why hosts first agreed on nothing after the start |
 | [Changing a run while it goes](changing-a-run.md) | The log of changes, what it does to queued packets, and flooding in place of Raft |
+| [A change costs what it touches](cost-of-a-change.md) | Shared and mended route tables, recalled choices, and a calendar in layers |
 | [A change gives the answer of a planned event](changes-as-events.md) | Why an endpoint's queue holds its packets, and other queues put a change off |
 | [Which host gets which planes and endpoints](placing-hosts.md) | Whole planes for each host |
 | [Balancing hosts through a whole run](balancing-hosts.md) | One cut from slots all through the run, and what cutting again in each slot would add |

@@ -52,9 +52,13 @@ With 128 events or more in force, one that is over may be forgotten later than b
 ## Checks
 
 `cost_of_changes_test.cc` compares every table with a whole solution, and every choice with a fresh one, in 60 random scenarios each, with things going down and returning. It counts work in place of timing it.
+Three offline runs of 6,400 satellites, with 150 new rates and 15 `down`s each, gave the packets' and the epochs' digests of the program before.
+
+**What failed.** A calendar of several layers cannot list its events, and stops the host if asked. Code that was written at the same time did ask, and a run on several hosts aborted at its second change.
 
 ## Left
 
+- The aim is not yet shown in real time: the machine had no idle cores for it. Run that sky for 20 s on 16 cores or more, call `skein event` 55 times a second, and read `epochs.late` in `summary.json`.
 - A slot still makes passes over all terminals, at memory's speed: the copies, `Columns::assign` and the digest are most of the 38 ms. To share those arrays, the digest must no longer be seeded by the slot's number.
 - Each `down` has a table of its own, until the workers have passed it. Five a second under this sky hold 15 GB with routes built 2 s ahead, which `check` cannot foresee. Patching a spare table in place would save that and the copy, but needs columns that keep their numbers.
 - A live `handover_to` still looks at each earlier event's times, though it plans only those that hold. A change to a queue looks at each subject that earlier ones named.
