@@ -46,3 +46,49 @@ ring nothing, so neither was built. With reading and hops the floor is 4 to 5 µ
 - A fixed number of edge threads from the scenario. Mainsail's links add up to 40 Gbit/s and its applications use a tenth of that, so it would take half of the cores from windows.
 - Switching steering on with the load. Only root may write a live interface's `rps_cpus`.
 - Having the sandbox's own netlink thread publish changes. It runs on the applications' cores, and nothing bounds how far behind it is.
+
+## What it gained
+
+A 32-core EPYC guest, with `--cores 0-15` and the applications on the other 16. Runs last 4 to 8 s, each with a new seed, and none was replayed. Rates are for one second of steady load, and include
+acknowledgements. Busy threads are the sum of the scheduler's busy times, so they include windows. "64 flows" is 128 endpoints with BBR downloads, much like `bench/run real-load --scenario tcp-64`.
+Three runs each, in turns:
+
+| load | before | after |
+|---|---|---|
+| 64 flows of 150 Mbit/s, thousand packets/s | 55, 59, 61 | 517, 550, 561 |
+| The same, µs of thread time a packet | 36, 34, 33 | 12, 11, 11 |
+| Mainsail at 0.1, thousand packets/s in its third second | 111, 90, 94 | 145, 111, 205 |
+| Halyard at 1.5, for 5 s | `late`, `late`, `late` | `late` with 18 s stolen, `valid`, `valid` |
+
+The first three rows' runs were all `late`. With [records in lanes](records-in-lanes.md), and two workers for real hops, 64 flows of 140 Mbit/s carried 668, 648 and 649 thousand on seven threads, still `late`.
+
+On 12 cores of a busy guest, with five for applications, 50 flows of 50 Mbit/s went from 64,000 a second with all late to 308,000 with under 0.2% late, at **8.5 µs** a packet.
+There 64 flows of 100 Mbit/s carried 558,000 with 0.6% late, at **6.6 µs**. Those are single runs, and neither was `valid`.
+
+**Each change by itself.** 64 flows of 100 Mbit/s, which fill five threads, so the rate is the inverse of the cost. In thousand packets a second:
+
+| | rate |
+|---|---|
+| All | 460, 432, 444 |
+| No steering, and so no tick | 201, 201, 193 |
+| Ioctls before every send, as on Linux 6.1 | 321, 358, 331 |
+| No tick | 431, 438, 466 |
+| Any of the crew takes any task at once | 423, 475, 412 |
+
+So **neither the tick nor a task's staying with its thread has shown a gain.** But these runs were saturated, where every packet is overdue and every task has waited, so neither can act. They need a load that is on time.
+On Mainsail, with no workers lent, the third second had 251, 244 and 245 thousand on 14.9 threads. With them it had 201, 229 and 261 on 12.5 to 13.6. About 80% were late either way, so **the crew has not shown a gain either**.
+The reader's changes and the prefetching were not timed alone.
+
+## What stops it
+
+**All three aims are missed on 16 and 16 cores.** A packet costs 11 µs with 16 application cores, and under 7 with five. In a profile with six, the interrupt to the endpoint's core (`native_write_msr`) was the largest item of each
+edge thread, at 7 to 10%, and no other passed 3%. The likely cause is that more cores are more often halted, and that waking one costs the sender an exit to the hypervisor. With 32 transmitters, a tick has only 1.4 packets for each.
+The profile of the worker was cache misses on a packet's fields, in `note_real_hop`, `hand_to_edge`, `Intake::receive` and `EndpointLinks::arrive`.
+
+Mainsail is 8.2 to 9.8 threads busy before its applications start, and falls behind near 200,000 real packets a second. That is about 20 µs each. Its hops are late while threads are still idle, so
+the slabs that lent workers leave may be badly spread: a slab moves only once it is 200 µs overdue, and 28 do not divide evenly among 9 threads. Why windows slow down beside calls was not looked into.
+
+**Wrong guess.** That the [recorder](records-in-lanes.md) was the next ceiling at 550,000. Without it the cost of a packet was the same.
+
+**Next.** Steer to fewer cores, with fewer transmitters and longer turns, so that one interrupt serves many packets. Time the tick and the crew under a load that is on time, and remove what gains nothing.
+Deal a lent worker's slabs out at once. Keep a real packet's propagation beside its handle, so that a hop does not touch its buffer.
