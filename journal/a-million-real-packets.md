@@ -60,7 +60,7 @@ Three runs each, in turns:
 | Mainsail at 0.1, thousand packets/s in its third second | 111, 90, 94 | 145, 111, 205 |
 | Halyard at 1.5, for 5 s | `late`, `late`, `late` | `late` with 18 s stolen, `valid`, `valid` |
 
-The first three rows' runs were all `late`. With [records in lanes](records-in-lanes.md), and two workers for real hops, 64 flows of 140 Mbit/s carried 668, 648 and 649 thousand on seven threads, still `late`.
+The first three rows' runs were all `late`. With records packed by each thread, and two workers for real hops, 64 flows of 140 Mbit/s carried 668, 648 and 649 thousand on seven threads, still `late`.
 
 On 12 cores of a busy guest, with five for applications, 50 flows of 50 Mbit/s went from 64,000 a second with all late to 308,000 with under 0.2% late, at **8.5 µs** a packet.
 There 64 flows of 100 Mbit/s carried 558,000 with 0.6% late, at **6.6 µs**. Those are single runs, and neither was `valid`.
@@ -88,7 +88,7 @@ The profile of the worker was cache misses on a packet's fields, in `note_real_h
 Mainsail is 8.2 to 9.8 threads busy before its applications start, and falls behind near 200,000 real packets a second. That is about 20 µs each. Its hops are late while threads are still idle, so
 the slabs that lent workers leave may be badly spread: a slab moves only once it is 200 µs overdue, and 28 do not divide evenly among 9 threads. Why windows slow down beside calls was not looked into.
 
-**Wrong guess.** That the [recorder](records-in-lanes.md) was the next ceiling at 550,000. Without it the cost of a packet was the same.
+**Wrong guess.** That the recorder's one consumer was the next ceiling at 550,000. Without it the cost of a packet was the same.
 
 **Next.** Steer to fewer cores, with fewer transmitters and longer turns, so that one interrupt serves many packets. Time the tick and the crew under a load that is on time, and remove what gains nothing.
 Deal a lent worker's slabs out at once. Keep a real packet's propagation beside its handle, so that a hop does not touch its buffer.
