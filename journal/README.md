@@ -129,6 +129,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Keeping what applications wrote](keeping-output.md) | Applications' output through crashes and full disks |
 | [One source for a folder of output](one-source-for-a-folder.md) | Disk or mirror after a power cut, which mirror, and dropping replaced versions |
 | [What the kernel does not promise](trusting-the-kernel.md) | Assumptions about the kernel that did not hold |
+| [Records in lanes and columns](records-in-lanes.md) | Keeping a million real packets' records a second with no core of their own |
 | [Merging parts in flat memory](merging-parts.md) | How hosts' parts become the result's tables |
 | [What counts as late](what-counts-as-late.md) | The rules behind the verdict |
 | [Replaying a run](replay.md) | Judging a run by replaying its real packets offline |

@@ -23,7 +23,7 @@ struct PartOptions {
   // If set, makes the tallies that see every ending. Any thread may call it.
   std::function<std::unique_ptr<EndingTally>()> make_tally;
   Nanos interval = std::chrono::milliseconds{5};
-  // For about 800,000 real packets' entries and endings, and as much again for captures and the rest.
+  // For about a million real packets' entries and endings, and as much again for captures and the rest.
   size_t queue_bytes = size_t{32} << 20;
 };
 
