@@ -32,7 +32,7 @@ std::string random_upsets(Random& random) {
   std::string toml =
       pick(random, {"", "", "[[cells]]\nmembers = ['town']\nup_rate = '1 Mbit/s'\ndown_rate = '1 Mbit/s'\n"});
   for (uint32_t at_ms = 50 + 50 * random.below(6); at_ms < 950; at_ms += 50 + 50 * random.below(5)) {
-    toml += pick(random, {"[[events]]\nat", "[[changes]]\nknown", "[[changes]]\nknown"});
+    toml += pick(random, {"[[events]]\nat", "[[changes]]\nknown", "[[changes]]\nsettled = true\nknown"});
     toml += fmt::format(" = '{} ms'\n", at_ms);
     if (random.below(3) == 0) {
       toml += fmt::format("node = 's/{}/", random.below(9));
@@ -85,7 +85,7 @@ TEST(HandedUplinks, AreLookedAtAfterEachOfManyChanges) {
   std::string changes;
   for (int ms = 100; ms < 550; ms += 50)
     changes += fmt::format("[[changes]]\nknown = '{0} ms'\ngroup = 'heavy'\ndelay = '{0} us'\n", ms);
-  changes += "[[changes]]\nknown = '550 ms'\ngroup = 'light'\nburst = '12 kB'\n";
+  changes += "[[changes]]\nknown = '550 ms'\nsettled = true\ngroup = 'light'\nburst = '12 kB'\n";
   expect_the_plain_models_answer(slow_uplinks({{"duration=700 ms"}}, changes), Random{1}, 4, 1);
 }
 
@@ -95,8 +95,8 @@ TEST(HandedUplinks, AnIdleOneIsGivenABurstThatNothingForesaw) {
   const Overrides traffic{{"duration=700 ms", R"(traffic=[
       {from = "light", to = "heavy", rate = "500 kbit/s", size = "200 B", stop = "400 ms"},
       {from = "light", to = "heavy", rate = "150 Mbit/s", size = "1500 B", start = "550 ms"}])"}};
-  const Network network =
-      slow_uplinks(traffic, "[[changes]]\nknown = '550 ms'\ngroup = 'light'\nburst = '12 kB'\n");
+  const Network network = slow_uplinks(
+      traffic, "[[changes]]\nknown = '550 ms'\nsettled = true\ngroup = 'light'\nburst = '12 kB'\n");
   expect_the_plain_models_answer(network, Random{1}, 4, 1);
 }
 
