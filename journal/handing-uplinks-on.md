@@ -68,6 +68,9 @@ the first milliseconds of a slot in real time, where a prototype raised four hos
 **Wrong guesses.** Both changes that were taken back had won as prototypes: the sort by a fifth of its time on a frozen sky, and direct filing by 4% on four hosts. That prototype also took buffers in
 runs, and left out a division. Both are in the history, and deserve another try on a quiet machine.
 
+**Two slips.** The test of a new burst at first passed with the scan taken out: a live change waits for queued packets, so it took hold only after the run. It is now `settled`, and fails without the scan.
+And the look for bursts first read a calendar's whole list of events, which a calendar in layers does not have. A sharded run could then abort after live changes, until that was mended.
+
 ## What is left
 
 - **Four and eight hosts against one, on 32 quiet cores, were not measured.** The targets are 0.8 and 0.68. Here eight hosts do about 1.35 times one host's work, where they did 1.9.
