@@ -59,6 +59,8 @@ Three offline runs of 6,400 satellites, with 150 new rates and 15 `down`s each, 
 ## Left
 
 - The aim is not yet shown in real time: the machine had no idle cores for it. Run that sky for 20 s on 16 cores or more, call `skein event` 55 times a second, and read `epochs.late` in `summary.json`.
+  The only tries were on three cores of a machine with a load of 40 to 120, before changes got more threads. With 15,000 terminals, 133 new rates no longer stopped the run, but 4 epochs were late while the next regular slot was built.
+  With 100,000 terminals and 55 calls a second, 83 of 880 were taken and 12 epochs were late. In a smaller repeat most calls got no answer in time or found no run, probably for want of a core; that was not proved.
 - A slot still makes passes over all terminals, at memory's speed: the copies, `Columns::assign` and the digest are most of the 38 ms. To share those arrays, the digest must no longer be seeded by the slot's number.
 - Each `down` has a table of its own, until the workers have passed it. Five a second under this sky hold 15 GB with routes built 2 s ahead, which `check` cannot foresee. Patching a spare table in place would save that and the copy, but needs columns that keep their numbers.
 - A live `handover_to` still looks at each earlier event's times, though it plans only those that hold. A change to a queue looks at each subject that earlier ones named.
