@@ -56,6 +56,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [A scheduler of one rule, with slabs that drift](one-rule.md) | All threads alike, and the designs that lost |
 | [Parcels in place of rings](parcels.md) | How packets pass between slabs |
 | [A slot's start](starting-a-slot.md) | Why lateness gathered at the start of each slot |
+| [Building the slots of a large sky, and starting it](slots-of-a-large-sky.md) | Draws in vectors, a lead that follows a slot's measured time, and set-up on all cores |
 | [The gap between the offline rate and real time](real-time-gap.md) | What applications and slots' starts cost, a thread for tasks, and small machines |
 | [A leaner hop, and what is left against the roofline](a-leaner-hop.md) | Each change to the hop loop, the sort and filing, with its own gain, and the losers |
 | [A cheaper hop with small slabs, and a slot's first window](cheaper-hops.md) | Every option for a cheaper hop, with its numbers |
