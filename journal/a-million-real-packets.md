@@ -65,13 +65,15 @@ The first three rows' runs were all `late`. With records packed by each thread, 
 On 12 cores of a busy guest, with five for applications, 50 flows of 50 Mbit/s went from 64,000 a second with all late to 308,000 with under 0.2% late, at **8.5 µs** a packet.
 There 64 flows of 100 Mbit/s carried 558,000 with 0.6% late, at **6.6 µs**. Those are single runs, and neither was `valid`.
 
+The demo on two cores of that guest, for 6 s, was `valid` in three runs of four, both before and after. No run was made on a kernel older than 6.6, which gets neither steering nor netlink.
+
 **Each change by itself.** 64 flows of 100 Mbit/s, which fill five threads, so the rate is the inverse of the cost. In thousand packets a second:
 
 | | rate |
 |---|---|
 | All | 460, 432, 444 |
 | No steering, and so no tick | 201, 201, 193 |
-| Ioctls before every send, as on Linux 6.1 | 321, 358, 331 |
+| Ioctls before every send | 321, 358, 331 |
 | No tick | 431, 438, 466 |
 | Any of the crew takes any task at once | 423, 475, 412 |
 
@@ -87,6 +89,16 @@ The profile of the worker was cache misses on a packet's fields, in `note_real_h
 
 Mainsail is 8.2 to 9.8 threads busy before its applications start, and falls behind near 200,000 real packets a second. That is about 20 µs each. Its hops are late while threads are still idle, so
 the slabs that lent workers leave may be badly spread: a slab moves only once it is 200 µs overdue, and 28 do not divide evenly among 9 threads. Why windows slow down beside calls was not looked into.
+
+**Tried, and not yet taken.** 64 flows of 50 Mbit/s on the busy guest, with six cores for skein and six for applications, in three runs of 4 s in turns:
+
+| | thousand packets/s | µs a packet | `valid` |
+|---|---|---|---|
+| As built | 393, 403, 400 | 6.9, 7.2, 6.0 | 1 of 3 |
+| Steered to three of the cores | 356, 334, and one that started late | 6.7, 6.0 | 1 of 3 |
+| Two transmitters a share, with turns of 100 µs | 364, 361, 382 | 6.0, 6.1, 5.2 | 2 of 3 |
+
+The last is a seventh cheaper, but a stalled send would hold up four times as many endpoints, and it has not been timed on 16 and 16 cores.
 
 **Wrong guess.** That the recorder's one consumer was the next ceiling at 550,000. Without it the cost of a packet was the same.
 
