@@ -70,6 +70,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [One rule for congestion control](congestion-control.md) | Why an algorithm is the namespace's default, or is refused |
 | [Keeping the output of a program that does not wait](output-that-does-not-block.md) | Node.js and pipes, and `skein exec`'s own streams |
 | [Starting applications on time](starting-applications.md) | Shells that wait at a gate, and the limit on open files |
+| [Starting and ending thousands of endpoints](many-endpoints.md) | What grew with the square, open files, and an overlap that gained nothing |
 | [Where applications run, and as whom](endpoint-sandbox.md) | Namespaces without root, and cleaning up after SIGKILL |
 | [Endpoints share nothing by accident](endpoints-share-nothing.md) | Shared memory, identity, and a next hop that answers |
 | [Each run of a sweep has its own scratch files](scratch-files-of-a-sweep.md) | Overlays without root |

@@ -32,7 +32,18 @@ The last row is as the result recorded it, and the others are by `date`. The rec
 **Wrong guess.** A profile of skein's own processes put nearly all of a start in `date`, so I took the removal of an application's mount namespace to be free. But such a profile ends before a process gives up its namespaces.
 One of the whole cores showed them half idle, and 0.8 ms of each application in removing its mounts, much of it under a lock of the whole machine. More cores would not have helped. Init now keeps those namespaces until the sandbox ends, which then pays that cost.
 
-What is left for each is 1.0 ms of a core in `date`, 0.4 ms in its shell and 0.05 ms in skein. So the aim of 50 ms for 1,000 such programs needs about 30 idle cores. That has not been measured.
+What is left for each is 1.0 ms of a core in `date`, 0.4 ms in its shell and 0.05 ms in skein. So the aim of 50 ms for 1,000 such programs needs about 30 idle cores.
+
+On a quiet guest with 32 AMD EPYC cores, `bench/many_starts.py build/skein 10:1000 --command date` gave these, in three runs each:
+
+| | command | the median began | the last |
+|---|---|---|---|
+| Before [the work on many endpoints](many-endpoints.md) | `date` | 32, 27 and 96 ms late | 72, 87 and 168 ms |
+| After its first step | `date` | 27, 31 and 29 ms | 58, 59 and 63 ms |
+| The same | `:` | 12, 8 and 12 ms | 22, 16 and 24 ms |
+
+So with `date` the aim is missed by about 10 ms. With no program to load, opening the gates and the shells' own work take 16 to 24 ms, and the rest comes with `date`.
+One pipe for all that share a `start` would open their gates with one call, but would not make `date` cheaper. It was not built.
 
 Mainsail's 380 applications start a few milliseconds apart. At `--scale 0.01` on the same cores, with `--cores` taking three, the median began 64 ms late and the last 178 ms.
 
@@ -54,7 +65,7 @@ the packet ring overflowed during the stall, and lost 2,690 frames, so that verd
 
 ## Open files
 
-A host with too low a limit made every endpoint, which took 46 s for 4,000, and then failed with "Too many open files". It now counts first: four for each endpoint and two for each application in the host, two and six in the sandbox's init, and 128 for the rest.
+A host with too low a limit made every endpoint, which took 46 s for 4,000, and then failed with "Too many open files". It now counts first: [what each endpoint and application needs](many-endpoints.md#open-files), and 128 for the rest.
 That assumes that all applications are alive at once, as they now are before the run.
 
 **Tests.** `tests/system/test_app_starts.py`. The test of a host that runs out of descriptors in mid-run now sets a low `ulimit -u`, so that applications are still prepared during its run.
