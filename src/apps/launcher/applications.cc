@@ -86,14 +86,16 @@ Applications::Applications(const AppSetup& setup, Sandbox& sandbox,
     fs::permissions(folder_, fs::perms::group_exec | fs::perms::others_exec, fs::perm_options::add);
   if (may_change_user() || fs::canonical(folder_).string().find("/.") != std::string::npos) make_alias();
   for (const App& app : setup.network.scenario().apps) {
-    if (setup.placement.host_of_endpoint[app.endpoint] != setup.host) continue;
-    make_out_folder(app.name);
-    for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) create_log(folder_ / log_name(app, stream));
-    jobs_.push_back({&app});
+    if (setup.placement.host_of_endpoint[app.endpoint] == setup.host) jobs_.push_back({&app});
   }
   std::stable_sort(jobs_.begin(), jobs_.end(),
                    [](const Job& a, const Job& b) { return a.app->start < b.app->start; });
-  while (prepared_ < std::min(jobs_.size(), most_waiting_)) prepare(jobs_[prepared_++]);
+  for (Job& job : jobs_) {
+    make_out_folder(job.app->name);
+    for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) create_log(folder_ / log_name(*job.app, stream));
+    if (prepared_ < most_waiting_) prepare(jobs_[prepared_++]);
+  }
+  sandbox_.wait_for_stations();
   for (const Job& job : std::span{jobs_}.first(prepared_)) {
     if (!job.gate.value().wait_for_shell(kLongestWaitForShell)) break;
   }

@@ -33,9 +33,9 @@ SocketPair make_socket_pair(int type = SOCK_STREAM);
 //
 //   host: SandboxSpec
 //   init: {error}, or {} with one file each: the stations' folder, any layers
+//         {has_notifier} with the socket for ProcessEnds, after which the host may launch
 //         {interface, congestion_control} with its StationSockets, for each station
 //         {} with one file each: the hub's counters, its news of interfaces, packet sockets
-//         {has_notifier} with the socket for ProcessEnds
 //   host: {launch, process, open_files} with in, out, err and any gate
 //         {signal, process}
 //         {keep_mounts}

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sched.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -52,33 +53,46 @@ void map_own_identity(const InitStart& start) {
   write_file("/proc/self/gid_map", fmt::format("{0} {0} 1", start.group));
 }
 
-std::vector<Station> set_up(const SandboxSpec& spec, Channel& channel, Channel& to_helper) {
-  const auto hand_over = [&](const FileDescriptor& file) { channel.send({}, {file.get()}); };
-  name_and_pin_thread("skein-sandbox", spec.cores);
-  hand_over(mount_common_files(spec.hosts_file));
-  if (!spec.scratch.folders.empty()) hand_over(cover_with_layers(spec.scratch));
+// Every fork copies init's heap, so the message is not left in it.
+std::optional<SandboxSpec> receive_spec(Channel& channel) {
+  std::optional<SandboxSpec> spec;
+  if (const std::optional<Channel::Message> request = channel.receive())
+    spec = request->body.get<SandboxSpec>();
+  malloc_trim(0);
+  return spec;
+}
+
+void hand_over(Channel& channel, const FileDescriptor& file) { channel.send({}, {file.get()}); }
+
+void set_up_mounts(const SandboxSpec& spec, Channel& channel) {
+  hand_over(channel, mount_common_files(spec.hosts_file));
+  if (!spec.scratch.folders.empty()) hand_over(channel, cover_with_layers(spec.scratch));
   for (const std::string& folder : spec.needed_folders) keep_in_sight(folder);
-  to_helper.send({}, {make_socket_pair().kept.get()});
-  std::vector<Station> stations =
-      make_stations(spec.stations, [&](const Station& made, const StationSockets& sockets) {
-        std::vector<int> files{sockets.listener.get(), sockets.probe.get()};
-        if (sockets.tap) {
-          files.push_back(sockets.tap.get());
-          to_helper.send(kPacketSocket, {sockets.tap.get()});
-        }
-        channel.send({{"interface", made.interface}, {"congestion_control", made.congestion_control}}, files);
-        to_helper.send({}, {made.network.get()});
-      });
+}
+
+void set_up_network(const SandboxSpec& spec, Channel& channel, Channel& to_helper,
+                    std::vector<Station>& stations, const std::function<void()>& after_each) {
+  hand_over(to_helper, make_socket_pair().kept);
+  make_stations(spec.stations, [&](Station made, const StationSockets& sockets) {
+    std::vector<int> files{sockets.listener.get(), sockets.probe.get()};
+    if (sockets.tap) {
+      files.push_back(sockets.tap.get());
+      to_helper.send(kPacketSocket, {sockets.tap.get()});
+    }
+    channel.send({{"interface", made.interface}, {"congestion_control", made.congestion_control}}, files);
+    hand_over(to_helper, made.network);
+    stations.push_back(std::move(made));
+    after_each();
+  });
   // These come last, since the kernel shows each new veth to every packet socket of the hub.
   const FileDescriptor counters{open("/proc/self/net/dev", O_RDONLY | O_CLOEXEC), "open the veths' counters"};
-  hand_over(counters);
-  hand_over(listen_for_link_changes());
+  hand_over(channel, counters);
+  hand_over(channel, listen_for_link_changes());
   for (unsigned made = 0; made < spec.receiving_sockets + spec.sending_sockets; ++made) {
     const FileDescriptor packets{socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), "open a packet socket"};
-    hand_over(packets);
+    hand_over(channel, packets);
     if (made >= spec.receiving_sockets) to_helper.send(kPacketSocket, {packets.get()});
   }
-  return stations;
 }
 
 int run_init(void* argument) {
@@ -87,13 +101,15 @@ int run_init(void* argument) {
   try {
     if (start.in_user_namespace) map_own_identity(start);
     const LeanFork lean_fork;
-    if (const std::optional<Channel::Message> request = start.channel.receive()) {
-      const auto spec = request->body.get<SandboxSpec>();
+    if (const std::optional<SandboxSpec> spec = receive_spec(start.channel)) {
+      name_and_pin_thread("skein-sandbox", spec->cores);
       OutputRelay relay{start.to_relay};
-      relay.keep_to(spec.cores);
-      stations = set_up(spec, start.channel, start.to_helper);
-      keep_interfaces(stations);
-      supervise(start.channel, stations, lean_fork, relay);
+      relay.keep_to(spec->cores);
+      set_up_mounts(*spec, start.channel);
+      supervise(start.channel, stations, lean_fork, relay, [&](const std::function<void()>& launch_early) {
+        set_up_network(*spec, start.channel, start.to_helper, stations, launch_early);
+        keep_interfaces(stations);
+      });
     }
   } catch (const std::exception& error) {
     report(start.channel, error);

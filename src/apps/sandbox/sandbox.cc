@@ -64,7 +64,15 @@ Sandbox::Sandbox(const SandboxSpec& spec) : users_open_files_(raise_open_file_li
   helper_ = spawn_helper(std::exchange(ends.given, {}));
   try {
     channel_->send(spec);
-    receive_sockets(spec);
+    receive_common_files(spec);
+    stations_made_ = std::async(std::launch::async, [this, spec] {
+      try {
+        receive_sockets(spec);
+      } catch (...) {
+        channel_->hang_up();  // Or a launch could wait for init, and init for this thread.
+        throw;
+      }
+    });
   } catch (...) {
     end_helper();
     throw;
@@ -73,9 +81,15 @@ Sandbox::Sandbox(const SandboxSpec& spec) : users_open_files_(raise_open_file_li
 
 Sandbox::~Sandbox() { end_helper(); }
 
-void Sandbox::receive_sockets(const SandboxSpec& spec) {
+void Sandbox::receive_common_files(const SandboxSpec& spec) {
   stations_folder_ = receive_file(*channel_);
   if (!spec.scratch.folders.empty()) layers_ = receive_file(*channel_);
+  Channel::Message ready = receive_step(*channel_);
+  has_notifier_ = ready.body.at("has_notifier").get<bool>();
+  ends_ = std::make_shared<ProcessEnds>(std::move(ready.files.at(0)));
+}
+
+void Sandbox::receive_sockets(const SandboxSpec& spec) {
   for (const StationSpec& asked : spec.stations) {
     Channel::Message station = receive_step(*channel_);
     listeners_.push_back(std::move(station.files.at(0)));
@@ -91,12 +105,13 @@ void Sandbox::receive_sockets(const SandboxSpec& spec) {
   while (receiving_sockets_.size() < spec.receiving_sockets)
     receiving_sockets_.push_back(receive_file(*channel_));
   while (sending_sockets_.size() < spec.sending_sockets) sending_sockets_.push_back(receive_file(*channel_));
-  Channel::Message ready = receive_step(*channel_);
-  has_notifier_ = ready.body.at("has_notifier").get<bool>();
-  ends_ = std::make_shared<ProcessEnds>(std::move(ready.files.at(0)));
 }
 
 void Sandbox::end_helper() noexcept {
+  if (stations_made_.valid()) {
+    channel_->hang_up();
+    stations_made_.wait();
+  }
   sending_sockets_.clear();  // The helper must be the last to close them: see Removal.
   probes_.clear();
   channel_->hang_up();

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -54,8 +55,11 @@ struct InterfaceState {
 // Namespaces for applications to run in. It needs no privilege, and is safe in a process that has threads.
 class Sandbox {
  public:
-  // Throws std::runtime_error, with the remedy, if the kernel refuses.
+  // It returns while the stations are still being made, and until wait_for_stations() only launch() may be
+  // called. Stations and commands wait for different locks of the kernel's, so together they take less time.
+  // Both throw std::runtime_error, with the remedy, if the kernel refuses.
   explicit Sandbox(const SandboxSpec& spec);
+  void wait_for_stations() { stations_made_.get(); }
   // Returns once every process inside has gone.
   ~Sandbox();
 
@@ -105,6 +109,7 @@ class Sandbox {
     FileDescriptor tap;
   };
 
+  void receive_common_files(const SandboxSpec& spec);
   void receive_sockets(const SandboxSpec& spec);
   void end_helper() noexcept;
   std::vector<uint64_t> hub_counts(unsigned column) const;
@@ -123,6 +128,7 @@ class Sandbox {
   std::string stand_in_control_;
   FileDescriptor stations_folder_, layers_, hub_counters_;
   std::atomic<uint64_t> launches_{0};
+  std::future<void> stations_made_;
 };
 
 // Sandbox runs this program again with a hidden argument. Returns only if that argument is absent.

@@ -93,19 +93,17 @@ std::pair<Station, StationSockets> make_station(const StationSpec& spec, uint32_
 
 }  // namespace
 
-std::vector<Station> make_stations(const std::vector<StationSpec>& specs,
-                                   const std::function<void(const Station&, const StationSockets&)>& made) {
+void make_stations(const std::vector<StationSpec>& specs,
+                   const std::function<void(Station, const StationSockets&)>& made) {
   const FileDescriptor hub = own_network();
   if (kernel_has_ipv6()) set_option("ipv6/conf/default/disable_ipv6", "1");
-  std::vector<Station> stations;
   side_by_side(
       specs.size(), std::min(allowed_cores().size(), kMostMadeAtOnce),
       [&](size_t number) { return make_station(specs[number], static_cast<uint32_t>(number), hub); },
       [&](std::pair<Station, StationSockets> next) {
-        made(stations.emplace_back(std::move(next.first)), next.second);
+        made(std::move(next.first), next.second);
         forget_proc_names();
       });
-  return stations;
 }
 
 void configure_interface(const Station& station, InterfaceParts parts) {

@@ -28,8 +28,8 @@ struct StationSockets {
 // addresses, so nothing passes from one station to another but through a packet socket. `made` is called for
 // each station in turn. A station's `congestion_control` is the one in use, even if its spec left it to the
 // default.
-std::vector<Station> make_stations(const std::vector<StationSpec>& specs,
-                                   const std::function<void(const Station&, const StationSockets&)>& made);
+void make_stations(const std::vector<StationSpec>& specs,
+                   const std::function<void(Station, const StationSockets&)>& made);
 
 struct InterfaceParts {
   bool ipv4 = false, ipv6 = false;  // An address and a route.

@@ -49,8 +49,23 @@ class Supervisor {
     close_side_by_side(std::move(mounts_), kMountsFreedAtOnce);
   }
 
-  void run() {
+  void greet() {
     channel_.send({{"has_notifier", blocking_output_.requests() >= 0}}, {ends_.take_hosts_socket().get()});
+  }
+
+  // It takes one launch, if that need not wait for the host or for a station.
+  void launch_early() {
+    pollfd request{.fd = channel_.fd(), .events = POLLIN};
+    if (!early_launch_ && poll(&request, 1, 0) > 0) {
+      early_launch_ = channel_.receive();
+      if (!early_launch_) throw std::runtime_error("the host has gone");
+    }
+    if (early_launch_ && early_launch_->body.at("launch").at("station").get<size_t>() < stations_.size())
+      obey_early_launch();
+  }
+
+  void run() {
+    obey_early_launch();
     while (true) {
       std::array<pollfd, 4> ready{{{channel_.fd(), POLLIN, 0},
                                    {child_signals_.get(), POLLIN, 0},
@@ -80,6 +95,10 @@ class Supervisor {
   };
 
   bool is_stopping() const { return wind_down_.has_value(); }
+
+  void obey_early_launch() {
+    if (std::optional<Channel::Message> request = std::exchange(early_launch_, {})) obey(*request);
+  }
 
   void follow_children() {
     if (!reap()) {
@@ -185,6 +204,7 @@ class Supervisor {
   OutputRelay& relay_;
   FileDescriptor child_signals_;
   EndTeller ends_;
+  std::optional<Channel::Message> early_launch_;
   std::set<std::string> hosts_pipes_;  // Given as standard input.
   BlockingOutput blocking_output_;
   std::map<pid_t, Child> children_;
@@ -197,8 +217,11 @@ class Supervisor {
 }  // namespace
 
 void supervise(Channel& channel, const std::vector<Station>& stations, const LeanFork& lean_fork,
-               OutputRelay& relay) {
-  Supervisor{channel, stations, lean_fork, relay}.run();
+               OutputRelay& relay, const std::function<void(const std::function<void()>&)>& make_stations) {
+  Supervisor supervisor{channel, stations, lean_fork, relay};
+  supervisor.greet();
+  make_stations([&] { supervisor.launch_early(); });
+  supervisor.run();
 }
 
 }  // namespace skein

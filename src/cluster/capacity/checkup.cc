@@ -15,7 +15,7 @@ using Json = nlohmann::ordered_json;
 // Null if endpoints can be made.
 Json sandbox_trouble() {
   try {
-    const Sandbox sandbox{{.stations = {{"doctor", "10.0.0.1", "fd00::1"}}}};
+    Sandbox{{.stations = {{"doctor", "10.0.0.1", "fd00::1"}}}}.wait_for_stations();
     return {};
   } catch (const std::runtime_error& error) {
     return error.what();

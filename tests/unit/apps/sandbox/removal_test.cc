@@ -19,6 +19,7 @@ struct Remains {
     for (uint32_t station = 1; station <= count; ++station)
       spec.stations.push_back({"e", fmt::format("10.0.0.{}", station), fmt::format("fd00::{}", station)});
     Sandbox sandbox{spec};
+    sandbox.wait_for_stations();
     in_hub = sandbox.take_receiving_socket(0);
     for (uint32_t station = first_kept; station < count; ++station)
       kept.push_back(sandbox.take_listener(station));

@@ -21,6 +21,8 @@ using testing::HasSubstr;
 
 class SandboxTest : public testing::Test {
  protected:
+  SandboxTest() { sandbox_->wait_for_stations(); }
+
   SandboxProcess launch(std::vector<std::string> command, uint32_t station = 0) {
     return sandbox_->launch({station, std::move(command), {"PATH=/usr/bin:/bin", "WORD=\xff"}, "/tmp"},
                             nothing_.get(), output_.get(), output_.get());
@@ -53,6 +55,7 @@ TEST_F(SandboxTest, AStationReceivesOnTheCoreThatItIsGiven) {
     GTEST_SKIP() << "packets are not steered on this kernel";
   const unsigned core = allowed_cores().back();
   sandbox_ = std::make_unique<Sandbox>(SandboxSpec{.stations = {{"alpha", "10.0.0.1", "fd00::1", {core}}}});
+  sandbox_->wait_for_stations();
   const std::string script = "grep -x '[0,]*" + mask_of(core) + "' /sys/class/net/eth0/queues/rx-0/rps_cpus";
   EXPECT_EQ(shell(script).wait().status, 0);
 }
@@ -67,6 +70,30 @@ TEST_F(SandboxTest, AChangeToAnInterfaceIsNewsAsSoonAsItIsMade) {
     ASSERT_EQ(shell(fmt::format("PATH=$PATH:/usr/sbin:/sbin; {}", change), 1).wait().status, 0) << output();
     EXPECT_NE(sandbox_->interfaces_version(), before) << change;
   }
+}
+
+TEST_F(SandboxTest, CommandsMayBeLaunchedInAnyOrderWhileTheStationsAreMade) {
+  constexpr uint32_t kStations = 20;
+  SandboxSpec spec;
+  for (uint32_t station = 0; station < kStations; ++station)
+    spec.stations.push_back({fmt::format("{}", station), fmt::format("10.0.0.{}", station + 1), "fd00::1"});
+  sandbox_ = std::make_unique<Sandbox>(spec);
+  std::vector<SandboxProcess> processes;
+  processes.reserve(kStations);
+  for (uint32_t turn = 0; turn < kStations; ++turn)
+    processes.push_back(shell("exit $(uname -n)", turn * 7 % kStations));
+  sandbox_->wait_for_stations();
+  for (uint32_t turn = 0; turn < kStations; ++turn)
+    EXPECT_EQ(processes[turn].wait().status, turn * 7 % kStations);
+}
+
+TEST_F(SandboxTest, AStationThatCannotBeMadeIsReportedAndEndsWhatWasLaunched) {
+  sandbox_ = std::make_unique<Sandbox>(
+      SandboxSpec{.stations = {{"alpha", "10.0.0.1", "fd00::1"}, {"beta", "10.0.0.2", "no address"}}});
+  const SandboxProcess first = launch({"sleep", "100"}), second = launch({"sleep", "100"}, 1);
+  EXPECT_THROW(sandbox_->wait_for_stations(), std::runtime_error);
+  EXPECT_EQ(first.wait().status, 128 + SIGKILL);
+  EXPECT_EQ(second.wait().status, 128 + SIGKILL);
 }
 
 TEST(Steering, IsOnlyForKernelsThatReportAFullQueue) {
