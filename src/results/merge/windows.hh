@@ -11,7 +11,8 @@
 // a few segments of each, and memory does not grow with the run.
 namespace skein {
 
-// Ascending ranges that together hold every key of these kinds, each from about a megabyte of parts.
+// Ascending ranges that together hold every key of these kinds, each from about a megabyte of parts, or up to
+// four where long delays at a high rate would have many segments read for each.
 std::vector<KeyRange> cut_windows(std::span<const Part> parts, Kinds kinds);
 
 // Visits the records of these kinds whose keys are in `window`, part by part and in the order written.
