@@ -42,7 +42,7 @@ At the end four threads free the mount namespaces, and the packet sockets are cl
 The aim of 5 s is missed. Twice as many took about twice as long, in one run, which was `late` because its applications all had one `start`. The end includes about 1 s that a run with ten endpoints has too. The helper then needs 5 s more for 2,000, in the background.
 
 **Overlapped** launches each application as soon as its station is there, so that the two locks can be busy together. It also trims init's heap. It gained nothing, and on two crowded cores 1,000 took 9.1, 23.6 and 21.1 s against 6.6, 7.0 and 6.4.
-So it stays on the branch `overlapped-starts`, with its tests. Its runs were on another guest of the same kind.
+So it is kept only as commit 2f50775, with its tests. Its runs were on another guest of the same kind.
 
 The steps within one row were not timed apart on the quiet machine, and neither six nor four threads was compared with another number.
 
