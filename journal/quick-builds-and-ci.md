@@ -11,6 +11,7 @@ Nearly all of a file's time went to the libraries' headers and their templates, 
 | File by file, at `-O3` | 44.8 | 32 jobs on an idle machine. A busy one that ran fewer at once took 35 |
 | A folder as one unit | 14.4 | A prototype |
 | With `-O1` for control code, and two precompiled headers | 11.3 | 32 jobs on an idle machine, and 49 s in all. 9.2 on the busy one |
+| With GCC's garbage collection put off, and the source grown to that of 0.4.1 | 11.8 | As above. The kernel's share rose from 0.6 to 1.1, which took back some of the gain below. The aim of 10 is missed |
 
 For the largest unit, `tools/client`, these were single runs on busy cores:
 
@@ -60,3 +61,11 @@ On 32 cores of an EPYC guest, from a fresh clone:
 |---|---|---|
 | Release 0.4.0 | None | 45 |
 | Leased cores, and stages side by side | Empty | 18.7. Three builds and their unit tests 6.3, system tests 6.9, the rest of TSan's seeds 3.6, tests that need idle cores 1.9 |
+| The same, with a seeded test for each core in place of each two | Nearly empty | 22.0 |
+
+**Wrong guess:** that `nice -n 19` keeps the seeded tests out of the way. A hundred such threads outweighed a build at nice 10, and ASan's took 460 s in place of 379. TSan's three longest, which need 160 s alone, took 887 s of the 900 that a test is allowed. So there is one for each two cores again, and only a hang reaches their limit, now an hour.
+The aim of 15 minutes needs TSan's tests to do less work.
+
+## The quick tests on two cores
+
+On two cores that other work shared, with no cache, the build took 14.5 minutes, the unit tests 1.8 and the first seeds 3.4. The quick system tests had done 55% in 4.7 minutes when the run was stopped. That points to about 29 minutes in all, and a whole run on two idle cores is still to be timed.
