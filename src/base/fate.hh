@@ -21,6 +21,6 @@ enum class Detail : uint8_t {
   kCell,  // The queue that was full is its cell's.
 };
 // Why a bucket dropped a packet. Parts of 0.3.0 and before have only kNone.
-enum class DropRule : uint8_t { kNone, kNoRoom, kCodel, kWaitLimit };
+enum class DropRule : uint8_t { kNone, kNoRoom, kCodel, kWaitLimit, kDualPi2 };
 
 }  // namespace skein

@@ -114,7 +114,7 @@ inline constexpr uint64_t kGreatest<Fate> = index_of(Fate::kHostLost);
 template <>
 inline constexpr uint64_t kGreatest<Detail> = index_of(Detail::kCell);
 template <>
-inline constexpr uint64_t kGreatest<DropRule> = index_of(DropRule::kWaitLimit);
+inline constexpr uint64_t kGreatest<DropRule> = index_of(DropRule::kDualPi2);
 template <>
 inline constexpr uint64_t kGreatest<TrafficClass> = index_of(TrafficClass::kUnknown);
 template <>

@@ -19,7 +19,7 @@ struct Place {
 enum class Sync : uint8_t { kExact, kLoose };
 
 // A result keeps the verdict that it was saved with, so new rules for verdicts need a new format.
-inline constexpr uint32_t kPartFormat = 5;
+inline constexpr uint32_t kPartFormat = 6;
 
 // Enough to read every other record without the scenario. Every host writes the same one, before run time 0.
 // describe_network() in results/merge/describe.hh fills the second half.

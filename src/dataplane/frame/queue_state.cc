@@ -1,7 +1,5 @@
 #include "dataplane/frame/queue_state.hh"
 
-#include <cstring>
-
 #include "base/bytes.hh"
 
 namespace skein {
@@ -9,18 +7,6 @@ namespace {
 
 // The bits of the first byte. Few queues have cut packets, so the others leave those out.
 constexpr uint8_t kIsQueue = 0x80, kHasCut = 1, kOutlastsSlot = 2;
-
-template <typename... Values>
-void append_values(std::string& frame, const Values&... values) {
-  (frame.append(bytes_of(values)), ...);
-}
-
-template <typename... Values>
-bool take_values(std::string_view& frame, Values&... values) {
-  if (frame.size() < (sizeof values + ...)) return false;
-  ((std::memcpy(&values, frame.data(), sizeof values), frame.remove_prefix(sizeof values)), ...);
-  return true;
-}
 
 bool take_cut(std::string_view& frame, CutPackets& cut) {
   uint32_t batches = 0;
@@ -34,12 +20,20 @@ bool take_cut(std::string_view& frame, CutPackets& cut) {
   return true;
 }
 
+bool take_piece(std::string_view& frame, std::string& piece) {
+  uint32_t size = 0;
+  if (!take_values(frame, size) || size > frame.size()) return false;
+  piece = frame.substr(0, size);
+  frame.remove_prefix(size);
+  return true;
+}
+
 bool names_a_queue(const Network& network, const QueueState& state) {
   if (state.of == QueueState::Of::kTerminal)
     return index_of(state.cargo) < kCargoes && state.number < network.terminals();
   return state.cargo == Cargo::kMoves &&
          (state.of == QueueState::Of::kLink ||
-          (state.of == QueueState::Of::kSatellite && state.number < network.satellites()));
+          (state.of <= QueueState::Of::kManaged && state.number < network.satellites()));
 }
 
 }  // namespace
@@ -49,6 +43,10 @@ void append_queue(const QueueState& state, std::string& frame) {
       kIsQueue | (state.cut.empty() ? 0 : kHasCut) | (state.outlasts_slot ? kOutlastsSlot : 0);
   append_values(frame, first, state.cargo, state.of, state.epoch, state.number, state.queue.busy_until,
                 state.queue.last_arrival);
+  if (state.of == QueueState::Of::kManaged) {
+    append_values(frame, static_cast<uint32_t>(state.piece.size()));
+    frame += state.piece;
+  }
   if (state.cut.empty()) return;
   append_values(frame, state.cut.from, static_cast<uint32_t>(state.cut.batches.size()));
   for (const auto& [lost_at, is_passed, room] : state.cut.batches)
@@ -61,6 +59,7 @@ bool take_queues(std::string_view& frame, const Network& network, std::vector<Qu
     uint8_t first = 0;
     if (!take_values(frame, first, state.cargo, state.of, state.epoch, state.number, state.queue.busy_until,
                      state.queue.last_arrival) ||
+        (state.of == QueueState::Of::kManaged && !take_piece(frame, state.piece)) ||
         ((first & kHasCut) != 0 && !take_cut(frame, state.cut)) || !names_a_queue(network, state))
       return false;
     state.outlasts_slot = (first & kOutlastsSlot) != 0;

@@ -18,7 +18,7 @@ inline constexpr size_t kCargoes = 3;
 
 // What one queue leaves to its next host. No other state crosses between hosts.
 struct QueueState {
-  enum class Of : uint8_t { kTerminal, kSatellite, kLink };
+  enum class Of : uint8_t { kTerminal, kSatellite, kLink, kManaged };
 
   Cargo cargo{};
   Of of{};
@@ -27,6 +27,7 @@ struct QueueState {
   uint32_t number = 0;         // A link's is that of the old slot.
   LinkQueue queue;
   CutPackets cut;
+  std::string piece;  // With kManaged: the next bytes of the managed queues that live with a satellite.
 };
 
 // Its first byte is no Bound, so real packets can follow.

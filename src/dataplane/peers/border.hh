@@ -60,6 +60,13 @@ class Border final : public PeerPort {
     if (const std::unique_lock lock{mutex_, std::try_to_lock}) intake_.caught_up(now);
   }
 
+  // For a packet that has come to its destination's host in a satellite's queue. False if that is not here.
+  bool restore_payload(RealPacket& packet) {
+    const std::lock_guard lock{mutex_};
+    return payloads_.restore(packet);
+  }
+
+  // Workers have counted the packets that changed host in a satellite's queue.
   void add_counts(Totals& totals) const {
     intake_.add_counts(totals);
     output_.add_counts(totals);

@@ -261,9 +261,10 @@ void PeerIntake::publish() {
 
 void PeerIntake::add_counts(Totals& totals) const {
   for (size_t host = 0; host < peers_.size(); ++host) {
-    totals.synthetic_received[host] = peers_[host].synthetic_received;
-    totals.real_received[host] = peers_[host].real_received;
-    totals.in_flight += totals.synthetic_received[host];
+    const uint64_t received = peers_[host].synthetic_received;
+    totals.synthetic_received[host] += received;
+    totals.real_received[host] += peers_[host].real_received;
+    totals.in_flight += received;
   }
   totals.real.queue_full += real_without_room_;
   totals.emulator_drops += real_without_room_;

@@ -190,7 +190,7 @@ void PeerOutput::lose(HostId peer) {
 }
 
 void PeerOutput::add_counts(Totals& totals) const {
-  for (size_t host = 0; host < peers_.size(); ++host) totals.real_sent[host] = peers_[host].real_sent;
+  for (size_t host = 0; host < peers_.size(); ++host) totals.real_sent[host] += peers_[host].real_sent;
 }
 
 }  // namespace skein

@@ -12,6 +12,8 @@ std::unique_ptr<Backlog> make_backlog(Discipline discipline) {
       return make_head_drop();
     case Discipline::kFqCodel:
       return make_fq_codel();
+    default:
+      break;
   }
   abort_broken("every discipline has a case", __FILE__, __LINE__);
 }

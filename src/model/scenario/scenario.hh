@@ -23,10 +23,23 @@ struct QueueLimit {
   int64_t least_bytes = 0;  // One that is given as a time holds this much at any rate.
 };
 
+enum class Discipline : uint8_t { kTailDrop, kHeadDrop, kFqCodel, kCodel, kDualPi2, kPriority };
+
+// How a queue chooses the packets to send, mark and drop.
+struct Management {
+  Discipline discipline = Discipline::kTailDrop;
+  Nanos target = std::chrono::milliseconds{discipline == Discipline::kDualPi2 ? 15 : 5};
+  Nanos interval = std::chrono::milliseconds{100};
+
+  bool is_tail_drop() const { return discipline == Discipline::kTailDrop; }
+  bool operator==(const Management&) const = default;
+};
+
 struct BucketSpec {
   double rate_bps = 0;
   QueueLimit queue;
   int64_t burst_bytes = 0;
+  Management management;
 };
 
 // When a ground station can use a satellite, and how well.
@@ -43,9 +56,6 @@ struct GatewaySettings {
   Reach reach;
   bool relay = true;
 };
-
-// Only endpoints have other than kTailDrop.
-enum class Discipline : uint8_t { kTailDrop, kHeadDrop, kFqCodel };
 
 enum class Direction : uint8_t { kUp, kDown };
 
@@ -180,6 +190,7 @@ struct Cell {
   Rate up, down;
   QueueLimit queue;
   bool is_fair = true;  // Or else FIFO.
+  Management management;
 
   const Rate& rate(Direction direction) const { return direction == Direction::kUp ? up : down; }
 };
@@ -224,6 +235,7 @@ struct Traffic {
   double zipf = 0;
   Nanos on{0}, off{0};  // Always on if `off` is 0.
   RunTime start{}, stop = kNever;
+  uint8_t dscp = 0, ecn = 0;  // As its packets are sent: `ecn` is 1 for ECT(1), and 2 for ECT(0).
 };
 
 // Its OutageSettings are what terminals inherit.
@@ -259,6 +271,7 @@ struct Event {
   std::optional<double> rate_bps;
   std::optional<QueueLimit> queue;
   std::optional<int64_t> burst_bytes;
+  std::optional<Management> management;
   // Only for terminals' links.
   std::optional<double> up_rate_bps, down_rate_bps, loss;
   std::optional<Nanos> delay;
@@ -268,7 +281,7 @@ struct Event {
   bool ends_exactly = false;  // An endpoint's outage, which starts with an epoch and may end within one.
 
   bool changes_buckets() const {
-    return rate_bps || up_rate_bps || down_rate_bps || queue || burst_bytes || loss || delay;
+    return rate_bps || up_rate_bps || down_rate_bps || queue || burst_bytes || management || loss || delay;
   }
   std::optional<double> rate_for(Direction direction) const {
     const std::optional<double>& own = direction == Direction::kUp ? up_rate_bps : down_rate_bps;

@@ -26,6 +26,12 @@ class Demand {
   // The sum over all flows.
   double packets_per_s() const { return packets_per_s_; }
 
+  // The DSCP, above two bits of ECN, with which a flow's packets are sent.
+  uint8_t traffic_class(uint32_t flow) const {
+    const Traffic& entry = entries_[flows_[flow].entry];
+    return static_cast<uint8_t>(entry.dscp << 2 | entry.ecn);
+  }
+
   bool has_mixed_sizes() const { return has_mixed_sizes_; }
   // The size of all a flow's packets, or 0 if they differ.
   uint16_t only_size(const Flow& flow) const { return only_sizes_[flow.entry]; }

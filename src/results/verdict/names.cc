@@ -25,7 +25,9 @@ std::string_view name_of(Detail detail) {
               "eth0_down", "eth0_mtu", "cell");
 }
 
-std::string_view name_of(DropRule rule) { return pick(rule, "", "no_room", "codel", "wait_limit"); }
+std::string_view name_of(DropRule rule) {
+  return pick(rule, "", "no_room", "codel", "wait_limit", "dualpi2");
+}
 
 std::string_view name_of(Sync sync) { return pick(sync, "exact", "loose"); }
 

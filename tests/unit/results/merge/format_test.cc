@@ -84,7 +84,7 @@ TEST(Format, StoredPartsOfFormat1StillMerge) {
 }
 
 TEST(Format, TablesFollowTheRulesOfTheirPartsFormat) {
-  for (const uint32_t format : {1, 2, 3, 4, 5}) {
+  for (const uint32_t format : {1, 2, 3, 4, 5, 6}) {
     FakeRun run(2, {}, format);
     run.hosts[0].add(LinkSample{.satellite = kNoNode, .up_bps = 5, .down_bps = 7});
     run.hosts[0].add(Ending{run.enter(0, 1, at_ms(1)), Fate::kNoLink, Detail::kTtl});
@@ -92,7 +92,7 @@ TEST(Format, TablesFollowTheRulesOfTheirPartsFormat) {
     run.merge();
     EXPECT_EQ(run.rows("links.csv").at(0), format < 3 ? "0,0,e0,,,0,5,7,0,0" : "0,0,e0,,,0,,,0,0");
     const std::vector<std::string> counted = {"0,100000000,e0,e1,1,0,0,1,0,0,,,,,,0,0,0,1"}, left_out;
-    EXPECT_EQ(run.rows("flows.csv"), format == 1 || format == 5 ? counted : left_out);
+    EXPECT_EQ(run.rows("flows.csv"), format == 1 || format >= 5 ? counted : left_out);
   }
 }
 
