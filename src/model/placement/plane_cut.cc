@@ -248,6 +248,41 @@ std::vector<uint32_t> shed_a_run(std::span<const Group> groups, std::span<const 
   return host_of;
 }
 
+// The hosts whose speed is not 0, numbered afresh.
+struct Willing {
+  explicit Willing(std::span<const double> all) {
+    for (uint32_t host = 0; host < all.size(); ++host) {
+      number_of.push_back(all[host] > 0 ? static_cast<uint32_t>(speeds.size()) : kNoNumber);
+      if (all[host] <= 0) continue;
+      speeds.push_back(all[host]);
+      hosts.push_back(static_cast<HostId>(host));
+    }
+  }
+
+  // Runs of the other hosts' groups go to whichever is furthest below its share.
+  std::vector<uint32_t> share_out(std::span<const Group> groups, std::vector<uint32_t> host_of) const {
+    std::vector<double> room;
+    for (const double speed : speeds) room.push_back(speed / sum_of(speeds));
+    for (size_t group = 0; group < groups.size(); ++group) {
+      host_of[group] = number_of[host_of[group]];
+      if (host_of[group] != kNoNumber) room[host_of[group]] -= groups[group].mean;
+    }
+    auto taker = std::ranges::max_element(room);
+    for (size_t group = 0; group < groups.size(); ++group) {
+      if (host_of[group] != kNoNumber) continue;
+      if (*taker < groups[group].mean / 2) taker = std::ranges::max_element(room);
+      host_of[group] = static_cast<uint32_t>(taker - room.begin());
+      *taker -= groups[group].mean;
+    }
+    return host_of;
+  }
+
+  static constexpr uint32_t kNoNumber = UINT32_MAX;
+  std::vector<uint32_t> number_of;
+  std::vector<double> speeds;
+  std::vector<HostId> hosts;
+};
+
 std::vector<HostId> hosts_of_satellites(const Cut& cut, std::span<const uint32_t> group_of) {
   std::vector<HostId> host_of;
   host_of.reserve(group_of.size());
@@ -293,7 +328,9 @@ std::vector<HostId> PlaneCutter::cut() const {
 std::vector<HostId> PlaneCutter::recut(std::span<const HostId> host_of,
                                        std::span<const double> speeds) const {
   constexpr int kAttempts = 3, kRuns = 100;
-  const std::vector<uint32_t> homes = hosts_of_groups(host_of);
+  const Willing willing{speeds};
+  speeds = willing.speeds;
+  const std::vector<uint32_t> homes = willing.share_out(groups_, hosts_of_groups(host_of));
   Cut best{groups_, speeds, homes, homes};
   Random random{0};
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
@@ -306,12 +343,19 @@ std::vector<HostId> PlaneCutter::recut(std::span<const HostId> host_of,
     cut.improve(random);
     keep_better(best, std::move(cut));
   }
-  return hosts_of_satellites(best, group_of_);
+  std::vector<HostId> found = hosts_of_satellites(best, group_of_);
+  for (HostId& host : found) host = willing.hosts[index_of(host)];
+  return found;
 }
 
 std::vector<double> PlaneCutter::loads(std::span<const HostId> host_of,
                                        std::span<const double> speeds) const {
-  return Cut{groups_, speeds, hosts_of_groups(host_of)}.loads();
+  const Willing willing{speeds};
+  const std::vector<double> found =
+      Cut{groups_, willing.speeds, willing.share_out(groups_, hosts_of_groups(host_of))}.loads();
+  std::vector<double> all(speeds.size());
+  for (size_t at = 0; at < found.size(); ++at) all[index_of(willing.hosts[at])] = found[at];
+  return all;
 }
 
 double PlaneCutter::busiest(std::span<const HostId> host_of) const {

@@ -30,9 +30,10 @@ class PlaneCutter {
   std::vector<HostId> cut() const;
   // The same, a little worse, in a hundredth of the time.
   std::vector<HostId> sketch() const;
-  // The same for other speeds, moving little from an earlier answer.
+  // The same for other speeds, moving little from an earlier answer. A host with a speed of 0 gets nothing.
   std::vector<HostId> recut(std::span<const HostId> host_of, std::span<const double> speeds) const;
-  // Each host's mean work over its speed. It is 1 for a fair share with no crossings.
+  // Each host's mean work over its speed. It is 1 for a fair share with no crossings. One with a speed of 0
+  // has 0, and its satellites count as shared out.
   std::vector<double> loads(std::span<const HostId> host_of, std::span<const double> speeds) const;
   // That of whichever host is busiest, in the mean slot.
   double busiest(std::span<const HostId> host_of) const;

@@ -110,5 +110,18 @@ TEST(HostSpeeds, IgnoreNoiseAndNeedEveryHostsMeasurement) {
   EXPECT_THAT(host_speeds(std::vector<HostPower>{{4, 1}, {4, 100}, {4, 900}}), ElementsAre(1, 4, 6));
 }
 
+TEST(Recut, GivesAHostWithNoSpeedNothingAndLaterItsShareAgain) {
+  PlaneSurvey survey{.plane_of = std::vector<uint32_t>(90), .work = {std::vector<double>(90, 1)}};
+  std::iota(survey.plane_of.begin(), survey.plane_of.end(), 0);
+  const std::vector<double> alike(3, 1), without_first{0, 2, 1};
+  const PlaneCutter cutter{survey, survey.plane_of, alike};
+  const std::vector<HostId> moved = cutter.recut(cutter.cut(), without_first);
+  EXPECT_EQ(std::ranges::count(moved, HostId{0}), 0);
+  EXPECT_EQ(std::ranges::count(moved, HostId{1}), 60);
+  EXPECT_EQ(cutter.loads(moved, without_first)[0], 0);
+  EXPECT_GE(std::ranges::count(cutter.recut(moved, alike), HostId{0}), 28);
+  EXPECT_EQ(cutter.recut(moved, std::vector<double>{0, 0, 1}), std::vector<HostId>(90, HostId{2}));
+}
+
 }  // namespace
 }  // namespace skein
