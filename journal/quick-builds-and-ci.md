@@ -69,3 +69,9 @@ The aim of 15 minutes needs TSan's tests to do less work.
 ## The quick tests on two cores
 
 On two cores that other work shared, with no cache, the build took 14.5 minutes, the unit tests 1.8 and the first seeds 3.4. The quick system tests had done 55% in 4.7 minutes when the run was stopped. That points to about 29 minutes in all, and a whole run on two idle cores is still to be timed.
+
+## Unsteady tests
+
+| test | cause | cure |
+|---|---|---|
+| A sweep waits for hosts that start nothing | The disk did not stay full. A host frees 5 to 9 pages as a run ends, and when the disk was filled late in the first run, the second could start in them | Each file gets a second name, so removing it frees nothing. The disk then stayed full for 12 moments of filling, where it had for 2 |

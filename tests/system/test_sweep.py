@@ -285,7 +285,7 @@ def test_a_sweep_waits_for_hosts_that_worked_and_now_start_nothing(skein, machin
     file = skein.write(scenario(apps=[MARK]))
     running = start_sweep(skein, file, "--seeds", "1-2", "--hosts", 2, *lab.options)
     wait_until(lambda: starts(skein), "the first run")
-    lab.fill_disk("h1")
+    lab.keep_disk_full("h1")
     wait_until(lambda: running.stderr.count("[will try again]") > 4, "more tries than two runs have")
     lab.free_disk("h1")
     running.wait((*FINISHED, DEGRADED))

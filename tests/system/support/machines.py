@@ -93,5 +93,18 @@ class Machines:
             "No space" in self.network.shell(f"cat /dev/zero > {self.disks[name].folder}/.ballast", 1).stderr
         )
 
+    def keep_disk_full(self, name):
+        """As fill_disk, and a second name for each file keeps its room when the host removes it."""
+        self.fill_disk(name)
+        self.network.shell(
+            f"""cd {self.disks[name].folder}
+            mkdir .ballast-links
+            until [ "$size" = "$(stat -c %s .ballast)" ]; do
+              size=$(stat -c %s .ballast)
+              find store -type f -exec ln --backup=numbered -t .ballast-links {{}} + || true
+              cat /dev/zero >> .ballast || true
+            done"""
+        )
+
     def free_disk(self, name):
-        self.network.shell(f"rm {self.disks[name].folder}/.ballast")
+        self.network.shell(f"rm -r {self.disks[name].folder}/.ballast*")
