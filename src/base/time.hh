@@ -23,7 +23,7 @@ constexpr double to_seconds(Nanos span) { return std::chrono::duration<double>(s
 
 // A release is late if it happens more than this after its time.
 inline constexpr Nanos kLateAfter = std::chrono::milliseconds{1};
-// A host that is silent for this long is lost for the rest of the run.
+// How long a host may be silent: outside a run, and by default in one. See HostTimeout.
 inline constexpr Nanos kHostSilence = std::chrono::seconds{2};
 
 }  // namespace skein

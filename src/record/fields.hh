@@ -61,7 +61,7 @@ inline auto fields(RunHeader& r) {
   return std::tie(r.run, r.start_unix_ns, r.offline, r.hosts, r.host_of_satellite, r.host_of_endpoint, r.name,
                   r.version, r.seed, r.duration, r.epoch, r.record_hops, r.record_pcap, r.satellites,
                   r.gateways, r.endpoints, r.terminals, r.node_names, r.ground_places, r.sync, r.replay_of,
-                  r.warnings, r.replay_stop, r.record_buckets);
+                  r.warnings, r.replay_stop, r.record_buckets, r.host_timeout);
 }
 inline auto fields(NodeTable& r) { return std::tie(r.nodes); }
 inline auto fields(PeerLoss& r) { return std::tie(r.peer, r.time, r.cause, r.terminals_served); }
@@ -82,6 +82,7 @@ inline auto fields(Waits& r) {
 }
 inline auto fields(Move& r) { return std::tie(r.time, r.first, r.count, r.from, r.to); }
 inline auto fields(TakenDown& r) { return std::tie(r.host, r.time); }
+inline auto fields(HostStall& r) { return std::tie(r.time, r.length); }
 inline auto fields(Outvoted& r) { return std::tie(r.hosts); }
 inline auto fields(PartStart& r) { return std::tie(r.format, r.host); }
 inline auto fields(Capture& r) { return std::tie(r.endpoint, r.time, r.packet); }
@@ -101,7 +102,7 @@ inline auto fields(HostFacts& r) {
   return std::tie(r.host, r.latest, r.usage, r.losses, r.stops, r.apps, r.not_stored, r.lost_records,
                   r.epochs_applied, r.epochs_late, r.handovers, r.cross_host_handovers, r.late_releases,
                   r.late_packets, r.late_epochs, r.ended, r.end, r.platform, r.notices_late, r.late_notices,
-                  r.waits, r.late_waits, r.moves, r.taken_down, r.outvoted);
+                  r.waits, r.late_waits, r.moves, r.taken_down, r.outvoted, r.stalls);
 }
 
 // The greatest value that a reader accepts.

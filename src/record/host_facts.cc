@@ -51,6 +51,11 @@ void absorb_usage(HostFacts& facts, const Usage& usage) {
   facts.usage.clock_error = clock_error;
 }
 
+void absorb_stall(HostFacts& facts, const HostStall& stall) {
+  if (facts.stalls.size() < HostFacts::kMostStalls) return facts.stalls.push_back(stall);
+  facts.stalls.back().length = stall.end() - facts.stalls.back().time;
+}
+
 // A failure is recorded when it happens, and again with the rest at the end, when it may be excused.
 void absorb_exit(HostFacts& facts, const AppExit& app) {
   std::erase_if(facts.apps,
@@ -100,6 +105,7 @@ void HostFacts::absorb(const Record& record) {
                         [&](const Move& move) { moves.push_back(move); },
                         [&](const TakenDown& taken) { taken_down.push_back(taken); },
                         [&](const Outvoted& more) { outvoted |= more.hosts; },
+                        [&](const HostStall& stall) { absorb_stall(*this, stall); },
                         [&](const Stop& stop) { stops.push_back(stop); },
                         [&](const AppExit& app) { absorb_exit(*this, app); },
                         [&](const NotStored& fault) { not_stored.push_back(fault); },

@@ -28,6 +28,8 @@ struct Seconds {
 
 // All that the summary needs from one host's records, in a few kilobytes.
 struct HostFacts {
+  static constexpr size_t kMostStalls = 64;
+
   HostId host{};
   Checkpoint latest;
   Usage usage;
@@ -46,6 +48,7 @@ struct HostFacts {
   std::vector<Move> moves;
   std::vector<TakenDown> taken_down;
   HostSet outvoted = 0;
+  std::vector<HostStall> stalls;  // Past kMostStalls, the last grows to cover new ones.
   bool ended = false;
   RunTime end{};
   // Only for absorb(), and not stored.

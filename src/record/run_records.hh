@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/host_set.hh"
+#include "base/host_stall.hh"
 #include "record/records.hh"
 #include "record/waits.hh"
 
@@ -44,6 +45,7 @@ struct RunHeader {
   std::string replay_of;              // For a replay: the run whose real packets it was given.
   std::vector<std::string> warnings;  // The scenario's.
   RunTime replay_stop = kNever;       // For a replay: when that run was stopped, and so this one is to stop.
+  Nanos host_timeout = kHostSilence;
 
   uint32_t format = kPartFormat;  // Not stored here: a reader copies it from the part's PartStart.
 };
@@ -55,9 +57,6 @@ struct NodeTable {
 
 // This host has cut a peer for good.
 struct PeerLoss {
-  // A host is given up within this long of falling silent, unless its peers stall too.
-  static constexpr Nanos kWithin = std::chrono::seconds{3};
-
   HostId peer{};
   RunTime time{};
   std::string cause;              // Such as "silent for 2 s".
@@ -239,6 +238,6 @@ using Record = std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, H
                             AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage,
                             FilePiece, LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits,
                             Move, BucketSample, TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated,
-                            FileTime, FileMove, FileState, EntryRound>;
+                            FileTime, FileMove, FileState, EntryRound, HostStall>;
 
 }  // namespace skein

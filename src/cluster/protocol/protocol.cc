@@ -15,7 +15,7 @@ inline auto fields(ReplayPlan& m) { return std::tie(m.run, m.stop); }
 inline auto fields(RunPlan& m) {
   return std::tie(m.run, m.hosts, m.bundle, m.offline, m.cores, m.emulator_cores, m.workers,
                   m.hosts_sharing_cores, m.working_folder, m.environment, m.elapsed, m.sync, m.replay,
-                  m.order, m.own_scratch);
+                  m.order, m.own_scratch, m.host_timeout);
 }
 inline auto fields(Counts& m) {
   return std::tie(m.totals, m.usage, m.epochs_applied, m.epochs_late, m.handovers, m.cross_host_handovers,
@@ -23,7 +23,8 @@ inline auto fields(Counts& m) {
 }
 inline auto fields(AskStatus& m) { return std::tie(m.run, m.others, m.counted); }
 inline auto fields(Status& m) {
-  return std::tie(m.state, m.run, m.summary, m.out_of_reach, m.counted, m.awaited, m.word_on, m.word);
+  return std::tie(m.state, m.run, m.summary, m.out_of_reach, m.counted, m.awaited, m.word_on, m.word,
+                  m.host_timeout);
 }
 inline auto fields(FlowSums& m) {
   return std::tie(m.fates, m.arrived_bytes, m.propagation, m.wait, m.error, m.max_delay, m.jitter, m.handover,

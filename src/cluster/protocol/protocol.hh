@@ -66,6 +66,7 @@ struct RunPlan {
   uint64_t order = 0;                // As in RunStart.
   // What applications change in the working folder and the temporary folders, no other run sees.
   bool own_scratch = false;
+  Nanos host_timeout = kHostSilence;  // The scenario's. Hosts connect before they read that.
 };
 
 // One host's share of the figures in a summary that only grow.
@@ -97,6 +98,7 @@ struct Status {
   std::string summary;                    // The JSON summary so far.
   std::vector<std::string> out_of_reach;  // Hosts that it has lost, or suspects.
   std::vector<Counts> counted;            // For each host, what the summary has.
+  Nanos host_timeout = kHostSilence;
 
   // Its last Progress in the run that `word_on` names. An idle host gives that of its last run, in which
   // others may still be.

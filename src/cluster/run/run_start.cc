@@ -95,6 +95,7 @@ void LocalWork::build() {
     header_.replay_stop = plan_.replay->stop;
   }
   header_.hosts = plan_.hosts;
+  header_.host_timeout = plan_.host_timeout;
   header_.host_of_satellite = layout_->placement.host_of_satellite;
   header_.host_of_endpoint = layout_->placement.host_of_endpoint;
 

@@ -13,7 +13,7 @@
 namespace skein {
 
 // Raise it whenever any message between processes changes.
-inline constexpr uint32_t kProtocol = 8;
+inline constexpr uint32_t kProtocol = 9;
 
 // Which part of a host a connection is for.
 enum class Service : uint8_t { kControl, kStore, kMesh, kLockstep };

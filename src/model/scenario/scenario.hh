@@ -310,6 +310,7 @@ struct Scenario {
   uint64_t seed = 0;
   Nanos duration{0};  // 24 hours at most, so that bucket times fit 63 bits.
   bool stop_on_host_loss = false;
+  Nanos host_timeout = kHostSilence;
   Nanos grace{0};  // For applications, from SIGINT to SIGKILL.
   TimeSettings time;
   EarthModel earth = EarthModel::kWgs84;

@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "record/late_share.hh"
+#include "record/silence.hh"
 #include "results/merge/windows.hh"
 
 namespace skein {
@@ -19,7 +20,7 @@ RunTime exact_until(const RunHeader& header, std::span<const Part> parts) {
     until = std::min({until, part.first_fault, facts.ended ? kNever : facts.latest.time});
     for (const PeerLoss& loss : facts.losses) {
       accounted.set(index_of(loss.peer));
-      until = std::min(until, loss.time - PeerLoss::kWithin);
+      until = std::min(until, earliest_silence(loss.time, header.host_timeout, facts.stalls));
     }
     for (const Stop& stop : facts.stops) {
       if (stop.reason == Stop::Reason::kMismatch) return RunTime::min();

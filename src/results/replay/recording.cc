@@ -7,6 +7,7 @@
 #include "base/errors.hh"
 #include "dataplane/packet/real_packet.hh"
 #include "model/scenario/pins.hh"
+#include "record/silence.hh"
 #include "results/merge/describe.hh"
 #include "results/replay/entry_file.hh"
 #include "results/replay/packet_reader.hh"
@@ -63,9 +64,16 @@ RunFacts::RunFacts(const fs::path& folder) try {
   if (verdict == Verdict::kIncomplete) stop = std::min(stop, end);
   disturbed = stop;
   if (stop >= run_time(summary.at("duration_ns").get<int64_t>())) stop = kNever;
+  const Nanos host_timeout{summary.value("host_timeout_ns", kHostSilence.count())};
+  std::vector<HostStall> stalls;
+  for (const auto& stall : summary.value("stalls", nlohmann::json::array()))
+    stalls.push_back(
+        {run_time(stall.at("time_ns").get<int64_t>()), Nanos{stall.at("length_ns").get<int64_t>()}});
   for (const auto& host : summary.at("hosts")) {
-    if (const auto& down = host.at("down_at_ns"); !down.is_null())
-      disturbed = std::min(disturbed, std::max(RunTime{}, run_time(down.get<int64_t>()) - PeerLoss::kWithin));
+    const auto& down = host.at("down_at_ns");
+    if (down.is_null()) continue;
+    const RunTime silent = earliest_silence(run_time(down.get<int64_t>()), host_timeout, stalls);
+    disturbed = std::min(disturbed, std::max(RunTime{}, silent));
   }
 } catch (const nlohmann::json::exception& error) {
   throw InputError(fmt::format("{} is damaged ({}); fetch the result again",

@@ -59,6 +59,7 @@ Summary from_header(const RunHeader& header) {
                   .gateways = header.gateways,
                   .endpoints = header.endpoints};
   summary.warnings = header.warnings;
+  summary.host_timeout = header.host_timeout;
   for (const std::string& name : header.hosts) summary.hosts.push_back({.name = name});
   return summary;
 }
@@ -80,6 +81,7 @@ void add_host(Summary& summary, const HostFacts& host) {
   summary.hosts[index_of(host.host)].usage = host.usage;
   summary.hosts[index_of(host.host)].platform = host.platform;
   summary.hosts[index_of(host.host)].waits = host.waits;
+  summary.hosts[index_of(host.host)].stalls = host.stalls;
 }
 
 void mark_down(Summary& summary, HostId host, RunTime time) {

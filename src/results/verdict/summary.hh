@@ -60,6 +60,7 @@ struct HostSummary {
   std::vector<LostEndpoint> endpoints_down;
   Usage usage;
   Platform platform;
+  std::vector<HostStall> stalls;
   Waits waits;
 };
 
@@ -94,6 +95,7 @@ struct Summary {
   uint64_t leaked = 0, lost_records = 0;
   std::vector<HostSummary> hosts;
   std::vector<MoveSummary> moves;
+  Nanos host_timeout{};
   std::vector<AppExit> apps;
 };
 

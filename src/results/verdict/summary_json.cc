@@ -90,6 +90,16 @@ Json waits_json(const Waits& waits, std::span<const HostSummary> hosts) {
           {"stolen_ns", waits.stolen.count()}};
 }
 
+Json stalls_json(std::span<const HostSummary> hosts) {
+  Json stalls = Json::array();
+  for (const HostSummary& host : hosts) {
+    for (const HostStall& stall : host.stalls)
+      stalls.push_back(
+          {{"host", host.name}, {"time_ns", to_ns(stall.time)}, {"length_ns", stall.length.count()}});
+  }
+  return stalls;
+}
+
 Json blame_json(const std::optional<Blame>& blame) {
   if (!blame) return nullptr;
   return {{"cause", name_of(blame->cause)},
@@ -180,6 +190,10 @@ std::string to_json(const Summary& summary) {
                {"startup_s", rounded_seconds(summary.startup)},
                {"wall_s", rounded_seconds(summary.wall)}};
   if (summary.part_format > 2) json["blame"] = blame_json(summary.blame);
+  if (summary.part_format > 5) {
+    json["host_timeout_ns"] = summary.host_timeout.count();
+    json["stalls"] = stalls_json(summary.hosts);
+  }
   json["nodes"] = {
       {"satellites", summary.satellites}, {"terminals", summary.terminals}, {"gateways", summary.gateways}};
   add_counts(json, summary);

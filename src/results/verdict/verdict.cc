@@ -131,6 +131,7 @@ class Judge {
   // A result keeps the verdict that it was saved with, so each format of part has its own rules.
   void check_lateness(const Evidence* evidence) {
     if (header_.offline) return;
+    check_stalls();
     const Totals& totals = summary_.totals;
     const bool is_mild = header_.format == 1;
     const LateShare releases =
@@ -174,6 +175,31 @@ class Judge {
     } else {
       add(Verdict::kLate, fmt::format("a release was {:.1f} ms late, and a usable run has none over 100 ms",
                                       1e3 * to_seconds(totals.releases.max_late)));
+    }
+  }
+
+  // Hosts that stood still together share a reason. Once the run is over, nothing is promised of time.
+  void check_stalls() {
+    constexpr size_t kMostReasons = 5;
+    const RunTime end = summary_.stop ? summary_.stop->time : RunTime{header_.duration};
+    std::vector<std::pair<HostStall, HostId>> stalls;
+    for (const HostFacts& host : hosts_) {
+      for (const HostStall& stall : host.stalls)
+        if (stall.time < end) stalls.emplace_back(stall, host.host);
+    }
+    std::ranges::sort(stalls, {}, [](const auto& each) { return std::pair{each.first.time, each.second}; });
+    auto next = stalls.begin();
+    for (size_t reasons = 0; next != stalls.end() && reasons < kMostReasons; ++reasons) {
+      const HostStall first = next->first;
+      const auto is_alike = [&](const HostStall& stall) {
+        return std::max(stall.time - first.time, abs(stall.end() - first.end())) < HostStall::kShortest / 4;
+      };
+      HostSet together = 0;
+      for (; next != stalls.end() && is_alike(next->first); ++next) together |= only(next->second);
+      std::vector<std::string_view> names;
+      for (const HostId host : hosts_in(together)) names.push_back(host_name(header_, host));
+      add(Verdict::kLate, fmt::format("{} stood still for {:.1f} s from {}", fmt::join(names, ", "),
+                                      to_seconds(first.length), clock_text(first.time)));
     }
   }
 

@@ -49,6 +49,7 @@ std::vector<Record> one_of_each_kind() {
                    Nanos{12}},
       TakenDown{HostId{1}, run_time(2)},
       Outvoted{5},
+      HostStall{run_time(1), Nanos{2}},
       FilePatch{"a", 1, "b"},
       FilesLook{2, run_time(3), 4},
       FileState{"f", 6, FileState::Copy::kNoRoom},
