@@ -80,9 +80,9 @@ void CellKeeper::take_birth(Packet packet) {
 void CellKeeper::take_down(Packet packet, RunTime due) {
   const Identity& identity = my_.buffers[packet.buffer()];
   const uint32_t bytes = my_.fates.bytes_of(packet);
-  cell_with(identity.to)
-      .down.offer(std::move(packet), identity, network_.terminal_of(identity.to), bytes,
-                  due - plan_.lag(Direction::kDown));
+  const NodeId member = packet.to();
+  cell_with(member).down.offer(std::move(packet), identity, network_.terminal_of(member), bytes,
+                               due - plan_.lag(Direction::kDown));
 }
 
 // In loose order it may have slipped, and then it reaches its link that much later.

@@ -28,9 +28,9 @@ class Fates {
       : demand_(demand), pool_(pool), exchange_(exchange), router_counts_(router_counts), buffers_(pool) {}
 
   // Empty if the pool has run out; the packet has then been counted as dropped.
-  std::optional<Packet> admit(const Identity& identity, uint32_t bytes, Course course) {
+  std::optional<Packet> admit(const Identity& identity, NodeId to, uint32_t bytes, Course course) {
     if (const std::optional<uint32_t> buffer = buffers_.take(identity)) [[likely]]
-      return Packet{*buffer, identity.to, bytes, course};
+      return Packet{*buffer, to, bytes, course};
     ++totals.emulator_drops;
     count_end(identity, Fate::kQueueFull, identity.born, course.hops());
     return std::nullopt;
@@ -83,7 +83,8 @@ class Fates {
     if (exchange_.is_lost(host) || exchange_.is_choked(host)) [[unlikely]]
       return drop_at_border(std::move(packet), time, host);
     const Identity& identity = pool_[packet.buffer()];
-    outbox.append(time).overwrite(time, identity.born, identity.flow, entry_point, packet.course.hops());
+    outbox.append(time).overwrite(time, identity.born, identity.flow, entry_point, packet.course.hops(),
+                                  identity.word);
     ++totals.synthetic_sent[index_of(host)];
     buffers_.give_back(std::move(packet));
   }

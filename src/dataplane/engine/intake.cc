@@ -45,7 +45,7 @@ void Intake::take_births(EpochCursor& cursor) {
     const RunTime arrival = identity.born + birth.ordinary_delay();
     if (!birth.is_ordinary() || arrival >= present_until) [[unlikely]]
       break;
-    arrivals.add({buffers.take(identity), identity.to, birth.bytes(), birth.course()}, arrival);
+    arrivals.add({buffers.take(identity), birth.ordinary_to(), birth.bytes(), birth.course()}, arrival);
   }
   return buffers.finish();
 }
@@ -55,7 +55,7 @@ void Intake::take_any(const Birth& birth, RunTime block_start, const Slot& slot)
   const Fate fate = birth.fate();
   if (fate != Fate::kDelivered && fate != Birth::kForCell)
     return fates_.count_end(identity, fate, identity.born, 0);
-  std::optional<Packet> packet = fates_.admit(identity, birth.bytes(), birth.course());
+  std::optional<Packet> packet = fates_.admit(identity, birth.to(), birth.bytes(), birth.course());
   if (!packet) return;
   if (fate == Birth::kForCell) return cells_->take_birth(std::move(*packet));
   const RunTime arrival = identity.born + birth.delay();
@@ -88,7 +88,7 @@ void Intake::receive_from_hosts(std::span<const Crossing> crossings) {
     const bool is_for_cell = enters_cell(setup_.network, crossing.entry_point);
     const NodeId router = is_for_cell ? NodeId{} : router_at(setup_.network, crossing.entry_point);
     std::optional<Packet> packet = fates_.admit(
-        {crossing.born, crossing.flow, demand.flows()[crossing.flow].to},
+        {crossing.born, crossing.flow, crossing.word}, demand.flows()[crossing.flow].to,
         demand.packet_bytes(crossing.flow, crossing.born), {router, RouteTable::kUnreachable, crossing.hops});
     if (!packet) continue;
     is_for_cell ? cells_->take_down(std::move(*packet), crossing.time)

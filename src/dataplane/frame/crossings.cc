@@ -12,29 +12,32 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-enum Field : uint8_t { kTime, kAge, kFlow, kEntryPoint, kHops, kFields };
+enum Field : uint8_t { kTime, kAge, kFlow, kEntryPoint, kHops, kWord, kFields };
 using Fields = std::array<uint64_t, kFields>;
-constexpr std::array<uint8_t, kFields> kWidest{48, 48, 32, 24, 8};
+constexpr std::array<uint8_t, kFields> kWidest{48, 48, 32, 24, 8, 32};
 
 // A message is a Header, then `count` records, then padding for whole-word reads. A record has each field
 // less its least value. Records with one entry point make a run, and only the first has that field:
 //
-//   starts a run (1 bit), [entry point], hops, time, age, flow
+//   starts a run (1 bit), [entry point], hops, time, age, flow, word
 struct Header {
   Fields least{};
   uint16_t count = 0, runs = 0;
   std::array<uint8_t, kFields> widths{};
 
   size_t message_size() const {
-    const size_t each = 1 + widths[kTime] + widths[kAge] + widths[kFlow] + widths[kHops];
+    const size_t each = 1 + widths[kTime] + widths[kAge] + widths[kFlow] + widths[kHops] + widths[kWord];
     return sizeof(Header) + (each * count + size_t{widths[kEntryPoint]} * runs + 7) / 8 + sizeof(uint64_t);
   }
 };
 
 Fields fields_of(const Crossing& crossing) {
   return {static_cast<uint64_t>(to_ns(crossing.time)),
-          static_cast<uint64_t>((crossing.time - crossing.born).count()), crossing.flow, crossing.entry_point,
-          crossing.hops};
+          static_cast<uint64_t>((crossing.time - crossing.born).count()),
+          crossing.flow,
+          crossing.entry_point,
+          crossing.hops,
+          crossing.word};
 }
 
 Header header_for(std::span<const Crossing> crossings) {
@@ -43,7 +46,7 @@ Header header_for(std::span<const Crossing> crossings) {
   Fields least = fields_of(crossings.front()), most = least;
   for (const Crossing& crossing : crossings) {
     const Fields fields = fields_of(crossing);
-#pragma GCC unroll 5
+#pragma GCC unroll 6
     for (size_t at = 0; at < kFields; ++at) {
       least[at] = std::min(least[at], fields[at]);
       most[at] = std::max(most[at], fields[at]);
@@ -133,6 +136,7 @@ void encode_crossings(std::span<const Crossing> crossings, std::string& message)
     writer.put(fields[kTime] - least[kTime], widths[kTime]);
     writer.put(fields[kAge] - least[kAge], widths[kAge]);
     writer.put(fields[kFlow] - least[kFlow], widths[kFlow]);
+    writer.put(fields[kWord] - least[kWord], widths[kWord]);
   }
   header.runs = static_cast<uint16_t>(runs);
   std::memcpy(&message[start], &header, sizeof header);
@@ -166,8 +170,9 @@ bool decode_crossings(std::string_view& message, std::vector<Crossing>& crossing
     const auto hops = static_cast<uint32_t>(take(kHops));
     const RunTime time = run_time(static_cast<int64_t>(take(kTime)));
     const RunTime born = time - Nanos{take(kAge)};
-    crossing.overwrite(time, born, static_cast<uint32_t>(take(kFlow)),
-                       static_cast<uint32_t>(header.least[kEntryPoint] + entry_point), hops);
+    const auto flow = static_cast<uint32_t>(take(kFlow));
+    crossing.overwrite(time, born, flow, static_cast<uint32_t>(header.least[kEntryPoint] + entry_point), hops,
+                       static_cast<uint32_t>(take(kWord)));
   }
   message.remove_prefix(header.message_size());
   return true;

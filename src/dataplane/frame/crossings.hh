@@ -19,12 +19,14 @@ struct Crossing {
   uint32_t flow = 0;
   uint32_t entry_point : 24 = 0;  // That router: see entry_point.hh.
   uint32_t hops : 8 = 0;
+  uint32_t word = 0;  // Its Identity's.
 
-  // In three stores. Assigning the bit fields would first read them.
+  // In four stores. Assigning the bit fields would first read them.
   void overwrite(RunTime new_time, RunTime new_born, uint32_t new_flow, uint32_t new_entry_point,
-                 uint32_t new_hops) {
+                 uint32_t new_hops, uint32_t new_word) {
     time = new_time;
     born = new_born;
+    word = new_word;
     const uint64_t rest = new_flow | uint64_t{(new_entry_point & 0xffffff) | new_hops << 24} << 32;
     std::memcpy(reinterpret_cast<char*>(this) + offsetof(Crossing, flow), &rest, sizeof rest);
   }
@@ -33,7 +35,7 @@ struct Crossing {
 };
 
 // No batch holds more.
-inline constexpr size_t kMaxBatch = 36'000;
+inline constexpr size_t kMaxBatch = 30'000;
 
 // Appends the batch, in an order of its own. Each field is sent in as few bits as its range in the batch
 // needs, and an entry point once for all that share it.

@@ -44,13 +44,12 @@ class Birth {
   void set_fate(Fate fate) { set_oddities(static_cast<uint32_t>(fate)); }
 
   bool is_ordinary() const { return (flow_ | to_) >> kNameBits == 0; }
-  // These two require is_ordinary().
-  Identity ordinary_identity(RunTime block_start) const {
-    return {block_start + since_block(), flow_, NodeId{to_}};
-  }
+  // These three require is_ordinary().
+  Identity ordinary_identity(RunTime block_start) const { return {block_start + since_block(), flow_}; }
+  NodeId ordinary_to() const { return NodeId{to_}; }
   Nanos ordinary_delay() const { return Nanos{timing_ >> kTimeBits}; }
 
-  Identity identity(RunTime block_start) const { return {block_start + since_block(), flow(), to()}; }
+  Identity identity(RunTime block_start) const { return {block_start + since_block(), flow()}; }
   Nanos since_block() const { return Nanos{timing_ & ((1 << kTimeBits) - 1)}; }
   Nanos delay() const { return ordinary_delay() + Nanos{uint64_t{oddities() >> kFateBits} << kDelayBits}; }
   // Fate::kDelivered if it gets to its first router.

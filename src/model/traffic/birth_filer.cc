@@ -109,7 +109,7 @@ void BirthFiler::file_from_terminals(const Task& task, BirthBins& bins, AccessLi
           return AccessLinks::Entrant{sender(at)->terminal, sizes.of(sender(at)->pattern, at), born(at)};
         },
         [=](size_t at) {
-          return Identity{born(at), sender(at)->pattern.flow(), sender(at)->pattern.to()};
+          return Identity{born(at), sender(at)->pattern.flow()};
         },
         [=](size_t at, Booking booking) {
           const Nanos delay = booking.arrival - born(at);

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 
-#include "base/ids.hh"
 #include "base/time.hh"
 
 namespace skein {
@@ -10,9 +9,15 @@ namespace skein {
 // All that a synthetic packet's buffer holds: it has no payload. Written when it enters a host, and read when
 // it leaves.
 struct Identity {
+  static constexpr uint32_t kMarked = 1;
+
+  // Whether a queue has marked it with ECN's CE.
+  bool is_marked() const { return (word & kMarked) != 0; }
+  void mark() { word |= kMarked; }
+
   RunTime born{};
   uint32_t flow = 0;
-  NodeId to{};
+  uint32_t word = 0;  // Above the mark, what one end of a connection tells the other.
 };
 
 }  // namespace skein

@@ -22,6 +22,10 @@ namespace {
 
 using reference::Bucket;
 
+struct Addressed : Identity {
+  NodeId to{};
+};
+
 // A packet at a node.
 struct Event {
   enum class Kind : uint8_t {
@@ -33,7 +37,7 @@ struct Event {
   };
 
   RunTime time;
-  Identity packet;
+  Addressed packet;
   NodeId node;
   uint32_t hops = 0;
   NodeId bound_for = kNoNode;
@@ -103,7 +107,7 @@ class Model {
       for (FlowState state = sources.start(number); state.next_birth < sources.stop(flow);
            sources.step(number, state)) {
         ++totals_.synthetic.offered;
-        events_.push({state.next_birth, {state.next_birth, number, flow.to}, flow.from});
+        events_.push({state.next_birth, {{state.next_birth, number}, flow.to}, flow.from});
       }
     }
   }
@@ -114,7 +118,7 @@ class Model {
   }
 
   void send(const Entry& entry) {
-    events_.push({.time = entry.sent, .packet = {.to = entry.to}, .node = entry.from, .entry = &entry});
+    events_.push({.time = entry.sent, .packet = {{}, entry.to}, .node = entry.from, .entry = &entry});
   }
 
   void end(const Event& event, Fate fate, Detail detail = Detail::kNone, NodeId bucket_to = kNoNode) {

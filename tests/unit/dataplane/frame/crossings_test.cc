@@ -22,13 +22,14 @@ std::vector<Crossing> random_batch(Random& random, size_t count, int spread_bits
     crossing.flow = static_cast<uint32_t>(draw(32));
     crossing.entry_point = draw(24);
     crossing.hops = draw(8);
+    crossing.word = static_cast<uint32_t>(draw(32));
   }
   return batch;
 }
 
 std::vector<Crossing> sorted(std::vector<Crossing> batch) {
   std::ranges::sort(batch, {}, [](const Crossing& one) {
-    return std::tuple{one.time, one.born, one.flow, uint32_t{one.entry_point}, uint32_t{one.hops}};
+    return std::tuple{one.time, one.born, one.flow, uint32_t{one.entry_point}, uint32_t{one.hops}, one.word};
   });
   return batch;
 }
