@@ -45,6 +45,11 @@ class Marks {
     for (const Mark& mark : marks_) least = std::min(least, mark.get());
     return least;
   }
+  RunTime most() const {
+    RunTime most = initial_;
+    for (const Mark& mark : marks_) most = std::max(most, mark.get());
+    return most;
+  }
 
  private:
   RunTime initial_;
@@ -91,7 +96,9 @@ struct Watermarks {
         gateways(peers.get()),
         progress(worker_count, RunTime{}),
         posted(worker_count),
-        peer_progress(hosts, RunTime{}) {}
+        peer_progress(hosts, RunTime{}),
+        peer_empty_at(hosts, RunTime{}),
+        holding(worker_count + 1, kNever) {}
 
   // Before any thread reads. Returns its number.
   size_t add_edge_share() {
@@ -117,6 +124,11 @@ struct Watermarks {
   JointMark posted;
   // The progress of each other host, as far as its frames have said.
   Marks peer_progress;
+  // The latest at which it held nothing for others.
+  Marks peer_empty_at;
+  // Each worker, and then the uplinks, may hold something for other hosts until this. It is raised before the
+  // progress passes it, and only while the host has no satellite.
+  Marks holding;
 };
 
 }  // namespace skein

@@ -30,6 +30,10 @@ struct FrameMarks {
   // Nor one that reaches a gateway before this. It is earlier by at most an uplink's delay.
   RunTime at_gateways = watermark;
   CargoMarks shipped{progress, progress};
+  // 0, unless the sender's workers held nothing for others at `progress`: see peers/duties.hh. Then it is
+  // the watermark of its endpoints alone.
+  RunTime if_resting{};
+  Nanos made_at{0};  // On the sender's steady clock.
 
   RunTime at(bool is_gateway) const { return is_gateway ? at_gateways : watermark; }
   bool operator==(const FrameMarks&) const = default;

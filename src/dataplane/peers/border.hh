@@ -67,6 +67,11 @@ class Border final : public PeerPort {
   }
 
   // Workers have counted the packets that changed host in a satellite's queue.
+  std::vector<Inflow> take_inflows() {
+    const std::lock_guard lock{mutex_};
+    return intake_.take_inflows();
+  }
+
   void add_counts(Totals& totals) const {
     intake_.add_counts(totals);
     output_.add_counts(totals);

@@ -1,6 +1,7 @@
 #include "dataplane/peers/peer_intake.hh"
 
 #include "dataplane/frame/entry_point.hh"
+#include "dataplane/peers/peer_lookahead.hh"
 #include "dataplane/scheduler/uplink_trail.hh"
 
 namespace skein {
@@ -12,6 +13,16 @@ constexpr Nanos kGivingUpStride = std::chrono::milliseconds{2};
 bool follows(const FrameMarks& marks, const FrameMarks& last) {
   return marks.watermark >= last.watermark && marks.at_gateways >= last.at_gateways &&
          marks.watermark >= marks.at_gateways && marks.watermark - marks.at_gateways <= kLongestTrail;
+}
+
+void count_frame(const FrameMarks& marks, Inflow& inflow) {
+  const auto now = static_cast<uint64_t>(Nanos{std::chrono::steady_clock::now().time_since_epoch()}.count());
+  const uint64_t gap_ns = now - static_cast<uint64_t>(marks.made_at.count());
+  ++inflow.frames;
+  inflow.gaps_ns += gap_ns;
+  inflow.least_gap = std::min(inflow.least_gap, Nanos{static_cast<int64_t>(gap_ns)});
+  inflow.lookaheads += marks.watermark -
+                       std::clamp(marks.progress, marks.watermark - PeerLookahead::kLongest, marks.watermark);
 }
 
 }  // namespace
@@ -26,6 +37,8 @@ PeerIntake::PeerIntake(const EngineSetup& setup, Timeline& timeline, RealPool& r
       payloads_(payloads),
       transit_(transit),
       ingress_(setup, timeline, exchange, watermarks, real_exits),
+      duty_cursor_(timeline, EpochCursor::Needs::kLinks),
+      duties_(setup.network, setup.placement.hosts, exchange, watermarks),
       spares_(exchange.crossing_parcels) {
   while (peers_.size() < setup.placement.hosts) peers_.emplace_back(exchange, setup.threads.slabs());
   Peer& self = peers_[index_of(setup.host)];
@@ -49,7 +62,8 @@ bool PeerIntake::receive(HostId from, std::string_view frame, std::unique_lock<B
   if (!earliest || !take_queues(frame, setup_.network, queues)) return false;
   transit_.receive(from, std::move(queues), marks->shipped);
   lock.lock();
-  if (!follows(*marks, peer.latest)) return false;
+  if (!follows(*marks, peer.latest) || earliest->at_gateways < peer.excused_until) return false;
+  count_frame(*marks, peer.inflow);
   const bool is_exact = exchange_.sync == Sync::kExact;
   if (is_exact &&
       (earliest->watermark < peer.latest.watermark || earliest->at_gateways < peer.latest.at_gateways))
@@ -205,6 +219,8 @@ void PeerIntake::let_in(HostId from) {
   unsettled_ &= ~only(from);
   peer.marks = peer.latest;
   watermarks_.peer_progress[index_of(from)].raise_to(peer.marks.progress);
+  if (peer.marks.if_resting > RunTime{})
+    watermarks_.peer_empty_at[index_of(from)].raise_to(peer.marks.progress);
   is_least_stale_ = true;
 }
 
@@ -237,14 +253,29 @@ RunTime PeerIntake::route_held() {
   return held_.empty() ? earliest_real : std::min(earliest_real, held_.begin()->first);
 }
 
+void PeerIntake::excuse_resting() {
+  while (duties_.noted_until() < watermarks_.posted.least() + PeerLookahead::kLongest) {
+    const Epoch* const epoch = duty_cursor_.try_at(duties_.noted_until());
+    if (epoch == nullptr) break;
+    duties_.note(*epoch);
+    duty_cursor_.move_to(epoch->start);
+  }
+  for (HostSet left = duties_.resting(); left != 0; left &= left - 1) {
+    Peer& peer = peers_[index_of(lowest_of(left))];
+    peer.excused_until = std::max(peer.excused_until, std::min(peer.marks.if_resting, duties_.noted_until()));
+    is_least_stale_ = true;
+  }
+}
+
 void PeerIntake::find_least_marks() {
   RunTime watermark = kNever, at_gateways = kNever;
   HostId hindmost{};
   for (size_t host = 0; host < peers_.size(); ++host) {
     const Peer& peer = peers_[host];
-    const RunTime peers_own = peer.slip.entry_time(peer.marks.watermark);
+    const RunTime peers_own = peer.slip.entry_time(std::max(peer.marks.watermark, peer.excused_until));
     if (peers_own < watermark) watermark = peers_own, hindmost = static_cast<HostId>(host);
-    at_gateways = std::min(at_gateways, peer.slip.entry_time(peer.marks.at_gateways));
+    at_gateways =
+        std::min(at_gateways, peer.slip.entry_time(std::max(peer.marks.at_gateways, peer.excused_until)));
   }
   least_ = {.watermark = watermark, .at_gateways = at_gateways};
   watermarks_.hindmost_peer.store(hindmost, std::memory_order_relaxed);
@@ -253,10 +284,20 @@ void PeerIntake::find_least_marks() {
 void PeerIntake::publish() {
   for (const HostId peer : hosts_in(unsettled_)) let_in(peer);
   const RunTime earliest_held = route_held();
+  excuse_resting();
   if (std::exchange(is_least_stale_, false)) find_least_marks();
   for (Outbox<Crossing>& outbox : to_worker_) outbox.post();
   watermarks_.gateways.raise_to(std::min(least_.at_gateways, earliest_held));
   watermarks_.peers.raise_to(std::min(least_.watermark, earliest_held));
+}
+
+std::vector<Inflow> PeerIntake::take_inflows() {
+  std::vector<Inflow> inflows;
+  for (Peer& peer : peers_) {
+    inflows.push_back(peer.inflow);
+    peer.inflow.least_gap = Nanos::max();
+  }
+  return inflows;
 }
 
 void PeerIntake::add_counts(Totals& totals) const {

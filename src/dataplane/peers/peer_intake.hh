@@ -9,9 +9,11 @@
 
 #include "base/brief_mutex.hh"
 #include "dataplane/exchange/ingress.hh"
+#include "dataplane/peers/duties.hh"
 #include "dataplane/peers/payloads.hh"
 #include "dataplane/peers/slip.hh"
 #include "dataplane/peers/transit.hh"
+#include "model/placement/effort.hh"
 
 namespace skein {
 
@@ -34,6 +36,9 @@ class PeerIntake {
   // Waits for this peer no more. Call once Exchange::is_lost.
   void lose(HostId peer);
 
+  // For Effort::from.
+  std::vector<Inflow> take_inflows();
+
   // Any thread. Adds what only it counts. Packets that workers have yet to take from it are in flight.
   void add_counts(Totals& totals) const;
 
@@ -50,6 +55,8 @@ class PeerIntake {
     // Real packets behind one whose payload has not come, and the marks that hold once they are all in.
     std::deque<std::pair<RealHandle, Bound>> waiting;
     FrameMarks latest = marks;
+    RunTime excused_until{};  // It rests, and has not been waited for.
+    Inflow inflow;
     std::atomic<uint64_t> synthetic_received{0}, real_received{0};
   };
 
@@ -69,6 +76,7 @@ class PeerIntake {
   RunTime entry_time(const Peer& peer, RunTime time);
   void route(Crossing crossing);
   RunTime route_held();
+  void excuse_resting();
   void find_least_marks();
   void publish();
 
@@ -80,6 +88,8 @@ class PeerIntake {
   Payloads& payloads_;
   Transit& transit_;
   Ingress ingress_;
+  EpochCursor duty_cursor_;
+  Duties duties_;
   std::deque<Peer> peers_;
   HostSet unsettled_ = 0;                 // Peers whose marks are not their latest.
   FrameMarks least_{Watermarks::kFirst};  // Of all peers.

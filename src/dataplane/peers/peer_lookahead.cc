@@ -69,6 +69,7 @@ void PeerLookahead::find_cut_links(const Slot& slot) {
   cut_links_.clear();
   gateway_links_.clear();
   const std::vector<HostId>& host_of = slot.host_of;
+  has_satellites_ = std::ranges::find(host_of, host_) != host_of.end();
   for (uint32_t satellite = 0; satellite < network_.satellites(); ++satellite) {
     if (host_of[satellite] != host_) continue;
     for (uint32_t link = slot.first_link[satellite]; link < slot.first_link[satellite + 1]; ++link) {

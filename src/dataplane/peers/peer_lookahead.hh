@@ -27,6 +27,8 @@ class PeerLookahead {
   RunTime earliest_arrival(HostId peer, RunTime progress);
   // The same at gateways.
   RunTime earliest_at_gateways(RunTime progress);
+  // In the latest slot that it has looked at.
+  bool has_satellites() const { return has_satellites_; }
 
  private:
   struct Span {
@@ -53,6 +55,7 @@ class PeerLookahead {
   RunTime measured_until_{};
   std::deque<Span> epochs_;
   // Of the latest slot.
+  bool has_satellites_ = true;
   std::vector<CutLink> cut_links_;
   std::vector<uint32_t> gateway_links_;
 };

@@ -57,9 +57,13 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
   const RunTime watermark = round_to_window(std::min(from_workers, from_edge));
   const RunTime at_gateways = round_to_window(std::min(workers_at_gateways, edge_at_gateways));
   const RunTime paced = is_exact ? watermark : round_to_window(from_workers);
+  const bool is_empty = is_exact && !lookahead_.has_satellites() && watermarks_.holding.most() < progress;
+  const RunTime if_resting = is_empty ? round_to_window(std::min(from_edge, edge_at_gateways)) : RunTime{};
   const CargoMarks shipped = transit_.closed(to);
   gather_real(to);
-  if (shipped == peer.sent.shipped && !is_due(peer, paced, progress)) return;
+  if (shipped == peer.sent.shipped && if_resting - kLooseStep < peer.sent.if_resting &&
+      !is_due(peer, paced, progress))
+    return;
 
   lock.unlock();
   const bool has_all_synthetic = encode_synthetic(to, frame);
@@ -72,11 +76,12 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
   }
   if (has_all_synthetic && has_all_queues && peer.real.empty()) {
     peer.sent = {std::max(watermark, peer.sent.watermark), progress,
-                 std::max(std::min(at_gateways, watermark), peer.sent.at_gateways), shipped};
+                 std::max(std::min(at_gateways, watermark), peer.sent.at_gateways), shipped, if_resting};
     peer.paced = paced;
     while (!peer.awaited.empty() && peer.awaited.top().needs_progress <= progress) peer.awaited.pop();
   }
   if (!setup_.is_offline()) peer.sent_at = setup_.clock->now();
+  peer.sent.made_at = std::chrono::steady_clock::now().time_since_epoch();
   seal_frame(peer.sent, frame);
 }
 

@@ -24,11 +24,12 @@ class BusyUplinks {
   // It overwrites the list.
   void note(const Epoch& epoch, std::span<uint32_t> terminals);
 
-  // These two require that no birth is being drawn. Call this one for each epoch, before its births are. If
+  // These three require that no birth is being drawn. Call this one for each epoch, before its births are. If
   // it starts a slot, `give` gets the busy links whose satellites are now other hosts'.
   void start_epoch(const Epoch& epoch, const Give& give);
   // As AccessLinks::merge().
   void take(const Slot& slot, uint32_t terminal, uint32_t since, const AccessLinks::Memory& memory);
+  bool is_empty() const { return listed_.empty(); }
 
  private:
   void look_for_bursts(const Slot& slot);
