@@ -58,9 +58,9 @@ HWY_INLINE void fetch_route(const Addresses& block, size_t place) {
 
 // The second stage.
 HWY_INLINE void fetch_link(const Loop& loop, Addresses& block, size_t place, size_t lane) {
-  const uint8_t port = *at_address<uint8_t>(block.route[place]);
+  const uint8_t entry = *at_address<uint8_t>(block.route[place]);
   const int64_t links = address_of(at_address<RouterState>(block.router[place])->links);
-  block.link[place] = (links & loop.port_mask[port]) + loop.port_offset[lane][port];
+  block.link[place] = (links & loop.port_mask[entry]) + loop.port_offset[lane][entry];
   __builtin_prefetch(at_address<LinkState>(block.link[place]));
 }
 
@@ -364,13 +364,15 @@ PlainHops::PlainHops(uint32_t satellites, Buckets& buckets, TimingWheel& arrival
   loop_.satellite = buckets.usual_satellite();
   loop_.satellites = satellites;
   for (size_t lane = 0; lane < kMostLanes; ++lane) {
-    for (size_t port = 0; port < RouteTable::kHere; ++port) {
-      loop_.port_mask[port] = -1;
-      loop_.port_offset[lane][port] = static_cast<int64_t>(port * sizeof(LinkState));
+    for (uint8_t port = 0; port < RouteTable::kHere; ++port) {
+      loop_.port_mask[RouteTable::entry_for(port)] = -1;
+      loop_.port_offset[lane][RouteTable::entry_for(port)] = static_cast<int64_t>(port * sizeof(LinkState));
     }
     loop_.ways_down[lane] = {.until = Limiter::kForever, .far_end = Exit::kDown};
-    loop_.port_offset[lane][RouteTable::kHere] = std::bit_cast<int64_t>(&loop_.ways_down[lane]);
-    loop_.port_offset[lane][RouteTable::kNoRoute] = std::bit_cast<int64_t>(&loop_.no_route);
+    loop_.port_offset[lane][RouteTable::entry_for(RouteTable::kHere)] =
+        std::bit_cast<int64_t>(&loop_.ways_down[lane]);
+    loop_.port_offset[lane][RouteTable::entry_for(RouteTable::kNoRoute)] =
+        std::bit_cast<int64_t>(&loop_.no_route);
   }
 }
 

@@ -93,7 +93,7 @@ class PlainHops {
     // for another's store.
     std::array<LinkState, kMostLanes> ways_down{};
     LinkState no_route;
-    // By port, so that a link's address is (RouterState::links & port_mask) + port_offset.
+    // By route entry, so that a link's address is (RouterState::links & port_mask) + port_offset.
     std::array<int64_t, 256> port_mask{};
     std::array<std::array<int64_t, 256>, kMostLanes> port_offset{};
   };

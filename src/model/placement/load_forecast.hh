@@ -32,6 +32,8 @@ class LoadForecast {
 
   // For each satellite, in hops a second, with its other work counted as the hops that would cost as much.
   std::vector<double> work_of_satellites(const Slot& slot, ColumnRange columns = {}) const;
+  // The flows whose routes it reads.
+  const std::vector<SampledFlow>& samples() const { return samples_; }
 
  private:
   const Network& network_;

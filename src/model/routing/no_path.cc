@@ -93,7 +93,7 @@ std::string explain_no_path(const Network& network, const Epoch& epoch, NodeId f
     if (router_of(network, slot, end) == kNoNode) return explain_no_satellite(network, epoch, end);
   }
   const NodeId first = first_router(network, slot, from, to), last = router_of(network, slot, to);
-  if (slot.routes.port(first, slot.column_of[index_of(to)]) != RouteTable::kNoRoute) return {};
+  if (slot.routes.port_anywhere(first, slot.column_of[index_of(to)]) != RouteTable::kNoRoute) return {};
   for (const NodeId end : {from, to}) {
     if (const Pop* const pop = network.pop_of(end)) {
       return fmt::format("no route joins {} to any gateway of the PoP {}",

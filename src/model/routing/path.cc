@@ -80,7 +80,7 @@ void add_route(const Network& network, const Epoch& epoch, NodeId first, NodeId 
   for (NodeId router = first;;) {
     path.nodes.push_back(router);
     if (network.is_satellite(router)) pass(path, epoch.satellite_limiter(router));
-    const uint8_t port = slot.routes.port(router, slot.column_of[index_of(to)]);
+    const uint8_t port = slot.routes.port_anywhere(router, slot.column_of[index_of(to)]);
     const bool has_landed = !network.is_satellite(router) && router != first;
     if (has_landed ? !is_relayed(network, slot, router, to) : port == RouteTable::kHere) return;
     if (has_landed) path.delay += network.scenario().gateway.delay;

@@ -6,16 +6,34 @@ namespace {
 void copy_ground_routes(Slot& slot, ColumnRange columns) {
   for (const GroundRoutes& routes : slot.ground_routes) {
     if (routes.column == RouteTable::kUnreachable || !columns.contains(routes.column)) continue;
-    for (size_t router = 0; router < routes.ports.size(); ++router)
-      slot.routes.ports[router * slot.routes.stride + routes.column] = routes.ports[router];
+    for (size_t router = 0; router < routes.ports.size(); ++router) {
+      if (slot.routes.has_row.empty() || slot.routes.has_row[router] != 0)
+        slot.routes.ports[router * slot.routes.stride + routes.column] =
+            RouteTable::entry_for(routes.ports[router]);
+    }
   }
+}
+
+// The memory may have had a table with other rows, or another stride. To read the rest costs none.
+void clear_unreachable(RouteTable& routes) {
+  static_assert(RouteTable::entry_for(RouteTable::kNoRoute) == 0);
+  for (size_t router = 0; router < routes.has_row.size(); ++router) {
+    uint8_t& entry = routes.ports[router * routes.stride + RouteTable::kUnreachable];
+    if (entry != 0) entry = 0;
+  }
+}
+
+bool has_rows(const SolvedTable& table, const std::vector<uint8_t>& wanted) {
+  return table.has_row.empty() || std::ranges::equal(table.has_row, wanted, std::greater_equal{});
 }
 
 }  // namespace
 
 RouteBuilder::RouteBuilder(const Network& network, const Columns& columns, ThreadPool& pool,
                            double most_mended)
-    : columns_(columns),
+    : network_(network),
+      columns_(columns),
+      pool_(pool),
       routers_(network.routers()),
       most_mended_(most_mended),
       algorithm_(network, columns, pool),
@@ -24,13 +42,19 @@ RouteBuilder::RouteBuilder(const Network& network, const Columns& columns, Threa
 void RouteBuilder::fill_table(Slot& slot) {
   take_back_table(slot);
   SolvedTable::Inputs inputs{slot, destinations_in(slot)};
+  std::vector<uint8_t> rows = tracer_ ? tracer_->aim(slot) : std::vector<uint8_t>{};
   for (Kept& kept : kept_) {
-    if (kept.stretch == slot.stretch_number && kept.table->inputs == inputs) return lend(kept, slot);
+    SolvedTable& table = *kept.table;
+    if (kept.stretch != slot.stretch_number || table.inputs != inputs || !has_rows(table, rows)) continue;
+    if (table.traced)
+      slot.routes.traced = table.traced = tracer_->complete(table.traced, inputs.destinations);
+    return lend(kept, slot);
   }
-  const SolvedTable* const nearest = nearest_to(slot, inputs);
+  const SolvedTable* const nearest = rows.empty() ? nearest_to(slot, inputs) : nullptr;
   Kept& kept = spare_for(slot, nearest);
   SolvedTable& table = *kept.table;
   table.inputs = std::move(inputs);
+  table.has_row = std::move(rows);
   lend(kept, slot);
   const size_t columns = table.inputs.destinations.size();
   const auto most =
@@ -41,6 +65,8 @@ void RouteBuilder::fill_table(Slot& slot) {
   } else {
     solve(slot, table.inputs.destinations, [](ColumnRange) {});
   }
+  clear_unreachable(slot.routes);
+  slot.routes.traced = table.traced = table.has_row.empty() ? nullptr : tracer_->take();
   slot.routes.columns_solved = mended.value_or(columns);
   kept.stretch = slot.stretch_number;
 }
@@ -62,12 +88,12 @@ std::vector<NodeId> RouteBuilder::destinations_in(const Slot& slot) const {
   return destinations;
 }
 
-// Between stretches every link's length changes.
+// Between stretches every link's length changes. The mender follows routes anywhere, so it needs all rows.
 const SolvedTable* RouteBuilder::nearest_to(const Slot& slot, const SolvedTable::Inputs& inputs) const {
   const SolvedTable* nearest = nullptr;
   size_t fewest = SIZE_MAX;
   for (const Kept& kept : kept_) {
-    if (kept.stretch != slot.stretch_number) continue;
+    if (kept.stretch != slot.stretch_number || !kept.table->has_row.empty()) continue;
     const size_t differing = inputs.differing_routers(kept.table->inputs).size();
     if (differing < fewest) nearest = kept.table.get();
     fewest = std::min(fewest, differing);
@@ -83,6 +109,7 @@ RouteBuilder::Kept& RouteBuilder::spare_for(const Slot& slot, const SolvedTable*
   });
   if (spare != kept_.end()) {
     spare->stretch.reset();
+    spare->table->has_row.clear();
     return *spare;
   }
   Kept& added = kept_.emplace_back(Kept{.table = std::make_shared<SolvedTable>()});
@@ -94,15 +121,18 @@ RouteBuilder::Kept& RouteBuilder::spare_for(const Slot& slot, const SolvedTable*
 void RouteBuilder::lend(Kept& kept, Slot& slot) {
   kept.start = slot.start;
   slot.routes.ports = {kept.table->ports.data(), kept.table->ports.size()};
+  slot.routes.has_row = kept.table->has_row;
   slot.routes.owner = kept.table;
 }
 
 void RouteBuilder::solve(Slot& slot, std::span<const NodeId> destinations, const VisitColumns& visit) {
-  algorithm_.start(slot, destinations);
+  const std::span<const uint8_t> rows = slot.routes.has_row;
+  algorithm_.start(slot, destinations, rows.empty() ? nullptr : tracer_->reader(destinations));
   const size_t stride = slot.routes.stride;
   for (size_t first = 0; first < destinations.size(); first += stride) {
     const size_t end = std::min(first + stride, destinations.size());
-    algorithm_.fill({first, destinations.subspan(first, end - first), &slot.routes.ports[first], stride});
+    algorithm_.fill(
+        {first, destinations.subspan(first, end - first), &slot.routes.ports[first], stride, rows});
     copy_ground_routes(slot, {first, end});
     visit({first, end});
   }

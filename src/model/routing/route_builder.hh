@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "model/routing/route_mender.hh"
+#include "model/routing/route_tracer.hh"
 
 namespace skein {
 
@@ -19,6 +20,9 @@ class RouteBuilder {
 
   RouteBuilder(const Network& network, const Columns& columns, ThreadPool& pool,
                double most_mended = kMostMended);
+
+  // From now on, large tables have only the rows that one host needs. Slots must then have their hosts.
+  void keep_to(RouteShare share) { tracer_.emplace(network_, std::move(share), columns_, algorithm_, pool_); }
 
   // Requires the slot's columns and links. Writes nothing but its `routes`.
   void fill_table(Slot& slot);
@@ -42,11 +46,14 @@ class RouteBuilder {
   static void lend(Kept& kept, Slot& slot);
   void solve(Slot& slot, std::span<const NodeId> destinations, const VisitColumns& visit);
 
+  const Network& network_;
   const Columns& columns_;
+  ThreadPool& pool_;
   size_t routers_;
   double most_mended_;
   ShortestPaths algorithm_;
   RouteMender mender_;
+  std::optional<RouteTracer> tracer_;
   std::vector<Kept> kept_;
 };
 

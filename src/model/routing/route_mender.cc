@@ -137,7 +137,7 @@ void RouteMender::copy_rows(const SolvedTable& old, SolvedTable& table) const {
     std::memcpy(row, solved_row, first_seeded_);
     for (const Run& run : runs) std::memcpy(row + run.to, old_row + run.from, run.length);
     for (const auto& [place, number] : fresh) row[number] = solved_row[place];
-    std::memset(row + used, RouteTable::kNoRoute, unused);
+    std::memset(row + used, RouteTable::entry_for(RouteTable::kNoRoute), unused);
   });
 }
 
@@ -155,7 +155,7 @@ void RouteMender::choose_ports(const Column& column, SolvedTable& table) const {
       ++port;
     }
     table.ports[router * table.inputs.stride + column.number] =
-        router == column.satellite ? RouteTable::kHere : best;
+        RouteTable::entry_for(router == column.satellite ? RouteTable::kHere : best);
   }
 }
 

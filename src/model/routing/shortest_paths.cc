@@ -11,7 +11,8 @@ ShortestPaths::ShortestPaths(const Network& network, const Columns& columns, Thr
   for (unsigned thread = 0; thread < pool.size(); ++thread) spaces_.emplace_back(graph_);
 }
 
-void ShortestPaths::start(const Slot& slot, std::span<const NodeId> destinations) {
+void ShortestPaths::start(const Slot& slot, std::span<const NodeId> destinations, BlockReader reader) {
+  reader_ = std::move(reader);
   destinations_ = destinations;
   graph_.lay_out(slot);
   wide_ |= graph_.longest_step_km > UINT16_MAX / 2;
@@ -23,7 +24,8 @@ void ShortestPaths::fill(const TablePart& part) {
   wide_ = true;
   const size_t end = std::min(first_seeded_, part.first_column), width = part.destinations.size();
   for (size_t first = 0; first < end; first += width)
-    sweep({first, destinations_.subspan(first, std::min(width, end - first)), part.ports, part.stride});
+    sweep({first, destinations_.subspan(first, std::min(width, end - first)), part.ports, part.stride,
+           part.has_row});
   sweep(part);
 }
 
@@ -32,6 +34,18 @@ void ShortestPaths::fill_and_keep_distances(const TablePart& part) {
   keeps_distances_ = true;
   fill(part);
   keeps_distances_ = false;
+}
+
+// Of equally short ways, the lowest port wins.
+uint8_t ShortestPaths::port_by(const SweepSpace& space, uint32_t router, size_t lane) const {
+  uint8_t best = RouteTable::kNoRoute;
+  uint32_t least_km = SweepGraph::kFar;
+  for (uint32_t first = graph_.first_way[router], way = first; way < graph_.first_way[router + 1]; ++way) {
+    const uint32_t km = graph_.ways[way].km + space.km(graph_.ways[way].to, lane, wide_);
+    if (km < least_km) best = static_cast<uint8_t>(way - first);
+    least_km = std::min(least_km, km);
+  }
+  return best;
 }
 
 bool ShortestPaths::sweep(const TablePart& part) {
@@ -45,10 +59,11 @@ bool ShortestPaths::sweep_blocks(const TablePart& part, size_t first, size_t end
   pool_.run((end - first) / kBlockColumns, [&](size_t block, unsigned thread) {
     const size_t column = first + block * kBlockColumns;
     const TablePart own{column, destinations_.subspan(column, kBlockColumns),
-                        part.ports + (column - part.first_column), part.stride};
+                        part.ports + (column - part.first_column), part.stride, part.has_row};
     SweepSpace& space = keeps_distances_ ? kept_spaces_[column / kBlockColumns] : spaces_[thread];
     if (fits && !sweep_block(graph_, {own, destinations_, wide_, first_seeded_, seeds_.data()}, space))
       fits = false;
+    if (fits && reader_) reader_(column, space, thread);
   });
   return fits;
 }

@@ -10,10 +10,14 @@ namespace skein {
 // The routing algorithm: each route is the shortest by Slot::length_km.
 class ShortestPaths {
  public:
+  // Reads a block's distances while they are in the cache, on the thread that found them. If they turn out
+  // too narrow, it is given the block again.
+  using BlockReader = std::function<void(size_t first_column, const SweepSpace& space, unsigned thread)>;
+
   ShortestPaths(const Network& network, const Columns& columns, ThreadPool& pool);
 
   // `destinations` has every column's, and must last until the slot's parts are filled.
-  void start(const Slot& slot, std::span<const NodeId> destinations);
+  void start(const Slot& slot, std::span<const NodeId> destinations, BlockReader reader = {});
   // A slot's parts come in order.
   void fill(const TablePart& part);
   // For a table of few columns, in one part. It takes two or four more bytes for each entry.
@@ -22,6 +26,9 @@ class ShortestPaths {
   uint32_t kept_km(uint32_t satellite, size_t column) const {
     return kept_spaces_[column / kBlockColumns].km(satellite, column % kBlockColumns, wide_);
   }
+
+  // For a BlockReader: the port of any router but the destination, in one of the block's columns.
+  uint8_t port_by(const SweepSpace& space, uint32_t router, size_t lane) const;
 
   const SweepGraph& graph() const { return graph_; }
 
@@ -36,6 +43,7 @@ class ShortestPaths {
   size_t first_seeded_;
   HugeArray<uint32_t> seeds_;
   std::span<const NodeId> destinations_;
+  BlockReader reader_;
   bool wide_ = false;  // Once 16 bits have failed, they are not tried again.
 };
 

@@ -33,12 +33,15 @@ struct SolvedTable {
 
   // The way that a router takes, or null if it has none or is the destination.
   const Way* way_from(uint32_t router, uint32_t column) const {
-    const uint8_t port = ports[router * inputs.stride + column];
+    const uint8_t port = RouteTable::port_in(ports[router * inputs.stride + column]);
     return port >= RouteTable::kHere ? nullptr : &inputs.ways[inputs.first_way[router] + port];
   }
 
   Inputs inputs;
   HugeArray<uint8_t> ports;
+  // As in RouteTable.
+  std::vector<uint8_t> has_row;
+  std::shared_ptr<const TracedRoutes> traced;
 };
 
 }  // namespace skein

@@ -35,7 +35,8 @@ class Sweeper {
     choose_ports(graph_.satellites, graph_.routers);
     hwy::FlushStream();
     for (size_t lane = 0; lane < kBlockColumns; ++lane) {
-      if (destinations_[lane] != kNoNode) table_row(index_of(destinations_[lane]))[lane] = RouteTable::kHere;
+      if (destinations_[lane] != kNoNode && job_.block.has(index_of(destinations_[lane])))
+        table_row(index_of(destinations_[lane]))[lane] = RouteTable::entry_for(RouteTable::kHere);
     }
     return fits_;
   }
@@ -230,12 +231,17 @@ class Sweeper {
     const Rows rows = rows_;
     Vector longest = all(0);  // Plus one, so that an unreachable router's all-ones wraps round to 0.
     for (uint32_t router = first; router < end; ++router) {
+      if (!job_.block.has(router)) {
+        for (size_t lane = 0; lane < kBlockColumns; lane += lanes())
+          longest = hn::Max(longest, hn::Add(load(rows[router] + lane), all(1)));
+        continue;
+      }
       const Way* const ways = &graph_.ways[graph_.first_way[router]];
       const uint32_t count = graph_.first_way[router + 1] - graph_.first_way[router];
       alignas(kBlockColumns) std::array<uint8_t, kBlockColumns> ports;
 #pragma GCC unroll 4
       for (size_t lane = 0; lane < kBlockColumns; lane += lanes()) {
-        Vector best = all(kFar), port = all(RouteTable::kNoRoute);
+        Vector best = all(kFar), port = all(RouteTable::entry_for(RouteTable::kNoRoute));
 #pragma GCC unroll 4
         for (uint32_t way = 0; way < SweepGraph::kFewestWays; ++way)
           try_way(rows[ways[way].to] + lane, ways[way].km, way, best, port);
@@ -252,7 +258,8 @@ class Sweeper {
 
   static HWY_INLINE void try_way(const Km* next, uint32_t km, uint32_t number, Vector& best, Vector& port) {
     const Vector total = plus(load(next), all(km));
-    port = hn::IfThenElse(hn::Lt(total, best), all(number), port);
+    port =
+        hn::IfThenElse(hn::Lt(total, best), all(RouteTable::entry_for(static_cast<uint8_t>(number))), port);
     best = hn::Min(best, total);
   }
 

@@ -13,7 +13,8 @@ struct SweepSpace {
   explicit SweepSpace(const SweepGraph& graph)
       : distances(graph.routers * kBlockColumns), stale(graph.planes.size()) {}
 
-  // A satellite's distance in one column of the block that was solved here last, or SweepGraph::kFar.
+  // A router's distance in one column of the block that was solved here last, or SweepGraph::kFar. A
+  // gateway's includes the cost of relaying.
   uint32_t km(uint32_t satellite, size_t lane, bool wide) const {
     const size_t at = satellite * kBlockColumns + lane;
     if (wide) return distances[at];

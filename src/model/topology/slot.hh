@@ -12,6 +12,7 @@
 #include "base/ids.hh"
 #include "base/time.hh"
 #include "model/topology/calendar.hh"
+#include "model/topology/route_table.hh"
 
 namespace skein {
 
@@ -25,42 +26,6 @@ struct Link {
   NodeId from{}, to{};
   uint32_t previous =
       kNoSuchLink;  // Its number in the slot before, or kNoSuchLink if it is new and starts empty.
-};
-
-// Columns [first, end) of a route table.
-struct ColumnRange {
-  size_t first = 0, end = SIZE_MAX;
-
-  bool contains(uint32_t column) const { return first <= column && column < end; }
-};
-
-// The way from every router to every destination: one byte for each pair.
-struct RouteTable {
-  // The packet is at its destination's satellite, at its destination gateway, or at one whose fibre it takes.
-  static constexpr uint8_t kHere = 254;
-  static constexpr uint8_t kNoRoute = 255;
-  // The column of a destination that has no link. It holds kNoRoute for every router.
-  static constexpr uint32_t kUnreachable = 0;
-
-  // A column stands for a gateway, or for a satellite that serves a terminal. Neighbours on the ground have
-  // neighbouring columns, so that a router's busy entries share cache lines.
-  size_t stride = 0;
-  // Row by row. A port is a position among the router's links; there are at most 254.
-  std::span<uint8_t> ports;
-  std::shared_ptr<const void> owner;  // Of the ports. Slots with the same links and columns share them.
-  size_t columns_solved = 0;          // The work that this slot's took.
-
-  // A copy that a loop can keep in registers.
-  struct View {
-    const uint8_t* ports = nullptr;
-    size_t stride = 0;
-
-    const uint8_t* entry(NodeId router, uint32_t column) const {
-      return ports + index_of(router) * stride + column;
-    }
-  };
-  View view() const { return {ports.data(), stride}; }
-  uint8_t port(NodeId router, uint32_t column) const { return *view().entry(router, column); }
 };
 
 // Each router's shortest way to the far end of any of some fibres.

@@ -57,7 +57,7 @@ class FirstHops {
   }
 
   [[gnu::always_inline]] Start from_gateway(const FlowRecord& flow) const {
-    const uint8_t port = *routes_.entry(flow.from, column(flow));
+    const uint8_t port = routes_.port(flow.from, column(flow));
     if (port >= RouteTable::kHere) [[unlikely]]
       return without_satellite(flow, flow.from, Fate::kDelivered);
     return under(links_[first_link_[index_of(flow.from)] + port].to, flow.from);

@@ -3,6 +3,8 @@
 
 #include "model/handover/handover_policy.hh"
 #include "model/orbit/trig.hh"
+#include "model/routing/ground_routes.hh"
+#include "model/routing/next_hop.hh"
 #include "model/timeline/known_events.hh"
 #include "model/timeline/timeline.hh"
 #include "support/worlds.hh"
@@ -62,7 +64,12 @@ class OwnTables {
   OwnTables(const Network& network, double most_mended)
       : columns_(network, kNoNode), builder_(network, columns_, pool_, most_mended) {}
 
-  const Slot& fill(const Slot& slot) {
+  void keep_to(RouteShare share) { builder_.keep_to(std::move(share)); }
+  const Slot& fill(const Slot& slot, std::vector<HostId> host_of = {}) {
+    slot_.host_of = std::move(host_of);
+    slot_.satellite_of = slot.satellite_of;
+    slot_.routed_to = slot.routed_to;
+    slot_.ground_routes_of = slot.ground_routes_of;
     slot_.stretch_number = slot.stretch_number;
     slot_.start = slot.start;
     slot_.first_link = slot.first_link;
@@ -73,6 +80,12 @@ class OwnTables {
     slot_.routes.stride = slot.routes.stride;
     builder_.fill_table(slot_);
     return slot_;
+  }
+  // Fills the last slot's again, once two terminals have each other's satellite.
+  void swap_satellites(const Network& network, uint32_t a, uint32_t b) {
+    std::swap(slot_.satellite_of[a], slot_.satellite_of[b]);
+    std::swap(slot_.column_of[network.routers() + a], slot_.column_of[network.routers() + b]);
+    builder_.fill_table(slot_);
   }
 
  private:
@@ -147,6 +160,70 @@ TEST(CostOfChanges, MendedTablesEqualSolvedOnesInRandomScenarios) {
     });
   }
   EXPECT_GT(mended, 200);
+}
+
+void expect_same_route(const Network& network, const Slot& whole, const Slot& share, NodeId from, NodeId to) {
+  const uint32_t column = share.column_of[index_of(to)];
+  for (NodeId at = first_router(network, share, from, to); at != kNoNode;
+       at = next_router(whole, at, column)) {
+    ASSERT_EQ(share.routes.port_anywhere(at, column), whole.routes.port(at, column))
+        << "from " << network.name(from) << " to " << network.name(to) << " at " << network.name(at);
+  }
+}
+
+void expect_same_routes(const Network& network, const Slot& whole, const Slot& part,
+                        const RouteShare& share) {
+  for (const auto& [from, to] : share.flows) expect_same_route(network, whole, part, from, to);
+  for (uint32_t from = 0; from < network.endpoints(); ++from) {
+    for (uint32_t to = 0; to < network.endpoints(); ++to)
+      expect_same_route(network, whole, part, network.terminal_node(from), network.terminal_node(to));
+  }
+}
+
+void expect_same_rows(const Network& network, const Slot& whole, const Slot& share, HostId host) {
+  const size_t columns = columns_of(whole);
+  for (uint32_t router = 0; router < network.routers(); ++router) {
+    const bool is_needed = router >= network.satellites() || share.host_of[router] == host;
+    const auto row = [&](const Slot& of) {
+      return std::span{of.routes.view().entry(NodeId{router}, 0), is_needed ? columns : 1};
+    };
+    ASSERT_TRUE(std::ranges::equal(row(share), row(whole))) << "at " << network.name(NodeId{router});
+  }
+}
+
+// Satellites change host every few slots, so a table's memory has had other rows before.
+TEST(CostOfChanges, AHostsShareOfATableHasItsRowsAndTheRoutesThatItFollows) {
+  size_t shares = 0, completed = 0;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    const Network network{with_random_downs(with_random_pops(random_scenario(seed)), 30)};
+    Random random{key_of(seed, 5)};
+    const auto any_terminal = [&] {
+      return network.terminal_node(network.endpoints() +
+                                   random.below(network.terminals() - network.endpoints()));
+    };
+    RouteShare share{.host = HostId{1}, .entries_for_route = 0};
+    while (share.flows.size() < 40) share.flows.push_back({any_terminal(), any_terminal()});
+    OwnTables own{network, RouteBuilder::kMostMended};
+    own.keep_to(share);
+    std::vector<HostId> host_of(network.satellites());
+    for_each_later_slot(network, 30, [&](const Slot&, const Slot& slot) {
+      if (slot.number % 4 == 1)
+        std::ranges::generate(host_of, [&] { return static_cast<HostId>(random.below(3)); });
+      const Slot& part = own.fill(slot, host_of);
+      expect_same_rows(network, slot, part, share.host);
+      expect_same_routes(network, slot, part, share);
+      shares += !part.routes.has_row.empty();
+
+      const std::shared_ptr<const TracedRoutes> traced = part.routes.traced;
+      own.swap_satellites(network, 0, network.terminal_of(share.flows[slot.number].first));
+      expect_same_routes(network, slot, part, share);
+      EXPECT_EQ(part.routes.columns_solved, 0);
+      completed += part.routes.traced != traced;
+    });
+  }
+  EXPECT_GT(shares, 300);
+  EXPECT_GT(completed, 100);
 }
 
 Network large_sky_with(const std::string& changes) {
