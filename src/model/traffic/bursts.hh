@@ -23,12 +23,12 @@ struct Bursts {
 
   double gap_ns = 0, burst_ns = 0, pause_ns = 0;  // Means.
 
-  static Bursts of(double packets_per_s, const OnOff& periods) {
+  static Bursts at_peak(double peak, const OnOff& periods) {
     constexpr double kEndless = 1e100;
-    const double peak = packets_per_s * periods.peak_over_mean;
-    if (periods.on_ends_per_s == 0) return {1e9 / peak, kEndless, 0};
-    const Gaps gaps = Gaps::of(packets_per_s, periods);
-    return {1e9 / peak, 1e9 / std::max(1e9 / gaps.short_ns - peak, 1e9 / kEndless), gaps.long_ns};
+    const Gaps gaps = Gaps::at_peak(peak, periods);
+    const double ends_per_s = 1e9 / gaps.short_ns - peak;
+    const double mean_ns = 1e9 / (ends_per_s < 1e9 / kEndless ? 1e9 / kEndless : ends_per_s);
+    return {1e9 / peak, periods.on_ends_per_s == 0 ? kEndless : mean_ns, gaps.long_ns};
   }
 
   // If not, a burst would take more draws than it saves.

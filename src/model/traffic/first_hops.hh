@@ -3,10 +3,10 @@
 #include <functional>
 #include <optional>
 
+#include "model/topology/cells.hh"
 #include "model/traffic/birth.hh"
 #include "model/traffic/blocks.hh"
 #include "model/traffic/busy_uplinks.hh"
-#include "model/traffic/flow_record.hh"
 
 namespace skein {
 
@@ -36,7 +36,9 @@ class FirstHops {
   };
 
   FirstHops(const Network& network, const Slot& slot, RunTime now, const LocalShare& share)
-      : share_(share),
+      : network_(network),
+        has_cells_(!network.scenario().cells.empty()),
+        share_(share),
         now_(now),
         host_(share.host),
         routers_(network.routers()),
@@ -48,24 +50,25 @@ class FirstHops {
         host_of_(slot.host_of.data()),
         worker_of_(slot.worker_of.data()) {}
 
-  uint32_t terminal(const FlowRecord& flow) const { return index_of(flow.from) - routers_; }
-  uint32_t column(const FlowRecord& flow) const { return column_of_[index_of(flow.to)]; }
+  uint32_t terminal(const Flow& flow) const { return index_of(flow.from) - routers_; }
+  uint32_t column(const Flow& flow) const { return column_of_[index_of(flow.to)]; }
   template <bool kFromGateway>
-  [[gnu::always_inline]] void prefetch(const FlowRecord& flow) const {
+  [[gnu::always_inline]] void prefetch(const Flow& flow) const {
     __builtin_prefetch(&column_of_[index_of(flow.to)]);
     if constexpr (!kFromGateway) __builtin_prefetch(&satellite_of_[terminal(flow)]);
   }
 
-  [[gnu::always_inline]] Start from_gateway(const FlowRecord& flow) const {
+  [[gnu::always_inline]] Start from_gateway(const Flow& flow) const {
     const uint8_t port = routes_.port(flow.from, column(flow));
     if (port >= RouteTable::kHere) [[unlikely]]
       return without_satellite(flow, flow.from, Fate::kDelivered);
     return under(links_[first_link_[index_of(flow.from)] + port].to, flow.from);
   }
 
-  [[gnu::always_inline]] Start from_terminal(const FlowRecord& flow) const {
-    if (flow.cell != FlowRecord::kNoCell) [[unlikely]] {
-      const std::optional<unsigned> keeper = share_.keeper_of(flow.cell, now_);
+  [[gnu::always_inline]] Start from_terminal(const Flow& flow) const {
+    if (const std::optional<uint32_t> cell = has_cells_ ? cell_of(network_, flow.from) : std::nullopt)
+        [[unlikely]] {
+      const std::optional<unsigned> keeper = share_.keeper_of(*cell, now_);
       return {NodeId{}, Birth::kForCell, keeper.has_value(), keeper.value_or(0)};
     }
     const NodeId satellite = satellite_of_[terminal(flow)];
@@ -80,11 +83,13 @@ class FirstHops {
             worker_of_[index_of(satellite)]};
   }
   // Such packets are dropped at once, which any host can do.
-  Start without_satellite(const FlowRecord& flow, NodeId router, Fate fate) const {
+  Start without_satellite(const Flow& flow, NodeId router, Fate fate) const {
     const uint32_t sender = index_of(flow.from);
     return {router, fate, sender % share_.hosts == index_of(host_), sender / share_.hosts % share_.workers};
   }
 
+  const Network& network_;
+  bool has_cells_;
   const LocalShare& share_;
   RunTime now_;
   HostId host_;

@@ -29,12 +29,16 @@ struct Gaps {
   double long_share = 0;
 
   static Gaps of(double packets_per_s, const OnOff& periods) {
-    if (periods.on_ends_per_s == 0) return {1e9 / packets_per_s, 0, 0};
-    const double peak = packets_per_s * periods.peak_over_mean;
+    return at_peak(packets_per_s * periods.peak_over_mean, periods);
+  }
+  // The same by the packets a second while it is on. Nothing branches, so a loop of these becomes vector
+  // code.
+  static Gaps at_peak(double peak, const OnOff& periods) {
     const double switching = periods.on_ends_per_s + periods.off_ends_per_s;
     const double root = std::sqrt((peak - switching) * (peak - switching) + 4 * peak * periods.on_ends_per_s);
-    const double fast = (peak + switching + root) / 2;
-    return {1e9 / fast, 1e9 * fast / (peak * periods.off_ends_per_s), (fast - peak) / root};
+    const double fast = (peak + switching + root) / 2;  // Exactly `peak`, if it is always on.
+    const double slow_ns = 1e9 * fast / (peak * periods.off_ends_per_s);
+    return {1e9 / fast, periods.on_ends_per_s == 0 ? 0 : slow_ns, (fast - peak) / root};
   }
 
   // The law of the wait for the next packet from an arbitrary instant, which more often falls in a long gap.

@@ -33,18 +33,9 @@ Generator::Generator(const Network& network, const Demand& demand, const Sources
       flows_(demand.flows().size()),
       alarms_(demand.flows().size()),
       stops_ns_(network.scenario().traffic.size()) {
-  static_assert(kMaxTrafficEntries <= UINT16_MAX && kMaxCells < FlowRecord::kNoCell);
+  static_assert(kMaxTrafficEntries <= UINT16_MAX);
   const auto start = [&](uint32_t number) {
-    const Flow& flow = demand.flows()[number];
     const FlowState state = sources.start(number);
-    flows_[number] = {
-        .gaps = state.piece_end == kNever ? sources.law_of(flow)
-                                          : FlowRecord::gaps_within(sources.bursts_of(flow)),
-        .from = flow.from,
-        .to = flow.to,
-        .entry = static_cast<uint16_t>(flow.entry),
-        .bytes = demand.only_size(flow),
-        .cell = static_cast<uint16_t>(cell_of(network, flow.from).value_or(FlowRecord::kNoCell))};
     flows_[number].set_state(state);
     alarms_.set(number, state.next_birth, RunTime{});
   };
@@ -76,7 +67,7 @@ void Generator::generate(EpochCursor& cursor, const Epoch& epoch, const Block& b
   for (size_t at = 0; at < ringing.size(); at += Rounds::kMostFlows) {
     const std::span<const uint32_t> flows =
         ringing.subspan(at, std::min(Rounds::kMostFlows, ringing.size() - at));
-    const NodeId sender_before = at == 0 ? kNoNode : flows_[ringing[at - 1]].from;
+    const NodeId sender_before = at == 0 ? kNoNode : demand_.flows()[ringing[at - 1]].from;
     from_gateways ? wake<true>(job, flows, sender_before) : wake<false>(job, flows, sender_before);
     draw(job);
   }
@@ -94,11 +85,10 @@ void Generator::step_back(const Epoch& epoch, uint32_t first, uint32_t end) {
   const FirstHops hops{network_, *epoch.slot, epoch.start, local_share_};
   for (uint32_t number = first; number < end; ++number) {
     FlowRecord& flow = flows_[number];
-    if (!flow.is_passed_over || flow.has_ended()) continue;
+    const Flow& ends = demand_.flows()[number];
     const bool is_booked_here =
-        (network_.is_router(flow.from) ? hops.from_gateway(flow) : hops.from_terminal(flow)).is_here;
-    if (!is_booked_here) continue;
-    flow.is_passed_over = false;
+        (network_.is_router(ends.from) ? hops.from_gateway(ends) : hops.from_terminal(ends)).is_here;
+    if (!is_booked_here || !flow.is_passed_over() || flow.has_ended()) continue;
     FlowState state = flow.state();
     sources_.step_back(number, state, epoch.start);
     flow.set_state(state);
@@ -111,6 +101,7 @@ template <bool kFromGateways>
 void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_before) {
   const FirstHops hops{network_, *job.epoch.slot, job.epoch.start, local_share_};
   FlowRecord* const records = flows_.data();
+  const Flow* const all = demand_.flows().data();
   const double* const stops_ns = stops_ns_.data();
   const double start_ns = job.start_ns, end_ns = job.end_ns;
   const uint32_t worker_bins = job.bins.first_bin(1);
@@ -121,48 +112,54 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
   Rounds& here = job.scratch.here;
   // Most flows are asleep, so the processor cannot foresee these reads. They are asked for in two stages.
   constexpr size_t kRecordsAhead = Alarms::kPadding, kTablesAhead = kRecordsAhead / 2;
-  for (const uint32_t number : flows.first(std::min(flows.size(), kRecordsAhead)))
+  const auto fetch = [=](uint32_t number) {
+    __builtin_prefetch(&all[number]);
     __builtin_prefetch(&records[number], 1);
+    __builtin_prefetch(reinterpret_cast<const char*>(&records[number] + 1) - 1, 1);
+  };
+  for (const uint32_t number : flows.first(std::min(flows.size(), kRecordsAhead))) fetch(number);
   for (const uint32_t number : flows.first(std::min(flows.size(), kTablesAhead)))
-    hops.prefetch<kFromGateways>(records[number]);
+    hops.prefetch<kFromGateways>(all[number]);
   for (const uint32_t& ringing : flows) {
     const uint32_t* const ahead = &ringing;
-    __builtin_prefetch(&records[ahead[kRecordsAhead]], 1);
-    hops.prefetch<kFromGateways>(records[ahead[kTablesAhead]]);
+    fetch(ahead[kRecordsAhead]);
+    hops.prefetch<kFromGateways>(all[ahead[kTablesAhead]]);
 
     const uint32_t number = ringing;
-    FlowRecord& flow = records[number];
+    const Flow& flow = all[number];
+    FlowRecord& record = records[number];
     const FirstHops::Start start = kFromGateways ? hops.from_gateway(flow) : hops.from_terminal(flow);
-    flow.is_passed_over = !start.is_here;
+    record.set_passed_over(!start.is_here);
     if (!start.is_here) {
       add_elsewhere(job, name_of(number, kNotBooked));
       continue;
     }
 
     const uint32_t terminal = kFromGateways ? 0 : hops.terminal(flow);
+    const uint16_t bytes = demand_.only_size(flow);
     Sender& sender = senders[booked];
-    sender = {{number, flow.to, {start.router, hops.column(flow), kFromGateways ? 0U : 1U}, flow.bytes},
+    sender = {{number, flow.to, {start.router, hops.column(flow), kFromGateways ? 0U : 1U}, bytes},
               terminal,
-              flow.entry};
+              static_cast<uint16_t>(flow.entry)};
     bool shares_uplink = false;
     if constexpr (!kFromGateways) {
       shares_uplink =
-          (std::exchange(sender_before, flow.from) == flow.from) | (records[ahead[1]].from == flow.from);
+          (std::exchange(sender_before, flow.from) == flow.from) | (all[ahead[1]].from == flow.from);
       if (start.fate == Fate::kDelivered) [[likely]] {
         *terminals++ = terminal;
         uplinks_.prefetch(terminal);
         if (are_links_stale) uplinks_.prefetch_geometry(job.epoch, terminal);
       } else {
-        sender.pattern = {number, flow.to, {NodeId{}, 0, 0}, flow.bytes};
+        sender.pattern = {number, flow.to, {NodeId{}, 0, 0}, bytes};
         sender.pattern.set_fate(start.fate);
         shares_uplink = true;
       }
     }
     const uint64_t name = name_of(number, BirthTag::of(booked++, shares_uplink, start.worker * worker_bins));
     // This is add_here()'s usual case.
-    const double until_ns = std::min(std::min(end_ns, stops_ns[flow.entry]), flow.piece_end_ns);
-    if (flow.next_ns >= start_ns && flow.next_ns < until_ns) [[likely]] {
-      here.add(name, flow, until_ns);
+    const double until_ns = std::min(std::min(end_ns, stops_ns[flow.entry]), record.piece_end_ns());
+    if (record.next_ns >= start_ns && record.next_ns < until_ns) [[likely]] {
+      here.add(name, record, pace_of(flow), until_ns);
     } else {
       add_here(job, name);
     }
@@ -173,15 +170,16 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
 
 void Generator::add_here(const Job& job, uint64_t name) {
   FlowRecord& flow = flows_[flow_of(name)];
-  if (flow.piece_end_ns <= job.start_ns) return add_skip(job, name, job.start_ns);
-  const double stop_ns = stops_ns_[flow.entry], until_ns = std::min(job.end_ns, stop_ns);
+  const Flow& source = demand_.flows()[flow_of(name)];
+  if (flow.piece_end_ns() <= job.start_ns) return add_skip(job, name, job.start_ns);
+  const double stop_ns = stops_ns_[source.entry], until_ns = std::min(job.end_ns, stop_ns);
   if (flow.next_ns >= until_ns) {
     if (job.start_ns >= stop_ns) flow.end();
     put_to_sleep(job, flow_of(name), flow.next_ns);
   } else if (flow.next_ns < job.start_ns) {
-    job.scratch.elsewhere.add(name, flow, job.start_ns);
+    job.scratch.elsewhere.add(name, flow, pace_of(source), job.start_ns);
   } else {
-    job.scratch.here.add(name, flow, std::min(until_ns, flow.piece_end_ns));
+    job.scratch.here.add(name, flow, pace_of(source), std::min(until_ns, flow.piece_end_ns()));
   }
 }
 
@@ -193,8 +191,10 @@ void Generator::add_elsewhere(const Job& job, uint64_t name) {
   const uint32_t number = flow_of(name);
   FlowRecord& flow = flows_[number];
   const Slot& slot = *job.epoch.slot;
-  const double stop_ns = stops_ns_[flow.entry], slot_end_ns = FlowRecord::ns_of(slot.end);
-  const double many_gaps_ns = kPackets * flow.gaps.short_ns;
+  const Flow& source = demand_.flows()[number];
+  const Rounds::Pace pace = pace_of(source);
+  const double stop_ns = stops_ns_[source.entry], slot_end_ns = FlowRecord::ns_of(slot.end);
+  const double gap_ns = 1e9 / pace.peak, many_gaps_ns = kPackets * gap_ns;
   if (job.start_ns >= stop_ns) {
     flow.end();
     return put_to_sleep(job, number, flow.next_ns);
@@ -203,7 +203,7 @@ void Generator::add_elsewhere(const Job& job, uint64_t name) {
     const double until_ns =
         std::min({job.end_ns + std::min(many_gaps_ns, kFurthestNs), slot_end_ns, stop_ns});
     if (flow.next_ns >= until_ns) return put_to_sleep(job, number, flow.next_ns);
-    return job.scratch.elsewhere.add(name, flow, until_ns);
+    return job.scratch.elsewhere.add(name, flow, pace, until_ns);
   }
   // Every flow that is on rings as a slot starts. They take turns through the slot, neighbours together.
   if (job.block.start == slot.start && job.block.end < slot.end) {
@@ -212,18 +212,19 @@ void Generator::add_elsewhere(const Job& job, uint64_t name) {
     return alarms_.set(number, job.block.end + wait, job.block.start);
   }
   const double until_ns = std::min(slot_end_ns, job.end_ns + kFurthestNs);
-  if (flow.piece_end_ns <= until_ns) return add_skip(job, name, until_ns);
+  if (flow.piece_end_ns() <= until_ns) return add_skip(job, name, until_ns);
   // The piece's births are left to the flow's next host, unless that would crowd the next slot's first block:
   // with many births, or with a slow flow that would not otherwise ring then.
   constexpr double kSlowGapNs = 25e6;
-  if (until_ns - flow.next_ns > (flow.gaps.short_ns > kSlowGapNs ? 0 : many_gaps_ns))
-    return job.scratch.elsewhere.add(name, flow, until_ns);
+  if (until_ns - flow.next_ns > (gap_ns > kSlowGapNs ? 0 : many_gaps_ns))
+    return job.scratch.elsewhere.add(name, flow, pace, until_ns);
   put_to_sleep(job, number, std::max(flow.next_ns, until_ns));
 }
 
 [[gnu::always_inline]] inline void Generator::add_skip(const Job& job, uint64_t name, double until_ns) {
   const FlowRecord& flow = flows_[flow_of(name)];
-  job.scratch.skips.add_piece(name, flow, sources_.piece_counter(flow_of(name), flow.counter), until_ns);
+  job.scratch.skips.add_piece(name, flow, pace_of(demand_.flows()[flow_of(name)]),
+                              sources_.piece_counter(flow_of(name), flow.counter), until_ns);
 }
 
 [[gnu::always_inline]] inline void Generator::put_to_sleep(const Job& job, uint32_t flow, double until_ns) {
@@ -241,7 +242,7 @@ void Generator::draw(Job& job) {
       FlowRecord& flow = flows_[flow_of(name)];
       flow.next_ns = skipped.next_ns[at];
       flow.counter = skipped.last_counter[at];
-      flow.piece_end_ns = skipped.piece_end_ns[at];
+      flow.set_piece_end(skipped.piece_end_ns[at]);
       is_booked(name) ? add_here(job, name) : add_elsewhere(job, name);
     }
 
@@ -250,7 +251,7 @@ void Generator::draw(Job& job) {
     keep_steps(job, passed);
     for (const uint64_t name : std::span{passed.last_name}.first(passed.done)) {
       const FlowRecord& flow = flows_[flow_of(name)];
-      if (is_booked(name) && flow.next_ns < flow.piece_end_ns) add_here(job, name);
+      if (is_booked(name) && flow.next_ns < flow.piece_end_ns()) add_here(job, name);
     }
 
     job.births = scratch.here.draw(job.start_ns, scratch.drawn, job.births);
@@ -272,7 +273,7 @@ void Generator::keep_steps(const Job& job, const Rounds::Lanes& results) {
     flow.counter = results.last_counter[at];
     alarms_.set(flow_of(name), FlowRecord::time_of(next_ns), now);
     at_piece_end[ended] = name;
-    ended += next_ns >= flow.piece_end_ns ? 1 : 0;
+    ended += next_ns >= flow.piece_end_ns() ? 1 : 0;
   }
   for (const uint64_t name : std::span{at_piece_end, ended}) add_skip(job, name, job.start_ns);
 }

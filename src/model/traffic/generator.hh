@@ -62,6 +62,9 @@ class Generator {
     size_t senders = 0, terminals = 0, births = 0;  // So far.
   };
 
+  Rounds::Pace pace_of(const Flow& flow) const {
+    return {sources_.peak_packets_per_s(flow), sources_.periods(flow)};
+  }
   void step_back(const Epoch& epoch, uint32_t first, uint32_t end);
   template <bool kFromGateways>
   void wake(Job& job, std::span<const uint32_t> flows, NodeId sender_before);

@@ -26,6 +26,24 @@ HWY_INLINE hn::Vec<Tag> load(const Lanes::Field<double>& field, size_t at) {
   return hn::Load(Tag{}, &field[at]);
 }
 
+template <typename Law>
+HWY_INLINE Law law_at(const Lanes& lanes, size_t at) {
+  return {lanes.law[0][at], lanes.law[1][at], lanes.law[2][at]};
+}
+
+// In vector code this takes less time than to fetch a stored law from memory.
+template <typename LawOf>
+HWY_INLINE void work_out_laws(Lanes& lanes, LawOf&& law_of) {
+  for (size_t at = 0, count = in_whole_vectors(lanes.flows); at < count; ++at) {
+    const double peak = lanes.law[0][at];
+    const auto [first, second, third] =
+        law_of(std::abs(peak), OnOff{lanes.law[1][at], lanes.law[2][at]}, peak < 0);
+    lanes.law[0][at] = first;
+    lanes.law[1][at] = second;
+    lanes.law[2][at] = third;
+  }
+}
+
 // Copies the lanes at `from` that a mask chooses to consecutive places at `to`.
 class Mover {
  public:
@@ -63,8 +81,9 @@ HWY_INLINE void close_ranks(Lanes& lanes, GoesOn&& goes_on, Finish&& finish) {
     finish(out);
     out.move(lanes.counter, lanes.last_counter);
     out.move(lanes.name, lanes.last_name);
-    for (auto* field : {&lanes.at_ns, &lanes.until_ns, &lanes.short_ns, &lanes.long_ns, &lanes.long_share})
-      on.move(*field, *field);
+    on.move(lanes.at_ns, lanes.at_ns);
+    on.move(lanes.until_ns, lanes.until_ns);
+    for (auto& field : lanes.law) on.move(field, field);
     on.move(lanes.counter, lanes.counter);
     on.move(lanes.name, lanes.name);
     kept += hwy::PopCount(stays);
@@ -123,14 +142,13 @@ class Stepper {
       born_ += lanes.flows;
     }
     for (size_t at = 0; at < count; ++at)
-      lanes.at_ns[at] +=
-          Gaps{lanes.short_ns[at], lanes.long_ns[at], lanes.long_share[at]}.draw_ns(lanes.counter[at]);
+      lanes.at_ns[at] += law_at<Gaps>(lanes, at).draw_ns(lanes.counter[at]);
   }
 
   // Steps one flow to its end, using the vector's lanes for its successive gaps.
   void finish(size_t at) {
     constexpr size_t kAtOnce = 16;
-    const Gaps gaps{lanes_.short_ns[at], lanes_.long_ns[at], lanes_.long_share[at]};
+    const auto gaps = law_at<Gaps>(lanes_, at);
     const double until_ns = lanes_.until_ns[at];
     const uint64_t name = lanes_.name[at];
     double next_ns = lanes_.at_ns[at];
@@ -160,17 +178,24 @@ class Stepper {
 };
 
 HWY_FLATTEN size_t run_rounds(Lanes& lanes, double origin_ns, std::vector<uint64_t>* births, size_t kept) {
+  // A piece has no long gaps.
+  work_out_laws(lanes, [](double peak, const OnOff& periods, bool has_pieces) HWY_ATTR {
+    const Gaps gaps = Gaps::at_peak(peak, periods);
+    const double within_ns = Bursts::at_peak(peak, periods).gap_ns;
+    return Gaps{has_pieces ? within_ns : gaps.short_ns, gaps.long_ns, has_pieces ? 0 : gaps.long_share};
+  });
   return Stepper{lanes, origin_ns, births, kept}.run();
 }
 
 // Here a flow is at its piece's end.
 HWY_FLATTEN void run_skips(Lanes& lanes) {
+  work_out_laws(
+      lanes, [](double peak, const OnOff& periods, bool) HWY_ATTR { return Bursts::at_peak(peak, periods); });
   lanes.done = 0;
   while (lanes.flows > 0) {
     const size_t count = in_whole_vectors(lanes.flows);
     for (size_t at = 0; at < count; ++at) {
-      const Bursts bursts =
-          FlowRecord::bursts_of({lanes.short_ns[at], lanes.long_ns[at], lanes.long_share[at]});
+      const auto bursts = law_at<Bursts>(lanes, at);
       const Bursts::Piece next = bursts.after({lanes.counter[at], lanes.at_ns[at]});
       lanes.counter[at] = next.counter;
       lanes.at_ns[at] = next.end_ns;

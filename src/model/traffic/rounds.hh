@@ -21,20 +21,30 @@ class Rounds {
     template <typename T>
     using Field = std::array<T, kMostFlows + kMostLanes>;
 
-    Field<double> at_ns, until_ns, short_ns, long_ns, long_share, first_birth_ns;
+    Field<double> at_ns, until_ns, first_birth_ns;
+    // A flow's Gaps, or the three means of its Bursts. Until the first round they are what those follow from:
+    // its peak rate, which is negative if it has pieces, and the rates at which its on and off periods end.
+    std::array<Field<double>, 3> law;
     Field<uint64_t> counter, name;
     // Of the flows that are done.
     Field<double> next_ns, piece_end_ns;
     Field<uint64_t> last_counter, last_name;
     uint32_t flows = 0, done = 0;
   };
-  static_assert(sizeof(Gaps) == 3 * sizeof(double), "Each parameter of Gaps needs an array in Lanes");
+  static_assert(sizeof(Gaps) == 3 * sizeof(double), "Each parameter of a law needs an array in Lanes");
+
+  // What a flow's law follows from.
+  struct Pace {
+    double peak = 0;  // Packets a second, while it is on.
+    const OnOff& periods;
+  };
 
   bool is_empty() const { return lanes_->flows == 0; }
 
   // For draw() or pass_over(). Requires that the flow's next birth is before `until_ns`.
-  void add(uint64_t name, const FlowRecord& flow, double until_ns) {
-    add(name, flow.gaps, flow.next_ns, flow.counter, until_ns);
+  void add(uint64_t name, const FlowRecord& flow, Pace pace, double until_ns) {
+    if (flow.has_pieces()) pace.peak = -pace.peak;
+    add(name, pace, flow.next_ns, flow.counter, until_ns);
   }
   // Steps each flow to its `until_ns`, puts the births in `space` after the first `kept`, and returns how
   // many it then has. They must be within 4 s from `origin_ns`. Each is a number that sorts by time, and then
@@ -46,8 +56,8 @@ class Rounds {
   void pass_over();
 
   // For skip_pieces(), with Bursts::Piece::counter of the piece that the flow is in.
-  void add_piece(uint64_t name, const FlowRecord& flow, uint64_t counter, double until_ns) {
-    add(name, flow.gaps, flow.piece_end_ns, counter, until_ns);
+  void add_piece(uint64_t name, const FlowRecord& flow, Pace pace, uint64_t counter, double until_ns) {
+    add(name, pace, flow.piece_end_ns(), counter, until_ns);
   }
   // Does Sources::skip_pieces() for each flow.
   void skip_pieces();
@@ -56,16 +66,16 @@ class Rounds {
   const Lanes& results() const { return *lanes_; }
 
  private:
-  void add(uint64_t name, const Gaps& gaps, double at_ns, uint64_t counter, double until_ns) {
+  void add(uint64_t name, Pace pace, double at_ns, uint64_t counter, double until_ns) {
     Lanes& lanes = *lanes_;
     const size_t at = lanes.flows++;
     lanes.at_ns[at] = at_ns;
     lanes.counter[at] = counter;
     lanes.name[at] = name;
     lanes.until_ns[at] = until_ns;
-    lanes.short_ns[at] = gaps.short_ns;
-    lanes.long_ns[at] = gaps.long_ns;
-    lanes.long_share[at] = gaps.long_share;
+    lanes.law[0][at] = pace.peak;
+    lanes.law[1][at] = pace.periods.on_ends_per_s;
+    lanes.law[2][at] = pace.periods.off_ends_per_s;
   }
 
   std::unique_ptr<Lanes> lanes_ = std::make_unique<Lanes>();

@@ -21,21 +21,15 @@ Sources::Sources(const Scenario& scenario, const Demand& demand)
   }
 }
 
-// Bursts are a quicker way to draw the on/off law, and so stand in for no other.
-bool Sources::is_drawn_as_bursts(const Flow& flow) const {
-  return law_of(flow) == Gaps::of(flow.packets_per_s, entries_[flow.entry].periods) &&
-         bursts_of(flow).are_long();
-}
-
 FlowState Sources::start(uint32_t flow_number) const {
   const Flow& flow = demand_.flows()[flow_number];
   const uint64_t key = key_of(key_, flow_number);
   FlowState state{entries_[flow.entry].start, key};
-  if (!is_drawn_as_bursts(flow)) {
+  const Bursts bursts = bursts_of(flow);
+  if (!bursts.are_long()) {
     state.step(law_of(flow).in_steady_state(flow.packets_per_s));
     return state;
   }
-  const Bursts bursts = bursts_of(flow);
   // Either a burst or a pause is under way, and neither remembers since when.
   uint64_t own_draws = key_of(key, 0);
   const bool is_paused = Random{key_of(key, 1)}.uniform() >= bursts.share_of_time();

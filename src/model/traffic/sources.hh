@@ -41,13 +41,14 @@ class Sources {
     return state.piece_end == kNever ? law_of(flow) : Gaps{1e9 / peak_packets_per_s(flow)};
   }
   Bursts bursts_of(const Flow& flow) const {
-    return Bursts::of(flow.packets_per_s, entries_[flow.entry].periods);
+    return Bursts::at_peak(peak_packets_per_s(flow), periods(flow));
   }
   // Bursts::Piece::counter of the piece that a flow is in when it has this counter.
   uint64_t piece_counter(uint32_t flow_number, uint64_t counter) const {
     const uint64_t key = key_of(key_, flow_number), draws = (counter - key) * kInverseStep;
     return key + (draws >> Bursts::kPieceShift) * Bursts::kPieceStep;
   }
+  const OnOff& periods(const Flow& flow) const { return entries_[flow.entry].periods; }
   RunTime stop(const Flow& flow) const { return entries_[flow.entry].stop; }
   // A flow's rate while it is on.
   double peak_packets_per_s(const Flow& flow) const {
@@ -67,7 +68,6 @@ class Sources {
     return inverse;
   }();
 
-  bool is_drawn_as_bursts(const Flow& flow) const;
   // Without its first birth.
   Bursts::Piece piece_of(uint32_t flow_number, const FlowState& state) const;
 
