@@ -1,6 +1,7 @@
 #include "dataplane/engine/downlinks.hh"
 
 #include "dataplane/engine/plain_downlinks.hh"
+#include "dataplane/peers/peer_lookahead.hh"
 #include "model/link/least_delay.hh"
 
 namespace skein {
@@ -150,19 +151,23 @@ void Downlinks::book(std::span<TimedPacket> packets, const Epoch& epoch, RunTime
   states_.make_room(packets.size());
   uint32_t* stale = stale_.begin();
   int64_t* const states = states_.begin();
-  const AccessLinks::State* const links = links_.states();
   const uint32_t routers = network_.routers(), epoch_after = index_of(epoch.id) + 1;
 #pragma GCC unroll 2
   for (size_t at = 0; at < packets.size(); ++at) {
     const uint32_t terminal = index_of(packets[at].packet.to()) - routers;
-    const bool is_stale = links[terminal].epoch_after != epoch_after;
-    states[at] = std::bit_cast<int64_t>(links + terminal);
+    const AccessLinks::State& link = links_.state(terminal);
+    const bool is_stale = link.epoch_after != epoch_after;
+    states[at] = std::bit_cast<int64_t>(&link);
     *stale = terminal;
     stale += is_stale ? 1 : 0;
   }
   if (stale != stale_.begin()) links_.refresh_all(epoch, {stale_.begin(), stale});
   if (links_.has_noise()) return book_singly(packets, epoch, window_start);
 
+  if (stale != stale_.begin() && links_.lends_places()) {
+    for (size_t at = 0; at < packets.size(); ++at)
+      states[at] = std::bit_cast<int64_t>(&links_.state(index_of(packets[at].packet.to()) - routers));
+  }
   const PlainDownlinks plain{deliveries_, AccessLinks::quick_until(epoch),
                              std::min(epoch.slot->end + least_delay_ - Nanos{1}, deliveries_.soon_until())};
   // Where groups keep failing, as in an outage, they are tried less often.
@@ -244,6 +249,9 @@ void Downlinks::book_all(std::span<TimedPacket> packets, const Epoch& epoch, Run
       book_held(epoch);
   }
   book(packets, epoch, window_start);
+  // No worker leaves a slot before all have finished it, and by now all have handed their links off.
+  if (dispatcher_.worker() == 0 && window_start > epoch.slot->start + PeerLookahead::kLongest)
+    links_.forget_some(*epoch.slot, setup_.host, window_start);
 }
 
 }  // namespace skein

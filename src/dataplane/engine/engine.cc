@@ -65,7 +65,7 @@ struct Engine::Parts {
                   .held_from = setup.held_from}),
         pools(setup),
         births(setup.network, setup.demand, local_share()),
-        downlinks(setup.network, Direction::kDown),
+        downlinks(setup.network, Direction::kDown, setup.placement.hosts),
         buckets(setup.network, setup.threads.slabs()),
         transit(setup.placement.hosts),
         handoffs(transit, setup.host, setup.threads.slabs()),

@@ -1,20 +1,92 @@
 #include "model/traffic/access_links.hh"
 
 #include <cmath>
+#include <mutex>
 
 #include "model/link/geometry_lanes.hh"
 #include "model/topology/link_rates.hh"
 
 namespace skein {
 
-AccessLinks::AccessLinks(const Network& network, Direction direction)
+namespace {
+
+// With fewer, lending places would save little memory, and it takes another read to find one.
+constexpr unsigned kFewestHostsThatLend = 4;
+
+}  // namespace
+
+AccessLinks::AccessLinks(const Network& network, Direction direction, unsigned hosts)
     : network_(network),
       direction_(direction),
       noise_(network.scenario(), direction),
-      links_(network.terminals()),
-      cuts_(network.terminals()),
-      keeps_queue_(direction == Direction::kUp ? network.terminals() : 0) {
-  if (!network.scenario().traffic.empty()) links_.touch(links_.size());
+      links_(network.terminals() + 1),
+      cut_from_(links_.size()),
+      keeps_queue_(direction == Direction::kUp ? network.terminals() : 0),
+      places_(network.terminals(), hosts >= kFewestHostsThatLend && !network.scenario().traffic.empty()) {
+  if (network.scenario().traffic.empty()) return;
+  const size_t expected = links_.size() / (places_.lends() ? hosts : 1);
+  links_.touch(expected);
+  cut_from_.touch(expected);
+  if (!places_.lends() || direction != Direction::kUp) return;
+  idle_since_ = HugeArray<TickTime>{network.terminals()};
+  idle_since_.touch(network.terminals());
+}
+
+void AccessLinks::give_places(std::span<const uint32_t> terminals) {
+  std::array<uint32_t, GeometryLanes::kCount> space;
+  size_t count = 0;
+  for (const uint32_t terminal : terminals) {
+    space[count] = terminal;
+    count += places_.lacks(terminal) ? 1 : 0;
+  }
+  if (count == 0) return;
+  places_.lend({space.data(), count});
+  if (direction_ != Direction::kUp) return;
+  for (const uint32_t terminal : std::span{space}.first(count)) {
+    if (idle_since_[terminal] != TickTime{})
+      links_[places_.of(terminal)] = {.queue = {std::exchange(idle_since_[terminal], {})}, .epoch_after = 1};
+  }
+}
+
+AccessLinks::State& AccessLinks::own(uint32_t terminal) {
+  if (places_.lacks(terminal)) [[unlikely]]
+    give_places({&terminal, 1});
+  return links_[places_.of(terminal)];
+}
+
+// A host that has never had a link must do as well as one that has, but for an uplink's tokens.
+bool AccessLinks::may_forget(const Slot& slot, uint32_t terminal, RunTime now) const {
+  const State& link = state(terminal);
+  if (has_remains(terminal, now)) return false;
+  if (direction_ == Direction::kDown || link.epoch_after == 0) return true;
+  if ((link.cares & kCut) != 0) return false;
+  return keeps_queue_[terminal] != 0 ? link.queue.busy_until != TickTime{}
+                                     : link.epoch_after <= slot.linked_since[terminal];
+}
+
+void AccessLinks::forget_some(const Slot& slot, HostId host, RunTime now) {
+  if (!places_.lends()) return;
+  LinkPlaces::Batch space;
+  const std::span<uint32_t> terminals = places_.start_review(slot.number, space);
+  if (terminals.empty()) return;
+  for (const uint32_t terminal : terminals) {
+    __builtin_prefetch(&slot.satellite_of[terminal]);
+    places_.prefetch(terminal);
+  }
+  size_t forgotten = 0;
+  for (const uint32_t terminal : terminals) {
+    const NodeId satellite = slot.satellite_of[terminal];
+    if ((satellite != kNoNode && slot.host_of[index_of(satellite)] == host) ||
+        !may_forget(slot, terminal, now))
+      continue;
+    take_cut(terminal);
+    State& link = own(terminal);
+    if (direction_ == Direction::kUp && keeps_queue_[terminal] != 0 && link.epoch_after != 0)
+      idle_since_[terminal] = link.queue.busy_until;
+    link = links_[LinkPlaces::kShared];
+    terminals[forgotten++] = terminal;
+  }
+  places_.finish_review(terminals.first(forgotten));
 }
 
 void AccessLinks::refresh_all(const Epoch& epoch, std::span<const uint32_t> terminals) {
@@ -28,6 +100,7 @@ void AccessLinks::refresh_all(const Epoch& epoch, std::span<const uint32_t> term
     }
     std::span<uint32_t> left{stale.data(), count};
     for (const uint32_t terminal : left) prefetch_geometry(epoch, terminal);
+    if (places_.lends()) give_places(left);
     const std::vector<TerminalGroup>& groups = network_.scenario().terminal_groups;
     if (groups.size() > 1) std::ranges::sort(left);
     while (!left.empty()) {
@@ -50,21 +123,22 @@ void AccessLinks::refresh_group(const Epoch& epoch, uint32_t group, std::span<co
   const uint32_t epoch_after = index_of(epoch.id) + 1;
   for (size_t lane = 0; lane < terminals.size(); ++lane) {
     const uint32_t terminal = terminals[lane];
-    State& link = links[terminal];
+    State& link = links[places_.of(terminal)];
     if (linked_since[terminal] >= link.epoch_after) start_link(terminal, linked_since[terminal]);
     // Built in place: copying it in would stall the processor's store buffer.
     new (&link.limiter) Limiter{lanes.limiter(lane)};
     link.epoch_after = epoch_after;
     link.group = static_cast<uint16_t>(group);
-    link.cares &= kCut;
+    link.cares &= kCut | kBatches;
     set_delay(link, lanes.propagation(lane) + access_delay + Nanos{lanes.drawn_delay_ns[lane]});
   }
   const OutageSettings& outages = lanes.settings.outages;
   if (outages.has_outages() && epoch.start < slot.start + std::max(outages.outage, outages.outage_max)) {
     for (const uint32_t terminal : terminals) {
       const Nanos left = slot.outage_ends[terminal] - epoch.start;
-      links[terminal].outage_ns = short_ns(left);
-      links[terminal].cares |= left > Nanos{0} ? kOutage : 0;
+      State& link = links[places_.of(terminal)];
+      link.outage_ns = short_ns(left);
+      link.cares |= left > Nanos{0} ? kOutage : 0;
     }
   }
 
@@ -80,7 +154,7 @@ void AccessLinks::apply_events(const Epoch& epoch, const GeometryLanes& lanes,
   for (size_t lane = 0; lane < terminals.size(); ++lane) {
     const uint32_t terminal = terminals[lane];
     if (known.calendar.areas().around(network_.terminal_node(terminal)).empty()) continue;
-    State& link = links_[terminal];
+    State& link = own(terminal);
     const BucketChanges::Settings changed =
         terminal_changes(known, index_of(epoch.id), terminal, kNoNode, direction_);
     link.limiter = terminal_limiter(known, index_of(epoch.id), &epoch, terminal, direction_);
@@ -93,7 +167,7 @@ void AccessLinks::apply_events(const Epoch& epoch, const GeometryLanes& lanes,
 void AccessLinks::note_older_tokens(const Epoch& epoch, std::span<const uint32_t> terminals) {
   const KnownNetwork known{network_, *epoch.slot->version.calendar};
   for (const uint32_t terminal : terminals) {
-    State& link = links_[terminal];
+    State& link = own(terminal);
     if (link.limiter.burst == Ticks{0}) continue;
     const RunTime since = std::max(std::chrono::floor<Nanos>(epoch.start - link.limiter.burst), RunTime{});
     if (terminal_changes(known, network_.epoch_at(since), terminal, kNoNode, direction_).end_epoch <=
@@ -104,7 +178,7 @@ void AccessLinks::note_older_tokens(const Epoch& epoch, std::span<const uint32_t
 
 // For a link that is newer than the terminal's state.
 inline void AccessLinks::start_link(uint32_t terminal, uint32_t linked_since) {
-  State& link = links_[terminal];
+  State& link = own(terminal);
   const RunTime start = network_.epoch_start(linked_since);
   const bool keeps_queue = direction_ == Direction::kUp && keeps_queue_[terminal] != 0;
   if (linked_since == 0 || (link.epoch_after == 0 && keeps_queue)) {
@@ -124,19 +198,24 @@ inline void AccessLinks::start_link(uint32_t terminal, uint32_t linked_since) {
 }
 
 CutPackets AccessLinks::take_cut(uint32_t terminal) {
-  State& link = links_[terminal];
+  State& link = own(terminal);
   if ((link.cares & kCut) == 0) return {};
-  link.cares &= ~kCut;
-  Cut kept = std::move(cuts_[terminal]);
-  return kept.batches ? CutPackets{kept.from, std::move(*kept.batches)} : CutPackets{kept.from};
+  CutPackets cut{cut_from_[places_.of(terminal)]};
+  if ((link.cares & kBatches) != 0) {
+    const std::lock_guard lock{batches_mutex_};
+    cut.batches = std::move(batches_.extract(terminal).mapped());
+  }
+  link.cares &= ~(kCut | kBatches);
+  return cut;
 }
 
 void AccessLinks::set_cut(uint32_t terminal, CutPackets cut) {
   if (cut.empty()) return;
-  links_[terminal].cares |= kCut;
-  cuts_[terminal] = {cut.from};
-  if (!cut.batches.empty())
-    cuts_[terminal].batches = std::make_unique<std::vector<CutPackets::Batch>>(std::move(cut.batches));
+  own(terminal).cares |= kCut | (cut.batches.empty() ? 0 : kBatches);
+  cut_from_[places_.of(terminal)] = cut.from;
+  if (cut.batches.empty()) return;
+  const std::lock_guard lock{batches_mutex_};
+  batches_[terminal] = std::move(cut.batches);
 }
 
 void AccessLinks::add_cut(uint32_t terminal, const CutPackets& more) {
@@ -148,13 +227,13 @@ void AccessLinks::add_cut(uint32_t terminal, const CutPackets& more) {
 }
 
 bool AccessLinks::starts_to_outlast(const Slot& slot, uint32_t terminal, Nanos least_delay) {
-  State& link = links_[terminal];
+  State& link = own(terminal);
   return (busy_until(terminal) > slot.end || link.queue.last_arrival >= slot.end + least_delay) &&
          !std::exchange(link.outlasts_slot, true);
 }
 
 AccessLinks::Remains AccessLinks::take_remains(uint32_t terminal, RunTime start) {
-  Remains left{busy_until(terminal), links_[terminal].queue.last_arrival, take_cut(terminal)};
+  Remains left{busy_until(terminal), own(terminal).queue.last_arrival, take_cut(terminal)};
   if (left.cut.empty()) return left;
   left.cut.forget_until(start);
   if (left.cut.from >= left.busy_until) left.cut.from = kNoCut;
@@ -165,14 +244,14 @@ AccessLinks::Remains AccessLinks::take_remains(uint32_t terminal, RunTime start)
 
 AccessLinks::Remains AccessLinks::end_link(const Slot& slot, uint32_t terminal) {
   Remains remains = take_remains(terminal, slot.start);
-  links_[terminal].outlasts_slot = false;
-  links_[terminal].queue = {};
+  own(terminal).outlasts_slot = false;
+  own(terminal).queue = {};
   return remains;
 }
 
 void AccessLinks::inherit(const Epoch& epoch, uint32_t terminal, const Remains& remains) {
   if (!is_fresh(epoch, terminal)) refresh_all(epoch, {&terminal, 1});
-  State& link = links_[terminal];
+  State& link = own(terminal);
   link.queue.busy_until = std::max<TickTime>(link.queue.busy_until, remains.busy_until);
   link.queue.last_arrival = std::max(link.queue.last_arrival, remains.last_arrival);
   add_cut(terminal, remains.cut);
@@ -180,13 +259,13 @@ void AccessLinks::inherit(const Epoch& epoch, uint32_t terminal, const Remains& 
 
 std::optional<AccessLinks::Memory> AccessLinks::release(const Slot& slot, uint32_t terminal) {
   CutPackets cut = take_cut(terminal);
-  const State link = std::exchange(links_[terminal], {});
+  const State link = std::exchange(own(terminal), {});
   if (keeps_queue_[terminal] == 0 && link.epoch_after <= slot.linked_since[terminal]) return std::nullopt;
   return Memory{link.queue, std::move(cut)};
 }
 
 void AccessLinks::merge(const Slot& slot, uint32_t terminal, uint32_t since, const Memory& memory) {
-  State& link = links_[terminal];
+  State& link = own(terminal);
   const uint32_t linked_since = slot.linked_since[terminal];
   if (keeps_queue_[terminal] == 0 && since <= linked_since) return;
   if (linked_since >= link.epoch_after) start_link(terminal, linked_since);
@@ -197,26 +276,26 @@ void AccessLinks::merge(const Slot& slot, uint32_t terminal, uint32_t since, con
 }
 
 std::optional<AccessLinks::Memory> AccessLinks::give_up(const Slot& slot, uint32_t terminal) {
-  if (const uint32_t since = slot.linked_since[terminal]; links_[terminal].epoch_after <= since) {
+  if (const uint32_t since = slot.linked_since[terminal]; own(terminal).epoch_after <= since) {
     if (!has_remains(terminal, network_.epoch_start(since))) return std::nullopt;
     start_link(terminal, since);
   }
   CutPackets cut = take_cut(terminal);
-  const State link = std::exchange(links_[terminal], {});
+  const State link = std::exchange(own(terminal), {});
   return Memory{link.queue, std::move(cut), link.outlasts_slot};
 }
 
 void AccessLinks::take_over(const Slot& slot, uint32_t terminal, const Memory& memory) {
-  links_[terminal] = {.queue = memory.queue,
-                      .epoch_after = static_cast<uint32_t>(network_.epoch_at(slot.start)),
-                      .outlasts_slot = memory.outlasts_slot};
+  own(terminal) = {.queue = memory.queue,
+                   .epoch_after = static_cast<uint32_t>(network_.epoch_at(slot.start)),
+                   .outlasts_slot = memory.outlasts_slot};
   add_cut(terminal, memory.cut);
 }
 
 // As pass(), for a link with cares. A packet that an outage holds is sent as if it came at the outage's end,
 // with no tokens. Where the queue is nearly full, RateSchedule must decide.
 TickTime AccessLinks::pass_by_outage(EpochCursor& cursor, const Epoch& epoch, Entrant packet) {
-  State& link = links_[packet.terminal];
+  State& link = own(packet.terminal);
   if ((link.cares & ~kLooksPast) != kOutage) return kNeedsCare;
   const TickTime until = quick_until(epoch);
   const TickTime outage_end =
@@ -250,7 +329,7 @@ Booking AccessLinks::book_with_care(EpochCursor& cursor, const Epoch& epoch, Ent
                                     const Identity& identity) {
   const auto [terminal, bytes, enters] = packet;
   const Slot& slot = *epoch.slot;
-  State& state = links_[terminal];
+  State& state = own(terminal);
   const bool looks_past = (state.cares & kLooksPast) != 0;
   // A satellite's own bucket can keep packets into a later epoch. Those that follow are then quick again.
   if (enters >= state.limiter.until && !looks_past) {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <span>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -11,6 +11,7 @@
 #include "model/link/cut_packets.hh"
 #include "model/link/noise_lanes.hh"
 #include "model/traffic/identity.hh"
+#include "model/traffic/link_places.hh"
 
 namespace skein {
 
@@ -44,14 +45,17 @@ class AccessLinks {
     RunTime enters{};
   };
 
-  AccessLinks(const Network& network, Direction direction);
+  // For one of so many hosts.
+  AccessLinks(const Network& network, Direction direction, unsigned hosts = 1);
 
   // For an uplink whose queue is to carry on through handovers. Any other starts each link empty.
   void keep_queue(uint32_t terminal) { keeps_queue_[terminal] = 1; }
 
-  [[gnu::always_inline]] void prefetch(uint32_t terminal) const { __builtin_prefetch(&links_[terminal], 1); }
+  // In two stages, of which the first may be left out.
+  [[gnu::always_inline]] void prefetch_place(uint32_t terminal) const { places_.prefetch(terminal); }
+  [[gnu::always_inline]] void prefetch(uint32_t terminal) const { __builtin_prefetch(&state(terminal), 1); }
   bool is_fresh(const Epoch& epoch, uint32_t terminal) const {
-    return links_[terminal].epoch_after == index_of(epoch.id) + 1;
+    return state(terminal).epoch_after == index_of(epoch.id) + 1;
   }
   // What refreshing a link reads besides.
   [[gnu::always_inline]] void prefetch_geometry(const Epoch& epoch, uint32_t terminal) const {
@@ -81,7 +85,7 @@ class AccessLinks {
     const TickTime until = quick_until(epoch);
     for (size_t at = 0; at < count; ++at) {
       const Entrant packet = entrant(at);
-      State& link = links[packet.terminal];
+      State& link = links[places_.of(packet.terminal)];
       if (const TickTime passed = pass(cursor, epoch, link, packet, until); passed != kNeedsCare) [[likely]] {
         take(at,
              Booking{Fate::kDelivered, link.queue.book_arrival(from_ticks(passed) + Nanos{link.delay_ns})});
@@ -91,27 +95,30 @@ class AccessLinks {
     }
   }
 
-  RunTime busy_until(uint32_t terminal) const { return from_ticks(links_[terminal].queue.busy_until); }
+  RunTime busy_until(uint32_t terminal) const { return from_ticks(state(terminal).queue.busy_until); }
   // Whether the link has packets queued past the slot's end, or in the air for so long that a new link's
   // could overtake them. True only once until the link ends.
   bool starts_to_outlast(const Slot& slot, uint32_t terminal, Nanos least_delay);
   // Whether end_link() has anything to do for a link that ends at `time`.
   bool has_remains(uint32_t terminal, RunTime time) const {
-    const State& link = links_[terminal];
+    const State& link = state(terminal);
     return link.outlasts_slot || std::max(busy_until(terminal), link.queue.last_arrival) > time;
   }
   // For a terminal whose new link is on this host too. Its queue passes on as that is first used.
-  void end_link_here(uint32_t terminal) { links_[terminal].outlasts_slot = false; }
+  void end_link_here(uint32_t terminal) { own(terminal).outlasts_slot = false; }
   // For one whose new link starts with `slot`, on another host. It leaves the old link empty.
   Remains end_link(const Slot& slot, uint32_t terminal);
   // The terminal's link in this epoch is busy for at least that long.
   void inherit(const Epoch& epoch, uint32_t terminal, const Remains& remains);
 
   // These four are for uplinks. Whether this host has any state of it.
-  bool is_used(uint32_t terminal) const { return links_[terminal].epoch_after != 0; }
+  bool is_used(uint32_t terminal) const {
+    return state(terminal).epoch_after != 0 ||
+           (idle_since_.size() != 0 && idle_since_[terminal] != TickTime{});
+  }
   // Whether a packet that comes from `time` on could tell it from an unused link, other than by its tokens.
   bool is_busy_at(uint32_t terminal, RunTime time, Nanos least_delay) const {
-    const State& link = links_[terminal];
+    const State& link = state(terminal);
     return link.queue.busy_until > time || link.queue.last_arrival >= time + least_delay ||
            (link.cares & kCut) != 0;
   }
@@ -126,7 +133,13 @@ class AccessLinks {
   std::optional<Memory> give_up(const Slot& slot, uint32_t terminal);
   void take_over(const Slot& slot, uint32_t terminal, const Memory& memory);
   // Whether starts_to_outlast() has been true of its link.
-  bool has_outlasted(uint32_t terminal) const { return links_[terminal].outlasts_slot; }
+  bool has_outlasted(uint32_t terminal) const { return state(terminal).outlasts_slot; }
+
+  // Forgets a few idle links that are not this host's in the slot, so that their memory serves others. Call
+  // it often, at times when every thread is in that slot and none uses those links.
+  void forget_some(const Slot& slot, HostId host, RunTime now);
+  // The most links that have had memory at a time, if not all have.
+  uint32_t most_kept() const { return places_.most_lent(); }
 
   // For vector code, which may do what pass() does with a link that has no noise and no cares.
   struct alignas(64) State {
@@ -141,7 +154,9 @@ class AccessLinks {
   };
   static_assert(sizeof(State) == 64 && kMaxTerminalGroups <= UINT16_MAX);
 
-  State* states() { return links_.data(); }
+  [[gnu::always_inline]] const State& state(uint32_t terminal) const { return links_[places_.of(terminal)]; }
+  // If so, refreshing a link may move its state.
+  bool lends_places() const { return places_.lends(); }
   bool has_noise() const { return noise_.is_needed(); }
   // A packet that leaves before this meets neither its slot's end nor any limit on its wait.
   static TickTime quick_until(const Epoch& epoch) {
@@ -154,14 +169,9 @@ class AccessLinks {
     kOutage = 1,     // Its next packet may come before an outage ends.
     kLooksPast = 2,  // Its limiter is the one that follows that outage.
     kUnusual = 4,    // An event sets its loss, its delay is kLong, or it may have tokens of another rate.
-    kCut = 8,        // Its entry of `cuts_` counts.
+    kCut = 8,        // Its entry of `cut_from_` counts.
     kPutOff = 16,    // A packet of the present block awaits book_with_care(), so those after it must too.
-  };
-
-  // A link's CutPackets. Few have batches, and their bytes are whole.
-  struct Cut {
-    RunTime from = kNoCut;
-    std::unique_ptr<std::vector<CutPackets::Batch>> batches;
+    kBatches = 32,   // With kCut: it is in `batches_`.
   };
 
   static constexpr TickTime kNeedsCare = TickTime::min();
@@ -201,10 +211,12 @@ class AccessLinks {
     const NoiseLanes::Settings* const groups = noise_.groups.data();
     const TickTime until = quick_until(epoch);
     NoiseLanes lanes;
+    std::array<State*, NoiseLanes::kCount> of_lane;
     uint64_t put_off = 0;
     for (size_t lane = 0; lane < count; ++lane) {
       const Entrant packet = entrant(first + lane);
-      State& link = links[packet.terminal];
+      State& link = links[places_.of(packet.terminal)];
+      of_lane[lane] = &link;
       TickTime passed = pass(cursor, epoch, link, packet, until);
       if (passed == kNeedsCare) [[unlikely]] {
         link.cares |= kPutOff;
@@ -215,11 +227,11 @@ class AccessLinks {
     }
     if (noise_.loses_packets) {
       for (size_t lane = 0; lane < count; ++lane)
-        lanes.set_packet(lane, groups[links[lanes.terminal[lane]].group], key_for(identity(first + lane)));
+        lanes.set_packet(lane, groups[of_lane[lane]->group], key_for(identity(first + lane)));
     }
     lanes.draw(noise_, count);
     for (size_t lane = 0; lane < count; ++lane) {
-      State& link = links[lanes.terminal[lane]];
+      State& link = *of_lane[lane];
       const size_t at = first + lane;
       const Nanos added{lanes.added[lane]};
       if ((put_off >> lane & 1) != 0) [[unlikely]] {
@@ -237,6 +249,10 @@ class AccessLinks {
   void refresh_group(const Epoch& epoch, uint32_t group, std::span<const uint32_t> terminals);
   void apply_events(const Epoch& epoch, const GeometryLanes& lanes, std::span<const uint32_t> terminals);
   void note_older_tokens(const Epoch& epoch, std::span<const uint32_t> terminals);
+  // For terminals that may have no place yet.
+  void give_places(std::span<const uint32_t> terminals);
+  State& own(uint32_t terminal);
+  bool may_forget(const Slot& slot, uint32_t terminal, RunTime now) const;
   Remains take_remains(uint32_t terminal, RunTime start);
   void start_link(uint32_t terminal, uint32_t linked_since);
   static uint64_t key_for(const Identity& packet) { return key_of(packet.flow, to_ns(packet.born)); }
@@ -249,9 +265,17 @@ class AccessLinks {
   const Network& network_;
   Direction direction_;
   NoiseLanes::Plan noise_;
+  // These two are by place. A State has no room for its CutPackets, and few need any.
   HugeArray<State> links_;
-  std::vector<Cut> cuts_;  // A State has no room for this, and few need it.
+  HugeArray<RunTime> cut_from_;
   std::vector<uint8_t> keeps_queue_;
+  // For an uplink that is forgotten, when it was last busy, or zero. That tells its tokens, if a change gives
+  // it a burst.
+  HugeArray<TickTime> idle_since_;
+  LinkPlaces places_;
+  BriefMutex batches_mutex_;
+  std::unordered_map<uint32_t, std::vector<CutPackets::Batch>>
+      batches_;  // By terminal. Their bytes are whole.
 };
 
 }  // namespace skein

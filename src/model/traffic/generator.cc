@@ -29,7 +29,7 @@ Generator::Generator(const Network& network, const Demand& demand, const Sources
       demand_(demand),
       sources_(sources),
       local_share_(local_share),
-      uplinks_(network, Direction::kUp),
+      uplinks_(network, Direction::kUp, local_share.hosts),
       flows_(demand.flows().size()),
       alarms_(demand.flows().size()),
       stops_ns_(network.scenario().traffic.size()) {
@@ -57,6 +57,7 @@ void Generator::generate(EpochCursor& cursor, const Epoch& epoch, const Block& b
   const Slot& slot = *epoch.slot;
   if (local_share_.hosts > 1 && block.start == slot.start && slot.start < slot.earlier_plans_end)
     step_back(epoch, first, end);
+  uplinks_.forget_some(slot, local_share_.host, epoch.start);
   const std::span<const uint32_t> ringing = alarms_.ringing(first, end, block.end, scratch.ringing);
   if (scratch.senders.size() < ringing.size()) {
     scratch.senders.resize(ringing.size());
@@ -124,6 +125,7 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
     const uint32_t* const ahead = &ringing;
     fetch(ahead[kRecordsAhead]);
     hops.prefetch<kFromGateways>(all[ahead[kTablesAhead]]);
+    if constexpr (!kFromGateways) uplinks_.prefetch_place(hops.terminal(all[ahead[kTablesAhead]]));
 
     const uint32_t number = ringing;
     const Flow& flow = all[number];
