@@ -32,7 +32,7 @@ class ChangeTarget {
   // A majority has these hosts' losses in its log, or changes that it made without them. It is not called
   // once the host is open to nothing.
   virtual void note_outvoted(HostSet hosts) = 0;
-  // Gives satellites these hosts, from a slot that starts in that epoch or later.
+  // Gives satellites these hosts, from that epoch on.
   virtual void move(const std::vector<HostId>& placement, uint64_t epoch) = 0;
   // Also starts to sync what was added, and returns a ticket for that. Ticket 0 needs no sync.
   virtual uint64_t release() = 0;

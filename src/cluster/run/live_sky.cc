@@ -77,19 +77,13 @@ void LiveSky::append_loss(HostId host, uint64_t epoch) {
   add(reader_.read(take_down(name, satellites), start), epoch);
 }
 
-std::optional<uint64_t> LiveSky::next_chance(uint64_t epoch) const {
-  const uint64_t next = network_.calendar().stretch_end(epoch - 1);
-  return next <= network_.epoch_at(layout_.end - Nanos{1}) ? std::optional{next} : std::nullopt;
-}
-
 void LiveSky::move(const std::vector<HostId>& placement, uint64_t epoch) {
-  const std::optional<uint64_t> first = next_chance(epoch);
   const auto is_host = [&](HostId host) { return index_of(host) < plan_.hosts.size(); };
-  if (!first || placement.size() != network_.satellites() || !std::ranges::all_of(placement, is_host)) return;
+  if (placement.size() != network_.satellites() || !std::ranges::all_of(placement, is_host)) return;
   spdlog::info("run {}: planes will move at {:g} s", plan_.run,
-               to_seconds(network_.epoch_start(*first).time_since_epoch()));
-  placements_[*first] = placement;
-  engine_.timeline().place_from(*first, placement);
+               to_seconds(network_.epoch_start(epoch).time_since_epoch()));
+  placements_[epoch] = placement;
+  engine_.timeline().place_from(epoch, placement);
 }
 
 void LiveSky::record_moves(RunTime time) {

@@ -26,8 +26,6 @@ class LiveSky final : public ChangeTarget {
   // Each satellite's host once the latest move has happened, and when that is.
   const std::vector<HostId>& placement() const { return placements_.rbegin()->second; }
   RunTime placed_at() const { return network_.epoch_start(placements_.rbegin()->first); }
-  // The first epoch, from this one on, in which satellites could move before the run ends.
-  std::optional<uint64_t> next_chance(uint64_t epoch) const;
   // Writes down the moves that have happened before `time`.
   void record_moves(RunTime time);
   // No packet takes longer over one hop, under the scenario and the changes so far.

@@ -28,8 +28,7 @@ bool LocalWork::keep_records(RunTime end) {
 // In loose order a host does not wait for a moved plane's queues. Under a light load no host is too slow.
 std::optional<std::vector<HostId>> LocalWork::better_placement(std::span<const Progress> hosts) {
   if (!layout_->placement.cutter || header_.sync != Sync::kExact ||
-      layout_->demand.packets_per_s() <= kPacketsPerWorker ||
-      !sky_->next_chance(layout_->network.epoch_at(progress()) + 1))
+      layout_->demand.packets_per_s() <= kPacketsPerWorker)
     return std::nullopt;
   if (!balance_) balance_.emplace(*layout_->placement.cutter, layout_->placement.hosts, plan_.offline);
   return balance_->look(hosts, sky_->placement(), sky_->placed_at());

@@ -18,6 +18,7 @@ class KnownEvents {
 
   // Requires that no later change has been applied. The event must have passed check_change().
   void add(Event event);
+  void add_empty_change(uint64_t epoch) { pending_.try_emplace(epoch); }
   // The epoch of the first change that is not applied yet.
   std::optional<uint64_t> next_change() const;
   // Takes that change's events out, for apply().

@@ -25,8 +25,7 @@ SlotBuilder::SlotBuilder(const Network& network, BuildOptions options)
       columns_(network, options_.only_to),
       route_builder_(network, columns_, pool_),
       version_(whole_sky(network)) {
-  std::vector<HostId>& first = placements_[RunTime{}] = std::move(options_.host_of_satellite);
-  first.resize(network.satellites());
+  options_.host_of_satellite.resize(network.satellites());
 }
 
 Nanos SlotBuilder::time_saved() const {
@@ -99,7 +98,7 @@ std::shared_ptr<const Slot> SlotBuilder::build(uint64_t epoch, std::span<const V
 }
 
 void SlotBuilder::place(Slot& slot, const Slot* before) const {
-  slot.host_of = std::prev(placements_.upper_bound(slot.start))->second;
+  slot.host_of = options_.host_of_satellite;
   slot.moves = {};
   slot.cross_host_handovers = 0;
   const auto is_first = [](HostId host) { return host == HostId{0}; };
@@ -121,18 +120,6 @@ void SlotBuilder::place(Slot& slot, const Slot* before) const {
   }
 }
 
-void SlotBuilder::place_from(RunTime start, std::vector<HostId> host_of, const Slot* before) {
-  placements_.erase(placements_.lower_bound(start), placements_.end());
-  placements_.emplace(start, std::move(host_of));
-  for (const auto* slots : {&routed_, &unrouted_}) {
-    for (const std::shared_ptr<Slot>& slot : *slots) {
-      if (slot->start < start) continue;
-      place(*slot, std::exchange(before, slot.get()));
-      if (slots == &routed_ && options_.assign_workers) slot->worker_of = options_.assign_workers(*slot);
-    }
-  }
-}
-
 void SlotBuilder::route(Slot& slot) {
   if (options_.routes) route_builder_.fill_table(slot);
   slot.worker_of.clear();
@@ -149,7 +136,6 @@ RunTime SlotBuilder::route_next() {
 void SlotBuilder::drop_routes_until(RunTime time) {
   for (; !routed_.empty() && routed_.front()->actual_end() <= time; routed_.pop_front())
     route_builder_.take_back_table(*routed_.front());
-  placements_.erase(placements_.begin(), std::prev(placements_.upper_bound(time)));
   first_slots_.erase(first_slots_.begin(), first_slots_.upper_bound(time));
 }
 

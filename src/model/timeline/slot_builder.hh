@@ -67,9 +67,8 @@ class SlotBuilder {
   RunTime route_next();
   // Takes the ports from slots that end at or before `time`.
   void drop_routes_until(RunTime time);
-  // For routes_on_request: see Timeline::place_from(). `before` is the slot that ends at `start`, if the next
-  // is built.
-  void place_from(RunTime start, std::vector<HostId> host_of, const Slot* before);
+  // Gives satellites these hosts in the slots that are built from now on.
+  void place_next(std::vector<HostId> host_of) { options_.host_of_satellite = std::move(host_of); }
 
  private:
   std::shared_ptr<Slot> begin(uint64_t epoch, std::span<const Vec3> at_start, std::span<const Vec3> at_end,
@@ -95,7 +94,6 @@ class SlotBuilder {
   std::shared_ptr<const Slot> last_;
   std::shared_ptr<Slot> newest_;  // The last that was built here.
   std::deque<std::shared_ptr<Slot>> unrouted_, routed_;
-  std::map<RunTime, std::vector<HostId>> placements_;  // By their starts.
   // By their starts: the first slot of each stretch that a change may yet displace, and the slot before it.
   std::map<RunTime, std::array<std::shared_ptr<const Slot>, 2>> first_slots_;
   Sky sky_;

@@ -67,7 +67,6 @@ void Timeline::State::keep_ahead(EpochBuilder& builder, const TimelineOptions& o
   Clock::time_point last_idle = Clock::time_point::min();
   while (!stopping) {
     retire(builder);
-    while (!placements.empty()) apply_placement(builder, lock);
     if (is_change_due()) apply_change(builder, lock);
     if (!is_ready && routed >= ahead.routes + early && built >= ahead.links + early) {
       name_and_pin_thread(kBuilderName, options.cores);
@@ -131,8 +130,10 @@ void Timeline::State::apply_change(EpochBuilder& builder, std::unique_lock<std::
   const RunTime start = network.epoch_start(first);
   SkyVersion old = events.version();
   const std::vector<PlannedEvent> added = events.take_next();
+  const auto placement = placements.extract(first);
   is_changing = true;
   lock.unlock();
+  if (placement) builder.slots().place_next(std::move(placement.mapped()));
   events.apply(first, added);
   const std::shared_ptr<const Slot> before = epochs[first - 1 - oldest]->slot;
   builder.resume(events.version(), first, before);
@@ -150,21 +151,9 @@ void Timeline::State::apply_change(EpochBuilder& builder, std::unique_lock<std::
   move_gate();
 }
 
-void Timeline::State::apply_placement(EpochBuilder& builder, std::unique_lock<std::mutex>& lock) {
-  const uint64_t first = placements.front().first;
-  std::vector<HostId> host_of = std::move(placements.front().second);
-  lock.unlock();
-  builder.slots().place_from(network.epoch_start(first), std::move(host_of),
-                             first < built ? epochs[first - 1 - oldest]->slot.get() : nullptr);
-  lock.lock();
-  placements.pop_front();
-  move_gate();
-}
-
 uint64_t Timeline::State::move_gate() {
-  uint64_t first =
+  const uint64_t first =
       std::min(held_from, is_changing ? last_change : events.next_change().value_or(EpochGate::kOpen));
-  for (const auto& placement : placements) first = std::min(first, placement.first);
   const uint64_t limit = gate.stop_at(first);
   published.notify_all();
   return limit;
@@ -253,10 +242,10 @@ uint64_t Timeline::hold(uint64_t epoch) {
 void Timeline::place_from(uint64_t epoch, std::vector<HostId> host_of) {
   State& state = *state_;
   const std::lock_guard lock{state.mutex};
-  ensure(epoch >= state.held_from && epoch == state.network.calendar().stretch_start(epoch),
-         "satellites move as a stretch starts that is not settled");
+  ensure(epoch >= state.held_from, "satellites move in no settled epoch");
   ensure(host_of.size() == state.network.satellites(), "a placement has every satellite");
-  state.placements.emplace_back(epoch, std::move(host_of));
+  state.placements[epoch] = std::move(host_of);
+  state.events.add_empty_change(epoch);
 }
 
 void Timeline::release(std::vector<Event> events) {

@@ -48,8 +48,8 @@ class Timeline {
   // A change is made in two steps, between which hosts agree on it. hold() keeps cursors out of the epochs
   // from `epoch` on, or from the first that no cursor has had if that is later, and returns which that is.
   uint64_t hold(uint64_t epoch);
-  // During a hold, gives satellites these hosts from a held epoch on, in place of any later placement. That
-  // epoch must be the first of a stretch, so that no change can take its slot's start away.
+  // During a hold, gives satellites these hosts from any held epoch on. That is a change with no events, so
+  // it starts a slot, and alters no packet's fate. It replaces an earlier placement for the same epoch.
   void place_from(uint64_t epoch, std::vector<HostId> host_of);
   // Ends the hold. Epochs are built again from the one in which the events become known, which must not be
   // before that of the hold. Each must have passed check_change().

@@ -62,7 +62,6 @@ struct Timeline::State {
   void route_next(EpochBuilder& builder, bool keeps_time);
   void build_next(EpochBuilder& builder);
   void apply_change(EpochBuilder& builder, std::unique_lock<std::mutex>& lock);
-  void apply_placement(EpochBuilder& builder, std::unique_lock<std::mutex>& lock);
 
   // These need `mutex`.
   void retire(EpochBuilder& builder);
@@ -89,8 +88,8 @@ struct Timeline::State {
   uint64_t held_from = EpochGate::kOpen;  // See Timeline::hold().
   uint64_t last_change = 1;
   bool is_changing = false;  // At `last_change`.
-  // Those of Timeline::place_from() that the slots do not show yet, with their epochs.
-  std::deque<std::pair<uint64_t, std::vector<HostId>>> placements;
+  // Those of Timeline::place_from() that the slots do not show yet, by their epochs.
+  std::map<uint64_t, std::vector<HostId>> placements;
   bool is_ready = false, stopping = false;
   std::exception_ptr failure;
 

@@ -37,9 +37,7 @@ ReferenceRun run_everywhere(const Network& network) {
   ReferenceRun run = run_reference_model(network);
   for (const auto& [hosts, workers] : {std::pair{1U, 2U}, {3U, 1U}}) {
     TestCluster cluster{network, hosts, workers};
-    // Satellites move only as regular slots start, and a frozen sky has one.
-    const bool can_move = hosts > 1 && network.scenario().time.dilation > 0;
-    EXPECT_EQ(!cluster.move_at_random(network, Random{hosts}).empty(), can_move);
+    EXPECT_EQ(!cluster.move_at_random(network, Random{hosts}).empty(), hosts > 1);
     const Totals totals = cluster.run_offline();
     EXPECT_EQ(totals.synthetic_digest, run.totals.synthetic_digest) << hosts << " hosts";
     EXPECT_EQ(totals.releases.total, run.totals.synthetic_hops);

@@ -31,8 +31,8 @@ class TestCluster {
   }
   ~TestCluster() { finish(); }
 
-  // At most slots' starts from 200 ms on, runs of satellites go to random hosts. Call it first, since it
-  // makes the engines anew. Returns when some satellite's host changes.
+  // From 200 ms on, at most slots' starts and at some epochs between, runs of satellites go to random hosts.
+  // Call it first, since it makes the engines anew. Returns when some satellite's host changes.
   std::vector<RunTime> move_at_random(const Network& network, Random random) {
     const Calendar& calendar = network.calendar();
     const uint64_t first = network.epoch_at(RunTime{std::chrono::milliseconds{200}});
@@ -41,8 +41,11 @@ class TestCluster {
     make_engines(network, first);
     std::vector<RunTime> moves;
     std::vector<HostId> host_of = placement.host_of_satellite;
-    for (uint64_t epoch = calendar.stretch_end(first); epoch < network.epoch_at(end);
-         epoch = calendar.stretch_end(epoch)) {
+    const auto longest_step = static_cast<uint32_t>(network.epoch_at(end) / 4 + 1);
+    const auto after = [&](uint64_t epoch) {
+      return std::min(calendar.stretch_end(epoch), epoch + 1 + random.below(1 + random.below(longest_step)));
+    };
+    for (uint64_t epoch = after(first); epoch < network.epoch_at(end); epoch = after(epoch)) {
       const std::vector<HostId> before = host_of;
       for (uint32_t runs = random.below(4); runs > 0; --runs) {
         const uint32_t from = random.below(network.satellites());
