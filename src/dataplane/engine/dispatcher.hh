@@ -71,6 +71,7 @@ class Dispatcher {
       for (const TimedPacket& unposted : outbox.unposted()) census.add(unposted.packet);
     }
   }
+  bool holds_any() const { return !held_.is_empty(); }
   unsigned worker() const { return worker_; }
 
  private:

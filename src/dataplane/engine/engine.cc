@@ -232,6 +232,12 @@ std::vector<Checkpoint> Engine::take_checkpoints() {
 
 std::vector<Waits> Engine::take_waits() { return parts_->wait_meter.take(); }
 
+Effort Engine::take_effort() {
+  Effort effort = parts_->wait_meter.take_effort(totals());
+  if (parts_->border) effort.from = parts_->border->take_inflows();
+  return effort;
+}
+
 std::vector<NodeTotals> Engine::node_totals() const {
   std::vector<NodeTotals> all;
   for (uint32_t router = 0; router < parts_->setup.network.routers(); ++router) {

@@ -7,6 +7,7 @@
 #include "dataplane/exchange/engine_setup.hh"
 #include "dataplane/frame/peers.hh"
 #include "dataplane/packet/ports.hh"
+#include "model/placement/effort.hh"
 #include "model/timeline/timeline.hh"
 #include "record/run_records.hh"
 #include "record/waits.hh"
@@ -57,6 +58,8 @@ class Engine {
   std::vector<Checkpoint> take_checkpoints();
   // Likewise, whom it waited for in each second. After finish() it also gives the unfinished one.
   std::vector<Waits> take_waits();
+  // What it has done up to this moment.
+  Effort take_effort();
   // For routers that have seen a packet. A router's latest busy epoch is missing until finish().
   std::vector<NodeTotals> node_totals() const;
 

@@ -57,6 +57,8 @@ class FarPackets {
     }
   }
 
+  bool is_empty() const { return by_epoch_.empty(); }
+
   template <typename Look>
   void show_all(Look&& look) const {
     for (const auto& [epoch, packets] : by_epoch_) {

@@ -27,13 +27,15 @@ void UplinkMover::send(const Epoch& epoch, BusyUplinks& uplinks) {
                                       .queue = memory.queue,
                                       .cut = std::move(memory.cut)});
   });
+  duties_.note(epoch);
+  if (!uplinks.is_empty()) holding_.raise_to(epoch.end);
   if (epoch.start != epoch.slot->start || epoch.slot->number == 0) return;
   transit_.send(std::move(outgoing));
   transit_.close(peers_, Cargo::kUplinks, epoch.end);
 }
 
 bool UplinkMover::must_wait(const Block& block) const {
-  if (transit_.has_come(peers_, Cargo::kUplinks, block.start)) return false;
+  if (transit_.has_come(peers_ & ~duties_.resting(), Cargo::kUplinks, block.start)) return false;
   return exchange_.sync == Sync::kExact ||
          watermarks_.progress.least() < block.start - (block.end - block.start) / 2;
 }

@@ -5,6 +5,7 @@
 
 #include "dataplane/exchange/engine_setup.hh"
 #include "dataplane/exchange/exchange.hh"
+#include "dataplane/peers/duties.hh"
 #include "dataplane/peers/transit.hh"
 #include "model/traffic/blocks.hh"
 #include "model/traffic/busy_uplinks.hh"
@@ -21,13 +22,14 @@ namespace skein {
 // Any thread may call it.
 class UplinkMover {
  public:
-  UplinkMover(const EngineSetup& setup, const Exchange& exchange, const Watermarks& watermarks,
-              Transit& transit)
+  UplinkMover(const EngineSetup& setup, const Exchange& exchange, Watermarks& watermarks, Transit& transit)
       : hosts_(setup.placement.hosts),
         peers_(first_hosts(hosts_) & ~only(setup.host)),
         exchange_(exchange),
         watermarks_(watermarks),
-        transit_(transit) {}
+        transit_(transit),
+        holding_(watermarks.holding[setup.threads.slabs()]),
+        duties_(setup.network, hosts_, exchange, watermarks) {}
 
   // As LocalShare::move_uplinks.
   bool prepare(const Epoch& epoch, const Block& block, BusyUplinks& uplinks);
@@ -41,9 +43,11 @@ class UplinkMover {
   unsigned hosts_;
   HostSet peers_;
   const Exchange& exchange_;
-  const Watermarks& watermarks_;
+  Watermarks& watermarks_;
   Transit& transit_;
+  Mark& holding_;
   std::mutex mutex_;
+  Duties duties_;
   // The ends of the last epoch whose uplinks are sent, and of the last block that may be drawn.
   RunTime sent_until_{};
   std::atomic<RunTime> ready_until_{};

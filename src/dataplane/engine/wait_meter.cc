@@ -37,16 +37,20 @@ RunTime WaitMeter::turn(RunTime now) {
   const Nanos lag = setup_.is_offline() ? Nanos{0} : now - progress;
   present_.span += span;
   if (lag > kLateAfter) present_.behind += span;
+  auto fault = EffortMeter::Fault::kNotOwn;
   if (setup_.is_offline() || lag > kLateAfter / 2) {
     present_.for_link_state += blocked;
     // If no thread could even look, the host itself has stood still, whatever is missing by now.
     Nanos& cause = rest > 2 * kLateAfter ? present_.for_workers : cause_of_wait(progress);
     cause += rest;
+    if (&cause == &present_.for_workers) fault = EffortMeter::Fault::kWorkers;
+    if (&cause == &present_.for_link_state || blocked > rest) fault = EffortMeter::Fault::kLinkState;
     spell_.note(lag, &cause == &present_.for_workers && rest > blocked);
   } else {
     judge_spell(read_times());
     spell_.restart(times_);
   }
+  effort_.note(span, progress, lag, fault);
 
   if (const RunTime second = std::chrono::floor<std::chrono::seconds>(progress); second > closed_until_)
     close(second);
@@ -100,6 +104,12 @@ void WaitMeter::close(RunTime time) {
 void WaitMeter::finish() {
   const RunTime progress = watermarks_.progress.least();
   if (present_.span > Nanos{0} && progress > closed_until_) close(progress);
+}
+
+Effort WaitMeter::take_effort(const Totals& totals) {
+  Effort effort = effort_.take(totals);
+  for (const SchedulerThread* thread : threads_) effort.busy += thread->busy_time() / std::ssize(threads_);
+  return effort;
 }
 
 std::vector<Waits> WaitMeter::take() {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/task.hh"
+#include "dataplane/engine/effort_meter.hh"
 #include "dataplane/engine/lag_spell.hh"
 #include "dataplane/exchange/engine_setup.hh"
 #include "dataplane/exchange/watermarks.hh"
@@ -26,6 +27,8 @@ class WaitMeter final : public Task {
   void finish();
   // Any thread. The seconds that have been closed since the last call.
   std::vector<Waits> take();
+  // Any thread. It leaves out Effort::from.
+  Effort take_effort(const Totals& totals);
 
  private:
   bool is_called(RunTime now) const noexcept override;
@@ -46,6 +49,7 @@ class WaitMeter final : public Task {
   Waits present_;
   HostTimes times_;
   LagSpell spell_;
+  EffortMeter effort_;
   Nanos judged_{0};  // Of present_.for_workers.
 
   std::mutex mutex_;

@@ -17,6 +17,7 @@ Worker::Worker(const Shared& shared, unsigned number)
       mover_(shared.mover),
       uplink_mover_(shared.uplink_mover),
       lull_(shared.lull),
+      downlinks_(shared.downlinks),
       number_(number),
       cursor_(shared.timeline),
       arrivals_{NodeId{setup_.network.satellites()},
@@ -64,6 +65,7 @@ void Worker::run_window() {
   if (!read_clock()) return;
   lateness_.stop(due_, start, now_);
 
+  if (!host_has_satellites_) note_holdings();
   flush();
   report(start + kWindow);
 }
@@ -131,6 +133,13 @@ void Worker::adopt_epoch(RunTime start) {
   epoch_end_ = epoch_->end;
   cursor_.stand_at(*epoch_);
   if (start == epoch_->slot->start && start >= births_.stop_time()) uplink_mover_.finish();
+  if (start == epoch_->slot->start && setup_.placement.hosts > 1) {
+    const std::vector<HostId>& host_of = epoch_->slot->host_of;
+    if (std::exchange(host_has_satellites_, std::ranges::find(host_of, setup_.host) != host_of.end())) {
+      idle_downlinks_ = 0;
+      watermarks_.holding[number_].raise_to(epoch_end_);
+    }
+  }
   buckets_.adopt(*epoch_);
   forwarder_.adopt(*epoch_);
 
@@ -161,6 +170,17 @@ Nanos Worker::lookahead_in_next_epoch(RunTime now) {
   // Between hosts, a slot starts with handoffs.
   if (next == nullptr || (next->slot != epoch_->slot && setup_.placement.hosts > 1)) return kWindow;
   return std::min(buckets_.lookahead_in(*next).value_or(kWindow), kFarthest);
+}
+
+// A host that has given its satellites away keeps the packets that reach their routers far ahead, and the
+// queues of terminals that have no satellite. No worker hands a queue off in an epoch's last window.
+void Worker::note_holdings() {
+  if (arrivals_.now() != epoch_end_) return;
+  const uint32_t terminals = number_ == 0 && !setup_.demand.flows().empty() ? setup_.network.terminals() : 0;
+  while (idle_downlinks_ < terminals && !downlinks_.has_remains(idle_downlinks_, epoch_end_))
+    ++idle_downlinks_;
+  if (idle_downlinks_ < terminals || dispatcher_.holds_any())
+    watermarks_.holding[number_].raise_to(epoch_end_ + setup_.network.scenario().time.epoch);
 }
 
 // The watermark stops short of the next slot until this one is finished, so that buckets can change hands.

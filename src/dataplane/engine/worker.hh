@@ -53,6 +53,7 @@ class Worker final : public Task {
   bool run_uplinks(RunTime until);
   void run_cells(RunTime end);
   Nanos lookahead_in_next_epoch(RunTime now);
+  void note_holdings();
   void flush();
   void report(RunTime now);
   void pace_drain(RunTime now);
@@ -64,11 +65,14 @@ class Worker final : public Task {
   PlaneMover& mover_;
   UplinkMover& uplink_mover_;
   Lull& lull_;
+  const AccessLinks& downlinks_;
   unsigned number_;
   EpochCursor cursor_;
   const Epoch* epoch_ = nullptr;
   RunTime epoch_end_{};
   uint64_t epoch_waits_ = 0;
+  bool host_has_satellites_ = true;
+  uint32_t idle_downlinks_ = 0;  // Since it last had, this many of the first terminals' were found idle.
 
   RouterWheels arrivals_;
   Buckets buckets_;

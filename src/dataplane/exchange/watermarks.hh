@@ -98,7 +98,7 @@ struct Watermarks {
         posted(worker_count),
         peer_progress(hosts, RunTime{}),
         peer_empty_at(hosts, RunTime{}),
-        holding(worker_count + 1, kNever) {}
+        holding(worker_count + 1, RunTime{}) {}
 
   // Before any thread reads. Returns its number.
   size_t add_edge_share() {
