@@ -15,7 +15,7 @@ Access::Access(const AccessContext& context, EndpointId endpoint, Direction dire
       spec_(context.network.scenario().endpoints[endpoint_]),
       crossed_(crossed),
       hop_(context.network, context.recorder, endpoint_, direction),
-      queue_(spec_.settings.discipline, *this),
+      queue_(*this),
       departures_(context.cursor, endpoint_, direction, queue_,
                   [this](Departure one) { depart(std::move(one)); }),
       watch_(spec_.gateway ? nullptr : QueueWatch::make(context.network, context.recorder, true)) {}
@@ -28,13 +28,15 @@ void Access::offer(RealHandle packet) {
 
   const Slot& slot = *epoch.slot;
   const EndpointLink& link = epoch.endpoints[endpoint_];
-  const QueueLimit& limit = (direction_ == Direction::kUp ? link.up : link.down_link).queue;
+  const BucketSpec& bucket = direction_ == Direction::kUp ? link.up : link.down_link;
+  const QueueLimit& limit = bucket.queue;
   const RunTime enters = packet->time;
   const std::optional<double> loss =
       link.loss ? event_loss(context_.network, slot, endpoint_, packet->reached).share : std::nullopt;
   Offer offer{{std::move(packet), epoch.id, AccessRoute::in(slot, endpoint_, fixed_delay(epoch), loss),
                limit.unit == QueueLimit::Unit::kPackets ? limit.amount : INT64_MAX, link.added_delay},
-              slot.linked_since[endpoint_]};
+              slot.linked_since[endpoint_],
+              bucket.management};
   if (enters >= context_.cursor.sure_until(slot)) {
     coming_.emplace(enters, std::move(offer));
     return;
@@ -63,7 +65,7 @@ void Access::admit(Offer offer) {
   }
   linked_since_ = std::max(linked_since_, offer.linked_since);
   departures_.make_way(offer.waiting, time);
-  queue_.offer(std::move(offer.waiting));
+  queue_.offer(std::move(offer.waiting), offer.management);
 }
 
 // The queue stops at every epoch's start, so what it holds then does not depend on how far other hosts have

@@ -56,6 +56,7 @@ class Access final : private LinkObserver {
   struct Offer {
     Waiting waiting;
     uint32_t linked_since = 0;
+    Management management;
   };
   struct QueueEnd {
     TickTime busy_until{};

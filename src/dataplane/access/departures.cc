@@ -16,7 +16,6 @@ Departures::Departures(EpochCursor& cursor, uint32_t endpoint, Direction directi
     : cursor_(cursor),
       endpoint_(endpoint),
       direction_(direction),
-      is_tail_drop_(cursor.network().terminal_settings(endpoint).discipline == Discipline::kTailDrop),
       queue_(queue),
       depart_(std::move(depart)) {}
 
@@ -35,6 +34,7 @@ void Departures::add(Waiting waiting, AccessLink& link, RunTime leaves) {
   held.from = link.began();
   held.wait = wait_until(held.from, held.waiting);
   held.deadline = link.deadline();
+  held.was_timed_ahead = queue_.times_ahead();
   book(held, link, leaves);
 }
 
@@ -48,7 +48,7 @@ void Departures::book(Held& held, AccessLink& link, RunTime leaves) {
   held.takes_link_until = link.was_cut() ? link.cut_time() : leaves;
   held.jitter = link.jitter();
   if (!link.was_cut()) return;
-  if (is_tail_drop_) {
+  if (held.was_timed_ahead) {
     cut_.add(link, held.from, held.sent, held.left);
   } else {
     // The other packets have not had their turns yet.

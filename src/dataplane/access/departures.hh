@@ -58,6 +58,7 @@ class Departures {
     TickTime from{}, sent{};  // The link sends the bytes that are `left` between these times.
     double left = 0;
     TickTime deadline{};
+    bool was_timed_ahead = false;  // As it joined the queue, and not at its turn.
     RunTime takes_link_until{};
     RunTime arrival_before{}, cut_before{};  // What it found of the link's last arrival, and of `cut_.from`.
   };
@@ -73,7 +74,6 @@ class Departures {
   EpochCursor& cursor_;
   const uint32_t endpoint_;
   const Direction direction_;
-  const bool is_tail_drop_;
   AccessQueue& queue_;
   const Depart depart_;
   std::deque<Held> held_;

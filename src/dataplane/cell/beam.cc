@@ -32,11 +32,7 @@ void Beam::Load::add(const Load& other, int64_t sign) {
 }
 
 Beam::Member::Member(const Context& context, uint32_t number, Direction direction)
-    : terminal(number),
-      queue(number < context.network.endpoints() ? context.network.terminal_settings(number).discipline
-                                                 : Discipline::kTailDrop,
-            context.memory),
-      sending(&context.memory) {
+    : terminal(number), queue(context.memory), sending(&context.memory) {
   if (number >= context.network.endpoints()) return;
   hop = std::make_unique<EndpointHop>(context.network, context.recorder, number, direction);
   samples = std::make_unique<Cohorts<LinkSample>>();
@@ -92,11 +88,13 @@ void Beam::offer(RealHandle packet) {
        .number = uint64_t{1} << 63 | index_of(entry.id),
        .member = member_of(terminal),
        .bytes = entry.bytes,
+       .label = label_of(*packet),
        .real = std::make_unique<Waiting>(Waiting{std::move(packet)})});
 }
 
 void Beam::offer(Packet packet, const Identity& identity, uint32_t terminal, uint32_t bytes, RunTime joins) {
-  add({joins, identity.flow, identity.born, member_of(terminal), bytes, std::move(packet)});
+  add({joins, identity.flow, identity.born, member_of(terminal), bytes, std::move(packet),
+       label_of(context_.demand, identity)});
 }
 
 void Beam::add(Arrival arrival) {
@@ -111,7 +109,7 @@ void Beam::run_events(RunTime end) {
   if (epoch_ != nullptr) context_.cursor.stand_at(*epoch_);
   while (true) {
     const RunTime alarm = alarms_.empty() ? kNever : alarms_.top().first;
-    const RunTime turn = ready_.empty() ? kNever : std::max(now_, from_ticks(free_at_));
+    const RunTime turn = has_turn_to_give() ? std::max(now_, from_ticks(free_at_)) : kNever;
     const RunTime next =
         std::min({epoch_end_, alarm, turn, arrivals_.empty() ? kNever : arrivals_.front().time});
     idle_until_ = next;
@@ -124,7 +122,7 @@ void Beam::run_events(RunTime end) {
       alarms_.pop();
       if (members_[number].wakes == next) send(number);
     } else if (next == turn) {
-      give_turn();
+      ready_.empty() ? deal_next() : give_turn();
     } else {
       std::pop_heap(arrivals_.begin(), arrivals_.end());
       Arrival arrival = std::move(arrivals_.back());
@@ -144,7 +142,29 @@ void Beam::begin_epoch() {
   if (limiter_.ticks_per_byte > before.ticks_per_byte) slowed_at_ = now_;
   if (watch_) begin_rows();
   if (now_ == epoch_->slot->start) begin_slot();
+  manage();
   if (now_ < run_end) sample_links();
+}
+
+// A cell's discipline takes the place of its members' own. Only endpoints have one, and they are listed
+// first.
+void Beam::manage() {
+  const Network& network = context_.network;
+  const Management before = std::exchange(management_, cell_management(network, *epoch_, cell_));
+  for (uint32_t number = 0; number < members_.size() && (members_[number].hop || management_ != before);
+       ++number) {
+    Member& member = members_[number];
+    const bool has_own = member.hop && management_.is_tail_drop();
+    if (member.queue.manage(has_own ? epoch_->endpoints[member.terminal].up.management : management_) ||
+        management_ != before)
+      enrol(number);
+  }
+  if (!is_fair_ && !management_.is_tail_drop() && !has_priorities()) {
+    if (!shared_) shared_ = std::make_unique<ManagedQueue<CellPacket>>();
+    shared_->manage(management_);
+  } else if (shared_) {
+    for (auto& one : std::exchange(shared_, nullptr)->take_all()) deal(std::move(one.item));
+  }
 }
 
 void Beam::begin_rows() {
@@ -178,8 +198,7 @@ void Beam::begin_slot() {
     member.stand_down(now_);
     if (now_ < member.route.outage_end) member.spared_before = now_ + Nanos{1};
     const auto is_lost = [&](Waiting& waiting, RunTime joined) {
-      waiting.route.slot_end = std::min(waiting.route.slot_end, now_);
-      return why_cut(member, waiting) != Detail::kNone || is_hopeless(member, joined);
+      return ends_with_slot(member, waiting, joined);
     };
     CellPackets lost{&context_.memory};
     for (auto next = member.sending.begin(); next != member.sending.end();) {
@@ -188,13 +207,32 @@ void Beam::begin_slot() {
     }
     for (const CellPacket& packet : lost) member.sending_bytes -= packet.bytes;
     member.queue.sift(is_lost, lost);
-    for (CellPacket& packet : lost) {
-      const Detail why = why_cut(member, packet);
-      why == Detail::kNone ? time_out(member, std::move(packet), why)
-                           : lose(member, std::move(packet), Fate::kNoLink, why);
-    }
+    for (CellPacket& packet : lost) end_with_slot(member, std::move(packet));
     send(number);
   }
+  if (!shared_) return;
+  const auto ends = [&](CellPacket& packet, const Ticket&) {
+    return ends_with_slot(meet(packet.member), packet, packet.joined);
+  };
+  for (auto& one : shared_->take_if(ends)) {
+    const Member& member = members_[one.item.member];
+    end_with_slot(member, std::move(one.item));
+  }
+  const auto is_out = [&](const CellPacket& packet, const Ticket&) {
+    return now_ < members_[packet.member].route.outage_end;
+  };
+  for (auto& one : shared_->take_if(is_out)) deal(std::move(one.item));
+}
+
+bool Beam::ends_with_slot(const Member& member, Waiting& waiting, RunTime joined) const {
+  waiting.route.slot_end = std::min(waiting.route.slot_end, now_);
+  return why_cut(member, waiting) != Detail::kNone || is_hopeless(member, joined);
+}
+
+void Beam::end_with_slot(const Member& member, CellPacket packet) {
+  const Detail why = why_cut(member, packet);
+  why == Detail::kNone ? time_out(member, std::move(packet), why)
+                       : lose(member, std::move(packet), Fate::kNoLink, why);
 }
 
 Beam::Member& Beam::meet(uint32_t number) {
@@ -244,8 +282,13 @@ bool Beam::is_hopeless(const Member& member, RunTime joined) const {
 
 void Beam::arrive(Arrival arrival) {
   Member& member = meet(arrival.member);
-  CellPacket packet{arrival.real ? std::move(*arrival.real) : Waiting{}, std::move(arrival.synthetic), now_,
-                    arrival.bytes};
+  CellPacket packet{arrival.real ? std::move(*arrival.real) : Waiting{},
+                    std::move(arrival.synthetic),
+                    now_,
+                    now_,
+                    arrival.bytes,
+                    arrival.member,
+                    arrival.label};
   if (packet.route.satellite == kNoNode) {
     packet.epoch = epoch_->id;
     packet.route = member.route;
@@ -269,14 +312,56 @@ void Beam::arrive(Arrival arrival) {
   }
   count_in(member, packet);
   if (is_hopeless(member, now_)) return time_out(member, std::move(packet), Detail::kNone);
-  admit(arrival.member, std::move(packet));
+  shared_&& now_ >= member.route.outage_end ? share(std::move(packet)) : admit(std::move(packet));
+}
+
+// As in a member's queue, the newcomer displaces no more than its own size.
+void Beam::share(CellPacket packet) {
+  const Ticket ticket = packet.ticket();
+  const int64_t bytes_before = shared_->bytes();
+  shared_->push(std::move(packet), ticket);
+  while (shared_->bytes() > bytes_before &&
+         static_cast<double>(shared_->bytes() - ticket.bytes) > limiter_.bytes_in(limiter_.queue))
+    drop_shared(shared_->evict().item);
+}
+
+void Beam::drop_shared(CellPacket packet) {
+  const Member& member = members_[packet.member];
+  if (watch_) watch_->note_wait(packet.joined, now_ - packet.queued);
+  lose(member, std::move(packet), Fate::kQueueFull, Detail::kCell);
+}
+
+void Beam::deal_next() {
+  auto [packet, ticket, treatment] = take_next(*shared_, now_);
+  if (shared_->empty()) shared_->backlog().rest(now_);
+  treatment == Treatment::kDrop ? drop_shared(std::move(packet)) : deal(std::move(packet));
+}
+
+// From the shared queue to its member's.
+void Beam::deal(CellPacket packet) {
+  if (watch_) watch_->note_wait(packet.joined, now_ - packet.queued);
+  packet.queued = now_;
+  meet(packet.member);
+  admit(std::move(packet));
+}
+
+// What an outage has held has found room once, and needs none again.
+void Beam::share_backlog(Member& member) {
+  CellPackets held{&context_.memory};
+  member.queue.take_all(held);
+  for (CellPacket& packet : held) {
+    packet.queued = now_;
+    const Ticket ticket = packet.ticket();
+    shared_->push(std::move(packet), ticket);
+  }
 }
 
 // Under a discipline the newcomer displaces others, but no more than its own size.
-void Beam::admit(uint32_t number, CellPacket packet) {
+void Beam::admit(CellPacket packet) {
+  const uint32_t number = packet.member;
   Member& member = members_[number];
   const std::optional<Detail> why = refusal(member, packet);
-  if (why && (member.queue.drops_newcomers() || member.queue.empty())) {
+  if (why && (member.queue.is_tail_drop() || member.queue.empty())) {
     if (watch_) watch_->note_wait(now_, member.last_wait);
     if (member.watch) member.watch->note_wait(now_, member.last_stay);
     return lose(member, std::move(packet), Fate::kQueueFull, *why);
@@ -286,7 +371,7 @@ void Beam::admit(uint32_t number, CellPacket packet) {
   packet.longest_wait = longest_wait(member, packet.bytes);
   const int64_t bytes_before = member.queue.bytes();
   if (!why && now_ < member.route.outage_end) member.excused += packet.bytes;
-  member.queue.push(std::move(packet), dropped_);
+  member.queue.push(std::move(packet));
   const bool is_counted = member.limit.unit == QueueLimit::Unit::kPackets;
   while (why && member.queue.bytes() > bytes_before && member.queue.packets() > 1) {
     member.queue.evict(dropped_);
@@ -310,7 +395,8 @@ std::optional<Detail> Beam::refusal(const Member& member, const CellPacket& pack
           : link_of(member, packet.route)
                 .overflows(now_, now_, static_cast<double>(member.queue.bytes() + member.early_bytes()));
   if (is_over_own) return Detail::kNone;
-  if (is_fair_ && is_within_a_turn(member, packet.bytes)) return std::nullopt;
+  if (shared_ || has_priorities() || (is_fair_ && is_within_a_turn(member, packet.bytes)))
+    return std::nullopt;
   const bool is_up = direction_ == Direction::kUp, is_out = now_ < member.route.outage_end;
   const bool has_own_room = (is_up && is_out) || limit.unit != QueueLimit::Unit::kNanoseconds ||
                             span_of(most_before_turn(member, is_out), limiter_) <= Nanos{limit.amount};
@@ -344,8 +430,10 @@ double Beam::bytes_before_turn(const Member& member, bool with_excused) const {
 }
 
 // Under fair sharing a wait depends on what others are yet to be sent, so refusal() can only guess at it.
+// Under `priority` it does not try.
 Nanos Beam::longest_wait(const Member& member, uint32_t bytes) const {
-  if (!is_fair_ || member.queue.empty() || is_within_a_turn(member, bytes)) return Nanos::max();
+  if ((!is_fair_ && !has_priorities()) || member.queue.empty() || is_within_a_turn(member, bytes))
+    return Nanos::max();
   const auto by_cell = std::chrono::duration_cast<Nanos>(limiter_.queue);
   if (direction_ == Direction::kDown) return by_cell;
   return member.limit.unit == QueueLimit::Unit::kNanoseconds ? std::max(by_cell, Nanos{member.limit.amount})
@@ -362,14 +450,24 @@ bool Beam::ends_wait(Member& member, const CellPacket& packet) {
          packet.joined < std::max(member.spared_before, slowed_at_);
 }
 
+bool Beam::has_turn_to_give() {
+  for (; !ready_.empty(); ready_.pop()) {
+    const Member& first = members_[ready_.top().second];
+    if (first.is_ready && first.rank == ready_.top().first) return true;
+  }
+  return shared_ && !shared_->empty();
+}
+
 void Beam::give_turn() {
   const uint32_t number = ready_.top().second;
   ready_.pop();
   Member& member = meet(number);
   member.stand_down(now_);
   ready_load_.add(member.load, -1);
-  member.queue.pop(now_, member.sending, dropped_);
-  overflow_all(member, Detail::kNone);
+  bool is_sent = false;
+  while (!is_sent && !member.queue.empty()) is_sent = member.queue.pop(now_, member.sending, dropped_);
+  overflow_all(member, management_.is_tail_drop() ? Detail::kNone : Detail::kCell);
+  if (!is_sent) return send(number);
 
   CellPacket& packet = member.sending.back();
   if (const bool is_in_time = ends_wait(member, packet);
@@ -387,10 +485,30 @@ void Beam::give_turn() {
   member.lead_bytes = note_turn(number, packet.bytes);
   member.reach = static_cast<int64_t>(
       std::min<double>(reach_of(member) + static_cast<double>(kUsualSending * packet.bytes), INT32_MAX));
-  round_ = std::max(round_, member.served);
-  member.served = round_ + packet.bytes;
+  count_turn(number, packet);
   member.excused -= packet.bytes / kCatchingUp;
   send(number);
+}
+
+void Beam::count_turn(uint32_t number, const CellPacket& packet) {
+  const uint8_t dscp = has_priorities() ? packet.label.dscp : 0;
+  int64_t& round = dscp == 0 ? round_ : round_by_dscp_[dscp];
+  int64_t& served = served_of(number, dscp);
+  round = std::max(round, served);
+  served = round + packet.bytes;
+}
+
+int64_t& Beam::served_of(uint32_t number, uint8_t dscp) {
+  return dscp == 0 ? members_[number].served : served_by_dscp_[{dscp, number}];
+}
+
+// The least goes first. No run's nanoseconds, and no cell's bytes, come near a DSCP's weight.
+int64_t Beam::rank_of(uint32_t number) {
+  const Member& member = members_[number];
+  if (!has_priorities()) return is_fair_ ? member.served : to_ns(member.queue.oldest());
+  const CellPacket& next = member.queue.foremost();
+  return (is_fair_ ? served_of(number, next.label.dscp) : to_ns(next.joined)) -
+         (int64_t{next.label.dscp} << 56);
 }
 
 // What its link can send within the cell's `queue`.
@@ -422,6 +540,9 @@ void Beam::send(uint32_t number) {
   if (now_ < member.route.outage_end && !(member.queue.empty() && member.sending.empty())) {
     wakes = std::min(member.route.outage_end, epoch_end_);
     member.link.busy_until = wakes;
+    member.was_out = true;
+  } else if (std::exchange(member.was_out, false) && shared_) {
+    share_backlog(member);
   }
   while (wakes == kNever && !member.sending.empty()) {
     CellPacket& first = member.sending.front();
@@ -484,10 +605,13 @@ void Beam::enrol(uint32_t number) {
   all_load_.add(load, 1);
   if (member.is_ready) {
     ready_load_.add(member.load, -1);
+    if (const int64_t rank = rank_of(number); std::exchange(member.rank, rank) != rank)
+      ready_.emplace(rank, number);
   } else if (!queue.empty() && member.needs_turn() && now_ >= member.route.outage_end) {
     member.is_ready = true;
     member.ready_since = now_;
-    ready_.emplace(is_fair_ ? member.served : to_ns(queue.oldest()), number);
+    member.rank = rank_of(number);
+    ready_.emplace(member.rank, number);
   }
   member.load = load;
   if (member.is_ready) ready_load_.add(load, 1);
@@ -541,6 +665,11 @@ void Beam::write_sample(const LinkSample& link, RunTime start) const {
 void Beam::show_all(const std::function<void(const Packet&)>& look) const {
   for (const Arrival& arrival : arrivals_) {
     if (!arrival.real) look(arrival.synthetic);
+  }
+  if (shared_) {
+    shared_->show_all([&](const CellPacket& packet) {
+      if (!packet.packet) look(packet.synthetic);
+    });
   }
   for (const Member& member : members_) {
     member.queue.show_all(look);

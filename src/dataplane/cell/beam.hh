@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <queue>
 #include <vector>
 
@@ -26,9 +27,10 @@ class BeamObserver {
   ~BeamObserver() = default;
 };
 
-// One direction of a cell: a queue for each member, and the scheduler that serves them. src/model/README.md
-// has the rules. It times nothing past the epoch that it is in, so a live change meets every packet
-// as a planned event does.
+// One direction of a cell: a queue for each member, and the scheduler that serves them. A managed `fifo` cell
+// has one queue in front of those, from which it takes a packet whenever no member is ready.
+// src/model/README.md has the rules. It times nothing past the epoch that it is in, so a live change meets
+// every packet as a planned event does.
 //
 //   offer() ─► its member's queue ─► a turn of the cell, at the cell's rate ─┬─► it leaves, once both are
 //   done
@@ -37,6 +39,7 @@ class Beam {
  public:
   struct Context {
     const Network& network;
+    const Demand& demand;
     EpochCursor& cursor;
     Recorder& recorder;
     BeamObserver& observer;
@@ -67,6 +70,7 @@ class Beam {
     RunTime born{};
     uint32_t member = 0, bytes = 0;
     Packet synthetic;
+    Label label;
     std::unique_ptr<Waiting> real;  // It has no satellite until it has reached its link.
 
     bool operator<(const Arrival& other) const {
@@ -105,7 +109,9 @@ class Beam {
     int64_t served = 0;   // In bytes, counted on from the cell's `round_` if it has been idle.
     int64_t excused = 0;  // The bytes of its backlog that an outage left, and that count against no wait.
     RunTime wakes = kNever;
+    bool was_out = false;   // An outage has kept its packets from the shared queue.
     bool is_ready = false;  // For a turn.
+    int64_t rank = 0;       // Among those that are.
     Load load;              // As it stands in the beam's sums.
     RunTime ready_since{};
     Nanos waited{0};  // Until `ready_since`.
@@ -136,21 +142,26 @@ class Beam {
   void begin_epoch();
   void begin_slot();
   void begin_rows();
+  void manage();
   void sample_links();
   Member& meet(uint32_t number);
   AccessLink link_of(const Member& member, const AccessRoute& route) const;
   Detail why_cut(const Member& member, const Waiting& waiting) const;
   bool is_hopeless(const Member& member, RunTime joined) const;
+  bool ends_with_slot(const Member& member, Waiting& waiting, RunTime joined) const;
+  void end_with_slot(const Member& member, CellPacket packet);
 
   void arrive(Arrival arrival);
-  void admit(uint32_t number, CellPacket packet);
+  void admit(CellPacket packet);
   std::optional<Detail> refusal(const Member& member, const CellPacket& packet) const;
   const Load& rivals_of(const Member& member) const;
   double most_before_turn(const Member& member, bool with_excused) const;
   double bytes_before_turn(const Member& member, bool with_excused) const;
   Nanos longest_wait(const Member& member, uint32_t bytes) const;
   bool is_within_a_turn(const Member& member, uint32_t bytes) const;
+  bool has_turn_to_give();
   void give_turn();
+  void count_turn(uint32_t number, const CellPacket& packet);
   bool ends_wait(Member& member, const CellPacket& packet);
   double reach_of(Member& member) const;
   double note_turn(uint32_t number, uint32_t bytes);
@@ -159,6 +170,15 @@ class Beam {
   void wait_out_gap(Member& member, const CellPacket& packet) const;
   void leave(Member& member, CellPacket packet);
   void enrol(uint32_t number);
+  int64_t& served_of(uint32_t number, uint8_t dscp);
+  int64_t rank_of(uint32_t number);
+  bool has_priorities() const { return management_.discipline == Discipline::kPriority; }
+
+  void share(CellPacket packet);
+  void drop_shared(CellPacket packet);
+  void deal_next();
+  void deal(CellPacket packet);
+  void share_backlog(Member& member);
 
   void lose(const Member& member, CellPacket packet, Fate fate, Detail detail);
   void time_out(const Member& member, CellPacket packet, Detail detail);
@@ -187,7 +207,12 @@ class Beam {
   uint32_t largest_ = 0, sent_largest_ = 0, next_largest_ = 0;
   std::vector<Arrival> arrivals_;  // A heap.
   Line<RunTime> alarms_;           // Some are outdated.
-  Line<int64_t> ready_;
+  Line<int64_t> ready_;            // Some are outdated, under a discipline.
+  Management management_;
+  std::unique_ptr<ManagedQueue<CellPacket>> shared_;
+  // Under `priority`, Member::served and `round_` for each DSCP but 0.
+  std::map<std::pair<uint8_t, uint32_t>, int64_t> served_by_dscp_;
+  std::map<uint8_t, int64_t> round_by_dscp_;
   Load all_load_, ready_load_;
   CellPackets dropped_;
   RunTime slowed_at_{};  // When the cell's rate last fell.

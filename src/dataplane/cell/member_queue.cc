@@ -2,50 +2,59 @@
 
 namespace skein {
 
-void MemberQueue::push(CellPacket packet, CellPackets& dropped) {
-  if (backlog_ && !backlog_->admits(packet)) return dropped.push_back(std::move(packet));
+ManagedQueue<CellPacket>::Taken take_next(ManagedQueue<CellPacket>& queue, RunTime now) {
+  ManagedQueue<CellPacket>::Taken taken = queue.pop(now);
+  RealPacket* const real = taken.item.packet.get();
+  if (taken.treatment == Treatment::kMark) taken.item.label.ecn = Ecn::kCe;
+  if (real != nullptr && taken.treatment == Treatment::kMark) set_mark(*real);
+  if (real != nullptr && taken.treatment == Treatment::kDrop) real->drop_rule = queue.drop_rule();
+  return taken;
+}
+
+bool MemberQueue::manage(const Management& management) {
+  if (managed_ ? management == managed_->management() : management.is_tail_drop()) return false;
+  CellPackets waiting{in_order_.get_allocator()};
+  take_all(waiting);
+  managed_ = management.is_tail_drop() ? nullptr : std::make_unique<ManagedQueue<CellPacket>>(management);
+  for (CellPacket& packet : waiting) push(std::move(packet));
+  return true;
+}
+
+void MemberQueue::push(CellPacket packet) {
   bytes_ += packet.bytes;
   CellPacket& last = in_order_.emplace_back(std::move(packet));
-  if (backlog_) backlog_->push(std::move(last));
+  if (!managed_) return;
+  const Ticket ticket = last.ticket();
+  managed_->push(std::move(last), ticket);
 }
 
-void MemberQueue::take_out(Waiting waiting, CellPackets& into) {
-  const RealPacket& real = *waiting.packet;
-  bytes_ -= real.entry.bytes;
-  into.push_back({std::move(waiting), {}, real.time, real.entry.bytes});
-}
-
-void MemberQueue::pop(RunTime now, CellPackets& sending, CellPackets& dropped) {
-  if (!backlog_) {
+bool MemberQueue::pop(RunTime now, CellPackets& sending, CellPackets& dropped) {
+  if (!managed_) {
     bytes_ -= in_order_.front().bytes;
-    return sending.splice(sending.end(), in_order_, in_order_.begin());
+    sending.splice(sending.end(), in_order_, in_order_.begin());
+    return true;
   }
-  struct Dropper final : OverflowObserver {
-    Dropper(MemberQueue& of, CellPackets& list) : queue(of), into(list) {}
-    void overflow(Waiting waiting, RunTime /*time*/) override {
-      queue.take_out(std::move(waiting), into);
-      queue.in_order_.pop_back();
-    }
-    MemberQueue& queue;
-    CellPackets& into;
-  } dropper{*this, dropped};
-  take_out(backlog_->pop(now, dropper), sending);
-  in_order_.pop_front();
+  auto [packet, ticket, treatment] = take_next(*managed_, now);
+  const bool is_sent = treatment != Treatment::kDrop;
+  bytes_ -= ticket.bytes;
+  is_sent ? in_order_.pop_front() : in_order_.pop_back();
+  (is_sent ? sending : dropped).push_back(std::move(packet));
+  return is_sent;
 }
 
 void MemberQueue::evict(CellPackets& dropped) {
-  take_out(backlog_->evict(), dropped);
+  bytes_ -= dropped.emplace_back(managed_->evict().item).bytes;
   in_order_.pop_back();
 }
 
 void MemberQueue::sift(const std::function<bool(Waiting&, RunTime)>& is_lost, CellPackets& lost) {
-  if (backlog_) {
-    return backlog_->sift([&](Waiting& waiting) {
-      if (!is_lost(waiting, waiting.packet->time)) return false;
-      take_out(std::move(waiting), lost);
+  if (managed_) {
+    for (auto& one : managed_->take_if(
+             [&](CellPacket&packet, const Ticket&) { return is_lost(packet, packet.joined); })) {
+      bytes_ -= lost.emplace_back(std::move(one.item)).bytes;
       in_order_.pop_front();
-      return true;
-    });
+    }
+    return;
   }
   for (auto next = in_order_.begin(); next != in_order_.end();) {
     const auto one = next++;
@@ -56,9 +65,11 @@ void MemberQueue::sift(const std::function<bool(Waiting&, RunTime)>& is_lost, Ce
 }
 
 void MemberQueue::show_all(const std::function<void(const Packet&)>& look) const {
-  for (const CellPacket& packet : in_order_) {
-    if (!backlog_ && !packet.packet) look(packet.synthetic);
-  }
+  const auto show = [&](const CellPacket& packet) {
+    if (!packet.packet) look(packet.synthetic);
+  };
+  if (managed_) return managed_->show_all(show);
+  std::ranges::for_each(in_order_, show);
 }
 
 }  // namespace skein

@@ -19,9 +19,7 @@ void BucketWatch::adopt(const Epoch& epoch) {
   if (epoch.start == epoch.slot->start) watched_.clear();
   for (auto at = watched_.begin(); at != watched_.end();) {
     const auto [node, bucket_to] = at->first;
-    const uint32_t link = epoch.slot->find_link(node, bucket_to);
-    const Limiter limiter = link == kNoSuchLink ? epoch.satellite_limiter(node) : epoch.link_limiter(link);
-    at->second.begin_epoch(epoch.start, limiter.rate_bps());
+    at->second.begin_epoch(epoch.start, limiter_of(epoch, node, bucket_to).rate_bps());
     if (!at->second.has_users()) {
       at = watched_.erase(at);
       continue;
@@ -32,8 +30,8 @@ void BucketWatch::adopt(const Epoch& epoch) {
 }
 
 std::optional<TickTime> BucketWatch::pass_router(NodeId router, RunTime reached, uint32_t bytes,
-                                                 const Entry* real) {
-  const Nanos backlog = backlog_at(buckets_.routers()[index_of(router)].busy_until, reached);
+                                                 const Entry* real, Nanos waited) {
+  const Nanos backlog = waited + backlog_at(buckets_.routers()[index_of(router)].busy_until, reached);
   const std::optional<TickTime> leaves = buckets_.pass_router(router, reached, bytes);
   if (network_.is_satellite(router))
     note({router, router, real, reached, bytes, backlog, epoch_->satellite_limiter(router), !leaves});
@@ -45,14 +43,24 @@ std::optional<TickTime> BucketWatch::pass_router(NodeId router, RunTime reached,
 }
 
 Buckets::Outcome BucketWatch::pass_link(uint32_t link, RunTime reached, TickTime enters, uint32_t bytes,
-                                        const Entry* real) {
+                                        const Entry* real, Nanos waited) {
   const Slot& slot = *epoch_->slot;
   const NodeId from = slot.links[link].from;
-  const Nanos backlog = backlog_at(buckets_.link_busy_until(link), enters);
+  const Nanos backlog = waited + backlog_at(buckets_.link_busy_until(link), enters);
   const Buckets::Outcome outcome = buckets_.pass_link(link, enters, bytes);
   note({from, slot.links[link].to, real, reached, bytes, backlog, epoch_->link_limiter(link),
         outcome.fate == Fate::kQueueFull});
   return outcome;
+}
+
+void BucketWatch::note_drop(NodeId router, NodeId bucket_to, RunTime now, uint32_t bytes, const Entry* real,
+                            Nanos waited) {
+  note({router, bucket_to, real, now, bytes, waited, limiter_of(*epoch_, router, bucket_to), true});
+}
+
+Limiter BucketWatch::limiter_of(const Epoch& epoch, NodeId router, NodeId bucket_to) {
+  const uint32_t link = epoch.slot->find_link(router, bucket_to);
+  return link == kNoSuchLink ? epoch.satellite_limiter(router) : epoch.link_limiter(link);
 }
 
 void BucketWatch::note(const Arrival& arrival) {

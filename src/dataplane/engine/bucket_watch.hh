@@ -17,10 +17,14 @@ class BucketWatch {
 
   // Records the epoch that has ended. Call it after Buckets::adopt().
   void adopt(const Epoch& epoch);
-  // As those of Buckets.
-  std::optional<TickTime> pass_router(NodeId router, RunTime reached, uint32_t bytes, const Entry* real);
+  // As those of Buckets. A packet that has `waited` in a managed queue counts as it leaves that.
+  std::optional<TickTime> pass_router(NodeId router, RunTime reached, uint32_t bytes, const Entry* real,
+                                      Nanos waited);
   Buckets::Outcome pass_link(uint32_t link, RunTime reached, TickTime enters, uint32_t bytes,
-                             const Entry* real);
+                             const Entry* real, Nanos waited);
+  // For one that such a queue drops.
+  void note_drop(NodeId router, NodeId bucket_to, RunTime now, uint32_t bytes, const Entry* real,
+                 Nanos waited);
 
  private:
   using Ends = std::pair<NodeId, NodeId>;
@@ -35,6 +39,7 @@ class BucketWatch {
     bool is_dropped = false;
   };
 
+  static Limiter limiter_of(const Epoch& epoch, NodeId router, NodeId bucket_to);
   void note(const Arrival& arrival);
 
   const Network& network_;

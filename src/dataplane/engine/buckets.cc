@@ -6,6 +6,7 @@
 #include "base/errors.hh"
 #include "model/link/antenna.hh"
 #include "model/scenario/limits.hh"
+#include "model/topology/link_rates.hh"
 
 namespace skein {
 
@@ -181,12 +182,20 @@ Limiter Buckets::limiter_of(NodeId router) const {
   return network_.is_satellite(router) ? epoch_->satellite_limiter(router) : Limiter{};
 }
 
+Limiter Buckets::plain_satellite() const {
+  Limiter plain = usual_satellite_;
+  plain.queue = std::min(plain.queue, longest_pass(network_.scenario().satellite.management, plain));
+  return plain;
+}
+
 // Its bucket is the usual one for as long as any of this epoch's packets can wait in it.
 bool Buckets::is_usual(NodeId satellite) const {
   Limiter own = epoch_->satellite_limiter(satellite);
   const TickTime until = std::exchange(own.until, usual_satellite_.until);
-  return own == usual_satellite_ && suits_plain_hops(own) &&
-         until - own.queue - own.time_for(Packet::kMaxPlainBytes) >= epoch_->end &&
+  return own == usual_satellite_ &&
+         routers_[index_of(satellite)].longest_pass ==
+             longest_pass(network_.scenario().satellite.management, own) &&
+         suits_plain_hops(own) && until - own.queue - own.time_for(Packet::kMaxPlainBytes) >= epoch_->end &&
          !has_older_tokens(cursor_, epoch_->start, satellite, kNoNode, own);
 }
 
@@ -195,6 +204,9 @@ void Buckets::refresh(NodeId router) {
   const uint32_t number = index_of(router);
   const bool is_satellite = network_.is_satellite(router);
   count(number);
+  if (is_satellite)
+    routers_[number].longest_pass =
+        longest_pass(router_management(network_, *epoch_, router, router), limiter_of(router));
   routers_[number].counts = !is_satellite || is_usual(router) ? 0 : RouterState::kNeedsCare;
   refreshed_[number / 64] |= uint64_t{1} << number % 64;
   for (uint32_t link = slot.first_link[number]; link < slot.first_link[number + 1]; ++link) {
@@ -202,7 +214,9 @@ void Buckets::refresh(NodeId router) {
     const Limiter limiter = epoch_->link_limiter(link);
     LinkState& state = links_[link];
     state.ticks_per_byte = limiter.ticks_per_byte;
-    state.longest_wait = limiter.queue;
+    state.longest_pass =
+        longest_pass(router_management(network_, *epoch_, router, slot.links[link].to), limiter);
+    state.longest_wait = std::min(limiter.queue, state.longest_pass);
     state.burst = limiter.burst;
     state.until = suits_plain_hops(limiter) && (has_bursts_ || limiter.burst == Ticks{0}) &&
                           !has_older_tokens(cursor_, epoch_->start, router, slot.links[link].to, limiter)
@@ -214,7 +228,6 @@ void Buckets::refresh(NodeId router) {
 
 std::optional<TickTime> Buckets::pass_router(NodeId router, RunTime reached, uint32_t bytes) {
   RouterState& state = routers_[index_of(router)];
-  if ((refreshed_[index_of(router) / 64] >> index_of(router) % 64 & 1) == 0) refresh(router);
   const std::optional<TickTime> leaves =
       LinkOutlook{cursor_, router, kNoNode, reached, limiter_of(router)}.pass(state.busy_until, reached,
                                                                               bytes);

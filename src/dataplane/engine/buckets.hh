@@ -14,12 +14,27 @@ namespace skein {
 
 struct LinkState;
 
+// A bucket's `busy_until` while its RouterQueue has packets. Every packet then seems to have a longer wait
+// than kAnyWait, and none that is true is as long.
+inline constexpr Ticks kAnyWait{int64_t{1} << 60};
+inline constexpr TickTime kBarred = TickTime::max() - kAnyWait;
+
+// The longest wait with which a packet goes straight into its bucket, and not to a RouterQueue. CoDel does
+// nothing to one that waits less than its target.
+constexpr Ticks longest_pass(const Management& management, const Limiter& limiter) {
+  if (management.discipline == Discipline::kTailDrop) return kAnyWait;
+  return management.discipline == Discipline::kCodel
+             ? std::min<Ticks>(management.target - Nanos{1}, limiter.queue)
+             : Ticks{0};
+}
+
 // Plain hops keep the settings that most satellites share in registers. A gateway has no bucket of its own.
 struct alignas(32) RouterState {
   static constexpr uint64_t kOnePacket = uint64_t{1} << 38;
   static constexpr uint64_t kNeedsCare = uint64_t{1} << 63, kMostPackets = kNeedsCare / kOnePacket - 1;
 
   bool needs_care() const { return (counts & kNeedsCare) != 0; }
+  bool lets_pass(TickTime reached) const { return busy_until - reached <= longest_pass; }
 
   TickTime busy_until = Limiter::kIdle;
   // Packets times kOnePacket, plus bytes, since it was last added to the RouterCounts. It has kNeedsCare
@@ -27,6 +42,7 @@ struct alignas(32) RouterState {
   // settings are not the usual ones.
   uint64_t counts = kNeedsCare;
   const LinkState* links = nullptr;  // Its first in this slot, if the worker may use it.
+  Ticks longest_pass = kAnyWait;
 };
 
 // Where a link leads, as its worker sees it.
@@ -55,12 +71,15 @@ struct FarEnd {
 struct alignas(64) LinkState {
   static constexpr TickTime kNoPlainHops{Ticks{-1}};
 
+  bool lets_pass(TickTime enters) const { return queue.busy_until - enters <= longest_pass; }
+
   LinkQueue queue;
   double ticks_per_byte = 0;
-  Ticks longest_wait{0};
+  Ticks longest_wait{0};          // Of a plain hop.
   TickTime until = kNoPlainHops;  // Of its limiter, or before the slot's end, where the link itself may end.
   FarEnd far_end;
   Ticks burst{0};
+  Ticks longest_pass = kAnyWait;
 };
 static_assert(sizeof(RouterState) == 32 && sizeof(LinkState) == 64);
 
@@ -95,14 +114,20 @@ class Buckets {
 
   // Indexed by node.
   RouterState* routers() { return routers_; }
-  // The bucket of every satellite that takes plain hops in this epoch.
-  const Limiter& usual_satellite() const { return usual_satellite_; }
+  LinkState& link(uint32_t number) { return links_[number]; }
+  bool runs(const Slot& slot, NodeId satellite) const;
+  // The bucket of every satellite that takes plain hops in this epoch, with their longest wait as its queue.
+  Limiter plain_satellite() const;
   // Whether links usually have a burst. If not, one that an event gives a burst takes no plain hops.
   bool has_bursts() const { return has_bursts_; }
   // Sends the router's packets the careful way until it is next brought up to date.
   void take_care(NodeId router) { routers_[index_of(router)].counts |= RouterState::kNeedsCare; }
 
-  // When a packet leaves the router's own bucket, or nothing if that is full. Brings the router up to date.
+  void bring_up_to_date(NodeId router) {
+    if ((refreshed_[index_of(router) / 64] >> index_of(router) % 64 & 1) == 0) refresh(router);
+  }
+
+  // When a packet leaves the router's own bucket, or nothing if that is full. The router must be up to date.
   std::optional<TickTime> pass_router(NodeId router, RunTime reached, uint32_t bytes);
   // With Fate::kNoLink, `arrival` is when the link's end takes it.
   struct Outcome : Booking {
@@ -129,7 +154,6 @@ class Buckets {
   Limiter limiter_of(NodeId router) const;
   void prepare_link(const Epoch& first, uint32_t number);
   void take_over(const Epoch& first);
-  bool runs(const Slot& slot, NodeId satellite) const;
   void refresh_busy_routers();
   void refresh(NodeId router);
   bool is_usual(NodeId satellite) const;

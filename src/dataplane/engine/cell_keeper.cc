@@ -28,7 +28,8 @@ void CellKeeper::make_own_cells(RunTime time) {
 
 CellKeeper::Kept& CellKeeper::cell(uint32_t number) {
   if (by_number_[number] == nullptr) [[unlikely]] {
-    const Beam::Context context{network_, cursor_, my_.setup.recorder, *this, memory_, plan_.least_delay()};
+    const Beam::Context context{network_, my_.setup.demand,   cursor_, my_.setup.recorder, *this,
+                                memory_,  plan_.least_delay()};
     by_number_[number] = &cells_.emplace_back(context, number, done_until_);
   }
   return *by_number_[number];
@@ -125,6 +126,7 @@ void CellKeeper::land(Direction direction, CellPacket packet, RunTime arrival) {
   if (!packet.packet) {
     packet.synthetic.course.move_to(packet.route.satellite);
     packet.synthetic.course.count_hop();
+    if (packet.label.ecn == Ecn::kCe) my_.buffers[packet.synthetic.buffer()].mark();
     if (direction == Direction::kDown) return my_.deliveries.add(std::move(packet.synthetic), arrival);
     return my_.dispatcher.add(std::move(packet.synthetic), arrival, nullptr);
   }

@@ -67,22 +67,23 @@ struct Engine::Parts {
         births(setup.network, setup.demand, local_share()),
         downlinks(setup.network, Direction::kDown, setup.placement.hosts),
         buckets(setup.network, setup.threads.slabs()),
+        managed_queues(setup.network.satellites()),
         transit(setup.placement.hosts),
         handoffs(transit, setup.host, setup.threads.slabs()),
-        mover(setup, buckets, downlinks, transit),
         exchange(setup.threads.slabs(), setup.placement.hosts, pools.real,
                  {setup.network, setup.placement, setup.threads.slabs()}),
         real_exits(setup, pools.real, exchange),
         ledger(setup.threads.slabs(), setup.recorder),
         watermarks(setup.threads.slabs(), setup.placement.hosts),
+        mover({setup, pools, buckets, managed_queues, downlinks, transit, exchange, real_exits, border}),
         uplink_mover(setup, exchange, watermarks, transit),
         wait_meter(setup, watermarks, timeline) {
     if (setup.threads.hurries) priority.emplace();
     if (setup.placement.hosts > 1)
       border.emplace(setup, timeline, pools.real, exchange, watermarks, real_exits, transit);
-    const Worker::Shared shared{setup,   timeline, pools,      births,       downlinks,
-                                buckets, exchange, real_exits, ledger,       watermarks,
-                                transit, handoffs, mover,      uplink_mover, lull};
+    const Worker::Shared shared{setup,          timeline, pools,        births, downlinks,  buckets,
+                                managed_queues, exchange, real_exits,   ledger, watermarks, transit,
+                                handoffs,       mover,    uplink_mover, lull};
     for (unsigned number = 0; number < setup.threads.slabs(); ++number)
       worker_tasks.push_back(workers.emplace_back(std::make_unique<Worker>(shared, number)).get());
     for (unsigned number = 0; number < setup.threads.threads(); ++number)
@@ -137,13 +138,14 @@ struct Engine::Parts {
   BirthSupply births;
   AccessLinks downlinks;
   BucketStore buckets;
+  RouterQueueStore managed_queues;
   Transit transit;
   HandoffDealer handoffs;
-  PlaneMover mover;
   Exchange exchange;
   RealExits real_exits;
   Ledger ledger;
   Watermarks watermarks;
+  PlaneMover mover;
   UplinkMover uplink_mover;
   Lull lull;
   WaitMeter wait_meter;

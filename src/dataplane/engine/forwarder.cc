@@ -5,11 +5,19 @@
 #include "model/routing/ground_routes.hh"
 
 namespace skein {
+namespace {
+
+DropRule why_refused(TickTime busy_until, TickTime arrival) {
+  return RateSchedule::waits_too_long(busy_until, arrival) ? DropRule::kWaitLimit : DropRule::kNoRoom;
+}
+
+}  // namespace
 
 Forwarder::Forwarder(const Parts& parts)
     : my_(parts),
       leavers_(parts.pools.expected_per_worker / 16),
       plain_hops_(parts.setup.network.satellites(), parts.buckets, parts.arrivals, leavers_, *this),
+      queues_({parts.setup, parts.pools, parts.queues, parts.buckets, parts.fates, parts.dispatcher, *this}),
       downlinks_(parts.setup, parts.downlinks, parts.transit, parts.handoffs, parts.pools.buffers,
                  parts.cursor, parts.deliveries, parts.fates, parts.dispatcher) {
   if (parts.setup.network.scenario().record_buckets)
@@ -20,11 +28,18 @@ void Forwarder::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
   slot_ = epoch.slot.get();
   downlinks_.adopt(epoch);
+  queues_.adopt(epoch);
   if (watch_) watch_->adopt(epoch);
 }
 
-void Forwarder::forward(std::span<Packet> due, RunTime window_start) {
+void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers routers) {
   plain_hops_.run(due, window_start, slot_->routes, my_.dispatcher.present_until());
+  if (queues_.is_busy()) [[unlikely]] {
+    if (routers != Routers::kGateways) queues_.run_satellites(window_start + kWindow);
+    if (routers != Routers::kSatellites) queues_.run_gateways(window_start + kWindow);
+    for (TimedPacket& one : going_down_) leavers_[Exit::kDown].append() = std::move(one);
+    going_down_.clear();
+  }
   send_leavers(window_start);
   if (const Epoch* const coming = my_.dispatcher.coming()) my_.buckets.prepare(*coming);
 }
@@ -82,30 +97,68 @@ std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
     my_.real_exits.hand_to_edge(std::move(packet), reached, reached);
     return std::nullopt;
   }
-  const uint8_t port = slot_->routes.port(node, packet.course.column());
-  if (packet.course.hops() >= kMaxHops || port == RouteTable::kNoRoute) {
-    const Detail why = packet.course.hops() >= kMaxHops ? Detail::kTtl : why_no_route(packet);
-    drop(std::move(packet), reached, Fate::kNoLink, why);
-    return std::nullopt;
-  }
+  if (ends_here(packet, reached)) return std::nullopt;
+  my_.buckets.bring_up_to_date(node);
+  if (my_.buckets.routers()[index_of(node)].lets_pass(reached))
+    return pass_router(packet, reached, std::nullopt);
+  queues_.take(std::move(packet), node, reached, reached);
+  return std::nullopt;
+}
 
-  const uint32_t bytes = my_.fates.bytes_of(packet);
-  const std::optional<TickTime> enters = watch_ ? watch_->pass_router(node, reached, bytes, entry_of(packet))
-                                                : my_.buckets.pass_router(node, reached, bytes);
+bool Forwarder::ends_here(Packet& packet, RunTime reached) {
+  const Course course = packet.course;
+  if (course.hops() < kMaxHops && slot_->routes.port(course.node(), course.column()) != RouteTable::kNoRoute)
+    return false;
+  const Detail why = course.hops() >= kMaxHops ? Detail::kTtl : why_no_route(packet);
+  drop(std::move(packet), reached, Fate::kNoLink, why);
+  return true;
+}
+
+std::optional<RunTime> Forwarder::pass_router(Packet& packet, RunTime reached, std::optional<Nanos> waited) {
+  const NodeId node = packet.course.node();
+  const uint8_t port = slot_->routes.port(node, packet.course.column());
+  const uint32_t bytes = my_.fates.bytes_of(packet), link = slot_->first_link[index_of(node)] + port;
+  const std::optional<TickTime> enters =
+      watch_ ? watch_->pass_router(node, reached, bytes, entry_of(packet), waited.value_or(Nanos{0}))
+             : my_.buckets.pass_router(node, reached, bytes);
   if (!enters) {
     const TickTime busy_until = my_.buckets.routers()[index_of(node)].busy_until;
-    overflow(std::move(packet), reached, node, RateSchedule::waits_too_long(busy_until, reached));
+    overflow(std::move(packet), reached, node, why_refused(busy_until, reached));
   } else if (const std::optional<RunTime> down = time_of_down(node, reached, from_ticks(*enters))) {
     const RunTime lost_at = packet.is_real() ? *down : reached;
     drop(std::move(packet), lost_at, Fate::kNoLink, Detail::kNoRoute);
-  } else if (port != RouteTable::kHere) {
-    take_link(std::move(packet), slot_->first_link[index_of(node)] + port, reached, *enters, bytes);
-  } else if (packet.is_real()) {
+  } else if (port == RouteTable::kHere) {
+    if (!packet.is_real()) return from_ticks(*enters);
     my_.real_exits.hand_to_edge(std::move(packet), reached, from_ticks(*enters));
+  } else if (my_.buckets.link(link).lets_pass(*enters)) {
+    take_link(std::move(packet), link, reached, *enters, waited ? std::optional{Nanos{0}} : std::nullopt);
   } else {
-    return from_ticks(*enters);
+    queues_.take(std::move(packet), slot_->links[link].to, reached, *enters);
   }
   return std::nullopt;
+}
+
+void Forwarder::into_router(Packet packet, RunTime now, Nanos waited) {
+  if (ends_here(packet, now)) return;
+  packet.course.set_offset_ns(static_cast<uint32_t>((now.time_since_epoch() % kWindow).count()));
+  if (const std::optional<RunTime> enters = pass_router(packet, now, waited))
+    going_down_.push_back({std::move(packet), *enters});
+}
+
+void Forwarder::into_link(Packet packet, uint32_t link, RunTime reached, TickTime now, Nanos waited) {
+  take_link(std::move(packet), link, reached, now, waited);
+}
+
+void Forwarder::refuse(Packet packet, RunTime now, Nanos waited, NodeId bucket_to, DropRule rule) {
+  if (watch_)
+    watch_->note_drop(packet.course.node(), bucket_to, now, my_.fates.bytes_of(packet), entry_of(packet),
+                      waited);
+  overflow(std::move(packet), now, bucket_to, rule);
+}
+
+void Forwarder::lose(Packet packet, RunTime now, std::optional<Detail> detail) {
+  const Detail why = detail ? *detail : why_no_route(packet);
+  drop(std::move(packet), now, Fate::kNoLink, why);
 }
 
 // A packet that is in a satellite's own bucket as that goes down never comes to a link.
@@ -114,14 +167,17 @@ std::optional<RunTime> Forwarder::time_of_down(NodeId router, RunTime reached, R
   return LinkOutlook{my_.cursor, router, kNoNode, reached}.time_of_down(slot_->end, leaves);
 }
 
-void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, uint32_t bytes) {
-  const Buckets::Outcome booking = watch_ ? watch_->pass_link(link, reached, enters, bytes, entry_of(packet))
-                                          : my_.buckets.pass_link(link, enters, bytes);
+void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters,
+                          std::optional<Nanos> waited) {
+  const uint32_t bytes = my_.fates.bytes_of(packet);
+  const Buckets::Outcome booking =
+      watch_ ? watch_->pass_link(link, reached, enters, bytes, entry_of(packet), waited.value_or(Nanos{0}))
+             : my_.buckets.pass_link(link, enters, bytes);
   // Only the digest has a synthetic packet's end, and there it is the start of its last hop.
   if (booking.fate == Fate::kQueueFull) {
     const RunTime refused_at = packet.is_real() ? from_ticks(enters) : reached;
     return overflow(std::move(packet), refused_at, slot_->links[link].to,
-                    RateSchedule::waits_too_long(my_.buckets.link_busy_until(link), enters));
+                    why_refused(my_.buckets.link_busy_until(link), enters));
   }
   if (booking.fate != Fate::kDelivered) {
     const RunTime lost_at = packet.is_real() ? booking.arrival : reached;
@@ -130,15 +186,15 @@ void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTim
   if (!booking.stays) return cross(std::move(packet), link, reached, booking.arrival);
   static_assert(kLeastAntennaChange >= PeerLookahead::kLongest);
   // It is released here twice for one hop, or for none if it was born here.
-  if (packet.course.hops() != 0) my_.lateness.leave_out(reached);
+  if (packet.course.hops() != 0 && !waited) my_.lateness.leave_out(reached);
   my_.dispatcher.add(std::move(packet), booking.arrival, slot_);
 }
 
-void Forwarder::overflow(Packet packet, RunTime time, NodeId bucket_to, bool waits_too_long) {
+void Forwarder::overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule) {
   if (packet.is_real()) {
     RealPacket& real = my_.pools.real[packet.buffer()];
     real.bucket_to = bucket_to;
-    if (waits_too_long) real.drop_rule = DropRule::kWaitLimit;
+    real.drop_rule = rule;
   }
   drop(std::move(packet), time, Fate::kQueueFull, Detail::kNone);
 }

@@ -8,13 +8,14 @@
 #include "dataplane/engine/downlinks.hh"
 #include "dataplane/engine/lateness_meter.hh"
 #include "dataplane/engine/plain_hops.hh"
+#include "dataplane/engine/router_queues.hh"
 
 namespace skein {
 
 // Runs hops for one worker: a packet that has reached a router looks up its route, passes the router's bucket
 // and its link's, and is put back in the release area for the far end. Nearly all are plain hops; the rest,
 // and every real packet's, are taken one at a time.
-class Forwarder final : CarefulHops {
+class Forwarder final : CarefulHops, RouterQueueExits {
  public:
   struct Parts {
     const EngineSetup& setup;
@@ -25,6 +26,7 @@ class Forwarder final : CarefulHops {
     RealExits& real_exits;
     EpochCursor& cursor;
     Buckets& buckets;
+    RouterQueueStore& queues;
     TimingWheel& arrivals;  // At satellites.
     Deliveries& deliveries;
     Fates& fates;
@@ -33,13 +35,21 @@ class Forwarder final : CarefulHops {
     CellKeeper* cells;  // Null if there are none.
   };
 
+  // Whose window it is: see dataplane/scheduler/uplink_trail.hh.
+  enum class Routers : uint8_t { kAll, kSatellites, kGateways };
+
   explicit Forwarder(const Parts& parts);
 
   void adopt(const Epoch& epoch);
   // Reads PlainHops::kOverrun packets past the end of `due`.
-  void forward(std::span<Packet> due, RunTime window_start);
+  void forward(std::span<Packet> due, RunTime window_start, Routers routers);
+  // Whether gateways have something to do in a window with no packets.
+  bool is_busy_at_gateways() const { return queues_.is_busy_at_gateways(); }
 
-  void add_to(Census& census) const { downlinks_.add_to(census); }
+  void add_to(Census& census) const {
+    downlinks_.add_to(census);
+    queues_.add_to(census);
+  }
 
  private:
   void send_leavers(RunTime window_start);
@@ -47,9 +57,17 @@ class Forwarder final : CarefulHops {
 
   void drop(Packet packet, RunTime time, Fate fate, Detail detail);
   std::optional<RunTime> careful_hop(Packet& packet, RunTime reached) override;
+  // Drops it if it has no way on.
+  bool ends_here(Packet& packet, RunTime reached);
+  // As careful_hop(), past any managed queue of its router's. It has `waited` if it has been through one.
+  std::optional<RunTime> pass_router(Packet& packet, RunTime reached, std::optional<Nanos> waited);
+  void into_router(Packet packet, RunTime now, Nanos waited) override;
+  void into_link(Packet packet, uint32_t link, RunTime reached, TickTime now, Nanos waited) override;
+  void refuse(Packet packet, RunTime now, Nanos waited, NodeId bucket_to, DropRule rule) override;
+  void lose(Packet packet, RunTime now, std::optional<Detail> detail) override;
   std::optional<RunTime> time_of_down(NodeId router, RunTime reached, RunTime leaves) const;
-  void take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, uint32_t bytes);
-  void overflow(Packet packet, RunTime time, NodeId bucket_to, bool waits_too_long);
+  void take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, std::optional<Nanos> waited);
+  void overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule);
   void cross(Packet packet, uint32_t link, RunTime reached, RunTime arrival);
   void expire(Packet packet, RunTime arrival, bool relays);
   void end_at_gateway(Packet packet, RunTime arrival);
@@ -65,6 +83,9 @@ class Forwarder final : CarefulHops {
   const Slot* slot_ = nullptr;
   Leavers leavers_;
   PlainHops plain_hops_;
+  RouterQueues queues_;
+  // From managed queues. They follow Exit::kDown's, which passed their satellites before those were barred.
+  std::vector<TimedPacket> going_down_;
   Downlinks downlinks_;
   std::optional<BucketWatch> watch_;  // Only with record.buckets.
 };

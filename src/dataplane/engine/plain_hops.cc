@@ -207,12 +207,13 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
     return queue <= kLongestQueueWait / 2 && busy <= until;
   };
   if (loop.satellite.is_full(router.busy_until, reached)) [[unlikely]] {
-    if (!is_sure(loop.satellite.queue, router.busy_until)) return false;
+    if (!router.lets_pass(reached) || !is_sure(loop.satellite.queue, router.busy_until)) return false;
     refuse(loop, place);
     return true;
   }
   const bool is_link_full = link_busy - enters > link.longest_wait;
-  if (is_link_full ? !is_sure(link.longest_wait, link_busy) : passed > until) return false;
+  if (is_link_full ? !link.lets_pass(enters) || !is_sure(link.longest_wait, link_busy) : passed > until)
+    return false;
 
   router.busy_until = router_busy;
   router.counts += static_cast<uint64_t>(terms.counts[place]);
@@ -361,7 +362,7 @@ PlainHops::PlainHops(uint32_t satellites, Buckets& buckets, TimingWheel& arrival
                      CarefulHops& careful)
     : buckets_(buckets), loop_{arrivals, leavers, careful} {
   loop_.routers = buckets.routers();
-  loop_.satellite = buckets.usual_satellite();
+  loop_.satellite = buckets.plain_satellite();
   loop_.satellites = satellites;
   for (size_t lane = 0; lane < kMostLanes; ++lane) {
     for (uint8_t port = 0; port < RouteTable::kHere; ++port) {

@@ -41,8 +41,8 @@ struct Leavers {
 // one block before.
 //
 // A hop needs care if its packet is not plain, has no route, is its router's first in the epoch, meets an
-// unusual satellite, finds a queue full that is very long or whose rate will change, or leaves after a change
-// of rate or the slot's end.
+// unusual satellite, must wait in a managed queue, finds a queue full that is very long or whose rate will
+// change, or leaves after a change of rate or the slot's end.
 class PlainHops {
  public:
   static constexpr size_t kBlock = 64, kMostLanes = 4;

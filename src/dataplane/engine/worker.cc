@@ -39,8 +39,8 @@ Worker::Worker(const Shared& shared, unsigned number)
       due_(shared.pools),
       lateness_(fates_.totals.releases),
       forwarder_({setup_, shared.pools, shared.downlinks, shared.transit, shared.handoffs, shared.real_exits,
-                  cursor_, buckets_, arrivals_.satellites, deliveries_, fates_, dispatcher_, lateness_,
-                  cells_.get()}) {}
+                  cursor_, buckets_, shared.queues, arrivals_.satellites, deliveries_, fates_, dispatcher_,
+                  lateness_, cells_.get()}) {}
 
 void Worker::run_window() {
   const RunTime start = arrivals_.now();
@@ -51,12 +51,14 @@ void Worker::run_window() {
   receive();
   if (!run_uplinks(std::min(at_gateways, start))) return;
 
-  if (at_gateways < start + kWindow) {
+  const bool gateways_trail = at_gateways < start + kWindow;
+  if (gateways_trail) {
     due_.fill({&arrivals_.satellites});
   } else {
     due_.fill({&arrivals_.satellites, &arrivals_.gateways});
   }
-  forwarder_.forward(due_.packets(), start);
+  forwarder_.forward(due_.packets(), start,
+                     gateways_trail ? Forwarder::Routers::kSatellites : Forwarder::Routers::kAll);
   if (cells_) run_cells(start + kWindow);
   deliveries_.run(lateness_);
   if (!intake_.is_birth_due()) intake_.take_births(cursor_);  // Into the buffers that were just freed.
@@ -76,8 +78,8 @@ bool Worker::run_uplinks(RunTime until) {
   while (arrivals_.gateways.now() + kWindow <= until) {
     const RunTime start = arrivals_.gateways.now();
     due_.fill({&arrivals_.gateways});
-    if (due_.packets().empty()) continue;
-    forwarder_.forward(due_.packets(), start);
+    if (due_.packets().empty() && !forwarder_.is_busy_at_gateways()) continue;
+    forwarder_.forward(due_.packets(), start, Forwarder::Routers::kGateways);
     dispatcher_.dispatch(*epoch_->slot);
     if (!read_clock()) return false;
     lateness_.stop(due_, start, now_);
@@ -110,7 +112,7 @@ bool Worker::is_ready() {
 bool Worker::has_moved_in(RunTime start) {
   const Slot& slot = *cursor_.at(start).slot;
   if (slot.start != start || epoch_ == nullptr) return true;
-  return slot.moves.gainers == 0 || mover_.move(*epoch_->slot, slot);
+  return slot.moves.gainers == 0 || mover_.move(*epoch_->slot, slot, fates_);
 }
 
 void Worker::finish() {

@@ -24,6 +24,7 @@ class Worker final : public Task {
     BirthSupply& births;
     AccessLinks& downlinks;
     BucketStore& buckets;
+    RouterQueueStore& queues;
     Exchange& exchange;
     RealExits& real_exits;
     Ledger& ledger;

@@ -2,23 +2,11 @@
 
 namespace skein {
 
-// Keeps the count of what is waiting right when a discipline drops packets by itself.
-class AccessQueue::Tally final : public OverflowObserver {
- public:
-  explicit Tally(AccessQueue& queue) : queue_(queue) {}
-
-  void overflow(Waiting waiting, RunTime time) override {
-    queue_.count_out(waiting);
-    queue_.observer_.overflow(std::move(waiting), time);
-  }
-
- private:
-  AccessQueue& queue_;
-};
-
-void AccessQueue::offer(Waiting waiting) {
-  if (backlog_) return offer_to_backlog(std::move(waiting));
-  offer_at_tail(std::move(waiting));
+void AccessQueue::offer(Waiting waiting, const Management& management) {
+  advance(waiting.packet->time);
+  held_.manage(management);
+  times_ahead_ = management.is_tail_drop() && held_.empty();
+  times_ahead_ ? offer_at_tail(std::move(waiting)) : offer_to_backlog(std::move(waiting));
 }
 
 void AccessQueue::offer_at_tail(Waiting waiting) {
@@ -38,39 +26,38 @@ void AccessQueue::offer_at_tail(Waiting waiting) {
 
 void AccessQueue::offer_to_backlog(Waiting waiting) {
   const RunTime arrival = waiting.packet->time;
-  const int64_t own_bytes = waiting.packet->entry.bytes;
+  const Ticket ticket{label_of(*waiting.packet), arrival, waiting.packet->entry.bytes};
   const Waiting newcomer{nullptr, waiting.epoch, waiting.route, waiting.most_packets};
-  advance(arrival);
-  if (!backlog_->admits(waiting)) return observer_.overflow(std::move(waiting), arrival);
   last_arrival_ = std::max(last_arrival_, arrival);
-  ++waiting_packets_;
-  waiting_bytes_ += own_bytes;
-  backlog_->push(std::move(waiting));
+  held_.push(std::move(waiting), ticket);
   advance(arrival);
-  if (waiting_packets_ > 0) make_room(newcomer, own_bytes);
+  if (!held_.empty()) make_room(newcomer, ticket.bytes);
 }
 
 // As under tail drop, what is queued ahead of the new packet must fit the limit. It displaces no more than
 // its own size, so a limit that has shrunk does not empty the queue.
 void AccessQueue::make_room(const Waiting& newcomer, int64_t own_bytes) {
-  Tally tally{*this};
-  if (waiting_packets_ > newcomer.most_packets) return tally.overflow(backlog_->evict(), last_arrival_);
+  if (held_.packets() > newcomer.most_packets) return observer_.overflow(held_.evict().item, last_arrival_);
   RateSchedule& rates = observer_.rates_for(newcomer, last_arrival_);
   const double being_sent = std::min<double>(rates.capacity(last_arrival_, sent_), kMtu);
-  const int64_t bytes_before = waiting_bytes_ - own_bytes;
-  while (waiting_bytes_ > bytes_before &&
+  const int64_t bytes_before = held_.bytes() - own_bytes;
+  while (held_.bytes() > bytes_before &&
          rates.overflows(last_arrival_, last_arrival_,
-                         being_sent + static_cast<double>(waiting_bytes_ - own_bytes)))
-    tally.overflow(backlog_->evict(), last_arrival_);
+                         being_sent + static_cast<double>(held_.bytes() - own_bytes)))
+    observer_.overflow(held_.evict().item, last_arrival_);
 }
 
 void AccessQueue::advance(RunTime now) {
-  Tally tally{*this};
   for (RunTime turn = next_turn(); turn <= now; turn = next_turn()) {
-    Waiting next = backlog_->pop(turn, tally);
-    count_out(next);
+    auto [next, ticket, treatment] = held_.pop(turn);
+    if (treatment == Treatment::kDrop) {
+      next.packet->drop_rule = held_.drop_rule();
+      observer_.overflow(std::move(next), turn);
+      continue;
+    }
+    if (treatment == Treatment::kMark) set_mark(*next.packet);
     if (observer_.loses_link(next, turn)) continue;
-    if (turn - next.packet->time > kLongestQueueWait) {
+    if (turn - ticket.joined > kLongestQueueWait) {
       time_out(std::move(next), turn);
       continue;
     }
@@ -80,7 +67,7 @@ void AccessQueue::advance(RunTime now) {
 }
 
 RunTime AccessQueue::next_turn() const {
-  return waiting_packets_ == 0 ? kNever : std::max(from_ticks(link.busy_until), last_arrival_);
+  return held_.empty() ? kNever : std::max(from_ticks(link.busy_until), last_arrival_);
 }
 
 bool AccessQueue::send(Waiting waiting, RateSchedule& rates, RunTime now) {
@@ -98,11 +85,6 @@ bool AccessQueue::send(Waiting waiting, RateSchedule& rates, RunTime now) {
 void AccessQueue::time_out(Waiting waiting, RunTime now) {
   waiting.packet->drop_rule = DropRule::kWaitLimit;
   observer_.overflow(std::move(waiting), now);
-}
-
-void AccessQueue::count_out(const Waiting& waiting) {
-  --waiting_packets_;
-  waiting_bytes_ -= waiting.packet->entry.bytes;
 }
 
 }  // namespace skein

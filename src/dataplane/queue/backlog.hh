@@ -1,70 +1,57 @@
 #pragma once
 
-#include <functional>
 #include <memory>
+#include <string>
+#include <string_view>
 
-#include "dataplane/packet/real_packet.hh"
-#include "model/link/access_link.hh"
+#include "dataplane/queue/ticket.hh"
 
 namespace skein {
 
-// A packet at the near end of an endpoint's link. It joined the queue at packet->time. It carries its own
-// route, so its epoch may be freed while it waits.
-struct Waiting {
-  RealHandle packet;
-  EpochId epoch{};  // That gave its route.
-  AccessRoute route;
-  int64_t most_packets = INT64_MAX;  // That may wait, if the queue is counted so.
-  Nanos added_delay{0};              // The part of the route's that events add.
-  uint64_t key = 0;                  // That its chances are drawn from.
-  // In a cell: how long its member had waited for turns when it joined, and how much longer it may.
-  Nanos waited_before{0}, longest_wait = Nanos::max();
-};
+// What a discipline does to a packet at its turn.
+enum class Treatment : uint8_t { kNone, kMark, kDrop };
 
-// Hears of the packets that a queue drops. One that did not lack room has its drop_rule set.
-class OverflowObserver {
- public:
-  virtual ~OverflowObserver() = default;
-
-  virtual void overflow(Waiting waiting, RunTime time) = 0;
-};
-
-// Knows a queue's link, and hears what becomes of the packets offered to it.
-class LinkObserver : public OverflowObserver {
- public:
-  // The link's rates from `now` on. They hold until the next call.
-  virtual RateSchedule& rates_for(const Waiting& waiting, RunTime now) = 0;
-  // Whether the packet's link has gone by `now`. The observer has then dropped it.
-  virtual bool loses_link(Waiting& waiting, RunTime now) = 0;
-  // Its last bit is sent at `time`. Calls come in the order of sending.
-  virtual void leave(Waiting waiting, RunTime time) = 0;
-};
-
-// A queue discipline: it holds the packets that wait for a link, and may still drop or reorder them. It may
-// decide only by a packet's `entry` and the times that it is given: a replay has neither its bytes nor the
-// clock.
+// A queue discipline: it orders the tickets of the packets that wait, and has some marked or dropped. It
+// decides only by those and the times that it is given, so the same one serves endpoints, cells and routers.
 class Backlog {
  public:
+  struct Choice {
+    uint32_t number = 0;
+    Treatment treatment = Treatment::kNone;
+  };
+
   virtual ~Backlog() = default;
 
-  // Hears of each packet as it arrives, at waiting.packet->time, and may mark it. One that it refuses has
-  // overflowed, and is not pushed.
-  virtual bool admits(Waiting& /*waiting*/) { return true; }
-  virtual void push(Waiting waiting) = 0;
-  // The next to send at `now`; it may overflow others first. Requires that one is waiting.
-  virtual Waiting pop(RunTime now, OverflowObserver& observer) = 0;
-  // The one to drop when the queue is over its limit. Requires that one is waiting.
-  virtual Waiting evict() = 0;
-  // Shows every packet to `takes`, and forgets those that it has taken.
-  virtual void sift(const std::function<bool(Waiting&)>& takes) = 0;
+  virtual void push(uint32_t number) = 0;
+  // Takes out the one whose turn it is. Requires that one is waiting.
+  virtual Choice pop(RunTime now) = 0;
+  // The one to drop when the last push has put the queue over its limit.
+  virtual uint32_t victim() const = 0;
+  virtual void remove(uint32_t number) = 0;
+  // The one that pop() will take, if the discipline ranks packets by their DSCP.
+  virtual uint32_t foremost() const { return Tickets::kNone; }
+
+  // These two are for an empty queue. The first ends what it keeps only while packets wait.
+  virtual void rest(RunTime /*now*/) {}
+  // Whether it would let a packet through untouched. Once true, that holds until the next push.
+  virtual bool is_at_rest(RunTime /*now*/) { return true; }
+
+  // All that it remembers besides its tickets. restore() follows their pushes, and is false if bytes lack.
+  virtual void save(std::string& /*bytes*/) const {}
+  virtual bool restore(std::string_view& /*bytes*/) { return true; }
 };
 
-// Null for tail drop, which holds no packets.
-std::unique_ptr<Backlog> make_backlog(Discipline discipline);
+std::unique_ptr<Backlog> make_backlog(const Management& management, Tickets& tickets);
 
-// A FIFO queue that drops its oldest packet when it is full.
-std::unique_ptr<Backlog> make_head_drop();
-// RFC 8290, with its defaults and ECN.
-std::unique_ptr<Backlog> make_fq_codel();
+// When it is full, it drops its oldest packet or else its newest.
+std::unique_ptr<Backlog> make_fifo(Tickets& tickets, bool drops_oldest);
+// RFC 8289, with ECN.
+std::unique_ptr<Backlog> make_codel(Tickets& tickets, const Management& management);
+// RFC 8290, with ECN.
+std::unique_ptr<Backlog> make_fq_codel(Tickets& tickets, const Management& management);
+// RFC 9332, appendix A.
+std::unique_ptr<Backlog> make_dualpi2(Tickets& tickets, const Management& management);
+// The greatest DSCP goes first. When it is full, it drops the newest packet of the least.
+std::unique_ptr<Backlog> make_priority(Tickets& tickets);
 
 }  // namespace skein

@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "dataplane/queue/backlog.hh"
+#include "dataplane/queue/waiting.hh"
 #include "record/recorder.hh"
 
 namespace skein {

@@ -1,171 +1,213 @@
-#include <cmath>
-#include <deque>
-#include <list>
-#include <map>
+#include <unordered_map>
+#include <utility>
 
-#include "base/random.hh"
-#include "dataplane/packet/ip_packet.hh"
-#include "dataplane/queue/backlog.hh"
+#include "base/bytes.hh"
+#include "dataplane/queue/codel.hh"
 
 namespace skein {
 namespace {
 
-constexpr Nanos kTarget = std::chrono::milliseconds{5};
-constexpr Nanos kInterval = std::chrono::milliseconds{100};
-constexpr uint64_t kFlowQueues = 1024;
-constexpr int64_t kQuantum = kMtu;
+struct FlowQueue {
+  uint32_t flow = 0;
+  CodelLine queue;
+  int64_t credit = 0;
+  bool is_listed = false;
+  FlowQueue* next = nullptr;  // In its list.
+  size_t place = 0;           // In Fattest.
+};
 
-// One flow's queue under CoDel (RFC 8289).
-class CodelQueue {
+class FlowList {
  public:
-  bool empty() const { return packets_.empty(); }
-  size_t bytes() const { return bytes_; }
-
-  void push(Waiting waiting) {
-    bytes_ += waiting.packet->entry.bytes;
-    packets_.push_back(std::move(waiting));
+  FlowQueue* first() const { return first_; }
+  void append(FlowQueue& flow) {
+    (first_ == nullptr ? first_ : last_->next) = &flow;
+    last_ = &flow;
+    flow.is_listed = true;
   }
-
-  Waiting take_head() {
-    Waiting head = std::move(packets_.front());
-    packets_.pop_front();
-    bytes_ -= head.packet->entry.bytes;
-    if (empty()) stand_down();
-    return head;
-  }
-
-  void sift(const std::function<bool(Waiting&)>& takes) {
-    std::erase_if(packets_, [&](Waiting& waiting) {
-      const size_t bytes = waiting.packet->entry.bytes;
-      const bool is_taken = takes(waiting);
-      bytes_ -= is_taken ? bytes : 0;
-      return is_taken;
-    });
-    if (empty()) stand_down();
-  }
-
-  // Requires that one is waiting. The last packet is never dropped, so there is always one to return.
-  Waiting pop(RunTime now, OverflowObserver& observer) {
-    while (true) {
-      Waiting head = take_head();
-      RealPacket& packet = *head.packet;
-      if (!must_signal(now - packet.time, now)) return head;
-      if (packet.entry.ecn) {
-        packet.is_marked = 1;
-        mark_congestion({packet.payload.data(), packet.entry.bytes});
-        return head;
-      }
-      packet.drop_rule = DropRule::kCodel;
-      observer.overflow(std::move(head), now);
-    }
+  void remove_first() {
+    first_->is_listed = false;
+    first_ = std::exchange(first_->next, nullptr);
   }
 
  private:
-  void stand_down() {
-    above_since_ = kNever;
-    signalling_ = false;
-  }
-
-  bool must_signal(Nanos sojourn, RunTime now) {
-    if (sojourn < kTarget || bytes_ <= kMtu) {
-      stand_down();
-      return false;
-    }
-    above_since_ = std::min(above_since_, now);
-    if (now - above_since_ < kInterval || (signalling_ && now < next_signal_)) return false;
-    if (signalling_) {
-      ++count_;
-    } else {
-      start_signalling(now);
-    }
-    next_signal_ += Nanos{static_cast<int64_t>(static_cast<double>(kInterval.count()) / std::sqrt(count_))};
-    return true;
-  }
-
-  // Soon after the last episode, it resumes near the rate that brought the queue down then.
-  void start_signalling(RunTime now) {
-    const uint32_t last_episode = count_ - count_at_start_;
-    count_ = last_episode > 1 && now - next_signal_ < 16 * kInterval ? last_episode : 1;
-    count_at_start_ = count_;
-    next_signal_ = now;
-    signalling_ = true;
-  }
-
-  std::deque<Waiting> packets_;
-  size_t bytes_ = 0;
-  RunTime above_since_ = kNever, next_signal_{};
-  bool signalling_ = false;
-  uint32_t count_ = 0, count_at_start_ = 0;
+  FlowQueue *first_ = nullptr, *last_ = nullptr;
 };
 
-// Only a datagram's first fragment has ports, so, as in Linux, the ports of all fragments are ignored.
-uint64_t queue_for(const Entry& entry) {
-  const uint16_t src_port = entry.fragment ? 0 : entry.src_port,
-                 dst_port = entry.fragment ? 0 : entry.dst_port;
-  return key_of(index_of(entry.from), index_of(entry.to), entry.protocol, src_port, dst_port) % kFlowQueues;
-}
+// The flows that have packets, in a heap by their bytes. A full queue asks for the top at every arrival, and
+// a gateway's link may have thousands of flows.
+class Fattest {
+ public:
+  const FlowQueue& top() const { return *heap_.front(); }
+
+  void grow(FlowQueue& flow) {
+    if (flow.queue.line().packets == 1) {
+      flow.place = heap_.size();
+      heap_.push_back(&flow);
+    }
+    rise(flow);
+  }
+
+  void shrink(FlowQueue& flow) {
+    if (!flow.queue.line().empty()) return sink(flow);
+    FlowQueue& last = *heap_.back();
+    trade_places(flow, last);
+    heap_.pop_back();
+    if (&last == &flow) return;
+    rise(last);
+    sink(last);
+  }
+
+ private:
+  static bool is_fatter(const FlowQueue& a, const FlowQueue& b) {
+    return std::pair{a.queue.line().bytes, b.flow} > std::pair{b.queue.line().bytes, a.flow};
+  }
+
+  void trade_places(FlowQueue& a, FlowQueue& b) {
+    std::swap(heap_[a.place], heap_[b.place]);
+    std::swap(a.place, b.place);
+  }
+
+  void rise(FlowQueue& flow) {
+    while (flow.place > 0 && is_fatter(flow, *heap_[(flow.place - 1) / 2]))
+      trade_places(flow, *heap_[(flow.place - 1) / 2]);
+  }
+
+  void sink(FlowQueue& flow) {
+    for (size_t child = 2 * flow.place + 1; child < heap_.size(); child = 2 * flow.place + 1) {
+      if (child + 1 < heap_.size() && is_fatter(*heap_[child + 1], *heap_[child])) ++child;
+      if (is_fatter(flow, *heap_[child])) return;
+      trade_places(flow, *heap_[child]);
+    }
+  }
+
+  std::vector<FlowQueue*> heap_;
+};
 
 class FqCodel final : public Backlog {
  public:
-  void push(Waiting waiting) override {
-    Flow& flow = flows_[queue_for(waiting.packet->entry)];
-    flow.queue.push(std::move(waiting));
+  FqCodel(Tickets& tickets, const Management& management) : tickets_(tickets), management_(management) {}
+
+  void push(uint32_t number) override {
+    FlowQueue& flow = queue_for(tickets_[number].flow);
+    flow.queue.push(tickets_, number);
+    fattest_.grow(flow);
     if (flow.is_listed) return;
-    flow.is_listed = true;
     flow.credit = kQuantum;
-    new_flows_.push_back(&flow);
+    new_flows_.append(flow);
   }
 
-  Waiting pop(RunTime now, OverflowObserver& observer) override {
-    Flow& flow = next_flow();
-    Waiting next = flow.queue.pop(now, observer);
-    flow.credit -= next.packet->entry.bytes;
-    return next;
+  Choice pop(RunTime now) override {
+    FlowQueue& flow = next_flow(now);
+    const Choice choice = flow.queue.pop(tickets_, management_, now);
+    fattest_.shrink(flow);
+    if (choice.treatment != Treatment::kDrop) flow.credit -= tickets_[choice.number].bytes;
+    return choice;
   }
 
-  Waiting evict() override {
-    const auto is_thinner = [](const auto& a, const auto& b) {
-      return a.second.queue.bytes() < b.second.queue.bytes();
+  uint32_t victim() const override { return fattest_.top().queue.line().first; }
+
+  void remove(uint32_t number) override {
+    FlowQueue& flow = queue_for(tickets_[number].flow);
+    flow.queue.remove(tickets_, number);
+    fattest_.shrink(flow);
+  }
+
+  void rest(RunTime now) override {
+    for (FlowList* list : {&new_flows_, &old_flows_}) {
+      while (list->first() != nullptr) dismiss_first(*list, now);
+    }
+  }
+
+  void save(std::string& bytes) const override {
+    const auto save_flow = [&](const FlowQueue& flow, Listed listed) {
+      append_values(bytes, flow.flow, listed, flow.credit);
+      flow.queue.save(bytes);
     };
-    return std::max_element(flows_.begin(), flows_.end(), is_thinner)->second.queue.take_head();
+    append_values(bytes, flows_.size());
+    for (const FlowQueue* flow = new_flows_.first(); flow != nullptr; flow = flow->next)
+      save_flow(*flow, Listed::kNew);
+    for (const FlowQueue* flow = old_flows_.first(); flow != nullptr; flow = flow->next)
+      save_flow(*flow, Listed::kOld);
+    for (const auto& [number, flow] : flows_) {
+      if (!flow.is_listed) save_flow(flow, Listed::kNowhere);
+    }
   }
 
-  void sift(const std::function<bool(Waiting&)>& takes) override {
-    for (auto& [number, flow] : flows_) flow.queue.sift(takes);
+  // Flows that the bytes lack keep the places that their pushes gave them.
+  bool restore(std::string_view& bytes) override {
+    std::vector<FlowQueue*> pushed;
+    for (; new_flows_.first() != nullptr; new_flows_.remove_first()) pushed.push_back(new_flows_.first());
+    size_t left = 0;
+    bool is_whole = take_values(bytes, left);
+    for (; is_whole && left > 0; --left) is_whole = restore_flow(bytes);
+    for (FlowQueue* flow : pushed) {
+      if (!flow->is_listed) new_flows_.append(*flow);
+    }
+    return is_whole;
   }
 
  private:
-  struct Flow {
-    CodelQueue queue;
-    int64_t credit = 0;
-    bool is_listed = false;
-  };
+  static constexpr int64_t kQuantum = kMtu;
+  enum class Listed : uint8_t { kNowhere, kNew, kOld };
+
+  FlowQueue& queue_for(uint32_t flow) { return flows_.try_emplace(flow, FlowQueue{flow}).first->second; }
 
   // Deficit round robin, new flows first. An emptied new flow passes through the old list, or a flow could
   // stay new for ever.
-  Flow& next_flow() {
+  FlowQueue& next_flow(RunTime now) {
     while (true) {
-      const bool is_new = !new_flows_.empty();
-      std::list<Flow*>& list = is_new ? new_flows_ : old_flows_;
-      Flow& flow = *list.front();
+      const bool is_new = new_flows_.first() != nullptr;
+      FlowList& list = is_new ? new_flows_ : old_flows_;
+      FlowQueue& flow = *list.first();
       const bool has_credit = flow.credit > 0;
-      if (has_credit && !flow.queue.empty()) return flow;
+      if (has_credit && !flow.queue.line().empty()) return flow;
       if (!has_credit) flow.credit += kQuantum;
       if (is_new || !has_credit) {
-        old_flows_.splice(old_flows_.end(), list, list.begin());
+        list.remove_first();
+        old_flows_.append(flow);
       } else {
-        flow.is_listed = false;
-        list.pop_front();
+        dismiss_first(list, now);
       }
     }
   }
 
-  std::map<uint64_t, Flow> flows_;  // In order, so that evict() breaks a tie the same way on any host.
-  std::list<Flow*> new_flows_, old_flows_;
+  // An idle flow is forgotten once nothing could tell it from one that was never seen.
+  void dismiss_first(FlowList& list, RunTime now) {
+    const auto is_spent = [&](const FlowQueue& flow) {
+      return !flow.is_listed && !flow.queue.would_resume(management_, now);
+    };
+    const FlowQueue& first = *list.first();
+    list.remove_first();
+    if (const uint32_t number = first.flow; is_spent(first)) {
+      flows_.erase(number);
+    } else if (now >= next_sweep_) {
+      std::erase_if(flows_, [&](const auto& one) { return is_spent(one.second); });
+      next_sweep_ = now + 16 * management_.interval;
+    }
+  }
+
+  bool restore_flow(std::string_view& bytes) {
+    uint32_t number = 0;
+    Listed listed{};
+    if (!take_values(bytes, number, listed)) return false;
+    FlowQueue& flow = queue_for(number);
+    if (flow.is_listed || !take_values(bytes, flow.credit) || !flow.queue.restore(bytes)) return false;
+    if (listed != Listed::kNowhere) (listed == Listed::kNew ? new_flows_ : old_flows_).append(flow);
+    return true;
+  }
+
+  Tickets& tickets_;
+  const Management management_;
+  std::unordered_map<uint32_t, FlowQueue> flows_;
+  FlowList new_flows_, old_flows_;
+  Fattest fattest_;
+  RunTime next_sweep_{};
 };
 
 }  // namespace
 
-std::unique_ptr<Backlog> make_fq_codel() { return std::make_unique<FqCodel>(); }
+std::unique_ptr<Backlog> make_fq_codel(Tickets& tickets, const Management& management) {
+  return std::make_unique<FqCodel>(tickets, management);
+}
 
 }  // namespace skein

@@ -179,6 +179,7 @@ ChangeReader::ChangeReader(const Scenario& scenario) : context_(std::make_unique
   reading.scenario.events = {};
   for (const Gateway& gateway : scenario.gateways) reading.gateways.add(gateway.name, "");
   for (const Endpoint& endpoint : scenario.endpoints) reading.endpoints.add(endpoint.name, "");
+  for (const Cell& cell : scenario.cells) reading.cells.add(cell.name, "");
 }
 
 ChangeReader::~ChangeReader() = default;

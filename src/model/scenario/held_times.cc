@@ -131,7 +131,7 @@ std::vector<EventPair> successions(std::span<const WrittenEvent> events) {
     if (!written.is_settled) order.push_back(&written);
   }
   std::ranges::stable_sort(order, {}, [](const WrittenEvent* written) { return written->event->at; });
-  constexpr size_t kSettings = 8;
+  constexpr size_t kSettings = 9;
   std::map<std::vector<std::string>, std::array<const WrittenEvent*, kSettings>> latest;
   std::vector<EventPair> pairs;
   for (const WrittenEvent* written : order) {
@@ -143,6 +143,7 @@ std::vector<EventPair> successions(std::span<const WrittenEvent> events) {
                                            event.loss.has_value(),
                                            event.delay.has_value(),
                                            event.down,
+                                           event.management.has_value(),
                                            !event.handover_to.empty()};
     auto& of_subject = latest[subject_of(event)];
     for (size_t setting = 0; setting < kSettings; ++setting) {

@@ -25,6 +25,16 @@ bool should_read(const Section& section, std::string_view key, Role role) {
   return role == Role::kDefaults || section.has(key);
 }
 
+Discipline read_discipline(Section& section) {
+  return static_cast<Discipline>(
+      section.choice("discipline", {"tail_drop", "head_drop", "fq_codel", "codel", "dualpi2", "priority"}));
+}
+
+bool has_target(Discipline discipline) {
+  return discipline == Discipline::kCodel || discipline == Discipline::kFqCodel ||
+         discipline == Discipline::kDualPi2;
+}
+
 void read_reach(Section& section, Reach& reach, Role role) {
   if (section.has("max_range")) {
     section.forbid({"min_elevation"}, "max_range is given too; keep one of the two");
@@ -49,7 +59,7 @@ BucketSpec read_bucket(Section& section, const Reading& reading, std::string_vie
                        std::string_view burst) {
   const BucketSpec bucket{read_rate(section, "rate", kLinkRates, reading.scale, rate),
                           read_queue(section, "queue", false, usual_queue(reading.scenario, "20 ms")),
-                          read_burst(section, burst)};
+                          read_burst(section, burst), read_management(section)};
   check_bucket(bucket, section, "rate");
   return bucket;
 }
@@ -137,10 +147,8 @@ TerminalSettings read_terminal(Section& section, TerminalSettings settings, Role
                                std::string_view queue = {}) {
   const auto reads = [&](std::string_view key) { return should_read(section, key, role); };
   read_terminal_buckets(section, settings, role, queue);
-  if (reads("discipline")) {
-    settings.discipline =
-        static_cast<Discipline>(section.choice("discipline", {"tail_drop", "head_drop", "fq_codel"}));
-  }
+  if (role == Role::kDefaults && !section.has("discipline")) read_discipline(section);
+  settings.up.management = settings.down.management = read_management(section, settings.up.management);
   read_reach(section, settings.reach, role);
   check_low_elevation(settings.up, settings.reach, section);
   check_low_elevation(settings.down, settings.reach, section);
@@ -233,6 +241,23 @@ int64_t read_burst(Section& section, std::string_view fallback) {
   return std::llround(section.quantity("burst", kBufferSizes, fallback));
 }
 
+// Beside any `discipline`, the other two may stand unused, so that a sweep can vary that alone.
+Management read_management(Section& section, Management inherited) {
+  Management management = section.has("discipline") ? Management{read_discipline(section)} : inherited;
+  if (!section.has("discipline") && !has_target(management.discipline))
+    section.forbid({"target", "interval"},
+                   R"(this is for a managed queue; add discipline = "codel", "fq_codel" or "dualpi2")");
+  if (section.has("target")) management.target = section.time("target", {Dimension::kTime, "100 us", "10 s"});
+  if (section.has("interval"))
+    management.interval = section.time("interval", {Dimension::kTime, "1 ms", "60 s"});
+  return management;
+}
+
+Words with_management_keys(Words own) {
+  own.insert(own.end(), {"discipline", "target", "interval"});
+  return own;
+}
+
 void check_bucket(const BucketSpec& bucket, const Section& section, std::string_view key) {
   const auto check = [&](std::string_view what, int64_t amount, bool is_packets) {
     const double seconds =
@@ -252,13 +277,15 @@ void check_bucket(const BucketSpec& bucket, const Section& section, std::string_
 }
 
 Words with_terminal_keys(Words own) {
-  own.insert(own.end(),
-             {"up_rate",      "down_rate",     "queue",           "up_queue",      "down_queue",
-              "burst",        "discipline",    "min_elevation",   "max_range",     "rate_at_min_elevation",
-              "access_delay", "access_jitter", "up_jitter",       "down_jitter",   "loss",
-              "up_loss",      "down_loss",     "loss_burst",      "up_loss_burst", "down_loss_burst",
-              "up_rate_max",  "down_rate_max", "access_delay_max"});
-  return own;
+  own.insert(own.end(), {"up_rate",         "down_rate",     "queue",
+                         "up_queue",        "down_queue",    "burst",
+                         "min_elevation",   "max_range",     "rate_at_min_elevation",
+                         "access_delay",    "access_jitter", "up_jitter",
+                         "down_jitter",     "loss",          "up_loss",
+                         "down_loss",       "loss_burst",    "up_loss_burst",
+                         "down_loss_burst", "up_rate_max",   "down_rate_max",
+                         "access_delay_max"});
+  return with_management_keys(std::move(own));
 }
 
 TerminalSettings read_endpoint_settings(Section& section, TerminalSettings settings) {
@@ -266,14 +293,15 @@ TerminalSettings read_endpoint_settings(Section& section, TerminalSettings setti
 }
 
 TerminalSettings read_group_settings(Section& section, TerminalSettings settings) {
-  settings.discipline = Discipline::kTailDrop;
+  settings.up.management = settings.down.management = {};
   for (QueueLimit* queue : {&settings.up.queue, &settings.down.queue}) {
     if (queue->unit == Unit::kPackets) *queue = {Unit::kBytes, queue->amount * kFullPacketBytes};
   }
   settings = read_terminal(section, settings, Role::kGroup);
-  if (settings.discipline != Discipline::kTailDrop) {
-    section.refuse("discipline",
-                   "synthetic terminals always use tail_drop; set this on an endpoint, or in [terminal]");
+  if (!settings.up.management.is_tail_drop()) {
+    section.refuse(
+        "discipline",
+        "synthetic terminals always use tail_drop; set this on an endpoint or a cell, or in [terminal]");
   }
   return settings;
 }
@@ -301,13 +329,14 @@ void size_least_queues(Reading& reading) {
 void read_links(Reading& reading) {
   Scenario& scenario = reading.scenario;
   Section& top = reading.top;
-  const Words bucket_keys{"rate", "queue", "burst"};
+  const Words bucket_keys = with_management_keys({"rate", "queue", "burst"});
   scenario.satellite = read_bucket(top.table("satellite", bucket_keys), reading, "200 Gbit/s", "1500 B");
   scenario.isl = read_bucket(top.table("isl", bucket_keys), reading, "100 Gbit/s", "0 B");
-  scenario.gateway =
-      read_gateway(top.table("gateway", {"antennas", "rate", "queue", "burst", "delay", "min_elevation",
-                                         "max_range", "rate_at_min_elevation", "relay"}),
-                   reading);
+  scenario.gateway = read_gateway(
+      top.table("gateway",
+                with_management_keys({"antennas", "rate", "queue", "burst", "delay", "min_elevation",
+                                      "max_range", "rate_at_min_elevation", "relay"})),
+      reading);
   reading.terminal = read_terminal(top.table("terminal", with_terminal_keys({})), {}, Role::kDefaults,
                                    usual_queue(scenario, "50 ms"));
   reading.handover = &top.table("handover", outage_keys({"slot", "phase", "policy", "in_flight", "by_apps"}));

@@ -17,6 +17,11 @@ QueueLimit read_queue(Section& section, std::string_view key, bool allows_packet
 std::string usual_queue(const Scenario& scenario, std::string_view time);
 int64_t read_burst(Section& section, std::string_view fallback = {});
 
+// With no `discipline`, `target` and `interval` alter the one that is inherited.
+Management read_management(Section& section, Management inherited = {});
+// `own` and those three.
+Words with_management_keys(Words own);
+
 // Refuses `key` if the bucket's queue or burst would last too long at its rate.
 void check_bucket(const BucketSpec& bucket, const Section& section, std::string_view key);
 

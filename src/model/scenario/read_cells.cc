@@ -42,6 +42,7 @@ class CellReader {
     cell_.up = read_cell_rate(section_, "up_rate", cell_.queue);
     cell_.down = read_cell_rate(section_, "down_rate", cell_.queue);
     cell_.is_fair = section_.choice("sharing", {"fair", "fifo"}) == 0;
+    cell_.management = read_management(section_);
     return std::move(cell_);
   }
 
@@ -125,8 +126,18 @@ class CellReader {
 
 }  // namespace
 
+uint32_t read_named_cell(const Reading& reading, Section& section) {
+  const std::string name = section.text("cell");
+  const std::optional<uint32_t> endpoint = reading.endpoints.find(name);
+  if (!endpoint || reading.cells.find(name)) return reading.cells.require(name, section, "cell");
+  const std::optional<uint32_t> cell = reading.scenario.endpoints[*endpoint].settings.cell;
+  if (!cell) section.refuse("cell", "this endpoint is in no cell; add it to the members of one in [[cells]]");
+  return *cell;
+}
+
 void read_cells(Reading& reading) {
-  const Words keys{"name", "members", "neighbours", "up_rate", "down_rate", "queue", "sharing"};
+  const Words keys =
+      with_management_keys({"name", "members", "neighbours", "up_rate", "down_rate", "queue", "sharing"});
   for (Section* section : reading.top.tables("cells", keys, kMaxCells))
     reading.scenario.cells.push_back(CellReader{reading, *section}.read());
 }

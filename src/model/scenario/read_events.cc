@@ -16,7 +16,8 @@ constexpr size_t kMaxEvents = 200'000;
 std::vector<std::string> read_subject(Section& section) {
   if (!section.has("link")) {
     if (!section.has("node"))
-      section.refuse("node", R"(say what changes, with node = "NAME", link = ["A", "B"], group or region)");
+      section.refuse("node",
+                     R"(say what changes, with node = "NAME", link = ["A", "B"], cell, group or region)");
     return {section.text("node")};
   }
   section.forbid({"node"}, "link is given too; keep one of the two");
@@ -36,6 +37,15 @@ Area read_area(Section& section) {
   const LatLon centre = read_place(region);
   return {area.group, centre.lat_deg, centre.lon_deg,
           region.quantity("radius", {Dimension::kLength, "1 m", "20000 km"})};
+}
+
+void read_cell_of_event(const Reading& reading, Section& section, Event& event) {
+  const Words own = with_management_keys({"at", "until", "cell", "announced"});
+  Words others = event_keys();
+  std::erase_if(others, [&](std::string_view key) { return std::ranges::count(own, key) > 0; });
+  section.forbid(others, "an event on a cell sets only discipline, target and interval");
+  if (!section.has("discipline")) section.refuse("cell", "the event changes nothing; add discipline");
+  event.cell = read_named_cell(reading, section);
 }
 
 const Endpoint* endpoint_of(const Reading& reading, const Event& event) {
@@ -78,10 +88,16 @@ void read_bucket_change(const Reading& reading, Section& section, Event& event) 
   if (event.queue && event.queue->least_bytes > 0 && !is_endpoint)
     event.queue->least_bytes = std::llround(largest_packet_bytes(reading.scenario));
   if (section.has("burst")) event.burst_bytes = read_burst(section);
+  if (event.area) {
+    section.forbid({"discipline"},
+                   "synthetic terminals always use tail_drop; name an endpoint with node, or a cell");
+  }
+  if (const Management management = read_management(section); section.has("discipline"))
+    event.management = management;
   if (!event.changes_buckets()) {
     section.refuse("down",
                    "the event changes nothing; add down = true, rate, up_rate, down_rate, queue, burst, "
-                   "loss, delay or handover_to");
+                   "discipline, loss, delay or handover_to");
   }
   const auto check = [&](const BucketSpec& bucket, std::optional<double> own_rate_bps, std::string_view key) {
     check_bucket({own_rate_bps.value_or(event.rate_bps.value_or(bucket.rate_bps)),
@@ -97,7 +113,7 @@ void read_bucket_change(const Reading& reading, Section& section, Event& event) 
 bool is_endpoints_outage(const Reading& reading, const Event& event) {
   const bool is_loss_alone = event.loss && !event.rate_for(Direction::kUp) &&
                              !event.rate_for(Direction::kDown) && !event.queue && !event.burst_bytes &&
-                             !event.delay;
+                             !event.management && !event.delay;
   return event.names.size() == 1 && endpoint_of(reading, event) != nullptr && (event.down || is_loss_alone);
 }
 
@@ -106,6 +122,7 @@ bool is_endpoints_outage(const Reading& reading, const Event& event) {
 std::vector<std::string> subject_of(const Event& event) {
   if (const std::optional<Area>& area = event.area)
     return {"", area->group, fmt::format("{} {} {}", area->lat_deg, area->lon_deg, area->radius_m)};
+  if (event.cell) return {"", std::to_string(*event.cell)};
   std::vector<std::string> names = event.names;
   std::ranges::sort(names);
   return names;
@@ -117,7 +134,9 @@ Event read_event(const Reading& reading, Section& section, std::optional<RunTime
   event.at = usual_start && !section.has("at") ? *usual_start : RunTime{section.time("at", kRunTimes)};
   if (section.has("until")) event.until = RunTime{section.time("until", kRunTimes)};
   if (event.until <= event.at) section.refuse("until", "this is not after at; make it later");
-  if (section.has("group") || section.has("region")) {
+  if (section.has("cell")) {
+    read_cell_of_event(reading, section, event);
+  } else if (section.has("group") || section.has("region")) {
     event.area = read_area(section);
   } else {
     event.names = read_subject(section);
@@ -125,11 +144,13 @@ Event read_event(const Reading& reading, Section& section, std::optional<RunTime
   event.announced = !section.has("announced") || section.flag("announced", true);
   event.down = section.has("down") && section.flag("down", false);
   if (event.down) {
-    section.forbid({"rate", "up_rate", "down_rate", "queue", "burst", "loss", "delay", "handover_to"},
+    section.forbid(with_management_keys(
+                       {"rate", "up_rate", "down_rate", "queue", "burst", "loss", "delay", "handover_to"}),
                    "what is down carries nothing; make this an event of its own");
   } else if (section.has("handover_to")) {
-    section.forbid({"link", "rate", "up_rate", "down_rate", "queue", "burst", "loss", "delay"},
-                   "an event with handover_to takes only at, until and node");
+    section.forbid(
+        with_management_keys({"link", "rate", "up_rate", "down_rate", "queue", "burst", "loss", "delay"}),
+        "an event with handover_to takes only at, until and node");
     if (reading.scenario.endpoints[reading.endpoints.require(event.names[0], section, "node")].gateway) {
       section.refuse("node", "a server has no satellite to leave; name an endpoint with lat and lon");
     }
@@ -142,8 +163,9 @@ Event read_event(const Reading& reading, Section& section, std::optional<RunTime
 }
 
 Words event_keys() {
-  return {"at",   "until",   "node",      "link",  "group", "region", "announced", "down",
-          "rate", "up_rate", "down_rate", "queue", "burst", "loss",   "delay",     "handover_to"};
+  return with_management_keys({"at", "until", "node", "link", "group", "region", "announced", "down", "rate",
+                               "up_rate", "down_rate", "queue", "burst", "loss", "delay", "handover_to",
+                               "cell"});
 }
 
 void read_events(Reading& reading) {

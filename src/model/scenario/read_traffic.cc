@@ -71,19 +71,18 @@ void read_timing(Section& section, Traffic& traffic) {
   if (traffic.stop <= traffic.start) section.refuse("stop", "this is not after start; make it later");
 }
 
-const Cell& read_cell(const Reading& reading, Section& section) {
-  const std::string name = section.text("cell");
-  const std::optional<uint32_t> endpoint = reading.endpoints.find(name);
-  if (!endpoint || reading.cells.find(name))
-    return reading.scenario.cells[reading.cells.require(name, section, "cell")];
-  const std::optional<uint32_t> cell = reading.scenario.endpoints[*endpoint].settings.cell;
-  if (!cell) section.refuse("cell", "this endpoint is in no cell; add it to the members of one in [[cells]]");
-  return reading.scenario.cells[*cell];
+void read_traffic_class(Section& section, Traffic& traffic) {
+  if (section.has("dscp")) traffic.dscp = static_cast<uint8_t>(section.integer("dscp", 0, 63));
+  if (section.has_text("ecn")) {
+    traffic.ecn = static_cast<uint8_t>(section.choice("ecn", {"none", "ect1", "ect0"}));
+  } else if (section.has("ecn") && section.flag("ecn", false)) {
+    traffic.ecn = 2;
+  }
 }
 
 void read_load_of_cell(const Reading& reading, Section& section, Traffic& traffic) {
   section.forbid({"from", "to", "rate"}, "cell and busy give this already; keep one or the other");
-  const Cell& cell = read_cell(reading, section);
+  const Cell& cell = reading.scenario.cells[read_named_cell(reading, section)];
   if (cell.groups.empty()) section.refuse("cell", "it has no synthetic terminals; give it neighbours");
   if (reading.scenario.gateways.empty()) section.refuse("cell", kNoGateways);
   const Direction direction =
@@ -113,14 +112,15 @@ Traffic read_entry(const Reading& reading, Section& section) {
   traffic.sizes = read_sizes(section);
   traffic.zipf = section.number("zipf", 0, 10, 0);
   read_timing(section, traffic);
+  read_traffic_class(section, traffic);
   return traffic;
 }
 
 }  // namespace
 
 void read_traffic(Reading& reading) {
-  const Words keys{"from", "to",    "rate", "size", "sizes",     "zipf", "on",
-                   "off",  "start", "stop", "cell", "direction", "busy"};
+  const Words keys{"from",  "to",   "rate", "size",      "sizes", "zipf", "on", "off",
+                   "start", "stop", "cell", "direction", "busy",  "dscp", "ecn"};
   size_t flows = 0;
   for (Section* section : reading.top.tables("traffic", keys, kMaxTrafficEntries)) {
     const Traffic& traffic = reading.scenario.traffic.emplace_back(read_entry(reading, *section));

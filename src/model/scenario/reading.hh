@@ -68,6 +68,8 @@ void read_links(Reading& reading);
 void read_ground(Reading& reading);
 void read_pops(Reading& reading);  // A part of read_ground.
 void read_cells(Reading& reading);
+// The key `cell`, which names one or any of its endpoints.
+uint32_t read_named_cell(const Reading& reading, Section& section);
 void read_apps(Reading& reading);
 void read_traffic(Reading& reading);
 void size_least_queues(Reading& reading);

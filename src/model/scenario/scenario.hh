@@ -86,7 +86,6 @@ struct TerminalSettings {
   Nanos access_delay{0};
   Nanos delay_spread{0};  // Each regular slot adds up to this much to that.
   LinkNoise up_noise, down_noise;
-  Discipline discipline = Discipline::kTailDrop;
   OutageSettings outages;
   std::optional<uint32_t> cell;  // Its position in Scenario::cells.
 
@@ -264,8 +263,9 @@ struct Area {
 struct Event {
   std::string where;  // "FILE:LINE". Satellites' names can be checked only once the constellation is built.
   RunTime at{}, until = kNever;
-  std::vector<std::string> names;  // One for a node, two for a link, none for an area.
+  std::vector<std::string> names;  // One for a node, two for a link, none for an area or a cell.
   std::optional<Area> area;
+  std::optional<uint32_t> cell;  // Its position in Scenario::cells.
   bool announced = true;
   bool down = false;
   std::optional<double> rate_bps;

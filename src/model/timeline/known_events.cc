@@ -13,7 +13,7 @@ auto settings_of(const Event& event) {
   return std::array{event.rate_bps.has_value(),      event.up_rate_bps.has_value(),
                     event.down_rate_bps.has_value(), event.queue.has_value(),
                     event.burst_bytes.has_value(),   event.loss.has_value(),
-                    event.delay.has_value()};
+                    event.delay.has_value(),         event.management.has_value()};
 }
 
 // Removes the events with no end, each of whose settings a later one had replaced before `epoch`.

@@ -60,7 +60,7 @@ Waits longest_waits(const Network& network, std::span<const Event> changes = {})
   Events of_satellites, of_isls, of_gateways, of_areas;
   std::map<uint32_t, Events> of_endpoint;
   const auto sort_in = [&](const PlannedEvent& planned) {
-    if (!planned.changes_buckets()) return;
+    if (!planned.changes_buckets() || planned.event->cell) return;
     if (planned.event->area && planned.node >= network.terminal_node(network.terminals())) {
       of_areas.push_back(planned.event);
       return;

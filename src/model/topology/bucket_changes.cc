@@ -28,6 +28,8 @@ BucketChanges::BucketChanges(const BucketChanges& before, size_t kept, std::span
   added->gives_an_area_a_burst = std::ranges::any_of(events, [](const PlannedEvent& planned) {
     return planned.event->area && planned.event->burst_bytes.value_or(0) != 0;
   });
+  added->sets_a_discipline = std::ranges::any_of(
+      events, [](const PlannedEvent& planned) { return planned.event->management.has_value(); });
   for (const auto& [subject, its_events] : events_of) {
     added->steps[subject] = flatten(its_events);
     added->subjects.push_back(subject);
@@ -60,6 +62,7 @@ std::vector<BucketChanges::Step> BucketChanges::flatten(std::span<const PlannedE
       if (event.delay) started[kDelay].push_back(*next);
       if (event.queue) started[kQueue].push_back(*next);
       if (event.burst_bytes) started[kBurst].push_back(*next);
+      if (event.management) started[kManagement].push_back(*next);
     }
     Step& step = steps.emplace_back(Step{time});
     for (size_t setting = 0; setting < kSettings; ++setting) {
@@ -116,6 +119,7 @@ BucketChanges::Settings BucketChanges::apply(const Found& found, const BucketSpe
   bucket.rate_bps = settings.new_rate_bps.value_or(bucket.rate_bps);
   if (newest[kQueue]) bucket.queue = *newest[kQueue]->event->queue;
   if (newest[kBurst]) bucket.burst_bytes = *newest[kBurst]->event->burst_bytes;
+  if (newest[kManagement]) bucket.management = *newest[kManagement]->event->management;
 
   // Each event is within the limits, but one's queue at another's rate need not be.
   const auto most_bytes = static_cast<int64_t>(bucket.rate_bps * kMaxQueueSeconds / 8);

@@ -35,6 +35,9 @@ class BucketChanges {
   // order in which they start, and must outlive it.
   BucketChanges(const BucketChanges& before, size_t kept, std::span<const PlannedEvent> events, Nanos epoch);
 
+  // What stands for a cell as a subject. It is past every node and every area.
+  static NodeId node_for_cell(uint32_t cell) { return NodeId{index_of(kNoNode) - 1 - cell}; }
+
   // Those that some event changes, at any time.
   const std::vector<Subject>& subjects() const { return subjects_; }
   // Whether some event changes a link between this station and one satellite.
@@ -46,6 +49,9 @@ class BucketChanges {
   bool gives_an_area_a_burst() const {
     return std::ranges::any_of(layers_, [](const auto& layer) { return layer->gives_an_area_a_burst; });
   }
+  bool sets_a_discipline() const {
+    return std::ranges::any_of(layers_, [](const auto& layer) { return layer->sets_a_discipline; });
+  }
   // `usual` after the events that name either subject.
   Settings in(uint64_t epoch, const BucketSpec& usual, Subject first,
               Subject second = {kNoNode, kNoNode}) const;
@@ -54,7 +60,7 @@ class BucketChanges {
                        NodeId satellite, std::span<const NodeId> areas) const;
 
  private:
-  enum Setting : uint8_t { kRate, kUpRate, kDownRate, kQueue, kBurst, kLoss, kDelay, kSettings };
+  enum Setting : uint8_t { kRate, kUpRate, kDownRate, kQueue, kBurst, kLoss, kDelay, kManagement, kSettings };
   using Winners = std::array<const PlannedEvent*, kSettings>;  // Null for a setting that is as usual.
   struct Step {
     RunTime start{};
@@ -65,7 +71,7 @@ class BucketChanges {
     std::map<Subject, std::vector<Step>> steps;
     std::vector<Subject> subjects;
     std::set<NodeId> link_ends;
-    bool gives_an_area_a_burst = false;
+    bool gives_an_area_a_burst = false, sets_a_discipline = false;
   };
 
   // The newest events that hold at some time, over several subjects.

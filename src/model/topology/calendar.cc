@@ -97,6 +97,7 @@ void check_area_limits(const Scenario& scenario) {
 
 void check_target(const Network& network, const SatellitePairs& grid, const PlannedEvent& planned) {
   const Event& event = *planned.event;
+  if (event.cell) return;
   if (event.area) return check_group(network, event, event.area->group);
   const bool is_link = planned.other != kNoNode;
   if (is_link && !can_link(network, grid, planned.node, planned.other)) {
@@ -156,7 +157,8 @@ SkyVersion whole_sky(const Network& network) { return {0, {std::shared_ptr<void>
 PlannedEvent plan_event(const Network& network, const Event& event) {
   const Nanos epoch = network.scenario().time.epoch;
   PlannedEvent planned{&event, first_epoch_from(event.at, epoch), UINT64_MAX};
-  if (!event.area) planned.node = look_up(network, event, event.names[0]);
+  if (event.cell) planned.node = BucketChanges::node_for_cell(*event.cell);
+  if (!event.names.empty()) planned.node = look_up(network, event, event.names[0]);
   if (event.until != kNever) planned.end_epoch = end_epoch_of(event.at, event.until, epoch);
   if (event.ends_exactly && event.until != kNever && event.until < network.epoch_start(planned.end_epoch)) {
     --planned.end_epoch;

@@ -47,6 +47,26 @@ Limiter isl_limiter(KnownNetwork known, uint64_t epoch, NodeId a, NodeId b) {
   return limiter_from(network, changes.in(epoch, network.scenario().isl, std::minmax(a, b)));
 }
 
+Management router_management(const Network& network, const Epoch& epoch, NodeId from, NodeId to) {
+  const Scenario& scenario = network.scenario();
+  const BucketChanges& changes = epoch.slot->version.calendar->changes();
+  const BucketChanges::Subject link = std::minmax(from, to);
+  const bool is_laser = from != to && network.is_satellite(link.second);
+  const BucketSpec& usual = is_laser     ? scenario.isl
+                            : from == to ? scenario.satellite
+                                         : scenario.gateway.bucket;
+  if (!changes.sets_a_discipline()) return usual.management;
+  return changes.in(index_of(epoch.id), usual, {is_laser ? kNoNode : link.second, kNoNode}, link)
+      .bucket.management;
+}
+
+Management cell_management(const Network& network, const Epoch& epoch, uint32_t cell) {
+  const BucketSpec usual{.management = network.scenario().cells[cell].management};
+  const BucketChanges& changes = epoch.slot->version.calendar->changes();
+  return changes.in(index_of(epoch.id), usual, {BucketChanges::node_for_cell(cell), kNoNode})
+      .bucket.management;
+}
+
 bool rate_follows_the_sky(KnownNetwork known, NodeId station) {
   const Network& network = known.network;
   if (network.is_router(station)) return network.gateway_horizon().rate_varies();

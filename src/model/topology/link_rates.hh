@@ -23,6 +23,10 @@ Limiter satellite_limiter(KnownNetwork known, uint64_t epoch, NodeId satellite);
 // Between two satellites.
 Limiter isl_limiter(KnownNetwork known, uint64_t epoch, NodeId a, NodeId b);
 
+// The discipline of a link between routers, or with `from` as `to` of a satellite's own bucket.
+Management router_management(const Network& network, const Epoch& epoch, NodeId from, NodeId to);
+Management cell_management(const Network& network, const Epoch& epoch, uint32_t cell);
+
 // Whether a gateway's or terminal's rate follows from where satellites are, or which of them it has.
 bool rate_follows_the_sky(KnownNetwork known, NodeId station);
 

@@ -46,8 +46,8 @@ DescribedEvent describe(const toml::table& event, Nanos epoch) {
   std::vector<std::string> settings;
   for (const auto& [key, value] : event) {
     if (key == "at" || key == "until" || key == "known" || key == "for" || key == "settled") continue;
-    const bool is_subject =
-        key == "node" || key == "link" || key == "group" || key == "region" || key == "satellites";
+    const bool is_subject = key == "node" || key == "link" || key == "cell" || key == "group" ||
+                            key == "region" || key == "satellites";
     settings.insert(is_subject ? settings.begin() : settings.end(),
                     fmt::format("{} = {}", key.str(), shown(value)));
   }

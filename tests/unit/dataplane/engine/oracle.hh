@@ -86,12 +86,12 @@ inline std::vector<std::string> describe(std::vector<Ending> endings) {
   std::vector<std::string> lines;
   lines.reserve(endings.size());
   for (const Ending& one : endings) {
-    lines.push_back(
-        fmt::format("packet {} from {} to {}, sent at {}: fate {}, detail {}, at node {} at {}, {} hops, "
-                    "jitter {}, bucket to {}",
-                    index_of(one.entry.id), index_of(one.entry.from), index_of(one.entry.to),
-                    to_ns(one.entry.sent), index_of(one.fate), index_of(one.detail), index_of(one.node),
-                    to_ns(one.due), one.hops, one.jitter.count(), index_of(one.bucket_to)));
+    lines.push_back(fmt::format(
+        "packet {} from {} to {}, sent at {}: fate {}, detail {}, at node {} at {}, {} hops, "
+        "jitter {}, bucket to {}, class {}",
+        index_of(one.entry.id), index_of(one.entry.from), index_of(one.entry.to), to_ns(one.entry.sent),
+        index_of(one.fate), index_of(one.detail), index_of(one.node), to_ns(one.due), one.hops,
+        one.jitter.count(), index_of(one.bucket_to), index_of(one.delivered_class)));
   }
   return lines;
 }

@@ -269,8 +269,8 @@ TEST_P(Oracle, EngineEqualsThePlainModelPacketForPacket) {
   EXPECT_EQ(totals.releases.total, expected.synthetic_hops);
 }
 
-void compare_real_packets(Random& random, const Network& network, unsigned hosts, unsigned workers) {
-  const std::vector<Entry> entries = random_entries(random, network);
+void compare_entries(Random& random, const Network& network, const std::vector<Entry>& entries,
+                     unsigned hosts, unsigned workers) {
   const ReferenceRun expected = run_reference_model(network, entries);
   ASSERT_GT(std::ranges::count(expected.endings, Fate::kDelivered, &Ending::fate), 20);
 
@@ -279,6 +279,10 @@ void compare_real_packets(Random& random, const Network& network, unsigned hosts
   const Totals totals = run_with_entries(cluster, network, entries);
   expect_endings(cluster, expected.endings);
   EXPECT_EQ(totals.synthetic_digest, expected.totals.synthetic_digest);
+}
+
+void compare_real_packets(Random& random, const Network& network, unsigned hosts, unsigned workers) {
+  compare_entries(random, network, random_entries(random, network), hosts, workers);
 }
 
 TEST_P(Oracle, RealPacketsEndAsInThePlainModel) {
@@ -494,6 +498,70 @@ TEST_P(Oracle, LinksThatVaryBySlotEndAsInThePlainModel) {
   SCOPED_TRACE(
       fmt::format("{} hosts x {} workers\n{}\n{}", hosts, workers, fmt::join(overrides.sets, "\n"), toml));
   compare_real_packets(random, Network{with_rounded_times(bundle, overrides)}, hosts, workers);
+}
+
+// With times so short that every law has work to do within the run.
+std::vector<std::string> random_management(Random& random) {
+  return {fmt::format("discipline='{}'", pick(random, {"tail_drop", "head_drop", "codel", "codel", "fq_codel",
+                                                       "fq_codel", "dualpi2", "dualpi2", "priority"})),
+          fmt::format("target='{}'", pick(random, {"1 ms", "5 ms"})),
+          fmt::format("interval='{}'", pick(random, {"8 ms", "40 ms"}))};
+}
+
+std::string random_changes_of_discipline(Random& random) {
+  std::vector<std::string> subjects{"cell = 'cell0'", "cell = 'c2'", "node = 'c0'", "node = 'c3'"};
+  for (int number = 0; number < 5; ++number) {
+    subjects.insert(subjects.end(),
+                    {fmt::format("node = 'e{}'", number), fmt::format("node = 'g{}'", number)});
+    for (int place = 0; place < 8; ++place) {
+      subjects.push_back(fmt::format("node = 'a/{}/{}'", number, place));
+      subjects.push_back(fmt::format("link = ['a/{0}/{1}', 'a/{0}/{2}']", number + 3, place, place + 1));
+    }
+  }
+  const uint32_t known_ms = 1 + random.below(400);
+  std::string toml;
+  for (const std::string& subject : subjects) {
+    const uint32_t at_ms = known_ms + random.below(100);
+    toml += random.below(2) == 0 ? "[[events]]\n" : fmt::format("[[changes]]\nknown = '{} ms'\n", known_ms);
+    toml += fmt::format("at = '{} ms'\nuntil = '{} ms'\n", at_ms, at_ms + 70 + random.below(200));
+    toml += fmt::format("{}\n{}\n", subject, fmt::join(random_management(random), "\n"));
+  }
+  return toml;
+}
+
+TEST_P(Oracle, ManagedQueuesEndAsInThePlainModel) {
+  Random random{key_of(GetParam(), 71)};
+  ScenarioBundle bundle;
+  std::string toml = random_scenario(random, 3);
+  toml += random_endpoints(random);
+  toml += random_cells(random);
+  toml += GetParam() % 2 == 0 ? random_changes_of_discipline(random) : "";
+  if (GetParam() % 3 == 0) {
+    toml += random_traced_endpoints(random, bundle);
+    toml += random_changes(random);
+  }
+  bundle["scenario.toml"] = toml;
+  Overrides overrides{{pick(random, {"handover.during_outage=hold", "handover.during_outage=drop"}),
+                       pick(random, {"record.buckets=true", "record.buckets=false"}), "traffic.0.dscp=10",
+                       "traffic.3.dscp=46", "traffic.1.ecn=true", "traffic.2.ecn=ect1",
+                       "traffic.4.ecn=true"}};
+  for (const char* table : {"satellite", "isl", "gateway", "cells.0", "cells.1", "endpoints.e2",
+                            "endpoints.e3", "endpoints.c1"}) {
+    for (const std::string& key : random_management(random))
+      overrides.sets.push_back(fmt::format("{}.{}", table, key));
+  }
+  const unsigned hosts = 1 + GetParam() % 5;
+  const unsigned workers = pick(random, {1, 2, 4});
+  SCOPED_TRACE(
+      fmt::format("{} hosts x {} workers\n{}\n{}", hosts, workers, fmt::join(overrides.sets, "\n"), toml));
+  const Network network{with_rounded_times(bundle, overrides)};
+  std::vector<Entry> entries = random_entries(random, network);
+  for (Entry& entry : entries) {
+    const auto ecn = static_cast<uint8_t>(random.below(3));
+    entry.traffic_class = traffic_class_of(pick(random, {0, 0, 10, 46}), ecn);
+    entry.ecn = ecn != 0;
+  }
+  compare_entries(random, network, entries, hosts, workers);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Oracle, testing::Range(1, 41));

@@ -10,7 +10,7 @@
 namespace skein::reference {
 
 // One direction of a cell, as src/model/README.md words it. It keeps no sums and no lines: at each step it
-// looks at every member. A Packet has its `entry`, which is null unless it is real, and the `time` at which
+// looks at every member. A Packet has its `header`, and the `time` at which
 // it joined.
 template <typename Packet>
 class Beam {
@@ -29,24 +29,18 @@ class Beam {
   }
 
   // Call step() before and after it.
-  void join(const Packet& packet, uint32_t terminal, uint32_t bytes) {
-    Member& member = *std::ranges::find(members_, terminal, &Member::terminal);
+  void join(const Packet& packet, uint32_t terminal) {
+    const Item item{packet, packet.header.bytes, terminal};
+    const Member& member = member_of(item);
     if (is_hopeless(member, now_)) return rules_.overflow(packet, now_, Detail::kNone);
-    Item item{packet, bytes, member.waited, longest_wait(member, bytes)};
-    const std::optional<Detail> why = refusal(member, bytes);
-    const Discipline discipline = discipline_of(member);
-    if (why && (discipline == Discipline::kTailDrop || member.places.empty()))
-      return rules_.overflow(packet, now_, *why);
-    if (now_ < outage_end(member) || member.excused > 0) member.spared_until = now_;
-    member.waiting.push(discipline, item);
-    member.places.push_back(now_);
-    member.excused += !why && now_ < outage_end(member) ? bytes : 0;
-    const bool counts_packets = why == Detail::kNone && limit_of(member).unit == QueueLimit::Unit::kPackets;
-    for (uint32_t freed = 0; why && freed < (counts_packets ? 1 : bytes) && member.places.size() > 1;) {
-      const Item evicted = member.waiting.evict();
-      member.places.pop_back();
+    if (!has_shared_queue() || now_ < outage_end(member)) return admit(item);
+    shared_.push(item, now_);
+    const Limiter cell = limiter(now_);
+    for (uint32_t freed = 0;
+         freed<item.bytes&& static_cast<double>(shared_.bytes() - item.bytes)> cell.bytes_in(cell.queue);) {
+      const Item evicted = shared_.evict();
       freed += evicted.bytes;
-      rules_.overflow(evicted, now_, *why);
+      rules_.overflow(evicted, now_, Detail::kCell);
     }
   }
 
@@ -55,21 +49,22 @@ class Beam {
     for (Member& member : members_) member.waited += member.was_ready ? now - now_ : Nanos{0};
     if (limiter(now).rate_bps() < limiter(now_).rate_bps()) slowed_at_ = now;
     const bool is_new = std::exchange(now_, now) != now;
-    if (is_new && epoch().slot->start == now)
-      std::ranges::for_each(members_, [&](Member& one) { sift(one); });
+    if (is_new && epoch().slot->start == now) begin_slot();
+    manage();
     RunTime next = kNever;
     do {
       next = kNever;
       for (Member& member : members_) next = std::min(next, send(member));
     } while (give_turn());
     for (Member& member : members_) member.was_ready = is_ready(member);
-    if (std::ranges::any_of(members_, &Member::was_ready)) next = std::min(next, from_ticks(free_at_));
+    if (shared_.packets() > 0 || std::ranges::any_of(members_, &Member::was_ready))
+      next = std::min(next, from_ticks(free_at_));
     return next == kNever ? next : std::min(next, epoch().end);
   }
 
  private:
   struct Item : Packet {
-    uint32_t bytes = 0;
+    uint32_t bytes = 0, terminal = 0;
     Nanos waited_before{0};
     std::optional<Nanos> longest_wait;
     TickTime turn{}, turn_ends{};
@@ -81,11 +76,12 @@ class Beam {
     std::deque<RunTime> places;
     std::deque<Item> sending;
     TickTime link_free_at = Limiter::kIdle;
-    int64_t served = 0, excused = 0;
+    std::map<int, int64_t> served;  // By priority.
+    int64_t excused = 0;
     int64_t reach = INT32_MAX;
     uint32_t largest = 0;
     double lead_bytes = 0;
-    bool was_ready = false;
+    bool was_ready = false, was_out = false;
     Nanos waited{0};
     RunTime spared_until = RunTime::min();
   };
@@ -115,9 +111,15 @@ class Beam {
     return terminal_limiter({network_, *epoch().slot->version.calendar}, index_of(epoch().id), &epoch(),
                             member.terminal, direction_);
   }
-  Discipline discipline_of(const Member& member) const {
-    return member.terminal < network_.endpoints() ? network_.terminal_settings(member.terminal).discipline
-                                                  : Discipline::kTailDrop;
+  Management management_of(const Member& member) const {
+    const bool has_own = management_.is_tail_drop() && member.terminal < network_.endpoints();
+    return has_own ? rules_.sky().changes(member.terminal, direction_, now_).bucket.management : management_;
+  }
+  Discipline discipline_of(const Member& member) const { return management_of(member).discipline; }
+  bool has_priorities() const { return management_.discipline == Discipline::kPriority; }
+  bool has_shared_queue() const { return !is_fair() && !management_.is_tail_drop() && !has_priorities(); }
+  Member& member_of(const Item& item) {
+    return *std::ranges::find(members_, item.terminal, &Member::terminal);
   }
   QueueLimit limit_of(const Member& member) const {
     return rules_.sky().changes(member.terminal, direction_, now_).bucket.queue;
@@ -130,9 +132,7 @@ class Beam {
   }
 
   static int64_t bytes_of(const Member& member, bool with_excused) {
-    int64_t sum = with_excused ? 0 : -member.excused;
-    for (const Item& item : member.waiting.all()) sum += item.bytes;
-    return sum;
+    return member.waiting.bytes() - (with_excused ? 0 : member.excused);
   }
 
   double bytes_before_turn(const Member& member, bool with_excused, bool within_reach) const {
@@ -162,7 +162,8 @@ class Beam {
                   [&](TickTime time) { return own_link(member, time); }, now_,
                   static_cast<double>(bytes_of(member, true)) + sending_after(member, 2)))
       return Detail::kNone;
-    if (is_fair() && fits_in_a_turn(member, bytes)) return std::nullopt;
+    if (has_shared_queue() || has_priorities() || (is_fair() && fits_in_a_turn(member, bytes)))
+      return std::nullopt;
     const Limiter cell = limiter(now_);
     const auto waits_at_most = [&](Nanos most, bool with_excused) {
       return std::chrono::floor<Nanos>(cell.time_for(bytes_before_turn(member, with_excused, false))) <= most;
@@ -179,7 +180,8 @@ class Beam {
     if (fits_in_a_turn(member, bytes)) return std::nullopt;
     const QueueLimit own = limit_of(member);
     const bool is_up = direction_ == Direction::kUp;
-    if (!is_fair() || member.places.empty() || (is_up && own.unit != QueueLimit::Unit::kNanoseconds))
+    if ((!is_fair() && !has_priorities()) || member.places.empty() ||
+        (is_up && own.unit != QueueLimit::Unit::kNanoseconds))
       return std::nullopt;
     return std::max(std::chrono::floor<Nanos>(limiter(now_).queue), Nanos{is_up ? own.amount : 0});
   }
@@ -194,32 +196,104 @@ class Beam {
     return time - joined > kLongestQueueWait;
   }
 
+  void admit(Item item) {
+    Member& member = member_of(item);
+    const uint32_t bytes = item.bytes;
+    item.waited_before = member.waited;
+    item.longest_wait = longest_wait(member, bytes);
+    const std::optional<Detail> why = refusal(member, bytes);
+    const Discipline discipline = discipline_of(member);
+    if (why && (discipline == Discipline::kTailDrop || member.places.empty()))
+      return rules_.overflow(item, now_, *why);
+    if (now_ < outage_end(member) || member.excused > 0) member.spared_until = now_;
+    member.waiting.push(item, now_);
+    member.places.push_back(item.time);
+    member.excused += !why && now_ < outage_end(member) ? bytes : 0;
+    const bool counts_packets = why == Detail::kNone && limit_of(member).unit == QueueLimit::Unit::kPackets;
+    for (uint32_t freed = 0; why && freed < (counts_packets ? 1 : bytes) && member.places.size() > 1;) {
+      const Item evicted = member.waiting.evict();
+      member.places.pop_back();
+      freed += evicted.bytes;
+      rules_.overflow(evicted, now_, *why);
+    }
+  }
+
+  void deal_if(const std::function<bool(const Item&)>& goes) {
+    const std::vector<Item> all = shared_.all();
+    shared_.erase_if(goes);
+    for (const Item& item : all) {
+      if (goes(item)) admit(item);
+    }
+  }
+
+  void manage() {
+    if (std::exchange(managed_in_, epoch().end) == epoch().end) return;
+    management_ = cell_management(network_, epoch(), cell_);
+    for (Member& member : members_) {
+      if (member.waiting.manage(management_of(member)))
+        std::ranges::transform(member.waiting.all(), member.places.begin(), &Item::time);
+    }
+    if (!has_shared_queue()) deal_if([](const Item&) { return true; });
+    shared_.manage(has_shared_queue() ? management_ : Management{});
+  }
+
+  void begin_slot() {
+    for (Member& member : members_) {
+      sift(member);
+      send(member);
+    }
+    shared_.erase_if([this](const Item& item) { return is_lost(item); });
+    deal_if([this](const Item& item) { return now_ < outage_end(member_of(item)); });
+  }
+
+  bool is_lost(const Item& item) {
+    if (rules_.loses_link(item, now_)) return true;
+    if (!is_hopeless(member_of(item), item.time)) return false;
+    return rules_.overflow(item, now_, Detail::kNone), true;
+  }
+
   void sift(Member& member) {
     if (now_ < outage_end(member) && !(member.places.empty() && member.sending.empty()))
       member.spared_until = now_;
-    const auto is_lost = [&](const Item& item) {
-      if (rules_.loses_link(item, now_)) return true;
-      if (is_hopeless(member, item.time)) rules_.overflow(item, now_, Detail::kNone);
-      return is_hopeless(member, item.time);
-    };
-    std::erase_if(member.sending, is_lost);
-    member.waiting.erase_if(is_lost);
+    const auto goes = [this](const Item& item) { return is_lost(item); };
+    std::erase_if(member.sending, goes);
+    member.waiting.erase_if(goes);
     while (std::ssize(member.places) > member.waiting.packets()) member.places.pop_front();
     if (discipline_of(member) == Discipline::kTailDrop)
       std::ranges::transform(member.waiting.all(), member.places.begin(), &Item::time);
   }
 
+  int priority_of(const Item& item) const { return has_priorities() ? item.header.dscp : 0; }
+
+  std::pair<int, int64_t> rank(Member& member) const {
+    if (!has_priorities()) return {0, is_fair() ? member.served[0] : to_ns(member.places.front())};
+    const Item next =
+        std::ranges::max(member.waiting.all(), {}, [](const Item& one) { return one.header.dscp; });
+    return {-next.header.dscp, is_fair() ? member.served[next.header.dscp] : to_ns(next.time)};
+  }
+
+  bool deal_next() {
+    if (shared_.packets() == 0) return false;
+    const auto item =
+        shared_.pop(now_, [&](const Item& dropped) { rules_.overflow(dropped, now_, Detail::kCell); });
+    shared_.rest_if_empty();
+    if (item) admit(*item);
+    return true;
+  }
+
   bool give_turn() {
-    const auto rank = [&](const Member& one) { return is_fair() ? one.served : to_ns(one.places.front()); };
+    if (from_ticks(free_at_) > now_) return false;
     Member* first = nullptr;
     for (Member& member : members_) {
       if (is_ready(member) && (first == nullptr || rank(member) < rank(*first))) first = &member;
     }
-    if (first == nullptr || from_ticks(free_at_) > now_) return false;
-    Item item = first->waiting.pop(now_, [&](const Item& dropped) {
+    if (first == nullptr) return deal_next();
+    const std::optional<Item> next = first->waiting.pop(now_, [&](const Item& dropped) {
       first->places.pop_back();
-      rules_.overflow(dropped, now_, Detail::kNone);
+      rules_.overflow(dropped, now_, management_.is_tail_drop() ? Detail::kNone : Detail::kCell);
     });
+    if (!next) return true;
+    Item item = *next;
     first->places.pop_front();
     const bool is_late = item.longest_wait && first->waited - item.waited_before > *item.longest_wait &&
                          item.time > first->spared_until && item.time >= slowed_at_;
@@ -231,8 +305,9 @@ class Beam {
     const auto rates = [&](TickTime time) { return Stage{{limiter(std::max<TickTime>(time, now_))}}; };
     item.turn_ends = free_at_ = cell.charge(rates, item.turn, item.bytes);
     item.bytes_left = item.bytes;
-    round_ = std::max(round_, first->served);
-    first->served = round_ + item.bytes;
+    int64_t &round = rounds_[priority_of(item)], &served = first->served[priority_of(item)];
+    round = std::max(round, served);
+    served = round + item.bytes;
     first->largest = std::max(first->largest, item.bytes);
     first->lead_bytes = lead_bytes(*first);
     first->reach = static_cast<int64_t>(
@@ -244,8 +319,16 @@ class Beam {
 
   RunTime send(Member& member) {
     member.excused = std::clamp<int64_t>(member.excused, 0, bytes_of(member, true));
-    if (now_ < outage_end(member) && !(member.places.empty() && member.sending.empty()))
+    if (now_ < outage_end(member) && !(member.places.empty() && member.sending.empty())) {
+      member.was_out = true;
       return from_ticks(member.link_free_at = std::min(outage_end(member), epoch().end));
+    }
+    if (std::exchange(member.was_out, false) && has_shared_queue()) {
+      for (const Item& item : member.waiting.all()) shared_.push(item, now_);
+      member.waiting.erase_if([](const Item&) { return true; });
+      member.places.clear();
+      member.excused = 0;
+    }
     for (; !member.sending.empty(); member.sending.pop_front()) {
       Item& item = member.sending.front();
       if (item.bytes_left > 0) put_on_link(member, item);
@@ -286,7 +369,10 @@ class Beam {
   std::deque<Member> members_;
   RunTime now_{}, slowed_at_{};
   TickTime free_at_ = Limiter::kIdle;
-  int64_t round_ = 0;
+  std::map<int, int64_t> rounds_;  // By priority.
+  Management management_;
+  RunTime managed_in_{};  // The end of that epoch.
+  Backlog<Item> shared_;
 };
 
 }  // namespace skein::reference

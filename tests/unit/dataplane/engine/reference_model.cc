@@ -9,6 +9,7 @@
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/reference_backlog.hh"
 #include "dataplane/engine/reference_cells.hh"
+#include "dataplane/engine/reference_routers.hh"
 #include "dataplane/engine/reference_skies.hh"
 #include "dataplane/exchange/cell_plan.hh"
 #include "dataplane/peers/handoff.hh"
@@ -21,6 +22,7 @@ namespace skein {
 namespace {
 
 using reference::Bucket;
+using Ends = std::pair<NodeId, NodeId>;  // Of a link. A satellite's own bucket has it at both.
 
 struct Addressed : Identity {
   NodeId to{};
@@ -31,6 +33,8 @@ struct Event {
   enum class Kind : uint8_t {
     kChange,  // Not a packet: a change becomes known.
     kCell,    // Not a packet: a cell may have something to do.
+    kEpoch,   // Not a packet: routers' managed queues may lose their links.
+    kRouter,  // Not a packet: the managed queue from `node` to `bound_for` may have something to do.
     kReach,
     kEnter,  // A packet enters an endpoint's link, or its cell.
     kTurn,   // Not a packet: the link that this one waits for may be free.
@@ -49,6 +53,7 @@ struct Event {
   RunTime traced_arrival{};
   uint64_t key = 0;
   bool takes_fibre = false;  // It was sent down to a gateway for that, whatever a later slot would choose.
+  reference::Header header;
 
   // At one time and node, synthetic packets go first.
   auto rank() const {
@@ -70,6 +75,7 @@ struct EndpointQueue {
   std::deque<TickTime> turns;         // Tail drop: of the packets that had to wait.
   reference::Backlog<Event> waiting;  // The other disciplines.
   RunTime last_joined{};
+  bool times_ahead = false;  // The last packet found tail drop, and none waiting.
   uint64_t last_key = 0, repeats = 0;
   std::map<NodeId, RunTime> last_traced_arrival;  // By sender.
 };
@@ -94,6 +100,8 @@ class Model {
       if (event.kind == Event::Kind::kReach) step(event, sky_->at(event.time));
       if (event.kind == Event::Kind::kEnter) is_in_cell(event) ? enter_cell(event) : enter_link(event);
       if (event.kind == Event::Kind::kCell) run_cell(event);
+      if (event.kind == Event::Kind::kEpoch) begin_epoch(sky_->at(event.time));
+      if (event.kind == Event::Kind::kRouter) run_router({event.node, event.bound_for}, event.time);
       if (event.kind == Event::Kind::kTurn) give_turns(queue_of(event), event.time);
     }
     return {totals_, endings_, by_downlinks_, by_antennas_};
@@ -107,7 +115,8 @@ class Model {
       for (FlowState state = sources.start(number); state.next_birth < sources.stop(flow);
            sources.step(number, state)) {
         ++totals_.synthetic.offered;
-        events_.push({state.next_birth, {{state.next_birth, number}, flow.to}, flow.from});
+        const Addressed packet{{state.next_birth, number}, flow.to};
+        events_.push({.time = packet.born, .packet = packet, .node = flow.from, .header = header_of(packet)});
       }
     }
   }
@@ -117,20 +126,42 @@ class Model {
     sky_ = known_;
   }
 
+  reference::Header header_of(const Identity& packet) const {
+    const int traffic_class = demand_.traffic_class(packet.flow);
+    return {1024 + packet.flow, demand_.packet_bytes(packet.flow, packet.born), traffic_class / 4,
+            traffic_class % 4};
+  }
+
+  static reference::Header header_of(const Entry& entry) {
+    const auto port = [&](uint16_t number) { return entry.fragment ? uint16_t{0} : number; };
+    const uint64_t hash = key_of(index_of(entry.from), index_of(entry.to), entry.protocol,
+                                 port(entry.src_port), port(entry.dst_port));
+    return {hash % 1024, entry.bytes, dscp_of(entry.traffic_class).value_or(0),
+            ecn_of(entry.traffic_class).value_or(entry.ecn ? 2 : 0)};
+  }
+
   void send(const Entry& entry) {
-    events_.push({.time = entry.sent, .packet = {{}, entry.to}, .node = entry.from, .entry = &entry});
+    events_.push({.time = entry.sent,
+                  .packet = {{}, entry.to},
+                  .node = entry.from,
+                  .entry = &entry,
+                  .header = header_of(entry)});
   }
 
   void end(const Event& event, Fate fate, Detail detail = Detail::kNone, NodeId bucket_to = kNoNode) {
     if (event.entry != nullptr) {
-      return endings_.push_back({.entry = *event.entry,
-                                 .fate = fate,
-                                 .detail = detail,
-                                 .node = event.hops == 0 ? event.entry->from : event.node,
-                                 .due = event.time,
-                                 .hops = static_cast<uint8_t>(event.hops),
-                                 .jitter = event.jitter,
-                                 .bucket_to = bucket_to});
+      const bool has_class = fate == Fate::kDelivered && event.entry->traffic_class != TrafficClass::kUnknown;
+      return endings_.push_back(
+          {.entry = *event.entry,
+           .fate = fate,
+           .detail = detail,
+           .node = event.hops == 0 ? event.entry->from : event.node,
+           .due = event.time,
+           .hops = static_cast<uint8_t>(event.hops),
+           .jitter = event.jitter,
+           .bucket_to = bucket_to,
+           .delivered_class =
+               has_class ? traffic_class_of(event.header.dscp, event.header.ecn) : TrafficClass::kUnknown});
     }
     if (fate == Fate::kDelivered) totals_.synthetic_delay_ns += (event.time - event.packet.born).count();
     totals_.synthetic.delivered += fate == Fate::kDelivered ? 1 : 0;
@@ -154,12 +185,27 @@ class Model {
       event.bound_for = serving;
     }
 
-    TickTime time = event.time;
     if (!network_.is_router(event.node)) return cross_ground(event, epoch, Direction::kUp, event.time, bytes);
     if (event.takes_fibre || is_within_a_pop(event))
       return cross_ground(event, epoch, Direction::kDown, event.time, bytes);
-    const uint8_t port = slot.routes.port(event.node, slot.column_of[index_of(to)]);
-    if (port == RouteTable::kNoRoute || event.hops == 255) return end(event, Fate::kNoLink, Detail::kNoRoute);
+    if (has_no_way(event, slot)) return end(event, Fate::kNoLink, Detail::kNoRoute);
+    if (!network_.is_satellite(event.node) || !is_managed(event, event.node, event.time))
+      pass_router(event, epoch);
+  }
+
+  static uint8_t port_for(const Event& event, const Slot& slot) {
+    return slot.routes.port(event.node, slot.column_of[index_of(event.packet.to)]);
+  }
+  static bool has_no_way(const Event& event, const Slot& slot) {
+    return port_for(event, slot) == RouteTable::kNoRoute || event.hops == 255;
+  }
+
+  void pass_router(Event event, const Epoch& epoch) {
+    const Slot& slot = *epoch.slot;
+    if (has_no_way(event, slot)) return end(event, Fate::kNoLink, Detail::kNoRoute);
+    const uint32_t bytes = bytes_of(event);
+    const uint8_t port = port_for(event, slot);
+    TickTime time = event.time;
     if (network_.is_satellite(event.node)) {
       const auto passed =
           own_bucket(event.node, index_of(epoch.id)).pass(sky_->rates_of(event.node, kNoNode), time, bytes);
@@ -175,13 +221,23 @@ class Model {
     if (port == RouteTable::kHere)
       return cross_ground(event, epoch, Direction::kDown, from_ticks(time), bytes);
 
-    const uint32_t link = slot.first_link[index_of(event.node)] + port;
-    const NodeId next = slot.links[link].to;
-    const Slot& first = first_slot_of(slot, event.node, next);
-    Bucket& bucket = links_[{event.node, next, first.number}];
-    const bool is_antenna = !network_.is_satellite(std::max(event.node, next));
-    if (is_antenna && first.number > 0)
+    const NodeId next = slot.links[slot.first_link[index_of(event.node)] + port].to;
+    if (!is_managed(event, next, time)) take_link(event, epoch, next, time);
+  }
+
+  Bucket& link_bucket(const Slot& slot, NodeId from, NodeId to) {
+    const Slot& first = first_slot_of(slot, from, to);
+    Bucket& bucket = links_[{from, to, first.number}];
+    if (!network_.is_satellite(std::max(from, to)) && first.number > 0)
       bucket.busy_until = std::max<TickTime>(bucket.busy_until, first.start);
+    return bucket;
+  }
+
+  void take_link(Event event, const Epoch& epoch, NodeId next, TickTime time) {
+    const Slot& slot = *epoch.slot;
+    const uint32_t link = slot.find_link(event.node, next), bytes = bytes_of(event);
+    Bucket& bucket = link_bucket(slot, event.node, next);
+    const bool is_antenna = !network_.is_satellite(std::max(event.node, next));
     const RunTime turn = from_ticks(std::max(time, bucket.busy_until));
     const auto leaves = bucket.pass(sky_->rates_of(event.node, next), time, bytes);
     if (!leaves && event.entry != nullptr) event.time = from_ticks(time);
@@ -196,6 +252,92 @@ class Model {
     if (is_antenna)
       by_antennas_.push_back(
           {std::min(event.node, next), from_ticks(time), from_ticks(*leaves), bucket.last_arrival});
+  }
+
+  // If its router's bucket towards `to` has or has had a discipline, gives the packet to that.
+  bool is_managed(const Event& event, NodeId to, TickTime enters) {
+    const Ends ends{event.node, to};
+    if (!routers_.contains(ends)) {
+      const Epoch& epoch = sky_->at(event.time);
+      if (router_management(network_, epoch, event.node, to).is_tail_drop()) return false;
+      if (!std::exchange(has_managed_routers_, true))
+        events_.push({.time = epoch.end, .kind = Event::Kind::kEpoch});
+      routers_.try_emplace(ends, router_rules(event.node, to));
+    }
+    routers_.at(ends).step(event.time);
+    routers_.at(ends).offer(event, event.time, enters);
+    run_router(ends, event.time);
+    return true;
+  }
+
+  reference::RouterQueue<Event>::Rules router_rules(NodeId from, NodeId to) {
+    const auto busy_until = [=, this](RunTime now) {
+      const Epoch& epoch = sky_->at(now);
+      return (from == to ? own_bucket(from, index_of(epoch.id)) : link_bucket(*epoch.slot, from, to))
+          .busy_until;
+    };
+    const auto limiter = [=, this](RunTime now) {
+      const Epoch& epoch = sky_->at(now);
+      return from == to ? epoch.satellite_limiter(from) : epoch.link_limiter(epoch.slot->find_link(from, to));
+    };
+    const auto management = [=, this](RunTime now) {
+      return router_management(network_, sky_->at(now), from, to);
+    };
+    const auto send_on = [=, this](Event event, RunTime now, TickTime enters) {
+      const Epoch& epoch = sky_->at(now);
+      event.time = from == to ? now : std::max(event.time, epoch.start);
+      if (!network_.is_router(event.packet.to))
+        event.bound_for = epoch.slot->satellite_of[network_.terminal_of(event.packet.to)];
+      from == to ? pass_router(event, epoch) : take_link(event, epoch, to, enters);
+    };
+    const auto drop = [=, this](Event event, RunTime now) {
+      event.time = now;
+      end(event, Fate::kQueueFull, Detail::kNone, to);
+    };
+    return {busy_until, limiter, management, send_on, drop};
+  }
+
+  void run_router(Ends ends, RunTime now) {
+    const auto queue = routers_.find(ends);
+    const RunTime next = queue == routers_.end() ? kNever : queue->second.step(now);
+    if (next != kNever && router_alarms_.emplace(next, ends).second)
+      events_.push(
+          {.time = next, .node = ends.first, .bound_for = ends.second, .kind = Event::Kind::kRouter});
+  }
+
+  void begin_epoch(const Epoch& epoch) {
+    for (auto one = routers_.begin(); one != routers_.end() && epoch.start == epoch.slot->start;)
+      one = lasts_into(epoch, one->first, one->second) ? std::next(one) : routers_.erase(one);
+    if (!events_.empty()) events_.push({.time = epoch.end, .kind = Event::Kind::kEpoch});
+  }
+
+  bool lasts_into(const Epoch& epoch, Ends ends, reference::RouterQueue<Event>& queue) {
+    const auto [from, to] = ends;
+    const Scenario& scenario = network_.scenario();
+    const uint64_t now = index_of(epoch.id);
+    const bool is_down = epoch.slot->version.calendar->is_severed(from, to, now, now);
+    const bool lasts = from == to ? !is_down : epoch.slot->find_link(from, to) != kNoSuchLink;
+    const auto goes = [&](const Event& one) {
+      return !lasts || (scenario.handover.drop_in_flight && one.bound_for != kNoNode &&
+                        one.bound_for != epoch.slot->satellite_of[network_.terminal_of(one.packet.to)]);
+    };
+    const Limiter pace = Limiter::of({std::min(scenario.satellite.rate_bps, scenario.isl.rate_bps)});
+    RunTime again = epoch.start + std::chrono::milliseconds{network_.is_satellite(from) ? 0 : 10};
+    for (auto& one : queue.take_if(goes)) {
+      one.time = epoch.start;
+      if (lasts) {
+        end(one, Fate::kNoLink,
+            sky_->why_moved(network_.terminal_of(one.packet.to), one.entry ? one.entry->sent : one.time,
+                            one.time));
+      } else if (is_down || scenario.handover.drop_in_flight) {
+        end(one, Fate::kNoLink, is_down ? Detail::kNoRoute : Detail::kHandover);
+      } else {
+        one.time = std::max(again, from_ticks(one.enters));
+        again = one.time + std::chrono::ceil<Nanos>(pace.time_for(one.header.bytes));
+        events_.push(one);
+      }
+    }
+    return lasts;
   }
 
   // What it held as it went down takes no turn.
@@ -294,7 +436,11 @@ class Model {
   void follow_terminal(const Event& event, RunTime arrival) {
     const uint32_t terminal = network_.terminal_of(event.packet.to);
     const NodeId next = sky_->at(arrival).slot->satellite_of[terminal];
-    events_.push({arrival, event.packet, next == kNoNode ? event.node : next, event.hops + 1});
+    events_.push({.time = arrival,
+                  .packet = event.packet,
+                  .node = next == kNoNode ? event.node : next,
+                  .hops = event.hops + 1,
+                  .header = event.header});
   }
 
   void cross_to_or_from_server(Event event, const Epoch& epoch, uint32_t server) {
@@ -411,7 +557,7 @@ class Model {
     if (event.entry == nullptr && !is_going_up(event)) event.node = slot_of(event).satellite_of[member];
     run_cell(event);
     if (!finds_link(event) || is_lost_in_cell(event, event.time)) return;
-    beam_of(event).join(event, member, bytes_of(event));
+    beam_of(event).join(event, member);
     run_cell(event);
   }
 
@@ -448,8 +594,9 @@ class Model {
     const EndpointLink& link = sky_->at(event.reached).endpoints[endpoint];
     const QueueLimit limit = (is_going_up(event) ? link.up : link.down_link).queue;
     const int64_t most = limit.unit == QueueLimit::Unit::kPackets ? limit.amount : INT64_MAX;
-    if (network_.terminal_settings(endpoint).discipline != Discipline::kTailDrop)
-      return join_backlog(event, most);
+    queue.waiting.manage(link.up.management);
+    queue.times_ahead = link.up.management.is_tail_drop() && queue.waiting.packets() == 0;
+    if (!queue.times_ahead) return join_backlog(event, most);
     std::erase_if(queue.turns, [&](TickTime turn) { return turn <= event.time; });
     const bool must_wait = bucket.busy_until > event.time;
     const auto [cut_bytes, cut_packets] = bucket.passed_packets(event.time);
@@ -470,8 +617,14 @@ class Model {
     EndpointQueue& queue = queue_of(event);
     give_turns(queue, event.time);
     queue.last_joined = event.time;
-    queue.waiting.push(network_.terminal_settings(endpoint_of(event)).discipline, event);
+    queue.waiting.push(event, event.time);
     give_turns(queue, event.time);
+    if (queue.waiting.packets() == 1) {
+      Event turn = event;
+      turn.kind = Event::Kind::kTurn;
+      turn.time = from_ticks(queue.bucket.busy_until);
+      events_.push(turn);
+    }
     if (queue.waiting.packets() > most_packets) return overflow(queue.waiting.evict(), event.time);
 
     const reference::Rates rates = sky_->rates_of(event.node, far_end(event));
@@ -490,9 +643,9 @@ class Model {
   void give_turns(EndpointQueue& queue, RunTime now) {
     while (queue.waiting.packets() > 0 && queue.bucket.busy_until <= now) {
       const RunTime turn = std::max(from_ticks(queue.bucket.busy_until), queue.last_joined);
-      const Event next = queue.waiting.pop(turn, [&](const Event& dropped) { overflow(dropped, turn); });
-      if (is_lost_with_link(next, turn)) continue;
-      turn - next.time > kLongestQueueWait ? overflow(next, turn) : transmit(next, turn);
+      const auto next = queue.waiting.pop(turn, [&](const Event& dropped) { overflow(dropped, turn); });
+      if (!next || is_lost_with_link(*next, turn)) continue;
+      turn - next->time > kLongestQueueWait ? overflow(*next, turn) : transmit(*next, turn);
     }
   }
 
@@ -512,7 +665,7 @@ class Model {
     events_.push(turn);
 
     if (cut) {
-      if (network_.terminal_settings(endpoint).discipline == Discipline::kTailDrop) {
+      if (queue.times_ahead) {
         queue.bucket.note_cut(from_now, *cut, exact_turn, entry.bytes);
       } else {
         queue.bucket.busy_until = *cut;
@@ -690,6 +843,9 @@ class Model {
   Nanos least_cell_delay_ = least_cell_delay(network_);
   std::map<std::pair<uint32_t, Direction>, reference::Beam<Event>> beams_;
   std::set<std::tuple<RunTime, uint32_t, Direction>> cell_alarms_;
+  std::map<Ends, reference::RouterQueue<Event>> routers_;
+  std::set<std::pair<RunTime, Ends>> router_alarms_;
+  bool has_managed_routers_ = false;
   std::priority_queue<Event> events_;
   std::map<NodeId, Bucket> nodes_;
   std::map<NodeId, uint64_t> last_used_;  // The epoch of a satellite's last packet.

@@ -17,9 +17,10 @@ using Unit = QueueLimit::Unit;
 class Bench final : public LinkObserver, private RateSchedule {
  public:
   Bench(Discipline discipline, QueueLimit limit, int64_t burst = 0)
-      : Bench(make_backlog(discipline), limit, burst) {}
-  Bench(std::unique_ptr<Backlog> backlog, QueueLimit limit, int64_t burst = 0)
-      : RateSchedule(Limiter::of({8e6, limit, burst})), limit_(limit), queue_(std::move(backlog), *this) {}
+      : RateSchedule(Limiter::of({8e6, limit, burst})),
+        limit_(limit),
+        management_{discipline},
+        queue_(*this) {}
 
   // Packets are numbered from 0.
   void offer(Nanos time, uint16_t flow = 0, uint16_t bytes = 1000, bool understands_ecn = false) {
@@ -30,7 +31,8 @@ class Bench final : public LinkObserver, private RateSchedule {
     packet->payload[1] = understands_ecn ? 2 : 0;
     packet->entry.ecn = understands_ecn;
     queue_.offer({.packet = std::move(packet),
-                  .most_packets = limit_.unit == Unit::kPackets ? limit_.amount : INT64_MAX});
+                  .most_packets = limit_.unit == Unit::kPackets ? limit_.amount : INT64_MAX},
+                 management_);
   }
   void drain() { queue_.advance(RunTime{1h}); }
   const AccessQueue& queue() const { return queue_; }
@@ -62,6 +64,7 @@ class Bench final : public LinkObserver, private RateSchedule {
 
   RealPool pool_{2048};
   QueueLimit limit_;
+  Management management_;
   AccessQueue queue_;
   uint64_t offered_ = 0;
 };
@@ -97,34 +100,25 @@ TEST(AccessQueue, HeadDropRefusesTheOldestThatWaits) {
   }
 }
 
-class RefusesFlowOne final : public Backlog {
- public:
-  bool admits(Waiting& waiting) override { return waiting.packet->entry.src_port != 1; }
-  void push(Waiting waiting) override { fifo_->push(std::move(waiting)); }
-  Waiting pop(RunTime now, OverflowObserver& observer) override { return fifo_->pop(now, observer); }
-  Waiting evict() override { return fifo_->evict(); }
-  void sift(const std::function<bool(Waiting&)>& takes) override { fifo_->sift(takes); }
-
- private:
-  std::unique_ptr<Backlog> fifo_ = make_head_drop();
-};
-
-TEST(AccessQueue, APacketThatTheDisciplineRefusesDisplacesNone) {
-  for (const QueueLimit& limit : kTwoWaiting) {
-    Bench link{std::make_unique<RefusesFlowOne>(), limit};
-    for (const int flow : {1, 0, 0, 0, 1}) link.offer(0ms, flow);
-    EXPECT_THAT(link.dropped, ElementsAre(0, 4));
-    EXPECT_EQ(link.queue().waiting_bytes(), 2000);
-    link.drain();
-    EXPECT_THAT(link.sent, ElementsAre(1, 2, 3));
-    EXPECT_EQ(link.send_times.back(), RunTime{3ms});
+TEST(AccessQueue, UnderOtherDisciplinesAPacketThatFindsNoRoomDisplacesNoneOfItsKind) {
+  for (const Discipline discipline : {Discipline::kCodel, Discipline::kDualPi2, Discipline::kPriority}) {
+    for (const QueueLimit& limit : kTwoWaiting) {
+      Bench link{discipline, limit};
+      for (int packet = 0; packet < 5; ++packet) link.offer(0ms);
+      EXPECT_THAT(link.dropped, ElementsAre(3, 4));
+      EXPECT_EQ(link.queue().waiting_bytes(), 2000);
+      link.drain();
+      EXPECT_THAT(link.sent, ElementsAre(0, 1, 2));
+      EXPECT_EQ(link.send_times.back(), RunTime{3ms});
+    }
   }
 }
 
 TEST(AccessQueue, WithoutDropsOneFlowLeavesAtTheSameTimesUnderEveryDiscipline) {
   for (const int64_t burst : {0, 3000}) {
     std::vector<std::vector<RunTime>> times;
-    for (const Discipline discipline : {Discipline::kTailDrop, Discipline::kHeadDrop, Discipline::kFqCodel}) {
+    for (const Discipline discipline : {Discipline::kTailDrop, Discipline::kHeadDrop, Discipline::kFqCodel,
+                                        Discipline::kCodel, Discipline::kPriority}) {
       Bench link{discipline, kRoomy, burst};
       Random random{1};
       Nanos now{0};

@@ -137,10 +137,10 @@ TEST(Presets, SyntheticTerminalsInheritPacketQueuesAsBytes) {
   const Scenario scenario = load_with_shell(R"(presets = "starlink"
                                                endpoints = [{ name = "a", lat = 0, lon = 0 }]
                                                terminals = [{ name = "u", count = 5, around = "preset:cities" }])");
-  EXPECT_EQ(scenario.endpoints[0].settings.discipline, Discipline::kHeadDrop);
+  EXPECT_EQ(scenario.endpoints[0].settings.up.management.discipline, Discipline::kHeadDrop);
   EXPECT_EQ(scenario.endpoints[0].settings.down.queue.unit, QueueLimit::Unit::kPackets);
   const TerminalSettings& group = scenario.terminal_groups[0].settings;
-  EXPECT_EQ(group.discipline, Discipline::kTailDrop);
+  EXPECT_EQ(group.up.management.discipline, Discipline::kTailDrop);
   EXPECT_EQ(group.down.queue.unit, QueueLimit::Unit::kBytes);
   EXPECT_EQ(group.down.queue.amount, 1500 * 1500);
 }

@@ -49,7 +49,7 @@ TEST(Load, ReadsTheGround) {
   EXPECT_EQ(groups[1].settings.reach.min_elevation_deg, 0);
   EXPECT_EQ(groups[3].min_lat_deg, -10.1);
   EXPECT_EQ(groups[3].settings.down.queue.amount, 65'536);
-  EXPECT_EQ(scenario.endpoints[0].settings.discipline, Discipline::kFqCodel);
+  EXPECT_EQ(scenario.endpoints[0].settings.up.management.discipline, Discipline::kFqCodel);
   EXPECT_EQ(scenario.endpoints[0].settings.up.queue.amount, 7);
   EXPECT_EQ(scenario.endpoints[2].gateway, 0);
   EXPECT_EQ(scenario.endpoints[2].place.lat_deg, 1.5);

@@ -87,7 +87,7 @@ class Fingerprint {
   void add_one(const Reach& v) { add(v.min_elevation_deg, v.max_range_m, v.rate_at_min_elevation); }
   void add_one(const TerminalSettings& v) {
     add(v.up, v.down, v.reach, v.access_delay, v.up_noise.jitter, v.down_noise.jitter, v.up_noise.loss,
-        v.down_noise.loss, v.discipline);
+        v.down_noise.loss, v.up.management.discipline);
     add(v.delay_spread, v.up_noise.rate_spread_bps, v.down_noise.rate_spread_bps, v.up_noise.loss_burst,
         v.down_noise.loss_burst);
     add(v.outages.outage, v.outages.outage_max, v.outages.overlap, v.outages.held_share);

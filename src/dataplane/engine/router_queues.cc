@@ -1,0 +1,208 @@
+#include "dataplane/engine/router_queues.hh"
+
+#include "model/link/antenna.hh"
+#include "model/topology/link_rates.hh"
+
+namespace skein {
+
+void RouterQueues::adopt(const Epoch& epoch) {
+  epoch_ = &epoch;
+  const bool starts_slot = epoch.start == epoch.slot->start;
+  for (Busy* queues : {&at_satellites_, &on_links_, &at_gateways_}) {
+    for (RouterQueue* queue : std::exchange(*queues, {})) {
+      if (!starts_slot) bar(*queue);
+    }
+  }
+  if (starts_slot && my_.store.is_used.load(std::memory_order_relaxed)) begin_slot();
+}
+
+void RouterQueues::take(Packet packet, NodeId to, RunTime reached, TickTime enters) {
+  RouterQueue& queue = queue_for(packet.course.node(), to);
+  if (queue.barred == nullptr) bar(queue);
+  advance(queue, reached);
+  HeldPacket held{std::move(packet), reached, enters};
+  if (queue.coming.empty() && lets_pass(queue, reached, enters)) return send(queue, std::move(held), enters);
+  if (network_.scenario().handover.drop_in_flight && !network_.is_router(held.packet.to()))
+    held.bound_for = epoch_->slot->satellite_of[network_.terminal_of(held.packet.to())];
+  enters <= reached ? join(queue, std::move(held)) : queue.coming.push_back(std::move(held));
+}
+
+RouterQueue& RouterQueues::queue_for(NodeId from, NodeId to) {
+  const NodeId satellite = network_.is_satellite(from) ? from : to;
+  for (const std::unique_ptr<RouterQueue>& queue : my_.store.of_satellite[index_of(satellite)]) {
+    if (queue->from == from && queue->to == to) return *queue;
+  }
+  return my_.store.add(satellite, from, to);
+}
+
+void RouterQueues::bar(RouterQueue& queue) {
+  if (queue.known_until != epoch_->end) meet(queue);
+  queue.barred = queue.is_own_bucket() ? &my_.buckets.routers()[index_of(queue.from)].busy_until
+                                       : &my_.buckets.link(queue.link).queue.busy_until;
+  queue.busy_until = std::exchange(*queue.barred, kBarred);
+  (queue.is_own_bucket()               ? at_satellites_
+   : network_.is_satellite(queue.from) ? on_links_
+                                       : at_gateways_)
+      .push_back(&queue);
+}
+
+void RouterQueues::meet(RouterQueue& queue) const {
+  my_.buckets.bring_up_to_date(queue.from);
+  queue.known_until = epoch_->end;
+  queue.link = epoch_->slot->find_link(queue.from, queue.to);
+  queue.management = router_management(network_, *epoch_, queue.from, queue.to);
+  queue.limiter =
+      queue.is_own_bucket() ? epoch_->satellite_limiter(queue.from) : epoch_->link_limiter(queue.link);
+}
+
+// A satellite's own bucket feeds its links.
+void RouterQueues::run_satellites(RunTime end) {
+  run(at_satellites_, end);
+  run(on_links_, end);
+}
+
+// Between epochs every bucket has its true time, for whoever takes it over.
+void RouterQueues::run(Busy& queues, RunTime end) {
+  const RunTime last = end - Nanos{1};
+  std::erase_if(queues, [&](RouterQueue* queue) {
+    advance(*queue, last);
+    const bool is_done = queue->is_at_rest(last) && queue->coming.empty();
+    if (is_done || end == epoch_->end) *std::exchange(queue->barred, nullptr) = queue->busy_until;
+    return is_done;
+  });
+}
+
+// At one instant, turns come before arrivals.
+void RouterQueues::advance(RouterQueue& queue, RunTime now) {
+  while (true) {
+    const RunTime turn = queue.next_turn(), arrival = queue.next_arrival();
+    if (std::min(turn, arrival) > now) return;
+    if (turn <= arrival) {
+      give_turn(queue, turn);
+    } else {
+      join(queue, std::move(queue.coming.front()));
+      queue.coming.pop_front();
+    }
+  }
+}
+
+bool RouterQueues::lets_pass(const RouterQueue& queue, RunTime now, TickTime enters) const {
+  return queue.busy_until - enters <= longest_pass(queue.management, queue.limiter) && queue.is_at_rest(now);
+}
+
+// As under tail drop, what is queued ahead of the new packet must fit the limit. It displaces no more than
+// its own size.
+void RouterQueues::join(RouterQueue& queue, HeldPacket held) {
+  const TickTime enters = held.enters;
+  const RunTime now = queue.last_joined = from_ticks(enters);
+  ManagedQueue<HeldPacket>& waiting = queue.waiting;
+  waiting.manage(queue.management);
+  if (lets_pass(queue, now, enters)) return send(queue, std::move(held), enters);
+
+  const Packet& packet = held.packet;
+  const Ticket ticket{packet.is_real() ? label_of(my_.pools.real[packet.buffer()])
+                                       : label_of(my_.setup.demand, my_.pools.buffers[packet.buffer()]),
+                      now, my_.fates.bytes_of(packet)};
+  const double room =
+      queue.limiter.bytes_in(queue.limiter.queue - std::max(queue.busy_until - enters, Ticks{0}));
+  const int64_t bytes_before = waiting.bytes();
+  waiting.push(std::move(held), ticket);
+  while (waiting.bytes() > bytes_before && static_cast<double>(waiting.bytes() - ticket.bytes) > room) {
+    auto victim = waiting.evict();
+    my_.exits.refuse(std::move(victim.item.packet), now, now - victim.ticket.joined, queue.to,
+                     DropRule::kNoRoom);
+  }
+}
+
+void RouterQueues::give_turn(RouterQueue& queue, RunTime now) {
+  auto [held, ticket, treatment] = queue.waiting.pop(now);
+  if (queue.waiting.empty()) queue.waiting.backlog().rest(now);
+  if (const Nanos waited = now - ticket.joined; treatment == Treatment::kDrop || waited > kLongestQueueWait) {
+    const DropRule rule = treatment == Treatment::kDrop ? queue.waiting.drop_rule() : DropRule::kWaitLimit;
+    return my_.exits.refuse(std::move(held.packet), now, waited, queue.to, rule);
+  }
+  if (const uint32_t buffer = held.packet.buffer(); treatment == Treatment::kMark)
+    held.packet.is_real() ? set_mark(my_.pools.real[buffer]) : my_.pools.buffers[buffer].mark();
+  send(queue, std::move(held), now);
+}
+
+void RouterQueues::send(RouterQueue& queue, HeldPacket held, TickTime now) {
+  const Nanos waited = from_ticks(now) - from_ticks(held.enters);
+  *queue.barred = queue.busy_until;
+  if (queue.is_own_bucket()) {
+    my_.exits.into_router(std::move(held.packet), from_ticks(now), waited);
+  } else {
+    my_.exits.into_link(std::move(held.packet), queue.link, std::max(held.reached, epoch_->start), now,
+                        waited);
+  }
+  queue.busy_until = std::exchange(*queue.barred, kBarred);
+}
+
+void RouterQueues::begin_slot() {
+  for (uint32_t satellite = 0; satellite < network_.satellites(); ++satellite) {
+    if (my_.buckets.runs(*epoch_->slot, NodeId{satellite}))
+      std::erase_if(my_.store.of_satellite[satellite],
+                    [this](const auto& queue) { return !carry_over(*queue); });
+  }
+}
+
+bool RouterQueues::carry_over(RouterQueue& queue) {
+  const Slot& slot = *epoch_->slot;
+  const uint64_t epoch = index_of(epoch_->id);
+  if (queue.is_own_bucket() ? slot.version.calendar->is_down(queue.from, epoch, epoch)
+                            : slot.find_link(queue.from, queue.to) == kNoSuchLink) {
+    empty_out(queue);
+    return false;
+  }
+  if (!queue.waiting.empty() || !queue.coming.empty()) {
+    for (HeldPacket& held : queue.take_if([this](HeldPacket& one) { return !aim_again(one); }))
+      my_.exits.lose(std::move(held.packet), slot.start, std::nullopt);
+  }
+  if (!queue.coming.empty() || !queue.is_at_rest(slot.start - Nanos{1})) bar(queue);
+  return true;
+}
+
+// False if it is lost because its terminal has moved.
+bool RouterQueues::aim_again(HeldPacket& held) const {
+  const Slot& slot = *epoch_->slot;
+  const NodeId to = held.packet.to();
+  held.packet.course.aim_at(slot.column_of[index_of(to)]);
+  if (!network_.scenario().handover.drop_in_flight || network_.is_router(to)) return true;
+  const NodeId serving = slot.satellite_of[network_.terminal_of(to)];
+  if (held.bound_for == kNoNode && held.packet.is_real())
+    my_.pools.real[held.packet.buffer()].bound_for = serving;
+  return held.bound_for == kNoNode || held.bound_for == serving;
+}
+
+// Unless they are lost with the link, its packets look up their routes again from where they are. They go no
+// faster than a satellite and one of its links can take them.
+void RouterQueues::empty_out(RouterQueue& queue) {
+  const Scenario& scenario = network_.scenario();
+  const uint64_t epoch = index_of(epoch_->id);
+  const bool is_severed = epoch_->slot->version.calendar->is_severed(queue.from, queue.to, epoch, epoch);
+  const Limiter pace = Limiter::of({std::min(scenario.satellite.rate_bps, scenario.isl.rate_bps)});
+  RunTime again = epoch_->start + (network_.is_satellite(queue.from) ? Nanos{0} : kLeastAntennaChange);
+  for (HeldPacket& held : queue.take_if([](const HeldPacket&) { return true; })) {
+    if (is_severed || scenario.handover.drop_in_flight) {
+      my_.exits.lose(std::move(held.packet), epoch_->start,
+                     is_severed ? Detail::kNoRoute : Detail::kHandover);
+      continue;
+    }
+    const Nanos length = std::chrono::ceil<Nanos>(pace.time_for(my_.fates.bytes_of(held.packet)));
+    again = std::max(again, from_ticks(held.enters));
+    my_.dispatcher.add(std::move(held.packet), std::exchange(again, again + length), nullptr);
+  }
+}
+
+void RouterQueues::add_to(Census& census) const {
+  if (my_.dispatcher.worker() != 0) return;
+  const auto add = [&](const HeldPacket& held) { census.add(held.packet); };
+  for (const RouterQueueStore::Queues& queues : my_.store.of_satellite) {
+    for (const std::unique_ptr<RouterQueue>& queue : queues) {
+      queue->waiting.show_all(add);
+      std::ranges::for_each(queue->coming, add);
+    }
+  }
+}
+
+}  // namespace skein
