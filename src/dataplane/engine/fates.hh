@@ -28,9 +28,14 @@ class Fates {
       : demand_(demand), pool_(pool), exchange_(exchange), router_counts_(router_counts), buffers_(pool) {}
 
   // Empty if the pool has run out; the packet has then been counted as dropped.
-  std::optional<Packet> admit(const Identity& identity, NodeId to, uint32_t bytes, Course course) {
-    if (const std::optional<uint32_t> buffer = buffers_.take(identity)) [[likely]]
-      return Packet{*buffer, to, bytes, course};
+  [[gnu::always_inline]] std::optional<Packet> admit(const Identity& identity, NodeId to, uint32_t bytes,
+                                                     Course course) {
+    if (buffers_.make_ready()) [[likely]] {
+      BufferCache::Run buffers{buffers_};
+      const uint32_t buffer = buffers.take(identity);
+      buffers.finish();
+      return Packet{buffer, to, bytes, course};
+    }
     ++totals.emulator_drops;
     count_end(identity, Fate::kQueueFull, identity.born, course.hops());
     return std::nullopt;

@@ -63,15 +63,20 @@ void Intake::take_any(const Birth& birth, RunTime block_start, const Slot& slot)
   arrivals_.add(std::move(*packet), arrival);
 }
 
-void Intake::receive() {
+void Intake::receive(const Slot& present) {
   queues_.from_workers.drain(post_.packet_spares, [&](std::span<TimedPacket> parcel) {
     for (TimedPacket& timed : parcel) dispatcher_.keep(std::move(timed.packet), timed.time);
   });
   queues_.for_cells.drain(post_.packet_spares, [&](std::span<TimedPacket> parcel) {
     for (TimedPacket& timed : parcel) cells_->take_down(std::move(timed.packet), timed.time);
   });
-  queues_.from_hosts.drain(post_.crossing_spares,
-                           [&](std::span<Crossing> parcel) { receive_from_hosts(parcel); });
+  queues_.from_hosts.drain(post_.share_spares, [&](std::span<CrossingShare> parcel) {
+    for (CrossingShare& share : parcel) {
+      unpack(share);
+      share.deal.reset();
+    }
+  });
+  if (unpacked_.size() != 0) file_unpacked(present);
 
   queues_.mailbox.drain([&](RealHandle real) {
     if (real->for_cell != ForCell::kNo) return cells_->take(std::move(real));
@@ -80,20 +85,63 @@ void Intake::receive() {
   });
 }
 
-void Intake::receive_from_hosts(std::span<const Crossing> crossings) {
-  const Demand& demand = setup_.demand;
-  for (const Crossing& crossing : crossings) __builtin_prefetch(&demand.flows()[crossing.flow]);
-  fates_.count_entries(crossings.size());
-  for (const Crossing& crossing : crossings) {
-    const bool is_for_cell = enters_cell(setup_.network, crossing.entry_point);
-    const NodeId router = is_for_cell ? NodeId{} : router_at(setup_.network, crossing.entry_point);
-    std::optional<Packet> packet = fates_.admit(
-        {crossing.born, crossing.flow, crossing.word}, demand.flows()[crossing.flow].to,
-        demand.packet_bytes(crossing.flow, crossing.born), {router, RouteTable::kUnreachable, crossing.hops});
-    if (!packet) continue;
-    is_for_cell ? cells_->take_down(std::move(*packet), crossing.time)
-                : dispatcher_.add(std::move(*packet), crossing.time, nullptr);
+void Intake::unpack(const CrossingShare& share) {
+  const PackedCrossings::Reader read = share.deal->packets.reader();
+  size_t count = 0;
+  for (const PackedCrossings::Run& run : share.runs) {
+    read.prefetch(run);
+    count += run.end - run.first;
   }
+  unpacked_.make_room(count);
+  for (const PackedCrossings::Run run : share.runs) {
+    const bool is_for_cell = !share.is_own && enters_cell(setup_.network, run.entry_point);
+    const Unpacked::For whom = share.is_own  ? Unpacked::For::kWheel
+                               : is_for_cell ? Unpacked::For::kCell
+                                             : Unpacked::For::kDispatcher;
+    const NodeId router = is_for_cell ? NodeId{} : router_at(setup_.network, run.entry_point);
+    for (size_t at = run.first; at < run.end; ++at) {
+      Unpacked& one = unpacked_.append_in_room();
+      const RunTime time = one.time = read.time(at);
+      one.identity = {time - read.age(at), read.flow(at), read.word(at)};
+      one.course = {router, RouteTable::kUnreachable, read.hops(at)};
+      one.whom = whom;
+    }
+  }
+}
+
+// The sender has looked up the route, so only the flow and its column are fetched. One loop does all three
+// steps, since fetches in a row would soon wait for each other.
+void Intake::file_unpacked(const Slot& present) {
+  constexpr size_t kColumnAfter = 20, kFiledAfter = 32;
+  const Demand& demand = setup_.demand;
+  const Flow* const flows = demand.flows().data();
+  const uint32_t* const column_of = present.column_of.data();
+  const RunTime present_until = dispatcher_.present_until();
+  RouterWheels& arrivals = arrivals_;
+  const std::span<const Unpacked> all = unpacked_;
+  for (size_t at = 0; at < all.size() + kFiledAfter; ++at) {
+    if (at < all.size()) __builtin_prefetch(&flows[all[at].identity.flow]);
+    if (at - kColumnAfter < all.size())
+      __builtin_prefetch(&column_of[index_of(flows[all[at - kColumnAfter].identity.flow].to)]);
+    if (at < kFiledAfter) continue;
+    const Unpacked& one = all[at - kFiledAfter];
+    const NodeId to = flows[one.identity.flow].to;
+    Course course = one.course;
+    course.aim_at(column_of[index_of(to)]);
+    const uint32_t bytes = demand.packet_bytes(one.identity.flow, one.identity.born);
+    std::optional<Packet> packet = fates_.admit(one.identity, to, bytes, course);
+    if (!packet) [[unlikely]]
+      continue;
+    if (one.whom == Unpacked::For::kWheel && one.time < present_until) [[likely]] {
+      arrivals.add(std::move(*packet), one.time);
+    } else if (one.whom == Unpacked::For::kCell) {
+      cells_->take_down(std::move(*packet), one.time);
+    } else {
+      dispatcher_.add(std::move(*packet), one.time, nullptr);
+    }
+  }
+  fates_.count_entries(all.size());
+  unpacked_.clear();
 }
 
 }  // namespace skein

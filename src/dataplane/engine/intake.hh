@@ -24,13 +24,24 @@ class Intake {
   // just freed, while those are in the cache, and no window takes much longer than the others.
   void take_births(EpochCursor& cursor);
   // The caller then runs the dispatcher.
-  void receive();
+  void receive(const Slot& present);
 
  private:
+  // A packet from another host, while its flow is fetched.
+  struct Unpacked {
+    enum class For : uint8_t { kWheel, kCell, kDispatcher };
+
+    Identity identity;
+    RunTime time{};
+    Course course;
+    For whom{};
+  };
+
   // Takes births up to the first that needs any care, and returns how many.
   size_t take_ordinary(std::span<const Birth> births, RunTime block_start);
   void take_any(const Birth& birth, RunTime block_start, const Slot& slot);
-  void receive_from_hosts(std::span<const Crossing> crossings);
+  void unpack(const CrossingShare& share);
+  void file_unpacked(const Slot& present);
 
   const EngineSetup& setup_;
   BirthSupply& births_;
@@ -42,6 +53,7 @@ class Intake {
   Dispatcher& dispatcher_;
   Post& post_;
   CellKeeper* cells_;  // Null if there are no cells.
+  Batch<Unpacked> unpacked_{1024};
 };
 
 }  // namespace skein

@@ -5,6 +5,7 @@ namespace skein {
 Post::Post(const EngineSetup& setup, Exchange& exchange, Watermarks& watermarks, unsigned worker)
     : packet_spares(exchange.packet_parcels),
       crossing_spares(exchange.crossing_parcels),
+      share_spares(exchange.share_parcels),
       watermarks_(watermarks),
       worker_(worker) {
   for (unsigned other = 0; other < setup.threads.slabs(); ++other)

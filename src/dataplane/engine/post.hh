@@ -24,6 +24,7 @@ class Post {
 
   SpareParcels<TimedPacket> packet_spares;
   SpareParcels<Crossing> crossing_spares;
+  SpareParcels<CrossingShare> share_spares;
 
  private:
   Watermarks& watermarks_;

@@ -30,7 +30,7 @@ class TimingWheel {
   // Times in [now(), rim()) can skip add()'s test.
   RunTime rim() const { return now_ + Nanos{kRim}; }
 
-  void add(Packet packet, RunTime time) {
+  [[gnu::always_inline]] void add(Packet packet, RunTime time) {
     if (static_cast<uint64_t>((time - now_).count()) >= kRim) [[unlikely]]
       return add_outside(std::move(packet), time);
     add_inside(std::move(packet), time);

@@ -155,7 +155,7 @@ void Worker::adopt_epoch(RunTime start) {
 }
 
 void Worker::receive() {
-  intake_.receive();
+  intake_.receive(*epoch_->slot);
   dispatcher_.dispatch(*epoch_->slot);
 }
 

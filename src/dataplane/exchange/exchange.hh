@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <memory>
 
 #include "base/host_set.hh"
 #include "dataplane/exchange/cell_plan.hh"
@@ -14,6 +15,21 @@
 
 namespace skein {
 
+// One worker's part of a batch from another host.
+//
+// It is dealt out by the slot of the batch's earliest packet. No worker finishes that slot before it has its
+// part, or lets another start the next before then. So it can still pass on the packets of later slots.
+struct CrossingShare {
+  struct Deal {
+    PackedCrossings packets;
+    std::vector<PackedCrossings::Run> runs;  // By share.
+  };
+
+  std::shared_ptr<const Deal> deal;
+  std::span<const PackedCrossings::Run> runs;
+  bool is_own = false;  // In that slot the worker runs these entry points, and the routes lead to them.
+};
+
 // The queues between a host's workers, its edge and its network thread.
 class Exchange {
  public:
@@ -25,7 +41,7 @@ class Exchange {
 
     Inbox<TimedPacket> from_workers;
     Inbox<TimedPacket> for_cells;  // From workers too.
-    Inbox<Crossing> from_hosts;
+    Inbox<CrossingShare> from_hosts;
     RealQueue mailbox;  // From any thread. It is never closed.
   };
 
@@ -55,6 +71,7 @@ class Exchange {
   Sync sync = Sync::kExact;  // Set before any thread starts.
   ParcelPool<TimedPacket> packet_parcels;
   ParcelPool<Crossing> crossing_parcels;
+  ParcelPool<CrossingShare> share_parcels;
 
  private:
   static bool has(const std::atomic<HostSet>& set, HostId peer) {

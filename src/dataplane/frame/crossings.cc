@@ -4,58 +4,79 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <functional>
 #include <memory>
+#include <numeric>
 #include <utility>
+
+#include "base/errors.hh"
 
 namespace skein {
 namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
-enum Field : uint8_t { kTime, kAge, kFlow, kEntryPoint, kHops, kWord, kFields };
-using Fields = std::array<uint64_t, kFields>;
-constexpr std::array<uint8_t, kFields> kWidest{48, 48, 32, 24, 8, 32};
+using enum PackedCrossings::Field;
+constexpr PackedCrossings::Widths kWidest{48, 32, 48, 8, 32};
+constexpr unsigned kWidestEntryPoint = 24, kMostBitsAtOnce = 56;
 
-// A message is a Header, then `count` records, then padding for whole-word reads. A record has each field
-// less its least value. Records with one entry point make a run, and only the first has that field:
+// A message is a Header and three lists, each in whole bytes, and then padding for whole-word reads:
 //
-//   starts a run (1 bit), [entry point], hops, time, age, flow, word
+//   for each packet, a record: its time less the earliest, its flow, its age, its hops and its word
+//   for each packet, a bit: whether it starts a run
+//   for each run, its entry point less the least
 struct Header {
-  Fields least{};
+  uint64_t earliest = 0;
+  uint32_t least_entry_point = 0;
   uint16_t count = 0, runs = 0;
-  std::array<uint8_t, kFields> widths{};
+  PackedCrossings::Widths widths{};
+  uint8_t entry_point_width = 0;
+  std::array<uint8_t, 7 - kFields> unused{};
 
+  size_t records_size() const {
+    return (std::reduce(widths.begin(), widths.end(), size_t{0}) * count + 7) / 8;
+  }
+  size_t starts_size() const { return (size_t{count} + 7) / 8; }
   size_t message_size() const {
-    const size_t each = 1 + widths[kTime] + widths[kAge] + widths[kFlow] + widths[kHops] + widths[kWord];
-    return sizeof(Header) + (each * count + size_t{widths[kEntryPoint]} * runs + 7) / 8 + sizeof(uint64_t);
+    return sizeof(Header) + records_size() + starts_size() + (size_t{entry_point_width} * runs + 7) / 8 +
+           sizeof(uint64_t);
+  }
+  bool is_sound() const {
+    return std::ranges::equal(widths, kWidest, std::less_equal{}) && earliest >> kWidest[kTime] == 0 &&
+           entry_point_width <= kWidestEntryPoint && least_entry_point >> kWidestEntryPoint == 0;
   }
 };
+static_assert(std::has_unique_object_representations_v<Header>);
 
-Fields fields_of(const Crossing& crossing) {
-  return {static_cast<uint64_t>(to_ns(crossing.time)),
-          static_cast<uint64_t>((crossing.time - crossing.born).count()),
-          crossing.flow,
-          crossing.entry_point,
-          crossing.hops,
-          crossing.word};
+uint8_t width_of(uint64_t value) { return static_cast<uint8_t>(std::bit_width(value)); }
+uint64_t low_bits(size_t count) { return (uint64_t{1} << count) - 1; }
+uint64_t time_of(const Crossing& crossing) { return static_cast<uint64_t>(to_ns(crossing.time)); }
+uint64_t age_of(const Crossing& crossing) {
+  return static_cast<uint64_t>((crossing.time - crossing.born).count());
 }
 
+// As if each packet were a run.
 Header header_for(std::span<const Crossing> crossings) {
-  Header header{.count = static_cast<uint16_t>(crossings.size())};
-  if (crossings.empty()) return header;
-  Fields least = fields_of(crossings.front()), most = least;
+  if (crossings.empty()) return {};
+  uint64_t earliest = UINT64_MAX, latest = 0, ages = 0;
+  uint32_t least = UINT32_MAX, most = 0, flows = 0, hops = 0, words = 0;
   for (const Crossing& crossing : crossings) {
-    const Fields fields = fields_of(crossing);
-#pragma GCC unroll 6
-    for (size_t at = 0; at < kFields; ++at) {
-      least[at] = std::min(least[at], fields[at]);
-      most[at] = std::max(most[at], fields[at]);
-    }
+    earliest = std::min(earliest, time_of(crossing));
+    latest = std::max(latest, time_of(crossing));
+    least = std::min<uint32_t>(least, crossing.entry_point);
+    most = std::max<uint32_t>(most, crossing.entry_point);
+    ages |= age_of(crossing);
+    flows |= crossing.flow;
+    hops |= crossing.hops;
+    words |= crossing.word;
   }
-  header.least = least;
-  for (size_t at = 0; at < kFields; ++at)
-    header.widths[at] = static_cast<uint8_t>(std::bit_width(most[at] - least[at]));
-  return header;
+  const auto count = static_cast<uint16_t>(crossings.size());
+  return {earliest,
+          least,
+          count,
+          count,
+          {width_of(latest - earliest), width_of(flows), width_of(ages), width_of(hops), width_of(words)},
+          width_of(most - least)};
 }
 
 // An order of a batch in which those with one entry point are together, as a linked list. Entry points that
@@ -89,7 +110,7 @@ class Grouping {
   std::array<uint16_t, kMaxBatch> next_{};
 };
 
-// These two take up to 56 bits at a time, and touch the 8 bytes from where they are.
+// These two take up to kMostBitsAtOnce, and touch the 8 bytes from where they are.
 struct BitWriter {
   void put(uint64_t value, unsigned width) {
     pending |= value << pending_bits;
@@ -111,71 +132,115 @@ uint64_t bits_from(const char* bytes, size_t bit) {
   return word >> bit % 8;
 }
 
+struct Encoder {
+  Grouping order;
+  // Of each run, and room for one that does not start.
+  std::array<uint32_t, kMaxBatch + 1> entry_points{};
+  std::array<uint16_t, kMaxBatch + 1> firsts{};
+
+  // Returns the number of runs.
+  uint16_t write_records(std::span<const Crossing> crossings, const Header header, char* out) {
+    BitWriter writer{out};
+    uint32_t entry_point = UINT32_MAX;
+    size_t runs = 0;
+    for (size_t place = 0, at = order.link(crossings); place < crossings.size();
+         ++place, at = order.next(at)) {
+      const Crossing crossing = crossings[at];
+      entry_points[runs] = crossing.entry_point;
+      firsts[runs] = static_cast<uint16_t>(place);
+      runs += std::exchange(entry_point, uint32_t{crossing.entry_point}) != crossing.entry_point ? 1 : 0;
+      writer.put(time_of(crossing) - header.earliest, header.widths[kTime]);
+      writer.put(crossing.flow, header.widths[kFlow]);
+      writer.put(age_of(crossing) | uint64_t{crossing.hops} << header.widths[kAge],
+                 header.widths[kAge] + header.widths[kHops]);
+      if (header.widths[kWord] != 0) writer.put(crossing.word, header.widths[kWord]);
+    }
+    return static_cast<uint16_t>(runs);
+  }
+
+  // `out` is all zeros.
+  void write_runs(const Header header, char* out) const {
+    BitWriter writer{out + header.starts_size()};
+    for (size_t run = 0; run < header.runs; ++run) {
+      out[firsts[run] / 8] = static_cast<char>(out[firsts[run] / 8] | 1 << firsts[run] % 8);
+      writer.put(entry_points[run] - header.least_entry_point, header.entry_point_width);
+    }
+  }
+};
+
+// False unless they are as many as the header says, and hold every packet.
+bool read_runs(const Header header, const char* starts, std::vector<PackedCrossings::Run>& runs) {
+  const char* const entry_points = starts + header.starts_size();
+  runs.resize(header.runs);
+  size_t run = 0;
+  for (size_t from = 0; from < header.count; from += kMostBitsAtOnce) {
+    uint64_t left =
+        bits_from(starts, from) & low_bits(std::min<size_t>(kMostBitsAtOnce, header.count - from));
+    for (; left != 0; left &= left - 1, ++run) {
+      if (run == runs.size()) return false;
+      const uint64_t above_least =
+          bits_from(entry_points, run * header.entry_point_width) & low_bits(header.entry_point_width);
+      runs[run].entry_point = header.least_entry_point + static_cast<uint32_t>(above_least);
+      runs[run].first = static_cast<uint16_t>(from + static_cast<size_t>(std::countr_zero(left)));
+    }
+  }
+  uint16_t end = header.count;
+  for (auto each = runs.rbegin(); each != runs.rend(); ++each) each->end = std::exchange(end, each->first);
+  return run == runs.size() && end == 0;
+}
+
 }  // namespace
 
 void encode_crossings(std::span<const Crossing> crossings, std::string& message) {
-  thread_local const auto grouping = std::make_unique<Grouping>();
+  thread_local const auto encoder = std::make_unique<Encoder>();
   Header header = header_for(crossings);
-  header.runs = header.count;
   const size_t start = message.size();
   message.resize(start + header.message_size());
-
-  const Fields least = header.least;
-  const std::array widths = header.widths;
-  Grouping& order = *grouping;
-  BitWriter writer{&message[start + sizeof header]};
-  uint64_t entry_point = UINT64_MAX, runs = 0;
-  for (size_t left = crossings.size(), at = order.link(crossings); left > 0; --left, at = order.next(at)) {
-    const Fields fields = fields_of(crossings[at]);
-    const uint64_t starts_run = fields[kEntryPoint] != entry_point ? 1 : 0;
-    entry_point = fields[kEntryPoint];
-    const unsigned width = 1 + (widths[kEntryPoint] & -starts_run);
-    const uint64_t head = (1 | (entry_point - least[kEntryPoint]) << 1) & -starts_run;
-    runs += starts_run;
-    writer.put(head | (fields[kHops] - least[kHops]) << width, width + widths[kHops]);
-    writer.put(fields[kTime] - least[kTime], widths[kTime]);
-    writer.put(fields[kAge] - least[kAge], widths[kAge]);
-    writer.put(fields[kFlow] - least[kFlow], widths[kFlow]);
-    writer.put(fields[kWord] - least[kWord], widths[kWord]);
-  }
-  header.runs = static_cast<uint16_t>(runs);
+  char* const records = &message[start + sizeof header];
+  header.runs = encoder->write_records(crossings, header, records);
+  encoder->write_runs(header, records + header.records_size());
   std::memcpy(&message[start], &header, sizeof header);
   message.resize(start + header.message_size());
 }
 
-bool decode_crossings(std::string_view& message, std::vector<Crossing>& crossings) {
+PackedCrossings::Reader::Reader(const char* records, RunTime earliest, const Widths& widths)
+    : records_(records), earliest_(earliest) {
+  for (size_t at = 0; at < kFields; ++at) {
+    starts_[at] = std::exchange(record_bits_, record_bits_ + widths[at]);
+    masks_[at] = low_bits(widths[at]);
+  }
+}
+
+PackedCrossings::PackedCrossings(std::span<const Crossing> crossings) {
+  std::string message;
+  encode_crossings(crossings, message);
+  std::string_view whole = message;
+  ensure(take(whole), "a batch can be read back");
+}
+
+bool PackedCrossings::take(std::string_view& message) {
   Header header;
   if (message.size() < sizeof header) return false;
   std::memcpy(&header, message.data(), sizeof header);
-  Fields masks{};
-  for (size_t at = 0; at < kFields; ++at) {
-    if (header.widths[at] > kWidest[at] || header.least[at] >> kWidest[at] != 0) return false;
-    masks[at] = (uint64_t{1} << header.widths[at]) - 1;
-  }
-  if (message.size() < header.message_size()) return false;
-
-  crossings.resize(header.count);
-  const char* const bytes = message.data() + sizeof header;
-  size_t bit = 0;
-  const auto take = [&](Field field) {
-    return header.least[field] +
-           (bits_from(bytes, std::exchange(bit, bit + header.widths[field])) & masks[field]);
-  };
-  uint64_t entry_point = 0, runs = 0;
-  for (Crossing& crossing : crossings) {
-    const uint64_t head = bits_from(bytes, bit), starts_run = head & 1;
-    if ((runs += starts_run) > header.runs) return false;
-    entry_point ^= (entry_point ^ (head >> 1 & masks[kEntryPoint])) & -starts_run;
-    bit += 1 + (header.widths[kEntryPoint] & -starts_run);
-    const auto hops = static_cast<uint32_t>(take(kHops));
-    const RunTime time = run_time(static_cast<int64_t>(take(kTime)));
-    const RunTime born = time - Nanos{take(kAge)};
-    const auto flow = static_cast<uint32_t>(take(kFlow));
-    crossing.overwrite(time, born, flow, static_cast<uint32_t>(header.least[kEntryPoint] + entry_point), hops,
-                       static_cast<uint32_t>(take(kWord)));
-  }
+  if (!header.is_sound() || header.count > kMaxBatch || message.size() < header.message_size() ||
+      !read_runs(header, &message[sizeof header + header.records_size()], runs_))
+    return false;
+  earliest_ = run_time(static_cast<int64_t>(header.earliest));
+  widths_ = header.widths;
+  records_ = message.substr(sizeof header, header.records_size() + sizeof(uint64_t));
   message.remove_prefix(header.message_size());
   return true;
+}
+
+std::vector<Crossing> PackedCrossings::unpack() const {
+  std::vector<Crossing> all(size());
+  const Reader read = reader();
+  for (const Run& run : runs_) {
+    for (size_t at = run.first; at < run.end; ++at)
+      all[at].overwrite(read.time(at), read.time(at) - read.age(at), read.flow(at), run.entry_point,
+                        read.hops(at), read.word(at));
+  }
+  return all;
 }
 
 }  // namespace skein

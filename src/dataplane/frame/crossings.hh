@@ -1,13 +1,16 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstring>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
+#include "base/prefetch.hh"
 #include "base/time.hh"
 
 namespace skein {
@@ -41,7 +44,68 @@ inline constexpr size_t kMaxBatch = 30'000;
 // needs, and an entry point once for all that share it.
 void encode_crossings(std::span<const Crossing> crossings, std::string& message);
 
-// Takes a batch from the start of `message`, and replaces `crossings`. False if it is malformed.
-bool decode_crossings(std::string_view& message, std::vector<Crossing>& crossings);
+// A batch as it came. Its packets stay packed until the workers that will run them read them: whoever deals
+// it out looks only at its runs.
+class PackedCrossings {
+ public:
+  // Packets with one entry point.
+  struct Run {
+    uint32_t entry_point = 0;
+    uint16_t first = 0, end = 0;
+  };
+
+  enum Field : uint8_t { kTime, kFlow, kAge, kHops, kWord, kFields };
+  using Widths = std::array<uint8_t, kFields>;
+
+  // A copy of it is small enough for a loop to keep at hand.
+  class Reader {
+   public:
+    Reader(const char* records, RunTime earliest, const Widths& widths);
+
+    RunTime time(size_t packet) const { return earliest_ + Nanos{field(packet, kTime)}; }
+    uint32_t flow(size_t packet) const { return static_cast<uint32_t>(field(packet, kFlow)); }
+    Nanos age(size_t packet) const { return Nanos{field(packet, kAge)}; }
+    uint32_t hops(size_t packet) const { return static_cast<uint32_t>(field(packet, kHops)); }
+    uint32_t word(size_t packet) const { return static_cast<uint32_t>(field(packet, kWord)); }
+
+    void prefetch(Run run) const {
+      const char* const first = records_ + run.first * record_bits_ / 8;
+      __builtin_prefetch(first);
+      __builtin_prefetch(std::min(first + kCacheLine, records_ + run.end * record_bits_ / 8));
+    }
+
+   private:
+    uint64_t field(size_t packet, Field which) const {
+      const size_t bit = packet * record_bits_ + starts_[which];
+      uint64_t word = 0;
+      std::memcpy(&word, records_ + bit / 8, sizeof word);
+      return word >> bit % 8 & masks_[which];
+    }
+
+    const char* records_;
+    RunTime earliest_;
+    size_t record_bits_ = 0;
+    std::array<uint64_t, kFields> starts_{}, masks_{};
+  };
+
+  PackedCrossings() = default;
+  explicit PackedCrossings(std::span<const Crossing> crossings);
+
+  // Takes a batch from the start of `message`. False if it is malformed.
+  bool take(std::string_view& message);
+
+  size_t size() const { return runs_.empty() ? 0 : runs_.back().end; }
+  // No packet's time is before this.
+  RunTime earliest() const { return earliest_; }
+  std::span<const Run> runs() const { return runs_; }
+  Reader reader() const { return {records_.data(), earliest_, widths_}; }
+  std::vector<Crossing> unpack() const;
+
+ private:
+  RunTime earliest_{};
+  Widths widths_{};
+  std::string records_;
+  std::vector<Run> runs_;
+};
 
 }  // namespace skein

@@ -36,13 +36,13 @@ inline NodeId router_at(const Network& network, uint32_t entry_point) {
   return network.gateway_node((entry_point - network.satellites()) / network.scenario().gateway.antennas);
 }
 
-// Any worker can end a packet that has no way on.
-inline unsigned worker_at(const Network& network, const Slot& slot, uint32_t entry_point) {
-  if (entry_point < network.satellites()) return slot.worker_of[entry_point];
+// The satellite whose worker runs it, or kNoNode for an antenna with no link.
+inline NodeId owner_at(const Network& network, const Slot& slot, uint32_t entry_point) {
+  if (entry_point < network.satellites()) return NodeId{entry_point};
   const uint32_t port = (entry_point - network.satellites()) % network.scenario().gateway.antennas;
   const uint32_t gateway = index_of(router_at(network, entry_point));
   const uint32_t link = slot.first_link[gateway] + port;
-  return link < slot.first_link[gateway + 1] ? slot.worker_of[index_of(slot.links[link].to)] : 0;
+  return link < slot.first_link[gateway + 1] ? slot.links[link].to : kNoNode;
 }
 
 // The satellite whose worker runs a packet at `router`: a gateway's uplink lives with the satellite that it

@@ -56,9 +56,16 @@ void append_real(const RealPacket& packet, Bound bound, std::string& frame) {
 
 void seal_frame(FrameMarks marks, std::string& frame) { frame.replace(0, sizeof marks, bytes_of(marks)); }
 
-std::optional<FrameMarks> open_frame(std::string_view& frame, std::vector<Crossing>& crossings) {
+std::optional<FrameMarks> open_frame(std::string_view& frame, PackedCrossings& crossings) {
   FrameMarks marks;
-  if (!take_bytes(frame, &marks, sizeof marks) || !decode_crossings(frame, crossings)) return std::nullopt;
+  if (!take_bytes(frame, &marks, sizeof marks) || !crossings.take(frame)) return std::nullopt;
+  return marks;
+}
+
+std::optional<FrameMarks> open_frame(std::string_view& frame, std::vector<Crossing>& crossings) {
+  PackedCrossings packed;
+  const std::optional<FrameMarks> marks = open_frame(frame, packed);
+  if (marks) crossings = packed.unpack();
   return marks;
 }
 

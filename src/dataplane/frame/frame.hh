@@ -53,6 +53,7 @@ void append_real(const RealPacket& packet, Bound bound, std::string& frame);
 void seal_frame(FrameMarks marks, std::string& frame);
 
 // Replaces `crossings`, and leaves only the queues and real packets in `frame`. Empty if it is malformed.
+std::optional<FrameMarks> open_frame(std::string_view& frame, PackedCrossings& crossings);
 std::optional<FrameMarks> open_frame(std::string_view& frame, std::vector<Crossing>& crossings);
 
 // Takes the first real packet out of `frame`. Empty if it is malformed, or names a node that cannot take it.

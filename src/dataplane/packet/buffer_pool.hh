@@ -1,7 +1,6 @@
 #pragma once
 
 #include <mutex>
-#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -68,15 +67,8 @@ class BufferCache {
     const uint32_t* top_;
   };
 
-  // Empty if the pool has run out.
-  std::optional<uint32_t> take(const Identity& identity) {
-    if (count_ == 0 && !refill()) [[unlikely]]
-      return std::nullopt;
-    Run run{*this};
-    const uint32_t buffer = run.take(identity);
-    run.finish();
-    return buffer;
-  }
+  // Has at least one at hand, unless the pool has run out.
+  bool make_ready() { return count_ != 0 || refill(); }
 
   void give_back(Packet packet) {
     pool_.audit.retire(packet.buffer());

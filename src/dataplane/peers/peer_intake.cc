@@ -39,25 +39,19 @@ PeerIntake::PeerIntake(const EngineSetup& setup, Timeline& timeline, RealPool& r
       ingress_(setup, timeline, exchange, watermarks, real_exits),
       duty_cursor_(timeline, EpochCursor::Needs::kLinks),
       duties_(setup.network, setup.placement.hosts, exchange, watermarks),
-      spares_(exchange.crossing_parcels) {
-  while (peers_.size() < setup.placement.hosts) peers_.emplace_back(exchange, setup.threads.slabs());
+      peers_(setup.placement.hosts),
+      dealer_(setup, exchange) {
   Peer& self = peers_[index_of(setup.host)];
   self.marks = self.latest = {kNever, kNever};
   watermarks.peer_progress[index_of(setup.host)].raise_to(kNever);
-  for (unsigned worker = 0; worker < setup.threads.slabs(); ++worker)
-    to_worker_.emplace_back(exchange.queues_of(worker).from_hosts, spares_);
-}
-
-PeerIntake::Peer::Peer(Exchange& exchange, unsigned workers) : spares(exchange.crossing_parcels) {
-  for (unsigned worker = 0; worker < workers; ++worker)
-    to_worker.emplace_back(exchange.queues_of(worker).from_hosts, spares);
 }
 
 bool PeerIntake::receive(HostId from, std::string_view frame, std::unique_lock<BriefMutex>& lock) {
   if (exchange_.is_lost(from)) return true;
   Peer& peer = peers_[index_of(from)];
-  const std::optional<FrameMarks> marks = open_frame(frame, peer.entering);
-  const std::optional<FrameMarks> earliest = marks ? check_crossings(peer) : std::nullopt;
+  Entering batch;
+  const std::optional<FrameMarks> marks = open_frame(frame, batch.packets);
+  const std::optional<FrameMarks> earliest = marks ? check_crossings(batch.packets) : std::nullopt;
   Transit::Queues queues;
   if (!earliest || !take_queues(frame, setup_.network, queues)) return false;
   transit_.receive(from, std::move(queues), marks->shipped);
@@ -69,11 +63,11 @@ bool PeerIntake::receive(HostId from, std::string_view frame, std::unique_lock<B
       (earliest->watermark < peer.latest.watermark || earliest->at_gateways < peer.latest.at_gateways))
     return false;
 
-  peer.synthetic_received += peer.entering.size();
-  if (is_exact && !peer.entering.empty()) route_in_slot(peer, earliest->at_gateways, lock);
-  for (Crossing& crossing : peer.entering) {
-    crossing.time = entry_time(peer, crossing.time);
-    route(crossing);
+  peer.synthetic_received += batch.packets.size();
+  if (batch.packets.size() != 0) {
+    slip(peer, batch);
+    const RunTime first = batch.packets.earliest();
+    if (!try_to_deal(batch)) held_.emplace(first, std::move(batch));
   }
   while (!frame.empty()) {
     if (!take_real(peer, frame)) return false;
@@ -94,77 +88,41 @@ RunTime PeerIntake::entry_time(const Peer& peer, RunTime time) {
 }
 
 // When the first of them reach satellites and gateways. Empty if any is malformed.
-std::optional<FrameMarks> PeerIntake::check_crossings(const Peer& peer) const {
-  const uint32_t satellites = setup_.network.satellites();
+std::optional<FrameMarks> PeerIntake::check_crossings(const PackedCrossings& packets) const {
   FrameMarks earliest{kNever};
-  uint32_t last_entry_point = 0;
-  uint64_t flows_needed = 0;
-  for (const Crossing& crossing : peer.entering) {
-    const bool at_gateway = crossing.entry_point >= satellites;
-    earliest.watermark = std::min(earliest.watermark, at_gateway ? kNever : crossing.time);
-    earliest.at_gateways = std::min(earliest.at_gateways, crossing.time);
-    last_entry_point = std::max<uint32_t>(last_entry_point, crossing.entry_point);
-    flows_needed = std::max(flows_needed, uint64_t{crossing.flow} + 1);
+  if (packets.size() == 0) return earliest;
+  earliest.at_gateways = packets.earliest();
+  const PackedCrossings::Reader read = packets.reader();
+  const uint32_t satellites = setup_.network.satellites();
+  uint32_t last_entry_point = 0, last_flow = 0;
+  for (size_t at = 0; at < packets.size(); ++at) last_flow = std::max(last_flow, read.flow(at));
+  for (const PackedCrossings::Run& run : packets.runs()) {
+    last_entry_point = std::max(last_entry_point, run.entry_point);
+    if (run.entry_point >= satellites) continue;
+    for (size_t at = run.first; at < run.end; ++at)
+      earliest.watermark = std::min(earliest.watermark, read.time(at));
   }
   const bool is_sound =
-      peer.entering.empty() ||
-      (last_entry_point < entry_point_of_cell(setup_.network, setup_.network.scenario().cells.size()) &&
-       flows_needed <= setup_.demand.flows().size());
+      last_entry_point < entry_point_of_cell(setup_.network, setup_.network.scenario().cells.size()) &&
+      last_flow < setup_.demand.flows().size();
   return is_sound ? std::optional{earliest} : std::nullopt;
 }
 
-unsigned PeerIntake::worker_for(const Slot& slot, uint32_t entry_point) const {
-  const Network& network = setup_.network;
-  if (enters_cell(network, entry_point))
-    return exchange_.cells.worker_of(entry_point - entry_point_count(network));
-  return worker_at(network, slot, entry_point);
+// If the earliest packet is on time, so are the others.
+void PeerIntake::slip(const Peer& peer, Entering& batch) {
+  const RunTime first = batch.packets.earliest();
+  if (first >= peer.marks.at_gateways && peer.slip.entry_time(first) == first) return;
+  std::vector<Crossing> crossings = batch.packets.unpack();
+  for (Crossing& crossing : crossings) crossing.time = entry_time(peer, crossing.time);
+  batch = {PackedCrossings{crossings}, true};
 }
 
-std::shared_ptr<const PeerIntake::WorkerTable> PeerIntake::table_for(const Slot& slot) {
-  for (const auto& table : tables_) {
-    if (table && table->slot_start == slot.start) return table;
-  }
-  const auto table = std::make_shared<WorkerTable>(WorkerTable{slot.start});
-  table->workers.resize(entry_point_of_cell(setup_.network, setup_.network.scenario().cells.size()));
-  for (uint32_t at = 0; at < table->workers.size(); ++at)
-    table->workers[at] = static_cast<uint8_t>(worker_for(slot, at));
-  tables_[1] = std::exchange(tables_[0], table);
-  return table;
-}
-
-// Leaves those that enter after the slot of `earliest`.
-void PeerIntake::route_in_slot(Peer& peer, RunTime earliest, std::unique_lock<BriefMutex>& lock) {
-  const Slot* const slot = ingress_.slot_at(earliest);
-  if (slot == nullptr) return;
-  const RunTime until = ingress_.found_until();
-  const std::shared_ptr<const WorkerTable> table = table_for(*slot);
-  lock.unlock();
-  const uint8_t* const workers = table->workers.data();
-  Outbox<Crossing>* const outboxes = peer.to_worker.data();
-  std::erase_if(peer.entering, [&](const Crossing& crossing) {
-    if (crossing.time >= until) return false;
-    outboxes[workers[crossing.entry_point]].append(crossing.time) = crossing;
-    return true;
-  });
-  for (Outbox<Crossing>& outbox : peer.to_worker) outbox.post();
-  lock.lock();
-}
-
-void PeerIntake::route(Crossing crossing) {
-  const Slot* const slot = ingress_.slot_at(crossing.time);
-  if (slot == nullptr) [[unlikely]]
-    return held_[std::chrono::floor<std::chrono::milliseconds>(crossing.time)].push_back(crossing);
-
-  const Network& network = setup_.network;
-  unsigned worker = worker_for(*slot, crossing.entry_point);
-  // If it has slipped into this slot, its entry point is an antenna of the one before.
-  if (crossing.time - longest_slip_.load(std::memory_order_relaxed) < slot->start &&
-      !enters_cell(network, crossing.entry_point)) [[unlikely]] {
-    const uint32_t column = slot->column_of[index_of(setup_.demand.flows()[crossing.flow].to)];
-    const NodeId satellite = owner_of(network, *slot, router_at(network, crossing.entry_point), column);
-    if (satellite != kNoNode) worker = slot->worker_of[index_of(satellite)];
-  }
-  to_worker_[worker].append(crossing.time) = crossing;
+bool PeerIntake::try_to_deal(Entering& batch) {
+  const Slot* const slot = ingress_.slot_at(batch.packets.earliest());
+  if (slot == nullptr) return false;
+  batch.has_slipped ? dealer_.deal_by_routes(std::move(batch.packets), *slot)
+                    : dealer_.deal(std::move(batch.packets), *slot);
+  return true;
 }
 
 bool PeerIntake::take_real(Peer& peer, std::string_view& frame) {
@@ -245,11 +203,7 @@ void PeerIntake::lose(HostId peer) {
 // Returns a time before all that are left.
 RunTime PeerIntake::route_held() {
   const RunTime earliest_real = ingress_.retry();
-  constexpr Nanos kToItsEnd = std::chrono::milliseconds{1} - Nanos{1};
-  while (!held_.empty() && ingress_.slot_at(held_.begin()->first + kToItsEnd) != nullptr) {
-    const auto first = held_.extract(held_.begin());
-    for (const Crossing& crossing : first.mapped()) route(crossing);
-  }
+  while (!held_.empty() && try_to_deal(held_.begin()->second)) held_.erase(held_.begin());
   return held_.empty() ? earliest_real : std::min(earliest_real, held_.begin()->first);
 }
 
@@ -286,7 +240,6 @@ void PeerIntake::publish() {
   const RunTime earliest_held = route_held();
   excuse_resting();
   if (std::exchange(is_least_stale_, false)) find_least_marks();
-  for (Outbox<Crossing>& outbox : to_worker_) outbox.post();
   watermarks_.gateways.raise_to(std::min(least_.at_gateways, earliest_held));
   watermarks_.peers.raise_to(std::min(least_.watermark, earliest_held));
 }

@@ -3,12 +3,12 @@
 #include <atomic>
 #include <deque>
 #include <map>
-#include <memory>
 #include <mutex>
 #include <vector>
 
 #include "base/brief_mutex.hh"
 #include "dataplane/exchange/ingress.hh"
+#include "dataplane/peers/crossing_dealer.hh"
 #include "dataplane/peers/duties.hh"
 #include "dataplane/peers/payloads.hh"
 #include "dataplane/peers/slip.hh"
@@ -29,7 +29,7 @@ class PeerIntake {
              Watermarks& watermarks, RealExits& real_exits, Payloads& payloads, Transit& transit);
 
   // These two are PeerPort's. `lock` is not held. It keeps other threads out, and is taken only for what
-  // peers share, so one peer's synthetic packets are decoded and routed beside another's.
+  // peers share, so one peer's synthetic packets are checked beside another's.
   bool receive(HostId from, std::string_view frame, std::unique_lock<BriefMutex>& lock);
   void caught_up(RunTime time);
 
@@ -44,12 +44,6 @@ class PeerIntake {
 
  private:
   struct Peer {
-    Peer(Exchange& exchange, unsigned workers);
-
-    std::vector<Crossing> entering;
-    SpareParcels<Crossing> spares;
-    std::vector<Outbox<Crossing>> to_worker;
-
     FrameMarks marks{Watermarks::kFirst};
     Slip slip;
     // Real packets behind one whose payload has not come, and the marks that hold once they are all in.
@@ -60,21 +54,18 @@ class PeerIntake {
     std::atomic<uint64_t> synthetic_received{0}, real_received{0};
   };
 
-  // The worker of each entry point.
-  struct WorkerTable {
-    RunTime slot_start{};
-    std::vector<uint8_t> workers;
+  struct Entering {
+    PackedCrossings packets;
+    bool has_slipped = false;
   };
 
-  std::optional<FrameMarks> check_crossings(const Peer& peer) const;
-  unsigned worker_for(const Slot& slot, uint32_t entry_point) const;
-  std::shared_ptr<const WorkerTable> table_for(const Slot& slot);
-  void route_in_slot(Peer& peer, RunTime earliest, std::unique_lock<BriefMutex>& lock);
+  std::optional<FrameMarks> check_crossings(const PackedCrossings& packets) const;
+  void slip(const Peer& peer, Entering& batch);
   bool take_real(Peer& peer, std::string_view& frame);
   void forget_payload(const RealPacket& dropped);
   void let_in(HostId from);
   RunTime entry_time(const Peer& peer, RunTime time);
-  void route(Crossing crossing);
+  bool try_to_deal(Entering& batch);
   RunTime route_held();
   void excuse_resting();
   void find_least_marks();
@@ -94,12 +85,9 @@ class PeerIntake {
   HostSet unsettled_ = 0;                 // Peers whose marks are not their latest.
   FrameMarks least_{Watermarks::kFirst};  // Of all peers.
   bool is_least_stale_ = false;
-  // Of the last two slots asked for, since frames for both come in turns as one ends.
-  std::array<std::shared_ptr<const WorkerTable>, 2> tables_;
-  SpareParcels<Crossing> spares_;
-  std::vector<Outbox<Crossing>> to_worker_;
-  // Until their slot is in sight, by the millisecond. A host that is behind holds millions.
-  std::map<RunTime, std::vector<Crossing>> held_;
+  CrossingDealer dealer_;
+  // Until the slot of their earliest packet is in sight. A host that is behind holds millions of packets.
+  std::multimap<RunTime, Entering> held_;
   std::atomic<uint64_t> real_without_room_{0}, slipped_{0};
   std::atomic<Nanos> longest_slip_{Nanos{0}};
 };

@@ -53,11 +53,11 @@ TEST(Crossings, ComeBackAsTheyWereSent) {
       seal_frame(marks, message);
       EXPECT_LE(message.size(), kFullFrame);
 
-      std::vector<Crossing> decoded;
+      PackedCrossings decoded;
       std::string_view rest = message;
       EXPECT_EQ(open_frame(rest, decoded), marks);
       EXPECT_EQ(rest, "");
-      EXPECT_EQ(sorted(decoded), sorted(batch));
+      EXPECT_EQ(sorted(decoded.unpack()), sorted(batch));
     }
   }
 }
@@ -74,7 +74,7 @@ TEST(Crossings, DamagedMessagesAreRefusedOrReadWithinBounds) {
     std::string real;
     begin_frame(random_batch(random, 5, 20), batch);
     append_real(packet, Bound::kForRouter, real);
-    std::vector<Crossing> crossings;
+    PackedCrossings crossings;
     RealPacket decoded;
     const auto open = [&](std::string_view frame) { return open_frame(frame, crossings); };
     const auto take = [&](std::string_view frame) { return take_real(frame, network, decoded); };
@@ -84,7 +84,9 @@ TEST(Crossings, DamagedMessagesAreRefusedOrReadWithinBounds) {
 
     batch[random.below(batch.size())] = static_cast<char>(random.bits());
     real[random.below(real.size())] = static_cast<char>(random.bits());
-    open(batch);
+    if (open(batch)) {
+      ASSERT_EQ(crossings.unpack().size(), crossings.size());
+    }
     if (take(real)) {
       ASSERT_TRUE(network.is_router(decoded.node));
       ASSERT_LE(decoded.entry.bytes, 60);
