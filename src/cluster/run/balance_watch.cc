@@ -7,7 +7,7 @@
 namespace skein {
 namespace {
 
-Effort effort_of(const HostFacts& facts) {
+Labour effort_of(const HostFacts& facts) {
   const Totals& totals = facts.latest.totals;
   const uint64_t crossings = std::reduce(totals.synthetic_sent.begin(), totals.synthetic_sent.end()) +
                              std::reduce(totals.synthetic_received.begin(), totals.synthetic_received.end());

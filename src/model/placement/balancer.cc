@@ -19,8 +19,8 @@ constexpr double kLeastGain = 1.1;
 
 }  // namespace
 
-void Balancer::note(HostId host, const Effort& effort) {
-  std::deque<Effort>& efforts = efforts_[index_of(host)];
+void Balancer::note(HostId host, const Labour& effort) {
+  std::deque<Labour>& efforts = efforts_[index_of(host)];
   if (effort.time < from_ || (!efforts.empty() && effort.time <= efforts.back().time)) return;
   efforts.push_back(effort);
   if (efforts.size() > kSecondsKept + 1) efforts.pop_front();
@@ -28,17 +28,17 @@ void Balancer::note(HostId host, const Effort& effort) {
 
 void Balancer::start_afresh(RunTime time) {
   from_ = time;
-  for (std::deque<Effort>& efforts : efforts_) efforts.clear();
+  for (std::deque<Labour>& efforts : efforts_) efforts.clear();
 }
 
 std::optional<std::vector<double>> Balancer::take_speeds() {
   std::vector<double> speeds;
   bool is_short_of_time = offline_;
-  for (const std::deque<Effort>& efforts : efforts_) {
+  for (const std::deque<Labour>& efforts : efforts_) {
     if (efforts.size() <= kSecondsKept) return std::nullopt;
     double speed = 0, least_share = 1, least_late = 1;
     for (size_t at = 1; at < efforts.size(); ++at) {
-      const Effort &before = efforts[at - 1], &after = efforts[at];
+      const Labour &before = efforts[at - 1], &after = efforts[at];
       const double needed_s = std::max(after.busy_s - before.busy_s, after.holding_s - before.holding_s);
       if (needed_s > 0) speed = std::max(speed, (after.work - before.work) / needed_s);
       const double late_s = std::min(after.holding_s - before.holding_s, after.behind_s - before.behind_s);
@@ -54,7 +54,7 @@ std::optional<std::vector<double>> Balancer::take_speeds() {
   const double median = sorted[sorted.size() / 2];
   if (!is_short_of_time || median <= 0) return std::nullopt;
   for (double& speed : speeds) speed = std::max(speed / median, kLeastSpeed);
-  for (std::deque<Effort>& efforts : efforts_) efforts.pop_front();
+  for (std::deque<Labour>& efforts : efforts_) efforts.pop_front();
   return speeds;
 }
 

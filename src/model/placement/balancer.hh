@@ -10,7 +10,7 @@
 namespace skein {
 
 // What a host has done from the run's start until a whole second of run time.
-struct Effort {
+struct Labour {
   RunTime time{};
   double work = 0;       // In the hops of load_forecast.hh.
   double busy_s = 0;     // For which its mean thread had work.
@@ -27,7 +27,7 @@ class Balancer {
   // Offline no host has time to spare.
   Balancer(unsigned hosts, bool offline) : efforts_(hosts), offline_(offline) {}
 
-  void note(HostId host, const Effort& effort);
+  void note(HostId host, const Labour& effort);
   // For a move at this time. What hosts did before it no longer counts.
   void start_afresh(RunTime time);
 
@@ -36,7 +36,7 @@ class Balancer {
   std::optional<std::vector<double>> take_speeds();
 
  private:
-  std::vector<std::deque<Effort>> efforts_;  // Each host's latest.
+  std::vector<std::deque<Labour>> efforts_;  // Each host's latest.
   bool offline_;
   RunTime from_{};
 };

@@ -33,7 +33,7 @@ class Balancing : public testing::Test {
   }
 
   Balancer balancer{3, false};
-  std::vector<Effort> efforts{3};
+  std::vector<Labour> efforts{3};
 };
 
 TEST_F(Balancing, LeavesUnevenHostsAloneWhileAllHaveRoom) {
