@@ -23,7 +23,10 @@ Clock::time_point work_clock(EpochBuilder& builder) { return Clock::now() + buil
 }  // namespace
 
 Timeline::State::State(const Network& of, const TimelineOptions& options)
-    : network(of), ahead(epochs_ahead(of, options.ahead)), ring(std::bit_ceil(ahead.links + kSpareEpochs)) {
+    : network(of),
+      ahead(epochs_ahead(of, options.ahead)),
+      keeps_time(options.keeps_time),
+      ring(std::bit_ceil(ahead.links + kSpareEpochs)) {
   held_from = options.held_from.value_or(EpochGate::kOpen);
   move_gate();
 }
@@ -68,7 +71,7 @@ void Timeline::State::keep_ahead(EpochBuilder& builder, const TimelineOptions& o
   while (!stopping) {
     retire(builder);
     if (is_change_due()) apply_change(builder, lock);
-    if (!is_ready && routed >= ahead.routes + early && built >= ahead.links + early) {
+    if (!is_ready && routed >= lead(Needs::kRoutes, 0) && built >= lead(Needs::kLinks, 0)) {
       name_and_pin_thread(kBuilderName, options.cores);
       builder.slots().end_start();
       is_ready = true;
@@ -84,7 +87,7 @@ void Timeline::State::keep_ahead(EpochBuilder& builder, const TimelineOptions& o
     const bool must_route = routed < std::min(built.load(), target(Needs::kRoutes, 0));
     lock.unlock();
     if (must_route) {
-      route_next(builder, options.keeps_time);
+      route_next(builder);
     } else {
       build_next(builder);
     }
@@ -95,7 +98,7 @@ void Timeline::State::keep_ahead(EpochBuilder& builder, const TimelineOptions& o
   }
 }
 
-void Timeline::State::route_next(EpochBuilder& builder, bool keeps_time) {
+void Timeline::State::route_next(EpochBuilder& builder) {
   const Clock::time_point start = work_clock(builder);
   const uint64_t first = network.epoch_at(routed_until);
   routed_until = builder.slots().route_next();
@@ -185,24 +188,34 @@ bool Timeline::State::is_ahead(uint64_t slack) const {
          routed >= std::min(built.load(), target(Needs::kRoutes, slack));
 }
 
+// Few queues are ever as long as they may be. So with no clock, links past the run's end wait to be asked
+// for.
+uint64_t Timeline::State::lead(Needs needs, uint64_t from) const {
+  if (needs == Needs::kRoutes) return ahead.routes + early;
+  if (keeps_time) return ahead.links + early;
+  const uint64_t end = network.epoch_at(RunTime{network.scenario().duration});
+  return std::min(ahead.links, ahead.routes + end - std::min(end, from));
+}
+
 // `slack` epochs come off the usual lead, but not off what a cursor has asked for. Cursors that follow the
 // clock draw the builder only so far past the workers, who keep all that lies between.
 uint64_t Timeline::State::target(Needs needs, uint64_t slack) const {
   const bool is_for_links = needs == Needs::kLinks;
-  const uint64_t lead = (is_for_links ? ahead.links : ahead.routes) + early;
-  uint64_t wanted = lead - slack, awaited = 0;
+  uint64_t wanted = lead(needs, 0) - slack, awaited = 0;
   std::optional<uint64_t> workers;
   for (const EpochCursor* cursor : cursors) {
     const uint64_t held = cursor->held_;
     if (cursor->needs_ == Needs::kRoutes) workers = std::max(workers.value_or(0), held);
-    wanted = std::max(wanted, held + lead - slack);
+    wanted = std::max(wanted, held + lead(needs, held) - slack);
     if (is_for_links) awaited = std::max(awaited, cursor->links_awaited_.load());
     if (!is_for_links && cursor->needs_ != needs) continue;
     wanted = std::max(wanted, cursor->wanted_.load());
     awaited = std::max(awaited, cursor->awaited_.load());
   }
   if (workers)
-    wanted = std::min(wanted, *workers + lead + (is_for_links ? network.epoch_at(RunTime{kLongestLag}) : 0));
+    wanted = std::min(
+        wanted, *workers + early +
+                    (is_for_links ? ahead.links + network.epoch_at(RunTime{kLongestLag}) : ahead.routes));
   return std::min(std::max(wanted, awaited), oldest + ring.size());
 }
 

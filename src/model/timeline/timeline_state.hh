@@ -59,12 +59,13 @@ struct Timeline::State {
   // The builder's thread.
   void run(TimelineOptions options);
   void keep_ahead(EpochBuilder& builder, const TimelineOptions& options);
-  void route_next(EpochBuilder& builder, bool keeps_time);
+  void route_next(EpochBuilder& builder);
   void build_next(EpochBuilder& builder);
   void apply_change(EpochBuilder& builder, std::unique_lock<std::mutex>& lock);
 
   // These need `mutex`.
   void retire(EpochBuilder& builder);
+  uint64_t lead(Needs needs, uint64_t from) const;
   uint64_t target(Needs needs, uint64_t slack) const;
   bool is_ahead(uint64_t slack) const;
   bool is_change_due() const;
@@ -72,6 +73,7 @@ struct Timeline::State {
 
   const Network& network;
   const BuildAhead ahead;
+  const bool keeps_time;
   std::vector<std::atomic<const Epoch*>> ring;
   std::atomic<uint64_t> built{0}, routed{0};
   std::atomic<uint32_t> version{0};
