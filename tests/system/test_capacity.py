@@ -87,6 +87,7 @@ def test_check_foresees_the_runs_memory(skein, name):
 @pytest.mark.parametrize("hosts", [1, 2])
 def test_check_holds_only_part_of_a_large_route_table(skein, hosts):
     settings = scenario(
+        duration="1 min",  # Long enough for a second slot.
         shells=[{**SHELL, "planes": 200, "per_plane": 200}],
         terminals=[{"name": "u", "count": 60_000, "lat_range": [-55, 55]}],
         traffic=[{"from": "u", "to": "u", "rate": "100 Mbit/s"}],

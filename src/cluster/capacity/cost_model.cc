@@ -5,11 +5,8 @@
 
 #include "dataplane/engine/pools.hh"
 #include "dataplane/packet/packet.hh"
-#include "dataplane/peers/frame_pace.hh"
 #include "dataplane/scheduler/window.hh"
-#include "model/placement/load_forecast.hh"
 #include "model/placement/plane_survey.hh"
-#include "model/placement/slabs.hh"
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/timeline.hh"
 #include "model/traffic/birth_bins.hh"
@@ -18,13 +15,8 @@
 namespace skein {
 namespace {
 
-// In plain hops, like the weights in model/placement/load_forecast.hh. journal/cost-model.md says how these
-// and the sizes below were fitted.
-// Each host sends each other a frame for every third to half of their lookahead. These are for a frame each
-// way, and for packing or unpacking one packet.
-constexpr double kFramesPerS = 500, kFrameCost = 1500, kPackingCost = 2;
-constexpr double kFrameBytes = 200, kCrossingBytes = 12;
-
+// journal/cost-model.md says how these were fitted.
+constexpr double kPeerBytesPerS = 1e5, kCrossingBytes = 12;
 constexpr double kProcessBytes = 55e6, kSlabBytes = 19e6, kEdgeThreadBytes = 53e6, kRouterBytes = 2e3,
                  kTerminalBytes = 140, kFlowBytes = 82, kPacketBytes = 145, kQueuedPacketBytes = 90,
                  kCellPacketBytes = 190;
@@ -32,72 +24,31 @@ constexpr double kProcessBytes = 55e6, kSlabBytes = 19e6, kEdgeThreadBytes = 53e
 // Below this, a host's threads mostly sleep, and can share one core.
 constexpr double kLightCores = 0.2;
 
-// One host's work, in cores. It is in proportion to the hops that placement balances, and `hop_s` has the
+// One host's work in the mean slot, in cores. It is the hops that placement balances, and `hop_s` has the
 // rest.
-class Workload {
- public:
-  Workload(const Survey& found, const Placement& placement, HostId host, double hop_s,
-           const ThreadPlan& fullest)
-      : fullest_(fullest), most_busy_(most_busy(placement.hosts)) {
+struct Workload {
+  Workload(const Survey& found, const Placement& placement, HostId host, double hop_s) {
     const auto slots = static_cast<double>(found.workloads.size());
     for (const std::vector<SatelliteWorkload>& workloads : found.workloads) {
-      std::vector<double>& work = work_.emplace_back();
+      double most = 0;
       for (size_t satellite = 0; satellite < workloads.size(); ++satellite) {
         if (placement.host_of_satellite[satellite] != host) continue;
-        SatelliteWorkload workload = workloads[satellite];
-        if (placement.hosts == 1) workload.crossings_in = workload.crossings_out = 0;
-        work.push_back(hop_s * (workload.hops + kEntryCost * workload.births +
-                                kGatewayCost * workload.to_gateways + kDeliveryCost * workload.to_terminals +
-                                kCrossingCost * (workload.crossings_in + workload.crossings_out)));
-        shared_.scaled += work.back() / slots;
-        sent += workload.crossings_out / slots;
-        received += workload.crossings_in / slots;
+        const SatelliteWorkload& own = workloads[satellite];
+        const double work = hop_s * (own.hops + kCrossingCost * (own.crossings_in + own.crossings_out));
+        most = std::max(most, work);
+        cores += work / slots;
+        sent += own.crossings_out / slots;
+        received += own.crossings_in / slots;
       }
+      hottest += most / slots;
     }
-    frames = {hop_s * kFrameCost * kFramesPerS * (placement.hosts - 1),
-              hop_s * kPackingCost * (sent + received)};
-    cores = shared_.scaled + frames.total();
-    if (fullest.io_threads == 0) shared_ = {frames.fixed, shared_.scaled + frames.scaled};
   }
 
-  double busy(unsigned workers) const { return std::max(shared_.total() / workers, heaviest_slab(workers)); }
-  double headroom(unsigned workers) const {
-    return std::min(shared_.headroom(most_busy_ * workers), most_busy_ / heaviest_slab(workers));
-  }
+  // A satellite cannot be shared.
+  double busy(unsigned workers) const { return std::max(cores / workers, hottest); }
 
-  unsigned fewest_workers() const {
-    const double least = std::clamp<double>(shared_.total() / most_busy_, 1, kMaxWorkers);
-    for (auto workers = static_cast<unsigned>(least); workers <= kMaxWorkers; ++workers) {
-      if (busy(workers) <= most_busy_) return workers;
-    }
-    return 0;
-  }
-
+  double cores = 0, hottest = 0;
   double sent = 0, received = 0;  // Crossings a second.
-  Need frames;                    // In cores.
-  double cores = 0;               // With the frames.
-
- private:
-  // In the mean over slots. A satellite cannot be shared, so one slab may be far heavier than the rest.
-  double heaviest_slab(unsigned workers) const {
-    ThreadPlan plan = fullest_;
-    plan.workers = workers;
-    const unsigned count = plan.slabs();
-    double sum = 0;
-    for (const std::vector<double>& work : work_) {
-      std::vector<double> slabs(count);
-      const std::vector<uint8_t> slab_of = cut_slabs(work, count);
-      for (size_t satellite = 0; satellite < work.size(); ++satellite)
-        slabs[slab_of[satellite]] += work[satellite];
-      sum += std::ranges::max(slabs);
-    }
-    return sum / static_cast<double>(work_.size());
-  }
-
-  ThreadPlan fullest_;  // With a worker on every free core.
-  double most_busy_;
-  Need shared_;  // By the workers, which make the frames too if no other thread is free.
-  std::vector<std::vector<double>> work_;  // For each surveyed slot, that of each of the host's satellites.
 };
 
 bool has_edge(const Network& network, const HostRoom& room) {
@@ -111,10 +62,9 @@ double packets_queued(const FlowTotals& flows, Nanos duration) {
 
 // By Little's law. Packets are made ahead of their time, and pools start at the size that is usual. One that
 // only waits needs none of the buffers that move packets.
-double packet_bytes(const FlowTotals& flows, const Scenario& scenario) {
-  return std::max(
-      kPacketBytes * flows.propagation_s + kQueuedPacketBytes * packets_queued(flows, scenario.duration),
-      kPacketBytes * flows.offered * PoolSizes::usual_life_s(scenario));
+double packet_bytes(const FlowTotals& flows, const Scenario& scenario, Nanos duration) {
+  return std::max(kPacketBytes * flows.propagation_s + kQueuedPacketBytes * packets_queued(flows, duration),
+                  kPacketBytes * flows.offered * PoolSizes::usual_life_s(scenario));
 }
 
 // A worker's wheel takes a whole chunk for each window in which it has a packet, and long queues reach all.
@@ -174,19 +124,17 @@ double trace_and_track_bytes(const Scenario& scenario) {
 // Every host holds all of the link state, terminals and flows. The edge keeps epochs for packets that come
 // late.
 double fixed_bytes(const Network& network, const Demand& demand, const Survey& found, const ThreadPlan& plan,
-                   bool edge) {
+                   bool edge, Nanos duration) {
   const auto kept = static_cast<uint64_t>(edge ? kLongestLag / network.scenario().time.epoch : 0);
   BuildAhead epochs = epochs_ahead(network, TimelineOptions{}.ahead);
   epochs.links += kept;
   return kProcessBytes + kSlabBytes * plan.slabs() + (edge ? kEdgeThreadBytes * plan.edge_shares : 0) +
          in_worst_phase(found,
-                        [&](const FlowTotals& flows) {
-                          return wheel_bytes(flows, network.scenario().duration, plan.workers);
-                        }) +
+                        [&](const FlowTotals& flows) { return wheel_bytes(flows, duration, plan.workers); }) +
          trace_and_track_bytes(network.scenario()) + static_cast<double>(network.scenario().reading_bytes) +
          kRouterBytes * network.routers() + kTerminalBytes * network.terminals() +
          kFlowBytes * static_cast<double>(demand.flows().size()) +
-         static_cast<double>(timeline_bytes(network, epochs, found.largest_slot));
+         static_cast<double>(timeline_bytes(network, epochs, found.largest_slot, RunTime{duration}));
 }
 
 }  // namespace
@@ -218,33 +166,39 @@ std::vector<HostNeeds> estimate_needs(const Network& network, const Demand& dema
   const BurstBytes bursts = burst_bytes(network, demand, placement.hosts);
   const double in_cells = in_worst_phase(
       found, [&](const FlowTotals& flows) { return cell_bytes(flows, scenario, placement.hosts); });
-  const double in_flight =
-      in_worst_phase(found, [&](const FlowTotals& flows) { return packet_bytes(flows, scenario); });
   std::vector<HostNeeds> all;
   for (const HostRoom& room : rooms) {
     const auto host = static_cast<HostId>(all.size());
     HostNeeds& needs = all.emplace_back();
-    ThreadRequest request = room.thread_request(placement.shares[index_of(host)]);
-    needs.plan = plan_threads(network, demand, placement, request);
-    request.workers = needs.plan.most_workers;
-    const ThreadPlan fullest = plan_threads(network, demand, placement, request);
-    const Workload load{found, placement, host, room.hop_ns / 1e9, fullest};
-    needs.workers = load.fewest_workers();
+    needs.plan =
+        plan_threads(network, demand, placement, room.thread_request(placement.shares[index_of(host)]));
+    const Workload load{found, placement, host, room.hop_ns / 1e9};
+    const double most = most_busy(placement.hosts);
+    needs.workers =
+        load.busy(kMaxWorkers) > most ? 0 : std::max(static_cast<unsigned>(std::ceil(load.cores / most)), 1U);
     const bool is_light = load.cores + found.link_state_cores < kLightCores;
     needs.cores = is_light ? 1 : needs.workers + needs.plan.support_cores;
     needs.work_cores = load.cores;
-    needs.frame_cores = load.frames.total();
-    if (placement.hosts > 1)
-      needs.frame_headroom =
-          load.frames.headroom(most_busy(placement.hosts) * std::min(placement.hosts - 1, kFrameLanes));
+    needs.frame_cores = room.hop_ns / 1e9 * kCrossingCost * (load.sent + load.received);
     needs.busy = load.busy(std::min(needs.plan.workers, needs.plan.most_workers));
-    needs.work_headroom = load.headroom(needs.plan.most_workers);
-    needs.memory_bytes = {fixed_bytes(network, demand, found, needs.plan, has_edge(network, room)) +
-                              in_cells + bursts.on_host + bursts.for_each_thread * needs.plan.threads(),
-                          in_flight / placement.hosts};
+    needs.work_headroom = most / load.busy(needs.plan.most_workers);
     needs.crossings_per_s = std::max(load.sent, load.received);
-    needs.network_bytes_per_s = {kFrameBytes * kFramesPerS * (placement.hosts - 1),
+    needs.network_bytes_per_s = {kPeerBytesPerS * (placement.hosts - 1),
                                  needs.crossings_per_s * kCrossingBytes};
+
+    const auto memory_after = [&](Nanos duration, bool edge) {
+      return Need{fixed_bytes(network, demand, found, needs.plan, edge, duration) + in_cells +
+                      bursts.on_host + bursts.for_each_thread * needs.plan.threads(),
+                  in_worst_phase(found, [&](const FlowTotals& flows) {
+                    return packet_bytes(flows, scenario, duration);
+                  }) / placement.hosts};
+    };
+    Need& memory = needs.memory_bytes = memory_after(scenario.duration, has_edge(network, room));
+    if (!room.weighed) continue;
+    // A rehearsal has no edge, and ends before later slots are built and long queues fill.
+    const double total =
+        room.weighed->bytes + memory.total() - memory_after(room.weighed->after, false).total();
+    memory = {memory.fixed * total / memory.total(), memory.scaled * total / memory.total()};
   }
   return all;
 }

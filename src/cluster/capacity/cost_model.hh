@@ -32,6 +32,13 @@ struct HostRoom {
   bool is_measured = false;
   double memory_bytes = 0;
   double network_bytes_per_s = 0;  // 0 if it is not known.
+
+  // The memory that it took in a rehearsal, and how much of the run that covered.
+  struct Weighed {
+    double bytes = 0;
+    Nanos after{0};
+  };
+  std::optional<Weighed> weighed{};
 };
 
 // To one that was measured.
@@ -50,12 +57,10 @@ struct Need {
 // What a scenario asks of one host.
 struct HostNeeds {
   ThreadPlan plan;
-  unsigned workers = 0;   // The fewest that keep time, or 0 if no number does.
-  unsigned cores = 0;     // For the emulator, with those workers. Applications need their own.
-  double work_cores = 0;  // Forwarding, if it were spread evenly.
-  double frame_cores =
-      0;  // Making and reading frames, which one thread does at a time. `work_cores` includes it.
-  double frame_headroom = INFINITY;
+  unsigned workers = 0;      // The fewest that keep time, or 0 if no number does.
+  unsigned cores = 0;        // For the emulator, with those workers. Applications need their own.
+  double work_cores = 0;     // Forwarding, if it were spread evenly.
+  double frame_cores = 0;    // The part of that for packets that cross between hosts.
   double busy = 0;           // The busiest worker's share of its time, with the plan's workers.
   double work_headroom = 0;  // With `plan.most_workers`.
   Need memory_bytes;

@@ -23,7 +23,6 @@ class Judge {
     fit_.headroom = INFINITY;
     judge_link_state();
     judge_workers();
-    judge_frames();
     judge_memory();
     judge_network();
     return fit_;
@@ -74,16 +73,6 @@ class Judge {
                        : fmt::format("forwarding needs {} and would have {}: the busiest would be {}",
                                      counted(needs.workers, "worker"),
                                      std::min(needs.plan.workers, needs.plan.most_workers), busy));
-  }
-
-  void judge_frames() {
-    if (rooms_.front().offline) return;
-    const size_t host = tightest([&](size_t at) { return needs_[at].frame_headroom; });
-    limit(needs_[host].frame_headroom);
-    if (needs_[host].frame_headroom >= 1) return;
-    complain(host, fmt::format("talking to the other hosts would take {:.1f} cores, and can be shared "
-                               "between only a few threads",
-                               needs_[host].frame_cores));
   }
 
   void judge_memory() {

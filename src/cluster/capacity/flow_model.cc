@@ -5,6 +5,7 @@
 
 #include "cluster/capacity/cell_load.hh"
 #include "cluster/capacity/phases.hh"
+#include "model/placement/load_forecast.hh"
 #include "model/topology/link_rates.hh"
 
 namespace skein {
@@ -151,7 +152,7 @@ class FlowModel::Solver {
     // Gateways and terminals live with their satellites. Any will do for a flow that reaches none.
     const auto first = std::ranges::find_if(buckets, [&](uint32_t bucket) { return !is_link(bucket); });
     uint32_t keeper = first != buckets.end() ? *first : sample % network_.satellites();
-    load.workloads[keeper].births += offered;
+    load.workloads[keeper].hops += kEntryCost * offered;
     for (const uint32_t bucket : buckets) {
       if (!is_link(bucket)) {
         if (placement.host_of_satellite[keeper] != placement.host_of_satellite[bucket]) {
@@ -170,14 +171,13 @@ class FlowModel::Solver {
       totals.hops += stream.packets_per_s;
       load.workloads[keeper].hops += stream.packets_per_s;
       if (!network_.is_satellite(slot_.links[bucket - network_.satellites()].to))
-        load.workloads[keeper].to_gateways += stream.packets_per_s;
+        load.workloads[keeper].hops += kGatewayCost * stream.packets_per_s;
     }
 
     if (!routes_[sample].arrives) return thin(stream, 0, totals.no_link);
     cross_access_link(flow, Direction::kDown, stream.packets_per_s / offered, stream, totals);
     if (!network_.is_router(flow.to)) {
-      load.workloads[keeper].hops += stream.packets_per_s;
-      load.workloads[keeper].to_terminals += stream.packets_per_s;
+      load.workloads[keeper].hops += (1 + kDeliveryCost) * stream.packets_per_s;
     }
     totals.delivered += stream.packets_per_s;
     totals.propagation_s += stream.packets_per_s * stream.propagation_s;

@@ -26,8 +26,7 @@ struct FlowTotals {
 
 // What one satellite's worker does in a second.
 struct SatelliteWorkload {
-  double hops = 0;  // From a router.
-  double births = 0, to_gateways = 0, to_terminals = 0;
+  double hops = 0;  // With its other work, as in load_forecast.hh.
   double crossings_out = 0, crossings_in = 0;
 };
 

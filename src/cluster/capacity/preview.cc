@@ -110,7 +110,8 @@ Json host_json(const HostRoom& room, const HostNeeds& needs) {
           {"frame_cores", needs.frame_cores},
           {"planned_workers", needs.plan.workers},
           {"busy", needs.busy},
-          {"measured", room.is_measured}};
+          {"measured", room.is_measured},
+          {"memory_measured", room.weighed.has_value()}};
 }
 
 // What each cell is offered in its own busiest phase.

@@ -14,6 +14,10 @@ struct Preview {
   // Judges it again, with this speed on every host.
   void go_by(double hop_ns) {
     set_speed(rooms, hop_ns);
+    judge_again();
+  }
+  // Once `rooms` have changed.
+  void judge_again() {
     needs = estimate_needs(network, demand, placement, found, rooms);
     fit = judge_fit(found, rooms, needs);
   }

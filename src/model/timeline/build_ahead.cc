@@ -33,8 +33,9 @@ std::vector<uint64_t> extra_slots(const Network& network) {
   return starts;
 }
 
-uint64_t most_extra_slots(const Network& network, uint64_t epochs) {
-  const std::vector<uint64_t> starts = extra_slots(network);
+uint64_t most_extra_slots(const Network& network, uint64_t epochs, uint64_t last = UINT64_MAX) {
+  std::vector<uint64_t> starts = extra_slots(network);
+  starts.erase(std::ranges::upper_bound(starts, last), starts.end());
   ptrdiff_t most = 0;
   for (auto first = starts.begin(); first != starts.end(); ++first)
     most = std::max(most, std::lower_bound(first, starts.end(), *first + epochs) - first);
@@ -65,7 +66,7 @@ SlotSize size_of(const Network& network, const Slot& slot) {
 }
 
 // At worst, each antenna in use has a rate of its own.
-uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size) {
+uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size, RunTime until) {
   constexpr uint64_t kNumber = sizeof(uint32_t), kBytesPerSeed = 2;
   const bool has_outage_ends = network.has_outages();
   const bool rates_differ = network.scenario().gateway.reach.rate_at_min_elevation < 1;
@@ -80,7 +81,8 @@ uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size
       sizeof(Epoch) + network.satellites() * (sizeof(Vec3) + kNumber) + size.links * 2 * kNumber +
       (rates_differ ? size.antennas * sizeof(Limiter) : 0) + network.endpoints() * sizeof(EndpointLink);
   const auto slots = [&](uint64_t count) {
-    return count / network.calendar().epochs_per_slot() + 2 + most_extra_slots(network, count);
+    const uint64_t each = network.calendar().epochs_per_slot(), last = network.epoch_at(until) + count;
+    return std::min(count / each + 2, last / each + 1) + most_extra_slots(network, count, last);
   };
   return slots(epochs.routes) * network.routers() * size.stride + slots(epochs.links) * slot_bytes +
          epochs.links * epoch_bytes + network.gateways() * size.stride * kBytesPerSeed;

@@ -24,8 +24,8 @@ struct SlotSize {
 };
 SlotSize size_of(const Network& network, const Slot& slot);
 
-// About how much memory a timeline takes once it runs.
-uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size);
+// About how much memory a timeline takes, in a run that has got as far as `until`.
+uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size, RunTime until = kNever);
 
 // How many epochs a timeline adds to `ahead`, so that it begins a slot twice its `build_time` before the slot
 // is needed. They may add a quarter to its memory.

@@ -73,20 +73,22 @@ TEST(Fit, SuggestsTheScaleThatTheNetworkCarries) {
   expect_scale_is_the_limit(10, rooms, "on far, traffic between hosts");
 }
 
-TEST(Fit, FramesAreSharedBetweenOnlyAFewThreads) {
-  HostRoom room = room_with(100);
-  room.has_network = true;
-  const Preview preview = preview_of({.scale = 3000}, std::vector(4, room));
-  EXPECT_THAT(preview.fit.problems, testing::Contains(HasSubstr("talking to the other hosts")));
-  for (const HostNeeds& needs : preview.needs) EXPECT_LE(preview.fit.headroom, needs.frame_headroom);
+TEST(Fit, CrossingsAddToAHostsWork) {
+  const HostNeeds alone = preview_of({}).needs[0];
+  const std::vector<HostNeeds> two = preview_of({}, std::vector(2, room_with(8))).needs;
+  EXPECT_EQ(alone.frame_cores, 0);
+  EXPECT_GT(two[0].frame_cores, 0);
+  EXPECT_NEAR(two[0].work_cores + two[1].work_cores, alone.work_cores + 2 * two[0].frame_cores, 1e-9);
 }
 
-TEST(Fit, EachPeerCostsFramesWhateverTheLoad) {
-  const auto frame_cores = [](size_t hosts) {
-    return preview_of({.scale = 0.001}, std::vector(hosts, room_with(8))).needs[0].frame_cores;
+TEST(Fit, AddsToAWeighedHostOnlyWhatItsRehearsalEndedTooSoonFor) {
+  const auto bytes_with = [](const char* dilation) {
+    HostRoom room = room_with(8);
+    room.weighed = {1e9, std::chrono::seconds{1}};
+    return preview_of({{"duration=1 min", dilation}}, {room}).needs[0].memory_bytes.total();
   };
-  EXPECT_EQ(frame_cores(1), 0);
-  EXPECT_NEAR(frame_cores(9) / frame_cores(2), 8, 0.1);
+  EXPECT_NEAR(bytes_with("time.dilation=0"), 1e9, 1);
+  EXPECT_NEAR(bytes_with("time.dilation=1"), 1e9 + 400 * 400, 1e5);
 }
 
 TEST(Fit, SuggestsMoreWorkersWhereThereAreCoresForThem) {
