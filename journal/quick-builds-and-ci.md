@@ -51,6 +51,11 @@ One unit hides a file's missing includes and confuses `-Wshadow`, so lint checks
 The sanitizers' unit tests are the largest part: about 150 processor minutes under TSan and 55 under ASan, against 17 without. **Wrong guesses:** that this was threads spinning while they waited, and that `-O2` would help. One core took the same processor time as four, and `-O2` saved 4%.
 Half of it is link state that is built seconds ahead of runs of 600 ms, and a third is the reference model. So those tests, which need no clock, run at the lowest priority beside the system tests.
 
+That link state was for the longest queue that the scenario allows, up to a minute. Offline, links past the run's end are now built only when a packet asks. For three of the slowest seeds under TSan, building fell from 93 s to 18, and all the work from 145 s to 80. A seed with short queues gained nothing.
+The rest is spread thin: 15% windows, 14% the reference model, 12% the scripted edge and 8% making engines.
+
+Lint takes about 35 processor minutes for clang-tidy and 22 for each file's syntax. Precompiled headers saved 4% of the second, and huge pages for `malloc` 4% of the first, so neither is used.
+
 ccache serves any checkout once its path is out of the options: only one object of the tests has it. Lint marks a unit as clean by a digest of all that it includes.
 
 ## Times
