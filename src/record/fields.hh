@@ -48,11 +48,11 @@ inline auto fields(ReleaseCounts& r) {
   return std::tie(r.total, r.early, r.late, r.out_of_order, r.max_late);
 }
 inline auto fields(Totals& r) {
-  static_assert(sizeof(Totals) == 8 * (24 + 4 * kMaxHosts), "a new field of Totals needs a place on disk");
+  static_assert(sizeof(Totals) == 8 * (25 + 4 * kMaxHosts), "a new field of Totals needs a place on disk");
   return std::tie(r.synthetic, r.real, r.synthetic_hops, r.synthetic_delay_ns, r.synthetic_delay_ns_high,
                   r.synthetic_digest, r.real_late, r.emulator_drops, r.releases, r.synthetic_sent,
                   r.synthetic_received, r.real_sent, r.real_received, r.in_flight, r.real_late_drops,
-                  r.real_slipped);
+                  r.real_slipped, r.synthetic_skipped);
 }
 inline auto fields(Checkpoint& r) { return std::tuple_cat(std::tie(r.time), fields(r.totals)); }
 inline auto fields(NodeTotals& r) { return std::tie(r.node, r.packets, r.bytes, r.queue_full, r.no_link); }
@@ -81,6 +81,7 @@ inline auto fields(Waits& r) {
                   r.busiest_load, r.mean_load, r.stolen, r.crowded, r.self_made, r.stolen_from_threads);
 }
 inline auto fields(Move& r) { return std::tie(r.time, r.first, r.count, r.from, r.to); }
+inline auto fields(Takeover& r) { return std::tuple_cat(fields(r.move), std::tie(r.lost, r.back)); }
 inline auto fields(TakenDown& r) { return std::tie(r.host, r.time); }
 inline auto fields(HostStall& r) { return std::tie(r.time, r.length); }
 inline auto fields(Outvoted& r) { return std::tie(r.hosts); }
@@ -102,7 +103,7 @@ inline auto fields(HostFacts& r) {
   return std::tie(r.host, r.latest, r.usage, r.losses, r.stops, r.apps, r.not_stored, r.lost_records,
                   r.epochs_applied, r.epochs_late, r.handovers, r.cross_host_handovers, r.late_releases,
                   r.late_packets, r.late_epochs, r.ended, r.end, r.platform, r.notices_late, r.late_notices,
-                  r.waits, r.late_waits, r.moves, r.taken_down, r.outvoted, r.stalls);
+                  r.waits, r.late_waits, r.moves, r.taken_down, r.outvoted, r.stalls, r.takeovers);
 }
 
 // The greatest value that a reader accepts.

@@ -103,6 +103,7 @@ void HostFacts::absorb(const Record& record) {
                         [&](const Platform& next) { platform = next; },
                         [&](const PeerLoss& loss) { losses.push_back(loss); },
                         [&](const Move& move) { moves.push_back(move); },
+                        [&](const Takeover& takeover) { takeovers.push_back(takeover); },
                         [&](const TakenDown& taken) { taken_down.push_back(taken); },
                         [&](const Outvoted& more) { outvoted |= more.hosts; },
                         [&](const HostStall& stall) { absorb_stall(*this, stall); },

@@ -46,6 +46,7 @@ struct HostFacts {
   Waits waits;       // Summed over the run.
   Waits late_waits;  // The share of them that was spent behind the clock, over the seconds that had any.
   std::vector<Move> moves;
+  std::vector<Takeover> takeovers;
   std::vector<TakenDown> taken_down;
   HostSet outvoted = 0;
   std::vector<HostStall> stalls;  // Past kMostStalls, the last grows to cover new ones.

@@ -40,6 +40,7 @@ Totals& Totals::operator+=(const Totals& other) {
   real_late += other.real_late;
   real_late_drops += other.real_late_drops;
   real_slipped += other.real_slipped;
+  synthetic_skipped += other.synthetic_skipped;
   emulator_drops += other.emulator_drops;
   add(releases, other.releases);
   for (unsigned host = 0; host < kMaxHosts; ++host) {

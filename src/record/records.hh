@@ -169,9 +169,10 @@ struct Totals {
   ReleaseCounts releases;
   // Packets, real and synthetic, that this host handed to and took from each other host.
   std::array<uint64_t, kMaxHosts> synthetic_sent{}, synthetic_received{}, real_sent{}, real_received{};
-  uint64_t in_flight = 0;        // Buffers held now. What is left after draining has leaked.
-  uint64_t real_late_drops = 0;  // Among real_late: those that were not delivered.
-  uint64_t real_slipped = 0;     // Among real_late: those that loose order touched.
+  uint64_t in_flight = 0;          // Buffers held now. What is left after draining has leaked.
+  uint64_t real_late_drops = 0;    // Among real_late: those that were not delivered.
+  uint64_t real_slipped = 0;       // Among real_late: those that loose order touched.
+  uint64_t synthetic_skipped = 0;  // Births that were left out after a loss, and so are not offered.
 
   Totals& operator+=(const Totals& other);
 };

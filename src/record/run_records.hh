@@ -145,6 +145,13 @@ struct Move {
   HostId from{}, to{};
 };
 
+// The same for satellites of a lost host. They are down from the move's time.
+struct Takeover {
+  Move move;
+  RunTime lost{};  // How far their old host is known to have run them.
+  RunTime back{};
+};
+
 // PartWriter makes the rest itself.
 
 struct PartStart {
@@ -238,6 +245,6 @@ using Record = std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, H
                             AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage,
                             FilePiece, LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits,
                             Move, BucketSample, TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated,
-                            FileTime, FileMove, FileState, EntryRound, HostStall>;
+                            FileTime, FileMove, FileState, EntryRound, HostStall, Takeover>;
 
 }  // namespace skein

@@ -104,6 +104,7 @@ struct Engine::Parts {
 
   Totals with_border(Totals totals) const {
     if (border) border->add_counts(totals);
+    totals.synthetic_skipped = births.gaps().skipped();
     return totals;
   }
 
@@ -195,6 +196,7 @@ void Engine::start(EdgePort* edge, Sync sync, std::vector<Task*> tasks) {
 }
 
 void Engine::stop_traffic(RunTime time) { parts_->births.stop_at(time); }
+void Engine::skip_births(BirthGap gap) { parts_->births.gaps().add(gap); }
 void Engine::lose(HostId peer) { parts_->border.value().lose(peer); }
 void Engine::take_down(HostId host, RunTime time) { parts_->exchange.take_down(host, time); }
 

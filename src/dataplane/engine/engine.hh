@@ -40,6 +40,8 @@ class Engine {
   void lose(HostId peer);
   // The agreed log has this host down from `time`, which the timeline is holding back. Its cells move then.
   void take_down(HostId host, RunTime time);
+  // The timeline must be holding its epochs back.
+  void skip_births(BirthGap gap);
   // Stops the workers wherever they are. Call before destroying the edge.
   void finish();
 

@@ -290,6 +290,13 @@ struct Event {
   bool is_change() const { return known > RunTime{}; }
 };
 
+// No synthetic packet is born in the epochs that start in this span: hosts were catching up after a loss.
+struct BirthGap {
+  RunTime from{}, until{};
+
+  bool covers(RunTime epoch_start) const { return from <= epoch_start && epoch_start < until; }
+};
+
 struct TimeSettings {
   OrbitTime start;
   Nanos offset{0};
@@ -327,6 +334,7 @@ struct Scenario {
   HandoverSettings handover;
   NoticeSettings notices;
   std::vector<Event> events;  // Those of [[events]], and then those of [[changes]] as they become known.
+  std::vector<BirthGap> birth_gaps;
   bool record_hops = false, record_buckets = false, record_pcap = false;
   size_t reading_bytes = 0;  // About how much memory the files that it names take, to hold and to read.
 };

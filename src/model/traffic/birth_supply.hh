@@ -30,6 +30,9 @@ class BirthSupply {
   RunTime stop_time() const { return stop_.load(std::memory_order_relaxed); }
   void stop_at(RunTime time) { stop_ = std::min(time, stop_time()); }
 
+  BirthGaps& gaps() { return generator_.gaps(); }
+  const BirthGaps& gaps() const { return generator_.gaps(); }
+
   // The start of the tranche that `worker` takes next.
   RunTime next_tranche(unsigned worker) const { return readers_[worker].next; }
   // Any thread may ask.

@@ -72,6 +72,10 @@ void Generator::generate(EpochCursor& cursor, const Epoch& epoch, const Block& b
     from_gateways ? wake<true>(job, flows, sender_before) : wake<false>(job, flows, sender_before);
     draw(job);
   }
+  if (gaps_.cover(epoch.start)) {
+    gaps_.count_skipped(job.births);
+    job.births = job.terminals = 0;
+  }
   const BirthFiler::Task task{{scratch.drawn.data(), job.births}, scratch.senders.data(), block.start};
   if (from_gateways) return scratch.filer.file_from_gateways(task, bins);
   const std::span<uint32_t> terminals = std::span{scratch.terminals}.first(job.terminals);

@@ -6,6 +6,7 @@
 
 #include "model/traffic/alarms.hh"
 #include "model/traffic/birth_filer.hh"
+#include "model/traffic/birth_gaps.hh"
 #include "model/traffic/blocks.hh"
 #include "model/traffic/first_hops.hh"
 #include "model/traffic/rounds.hh"
@@ -42,6 +43,8 @@ class Generator {
   Generator(const Network& network, const Demand& demand, const Sources& sources,
             const LocalShare& local_share);
 
+  BirthGaps& gaps() { return gaps_; }
+  const BirthGaps& gaps() const { return gaps_; }
   bool trades_uplinks() const { return busy_.has_value(); }
   // Whether a block has what it needs from other hosts. Ask once the one before is drawn.
   bool is_ready_for(const Epoch& epoch, const Block& block) {
@@ -85,6 +88,7 @@ class Generator {
   std::optional<BusyUplinks> busy_;  // If there are uplinks, and other hosts to trade them with.
   HugeArray<FlowRecord> flows_;
   Alarms alarms_;
+  BirthGaps gaps_{network_.scenario().birth_gaps};
   std::vector<double> stops_ns_;  // For each entry.
 };
 

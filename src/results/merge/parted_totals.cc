@@ -47,6 +47,7 @@ bool count_only_until_parting(const Part& part, std::span<const Part> parts, con
   totals.synthetic_delay_ns = then.delay_ns;
   totals.synthetic_delay_ns_high = then.delay_ns_high;
   totals.synthetic_digest = then.digest;
+  totals.synthetic_skipped = 0;
   return true;
 }
 

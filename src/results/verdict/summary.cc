@@ -8,40 +8,10 @@
 #include "results/verdict/evidence.hh"
 #include "results/verdict/largest_partition.hh"
 #include "results/verdict/names.hh"
+#include "results/verdict/owners.hh"
 
 namespace skein {
 namespace {
-
-SatelliteRun run_of(const RunHeader& header, uint32_t first, uint32_t count) {
-  return {std::string{node_name(header, NodeId{first})},
-          std::string{node_name(header, NodeId{first + count - 1})}, count};
-}
-
-// Returns each satellite's last host. A host that is down may have made a move that the others called off.
-std::vector<HostId> list_moves(Summary& summary, const RunHeader& header, std::span<const HostFacts> hosts) {
-  std::vector<HostId> host_of = header.host_of_satellite;
-  const auto witness = std::ranges::max_element(hosts, {}, [&](const HostFacts& host) {
-    return std::pair{index_of(host.host) < summary.hosts.size() && !summary.hosts[index_of(host.host)].down,
-                     host.moves.size()};
-  });
-  if (witness == hosts.end()) return host_of;
-  for (const Move& move : witness->moves) {
-    if (move.count == 0 || uint64_t{index_of(move.first)} + move.count > host_of.size()) continue;
-    std::fill_n(host_of.begin() + index_of(move.first), move.count, move.to);
-    summary.moves.push_back({move.time, std::string{host_name(header, move.from)},
-                             std::string{host_name(header, move.to)},
-                             run_of(header, index_of(move.first), move.count)});
-  }
-  return host_of;
-}
-
-void list_satellites(Summary& summary, const RunHeader& header, std::span<const HostId> host_of) {
-  for (uint32_t first = 0, end = 0; first < host_of.size(); first = end) {
-    while (end < host_of.size() && host_of[end] == host_of[first]) ++end;
-    if (index_of(host_of[first]) >= summary.hosts.size()) continue;
-    summary.hosts[index_of(host_of[first])].satellites.push_back(run_of(header, first, end - first));
-  }
-}
 
 Summary from_header(const RunHeader& header) {
   Summary summary{.run = header.run,
@@ -167,10 +137,8 @@ void mark_unended(Summary& summary, std::span<const HostFacts> hosts) {
   }
 }
 
-void list_nodes_down(HostSummary& lost, HostId host, const RunHeader& header, std::span<const HostId> host_of,
-                     const HostFacts* facts, const Evidence* evidence) {
-  for (uint32_t satellite = 0; satellite < host_of.size(); ++satellite)
-    if (host_of[satellite] == host) lost.nodes_down.emplace_back(node_name(header, NodeId{satellite}));
+void list_endpoints_down(HostSummary& lost, HostId host, const RunHeader& header, const HostFacts* facts,
+                         const Evidence* evidence) {
   const bool recorded_all = facts != nullptr && facts->ended && own_failure(*facts) == nullptr;
   for (uint32_t index = 0; index < std::min<size_t>(header.endpoints, header.host_of_endpoint.size());
        ++index) {
@@ -269,12 +237,11 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
         summary.stop = stop;
     }
   }
-  const std::vector<HostId> host_of = list_moves(summary, header, hosts);
-  list_satellites(summary, header, host_of);
+  list_owners(summary, header, hosts);
   for (size_t index = 0; index < summary.hosts.size(); ++index) {
     const auto host = static_cast<HostId>(index);
     if (summary.hosts[index].down)
-      list_nodes_down(summary.hosts[index], host, header, host_of, facts_of(hosts, host), evidence);
+      list_endpoints_down(summary.hosts[index], host, header, facts_of(hosts, host), evidence);
   }
   std::stable_sort(summary.apps.begin(), summary.apps.end(),
                    [](const AppExit& a, const AppExit& b) { return a.name < b.name; });

@@ -50,6 +50,11 @@ struct MoveSummary {
   SatelliteRun satellites;
 };
 
+struct TakeoverSummary {
+  MoveSummary move;
+  RunTime lost{}, back{};
+};
+
 struct HostSummary {
   std::string name;
   std::vector<SatelliteRun> satellites;
@@ -95,6 +100,7 @@ struct Summary {
   uint64_t leaked = 0, lost_records = 0;
   std::vector<HostSummary> hosts;
   std::vector<MoveSummary> moves;
+  std::vector<TakeoverSummary> takeovers;
   Nanos host_timeout{};
   std::vector<AppExit> apps;
 };

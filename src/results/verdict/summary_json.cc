@@ -35,15 +35,26 @@ Json fates_json(const FateCounts& fates, const Json& more) {
   return json;
 }
 
+Json move_json(const MoveSummary& move, Json times) {
+  times.update({{"from", move.from},
+                {"to", move.to},
+                {"first", move.satellites.first},
+                {"last", move.satellites.last},
+                {"count", move.satellites.count}});
+  return times;
+}
+
 Json moves_json(std::span<const MoveSummary> moves) {
   Json json = Json::array();
-  for (const MoveSummary& move : moves) {
-    json.push_back({{"time_ns", to_ns(move.time)},
-                    {"from", move.from},
-                    {"to", move.to},
-                    {"first", move.satellites.first},
-                    {"last", move.satellites.last},
-                    {"count", move.satellites.count}});
+  for (const MoveSummary& move : moves) json.push_back(move_json(move, {{"time_ns", to_ns(move.time)}}));
+  return json;
+}
+
+Json takeovers_json(std::span<const TakeoverSummary> takeovers) {
+  Json json = Json::array();
+  for (const auto& [move, lost, back] : takeovers) {
+    json.push_back(
+        move_json(move, {{"lost_ns", to_ns(lost)}, {"down_ns", to_ns(move.time)}, {"back_ns", to_ns(back)}}));
   }
   return json;
 }
@@ -130,6 +141,7 @@ void add_counts(Json& json, const Summary& summary) {
       fates_json(totals.synthetic, {{"hops", totals.synthetic_hops},
                                     {"mean_delay_ns", summary.mean_delay_ns},
                                     {"digest", fmt::format("{:016x}", totals.synthetic_digest)}});
+  if (summary.part_format > 5) json["synthetic"]["skipped"] = totals.synthetic_skipped;
   json["real"] =
       fates_json(totals.real, {{"late", totals.real_late},
                                {"slipped", totals.real_slipped},
@@ -208,6 +220,7 @@ std::string to_json(const Summary& summary) {
     json["apps"].push_back(std::move(entry));
   }
   if (summary.part_format > 2) json["moves"] = moves_json(summary.moves);
+  if (summary.part_format > 5) json["takeovers"] = takeovers_json(summary.takeovers);
   json["hosts"] = Json::array();
   for (const HostSummary& host : summary.hosts) {
     json["hosts"].push_back(host_json(host));
