@@ -19,6 +19,8 @@ struct HostTimeout {
   constexpr Nanos failing_after() const { return length + ms(150); }
   // Once a fault is over, the next probe has to start, and to make its three round trips.
   constexpr Nanos lost_after() const { return length + ms(300); }
+  // How long a client waits for one host's status. Twice that still lets it show a loss in time.
+  constexpr Nanos client_patience() const { return std::min(length / 2 + ms(150), ms(600)); }
   constexpr Nanos reported_within() const { return length + ms(700); }
   // From a loss. Had the peer died, or been cut off from all, every other host would have lost it too by now.
   // So would those at the other links that the same fault broke.

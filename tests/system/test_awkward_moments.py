@@ -100,13 +100,13 @@ def test_a_host_that_wakes_after_the_end_does_not_revive_the_run(machines):
     assert_fresh_run_works(cluster)
 
 
-def test_every_host_pausing_at_once_releases_nothing_stale(machines):
-    """As when a laptop that runs the whole cluster is suspended."""
+def test_most_hosts_pausing_at_once_release_nothing_stale(machines):
     cluster = machines(3)
     trial = Trial(cluster, 10).wait_for_traffic()
-    trial.pause(cluster.names, 4)
+    trial.pause(["h0", "h1"], 4)
     trial.resume()
-    result = trial.finish((DEGRADED, INCOMPLETE))
+    result = trial.finish(DEGRADED)
+    assert result.lost_hosts == {"h0", "h1"}
     trial.check(result)
     assert_fresh_run_works(cluster)
 

@@ -22,6 +22,7 @@ def test_a_cell_keeps_its_rate_after_a_link_breaks(skein, machines):
     )
     run = skein.start_run(settings, *lab.options, "--hosts", 3, "--sync", "exact")
     skein.wait_for_run_time(run, 0.1, *lab.options)
+    lab.network.bar_calls(["h0", "h1"], ["h2"], 5)
     lab.network.cut_for(["h0"], ["h1"], 4)
     result = run.result(DEGRADED, timeout=60)
 

@@ -99,7 +99,7 @@ def test_a_host_that_comes_back_stays_down_until_the_run_is_over(machines):
 )
 def test_status_names_the_side_of_a_partition_that_the_result_will(machines, near, far, down, heals):
     trial = Trial(machines(4), 7).wait_for_traffic()
-    trial.cut(near, far)
+    trial.part(near, far)
     assert trial.ask_status_at_deadline() == down
     if heals:
         trial.machines.network.heal()

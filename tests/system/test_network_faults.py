@@ -45,10 +45,10 @@ def test_a_partition_that_heals_is_not_silently_continued(machines):
     assert not [trip for trip in later if far in (trip.row["from"], trip.row["to"])]
 
 
-def test_a_one_way_cut_between_two_hosts_degrades_the_run(machines):
+def test_a_one_way_cut_that_no_host_can_bridge_degrades_the_run(machines):
     trial = Trial(machines(3), 7).wait_for_traffic()
     sender, receiver = trial.random.sample(trial.machines.names, 2)
-    trial.cut([sender], [receiver], both_ways=False)
+    trial.part([sender], [receiver], both_ways=False)
     assert trial.ask_status_at_deadline() & {sender, receiver}
     result = trial.finish(DEGRADED)
     assert "3 copies" in trial.run.stdout, "all three hosts are up, and the client reaches them"

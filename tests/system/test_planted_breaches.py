@@ -314,7 +314,7 @@ def the_run_goes_on_silently(evidence):
     evidence.result.summary["verdict"] = "valid"
 
 
-@plant("loss is reported", "within 3 s", run="killed")
+@plant("loss is reported", "down in time", run="killed")
 def the_loss_is_noticed_late(evidence):
     evidence.result.hosts["h1"]["down_at_ns"] += 4 * SECOND
 

@@ -30,8 +30,8 @@ def logged_times(holds_from):
 def test_two_broken_links_leave_two_hosts_up(machines):
     trial = Trial(machines(4), 60).wait_for_traffic()
     holds_from = take_an_event(trial)
-    trial.cut(["h0"], ["h1"])
-    trial.cut(["h2"], ["h3"])
+    trial.part(["h0"], ["h1"])
+    trial.part(["h2"], ["h3"])
     assert trial.ask_status_at_deadline() == {"h1", "h3"}
     trial.machines.network.heal()
     trial.ask("stop")
@@ -112,7 +112,7 @@ def test_a_host_stays_down_once_the_log_has_routed_round_it(machines):
     """h1's death leaves h0 and h2, which never lost each other."""
     cluster = machines(3)
     trial = Trial(cluster, 600).wait_for_traffic()
-    trial.cut(["h1"], ["h2"])
+    trial.part(["h1"], ["h2"])
     assert trial.ask_status_at_deadline() == {"h2"}
 
     def logged():
@@ -194,7 +194,7 @@ def test_a_run_that_stops_on_a_loss_keeps_an_event_that_was_confirmed_across_the
 def test_a_host_that_is_down_does_not_date_the_loss_of_the_one_that_it_parted_from(machines):
     cluster = machines(3)
     trial = Trial(cluster, 600).wait_for_traffic()
-    trial.cut(["h1"], ["h2"])
+    trial.part(["h1"], ["h2"])
     assert trial.ask_status_at_deadline() == {"h2"}
     lost_at = trial.ask("status", "--json").json()["time_ns"]
     cluster.skein.wait_for_run_time(trial.run, lost_at / 1e9 + 5, *cluster.options)

@@ -13,7 +13,6 @@ from .result import Result, Row
 
 MS = 1_000_000
 SECOND = 1_000_000_000
-SILENCE_NS = 2 * SECOND
 UDP = (17, "udp")
 
 
@@ -57,6 +56,10 @@ class Evidence:
     result: Result
     probes: dict[str, ProbeLog]
     record: Record
+
+    @property
+    def host_timeout_ns(self) -> int:
+        return int(self.result.summary.get("host_timeout_ns", 2 * SECOND))
 
     @cached_property
     def datagrams(self) -> list[Datagram]:

@@ -4,12 +4,41 @@ import json
 from collections.abc import Iterator
 
 from . import moves
-from .evidence import MS, SECOND, SILENCE_NS, Evidence
+from .evidence import MS, SECOND, Evidence
 from .record import Fault, Told
 
-REPORTED_WITHIN_NS = 3 * SECOND
-# Hosts bear 2 s. The rest is for a fault that outlasts its record, and for the heartbeats around a pause.
-HARMLESS_NS = SILENCE_NS - 200 * MS
+# Both count from `host_timeout`.
+REPORTED_WITHIN_NS = 700 * MS
+# For a fault that outlasts its record, and for the heartbeats around a pause.
+HARMLESS_NS = -200 * MS
+
+
+def _is_stall_of_all(evidence: Evidence, fault: Fault) -> bool:
+    return fault.kind == "pause" and set(fault.hosts) >= evidence.result.hosts.keys()
+
+
+def _time_to_report(evidence: Evidence, fault: Fault) -> int:
+    """The other hosts do not count the time for which they stood still themselves."""
+    began = evidence.result.run_time(fault.unix_ns)
+    deadlines = dict.fromkeys(evidence.result.hosts, began + evidence.host_timeout_ns + REPORTED_WITHIN_NS)
+    for stall in evidence.result.summary.get("stalls", []):
+        host, start = stall["host"], stall["time_ns"]
+        if start < deadlines[host] and (fault.kind == "cut" or host not in fault.hosts):
+            deadlines[host] += max(0, start + stall["length_ns"] - max(start, began))
+    return int(max(deadlines.values()) - began)
+
+
+def _is_bridged(evidence: Evidence, fault: Fault) -> bool:
+    """A cut that left some host to pass on their streams, and after which they did not part."""
+    hosts = evidence.result.hosts
+    return (
+        fault.kind == "cut"
+        and bool(hosts.keys() - {*fault.hosts, *fault.others})
+        and bool(fault.others)
+        and not any(
+            a in hosts[b]["lost_by"] or b in hosts[a]["lost_by"] for a in fault.hosts for b in fault.others
+        )
+    )
 
 
 def _fatal_faults(evidence: Evidence) -> list[Fault]:
@@ -20,7 +49,9 @@ def _fatal_faults(evidence: Evidence) -> list[Fault]:
         for fault in evidence.record.faults
         if 0 < result.run_time(fault.unix_ns) < result.summary["duration_ns"]
         and result.hosts.keys() >= {*fault.hosts, *fault.others}
-        and (fault.kind == "kill" or fault.seconds * SECOND > REPORTED_WITHIN_NS)
+        and (fault.kind == "kill" or fault.seconds * SECOND > _time_to_report(evidence, fault) + 300 * MS)
+        and not _is_stall_of_all(evidence, fault)
+        and not _is_bridged(evidence, fault)
     ]
 
 
@@ -33,10 +64,10 @@ def _unreported(fault: Fault, down: set[str]) -> set[str]:
 
 def _result(evidence: Evidence, fault: Fault) -> Iterator[str]:
     result = evidence.result
-    deadline = result.run_time(fault.unix_ns) + REPORTED_WITHIN_NS
+    deadline = result.run_time(fault.unix_ns) + _time_to_report(evidence, fault)
     in_time = {name for name in result.lost_hosts if result.hosts[name]["down_at_ns"] <= deadline}
     if missing := _unreported(fault, in_time):
-        yield f"the result does not have {', '.join(sorted(missing))} down within 3 s of the {fault.kind}"
+        yield f"the result does not have {', '.join(sorted(missing))} down in time after the {fault.kind}"
     if result.summary["verdict"] != "degraded":
         yield f"the verdict is {result.summary['verdict']} after a {fault.kind}"
 
@@ -67,10 +98,10 @@ def _clients(evidence: Evidence, fault: Fault) -> Iterator[str]:
     for told in evidence.record.told:
         if told.subcommand == "run" and told.status in (0, 4, 6):
             yield f"the client exited {told.status} after a {fault.kind}"
-        asked_in_time = told.started_unix_ns >= fault.unix_ns + REPORTED_WITHIN_NS
+        asked_in_time = told.started_unix_ns >= fault.unix_ns + _time_to_report(evidence, fault)
         if asked_in_time and _states(told) and not _is_after_the_run(evidence, told):
             if missing := _unreported(fault, _down(told)):
-                yield f"status still had {', '.join(sorted(missing))} up 3 s after the {fault.kind}"
+                yield f"status still had {', '.join(sorted(missing))} up too long after the {fault.kind}"
 
 
 def _nodes(evidence: Evidence) -> Iterator[str]:
@@ -96,7 +127,8 @@ def _false_alarms(evidence: Evidence) -> Iterator[str]:
     harmed = {
         host
         for fault in evidence.record.faults
-        if fault.kind == "kill" or fault.seconds * SECOND > HARMLESS_NS
+        if fault.kind == "kill" or fault.seconds * SECOND > evidence.host_timeout_ns + HARMLESS_NS
+        if not _is_stall_of_all(evidence, fault)
         for host in fault.hosts + fault.others
     }
     for host in sorted(evidence.result.lost_hosts - harmed):
@@ -123,7 +155,9 @@ def _stale(evidence: Evidence, fault: Fault) -> Iterator[str]:
     for endpoint, log in evidence.probes.items():
         if evidence.host_of.get(endpoint) in fault.hosts:
             times = (evidence.run_time(endpoint, received.at) for received in log.received if received.exact)
-            if stale := sum(time is not None and time > paused + SILENCE_NS + 100 * MS for time in times):
+            if stale := sum(
+                time is not None and time > paused + evidence.host_timeout_ns + 100 * MS for time in times
+            ):
                 yield f"{endpoint} was handed {stale} datagrams after its host was lost"
 
 

@@ -11,7 +11,7 @@ from .result import Row
 
 # How long before a host's `down_at_ns` either of two may have given up the other.
 NOTICED_WITHIN_NS = 0.1e9
-NOTICED_ACROSS_A_CUT_WITHIN_NS = 3e9
+NOTICED_PAST_THE_TIMEOUT_NS = 1e9  # Across a cut.
 
 
 def _grouped(rows: list[Row], column: str) -> dict[object, list[Row]]:
@@ -27,7 +27,8 @@ def _have_parted(evidence: Evidence, a: Row, b: Row) -> bool:
     for down, other in ((hosts[a["host"]], hosts[b["host"]]), (hosts[b["host"]], hosts[a["host"]])):
         if other["name"] not in down.get("lost_by", []) or down.get("down_at_ns") is None:
             continue
-        within = NOTICED_ACROSS_A_CUT_WITHIN_NS if other.get("lost_by") else NOTICED_WITHIN_NS
+        across_a_cut = evidence.host_timeout_ns + NOTICED_PAST_THE_TIMEOUT_NS
+        within = across_a_cut if other.get("lost_by") else NOTICED_WITHIN_NS
         if max(a["applied_ns"], b["applied_ns"]) > down["down_at_ns"] - within:
             return True
     return False

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.hh"
+#include "base/host_timeout.hh"
 #include "results/verdict/largest_partition.hh"
 
 namespace skein {
@@ -11,9 +12,7 @@ namespace {
 
 using Kind = ChangeOutcome::Kind;
 
-// Had a lost peer died, or been cut off from all, every other host would have lost it too by now. So would
-// those at the other links that the same fault broke.
-constexpr Nanos kOnlyTheLinkAfter = std::chrono::milliseconds{2750};
+constexpr Nanos kOnlyTheLinkAfter = HostTimeout{}.only_the_link_after();
 // Keeps a round's message small.
 constexpr size_t kMostRequestsAtOnce = 256;
 constexpr const char* kEnding = "the run is ending";

@@ -8,6 +8,7 @@
 
 #include "base/spare_pages.hh"
 #include "cluster/host/result_requests.hh"
+#include "cluster/transport/relay.hh"
 
 namespace skein {
 namespace {
@@ -136,6 +137,7 @@ void Host::serve(Caller& caller) {
     case Service::kLockstep:
       return admit_to_lockstep(caller);
     case Service::kMesh: {
+      if (!caller.greeting().onward.empty()) return relay_call(caller, cluster_);
       const std::shared_lock lock(mutex_);
       if (run_ != nullptr && run_->id() == caller.greeting().run) return run_->adopt(caller);
       return caller.refuse("this host is not in that run");

@@ -2,37 +2,30 @@
 
 #include <atomic>
 
+#include "base/tenure.hh"
 #include "base/time.hh"
 
 namespace skein {
 
-// Detects that this host was paused for so long that its peers have declared it lost. Whichever thread runs
-// first after the pause sees the lease expired, and it stays expired. One thread renews; any may ask.
+// Runs out before any peer can have given this host up. So whichever thread runs first after a long stall
+// finds the host's tenure in doubt, until the lease is renewed or revoked. One thread does that; any may ask.
 class Lease {
  public:
-  void renew(Nanos now, Nanos length) noexcept {
-    if (has_expired(now)) return;
-    renewed_ = now;
-    expiry_ = now + length;
-  }
-
-  // Stops it from expiring. Call it when no peer is left to declare this host lost.
-  void end() noexcept { expiry_ = Nanos::max(); }
+  void renew(Nanos until) noexcept { expiry_ = until; }
+  // Stops it from running out. Call it when no peer is left to give this host up.
+  void end() noexcept { renew(Nanos::max()); }
+  void revoke() noexcept { is_revoked_ = true; }
+  bool is_revoked() const noexcept { return is_revoked_; }
 
   // Read `now` before the call, so that a stall of the calling thread alone does not count.
-  bool has_expired(Nanos now) const noexcept {
-    Nanos none{0};
-    if (now >= expiry_.load()) pause_.compare_exchange_strong(none, now - renewed_.load());
-    return pause_.load() != Nanos{0};
+  Tenure at(Nanos now) const noexcept {
+    if (is_revoked_) return Tenure::kLost;
+    return now < expiry_.load() ? Tenure::kHeld : Tenure::kInDoubt;
   }
 
-  // Once it has expired.
-  Nanos pause() const noexcept { return pause_; }
-
  private:
-  std::atomic<Nanos> renewed_{};
   std::atomic<Nanos> expiry_{Nanos::max()};
-  mutable std::atomic<Nanos> pause_{};
+  std::atomic<bool> is_revoked_{false};
 };
 
 }  // namespace skein

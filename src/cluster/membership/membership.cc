@@ -1,87 +1,110 @@
 #include "cluster/membership/membership.hh"
 
 #include <algorithm>
-#include <utility>
 
 namespace skein {
-namespace {
 
-constexpr Nanos kTwoBeats = 2 * kLongestHeartbeatPeriod;
-constexpr Nanos kDriftInOneBeat = std::chrono::microseconds{10};
-
-}  // namespace
-
-Membership::Membership(HostId self, size_t hosts, Nanos outage)
-    : self_(self), outage_(outage), peers_(hosts), present_(first_hosts(hosts) & ~only(self)) {}
+Membership::Membership(HostId self, size_t hosts, HostTimeout timeout)
+    : timeout_(timeout), present_(first_hosts(hosts) & ~only(self)) {
+  for (const HostId host : hosts_in(first_hosts(hosts))) peers_.push_back({{host, host < self, timeout}});
+}
 
 void Membership::hear_heartbeat(HostId peer, const Heartbeat& beat, Nanos now) {
   Peer& known = peers_[index_of(peer)];
   // The echo names the last of this host's heartbeats that the peer had read when it sent this one.
-  if (beat.echo) known.heartbeat = std::clamp(beat.echo->sent, known.heartbeat, now);
+  if (beat.echo) {
+    known.heartbeat = std::clamp(beat.echo->sent, known.heartbeat, now);
+    known.waited = beat.sent - beat.echo->received;
+    if (doubt_ && beat.echo->sent >= doubt_->asked) doubt_->kept_by |= only(peer);
+  }
   if (!contains(heard_, peer)) known.heartbeat = now;
   known.alive = std::max(known.alive, known.heartbeat);
   heard_ |= only(peer);
-
-  note_stall(now);
-  if (!beat.echo) return;
-  // An echo that was read late makes the peer's clock seem further ahead, so the quickest recent one counts.
-  known.lag = std::max(known.lag - kDriftInOneBeat, beat.echo->sent - beat.echo->received);
-  if (beat.echo->sent < stall_.start - kTwoBeats) return;  // It had stopped hearing this host before.
-  // If the peer has paused since, it needs no probe to be heard again, and so only a part of their allowance.
-  const Nanos sent = std::min(beat.sent + known.lag, stall_.end);
-  known.alive = std::max(known.alive, sent - (kProbeAllowance - kTwoBeats));
 }
 
-bool Membership::note_stall(Nanos now) {
-  if (now - last_tick_ <= kTwoBeats) return false;
-  stall_ = {last_tick_, now};
-  return true;
-}
-
-void Membership::hear_probe(HostId peer, Nanos answered) {
-  Peer& known = peers_[index_of(peer)];
+void Membership::hear_probe(PeerCall call, Nanos answered) {
+  Peer& known = peers_[index_of(call.peer)];
   known.alive = std::max(known.alive, answered);
+  known.link.hear_probe(call.way, answered);
 }
 
-void Membership::hear_renewal(HostId peer, Nanos time) {
-  Peer& known = peers_[index_of(peer)];
-  if (std::exchange(known.renewed, time) != time) known.needs_renewal = false;
-}
-
-// Heartbeats that come back by themselves say nothing of the other streams, whose retransmissions may have
-// fallen in the outage.
-bool Membership::is_due_for_renewal(Peer& peer, Nanos now) const {
-  peer.needs_renewal |= now - std::max(peer.heartbeat, peer.renewed) >= outage_ / 2;
-  if (!peer.needs_renewal || now - peer.alive >= kProbeAfter || now < peer.next_renewal) return false;
-  peer.next_renewal = now + kProbeInterval;
-  return true;
+void Membership::hear_goodbye(HostId peer) {
+  remove(only(peer));
+  present_at_tick_ &= ~only(peer);
+  if (doubt_) doubt_->kept_by |= only(peer);
 }
 
 HostSet Membership::silent_for(Nanos length, Nanos now) const {
   HostSet silent = 0;
   for (const HostId peer : hosts_in(present_ & heard_)) {
-    if (now - peers_[index_of(peer)].alive >= length) silent |= only(peer);
+    if (stalls_.awake(peers_[index_of(peer)].alive, now) >= length) silent |= only(peer);
   }
   return silent;
 }
 
 Membership::Actions Membership::tick(Nanos now) {
-  // A stall may have come between the reading and this call, so what arrived in it gets one more turn.
-  const Nanos read_until = note_stall(now) ? last_tick_ : now;
-  last_tick_ = now;
-  Actions actions{.silent = silent_for(outage_ + kProbeAllowance, read_until)};
+  note_gap(now);
+  Actions actions{.silent = silent_for(timeout_.lost_after(), now)};
+  Nanos oldest = now;
   for (const HostId peer : hosts_in(present_ & heard_ & ~actions.silent)) {
-    Peer& known = peers_[index_of(peer)];
-    if (peer < self_ && is_due_for_renewal(known, now)) actions.renew |= only(peer);
-    if (now - known.heartbeat >= longest_stall()) {
-      actions.stalled |= only(peer);
-    } else if (now - known.heartbeat >= kProbeAfter && now >= known.next_probe) {
-      actions.probe |= only(peer);
-      known.next_probe = (now / kProbeInterval + 1) * kProbeInterval;
-    }
+    const Nanos heartbeat = peers_[index_of(peer)].heartbeat;
+    if (stalls_.awake(heartbeat, now) >= timeout_.longest_blockage()) actions.blocked |= only(peer);
+    oldest = std::min(oldest, heartbeat);
   }
-  remove(actions.silent | actions.stalled);
+  stalls_.forget_before(oldest);
+  remove(actions.silent | actions.blocked);
+  present_at_tick_ = present_ & heard_;
+  settle_doubt();
+  mend_links(now, actions);
   return actions;
+}
+
+// A stall may come between the reading and the tick, so only by the next one is its backlog sure to have been
+// read. From then on each heartbeat that is sent also gives its receiver a round trip.
+void Membership::note_gap(Nanos now) {
+  const Nanos last = last_tick_.value_or(now);
+  last_tick_ = now;
+  if (now - last > 2 * kLongestHeartbeatPeriod) stalls_.add(last + kLongestHeartbeatPeriod / 2, now);
+  if (doubt_) doubt_->asked = std::min(doubt_->asked, now);
+  const HostSet peers = doubt_ ? doubt_->peers : present_at_tick_;
+  if (now - last >= lease_length() && peers != 0)
+    doubt_ = Doubt{peers, doubt_ ? doubt_->overdue : overdue_at(last)};
+}
+
+// A peer that is gone may have died, or given this host up unheard. So those that kept it must be a majority.
+void Membership::settle_doubt() {
+  if (!doubt_ || doubt_->asked == Nanos::max()) return;
+  const HostSet awaited = doubt_->peers & ~doubt_->kept_by, gone = awaited & ~present_;
+  is_given_up_ |= 2 * std::popcount(gone) > std::popcount(doubt_->peers) || (gone & doubt_->overdue) != 0;
+  for (const HostId peer : hosts_in(gone)) is_given_up_ |= peers_[index_of(peer)].waited >= timeout_.length;
+  if (is_given_up_ || awaited == gone) doubt_.reset();
+}
+
+void Membership::keep(Lease& lease) const {
+  if (is_given_up_) return lease.revoke();
+  if (doubt_ || !last_tick_) return;
+  present_ == 0 ? lease.end() : lease.renew(*last_tick_ + lease_length());
+}
+
+HostSet Membership::overdue_at(Nanos time) const {
+  HostSet overdue = 0;
+  for (const HostId peer : hosts_in(heard_))
+    if (time - peers_[index_of(peer)].heartbeat >= timeout_.probe_after()) overdue |= only(peer);
+  return overdue;
+}
+
+void Membership::mend_links(Nanos now, Actions& actions) {
+  const std::vector<HostId> peers = hosts_in(present_ & heard_);
+  HostSet in_touch = present_ & heard_ & ~overdue_at(now);
+  for (const HostId peer : peers)
+    if (link_to(peer).is_relayed()) in_touch &= ~only(peer);
+  for (const HostId peer : peers) {
+    Peer& known = peers_[index_of(peer)];
+    const LinkMender::Calls calls = known.link.tick(now, known.heartbeat, in_touch);
+    for (const std::optional<HostId> way : {calls.probe, calls.relayed_probe})
+      if (way) actions.probes.push_back({peer, *way});
+    if (calls.renewal) actions.renewals.push_back({peer, *calls.renewal});
+  }
 }
 
 }  // namespace skein

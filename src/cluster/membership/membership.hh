@@ -1,84 +1,90 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
-#include "base/time.hh"
+#include "base/host_timeout.hh"
 #include "cluster/clock/heartbeat.hh"
+#include "cluster/membership/lease.hh"
+#include "cluster/membership/link_mender.hh"
+#include "cluster/membership/own_stalls.hh"
 
 namespace skein {
 
-// The failure detector: decides which peers one host declares lost. It does no I/O, and every time is the
-// host's own.
-//
-// Heartbeats alone cannot tell a short outage from a long one: TCP doubles its wait after each failed
-// retransmission, so an outage of 1.6 s silences a connection for 3.2 s. A peer whose heartbeats are overdue
-// is therefore probed with new connections, which have no such history. Once it answers, the streams move
-// to new sockets too.
+// A new connection to `peer`, for which `way` is dialled: the peer itself, or a host that passes it on.
+struct PeerCall {
+  HostId peer{}, way{};
+
+  bool is_relayed() const { return way != peer; }
+  bool operator==(const PeerCall&) const = default;
+};
+
+// The failure detector: decides which peers one host gives up, and whether they have given it up. It does no
+// I/O, and every time is the host's own. A peer's silence is counted only while this host is running.
 class Membership {
  public:
-  static constexpr Nanos kProbeAfter = std::chrono::milliseconds{300};
-  static constexpr Nanos kProbeInterval = std::chrono::milliseconds{100};
-  // Beyond the outage: time for the next probe to start, and for its three round trips.
-  static constexpr Nanos kProbeAllowance = std::chrono::milliseconds{300};
-
   struct Actions {
-    HostSet probe = 0;
-    HostSet renew = 0;    // The streams to these should move to new sockets. Only hosts that this one dials.
-    HostSet silent = 0;   // To be cut.
-    HostSet stalled = 0;  // To be cut: it answers probes, but its connection has not come back.
+    std::vector<PeerCall> probes;
+    std::vector<PeerCall> renewals;  // The streams to these should move to new sockets.
+    HostSet silent = 0;              // To be cut.
+    HostSet blocked = 0;             // To be cut: it answers probes, but its connection has not come back.
   };
 
-  // An outage shorter than `outage` loses no peer.
-  Membership(HostId self, size_t hosts, Nanos outage);
+  Membership(HostId self, size_t hosts, HostTimeout timeout);
 
   // Only a round trip is a sign of life, so that both ends of a one-way cut notice it at the same time.
-  // But none can begin while this host stands still, so a peer that kept sending then was alive.
   void hear_heartbeat(HostId peer, const Heartbeat& beat, Nanos now);
-  void hear_probe(HostId peer, Nanos answered);
-  // All the streams to this peer moved at that time.
-  void hear_renewal(HostId peer, Nanos time);
-  // For peers that have said goodbye, or were cut for another reason.
+  // Whichever end made it.
+  void hear_probe(PeerCall call, Nanos answered);
+  void hear_renewal(PeerCall call, Nanos now) { link_to(call.peer).hear_renewal(call.way, now); }
+  void hear_goodbye(HostId peer);
+  // For peers that were cut for another reason.
   void remove(HostSet peers) { present_ &= ~peers; }
+  LinkMender& link_to(HostId peer) { return peers_[index_of(peer)].link; }
 
   // Call it each heartbeat's period, after passing on what has arrived. Peers to be cut are removed.
   Actions tick(Nanos now);
+  // Call it once a tick's peers have been cut.
+  void keep(Lease& lease) const;
 
   HostSet present() const { return present_; }
-  // Present peers that have shown no sign of life for half the outage. They may be about to be lost.
-  HostSet suspected(Nanos now) const { return silent_for(outage_ / 2, now); }
-  Nanos outage() const { return outage_; }
-  // Of this host's Lease. That runs from the tick before a pause, and still ends before any peer's patience.
-  Nanos lease_length() const { return outage_ + kLongestHeartbeatPeriod; }
-  Nanos longest_stall() const { return 5 * outage_; }
+  // Present peers that may be about to be lost. Call it just after a tick.
+  HostSet suspected(Nanos now) const { return silent_for(timeout_.suspect_after(), now); }
+  HostTimeout timeout() const { return timeout_; }
 
  private:
   struct Peer {
-    Nanos heartbeat{};
-    Nanos alive{};
-    Nanos lag = Nanos::min() / 2;  // Its clock is at least this far behind this host's.
-    Nanos next_probe{};
-    Nanos renewed{}, next_renewal{};
-    bool needs_renewal = false;
+    LinkMender link;
+    Nanos heartbeat{};  // When the latest round trip of heartbeats began.
+    Nanos alive{};      // The same, or when a probe was last answered.
+    Nanos waited{};     // As of its last heartbeat, for one of this host's.
   };
 
-  // A gap between two ticks.
-  struct Stall {
-    Nanos start{}, end{};
+  // After a stall that outlasted the lease.
+  struct Doubt {
+    HostSet peers = 0;    // Those that were present as it began.
+    HostSet overdue = 0;  // Of those. Their heartbeats may not show for how long they waited.
+    HostSet kept_by = 0;
+    Nanos asked = Nanos::max();  // A peer that echoes a heartbeat from then on has kept this host.
   };
 
-  // Returns whether this host has stood still since its last tick.
-  bool note_stall(Nanos now);
+  // It runs from the tick before a stall, and still ends before any peer's patience.
+  Nanos lease_length() const { return timeout_.length + kLongestHeartbeatPeriod; }
+  void note_gap(Nanos now);
+  void settle_doubt();
   HostSet silent_for(Nanos length, Nanos now) const;
+  HostSet overdue_at(Nanos time) const;
+  void mend_links(Nanos now, Actions& actions);
 
-  bool is_due_for_renewal(Peer& peer, Nanos now) const;
-
-  const HostId self_;
-  const Nanos outage_;
+  const HostTimeout timeout_;
   std::vector<Peer> peers_;
   HostSet present_;
   HostSet heard_ = 0;  // The rest are still connecting to others, which has a deadline of its own.
-  Nanos last_tick_{};
-  Stall stall_;  // The latest.
+  std::optional<Nanos> last_tick_;
+  HostSet present_at_tick_ = 0;
+  OwnStalls stalls_;
+  std::optional<Doubt> doubt_;
+  bool is_given_up_ = false;
 };
 
 }  // namespace skein

@@ -1,5 +1,6 @@
 #include "cluster/membership/prober.hh"
 
+#include <algorithm>
 #include <future>
 #include <list>
 #include <utility>
@@ -15,17 +16,16 @@ constexpr Nanos kAnswerWithin = 500ms;
 
 }  // namespace
 
-void Prober::probe(HostSet peers) {
-  if (peers == 0) return;
+void Prober::probe(PeerCall call) {
   const std::lock_guard lock{mutex_};
-  wanted_ |= peers;
+  if (std::ranges::count(wanted_, call) == 0) wanted_.push_back(call);
   changed_.notify_one();
 }
 
-HostSet Prober::wait_for_peers(const std::stop_token& stop) {
+std::vector<PeerCall> Prober::wait_for_calls(const std::stop_token& stop) {
   std::unique_lock lock{mutex_};
-  changed_.wait(lock, stop, [this] { return wanted_ != 0; });
-  return std::exchange(wanted_, 0);
+  changed_.wait(lock, stop, [this] { return !wanted_.empty(); });
+  return std::exchange(wanted_, {});
 }
 
 // A probe that fails leaves its exception in its future, unread: the peer just stays silent.
@@ -33,11 +33,11 @@ void Prober::serve(const std::stop_token& stop) {
   name_and_pin_thread("mesh-probes", {});
   std::list<std::future<void>> probes;
   while (!stop.stop_requested()) {
-    const HostSet peers = wait_for_peers(stop);
+    const std::vector<PeerCall> calls = wait_for_calls(stop);
     probes.remove_if([](const auto& probe) { return probe.wait_for(0s) == std::future_status::ready; });
     try {
-      for (const HostId peer : hosts_in(peers))
-        probes.push_back(std::async(std::launch::async, probe_, peer, after(kAnswerWithin)));
+      for (const PeerCall call : calls)
+        probes.push_back(std::async(std::launch::async, probe_, call, after(kAnswerWithin)));
     } catch (const std::exception&) {
       // Out of threads or memory. The peer probes this host too, and the next round may fare better.
     }

@@ -4,8 +4,9 @@
 #include <functional>
 #include <mutex>
 #include <thread>
+#include <vector>
 
-#include "base/host_set.hh"
+#include "cluster/membership/membership.hh"
 #include "cluster/transport/connection.hh"
 
 namespace skein {
@@ -15,21 +16,21 @@ namespace skein {
 class Prober {
  public:
   // Connects to the peer and notes its answer. Throws WireError if there is none.
-  using Probe = std::function<void(HostId peer, Deadline deadline)>;
+  using Probe = std::function<void(PeerCall call, Deadline deadline)>;
 
   explicit Prober(Probe probe) : probe_(std::move(probe)) {}
 
   // Any thread. Returns at once.
-  void probe(HostSet peers);
+  void probe(PeerCall call);
 
  private:
   void serve(const std::stop_token& stop);
-  HostSet wait_for_peers(const std::stop_token& stop);
+  std::vector<PeerCall> wait_for_calls(const std::stop_token& stop);
 
   const Probe probe_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  HostSet wanted_ = 0;
+  std::vector<PeerCall> wanted_;
   std::jthread thread_{[this](const std::stop_token& stop) { serve(stop); }};
 };
 

@@ -2,10 +2,10 @@
 
 namespace skein {
 
-ControlHandler::ControlHandler(PeerRoster& roster, MeshEvents& events, StallWatch records_watch)
+ControlHandler::ControlHandler(PeerRoster& roster, MeshEvents& events, BlockageWatch blockages)
     : roster_(roster),
       events_(events),
-      records_watch_(std::move(records_watch)),
+      blockages_(std::move(blockages)),
       outboxes_(roster.size()),
       present_(roster.peers()) {}
 
@@ -30,9 +30,9 @@ void ControlHandler::tick(Nanos now) {
   if (present.empty()) return;
   if (roster_.was_paused()) {
     for (const HostId peer : std::exchange(present, {})) roster_.cut(peer, "this host was paused");
-    events_.paused(roster_.lease().pause());
+    events_.paused();
   }
-  records_watch_.tick(now);
+  blockages_.tick(now);
   std::erase_if(present, [&](HostId peer) { return report_end_of(peer); });
   const std::lock_guard lock{mutex_};
   present_ = std::move(present);
@@ -44,7 +44,8 @@ bool ControlHandler::report_end_of(HostId peer) {
   const bool drained = roster_.is_closed(peer, Stream::kMessages);
   const bool closed = roster_.is_only_beating(peer) && roster_.is_closed(peer, Stream::kHeartbeats);
   const bool lost = roster_.is_lost(peer);
-  if (roster_.was_paused()) return false;
+  // A host that wakes to closed connections may have its own stall to blame.
+  if (roster_.tenure() != Tenure::kHeld) return false;
   if (lost && drained) {
     events_.lost(peer, roster_.why_lost(peer));
     return true;

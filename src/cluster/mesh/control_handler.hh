@@ -6,7 +6,7 @@
 
 #include "cluster/mesh/mesh.hh"
 #include "cluster/mesh/peer_outbox.hh"
-#include "cluster/mesh/stall_watch.hh"
+#include "cluster/mesh/blockage_watch.hh"
 #include "cluster/mesh/stream_thread.hh"
 
 namespace skein {
@@ -14,8 +14,8 @@ namespace skein {
 // Carries the hosts' own messages, and raises every event, which keeps those in order.
 class ControlHandler final : public MessageHandler {
  public:
-  // It watches the records' stream, whose own thread may be waiting for a disk.
-  ControlHandler(PeerRoster& roster, MeshEvents& events, StallWatch records_watch);
+  // It watches the other streams too, whose own threads may be waiting for a disk.
+  ControlHandler(PeerRoster& roster, MeshEvents& events, BlockageWatch blockages);
 
   bool post(HostId to, std::string_view message);
   // Peers whose `lost` or `left` has not been raised by the deadline.
@@ -31,7 +31,7 @@ class ControlHandler final : public MessageHandler {
 
   PeerRoster& roster_;
   MeshEvents& events_;
-  StallWatch records_watch_;
+  BlockageWatch blockages_;
   std::vector<PeerOutbox> outboxes_;
   std::mutex mutex_;
   std::condition_variable ended_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/files.hh"
 #include "cluster/transport/socket.hh"
@@ -24,12 +25,12 @@ uint64_t kernel_identity() { return std::hash<std::string>{}(read_file("/proc/sy
 }  // namespace
 
 HeartbeatHandler::HeartbeatHandler(PeerRoster& roster, SharedClock& clock, Prober& prober, Prober& renewer,
-                                   Nanos silence, HostSet on_loopback)
+                                   HostTimeout timeout, HostSet on_loopback)
     : roster_(roster),
       clock_(clock),
       prober_(prober),
       renewer_(renewer),
-      membership_(roster.self(), roster.size(), silence),
+      membership_(roster.self(), roster.size(), timeout),
       sync_(roster.self(), roster.size(), kernel_identity()),
       peers_(roster.size()),
       lossless_(on_loopback) {}
@@ -67,38 +68,53 @@ void HeartbeatHandler::handle(HostId from, std::string_view message) {
 }
 
 void HeartbeatHandler::tick(Nanos now) {
-  membership_.present() == 0 ? roster_.lease().end() : roster_.lease().renew(now, membership_.lease_length());
+  pass_on_news();
   watch_peers(now);
   keep_time(now);
+  membership_.keep(roster_.lease());
+}
+
+void HeartbeatHandler::note(Answer answer) {
+  const std::lock_guard lock{mutex_};
+  answers_.push_back(answer);
+}
+
+void HeartbeatHandler::pass_on_news() {
+  membership_.remove(roster_.lost());
+  std::unique_lock lock{mutex_};
+  const std::vector<Answer> answers = std::exchange(answers_, {});
+  lock.unlock();
+  for (const auto& [call, time, is_renewal] : answers)
+    is_renewal ? membership_.hear_renewal(call, time) : membership_.hear_probe(call, time);
+  for (const HostId peer : hosts_in(membership_.present())) {
+    LinkMender& link = membership_.link_to(peer);
+    if (link.is_relayed() && roster_.has_stranded_stream(peer)) link.hear_of_stranded_stream();
+  }
 }
 
 void HeartbeatHandler::watch_peers(Nanos now) {
-  membership_.remove(roster_.lost());
-  for (const HostId peer : hosts_in(membership_.present())) {
-    membership_.hear_probe(peer, peers_[index_of(peer)].probed);
-    membership_.hear_renewal(peer, peers_[index_of(peer)].renewed);
-  }
   const Membership::Actions actions = membership_.tick(now);
+  const HostTimeout timeout = membership_.timeout();
   if (actions.silent != 0)
-    roster_.cut(actions.silent, fmt::format("silent for {:g} s", to_seconds(membership_.outage())));
-  if (actions.stalled != 0) {
-    roster_.cut(actions.stalled, fmt::format("its connection passed nothing for {:g} s",
-                                             to_seconds(membership_.longest_stall())));
+    roster_.cut(actions.silent, fmt::format("silent for {:g} s", to_seconds(timeout.length)));
+  if (actions.blocked != 0) {
+    roster_.cut(actions.blocked, fmt::format("its connection passed nothing for {:g} s",
+                                             to_seconds(timeout.longest_blockage())));
   }
-  prober_.probe(worth_calling(actions.probe));
-  renewer_.probe(worth_calling(actions.renew));
+  for (const PeerCall call : actions.probes)
+    if (is_worth_calling(call.peer)) prober_.probe(call);
+  for (const PeerCall call : actions.renewals)
+    if (is_worth_calling(call.peer)) renewer_.probe(call);
   suspected_ = membership_.suspected(now);
 }
 
 // A new connection only gets round TCP's waits after a loss. With no loss, a peer on this machine is silent
 // for want of a core, and handshakes would take more of them from it.
-HostSet HeartbeatHandler::worth_calling(HostSet peers) {
-  if (sync_.is_apart()) return peers;
-  for (const HostId peer : hosts_in(peers & lossless_)) {
-    if (unanswered_tries(roster_.connection(peer, Stream::kHeartbeats)->descriptor()) > 0)
-      lossless_ &= ~only(peer);
-  }
-  return peers & ~lossless_;
+bool HeartbeatHandler::is_worth_calling(HostId peer) {
+  if (sync_.is_apart() || !contains(lossless_, peer)) return true;
+  if (unanswered_tries(roster_.connection(peer, Stream::kHeartbeats)->descriptor()) == 0) return false;
+  lossless_ &= ~only(peer);
+  return true;
 }
 
 // Hosts on one kernel are slewed alike.

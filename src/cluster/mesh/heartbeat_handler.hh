@@ -14,7 +14,7 @@ namespace skein {
 // network is.
 class HeartbeatHandler final : public MessageHandler {
  public:
-  HeartbeatHandler(PeerRoster& roster, SharedClock& clock, Prober& prober, Prober& renewer, Nanos silence,
+  HeartbeatHandler(PeerRoster& roster, SharedClock& clock, Prober& prober, Prober& renewer, HostTimeout timeout,
                    HostSet on_loopback);
 
   // As in ClockSync, for any thread.
@@ -24,25 +24,32 @@ class HeartbeatHandler final : public MessageHandler {
   HostSet heard() const { return heard_; }
   HostSet suspected() const { return suspected_; }
   // Any thread. A probe between the two hosts has just been answered, whichever of them made it.
-  void hear_probe(HostId peer) { peers_[index_of(peer)].probed = own_time(); }
+  void hear_probe(PeerCall call) { note({call, own_time(), /*is_renewal=*/false}); }
   // Any thread. The streams to that peer have just moved to new sockets.
-  void hear_renewal(HostId peer) { peers_[index_of(peer)].renewed = own_time(); }
+  void hear_renewal(PeerCall call) { note({call, own_time(), /*is_renewal=*/true}); }
 
   Nanos interval() const override;
   bool fill(HostId to, Connection& connection, Occasion occasion) override;
   void handle(HostId from, std::string_view message) override;
   bool may_say_goodbye(HostId peer) const override { return roster_.is_only_beating(peer); }
-  void heard_goodbye(HostId peer) override { membership_.remove(only(peer)); }
+  void heard_goodbye(HostId peer) override { membership_.hear_goodbye(peer); }
   void tick(Nanos now) override;
+  void failed() override { roster_.lease().revoke(); }
 
  private:
   struct Peer {
     Nanos next_beat{};
-    std::atomic<Nanos> probed{}, renewed{};
+  };
+  struct Answer {
+    PeerCall call;
+    Nanos time{};
+    bool is_renewal = false;
   };
 
+  void note(Answer answer);
+  void pass_on_news();
   void watch_peers(Nanos now);
-  HostSet worth_calling(HostSet peers);
+  bool is_worth_calling(HostId peer);
   void note_slew();
   void keep_time(Nanos now);
   Nanos period() const;
@@ -55,6 +62,8 @@ class HeartbeatHandler final : public MessageHandler {
   SlewMeter slew_meter_;
   ClockSync sync_;
   std::vector<Peer> peers_;
+  BriefMutex mutex_;  // Guards `answers_`.
+  std::vector<Answer> answers_;
   HostSet lossless_;  // Peers on loopback to which no heartbeat is known to have been lost.
   std::atomic<bool> settled_{false};
   std::atomic<bool> apart_{false};

@@ -1,6 +1,7 @@
 #include "cluster/mesh/mesh.hh"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
@@ -23,9 +24,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Nanos kRedialAfter = 20ms;
-// For a stream that passes nothing while heartbeats still do, as when only large packets are dropped. Records
-// may also be waiting for a slow disk; if they are not, a StallWatch holds them to the shorter limit.
-constexpr Nanos kLongestStall = 10s, kLongestStallOfRecords = 60s;
 // In a greeting, in place of a Stream: the caller only wants to know that this host is there.
 constexpr uint8_t kProbe = 0xff;
 // In a greeting, added to a Stream: that stream is to go on over this socket.
@@ -48,7 +46,7 @@ class Mesh::State {
   State(Credentials own, MeshSettings given, MeshEvents& events)
       : credentials(std::move(own)),
         settings(std::move(given)),
-        messages(roster, events, {roster, Stream::kRecords, std::max(kLongestStall, settings.silence)}),
+        messages(roster, events, {roster, settings.timeout, settings.offline}),
         records(roster, events) {
     ensure(settings.hosts.size() <= kMaxHosts && index_of(settings.self) < settings.hosts.size(),
            "a mesh has this host among at most kMaxHosts");
@@ -114,15 +112,25 @@ class Mesh::State {
     }
   }
 
-  void probe(HostId peer, Deadline deadline) {
-    const Greeting greeting{.service = Service::kMesh, .run = settings.run, .stream = kProbe};
-    dial(credentials, spec_of(peer), greeting, deadline);
-    heartbeats.hear_probe(peer);
+  std::shared_ptr<Connection> make(PeerCall call, uint8_t stream, Deadline deadline) const {
+    const Greeting greeting{.service = Service::kMesh, .run = settings.run, .stream = stream};
+    return call.is_relayed()
+               ? dial_through(credentials, spec_of(call.way), spec_of(call.peer), greeting, deadline)
+               : dial(credentials, spec_of(call.peer), greeting, deadline);
   }
 
+  void probe(PeerCall call, Deadline deadline) {
+    if (call.is_relayed() && !may_renew(call.peer)) return;
+    make(call, kProbe, deadline);
+    heartbeats.hear_probe(call);
+  }
+
+  // The answering end need not know which host passed the call on.
   void answer_probe(HostId peer, Caller& caller) {
-    if (roster.is_lost(peer) || roster.was_paused()) return caller.refuse("the two hosts have parted");
-    heartbeats.hear_probe(peer);
+    const bool is_relayed = caller.greeting().is_relayed;
+    if (roster.is_lost(peer) || roster.was_paused() || (is_relayed && !may_renew(peer)))
+      return caller.refuse("the two hosts have parted");
+    heartbeats.hear_probe({peer, is_relayed ? settings.self : peer});
     caller.accept();
   }
 
@@ -131,19 +139,20 @@ class Mesh::State {
     return !roster.is_lost(peer) && !roster.is_parting(peer) && !roster.was_paused();
   }
 
-  void renew(HostId peer, Deadline deadline) {
+  void renew(PeerCall call, Deadline deadline) {
+    const HostId peer = call.peer;
     const std::unique_lock lock{renewing[index_of(peer)], std::try_to_lock};
     if (!lock) return;
     const Nanos patience = deadline - std::chrono::steady_clock::now();
     for (const Stream stream : {Stream::kFrames, Stream::kMessages, Stream::kHeartbeats, Stream::kRecords}) {
       if (!may_renew(peer)) return;
-      const Greeting greeting{.service = Service::kMesh,
-                              .run = settings.run,
-                              .stream = static_cast<uint8_t>(kRenewal + index_of(stream))};
-      move(peer, stream, *dial(credentials, spec_of(peer), greeting, after(patience)),
-           ByteStream::Role::kDialer);
+      const auto fresh = make(call, static_cast<uint8_t>(kRenewal + index_of(stream)), after(patience));
+      move(peer, stream, *fresh, {ByteStream::Role::kDialer, call.is_relayed()});
     }
-    heartbeats.hear_renewal(peer);
+    heartbeats.hear_renewal(call);
+    if (std::exchange(ways[index_of(peer)], call.way).value_or(peer) == call.way) return;
+    spdlog::warn("run {}: {} is now reached {}", settings.run, name_of(peer),
+                 call.is_relayed() ? "by way of " + name_of(call.way) : "directly");
   }
 
   // The lock keeps the sockets in the order of their answers.
@@ -151,20 +160,17 @@ class Mesh::State {
     const std::lock_guard lock{renewing[index_of(peer)]};
     if (peer < settings.self || !has_all(peer) || !may_renew(peer))
       return caller.refuse("that stream cannot move");
-    move(peer, stream, *caller.accept(), ByteStream::Role::kAnswerer);
+    move(peer, stream, *caller.accept(), {ByteStream::Role::kAnswerer, caller.greeting().is_relayed});
   }
 
-  void move(HostId peer, Stream stream, Connection& fresh, ByteStream::Role role) const {
+  void move(HostId peer, Stream stream, Connection& fresh, ByteStream::Move how) const {
     tune(stream, fresh.descriptor());
-    roster.connection(peer, stream)->move_to(fresh, role);
+    roster.connection(peer, stream)->move_to(fresh, how);
   }
 
-  // Membership watches the heartbeats. Offline, frames wait for as long as their receiver's engine needs.
-  void tune(Stream stream, int socket) const {
+  static void tune(Stream stream, int socket) {
     if (stream == Stream::kFrames) widen_window(socket);
-    if (stream == Stream::kHeartbeats || (stream == Stream::kFrames && settings.offline)) return;
-    limit_stall(socket, std::max(stream == Stream::kRecords ? kLongestStallOfRecords : kLongestStall,
-                                 settings.silence));
+    end_keepalive(socket);
   }
 
   void settle(Deadline deadline) {
@@ -182,7 +188,7 @@ class Mesh::State {
 
   void start_threads() {
     for (const HostId peer : peers) {
-      for (const Stream stream : {Stream::kMessages, Stream::kFrames, Stream::kRecords})
+      for (const Stream stream : {Stream::kHeartbeats, Stream::kMessages, Stream::kFrames, Stream::kRecords})
         tune(stream, roster.connection(peer, stream)->descriptor());
     }
     if (settings.detours.value_or(heartbeats.is_apart() && peers.size() > 1 && !settings.offline))
@@ -209,11 +215,13 @@ class Mesh::State {
   std::atomic<Deadline> last_attached;
   Nanos join_patience{};
   SharedClock clock;
-  HeartbeatHandler heartbeats{roster, clock, prober, renewer, settings.silence, on_loopback()};
-  Prober prober{
-      [this](HostId peer, Deadline deadline) { probe(peer, deadline); }};  // Stops before `heartbeats` goes.
+  HeartbeatHandler heartbeats{roster, clock, prober, renewer, settings.timeout, on_loopback()};
+  Prober prober{[this](PeerCall call, Deadline deadline) {
+    probe(call, deadline);
+  }};  // Stops before `heartbeats` goes.
   std::array<std::mutex, kMaxHosts> renewing;
-  Prober renewer{[this](HostId peer, Deadline deadline) { renew(peer, deadline); }};
+  std::array<std::optional<HostId>, kMaxHosts> ways;  // Of each peer's last renewal, under its mutex.
+  Prober renewer{[this](PeerCall call, Deadline deadline) { renew(call, deadline); }};
   ControlHandler messages;
   RecordHandler records;
   FrameHandler frames{roster, clock};
@@ -310,7 +318,10 @@ void Mesh::cut(HostId peer, std::string_view why) { state_->roster.cut(peer, why
 bool Mesh::is_lost(HostId peer) const noexcept { return state_->roster.is_lost(peer); }
 HostSet Mesh::lost() const noexcept { return state_->roster.lost(); }
 HostSet Mesh::suspected() const noexcept { return state_->heartbeats.suspected(); }
-bool Mesh::was_paused() const noexcept { return state_->roster.was_paused(); }
+Tenure Mesh::tenure() const noexcept { return state_->roster.tenure(); }
+bool Mesh::was_paused() const noexcept {
+  return wait_out_doubt([this] { return tenure(); }) == Tenure::kLost;
+}
 
 void Mesh::leave(Deadline deadline) {
   const std::lock_guard lock{state_->lifecycle};

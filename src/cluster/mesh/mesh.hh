@@ -9,6 +9,8 @@
 
 #include "base/cores.hh"
 #include "base/host_set.hh"
+#include "base/host_timeout.hh"
+#include "base/tenure.hh"
 #include "base/run_clock.hh"
 #include "base/task.hh"
 #include "cluster/transport/listener.hh"
@@ -24,7 +26,7 @@ struct MeshSettings {
   // Whether packets go round a stalled connection. By default, between three machines or more in real time.
   std::optional<bool> detours;
   Cores cores;
-  Nanos silence = kHostSilence;  // A shorter outage or pause loses no host.
+  HostTimeout timeout;
 };
 
 // Called one at a time, on a thread that carries no heartbeats or packets. Each peer ends in `lost` or
@@ -39,7 +41,7 @@ class MeshEvents {
   // The goodbye is complete: all that either had sent has arrived, and nothing more can be sent.
   virtual void left(HostId peer) = 0;
   // This host stood still for so long that the others have given it up. It has cut them all; stop the run.
-  virtual void paused(Nanos length) = 0;
+  virtual void paused() = 0;
 
   // These two come from a thread of their own, in no order with the rest, so they may wait for a disk.
   virtual void records(HostId from, std::string_view message) = 0;
@@ -94,9 +96,11 @@ class Mesh {
   // Each costs one atomic load.
   bool is_lost(HostId peer) const noexcept;
   HostSet lost() const noexcept;
-  // Peers that are not lost, but have shown no sign of life for a second.
+  // Peers that are not lost, but may be about to be.
   HostSet suspected() const noexcept;
-  // True from the first instant after a long pause, before any mesh thread has run. Costs one clock reading.
+  // In doubt from the first instant after a long stall, before any mesh thread has run. Costs one clock reading.
+  Tenure tenure() const noexcept;
+  // Whether the others have given this host up. It waits until that is known.
   bool was_paused() const noexcept;
 
   // Says goodbye, and returns when every peer has left or is lost; one that is not done by the deadline is

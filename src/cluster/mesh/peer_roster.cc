@@ -1,5 +1,7 @@
 #include "cluster/mesh/peer_roster.hh"
 
+#include <algorithm>
+
 #include "cluster/clock/shared_clock.hh"
 
 namespace skein {
@@ -18,8 +20,13 @@ Connection* PeerRoster::connection(HostId peer, Stream stream) const {
   return hosts_[index_of(peer)].connections[index_of(stream)].get();
 }
 
+bool PeerRoster::has_stranded_stream(HostId peer) const {
+  const std::lock_guard lock{mutex_};
+  return std::ranges::any_of(hosts_[index_of(peer)].connections,
+                             [](const auto& connection) { return connection && connection->is_stranded(); });
+}
+
 void PeerRoster::cut(HostSet peers, std::string_view why) {
-  was_paused();  // A host that wakes to closed connections must blame its own pause, not its peers.
   const std::lock_guard lock{mutex_};
   peers &= ~only(self_) & ~lost_;
   lost_ |= peers;
@@ -42,6 +49,6 @@ bool PeerRoster::is_only_beating(HostId peer) const {
          is_closed(peer, Stream::kRecords);
 }
 
-bool PeerRoster::was_paused() const noexcept { return lease_.has_expired(own_time()); }
+Tenure PeerRoster::tenure() const noexcept { return lease_.at(own_time()); }
 
 }  // namespace skein

@@ -32,6 +32,9 @@ class PeerRoster {
   // Null until it is attached.
   Connection* connection(HostId peer, Stream stream) const;
 
+  // As in Connection.
+  bool has_stranded_stream(HostId peer) const;
+
   void cut(HostSet peers, std::string_view why);
   void cut(HostId peer, std::string_view why) { cut(only(peer), why); }
   HostSet lost() const noexcept { return lost_; }
@@ -47,7 +50,8 @@ class PeerRoster {
   bool is_only_beating(HostId peer) const;
 
   Lease& lease() noexcept { return lease_; }
-  bool was_paused() const noexcept;
+  Tenure tenure() const noexcept;
+  bool was_paused() const noexcept { return lease_.is_revoked(); }
 
  private:
   struct Host {

@@ -46,6 +46,8 @@ class MessageHandler {
   virtual void caught_up(Nanos /*time*/) {}
   // Once an interval, after reading what had arrived by own time `now`.
   virtual void tick(Nanos /*now*/) {}
+  // An error has ended the stream thread.
+  virtual void failed() {}
 };
 
 // A thread that serves one stream to some peers. An empty message is a goodbye, and is answered with one; so

@@ -68,6 +68,7 @@ class LocalWork final : public RunWork {
   bool is_empty() override { return shard_->is_empty(); }
   void fence() override;
   bool is_fenced() const override { return shard_->is_fenced(); }
+  std::vector<HostStall> record_stalls() override;
   void finish(RunTime end, RunTime first_stop) override;
   bool save_part() override;
 

@@ -26,7 +26,8 @@ std::vector<HostPower> Peers::exchange_powers(HostPower own) {
   std::vector<HostPower> all;
   for (const std::optional<HostPower>& power : powers_) {
     while (!power) {
-      if (!news_.losses.empty() || was_paused()) throw KnockOn("a host was lost before the start");
+      if (!news_.losses.empty() || mesh_->tenure() == Tenure::kLost)
+        throw KnockOn("a host was lost before the start");
       changed_.wait_for(lock, std::chrono::milliseconds{100});
     }
     all.push_back(*power);

@@ -49,7 +49,7 @@ class Peers final : public RunTransport, private MeshEvents {
   void message(HostId from, std::string_view message) override;
   void lost(HostId peer, std::string_view why) override;
   void left(HostId /*peer*/) override {}
-  void paused(Nanos /*length*/) override {}
+  void paused() override {}
   void records(HostId from, std::string_view message) override;
   void records_ended(HostId /*peer*/) override { mirrors_.sync_soon(); }
 

@@ -94,10 +94,11 @@ RunState HostRun::state() const {
 }
 
 RunSnapshot HostRun::snapshot() const {
+  const bool was_paused = work_.peers().was_paused();  // It may wait, so no lock is held.
   const std::lock_guard lock(mutex_);
   if (!header_) return {.state = Status::State::kStarting, .run = plan_.run};
   // This host gets no more news of the run, so the client should ask another.
-  if (life_->state() == RunState::kLeft || work_.peers().was_paused())
+  if (life_->state() == RunState::kLeft || was_paused)
     return {.state = Status::State::kLeft, .run = plan_.run};
   RunSnapshot snapshot{.state = Status::State::kRunning,
                        .run = plan_.run,

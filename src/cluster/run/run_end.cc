@@ -38,6 +38,12 @@ void LocalWork::fence() {
   give_grace(0s);
 }
 
+std::vector<HostStall> LocalWork::record_stalls() {
+  std::vector<HostStall> stalls = shard_->take_stalls();
+  for (const HostStall& stall : stalls) part_.writer().append(stall);
+  return stalls;
+}
+
 void LocalWork::finish(RunTime end, RunTime first_stop) {
   PartWriter& writer = part_.writer();
   std::vector<FilePiece> unwritten;

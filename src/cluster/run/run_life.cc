@@ -16,10 +16,6 @@ using namespace std::chrono_literals;
 // Time for the AgreedStart to reach every host, and for each to start its threads.
 constexpr Nanos kLeadAlone = 50ms, kLeadTogether = 300ms;
 constexpr Nanos kReportInterval = 100ms;
-constexpr Nanos kTooFarBehind = 5s;
-// A peer is out of reach after 1 s of silence, and lost after 2.3 s. This much later, no outage under 2 s
-// explains it, and there is still time to tell the others before the first loss.
-constexpr Nanos kFailingAfter = 1150ms;
 
 // This host stood still for so long that it may release nothing more.
 class Fenced : public std::runtime_error {
@@ -53,8 +49,9 @@ void RunLife::hear(const News& news) {
 }
 
 void RunLife::step(Nanos now) {
-  now_ = now;
-  if (watch_peers()) next_report_ = now;
+  if (state_ >= RunState::kRunning && state_ <= RunState::kDrained) note_stalls();
+  now_ = std::max(now_, now - stalled_);
+  if (watch_peers()) next_report_ = now_;
   if (state_ < RunState::kRunning) return wait_for_start();
   if (state_ <= RunState::kDrained) {
     try {
@@ -114,7 +111,9 @@ void RunLife::look_after_run() {
 }
 
 void RunLife::agree_on_changes() {
-  for (const News::Loss& loss : losses_) changes_.lose(loss.peer, now_);
+  // The log counts from then, by the default timeout.
+  const Nanos lost_at = now_ + rules_.timeout.length - kHostSilence;
+  for (const News::Loss& loss : losses_) changes_.lose(loss.peer, lost_at);
   Openness openness = Openness::kToNothing;
   if (state_ < RunState::kDraining && !rules_.is_replay)
     openness = state_ == RunState::kRunning && !is_stopped() ? Openness::kToAll : Openness::kToLosses;
@@ -129,16 +128,19 @@ void RunLife::agree_on_changes() {
 
 void RunLife::check_own_health() {
   const RunTime awake = work_.now();
-  if (transport_.was_paused() || work_.is_fenced()) throw Fenced(kStoodStill);
+  if (transport_.was_paused() || work_.is_fenced()) throw Fenced(stood_still());
   last_awake_ = awake;
+  note_stalls();
   if (asked_ == Stop::Reason::kFailed) throw std::runtime_error("it was told to shut down");
   if (is_stopped()) return;
 
   const RunTime progress = work_.progress();
-  if (progress < end_ && awake - progress > kTooFarBehind) {
+  const RunTime peers_progress = rules_.offline ? kNever : transport_.peers_progress();
+  const Nanos limit = lag_limit_.given(awake - std::min(progress, peers_progress));
+  if (progress < end_ && awake - progress > limit) {
     stops_.push_back(
         {Stop::Reason::kBehind, progress, fmt::format("{} fell 5 s behind", name_of(rules_.self))});
-  } else if (progress < end_ && !rules_.offline && awake - kTooFarBehind > transport_.peers_progress()) {
+  } else if (progress < end_ && awake - limit > peers_progress) {
     // In loose order a host keeps time however late its peers' packets come.
     stops_.push_back(
         {Stop::Reason::kBehind, progress,
@@ -148,6 +150,17 @@ void RunLife::check_own_health() {
   }
 }
 
+void RunLife::note_stalls() {
+  for (const HostStall& stall : work_.record_stalls()) {
+    stalled_ += stall.length;
+    lag_limit_.excuse(stall.length);
+  }
+}
+
+std::string RunLife::stood_still() const {
+  return fmt::format("it stood still for {:g} s or more", to_seconds(rules_.timeout.length));
+}
+
 // True if others should hear of a change.
 bool RunLife::watch_peers() {
   const HostSet out_of_reach = transport_.out_of_reach();
@@ -155,7 +168,10 @@ bool RunLife::watch_peers() {
   for (size_t index = 0; index < hosts_.size(); ++index) {
     const auto host = static_cast<HostId>(index);
     if (state_ == RunState::kPreparing || !contains(out_of_reach, host)) last_in_reach_[index] = now_;
-    if (now_ - last_in_reach_[index] >= kFailingAfter) failing |= only(host);
+    const Nanos silent_since = last_in_reach_[index] - rules_.timeout.suspect_after();
+    if (now_ - silent_since >= rules_.timeout.failing_after()) failing |= only(host);
+    if (contains(out_of_reach & ~lost_, host))
+      lag_limit_.excuse(now_ - std::max(silent_since, std::exchange(waited_until_, now_)));
   }
   return std::exchange(failing_, failing) != failing;
 }

@@ -5,7 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "base/host_timeout.hh"
 #include "cluster/run/digest_check.hh"
+#include "cluster/run/lag_limit.hh"
 #include "cluster/run/run_ports.hh"
 
 namespace skein {
@@ -18,6 +20,7 @@ struct RunRules {
   bool stop_on_host_loss = false;
   bool is_replay = false;    // It takes no changes.
   Sync sync = Sync::kExact;  // What this host asks for. The run is loose if any host asks for that.
+  HostTimeout timeout;
 };
 
 // The state machine of a run on one host, from being ready to its goodbye: when to start, stop, drain and
@@ -43,8 +46,6 @@ class RunLife {
   const std::vector<Progress>& hosts() const { return hosts_; }
 
  private:
-  static constexpr const char* kStoodStill = "it stood still for 2 s or more";
-
   // What this host held at its last look, while the network drains.
   struct Look {
     Nanos time{};
@@ -62,6 +63,8 @@ class RunLife {
   void agree_on_changes();
   void look_after_run();
   void check_own_health();
+  void note_stalls();
+  std::string stood_still() const;
   bool watch_peers();
   void record_losses();
   void check_digests();
@@ -84,7 +87,8 @@ class RunLife {
   RunTransport& transport_;
 
   std::atomic<RunState> state_{RunState::kPreparing};
-  Nanos now_{};
+  Nanos now_{};  // The host's own time, less `stalled_`.
+  Nanos stalled_{};
   Nanos waiting_since_{};  // When the state began.
   Nanos next_report_{};
   RunTime end_;                  // The scenario's duration, or the time of the stop.
@@ -93,6 +97,8 @@ class RunLife {
   HostSet lost_ = 0, failing_ = 0;
   std::vector<Nanos> last_in_reach_;
   std::vector<Progress> hosts_;
+  Nanos waited_until_{};  // For a silent peer, as far as `lag_limit_` has been told.
+  LagLimit lag_limit_;
   DigestCheck digests_;
   ChangeLog changes_;
   Look look_;

@@ -81,7 +81,7 @@ void RunLife::wind_up() {
     record_losses();
     if (!peers_have_reached(RunState::kRecorded)) return;
     if (transport_.was_paused())
-      work_.record(Stop{Stop::Reason::kFenced, work_.now(), kStoodStill, /*is_after_work=*/true});
+      work_.record(Stop{Stop::Reason::kFenced, work_.now(), stood_still(), /*is_after_work=*/true});
     if (work_.save_part()) transport_.broadcast(PartSaved{});
     enter(RunState::kClosed);
   }
@@ -111,7 +111,8 @@ void RunLife::give_up(Stop::Reason reason, const std::string& why) {
   // The others gave it up long before it woke.
   const RunTime now = work_.now();
   work_.record(
-      Stop{reason, reason == Stop::Reason::kFenced ? std::min(now, last_awake_ + kHostSilence) : now, why});
+      Stop{reason, reason == Stop::Reason::kFenced ? std::min(now, last_awake_ + rules_.timeout.length) : now,
+           why});
   for (const HostId peer : hosts_in(first_hosts(hosts_.size()) & ~only(rules_.self)))
     transport_.cut(peer, why);
   work_.finish(end_, first_stop_);

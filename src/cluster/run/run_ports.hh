@@ -42,7 +42,8 @@ class RunTransport {
   virtual HostSet out_of_reach() const = 0;
   // How far the packets from every peer that is not lost have come in.
   virtual RunTime peers_progress() const { return kNever; }
-  // This host stood still for so long that the others have given it up. No more News will come.
+  // This host stood still for so long that the others have given it up. No more News will come. After a
+  // long stall, it waits until that is known.
   virtual bool was_paused() const = 0;
   // Says goodbye, which ends both directions. A peer that does not answer in time is cut.
   virtual void leave(Nanos patience) = 0;
@@ -87,6 +88,8 @@ class RunWork {
   // Releases nothing more, and kills the applications. The work may also fence itself, after a pause.
   virtual void fence() = 0;
   virtual bool is_fenced() const = 0;
+  // Returns those that have ended since the last call.
+  virtual std::vector<HostStall> record_stalls() = 0;
 
   // Stops the emulation, and writes its last records. From `first_stop` some host may have stopped its
   // applications.

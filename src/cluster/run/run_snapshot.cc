@@ -89,6 +89,7 @@ Summary RunSnapshot::summary(const AskStatus& request, std::vector<Counts>* coun
 Status RunSnapshot::status(const AskStatus& request) const {
   Status status{.state = state, .run = run};
   if (!header) return status;
+  status.host_timeout = header->host_timeout;
   status.word_on = header->run;
   status.word = hosts[index_of(self)];
   if (!status.is_running()) return status;

@@ -22,7 +22,8 @@ HostId position_of(const std::string& name, const RunPlan& plan) {
 }
 
 MeshSettings mesh_settings(const Cluster& cluster, const RunPlan& plan, HostId self) {
-  MeshSettings settings{.run = plan.run, .self = self, .offline = plan.offline};
+  MeshSettings settings{
+      .run = plan.run, .self = self, .offline = plan.offline, .timeout = {plan.host_timeout}};
   for (const std::string& name : plan.hosts) settings.hosts.push_back(cluster[cluster.find(name)]);
   return settings;
 }
@@ -77,7 +78,8 @@ RunRules LocalWork::prepare() {
           .offline = plan_.offline,
           .stop_on_host_loss = scenario.stop_on_host_loss,
           .is_replay = plan_.replay.has_value(),
-          .sync = plan_.offline || plan_.hosts.size() == 1 ? Sync::kExact : plan_.sync};
+          .sync = plan_.offline || plan_.hosts.size() == 1 ? Sync::kExact : plan_.sync,
+          .timeout = {plan_.host_timeout}};
 }
 
 void LocalWork::build() {
@@ -110,7 +112,8 @@ void LocalWork::build() {
       .recorder = part_.writer(),
       .app_cores = app_cores,
       .apps_folder = part_.app_folder(),
-      .request_change = [this](ChangeRequest request) { return peers_.request_change(std::move(request)); }});
+      .request_change = [this](ChangeRequest request) { return peers_.request_change(std::move(request)); },
+      .tenure = [&mesh = peers_.mesh()] { return mesh.tenure(); }});
   sky_.emplace(plan_, *layout_, shard_->engine(), part_);
   affinity_.move_housekeeping(layout_->threads.other_cores);
 }

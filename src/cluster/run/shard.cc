@@ -65,6 +65,7 @@ Shard::Shard(const ShardSetup& setup)
       clock_(setup.clock),
       part_(setup.recorder),
       environment_(setup.plan.environment.empty() ? own_environment() : setup.plan.environment),
+      fence_(setup.tenure),
       engine_(engine_setup(setup, fence_)),
       cursor_(engine_.timeline()) {
   if (setup.plan.replay) engine_.stop_traffic(layout_.end);

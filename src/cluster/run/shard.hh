@@ -39,6 +39,7 @@ struct ShardSetup {
   Cores app_cores;
   std::filesystem::path apps_folder;
   RequestChange request_change;
+  std::function<Tenure()> tenure;
 };
 
 // One host's share of a run: the engine and, unless the run is offline, the edge; a replay has an edge of its
@@ -67,6 +68,10 @@ class Shard {
   void fence() { fence_.close(); }
   // Call it often, so that a long wait for an epoch is not taken for a pause.
   bool is_fenced() const { return edge_ ? !fence_.is_open(clock_.now()) : fence_.is_closed(); }
+  std::vector<HostStall> take_stalls() {
+    is_fenced();
+    return fence_.take_stalls();
+  }
   // Whether it holds no packet, and will make no synthetic one, and all hosts have applied its hops' epochs.
   bool is_empty();
   // Stops every thread that moves packets. Calling it again does nothing.

@@ -15,10 +15,6 @@
 namespace skein {
 namespace {
 
-// Linux sends no part of a segment that is larger than the other end's window until a timer runs out, and
-// restarts that timer whenever anything arrives. Where segments can be 60 kB, a busy connection could so stop
-// for good. MSG_EOR ends a segment, and is used to keep them all well under any usual window.
-constexpr size_t kLongestSegment = 24 << 10;
 // Asking the kernel what has been acknowledged is a system call.
 constexpr size_t kForgetEvery = 64 << 10;
 
@@ -39,7 +35,11 @@ bool ByteStream::flush() {
     const bool ends = in_segment_ + size >= kLongestSegment / 2;
     const ssize_t count = ::send(descriptor_, &outgoing_[sent_], size, MSG_NOSIGNAL | (ends ? MSG_EOR : 0));
     if (count < 0 && errno == EAGAIN) break;
-    if (count < 0) throw_ended(count);
+    if (count < 0 && (!is_relayed_ || is_shut_down_)) throw_ended(count);
+    if (count < 0) {
+      is_stranded_ = true;
+      break;
+    }
     const auto taken = static_cast<size_t>(count);
     sent_ += taken;
     in_segment_ = ends && taken == size ? 0 : in_segment_ + taken;
@@ -54,7 +54,8 @@ bool ByteStream::flush() {
 void ByteStream::forget_acknowledged() {
   int unacknowledged = 0;
   if (::ioctl(descriptor_, SIOCOUTQ, &unacknowledged) < 0) throw_ended(-1);
-  const size_t acknowledged = sent_ - std::min(sent_, static_cast<size_t>(unacknowledged));
+  const size_t under_way = static_cast<size_t>(unacknowledged) + (is_relayed_ ? kMostInRelay : 0);
+  const size_t acknowledged = sent_ - std::min(sent_, under_way);
   outgoing_.erase(0, acknowledged);
   forgotten_ += acknowledged;
   sent_ -= acknowledged;
@@ -72,7 +73,9 @@ size_t ByteStream::receive(std::span<char> into) {
     if (count <= 0) {
       const auto may_go_on = [](const Socket& newer) { return !newer.offset && !newer.has_ended; };
       if (std::ranges::any_of(sockets_, may_go_on)) return 0;
-      throw_ended(count);
+      if (!socket.is_relayed || is_shut_down_) throw_ended(count);
+      if (socket.descriptor.get() == descriptor_) is_stranded_ = true;
+      return 0;
     }
     *socket.offset += static_cast<uint64_t>(count);
     if (repeated > 0) continue;
@@ -102,6 +105,7 @@ void ByteStream::read_offset(Socket& socket) {
       ::recv(socket.descriptor.get(), bytes.data(), bytes.size() - socket.first_bytes.size(), 0);
   if (count <= 0) {
     socket.has_ended = count == 0 || errno != EAGAIN;
+    if (socket.has_ended && is_relayed_ && !is_shut_down_ && socket.descriptor.get() == descriptor_) is_stranded_ = true;
     return;
   }
   socket.first_bytes.append(bytes.data(), static_cast<size_t>(count));
@@ -118,20 +122,23 @@ void ByteStream::write_to(const Socket& socket) {
   forget_acknowledged();
   const std::string offset = FieldWriter().number<uint64_t>(forgotten_).take();
   descriptor_ = socket.descriptor.get();
+  is_relayed_ = socket.is_relayed;
+  is_stranded_ = false;
   sent_ = in_segment_ = 0;
   if (::send(descriptor_, offset.data(), offset.size(), MSG_NOSIGNAL) != std::ssize(offset))
     ::shutdown(descriptor_, SHUT_RDWR);
 }
 
-void ByteStream::move_to(ByteStream& fresh, Role role) {
+void ByteStream::move_to(ByteStream& fresh, Move how) {
   if (is_shut_down_) return;
-  sockets_.push_back({std::move(fresh.sockets_.front().descriptor)});
+  sockets_.push_back({.descriptor = std::move(fresh.sockets_.front().descriptor), .is_relayed = how.is_relayed});
   is_moving_ = true;
-  if (role == Role::kDialer) write_to(sockets_.back());
+  if (how.role == Role::kDialer) write_to(sockets_.back());
 }
 
 void ByteStream::shut_down() noexcept {
   is_shut_down_ = true;
+  is_stranded_ = false;
   for (const Socket& socket : sockets_) ::shutdown(socket.descriptor.get(), SHUT_RDWR);
 }
 

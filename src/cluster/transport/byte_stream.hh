@@ -20,10 +20,23 @@ namespace skein {
 // has it, and skips what it already has. The answerer goes on writing to the old socket until the dialer's
 // offset has come, because the dialer may have given up on the new one.
 //
+// A socket may lead through a relay, which acknowledges bytes that it has yet to pass on. So the writer keeps
+// as many more as a relay can hold. The end of such a socket only strands the stream, until it moves again.
+//
 // For one thread at a time, except where noted. Failures are WireErrors.
 class ByteStream {
  public:
   enum class Role : uint8_t { kDialer, kAnswerer };
+  struct Move {
+    Role role{};
+    bool is_relayed = false;
+  };
+
+  static constexpr size_t kMostInRelay = 3 << 20;
+  // Linux sends no part of a segment that is larger than the other end's window until a timer runs out, and
+  // restarts that timer whenever anything arrives. Where segments can be 60 kB, a busy connection could so stop
+  // for good. MSG_EOR ends a segment, and is used to keep them all well under any usual window.
+  static constexpr size_t kLongestSegment = 24 << 10;
 
   explicit ByteStream(FileDescriptor socket);
 
@@ -38,9 +51,11 @@ class ByteStream {
   void shut_down() noexcept;
 
   // Takes the socket of a stream that has nothing under way. Both ends must add sockets in the same order.
-  void move_to(ByteStream& fresh, Role role);
+  void move_to(ByteStream& fresh, Move how);
   // Any thread. While it is, descriptor() does not tell when to call receive() and flush().
   bool is_moving() const { return is_moving_; }
+  // Any thread. While it is, nothing passes, and descriptor() may always be ready.
+  bool is_stranded() const { return is_stranded_; }
 
  private:
   struct Socket {
@@ -48,6 +63,7 @@ class ByteStream {
     std::optional<uint64_t> offset;  // In the stream, of the next byte that it gives.
     std::string first_bytes;         // Of the offset, until that is whole.
     bool has_ended = false;          // Before its offset came.
+    bool is_relayed = false;
   };
 
   void read_offsets();
@@ -59,6 +75,8 @@ class ByteStream {
   FileDescriptor retired_;      // Closing it at once could make a proxy drop what it still holds.
   std::atomic<int> descriptor_;
   std::atomic<bool> is_moving_{false};
+  std::atomic<bool> is_stranded_{false};
+  bool is_relayed_ = false;  // Of the socket that is being written.
   bool is_shut_down_ = false;
   uint64_t received_ = 0;
 

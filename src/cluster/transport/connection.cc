@@ -28,15 +28,16 @@ Connection::~Connection() = default;
 const std::string& Connection::peer() const { return stream_->peer(); }
 int Connection::descriptor() const { return stream_->records().descriptor(); }
 bool Connection::is_moving() const { return stream_->records().is_moving(); }
+bool Connection::is_stranded() const { return stream_->records().is_stranded(); }
 
 void Connection::shut_down() noexcept {
   const std::lock_guard lock{mutex_};
   stream_->records().shut_down();
 }
 
-void Connection::move_to(Connection& fresh, ByteStream::Role role) {
+void Connection::move_to(Connection& fresh, ByteStream::Move how) {
   const std::scoped_lock lock{mutex_, fresh.mutex_};
-  stream_->records().move_to(fresh.stream_->records(), role);
+  stream_->records().move_to(fresh.stream_->records(), how);
 }
 
 void Connection::send(std::string_view message, Deadline deadline) {
@@ -48,7 +49,7 @@ void Connection::send(std::string_view message, Deadline deadline) {
 
 std::string Connection::receive(Deadline deadline) {
   std::optional<std::string> message = try_receive(deadline);
-  if (!message) throw WireError("no answer in time");
+  if (!message) throw Unanswered("no answer in time");
   return std::move(*message);
 }
 

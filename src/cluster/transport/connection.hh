@@ -50,9 +50,11 @@ class Connection {
   std::optional<std::string_view> next();
   // Goes on over the socket of a connection that has just been answered, and is of no more use. See
   // ByteStream.
-  void move_to(Connection& fresh, ByteStream::Role role);
+  void move_to(Connection& fresh, ByteStream::Move how);
   // Meanwhile, call next() and flush() every few milliseconds, whatever descriptor() says.
   bool is_moving() const;
+  // Its relay has dropped it. Until it moves, do not wait for descriptor().
+  bool is_stranded() const;
 
  private:
   std::optional<std::string_view> take_buffered();

@@ -22,4 +22,10 @@ class NobodyListens : public WireError {
   using WireError::WireError;
 };
 
+// The other machine took the call, and its program said nothing in time.
+class Unanswered : public WireError {
+ public:
+  using WireError::WireError;
+};
+
 }  // namespace skein

@@ -1,5 +1,6 @@
 #include "cluster/transport/greeting.hh"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "cluster/transport/codec.hh"
@@ -19,9 +20,22 @@ auto naming(const HostSpec& host, const Step& step) {
     throw Refused(fmt::format("no access to {}: {}", whom, refusal.what()));
   } catch (const NobodyListens& error) {
     throw NobodyListens(fmt::format("cannot reach {}: {}", whom, error.what()));
+  } catch (const Unanswered& error) {
+    throw Unanswered(fmt::format("cannot reach {}: {}", whom, error.what()));
   } catch (const WireError& error) {
     throw WireError(fmt::format("cannot reach {}: {}", whom, error.what()));
   }
+}
+
+std::shared_ptr<Connection> greet_over(FileDescriptor socket, const Credentials& self, const HostSpec& host,
+                                       const Greeting& greeting, Deadline deadline) {
+  auto stream = std::make_unique<TlsStream>(self, std::move(socket), TlsStream::Role::kDialer);
+  stream->shake_hands(deadline);
+  if (stream->peer() != host.name) throw Refused(fmt::format("it is {} that answers there", stream->peer()));
+  auto connection = std::make_shared<Connection>(std::move(stream));
+  connection->send(encode(greeting), deadline);
+  if (const std::string reason = connection->receive(deadline); !reason.empty()) throw Refused(reason);
+  return connection;
 }
 
 }  // namespace
@@ -30,7 +44,8 @@ auto naming(const HostSpec& host, const Step& step) {
 std::string encode(const Greeting& greeting) {
   FieldWriter fields;
   fields.number(greeting.protocol).text(greeting.version);
-  return fields.number(greeting.service).text(greeting.run).number(greeting.stream).take();
+  fields.number(greeting.service).text(greeting.run).number(greeting.stream);
+  return fields.text(greeting.onward).flag(greeting.is_relayed).take();
 }
 
 Greeting decode_greeting(std::string_view message) {
@@ -47,6 +62,8 @@ Greeting decode_greeting(std::string_view message) {
   greeting.service = fields.number<Service>();
   greeting.run = fields.text();
   greeting.stream = fields.number<uint8_t>();
+  greeting.onward = fields.text();
+  greeting.is_relayed = fields.flag();
   fields.expect_end();
   if (greeting.service > Service::kLockstep) throw WireError("a greeting asks for an unknown service");
   return greeting;
@@ -57,14 +74,18 @@ std::shared_ptr<Connection> dial(const Credentials& self, const HostSpec& host, 
   return naming(host, [&] {
     FileDescriptor socket = connect_to(host.address, host.port, deadline);
     if (on_open) on_open();
-    auto stream = std::make_unique<TlsStream>(self, std::move(socket), TlsStream::Role::kDialer);
-    stream->shake_hands(deadline);
-    if (stream->peer() != host.name)
-      throw Refused(fmt::format("it is {} that answers there", stream->peer()));
-    auto connection = std::make_shared<Connection>(std::move(stream));
-    connection->send(encode(greeting), deadline);
-    if (const std::string reason = connection->receive(deadline); !reason.empty()) throw Refused(reason);
-    return connection;
+    return greet_over(std::move(socket), self, host, greeting, deadline);
+  });
+}
+
+// Once the relay has answered, its own TLS session has done its job, and the socket leads to `host`.
+std::shared_ptr<Connection> dial_through(const Credentials& self, const HostSpec& relay, const HostSpec& host,
+                                         Greeting greeting, Deadline deadline) {
+  const auto first_leg = dial(self, relay, {.service = Service::kMesh, .onward = host.name}, deadline);
+  greeting.is_relayed = true;
+  return naming(host, [&] {
+    FileDescriptor socket{::fcntl(first_leg->descriptor(), F_DUPFD_CLOEXEC, 0), "duplicate a socket"};
+    return greet_over(std::move(socket), self, host, greeting, deadline);
   });
 }
 

@@ -23,6 +23,8 @@ struct Greeting {
   Service service = Service::kControl;
   std::string run;     // For kMesh. For kLockstep, the test.
   uint8_t stream = 0;  // For kMesh.
+  std::string onward;  // For kMesh: the call is to be passed on to this host. See relay.hh.
+  bool is_relayed = false;  // It has come that way.
   uint32_t protocol = kProtocol;
   std::string version = SKEIN_VERSION;
 };
@@ -35,6 +37,9 @@ Greeting decode_greeting(std::string_view message);
 // host. `on_open` is called when the host's machine has taken the call, and may throw to end it.
 std::shared_ptr<Connection> dial(const Credentials& self, const HostSpec& host, const Greeting& greeting,
                                  Deadline deadline, const std::function<void()>& on_open = {});
+// The same, by way of another host.
+std::shared_ptr<Connection> dial_through(const Credentials& self, const HostSpec& relay, const HostSpec& host,
+                                         Greeting greeting, Deadline deadline);
 
 // Waits until the host's name is known, which dial() would do within its deadline. Throws as that does.
 void look_up(const HostSpec& host);

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
 #include <poll.h>
 #include <strings.h>
 #include <sys/socket.h>
@@ -204,11 +204,19 @@ void widen_window(int socket) {
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
 }
 
-// With this limit the kernel ignores TCP_KEEPCNT, and one lost keepalive would break an idle connection.
-void limit_stall(int socket, Nanos longest) {
-  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 0);
-  const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(longest).count();
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(milliseconds));
+void end_keepalive(int socket) { set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 0); }
+
+// The kernel doubles what it is asked for.
+void limit_buffers(int socket, int bytes) {
+  for (const int option : {SO_RCVBUF, SO_SNDBUF}) set_option(socket, SOL_SOCKET, option, bytes / 2);
+}
+
+std::optional<uint64_t> acknowledged_of_more(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) < 0) return std::nullopt;
+  if (info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0) return std::nullopt;
+  return info.tcpi_bytes_acked;
 }
 
 // The first probe of a closed window may be on its way, or be the only one for two minutes.

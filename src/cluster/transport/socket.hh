@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <optional>
 #include <span>
 #include <string>
 
@@ -27,8 +28,12 @@ std::string origin_of(int socket);
 void tune_connected(int socket);
 // Starts with a large receive buffer, which the kernel would otherwise grow only after it had been too small.
 void widen_window(int socket);
-// Breaks the connection when sent bytes stay unacknowledged for this long.
-void limit_stall(int socket, Nanos longest);
+// For a connection whose owner has its own limit on the other end's silence.
+void end_keepalive(int socket);
+// The kernel then holds at most this many bytes each way.
+void limit_buffers(int socket, int bytes);
+// How many bytes the other end has acknowledged, or nothing if that is all of them.
+std::optional<uint64_t> acknowledged_of_more(int socket);
 // How many times in a row the kernel has tried the other end again without an answer. A reader that is only
 // slow still answers, so this stays 0.
 unsigned unanswered_tries(int socket);

@@ -80,7 +80,7 @@ void TlsStream::throw_unless_waiting(int result) {
 
 void TlsStream::shake_hands(Deadline deadline) {
   while (const short events = advance_handshake()) {
-    if (!wait_for(records_.descriptor(), events, deadline)) throw WireError("no answer in time");
+    if (!wait_for(records_.descriptor(), events, deadline)) throw Unanswered("no answer in time");
   }
 }
 

@@ -46,6 +46,10 @@ void warn_of_late_starts(Reading& reading) {
   warn("events", scenario.events, [&](const Event& event) { return event.at >= end; });
 }
 
+Nanos read_host_timeout(Section& top) {
+  return top.time("host_timeout", {Dimension::kTime, "0.2 s", "60 s"}, "2 s");
+}
+
 void read_run(Section& top, Scenario& scenario, const std::filesystem::path& file) {
   const std::string stem = file.stem().string();
   scenario.name =
@@ -53,6 +57,7 @@ void read_run(Section& top, Scenario& scenario, const std::filesystem::path& fil
   scenario.seed = static_cast<uint64_t>(top.integer("seed", 0, INT64_MAX, 1));
   scenario.duration = top.time("duration", {Dimension::kTime, "1 ms", "24 h"}, "60 s");
   scenario.stop_on_host_loss = top.choice("on_host_loss", {"continue", "stop"}) == 1;
+  scenario.host_timeout = read_host_timeout(top);
   scenario.grace = top.time("grace", {Dimension::kTime, "0 s", "5 min"}, "2 s");
 }
 
@@ -71,11 +76,11 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   const toml::table table =
       stack_layers(plain_text(bytes, file.string()), file.string(), overrides.sets, overrides.varied);
   refuse_later_format(table);
-  Section top{
-      table, "", {"format",   "name",      "seed",      "duration",  "grace",   "on_host_loss", "presets",
-                  "time",     "earth",     "shells",    "satellite", "isl",     "gateway",      "terminal",
-                  "gateways", "terminals", "endpoints", "apps",      "traffic", "handover",     "notices",
-                  "events",   "record",    "endpoint",  "changes",   "cells",   "pops"}};
+  Section top{table, "", {"format",  "name",     "seed",     "duration",    "grace",     "on_host_loss",
+                          "presets", "time",     "earth",    "shells",      "satellite", "isl",
+                          "gateway", "terminal", "gateways", "terminals",   "endpoints", "apps",
+                          "traffic", "handover", "notices",  "events",      "record",    "endpoint",
+                          "changes", "cells",    "pops",     "host_timeout"}};
   Reading reading{top, inputs, overrides.scale};
   reading.scenario.format =
       static_cast<int>(top.integer("format", 1, kScenarioFormat, implied_format(table)));
@@ -118,6 +123,14 @@ LoadedScenario resolve_bundle(const ScenarioBundle& bundle, const Overrides& ove
 }
 
 Scenario load_bundle(const ScenarioBundle& bundle) { return resolve_bundle(bundle).scenario; }
+
+Nanos host_timeout_of(const ScenarioBundle& bundle) {
+  const toml::table whole = stack_layers(bundle.at(kScenarioEntry), kScenarioEntry, {}, {});
+  toml::table part;
+  if (const toml::node* const value = whole.get("host_timeout")) part.insert("host_timeout", *value);
+  Section top{part, "", {"host_timeout"}};
+  return read_host_timeout(top);
+}
 
 Scenario scenario_from_toml(std::string_view text, const Overrides& overrides) {
   return resolve_bundle({{kScenarioEntry, std::string{text}}}, overrides).scenario;

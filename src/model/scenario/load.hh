@@ -28,6 +28,8 @@ struct LoadedScenario {
 // All throw InputError with the file, line and remedy.
 LoadedScenario load_scenario(const std::filesystem::path& file, const Overrides& overrides = {});
 Scenario load_bundle(const ScenarioBundle& bundle);
+// Without the cost of reading the rest.
+Nanos host_timeout_of(const ScenarioBundle& bundle);
 
 // These never read the disk. Their scenario need not be resolved: it may lean on defaults and presets.
 LoadedScenario resolve_bundle(const ScenarioBundle& bundle, const Overrides& overrides = {});

@@ -1,5 +1,6 @@
 #include "tools/client/follow.hh"
 
+#include <algorithm>
 #include <future>
 #include <thread>
 
@@ -13,15 +14,17 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Nanos kPollInterval = 100ms;
-// A cluster's hosts may be out of reach for a moment, and the run none the worse for it.
-constexpr Nanos kOutOfReach = 5s;
+// A cluster's hosts may be out of reach for a moment, and the run none the worse for it. This is on top of
+// its host_timeout.
+constexpr Nanos kOutOfReach = 3s;
 
-// While no host answers, `worth_waiting` is told for how long.
+// While no host answers, `worth_waiting` is told whether the time for that is up.
 std::vector<Reply> follow(const HostDirectory& directory, const std::string& run, ProgressLine* progress,
-                          const std::function<bool(Nanos)>& worth_waiting) {
+                          const std::function<bool(bool)>& worth_waiting) {
   Watcher watcher(directory, run);
   std::future<void> stopping;
   std::vector<size_t> to_stop;
+  bool has_told_of_stall = false;
   for (auto heard = std::chrono::steady_clock::now();; std::this_thread::sleep_for(kPollInterval)) {
     if (progress != nullptr && is_newly_interrupted())
       progress->say("stopping; interrupt again to leave now, and get the result later with `skein fetch`");
@@ -39,7 +42,14 @@ std::vector<Reply> follow(const HostDirectory& directory, const std::string& run
       if (progress != nullptr && status->is_running()) progress->show(status->summary);
       heard = std::chrono::steady_clock::now();
     } catch (const Unreachable&) {
-      if (!worth_waiting(std::chrono::steady_clock::now() - heard)) return watcher.replies();
+      // Hosts that all stand still will go on with the run when they wake.
+      if (std::ranges::any_of(watcher.replies(), &Reply::is_stalled)) {
+        heard = std::chrono::steady_clock::now();
+        if (progress != nullptr && !std::exchange(has_told_of_stall, true))
+          progress->say("the hosts are there, but stand still; waiting for them");
+      }
+      if (!worth_waiting(std::chrono::steady_clock::now() - heard >= watcher.timeout().length + kOutOfReach))
+        return watcher.replies();
     }
   }
 }
@@ -47,11 +57,11 @@ std::vector<Reply> follow(const HostDirectory& directory, const std::string& run
 }  // namespace
 
 std::vector<Reply> follow_run(const HostDirectory& cluster, const std::string& run, ProgressLine* progress) {
-  return follow(cluster, run, progress, [](Nanos silent) { return silent < kOutOfReach; });
+  return follow(cluster, run, progress, [](bool is_time_up) { return !is_time_up; });
 }
 
 std::vector<Reply> follow_run(const PrivateCluster& hosts, const std::string& run, ProgressLine* progress) {
-  return follow(hosts.directory(), run, progress, [&](Nanos /*silent*/) { return hosts.any_is_alive(); });
+  return follow(hosts.directory(), run, progress, [&](bool /*is_time_up*/) { return hosts.any_is_alive(); });
 }
 
 }  // namespace skein

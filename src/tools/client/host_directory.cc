@@ -22,6 +22,8 @@ Reply HostDirectory::ask(size_t host, Nanos patience, const std::string& run) co
     return {.trouble = error.what(), .refused = true};
   } catch (const NobodyListens& error) {
     return {.trouble = error.what(), .is_off = true};
+  } catch (const Unanswered& error) {
+    return {.trouble = error.what(), .is_stalled = true};
   } catch (const WireError& error) {
     return {.trouble = error.what()};
   }

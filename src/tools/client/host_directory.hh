@@ -14,9 +14,10 @@ namespace skein {
 // What one host said when all were asked for their status.
 struct Reply {
   std::optional<Status> status;
-  std::string trouble;   // If there is no status.
-  bool refused = false;  // It is there, but has other credentials or another version.
-  bool is_off = false;   // Its machine answers, and no host runs there.
+  std::string trouble;      // If there is no status.
+  bool refused = false;     // It is there, but has other credentials or another version.
+  bool is_off = false;      // Its machine answers, and no host runs there.
+  bool is_stalled = false;  // Its machine took the call.
   Deadline time = after(Nanos{0});
 
   // Whether it could be in a run, unseen.

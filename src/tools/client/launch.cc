@@ -181,7 +181,8 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
                  .sync = lineup.sync,
                  .replay = options.replay,
                  .order = reserved.order,
-                 .own_scratch = options.own_scratch};
+                 .own_scratch = options.own_scratch,
+                 .host_timeout = host_timeout_of(bundle)};
   for (const HostSpec& host : reserved.hosts) common.hosts.push_back(host.name);
 
   std::vector<std::optional<NoStart>> failures = in_parallel(reserved.hosts.size(), [&](size_t host) {

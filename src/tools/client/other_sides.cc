@@ -12,11 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A silent host is suspected 1.3 s before it is lost, so this wait does not hold up the news of that.
-constexpr Nanos kPatience = 600ms;
 constexpr Nanos kBetweenRounds = 200ms;
-// As long as a host waits for a silent peer.
-constexpr Nanos kWordLasts = kHostSilence + 300ms;
 // Nothing may hold up the news of a loss that is younger than this.
 constexpr Nanos kFreshNews = 1s;
 
@@ -118,6 +114,7 @@ void OtherSides::take_survey(const std::string& run, const std::vector<Reply>& r
 }
 
 bool OtherSides::ask_after(const HostDirectory& directory, const Status& status) {
+  timeout_ = {status.host_timeout};
   if (asking_again_.valid() && asking_again_.wait_for(0s) == std::future_status::ready) {
     for (const auto& [host, reply] : asking_again_.get()) take(host, reply);
     next_round_ = after(kBetweenRounds);
@@ -128,10 +125,11 @@ bool OtherSides::ask_after(const HostDirectory& directory, const Status& status)
     hosts.push_back(index_of(directory.cluster().find(name)));
   std::erase_if(asked_, [&](size_t host) { return std::ranges::count(hosts, host) == 0; });
   if (!asked_.empty() && !asking_again_.valid() && after(0s) >= next_round_)
-    asking_again_ = std::async(std::launch::async, &OtherSides::ask, directory, hosts, run_, kPatience);
+    asking_again_ =
+        std::async(std::launch::async, &OtherSides::ask, directory, hosts, run_, timeout_.client_patience());
 
   std::erase_if(hosts, [this](size_t host) { return !asked_.insert(host).second; });
-  for (const auto& [host, reply] : ask(directory, hosts, run_, kPatience)) take(host, reply);
+  for (const auto& [host, reply] : ask(directory, hosts, run_, timeout_.client_patience())) take(host, reply);
   return !hosts.empty();
 }
 
@@ -176,7 +174,7 @@ std::vector<Progress> OtherSides::words() const {
   std::vector<Progress> words;
   for (const auto& [host, heard] : heard_) {
     if (!asked_.contains(host) || !heard.word) continue;
-    if (!heard.is_silent || (heard.word->lost != 0 && after(0s) < heard.time + kWordLasts))
+    if (!heard.is_silent || (heard.word->lost != 0 && after(0s) < heard.time + timeout_.lost_after()))
       words.push_back(*heard.word);
   }
   return words;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/host_timeout.hh"
 #include "tools/client/host_directory.hh"
 
 namespace skein {
@@ -60,6 +61,7 @@ class OtherSides {
                      Nanos patience);
 
   std::string run_;
+  HostTimeout timeout_;
   std::map<size_t, Heard> heard_;
   std::set<size_t> asked_;  // Those whose words are passed on.
   std::future<Replies> asking_again_;

@@ -12,10 +12,6 @@
 namespace skein {
 namespace {
 
-// Short enough that a client whose own host is lost still shows the loss within 3 s.
-constexpr Nanos kQuickly = std::chrono::milliseconds{600};
-// One silent host makes a survey take all of this.
-constexpr Nanos kBriefSurvey = std::chrono::milliseconds{400};
 constexpr int kMostSurveys = 3;
 
 }  // namespace
@@ -43,11 +39,12 @@ std::optional<Status> Watcher::poll(const std::function<void()>& on_wait) {
     std::optional<Status> status = survey(on_wait);
     if (!status) return std::nullopt;
     run_ = status->run;
+    timeout_ = {status->host_timeout};
     out_of_reach_ = status->out_of_reach;
     others_.take_survey(run_, replies_);
     // Waiting for a silent host has made that status stale, and it had no word from any other side.
     try {
-      channel_ = directory_.connect(host_, kQuickly);
+      channel_ = directory_.connect(host_, timeout_.client_patience());
     } catch (const WireError&) {
       channel_.reset();
     }
@@ -58,7 +55,7 @@ std::optional<Status> Watcher::poll(const std::function<void()>& on_wait) {
 }
 
 std::optional<Status> Watcher::survey(const std::function<void()>& on_wait) {
-  std::optional<Status> status = choose_host(kBriefSurvey);
+  std::optional<Status> status = choose_host(timeout_.client_patience() * 2 / 3);
   const auto answered = [](const Reply& reply) { return reply.status.has_value(); };
   if (!status && !std::all_of(replies_.begin(), replies_.end(), answered)) {
     if (on_wait && !up_side_of(run_, replies_).empty()) on_wait();
@@ -77,7 +74,7 @@ std::optional<Status> Watcher::ask_present_host() {
     if (is_going() && counted_.empty() && others_.wait_for_silent_ones(directory_, status))
       status = ask_status();
     if (const std::optional<size_t> better = is_going() ? better_host(status) : std::nullopt) {
-      channel_ = directory_.connect(*better, kQuickly);
+      channel_ = directory_.connect(*better, timeout_.client_patience());
       host_ = *better;
       out_of_reach_.clear();
       status = ask_with_other_sides();
@@ -103,7 +100,9 @@ std::optional<size_t> Watcher::better_host(const Status& status) {
   };
   if (std::ranges::none_of(status.out_of_reach, is_newly_unseen)) return std::nullopt;
   const std::vector<Reply> peers = in_parallel(directory_.size(), [&](size_t host) {
-    return host == host_ || others_.is_silent(host) ? Reply{} : directory_.ask(host, kBriefSurvey, run_);
+    return host == host_ || others_.is_silent(host)
+               ? Reply{}
+               : directory_.ask(host, timeout_.client_patience() * 2 / 3, run_);
   });
   std::optional<size_t> best;
   size_t fewest = status.out_of_reach.size();
@@ -123,7 +122,7 @@ Status Watcher::ask_with_other_sides() {
 
 Status Watcher::ask_status() {
   const AskStatus request{run_, others_.words(), counted_};
-  const Reply reply{channel_->ask<Status>(request, kQuickly)};
+  const Reply reply{channel_->ask<Status>(request, timeout_.client_patience())};
   passed_on_ = 0;
   for (const Progress& word : request.others) passed_on_ |= only(word.facts.host);
   others_.take(host_, reply);

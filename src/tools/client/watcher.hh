@@ -30,6 +30,8 @@ class Watcher {
   ScenarioBundle bundle();
 
   const HostDirectory& directory() const { return directory_; }
+  // The run's, once a poll has found it under way.
+  HostTimeout timeout() const { return timeout_; }
   // The host that gave the last status.
   size_t host() const { return host_; }
   // The hosts of the run whose words that one was given for it.
@@ -50,6 +52,7 @@ class Watcher {
 
   HostDirectory directory_;
   std::string run_;
+  HostTimeout timeout_;
   std::vector<Reply> replies_;
   size_t host_ = 0;
   std::vector<std::string> out_of_reach_;  // Of that host, when it was last compared with the others.

@@ -7,8 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Of the 3 s, the rest is for the client's next question.
-constexpr Nanos kRecordedWithin = 2800ms, kShownWithin = 3s;
 // For a host that was paused when its time ran out.
 constexpr Nanos kAfterWaking = 100ms;
 
@@ -35,12 +33,17 @@ void LossChecker::excuse(HostId a, HostId b) {
   excused_[index_of(b)] |= only(a);
 }
 
-void LossChecker::expect_loss(HostId witness, HostId victim) {
-  expected_.push_back({simulation_.now(), witness, victim});
+void LossChecker::expect_loss(HostId witness, HostId victim, Nanos length) {
+  expected_.push_back({simulation_.now(), simulation_.now() + length, witness, victim});
 }
 
-void LossChecker::expect_down(HostId victim) {
-  if (hosts_[index_of(victim)]->life().state() < RunState::kRecorded) must_be_down_ |= only(victim);
+void LossChecker::expect_down(HostId victim, Nanos length) {
+  if (hosts_[index_of(victim)]->life().state() < RunState::kRecorded)
+    expected_down_.push_back({simulation_.now(), simulation_.now() + length, victim, victim});
+}
+
+bool LossChecker::has_noticed(const Member& witness, const Expected& fault) const {
+  return witness.awake_between(fault.since, std::min(fault.until, simulation_.now())) >= recorded_within();
 }
 
 void LossChecker::check_step() {
@@ -49,9 +52,9 @@ void LossChecker::check_step() {
   for (const auto& host : hosts_) {
     simulation_.require(
         (host->work().recorded_losses() & ~excused_[index_of(host->self())] & ~never_started) == 0,
-        "a host was lost without a fault of 2 s");
+        "a host was lost for a fault under the timeout");
     simulation_.require(!host->is_alive() || !host->was_paused() || excused_[index_of(host->self())] != 0,
-                        "a host fenced itself without a pause of 2 s");
+                        "a host fenced itself for a pause under the timeout");
   }
   int losses = 0;
   for (const auto& host : hosts_) losses += std::popcount(host->work().recorded_losses());
@@ -59,18 +62,19 @@ void LossChecker::check_step() {
   for (const Expected& loss : expected_) {
     Member& witness = *hosts_[index_of(loss.witness)];
     const RunState state = witness.life().state();
-    if (simulation_.now() < std::max(loss.since + kRecordedWithin, witness.woke_at() + kAfterWaking) ||
-        !witness.is_alive())
+    if (!witness.is_alive() || simulation_.now() < witness.woke_at() + kAfterWaking ||
+        !has_noticed(witness, loss))
       continue;
     if (state < RunState::kRunning || state > RunState::kRecorded) continue;
     simulation_.require(contains(witness.work().recorded_losses(), loss.victim),
-                        "a loss was not reported in 3 s");
+                        "a loss was not reported in time");
   }
 }
 
 bool LossChecker::answers_as_running(Member& host) {
   const RunState state = host.life().state();
-  return host.is_awake() && state >= RunState::kRunning && state != RunState::kLeft && !host.was_paused();
+  return host.is_awake() && state >= RunState::kRunning && state != RunState::kLeft && !host.was_paused() &&
+         !host.is_in_doubt();
 }
 
 // The other sides' words are one poll old, as they are for a real client. Nothing is noted while a host is
@@ -117,18 +121,47 @@ void LossChecker::check_result() {
   const HostSet down = hosts_down(summary);
   simulation_.note("the result is {}: {}", name_of(summary.verdict), fmt::join(summary.reasons, "; "));
   simulation_.count(fmt::format("runs that were {}", name_of(summary.verdict)));
-  simulation_.require((must_be_down_ & ~down) == 0, "the result does not have a dead host down");
+  for (const Expected& fault : expected_down_) {
+    const auto is_witness = [&](const auto& host) {
+      return host->is_alive() && host->life().state() == RunState::kEnded && has_noticed(*host, fault);
+    };
+    const bool is_certain =
+        !hosts_[index_of(fault.victim)]->is_alive() || std::ranges::any_of(hosts_, is_witness);
+    simulation_.require(!is_certain || contains(down, fault.victim),
+                        "the result does not have a dead host down");
+  }
   simulation_.require(down == 0 || summary.verdict >= Verdict::kDegraded, "a run was silently continued");
-  simulation_.require(long_faults_ > 0 || summary.verdict == Verdict::kValid, "a sound run is not valid");
+  if (long_faults_ == 0) check_sound_run(summary);
   for (const auto& host : hosts_) {
     for (const HostId peer : hosts_in(host->work().recorded_losses())) {
       simulation_.require((down & (only(peer) | only(host->self()))) != 0,
                           "the result has both ends of a lost link up");
     }
   }
-  if (long_faults_ == 0 && !short_faults_.empty()) simulation_.count("runs with only faults under 2 s");
+  if (long_faults_ == 0 && !short_faults_.empty()) simulation_.count("runs with only harmless faults");
   check_sides(down);
   check_statuses(down);
+}
+
+// Toy packets are never late, so only a stall makes a run so.
+void LossChecker::check_sound_run(const Summary& summary) {
+  const RunTime end = summary.stop ? summary.stop->time : RunTime{header_->duration};
+  bool has_stalled = false;
+  for (const auto& host : hosts_) {
+    for (const HostStall& stall : summary.hosts[index_of(host->self())].stalls)
+      has_stalled |= stall.time < end;
+    for (const HostStall& pause : host->work().long_pauses()) {
+      const auto covers = [&](const HostStall& stall) {
+        return stall.time <= pause.time + 50ms && stall.end() >= pause.end() - 50ms;
+      };
+      simulation_.require(
+          pause.time >= end || std::ranges::any_of(summary.hosts[index_of(host->self())].stalls, covers),
+          "the result does not say where a stall was");
+    }
+  }
+  simulation_.require(summary.verdict == (has_stalled ? Verdict::kLate : Verdict::kValid),
+                      "a sound run has the wrong verdict");
+  simulation_.require(!summary.stop || summary.stop->reason == Stop::Reason::kAsked, "a sound run stopped");
 }
 
 void LossChecker::check_sides(HostSet down) {
@@ -153,7 +186,7 @@ void LossChecker::check_sides(HostSet down) {
 bool LossChecker::had_one_clear_fault() const {
   // TCP's back-off can make a short fault last twice as long.
   const auto overlaps = [this](const std::pair<Nanos, Nanos>& fault) {
-    return fault.first < last_long_fault_ + kShownWithin &&
+    return fault.first < last_long_fault_ + shown_within() &&
            fault.first + 2 * fault.second + 300ms > last_long_fault_;
   };
   return long_faults_ == 1 && certain_faults_ == 1 && std::ranges::none_of(short_faults_, overlaps);
@@ -164,7 +197,7 @@ void LossChecker::check_statuses(HostSet down) {
   const bool one_clear_fault = had_one_clear_fault();
   bool compared = false;
   for (const Shown& shown : shown_) {
-    const bool is_settled = shown.time >= last_long_fault_ + kShownWithin &&
+    const bool is_settled = shown.time >= last_long_fault_ + shown_within() &&
                             (one_clear_fault || (shown.is_informed && shown.time > last_loss_));
     compared |= is_settled;
     if (is_settled ? shown.down == down : !one_clear_fault || (shown.down & ~down) == 0) continue;

@@ -22,7 +22,7 @@ Member::Member(Wires& wires, All& all, const RunRules& rules, Kernel kernel)
       all_(all),
       self_(rules.self),
       kernel_(kernel),
-      membership_(self_, rules.hosts.size(), kHostSilence),
+      membership_(self_, rules.hosts.size(), rules.timeout),
       sync_(self_, rules.hosts.size(), kernel.id),
       work_(simulation_, *this, rules),
       life_(rules, work_, *this) {
@@ -32,12 +32,18 @@ Member::Member(Wires& wires, All& all, const RunRules& rules, Kernel kernel)
   simulation_.after(simulation_.between(300ms, 700ms), [this] { step(); });
 }
 
+bool Member::is_out_of_time() const {
+  return awake_between(0s, simulation_.now()) >
+         kEndOfTime + 10 * (membership_.timeout().length - kHostSilence);
+}
+
 Nanos Member::own_time() const {
   return kernel_.uptime + simulation_.now() + simulation_.now() * kernel_.drift_ppm / 1'000'000;
 }
 
 void Member::kill(bool silently) {
   if (!std::exchange(alive_, false)) return;
+  wires_.hold_relay(self_, simulation_.now() + 1h);
   if (silently) {
     for (TcpStream& stream : streams_) stream.lose_power();
     return;
@@ -48,16 +54,29 @@ void Member::kill(bool silently) {
 void Member::pause(Nanos length) {
   if (is_awake()) look_at_fence();
   paused_until_ = std::max(paused_until_, simulation_.now() + length);
-  overslept_ = overslept_ || (length > kHostSilence + 1ms && membership_.present() != 0);
+  pauses_.emplace_back(simulation_.now(), paused_until_);
+  work_.note_pause(length);
+  wires_.hold_relay(self_, paused_until_);
   simulation_.after(length, [this] {
     if (is_awake()) look_at_fence();
     for (std::function<void()>& work : std::exchange(held_, {})) when_awake(std::move(work));
   });
 }
 
+Nanos Member::awake_between(Nanos from, Nanos until) const {
+  Nanos awake = until - from;
+  for (const auto& [start, end] : pauses_)
+    awake -= std::max(0ns, std::min(end, until) - std::max(start, from));
+  return awake;
+}
+
 void Member::when_awake(std::function<void()> work) {
   if (!alive_) return;
   is_awake() && held_.empty() ? work() : held_.push_back(std::move(work));
+}
+
+void Member::when_sure(std::function<void()> work) {
+  when_awake([this, then = std::move(work)] { is_in_doubt() ? held_in_doubt_.push_back(then) : then(); });
 }
 
 bool Member::is_held_up() const {
@@ -105,6 +124,13 @@ void Member::cut(HostId peer, std::string_view why) {
   simulation_.note("h{} cuts h{}: {}", index_of(self_), index_of(peer), why);
   if (!was_paused()) unreported_.push_back({peer, std::string{why}});
   lost_ |= only(peer);
+  // A host that cannot hear of it takes that for a partition.
+  Member& other = *all_[index_of(peer)];
+  if (why == "silent" && other.alive_ && !other.is_awake() &&
+      !streams_[size_t{index_of(peer)} * kStreams].is_held_up()) {
+    const auto [from, until] = other.pauses_.back();
+    other.overslept_ |= until - from > membership_.timeout().length + kLongestHeartbeatPeriod + 1ms;
+  }
   close_connections(peer);
 }
 
@@ -120,31 +146,36 @@ void Member::say_goodbye(HostId peer) {
   if (!contains(open_peers(), peer)) return;
   farewelled_ |= only(peer);
   send(kMessages, peer, [from = self_](Member& other) {
-    other.membership_.remove(only(from));
+    other.membership_.hear_goodbye(from);
     other.say_goodbye(from);
   });
 }
 
 void Member::beat() {
   if (life_.is_over() && membership_.present() == 0) return lease_.end();
-  if (!alive_ || simulation_.now() > kEndOfTime) return;
+  if (!alive_ || is_out_of_time()) return;
   simulation_.after(kHeartbeatPeriod, [this] { beat(); });
   if (!is_awake() || !held_.empty()) return;
   look_at_fence();
   const Nanos now = own_time();
-  membership_.present() == 0 ? lease_.end() : lease_.renew(now, membership_.lease_length());
-  if (was_paused()) {
-    for (const HostId peer : hosts_in(membership_.present())) cut(peer, "this host was paused");
-  }
-  for (News::Loss& loss : std::exchange(unreported_, {})) news_.losses.push_back(std::move(loss));
-
   membership_.remove(lost_);
   const Membership::Actions actions = membership_.tick(now);
   for (const HostId peer : hosts_in(actions.silent)) cut(peer, "silent");
-  for (const HostId peer : hosts_in(actions.stalled)) cut(peer, "stalled");
-  for (const HostId peer : hosts_in(actions.probe)) dial(peer, 0, simulation_.now() + kProbePatience, false);
-  for (const HostId peer : hosts_in(actions.renew)) dial(peer, 0, simulation_.now() + kProbePatience, true);
+  for (const HostId peer : hosts_in(actions.blocked)) cut(peer, "blocked");
+  for (const PeerCall call : actions.probes) dial(call, 0, simulation_.now() + kProbePatience, false);
+  for (const PeerCall call : actions.renewals) dial(call, 0, simulation_.now() + kProbePatience, true);
   suspected_ = membership_.suspected(now);
+  if (is_in_doubt()) in_doubt_until_ = simulation_.now();
+  membership_.keep(lease_);
+  if (was_paused()) {
+    unreported_.clear();
+    for (const HostId peer : hosts_in(membership_.present())) cut(peer, "this host was paused");
+    membership_.remove(lost_);
+  }
+  if (!is_in_doubt()) {
+    for (News::Loss& loss : std::exchange(unreported_, {})) news_.losses.push_back(std::move(loss));
+    for (const std::function<void()>& work : std::exchange(held_in_doubt_, {})) work();
+  }
 
   const HostSet present = membership_.present();
   if (const auto steering = sync_.steer(now, course_, present)) course_ = steering->applied_to(course_, now);
@@ -159,33 +190,39 @@ void Member::beat() {
 }
 
 // Makes the next trip of a probe, or of a renewal. One that meets a cut is not repeated in time to matter.
-void Member::dial(HostId peer, int trips, Nanos deadline, bool renews) {
+// A relayed one first makes as many again, to its relay.
+void Member::dial(PeerCall call, int trips, Nanos deadline, bool renews) {
+  const HostId peer = call.peer;
   Member& other = *all_[index_of(peer)];
+  const int left = (call.is_relayed() ? 2 : 1) * kProbeTrips - trips;
   if (simulation_.now() > deadline) return;
-  if (trips == kProbeTrips && renews) {
+  if (left == 0 && renews) {
+    if (call.is_relayed()) simulation_.count("moves of a broken link's streams to a relay");
+    wires_.route(self_, peer, call.way);
     for (size_t stream = 0; stream < kStreams; ++stream) {
       streams_[size_t{index_of(peer)} * kStreams + stream].renew();
       other.streams_[size_t{index_of(self_)} * kStreams + stream].renew();
     }
-    return membership_.hear_renewal(peer, own_time());
+    return membership_.hear_renewal(call, own_time());
   }
-  if (trips == kProbeTrips) return membership_.hear_probe(peer, own_time());
-  if (trips == kProbeTrips - 1) {
+  if (left == 0) return membership_.hear_probe(call, own_time());
+  if (left == 1) {
     if (contains(other.lost_, self_) || other.was_paused()) return;
-    other.membership_.hear_probe(self_, other.own_time());
+    other.membership_.hear_probe({self_, call.is_relayed() ? call.way : self_}, other.own_time());
   }
-  Member& from = trips % 2 == 0 ? *this : other;
-  Member& to = trips % 2 == 0 ? other : *this;
-  if (!wires_.carries(from.self_, to.self_)) return;
-  simulation_.after(wires_.draw_delay(from.self_, to.self_), [=, this, &to] {
-    to.when_awake([=, this] { dial(peer, trips + 1, deadline, renews); });
+  Member& far = left > kProbeTrips ? *all_[index_of(call.way)] : other;
+  Member& from = trips % 2 == 0 ? *this : far;
+  Member& to = trips % 2 == 0 ? far : *this;
+  if (!wires_.carries(from.self_, to.self_, call.way)) return;
+  simulation_.after(wires_.draw_delay(from.self_, to.self_, call.way), [=, this, &to] {
+    to.when_awake([=, this] { dial(call, trips + 1, deadline, renews); });
   });
 }
 
 void Member::step() {
-  if (!alive_ || life_.is_over() || simulation_.now() > kEndOfTime) return;
+  if (!alive_ || life_.is_over() || is_out_of_time()) return;
   simulation_.after(simulation_.between(5ms, 20ms), [this] { step(); });
-  if (!is_awake() || !sync_.is_settled()) return;
+  if (!is_awake() || is_in_doubt() || !sync_.is_settled()) return;
   const RunState before = life_.state();
   try {
     life_.hear(std::exchange(news_, {}));

@@ -33,9 +33,13 @@ class Member final : public RunTransport {
   HostId self() const { return self_; }
   bool is_alive() const { return alive_; }
   bool is_awake() const { return alive_ && simulation_.now() >= paused_until_; }
-  Nanos woke_at() const { return paused_until_; }
-  // Whether it has ever stood still for 2 s with peers that could give it up.
+  // When it last came out of a pause, or of the doubt that followed.
+  Nanos woke_at() const { return std::max(paused_until_, in_doubt_until_); }
+  // For how much of that span it was not paused.
+  Nanos awake_between(Nanos from, Nanos until) const;
+  // Whether a peer has given it up in a pause that outlasted its lease.
   bool has_overslept() const { return overslept_; }
+  bool is_out_of_time() const;
   bool failed_to_start() const { return failed_to_start_; }
   HostSet lost() const { return lost_; }
   RunLife& life() { return life_; }
@@ -50,13 +54,17 @@ class Member final : public RunTransport {
   bool send_packet(HostId to, std::function<void(Member&)> arrival);
   // At once if the process is running, when it wakes if it is paused, and never if it is dead.
   void when_awake(std::function<void()> work);
+  // The same, but not while it is in doubt.
+  void when_sure(std::function<void()> work);
 
   void broadcast(const PeerMessage& message) override;
   void cut(HostId peer, std::string_view why) override;
   HostSet out_of_reach() const override { return lost_ | suspected_; }
-  // Whether it is open. A real host's threads look all the time that they run.
-  bool look_at_fence() { return fence_.is_open(RunTime{simulation_.now()}); }
-  bool was_paused() const override { return lease_.has_expired(own_time()); }
+  // Whether it is open. A real host's threads look all the time that they run, and wait while it is in doubt.
+  bool look_at_fence() { return is_in_doubt() || fence_.is_open(work_.now()); }
+  std::vector<HostStall> take_stalls() { return fence_.take_stalls(); }
+  bool is_in_doubt() const { return lease_.at(own_time()) == Tenure::kInDoubt; }
+  bool was_paused() const override { return lease_.is_revoked(); }
   void leave(Nanos patience) override;
 
  private:
@@ -68,7 +76,7 @@ class Member final : public RunTransport {
   void close_connections(HostId peer);
   void say_goodbye(HostId peer);
   void beat();
-  void dial(HostId peer, int trips, Nanos deadline, bool renews);
+  void dial(PeerCall call, int trips, Nanos deadline, bool renews);
   void step();
 
   Simulation& simulation_;
@@ -78,12 +86,13 @@ class Member final : public RunTransport {
   const Kernel kernel_;
   std::deque<TcpStream> streams_;  // By peer, then by kind.
   bool alive_ = true, overslept_ = false, failed_to_start_ = false;
-  Nanos paused_until_{};
-  std::vector<std::function<void()>> held_;
+  Nanos paused_until_{}, in_doubt_until_{};
+  std::vector<std::pair<Nanos, Nanos>> pauses_;  // From when, and until when.
+  std::vector<std::function<void()>> held_, held_in_doubt_;
 
   Membership membership_;
   Lease lease_;
-  Fence fence_;
+  Fence fence_{[this] { return lease_.at(own_time()); }};
   ClockSync sync_;
   ClockCourse course_;
   HostSet lost_ = 0, suspected_ = 0, farewelled_ = 0;

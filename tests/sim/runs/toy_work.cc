@@ -22,6 +22,13 @@ ToyWork::ToyWork(Simulation& simulation, Member& host, const RunRules& rules)
 
 RunTime ToyWork::clock() const { return RunTime{host_.shared_time() - zero_.value_or(Nanos::max() / 2)}; }
 
+// It stands still in a pause, and while a peer is silent. Then it catches up at three times the clock's pace.
+RunTime ToyWork::progress() {
+  const Nanos worked = host_.awake_between(std::exchange(progress_at_, simulation_.now()), simulation_.now());
+  if ((host_.out_of_reach() & ~host_.lost()) == 0) progress_ = std::min(now(), progress_ + 3 * worked);
+  return progress_;
+}
+
 AgreedStart ToyWork::start_after(Nanos lead) const { return {.zero = host_.shared_time() + lead}; }
 
 void ToyWork::begin(const AgreedStart& start) {
@@ -32,7 +39,7 @@ void ToyWork::begin(const AgreedStart& start) {
 
 void ToyWork::later(Nanos delay, std::function<void()> work) {
   simulation_.after(delay, [this, then = std::move(work)] {
-    host_.when_awake([this, then] {
+    host_.when_sure([this, then] {
       if (moves_packets_ && !host_.was_paused() && !is_fenced()) then();
     });
   });
@@ -81,6 +88,13 @@ void ToyWork::release_at(RunTime time, const Packet& packet) {
 }
 
 bool ToyWork::is_fenced() const { return !host_.look_at_fence(); }
+
+std::vector<HostStall> ToyWork::record_stalls() {
+  host_.look_at_fence();
+  std::vector<HostStall> stalls = host_.take_stalls();
+  for (const HostStall& stall : stalls) facts_.absorb(stall);
+  return stalls;
+}
 
 HostFacts ToyWork::facts() {
   facts_.taken_down = sky_.taken_down();

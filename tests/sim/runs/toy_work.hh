@@ -14,12 +14,17 @@ class ToyWork final : public RunWork {
   ToyWork(Simulation& simulation, Member& host, const RunRules& rules);
 
   bool has_begun() const { return zero_.has_value(); }
+  void note_pause(Nanos length) {
+    if (now() > RunTime{} && length > HostStall::kShortest * 11 / 10) long_pauses_.push_back({now(), length});
+  }
+  // Those that the result must have.
+  const std::vector<HostStall>& long_pauses() const { return long_pauses_; }
   HostSet recorded_losses() const { return recorded_losses_; }
 
   AgreedStart start_after(Nanos lead) const override;
   void begin(const AgreedStart& start) override;
   RunTime now() const override { return std::max(clock(), RunTime{}); }
-  RunTime progress() override { return now(); }
+  RunTime progress() override;
   Totals totals() override { return totals_; }
   HostFacts facts() override;
   std::vector<EpochDigest> take_digests() override { return {}; }
@@ -41,6 +46,7 @@ class ToyWork final : public RunWork {
   bool is_empty() override { return totals_.in_flight == 0 && now() >= traffic_ends_; }
   void fence() override { moves_packets_ = false; }
   bool is_fenced() const override;
+  std::vector<HostStall> record_stalls() override;
   void finish(RunTime end, RunTime first_stop) override;
   bool save_part() override;
 
@@ -69,6 +75,9 @@ class ToyWork final : public RunWork {
   bool moves_packets_ = true;
   std::vector<Packet> before_start_;
   ToySky sky_{simulation_, [this] { return now(); }, traffic_ends_};
+  std::vector<HostStall> long_pauses_;
+  RunTime progress_{};
+  Nanos progress_at_{};
   Totals totals_;
   HostFacts facts_;
   HostSet recorded_losses_ = 0;

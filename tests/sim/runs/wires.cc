@@ -29,11 +29,33 @@ void Wires::slow_down(HostId from, HostId to, Nanos by, Nanos length) {
   path.extra_until = simulation_.now() + length;
 }
 
-bool Wires::carries(HostId from, HostId to) const {
+void Wires::route(HostId a, HostId b, HostId way) {
+  paths_[index_of(a)][index_of(b)].way = paths_[index_of(b)][index_of(a)].way = way;
+}
+
+void Wires::bar_relays(HostId a, HostId b, Nanos length) {
+  for (Path* const path : {&paths_[index_of(a)][index_of(b)], &paths_[index_of(b)][index_of(a)]})
+    path->barred_until = std::max(path->barred_until, simulation_.now() + length);
+}
+
+std::optional<HostId> Wires::relay_of(HostId from, HostId to, std::optional<HostId> way) const {
+  if (!way) way = paths_[index_of(from)][index_of(to)].way;
+  return way == from || way == to ? std::nullopt : way;
+}
+
+bool Wires::carries(HostId from, HostId to, std::optional<HostId> way) const {
+  if (const std::optional<HostId> relay = relay_of(from, to, way))
+    return simulation_.now() >=
+               std::max(held_until_[index_of(*relay)], paths_[index_of(from)][index_of(to)].barred_until) &&
+           carries(from, *relay, from) && carries(*relay, to, to);
   return simulation_.now() >= paths_[index_of(from)][index_of(to)].cut_until;
 }
 
-Nanos Wires::draw_delay(HostId from, HostId to) {
+Nanos Wires::draw_delay(HostId from, HostId to, std::optional<HostId> way) {
+  if (const std::optional<HostId> relay = relay_of(from, to, way)) {
+    const Nanos first_leg = draw_delay(from, *relay, from);
+    return first_leg + draw_delay(*relay, to, to);
+  }
   const Path& path = paths_[index_of(from)][index_of(to)];
   const Nanos jitter = simulation_.between(0us, simulation_.chance(0.02) ? 5ms : 100us);
   return path.least + jitter + (simulation_.now() < path.extra_until ? path.extra : 0us);

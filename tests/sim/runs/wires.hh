@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <optional>
 
 #include "base/ids.hh"
 #include "sim/core/simulation.hh"
@@ -21,16 +22,27 @@ class Wires {
   Simulation& simulation() { return simulation_; }
   void cut(HostId from, HostId to, Nanos length);
   void slow_down(HostId from, HostId to, Nanos by, Nanos length);
-  bool carries(HostId from, HostId to) const;
-  Nanos draw_delay(HostId from, HostId to);
+  // The two hosts' streams now go by `way`. If that is one of them, they go directly.
+  void route(HostId a, HostId b, HostId way);
+  // Nothing passes between the two by way of any other.
+  void bar_relays(HostId a, HostId b, Nanos length);
+  // Until then the host passes nothing on for others.
+  void hold_relay(HostId host, Nanos until) { held_until_[index_of(host)] = until; }
+  // By default, the way of their streams.
+  bool carries(HostId from, HostId to, std::optional<HostId> way = {}) const;
+  Nanos draw_delay(HostId from, HostId to, std::optional<HostId> way = {});
 
  private:
   struct Path {
-    Nanos least{}, extra{}, extra_until{}, cut_until{};
+    Nanos least{}, extra{}, extra_until{}, cut_until{}, barred_until{};
+    std::optional<HostId> way;
   };
+
+  std::optional<HostId> relay_of(HostId from, HostId to, std::optional<HostId> way) const;
 
   Simulation& simulation_;
   ByHost<ByHost<Path>> paths_{};
+  ByHost<Nanos> held_until_{};
 };
 
 // One direction of a TCP connection. It loses and reorders nothing. Once a cut has cost it a segment or an

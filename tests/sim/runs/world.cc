@@ -7,22 +7,22 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Faults between these two lengths may or may not lose a host. The fence times a pause to 1 ms.
-constexpr Nanos kLongestHarmlessCut = 2s - 1us, kLongestHarmlessPause = 1999ms, kSurelyFatal = 2800ms;
 // Outages that follow each other more closely than this count as one.
 constexpr Nanos kBetweenFaults = 250ms;
 
 class RunWorld {
  public:
-  enum class Faults : uint8_t { kMixed, kShortPauses };
+  enum class Faults : uint8_t { kMixed, kShortPauses, kMixedWithAnyTimeout, kStallsOfAll, kOneBrokenLink };
 
   RunWorld(Simulation& simulation, Faults faults) : simulation_(simulation), wires_(simulation) {
     const size_t count = 2 + simulation.below(kMostRunHosts - 1);
     for (size_t host = 0; host < count; ++host) header_->hosts.push_back(fmt::format("h{}", host));
     header_->run = "run";
     header_->duration = simulation.between(1s, 9s);
+    if (faults > Faults::kShortPauses)
+      header_->host_timeout = std::array<Nanos, 5>{200ms, 500ms, 2s, 7s, 20s}[simulation.below(5)];
     add_hosts();
-    faults == Faults::kMixed ? plan_faults() : plan_short_pauses();
+    plan(faults);
     if (simulation.chance(0.1))
       simulation.after(simulation.between(0s, header_->duration),
                        [this] { any_host().life().ask_to_stop(); });
@@ -40,9 +40,22 @@ class RunWorld {
   }
 
  private:
+  // Faults between these lengths may or may not lose a host.
+  Nanos timeout() const { return header_->host_timeout; }
+  Nanos longest_harmless_cut() const { return timeout() - 1us; }
+  Nanos longest_harmless_pause() const { return timeout() - 1ms; }
+  Nanos surely_fatal() const { return timeout() + 800ms; }
+
+  void plan(Faults faults) {
+    if (faults == Faults::kShortPauses) return plan_short_pauses();
+    if (faults == Faults::kStallsOfAll) return plan_stalls_of_all();
+    faults == Faults::kOneBrokenLink ? plan_broken_link() : plan_faults();
+  }
+
   void add_hosts() {
     RunRules rules{
         .hosts = header_->hosts, .duration = header_->duration, .stop_on_host_loss = simulation_.chance(0.1)};
+    rules.timeout = {timeout()};
     const bool one_machine = simulation_.chance(0.2);
     Member::Kernel kernel{.uptime = 1h};
     for (size_t host = 0; host < header_->hosts.size(); ++host) {
@@ -82,8 +95,8 @@ class RunWorld {
     Nanos time = 400ms;
     for (uint32_t faults = simulation_.below(3); faults > 0; --faults) {
       const bool is_pause = simulation_.chance(0.3);
-      const Nanos longest = is_pause ? kLongestHarmlessPause : kLongestHarmlessCut;
-      const Nanos length = simulation_.between(simulation_.chance(0.5) ? 1500ms : 1ms, longest);
+      const Nanos longest = is_pause ? longest_harmless_pause() : longest_harmless_cut();
+      const Nanos length = simulation_.between(simulation_.chance(0.5) ? timeout() * 3 / 4 : 1ms, longest);
       time += simulation_.between(0s, header_->duration / 2);
       simulation_.after(time, [=, this] { is_pause ? pause(length) : cut(length); });
       time += length + kBetweenFaults;
@@ -101,7 +114,8 @@ class RunWorld {
     for (const auto& host : hosts_) {
       Nanos time = 400ms;
       for (uint32_t pauses = simulation_.below(3); pauses > 0; --pauses) {
-        const Nanos length = simulation_.between(simulation_.chance(0.7) ? 1s : 1ms, kLongestHarmlessPause);
+        const Nanos length =
+            simulation_.between(simulation_.chance(0.7) ? 1s : 1ms, longest_harmless_pause());
         time += simulation_.between(0s, 3s);
         simulation_.after(time, [length, &victim = *host, this] { pause(victim, length); });
         time += length + kBetweenFaults;
@@ -110,9 +124,49 @@ class RunWorld {
     if (simulation_.chance(0.3)) simulation_.after(simulation_.between(400ms, 5s), [this] { crash(); });
   }
 
+  // Hosts stop and wake at different times, but none runs by itself for as long as the timeout. Sometimes one
+  // dies while all stand still.
+  void plan_stalls_of_all() {
+    Nanos time = 1500ms;
+    for (uint32_t stalls = 1 + simulation_.below(2); stalls > 0; --stalls) {
+      const Nanos spread = simulation_.chance(0.5) ? 5ms : std::min<Nanos>(timeout() / 2, 2s);
+      const Nanos length = simulation_.between(timeout(), timeout() + 30s);
+      time += simulation_.between(0s, header_->duration);
+      for (const auto& host : hosts_) {
+        const Nanos early = simulation_.between(0s, spread), late = simulation_.between(0s, spread);
+        simulation_.after(time + spread - early, [=, &victim = *host, this] {
+          simulation_.note("h{} stalls with the rest", index_of(victim.self()));
+          checker_.note_short_fault(early + length + late);
+          if (victim.is_awake()) victim.pause(early + length + late);
+        });
+      }
+      if (stalls == 1 && simulation_.chance(0.2))
+        simulation_.after(time + spread + length / 2, [this] { crash(); });
+      time += length + 2 * spread + 2 * kBetweenFaults;
+    }
+  }
+
+  // For good or for a while, both ways or one. Sometimes a host then dies, which may be the relay.
+  void plan_broken_link() {
+    const HostId a = any_host().self();
+    const auto b =
+        static_cast<HostId>((index_of(a) + 1 + simulation_.below(hosts_.size() - 1)) % hosts_.size());
+    const Nanos time = simulation_.between(1s, 1s + header_->duration / 2);
+    const Nanos length = simulation_.chance(0.5) ? 1h : simulation_.between(1ms, 2 * surely_fatal());
+    simulation_.after(time, [=, this] {
+      if (hosts_.size() == 2) return cut(length);
+      simulation_.note("h{} is cut from h{} for {:.3f} s", index_of(a), index_of(b), to_seconds(length));
+      checker_.note_short_fault(std::min(length, timeout()));
+      wires_.cut(a, b, length);
+      if (simulation_.chance(0.6)) wires_.cut(b, a, length);
+    });
+    if (hosts_.size() > 3 && simulation_.chance(0.4))
+      simulation_.after(time + simulation_.between(1s, 3s), [this] { crash(); });
+  }
+
   void strike() {
-    const Nanos length = simulation_.chance(0.2) ? simulation_.between(2s, kSurelyFatal)
-                                                 : simulation_.between(kSurelyFatal, 12s);
+    const Nanos length = simulation_.chance(0.2) ? simulation_.between(timeout(), surely_fatal())
+                                                 : simulation_.between(surely_fatal(), timeout() + 10s);
     const uint32_t kind = simulation_.below(5);
     if (kind == 0) return crash();
     kind == 1 ? pause(length) : cut(length);
@@ -134,17 +188,17 @@ class RunWorld {
   void pause(Member& victim, Nanos length) {
     if (!victim.is_awake()) return;
     simulation_.note("h{} is paused for {:.3f} s", index_of(victim.self()), to_seconds(length));
-    if (note_fault(length, kLongestHarmlessPause))
-      isolate(victim, length >= kSurelyFatal && victim.lost() == 0);
+    if (note_fault(length, longest_harmless_pause()))
+      isolate(victim, length >= surely_fatal() && victim.lost() == 0, length);
     victim.pause(length);
   }
 
-  void isolate(Member& victim, bool is_certain) {
+  void isolate(Member& victim, bool is_certain, Nanos length = 1h) {
     for (const auto& host : hosts_) {
       checker_.excuse(host->self(), victim.self());
-      if (is_certain && host.get() != &victim) checker_.expect_loss(host->self(), victim.self());
+      if (is_certain && host.get() != &victim) checker_.expect_loss(host->self(), victim.self(), length);
     }
-    if (is_certain) checker_.expect_down(victim.self());
+    if (is_certain) checker_.expect_down(victim.self(), length);
   }
 
   // A partition, or a cut between only some of the hosts; both ways, or one.
@@ -156,15 +210,20 @@ class RunWorld {
     const bool both_ways = simulation_.chance(0.6);
     simulation_.note("{:06b} is cut {} {:06b} for {:.3f} s", near, both_ways ? "from" : "toward", far,
                      to_seconds(length));
-    const bool is_long = note_fault(length, kLongestHarmlessCut);
+    // Other hosts would pass their streams on, so most such cuts bar that too.
+    const bool has_relay = (near | far) != all;
+    const bool is_barred = has_relay && length >= surely_fatal() && simulation_.chance(0.7);
+    const bool is_long =
+        note_fault(has_relay && !is_barred ? std::min(length, timeout()) : length, longest_harmless_cut());
     for (const HostId a : hosts_in(near)) {
       for (const HostId b : hosts_in(far)) {
         wires_.cut(a, b, length);
         if (both_ways) wires_.cut(b, a, length);
         if (is_long) checker_.excuse(a, b);
-        if (length < kSurelyFatal) continue;
-        checker_.expect_loss(a, b);
-        checker_.expect_loss(b, a);
+        if (length < surely_fatal() || (has_relay && !is_barred)) continue;
+        if (is_barred) wires_.bar_relays(a, b, length);
+        checker_.expect_loss(a, b, length);
+        checker_.expect_loss(b, a, length);
       }
     }
   }
@@ -172,14 +231,16 @@ class RunWorld {
   // Returns whether it may lose a host.
   bool note_fault(Nanos length, Nanos longest_harmless) {
     const bool is_long = length > longest_harmless;
-    is_long ? checker_.note_long_fault(length >= kSurelyFatal) : checker_.note_short_fault(length);
+    is_long ? checker_.note_long_fault(length >= surely_fatal()) : checker_.note_short_fault(length);
     return is_long;
   }
 
   void poll() {
     checker_.poll_status();
-    const auto is_done = [](const auto& host) { return !host->is_alive() || host->life().is_over(); };
-    if (simulation_.now() < 60s && !std::all_of(hosts_.begin(), hosts_.end(), is_done))
+    const auto is_done = [](const auto& host) {
+      return !host->is_alive() || host->life().is_over() || host->is_out_of_time();
+    };
+    if (!std::all_of(hosts_.begin(), hosts_.end(), is_done))
       simulation_.after(simulation_.between(10ms, 200ms), [this] { poll(); });
   }
 
@@ -203,6 +264,9 @@ void play_run(Simulation& simulation) {
 
 const World kRuns{"runs", play_run<RunWorld::Faults::kMixed>};
 const World kPauses{"pauses", play_run<RunWorld::Faults::kShortPauses>};
+const World kTimeouts{"timeouts", play_run<RunWorld::Faults::kMixedWithAnyTimeout>};
+const World kStalls{"stalls", play_run<RunWorld::Faults::kStallsOfAll>};
+const World kLinks{"links", play_run<RunWorld::Faults::kOneBrokenLink>};
 
 }  // namespace
 }  // namespace skein::sim

@@ -91,6 +91,19 @@ class Network:
             f"add element ip faults apart {{ {pairs} }}'"
         )
 
+    def bar_calls(self, callers, called, seconds):
+        """Connections that are open go on. Returns at once."""
+        pairs = ", ".join(
+            f"{self.address(source)} . {self.address(destination)} timeout {seconds}s"
+            for source in callers
+            for destination in called
+        )
+        self.shell(
+            "nft 'add set ip faults barred { type ipv4_addr . ipv4_addr; flags timeout; }; "
+            "add rule ip faults between tcp flags == syn ip saddr . ip daddr @barred drop; "
+            f"add element ip faults barred {{ {pairs} }}'"
+        )
+
     def lose(self, machines, one_in):
         self.shell(f"nft '{self._between(machines, machines)} numgen inc mod {one_in} == 0 drop'")
 

@@ -75,6 +75,13 @@ class Trial:
         self.machines.network.cut(hosts, others, both_ways)
         self.note("cut", hosts, others=list(others))
 
+    def part(self, hosts, others, both_ways=True):
+        """A cut that the remaining hosts cannot bridge, since no new call reaches them in time."""
+        rest = set(self.machines.names) - {*hosts, *others}
+        if rest:
+            self.machines.network.bar_calls([*hosts, *others], rest, 5)
+        self.cut(hosts, others, both_ways)
+
     def ask_status_at_deadline(self):
         """Returns the hosts that `status` has down, when the time allowed for reporting the fault is up."""
         time.sleep(max(0, self._last_fault + REPORT_WITHIN_S + 0.001 - time.time()))

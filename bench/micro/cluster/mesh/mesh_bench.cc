@@ -16,7 +16,7 @@ class Unheeded final : public MeshEvents {
   void records(HostId, std::string_view) override {}
   void records_ended(HostId) override {}
   void left(HostId) override {}
-  void paused(Nanos) override {}
+  void paused() override {}
 };
 
 // All in this process, over loopback.

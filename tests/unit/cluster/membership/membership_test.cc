@@ -1,135 +1,195 @@
 #include "cluster/membership/membership.hh"
 
-#include <gtest/gtest.h>
-
-#include "cluster/membership/lease.hh"
+#include <gmock/gmock.h>
 
 namespace skein {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
 
-constexpr HostId kPeer{1};
-constexpr Nanos kHeard = 1h;
+constexpr HostId kFirst{0}, kSecond{1}, kThird{2};
+constexpr PeerCall kDirect{kFirst, kFirst};
+constexpr Nanos kHeard = 1h, kPeersClock = 5h, kPeriod = 10ms;
 
-class TwoMembers : public testing::Test {
- protected:
-  TwoMembers() { membership_.hear_heartbeat(kPeer, {}, kHeard); }
-
-  Membership membership_{HostId{0}, 2, 2s};
-};
-
-TEST_F(TwoMembers, ASilentPeerIsProbedThenSuspectedThenGivenUp) {
-  EXPECT_EQ(membership_.tick(kHeard + 299ms).probe, 0);
-  EXPECT_EQ(membership_.tick(kHeard + 300ms).probe, only(kPeer));
-  EXPECT_EQ(membership_.tick(kHeard + 399ms).probe, 0);
-  EXPECT_EQ(membership_.tick(kHeard + 400ms).probe, only(kPeer));
-  EXPECT_EQ(membership_.suspected(kHeard + 999ms), 0);
-  EXPECT_EQ(membership_.suspected(kHeard + 1s), only(kPeer));
-  EXPECT_EQ(membership_.tick(kHeard + 2299ms).silent, 0);
-  EXPECT_EQ(membership_.tick(kHeard + 2300ms).silent, only(kPeer));
-  EXPECT_EQ(membership_.present(), 0);
-}
-
-TEST_F(TwoMembers, ALeaseOutlastsAShortPauseButNotAPeersPatience) {
-  Lease lease;
-  lease.renew(kHeard, membership_.lease_length());
-  EXPECT_FALSE(lease.has_expired(kHeard + 25ms + 1999ms));  // The pause began just before the next tick.
-  // A peer counts from a round trip, which may have begun two heartbeats earlier.
-  const Nanos given_up = kHeard + 2300ms - 2 * kLongestHeartbeatPeriod - 35ms;
-  EXPECT_TRUE(lease.has_expired(given_up));
-}
-
-TEST_F(TwoMembers, ProbesKeepAPeerUntilItsConnectionHasBeenDeadForTenSeconds) {
-  for (Nanos now = kHeard; now < kHeard + 10s; now += 100ms) {
-    membership_.hear_probe(kPeer, now);
-    membership_.tick(now);
-    ASSERT_EQ(membership_.present(), only(kPeer));
+// The last of some hosts, which has just heard from all the others. Times count from then.
+class LastHost {
+ public:
+  explicit LastHost(size_t hosts, Nanos timeout = 2s)
+      : membership(static_cast<HostId>(hosts - 1), hosts, {timeout}) {
+    for (const HostId peer : hosts_in(first_hosts(hosts - 1))) hear(peer, 0s, 0s);
+    tick(0s);
   }
-  EXPECT_EQ(membership_.tick(kHeard + 10s).stalled, only(kPeer));
-}
 
-TEST_F(TwoMembers, APeerThatIsHeardButNoLongerHearsIsSilent) {
-  membership_.hear_heartbeat(kPeer, {.echo = Trip{.sent = kHeard + 1s}}, kHeard + 3s);
-  EXPECT_EQ(membership_.tick(kHeard + 3299ms).silent, 0);
-  EXPECT_EQ(membership_.tick(kHeard + 3300ms).silent, only(kPeer));
-}
-
-class AStalledMember : public TwoMembers {
- protected:
-  static constexpr Nanos kPeersClock = 5h, kPeriod = 20ms;
-
-  AStalledMember() { membership_.tick(kHeard); }
-
-  // At that time after kHeard, the peer sent a heartbeat that echoed this host's of `echoed`.
-  void hear(Nanos echoed, Nanos sent, Nanos now) {
+  // The peer sent a heartbeat at `sent`, which echoed this host's of `echoed`.
+  void hear(HostId peer, Nanos echoed, Nanos sent) {
     const Trip echo{kHeard + echoed, kPeersClock + echoed};
-    membership_.hear_heartbeat(kPeer, {.sent = kPeersClock + sent, .echo = echo}, kHeard + now);
+    membership.hear_heartbeat(peer, {.sent = kPeersClock + sent, .echo = echo}, kHeard + now);
   }
-  Nanos cut_when_ticking_from(Nanos now, Nanos period = kPeriod) {
-    while (now < 1min && membership_.tick(kHeard + now).silent == 0) now += period;
+  Membership::Actions tick(Nanos later = kPeriod) {
+    now += later;
+    for (const HostId peer : hosts_in(in_touch)) hear(peer, now - later, now);
+    Membership::Actions actions = membership.tick(kHeard + now);
+    membership.keep(lease);
+    for (const PeerCall call : actions.probes)
+      if (contains(open_ways, call.way)) membership.hear_probe(call, kHeard + now);
+    return actions;
+  }
+  Nanos time_of(const std::function<bool(const Membership::Actions&)>& happens) {
+    while (now < 2min && !happens(tick())) {
+    }
     return now;
   }
+  Nanos time_of_cut() {
+    return time_of([](const auto& actions) { return actions.silent != 0; });
+  }
+  Nanos time_of_renewal(HostId way) {
+    const PeerCall call{kFirst, way};
+    time_of([&](const auto& actions) { return actions.renewals == std::vector{call}; });
+    membership.hear_renewal(call, kHeard + now);
+    return now;
+  }
+  Tenure tenure(Nanos later = 0s) const { return lease.at(kHeard + now + later); }
+  Tenure settled_tenure() {
+    time_of([&](const auto&) { return tenure() != Tenure::kInDoubt; });
+    return tenure();
+  }
+
+  Membership membership;
+  Lease lease;
+  Nanos now{};
+  HostSet in_touch = 0,
+          open_ways = 0;  // Those whose heartbeats come, and those by which probes are answered.
 };
 
-TEST_F(AStalledMember, CountsSilenceFromTheLastThatItsPeerSentInTheStall) {
-  hear(0s, 1400ms, 1500ms);
-  EXPECT_EQ(cut_when_ticking_from(1500ms), 1400ms + 2100ms);
+TEST(Membership, ASilentPeerIsProbedThenSuspectedThenGivenUp) {
+  LastHost host{2};
+  const auto probes = [](const auto& actions) { return actions.probes == std::vector{kDirect}; };
+  EXPECT_EQ(host.time_of(probes), 300ms);
+  EXPECT_EQ(host.time_of(probes), 400ms);
+  EXPECT_EQ(host.time_of([&](const auto&) { return host.membership.suspected(kHeard + host.now) != 0; }), 1s);
+  EXPECT_EQ(host.time_of_cut(), 2300ms);
+  EXPECT_EQ(host.membership.present(), 0);
 }
 
-TEST_F(AStalledMember, IsNotMisledByAnEchoThatItsPeerReadLate) {
-  hear(-20ms, 0s, 0s);
-  const Trip echo{kHeard, kPeersClock + 900ms};
-  membership_.hear_heartbeat(kPeer, {.sent = kPeersClock + 1400ms, .echo = echo}, kHeard + 1500ms);
-  EXPECT_EQ(cut_when_ticking_from(1500ms), 1400ms + 2100ms);
+TEST(Membership, APeerIsGivenUpJustAfterAnyTimeout) {
+  for (const Nanos timeout : {200ms, 60'000ms})
+    EXPECT_EQ(LastHost(2, timeout).time_of_cut(), timeout + 300ms);
 }
 
-TEST_F(AStalledMember, GivesUpAPeerThatDiedAsTheStallBeganNoLater) {
-  EXPECT_EQ(cut_when_ticking_from(1900ms), 2300ms);
-}
-
-TEST_F(AStalledMember, ExcusesNoPeerThatHadStoppedHearingItBefore) {
-  hear(-500ms, 1400ms, 1500ms);
-  EXPECT_EQ(cut_when_ticking_from(1500ms), 2300ms);
-}
-
-TEST_F(AStalledMember, ExcusesAPeerThatNoLongerHearsItOnlyForTheStall) {
-  membership_.tick(kHeard + 1s);
-  for (Nanos now = 1s; now < 3100ms; now += kPeriod) {
-    hear(0s, now, now);
-    ASSERT_EQ(membership_.tick(kHeard + now).silent, 0);
+TEST(Membership, ALeaseOutlastsAShortPauseButNotAPeersPatience) {
+  for (const Nanos timeout : {200ms, 2000ms, 60'000ms}) {
+    const LastHost host{2, timeout};
+    EXPECT_EQ(host.tenure(25ms + timeout - 1ms), Tenure::kHeld);  // It began just before the next tick.
+    // A peer counts from a round trip, which may have begun two heartbeats earlier.
+    EXPECT_EQ(host.tenure(timeout + 300ms - 2 * kLongestHeartbeatPeriod - 35ms), Tenure::kInDoubt);
   }
-  EXPECT_EQ(cut_when_ticking_from(3100ms), 3100ms);
 }
 
-TEST_F(AStalledMember, ReadsOnceMoreBeforeItGivesUpAPeer) {
-  for (Nanos now = 0s; now <= 1s; now += kPeriod) membership_.tick(kHeard + now);
-  EXPECT_EQ(membership_.tick(kHeard + 2500ms).silent, 0);
-  hear(1s, 2400ms, 2510ms);
-  EXPECT_EQ(cut_when_ticking_from(2520ms), 2400ms + 2100ms);
+TEST(Membership, ProbesKeepAPeerUntilItsConnectionHasBeenDeadForTenSeconds) {
+  LastHost host{2};
+  host.open_ways = only(kFirst);
+  EXPECT_EQ(host.time_of([](const auto& actions) { return actions.blocked == only(kFirst); }), 10s);
 }
 
-TEST_F(AStalledMember, GivesUpAPeerThoughItStallsAtEveryTick) {
-  EXPECT_EQ(cut_when_ticking_from(500ms, 500ms), 3s);
+TEST(Membership, APeerThatIsHeardButNoLongerHearsIsSilent) {
+  LastHost host{2};
+  const auto is_cut = [&](const auto& actions) {
+    host.hear(kFirst, std::min<Nanos>(host.now, 1s), host.now);
+    return actions.silent != 0;
+  };
+  EXPECT_EQ(host.time_of(is_cut), 3300ms);
+}
+
+TEST(Membership, AHostsOwnStallIsNotItsPeersSilence) {
+  for (const Nanos stall : {500ms, 1900ms, 30'000ms}) {
+    LastHost host{2};
+    host.time_of([&](const auto&) { return host.now == 1s; });
+    host.tick(stall);
+    EXPECT_EQ(host.time_of_cut() - stall, 2280ms);  // A heartbeat's period of the gap is no stall.
+  }
+}
+
+TEST(Membership, AnEchoThatWasReadAfterAStallCountsFromThen) {
+  LastHost host{2};
+  host.time_of([&](const auto&) { return host.now == 1900ms; });
+  host.in_touch = only(kFirst);
+  host.tick(1900ms);
+  host.in_touch = 0;
+  EXPECT_EQ(host.time_of_cut(), 3800ms + 2280ms);
+}
+
+TEST(Membership, GivesUpAPeerThoughItStallsAtEveryTick) {
+  LastHost host{2};
+  while (host.tick(500ms).silent == 0) ASSERT_LT(host.now, 1min);
+}
+
+TEST(Membership, AfterALongStallItsTenureIsInDoubtUntilEveryPeerHasAnswered) {
+  LastHost host{3};
+  host.in_touch = only(kFirst);
+  host.tick(30s);
+  for (int beat = 0; beat < 100; ++beat, host.tick()) {
+    host.hear(kSecond, 0s, 10ms);
+    ASSERT_EQ(host.tenure(), Tenure::kInDoubt);
+  }
+  host.in_touch |= only(kSecond);
+  EXPECT_EQ(host.settled_tenure(), Tenure::kHeld);
+  EXPECT_EQ(host.membership.present(), host.in_touch);
+}
+
+TEST(Membership, APeerThatWaitedOutItsStallHasGivenItUpForGood) {
+  LastHost host{5};
+  host.in_touch = first_hosts(4) & ~only(kFirst);
+  host.tick(30s);
+  host.hear(kFirst, 0s, 2280ms);
+  host.membership.remove(only(kFirst));
+  EXPECT_EQ(host.settled_tenure(), Tenure::kLost);
+  host.lease.end();
+  EXPECT_EQ(host.settled_tenure(), Tenure::kLost);
+}
+
+TEST(Membership, ItOutlastsPeersThatVanishedInItsStallOnlyWithAMajority) {
+  for (const size_t hosts : {2, 3}) {
+    LastHost host{hosts};
+    host.in_touch = first_hosts(hosts - 1) & ~only(kFirst);
+    host.tick(30s);
+    EXPECT_EQ(host.settled_tenure(), hosts == 3 ? Tenure::kHeld : Tenure::kLost);
+  }
 }
 
 TEST(Membership, AfterAnOutageTheDialerRenewsItsStreamsUntilThatSucceeds) {
-  constexpr HostId kFirst{0};
-  Membership membership{kPeer, 2, 2s};
-  membership.hear_heartbeat(kFirst, {}, kHeard);
-  EXPECT_EQ(membership.tick(kHeard + 1500ms).renew, 0);
-  membership.hear_heartbeat(kFirst, {.echo = Trip{.sent = kHeard + 1600ms}}, kHeard + 1600ms);
-  EXPECT_EQ(membership.tick(kHeard + 1600ms).renew, only(kFirst));
-  EXPECT_EQ(membership.tick(kHeard + 1650ms).renew, 0);
-  EXPECT_EQ(membership.tick(kHeard + 1700ms).renew, only(kFirst));
-  membership.hear_renewal(kFirst, kHeard + 1750ms);
-  EXPECT_EQ(membership.tick(kHeard + 1800ms).renew, 0);
+  LastHost host{2};
+  while (host.now < 1500ms) ASSERT_THAT(host.tick().renewals, IsEmpty());
+  host.in_touch = only(kFirst);
+  EXPECT_THAT(host.tick().renewals, ElementsAre(kDirect));
+  EXPECT_THAT(host.tick(50ms).renewals, IsEmpty());
+  EXPECT_THAT(host.tick(50ms).renewals, ElementsAre(kDirect));
+  host.membership.hear_renewal(kDirect, kHeard + host.now);
+  while (host.now < 5s) ASSERT_THAT(host.tick().renewals, IsEmpty());
+}
+
+TEST(Membership, ABrokenLinksStreamsGoByARelayThenByAnotherAndThenBack) {
+  LastHost host{4};
+  host.in_touch = only(kSecond) | only(kThird);
+  host.open_ways = only(kThird);
+  EXPECT_EQ(host.time_of_renewal(kThird), 510ms);
+
+  host.open_ways = only(kSecond);
+  EXPECT_LT(host.time_of_renewal(kSecond), 1100ms);
+
+  host.in_touch |= only(kFirst);
+  while (host.now < 30s) ASSERT_THAT(host.tick().renewals, IsEmpty());
+  host.open_ways |= only(kFirst);
+  EXPECT_LT(host.time_of_renewal(kFirst), 31'100ms);
+  while (host.now < 40s) ASSERT_THAT(host.tick().probes, IsEmpty());
+  EXPECT_EQ(host.membership.present(), first_hosts(3));
 }
 
 TEST(Membership, WaitsForAPeerThatIsStillConnecting) {
-  Membership membership{HostId{0}, 2, 2s};
-  const Membership::Actions actions = membership.tick(1h);
-  EXPECT_EQ(actions.silent | actions.stalled | actions.probe, 0);
+  Membership membership{kFirst, 2, {}};
+  for (Nanos now = 1h; now < 1h + 20s; now += kPeriod) ASSERT_THAT(membership.tick(now).probes, IsEmpty());
+  EXPECT_EQ(membership.present(), only(kSecond));
 }
 
 }  // namespace

@@ -94,7 +94,7 @@ TEST(Mesh, AJammedFrameStreamHoldsUpNothingElse) {
 }
 
 TEST(Mesh, PacketsGoRoundAStalledPairAndArriveOnce) {
-  TestRun run{3, {.detours = true, .silence = 1h}};
+  TestRun run{3, {.detours = true, .timeout = {1h}}};
   StallingProxy proxy{run.lab().cluster.hosts[0]};
   run.port_from_second_to_first = proxy.port();
   run.connect();
@@ -115,7 +115,7 @@ TEST(Mesh, PacketsGoRoundAStalledPairAndArriveOnce) {
 }
 
 TEST(Mesh, MessagesForAStalledPeerNeitherWaitNorAreDropped) {
-  TestRun run{2, {.silence = 1h}};
+  TestRun run{2, {.timeout = {1h}}};
   StallingProxy proxy{run.lab().cluster.hosts[0]};
   run.port_from_second_to_first = proxy.port();
   run.connect();
@@ -129,7 +129,7 @@ TEST(Mesh, MessagesForAStalledPeerNeitherWaitNorAreDropped) {
 }
 
 TEST(Mesh, RecordsThatWaitHoldUpNoMessageAndArriveBeforeTheGoodbyeEnds) {
-  TestRun run{2, {.silence = 1h}};
+  TestRun run{2, {.timeout = {1h}}};
   run.connect();
   run.hosts[1].jammed = true;
   for (int block = 0; block < 100; ++block) run.meshes[0]->send_records(kSecond, std::string(1 << 20, 'r'));
@@ -145,7 +145,7 @@ TEST(Mesh, RecordsThatWaitHoldUpNoMessageAndArriveBeforeTheGoodbyeEnds) {
 }
 
 TEST(Mesh, AControlConnectionThatPassesNothingIsCutThoughHeartbeatsPass) {
-  TestRun run{2, {.silence = 10s}};
+  TestRun run{2, {.timeout = {10s}}};
   run.connect();
   run.hosts[1].jammed = true;
   run.meshes[0]->send(kSecond, "jam");
@@ -155,22 +155,23 @@ TEST(Mesh, AControlConnectionThatPassesNothingIsCutThoughHeartbeatsPass) {
   run.hosts[1].jammed.notify_all();
 }
 
-// Linux breaks a connection that has both at its first unanswered keepalive.
-TEST(Mesh, NoStreamHasBothALimitOnStallsAndKeepalives) {
+// The kernel would count a stall of both hosts, and knows nothing of host_timeout.
+TEST(Mesh, TheKernelGivesUpNoStream) {
   TestRun run{2};
   run.connect();
-  int limited = 0;
+  int streams = 0;
   for (const auto& entry : std::filesystem::directory_iterator{"/proc/self/fd"}) {
     const auto option = [socket = std::stoi(entry.path().filename())](int level, int name) {
       int value = 0;
       socklen_t size = sizeof value;
       return ::getsockopt(socket, level, name, &value, &size) == 0 ? value : 0;
     };
-    if (option(IPPROTO_TCP, TCP_USER_TIMEOUT) == 0) continue;
-    ++limited;
+    if (option(IPPROTO_TCP, TCP_NODELAY) == 0) continue;
+    ++streams;
+    EXPECT_EQ(option(IPPROTO_TCP, TCP_USER_TIMEOUT), 0);
     EXPECT_EQ(option(SOL_SOCKET, SO_KEEPALIVE), 0);
   }
-  EXPECT_GE(limited, 6);
+  EXPECT_GE(streams, 8);
 }
 
 TEST(Mesh, HostsOnOneKernelShareAnExactClock) {

@@ -83,15 +83,5 @@ TEST_F(WithAnImpostor, ProbesKeepAPeerWhoseHeartbeatsAreHeldUp) {
   EXPECT_TRUE(run_.hosts[0].comes_to_see("lost", 1));
 }
 
-TEST(Lease, OnceExpiredIsAPauseForGood) {
-  Lease lease;
-  lease.renew(10s, 2s);
-  EXPECT_FALSE(lease.has_expired(11999ms));
-  lease.renew(20s, 2s);
-  lease.end();
-  EXPECT_TRUE(lease.has_expired(20s));
-  EXPECT_EQ(lease.pause(), 10s);
-}
-
 }  // namespace
 }  // namespace skein

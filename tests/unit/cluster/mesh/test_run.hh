@@ -7,6 +7,7 @@
 #include <map>
 
 #include "cluster/mesh/mesh.hh"
+#include "cluster/transport/relay.hh"
 #include "support/wire_testing.hh"
 
 namespace skein {
@@ -20,7 +21,7 @@ class TestHost final : public MeshEvents, public PeerPort {
   }
   void lost(HostId peer, std::string_view why) override { note("lost", peer, why); }
   void left(HostId peer) override { note("left", peer, ""); }
-  void paused(Nanos) override { note("paused", HostId{0}, ""); }
+  void paused() override { note("paused", HostId{0}, ""); }
   void records(HostId from, std::string_view text) override {
     jammed.wait(true);
     note("records", from, text);
@@ -78,6 +79,7 @@ class TestRun {
   explicit TestRun(unsigned count, MeshSettings settings = {}) : hosts(count), meshes(count), lab_(count) {
     for (size_t host = 0; host < count; ++host) {
       listeners_.push_back(lab_.listen(host, [this, host](Caller& caller) {
+        if (!caller.greeting().onward.empty()) return relay_call(caller, lab_.cluster);
         const std::lock_guard lock{mutex_};
         meshes[host] ? meshes[host]->adopt(caller) : caller.refuse("no such run");
       }));

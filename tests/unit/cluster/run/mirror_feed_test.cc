@@ -44,7 +44,7 @@ class SlowHolder : public testing::Test {
     return mirror;
   }
 
-  TestRun run_{2, {.silence = 1h}};
+  TestRun run_{2, {.timeout = {1h}}};
   std::string sent_;
 };
 

@@ -25,7 +25,7 @@ class TwoPeers : public testing::Test {
       const MeshSettings settings{.run = "run",
                                   .hosts = test_.cluster.hosts,
                                   .self = static_cast<HostId>(host),
-                                  .silence = std::chrono::minutes{1}};
+                                  .timeout = {std::chrono::minutes{1}}};
       peers_[host].emplace(test_.credentials(host), settings, archive_);
     }
     ready_.count_down();

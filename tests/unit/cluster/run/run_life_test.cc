@@ -70,6 +70,7 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   bool is_empty() override { return false; }
   void fence() override {}
   bool is_fenced() const override { return false; }
+  std::vector<HostStall> record_stalls() override { return std::exchange(stalls_, {}); }
   void finish(RunTime /*end*/, RunTime first_stop) override {
     was_paused_ = pauses_as_it_finishes_;
     first_stop_ = first_stop;
@@ -91,7 +92,7 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
 
   void broadcast(const PeerMessage& /*message*/) override {}
   void cut(HostId /*peer*/, std::string_view why) override { cut_for_ = why; }
-  HostSet out_of_reach() const override { return 0; }
+  HostSet out_of_reach() const override { return out_of_reach_; }
   bool was_paused() const override { return was_paused_; }
   void leave(Nanos /*patience*/) override {}
 
@@ -104,6 +105,8 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   HostSet down_ = 0;
   std::vector<EpochDigest> digests_;
   std::vector<Stop> stops_;
+  std::vector<HostStall> stalls_;
+  HostSet out_of_reach_ = 0;
   std::string cut_for_;
   RunLife life_{{.hosts = {"h0", "h1"}, .duration = 60s}, *this, *this};
 };
@@ -162,6 +165,29 @@ TEST_F(FirstHost, FallingFiveSecondsBehindStopsTheRunWhereItHadGot) {
   EXPECT_EQ(step(5900ms), RunState::kRunning);
   EXPECT_EQ(step(200ms), RunState::kListening);
   EXPECT_THAT(stops_, ElementsAre(Field(&Stop::time, stuck_at_)));
+}
+
+TEST_F(FirstHost, AStallIsExcusedOnlyUntilItHasBeenMadeUp) {
+  step(1s);
+  stuck_at_ = RunTime{1s};
+  stalls_ = {{RunTime{1s}, 20s}};
+  EXPECT_EQ(step(20s), RunState::kRunning);
+  stuck_at_ = RunTime{12s};
+  EXPECT_EQ(step(1s), RunState::kRunning);  // 10 s behind.
+  EXPECT_EQ(step(4900ms), RunState::kRunning);
+  EXPECT_EQ(step(200ms), RunState::kListening);
+  EXPECT_THAT(stops_, ElementsAre(Field(&Stop::reason, Stop::Reason::kBehind)));
+}
+
+TEST_F(FirstHost, WaitingForASilentPeerIsNotFallingBehind) {
+  step(1s);
+  stuck_at_ = peers_stuck_at_ = RunTime{1s};
+  step(1s);
+  out_of_reach_ = only(kPeer);
+  for (int second = 0; second < 30; ++second) ASSERT_EQ(step(1s), RunState::kRunning);
+  out_of_reach_ = 0;
+  EXPECT_EQ(step(4900ms), RunState::kRunning);
+  EXPECT_EQ(step(200ms), RunState::kListening);
 }
 
 TEST_F(FirstHost, PeersPacketsThatTrailByFiveSecondsStopTheRunThoughItKeepsTime) {

@@ -44,8 +44,8 @@ class MovingStream : public testing::Test {
 
   void move(bool dialer_gives_up) {
     ByteStream dialed(dial()), answered(answer());
-    answerer_.stream.move_to(answered, ByteStream::Role::kAnswerer);
-    if (!dialer_gives_up) dialer_.stream.move_to(dialed, ByteStream::Role::kDialer);
+    answerer_.stream.move_to(answered, {ByteStream::Role::kAnswerer});
+    if (!dialer_gives_up) dialer_.stream.move_to(dialed, {ByteStream::Role::kDialer});
   }
 
   const FileDescriptor listener_ = listen_on("127.0.0.1", 0);

@@ -213,7 +213,8 @@ sys.stdout.write(server.accept()[0].makefile().read())' && cat /sys/class/net/et
   std::function<void(RealHandle)> intercept_;  // Runs on the edge's thread.
   std::atomic<RunTime> watermark_{}, progress_{};
   Cores edge_cores_, app_cores_;
-  Fence fence_;
+  std::atomic<Tenure> tenure_ = Tenure::kHeld;
+  Fence fence_{[this] { return tenure_.load(); }};
   ScratchFolder folder_;
   ManualClock clock_;
   KeptRecords records_;
@@ -436,6 +437,7 @@ TEST_F(EdgeTest, APacketFromAnotherHostIsHeldForTheClockError) {
 TEST_F(EdgeTest, NothingIsReleasedAfterALongPause) {
   start("echo >/dev/udp/b/9");
   edge_->arrive(next_injected());
+  tenure_ = Tenure::kLost;
   clock_.time = RunTime{kHostSilence};
   wait_until([&] { return edge_->totals().real.ended() == 1; });
   EXPECT_TRUE(fence_.is_closed());

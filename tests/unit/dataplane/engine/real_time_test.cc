@@ -350,6 +350,7 @@ TEST_F(RealTime, APacketThatMissesItsAntennaIsLateOnceForOneHop) {
 TEST_F(RealTime, AHostThatWasPausedReleasesNothingMore) {
   start(std::string{kSky} + std::string{kTraffic}, 1, 2);
   advance_to(RunTime{100ms});
+  cluster_->fence.close();
   clock_.time = RunTime{100ms + kHostSilence};
   while (!cluster_->fence.is_closed()) std::this_thread::sleep_for(1ms);
   const Totals totals = cluster_->finish();

@@ -1,0 +1,91 @@
+"""Stalls that a run rides out: those of all its hosts, and those under its `host_timeout`."""
+
+import signal
+import time
+
+import pytest
+from support.program import DEGRADED, LATE
+from support.scenario import scenario
+from support.trial import Trial
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.faults
+
+
+def finish_late_but_whole(trial, stalled, seconds):
+    result = trial.finish(LATE)
+    trial.check(result)
+    summary = result.summary
+    assert summary["stopped"] is None and summary["exact"]
+    for kind in ("real", "synthetic"):
+        assert summary[kind]["delivered"] == summary[kind]["offered"] > 0
+    assert {stall["host"] for stall in summary["stalls"] if stall["length_ns"] > 0.9e9 * seconds} == set(
+        stalled
+    )
+    for name in stalled:
+        assert [reason for reason in summary["reasons"] if name in reason and "stood still for" in reason]
+    return result
+
+
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_a_run_catches_up_after_a_stall_of_every_host(skein, machines, hosts):
+    cluster = machines(3)
+    stalled = cluster.names[:hosts]
+    places = [
+        {"name": name, "lat": 50, "lon": at} for at, name in enumerate(["london", "new-york", "tokyo"])
+    ]
+    settings = {"endpoints": places} if hosts == 1 else {}
+    trial = Trial(cluster, 10, "--hosts", hosts, "--sync", "exact", **settings).wait_for_traffic()
+    trial.pause(stalled, 6)
+    trial.resume()
+    result = finish_late_but_whole(trial, stalled, 6)
+    skein("replay", result.folder, expect=(0, LATE))
+    offline = skein.run({**trial.scenario, "apps": []}, "--offline", "--hosts", hosts)
+    assert result.summary["synthetic"]["offered"] == offline.summary["synthetic"]["offered"]
+
+
+def test_the_client_waits_for_hosts_that_all_get_no_core(skein, local_cluster):
+    cluster = local_cluster(3)
+    run = skein.start_run(scenario(duration="8 s"), *cluster.options)
+    skein.wait_for_run_time(run, 0.2, *cluster.options)
+    with cluster.paused("h0"), cluster.paused("h1"), cluster.paused("h2"):
+        wait_until(lambda: "stand still" in run.stderr, "the client to notice")
+        time.sleep(6)  # Past its patience with hosts that are out of reach.
+    result = run.result(LATE)
+    assert result.summary["stopped"] is None and not result.lost_hosts
+
+
+def test_a_death_in_a_stall_of_every_host_costs_only_that_host(machines):
+    cluster = machines(3)
+    trial = Trial(cluster, 7).wait_for_traffic()
+    trial.pause(cluster.names, 3)
+    trial.kill(["h0"])
+    trial.resume()
+    result = trial.finish(DEGRADED)
+    trial.check(result)
+    assert result.lost_hosts == {"h0"} and result.summary["stopped"] is None
+
+
+def test_a_long_timeout_rides_out_one_hosts_stall(machines):
+    trial = Trial(machines(3), 11, "--sync", "exact", host_timeout="30 s").wait_for_traffic()
+    trial.pause(["h0"], 7)
+    trial.resume()
+    finish_late_but_whole(trial, ["h0"], 7)
+
+
+def test_a_short_timeout_gives_up_a_silent_host_sooner(machines):
+    cluster = machines(3)
+    trial = Trial(cluster, 5, host_timeout="1 s").wait_for_traffic()
+    cluster.signal(["h0"], signal.SIGSTOP)
+    trial.note("pause", ["h0"])
+    wait_until(lambda: "h0 down" in trial.run.stderr, "the loss")
+    cluster.signal(["h0"], signal.SIGCONT)
+    result = trial.finish(DEGRADED)
+    assert result.lost_hosts == {"h0"} and result.summary["host_timeout_ns"] == 1e9
+    trial.check(result)
+
+
+@pytest.mark.parametrize("value", ["0.19 s", "61 s"])
+def test_a_timeout_out_of_range_is_refused(skein, value):
+    refusal = skein("check", skein.write(scenario(host_timeout=value)), expect=2).stderr
+    assert "host_timeout" in refusal and "0.2 s" in refusal and "60 s" in refusal
