@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <optional>
 #include <set>
 #include <thread>
 
@@ -8,6 +9,14 @@
 
 namespace skein {
 namespace {
+
+std::optional<uint32_t> take(BufferCache& cache, const Identity& identity) {
+  if (!cache.make_ready()) return std::nullopt;
+  BufferCache::Run run{cache};
+  const uint32_t buffer = run.take(identity);
+  run.finish();
+  return buffer;
+}
 
 TEST(Course, KeepsEachFieldApartAtItsLimits) {
   constexpr uint32_t kTop = Course::kMaxIndex;
@@ -47,7 +56,7 @@ TEST(BufferPool, GivesEachBufferToOneOwnerAndTakesThemBackFromAnyCache) {
   BufferCache births{pool};
   BufferCache deaths{pool};
   std::set<uint32_t> taken;
-  while (const auto buffer = births.take({RunTime{}, static_cast<uint32_t>(taken.size())})) {
+  while (const auto buffer = take(births, {RunTime{}, static_cast<uint32_t>(taken.size())})) {
     ASSERT_EQ(pool[*buffer].flow, taken.size());
     ASSERT_TRUE(taken.insert(*buffer).second);
   }
@@ -57,7 +66,7 @@ TEST(BufferPool, GivesEachBufferToOneOwnerAndTakesThemBackFromAnyCache) {
   EXPECT_EQ(births.held() + deaths.held(), 0U);
   taken.clear();
   for (BufferCache* cache : {&births, &deaths}) {
-    while (const auto buffer = cache->take({})) ASSERT_TRUE(taken.insert(*buffer).second);
+    while (const auto buffer = take(*cache, {})) ASSERT_TRUE(taken.insert(*buffer).second);
   }
   EXPECT_EQ(taken.size(), kCapacity);
 }
@@ -78,7 +87,7 @@ TEST(BufferPool, ACheckedBuildCatchesALeakAndASecondFree) {
   if (!kIsChecked) GTEST_SKIP() << "only the sanitizer builds are checked";
   BufferPool pool{0, 2};
   BufferCache one{pool}, other{pool};
-  const uint32_t buffer = one.take({}).value();
+  const uint32_t buffer = take(one, {}).value();
   EXPECT_DEATH(pool.audit.reconcile({}), "leaked");
   one.give_back(Packet{buffer, {}, 0, {}});
   pool.audit.reconcile({});
