@@ -63,10 +63,8 @@ void Downlinks::follow_moves(const Epoch& epoch) {
 void Downlinks::hand_off_unforeseen(const Epoch& epoch) {
   std::erase_if(watched_, [&](uint32_t terminal) { return has_new_link(epoch, terminal); });
   if (dispatcher_.worker() != 0 || setup_.demand.flows().empty()) return;
-  for (uint32_t terminal = network_.endpoints(); terminal < network_.terminals(); ++terminal) {
-    if (has_new_link(epoch, terminal) && links_.has_remains(terminal, epoch.start) &&
-        !hand_off(epoch, terminal))
-      watched_.push_back(terminal);
+  for (const uint32_t terminal : epoch.slot->new_links) {
+    if (links_.has_remains(terminal, epoch.start) && !hand_off(epoch, terminal)) watched_.push_back(terminal);
   }
 }
 

@@ -62,6 +62,7 @@ struct Engine::Parts {
                   .stagger = setup.threads.stagger * index_of(setup.host),
                   .host_of_satellite = setup.placement.host_of_satellite,
                   .assign_workers = [this](const Slot& slot) { return slabs.cut(slot); },
+                  .route_share = slabs.route_share(),
                   .held_from = setup.held_from}),
         pools(setup),
         births(setup.network, setup.demand, local_share()),

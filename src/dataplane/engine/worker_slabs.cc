@@ -9,4 +9,13 @@ std::vector<uint8_t> WorkerSlabs::cut(const Slot& slot) const {
   return slabs_in(slot, setup_.host, forecast_.work_of_satellites(slot), setup_.threads.slabs());
 }
 
+std::optional<RouteShare> WorkerSlabs::route_share() const {
+  if (setup_.placement.hosts == 1) return std::nullopt;
+  RouteShare share{setup_.host};
+  if (setup_.threads.slabs() == 1) return share;
+  for (const SampledFlow& sample : forecast_.samples())
+    share.flows.emplace_back(sample.flow.from, sample.flow.to);
+  return share;
+}
+
 }  // namespace skein

@@ -14,6 +14,8 @@ class WorkerSlabs {
 
   // Slot::worker_of, from the load expected in the slot.
   std::vector<uint8_t> cut(const Slot& slot) const;
+  // The routes that this host needs, for that and for its packets. Nothing if it needs all.
+  std::optional<RouteShare> route_share() const;
 
  private:
   const EngineSetup& setup_;

@@ -7,13 +7,6 @@
 
 namespace skein {
 
-// What one of several hosts needs of the routes.
-struct RouteShare {
-  HostId host{};
-  std::vector<std::pair<NodeId, NodeId>> flows;  // The ends of those that it follows through other hosts.
-  size_t entries_for_route = 1000;  // To trace one route takes about as long as to solve so many entries.
-};
-
 // A host forwards only at its own satellites and at gateways, so its table needs no other rows. But it
 // records the paths between endpoints, and follows a sample of flows to forecast its load. This keeps those
 // routes, by walking them while the distances of their columns are at hand.

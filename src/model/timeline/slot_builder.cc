@@ -26,6 +26,7 @@ SlotBuilder::SlotBuilder(const Network& network, BuildOptions options)
       route_builder_(network, columns_, pool_),
       version_(whole_sky(network)) {
   options_.host_of_satellite.resize(network.satellites());
+  if (options_.route_share) route_builder_.keep_to(*options_.route_share);
 }
 
 Nanos SlotBuilder::time_saved() const {
@@ -163,6 +164,7 @@ void SlotBuilder::survey_sky(uint64_t epoch, Slot& slot) {
 
 void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
   slot.handovers = 0;
+  slot.new_links.clear();
   reserve_huge(slot.satellite_of, network_.terminals());
   reserve_huge(slot.linked_since, network_.terminals());
   reserve_huge(slot.outage_ends, network_.has_outages() ? network_.terminals() : 0);
@@ -192,6 +194,19 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
     handovers += start_links(epoch, static_cast<uint32_t>(first), static_cast<uint32_t>(end), slot);
   });
   slot.handovers = handovers;
+  if (options_.route_share && slot.start < slot.earlier_plans_end) list_new_links(epoch, slot);
+}
+
+void SlotBuilder::list_new_links(uint64_t epoch, Slot& slot) {
+  std::vector<std::vector<uint32_t>> found(network_.terminals() / ThreadPool::kRange + 1);
+  pool_.run_ranges(network_.terminals(), [&](size_t first, size_t end) {
+    for (size_t terminal = std::max<size_t>(first, network_.endpoints()); terminal < end; ++terminal) {
+      if (slot.linked_since[terminal] == epoch && slot.satellite_of[terminal] != kNoNode)
+        found[first / ThreadPool::kRange].push_back(static_cast<uint32_t>(terminal));
+    }
+  });
+  for (const std::vector<uint32_t>& some : found)
+    slot.new_links.insert(slot.new_links.end(), some.begin(), some.end());
 }
 
 // Returns how many of those terminals change satellite.

@@ -19,6 +19,7 @@ struct BuildOptions {
   // See TimelineOptions.
   std::vector<HostId> host_of_satellite;
   std::function<std::vector<uint8_t>(const Slot&)> assign_workers;
+  std::optional<RouteShare> route_share;
   // If set, routes lead to this node alone.
   NodeId only_to = kNoNode;
   // If this is set too, an epoch is right only along the path between the two, and has no digest.
@@ -78,6 +79,7 @@ class SlotBuilder {
   Precedent precedent_for(const Slot& slot) const;
   void survey_sky(uint64_t epoch, Slot& slot);
   void attach_terminals(uint64_t epoch, Slot& slot);
+  void list_new_links(uint64_t epoch, Slot& slot);
   uint64_t start_links(uint64_t epoch, uint32_t first, uint32_t end, Slot& slot) const;
   RunTime draw_outage_end(uint32_t terminal, uint64_t epoch) const;
 

@@ -30,6 +30,8 @@ struct TimelineOptions {
   std::vector<HostId> host_of_satellite;
   // Called on a builder thread, to give Slot::worker_of once Slot::host_of is set. May be empty.
   std::function<std::vector<uint8_t>(const Slot&)> assign_workers;
+  // For one of several hosts. Large route tables then lack the rows of other hosts' satellites.
+  std::optional<RouteShare> route_share;
   // It starts as after Timeline::hold(), before any of the scenario's own changes can have been applied.
   std::optional<uint64_t> held_from;
 };

@@ -17,6 +17,13 @@ struct ColumnRange {
   bool contains(uint32_t column) const { return first <= column && column < end; }
 };
 
+// What one of several hosts needs of the routes.
+struct RouteShare {
+  HostId host{};
+  std::vector<std::pair<NodeId, NodeId>> flows;  // The ends of those that it follows through other hosts.
+  size_t entries_for_route = 1000;  // To trace one route takes about as long as to solve so many entries.
+};
+
 // Some whole routes, for a table that lacks other hosts' rows: see RouteTracer.
 struct TracedRoutes {
   struct Column {

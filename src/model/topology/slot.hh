@@ -76,6 +76,8 @@ struct Slot {
   // outage begins a new link, even to the same satellite.
   std::vector<NodeId> satellite_of;
   std::vector<uint32_t> linked_since;
+  // The synthetic terminals whose links begin with it. Listed only on several hosts, in the wake of a change.
+  std::vector<uint32_t> new_links;
   // For each endpoint, the satellite to which its packets are routed: its own, or while it is down the one
   // that it would have. So they are lost at its link, and none that is still on its way when it returns.
   std::vector<NodeId> routed_to;
