@@ -12,7 +12,7 @@ SHARED = PLACES[1:]
 
 
 def bottleneck(place, management, load=None, **settings):
-    """From `v` to `a`, only `place` is as slow as 10 Mbit/s. With `load`, neighbours of `a` get that traffic."""
+    """From `v` to `a`, only `place` is as slow as 10 Mbit/s. Neighbours of `a` are sent `load`."""
     bucket = {"queue": "500 ms", **management}
     link = {"up_rate": "10 Mbit/s", "down_rate": "10 Mbit/s", **bucket}
     home = {"lat": 47, "lon": -70 if place == "isl" else 7}
@@ -38,7 +38,7 @@ def test_codel_drops_by_its_control_law(skein, place):
     result = send(skein, settings, stream("v", "a", every=MS // 2, until=400 * MS), hosts=2)
     dropped = [row for row in result.packets if row["fate"] != "delivered"]
     assert {row["drop_rule"] for row in dropped} == {"codel"}
-    # At twice the link's rate, the wait reaches 10 ms after 20. The packet that is dropped 60 ms later came at 40.
+    # At twice the link's rate, the wait reaches 10 ms after 20. The drop at 80 is of a packet from 40.
     assert dropped[0]["sent_ns"] == pytest.approx(40 * MS, abs=MS)
     due = dropped[0]["due_ns"]
     for count, row in enumerate(dropped, 1):
