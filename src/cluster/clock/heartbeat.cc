@@ -22,7 +22,7 @@ std::string encode(const Heartbeat& beat) {
   if (beat.echo) fields.number(beat.echo->sent.count()).number(beat.echo->received.count());
   fields.flag(beat.settled).number(beat.correction.count()).number(beat.ahead_of_leader.count());
   fields.number(beat.error_bound.count()).number(beat.bounded).number(beat.leader);
-  fields.number(beat.slew.total.count()).number(beat.slew.ppm);
+  fields.number(beat.slew.total.count()).number(beat.slew.ppm).flag(beat.is_last_warning);
   return fields.take();
 }
 
@@ -41,6 +41,7 @@ Heartbeat decode_heartbeat(std::string_view message) {
   beat.slew = {read_time(fields), fields.number<int32_t>()};
   if (beat.slew.ppm < -Slew::kFastestPpm || beat.slew.ppm > Slew::kFastestPpm)
     throw WireError("a heartbeat has an impossible slew");
+  beat.is_last_warning = fields.flag();
   fields.expect_end();
   return beat;
 }

@@ -24,6 +24,7 @@ struct Heartbeat {
   HostSet bounded = 0;  // The hosts that `error_bound` covers.
   HostId leader{};      // The lowest-numbered host that the sender reaches, itself included.
   Slew slew{};
+  bool is_last_warning = false;  // The sender is about to give the receiver up.
 
   bool operator==(const Heartbeat&) const = default;
 };

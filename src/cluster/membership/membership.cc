@@ -14,11 +14,11 @@ void Membership::hear_heartbeat(HostId peer, const Heartbeat& beat, Nanos now) {
   // The echo names the last of this host's heartbeats that the peer had read when it sent this one.
   if (beat.echo) {
     known.heartbeat = std::clamp(beat.echo->sent, known.heartbeat, now);
-    known.waited = beat.sent - beat.echo->received;
     if (doubt_ && beat.echo->sent >= doubt_->asked) doubt_->kept_by |= only(peer);
   }
   if (!contains(heard_, peer)) known.heartbeat = now;
   known.alive = std::max(known.alive, known.heartbeat);
+  known.has_warned = beat.is_last_warning;
   heard_ |= only(peer);
 }
 
@@ -54,6 +54,7 @@ Membership::Actions Membership::tick(Nanos now) {
   stalls_.forget_before(oldest);
   remove(actions.silent | actions.blocked);
   present_at_tick_ = present_ & heard_;
+  warned_ = silent_for(timeout_.failing_after(), now);
   settle_doubt();
   mend_links(now, actions);
   return actions;
@@ -67,16 +68,15 @@ void Membership::note_gap(Nanos now) {
   if (now - last > 2 * kLongestHeartbeatPeriod) stalls_.add(last + kLongestHeartbeatPeriod / 2, now);
   if (doubt_) doubt_->asked = std::min(doubt_->asked, now);
   const HostSet peers = doubt_ ? doubt_->peers : present_at_tick_;
-  if (now - last >= lease_length() && peers != 0)
-    doubt_ = Doubt{peers, doubt_ ? doubt_->overdue : overdue_at(last)};
+  if (now - last >= lease_length() && peers != 0) doubt_ = Doubt{peers};
 }
 
 // A peer that is gone may have died, or given this host up unheard. So those that kept it must be a majority.
 void Membership::settle_doubt() {
   if (!doubt_ || doubt_->asked == Nanos::max()) return;
   const HostSet awaited = doubt_->peers & ~doubt_->kept_by, gone = awaited & ~present_;
-  is_given_up_ |= 2 * std::popcount(gone) > std::popcount(doubt_->peers) || (gone & doubt_->overdue) != 0;
-  for (const HostId peer : hosts_in(gone)) is_given_up_ |= peers_[index_of(peer)].waited >= timeout_.length;
+  is_given_up_ |= 2 * std::popcount(gone) > std::popcount(doubt_->peers);
+  for (const HostId peer : hosts_in(gone)) is_given_up_ |= peers_[index_of(peer)].has_warned;
   if (is_given_up_ || awaited == gone) doubt_.reset();
 }
 
@@ -86,18 +86,13 @@ void Membership::keep(Lease& lease) const {
   present_ == 0 ? lease.end() : lease.renew(*last_tick_ + lease_length());
 }
 
-HostSet Membership::overdue_at(Nanos time) const {
-  HostSet overdue = 0;
-  for (const HostId peer : hosts_in(heard_))
-    if (time - peers_[index_of(peer)].heartbeat >= timeout_.probe_after()) overdue |= only(peer);
-  return overdue;
-}
-
 void Membership::mend_links(Nanos now, Actions& actions) {
   const std::vector<HostId> peers = hosts_in(present_ & heard_);
-  HostSet in_touch = present_ & heard_ & ~overdue_at(now);
-  for (const HostId peer : peers)
-    if (link_to(peer).is_relayed()) in_touch &= ~only(peer);
+  HostSet in_touch = 0;
+  for (const HostId peer : peers) {
+    const Peer& known = peers_[index_of(peer)];
+    if (now - known.heartbeat < timeout_.probe_after() && !known.link.is_relayed()) in_touch |= only(peer);
+  }
   for (const HostId peer : peers) {
     Peer& known = peers_[index_of(peer)];
     const LinkMender::Calls calls = known.link.tick(now, known.heartbeat, in_touch);

@@ -50,20 +50,21 @@ class Membership {
   HostSet present() const { return present_; }
   // Present peers that may be about to be lost. Call it just after a tick.
   HostSet suspected(Nanos now) const { return silent_for(timeout_.suspect_after(), now); }
+  // For Heartbeat::is_last_warning.
+  bool is_out_of_patience_with(HostId peer) const { return contains(warned_, peer); }
   HostTimeout timeout() const { return timeout_; }
 
  private:
   struct Peer {
     LinkMender link;
-    Nanos heartbeat{};  // When the latest round trip of heartbeats began.
-    Nanos alive{};      // The same, or when a probe was last answered.
-    Nanos waited{};     // As of its last heartbeat, for one of this host's.
+    Nanos heartbeat{};        // When the latest round trip of heartbeats began.
+    Nanos alive{};            // The same, or when a probe was last answered.
+    bool has_warned = false;  // In its last heartbeat, that it is about to give this host up.
   };
 
   // After a stall that outlasted the lease.
   struct Doubt {
-    HostSet peers = 0;    // Those that were present as it began.
-    HostSet overdue = 0;  // Of those. Their heartbeats may not show for how long they waited.
+    HostSet peers = 0;  // Those that were present as it began.
     HostSet kept_by = 0;
     Nanos asked = Nanos::max();  // A peer that echoes a heartbeat from then on has kept this host.
   };
@@ -73,7 +74,6 @@ class Membership {
   void note_gap(Nanos now);
   void settle_doubt();
   HostSet silent_for(Nanos length, Nanos now) const;
-  HostSet overdue_at(Nanos time) const;
   void mend_links(Nanos now, Actions& actions);
 
   const HostTimeout timeout_;
@@ -81,7 +81,7 @@ class Membership {
   HostSet present_;
   HostSet heard_ = 0;  // The rest are still connecting to others, which has a deadline of its own.
   std::optional<Nanos> last_tick_;
-  HostSet present_at_tick_ = 0;
+  HostSet present_at_tick_ = 0, warned_ = 0;
   OwnStalls stalls_;
   std::optional<Doubt> doubt_;
   bool is_given_up_ = false;

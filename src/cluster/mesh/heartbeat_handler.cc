@@ -54,7 +54,9 @@ bool HeartbeatHandler::fill(HostId to, Connection& connection, Occasion occasion
   const Nanos phase = interval() * index_of(to);
   peer.next_beat = ((now - phase) / period() + 1) * period() + phase;
   note_slew();
-  connection.queue(encode(sync_.heartbeat_for(to, now, clock_.course(), membership_.present())));
+  Heartbeat beat = sync_.heartbeat_for(to, now, clock_.course(), membership_.present());
+  beat.is_last_warning = membership_.is_out_of_patience_with(to);
+  connection.queue(encode(beat));
   return false;
 }
 

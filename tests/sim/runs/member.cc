@@ -181,11 +181,12 @@ void Member::beat() {
   if (const auto steering = sync_.steer(now, course_, present)) course_ = steering->applied_to(course_, now);
   sync_.bound_errors(now, course_, present);
   for (const HostId to : hosts_in(present)) {
-    send(kHeartbeats, to,
-         [from = self_, beat = sync_.heartbeat_for(to, now, course_, present)](Member& peer) {
-           peer.membership_.hear_heartbeat(from, beat, peer.own_time());
-           peer.sync_.hear(from, beat, peer.own_time());
-         });
+    Heartbeat beat = sync_.heartbeat_for(to, now, course_, present);
+    beat.is_last_warning = membership_.is_out_of_patience_with(to);
+    send(kHeartbeats, to, [from = self_, beat](Member& peer) {
+      peer.membership_.hear_heartbeat(from, beat, peer.own_time());
+      peer.sync_.hear(from, beat, peer.own_time());
+    });
   }
 }
 

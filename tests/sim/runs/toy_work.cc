@@ -81,7 +81,7 @@ void ToyWork::release_at(RunTime time, const Packet& packet) {
     return later(left - left / 500, [=, this] { release_at(time, packet); });
   const Nanos early = packet.delay - (simulation_.now() - packet.born);
   simulation_.require(early <= packet.delay / kCrystalOneIn + kRounding, "a packet was released early");
-  simulation_.require(!host_.has_overslept(), "a host released a packet after a pause of 2 s");
+  simulation_.require(!host_.has_overslept(), "a host released a packet after it was given up in a pause");
   --totals_.in_flight;
   ++totals_.synthetic.delivered;
   ++totals_.releases.total;

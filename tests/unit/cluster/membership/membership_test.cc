@@ -142,7 +142,7 @@ TEST(Membership, APeerThatWaitedOutItsStallHasGivenItUpForGood) {
   LastHost host{5};
   host.in_touch = first_hosts(4) & ~only(kFirst);
   host.tick(30s);
-  host.hear(kFirst, 0s, 2280ms);
+  host.membership.hear_heartbeat(kFirst, {.is_last_warning = true}, kHeard + host.now);
   host.membership.remove(only(kFirst));
   EXPECT_EQ(host.settled_tenure(), Tenure::kLost);
   host.lease.end();
