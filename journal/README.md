@@ -110,6 +110,8 @@ describes the code as it was when the decision was made, and a later one may ove
 | [What made runs on separate machines late](stalls-between-machines.md) | Stalled connections, and detours round them |
 | [TCP or UDP for synthetic packets, and what a batch costs](tcp-or-udp.md) | The transport for packets between hosts |
 | [Four connections a pair, and cuts that concern one pair](four-streams.md) | Separate connections for heartbeats, messages and packets |
+| [Stalls, and the timeout as a setting](stalls-and-the-timeout.md) | When a host that wakes may go on, and what counts as falling behind |
+| [Relays for a broken link](relays-for-a-broken-link.md) | Streams move to sockets that a third host passes on |
 | [A stream that stopped until traffic ended](a-stream-that-stopped.md) | A TCP window that stayed shut after a pause |
 | [The run clock, and how long to hold a packet](run-clock.md) | One clock for all hosts, by which no packet is early |
 | [An outage of under 2 s must lose no host](short-outages.md) | Probes beside heartbeats |
@@ -195,7 +197,6 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 
 - [Output can still be dropped past the notifier](bug-output-dropped-past-the-notifier.md)
 - [Without root, a sweep's run cannot change another user's temporary file](bug-sweep-cannot-change-others-temporary-file.md)
-- [Hosts that get no core leave the client with no result](bug-silent-hosts-leave-no-result.md)
 - [The lockstep test can keep a slow host, and choose loose order](bug-lockstep-test-keeps-a-slow-host.md)
 - [A group's live fade puts off the change that lifts it](bug-fade-puts-off-its-lifting.md)
 - [Programs can tell that skein has a seccomp notifier](bug-programs-can-tell-the-notifier.md)
@@ -532,6 +533,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A short pause dropped real packets](bug-short-pause-drops-packets.md)
 - [One host's short pause made another lose records](bug-short-pause-loses-a-healthy-hosts-records.md)
 - [A host was out of reach if the first address of its name was silent](bug-silent-first-address-hides-host.md)
+- [Hosts that get no core leave the client with no result](bug-silent-hosts-leave-no-result.md)
 - [Four kinds of file were misread with no word](bug-silent-misreads.md)
 - [`run --hosts 64` does not start on four cores](bug-sixty-four-hosts-do-not-start.md)
 - [A slot that ends after 39 hours hangs the run](bug-slot-past-39-hours-hangs.md)

@@ -4,7 +4,6 @@ import csv
 import os
 import shutil
 import signal
-import time
 
 from support import program
 from support.program import BAD_INPUT, FINISHED
@@ -72,14 +71,15 @@ def test_a_sweep_outlasts_a_new_install(skein):
     running.wait(FINISHED)
 
 
-def test_a_run_that_a_pause_ends_is_done_again(skein, local_cluster):
+def test_a_run_that_a_shutdown_ends_is_done_again(skein, local_cluster):
     cluster = local_cluster(1)
     file = skein.write(scenario(duration="4 s"))
     running = skein.start("sweep", file, "--out", "study", *cluster.options)
     skein.wait_for_run_time(running, 0.1, *cluster.options)
-    os.kill(cluster.pid("h0"), signal.SIGSTOP)
-    time.sleep(2.2)
-    os.kill(cluster.pid("h0"), signal.SIGCONT)
+    host = cluster.pid("h0")
+    os.kill(host, signal.SIGTERM)
+    wait_until(lambda: host not in skein.processes(), "the host to end")
+    cluster.up()
     running.wait(FINISHED)
     assert "will try again" in running.stderr and table(skein, "sweep")[0]["verdict"] in ("valid", "late")
 
