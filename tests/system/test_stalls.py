@@ -31,9 +31,7 @@ def finish_late_but_whole(trial, stalled, seconds):
 def test_a_run_catches_up_after_a_stall_of_every_host(skein, machines, hosts):
     cluster = machines(3)
     stalled = cluster.names[:hosts]
-    places = [
-        {"name": name, "lat": 50, "lon": at} for at, name in enumerate(["london", "new-york", "tokyo"])
-    ]
+    places = [{"name": name, "lat": 50, "lon": at} for at, name in enumerate(["london", "new-york", "tokyo"])]
     settings = {"endpoints": places} if hosts == 1 else {}
     trial = Trial(cluster, 10, "--hosts", hosts, "--sync", "exact", **settings).wait_for_traffic()
     trial.pause(stalled, 6)

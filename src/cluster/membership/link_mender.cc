@@ -46,7 +46,8 @@ LinkMender::Calls LinkMender::tick(Nanos now, Nanos heartbeat, HostSet in_touch)
 // fallen in the outage.
 std::optional<HostId> LinkMender::way_to_renew(Nanos now, Nanos heartbeat) {
   const Nanos blocked = now - std::max(heartbeat, renewed_);
-  const bool is_link_up = now - answered_ < kLately || (!is_relayed_ && now - heartbeat < timeout_.probe_after());
+  const bool is_link_up =
+      now - answered_ < kLately || (!is_relayed_ && now - heartbeat < timeout_.probe_after());
   const bool has_relay = now - answered_by_relay_ < kLately;
   needs_renewal_ |= blocked >= timeout_.suspect_after() ||
                     (is_link_up ? is_relayed_ : has_relay && blocked >= timeout_.probe_after());

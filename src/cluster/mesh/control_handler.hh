@@ -4,9 +4,9 @@
 #include <mutex>
 #include <vector>
 
+#include "cluster/mesh/blockage_watch.hh"
 #include "cluster/mesh/mesh.hh"
 #include "cluster/mesh/peer_outbox.hh"
-#include "cluster/mesh/blockage_watch.hh"
 #include "cluster/mesh/stream_thread.hh"
 
 namespace skein {

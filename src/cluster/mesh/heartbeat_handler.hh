@@ -14,8 +14,8 @@ namespace skein {
 // network is.
 class HeartbeatHandler final : public MessageHandler {
  public:
-  HeartbeatHandler(PeerRoster& roster, SharedClock& clock, Prober& prober, Prober& renewer, HostTimeout timeout,
-                   HostSet on_loopback);
+  HeartbeatHandler(PeerRoster& roster, SharedClock& clock, Prober& prober, Prober& renewer,
+                   HostTimeout timeout, HostSet on_loopback);
 
   // As in ClockSync, for any thread.
   bool is_settled() const { return settled_; }

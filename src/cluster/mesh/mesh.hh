@@ -10,9 +10,9 @@
 #include "base/cores.hh"
 #include "base/host_set.hh"
 #include "base/host_timeout.hh"
-#include "base/tenure.hh"
 #include "base/run_clock.hh"
 #include "base/task.hh"
+#include "base/tenure.hh"
 #include "cluster/transport/listener.hh"
 #include "dataplane/frame/peers.hh"
 
@@ -98,7 +98,8 @@ class Mesh {
   HostSet lost() const noexcept;
   // Peers that are not lost, but may be about to be.
   HostSet suspected() const noexcept;
-  // In doubt from the first instant after a long stall, before any mesh thread has run. Costs one clock reading.
+  // In doubt from the first instant after a long stall, before any mesh thread has run. Costs one clock
+  // reading.
   Tenure tenure() const noexcept;
   // Whether the others have given this host up. It waits until that is known.
   bool was_paused() const noexcept;

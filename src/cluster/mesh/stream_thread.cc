@@ -57,7 +57,8 @@ bool StreamThread::has_input() const {
   std::array<pollfd, kMaxHosts> wanted;  // NOLINT(*-member-init): only `count` are used.
   nfds_t count = 0;
   for (const Link& link : links_) {
-    if (!roster_.is_closed(link.peer, stream_) && !link.connection->is_stranded()) wanted[count++] = {link.connection->descriptor(), POLLIN, 0};
+    if (!roster_.is_closed(link.peer, stream_) && !link.connection->is_stranded())
+      wanted[count++] = {link.connection->descriptor(), POLLIN, 0};
   }
   return ::poll(wanted.data(), count, 0) > 0;
 }
@@ -107,7 +108,8 @@ void StreamThread::wait(Nanos until) {
     const Link& link = links_[at];
     const bool listening = link.reading && handler_.is_ready_for(link.peer);
     const auto events = static_cast<short>((listening ? POLLIN : 0) | (link.blocked ? POLLOUT : 0));
-    polled_[at] = {events != 0 && !link.connection->is_stranded() ? link.connection->descriptor() : -1, events, 0};
+    polled_[at] = {events != 0 && !link.connection->is_stranded() ? link.connection->descriptor() : -1,
+                   events, 0};
   }
   wait_for(polled_, Deadline{until});
   for (size_t at = 0; at < links_.size(); ++at) links_[at].unread |= (polled_[at].revents & ~POLLOUT) != 0;

@@ -105,7 +105,8 @@ void ByteStream::read_offset(Socket& socket) {
       ::recv(socket.descriptor.get(), bytes.data(), bytes.size() - socket.first_bytes.size(), 0);
   if (count <= 0) {
     socket.has_ended = count == 0 || errno != EAGAIN;
-    if (socket.has_ended && is_relayed_ && !is_shut_down_ && socket.descriptor.get() == descriptor_) is_stranded_ = true;
+    if (socket.has_ended && is_relayed_ && !is_shut_down_ && socket.descriptor.get() == descriptor_)
+      is_stranded_ = true;
     return;
   }
   socket.first_bytes.append(bytes.data(), static_cast<size_t>(count));
@@ -131,7 +132,8 @@ void ByteStream::write_to(const Socket& socket) {
 
 void ByteStream::move_to(ByteStream& fresh, Move how) {
   if (is_shut_down_) return;
-  sockets_.push_back({.descriptor = std::move(fresh.sockets_.front().descriptor), .is_relayed = how.is_relayed});
+  sockets_.push_back(
+      {.descriptor = std::move(fresh.sockets_.front().descriptor), .is_relayed = how.is_relayed});
   is_moving_ = true;
   if (how.role == Role::kDialer) write_to(sockets_.back());
 }

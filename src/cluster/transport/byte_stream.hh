@@ -34,8 +34,8 @@ class ByteStream {
 
   static constexpr size_t kMostInRelay = 3 << 20;
   // Linux sends no part of a segment that is larger than the other end's window until a timer runs out, and
-  // restarts that timer whenever anything arrives. Where segments can be 60 kB, a busy connection could so stop
-  // for good. MSG_EOR ends a segment, and is used to keep them all well under any usual window.
+  // restarts that timer whenever anything arrives. Where segments can be 60 kB, a busy connection could so
+  // stop for good. MSG_EOR ends a segment, and is used to keep them all well under any usual window.
   static constexpr size_t kLongestSegment = 24 << 10;
 
   explicit ByteStream(FileDescriptor socket);

@@ -1,9 +1,9 @@
 #include "cluster/transport/socket.hh"
 
 #include <fmt/format.h>
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <linux/tcp.h>
 #include <poll.h>
 #include <strings.h>
 #include <sys/socket.h>
