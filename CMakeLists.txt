@@ -10,11 +10,11 @@ include(cmake/targets.cmake)
 foreach(folder IN ITEMS
     base
     model/orbit model/scenario model/bucket model/topology model/routing model/handover model/timeline model/link
-    model/traffic model/placement
+    model/traffic model/users model/placement
     record
     apps/sandbox apps/launcher apps/api
     dataplane/packet dataplane/frame dataplane/scheduler dataplane/exchange dataplane/peers dataplane/queue
-    dataplane/cell dataplane/engine dataplane/access dataplane/io dataplane/edge
+    dataplane/cell dataplane/keepers dataplane/engine dataplane/access dataplane/io dataplane/edge
     results/verdict results/merge results/report results/replay
     cluster/transport cluster/store cluster/clock cluster/membership cluster/agreement cluster/mesh cluster/capacity
     cluster/lockstep cluster/archive cluster/protocol cluster/run cluster/host

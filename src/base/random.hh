@@ -38,6 +38,7 @@ enum class Purpose : uint8_t {
   kPhase,
   kFileOffset,
   kCellRate,
+  kUsers,
 };
 
 // A counter-based generator: its nth draw is a function of its key and n, the same on every host.

@@ -1,1 +1,1 @@
-skein_library(record skein_base PkgConfig::zstd PkgConfig::xxhash)
+skein_library(record skein_users PkgConfig::zstd PkgConfig::xxhash)

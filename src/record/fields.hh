@@ -61,7 +61,16 @@ inline auto fields(RunHeader& r) {
   return std::tie(r.run, r.start_unix_ns, r.offline, r.hosts, r.host_of_satellite, r.host_of_endpoint, r.name,
                   r.version, r.seed, r.duration, r.epoch, r.record_hops, r.record_pcap, r.satellites,
                   r.gateways, r.endpoints, r.terminals, r.node_names, r.ground_places, r.sync, r.replay_of,
-                  r.warnings, r.replay_stop, r.record_buckets, r.host_timeout);
+                  r.warnings, r.replay_stop, r.record_buckets, r.host_timeout, r.user_entries);
+}
+inline auto fields(UserEntry& r) {
+  return std::tie(r.entry, r.model, r.from, r.to, r.flows, r.start, r.stop);
+}
+inline auto fields(UserSecond& r) {
+  UserTally& t = r.tally;
+  return std::tie(r.second, r.entry, t.sent, t.received, t.marked, t.found_lost, t.confirmed_bytes,
+                  t.timeouts, t.round_trips, t.round_trips_us, t.objects_begun, t.objects, t.objects_us,
+                  t.video_kbps, t.stalls, t.stalls_ms, t.first_bin, t.bins);
 }
 inline auto fields(NodeTable& r) { return std::tie(r.nodes); }
 inline auto fields(PeerLoss& r) { return std::tie(r.peer, r.time, r.cause, r.terminals_served); }

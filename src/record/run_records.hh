@@ -7,6 +7,7 @@
 #include "base/host_set.hh"
 #include "base/host_stall.hh"
 #include "record/records.hh"
+#include "record/user_second.hh"
 #include "record/waits.hh"
 
 // What a host writes down about the run itself, away from the time-critical threads.
@@ -46,6 +47,7 @@ struct RunHeader {
   std::vector<std::string> warnings;  // The scenario's.
   RunTime replay_stop = kNever;       // For a replay: when that run was stopped, and so this one is to stop.
   Nanos host_timeout = kHostSilence;
+  std::vector<UserEntry> user_entries;
 
   uint32_t format = kPartFormat;  // Not stored here: a reader copies it from the part's PartStart.
 };
@@ -245,6 +247,6 @@ using Record = std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, H
                             AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage,
                             FilePiece, LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits,
                             Move, BucketSample, TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated,
-                            FileTime, FileMove, FileState, EntryRound, HostStall, Takeover>;
+                            FileTime, FileMove, FileState, EntryRound, HostStall, Takeover, UserSecond>;
 
 }  // namespace skein

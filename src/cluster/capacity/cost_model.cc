@@ -121,6 +121,13 @@ double trace_and_track_bytes(const Scenario& scenario) {
   return bytes;
 }
 
+// Each connection's ends, description, forecast and alarms, and a second set of uplinks.
+double user_bytes(const Network& network, const Demand& demand) {
+  constexpr double kConnectionBytes = 250, kUplinkBytes = 70;
+  const auto connections = static_cast<double>(demand.connections().all().size());
+  return connections == 0 ? 0 : kConnectionBytes * connections + kUplinkBytes * network.terminals();
+}
+
 // Every host holds all of the link state, terminals and flows. The edge keeps epochs for packets that come
 // late.
 double fixed_bytes(const Network& network, const Demand& demand, const Survey& found, const ThreadPlan& plan,
@@ -133,7 +140,7 @@ double fixed_bytes(const Network& network, const Demand& demand, const Survey& f
                         [&](const FlowTotals& flows) { return wheel_bytes(flows, duration, plan.workers); }) +
          trace_and_track_bytes(network.scenario()) + static_cast<double>(network.scenario().reading_bytes) +
          kRouterBytes * network.routers() + kTerminalBytes * network.terminals() +
-         kFlowBytes * static_cast<double>(demand.flows().size()) +
+         kFlowBytes * static_cast<double>(demand.flows().size()) + user_bytes(network, demand) +
          static_cast<double>(timeline_bytes(network, epochs, found.largest_slot, RunTime{duration}));
 }
 

@@ -106,7 +106,7 @@ class FlowModel::Solver {
   void cross_access_link(const Flow& flow, Direction direction, double reaching, Stream& stream,
                          FlowTotals& totals) const {
     const NodeId node = direction == Direction::kUp ? flow.from : flow.to;
-    if (network_.is_router(node)) return;
+    if (!is_synthetic_terminal(network_, node)) return;
     const uint32_t terminal = network_.terminal_of(node);
     if (slot_.satellite_of[terminal] == kNoNode) return thin(stream, 0, totals.no_link);
     const KnownNetwork known{network_, *slot_.version.calendar};
@@ -217,10 +217,12 @@ FlowModel::FlowModel(const Network& network, const Demand& demand, RunTime momen
 
 std::vector<BucketLoad> FlowModel::terminal_loads(Direction direction) const {
   std::vector<BucketLoad> loads(network_.terminals());
-  for (const Flow& flow : demand_.flows()) {
-    const NodeId node = direction == Direction::kUp ? flow.from : flow.to;
-    if (is_running_[flow.entry] && !network_.is_router(node))
-      loads[network_.terminal_of(node)] += load_of(flow, flow.packets_per_s);
+  for (const std::span<const Flow> flows : demand_.all_flows()) {
+    for (const Flow& flow : flows) {
+      const NodeId node = direction == Direction::kUp ? flow.from : flow.to;
+      if (is_running_[flow.entry] && is_synthetic_terminal(network_, node))
+        loads[network_.terminal_of(node)] += load_of(flow, flow.packets_per_s);
+    }
   }
   return loads;
 }
@@ -228,7 +230,7 @@ std::vector<BucketLoad> FlowModel::terminal_loads(Direction direction) const {
 // A flow with mean rate r sends r (on + off) / on or nothing, so its variance is r^2 off / on.
 BucketLoad FlowModel::load_of(const Flow& flow, double packets_per_s) const {
   const Traffic& traffic = network_.scenario().traffic[flow.entry];
-  const double bits = packet_bits_[flow.entry];
+  const double bits = flow.is_of_acks ? 8 * kAckBytes : packet_bits_[flow.entry];
   const double burstiness = traffic.off > Nanos{0} ? to_seconds(traffic.off) / to_seconds(traffic.on) : 0;
   return {packets_per_s * bits, packets_per_s * bits * flow.packets_per_s * bits * burstiness};
 }

@@ -3,20 +3,21 @@
 #include <algorithm>
 #include <set>
 
-#include "model/traffic/demand.hh"
-
 namespace skein {
 
-std::vector<RunTime> phase_starts(const Scenario& scenario) {
+std::vector<RunTime> phase_starts(const Scenario& scenario, const Demand& demand) {
   std::set<RunTime> starts, stops{kNever};
-  std::vector<double> packet_bits;
+  std::vector<double> packet_bits, rates_bps;
   for (const Traffic& traffic : scenario.traffic) {
+    rates_bps.push_back(traffic.rate_bps);
     packet_bits.push_back(8 * mean_packet_bytes(traffic));
     if (traffic.start >= std::min(traffic.stop, RunTime{scenario.duration})) continue;
     starts.insert(traffic.start);
     stops.insert(traffic.stop);
   }
   if (starts.empty()) return {RunTime{}};
+  for (const Flow& flow : demand.all_flows().back())
+    rates_bps[flow.entry] += flow.packets_per_s * packet_bits[flow.entry];
 
   struct Offer {
     RunTime start{};
@@ -28,7 +29,7 @@ std::vector<RunTime> phase_starts(const Scenario& scenario) {
     if (next != starts.end() && *next < *stops.upper_bound(start)) continue;
     Offer& offer = offers.emplace_back(Offer{start});
     for (size_t entry = 0; entry < scenario.traffic.size(); ++entry) {
-      const double bps = is_running(scenario.traffic[entry], start) ? scenario.traffic[entry].rate_bps : 0;
+      const double bps = is_running(scenario.traffic[entry], start) ? rates_bps[entry] : 0;
       offer.packets_per_s += bps / packet_bits[entry];
       offer.bps += bps;
     }

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "model/scenario/scenario.hh"
+#include "model/traffic/demand.hh"
 
 namespace skein {
 
@@ -13,6 +13,6 @@ inline bool is_running(const Traffic& traffic, RunTime moment) {
 // A phase lasts from when a traffic entry starts until any stops, with no start between. Every link has its
 // highest load in one of them. Returns when each begins: first the one with the most packets a second, and
 // then the others, most bits a second first. A run with no traffic has one.
-std::vector<RunTime> phase_starts(const Scenario& scenario);
+std::vector<RunTime> phase_starts(const Scenario& scenario, const Demand& demand);
 
 }  // namespace skein

@@ -1,5 +1,7 @@
 #include "cluster/capacity/preview.hh"
 
+#include <fmt/format.h>
+
 #include <cmath>
 #include <map>
 
@@ -98,6 +100,44 @@ Json hot_spots_json(const Network& network, std::span<const HotSpot> spots) {
   return list;
 }
 
+Json pairs_json(const Network& network, std::span<const PairLoad> pairs) {
+  Json list = Json::array();
+  for (const PairLoad& pair : pairs) {
+    if (pair.fullest.empty()) continue;
+    const auto [least, most] = std::ranges::minmax(pair.fullest, {}, &HotSpot::load);
+    const auto loaded =
+        std::ranges::count_if(pair.fullest, [](const HotSpot& spot) { return spot.load() > 0; });
+    list.push_back({{"from", network.name(pair.from)},
+                    {"to", network.name(pair.to)},
+                    {"slots", pair.fullest.size()},
+                    {"slots_loaded", loaded},
+                    {"least_load", least.load()},
+                    {"most_load", most.load()},
+                    {"fullest", loaded == 0 ? Json{} : hot_spots_json(network, {&most, 1}).front()}});
+  }
+  return list;
+}
+
+// It says so only if every pair was surveyed.
+bool misses_endpoints(const Preview& preview, const Json& cells) {
+  const Scenario& scenario = preview.network.scenario();
+  const std::vector<PairLoad>& pairs = preview.found.pairs;
+  if (preview.demand.packets_per_s() == 0 ||
+      pairs.size() < scenario.endpoints.size() * (scenario.endpoints.size() - 1))
+    return false;
+  for (size_t cell = 0; cell < cells.size(); ++cell) {
+    if (!scenario.cells[cell].endpoints.empty() &&
+        (cells[cell]["up"]["offered_bps"] > 0 || cells[cell]["down"]["offered_bps"] > 0))
+      return false;
+  }
+  bool has_path = false;
+  for (const PairLoad& pair : pairs) {
+    has_path |= !pair.fullest.empty();
+    if (std::ranges::any_of(pair.fullest, [](const HotSpot& spot) { return spot.load() > 0; })) return false;
+  }
+  return has_path;
+}
+
 Json host_json(const HostRoom& room, const HostNeeds& needs) {
   const auto unless_unmet = [&](unsigned count) { return needs.workers == 0 ? Json{} : Json(count); };
   return {{"name", room.name},
@@ -118,19 +158,21 @@ Json host_json(const HostRoom& room, const HostNeeds& needs) {
 std::vector<double> cell_offers_bps(const Network& network, const Demand& demand, NodeId Flow::*end) {
   const Scenario& scenario = network.scenario();
   if (scenario.cells.empty()) return {};
-  std::vector<std::map<uint32_t, double>> packets_by_entry(scenario.cells.size());
-  for (const Flow& flow : demand.flows()) {
-    if (const std::optional<uint32_t> cell = cell_of(network, flow.*end))
-      packets_by_entry[*cell][flow.entry] += flow.packets_per_s;
+  std::vector<std::map<uint32_t, double>> bps_by_entry(scenario.cells.size());
+  for (const std::span<const Flow> flows : demand.all_flows()) {
+    for (const Flow& flow : flows) {
+      const std::optional<uint32_t> cell = cell_of(network, flow.*end);
+      if (!cell || !is_synthetic_terminal(network, flow.*end)) continue;
+      const double bytes = flow.is_of_acks ? kAckBytes : mean_packet_bytes(scenario.traffic[flow.entry]);
+      bps_by_entry[*cell][flow.entry] += 8 * bytes * flow.packets_per_s;
+    }
   }
   std::vector<double> most(scenario.cells.size());
-  for (const RunTime start : phase_starts(scenario)) {
+  for (const RunTime start : phase_starts(scenario, demand)) {
     for (size_t cell = 0; cell < most.size(); ++cell) {
       double bps = 0;
-      for (const auto& [entry, packets_per_s] : packets_by_entry[cell]) {
-        const Traffic& traffic = scenario.traffic[entry];
-        if (is_running(traffic, start)) bps += packets_per_s * 8 * mean_packet_bytes(traffic);
-      }
+      for (const auto& [entry, entrys_bps] : bps_by_entry[cell])
+        bps += is_running(scenario.traffic[entry], start) ? entrys_bps : 0;
       most[cell] = std::max(most[cell], bps);
     }
   }
@@ -187,7 +229,15 @@ Json preview_json(const Preview& preview, double scale) {
   const Network& network = preview.network;
   const Scenario& scenario = network.scenario();
   const Survey& found = preview.found;
-  const RunHeader header = describe_network(network);
+  RunHeader header = describe_network(network);
+  const Json cells = cells_json(network, preview.demand);
+  if (misses_endpoints(preview, cells)) {
+    header.warnings.push_back(fmt::format(
+        "in the first {:g} s no synthetic traffic shares a cell, a satellite or a link with the endpoints, "
+        "so they "
+        R"(cannot feel it; add an entry like {{ along = ["{}", "{}"], busy = "90 %" }}, or a cell)",
+        to_seconds(found.end.time_since_epoch()), scenario.endpoints[0].name, scenario.endpoints[1].name));
+  }
   Json hosts = Json::array();
   for (size_t host = 0; host < preview.rooms.size(); ++host)
     hosts.push_back(host_json(preview.rooms[host], preview.needs[host]));
@@ -214,7 +264,8 @@ Json preview_json(const Preview& preview, double scale) {
         {"endpoints", shares_json(scenario.endpoints, found.coverage.endpoint_outages)}}},
       {"missing_routes", missing_routes_json(network, found.missing_routes)},
       {"traffic", traffic_json(found)},
-      {"cells", cells_json(network, preview.demand)},
+      {"cells", cells},
+      {"paths", pairs_json(network, found.pairs)},
       {"busiest_links", hot_spots_json(network, found.links)},
       {"busiest_satellites", hot_spots_json(network, found.satellites)},
       {"link_state_cores", found.link_state_cores},

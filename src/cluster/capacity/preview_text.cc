@@ -156,6 +156,21 @@ Lines hot_spots(const Json& spots) {
   return lines;
 }
 
+Lines pair_paths(const Json& all) {
+  Lines lines;
+  for (const Json& path : all) {
+    if (lines.size() == kMostNamed) {
+      lines.push_back(fmt::format("and {} more", all.size() - kMostNamed));
+      break;
+    }
+    lines.push_back(fmt::format("{} to {}: loaded in {} of {}", text_of(path["from"]), text_of(path["to"]),
+                                path["slots_loaded"].get<size_t>(), counted(path["slots"], "slot")));
+    if (!path["fullest"].is_null())
+      lines.back() += ", up to " + hot_spots(Json::array({path["fullest"]})).front();
+  }
+  return lines;
+}
+
 Lines needs(const Json& hosts) {
   Lines lines;
   for (const Json& host : hosts) {
@@ -206,6 +221,7 @@ std::string preview_text(const Json& preview) {
   text += headed("cut off", missing_routes(preview["missing_routes"]));
   text += headed("traffic", traffic(preview["traffic"]));
   text += headed("cells", cells(preview["cells"]));
+  text += headed("paths", pair_paths(preview["paths"]));
   text += headed("links", hot_spots(preview["busiest_links"]));
   text += headed("satellites", hot_spots(preview["busiest_satellites"]));
   text += headed("needs", needs(preview["needs"]));

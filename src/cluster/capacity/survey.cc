@@ -111,8 +111,9 @@ class PhaseModels {
     // A phase costs a step for each flow in a slot, and about this many for each router.
     constexpr size_t kStepsForRouter = 100, kStepsForSample = 1000;
     constexpr size_t kFewestSamples = 500;
-    const std::vector<RunTime> starts = phase_starts(network.scenario());
-    const size_t steps = demand.flows().size() + kStepsForRouter * network.routers();
+    const std::vector<RunTime> starts = phase_starts(network.scenario(), demand);
+    const size_t steps =
+        demand.flows().size() + 2 * demand.connections().all().size() + kStepsForRouter * network.routers();
     budget_ = std::max<size_t>(kStepsForSample * effort.samples / steps, 1);
     const size_t others = std::min(starts.size() - 1, budget_);
     found.phases_left_out = starts.size() - 1 - others;
@@ -137,6 +138,7 @@ class PhaseModels {
       found_.phases[at].flows = {};
       found_.phases[at].flows.add(parts_[at].sums, 1 / seconds_);
       note_hot_spots(epoch, load, found_);
+      note_pair_loads(epoch, load, found_.pairs);
       if (at == 0) found_.workloads.push_back(std::move(load.workloads));
     }
     budget_ -= parts_.size() - 1;
@@ -173,6 +175,7 @@ void divide_by_time(Survey& found, RunTime first_slot_end) {
 
 Survey survey(const Network& network, const Demand& demand, const Placement& placement, SurveyEffort effort) {
   Survey found;
+  if (!demand.empty()) found.pairs = pairs_to_survey(network);
   PhaseModels models{network, demand, effort, found};
   const RunTime run_end{network.scenario().duration};
   const Nanos epoch_length = network.scenario().time.epoch;
@@ -199,6 +202,7 @@ Survey survey(const Network& network, const Demand& demand, const Placement& pla
         reading_s += timed([&] {
           models.trace(*epoch.slot, columns);
           note_missing_routes(network, epoch, columns, found.missing_routes);
+          trace_pairs(network, epoch, columns, found.pairs);
         });
       });
     });

@@ -3,18 +3,10 @@
 #include <string>
 #include <vector>
 
-#include "cluster/capacity/flow_model.hh"
+#include "cluster/capacity/pair_loads.hh"
 #include "model/timeline/build_ahead.hh"
 
 namespace skein {
-
-// A satellite's own bucket, or one direction of a link.
-struct HotSpot {
-  NodeId from = kNoNode, to = kNoNode;  // `to` is kNoNode for a satellite.
-  double offered_bps = 0, rate_bps = 0;
-
-  double load() const { return offered_bps / rate_bps; }
-};
 
 // Each is the share of the time in which a node has a satellite.
 struct Coverage {
@@ -50,6 +42,7 @@ struct Survey {
   std::vector<MissingRoute> missing_routes;  // The first few.
   // Fullest first, each at its worst.
   std::vector<HotSpot> links, satellites;
+  std::vector<PairLoad> pairs;                            // None if there is no synthetic traffic.
   std::vector<std::vector<SatelliteWorkload>> workloads;  // For each slot, at the peak.
   SlotSize largest_slot;
   // Processor time that link state takes for each second of the run, as measured here.

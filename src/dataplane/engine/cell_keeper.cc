@@ -39,6 +39,8 @@ CellKeeper::Kept& CellKeeper::cell_with(NodeId member) { return cell(cell_of(net
 
 std::span<TimedPacket> CellKeeper::send_down(std::span<TimedPacket> packets, EpochCursor& cursor,
                                              const Slot& slot, RunTime window_start) {
+  if (my_.users != nullptr) packets = my_.users->end_beside_endpoints(packets);
+  if (by_number_.empty()) return packets;
   const uint8_t* const has_members = has_members_.data();
   size_t others = 0;
   for (TimedPacket& one : packets) {
@@ -73,12 +75,17 @@ std::span<TimedPacket> CellKeeper::send_down(std::span<TimedPacket> packets, Epo
 
 void CellKeeper::take_birth(Packet packet) {
   const Identity& identity = my_.buffers[packet.buffer()];
-  const NodeId member = my_.setup.demand.flows()[identity.flow].from;
+  const NodeId member = my_.setup.demand.flow(identity.flow).from;
+  if (my_.users != nullptr && !cell_of(network_, member))
+    return my_.users->take_birth(std::move(packet), identity.born);
   const uint32_t bytes = my_.fates.bytes_of(packet);
   cell_with(member).up.offer(std::move(packet), identity, network_.terminal_of(member), bytes, identity.born);
 }
 
 void CellKeeper::take_down(Packet packet, RunTime due) {
+  if (my_.users != nullptr &&
+      !(is_synthetic_terminal(network_, packet.to()) && cell_of(network_, packet.to())))
+    return my_.users->take(std::move(packet), due);
   const Identity& identity = my_.buffers[packet.buffer()];
   const uint32_t bytes = my_.fates.bytes_of(packet);
   const NodeId member = packet.to();

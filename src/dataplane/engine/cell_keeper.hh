@@ -7,11 +7,12 @@
 #include "dataplane/cell/node_pool.hh"
 #include "dataplane/engine/deliveries.hh"
 #include "dataplane/engine/dispatcher.hh"
+#include "dataplane/engine/user_keeper.hh"
 
 namespace skein {
 
 // Runs the cells that one worker keeps, and sends its other packets for cells to their keepers: see
-// dataplane/exchange/cell_plan.hh. A worker has one only if the scenario has cells.
+// dataplane/exchange/cell_plan.hh. A worker has one only if the scenario has cells or connections.
 class CellKeeper final : BeamObserver {
  public:
   struct Parts {
@@ -24,6 +25,7 @@ class CellKeeper final : BeamObserver {
     Fates& fates;
     Dispatcher& dispatcher;
     Deliveries& deliveries;
+    UserKeeper* users = nullptr;
   };
 
   explicit CellKeeper(const Parts& parts);
@@ -33,7 +35,7 @@ class CellKeeper final : BeamObserver {
   std::span<TimedPacket> send_down(std::span<TimedPacket> packets, EpochCursor& cursor, const Slot& slot,
                                    RunTime window_start);
 
-  // These take packets for its own cells.
+  // These take packets for its own cells, and pass on those for its users.
   void take_birth(Packet packet);
   // At the time that it is due here.
   void take_down(Packet packet, RunTime due);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/batch.hh"
 #include "dataplane/engine/census.hh"
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/lateness_meter.hh"
@@ -13,10 +14,16 @@ class Deliveries {
  public:
   Deliveries(Pools& pools, Fates& fates);
 
-  void add(Packet packet, RunTime arrival) { wheel_.add(std::move(packet), arrival); }
+  // From now on, what is added goes into that list. Its owner gives back what is to end here.
+  void divert_to(Batch<TimedPacket>& list) { diverted_ = &list; }
+
+  [[gnu::always_inline]] void add(Packet packet, RunTime arrival) {
+    diverted_ == nullptr ? add_for_good(std::move(packet), arrival) : divert(std::move(packet), arrival);
+  }
+  void add_for_good(Packet packet, RunTime arrival) { wheel_.add(std::move(packet), arrival); }
   // Requires an arrival from the present window on, and by soon_until().
   [[gnu::always_inline]] void add_soon(Packet packet, RunTime arrival) {
-    wheel_.add_inside(std::move(packet), arrival);
+    diverted_ == nullptr ? wheel_.add_inside(std::move(packet), arrival) : divert(std::move(packet), arrival);
   }
   RunTime soon_until() const { return wheel_.rim() - Nanos{1}; }
 
@@ -28,6 +35,13 @@ class Deliveries {
   }
 
  private:
+  [[gnu::always_inline]] void divert(Packet packet, RunTime arrival) {
+    TimedPacket& one = diverted_->append();
+    one.packet = std::move(packet);
+    one.time = arrival;
+  }
+
+  Batch<TimedPacket>* diverted_ = nullptr;
   BufferPool& buffers_;
   Fates& fates_;
   TimingWheel wheel_;

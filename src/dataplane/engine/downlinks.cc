@@ -62,7 +62,7 @@ void Downlinks::follow_moves(const Epoch& epoch) {
 // watched. Few terminals move then, and the host's first worker looks at them all.
 void Downlinks::hand_off_unforeseen(const Epoch& epoch) {
   std::erase_if(watched_, [&](uint32_t terminal) { return has_new_link(epoch, terminal); });
-  if (dispatcher_.worker() != 0 || setup_.demand.flows().empty()) return;
+  if (dispatcher_.worker() != 0 || setup_.demand.empty()) return;
   for (const uint32_t terminal : epoch.slot->new_links) {
     if (links_.has_remains(terminal, epoch.start) && !hand_off(epoch, terminal)) watched_.push_back(terminal);
   }

@@ -72,7 +72,7 @@ struct Engine::Parts {
         transit(setup.placement.hosts),
         handoffs(transit, setup.host, setup.threads.slabs()),
         exchange(setup.threads.slabs(), setup.placement.hosts, pools.real,
-                 {setup.network, setup.placement, setup.threads.slabs()}),
+                 {setup.network, setup.placement, setup.threads.slabs(), setup.demand.connections()}),
         real_exits(setup, pools.real, exchange),
         ledger(setup.threads.slabs(), setup.recorder),
         watermarks(setup.threads.slabs(), setup.placement.hosts),
@@ -82,9 +82,11 @@ struct Engine::Parts {
     if (setup.threads.hurries) priority.emplace();
     if (setup.placement.hosts > 1)
       border.emplace(setup, timeline, pools.real, exchange, watermarks, real_exits, transit);
+    if (!setup.demand.connections().empty())
+      users = std::make_unique<UserStore>(setup.network, setup.demand.connections());
     const Worker::Shared shared{setup,          timeline, pools,        births, downlinks,  buckets,
                                 managed_queues, exchange, real_exits,   ledger, watermarks, transit,
-                                handoffs,       mover,    uplink_mover, lull};
+                                handoffs,       mover,    uplink_mover, lull,   users.get()};
     for (unsigned number = 0; number < setup.threads.slabs(); ++number)
       worker_tasks.push_back(workers.emplace_back(std::make_unique<Worker>(shared, number)).get());
     for (unsigned number = 0; number < setup.threads.threads(); ++number)
@@ -95,6 +97,7 @@ struct Engine::Parts {
     LocalShare share{setup.placement.hosts, setup.host, setup.threads.slabs()};
     if (share.hosts > 1) share.move_uplinks = std::bind_front(&UplinkMover::prepare, &uplink_mover);
     share.keeper_of = std::bind_front(&Parts::keeper_here, this);
+    share.keepers_of_terminals = setup.demand.connections().keepers_of_terminals();
     return share;
   }
 
@@ -153,6 +156,7 @@ struct Engine::Parts {
   WaitMeter wait_meter;
   std::optional<SessionPriority> priority;
   std::optional<Border> border;
+  std::unique_ptr<UserStore> users;
   std::deque<EdgeIngress> edge_ports;
   std::vector<std::unique_ptr<Worker>> workers;
   std::vector<Task*> worker_tasks;
@@ -233,6 +237,10 @@ std::vector<Checkpoint> Engine::take_checkpoints() {
   std::vector<Checkpoint> checkpoints = parts_->ledger.take_checkpoints();
   for (Checkpoint& checkpoint : checkpoints) checkpoint.totals = parts_->with_border(checkpoint.totals);
   return checkpoints;
+}
+
+std::vector<UserSecond> Engine::take_user_seconds() {
+  return parts_->users ? parts_->users->take_seconds() : std::vector<UserSecond>{};
 }
 
 std::vector<Waits> Engine::take_waits() { return parts_->wait_meter.take(); }

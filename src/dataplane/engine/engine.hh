@@ -10,6 +10,7 @@
 #include "model/placement/effort.hh"
 #include "model/timeline/timeline.hh"
 #include "record/run_records.hh"
+#include "record/user_second.hh"
 #include "record/waits.hh"
 
 namespace skein {
@@ -60,6 +61,8 @@ class Engine {
   std::vector<Checkpoint> take_checkpoints();
   // Likewise, whom it waited for in each second. After finish() it also gives the unfinished one.
   std::vector<Waits> take_waits();
+  // What its users have done since the last call. The last second comes with finish().
+  std::vector<UserSecond> take_user_seconds();
   // What it has done up to this moment.
   Effort take_effort();
   // For routers that have seen a packet. A router's latest busy epoch is missing until finish().

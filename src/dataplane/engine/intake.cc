@@ -114,18 +114,17 @@ void Intake::unpack(const CrossingShare& share) {
 void Intake::file_unpacked(const Slot& present) {
   constexpr size_t kColumnAfter = 20, kFiledAfter = 32;
   const Demand& demand = setup_.demand;
-  const Flow* const flows = demand.flows().data();
   const uint32_t* const column_of = present.column_of.data();
   const RunTime present_until = dispatcher_.present_until();
   RouterWheels& arrivals = arrivals_;
   const std::span<const Unpacked> all = unpacked_;
   for (size_t at = 0; at < all.size() + kFiledAfter; ++at) {
-    if (at < all.size()) __builtin_prefetch(&flows[all[at].identity.flow]);
+    if (at < all.size()) demand.prefetch(all[at].identity.flow);
     if (at - kColumnAfter < all.size())
-      __builtin_prefetch(&column_of[index_of(flows[all[at - kColumnAfter].identity.flow].to)]);
+      __builtin_prefetch(&column_of[index_of(demand.flow(all[at - kColumnAfter].identity.flow).to)]);
     if (at < kFiledAfter) continue;
     const Unpacked& one = all[at - kFiledAfter];
-    const NodeId to = flows[one.identity.flow].to;
+    const NodeId to = demand.flow(one.identity.flow).to;
     Course course = one.course;
     course.aim_at(column_of[index_of(to)]);
     const uint32_t bytes = demand.packet_bytes(one.identity.flow, one.identity.born);

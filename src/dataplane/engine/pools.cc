@@ -26,7 +26,7 @@ PoolSizes PoolSizes::of(const EngineSetup& setup) {
   constexpr uint32_t kRealPackets = 1 << 19;  // 800 MB: 6 s of 1 Gbit/s.
   const double packets_per_s = setup.demand.packets_per_s();
   const double cached = 2.0 * BufferCache::kBatch * setup.threads.slabs();
-  const double bursts = setup.demand.flows().empty() ? 0 : 1 << 24;
+  const double bursts = setup.demand.empty() ? 0 : 1 << 24;
   const double most = std::min(cached + bursts + packets_per_s * kLongestLifeS, kMostBuffers);
   const double share = setup.placement.shares[index_of(setup.host)];
   const double life_s = usual_life_s(setup.network.scenario());

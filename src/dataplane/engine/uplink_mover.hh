@@ -29,7 +29,7 @@ class UplinkMover {
         watermarks_(watermarks),
         transit_(transit),
         holding_(watermarks.holding[setup.threads.slabs()]),
-        duties_(setup.network, hosts_, exchange, watermarks) {}
+        duties_(hosts_, exchange, watermarks) {}
 
   // As LocalShare::move_uplinks.
   bool prepare(const Epoch& epoch, const Block& block, BusyUplinks& uplinks);

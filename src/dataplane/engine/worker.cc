@@ -28,10 +28,11 @@ Worker::Worker(const Shared& shared, unsigned number)
       deliveries_(shared.pools, fates_),
       post_(setup_, shared.exchange, watermarks_, number),
       dispatcher_(setup_, shared.pools, post_, shared.real_exits, number, cursor_, arrivals_, fates_),
+      users_(shared.users != nullptr ? make_user_keeper(shared) : nullptr),
       cells_(shared.exchange.cells.has_cells()
-                 ? std::make_unique<CellKeeper>(
-                       CellKeeper::Parts{setup_, shared.timeline, shared.pools.buffers, shared.exchange,
-                                         shared.real_exits, post_, fates_, dispatcher_, deliveries_})
+                 ? std::make_unique<CellKeeper>(CellKeeper::Parts{
+                       setup_, shared.timeline, shared.pools.buffers, shared.exchange, shared.real_exits,
+                       post_, fates_, dispatcher_, deliveries_, users_.get()})
                  : nullptr),
       cell_lookahead_(std::min(shared.exchange.cells.lookahead(), setup_.network.scenario().time.epoch)),
       intake_(setup_, shared.births, shared.exchange, shared.real_exits, number, arrivals_, fates_,
@@ -41,6 +42,12 @@ Worker::Worker(const Shared& shared, unsigned number)
       forwarder_({setup_, shared.pools, shared.downlinks, shared.transit, shared.handoffs, shared.real_exits,
                   cursor_, buckets_, shared.queues, arrivals_.satellites, deliveries_, fates_, dispatcher_,
                   lateness_, cells_.get()}) {}
+
+std::unique_ptr<UserKeeper> Worker::make_user_keeper(const Shared& shared) {
+  return std::make_unique<UserKeeper>(UserKeeper::Parts{
+      setup_, shared.pools, *shared.users, shared.exchange, post_, fates_, dispatcher_, deliveries_, cursor_,
+      [this](Packet packet) { cells_->take_birth(std::move(packet)); }});
+}
 
 void Worker::run_window() {
   const RunTime start = arrivals_.now();
@@ -117,6 +124,7 @@ bool Worker::has_moved_in(RunTime start) {
 
 void Worker::finish() {
   buckets_.count_all();
+  if (users_) users_->finish();
   if (!setup_.fence.is_closed()) ledger_.publish(number_, fates_.count_in_flight());
 }
 
@@ -127,6 +135,7 @@ void Worker::add_to(Census& census) {
   dispatcher_.add_to(census);
   forwarder_.add_to(census);
   if (cells_) cells_->add_to(census);
+  if (users_) users_->add_to(census);
 }
 
 void Worker::adopt_epoch(RunTime start) {
@@ -160,7 +169,9 @@ void Worker::receive() {
 }
 
 void Worker::run_cells(RunTime end) {
+  if (users_) users_->run(*epoch_, births_.stop_time());
   cells_->run(end);
+  if (users_) users_->send_landings(*epoch_->slot);
   fates_.has_more_to_record = end >= births_.stop_time() && cells_->is_short_of(births_.stop_time());
 }
 
@@ -178,7 +189,7 @@ Nanos Worker::lookahead_in_next_epoch(RunTime now) {
 // queues of terminals that have no satellite. No worker hands a queue off in an epoch's last window.
 void Worker::note_holdings() {
   if (arrivals_.now() != epoch_end_) return;
-  const uint32_t terminals = number_ == 0 && !setup_.demand.flows().empty() ? setup_.network.terminals() : 0;
+  const uint32_t terminals = number_ == 0 && !setup_.demand.empty() ? setup_.network.terminals() : 0;
   while (idle_downlinks_ < terminals && !downlinks_.has_remains(idle_downlinks_, epoch_end_))
     ++idle_downlinks_;
   if (idle_downlinks_ < terminals || dispatcher_.holds_any())

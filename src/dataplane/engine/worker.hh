@@ -34,6 +34,7 @@ class Worker final : public Task {
     PlaneMover& mover;
     UplinkMover& uplink_mover;
     Lull& lull;
+    UserStore* users = nullptr;  // Null if there are no connections.
   };
 
   Worker(const Shared& shared, unsigned number);
@@ -45,6 +46,7 @@ class Worker final : public Task {
  private:
   bool is_called(RunTime /*now*/) const noexcept override { return false; }
   RunTime turn(RunTime horizon) override;
+  std::unique_ptr<UserKeeper> make_user_keeper(const Shared& shared);
   bool read_clock();
   bool is_ready();
   bool has_moved_in(RunTime start);
@@ -81,6 +83,7 @@ class Worker final : public Task {
   Deliveries deliveries_;
   Post post_;
   Dispatcher dispatcher_;
+  std::unique_ptr<UserKeeper> users_;
   std::unique_ptr<CellKeeper> cells_;
   Nanos cell_lookahead_;
   Intake intake_;

@@ -21,7 +21,18 @@ Nanos least_cell_delay(const Network& network) {
   return std::clamp(least / kWindow * kWindow, 2 * kWindow, kLongest);
 }
 
-CellPlan::CellPlan(const Network& network, const Placement& placement, unsigned workers)
+Nanos least_user_delay(const Network& network) {
+  const Scenario& scenario = network.scenario();
+  Nanos least = least_ground_delay(network, scenario.time.epoch - kWindow) / kWindow * kWindow +
+                least_access_delay(scenario);
+  for (const Traffic& traffic : scenario.traffic) {
+    if (traffic.users) least = std::min(least, traffic.users->ground_delay);
+  }
+  return least / kWindow * kWindow;
+}
+
+CellPlan::CellPlan(const Network& network, const Placement& placement, unsigned workers,
+                   const Connections& connections)
     : hosts_(placement.hosts) {
   std::vector<unsigned> kept(hosts_);
   for (const Cell& cell : network.scenario().cells) {
@@ -30,7 +41,15 @@ CellPlan::CellPlan(const Network& network, const Placement& placement, unsigned 
     homes_.push_back({host, kept[index_of(host)]++ % workers});
     for (const uint32_t endpoint : cell.endpoints) is_split_ |= placement.host_of_endpoint[endpoint] != host;
   }
-  if (!has_cells()) return;
+  // Each host gets users in proportion to its satellites. Steps of the golden ratio spread neighbours evenly.
+  std::vector<HostId> hosts = placement.host_of_satellite;
+  std::ranges::sort(hosts);
+  for (uint64_t place = 0; homes_.size() < connections.keepers(); place += kGoldenStep) {
+    const HostId host = hosts[(place >> 32) * hosts.size() >> 32];
+    homes_.push_back({host, kept[index_of(host)]++ % workers});
+  }
+  if (!connections.empty()) user_delay_ = least_user_delay(network);
+  if (network.scenario().cells.empty()) return;
 
   least_delay_ = least_cell_delay(network);
   down_lag_ = least_delay_ / kWindow / 2 * kWindow;

@@ -14,11 +14,16 @@ namespace skein {
 // the cell is still passed on before it lands. No answer depends on the lags.
 //
 //   reaches the link ── lag ──► the keeper has it ── least_delay - lag ──► the soonest that it can land
+//
+// Users that are in no cell have keepers too, which are numbered after the cells: see Connections.
 class CellPlan {
  public:
   CellPlan() = default;
-  CellPlan(const Network& network, const Placement& placement, unsigned workers);
+  CellPlan(const Network& network, const Placement& placement, unsigned workers,
+           const Connections& connections = {});
 
+  uint32_t keepers() const { return static_cast<uint32_t>(homes_.size()); }
+  // Or other keepers.
   bool has_cells() const { return !homes_.empty(); }
   // That of its first endpoint, if it has any. The next host takes the cells of one that is down, with empty
   // queues.
@@ -28,7 +33,10 @@ class CellPlan {
   Nanos least_delay() const { return least_delay_; }
   Nanos lag(Direction direction) const { return direction == Direction::kUp ? up_lag_ : down_lag_; }
   // Nothing that a worker sends to a keeper, or a keeper to a worker, is due sooner than this.
-  Nanos lookahead() const { return has_cells() ? std::min(down_lag_, least_delay_ - up_lag_) : Nanos::max(); }
+  Nanos lookahead() const {
+    return least_delay_ == Nanos{0} ? user_delay_
+                                    : std::min({user_delay_, down_lag_, least_delay_ - up_lag_});
+  }
   // Whether any cell has endpoints on two hosts.
   bool is_split() const { return is_split_; }
 
@@ -41,10 +49,13 @@ class CellPlan {
   std::vector<Home> homes_;
   unsigned hosts_ = 1;
   Nanos least_delay_{0}, up_lag_{0}, down_lag_{0};
+  Nanos user_delay_ = Nanos::max();
   bool is_split_ = false;
 };
 
 // No link of a cell's member is shorter than this.
 Nanos least_cell_delay(const Network& network);
+// Nor does any packet take less between a router and an end of a connection. It is in whole windows.
+Nanos least_user_delay(const Network& network);
 
 }  // namespace skein

@@ -8,10 +8,11 @@
 
 // An entry point is where a packet enters a host: a satellite, or one antenna of a gateway. It names the
 // packet's next router, and lets the receiver find that router's worker without looking up a route.
-// Satellites are numbered first, then antennas gateway by gateway. After them come cells, for their keepers.
+// Satellites are numbered first, then antennas gateway by gateway. After them come the keepers of cells and
+// users.
 namespace skein {
 
-static_assert(kMaxRouters + kMaxAntennasOnHosts + kMaxCells <= 1 << 24);
+static_assert(kMaxRouters + kMaxAntennasOnHosts + kMaxCells + kMaxUserKeepers <= 1 << 24);
 
 inline uint32_t entry_point_count(const Network& network) {
   return network.satellites() + network.gateways() * network.scenario().gateway.antennas;

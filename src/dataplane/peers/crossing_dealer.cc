@@ -40,7 +40,7 @@ const CrossingDealer::ShareTable& CrossingDealer::table_for(const Slot& slot) {
   std::swap(tables_[0], tables_[1]);
   ShareTable& table = tables_[0];
   table.slot_start = slot.start;
-  table.share_of.resize(entry_point_of_cell(setup_.network, setup_.network.scenario().cells.size()));
+  table.share_of.resize(entry_point_of_cell(setup_.network, cells_.keepers()));
   for (uint32_t at = 0; at < table.share_of.size(); ++at) table.share_of[at] = share_at(slot, at);
   return table;
 }
@@ -83,7 +83,7 @@ void CrossingDealer::deal_by_routes(PackedCrossings packets, const Slot& slot) {
         shares.push_back(share_at(slot, run.entry_point));
         continue;
       }
-      const uint32_t column = slot.column_of[index_of(setup_.demand.flows()[read.flow(at)].to)];
+      const uint32_t column = slot.column_of[index_of(setup_.demand.flow(read.flow(at)).to)];
       const NodeId satellite = owner_of(network, slot, router_at(network, run.entry_point), column);
       shares.push_back(share_number(satellite == kNoNode ? 0 : slot.worker_of[index_of(satellite)], false));
     }

@@ -5,9 +5,9 @@
 
 namespace skein {
 
-Duties::Duties(const Network& network, unsigned hosts, const Exchange& exchange, const Watermarks& watermarks)
+Duties::Duties(unsigned hosts, const Exchange& exchange, const Watermarks& watermarks)
     : exchange_(exchange), watermarks_(watermarks), on_duty_until_(hosts) {
-  for (uint32_t cell = 0; cell < network.scenario().cells.size(); ++cell)
+  for (uint32_t cell = 0; cell < exchange.cells.keepers(); ++cell)
     keepers_ |= only(exchange.cells.host_of(cell, 0));
 }
 

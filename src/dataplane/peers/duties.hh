@@ -16,7 +16,7 @@ namespace skein {
 // it is on duty again, and every host sees when that is in its own epochs.
 class Duties {
  public:
-  Duties(const Network& network, unsigned hosts, const Exchange& exchange, const Watermarks& watermarks);
+  Duties(unsigned hosts, const Exchange& exchange, const Watermarks& watermarks);
 
   // For each epoch in turn, once it is settled.
   void note(const Epoch& epoch);

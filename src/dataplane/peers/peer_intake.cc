@@ -38,7 +38,7 @@ PeerIntake::PeerIntake(const EngineSetup& setup, Timeline& timeline, RealPool& r
       transit_(transit),
       ingress_(setup, timeline, exchange, watermarks, real_exits),
       duty_cursor_(timeline, EpochCursor::Needs::kLinks),
-      duties_(setup.network, setup.placement.hosts, exchange, watermarks),
+      duties_(setup.placement.hosts, exchange, watermarks),
       peers_(setup.placement.hosts),
       dealer_(setup, exchange) {
   Peer& self = peers_[index_of(setup.host)];
@@ -102,9 +102,8 @@ std::optional<FrameMarks> PeerIntake::check_crossings(const PackedCrossings& pac
     for (size_t at = run.first; at < run.end; ++at)
       earliest.watermark = std::min(earliest.watermark, read.time(at));
   }
-  const bool is_sound =
-      last_entry_point < entry_point_of_cell(setup_.network, setup_.network.scenario().cells.size()) &&
-      last_flow < setup_.demand.flows().size();
+  const bool is_sound = last_entry_point < entry_point_of_cell(setup_.network, exchange_.cells.keepers()) &&
+                        last_flow < setup_.demand.flow_count();
   return is_sound ? std::optional{earliest} : std::nullopt;
 }
 

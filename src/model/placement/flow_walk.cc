@@ -7,17 +7,21 @@ std::vector<SampledFlow> sample_flows(const Demand& demand, uint32_t count, cons
     return chosen.empty() || chosen[flow.entry] ? flow.packets_per_s : 0;
   };
   double total = 0;
-  for (const Flow& flow : demand.flows()) total += packets_per_s(flow);
+  for (const std::span<const Flow> flows : demand.all_flows()) {
+    for (const Flow& flow : flows) total += packets_per_s(flow);
+  }
   std::vector<SampledFlow> samples;
   if (total == 0) return samples;
   const double step = total / count;
   double owed = step / 2;
-  for (const Flow& flow : demand.flows()) {
-    owed += packets_per_s(flow);
-    if (owed < step) continue;
-    const double shares = static_cast<double>(static_cast<int64_t>(owed / step)) * step;
-    samples.push_back({flow, shares});
-    owed -= shares;
+  for (const std::span<const Flow> flows : demand.all_flows()) {
+    for (const Flow& flow : flows) {
+      owed += packets_per_s(flow);
+      if (owed < step) continue;
+      const double shares = static_cast<double>(static_cast<int64_t>(owed / step)) * step;
+      samples.push_back({flow, shares});
+      owed -= shares;
+    }
   }
   return samples;
 }

@@ -121,7 +121,7 @@ class LoadSurveyor {
 std::vector<uint64_t> slots_to_survey(const Network& network, const Demand& demand) {
   // Processor time: for a packet's whole way, and the share of the run's that the survey may take.
   constexpr double kPacketS = 200e-9, kShare = 0.01, kMostS = 2, kMostSlots = 32;
-  if (demand.flows().empty()) return {};
+  if (demand.empty()) return {};
   const RunTime end{network.scenario().duration};
   RunTime from = end, until{};
   for (const Traffic& traffic : network.scenario().traffic) {

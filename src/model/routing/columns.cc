@@ -31,6 +31,7 @@ Columns::Columns(const Network& network, NodeId only_to)
 size_t Columns::widest_stride() const {
   const auto is_at_pop = [](const Endpoint& endpoint) { return endpoint.pop.has_value(); };
   return stride_for(first_seeded_ + std::min(network_.satellites(), network_.terminals()) +
+                    pops_of_users(network_.scenario()).size() +
                     static_cast<size_t>(std::ranges::count_if(network_.scenario().endpoints, is_at_pop)));
 }
 

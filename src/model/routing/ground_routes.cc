@@ -1,6 +1,7 @@
 #include "model/routing/ground_routes.hh"
 
 #include <queue>
+#include <set>
 
 #include "model/routing/sweep_graph.hh"
 
@@ -92,22 +93,52 @@ bool is_routed_through(const Network& network, const Slot& slot, NodeId server, 
   return !calendar.is_down(gateway, epoch, epoch) && !calendar.is_down(server, gateway, epoch, epoch);
 }
 
+// In ground_routes_of, PoPs follow the endpoints.
 void route_to_pops(const Network& network, Slot& slot) {
+  const std::vector<Pop>& pops = network.scenario().pops;
   slot.ground_routes.clear();
-  slot.ground_routes_of.assign(network.scenario().pops.empty() ? 0 : network.endpoints(), 0);
-  for (uint32_t endpoint = 0; endpoint < slot.ground_routes_of.size(); ++endpoint) {
-    const NodeId server = network.terminal_node(endpoint);
-    const Pop* const pop = network.pop_of(server);
-    if (pop == nullptr) continue;
-    std::vector<Fibre> fibres = pop->fibres;
-    std::erase_if(fibres, [&](const Fibre& fibre) {
-      return !is_routed_through(network, slot, server, network.gateway_node(fibre.gateway));
-    });
+  if (pops.empty()) return;
+  slot.ground_routes_of.assign(network.endpoints() + pops.size(), 0);
+  const auto add = [&](uint32_t position, std::vector<Fibre> fibres, const auto& works) {
+    std::erase_if(fibres, [&](const Fibre& fibre) { return !works(network.gateway_node(fibre.gateway)); });
     const auto found = std::ranges::find(slot.ground_routes, fibres, &GroundRoutes::fibres);
-    slot.ground_routes_of[endpoint] = static_cast<uint32_t>(found - slot.ground_routes.begin());
+    slot.ground_routes_of[position] = static_cast<uint32_t>(found - slot.ground_routes.begin());
     if (found == slot.ground_routes.end())
       find_ground_routes(network, slot, slot.ground_routes.emplace_back(GroundRoutes{std::move(fibres)}));
+  };
+  for (uint32_t endpoint = 0; endpoint < network.endpoints(); ++endpoint) {
+    const NodeId server = network.terminal_node(endpoint);
+    if (const Pop* const pop = network.pop_of(server))
+      add(endpoint, pop->fibres,
+          [&](NodeId gateway) { return is_routed_through(network, slot, server, gateway); });
   }
+  const uint64_t epoch = network.epoch_at(slot.start);
+  for (const uint32_t pop : pops_of_users(network.scenario())) {
+    add(network.endpoints() + pop, pops[pop].fibres,
+        [&](NodeId gateway) { return !slot.version.calendar->is_down(gateway, epoch, epoch); });
+  }
+}
+
+std::vector<uint32_t> pops_of_users(const Scenario& scenario) {
+  std::set<uint32_t> pops;
+  for (const Traffic& traffic : scenario.traffic) {
+    if (!traffic.users) continue;
+    pops.insert(traffic.users->pops.begin(), traffic.users->pops.end());
+    if (!traffic.users->along) continue;
+    for (const uint32_t endpoint : *traffic.users->along) {
+      if (const std::optional<uint32_t> pop = scenario.endpoints[endpoint].pop) pops.insert(*pop);
+    }
+  }
+  return {pops.begin(), pops.end()};
+}
+
+uint32_t best_fibre(const Network& network, const Slot& slot, uint32_t pop, NodeId satellite) {
+  const GroundRoutes& routes = slot.ground_routes[slot.ground_routes_of[network.endpoints() + pop]];
+  const NodeId gateway = satellite == kNoNode ? kNoNode : way_from(slot, routes, satellite).last_gateway;
+  if (gateway == kNoNode) return 0;
+  const std::vector<Fibre>& fibres = network.scenario().pops[pop].fibres;
+  return static_cast<uint32_t>(
+      std::ranges::find(fibres, index_of(gateway) - network.satellites(), &Fibre::gateway) - fibres.begin());
 }
 
 std::vector<Fibre> ways_off_the_sky(const Scenario& scenario) {

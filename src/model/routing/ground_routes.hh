@@ -17,6 +17,12 @@ bool is_routed_through(const Network& network, const Slot& slot, NodeId server, 
 // Fills the slot's ground_routes and ground_routes_of, for the servers that are at PoPs. Requires its links.
 void route_to_pops(const Network& network, Slot& slot);
 
+// The PoPs at which synthetic users have servers, in ascending order. They have ground routes too.
+std::vector<uint32_t> pops_of_users(const Scenario& scenario);
+// For one of those, the position in Pop::fibres of the shortest whole path to a satellite. 0 if there is
+// none.
+uint32_t best_fibre(const Network& network, const Slot& slot, uint32_t pop, NodeId satellite);
+
 // The fibres of every PoP; or, if there is none, one of no length at each gateway.
 std::vector<Fibre> ways_off_the_sky(const Scenario& scenario);
 

@@ -22,6 +22,8 @@ inline constexpr uint32_t kMaxTerminalGroups = 4'000;
 inline constexpr uint32_t kMaxTrafficEntries = 4'000;
 inline constexpr uint32_t kMaxPacketSizes = 250;  // In one traffic entry.
 inline constexpr uint32_t kMaxCells = 1'000;
+// The users that are in no cell are dealt among so many, at most.
+inline constexpr uint32_t kMaxUserKeepers = 2048;
 // So that their backlogs, of a minute at most, add up to a number of Ticks.
 inline constexpr uint32_t kMaxCellMembers = 1'000;
 

@@ -72,6 +72,9 @@ QueueHorizon::QueueHorizon(const Scenario& scenario)
   for (const Traffic& traffic : scenario.traffic) {
     for (const uint32_t group : traffic.from) used.emplace(group, Direction::kUp);
     for (const uint32_t group : traffic.to) used.emplace(group, Direction::kDown);
+    if (!traffic.users) continue;
+    for (const uint32_t group : traffic.from) used.emplace(group, Direction::kDown);
+    for (const uint32_t group : traffic.to) used.emplace(group, Direction::kUp);
   }
   for (const auto& [number, direction] : used) {
     const TerminalGroup& group = scenario.terminal_groups[number];

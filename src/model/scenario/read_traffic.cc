@@ -6,6 +6,7 @@
 
 #include "model/scenario/limits.hh"
 #include "model/scenario/link_settings.hh"
+#include "model/scenario/read_users.hh"
 #include "model/scenario/reading.hh"
 
 namespace skein {
@@ -14,8 +15,10 @@ namespace {
 constexpr std::string_view kNoGateways =
     R"(there are no gateways; add [[gateways]], or the preset "starlink-gateways")";
 
-std::vector<uint32_t> read_side(const Reading& reading, Section& section, std::string_view key) {
+std::vector<uint32_t> read_side(const Reading& reading, Section& section, std::string_view key,
+                                Traffic& traffic) {
   const std::vector<std::string> names = section.texts(key);
+  if (read_pops_as_side(reading, section, key, names, traffic)) return {};
   if (names == std::vector<std::string>{"gateway"}) {
     if (reading.scenario.gateways.empty()) section.refuse(key, kNoGateways);
     return {};
@@ -35,6 +38,10 @@ size_t terminals_in(const Scenario& scenario, const std::vector<uint32_t>& group
   size_t count = 0;
   for (const uint32_t group : groups) count += scenario.terminal_groups[group].count;
   return count;
+}
+
+size_t senders_or_clients(const Scenario& scenario, const Traffic& traffic) {
+  return terminals_in(scenario, traffic.from.empty() ? traffic.to : traffic.from);
 }
 
 uint32_t read_size(Section& section, std::string_view fallback) {
@@ -88,14 +95,15 @@ void read_load_of_cell(const Reading& reading, Section& section, Traffic& traffi
   const Direction direction =
       section.choice("direction", {"down", "up"}) == 0 ? Direction::kDown : Direction::kUp;
   (direction == Direction::kUp ? traffic.from : traffic.to) = cell.groups;
+  if (traffic.users) return;
   traffic.rate_bps =
       section.quantity("busy", {Dimension::kFraction, "0 %", "1000 %"}) * cell.rate(direction).mean_bps();
 }
 
 void read_load_between_sides(const Reading& reading, Section& section, Traffic& traffic) {
   section.forbid({"direction", "busy"}, "this is for a cell's traffic; add cell, or remove it");
-  traffic.from = read_side(reading, section, "from");
-  traffic.to = read_side(reading, section, "to");
+  traffic.from = read_side(reading, section, "from", traffic);
+  traffic.to = read_side(reading, section, "to", traffic);
   if (traffic.from.empty() && traffic.to.empty())
     section.refuse("to", "both sides are gateway; make one a group");
   if (terminals_in(reading.scenario, traffic.to) == 1 &&
@@ -103,14 +111,21 @@ void read_load_between_sides(const Reading& reading, Section& section, Traffic& 
     section.refuse("to",
                    "its one terminal would have to send to itself; add terminals, or send to another group");
   }
+  if (traffic.users) return;
   traffic.rate_bps = read_rate(section, "rate", {Dimension::kRate, "0 bit/s", "100 Tbit/s"}, reading.scale);
 }
 
 Traffic read_entry(const Reading& reading, Section& section) {
   Traffic traffic;
-  (section.has("cell") ? read_load_of_cell : read_load_between_sides)(reading, section, traffic);
-  traffic.sizes = read_sizes(section);
-  traffic.zipf = section.number("zipf", 0, 10, 0);
+  read_model(section, traffic);
+  const auto read_sides = section.has("cell") ? read_load_of_cell : read_load_between_sides;
+  (section.has("along") ? read_pair : read_sides)(reading, section, traffic);
+  if (!traffic.users || !traffic.users->backs_off()) traffic.sizes = read_sizes(section);
+  if (traffic.users) {
+    read_users(reading, section, senders_or_clients(reading.scenario, traffic), traffic);
+  } else {
+    traffic.zipf = section.number("zipf", 0, 10, 0);
+  }
   read_timing(section, traffic);
   read_traffic_class(section, traffic);
   return traffic;
@@ -119,12 +134,13 @@ Traffic read_entry(const Reading& reading, Section& section) {
 }  // namespace
 
 void read_traffic(Reading& reading) {
-  const Words keys{"from",  "to",   "rate", "size",      "sizes", "zipf", "on", "off",
-                   "start", "stop", "cell", "direction", "busy",  "dscp", "ecn"};
+  Words keys{"from",  "to",   "rate", "size",      "sizes", "zipf", "on", "off",
+             "start", "stop", "cell", "direction", "busy",  "dscp", "ecn"};
+  std::ranges::copy(user_keys(), std::back_inserter(keys));
   size_t flows = 0;
   for (Section* section : reading.top.tables("traffic", keys, kMaxTrafficEntries)) {
     const Traffic& traffic = reading.scenario.traffic.emplace_back(read_entry(reading, *section));
-    flows += terminals_in(reading.scenario, traffic.from.empty() ? traffic.to : traffic.from);
+    flows += traffic.users ? 2 * size_t{traffic.users->flows} : senders_or_clients(reading.scenario, traffic);
     if (flows <= kMaxFlows) continue;
     section->refuse("from",
                     fmt::format("this makes {} flows, past the limit of {}; use fewer terminals or entries",

@@ -11,6 +11,7 @@
 #include "model/orbit/earth.hh"
 #include "model/orbit/shell_spec.hh"
 #include "model/scenario/link_trace.hh"
+#include "model/scenario/user_settings.hh"
 
 // A scenario after loading: checked, with defaults and --scale applied, in SI units.
 // docs/scenario.md gives each key's meaning.
@@ -234,7 +235,8 @@ struct Traffic {
   double zipf = 0;
   Nanos on{0}, off{0};  // Always on if `off` is 0.
   RunTime start{}, stop = kNever;
-  uint8_t dscp = 0, ecn = 0;  // As its packets are sent: `ecn` is 1 for ECT(1), and 2 for ECT(0).
+  std::optional<UserSettings> users;  // If so, its packets are not drawn ahead, and `rate_bps` is 0.
+  uint8_t dscp = 0, ecn = 0;          // As its packets are sent: `ecn` is 1 for ECT(1), and 2 for ECT(0).
 };
 
 // Its OutageSettings are what terminals inherit.

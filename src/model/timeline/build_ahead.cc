@@ -7,6 +7,7 @@
 
 #include "base/cgroup.hh"
 #include "base/errors.hh"
+#include "model/routing/ground_routes.hh"
 #include "model/timeline/longest_wait.hh"
 #include "model/topology/epoch.hh"
 
@@ -70,7 +71,8 @@ uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size
   constexpr uint64_t kNumber = sizeof(uint32_t), kBytesPerSeed = 2;
   const bool has_outage_ends = network.has_outages();
   const bool rates_differ = network.scenario().gateway.reach.rate_at_min_elevation < 1;
-  std::set<uint32_t> pops_in_use;
+  const std::vector<uint32_t> users_pops = pops_of_users(network.scenario());
+  std::set<uint32_t> pops_in_use{users_pops.begin(), users_pops.end()};
   for (const Endpoint& endpoint : network.scenario().endpoints) {
     if (endpoint.pop) pops_in_use.insert(*endpoint.pop);
   }

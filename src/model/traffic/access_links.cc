@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "model/link/geometry_lanes.hh"
+#include "model/topology/cells.hh"
 #include "model/topology/link_rates.hh"
 
 namespace skein {
@@ -14,6 +15,12 @@ namespace {
 constexpr unsigned kFewestHostsThatLend = 4;
 
 }  // namespace
+
+bool keeps_its_queue(const Network& network, NodeId sender) {
+  if (network.is_router(sender) || cell_of(network, sender)) return false;
+  const OutageSettings& outages = network.terminal_settings(network.terminal_of(sender)).outages;
+  return !network.scenario().handover.drop_in_flight && !(outages.drops() && outages.overlap == Nanos{0});
+}
 
 AccessLinks::AccessLinks(const Network& network, Direction direction, unsigned hosts)
     : network_(network),

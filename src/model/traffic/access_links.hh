@@ -17,6 +17,9 @@ namespace skein {
 
 struct GeometryLanes;
 
+// Whether a sender has an uplink of its own, whose queue some handover leaves whole.
+bool keeps_its_queue(const Network& network, NodeId sender);
+
 // One direction of every synthetic terminal's link. A terminal's delay and rate are worked out on its first
 // packet in each epoch. One thread at a time may use any one terminal.
 //

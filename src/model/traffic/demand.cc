@@ -11,11 +11,10 @@
 #include "base/thread_pool.hh"
 #include "model/traffic/gaps.hh"
 #include "model/traffic/logarithm.hh"
+#include "model/traffic/user_forecast.hh"
 
 namespace skein {
-namespace {
 
-// In ascending order.
 std::vector<uint32_t> terminals_of(const Network& network, std::vector<uint32_t> groups) {
   std::sort(groups.begin(), groups.end());
   groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
@@ -30,6 +29,8 @@ std::vector<uint32_t> terminals_of(const Network& network, std::vector<uint32_t>
   }
   return terminals;
 }
+
+namespace {
 
 // Each terminal's weight, times rank^-zipf.
 std::vector<double> shares_of(const Network& network, uint32_t entry,
@@ -50,6 +51,7 @@ std::vector<double> shares_of(const Network& network, uint32_t entry,
 // `room` has a place for each of the entry's terminals. Returns the part that it has filled.
 std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flow> room) {
   const Traffic& traffic = network.scenario().traffic[entry];
+  if (traffic.users) return room.first(0);
   const bool from_gateways = traffic.from.empty();
   const std::vector<uint32_t> terminals = terminals_of(network, from_gateways ? traffic.to : traffic.from);
   const std::vector<uint32_t> peers = terminals_of(network, from_gateways ? traffic.from : traffic.to);
@@ -70,8 +72,8 @@ std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flo
   };
   size_t count = 0;
   for (size_t at = 0; at < terminals.size(); ++at) {
-    Flow flow{network.terminal_node(terminals[at]), other_end(terminals[at]), entry,
-              static_cast<float>(shares[at] * packets_per_share)};
+    Flow flow{network.terminal_node(terminals[at]), other_end(terminals[at]), static_cast<uint16_t>(entry),
+              false, static_cast<float>(shares[at] * packets_per_share)};
     if (flow.to == kNoNode) {
       throw InputError(
           fmt::format("traffic entry {}: {} has nobody to send to; add a gateway or a second terminal",
@@ -91,6 +93,7 @@ std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flo
 }
 
 size_t most_flows(const Scenario& scenario, const Traffic& traffic) {
+  if (traffic.users) return 0;
   size_t most = 0;
   for (const uint32_t group : traffic.from.empty() ? traffic.to : traffic.from)
     most += scenario.terminal_groups[group].count;
@@ -153,7 +156,11 @@ Demand::Demand(const Network& network)
                          [&](const Flow& a, const Flow& b) { return order(a) < order(b); });
     });
   }
-  for (const Flow& flow : flows_) packets_per_s_ += flow.packets_per_s;
+  connections_ = Connections{network, static_cast<uint32_t>(flows_.size())};
+  forecast_ = forecast_flows(network, connections_);
+  for (const std::span<const Flow> flows : all_flows()) {
+    for (const Flow& flow : flows) packets_per_s_ += flow.packets_per_s;
+  }
 }
 
 double mean_packet_bytes(const Traffic& traffic) {

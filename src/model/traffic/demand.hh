@@ -1,19 +1,14 @@
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
 #include "base/random.hh"
 #include "model/topology/network.hh"
+#include "model/traffic/connections.hh"
 
 namespace skein {
-
-// One sender's stream of synthetic packets to one receiver.
-struct Flow {
-  NodeId from{}, to{};
-  uint32_t entry = 0;       // In Scenario::traffic.
-  float packets_per_s = 0;  // The long-run mean.
-};
 
 // Every flow of a scenario. Immutable, and the same on every host.
 class Demand {
@@ -21,15 +16,31 @@ class Demand {
   // Throws InputError for traffic that has nobody to go to.
   explicit Demand(const Network& network);
 
-  // Those from terminals come first, by sender; then those from gateways, by receiver.
+  // The open-loop ones, whose births are drawn ahead. Those from terminals come first, by sender; then those
+  // from gateways, by receiver.
   const std::vector<Flow>& flows() const { return flows_; }
+  // Their flows are numbered after those.
+  const Connections& connections() const { return connections_; }
+  // For plans: the open-loop flows, and then the connections' with the rates that are forecast for them.
+  std::array<std::span<const Flow>, 2> all_flows() const { return {flows_, forecast_}; }
+  bool empty() const { return flows_.empty() && connections_.empty(); }
+
+  // Any packet's flow has a number below this.
+  uint32_t flow_count() const { return connections_.end_of_flows(); }
+  Flow flow(uint32_t number) const {
+    return connections_.has_flow(number) ? connections_.flow(connections_.part_of(number)) : flows_[number];
+  }
+  [[gnu::always_inline]] void prefetch(uint32_t flow) const {
+    if (!connections_.has_flow(flow)) return __builtin_prefetch(&flows_[flow]);
+    __builtin_prefetch(&connections_.all()[connections_.part_of(flow).connection]);
+  }
   // The sum over all flows.
   double packets_per_s() const { return packets_per_s_; }
 
   // The DSCP, above two bits of ECN, with which a flow's packets are sent.
   uint8_t traffic_class(uint32_t flow) const {
-    const Traffic& entry = entries_[flows_[flow].entry];
-    return static_cast<uint8_t>(entry.dscp << 2 | entry.ecn);
+    const Traffic& entry = entries_[entry_of(flow)];
+    return static_cast<uint8_t>(entry.dscp << 2 | (is_of_acks(flow) ? 0 : entry.ecn));
   }
 
   bool has_mixed_sizes() const { return has_mixed_sizes_; }
@@ -37,8 +48,9 @@ class Demand {
   uint16_t only_size(const Flow& flow) const { return only_sizes_[flow.entry]; }
   // The size of a flow's packet. It follows from these alone, so it need not travel between hosts.
   uint32_t packet_bytes(uint32_t flow, RunTime born) const {
-    const uint32_t bytes = only_size(flows_[flow]);
-    return bytes != 0 ? bytes : size_from(flows_[flow].entry, size_bits(flow, born));
+    if (is_of_acks(flow)) return kAckBytes;
+    const uint32_t entry = entry_of(flow), bytes = only_sizes_[entry];
+    return bytes != 0 ? bytes : size_from(entry, size_bits(flow, born));
   }
   // Its two steps: the packet's 64 random bits, and the size that they stand for in its flow's entry.
   uint64_t size_bits(uint64_t flow, RunTime born) const {
@@ -54,13 +66,25 @@ class Demand {
   }
 
  private:
+  bool is_of_acks(uint32_t flow) const {
+    return connections_.has_flow(flow) && connections_.part_of(flow).is_ack;
+  }
+  uint32_t entry_of(uint32_t flow) const {
+    return connections_.has_flow(flow) ? connections_.all()[connections_.part_of(flow).connection].entry
+                                       : flows_[flow].entry;
+  }
+
   std::span<const Traffic> entries_;
   uint64_t size_key_;
   std::vector<uint16_t> only_sizes_;  // For each entry.
-  std::vector<Flow> flows_;
+  std::vector<Flow> flows_, forecast_;
+  Connections connections_;
   double packets_per_s_ = 0;
   bool has_mixed_sizes_ = false;
 };
+
+// In ascending order.
+std::vector<uint32_t> terminals_of(const Network& network, std::vector<uint32_t> groups);
 
 // The mean size of an entry's packets.
 double mean_packet_bytes(const Traffic& traffic);

@@ -7,6 +7,7 @@
 #include "model/traffic/birth.hh"
 #include "model/traffic/blocks.hh"
 #include "model/traffic/busy_uplinks.hh"
+#include "model/traffic/connections.hh"
 
 namespace skein {
 
@@ -22,6 +23,8 @@ struct LocalShare {
   std::function<std::optional<unsigned>(uint32_t cell, RunTime time)> keeper_of = [](uint32_t, RunTime) {
     return 0U;
   };
+  // Connections::keepers_of_terminals(), or null. Those keepers take their terminals' births as cells do.
+  const uint16_t* keepers_of_terminals = nullptr;
 };
 
 // Finds where flows' packets start in one slot. It holds the tables' addresses, so that a loop need not.
@@ -37,7 +40,7 @@ class FirstHops {
 
   FirstHops(const Network& network, const Slot& slot, RunTime now, const LocalShare& share)
       : network_(network),
-        has_cells_(!network.scenario().cells.empty()),
+        has_keepers_(!network.scenario().cells.empty() || share.keepers_of_terminals != nullptr),
         share_(share),
         now_(now),
         host_(share.host),
@@ -66,9 +69,9 @@ class FirstHops {
   }
 
   [[gnu::always_inline]] Start from_terminal(const Flow& flow) const {
-    if (const std::optional<uint32_t> cell = has_cells_ ? cell_of(network_, flow.from) : std::nullopt)
+    if (const std::optional<uint32_t> number = has_keepers_ ? keeper_of_sender(flow) : std::nullopt)
         [[unlikely]] {
-      const std::optional<unsigned> keeper = share_.keeper_of(*cell, now_);
+      const std::optional<unsigned> keeper = share_.keeper_of(*number, now_);
       return {NodeId{}, Birth::kForCell, keeper.has_value(), keeper.value_or(0)};
     }
     const NodeId satellite = satellite_of_[terminal(flow)];
@@ -78,6 +81,12 @@ class FirstHops {
   }
 
  private:
+  std::optional<uint32_t> keeper_of_sender(const Flow& flow) const {
+    const uint16_t* const keepers = share_.keepers_of_terminals;
+    if (keepers != nullptr && keepers[terminal(flow)] != Connections::kNoKeeper)
+      return keepers[terminal(flow)];
+    return cell_of(network_, flow.from);
+  }
   Start under(NodeId satellite, NodeId router) const {
     return {router, Fate::kDelivered, host_of_[index_of(satellite)] == host_,
             worker_of_[index_of(satellite)]};
@@ -89,7 +98,7 @@ class FirstHops {
   }
 
   const Network& network_;
-  bool has_cells_;
+  bool has_keepers_;
   const LocalShare& share_;
   RunTime now_;
   HostId host_;

@@ -14,13 +14,6 @@ uint64_t name_of(uint32_t flow, uint32_t tag) { return uint64_t{flow} << 32 | ta
 uint32_t flow_of(uint64_t name) { return static_cast<uint32_t>(name >> 32); }
 bool is_booked(uint64_t name) { return Rounds::tag_of(name) != kNotBooked; }
 
-// Whether a sender has an uplink of its own, whose queue some handover leaves whole.
-bool keeps_its_queue(const Network& network, NodeId sender) {
-  if (network.is_router(sender) || cell_of(network, sender)) return false;
-  const OutageSettings& outages = network.terminal_settings(network.terminal_of(sender)).outages;
-  return !network.scenario().handover.drop_in_flight && !(outages.drops() && outages.overlap == Nanos{0});
-}
-
 }  // namespace
 
 Generator::Generator(const Network& network, const Demand& demand, const Sources& sources,

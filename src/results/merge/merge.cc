@@ -14,6 +14,7 @@
 #include "results/merge/pcap.hh"
 #include "results/merge/saved_summary.hh"
 #include "results/merge/tables.hh"
+#include "results/merge/users_table.hh"
 #include "results/merge/waits_table.hh"
 
 namespace skein {
@@ -92,6 +93,7 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
   }
 
   Summary summary = summarize(sources, header, parts, packets.get());
+  summary.users = write_users(header, parts, folder);
   restore_host_states(summary, sources.saved_summary);
   for (const auto& [name, bytes] : sources.scenario) {
     OutputFile(inside(folder, name))

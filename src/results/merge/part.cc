@@ -104,6 +104,7 @@ std::optional<int64_t> sort_key(const Record& record) {
                                [](const AppliedEpoch& epoch) -> Key { return index_of(epoch.epoch); },
                                [](const Capture& capture) -> Key { return to_ns(capture.time); },
                                [](const PathSample& path) -> Key { return to_ns(path.time); },
+                               [](const UserSecond& users) -> Key { return users.second; },
                                [](const Waits& waits) -> Key { return waits.second(); },
                                [](const auto&) -> Key { return std::nullopt; }},
                     record);

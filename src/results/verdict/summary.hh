@@ -9,6 +9,7 @@
 #include "results/verdict/blame.hh"
 #include "results/verdict/largest_partition.hh"
 #include "results/verdict/packet_notes.hh"
+#include "results/verdict/user_summary.hh"
 
 namespace skein {
 
@@ -103,6 +104,7 @@ struct Summary {
   std::vector<TakeoverSummary> takeovers;
   Nanos host_timeout{};
   std::vector<AppExit> apps;
+  std::vector<UserSummary> users;  // Empty until the parts are merged.
 };
 
 // For `status` and the progress line, from whichever hosts' latest facts are at hand. Packets in flight are

@@ -13,6 +13,8 @@ namespace {
 // Too small to trouble any machine, however long its paths.
 bool is_slight(const Scenario& scenario) {
   constexpr double kFewPackets = 1e5, kFewTerminals = 1e5;
+  if (std::ranges::any_of(scenario.traffic, [](const Traffic& one) { return one.users.has_value(); }))
+    return false;
   double packets_per_s = 0, terminals = 0;
   for (const Traffic& traffic : scenario.traffic)
     packets_per_s += traffic.rate_bps / 8 / mean_packet_bytes(traffic);

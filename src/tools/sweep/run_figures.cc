@@ -13,6 +13,7 @@
 #include "results/verdict/summary.hh"
 #include "tools/sweep/app_measures.hh"
 #include "tools/sweep/pair_measures.hh"
+#include "tools/sweep/user_measures.hh"
 
 namespace skein {
 namespace {
@@ -137,6 +138,7 @@ RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures
   });
   if (figures.has_failed_app && figures.exit_status == 0) figures.exit_status = 6;
 
+  measurements.merge(measure_users(summary));
   measurements.merge(measure_pairs(result, expired_left_out(summary) > 0));
   measurements.merge(measure_totals(figures));
   figures.values = pool.share(measurements);

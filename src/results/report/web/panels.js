@@ -86,6 +86,28 @@ export function reasons(summary) {
       (text) => html('li', {}, text));
 }
 
+/** @param {any[]} entries The summary's `users`. */
+export function userTable(entries) {
+  /** @type {[string, string, (value: number, entry: any) => string][]} */
+  const all = [
+    ['goodput', 'goodput_bps', (bps) => scaled(bps, 'bit/s')],
+    ['lost', 'lost', (lost, {sent}) => percent(lost, sent)],
+    ['marked', 'marked', (marked, {sent}) => percent(marked, sent)],
+    ['round trip', 'mean_round_trip_ns', span],
+    ['objects', 'objects', (count) => scaled(count)],
+    ['object p50', 'object_p50_ns', span],
+    ['object p95', 'object_p95_ns', span],
+    ['video rate', 'video_bps', (bps) => scaled(bps, 'bit/s')],
+    ['stalls', 'stalls', (count, {stalled_ns}) => count > 0 ? `${scaled(count)}, ${span(stalled_ns)}` : '0'],
+  ];
+  const columns = all.filter(([, key]) => entries.some((entry) => key in entry));
+  const rows = entries.map((entry) => {
+    const cells = columns.map(([, key, show]) => typeof entry[key] === 'number' ? show(entry[key], entry) : '–');
+    return [`${entry.from} → ${entry.to}`, entry.model, scaled(entry.flows), ...cells];
+  });
+  return table(['traffic', 'model', 'flows', ...columns.map(([heading]) => heading)], rows);
+}
+
 /** @param {any[]} hosts */
 export function hostTable(hosts) {
   return table(

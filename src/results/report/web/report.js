@@ -2,7 +2,7 @@ import {choice, choose, chosenPair, filtered, followFilter} from 'choices';
 import {byId, embedded, refresh} from 'dom';
 import {span} from 'format';
 import {PathMap} from 'map';
-import {about, burstTable, busiestTables, eventTable, flowColumns, headline, hostTable, pairTable, reasons} from 'panels';
+import {about, burstTable, busiestTables, eventTable, flowColumns, headline, hostTable, pairTable, reasons, userTable} from 'panels';
 import {Plot, zoomAll} from 'plot';
 import {backlogSpec, distributionSpec, hostSpecs, pairSpecs, skySpecs} from 'plot_specs';
 
@@ -71,5 +71,9 @@ if (data.expired_left_out > 0) {
 byId('host-plots').append(...hostSpecs(data).map((spec) => new Plot(spec).element));
 addEventListener('hashchange', () => zoomAll(choice('zoom')));
 if (data.events.length > 0) byId('events').append(eventTable(data.events));
+if (data.summary.users) {
+  byId('users').hidden = false;
+  byId('user-table').append(userTable(data.summary.users));
+}
 byId('hosts').append(hostTable(data.summary.hosts));
 byId('nodes').append(...busiestTables(data.busiest, data.busiest_links));

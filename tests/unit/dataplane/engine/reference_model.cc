@@ -17,6 +17,7 @@
 #include "model/link/antenna.hh"
 #include "model/routing/ground_routes.hh"
 #include "model/traffic/sources.hh"
+#include "model/users/users.hh"
 
 namespace skein {
 namespace {
@@ -32,6 +33,8 @@ struct Addressed : Identity {
 struct Event {
   enum class Kind : uint8_t {
     kChange,  // Not a packet: a change becomes known.
+    kWake,    // Not a packet: the sender of the connection `packet.flow` may be at its deadline.
+    kUser,    // A packet reaches an end of its connection.
     kCell,    // Not a packet: a cell may have something to do.
     kEpoch,   // Not a packet: routers' managed queues may lose their links.
     kRouter,  // Not a packet: the managed queue from `node` to `bound_for` may have something to do.
@@ -54,6 +57,7 @@ struct Event {
   uint64_t key = 0;
   bool takes_fibre = false;  // It was sent down to a gateway for that, whatever a later slot would choose.
   reference::Header header;
+  RunTime delivered_from{};
 
   // At one time and node, synthetic packets go first.
   auto rank() const {
@@ -87,6 +91,7 @@ class Model {
   ReferenceRun run(std::span<const Entry> entries) {
     for (const Entry& entry : entries) send(entry);
     draw_births();
+    start_users();
     for (const RunTime start : skies_.starts()) events_.push({.time = start, .kind = Event::Kind::kChange});
     while (!events_.empty()) {
       const Event event = events_.top();
@@ -97,6 +102,8 @@ class Model {
           (event.kind == Event::Kind::kEnter && !is_in_cell(event)) || event.kind == Event::Kind::kTurn;
       sky_ = is_at_endpoint ? &skies_.planned() : known_;
       if (event.kind == Event::Kind::kChange) change(event.time);
+      if (event.kind == Event::Kind::kWake) wake_user(event.packet.flow, event.time);
+      if (event.kind == Event::Kind::kUser) give_to_user(event);
       if (event.kind == Event::Kind::kReach) step(event, sky_->at(event.time));
       if (event.kind == Event::Kind::kEnter) is_in_cell(event) ? enter_cell(event) : enter_link(event);
       if (event.kind == Event::Kind::kCell) run_cell(event);
@@ -104,7 +111,9 @@ class Model {
       if (event.kind == Event::Kind::kRouter) run_router({event.node, event.bound_for}, event.time);
       if (event.kind == Event::Kind::kTurn) give_turns(queue_of(event), event.time);
     }
-    return {totals_, endings_, by_downlinks_, by_antennas_};
+    for (uint32_t connection = 0; connection < connections_.all().size(); ++connection)
+      users_.close_sender(connection);
+    return {totals_, endings_, by_downlinks_, by_antennas_, users_.tallies};
   }
 
  private:
@@ -119,6 +128,63 @@ class Model {
         events_.push({.time = packet.born, .packet = packet, .node = flow.from, .header = header_of(packet)});
       }
     }
+  }
+
+  void start_users() {
+    for (uint32_t connection = 0; connection < connections_.all().size(); ++connection) {
+      users_.start_receiver(connection);
+      users_.start_sender(connection, RunTime{});
+      follow_user(connection);
+    }
+  }
+
+  void follow_user(uint32_t connection) {
+    if (const Millis deadline = ends_.sending[connection].deadline;
+        time_at(deadline) < RunTime{network_.scenario().duration})
+      events_.push({.time = time_at(deadline), .packet = {{.flow = connection}}, .kind = Event::Kind::kWake});
+    for (const Newborn& one : users_.newborn) {
+      ++totals_.synthetic.offered;
+      Event event{.time = one.identity.born,
+                  .packet = {one.identity, one.to},
+                  .node = one.from,
+                  .header = header_of(one.identity)};
+      if (network_.is_router(one.from))
+        event.time += connections_.ground_delay(connections_.part_of(one.identity.flow));
+      one.from == kNoNode ? end(event, Fate::kNoLink) : events_.push(event);
+    }
+    users_.newborn.clear();
+  }
+
+  void wake_user(uint32_t connection, RunTime now) {
+    if (time_at(ends_.sending[connection].deadline) != now) return;
+    users_.wake(connection, sky_->at(now));
+    follow_user(connection);
+  }
+
+  void give_to_user(const Event& event) {
+    end(event, Fate::kDelivered);
+    const Connections::Part part = connections_.part_of(event.packet.flow);
+    const uint32_t word = event.packet.word | (event.header.ecn == 3 ? Identity::kMarked : 0);
+    (users_.*(part.is_ack ? &Users::take_acknowledgement : &Users::take_data))(
+        part.connection, word, event.time, sky_->at(event.time));
+    follow_user(part.connection);
+  }
+
+  void deliver(Event event) {
+    if (event.entry != nullptr || !connections_.has_flow(event.packet.flow))
+      return end(event, Fate::kDelivered);
+    if (!is_synthetic_terminal(network_, event.packet.to))
+      event.time += connections_.ground_delay(connections_.part_of(event.packet.flow));
+    event.kind = Event::Kind::kUser;
+    event.reached = event.time;
+    events_.push(event);
+  }
+
+  // A user's terminal takes its new link's first packets no sooner than this.
+  RunTime first_landing(const Slot& slot, uint32_t terminal) const {
+    const bool waits = connections_.keeper_of(terminal) != Connections::kNoKeeper && slot.number > 0 &&
+                       network_.epoch_start(slot.linked_since[terminal]) == slot.start;
+    return waits ? slot.start + handoff_time_ + least_user_delay_ : RunTime{};
   }
 
   void change(RunTime now) {
@@ -373,6 +439,10 @@ class Model {
     const Slot& slot = *epoch.slot;
     const bool up = direction == Direction::kUp;
     const uint32_t terminal = network_.terminal_of(up ? event.node : event.packet.to);
+    if (event.entry == nullptr && terminal < network_.endpoints()) {
+      event.time = time;
+      return deliver(event);
+    }
     if (network_.is_server(network_.terminal_node(terminal)))
       return cross_to_or_from_server(event, epoch, terminal);
     const NodeId satellite = slot.satellite_of[terminal];
@@ -418,6 +488,7 @@ class Model {
         is_lost(terminal, direction, key, event.time, leaves))
       return end(event, Fate::kNoLink);
     const Nanos propagation = terminal_link(network_, epoch, terminal, direction).propagation;
+    if (!up) event.delivered_from = first_landing(slot, terminal);
     arrive(event, bucket, next,
            leaves + propagation + network_.terminal_settings(terminal).access_delay +
                sky_->changes(terminal, direction, event.time).added_delay +
@@ -813,7 +884,8 @@ class Model {
       event.jitter += event.traced_arrival - time;
       event.time = event.traced_arrival;
     }
-    if (next == to) return end(event, Fate::kDelivered);
+    event.time = std::max(event.time, event.delivered_from);
+    if (next == to) return deliver(event);
     // A gateway takes as long to answer as to relay.
     const RunTime handled = is_relayed ? time + network_.scenario().gateway.delay : time;
     if (!is_last) event.time = handled;
@@ -837,6 +909,10 @@ class Model {
   const Network& network_;
   Nanos handoff_time_ = handoff_time(network_);
   Demand demand_;
+  const Connections& connections_ = demand_.connections();
+  ConnectionEnds ends_{connections_};
+  Users users_{network_, demand_, ends_};
+  Nanos least_user_delay_ = least_user_delay(network_);
   reference::Skies skies_;
   reference::Links* known_ = &skies_.known_at(RunTime{});
   reference::Links* sky_ = known_;

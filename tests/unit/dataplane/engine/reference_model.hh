@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "model/topology/network.hh"
+#include "model/users/tally.hh"
 #include "record/records.hh"
 
 namespace skein {
@@ -19,6 +20,7 @@ struct ReferenceRun {
   std::vector<Ending> endings;  // Of real ones: fate, detail, node, due, hops, jitter and bucket_to.
   // Over synthetic downlinks, and over antennas either way, in the order in which they came to the link.
   std::vector<Passage> by_downlinks, by_antennas;
+  std::vector<UserTally> users;  // For each traffic entry.
 };
 
 // What stands for a router's ICMP message about a packet whose TTL has ended.
@@ -32,8 +34,8 @@ inline Entry stand_in_answer(const Entry& expired, NodeId router, RunTime time) 
 }
 
 // Runs a scenario's synthetic traffic and some real packets on one thread with one priority queue, as
-// docs/model.md words it. It shares the epochs, the birth times and the random draws with the engine, and
-// nothing of how packets are queued or moved.
+// docs/model.md words it. It shares the epochs, the birth times, the ends of connections and the random draws
+// with the engine, and nothing of how packets are queued or moved.
 ReferenceRun run_reference_model(const Network& network, std::span<const Entry> entries = {});
 
 }  // namespace skein

@@ -1,0 +1,197 @@
+#include "dataplane/engine/user_keeper.hh"
+
+#include "base/errors.hh"
+#include "dataplane/peers/handoff.hh"
+#include "model/topology/cells.hh"
+
+namespace skein {
+
+UserKeeper::UserKeeper(Parts parts)
+    : my_(std::move(parts)),
+      network_(my_.setup.network),
+      connections_(my_.setup.demand.connections()),
+      handoff_time_(handoff_time(network_)),
+      lookahead_(least_user_delay(network_)),
+      follows_pairs_(std::ranges::any_of(network_.scenario().traffic,
+                                         [](const Traffic& one) { return one.users && one.users->along; })),
+      users_(my_.setup, my_.exchange, my_.store, my_.dispatcher.worker()),
+      arriving_(my_.pools.expected_per_worker / 2, my_.pools.capacity()),
+      unborn_(my_.pools.expected_per_worker / 16, my_.pools.capacity()) {
+  my_.deliveries.divert_to(landings_);
+}
+
+std::span<TimedPacket> UserKeeper::end_beside_endpoints(std::span<TimedPacket> packets) {
+  if (!follows_pairs_) return packets;
+  size_t others = 0;
+  for (TimedPacket& one : packets) {
+    const bool goes_down = is_synthetic_terminal(network_, one.packet.to());
+    (goes_down ? packets[others++] : landings_.append()) = std::move(one);
+  }
+  return packets.first(others);
+}
+
+void UserKeeper::run(const Epoch& epoch, RunTime stop) {
+  const RunTime start = arriving_.now();
+  deliver_arrivals();
+  const std::span<const Newborn> newborn = users_.run(start, epoch, stop);
+  my_.fates.totals.synthetic.offered += newborn.size();
+  for (const Newborn& one : newborn) {
+    if (one.from == kNoNode || network_.is_router(one.from)) continue;
+    my_.store.uplinks.prefetch(network_.terminal_of(one.from));
+    __builtin_prefetch(&epoch.slot->satellite_of[network_.terminal_of(one.from)]);
+  }
+  for (const Newborn& one : newborn) bear(one, start + kWindow);
+  book_uplinks(epoch);
+}
+
+void UserKeeper::deliver_arrivals() {
+  BufferPool& buffers = my_.pools.buffers;
+  const RunTime start = arriving_.now();
+  arriving_.turn([&](std::span<Packet> packets) {
+    for (const Packet& packet : packets) __builtin_prefetch(&buffers[packet.buffer()]);
+    for (Packet& packet : packets) {
+      const Identity& identity = buffers[packet.buffer()];
+      const uint32_t offset_ns = packet.course.offset_ns();
+      if (connections_.has_flow(identity.flow)) users_.arrive(identity, offset_ns);
+      my_.deliveries.add_for_good(std::move(packet), start + Nanos{offset_ns});
+    }
+  });
+}
+
+[[gnu::always_inline]] inline void UserKeeper::bear(const Newborn& newborn, RunTime window_end) {
+  const auto& [identity, from, to, bytes, ground_delay] = newborn;
+  if (from == kNoNode) return my_.fates.count_end(identity, Fate::kNoLink, identity.born, 0);
+  const bool is_at_router = network_.is_router(from);
+  std::optional<Packet> packet =
+      my_.fates.admit(identity, to, bytes, {is_at_router ? from : NodeId{}, RouteTable::kUnreachable, 0});
+  if (!packet) return;
+  if (is_at_router) return my_.dispatcher.add(std::move(*packet), identity.born + ground_delay, nullptr);
+  if (cell_of(network_, from)) return my_.send_up_from_cell(std::move(*packet));
+  if (identity.born >= window_end) return unborn_.add(std::move(*packet), identity.born);
+  Climber& climber = climbers_.append();
+  climber.packet = std::move(*packet);
+  climber.identity = identity;
+  climber.terminal = network_.terminal_of(from);
+  climber.bytes = bytes;
+}
+
+// An uplink takes its terminal's packets by time, and then by flow.
+void UserKeeper::book_uplinks(const Epoch& epoch) {
+  unborn_.turn([&](std::span<Packet> packets) {
+    for (Packet& packet : packets) {
+      const Identity& identity = my_.pools.buffers[packet.buffer()];
+      const uint32_t terminal = network_.terminal_of(my_.setup.demand.flow(identity.flow).from);
+      const uint32_t bytes = my_.fates.bytes_of(packet);
+      my_.store.uplinks.prefetch(terminal);
+      climbers_.append() = {std::move(packet), identity, terminal, bytes};
+    }
+  });
+  if (climbers_.size() == 0) return;
+  const auto turn = [](const Climber& one) { return std::pair{one.identity.born, one.identity.flow}; };
+  if (!std::ranges::is_sorted(climbers_, {}, turn)) std::ranges::sort(climbers_, {}, turn);
+
+  Climber* const linked = climbers_.begin();
+  terminals_.clear();
+  for (Climber& one : climbers_) {
+    const NodeId satellite = epoch.slot->satellite_of[one.terminal];
+    if (satellite == kNoNode) {
+      my_.fates.drop_on_ground(std::move(one.packet), one.identity.born, Fate::kNoLink);
+      continue;
+    }
+    one.packet.course.move_to(satellite);
+    one.packet.course.aim_at(epoch.slot->column_of[index_of(one.packet.to())]);
+    terminals_.append() = one.terminal;
+    if (Climber& place = linked[terminals_.size() - 1]; &place != &one) place = std::move(one);
+  }
+  my_.store.uplinks.refresh_all(epoch, terminals_);
+  my_.store.uplinks.book_all(
+      my_.cursor, epoch, terminals_.size(),
+      [=](size_t at) {
+        return AccessLinks::Entrant{linked[at].terminal, linked[at].bytes, linked[at].identity.born};
+      },
+      [=](size_t at) { return linked[at].identity; },
+      [&](size_t at, Booking booking) {
+        Packet packet = std::move(linked[at].packet);
+        if (booking.fate != Fate::kDelivered)
+          return my_.fates.drop_on_ground(std::move(packet), linked[at].identity.born, booking.fate);
+        packet.course.count_hop();
+        my_.dispatcher.send(std::move(packet), booking.arrival, *epoch.slot);
+      });
+  climbers_.clear();
+}
+
+void UserKeeper::send_landings(const Slot& slot) {
+  BufferPool& buffers = my_.pools.buffers;
+  const uint16_t* const keepers = connections_.keepers_of_terminals();
+  const RunTime start = arriving_.now() - kWindow, soonest = start + lookahead_;
+  // This window has booked the packets that waited for their handoffs. And after the run's end, a satellite
+  // may have sunk lower than any lookahead allows for.
+  const bool may_be_sooner = (slot.number > 0 && start == slot.start + handoff_time_) ||
+                             start >= RunTime{network_.scenario().duration};
+  const RunTime floor = may_be_sooner ? soonest : RunTime{};
+  const size_t cells = network_.scenario().cells.size();
+
+  for (const TimedPacket& one : landings_) {
+    const void* const buffer = &buffers[one.packet.buffer()];
+    const NodeId to = one.packet.to();
+    __builtin_prefetch(is_synthetic_terminal(network_, to) ? keepers + network_.terminal_of(to) : buffer);
+  }
+  // A terminal's keeper gets all its packets, so their buffers need not be read here.
+  size_t at_routers = 0;
+  for (TimedPacket& one : landings_) {
+    if (!is_synthetic_terminal(network_, one.packet.to())) {
+      landings_[at_routers++] = std::move(one);
+    } else if (const uint16_t keeper = keepers[network_.terminal_of(one.packet.to())];
+               keeper == Connections::kNoKeeper) {
+      my_.deliveries.add_for_good(std::move(one.packet), one.time);
+    } else if (keeper < cells) {
+      take(std::move(one.packet), one.time);
+    } else {
+      send_to_keeper(std::move(one.packet), std::max(one.time, floor), keeper, soonest);
+    }
+  }
+  const std::span<TimedPacket> others{landings_.begin(), at_routers};
+  for (const TimedPacket& one : others) {
+    const uint32_t flow = buffers[one.packet.buffer()].flow;
+    if (connections_.has_flow(flow))
+      __builtin_prefetch(&connections_.all()[connections_.part_of(flow).connection]);
+  }
+  for (TimedPacket& one : others) {
+    const uint32_t flow = buffers[one.packet.buffer()].flow;
+    if (!connections_.has_flow(flow)) {
+      my_.deliveries.add_for_good(std::move(one.packet), one.time);
+      continue;
+    }
+    const Connections::Part part = connections_.part_of(flow);
+    const UserConnection& connection = connections_.all()[part.connection];
+    send_to_keeper(std::move(one.packet), one.time + connections_.ground_delay(part),
+                   part.is_ack ? connection.senders_keeper : connection.receivers_keeper, soonest);
+  }
+  landings_.clear();
+}
+
+// A packet that broke the lookahead would mostly still come in time, so digests would seldom show it.
+[[gnu::always_inline]] inline void UserKeeper::send_to_keeper(Packet packet, RunTime due, uint32_t keeper,
+                                                              RunTime soonest) {
+  ensure(due >= soonest, "a packet is sent to its keeper a whole lookahead before it is due");
+  const HostId host = my_.setup.placement.hosts == 1 ? my_.setup.host : my_.exchange.keeper_of(keeper, due);
+  if (host != my_.setup.host) {
+    my_.fates.hand_to_host(std::move(packet), due, entry_point_of_cell(network_, keeper), host,
+                           my_.post.to_host(host));
+  } else if (const unsigned worker = my_.exchange.cells.worker_of(keeper);
+             worker != my_.dispatcher.worker()) {
+    TimedPacket& posted = my_.post.to_keeper(worker).append(due);
+    posted.packet = std::move(packet);
+    posted.time = due;
+  } else {
+    take(std::move(packet), due);
+  }
+}
+
+void UserKeeper::add_to(Census& census) {
+  for (TimingWheel* wheel : {&arriving_, &unborn_})
+    wheel->show_all([&](const Packet& packet) { census.add(packet); });
+  for (const TimedPacket& one : landings_) census.add(one.packet);
+}
+
+}  // namespace skein

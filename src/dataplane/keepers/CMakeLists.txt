@@ -1,0 +1,1 @@
+skein_library(keepers skein_peers skein_users)

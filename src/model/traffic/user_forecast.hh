@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "model/traffic/connections.hh"
+
+namespace skein {
+
+// The flows of every connection's first way, with the rates that they are likely to reach: what their
+// applications ask for, as far as their terminals, cells and gateways can carry it. Only plans rest on this.
+// No packet does.
+std::vector<Flow> forecast_flows(const Network& network, const Connections& connections);
+
+}  // namespace skein

@@ -1,0 +1,1 @@
+skein_library(users skein_traffic)

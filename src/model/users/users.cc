@@ -1,0 +1,169 @@
+#include "model/users/users.hh"
+
+#include "model/routing/ground_routes.hh"
+#include "model/traffic/logarithm.hh"
+#include "model/users/shared_path.hh"
+
+namespace skein {
+
+Users::Users(const Network& network, const Demand& demand, ConnectionEnds& ends)
+    : tallies(network.scenario().traffic.size()),
+      network_(network),
+      demand_(demand),
+      connections_(demand.connections()),
+      ends_(ends) {
+  const Scenario& scenario = network.scenario();
+  for (const Traffic& traffic : scenario.traffic) {
+    entries_.push_back({traffic.users ? &*traffic.users : nullptr,
+                        key_of(scenario.seed, Purpose::kUsers, entries_.size()),
+                        std::min(traffic.stop, RunTime{scenario.duration})});
+  }
+}
+
+void Users::stop_at(RunTime time) {
+  for (EntryState& entry : entries_) entry.stop = std::min(entry.stop, time);
+}
+
+// It does not depend on how many users the other entries have.
+uint64_t Users::key_of_user(uint32_t connection, uint32_t entry) const {
+  return key_of(entries_[entry].key, connection - connections_.first_of_entry(entry));
+}
+
+void Users::start_sender(uint32_t connection, RunTime time) {
+  ConnectionEnds::Sending& end = ends_.sending[connection] = {.connection = connections_.all()[connection]};
+  const uint32_t entry = end.connection.entry;
+  const UserSettings& settings = *entries_[entry].settings;
+  const RunTime start = std::max(time, network_.scenario().traffic[entry].start);
+  end.deadline = settings.backs_off()
+                     ? end.application.first_time(settings, key_of_user(connection, entry), start)
+                     : millis_from(start);
+}
+
+void Users::start_receiver(uint32_t connection) {
+  ends_.receiving[connection] = {.connection = connections_.all()[connection]};
+}
+
+void Users::close_sender(uint32_t connection) {
+  ConnectionEnds::Sending& end = ends_.sending[connection];
+  end.application.count_stall(millis_from(entries_[end.connection.entry].stop),
+                              tallies[end.connection.entry]);
+}
+
+// All of a packet but its birth and its word.
+[[gnu::always_inline]] inline Newborn Users::pattern_for(uint32_t connection, const UserConnection& ends,
+                                                         bool is_ack, const Slot& slot) const {
+  const UserSettings& settings = *entries_[ends.entry].settings;
+  Newborn packet{.from = is_ack ? ends.to : ends.from,
+                 .to = is_ack ? ends.from : ends.to,
+                 .bytes = is_ack ? kAckBytes : kDataPacketBytes,
+                 .ground_delay = settings.ground_delay};
+  const auto satellite_of = [&](NodeId end) {
+    return (settings.along ? slot.routed_to : slot.satellite_of)[network_.terminal_of(end)];
+  };
+  uint32_t way = 0;
+  if (ends.pop != UserConnection::kNoPop) {
+    const bool is_from_pop = network_.is_router(packet.from);
+    way = best_fibre(network_, slot, ends.pop, satellite_of(is_from_pop ? packet.to : packet.from));
+    const Fibre& fibre = network_.scenario().pops[ends.pop].fibres[way];
+    (is_from_pop ? packet.from : packet.to) = network_.gateway_node(fibre.gateway);
+    packet.ground_delay += fibre.delay;
+  }
+  if (settings.along && !network_.is_router(packet.from)) packet.from = satellite_of(packet.from);
+  packet.identity.flow = connections_.number_of({connection, way, is_ack});
+  return packet;
+}
+
+// Sends what the window allows, and sets the timer again.
+void Users::send(uint32_t connection, RunTime now, const Slot& slot, bool must_send) {
+  ConnectionEnds::Sending& end = ends_.sending[connection];
+  end.deadline = millis_from(now + end.tcp.patience());
+  if (!must_send && !end.tcp.may_send()) return;
+  const Newborn pattern = pattern_for(connection, end.connection, false, slot);
+  Random random{key_of_user(connection, end.connection.entry) + static_cast<uint64_t>(to_ns(now))};
+  do {
+    end.last_birth = std::max(now + Nanos{random.below(kLongestReaction.count())}, end.last_birth + Nanos{1});
+    Newborn& packet = newborn.append() = pattern;
+    packet.identity.born = end.last_birth;
+    packet.identity.word = end.tcp.send(now);
+    ++tallies[end.connection.entry].sent;
+  } while (end.tcp.may_send());
+}
+
+void Users::wake(uint32_t connection, const Epoch& epoch) {
+  ConnectionEnds::Sending& end = ends_.sending[connection];
+  const uint32_t entry = end.connection.entry;
+  const UserSettings& settings = *entries_[entry].settings;
+  const RunTime now = time_at(end.deadline);
+  if (now >= entries_[entry].stop) {
+    end.deadline = kNoDeadline;
+    return;
+  }
+  if (!settings.backs_off()) return offer_load(connection, epoch);
+  if (end.tcp.is_done()) {
+    end.application.begin(settings, key_of_user(connection, entry), end.deadline, end.tcp, tallies[entry]);
+  } else {
+    end.tcp.expire(settings.control);
+    ++tallies[entry].timeouts;
+  }
+  send(connection, now, *epoch.slot, true);
+}
+
+// A millisecond of a Poisson process.
+void Users::offer_load(uint32_t connection, const Epoch& epoch) {
+  ConnectionEnds::Sending& end = ends_.sending[connection];
+  const uint32_t number = end.connection.entry;
+  EntryState& entry = entries_[number];
+  if (std::exchange(entry.gap_until, epoch.end) != epoch.end) {
+    const auto [from, to] = entry.settings->along.value();
+    const double bps =
+        entry.settings->busy *
+        narrowest_shared_bps(network_, epoch, network_.terminal_node(from), network_.terminal_node(to));
+    entry.mean_gap_ns = bps > 0 ? 8e9 * mean_packet_bytes(network_.scenario().traffic[number]) / bps : 0;
+  }
+  const RunTime now = time_at(end.deadline++);
+  if (entry.mean_gap_ns == 0) return;
+  const auto span_ns = static_cast<double>((std::min(time_at(end.deadline), entry.stop) - now).count());
+  const Newborn pattern = pattern_for(connection, end.connection, false, *epoch.slot);
+  Random random{key_of(key_of_user(connection, number), end.deadline)};
+  const auto gap_ns = [&] { return std::max(0.0, -portable_log(1 - random.uniform())) * entry.mean_gap_ns; };
+  double since_ns = gap_ns();
+  while (since_ns < span_ns) {
+    end.last_birth = std::max(now + Nanos{static_cast<int64_t>(since_ns)}, end.last_birth + Nanos{1});
+    Newborn& packet = newborn.append() = pattern;
+    packet.identity.born = end.last_birth;
+    packet.bytes = demand_.packet_bytes(pattern.identity.flow, end.last_birth);
+    ++tallies[number].sent;
+    since_ns += gap_ns();
+  }
+}
+
+void Users::take_data(uint32_t connection, uint32_t word, RunTime now, const Epoch& epoch) {
+  ConnectionEnds::Receiving& end = ends_.receiving[connection];
+  const EntryState& entry = entries_[end.connection.entry];
+  UserTally& tally = tallies[end.connection.entry];
+  ++tally.received;
+  tally.marked += word & Identity::kMarked;
+  if (!end.tcp.take(word) || now >= entry.stop || !entry.settings->backs_off()) return;
+  end.last_birth = std::max(now, end.last_birth + Nanos{1});
+  Newborn& packet = newborn.append() = pattern_for(connection, end.connection, true, *epoch.slot);
+  packet.identity.born = end.last_birth;
+  packet.identity.word = end.tcp.acknowledgement();
+}
+
+void Users::take_acknowledgement(uint32_t connection, uint32_t word, RunTime now, const Epoch& epoch) {
+  ConnectionEnds::Sending& end = ends_.sending[connection];
+  const uint32_t entry = end.connection.entry;
+  const UserSettings& settings = *entries_[entry].settings;
+  if (now >= entries_[entry].stop) return;
+  const tcp::TcpSender::News news = end.tcp.take(word, now, settings.control);
+  if (news.confirmed == 0) return;
+  UserTally& tally = tallies[entry];
+  tally.confirmed_bytes += uint64_t{news.confirmed} * kPayloadBytes;
+  tally.found_lost += news.lost;
+  tally.round_trips += news.round_trip > Nanos{0} ? 1 : 0;
+  tally.round_trips_us += static_cast<uint64_t>(news.round_trip.count()) / 1000;
+  if (!end.tcp.is_done()) return send(connection, now, *epoch.slot, false);
+  end.deadline = end.application.finish(settings, key_of_user(connection, entry), now, tally);
+}
+
+}  // namespace skein

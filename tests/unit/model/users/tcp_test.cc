@@ -1,0 +1,151 @@
+#include "model/users/tcp.hh"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <functional>
+
+#include "base/random.hh"
+
+namespace skein {
+namespace {
+
+using namespace std::chrono_literals;
+using Control = UserSettings::Control;
+
+// A path with no queue, on which a round's packets all leave together.
+struct Lockstep {
+  using Words = std::vector<uint32_t>;
+
+  explicit Lockstep(Control chosen, uint32_t packets = tcp::TcpSender::kEndless) : control(chosen) {
+    sender.connect(packets);
+  }
+
+  // Returns how many were sent. `on_the_way` may lose, mark or reorder them.
+  size_t round(const std::function<void(Words&)>& on_the_way = [](Words&) {}) {
+    Words data;
+    if (!sender.may_send()) {
+      now += sender.patience();
+      sender.expire(control);
+      data.push_back(sender.send(now));
+    }
+    while (sender.may_send()) data.push_back(sender.send(now));
+    const size_t sent = data.size();
+    on_the_way(data);
+    now += 100ms;
+    for (const uint32_t word : data) {
+      if (!receiver.take(word)) continue;
+      const tcp::TcpSender::News news = sender.take(receiver.acknowledgement(), now, control);
+      confirmed += news.confirmed;
+      lost += news.lost;
+    }
+    return sent;
+  }
+  void grow_to(double window) {
+    while (sender.window() < window) round();
+  }
+
+  Control control;
+  tcp::TcpSender sender;
+  tcp::TcpReceiver receiver;
+  RunTime now{};
+  uint64_t confirmed = 0, lost = 0;
+};
+
+TEST(Tcp, AHandshakeIsFollowedByTenPacketsAndThenTwiceAsMany) {
+  Lockstep path{Control::kCubic};
+  for (const size_t packets : {1, 10, 20, 40, 80}) EXPECT_EQ(path.round(), packets);
+}
+
+TEST(Tcp, AllLossesOfOneWindowReduceItOnce) {
+  for (const auto& [control, factor] : {std::pair{Control::kCubic, 0.7}, {Control::kReno, 0.5}}) {
+    Lockstep path{control};
+    path.grow_to(320);
+    path.round([](Lockstep::Words& data) {
+      for (const int at : {200, 100, 0}) data.erase(data.begin() + at);
+    });
+    EXPECT_EQ(path.lost, 3U);
+    EXPECT_NEAR(path.sender.window(), 320 * factor, 1);
+  }
+}
+
+TEST(Tcp, AMarkReducesTheWindowOnceAndNothingIsSentAgain) {
+  Lockstep path{Control::kReno};
+  path.grow_to(80);
+  path.round([](Lockstep::Words& data) { data[0] |= Identity::kMarked; });
+  for (int round = 0; round < 5; ++round) path.round();
+  EXPECT_NEAR(path.sender.window(), 45, 1);
+  EXPECT_EQ(path.lost, 0U);
+}
+
+TEST(Tcp, APacketThatWasOnlyOvertakenUndoesTheReduction) {
+  Lockstep path{Control::kCubic};
+  path.grow_to(80);
+  path.round([](Lockstep::Words& data) { std::rotate(data.begin(), data.begin() + 3, data.begin() + 9); });
+  EXPECT_GE(path.sender.window(), 80);
+}
+
+TEST(Tcp, CubicIsBackAtItsPeakWhenTheRfcSays) {
+  Lockstep path{Control::kCubic};
+  path.grow_to(1280);
+  path.round([](Lockstep::Words& data) { data.erase(data.begin()); });
+  const RunTime reduced = path.now;
+  const double plateau_s = std::cbrt(1280 * 0.3 / 0.4);
+  for (const double seconds : {3.0, plateau_s, 16.0}) {
+    while (to_seconds(path.now - reduced) < seconds) path.round();
+    EXPECT_NEAR(path.sender.window(), 1280 + 0.4 * std::pow(seconds - plateau_s, 3), 13);
+  }
+}
+
+// The formula is for large windows. At 20 packets, rounding them down costs a tenth.
+TEST(Tcp, RenoFollowsMathissFormula) {
+  for (const uint64_t one_in : {2'000, 10'000}) {
+    Lockstep path{Control::kReno};
+    uint64_t count = 0;
+    const auto run = [&](int rounds) {
+      for (path.confirmed = 0; rounds > 0; --rounds)
+        path.round([&](Lockstep::Words& data) {
+          std::erase_if(data, [&](uint32_t) { return ++count % one_in == 0; });
+        });
+    };
+    run(500);
+    run(2000);
+    const double window = std::sqrt(1.5 * static_cast<double>(one_in));
+    EXPECT_NEAR(static_cast<double>(path.confirmed) / 2000, window, window / 10);
+  }
+}
+
+TEST(Tcp, SilenceDoublesTheTimeoutAndTheTransferStillEndsWhole) {
+  Lockstep path{Control::kCubic, 500};
+  const auto lose_all = [](Lockstep::Words& data) { data.clear(); };
+  EXPECT_EQ(path.sender.patience(), 1s);
+  path.grow_to(40);
+  path.round(lose_all);
+  for (const Nanos timeout : {300ms, 600ms, 1200ms}) {
+    EXPECT_EQ(path.sender.patience(), timeout);
+    EXPECT_EQ(path.round(lose_all), 1U);
+  }
+  Random random{1};
+  uint64_t received = path.confirmed;
+  while (!path.sender.is_done()) {
+    path.round([&](Lockstep::Words& data) {
+      std::erase_if(data, [&](uint32_t) { return random.below(10) == 0; });
+      received += data.size();
+    });
+  }
+  EXPECT_EQ(path.confirmed, 500U);
+  EXPECT_NEAR(static_cast<double>(received), 500.5, 0.5);
+}
+
+TEST(Tcp, OnlyTcpsOwnLargestWindowLimitsALongFastPath) {
+  Lockstep path{Control::kReno};
+  path.grow_to(tcp::kLargestWindow);
+  EXPECT_EQ(path.lost, 0U);
+  const size_t sent =
+      path.round([](Lockstep::Words& data) { data.erase(data.begin(), data.begin() + 700'000); });
+  EXPECT_EQ(sent, tcp::kLargestWindow);
+  EXPECT_EQ(path.lost, 700'000U);
+}
+
+}  // namespace
+}  // namespace skein
