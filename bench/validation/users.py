@@ -68,7 +68,7 @@ def toml(value: Any) -> str:
 
 
 def scenario(case: Case, seed: int, is_real: bool) -> dict[str, Any]:
-    place = {"lat": 0, "lon": 30 if case.neck == "isl" else 0}
+    place: dict[str, Any] = {"lat": 0, "lon": 30 if case.neck == "isl" else 0}
     servers = {f"s{at}": (ms, case.control) for at, ms in enumerate(case.ground_ms)}
     servers["far"] = case.ground_ms[0], case.rival or "reno"
     homes = {f"u{at}": case.control for at in range(case.users if is_real else 0)} | {
@@ -82,7 +82,9 @@ def scenario(case: Case, seed: int, is_real: bool) -> dict[str, Any]:
         return {"name": name, "on": sender, "start": "1 s", "command": command.format(receiver)}
 
     sizes = " ".join(map(str, case.web or ()))
-    apps = [{"on": list(servers if case.up else homes), "command": f"{PROGRAM} receive"}]
+    apps: list[dict[str, Any]] = [
+        {"on": list(servers) if case.up else list(homes), "command": f"{PROGRAM} receive"}
+    ]
     apps += [{**transfer("probe", "far", "near", PROBE)}]
     apps += [{**transfer("rival", "far", "near", f"{PROGRAM} send {{}}")}] * bool(case.rival)
     for at in range(case.users if is_real else 0):

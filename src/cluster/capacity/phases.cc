@@ -16,7 +16,8 @@ std::vector<RunTime> phase_starts(const Scenario& scenario, const Demand& demand
     stops.insert(traffic.stop);
   }
   if (starts.empty()) return {RunTime{}};
-  for (const Flow& flow : demand.all_flows().back())
+  const std::span<const Flow> forecast = demand.all_flows().back();
+  for (const Flow& flow : forecast)
     rates_bps[flow.entry] += flow.packets_per_s * packet_bits[flow.entry];
 
   struct Offer {

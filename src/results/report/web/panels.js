@@ -102,7 +102,8 @@ export function userTable(entries) {
   ];
   const columns = all.filter(([, key]) => entries.some((entry) => key in entry));
   const rows = entries.map((entry) => {
-    const cells = columns.map(([, key, show]) => typeof entry[key] === 'number' ? show(entry[key], entry) : '–');
+    const cells =
+        columns.map(([, key, show]) => typeof entry[key] === 'number' ? show(entry[key], entry) : '–');
     return [`${entry.from} → ${entry.to}`, entry.model, scaled(entry.flows), ...cells];
   });
   return table(['traffic', 'model', 'flows', ...columns.map(([heading]) => heading)], rows);
