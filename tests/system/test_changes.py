@@ -169,7 +169,7 @@ def lose_a_side(trial):
 @pytest.mark.faults
 @pytest.mark.busy
 @pytest.mark.parametrize("lose", [lose_by_kill, lose_in_silence, lose_two_in_a_row, lose_a_side])
-def test_routes_avoid_a_lost_host(skein, machines, lose):
+def test_survivors_carry_every_packet_after_a_loss(skein, machines, lose):
     """Gateways join what is left of the shell, whichever planes are lost."""
     grid = [(lat, lon) for lat in (-45, -15, 15, 45) for lon in range(-180, 180, 20)]
     trial = Trial(
@@ -184,7 +184,8 @@ def test_routes_avoid_a_lost_host(skein, machines, lose):
     result = trial.finish(DEGRADED)
     evidence = trial.check(result)
     assert result.lost_hosts == victims
-    log = {change["by"]: change["satellites"] for change in result.scenario["changes"]}
+    losses = [change for change in result.scenario["changes"] if "no_births_until" not in change]
+    log = {change["by"]: change["satellites"] for change in losses}
     assert log.keys() == {f"the loss of {victim}" for victim in victims}
     down = {name for names in log.values() for name in names}
     assert down <= {node for victim in victims for node in result.hosts[victim]["nodes_down"]}
@@ -196,8 +197,13 @@ def test_routes_avoid_a_lost_host(skein, machines, lose):
             pair = (row for row in result.packets if (row["from"], row["to"]) == (sender, receiver))
             fates = [row["fate"] for row in pair if row["sent_ns"] > since]
             assert fates.count("delivered") > 0.99 * len(fates) > 0, (sender, receiver, set(fates))
-    links = (row for row in result.table("links") if row["endpoint"] in survivors.values())
-    assert not down & {row["satellite"] for row in links if row["time_ns"] > since}
+    links = [row for row in result.table("links") if row["endpoint"] in survivors.values()]
+    for loss in losses:
+        start, end = (int(loss[key].removesuffix(" ms")) * 10**6 for key in ("known", "until"))
+        used = {row["satellite"] for row in links if start <= row["time_ns"] < end}
+        assert used and not used.intersection(loss["satellites"])
+    counts = (run["count"] for host in survivors for run in result.hosts[host]["satellites"])
+    assert sum(counts) == result.summary["nodes"]["satellites"]
     first, *others = survivors
     assert all(digests(result, host) == digests(result, first) for host in others)
     assert_rerun_has_the_same_sky(skein, result, first)
@@ -230,7 +236,10 @@ def test_a_host_that_may_be_outnumbered_refuses_events(skein, machines):
     assert trial.ask_status_at_deadline() == {"h0"}
     assert "lost too many" in trial.ask("event", "node=s/0/0", "down=true", expect=1).stderr
     trial.ask("stop")
-    assert [change["by"] for change in trial.finish(INCOMPLETE).scenario["changes"]] == ["the loss of h0"]
+    result = trial.finish(INCOMPLETE)
+    (loss,) = (change for change in result.scenario["changes"] if "no_births_until" not in change)
+    assert loss["by"] == "the loss of h0"
+    assert "until" not in loss and not result.summary["takeovers"], "only a majority takes over"
 
 
 def ask(skein, endpoint, path, body=None, options=()):

@@ -390,7 +390,17 @@ def a_lost_hosts_satellite_is_not_listed(evidence):
 
 @plant("loss is reported", "that left the sky", run="killed")
 def a_lost_hosts_satellite_flies_on(evidence):
-    evidence.result.scenario["changes"][-1]["satellites"].pop()
+    next(each for each in evidence.result.scenario["changes"] if "satellites" in each)["satellites"].pop()
+
+
+@plant("loss is reported", "the log lacks their gap", run="killed")
+def a_takeover_is_not_in_the_log(evidence):
+    evidence.result.summary["takeovers"][0]["back_ns"] -= 10**6
+
+
+@plant("loss is reported", "no host or several", run="killed")
+def a_takeover_names_no_new_owner(evidence):
+    evidence.result.summary["takeovers"][0]["to"] = "h1"
 
 
 @plant("loss is reported", "both up")

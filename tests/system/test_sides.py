@@ -126,7 +126,7 @@ def test_a_host_stays_down_once_the_log_has_routed_round_it(machines):
     trial.ask("stop")
     result = trial.finish(DEGRADED)
     assert result.lost_hosts == {"h1", "h2"}
-    taken_down = {name for change in result.scenario["changes"] for name in change["satellites"]}
+    taken_down = {name for change in result.scenario["changes"] for name in change.get("satellites", [])}
     assert taken_down >= set(result.hosts["h2"]["nodes_down"]) - {trial.endpoint_of["h2"]}
     assert taken_down <= {name for host in result.hosts.values() for name in host["nodes_down"]}
 

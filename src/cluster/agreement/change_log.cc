@@ -1,6 +1,7 @@
 #include "cluster/agreement/change_log.hh"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/errors.hh"
@@ -13,6 +14,9 @@ namespace {
 using Kind = ChangeOutcome::Kind;
 
 constexpr Nanos kOnlyTheLinkAfter = HostTimeout{}.only_the_link_after();
+// For so long after a host is taken down, to be behind the clock is put down to that.
+constexpr Nanos kRecovery = std::chrono::seconds{3};
+constexpr Nanos kBetweenSkips = std::chrono::milliseconds{50};
 // Keeps a round's message small.
 constexpr size_t kMostRequestsAtOnce = 256;
 constexpr const char* kEnding = "the run is ending";
@@ -33,7 +37,7 @@ const char* objection(HostSet side, HostSet storing, HostSet all) {
 }
 
 // Those that did not propose are down. Of a broken link between two that did, the result's rule says which
-// end is, from all the links that are broken by now. Satellites never come back, so a host loses them only
+// end is, from all the links that are broken by now. A host never comes back, so it is taken down only
 // once one of its own links to the side that is up is overdue.
 HostSet still_up(HostSet up, const std::vector<Proposal>& proposals) {
   HostSet proposers = 0;
@@ -49,6 +53,18 @@ HostSet still_up(HostSet up, const std::vector<Proposal>& proposals) {
     if ((proposal.overdue & side) != 0) up &= ~only(proposal.host);
   }
   return up;
+}
+
+// For ChangeTarget::append_loss(). Only the side that is sure to give the result takes satellites over.
+std::vector<double> spare_times(const std::vector<Proposal>& proposals, HostSet up, HostSet all) {
+  if (!outnumbers(up, all & ~up)) return {};
+  const bool has_any = std::ranges::any_of(
+      proposals, [&](const Proposal& proposal) { return contains(up, proposal.host) && proposal.spare > 0; });
+  std::vector<double> spare(std::popcount(all));
+  for (const Proposal& proposal : proposals) {
+    if (contains(up, proposal.host)) spare[index_of(proposal.host)] = has_any ? proposal.spare : 1;
+  }
+  return spare;
 }
 
 }  // namespace
@@ -102,18 +118,24 @@ void ChangeLog::step(Nanos now, Openness openness) {
   for (;;) {
     const bool has_requests = may_propose_requests();
     if (!consensus_.is_deciding()) {
-      const bool must_reroute = routes_round_losses_ && openness != Openness::kToNothing &&
-                                ((new_losses_ | (overdue & ~proposed_overdue_)) & up_) != 0;
-      if (!must_reroute && !has_requests && placement_.empty() && !consensus_.is_awaited()) break;
+      const bool must_recover =
+          routes_round_losses_ && openness != Openness::kToNothing &&
+          (((new_losses_ | (overdue & ~proposed_overdue_)) & up_) != 0 || must_catch_up(now));
+      if (!must_recover && !has_requests && placement_.empty() && !consensus_.is_awaited()) break;
       propose(now, openness);
     }
     const std::optional<std::vector<Proposal>> decision = consensus_.advance();
     if (!decision) break;
-    carry_out(*decision);
+    carry_out(*decision, now);
   }
   confirm_synced();
   if (openness != Openness::kToNothing) note_outvoted();
   answer_confirmed();
+}
+
+bool ChangeLog::must_catch_up(Nanos now) const {
+  return now < recovering_until_ && now >= proposed_at_ + kBetweenSkips && contains(up_, self_) &&
+         target_.end_of_arrears() != 0;
 }
 
 // It also answers the others' roll calls.
@@ -126,6 +148,7 @@ bool ChangeLog::may_propose_requests() {
 void ChangeLog::propose(Nanos now, Openness openness) {
   const bool is_open = openness != Openness::kToNothing;
   new_losses_ = 0;
+  proposed_at_ = now;
   proposed_overdue_ = overdue_at(now);
   is_holding_ = is_open;
   Proposal proposal{.epoch = is_open ? target_.hold(last_epoch_) : Proposal::kTooLate,
@@ -133,7 +156,10 @@ void ChangeLog::propose(Nanos now, Openness openness) {
                     .overdue = proposed_overdue_,
                     .placement = std::exchange(placement_, {}),
                     .can_store = target_.can_store(),
-                    .is_ending = openness != Openness::kToAll};
+                    .is_ending = openness != Openness::kToAll,
+                    .spare = target_.spare_time()};
+  if (is_open && ((up_ & ~kept_) != 0 || now < recovering_until_))
+    proposal.no_births_until = target_.end_of_arrears();
   if (is_open) proposal.queues = target_.seen_queues();
   for (; !asked_.empty() && proposed_.size() < kMostRequestsAtOnce; asked_.pop_front()) {
     proposal.requests.push_back(asked_.front().request);
@@ -143,7 +169,7 @@ void ChangeLog::propose(Nanos now, Openness openness) {
 }
 
 // All that it does to the target follows from the proposals and from earlier decisions.
-void ChangeLog::carry_out(const std::vector<Proposal>& proposals) {
+void ChangeLog::carry_out(const std::vector<Proposal>& proposals, Nanos now) {
   uint64_t epoch = 0;
   HostSet proposers = 0, storing = 0;
   SeenQueues queues{.joined_before = kNever};
@@ -160,9 +186,7 @@ void ChangeLog::carry_out(const std::vector<Proposal>& proposals) {
   const HostSet up = up_;
   if (takes_losses) {
     last_epoch_ = epoch;
-    if (routes_round_losses_) up_ = still_up(up, proposals);
-    for (const HostId host : hosts_in(up & ~up_)) target_.append_loss(host, epoch);
-    if (up_ != up) losses_to_confirm_[consensus_.decisions() - 1] = all_ & ~up_;
+    if (routes_round_losses_) take_losses(proposals, epoch, now);
     for (const Proposal& proposal : proposals) {
       if (is_in_run && !proposal.placement.empty() && (up_ & proposers) == all_)
         target_.move(proposal.placement, epoch);
@@ -189,6 +213,21 @@ void ChangeLog::carry_out(const std::vector<Proposal>& proposals) {
   // A decision that adds nothing is stored only once those before it are.
   if (std::exchange(is_holding_, false)) last_ticket_ = std::max(last_ticket_, target_.release());
   unconfirmed_.push_back(last_ticket_);
+}
+
+void ChangeLog::take_losses(const std::vector<Proposal>& proposals, uint64_t epoch, Nanos now) {
+  const HostSet before = std::exchange(up_, still_up(up_, proposals));
+  if (up_ != before) {
+    const std::vector<double> spare = spare_times(proposals, up_, all_);
+    for (const HostId host : hosts_in(before & ~up_)) target_.append_loss(host, epoch, spare);
+    losses_to_confirm_[consensus_.decisions() - 1] = all_ & ~up_;
+    recovering_until_ = now + kRecovery;
+  }
+  uint64_t until = 0;
+  for (const Proposal& proposal : proposals) {
+    if (contains(up_, proposal.host)) until = std::max(until, proposal.no_births_until);
+  }
+  if (up_ != all_ && until > epoch && target_.is_in_run(epoch)) target_.skip_births(epoch, until);
 }
 
 ChangeOutcome ChangeLog::make(const ChangeRequest& request, uint64_t epoch, SeenQueues queues) {

@@ -2,6 +2,7 @@
 
 #include <exception>
 #include <map>
+#include <span>
 #include <string>
 
 #include "cluster/agreement/consensus.hh"
@@ -27,8 +28,15 @@ class ChangeTarget {
   virtual SeenQueues seen_queues() const = 0;
   // Adds to the log, and returns when the change holds. Throws InputError or TooLate, on every host or none.
   virtual RunTime append(const ChangeRequest& request, uint64_t epoch, SeenQueues queues) = 0;
-  // It also calls off a move that has not happened by then.
-  virtual void append_loss(HostId host, uint64_t epoch) = 0;
+  // How much more work this host could do, in any unit that all share. 0 if it should be given none.
+  virtual uint32_t spare_time() const = 0;
+  // Takes that host's satellites down, and calls off its moves that have not happened by then. The others
+  // take them over in proportion to `spare`, unless it is empty.
+  virtual void append_loss(HostId host, uint64_t epoch, std::span<const double> spare) = 0;
+  // The epoch up to which births would have to be skipped, for this host to catch up with the clock at once.
+  // 0 if it is on time, or enough are skipped already.
+  virtual uint64_t end_of_arrears() const = 0;
+  virtual void skip_births(uint64_t epoch, uint64_t until) = 0;
   // A majority has these hosts' losses in its log, or changes that it made without them. It is not called
   // once the host is open to nothing.
   virtual void note_outvoted(HostSet hosts) = 0;
@@ -46,7 +54,7 @@ class ChangeTarget {
 enum class Openness : uint8_t { kToAll, kToLosses, kToNothing };
 
 // Keeps this host's log of changes the same as that of every peer that it has not lost: users' requests,
-// which hosts' satellites are down, and where satellites move. It does no I/O and never waits.
+// which hosts are down, where satellites move, and which births are skipped. It does no I/O and never waits.
 class ChangeLog {
  public:
   using Answer = std::function<void(const ChangeOutcome&)>;
@@ -83,7 +91,9 @@ class ChangeLog {
   const char* own_objection(Openness openness) const;
   bool may_propose_requests();
   void propose(Nanos now, Openness openness);
-  void carry_out(const std::vector<Proposal>& proposals);
+  bool must_catch_up(Nanos now) const;
+  void carry_out(const std::vector<Proposal>& proposals, Nanos now);
+  void take_losses(const std::vector<Proposal>& proposals, uint64_t epoch, Nanos now);
   ChangeOutcome make(const ChangeRequest& request, uint64_t epoch, SeenQueues queues);
   void confirm_synced();
   bool is_majority(Confirmers confirmers) const;
@@ -98,11 +108,12 @@ class ChangeLog {
   ChangeTarget& target_;
   RollCall roll_call_;
   Consensus consensus_;
-  HostSet up_;    // Those whose satellites the log has not taken down.
+  HostSet up_;    // Those that the log has not taken down.
   HostSet kept_;  // This host, and the peers that it has not lost.
   uint64_t last_epoch_ = 0, last_ticket_ = 0;
   bool is_holding_ = false, is_abandoned_ = false, calls_roll_ = false;
   std::map<HostId, Nanos> lost_at_;
+  Nanos recovering_until_ = Nanos::min(), proposed_at_{};
   HostSet new_losses_ = 0, proposed_overdue_ = 0;
   std::deque<uint64_t>
       unconfirmed_;  // The target's ticket for each decision that this host has yet to confirm.

@@ -8,24 +8,31 @@
 
 namespace skein {
 
-LiveSky::LiveSky(const RunPlan& plan, const ShardLayout& layout, Engine& engine, OwnPart& part)
+LiveSky::LiveSky(const RunPlan& plan, const ShardLayout& layout, HostId self, const RunClock& clock,
+                 Engine& engine, OwnPart& part)
     : plan_(plan),
       layout_(layout),
       network_(layout.network),
+      self_(self),
+      clock_(clock),
       engine_(engine),
       part_(part),
       reader_(network_.scenario()),
-      count_(static_cast<size_t>(std::ranges::count_if(network_.scenario().events, &Event::is_change))),
-      placements_{{0, layout.placement.host_of_satellite}} {}
+      count_(static_cast<size_t>(std::ranges::count_if(network_.scenario().events, &Event::is_change)) +
+             network_.scenario().birth_gaps.size()),
+      owners_(layout.placement),
+      heard_until_(plan.hosts.size(), kNever) {}
 
 // The epoch is far enough ahead to be agreed on and built before a worker needs it. If that takes longer, the
 // workers wait.
-uint64_t LiveSky::hold(uint64_t not_before) {
+uint64_t LiveSky::next_chance() const {
   constexpr Nanos kToAgree = std::chrono::milliseconds{25};
-  Timeline& timeline = engine_.timeline();
-  const RunTime ready =
-      std::max(engine_.progress(), RunTime{}) + kToAgree + timeline.rebuild_time() * 5 / 4 + kSettleAhead;
-  return timeline.hold(std::max(not_before, network_.epoch_at(ready) + 1));
+  const Nanos lead = kToAgree + engine_.timeline().rebuild_time() * 5 / 4 + kSettleAhead;
+  return network_.epoch_at(std::max(engine_.progress(), RunTime{}) + lead) + 1;
+}
+
+uint64_t LiveSky::hold(uint64_t not_before) {
+  return engine_.timeline().hold(std::max(not_before, next_chance()));
 }
 
 bool LiveSky::is_before_grace_ends(uint64_t epoch) const {
@@ -58,23 +65,60 @@ RunTime LiveSky::append(const ChangeRequest& request, uint64_t epoch, SeenQueues
   return add(std::move(change), epoch);
 }
 
-void LiveSky::append_loss(HostId host, uint64_t epoch) {
-  if (const auto pending = placements_.lower_bound(epoch); pending != placements_.end()) {
-    engine_.timeline().place_from(pending->first, std::prev(pending)->second);
-    placements_.erase(pending, placements_.end());
-  }
-  const RunTime start = network_.epoch_start(epoch);
+// In thousandths of a thread. A host with no satellites was too slow for any, or too near its neighbours.
+uint32_t LiveSky::spare_time() const {
+  if (std::ranges::count(placement(), self_) == 0) return 0;
+  return static_cast<uint32_t>(1000 * layout_.threads.threads() * std::clamp(1 - load_, 0.01, 1.0));
+}
+
+// The others can be no more than a lookahead ahead of the hindmost.
+void LiveSky::note_loss(HostId peer) {
+  RunTime& heard = heard_until_[index_of(peer)];
+  heard = std::min(heard, std::max(RunTime{}, engine_.peer_port().peers_progress()));
+}
+
+// One epoch down empties the satellites' queues, on their new hosts and in a replay alike.
+void LiveSky::append_loss(HostId host, uint64_t epoch, std::span<const double> spare) {
+  const RunTime start = network_.epoch_start(epoch),
+                back = spare.empty() ? kNever : network_.epoch_start(epoch + 1);
   engine_.take_down(host, start);
   records_.emplace_back(TakenDown{host, start});
   std::vector<std::string> satellites;
-  for (uint32_t satellite = 0; satellite < network_.satellites(); ++satellite) {
-    if (placement()[satellite] == host) satellites.push_back(network_.name(NodeId{satellite}));
-  }
+  for (const NodeId satellite : owners_.lose(host, epoch, spare))
+    satellites.push_back(network_.name(satellite));
+  if (owners_.latest_epoch() == epoch) engine_.timeline().place_from(epoch, placement());
   if (satellites.empty()) return;
   const std::string& name = plan_.hosts[index_of(host)];
-  spdlog::warn("run {}: routes avoid {}'s satellites from {:g} s", plan_.run, name,
-               to_seconds(start.time_since_epoch()));
-  add(reader_.read(take_down(name, satellites), start), epoch);
+  spdlog::warn("run {}: routes avoid {}'s satellites from {:g} s{}", plan_.run, name,
+               to_seconds(start.time_since_epoch()),
+               spare.empty() ? ""
+                             : fmt::format(", and other hosts run them from {:g} s",
+                                           to_seconds(back.time_since_epoch())));
+  add(reader_.read(take_down(name, satellites, back), start), epoch);
+}
+
+// Even epochs with no births take some time, in which the clock goes on.
+uint64_t LiveSky::end_of_arrears() const {
+  constexpr Nanos kSoonMadeUp = std::chrono::milliseconds{50};
+  if (plan_.offline || network_.scenario().traffic.empty()) return 0;
+  const RunTime now = clock_.now();
+  const Nanos behind = now - engine_.progress(), to_catch_up = behind / 8;
+  const RunTime first = network_.epoch_start(next_chance());
+  if (behind < kSoonMadeUp || first >= layout_.end ||
+      std::min(now + to_catch_up, layout_.end) <= skipped_until_)
+    return 0;
+  return network_.epoch_at(std::min(first + behind + to_catch_up, layout_.end) - Nanos{1}) + 1;
+}
+
+void LiveSky::skip_births(uint64_t epoch, uint64_t until) {
+  const BirthGap gap{network_.epoch_start(epoch), network_.epoch_start(until)};
+  if (gap.until <= skipped_until_ || count_ + kMaxHosts >= kMaxChanges) return;
+  ++count_;
+  skipped_until_ = gap.until;
+  spdlog::warn("run {}: to catch up, no synthetic packet is born from {:g} s to {:g} s", plan_.run,
+               to_seconds(gap.from.time_since_epoch()), to_seconds(gap.until.time_since_epoch()));
+  engine_.skip_births(gap);
+  records_.emplace_back(AppliedChange{EpochId{static_cast<uint32_t>(epoch)}, change_text_of(gap)});
 }
 
 void LiveSky::move(const std::vector<HostId>& placement, uint64_t epoch) {
@@ -82,20 +126,19 @@ void LiveSky::move(const std::vector<HostId>& placement, uint64_t epoch) {
   if (placement.size() != network_.satellites() || !std::ranges::all_of(placement, is_host)) return;
   spdlog::info("run {}: planes will move at {:g} s", plan_.run,
                to_seconds(network_.epoch_start(epoch).time_since_epoch()));
-  placements_[epoch] = placement;
+  owners_.move(epoch, placement);
   engine_.timeline().place_from(epoch, placement);
 }
 
 void LiveSky::record_moves(RunTime time) {
-  for (; placements_.size() > 1; placements_.erase(placements_.begin())) {
-    const std::vector<HostId>& before = placements_.begin()->second;
-    const auto& [epoch, after] = *std::next(placements_.begin());
-    if (network_.epoch_start(epoch) >= time) return;
-    for (uint32_t first = 0, end = 0; first < after.size(); first = end) {
-      while (end < after.size() && before[end] == before[first] && after[end] == after[first]) ++end;
-      if (before[first] != after[first])
-        part_.writer().append(
-            Move{network_.epoch_start(epoch), NodeId{first}, end - first, before[first], after[first]});
+  if (time <= RunTime{}) return;
+  for (const Owners::Step& step : owners_.take_steps(network_.epoch_at(time - Nanos{1}))) {
+    const Move move{network_.epoch_start(step.epoch), step.first, step.count, step.from, step.to};
+    if (step.is_takeover) {
+      part_.writer().append(Takeover{move, std::min(move.time, heard_until_[index_of(step.from)]),
+                                     network_.epoch_start(step.epoch + 1)});
+    } else {
+      part_.writer().append(move);
     }
   }
 }

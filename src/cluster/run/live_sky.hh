@@ -3,20 +3,25 @@
 #include "cluster/agreement/change_log.hh"
 #include "cluster/run/own_part.hh"
 #include "cluster/run/shard.hh"
+#include "model/placement/owners.hh"
 
 namespace skein {
 
 // Makes the log's changes to this host's timeline, and writes them in its part. For the run's thread.
 class LiveSky final : public ChangeTarget {
  public:
-  LiveSky(const RunPlan& plan, const ShardLayout& layout, Engine& engine, OwnPart& part);
+  LiveSky(const RunPlan& plan, const ShardLayout& layout, HostId self, const RunClock& clock, Engine& engine,
+          OwnPart& part);
 
   uint64_t hold(uint64_t not_before) override;
   bool is_in_run(uint64_t epoch) const override { return network_.epoch_start(epoch) < layout_.end; }
   bool is_before_grace_ends(uint64_t epoch) const override;
   SeenQueues seen_queues() const override;
   RunTime append(const ChangeRequest& request, uint64_t epoch, SeenQueues queues) override;
-  void append_loss(HostId host, uint64_t epoch) override;
+  uint32_t spare_time() const override;
+  void append_loss(HostId host, uint64_t epoch, std::span<const double> spare) override;
+  uint64_t end_of_arrears() const override;
+  void skip_births(uint64_t epoch, uint64_t until) override;
   void note_outvoted(HostSet hosts) override { part_.append_durably(Outvoted{hosts}); }
   void move(const std::vector<HostId>& placement, uint64_t epoch) override;
   uint64_t release() override;
@@ -24,19 +29,26 @@ class LiveSky final : public ChangeTarget {
   bool can_store() const override { return part_.can_store(); }
 
   // Each satellite's host once the latest move has happened, and when that is.
-  const std::vector<HostId>& placement() const { return placements_.rbegin()->second; }
-  RunTime placed_at() const { return network_.epoch_start(placements_.rbegin()->first); }
+  const std::vector<HostId>& placement() const { return owners_.latest(); }
+  RunTime placed_at() const { return network_.epoch_start(owners_.latest_epoch()); }
   // Writes down the moves that have happened before `time`.
   void record_moves(RunTime time);
+  // The share of its threads' time that this host has lately had work for.
+  void note_load(double load) { load_ = load; }
+  // Call it before the engine stops waiting for that peer.
+  void note_loss(HostId peer);
   // No packet takes longer over one hop, under the scenario and the changes so far.
   Nanos longest_hop();
 
  private:
+  uint64_t next_chance() const;
   RunTime add(Change change, uint64_t epoch);
 
   const RunPlan& plan_;
   const ShardLayout& layout_;
   const Network& network_;
+  const HostId self_;
+  const RunClock& clock_;
   Engine& engine_;
   OwnPart& part_;
   ChangeReader reader_;
@@ -45,8 +57,10 @@ class LiveSky final : public ChangeTarget {
   std::vector<Event> made_;     // Their other events.
   std::optional<Nanos> longest_hop_;
   std::vector<Area> areas_;
-  // By their first epochs: the latest that is recorded, and those that follow.
-  std::map<uint64_t, std::vector<HostId>> placements_;
+  Owners owners_;
+  std::vector<RunTime> heard_until_;  // For each host that is lost.
+  double load_ = 0;
+  RunTime skipped_until_{};
   // Since the hold began.
   std::vector<Event> events_;
   std::vector<Record> records_;

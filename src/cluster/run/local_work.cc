@@ -17,6 +17,11 @@ RunTime LocalWork::now() const {
   return plan_.offline ? std::min(time, RunTime{header_.duration}) : time;
 }
 
+void LocalWork::lose(HostId peer) {
+  sky_->note_loss(peer);
+  shard_->lose(peer);
+}
+
 bool LocalWork::keep_records(RunTime end) {
   failures_.check();
   sky_->record_moves(progress());  // Even after a stop, since packets still drain through the moved planes.
@@ -51,6 +56,7 @@ bool LocalWork::record_seconds(RunTime end) {
 
 void LocalWork::record_waits(RunTime end) {
   std::vector<Waits> seconds = shard_->engine().take_waits();
+  if (!seconds.empty()) sky_->note_load(seconds.back().mean_load);
   if (!steal_) steal_.emplace(plan_.cores.empty() ? affinity_.original() : plan_.cores, layout_->threads);
   steal_->add_to(seconds);
   if (crowding_) crowding_->add_to(seconds);

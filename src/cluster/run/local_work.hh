@@ -54,7 +54,7 @@ class LocalWork final : public RunWork {
   bool keep_records(RunTime end) override;
   void record(const Stop& stop) override;
   void record(const News::Loss& loss) override;
-  void lose(HostId peer) override { shard_->lose(peer); }
+  void lose(HostId peer) override;
   ChangeTarget& sky() override { return *sky_; }
   std::optional<std::vector<HostId>> better_placement(std::span<const Progress> hosts) override;
 

@@ -114,7 +114,7 @@ void LocalWork::build() {
       .apps_folder = part_.app_folder(),
       .request_change = [this](ChangeRequest request) { return peers_.request_change(std::move(request)); },
       .tenure = [&mesh = peers_.mesh()] { return mesh.tenure(); }});
-  sky_.emplace(plan_, *layout_, shard_->engine(), part_);
+  sky_.emplace(plan_, *layout_, self_, peers_.mesh().clock(), shard_->engine(), part_);
   affinity_.move_housekeeping(layout_->threads.other_cores);
 }
 

@@ -25,6 +25,8 @@ class PlaneCutter {
   PlaneCutter(const PlaneSurvey& survey, std::vector<uint32_t> group_of, std::span<const double> speeds);
 
   size_t groups() const { return groups_.size(); }
+  uint32_t group_of(uint32_t satellite) const { return group_of_[satellite]; }
+  double work_of(uint32_t group) const { return groups_[group].mean; }
 
   // Each satellite's host.
   std::vector<HostId> cut() const;

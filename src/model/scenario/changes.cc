@@ -14,11 +14,12 @@
 namespace skein {
 namespace {
 
-constexpr std::string_view kLossOf = "the loss of ";
+constexpr std::string_view kLossOf = "the loss of ", kCatchingUp = "catching up after a loss";
+constexpr std::string_view kNoBirthsUntil = "no_births_until";
 
 Words change_keys() {
   Words keys = event_keys();
-  keys.insert(keys.end(), {"known", "by", "for", "satellites", "settled"});
+  keys.insert(keys.end(), {"known", "by", "for", "satellites", "settled", kNoBirthsUntil});
   return keys;
 }
 
@@ -57,17 +58,36 @@ struct Entry {
 std::vector<Event> read_outage(Section& section, RunTime known) {
   Words others = event_keys();
   std::ranges::replace(others, std::string_view{"at"}, "for");
-  section.forbid(others, "a change with satellites takes only known, at and by");
+  std::erase(others, "until");
+  section.forbid(others, "a change with satellites takes only known, at, until and by");
   const RunTime start = section.has("at") ? RunTime{section.time("at", kRunTimes)} : known;
+  const RunTime end = section.has("until") ? RunTime{section.time("until", kKnownTimes)} : kNever;
+  if (end <= start) section.refuse("until", fmt::format("it must be after {:g} s", seconds_of(start)));
   std::vector<Event> events;
   for (std::string& name : section.texts("satellites")) {
     Event& event = events.emplace_back();
     event.where = section.origin("satellites");
     event.at = start;
+    event.until = end;
     event.names = {std::move(name)};
     event.down = true;
   }
   return events;
+}
+
+BirthGap read_birth_gap(Section& section) {
+  Words others = change_keys();
+  std::erase_if(others,
+                [](std::string_view key) { return key == "known" || key == "by" || key == kNoBirthsUntil; });
+  section.forbid(others, "a change with no_births_until takes only known and by");
+  const RunTime known{section.time("known", kKnownTimes)};
+  if (!section.has("by") || section.text("by") != kCatchingUp)
+    section.refuse(kNoBirthsUntil,
+                   "only a run that has lost a host writes this; give traffic a start and a stop");
+  const RunTime until{section.time(kNoBirthsUntil, kKnownTimes)};
+  if (until <= known)
+    section.refuse(kNoBirthsUntil, fmt::format("it must be after {:g} s", seconds_of(known)));
+  return {known, until};
 }
 
 Entry read_change(const Reading& reading, Section& section) {
@@ -147,8 +167,13 @@ std::string as_for_request(std::string problem) {
 
 void read_changes(Reading& reading) {
   std::vector<Entry> entries;
-  for (Section* section : reading.top.tables("changes", change_keys(), kMaxChanges))
-    entries.push_back(read_change(reading, *section));
+  for (Section* section : reading.top.tables("changes", change_keys(), kMaxChanges)) {
+    if (section->has(kNoBirthsUntil)) {
+      reading.scenario.birth_gaps.push_back(read_birth_gap(*section));
+    } else {
+      entries.push_back(read_change(reading, *section));
+    }
+  }
   std::vector<Event>& events = reading.scenario.events;
   std::vector<WrittenEvent> written;
   for (size_t at = 0; at < events.size(); ++at) written.push_back({reading.events[at], &events[at]});
@@ -193,7 +218,7 @@ Change ChangeReader::read(const ChangeRequest& request, RunTime known, SeenQueue
   const toml::table& table = *changes.back().as_table();
   Section top{scenario, "", {"changes"}};
   Section& section = *top.tables("changes", change_keys(), 1).front();
-  for (const std::string_view key : {"known", "by", "settled"}) {
+  for (const std::string_view key : {"known", "by", "settled", "no_births_until"}) {
     if (table.contains(key) && typed_value(*table.get(key)))
       section.refuse(key, "the run fills this in; leave it out");
   }
@@ -238,14 +263,25 @@ ChangeOutcome wait_for_outcome(std::future<ChangeOutcome>& outcome) {
   }
 }
 
-ChangeRequest take_down(std::string_view host, const std::vector<std::string>& satellites) {
+ChangeRequest take_down(std::string_view host, const std::vector<std::string>& satellites, RunTime until) {
   std::vector<std::string> quoted;
   std::ranges::transform(satellites, std::back_inserter(quoted), toml_string);
-  return {fmt::format("{}{}", kLossOf, host), {fmt::format("satellites=[{}]", fmt::join(quoted, ", "))}};
+  ChangeRequest request{fmt::format("{}{}", kLossOf, host),
+                        {fmt::format("satellites=[{}]", fmt::join(quoted, ", "))}};
+  if (until != kNever) request.keys.push_back("until=" + toml_time(until));
+  return request;
+}
+
+std::string change_text_of(BirthGap gap) {
+  return fmt::format("\n[[changes]]\nknown = {}\nby = \"{}\"\n{} = {}\n", toml_time(gap.from), kCatchingUp,
+                     kNoBirthsUntil, toml_time(gap.until));
 }
 
 bool is_loss_of_host(std::string_view change_text) {
-  return change_text.find(fmt::format("\nby = \"{}", kLossOf)) != std::string_view::npos;
+  const auto is_by = [&](std::string_view who) {
+    return change_text.find(fmt::format("\nby = \"{}", who)) != std::string_view::npos;
+  };
+  return is_by(kLossOf) || is_by(kCatchingUp);
 }
 
 }  // namespace skein

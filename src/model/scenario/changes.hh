@@ -58,9 +58,12 @@ class ChangeReader {
   std::unique_ptr<Context> context_;
 };
 
-// The request that takes these satellites down for good.
-ChangeRequest take_down(std::string_view host, const std::vector<std::string>& satellites);
-// Whether a Change::text was made by that.
+// The request that takes a lost host's satellites down until then, which may be kNever.
+ChangeRequest take_down(std::string_view host, const std::vector<std::string>& satellites,
+                        RunTime until = kNever);
+// The [[changes]] table that gives a scenario this gap.
+std::string change_text_of(BirthGap gap);
+// Whether a Change::text was made by either.
 bool is_loss_of_host(std::string_view change_text);
 
 }  // namespace skein

@@ -53,8 +53,9 @@ DescribedEvent describe(const toml::table& event, Nanos epoch) {
   }
   if (event.contains("satellites")) settings.insert(settings.begin() + 1, "down = true");
   const RunTime at = time_in(event, "at", time_in(event, "known", RunTime{}));
-  const RunTime until = event.contains("for") ? at + time_in(event, "for", {}).time_since_epoch()
-                                              : time_in(event, "until", kNever);
+  const RunTime until = event.contains("for")
+                            ? at + time_in(event, "for", {}).time_since_epoch()
+                            : time_in(event, "until", time_in(event, "no_births_until", kNever));
   const auto start_of = [&](uint64_t number) { return RunTime{static_cast<int64_t>(number) * epoch}; };
   return {start_of(first_epoch_from(at, epoch)),
           until == kNever ? kNever : start_of(end_epoch_of(at, until, epoch)),

@@ -42,6 +42,8 @@ class ChangesWorld {
       simulation_.require((host.lost & ~down) == 0 || contains(down, host.self), "routes cross a lost link");
       simulation_.require((down & ~harmed_) == 0, "a host was taken down with no fault");
       simulation_.require(has_cut_ || (down & ~host.lost) == 0, "a death took a live host down");
+      simulation_.require(!host.sky->has_given_up() || !outnumbers(first_hosts(count_) & ~down, down),
+                          "a majority left satellites down for good");
       if (down != 0) simulation_.count("hosts that routed round a loss");
     }
     for (Host& host : hosts_) host.is_alive = false;
@@ -148,6 +150,7 @@ class ChangesWorld {
     to.muted |= only(from.self);
     deliver(from, to, simulation_.between(0ms, simulation_.chance(0.7) ? 3ms : 2300ms), [this, &from, &to] {
       to.lost |= only(from.self);
+      to.sky->stand_still_until_now();
       to.log->lose(from.self, simulation_.now());
     });
   }

@@ -8,6 +8,7 @@
 #include "base/errors.hh"
 #include "cluster/agreement/change_log.hh"
 #include "record/run_records.hh"
+#include "results/verdict/largest_partition.hh"
 #include "sim/core/simulation.hh"
 
 namespace skein::sim {
@@ -68,11 +69,28 @@ class ToySky final : public ChangeTarget {
     return start_of(epoch);
   }
   void note_outvoted(HostSet hosts) override { outvoted_ |= hosts; }
-  void append_loss(HostId host, uint64_t epoch) override {
+  uint32_t spare_time() const override { return static_cast<uint32_t>(settled() % 3); }
+  void append_loss(HostId host, uint64_t epoch, std::span<const double> spare) override {
     down_ |= only(host);
     taken_down_.push_back({host, start_of(epoch)});
-    add(epoch, fmt::format("h{} is down", index_of(host)));
+    has_given_up_ |= spare.empty();
+    if (!spare.empty()) check_takeover(spare);
+    add(epoch, fmt::format("h{} is down{}{}", index_of(host), spare.empty() ? "" : ", and shared as ",
+                           fmt::join(spare, ":")));
   }
+  // It is behind from when it was told to stand still, until births are skipped up to then.
+  void stand_still_until_now() { stood_until_ = static_cast<uint64_t>(to_ns(clock_()) / kEpoch.count()) + 6; }
+  uint64_t end_of_arrears() const override {
+    return stood_until_ > std::max(skipped_until_, settled()) ? stood_until_ : 0;
+  }
+  void skip_births(uint64_t epoch, uint64_t until) override {
+    simulation_.require(down_ != 0, "births were skipped with no host down");
+    simulation_.count("gaps in the births");
+    skipped_until_ = std::max(skipped_until_, until);
+    add(epoch, fmt::format("no births until {}", until));
+  }
+  // Whether it has left some host's satellites down for good.
+  bool has_given_up() const { return has_given_up_; }
   void move(const std::vector<HostId>& placement, uint64_t epoch) override {
     simulation_.require(down_ == 0, "a satellite moved after a loss");
     simulation_.count("moves");
@@ -93,6 +111,17 @@ class ToySky final : public ChangeTarget {
   static RunTime start_of(uint64_t epoch) { return RunTime{kEpoch * static_cast<int64_t>(epoch)}; }
 
  private:
+  void check_takeover(std::span<const double> spare) {
+    HostSet takers = 0;
+    for (size_t host = 0; host < spare.size(); ++host)
+      takers |= spare[host] > 0 ? only(static_cast<HostId>(host)) : 0;
+    simulation_.require(takers != 0 && (takers & down_) == 0,
+                        "satellites went to no host, or to one that is down");
+    simulation_.require(outnumbers(first_hosts(spare.size()) & ~down_, down_),
+                        "a minority took satellites over");
+    simulation_.count(taken_down_.size() > 1 ? "takeovers after an earlier loss" : "takeovers");
+  }
+
   void add(uint64_t epoch, std::string what) {
     simulation_.require(epoch >= held_from_, "a change touched a settled epoch");
     simulation_.require(log_.empty() || log_.back().epoch <= epoch, "the log went back in time");
@@ -108,6 +137,8 @@ class ToySky final : public ChangeTarget {
   std::vector<Nanos> synced_at_;  // For each entry that has been released.
   Nanos full_until_ = Nanos::min();
   size_t excused_ = 0;
+  uint64_t stood_until_ = 0, skipped_until_ = 0;
+  bool has_given_up_ = false;
   HostSet down_ = 0, outvoted_ = 0;
   std::vector<TakenDown> taken_down_;
 };

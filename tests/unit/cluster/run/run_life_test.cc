@@ -84,7 +84,12 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   RunTime append(const ChangeRequest& /*request*/, uint64_t /*epoch*/, SeenQueues /*queues*/) override {
     return {};
   }
-  void append_loss(HostId host, uint64_t /*epoch*/) override { down_ |= only(host); }
+  uint32_t spare_time() const override { return 1; }
+  uint64_t end_of_arrears() const override { return 0; }
+  void skip_births(uint64_t /*epoch*/, uint64_t /*until*/) override {}
+  void append_loss(HostId host, uint64_t /*epoch*/, std::span<const double> /*spare*/) override {
+    down_ |= only(host);
+  }
   void note_outvoted(HostSet /*hosts*/) override {}
   uint64_t release() override { return 0; }
   bool is_synced(uint64_t /*ticket*/) const override { return true; }

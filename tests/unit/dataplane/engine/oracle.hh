@@ -110,6 +110,7 @@ inline void expect_synthetic_totals(const Totals& totals, const Totals& expected
   EXPECT_EQ(totals.synthetic.delivered, expected.synthetic.delivered);
   EXPECT_EQ(totals.synthetic.queue_full, expected.synthetic.queue_full);
   EXPECT_EQ(totals.synthetic.no_link, expected.synthetic.no_link);
+  EXPECT_EQ(totals.synthetic_skipped, expected.synthetic_skipped);
   EXPECT_EQ(totals.synthetic_hops, expected.synthetic_hops);
   EXPECT_EQ(totals.synthetic_delay_ns, expected.synthetic_delay_ns);
   EXPECT_EQ(totals.synthetic_digest, expected.synthetic_digest);

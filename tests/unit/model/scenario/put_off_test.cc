@@ -47,6 +47,32 @@ TEST(PutOff, AChangeWaitsOnlyForTheQueuesThatItConcernsAndThatFixTimes) {
   EXPECT_EQ(wait_of("node = 'g', down = true, at = '2 s'"), 1s);
 }
 
+TEST(PutOff, NeitherATakeoverNorAGapInTheBirthsWaits) {
+  const LoadedScenario loaded = with_changes(
+      "{ known = '1 s', by = 'the loss of h', satellites = ['s/0/0'], until = '1010 ms' },"
+      "{ known = '1 s', by = 'catching up after a loss', no_births_until = '3 s' }");
+  for (const Scenario& scenario : {loaded.scenario, load_bundle(loaded.bundle)}) {
+    ASSERT_EQ(scenario.events.size(), 1U);
+    EXPECT_EQ(scenario.events[0].at, RunTime{1s});
+    EXPECT_EQ(scenario.events[0].until, RunTime{1010ms});
+    ASSERT_EQ(scenario.birth_gaps.size(), 1U);
+    EXPECT_EQ(scenario.birth_gaps[0].from, RunTime{1s});
+    EXPECT_EQ(scenario.birth_gaps[0].until, RunTime{3s});
+  }
+}
+
+TEST(PutOff, OnlyARunSkipsBirthsAndNoGapEndsBeforeItStarts) {
+  for (const char* bad :
+       {"{ known = '1 s', no_births_until = '3 s' }",
+        "{ known = '1 s', by = 'catching up after a loss', no_births_until = '1 s' }",
+        "{ known = '1 s', by = 'catching up after a loss', no_births_until = '3 s', node = 'a' }",
+        "{ known = '1 s', satellites = ['s/0/0'], until = '1 s' }"})
+    EXPECT_THROW(with_changes(bad), InputError) << bad;
+  const ChangeReader reader{with_changes("").scenario};
+  EXPECT_THROW(reader.read({"skein event", {"node=a", "down=true", "no_births_until=3s"}}, RunTime{1s}),
+               InputError);
+}
+
 // The 200 Gbit/s of 20 ms take 2 s at 2 Gbit/s.
 TEST(PutOff, AFadeStretchesTheWaitUntilItsBacklogHasGone) {
   const auto end_of_fade = [](std::string_view known) {
