@@ -92,7 +92,9 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   const unsigned app_cores = has_edge && !pinned ? std::max(cores / 8, 1U) : 0;
   // Between machines, builders and applications share a quarter with the kernel's network stack.
   const unsigned network_cores = request.has_network && !pinned ? cores / 4 : 0;
-  const unsigned reserved = std::max(plan.builders + app_cores, network_cores);
+  // Offline nothing is late, and a core of their own would be idle whenever the builders are ahead.
+  const unsigned builder_cores = request.offline && !request.has_network ? 0 : plan.builders;
+  const unsigned reserved = std::max(builder_cores + app_cores, network_cores);
 
   // Hosts on one machine share what is left over, and their other threads mostly sleep.
   const unsigned at_least = std::max(!pinned && request.hosts_on_machine > 1 ? cores * 3 / 4 : 0, 1U);
