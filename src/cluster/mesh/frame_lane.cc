@@ -8,9 +8,12 @@ bool FrameLane::is_called(RunTime /*now*/) const noexcept {
   // For real packets: about once a window. Each look and each peek is a system call.
   constexpr Nanos kLookEvery = std::chrono::microseconds{110};
   constexpr Nanos kPeekEvery = std::chrono::microseconds{10};
-  const Nanos now = own_time();
-  if (now >= turned_at_.load(std::memory_order_relaxed) + kLookEvery) return true;
+  // For receipts, queues that change host, and what a full socket has left.
+  constexpr Nanos kLongestRest = std::chrono::milliseconds{1};
+  const Nanos now = own_time(), rested = now - turned_at_.load(std::memory_order_relaxed);
   const PeerPort* const port = handler_.port();
+  if (port != nullptr && !port->may_need(peers_)) return rested >= kLongestRest;
+  if (rested >= kLookEvery) return true;
   if (port == nullptr) return false;
   if (port->progress() > progress_.load(std::memory_order_relaxed)) return true;
   if (!port->is_held_up() || now < peeked_at_.load(std::memory_order_relaxed) + kPeekEvery) return false;

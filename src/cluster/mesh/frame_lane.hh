@@ -10,7 +10,9 @@ namespace skein {
 class FrameLane final : public Task {
  public:
   FrameLane(PeerRoster& roster, FrameHandler& handler, const std::vector<HostId>& peers)
-      : thread(roster, Stream::kFrames, handler, peers), handler_(handler) {}
+      : thread(roster, Stream::kFrames, handler, peers), handler_(handler) {
+    for (const HostId peer : peers) peers_ |= only(peer);
+  }
 
   StreamThread thread;
 
@@ -19,6 +21,7 @@ class FrameLane final : public Task {
   RunTime turn(RunTime now) override;
 
   const FrameHandler& handler_;
+  HostSet peers_ = 0;
   // As its last turn began. Offline the run's time stands still while a host waits, so these are own times.
   std::atomic<RunTime> progress_{};
   std::atomic<Nanos> turned_at_{};

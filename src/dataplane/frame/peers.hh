@@ -3,7 +3,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/ids.hh"
+#include "base/host_set.hh"
 #include "base/time.hh"
 
 namespace skein {
@@ -27,10 +27,12 @@ class PeerPort {
   // that had reached it by `time`.
   virtual void caught_up(RunTime time) = 0;
 
-  // These two are for any thread, and cost a load or two. Most frames fall due as the progress moves.
+  // These three are for any thread, and cost a few loads. Most frames fall due as the progress moves.
   virtual RunTime progress() const noexcept = 0;
   // Whether the workers can do nothing more until a frame comes.
   virtual bool is_held_up() const noexcept = 0;
+  // Whether a frame may be due to one of these peers, or soon be needed from one. In real time that is always so.
+  virtual bool may_need(HostSet /*peers*/) const noexcept { return true; }
 
   // Any thread. The least progress that the frames of a peer which is not lost have told of.
   virtual RunTime peers_progress() const noexcept = 0;

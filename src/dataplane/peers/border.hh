@@ -14,7 +14,8 @@ class Border final : public PeerPort {
  public:
   Border(const EngineSetup& setup, Timeline& timeline, RealPool& real_pool, Exchange& exchange,
          Watermarks& watermarks, RealExits& real_exits, Transit& transit)
-      : exchange_(exchange),
+      : is_offline_(setup.is_offline()),
+ exchange_(exchange),
         watermarks_(watermarks),
         transit_(transit),
         intake_(setup, timeline, real_pool, exchange, watermarks, real_exits, payloads_, transit),
@@ -39,6 +40,13 @@ class Border final : public PeerPort {
 
   RunTime progress() const noexcept override { return watermarks_.posted.least(); }
   bool is_held_up() const noexcept override { return watermarks_.peers.get() < progress() + kWindow; }
+  bool may_need(HostSet peers) const noexcept override {
+    if (!is_offline_) return true;
+    const RunTime now = progress();
+    return output_.is_step_due(peers, now) ||
+           (watermarks_.gateways.get() < now + kSlabsLead &&
+            contains(peers, watermarks_.hindmost_peer.load(std::memory_order_relaxed))) || is_held_up();
+  }
   RunTime peers_progress() const noexcept override { return watermarks_.peer_progress.least(); }
 
   void lose(HostId peer) {
@@ -79,6 +87,10 @@ class Border final : public PeerPort {
   }
 
  private:
+  // How far the foremost slab may be past the host's progress.
+  static constexpr Nanos kSlabsLead = std::chrono::milliseconds{2};
+
+  bool is_offline_;
   Exchange& exchange_;
   const Watermarks& watermarks_;
   Transit& transit_;

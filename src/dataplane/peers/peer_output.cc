@@ -61,8 +61,9 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
   const RunTime if_resting = is_empty ? round_to_window(std::min(from_edge, edge_at_gateways)) : RunTime{};
   const CargoMarks shipped = transit_.closed(to);
   gather_real(to);
+  plan_step(peer, paced - progress);
   if (shipped == peer.sent.shipped && if_resting - kLooseStep < peer.sent.if_resting &&
-      !is_due(peer, paced, progress))
+      !is_due(peer, progress))
     return;
 
   lock.unlock();
@@ -78,6 +79,7 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
     peer.sent = {std::max(watermark, peer.sent.watermark), progress,
                  std::max(std::min(at_gateways, watermark), peer.sent.at_gateways), shipped, if_resting};
     peer.paced = paced;
+    plan_step(peer, paced - progress);
     while (!peer.awaited.empty() && peer.awaited.top().needs_progress <= progress) peer.awaited.pop();
   }
   if (!setup_.is_offline()) peer.sent_at = setup_.clock->now();
@@ -142,10 +144,22 @@ void PeerOutput::note_deadline(Peer& peer, const RealPacket& packet, Bound bound
   }
 }
 
-bool PeerOutput::is_due(const Peer& peer, RunTime paced, RunTime progress) const {
-  const RunTime now = setup_.is_offline() ? kNever : setup_.clock->now();
+void PeerOutput::plan_step(Peer& peer, Nanos lookahead) const {
   const Nanos longest = exchange_.sync == Sync::kExact ? peer.longest_step : kLooseStep;
-  if (paced >= peer.paced + frame_step(paced - progress, setup_.placement.hosts, longest)) return true;
+  const RunTime next = peer.paced - lookahead + frame_step(lookahead, setup_.placement.hosts, longest);
+  if (next != peer.next_step.load(std::memory_order_relaxed)) peer.next_step.store(next, std::memory_order_relaxed);
+}
+
+bool PeerOutput::is_step_due(HostSet peers, RunTime progress) const {
+  for (; peers != 0; peers &= peers - 1) {
+    if (progress >= peers_[index_of(lowest_of(peers))].next_step.load(std::memory_order_relaxed)) return true;
+  }
+  return false;
+}
+
+bool PeerOutput::is_due(const Peer& peer, RunTime progress) const {
+  const RunTime now = setup_.is_offline() ? kNever : setup_.clock->now();
+  if (progress >= peer.next_step.load(std::memory_order_relaxed)) return true;
   if (is_urgent(peer, progress, now)) return true;
   // A peer holds back a third host's watermark until it has the payloads of that host's packets.
   return watermarks_.peers.get() < progress + kWindow && now >= peer.sent_at + kFrameTrip / 2 &&

@@ -31,6 +31,8 @@ class PeerOutput {
   // Drops the real packets for this peer, and all that follow. Call once Exchange::is_lost.
   void lose(HostId peer);
 
+  // Any thread. Whether `progress` should make a frame due to one of these, as of their last collect().
+  bool is_step_due(HostSet peers, RunTime progress) const;
   // Any thread.
   void add_counts(Totals& totals) const;
 
@@ -52,6 +54,7 @@ class PeerOutput {
 
     FrameMarks sent{Watermarks::kFirst};
     RunTime paced{};    // The watermark that the next frame is paced from.
+    std::atomic<RunTime> next_step{};  // The progress at which that frame is due.
     RunTime sent_at{};  // On the clock.
     Nanos longest_step = PeerLookahead::kLongest;
     std::priority_queue<Awaited> awaited;
@@ -62,7 +65,8 @@ class PeerOutput {
   void gather_real(HostId to);
   void detach_payload(RealPacket& packet, HostId to);
   void note_deadline(Peer& peer, const RealPacket& packet, Bound bound) const;
-  bool is_due(const Peer& peer, RunTime paced, RunTime progress) const;
+  void plan_step(Peer& peer, Nanos lookahead) const;
+  bool is_due(const Peer& peer, RunTime progress) const;
   bool is_urgent(const Peer& peer, RunTime progress, RunTime now) const;
   bool encode_synthetic(HostId to, std::string& frame);
   void gather_synthetic(HostId to);
