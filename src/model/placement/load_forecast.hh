@@ -9,6 +9,8 @@ namespace skein {
 // What a packet costs a satellite's worker besides its hops, as multiples of a hop between satellites: at its
 // first router, on going down to a gateway, and on going down to a terminal.
 inline constexpr double kEntryCost = 0.8, kGatewayCost = 0.7, kDeliveryCost = 2;
+// What one that changes host costs each of the two: its worker, and whichever threads carry its frame.
+inline constexpr double kCrossingCost = 1.5, kCarryingCost = 2;
 
 // What one packet costs at one step of its route, and whose worker pays.
 struct StepWork {

@@ -35,7 +35,7 @@ std::vector<Group> make_groups(const PlaneSurvey& survey, std::span<const uint32
   std::vector<std::map<uint32_t, double>> costs(groups.size());
   for (const PlaneSurvey::Traffic& pair : survey.traffic) {
     const uint32_t a = group_of[pair.a], b = group_of[pair.b];
-    if (a != b) costs[b][a] = costs[a][b] += kCrossingCost / unit * pair.packets_per_s;
+    if (a != b) costs[b][a] = costs[a][b] += (kCrossingCost + kCarryingCost) / unit * pair.packets_per_s;
   }
   for (size_t group = 0; group < groups.size(); ++group) {
     groups[group].mean = sum_of(groups[group].work) / static_cast<double>(slots);

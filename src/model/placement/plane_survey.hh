@@ -3,12 +3,9 @@
 #include <span>
 #include <vector>
 
-#include "model/traffic/demand.hh"
+#include "model/placement/load_forecast.hh"
 
 namespace skein {
-
-// What a packet that changes host costs each of the two, in the hops of load_forecast.hh.
-inline constexpr double kCrossingCost = 1.5;
 
 // What is needed to deal a sky's satellites out to hosts. It is the same on every host.
 struct PlaneSurvey {
