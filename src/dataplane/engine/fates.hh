@@ -82,14 +82,13 @@ class Fates {
     totals.synthetic_digest += digest_term(identity, fate, time);
   }
 
-  // The outbox is in another core's cache. A value that went by way of the stack would wait for it.
   [[gnu::always_inline]] void hand_to_host(Packet&& packet, RunTime time, uint32_t entry_point, HostId host,
-                                           Outbox<Crossing>& outbox) {
+                                           HostOutbox& outbox) {
     if (exchange_.is_lost(host) || exchange_.is_choked(host)) [[unlikely]]
       return drop_at_border(std::move(packet), time, host);
     const Identity& identity = pool_[packet.buffer()];
-    outbox.append(time).overwrite(time, identity.born, identity.flow, entry_point, packet.course.hops(),
-                                  identity.word);
+    outbox.add(time, identity.born, identity.flow, entry_point, static_cast<uint8_t>(packet.course.hops()),
+               identity.word);
     ++totals.synthetic_sent[index_of(host)];
     buffers_.give_back(std::move(packet));
   }

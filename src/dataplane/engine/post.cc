@@ -4,6 +4,7 @@ namespace skein {
 
 Post::Post(const EngineSetup& setup, Exchange& exchange, Watermarks& watermarks, unsigned worker)
     : packet_spares(exchange.packet_parcels),
+      short_spares(exchange.short_parcels),
       crossing_spares(exchange.crossing_parcels),
       share_spares(exchange.share_parcels),
       watermarks_(watermarks),
@@ -12,8 +13,10 @@ Post::Post(const EngineSetup& setup, Exchange& exchange, Watermarks& watermarks,
     to_worker_.emplace_back(exchange.queues_of(other).from_workers, packet_spares);
   for (unsigned other = 0; exchange.cells.has_cells() && other < setup.threads.slabs(); ++other)
     to_worker_.emplace_back(exchange.queues_of(other).for_cells, packet_spares);
-  for (unsigned host = 0; setup.placement.hosts > 1 && host < setup.placement.hosts; ++host)
-    to_host_.emplace_back(exchange.synthetic_to(static_cast<HostId>(host)), crossing_spares);
+  for (unsigned host = 0; setup.placement.hosts > 1 && host < setup.placement.hosts; ++host) {
+    Exchange::HostQueues& queues = exchange.synthetic_to(static_cast<HostId>(host));
+    to_host_.push_back({{queues.short_ones, short_spares}, {queues.others, crossing_spares}});
+  }
 }
 
 RunTime Post::flush(RunTime now) {
@@ -28,7 +31,7 @@ RunTime Post::flush(RunTime now) {
   if (to_host_.empty()) return earliest;
   // A worker that is about to wait for a peer posts at once, since that peer may be waiting for it.
   if (now.time_since_epoch() % kPostEvery == Nanos{0} || now + kPostEvery > watermarks_.peers.get()) {
-    for (Outbox<Crossing>& outbox : to_host_) outbox.post();
+    for (HostOutbox& outbox : to_host_) outbox.post();
     watermarks_.posted.raise_to(worker_, now);
   }
   return earliest;

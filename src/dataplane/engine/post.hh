@@ -16,13 +16,14 @@ class Post {
   Outbox<TimedPacket>& to_worker(unsigned worker) { return to_worker_[worker]; }
   Outbox<TimedPacket>& to_keeper(unsigned worker) { return to_worker_[to_worker_.size() / 2 + worker]; }
   std::span<const Outbox<TimedPacket>> to_workers() const { return to_worker_; }
-  Outbox<Crossing>& to_host(HostId host) { return to_host_[index_of(host)]; }
+  HostOutbox& to_host(HostId host) { return to_host_[index_of(host)]; }
 
   // Posts what cannot wait, once the worker has run the windows before `now`. Returns when the first packet
   // that it still holds for another worker is due.
   RunTime flush(RunTime now);
 
   SpareParcels<TimedPacket> packet_spares;
+  SpareParcels<ShortCrossing> short_spares;
   SpareParcels<Crossing> crossing_spares;
   SpareParcels<CrossingShare> share_spares;
 
@@ -30,7 +31,7 @@ class Post {
   Watermarks& watermarks_;
   unsigned worker_;
   std::vector<Outbox<TimedPacket>> to_worker_;  // Then, if there are cells, one for each worker's.
-  std::vector<Outbox<Crossing>> to_host_;
+  std::vector<HostOutbox> to_host_;
 };
 
 }  // namespace skein

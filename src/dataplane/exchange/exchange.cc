@@ -6,7 +6,8 @@ namespace skein {
 Exchange::Exchange(unsigned workers, unsigned hosts, RealPool& pool, CellPlan plan)
     : cells(std::move(plan)),
       packet_parcels(workers > 1 ? workers * (SpareParcels<TimedPacket>::kMost + 2 * workers) : 0),
-      crossing_parcels(hosts > 1 ? (workers + 2) * (SpareParcels<Crossing>::kMost + 16 * hosts) : 0),
+      short_parcels(hosts > 1 ? (workers + 2) * (SpareParcels<ShortCrossing>::kMost + 16 * hosts) : 0),
+      crossing_parcels(hosts > 1 ? (workers + 2) * SpareParcels<Crossing>::kMost : 0),
       share_parcels(hosts > 1 ? (workers + 2) * SpareParcels<CrossingShare>::kMost : 0),
       synthetic_to_(hosts) {
   for (unsigned worker = 0; worker < workers; ++worker) worker_queues_.emplace_back(pool);

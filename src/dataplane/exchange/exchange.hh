@@ -45,12 +45,17 @@ class Exchange {
     RealQueue mailbox;  // From any thread. It is never closed.
   };
 
+  // Synthetic packets on their way to another host.
+  struct HostQueues {
+    Inbox<ShortCrossing> short_ones;
+    Inbox<Crossing> others;
+  };
+
   Exchange(unsigned workers, unsigned hosts, RealPool& pool, CellPlan plan = {});
 
   WorkerQueues& queues_of(unsigned worker) { return worker_queues_[worker]; }
 
-  // Synthetic packets on their way to another host.
-  Inbox<Crossing>& synthetic_to(HostId host) { return synthetic_to_[index_of(host)]; }
+  HostQueues& synthetic_to(HostId host) { return synthetic_to_[index_of(host)]; }
   // Real packets on their way to another host. Closed once that host is lost.
   RealQueue& real_to(HostId host, Bound bound) {
     return real_to_[kQueued.size() * index_of(host) + index_of(bound)];
@@ -70,6 +75,7 @@ class Exchange {
   const CellPlan cells;
   Sync sync = Sync::kExact;  // Set before any thread starts.
   ParcelPool<TimedPacket> packet_parcels;
+  ParcelPool<ShortCrossing> short_parcels;
   ParcelPool<Crossing> crossing_parcels;
   ParcelPool<CrossingShare> share_parcels;
 
@@ -79,10 +85,27 @@ class Exchange {
   }
 
   std::deque<WorkerQueues> worker_queues_;
-  std::deque<Inbox<Crossing>> synthetic_to_;
+  std::deque<HostQueues> synthetic_to_;
   std::deque<RealQueue> real_to_;
   std::atomic<HostSet> lost_{0}, choked_{0}, down_{0};
   std::array<RunTime, kMaxHosts> down_from_{};  // Each is set once, before its host is added to `down_`.
+};
+
+// One worker's open parcels for another host.
+struct HostOutbox {
+  // The parcel is in another core's cache. A value that went by way of the stack would wait for it.
+  [[gnu::always_inline]] void add(RunTime time, RunTime born, uint32_t flow, uint32_t entry_point,
+                                  uint8_t hops, uint32_t word) {
+    if (ShortCrossing::fits(time, born, flow, entry_point, word)) [[likely]] {
+      short_ones.append(time) = {time, born, flow, entry_point, hops};
+    } else {
+      others.append(time) = {time, born, flow, entry_point, hops, word};
+    }
+  }
+  void post() { short_ones.post(), others.post(); }
+
+  Outbox<ShortCrossing> short_ones;
+  Outbox<Crossing> others;
 };
 
 }  // namespace skein

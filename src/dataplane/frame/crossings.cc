@@ -50,17 +50,21 @@ static_assert(std::has_unique_object_representations_v<Header>);
 
 uint8_t width_of(uint64_t value) { return static_cast<uint8_t>(std::bit_width(value)); }
 uint64_t low_bits(size_t count) { return (uint64_t{1} << count) - 1; }
+const Crossing& whole(const Crossing& crossing) { return crossing; }
+Crossing whole(ShortCrossing crossing) { return crossing.whole(); }
 uint64_t time_of(const Crossing& crossing) { return static_cast<uint64_t>(to_ns(crossing.time)); }
 uint64_t age_of(const Crossing& crossing) {
   return static_cast<uint64_t>((crossing.time - crossing.born).count());
 }
 
 // As if each packet were a run.
-Header header_for(std::span<const Crossing> crossings) {
+template <typename Any>
+Header header_for(std::span<const Any> crossings) {
   if (crossings.empty()) return {};
   uint64_t earliest = UINT64_MAX, latest = 0, ages = 0;
   uint32_t least = UINT32_MAX, most = 0, flows = 0, hops = 0, words = 0;
-  for (const Crossing& crossing : crossings) {
+  for (const Any& any : crossings) {
+    const Crossing crossing = whole(any);
     earliest = std::min(earliest, time_of(crossing));
     latest = std::max(latest, time_of(crossing));
     least = std::min<uint32_t>(least, crossing.entry_point);
@@ -84,10 +88,11 @@ Header header_for(std::span<const Crossing> crossings) {
 class Grouping {
  public:
   // Returns the first.
-  uint16_t link(std::span<const Crossing> crossings) {
+  template <typename Any>
+  uint16_t link(std::span<const Any> crossings) {
     size_t groups = 0;
     for (size_t at = 0; at < crossings.size(); ++at) {
-      uint16_t& latest = after_latest_[crossings[at].entry_point % kBins];
+      uint16_t& latest = after_latest_[whole(crossings[at]).entry_point % kBins];
       next_[at] = latest - 1;
       oldest_[groups] = static_cast<uint16_t>(at);
       groups += latest == 0 ? 1 : 0;
@@ -96,7 +101,7 @@ class Grouping {
     uint16_t first = 0;
     for (const uint16_t oldest : std::span{oldest_}.first(groups)) {
       next_[oldest] = first;
-      first = std::exchange(after_latest_[crossings[oldest].entry_point % kBins], 0) - 1;
+      first = std::exchange(after_latest_[whole(crossings[oldest]).entry_point % kBins], 0) - 1;
     }
     return first;
   }
@@ -139,13 +144,14 @@ struct Encoder {
   std::array<uint16_t, kMaxBatch + 1> firsts{};
 
   // Returns the number of runs.
-  uint16_t write_records(std::span<const Crossing> crossings, const Header header, char* out) {
+  template <typename Any>
+  uint16_t write_records(std::span<const Any> crossings, const Header header, char* out) {
     BitWriter writer{out};
     uint32_t entry_point = UINT32_MAX;
     size_t runs = 0;
     for (size_t place = 0, at = order.link(crossings); place < crossings.size();
          ++place, at = order.next(at)) {
-      const Crossing crossing = crossings[at];
+      const Crossing crossing = whole(crossings[at]);
       entry_points[runs] = crossing.entry_point;
       firsts[runs] = static_cast<uint16_t>(place);
       runs += std::exchange(entry_point, uint32_t{crossing.entry_point}) != crossing.entry_point ? 1 : 0;
@@ -189,18 +195,31 @@ bool read_runs(const Header header, const char* starts, std::vector<PackedCrossi
   return run == runs.size() && end == 0;
 }
 
-}  // namespace
-
-void encode_crossings(std::span<const Crossing> crossings, std::string& message) {
+Encoder& this_threads_encoder() {
   thread_local const auto encoder = std::make_unique<Encoder>();
+  return *encoder;
+}
+
+template <typename Any>
+void encode_any(std::span<const Any> crossings, std::string& message) {
+  Encoder& encoder = this_threads_encoder();
   Header header = header_for(crossings);
   const size_t start = message.size();
   message.resize(start + header.message_size());
   char* const records = &message[start + sizeof header];
-  header.runs = encoder->write_records(crossings, header, records);
-  encoder->write_runs(header, records + header.records_size());
+  header.runs = encoder.write_records(crossings, header, records);
+  encoder.write_runs(header, records + header.records_size());
   std::memcpy(&message[start], &header, sizeof header);
   message.resize(start + header.message_size());
+}
+
+}  // namespace
+
+void encode_crossings(std::span<const Crossing> crossings, std::string& message) {
+  encode_any(crossings, message);
+}
+void encode_crossings(std::span<const ShortCrossing> crossings, std::string& message) {
+  encode_any(crossings, message);
 }
 
 PackedCrossings::Reader::Reader(const char* records, RunTime earliest, const Widths& widths)
@@ -237,8 +256,8 @@ std::vector<Crossing> PackedCrossings::unpack() const {
   const Reader read = reader();
   for (const Run& run : runs_) {
     for (size_t at = run.first; at < run.end; ++at)
-      all[at].overwrite(read.time(at), read.time(at) - read.age(at), read.flow(at), run.entry_point,
-                        read.hops(at), read.word(at));
+      all[at] = {read.time(at), read.time(at) - read.age(at), read.flow(at), run.entry_point, read.hops(at),
+                 read.word(at)};
   }
   return all;
 }

@@ -20,21 +20,39 @@ struct Crossing {
   RunTime time{};  // When it reaches its next router.
   RunTime born{};
   uint32_t flow = 0;
-  uint32_t entry_point : 24 = 0;  // That router: see entry_point.hh.
-  uint32_t hops : 8 = 0;
+  uint32_t entry_point = 0;  // That router: see entry_point.hh.
+  uint32_t hops = 0;
   uint32_t word = 0;  // Its Identity's.
 
-  // In four stores. Assigning the bit fields would first read them.
-  void overwrite(RunTime new_time, RunTime new_born, uint32_t new_flow, uint32_t new_entry_point,
-                 uint32_t new_hops, uint32_t new_word) {
-    time = new_time;
-    born = new_born;
-    word = new_word;
-    const uint64_t rest = new_flow | uint64_t{(new_entry_point & 0xffffff) | new_hops << 24} << 32;
-    std::memcpy(reinterpret_cast<char*>(this) + offsetof(Crossing, flow), &rest, sizeof rest);
+  bool operator==(const Crossing&) const = default;
+};
+
+// Nearly every Crossing fits in half the room, and so takes half as many cache lines from core to core.
+class ShortCrossing {
+ public:
+  static bool fits(RunTime time, RunTime born, uint32_t flow, uint32_t entry_point, uint32_t word) {
+    return (static_cast<uint64_t>(to_ns(time)) >> kTimeBits |
+            static_cast<uint64_t>((time - born).count()) >> kAgeBits | flow >> kFlowBits |
+            entry_point >> kEntryPointBits | word) == 0;
   }
 
-  bool operator==(const Crossing&) const = default;
+  ShortCrossing() = default;
+  ShortCrossing(RunTime time, RunTime born, uint32_t flow, uint32_t entry_point, uint8_t hops)
+      : arrival_(static_cast<uint64_t>(to_ns(time)) << kEntryPointBits | entry_point),
+        past_(static_cast<uint64_t>((time - born).count()) << kAgeAt | uint64_t{flow} << kHopsBits | hops) {}
+
+  [[gnu::always_inline]] Crossing whole() const {
+    const RunTime time = run_time(static_cast<int64_t>(arrival_ >> kEntryPointBits));
+    return {time, time - Nanos{past_ >> kAgeAt},
+            static_cast<uint32_t>(past_ >> kHopsBits) % (1U << kFlowBits),
+            static_cast<uint32_t>(arrival_) % (1U << kEntryPointBits), static_cast<uint8_t>(past_)};
+  }
+
+ private:
+  static constexpr int kEntryPointBits = 18, kTimeBits = 64 - kEntryPointBits;
+  static constexpr int kHopsBits = 8, kFlowBits = 26, kAgeAt = kHopsBits + kFlowBits, kAgeBits = 64 - kAgeAt;
+
+  uint64_t arrival_ = 0, past_ = 0;
 };
 
 // No batch holds more.
@@ -43,6 +61,7 @@ inline constexpr size_t kMaxBatch = 30'000;
 // Appends the batch, in an order of its own. Each field is sent in as few bits as its range in the batch
 // needs, and an entry point once for all that share it.
 void encode_crossings(std::span<const Crossing> crossings, std::string& message);
+void encode_crossings(std::span<const ShortCrossing> crossings, std::string& message);
 
 // A batch as it came. Its packets stay packed until the workers that will run them read them: whoever deals
 // it out looks only at its runs.

@@ -47,6 +47,11 @@ void begin_frame(std::span<const Crossing> crossings, std::string& frame) {
   encode_crossings(crossings, frame);
 }
 
+void begin_frame_of_short(std::span<const ShortCrossing> crossings, std::string& frame) {
+  frame.append(bytes_of(FrameMarks{}));
+  encode_crossings(crossings, frame);
+}
+
 void append_real(const RealPacket& packet, Bound bound, std::string& frame) {
   frame.append(bytes_of(bound))
       .append(bytes_of(packet).substr(0, kAccountBytes))

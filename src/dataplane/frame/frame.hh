@@ -49,6 +49,7 @@ enum class Bound : uint8_t {
 
 // `frame` must be empty.
 void begin_frame(std::span<const Crossing> crossings, std::string& frame);
+void begin_frame_of_short(std::span<const ShortCrossing> crossings, std::string& frame);
 void append_real(const RealPacket& packet, Bound bound, std::string& frame);
 void seal_frame(FrameMarks marks, std::string& frame);
 

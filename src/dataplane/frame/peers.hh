@@ -31,7 +31,8 @@ class PeerPort {
   virtual RunTime progress() const noexcept = 0;
   // Whether the workers can do nothing more until a frame comes.
   virtual bool is_held_up() const noexcept = 0;
-  // Whether a frame may be due to one of these peers, or soon be needed from one. In real time that is always so.
+  // Whether a frame may be due to one of these peers, or soon be needed from one. In real time that is always
+  // so.
   virtual bool may_need(HostSet /*peers*/) const noexcept { return true; }
 
   // Any thread. The least progress that the frames of a peer which is not lost have told of.

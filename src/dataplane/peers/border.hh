@@ -15,7 +15,7 @@ class Border final : public PeerPort {
   Border(const EngineSetup& setup, Timeline& timeline, RealPool& real_pool, Exchange& exchange,
          Watermarks& watermarks, RealExits& real_exits, Transit& transit)
       : is_offline_(setup.is_offline()),
- exchange_(exchange),
+        exchange_(exchange),
         watermarks_(watermarks),
         transit_(transit),
         intake_(setup, timeline, real_pool, exchange, watermarks, real_exits, payloads_, transit),
@@ -45,7 +45,8 @@ class Border final : public PeerPort {
     const RunTime now = progress();
     return output_.is_step_due(peers, now) ||
            (watermarks_.gateways.get() < now + kSlabsLead &&
-            contains(peers, watermarks_.hindmost_peer.load(std::memory_order_relaxed))) || is_held_up();
+            contains(peers, watermarks_.hindmost_peer.load(std::memory_order_relaxed))) ||
+           is_held_up();
   }
   RunTime peers_progress() const noexcept override { return watermarks_.peer_progress.least(); }
 

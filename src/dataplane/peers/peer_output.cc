@@ -16,6 +16,10 @@ Nanos last_link(const Endpoint& endpoint) {
   return endpoint.gateway ? endpoint.ground_delay : kFromLowOrbit + endpoint.settings.access_delay;
 }
 
+void add_whole(const std::vector<ShortCrossing>& short_ones, std::vector<Crossing>& all) {
+  for (const ShortCrossing crossing : short_ones) all.push_back(crossing.whole());
+}
+
 }  // namespace
 
 PeerOutput::PeerOutput(const EngineSetup& setup, Timeline& timeline, RealPool& real_pool, Exchange& exchange,
@@ -96,9 +100,11 @@ void PeerOutput::keep_up() {
   if (exchange_.sync != Sync::kLoose || progress < next_audit_) return;
   next_audit_ = progress + PeerLookahead::kLongest;
   HostSet choked = 0;
+  std::vector<ShortCrossing> short_ones;
   for (size_t host = 0; host < peers_.size(); ++host) {
     const std::lock_guard lock{peers_[host].mutex};
-    gather_synthetic(static_cast<HostId>(host));
+    gather_synthetic(static_cast<HostId>(host), short_ones);
+    add_whole(short_ones, peers_[host].synthetic);
     if (peers_[host].synthetic.size() > kLongestBacklog) choked |= only(static_cast<HostId>(host));
   }
   exchange_.set_choked(choked);
@@ -147,7 +153,8 @@ void PeerOutput::note_deadline(Peer& peer, const RealPacket& packet, Bound bound
 void PeerOutput::plan_step(Peer& peer, Nanos lookahead) const {
   const Nanos longest = exchange_.sync == Sync::kExact ? peer.longest_step : kLooseStep;
   const RunTime next = peer.paced - lookahead + frame_step(lookahead, setup_.placement.hosts, longest);
-  if (next != peer.next_step.load(std::memory_order_relaxed)) peer.next_step.store(next, std::memory_order_relaxed);
+  if (next != peer.next_step.load(std::memory_order_relaxed))
+    peer.next_step.store(next, std::memory_order_relaxed);
 }
 
 bool PeerOutput::is_step_due(HostSet peers, RunTime progress) const {
@@ -177,18 +184,28 @@ bool PeerOutput::is_urgent(const Peer& peer, RunTime progress, RunTime now) cons
 bool PeerOutput::encode_synthetic(HostId to, std::string& frame) {
   Peer& peer = peers_[index_of(to)];
   const std::lock_guard lock{peer.mutex};
-  gather_synthetic(to);
+  thread_local std::vector<ShortCrossing> short_ones;  // A peer's would be in another core's cache.
+  gather_synthetic(to, short_ones);
+  if (peer.synthetic.empty() && short_ones.size() <= kMaxBatch) [[likely]] {
+    begin_frame_of_short(short_ones, frame);
+    return true;
+  }
+  add_whole(std::exchange(short_ones, {}), peer.synthetic);
   const size_t batch = std::min(peer.synthetic.size(), kMaxBatch);
   begin_frame(std::span{peer.synthetic}.last(batch), frame);
   peer.synthetic.resize(peer.synthetic.size() - batch);
   return peer.synthetic.empty();
 }
 
-void PeerOutput::gather_synthetic(HostId to) {
-  std::vector<Crossing>& all = peers_[index_of(to)].synthetic;
-  exchange_.synthetic_to(to).drain(peers_[index_of(to)].spares, [&](std::span<Crossing> parcel) {
-    all.insert(all.end(), parcel.begin(), parcel.end());
-  });
+// Replaces `short_ones`, and adds the others to the peer's.
+void PeerOutput::gather_synthetic(HostId to, std::vector<ShortCrossing>& short_ones) {
+  Peer& peer = peers_[index_of(to)];
+  const auto into = [](auto& all) {
+    return [&all](auto parcel) { all.insert(all.end(), parcel.begin(), parcel.end()); };
+  };
+  short_ones.clear();
+  exchange_.synthetic_to(to).short_ones.drain(peer.short_spares, into(short_ones));
+  exchange_.synthetic_to(to).others.drain(peer.spares, into(peer.synthetic));
 }
 
 void PeerOutput::lose(HostId peer) {

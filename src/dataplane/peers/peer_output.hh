@@ -46,16 +46,18 @@ class PeerOutput {
   };
 
   struct Peer {
-    explicit Peer(Exchange& exchange) : spares(exchange.crossing_parcels) {}
+    explicit Peer(Exchange& exchange)
+        : short_spares(exchange.short_parcels), spares(exchange.crossing_parcels) {}
 
-    std::mutex mutex;  // Guards these two.
+    std::mutex mutex;  // Guards these three.
+    SpareParcels<ShortCrossing> short_spares;
     SpareParcels<Crossing> spares;
     std::vector<Crossing> synthetic;
 
     FrameMarks sent{Watermarks::kFirst};
-    RunTime paced{};    // The watermark that the next frame is paced from.
+    RunTime paced{};                   // The watermark that the next frame is paced from.
     std::atomic<RunTime> next_step{};  // The progress at which that frame is due.
-    RunTime sent_at{};  // On the clock.
+    RunTime sent_at{};                 // On the clock.
     Nanos longest_step = PeerLookahead::kLongest;
     std::priority_queue<Awaited> awaited;
     std::deque<std::pair<RealHandle, Bound>> real;
@@ -69,7 +71,7 @@ class PeerOutput {
   bool is_due(const Peer& peer, RunTime progress) const;
   bool is_urgent(const Peer& peer, RunTime progress, RunTime now) const;
   bool encode_synthetic(HostId to, std::string& frame);
-  void gather_synthetic(HostId to);
+  void gather_synthetic(HostId to, std::vector<ShortCrossing>& short_ones);
 
   const EngineSetup& setup_;
   RealPool& real_pool_;

@@ -24,7 +24,8 @@ std::vector<double> LoadForecast::work_of_satellites(const Slot& slot, ColumnRan
         const uint32_t here = index_of(done.satellite);
         work[here] += packets_per_s * done.hops;
         const NodeId before = std::exchange(last_satellite[step.sample], done.satellite);
-        if (before == kNoNode || slot.host_of.empty() || slot.host_of[index_of(before)] == slot.host_of[here]) return;
+        if (before == kNoNode || slot.host_of.empty() || slot.host_of[index_of(before)] == slot.host_of[here])
+          return;
         for (const uint32_t end : {index_of(before), here}) work[end] += packets_per_s * kCrossingCost;
       },
       columns);

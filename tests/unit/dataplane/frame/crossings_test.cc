@@ -20,8 +20,8 @@ std::vector<Crossing> random_batch(Random& random, size_t count, int spread_bits
     crossing.time = run_time(static_cast<int64_t>((uint64_t{1} << 46) + draw(46)));
     crossing.born = crossing.time - Nanos{draw(46)};
     crossing.flow = static_cast<uint32_t>(draw(32));
-    crossing.entry_point = draw(24);
-    crossing.hops = draw(8);
+    crossing.entry_point = static_cast<uint32_t>(draw(24));
+    crossing.hops = static_cast<uint32_t>(draw(8));
     crossing.word = static_cast<uint32_t>(draw(32));
   }
   return batch;
@@ -36,7 +36,7 @@ std::vector<Crossing> sorted(std::vector<Crossing> batch) {
 
 TEST(Crossings, AnEntryPointIsSentOnceForAllThatShareIt) {
   std::vector<Crossing> batch(8000);
-  for (size_t at = 0; at < batch.size(); ++at) batch[at].entry_point = at % 10 * 1000;
+  for (size_t at = 0; at < batch.size(); ++at) batch[at].entry_point = static_cast<uint32_t>(at % 10 * 1000);
   std::string message;
   encode_crossings(batch, message);
   EXPECT_LT(message.size(), batch.size() / 8 + 100);
@@ -60,6 +60,28 @@ TEST(Crossings, ComeBackAsTheyWereSent) {
       EXPECT_EQ(sorted(decoded.unpack()), sorted(batch));
     }
   }
+}
+
+TEST(Crossings, AreShortOnlyIfNothingIsLost) {
+  Random random{3};
+  std::vector<Crossing> fitting;
+  std::vector<ShortCrossing> short_ones;
+  const auto draw = [&](uint32_t most_bits) { return random.bits() >> (63 - random.below(most_bits)); };
+  for (int round = 0; round < 20'000; ++round) {
+    const RunTime time = run_time(static_cast<int64_t>(draw(48))), born = time - Nanos{draw(40)};
+    const auto flow = static_cast<uint32_t>(draw(32)), entry_point = static_cast<uint32_t>(draw(24));
+    const auto hops = static_cast<uint8_t>(draw(8));
+    const uint32_t word = random.below(2);
+    const Crossing whole{time, born, flow, entry_point, hops, word};
+    const ShortCrossing made{time, born, flow, entry_point, hops};
+    ASSERT_EQ(ShortCrossing::fits(time, born, flow, entry_point, word), made.whole() == whole);
+    if (made.whole() == whole) fitting.push_back(whole), short_ones.push_back(made);
+  }
+  ASSERT_GT(fitting.size(), 1000U);
+  std::string from_whole, from_short;
+  encode_crossings(fitting, from_whole);
+  encode_crossings(short_ones, from_short);
+  EXPECT_TRUE(from_whole == from_short);
 }
 
 // Under AddressSanitizer this also shows that no message makes a decoder read out of bounds.
