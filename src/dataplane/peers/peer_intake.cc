@@ -54,7 +54,7 @@ bool PeerIntake::receive(HostId from, std::string_view frame, std::unique_lock<B
   const std::optional<FrameMarks> earliest = marks ? check_crossings(batch.packets) : std::nullopt;
   Transit::Queues queues;
   if (!earliest || !take_queues(frame, setup_.network, queues)) return false;
-  transit_.receive(from, std::move(queues), marks->shipped);
+  if (!transit_.receive(setup_.network, from, std::move(queues), marks->shipped)) return false;
   lock.lock();
   if (!follows(*marks, peer.latest) || earliest->at_gateways < peer.excused_until) return false;
   count_frame(*marks, peer.inflow);

@@ -67,7 +67,12 @@ bool Transit::append(HostId to, std::string& frame) {
   return peer.outgoing.empty();
 }
 
-void Transit::receive(HostId from, Queues queues, const CargoMarks& marks) {
+bool Transit::receive(const Network& network, HostId from, Queues queues, const CargoMarks& marks) {
+  const auto is_closed = [&](const QueueState& state) {
+    return index_of(state.cargo) < marks.size() &&
+           has_come(only(from), state.cargo, network.epoch_start(state.epoch));
+  };
+  if (std::ranges::any_of(queues, is_closed)) return false;
   if (!queues.empty()) {
     const std::lock_guard lock{arrivals_mutex_};
     for (QueueState& state : queues) {
@@ -78,6 +83,7 @@ void Transit::receive(HostId from, Queues queues, const CargoMarks& marks) {
   }
   for (size_t cargo = 0; cargo < marks.size(); ++cargo)
     raise_mark(peers_[index_of(from)].closed_there[cargo], marks[cargo]);
+  return true;
 }
 
 }  // namespace skein

@@ -37,7 +37,8 @@ class Transit {
   CargoMarks closed(HostId to) const;
   // False if the frame is full, and some are left for the next.
   bool append(HostId to, std::string& frame);
-  void receive(HostId from, Queues queues, const CargoMarks& marks);
+  // False, with nothing taken, if a queue is for a shipment that its sender has closed.
+  bool receive(const Network& network, HostId from, Queues queues, const CargoMarks& marks);
 
  private:
   using Marks = std::array<std::atomic<RunTime>, std::tuple_size_v<CargoMarks>>;

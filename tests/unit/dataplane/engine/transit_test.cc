@@ -23,7 +23,7 @@ class Transits : public testing::Test {
     std::string_view rest = frame;
     Transit::Queues queues;
     EXPECT_TRUE(take_queues(rest, network_, queues) && rest.empty());
-    taker_.receive(kGiver, std::move(queues), has_all ? closed : CargoMarks{});
+    EXPECT_TRUE(taker_.receive(network_, kGiver, std::move(queues), has_all ? closed : CargoMarks{}));
     return has_all;
   }
 
@@ -69,6 +69,19 @@ TEST_F(Transits, KeepWhatComesEarlyAndCountWhatComesLate) {
   carry();
   EXPECT_EQ(taker_.late(), 1U);
   EXPECT_EQ(taker_.take(Cargo::kUplinks, kEpoch + 1).size(), 2U);
+}
+
+TEST_F(Transits, RefuseAFrameThatIsRepeated) {
+  const RunTime end = network_.epoch_start(kEpoch + 1);
+  for (const Cargo cargo : {Cargo::kUplinks, Cargo::kMoves}) {
+    Transit taker{3};
+    const Transit::Queues queues{{.cargo = cargo, .epoch = kEpoch}};
+    EXPECT_TRUE(taker.receive(network_, kGiver, queues, {end, end}));
+    EXPECT_FALSE(taker.receive(network_, kGiver, queues, {end, end}));
+    EXPECT_TRUE(taker.receive(network_, kThird, queues, {end, end}));
+    EXPECT_TRUE(taker.receive(network_, kGiver, {{.cargo = cargo, .epoch = kEpoch + 1}}, {end, end}));
+    EXPECT_EQ(taker.take(cargo, kEpoch).size(), 2U);
+  }
 }
 
 TEST_F(Transits, CarryEveryFieldOfAQueue) {
