@@ -97,6 +97,14 @@ TEST(Events, ADownGatewayIsUnreachableAndADownEndpointHasOnlyItsRoutes) {
               ElementsAre(false, true, true));
 }
 
+TEST(Events, InAnEarlierFormatADownDestinationIsUnreachable) {
+  const Network network{ring(
+      R"({ at = "0 s", node = "g", down = true }, { at = "0 s", node = "b", down = true })", "format = 5")};
+  const Epoch epoch = first_epochs(network, 1)[0];
+  for (const char* name : {"g", "server", "b"})
+    EXPECT_EQ(epoch.slot->column_of[index_of(node(network, name))], RouteTable::kUnreachable);
+}
+
 TEST(Events, ForceAHandover) {
   const char* const event = R"({ at = "100 ms", until = "300 ms", node = "a", handover_to = "s/0/1" })";
   EXPECT_THAT(paths(ring(event), 4), ElementsAre("a0123b", "a123b", "a123b", "a0123b"));
