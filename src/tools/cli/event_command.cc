@@ -29,7 +29,7 @@ class EventCommand final : public Command {
     }
     const Status status = running_.require_started();
     const Watcher& watcher = running_.watcher();
-    const std::unique_ptr<ControlChannel> host = watcher.directory().connect(watcher.host());
+    const std::unique_ptr<ControlChannel> host = running_.watcher().take_channel();
     const ChangeMade made = ask(watcher.directory(), *host, {status.run, keys_});
     if (json_) {
       fmt::print("{}\n", nlohmann::json{{"at_ns", to_ns(made.at)}, {"at_unix_ns", made.at_unix_ns}}.dump());

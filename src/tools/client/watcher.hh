@@ -34,6 +34,10 @@ class Watcher {
   HostTimeout timeout() const { return timeout_; }
   // The host that gave the last status.
   size_t host() const { return host_; }
+  // A connection to that host. It is the last poll's, which saves the host a handshake.
+  std::unique_ptr<ControlChannel> take_channel() {
+    return channel_ ? std::move(channel_) : directory_.connect(host_);
+  }
   // The hosts of the run whose words that one was given for it.
   HostSet passed_on() const { return passed_on_; }
   // What all the hosts said, when they were last asked.
