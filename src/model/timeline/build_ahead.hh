@@ -24,6 +24,12 @@ struct SlotSize {
 };
 SlotSize size_of(const Network& network, const Slot& slot);
 
+// Where things go down often, slots are short and each has a table. Those are routed only this far ahead.
+inline size_t most_tables_ahead(const Network& network, size_t stride) {
+  constexpr size_t kFewest = 3, kMostBytes = 1 << 30;
+  return std::max(kFewest, kMostBytes / (network.routers() * stride + 1));
+}
+
 // About how much memory a timeline takes, in a run that has got as far as `until`.
 uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size, RunTime until = kNever);
 

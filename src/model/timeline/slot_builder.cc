@@ -14,6 +14,13 @@ bool pauses_every_slot(const OutageSettings& settings) {
   return settings.outage_every_slot && settings.has_outages();
 }
 
+template <typename T>
+void copy_in_ranges(const std::vector<T>& from, std::vector<T>& to, ThreadPool& pool) {
+  to.resize(from.size());
+  pool.run_ranges(from.size(),
+                  [&](size_t first, size_t end) { std::copy_n(&from[first], end - first, &to[first]); });
+}
+
 }  // namespace
 
 SlotBuilder::SlotBuilder(const Network& network, BuildOptions options)
@@ -134,6 +141,16 @@ RunTime SlotBuilder::route_next() {
   return routed_.back()->actual_end();
 }
 
+bool SlotBuilder::has_enough_tables_after(RunTime time) const {
+  const void* last = nullptr;
+  size_t tables = 0;
+  for (const std::shared_ptr<Slot>& slot : routed_) {
+    const void* const table = slot->routes.owner.get();
+    tables += std::exchange(last, table) != table && slot->start > time ? 1 : 0;
+  }
+  return tables > 0 && tables >= most_tables_ahead(network_, routed_.back()->routes.stride);
+}
+
 void SlotBuilder::drop_routes_until(RunTime time) {
   for (; !routed_.empty() && routed_.front()->actual_end() <= time; routed_.pop_front())
     route_builder_.take_back_table(*routed_.front());
@@ -177,11 +194,11 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
     slot.forced.clear();
     return selector_.choose(sky_, epoch, slot);
   }
-  slot.satellite_of = last_->satellite_of;
+  copy_in_ranges(last_->satellite_of, slot.satellite_of, pool_);
   slot.routed_to = last_->routed_to;
-  slot.linked_since = last_->linked_since;
+  copy_in_ranges(last_->linked_since, slot.linked_since, pool_);
   slot.stranded_at = last_->stranded_at;
-  slot.outage_ends = last_->outage_ends;
+  copy_in_ranges(last_->outage_ends, slot.outage_ends, pool_);
   slot.forced = last_->forced;
   selector_.choose(sky_, epoch, slot, precedent_for(slot));
 

@@ -47,6 +47,7 @@ class SlotBuilder {
     pool_.grow(std::min(threads, widest_));
     widest_ = options_.threads = pool_.size();
   }
+  unsigned threads() const { return options_.threads; }
   // About how much longer all its work so far would have taken without BuildOptions::start_threads.
   Nanos time_saved() const;
 
@@ -66,6 +67,8 @@ class SlotBuilder {
 
   // For routes_on_request. Gives the oldest slot that lacks them its ports and workers, and returns its end.
   RunTime route_next();
+  // Whether the slots that start later have most_tables_ahead().
+  bool has_enough_tables_after(RunTime time) const;
   // Takes the ports from slots that end at or before `time`.
   void drop_routes_until(RunTime time);
   // Gives satellites these hosts in the slots that are built from now on.

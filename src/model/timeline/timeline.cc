@@ -1,5 +1,7 @@
 #include "model/timeline/timeline.hh"
 
+#include <malloc.h>
+
 #include <bit>
 
 #include "base/errors.hh"
@@ -38,6 +40,7 @@ void Timeline::State::run(TimelineOptions options) {
     const unsigned start_threads = setup_threads(std::min<size_t>(
         options.start_threads, static_cast<size_t>(slot_cpu_seconds(network) / kWorthAThreadS)));
     name_and_pin_thread(kBuilderName, start_threads > options.threads ? Cores{} : options.cores);
+    ::malloc_trim(0);  // What the set-up has freed on other threads would stay unused.
     builder.emplace(network, BuildOptions{.threads = options.threads,
                                           .start_threads = start_threads,
                                           .host_of_satellite = std::move(options.host_of_satellite),
@@ -72,13 +75,15 @@ void Timeline::State::keep_ahead(EpochBuilder& builder, const TimelineOptions& o
   while (!stopping) {
     retire(builder);
     if (is_change_due()) apply_change(builder, lock);
-    if (!is_ready && routed >= lead(Needs::kRoutes, 0) && built >= lead(Needs::kLinks, 0)) {
+    has_enough_tables = builder.slots().has_enough_tables_after(network.epoch_start(gate.settled()));
+    if (!is_ready && (has_enough_tables || routed >= lead(Needs::kRoutes, 0)) &&
+        built >= lead(Needs::kLinks, 0)) {
       name_and_pin_thread(kBuilderName, options.cores);
       builder.slots().end_start();
       is_ready = true;
       published.notify_all();
     }
-    if (is_ready && version > 0) builder.slots().widen(threads_for_changes);
+    if (is_ready && (version > 0 || has_enough_tables)) widen(builder, threads_for_changes);
     const bool is_idle = is_ahead(0);
     if (is_idle) last_idle = Clock::now();
     if (is_idle || (is_ahead(1) && Clock::now() < last_idle + options.stagger)) {
@@ -103,10 +108,23 @@ void Timeline::State::route_next(EpochBuilder& builder) {
   const Clock::time_point start = work_clock(builder);
   const uint64_t first = network.epoch_at(routed_until);
   routed_until = builder.slots().route_next();
-  if (routes_time.note(network.calendar().stretch_end(first), work_clock(builder) - start) && keeps_time) {
-    early = epochs_early(network, ahead, size_of(network, *epochs.back()->slot),
-                         links_time.load() + routes_time.load());
-  }
+  if (routes_time.note(network.calendar().stretch_end(first), work_clock(builder) - start)) set_early();
+}
+
+// Until a whole slot has been timed with them, each new thread counts as half of one.
+void Timeline::State::widen(EpochBuilder& builder, unsigned threads) {
+  const unsigned before = builder.slots().threads();
+  builder.slots().widen(threads);
+  if (builder.slots().threads() == before) return;
+  for (WholeSlotTime* time : {&links_time, &routes_time})
+    time->scale(2.0 * before / (before + builder.slots().threads()));
+  set_early();
+}
+
+void Timeline::State::set_early() {
+  if (!keeps_time) return;
+  early = epochs_early(network, ahead, size_of(network, *epochs.back()->slot),
+                       links_time.load() + routes_time.load());
 }
 
 void Timeline::State::build_next(EpochBuilder& builder) {
@@ -120,12 +138,16 @@ void Timeline::State::build_next(EpochBuilder& builder) {
 }
 
 // A change from the scenario's own list is applied about as late as a live one could be, so that a rerun's
-// notices come no earlier than the run's did.
+// notices come no earlier than the run's did. While changes come thick and fast, each waits for others that
+// may join its epoch, since every one that is applied builds a slot.
 bool Timeline::State::is_change_due() const {
   constexpr Nanos kMargin = std::chrono::milliseconds{50};
   const std::optional<uint64_t> epoch = events.next_change();
   if (!epoch || *epoch > held_from || *epoch > built) return false;
-  const Nanos lead = kMargin + 2 * (links_time.load() + routes_time.load());
+  const Nanos rebuild = links_time.load() + routes_time.load();
+  const bool is_crowded = version > 0 && *epoch <= last_change + 1;
+  const Nanos lead =
+      is_crowded ? std::max(kMargin, rebuild - network.scenario().time.epoch) : kMargin + 2 * rebuild;
   return network.epoch_start(*epoch) <= network.epoch_start(gate.settled() + 1) + lead;
 }
 
@@ -202,12 +224,13 @@ uint64_t Timeline::State::lead(Needs needs, uint64_t from) const {
 // clock draw the builder only so far past the workers, who keep all that lies between.
 uint64_t Timeline::State::target(Needs needs, uint64_t slack) const {
   const bool is_for_links = needs == Needs::kLinks;
-  uint64_t wanted = lead(needs, 0) - slack, awaited = 0;
+  const uint64_t most = !is_for_links && has_enough_tables ? routed.load() : UINT64_MAX;
+  uint64_t wanted = std::min(lead(needs, 0) - slack, most), awaited = 0;
   std::optional<uint64_t> workers;
   for (const EpochCursor* cursor : cursors) {
     const uint64_t held = cursor->held_;
     if (cursor->needs_ == Needs::kRoutes) workers = std::max(workers.value_or(0), held);
-    wanted = std::max(wanted, held + lead(needs, held) - slack);
+    wanted = std::max(wanted, std::min(held + lead(needs, held) - slack, most));
     if (is_for_links) awaited = std::max(awaited, cursor->links_awaited_.load());
     if (!is_for_links && cursor->needs_ != needs) continue;
     wanted = std::max(wanted, cursor->wanted_.load());

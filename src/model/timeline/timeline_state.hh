@@ -24,6 +24,7 @@ class WholeSlotTime {
     time_ = taken;
     return true;
   }
+  void scale(double factor) { time_ = std::chrono::duration_cast<Nanos>(time_.load() * factor); }
   // Any thread may call it.
   Nanos load() const { return time_; }
 
@@ -60,6 +61,8 @@ struct Timeline::State {
   void run(TimelineOptions options);
   void keep_ahead(EpochBuilder& builder, const TimelineOptions& options);
   void route_next(EpochBuilder& builder);
+  void widen(EpochBuilder& builder, unsigned threads);
+  void set_early();
   void build_next(EpochBuilder& builder);
   void apply_change(EpochBuilder& builder, std::unique_lock<std::mutex>& lock);
 
@@ -99,6 +102,7 @@ struct Timeline::State {
   std::deque<std::unique_ptr<Epoch>> epochs;  // From `oldest` on.
   std::vector<std::unique_ptr<Epoch>> spares;
   RunTime routed_until{};
+  bool has_enough_tables = false;
   uint64_t early = 0;  // Epochs that it adds to `ahead`.
   std::jthread thread;
 };
