@@ -22,17 +22,24 @@ HWY_FLATTEN void work_out_links(GeometryLanes& lanes, const Network& network, co
   constexpr size_t kWidth = std::min<size_t>(HWY_LANES(double), 8);
   const size_t count = (terminals.size() + kWidth - 1) / kWidth * kWidth, last = terminals.size() - 1;
   const NodeId* const satellite_of = epoch.slot->satellite_of.data();
-  for (size_t at = 0; at <= last; ++at) {
-    const Look look{network.terminal_site(terminals[at]),
-                    epoch.positions[index_of(satellite_of[terminals[at]])]};
-    terminal[at] = terminals[at];
+  alignas(64) std::array<std::array<double, GeometryLanes::kCount>, 3> up, satellite;
+  const auto put = [](auto& lanes_of, size_t at, const Vec3& vector) {
+    lanes_of[0][at] = vector.x;
+    lanes_of[1][at] = vector.y;
+    lanes_of[2][at] = vector.z;
+  };
+  for (size_t at = 0; at < count; ++at) {
+    const uint32_t number = terminals[std::min(at, last)];
+    terminal[at] = number;
+    put(up, at, network.terminal_up(number));
+    put(satellite, at, epoch.positions[index_of(satellite_of[number])]);
+  }
+  const EarthModel earth = network.scenario().earth;
+  for (size_t at = 0; at < count; ++at) {
+    const Look look{site_facing(earth, {up[0][at], up[1][at], up[2][at]}),
+                    {satellite[0][at], satellite[1][at], satellite[2][at]}};
     height_m[at] = look.height_m;
     range_squared[at] = look.range_squared;
-  }
-  for (size_t at = last + 1; at < count; ++at) {
-    terminal[at] = terminal[last];
-    height_m[at] = height_m[last];
-    range_squared[at] = range_squared[last];
   }
   const auto look_at = [&](size_t at) {
     Look look{{}, {}};

@@ -5,31 +5,11 @@
 #include "model/orbit/trig.hh"
 
 namespace skein {
-namespace {
-
-// The polar radius over the equatorial one.
-double squash(EarthModel earth) { return earth == EarthModel::kSphere ? 1 : 1 - 1 / 298.257223563; }
-double eccentricity_squared(EarthModel earth) { return 1 - squash(earth) * squash(earth); }
-
-// The distance along the normal from the surface to the Earth's axis.
-double normal_length_m(EarthModel earth, double sin_lat) {
-  return equator_radius_m(earth) / std::sqrt(1 - eccentricity_squared(earth) * sin_lat * sin_lat);
-}
-
-}  // namespace
-
-double equator_radius_m(EarthModel earth) { return earth == EarthModel::kSphere ? 6'371'000 : 6'378'137; }
 
 Site site_at(EarthModel earth, LatLon place) {
   const trig::SinCos lat = trig::sincos(trig::radians(place.lat_deg));
   const trig::SinCos lon = trig::sincos(trig::radians(place.lon_deg));
   return site_facing(earth, {lat.cos * lon.cos, lat.cos * lon.sin, lat.sin});
-}
-
-Site site_facing(EarthModel earth, Vec3 up) {
-  Vec3 position = up * normal_length_m(earth, up.z);
-  position.z *= 1 - eccentricity_squared(earth);
-  return {position, up};
 }
 
 LatLon place_below(EarthModel earth, Vec3 position) {

@@ -35,7 +35,7 @@ size_t Columns::widest_stride() const {
                     static_cast<size_t>(std::ranges::count_if(network_.scenario().endpoints, is_at_pop)));
 }
 
-void Columns::assign(const Sky& sky, uint64_t epoch, Slot& slot) {
+void Columns::assign(const Sky& sky, uint64_t epoch, Slot& slot, ThreadPool& pool) {
   const uint32_t routers = network_.routers();
   reserve_huge(slot.column_of, routers + network_.terminals());
   slot.column_of.resize(routers + network_.terminals());
@@ -50,7 +50,7 @@ void Columns::assign(const Sky& sky, uint64_t epoch, Slot& slot) {
     slot.routes.stride = stride_for(first_seeded_);
   } else {
     add_columns(gateways_, 1, slot);
-    find_serving(sky, slot);
+    find_serving(sky, slot, pool);
     size_t column = add_columns(serving_, first_seeded_, slot);
     for (GroundRoutes& routes : slot.ground_routes) {
       if (!routes.fibres.empty()) routes.column = static_cast<uint32_t>(column++);
@@ -65,7 +65,10 @@ void Columns::assign(const Sky& sky, uint64_t epoch, Slot& slot) {
   const auto column_of = [columns = slot.column_of.data()](NodeId router) {
     return router == kNoNode ? RouteTable::kUnreachable : columns[index_of(router)];
   };
-  std::ranges::transform(slot.satellite_of, slot.column_of.begin() + routers, column_of);
+  pool.run_ranges(network_.terminals(), [&](size_t first, size_t end) {
+    std::ranges::transform(std::span{slot.satellite_of}.subspan(first, end - first),
+                           &slot.column_of[routers + first], column_of);
+  });
   std::ranges::transform(slot.routed_to, slot.column_of.begin() + routers, column_of);
   for (uint32_t endpoint = 0; endpoint < network_.endpoints(); ++endpoint) {
     const NodeId node = network_.terminal_node(endpoint);
@@ -78,16 +81,23 @@ void Columns::assign(const Sky& sky, uint64_t epoch, Slot& slot) {
   }
 }
 
-void Columns::find_serving(const Sky& sky, Slot& slot) {
-  constexpr uint32_t kServes = RouteTable::kUnreachable + 1;
-  for (const auto* satellites : {&slot.satellite_of, &slot.routed_to}) {
-    for (const NodeId satellite : *satellites) {
-      if (satellite != kNoNode) slot.column_of[index_of(satellite)] = kServes;
+void Columns::find_serving(const Sky& sky, const Slot& slot, ThreadPool& pool) {
+  std::vector serves(pool.size(), std::vector<uint8_t>(network_.satellites()));  // As each thread has found.
+  const auto mark = [&](std::span<const NodeId> satellites, uint8_t* marks) {
+    for (const NodeId satellite : satellites) {
+      if (satellite != kNoNode) marks[index_of(satellite)] = 1;
     }
-  }
+  };
+  const std::span<const NodeId> all = slot.satellite_of;
+  pool.run((all.size() + ThreadPool::kRange - 1) / ThreadPool::kRange, [&](size_t range, unsigned thread) {
+    const size_t first = range * ThreadPool::kRange;
+    mark(all.subspan(first, std::min(ThreadPool::kRange, all.size() - first)), serves[thread].data());
+  });
+  mark(slot.routed_to, serves[0].data());
   serving_.clear();
   for (uint32_t satellite = 0; satellite < network_.satellites(); ++satellite) {
-    if (slot.column_of[satellite] == kServes) serving_.push_back(satellite);
+    if (std::ranges::any_of(serves, [&](const auto& marks) { return marks[satellite] != 0; }))
+      serving_.push_back(satellite);
   }
   sort_by_cell(serving_, [&](uint32_t satellite) { return sky.at_start[satellite]; });
 }

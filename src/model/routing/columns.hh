@@ -19,7 +19,7 @@ class Columns {
   Columns(const Network& network, NodeId only_to);
 
   // Fills column_of and the table's stride. Requires satellite_of and ground_routes.
-  void assign(const Sky& sky, uint64_t epoch, Slot& slot);
+  void assign(const Sky& sky, uint64_t epoch, Slot& slot, ThreadPool& pool);
   // The router that each of a slot's columns leads to. kNoNode for one that is unused, or leads to a PoP.
   void find_destinations(const Slot& slot, std::vector<NodeId>& destinations) const;
 
@@ -29,7 +29,7 @@ class Columns {
   size_t widest_stride() const;
 
  private:
-  void find_serving(const Sky& sky, Slot& slot);
+  void find_serving(const Sky& sky, const Slot& slot, ThreadPool& pool);
 
   const Network& network_;
   NodeId only_to_;

@@ -86,7 +86,10 @@ uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size
     const uint64_t each = network.calendar().epochs_per_slot(), last = network.epoch_at(until) + count;
     return std::min(count / each + 2, last / each + 1) + most_extra_slots(network, count, last);
   };
-  return slots(epochs.routes) * network.routers() * size.stride + slots(epochs.links) * slot_bytes +
+  constexpr uint64_t kTablesInUse = 3;
+  const uint64_t tables =
+      std::min(slots(epochs.routes), most_tables_ahead(network, size.stride) + kTablesInUse);
+  return tables * network.routers() * size.stride + slots(epochs.links) * slot_bytes +
          epochs.links * epoch_bytes + network.gateways() * size.stride * kBytesPerSeed;
 }
 

@@ -32,12 +32,12 @@ Network::Network(Scenario scenario)
       constellation_(scenario_.shells, scenario_.earth, scenario_.time.start,
                      scenario_.time.orbit_time(RunTime{})),
       satellites_(constellation_.size()),
-      routers_(satellites_ + static_cast<uint32_t>(scenario_.gateways.size())) {
+      routers_(satellites_ + static_cast<uint32_t>(scenario_.gateways.size())),
+      terminal_ups_(terminals_in(scenario_)) {
   ThreadPool pool{1, setup_threads(terminals_in(scenario_) / ThreadPool::kRange)};
   place_nodes(pool);
   plant_terminal_trees(pool);
-  reserve_huge(nearest_gateways_, terminals());
-  nearest_gateways_.assign(terminals(), kNoNode);
+  nearest_gateways_ = HugeArray<uint32_t>{terminals()};
   find_nearest_gateways(endpoint_tree_, pool);
   for (const auto& entry : terminal_trees_) find_nearest_gateways(entry.second, pool);
   // In descending order, so that a name which an endpoint shares with a router finds the endpoint.
@@ -47,27 +47,32 @@ Network::Network(Scenario scenario)
 }
 
 void Network::place_nodes(ThreadPool& pool) {
-  for (const Gateway& gateway : scenario_.gateways)
+  std::vector<Vec3> gateway_ups;
+  for (const Gateway& gateway : scenario_.gateways) {
     gateway_sites_.push_back(site_at(scenario_.earth, gateway.place));
-  gateway_tree_ = SiteTree{gateway_sites_, numbers(0, gateways()), pool};
+    gateway_ups.push_back(gateway_sites_.back().up);
+  }
+  gateway_tree_ = SiteTree{scenario_.earth, gateway_ups, numbers(0, gateways()), pool};
 
-  const size_t total = terminals_in(scenario_);
-  reserve_huge(terminal_sites_, total);
-  reserve_huge(weights_, total);
+  uint32_t placed = 0;
   for (const Endpoint& endpoint : scenario_.endpoints) {
-    terminal_sites_.push_back(site_at(scenario_.earth, endpoint.place));
-    weights_.push_back(1);
+    terminal_ups_[placed++] = site_at(scenario_.earth, endpoint.place).up;
     horizons_.emplace_back(endpoint.settings.reach);
   }
-  endpoint_tree_ = SiteTree{terminal_sites_, numbers(0, endpoints()), pool};
+  endpoint_tree_ = SiteTree{scenario_.earth, {terminal_ups_.data(), placed}, numbers(0, endpoints()), pool};
 
-  for (const TerminalGroup& group : scenario_.terminal_groups) {
-    group_starts_.push_back(terminals());
-    place_group(scenario_, group, terminal_sites_, weights_, pool);
+  const std::vector<TerminalGroup>& groups = scenario_.terminal_groups;
+  for (const TerminalGroup& group : groups) {
+    group_starts_.push_back(std::exchange(placed, placed + group.count));
     horizons_.emplace_back(group.settings.reach);
-    group_of_block_.resize((terminals() + kTerminalsInBlock - 1) / kTerminalsInBlock,
+    group_of_block_.resize((placed + kTerminalsInBlock - 1) / kTerminalsInBlock,
                            static_cast<uint32_t>(group_starts_.size() - 1));
   }
+  weights_.resize(groups.size());
+  pool.run(groups.size(), [&](size_t group, unsigned) {
+    weights_[group] = place_group(scenario_, groups[group],
+                                  {terminal_ups_.data() + group_starts_[group], groups[group].count});
+  });
   if (!group_starts_.empty()) group_of_block_.push_back(static_cast<uint32_t>(group_starts_.size() - 1));
 }
 
@@ -89,7 +94,8 @@ void Network::plant_terminal_trees(ThreadPool& pool) {
       std::iota(members.end() - count, members.end(), group_starts_[group]);
     }
     const Horizon& horizon = terminal_horizon(members.front());
-    terminal_trees_.emplace_back(horizon, SiteTree{terminal_sites_, std::move(members), pool});
+    terminal_trees_.emplace_back(
+        horizon, SiteTree{scenario_.earth, {terminal_ups_.data(), terminals()}, std::move(members), pool});
   }
 }
 
@@ -110,7 +116,7 @@ void Network::find_nearest_gateways(const SiteTree& terminals, ThreadPool& pool)
   };
   const auto visit = [&](const Patch& patch, std::span<const uint32_t> near) {
     for (const uint32_t terminal : terminals.members(patch)) {
-      nearest_gateways_[terminal] = gateway_node(nearest(near, terminal_sites_[terminal]));
+      nearest_gateways_[terminal] = nearest(near, terminal_site(terminal));
     }
   };
   if (gateways() == 0) return;

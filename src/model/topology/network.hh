@@ -48,7 +48,7 @@ class Network {
   uint32_t gateways() const { return routers_ - satellites_; }
   uint32_t routers() const { return routers_; }
   uint32_t endpoints() const { return static_cast<uint32_t>(scenario_.endpoints.size()); }
-  uint32_t terminals() const { return static_cast<uint32_t>(terminal_sites_.size()); }
+  uint32_t terminals() const { return static_cast<uint32_t>(terminal_ups_.size()); }
 
   bool is_satellite(NodeId node) const { return index_of(node) < satellites_; }
   bool is_router(NodeId node) const { return index_of(node) < routers_; }
@@ -92,7 +92,10 @@ class Network {
     return is_satellite(router) ? satellites[index_of(router)]
                                 : gateway_sites_[index_of(router) - satellites_].position;
   }
-  const Site& terminal_site(uint32_t terminal) const { return terminal_sites_[terminal]; }
+  Site terminal_site(uint32_t terminal) const {
+    return site_facing(scenario_.earth, terminal_ups_[terminal]);
+  }
+  const Vec3& terminal_up(uint32_t terminal) const { return terminal_ups_[terminal]; }
   // The same for a terminal that may move, at the start of an epoch.
   Site terminal_site(uint32_t terminal, uint64_t epoch) const;
   bool moves(uint32_t terminal) const {
@@ -122,9 +125,15 @@ class Network {
   // The group's terminals are the next TerminalGroup::count from this one.
   uint32_t first_terminal_of_group(uint32_t group) const { return group_starts_[group]; }
   // Its weight from its group's file, or 1.
-  double terminal_weight(uint32_t terminal) const { return weights_[terminal]; }
+  double terminal_weight(uint32_t terminal) const {
+    if (terminal < endpoints()) return 1;
+    const uint32_t group = group_of(terminal);
+    return weights_[group].empty() ? 1 : weights_[group][terminal - group_starts_[group]];
+  }
   // kNoNode if there are no gateways.
-  NodeId nearest_gateway(uint32_t terminal) const { return nearest_gateways_[terminal]; }
+  NodeId nearest_gateway(uint32_t terminal) const {
+    return gateways() == 0 ? kNoNode : gateway_node(nearest_gateways_[terminal]);
+  }
 
   const SiteTree& gateway_tree() const { return gateway_tree_; }
   const SiteTree& endpoint_tree() const { return endpoint_tree_; }
@@ -140,13 +149,15 @@ class Network {
   Horizon gateway_horizon_{scenario_.gateway.reach};
   Constellation constellation_;
   uint32_t satellites_ = 0, routers_ = 0;
-  std::vector<Site> gateway_sites_, terminal_sites_;
+  std::vector<Site> gateway_sites_;
+  HugeArray<Vec3>
+      terminal_ups_;  // Every host has all, so their positions are worked out when they are needed.
   std::vector<uint32_t> group_starts_;
   // The group of each block's first terminal, and of one more block's. Few blocks need a search.
   static constexpr uint32_t kTerminalsInBlock = 64;
   std::vector<uint32_t> group_of_block_;
-  std::vector<double> weights_;
-  std::vector<NodeId> nearest_gateways_;
+  std::vector<std::vector<double>> weights_;  // For each group: see place_group().
+  HugeArray<uint32_t> nearest_gateways_;
   std::vector<Horizon> horizons_;  // For each endpoint, then for each group.
   SiteTree gateway_tree_, endpoint_tree_;
   std::vector<std::pair<Horizon, SiteTree>> terminal_trees_;

@@ -28,14 +28,13 @@ Vec3 unit(Vec3 direction) {
   return square > 0 ? direction * (1 / std::sqrt(square)) : Vec3{0, 0, 1};
 }
 
-Patch enclose(std::span<const Site> sites, std::span<const uint32_t> members) {
+Patch enclose(std::span<const Site> sites) {
   Site sum;
-  for (const uint32_t member : members)
-    sum = {sum.position + sites[member].position, sum.up + sites[member].up};
-  const Site centre{sum.position * (1 / static_cast<double>(members.size())), unit(sum.up)};
+  for (const Site& site : sites) sum = {sum.position + site.position, sum.up + site.up};
+  const Site centre{sum.position * (1 / static_cast<double>(sites.size())), unit(sum.up)};
   double radius_squared = 0, tilt_squared = 0;
-  for (const uint32_t member : members) {
-    const Vec3 offset = sites[member].position - centre.position, lean = sites[member].up - centre.up;
+  for (const Site& site : sites) {
+    const Vec3 offset = site.position - centre.position, lean = site.up - centre.up;
     radius_squared = std::max(radius_squared, dot(offset, offset));
     tilt_squared = std::max(tilt_squared, dot(lean, lean));
   }
@@ -43,8 +42,8 @@ Patch enclose(std::span<const Site> sites, std::span<const uint32_t> members) {
 }
 
 // How many of the members lie in the first half of the smallest cell that holds them all.
-uint32_t first_half_size(std::span<const Site> sites, std::span<const uint32_t> members) {
-  const auto key = [&](uint32_t member) { return cell_key(sites[member].up); };
+uint32_t first_half_size(std::span<const Vec3> ups, std::span<const uint32_t> members) {
+  const auto key = [&](uint32_t member) { return cell_key(ups[member]); };
   const uint32_t bit = std::bit_floor(key(members.front()) ^ key(members.back()));
   if (bit == 0) return static_cast<uint32_t>(members.size() / 2);
   const auto middle =
@@ -59,28 +58,28 @@ struct Region {
   size_t depth = 0;
 };
 
-void add_regions(std::span<const Site> sites, std::span<const uint32_t> members, uint32_t first, uint32_t end,
+void add_regions(std::span<const Vec3> ups, std::span<const uint32_t> members, uint32_t first, uint32_t end,
                  std::vector<Region>& regions) {
   if (end - first <= kMostInRegion) return regions.push_back({first, end});
-  const uint32_t middle = first + first_half_size(sites, members.subspan(first, end - first));
-  add_regions(sites, members, first, middle, regions);
-  add_regions(sites, members, middle, end, regions);
+  const uint32_t middle = first + first_half_size(ups, members.subspan(first, end - first));
+  add_regions(ups, members, first, middle, regions);
+  add_regions(ups, members, middle, end, regions);
 }
 
-// Returns how many levels it has added.
-size_t add_patches(std::span<const Site> sites, std::span<const uint32_t> members, uint32_t first,
-                   uint32_t end, std::vector<Patch>& patches) {
+// `sites` are those of the members from `first` on. Returns how many levels it has added.
+size_t add_patches(std::span<const Vec3> ups, const Site* sites, std::span<const uint32_t> members,
+                   uint32_t first, uint32_t end, std::vector<Patch>& patches) {
   const std::span<const uint32_t> inside = members.subspan(first, end - first);
   const size_t at = patches.size();
-  Patch& patch = patches.emplace_back(enclose(sites, inside));
+  Patch& patch = patches.emplace_back(enclose({sites, inside.size()}));
   patch.first = first;
   patch.end = end;
   const bool wide = inside.size() >= kFewestToSplit && patch.radius_m > kWidestLeafM;
   if (inside.size() <= kMostInLeaf && !wide) return 1;
-  const uint32_t middle = first + first_half_size(sites, inside);
-  const size_t depth = add_patches(sites, members, first, middle, patches);
+  const uint32_t middle = first + first_half_size(ups, inside);
+  const size_t depth = add_patches(ups, sites, members, first, middle, patches);
   patches[at].second_half = static_cast<uint32_t>(patches.size() - at);
-  return 1 + std::max(depth, add_patches(sites, members, middle, end, patches));
+  return 1 + std::max(depth, add_patches(ups, sites + (middle - first), members, middle, end, patches));
 }
 
 }  // namespace
@@ -95,16 +94,22 @@ void sort_keyed(std::span<uint64_t> keyed, std::span<uint32_t> items) {
   std::ranges::transform(keyed, items.begin(), [](uint64_t pair) { return static_cast<uint32_t>(pair); });
 }
 
-SiteTree::SiteTree(std::span<const Site> sites, std::vector<uint32_t> members, ThreadPool& pool)
+SiteTree::SiteTree(EarthModel earth, std::span<const Vec3> ups, std::vector<uint32_t> members,
+                   ThreadPool& pool)
     : members_(std::move(members)) {
   if (members_.empty()) return;
   sort_by_cell(
-      members_, [&](uint32_t member) { return sites[member].up; }, pool);
+      members_, [&](uint32_t member) { return ups[member]; }, pool);
   std::vector<Region> regions;
-  add_regions(sites, members_, 0, static_cast<uint32_t>(members_.size()), regions);
-  pool.run(regions.size(), [&](size_t task, unsigned) {
+  add_regions(ups, members_, 0, static_cast<uint32_t>(members_.size()), regions);
+  std::vector<std::vector<Site>> spaces(pool.size());
+  pool.run(regions.size(), [&](size_t task, unsigned thread) {
     Region& region = regions[task];
-    region.depth = add_patches(sites, members_, region.first, region.end, region.patches);
+    std::vector<Site>& sites = spaces[thread];
+    sites.clear();
+    for (uint32_t at = region.first; at < region.end; ++at)
+      sites.push_back(site_facing(earth, ups[members_[at]]));
+    region.depth = add_patches(ups, sites.data(), members_, region.first, region.end, region.patches);
   });
   size_t patches = 0;
   for (const Region& region : regions) patches += region.patches.size();

@@ -35,8 +35,8 @@ struct Patch {
 class SiteTree {
  public:
   SiteTree() = default;
-  // `members` are positions in `sites`.
-  SiteTree(std::span<const Site> sites, std::vector<uint32_t> members, ThreadPool& pool);
+  // `members` are positions in `ups`, which has each site's normal.
+  SiteTree(EarthModel earth, std::span<const Vec3> ups, std::vector<uint32_t> members, ThreadPool& pool);
 
   std::span<const uint32_t> members(const Patch& patch) const {
     return std::span{members_}.subspan(patch.first, patch.end - patch.first);

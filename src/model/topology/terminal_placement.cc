@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/errors.hh"
 #include "base/huge_array.hh"
 #include "base/random.hh"
 #include "model/orbit/trig.hh"
@@ -92,26 +93,24 @@ std::vector<Vec3> draw_directions(const TerminalGroup& group, uint64_t key, Thre
 
 }  // namespace
 
-void place_group(const Scenario& scenario, const TerminalGroup& group, std::vector<Site>& sites,
-                 std::vector<double>& weights, ThreadPool& pool) {
+std::vector<double> place_group(const Scenario& scenario, const TerminalGroup& group, std::span<Vec3> ups) {
+  constexpr size_t kForEachThread = 100'000;
+  ThreadPool pool{1, setup_threads(group.count / kForEachThread)};
   const uint64_t key =
       key_of(scenario.seed, Purpose::kPlacement, XXH3_64bits(group.name.data(), group.name.size()));
   const std::vector<Vec3> directions = draw_directions(group, key, pool);
+  ensure(directions.size() == ups.size(), "every terminal of a group has a place");
   std::vector<uint32_t> order(directions.size());
   std::iota(order.begin(), order.end(), 0);
   sort_by_cell(
       order, [&](uint32_t drawn) { return directions[drawn]; }, pool);
 
-  const bool listed = group.layout == TerminalGroup::Layout::kListed;
-  const size_t before = sites.size();
-  sites.resize(before + order.size());
-  weights.resize(before + order.size());
   pool.run_ranges(order.size(), [&](size_t first, size_t end) {
-    for (size_t at = first; at < end; ++at) {
-      sites[before + at] = site_facing(scenario.earth, directions[order[at]]);
-      weights[before + at] = listed ? group.places[order[at]].weight : 1;
-    }
+    for (size_t at = first; at < end; ++at) ups[at] = directions[order[at]];
   });
+  std::vector<double> weights(group.layout == TerminalGroup::Layout::kListed ? order.size() : 0);
+  for (size_t at = 0; at < weights.size(); ++at) weights[at] = group.places[order[at]].weight;
+  return weights;
 }
 
 }  // namespace skein

@@ -7,9 +7,9 @@
 
 namespace skein {
 
-// Appends a group's terminals, with neighbours on the ground next to each other. The places follow from the
-// seed and the group's name, so they stay when other groups change.
-void place_group(const Scenario& scenario, const TerminalGroup& group, std::vector<Site>& sites,
-                 std::vector<double>& weights, ThreadPool& pool);
+// Gives each of a group's terminals its Site::up, with neighbours on the ground next to each other. The
+// places follow from the seed and the group's name, so they stay when other groups change. Returns their
+// weights, or none if all are 1.
+std::vector<double> place_group(const Scenario& scenario, const TerminalGroup& group, std::span<Vec3> ups);
 
 }  // namespace skein

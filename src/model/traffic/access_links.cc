@@ -11,8 +11,13 @@ namespace skein {
 
 namespace {
 
-// With fewer, lending places would save little memory, and it takes another read to find one.
-constexpr unsigned kFewestHostsThatLend = 4;
+// To find a lent place takes another read. Unless that is from the cache it costs a packet about 10 ns, so it
+// must save half a gigabyte: journal/a-hosts-share.md.
+bool is_worth_lending(const Network& network, unsigned hosts) {
+  constexpr uint32_t kFewestHosts = 4, kMostInCache = 32'768, kFewestThatSave = 5'000'000;
+  return hosts >= kFewestHosts && !network.scenario().traffic.empty() &&
+         (network.terminals() <= kMostInCache || network.terminals() >= kFewestThatSave);
+}
 
 }  // namespace
 
@@ -29,7 +34,7 @@ AccessLinks::AccessLinks(const Network& network, Direction direction, unsigned h
       links_(network.terminals() + 1),
       cut_from_(links_.size()),
       keeps_queue_(direction == Direction::kUp ? network.terminals() : 0),
-      places_(network.terminals(), hosts >= kFewestHostsThatLend && !network.scenario().traffic.empty()) {
+      places_(network.terminals(), is_worth_lending(network, hosts)) {
   if (network.scenario().traffic.empty()) return;
   const size_t expected = links_.size() / (places_.lends() ? hosts : 1);
   links_.touch(expected);

@@ -62,8 +62,8 @@ class AccessLinks {
   }
   // What refreshing a link reads besides.
   [[gnu::always_inline]] void prefetch_geometry(const Epoch& epoch, uint32_t terminal) const {
-    __builtin_prefetch(&network_.terminal_site(terminal).position);
-    __builtin_prefetch(&network_.terminal_site(terminal).up.z);
+    __builtin_prefetch(&network_.terminal_up(terminal).x);
+    __builtin_prefetch(&network_.terminal_up(terminal).z);
     __builtin_prefetch(&epoch.slot->satellite_of[terminal]);
     __builtin_prefetch(&epoch.slot->linked_since[terminal]);
   }

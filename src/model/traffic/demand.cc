@@ -39,8 +39,14 @@ std::vector<double> shares_of(const Network& network, uint32_t entry,
   Random random{key_of(scenario.seed, Purpose::kRank, entry)};
   std::vector<double> shares;
   reserve_huge(shares, terminals.size());
-  for (uint32_t rank = 0; rank < terminals.size(); ++rank)
-    shares.push_back(portable_decay(scenario.traffic[entry].zipf * portable_log(rank + 1.0)));
+  shares.resize(terminals.size());
+  constexpr size_t kForEachThread = 500'000;
+  ThreadPool{1, setup_threads(shares.size() / kForEachThread)}.run_ranges(
+      shares.size(), [&](size_t first, size_t end) {
+        const double zipf = scenario.traffic[entry].zipf;
+        for (auto rank = static_cast<uint32_t>(first); rank < end; ++rank)
+          shares[rank] = portable_decay(zipf * portable_log(rank + 1.0));
+      });
   // In a loop of its own, so that its cache misses overlap.
   for (uint32_t rank = 0; rank < shares.size(); ++rank)
     std::swap(shares[rank], shares[random.below(rank + 1)]);
