@@ -202,6 +202,7 @@ def test_a_client_at_one_end_of_a_broken_link_gets_the_result_that_the_hosts_agr
     """It is as if on h1's machine. h2 has kept h0, so h0 is not dead, and wins the tie."""
     cluster = machines(3)
     client, _ = start_long_run(cluster, 3, on_host_loss=on_host_loss)
+    cluster.network.bar_calls(["h1"], ["h2"], 5)
     cluster.network.cut(["h0"], ["h1", "client"])
     if on_host_loss == "continue":
         wait_until(lambda: hosts_down(cluster) == {"h1"}, "h1 to be down")
@@ -213,6 +214,7 @@ def test_a_client_at_one_end_of_a_broken_link_gets_the_result_that_the_hosts_agr
 def test_a_client_at_one_end_of_a_broken_link_never_has_the_other_end_down(skein, machines):
     cluster = machines(3)
     client, _ = start_long_run(cluster, 3)
+    cluster.network.bar_calls(["h1"], ["h2"], 5)
     cluster.network.cut(["h0"], ["h1", "client"])
     wait_until(lambda: "h1 down" in client.stderr, "the loss")
     assert "h0 down" not in client.stderr
