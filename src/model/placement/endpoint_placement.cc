@@ -71,9 +71,12 @@ HostId named_host(const Endpoint& endpoint, std::span<const std::string> host_na
 
 }  // namespace
 
-std::vector<HostId> place_endpoints(const Scenario& scenario, std::span<const std::string> host_names) {
-  const std::vector<size_t> group_of = group_talkers(scenario, host_names.size());
-  std::vector<ptrdiff_t> given(host_names.size());
+std::vector<HostId> place_endpoints(const Scenario& scenario, std::span<const std::string> host_names,
+                                    HostSet slow) {
+  const HostSet all = first_hosts(host_names.size());
+  const std::vector<HostId> hosts = hosts_in(slow == all ? all : all & ~slow);
+  const std::vector<size_t> group_of = group_talkers(scenario, hosts.size());
+  std::vector<ptrdiff_t> given(hosts.size());
   std::vector<HostId> host_of;
   for (size_t at = 0; at < group_of.size(); ++at) {
     if (!scenario.endpoints[at].host.empty()) {
@@ -83,7 +86,7 @@ std::vector<HostId> place_endpoints(const Scenario& scenario, std::span<const st
     } else {
       const auto emptiest = std::min_element(given.begin(), given.end());
       *emptiest += std::ranges::count(group_of, at);
-      host_of.push_back(static_cast<HostId>(emptiest - given.begin()));
+      host_of.push_back(hosts[static_cast<size_t>(emptiest - given.begin())]);
     }
   }
   return host_of;

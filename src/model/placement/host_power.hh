@@ -9,8 +9,10 @@ namespace skein {
 // How much a host can do. Hosts tell each other before they place satellites.
 struct HostPower {
   uint32_t workers = 1;      // That would each have a core.
-  double worker_speed = 0;   // From measure_worker_speed(), or 0 if it was not measured.
+  double worker_speed = 0;   // From a rehearsal or measure_worker_speed(), or 0 if it was not measured.
   bool has_network = false;  // It finds that some host is on another machine.
+  bool is_slow = false;      // It holds the others up, so it gets no endpoint that could be elsewhere.
+  bool rests = false;        // Nor any satellite.
 };
 
 // Keeps `workers` threads busy for a moment with work like a hop's, and returns the mean one's steps a

@@ -27,11 +27,24 @@ Strain strain_of(const Demand& demand, std::span<const HostPower> powers, double
 Placement place(const Network& network, const Demand& demand, std::span<const std::string> host_names,
                 std::span<const HostPower> powers) {
   Placement placement{.hosts = static_cast<unsigned>(host_names.size())};
-  placement.host_of_endpoint = place_endpoints(network.scenario(), host_names);
-  const std::vector<double> speeds =
-      powers.empty() ? std::vector<double>(placement.hosts, 1) : host_speeds(powers);
-  const double total = std::accumulate(speeds.begin(), speeds.end(), 0.0);
-  for (const double speed : speeds) placement.shares.push_back(speed / total);
+  HostSet slow = 0;
+  std::vector<HostId> working;
+  std::vector<HostPower> working_powers;
+  for (const HostId host : hosts_in(first_hosts(placement.hosts))) {
+    const HostPower power = powers.empty() ? HostPower{} : powers[index_of(host)];
+    if (power.is_slow) slow |= only(host);
+    if (power.rests) continue;
+    working.push_back(host);
+    working_powers.push_back(power);
+  }
+  if (working.empty()) throw InputError("no host of the run may have satellites");
+  placement.host_of_endpoint = place_endpoints(network.scenario(), host_names, slow);
+  const std::vector<double> working_speeds = host_speeds(working_powers);
+  const double total = std::accumulate(working_speeds.begin(), working_speeds.end(), 0.0);
+  std::vector<double> speeds(placement.hosts);
+  for (size_t at = 0; at < working.size(); ++at) speeds[index_of(working[at])] = working_speeds[at];
+  for (const double speed : speeds)
+    placement.shares.push_back(speed > 0 ? speed / total : 1.0 / placement.hosts);
   placement.host_of_satellite.resize(network.satellites());
   if (placement.hosts == 1 || network.satellites() == 0) return placement;
   if (const uint32_t antennas = network.gateways() * network.scenario().gateway.antennas;
@@ -44,7 +57,8 @@ Placement place(const Network& network, const Demand& demand, std::span<const st
   constexpr unsigned kMostThreads = 8;
   const PlaneSurvey survey = survey_planes(network, demand, placement.hosts, slots_to_survey(network, demand),
                                            std::min(usable_cores(), kMostThreads));
-  ChosenCut cut = choose_cut(survey, speeds, strain_of(demand, powers, total));
+  ChosenCut cut = choose_cut(survey, working_speeds, strain_of(demand, powers, total));
+  for (HostId& host : cut.host_of) host = working[index_of(host)];
   std::vector<double> work = cut.for_moves.loads(cut.host_of, speeds);
   for (size_t host = 0; host < work.size(); ++host) work[host] *= speeds[host];
   const double all_work = std::accumulate(work.begin(), work.end(), 0.0);

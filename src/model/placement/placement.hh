@@ -14,6 +14,7 @@ namespace skein {
 
 // A worker that is about half busy, so that it catches up quickly after a stall.
 inline constexpr double kPacketsPerWorker = 7e5;
+inline bool is_light(const Demand& demand) { return demand.packets_per_s() <= kPacketsPerWorker; }
 
 // Which host runs what. Every host works out the same. Synthetic terminals and gateway
 // antennas live with their satellite.

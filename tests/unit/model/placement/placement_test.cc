@@ -42,6 +42,18 @@ TEST(Slabs, CutNoShortLinkAndStayNearlyEven) {
     EXPECT_NEAR(static_cast<double>(std::ranges::count(slab_of, slab)), 396, 130);
 }
 
+TEST(Placement, GivesASlowHostOnlyItsOwnEndpointsAndARestingOneNoSatellites) {
+  const Network network{scenario_from_toml(R"(
+    shells = [{name = "s", altitude = "550 km", inclination = 53, planes = 6, per_plane = 5}]
+    endpoints = [{name = "a", lat = 0, lon = 0, host = "x"}, {name = "b", lat = 0, lon = 0}, {name = "c", lat = 0, lon = 0}])")};
+  const std::vector<HostPower> powers{{.is_slow = true, .rests = true}, {.is_slow = true}, {}};
+  const Placement placement =
+      place(network, Demand{network}, std::vector<std::string>{"x", "y", "z"}, powers);
+  EXPECT_THAT(placement.host_of_endpoint, ElementsAre(HostId{0}, HostId{2}, HostId{2}));
+  EXPECT_EQ(std::ranges::count(placement.host_of_satellite, HostId{1}), 15);
+  EXPECT_EQ(std::ranges::count(placement.host_of_satellite, HostId{2}), 15);
+}
+
 TEST(Placement, GivesHostsWholePlanesAndHonoursAnEndpointsHost) {
   const Network network{scenario_from_toml(R"(
     shells = [{name = "s", altitude = "550 km", inclination = 53, planes = 6, per_plane = 5}]

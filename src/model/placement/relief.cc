@@ -1,0 +1,155 @@
+#include "model/placement/relief.hh"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace skein {
+namespace {
+
+// Quiet guests are over 1 ms behind for up to 2.4% of the time, and with one bad machine for 12% or more.
+constexpr double kOftenStalled = 0.05, kOftenStalledTogether = 0.2;
+// A laggard is this many times as bad as the best host.
+constexpr double kStandsOut = 4;
+// A frame goes after 30% of the lookahead, and its trip must fit in the rest.
+constexpr double kLongTrip = 0.7;
+// Of the fastest host's speed. Windows and frames cost a host the same however little it runs.
+constexpr double kHopelessSpeed = 0.1;
+// Measured times are noisy by about this much.
+constexpr double kClearGain = 1.1;
+
+// Frames also wait for a host that stands still, which says nothing of the network.
+double trip_between(const Pace& pace, HostId a, HostId b) {
+  const bool stalls = pace.hosts[index_of(a)].stalled + pace.hosts[index_of(b)].stalled > kOftenStalled;
+  return stalls ? pace.between(a, b).quickest : pace.between(a, b).usual;
+}
+
+class Relief {
+ public:
+  Relief(const Pace& pace, HostSet hosts, std::span<const double> speeds, Circumstances circumstances)
+      : pace_(pace), all_(hosts_in(hosts)), speeds_(speeds), circumstances_(circumstances) {
+    for (const HostId host : all_) work_ += pace.hosts[index_of(host)].work;
+  }
+
+  std::optional<Laggard> worst_of(HostSet hosts) const {
+    if (std::has_single_bit(hosts)) return std::nullopt;
+    const std::vector<HostId> all = hosts_in(hosts);
+    if (const std::optional<Laggard> found = farthest(all)) return found;
+    if (const std::optional<Laggard> found = most_stalled(all)) return found;
+    return slowest(all);
+  }
+
+  bool has_room(HostSet hosts) const {
+    return !circumstances_.offline && (circumstances_.is_light || working_time(hosts) < kRoomToSpare);
+  }
+
+  // For a second of the run. A host works while its frames travel, but all wait while any stalls.
+  double time_for(HostSet hosts) const {
+    double trip = 0, running = 1;
+    for (const HostId host : hosts_in(hosts)) {
+      running *= 1 - std::min(stalled(host), 0.9);
+      for (const HostId peer : hosts_in(hosts)) trip = std::max(trip, trip_between(pace_, host, peer));
+    }
+    return std::hypot(working_time(hosts), trip) / running;
+  }
+
+ private:
+  double stalled(HostId host) const { return pace_.hosts[index_of(host)].stalled; }
+  double speed(HostId host) const { return speeds_[index_of(host)]; }
+
+  double working_time(HostSet hosts) const {
+    double sum = 0;
+    for (const HostId host : hosts_in(hosts)) sum += speed(host);
+    return work_ > 0 ? work_ / sum : 0;
+  }
+
+  // Of two that are about as far from the rest, the later in the list goes, unless it is much the faster.
+  std::optional<Laggard> farthest(std::span<const HostId> hosts) const {
+    constexpr double kAboutAsFar = 0.9, kMuchFaster = 1.5;
+    if (!circumstances_.offline && pace_.is_kept()) return std::nullopt;
+    std::optional<Laggard> worst;
+    double most = 0;
+    for (const HostId host : hosts) {
+      double sum = 0, longest = 0;
+      for (const HostId peer : hosts) longest = std::max(longest, trip_between(pace_, host, peer));
+      for (const HostId peer : all_) sum += trip_between(pace_, host, peer);
+      if (longest <= kLongTrip || sum <= kAboutAsFar * most) continue;
+      if (worst && kAboutAsFar * sum < most && !circumstances_.is_light &&
+          speed(host) > kMuchFaster * speed(worst->host))
+        continue;
+      most = std::max(most, sum);
+      worst = Laggard{host, Laggard::Fault::kNetwork, longest};
+    }
+    return worst;
+  }
+
+  std::optional<Laggard> most_stalled(std::span<const HostId> hosts) const {
+    const auto [best, worst] = std::ranges::minmax(hosts, {}, [this](HostId host) { return stalled(host); });
+    const double often = circumstances_.share_a_machine ? kOftenStalledTogether : kOftenStalled;
+    if (stalled(worst) <= std::max(often, kStandsOut * stalled(best))) return std::nullopt;
+    return Laggard{worst, Laggard::Fault::kStalls, stalled(worst)};
+  }
+
+  std::optional<Laggard> slowest(std::span<const HostId> hosts) const {
+    const auto [worst, best] = std::ranges::minmax(hosts, {}, [this](HostId host) { return speed(host); });
+    if (speed(worst) >= kHopelessSpeed * speed(best) || pace_.hosts[index_of(worst)].working < kRoomToSpare)
+      return std::nullopt;
+    return Laggard{worst, Laggard::Fault::kSpeed, speed(worst) / speed(best)};
+  }
+
+  const Pace& pace_;
+  std::vector<HostId> all_;
+  std::span<const double> speeds_;
+  Circumstances circumstances_;
+  double work_ = 0;
+};
+
+}  // namespace
+
+std::string describe(const Laggard& laggard) {
+  switch (laggard.fault) {
+    case Laggard::Fault::kStalls:
+      return fmt::format("it stood still for {:.0f}% of the time", 100 * laggard.amount);
+    case Laggard::Fault::kNetwork:
+      return fmt::format("its frames took {:.1f} times their lookahead to cross the network", laggard.amount);
+    case Laggard::Fault::kSpeed:
+      return fmt::format("it had {:.0f}% of the best host's speed", 100 * laggard.amount);
+  }
+  return {};
+}
+
+// The time for which frames queue grows with their bytes, and so with the host's work. If its own link is at
+// fault, they queue whichever peer they are for.
+std::vector<double> speeds_of(const Pace& pace, HostSet hosts) {
+  std::vector<double> speeds(pace.hosts.size());
+  for (const HostId host : hosts_in(hosts)) {
+    double queueing = std::has_single_bit(hosts) ? 0 : INFINITY;
+    for (const HostId peer : hosts_in(hosts & ~only(host)))
+      queueing = std::min(queueing, trip_between(pace, host, peer) - pace.between(host, peer).quickest);
+    const Pace::Host& own = pace.hosts[index_of(host)];
+    if (own.working > 0) speeds[index_of(host)] = own.work / std::max(own.working, queueing);
+  }
+  return speeds;
+}
+
+// With two laggards nothing may be gained until both have gone, so every number of them is weighed.
+std::vector<Laggard> find_laggards(const Pace& pace, HostSet hosts, std::span<const double> speeds,
+                                   Circumstances circumstances) {
+  const Relief relief{pace, hosts, speeds, circumstances};
+  std::vector<Laggard> laggards;
+  size_t relieved = 0;
+  double best = relief.time_for(hosts);
+  while (const std::optional<Laggard> laggard = relief.worst_of(hosts)) {
+    laggards.push_back(*laggard);
+    hosts &= ~only(laggard->host);
+    const double time = relief.time_for(hosts);
+    if (!relief.has_room(hosts) && kClearGain * time >= best) continue;
+    relieved = laggards.size();
+    best = time;
+  }
+  for (Laggard& laggard : std::span{laggards}.subspan(relieved)) laggard.is_needed = true;
+  return laggards;
+}
+
+}  // namespace skein
