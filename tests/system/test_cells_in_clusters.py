@@ -34,7 +34,7 @@ def test_a_cell_keeps_its_rate_after_a_link_breaks(skein, machines):
     assert len(samples) == len(set(samples))
 
 
-def test_the_lockstep_test_has_the_lookahead_of_a_scenarios_cells(skein, machines):
+def test_the_rehearsal_has_the_lookahead_of_a_scenarios_cells(skein, machines):
     lab = machines(2)
     lab.start()
     file = skein.write(scenario(cells=[{"members": ["london"], **RATES}]))

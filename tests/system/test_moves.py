@@ -15,7 +15,7 @@ pytestmark = [pytest.mark.faults, pytest.mark.busy]
 LOAD = background_load(packets_per_s=750_000, terminals=20_000)
 SKY = {"shells": [{**SHELL, "planes": 24, "per_plane": 12, "altitude": "1400 km"}]}
 SLOW = "h2"
-# Planes never move in loose order, which a busy moment in the lockstep test would choose.
+# Planes never move in loose order, which a busy moment in the rehearsal would choose.
 EXACT = ("--sync", "exact")
 
 

@@ -1,4 +1,4 @@
-"""The lockstep test before a run on several machines, and what it chooses.
+"""The rehearsal before a run on several machines, and what it chooses.
 
 On a busy machine hosts truly fail to keep pace, so the tests in which some must keep it run alone.
 """
@@ -46,19 +46,30 @@ def test_a_host_that_would_hold_the_rest_up_is_left_out(skein, machines):
     assert "leaving h1 out" in done.stderr and "3 copies" in done.stdout
 
 
+@pytest.mark.alone
 @needs_delay_line
 @pytest.mark.parametrize("options, home", [(("--hosts", 4), {}), ((), {"host": "h1"})])
-def test_a_host_that_the_user_chose_stays(skein, machines, options, home):
+def test_a_host_that_the_user_chose_stays_with_no_satellites(skein, machines, options, home):
     lab = lab_with_slow(machines, ["h1"], 4)
     settings = LIGHT | {"endpoints": [endpoint("london", **home), endpoint("new-york")]}
     sync, hosts, done = run(skein, lab, settings, *options)
-    assert (sync, hosts) == ("loose", lab.names) and "h1 is named or needed" in done.stderr
+    assert (sync, hosts) == ("exact", lab.names) and "h1 is named or needed" in done.stderr
+    slow = done.result().hosts["h1"]
+    assert (slow["satellites"], slow["endpoints"]) == ([], ["london"] if home else [])
+
+
+@pytest.mark.alone
+@needs_delay_line
+def test_loose_order_is_not_chosen_while_leaving_hosts_out_would_do(skein, machines):
+    sync, hosts, _ = run(skein, lab_with_slow(machines, ["h0", "h2"]), LIGHT)
+    assert (sync, hosts) == ("exact", ["h1"])
 
 
 @needs_delay_line
-def test_a_network_too_slow_for_exact_order_is_announced(skein, machines):
-    lab = lab_with_slow(machines, ["h0", "h1", "h2"])
-    sync, hosts, done = run(skein, lab, LIGHT)
+def test_a_network_too_slow_for_a_load_that_needs_it_is_announced(skein, machines):
+    lab = lab_with_slow(machines, ["h0", "h1"], 2)
+    too_much_for_one = scenario(duration="20 ms", **background_load(20_000_000))
+    sync, hosts, done = run(skein, lab, too_much_for_one, "--workers", 1)
     assert (sync, hosts, done.status) == ("loose", lab.names, LATE)
     assert done.stderr.index("the run will be `late`") < done.stderr.index("has started")
 

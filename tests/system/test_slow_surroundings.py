@@ -117,12 +117,12 @@ def test_a_run_ends_though_the_connection_for_records_passes_nothing(machines):
 
 
 @pytest.mark.alone
-def test_one_pause_in_the_lockstep_test_costs_neither_exact_order_nor_a_host(skein, machines):
+def test_one_pause_in_the_rehearsal_costs_neither_exact_order_nor_a_host(skein, machines):
     lab = machines(3)
     lab.start()
     run = skein.start_run(scenario(duration="1 s"), *lab.options)
     pid = lab.hosts["h1"].process.pid
-    wait_until(lambda: any(thread.name == "skein-lockstep" for thread in threads_of(pid)), "the test")
+    wait_until(lambda: any(thread.name == "skein-worker" for thread in threads_of(pid)), "the rehearsal")
     time.sleep(0.15)
     lab.signal(["h1"], signal.SIGSTOP)
     time.sleep(1.3)

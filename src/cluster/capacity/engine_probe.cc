@@ -122,6 +122,10 @@ double free_cores() {
 
 }  // namespace
 
+ScenarioBundle probe_bundle() {
+  return resolve_bundle({{"scenario.toml", std::string{kProbeScenario}}}, {}).bundle;
+}
+
 EngineSpeed measure_engine(const Cores& cores, Nanos duration) {
   HostRoom room = room_of(cores);
   room.workers = most_workers(room);

@@ -4,6 +4,7 @@
 
 #include "base/cores.hh"
 #include "base/time.hh"
+#include "model/scenario/load.hh"
 
 namespace skein {
 
@@ -17,7 +18,10 @@ struct EngineSpeed {
   bool was_disturbed = false;  // Other work had the cores, so the speed says little about the machine.
 };
 
-// Runs the engine unpaced on a large built-in scenario, with as many workers as a run could have on `cores`,
+// A large built-in scenario, which loads one worker.
+ScenarioBundle probe_bundle();
+
+// Runs the engine unpaced on that scenario, with as many workers as a run could have on `cores`,
 // or on this machine if there are none. Takes a few seconds more than `duration`.
 EngineSpeed measure_engine(const Cores& cores, Nanos duration);
 

@@ -2,22 +2,9 @@
 
 #include <thread>
 
+#include "record/no_recorder.hh"
+
 namespace skein {
-namespace {
-
-class NoRecorder final : public Recorder {
- public:
-  void write(const Entry& /*record*/) noexcept override {}
-  void write(const Ending& /*record*/) noexcept override {}
-  void write(const Hop& /*record*/) noexcept override {}
-  void write(const Handover& /*record*/) noexcept override {}
-  void write(const Notice& /*record*/) noexcept override {}
-  void write(const LinkSample& /*record*/) noexcept override {}
-  void write(const AppliedEpoch& /*record*/) noexcept override {}
-  void capture(EndpointId /*endpoint*/, RunTime /*time*/, std::string_view /*packet*/) noexcept override {}
-};
-
-}  // namespace
 
 UnpacedEngine::UnpacedEngine(const Network& network, const Demand& demand, const Placement& placement,
                              const ThreadPlan& threads)

@@ -134,12 +134,12 @@ void Host::serve(Caller& caller) {
     case Service::kStore:
       if (store_.is_stalled()) return caller.refuse(describe_stall());
       return replicator_ ? replicator_->serve(caller) : caller.refuse("this host keeps no copies");
-    case Service::kLockstep:
-      return admit_to_lockstep(caller);
     case Service::kMesh: {
       if (!caller.greeting().onward.empty()) return relay_call(caller, cluster_);
       const std::shared_lock lock(mutex_);
       if (run_ != nullptr && run_->id() == caller.greeting().run) return run_->adopt(caller);
+      if (rehearsal_ != nullptr && rehearsal_->id() == caller.greeting().run)
+        return rehearsal_->adopt(caller);
       return caller.refuse("this host is not in that run");
     }
   }

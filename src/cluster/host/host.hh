@@ -7,9 +7,9 @@
 #include <optional>
 #include <shared_mutex>
 
-#include "cluster/lockstep/rendezvous.hh"
 #include "cluster/protocol/control_channel.hh"
 #include "cluster/run/last_words.hh"
+#include "cluster/run/rehearsal.hh"
 #include "cluster/run/run.hh"
 #include "cluster/run/stored_words.hh"
 #include "cluster/store/disk_watch.hh"
@@ -50,6 +50,7 @@ class Host {
 
   // Each sends the request's answer. host_requests.cc
   void answer(ControlChannel& client, const Reserve& request);
+  void answer(ControlChannel& client, const AskRehearsal& request);
   void answer(ControlChannel& client, const AskStatus& request);
   void answer(ControlChannel& client, const AskLive& request);
   void answer(ControlChannel& client, const AskScene& request);
@@ -66,9 +67,6 @@ class Host {
   void answer(ControlChannel& client, const AskPeerCheckup& request);
   static void answer(ControlChannel& client, const AskEcho& request);
   void refuse_if_busy() const;
-  // lockstep_requests.cc
-  void answer(ControlChannel& client, const LockstepPlan& plan);
-  void admit_to_lockstep(Caller& caller);
 
   void take_part(ControlChannel& client, RunPlan plan);
   HostRun& started_run();
@@ -100,12 +98,13 @@ class Host {
   LastWords last_words_;
   std::list<Hold> holds_;
   HostRun* run_ = nullptr;  // Valid while `mutex_` is held.
+  bool is_rehearsing_ = false;
+  Rehearsal* rehearsal_ = nullptr;  // Likewise.
 
   std::atomic<int> callers_ = 0;
   std::atomic<bool> is_unfit_ = false;  // Its disk is stalled, and it is in no run that could go on.
   DiskWatch disk_watch_;
 
-  Rendezvous lockstep_peers_;
   Listener listener_;
 };
 

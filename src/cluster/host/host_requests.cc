@@ -48,6 +48,7 @@ EndpointId find_endpoint(const Scenario& scenario, const std::string& name) {
 void Host::answer(ControlChannel& client, const Reserve& request) {
   wait_until_restored();
   std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, kEndsWithin, [&] { return !is_rehearsing_; });
   // One side of a partition may finish a little after the other, whose client then asks for the next run.
   if (!reserved_for_.empty() && (last_snapshot_ || (run_ != nullptr && run_->is_ending()))) {
     changed_.wait_for(lock, kEndsWithin, [&, last = reserved_for_] { return reserved_for_ != last; });
@@ -56,6 +57,7 @@ void Host::answer(ControlChannel& client, const Reserve& request) {
     throw std::runtime_error(fmt::format(
         "the cluster is busy with run {}; wait for it, or end it with `skein stop`", reserved_for_));
   }
+  if (is_rehearsing_) throw std::runtime_error("the cluster is busy with a rehearsal");
   if (shutting_down_ || std::ranges::any_of(holds_, &Hold::bars_runs))
     throw std::runtime_error("the cluster is being brought down");
   if (request.run.empty()) throw InputError("a run needs an id");
@@ -65,6 +67,23 @@ void Host::answer(ControlChannel& client, const Reserve& request) {
   client.send(HostReserved{archive_.next_order(std::chrono::system_clock::now().time_since_epoch())});
   ReceivedPlan received(client, spec_.data);
   take_part(client, std::move(received.plan));
+}
+
+void Host::answer(ControlChannel& client, const AskRehearsal& request) {
+  if (request.longest < Nanos{0} || request.longest > 2 * kLongestCheckup)
+    throw InputError("the rehearsal's length is unfit");
+  {
+    std::unique_lock lock(mutex_);
+    if (is_rehearsing_ || !reserved_for_.empty()) throw std::runtime_error("the cluster is busy");
+    const Posted stage(std::move(lock), changed_, is_rehearsing_, true);
+    Rehearsal rehearsal(cluster_, credentials_, request);
+    const Posted<Rehearsal*> posted(std::unique_lock{mutex_}, changed_, rehearsal_, &rehearsal);
+    rehearsal.start();
+    client.send(Done{});
+    while (std::holds_alternative<AskEffort>(client.receive(request.longest + Hold::kLapsesAfter)))
+      client.send(rehearsal.report());
+  }
+  client.send(Done{});
 }
 
 void Host::take_part(ControlChannel& client, RunPlan plan) {

@@ -1,1 +1,1 @@
-skein_library(protocol CONTROL skein_placement skein_agreement skein_archive skein_lockstep)
+skein_library(protocol CONTROL skein_placement skein_agreement skein_archive skein_transport skein_scheduler)

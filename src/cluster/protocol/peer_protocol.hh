@@ -8,6 +8,7 @@
 
 #include "base/host_set.hh"
 #include "cluster/agreement/consensus.hh"
+#include "model/placement/effort.hh"
 #include "model/placement/host_power.hh"
 #include "record/host_facts.hh"
 
@@ -48,10 +49,11 @@ struct Progress {
   HostFacts facts;
   Sync sync = Sync::kExact;  // While it is ready: what it asks for.
   Stillness still;           // Empty until it drains.
+  Effort effort;
 };
 
 inline auto fields(Progress& m) {
-  return std::tie(m.state, m.lost, m.failing, m.totals, m.facts, m.sync, m.still);
+  return std::tie(m.state, m.lost, m.failing, m.totals, m.facts, m.sync, m.still, m.effort);
 }
 
 // From the first host, once all are ready. Choosing the start is that host's only special role.

@@ -12,10 +12,11 @@ inline auto fields(Failure& m) { return std::tie(m.kind, m.message); }
 inline auto fields(Reserve& m) { return std::tie(m.run); }
 inline auto fields(HostReserved& m) { return std::tie(m.least_order); }
 inline auto fields(ReplayPlan& m) { return std::tie(m.run, m.stop); }
+inline auto fields(HostForm& m) { return std::tie(m.speed, m.is_slow, m.rests); }
 inline auto fields(RunPlan& m) {
   return std::tie(m.run, m.hosts, m.bundle, m.offline, m.cores, m.emulator_cores, m.workers,
                   m.hosts_sharing_cores, m.working_folder, m.environment, m.elapsed, m.sync, m.replay,
-                  m.order, m.own_scratch, m.host_timeout);
+                  m.order, m.own_scratch, m.host_timeout, m.forms);
 }
 inline auto fields(Counts& m) {
   return std::tie(m.totals, m.usage, m.epochs_applied, m.epochs_late, m.handovers, m.cross_host_handovers,
@@ -85,12 +86,11 @@ inline auto fields(AskCheckup& m) { return std::tie(m.cores, m.duration); }
 inline auto fields(AskPeerCheckup& m) { return std::tie(m.peers, m.flood, m.duration); }
 inline auto fields(AskEcho& m) { return std::tie(m.ballast); }
 inline auto fields(Echo& m) { return std::tie(m.unix_ns); }
-inline auto fields(LockstepPlan& m) {
-  return std::tie(m.id, m.hosts, m.lookahead, m.duration, m.cores, m.workers, m.busy, m.bytes_per_s, m.dozes);
-}
-inline auto fields(Trail& m) { return std::tie(m.over_1ms, m.over_7ms, m.worst, m.drift); }
-inline auto fields(LockstepReport& m) {
-  return std::tie(m.host, m.machine, m.trail, m.waited_for, m.stolen_cores);
+inline auto fields(AskRehearsal& m) { return std::tie(m.plan, m.longest); }
+inline auto fields(AskEffort& /*m*/) { return std::tie(); }
+inline auto fields(Rehearsed& m) {
+  return std::tie(m.effort, m.machine, m.cpu, m.others_cpu, m.stolen, m.peak_rss_bytes, m.workers,
+                  m.is_light);
 }
 
 Setup setup_of(const Cluster& cluster) {

@@ -9,10 +9,10 @@
 
 #include "base/cores.hh"
 #include "cluster/archive/results.hh"
-#include "cluster/lockstep/lockstep.hh"
 #include "cluster/protocol/live.hh"
 #include "cluster/protocol/peer_protocol.hh"
 #include "cluster/transport/cluster.hh"
+#include "cluster/transport/connection.hh"
 #include "cluster/transport/errors.hh"
 #include "record/run_records.hh"
 
@@ -48,6 +48,12 @@ struct ReplayPlan {
   std::filesystem::path entries;
 };
 
+// What rehearsals showed of a host.
+struct HostForm {
+  double speed = 0;                     // As speeds_of() gives it, or 0 if it was not measured.
+  bool is_slow = false, rests = false;  // As in HostPower.
+};
+
 // What one host is to run. Answer: Done, once the run has started.
 struct RunPlan {
   std::string run;
@@ -67,6 +73,7 @@ struct RunPlan {
   // What applications change in the working folder and the temporary folders, no other run sees.
   bool own_scratch = false;
   Nanos host_timeout = kHostSilence;  // The scenario's. Hosts connect before they read that.
+  std::vector<HostForm> forms;        // For each host, if they have rehearsed.
 };
 
 // One host's share of the figures in a summary that only grow.
@@ -246,12 +253,30 @@ struct Echo {
   int64_t unix_ns = 0;
 };
 
+// Answer: Done, once it has begun. Each AskEffort is then answered with Rehearsed. Done ends it, and is
+// answered with Done.
+struct AskRehearsal {
+  RunPlan plan;
+  Nanos longest{0};
+};
+struct AskEffort {};
+struct Rehearsed {
+  Effort effort;
+  std::string machine;
+  // Summed over the host's cores: what it used, what the kernel and other programs did, and what the
+  // hypervisor took.
+  Nanos cpu{0}, others_cpu{0}, stolen{0};
+  uint64_t peak_rss_bytes = 0;
+  uint32_t workers = 0;
+  bool is_light = false;
+};
+
 using ControlMessage =
     std::variant<Done, Failure, Reserve, RunPlan, AskStatus, Status, AskLive, Live, AskScene, Scene, AskStop,
                  AskRepair, AskShutDown, AskList, AskSettle, Listing, AskObject, AskRemove, Piece, WindowSize,
                  AskExec, Elsewhere, Signal, Exited, AskCheckup, AskPeerCheckup, AskEcho, Echo, AskHoldings,
-                 Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade, LockstepPlan, LockstepReport,
-                 Hold, HostReserved, AskSetup, Setup, AskLeaveToHosts, AskKeepRevision>;
+                 Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade, AskRehearsal, Rehearsed, Hold,
+                 HostReserved, AskSetup, Setup, AskLeaveToHosts, AskKeepRevision, AskEffort>;
 
 // With no `data`.
 Setup setup_of(const Cluster& cluster);

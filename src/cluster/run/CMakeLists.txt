@@ -1,1 +1,1 @@
-skein_library(run CONTROL skein_engine skein_edge skein_mesh skein_protocol)
+skein_library(run CONTROL skein_capacity skein_edge skein_mesh skein_protocol)

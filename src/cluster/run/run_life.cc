@@ -222,7 +222,8 @@ void RunLife::report() {
          .failing = failing_ | lost_,
          .totals = state_ == RunState::kIdle ? look_.totals : work_.totals(),
          .facts = work_.facts(),
-         .still = still_};
+         .still = still_,
+         .effort = work_.take_effort()};
   // Every host has these already, and a long run can make many.
   std::vector<Move> moves = std::exchange(own.facts.moves, {});
   transport_.broadcast(own);

@@ -62,6 +62,7 @@ class RunWork {
   virtual RunTime progress() = 0;
   virtual Totals totals() = 0;
   virtual HostFacts facts() = 0;
+  virtual Effort take_effort() { return {}; }
   virtual std::vector<EpochDigest> take_digests() = 0;
   // Writes the records that have fallen due. True if a second has been completed.
   virtual bool keep_records(RunTime end) = 0;

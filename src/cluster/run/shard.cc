@@ -42,20 +42,34 @@ ThreadRequest thread_request(const RunPlan& plan, bool has_network, double share
 }
 
 // Hosts on the same cores are alike, and under a light load it does not matter whether they are.
-HostPower own_power(const ShardLayout& layout, const RunPlan& plan, bool has_network) {
+HostPower own_power(const ShardLayout& layout, const RunPlan& plan, HostForm form, bool has_network) {
   const auto hosts = static_cast<unsigned>(plan.hosts.size());
   const unsigned workers =
       workers_with_a_core(layout.network, layout.demand, hosts, thread_request(plan, has_network, 0));
-  const bool matters = plan.hosts_sharing_cores < hosts && layout.demand.packets_per_s() > kPacketsPerWorker;
-  return {workers, matters ? measure_worker_speed(workers) : 0, has_network};
+  const bool matters = plan.hosts_sharing_cores < hosts && !is_light(layout.demand) && !form.rests;
+  const double speed = !matters ? 0 : form.speed > 0 ? form.speed / workers : measure_worker_speed(workers);
+  return {workers, speed, has_network};
+}
+
+std::vector<HostPower> powers_of(const ShardLayout& layout, const RunPlan& plan, HostId host,
+                                 bool has_network, const ShardLayout::ExchangePowers& exchange) {
+  std::vector<HostForm> forms = plan.forms;
+  forms.resize(plan.hosts.size());
+  std::vector<HostPower> powers = exchange(own_power(layout, plan, forms[index_of(host)], has_network));
+  for (size_t at = 0; at < powers.size(); ++at) {
+    powers[at].is_slow = forms[at].is_slow;
+    powers[at].rests = forms[at].rests;
+  }
+  return powers;
 }
 
 }  // namespace
 
-ShardLayout::ShardLayout(const RunPlan& plan, HostId host, bool has_network, const ExchangePowers& exchange)
-    : network(load_bundle(decode_bundle(plan.bundle))),
+ShardLayout::ShardLayout(const RunPlan& plan, Scenario scenario, HostId host, bool has_network,
+                         const ExchangePowers& exchange)
+    : network(std::move(scenario)),
       demand(network),
-      placement(place(network, demand, plan.hosts, exchange(own_power(*this, plan, has_network)))),
+      placement(place(network, demand, plan.hosts, powers_of(*this, plan, host, has_network, exchange))),
       threads(plan_threads(network, demand, placement,
                            thread_request(plan, has_network, placement.shares[index_of(host)]))),
       end(std::min(RunTime{network.scenario().duration}, plan.replay ? plan.replay->stop : kNever)) {}

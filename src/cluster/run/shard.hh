@@ -21,7 +21,10 @@ struct ShardLayout {
   // Given this host's power, returns every host's.
   using ExchangePowers = std::function<std::vector<HostPower>(HostPower)>;
 
-  ShardLayout(const RunPlan& plan, HostId host, bool has_network, const ExchangePowers& exchange);
+  ShardLayout(const RunPlan& plan, HostId host, bool has_network, const ExchangePowers& exchange)
+      : ShardLayout(plan, load_bundle(decode_bundle(plan.bundle)), host, has_network, exchange) {}
+  ShardLayout(const RunPlan& plan, Scenario scenario, HostId host, bool has_network,
+              const ExchangePowers& exchange);
 
   Network network;
   Demand demand;

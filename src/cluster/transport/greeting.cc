@@ -65,7 +65,7 @@ Greeting decode_greeting(std::string_view message) {
   greeting.onward = fields.text();
   greeting.is_relayed = fields.flag();
   fields.expect_end();
-  if (greeting.service > Service::kLockstep) throw WireError("a greeting asks for an unknown service");
+  if (greeting.service > Service::kMesh) throw WireError("a greeting asks for an unknown service");
   return greeting;
 }
 

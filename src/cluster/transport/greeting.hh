@@ -16,14 +16,14 @@ namespace skein {
 inline constexpr uint32_t kProtocol = 9;
 
 // Which part of a host a connection is for.
-enum class Service : uint8_t { kControl, kStore, kMesh, kLockstep };
+enum class Service : uint8_t { kControl, kStore, kMesh };
 
 // The first message on a connection. The answer is empty, or the reason for a refusal.
 struct Greeting {
   Service service = Service::kControl;
-  std::string run;     // For kMesh. For kLockstep, the test.
-  uint8_t stream = 0;  // For kMesh.
-  std::string onward;  // For kMesh: the call is to be passed on to this host. See relay.hh.
+  std::string run;          // For kMesh.
+  uint8_t stream = 0;       // For kMesh.
+  std::string onward;       // For kMesh: the call is to be passed on to this host. See relay.hh.
   bool is_relayed = false;  // It has come that way.
   uint32_t protocol = kProtocol;
   std::string version = SKEIN_VERSION;

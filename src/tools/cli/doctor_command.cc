@@ -4,38 +4,51 @@
 #include "base/remark.hh"
 #include "cluster/capacity/apparmor.hh"
 #include "cluster/capacity/checkup.hh"
+#include "cluster/capacity/engine_probe.hh"
 #include "cluster/host/own_checkup.hh"
+#include "dataplane/peers/peer_lookahead.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/engine_options.hh"
 #include "tools/cli/host_rooms.hh"
 #include "tools/cli/options.hh"
+#include "tools/client/audition.hh"
 #include "tools/client/in_parallel.hh"
-#include "tools/client/lockstep_tester.hh"
 
 namespace skein {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
-Json order_json(const OrderChoice& choice, const LockstepTester& tester) {
-  Json tests = Json::array(), left_out = Json::array();
-  for (const LockstepRound& round : tester.rounds()) {
-    Json hosts = Json::array();
-    for (const LockstepReport& host : round)
-      hosts.push_back({{"name", host.host}, {"stolen_cores", host.stolen_cores}});
-    const Trail trail = trail_of(round);
-    tests.push_back({{"hosts", hosts},
-                     {"lookahead_ns", tester.lookaheads()[tests.size()].count()},
-                     {"over_1ms", trail.over_1ms},
-                     {"over_7ms", trail.over_7ms},
-                     {"longest_ns", trail.worst.count()},
-                     {"drift", trail.drift},
-                     {"keeps_pace", keeps_pace(round)}});
+// The worst host's figures.
+Json showing_json(const Showing& showing) {
+  Json hosts = Json::array();
+  double over_1ms = 0, over_7ms = 0;
+  Nanos longest{0}, lookahead = PeerLookahead::kLongest;
+  for (const Rehearsed& report : showing.reports) {
+    const auto share = [&](Nanos part) { return to_seconds(part) / to_seconds(report.effort.span); };
+    hosts.push_back({{"name", showing.hosts[hosts.size()].name}, {"stolen_cores", share(report.stolen)}});
+    over_1ms = std::max(over_1ms, share(report.effort.behind));
+    over_7ms = std::max(over_7ms, share(report.effort.far_behind));
+    longest = std::max(longest, report.effort.longest_lag);
   }
-  for (const Laggard& laggard : choice.left_out) left_out.push_back(laggard.host);
-  return {{"sync", choice.is_exact ? "exact" : "loose"},
-          {"left_out", left_out},
-          {"notes", describe(choice, tester)},
+  for (const Pace::Pair& pair : showing.pace.pairs) {
+    if (pair.lookahead > Nanos{0}) lookahead = std::min(lookahead, pair.lookahead);
+  }
+  return {{"hosts", hosts},
+          {"lookahead_ns", lookahead.count()},
+          {"over_1ms", over_1ms},
+          {"over_7ms", over_7ms},
+          {"longest_ns", longest.count()},
+          {"drift", showing.pace.drift},
+          {"keeps_pace", showing.pace.is_kept()}};
+}
+
+Json order_json(const Lineup& lineup) {
+  Json tests = Json::array();
+  for (const Showing& showing : lineup.showings) tests.push_back(showing_json(showing));
+  return {{"sync", lineup.is_exact ? "exact" : "loose"},
+          {"left_out", lineup.left_out},
+          {"notes", lineup.notes},
           {"tests", tests}};
 }
 
@@ -97,16 +110,14 @@ class ClusterCheckup {
     }
   }
 
-  void check_order(std::optional<Scenario> scenario, const RunOptions& options, Nanos duration) {
+  void check_order(const ScenarioBundle& bundle, const RunOptions& options, Nanos duration) {
     if (hosts_.size() < 2) return;
     try {
-      LockstepTester tester(directory_, std::move(scenario), options, duration);
-      const OrderChoice choice = tester.choose(hosts_);
-      report_["order"] = order_json(choice, tester);
+      report_["order"] = order_json(audition(directory_, hosts_, bundle, options, duration));
     } catch (const InputError&) {
       throw;
     } catch (const std::runtime_error& error) {
-      report_["trouble"].push_back(fmt::format("the lockstep test failed: {}", error.what()));
+      report_["trouble"].push_back(fmt::format("the rehearsal failed: {}", error.what()));
     }
   }
 
@@ -192,15 +203,15 @@ class DoctorCommand final : public Command {
       machine["hosts"].push_back(machine["address"].get<std::string>());
       keep_notes_of(report);
     } else {
-      std::optional<Scenario> scenario;
-      if (!scenario_.file.empty()) scenario = scenario_.load_and_warn().scenario;
+      const ScenarioBundle bundle =
+          scenario_.file.empty() ? probe_bundle() : scenario_.load_and_warn().bundle;
       ClusterCheckup cluster{cluster_, report};
       if (!order_only_) {
         cluster.check_machines(request);
         cluster.check_network(request.duration);
         keep_notes_of(report);
       }
-      cluster.check_order(std::move(scenario), options_, request.duration);
+      cluster.check_order(bundle, options_, request.duration);
     }
     fmt::print("{}", json_ ? report.dump(2) + "\n" : checkup_text(report));
 

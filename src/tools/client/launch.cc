@@ -12,9 +12,9 @@
 #include "base/process.hh"
 #include "base/remark.hh"
 #include "model/scenario/load.hh"
+#include "tools/client/audition.hh"
 #include "tools/client/cluster_results.hh"
 #include "tools/client/in_parallel.hh"
-#include "tools/client/lockstep_tester.hh"
 #include "tools/client/rooms.hh"
 #include "tools/client/working_folder.hh"
 
@@ -25,11 +25,6 @@ struct Reserved {
   std::vector<HostSpec> hosts;
   std::vector<std::unique_ptr<ControlChannel>> channels;
   uint64_t order = 0;
-};
-
-struct Lineup {
-  std::vector<HostSpec> hosts;
-  Sync sync = Sync::kExact;
 };
 
 std::vector<HostSpec> hosts_that_answer(const HostDirectory& directory) {
@@ -48,26 +43,20 @@ std::vector<HostSpec> hosts_that_answer(const HostDirectory& directory) {
   return hosts;
 }
 
-Lineup choose_lineup(const HostDirectory& directory, const ScenarioBundle& bundle,
-                     const RunOptions& options) {
-  constexpr Nanos kTestLength = std::chrono::milliseconds{1200};
-  Lineup lineup{hosts_that_answer(directory), options.sync.value_or(Sync::kExact)};
-  const bool is_settled = options.sync == Sync::kLoose || (options.sync && options.keeps_hosts);
-  if (options.offline || is_settled || share_one_machine(lineup.hosts)) return lineup;
+Lineup lineup_for(const HostDirectory& directory, const ScenarioBundle& bundle, const RunOptions& options) {
+  constexpr Nanos kRehearsal = std::chrono::seconds{1};
+  std::vector<HostSpec> hosts = hosts_that_answer(directory);
+  if (options.offline || options.sync == Sync::kLoose || share_one_machine(hosts)) return {std::move(hosts)};
   try {
-    LockstepTester tester(directory, load_bundle(bundle), options, kTestLength);
-    const OrderChoice choice = tester.choose(lineup.hosts);
-    for (const std::string& line : describe(choice, tester)) remark("skein: {}\n", line);
-    for (const Laggard& laggard : choice.left_out)
-      std::erase_if(lineup.hosts, [&](const HostSpec& host) { return host.name == laggard.host; });
-    if (!options.sync && !choice.is_exact) lineup.sync = Sync::kLoose;
+    Lineup lineup = audition(directory, hosts, bundle, options, kRehearsal);
+    for (const std::string& note : lineup.notes) remark("skein: {}\n", note);
+    return lineup;
   } catch (const InputError&) {
-    // The hosts will say what is wrong with the scenario, and may have memory that this machine lacks.
+    return {std::move(hosts)};  // They will refuse the run likewise.
   } catch (const std::runtime_error& error) {
-    remark("skein: the hosts' lockstep test failed: {}\n", error.what());
-    lineup.hosts = hosts_that_answer(directory);
+    remark("skein: the hosts' rehearsal failed: {}\n", error.what());
+    return {hosts_that_answer(directory)};
   }
-  return lineup;
 }
 
 // In the file's order, so that of two clients one gets every host.
@@ -165,7 +154,7 @@ std::vector<RunPlan> split_cores(const std::vector<HostSpec>& hosts, const Cores
 
 void launch(const HostDirectory& directory, const std::string& run, const ScenarioBundle& bundle,
             const RunOptions& options) {
-  const Lineup lineup = choose_lineup(directory, bundle, options);
+  const Lineup lineup = lineup_for(directory, bundle, options);
   const Reserved reserved = reserve_hosts(directory, lineup.hosts, run);
   if (options.replay) send_to_all(reserved, options.replay->entries);
   const std::vector<RunPlan> shares = split_cores(reserved.hosts, options.cores);
@@ -178,11 +167,12 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
                  .workers = options.workers,
                  .working_folder = options.working_folder,
                  .elapsed = std::chrono::steady_clock::now() - options.asked,
-                 .sync = lineup.sync,
+                 .sync = options.sync.value_or(lineup.is_exact ? Sync::kExact : Sync::kLoose),
                  .replay = options.replay,
                  .order = reserved.order,
                  .own_scratch = options.own_scratch,
-                 .host_timeout = host_timeout_of(bundle)};
+                 .host_timeout = host_timeout_of(bundle),
+                 .forms = lineup.forms};
   for (const HostSpec& host : reserved.hosts) common.hosts.push_back(host.name);
 
   std::vector<std::optional<NoStart>> failures = in_parallel(reserved.hosts.size(), [&](size_t host) {

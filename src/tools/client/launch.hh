@@ -29,8 +29,8 @@ std::string new_run_id();
 std::vector<RunPlan> split_cores(const std::vector<HostSpec>& hosts, const Cores& cores,
                                  const std::filesystem::path& cpu_folder = kCpuFolder);
 
-// Starts a run on the hosts that answer, and returns once it has begun. Hosts on several machines first take
-// a lockstep test, which chooses the order and may leave one out. It names on stderr the hosts that it leaves
+// Starts a run on the hosts that answer, and returns once it has begun. Hosts on several machines first
+// rehearse, which chooses the order and may leave some out. It names on stderr the hosts that it leaves
 // out. The run needs nothing more from this process.
 void launch(const HostDirectory& directory, const std::string& run, const ScenarioBundle& bundle,
             const RunOptions& options);

@@ -1,0 +1,77 @@
+#include "tools/client/lineup.hh"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+namespace skein {
+namespace {
+
+// Loose order mends nothing but long trips.
+bool needs_loose_order(const Showing& showing) {
+  return !showing.pace.is_kept() &&
+         std::ranges::count(showing.laggards, Laggard::Fault::kNetwork, &Laggard::fault) > 0;
+}
+
+// Before exact order is given up, the hosts are tried even without those that seem to be needed.
+std::vector<HostSpec> without_laggards(const Showing& showing, bool even_needed) {
+  std::vector<HostSpec> rest = showing.hosts;
+  for (const Laggard& laggard : showing.laggards) {
+    const std::string& name = showing.hosts[index_of(laggard.host)].name;
+    if (!laggard.is_needed || (even_needed && laggard.fault == Laggard::Fault::kNetwork))
+      std::erase_if(rest, [&](const HostSpec& host) { return host.name == name; });
+  }
+  return rest;
+}
+
+}  // namespace
+
+Lineup choose_lineup(const std::vector<HostSpec>& hosts,
+                     const std::function<Showing(const std::vector<HostSpec>&)>& rehearse,
+                     const std::function<bool(const HostSpec&)>& must_stay) {
+  Lineup lineup;
+  size_t best = 0;
+  for (std::vector<HostSpec> rest = hosts;
+       lineup.showings.empty() || rest.size() < lineup.showings.back().hosts.size();) {
+    const Showing& showing = lineup.showings.emplace_back(rehearse(rest));
+    if (showing.pace.is_kept()) best = lineup.showings.size() - 1;
+    rest = without_laggards(showing, !lineup.showings[best].pace.is_kept());
+  }
+
+  std::map<std::string, std::string> complaints;
+  for (const Showing& showing : std::span{lineup.showings}.first(best + 1)) {
+    for (const Laggard& laggard : showing.laggards)
+      complaints[showing.hosts[index_of(laggard.host)].name] = "in a rehearsal " + describe(laggard);
+  }
+  const Showing& chosen = lineup.showings[best];
+  for (const HostSpec& host : hosts) {
+    const auto at = static_cast<size_t>(std::ranges::find(chosen.hosts, host.name, &HostSpec::name) -
+                                        chosen.hosts.begin());
+    const HostForm form{.speed = at < chosen.speeds.size() ? chosen.speeds[at] : 0,
+                        .is_slow = complaints.contains(host.name),
+                        .rests = at == chosen.hosts.size()};
+    if (form.rests && !must_stay(host)) {
+      lineup.left_out.push_back(host.name);
+      lineup.notes.push_back(fmt::format("leaving {} out: {}", host.name, complaints[host.name]));
+      continue;
+    }
+    lineup.hosts.push_back(host);
+    lineup.forms.push_back(form);
+    if (!form.is_slow) continue;
+    lineup.notes.push_back(fmt::format("{} is named or needed, but {}: {}", host.name,
+                                       form.rests ? "gets no satellites" : "may make the run late",
+                                       complaints[host.name]));
+  }
+
+  lineup.is_exact = !needs_loose_order(chosen);
+  if (!lineup.is_exact) {
+    lineup.notes.push_back(
+        fmt::format("the run will be `late`: in exact order these hosts fall {:.0f} ms further behind each "
+                    "second, and fewer cannot carry the load. Use a lower --scale, or a quicker network",
+                    1e3 * chosen.pace.drift));
+  }
+  return lineup;
+}
+
+}  // namespace skein

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/protocol/protocol.hh"
+#include "model/placement/relief.hh"
+
+// Which hosts a run gets, and in which order they run, by rehearsals.
+namespace skein {
+
+// What one rehearsal showed. A HostId is a position in `hosts`.
+struct Showing {
+  std::vector<HostSpec> hosts;
+  std::vector<Rehearsed> reports;  // The last.
+  Pace pace;
+  std::vector<double> speeds;  // None under a light load.
+  std::vector<Laggard> laggards;
+};
+
+struct Lineup {
+  std::vector<HostSpec> hosts;
+  std::vector<HostForm> forms;  // One for each, if they have rehearsed.
+  bool is_exact = true;
+  std::vector<std::string> left_out;
+  std::vector<std::string> notes;  // What a user should know, a sentence each. None if all is well.
+  std::vector<Showing> showings;
+};
+
+// Rehearses on all the hosts, and again without any that hold the rest up. Those that the rest do better
+// without are left out, or else rest if they `must_stay`.
+Lineup choose_lineup(const std::vector<HostSpec>& hosts,
+                     const std::function<Showing(const std::vector<HostSpec>&)>& rehearse,
+                     const std::function<bool(const HostSpec&)>& must_stay);
+
+}  // namespace skein

@@ -1,0 +1,70 @@
+#include "tools/client/lineup.hh"
+
+#include <gmock/gmock.h>
+
+namespace skein {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Hosts are named by one letter each.
+struct ScriptedShowing {
+  bool keeps_pace = true;
+  std::string laggards;
+  Laggard::Fault fault = Laggard::Fault::kNetwork;
+  bool are_needed = false;
+};
+
+Lineup lineup_by(const std::map<std::string, ScriptedShowing>& script, const std::string& named = "") {
+  const auto rehearse = [&](const std::vector<HostSpec>& hosts) {
+    std::string names;
+    for (const HostSpec& host : hosts) names += host.name;
+    const ScriptedShowing& given = script.at(names);
+    Showing showing{.hosts = hosts, .pace = {.drift = given.keeps_pace ? 0 : 0.5}};
+    for (const char name : names) showing.speeds.push_back(name);
+    for (const char name : given.laggards)
+      showing.laggards.push_back({static_cast<HostId>(names.find(name)), given.fault, 0.5, given.are_needed});
+    return showing;
+  };
+  return choose_lineup({{.name = "a"}, {.name = "b"}, {.name = "c"}}, rehearse,
+                       [&](const HostSpec& host) { return host.name == named; });
+}
+
+TEST(Lineup, TakesOneRehearsalIfAllIsWell) {
+  const Lineup lineup = lineup_by({{"abc", {}}});
+  EXPECT_TRUE(lineup.is_exact);
+  EXPECT_THAT(lineup.notes, IsEmpty());
+  EXPECT_EQ(lineup.forms.at(1).speed, 'b');
+}
+
+TEST(Lineup, LeavesOutALaggardThatAWorseOneHid) {
+  const Lineup lineup = lineup_by({{"abc", {false, "a"}}, {"bc", {false, "c"}}, {"b", {}}});
+  EXPECT_TRUE(lineup.is_exact);
+  EXPECT_THAT(lineup.left_out, ElementsAre("a", "c"));
+}
+
+TEST(Lineup, RestsALaggardThatIsNamed) {
+  const Lineup lineup = lineup_by({{"abc", {false, "b"}}, {"ac", {}}}, "b");
+  EXPECT_TRUE(lineup.is_exact && lineup.forms.at(1).rests && lineup.forms.at(1).is_slow);
+  EXPECT_EQ(lineup.forms.at(2).speed, 'c');
+}
+
+TEST(Lineup, TriesWithoutAHostThatSeemsNeededBeforeItGivesUpExactOrder) {
+  const ScriptedShowing far{false, "b", Laggard::Fault::kNetwork, true};
+  EXPECT_THAT(lineup_by({{"abc", far}, {"ac", {}}}).left_out, ElementsAre("b"));
+  const Lineup loose = lineup_by({{"abc", far}, {"ac", {false}}});
+  EXPECT_FALSE(loose.is_exact);
+  EXPECT_THAT(loose.notes, ElementsAre(HasSubstr("b is named or needed"), HasSubstr("will be `late`")));
+}
+
+TEST(Lineup, KeepsEndpointsOffAStallingHostThatIsNeeded) {
+  const Lineup lineup = lineup_by({{"abc", {true, "c", Laggard::Fault::kStalls, true}}});
+  EXPECT_TRUE(lineup.forms.at(2).is_slow && !lineup.forms.at(2).rests);
+}
+
+TEST(Lineup, KeepsExactOrderUnderTooMuchLoad) { EXPECT_TRUE(lineup_by({{"abc", {false}}}).is_exact); }
+
+}  // namespace
+}  // namespace skein
