@@ -17,7 +17,7 @@ foreach(folder IN ITEMS
     dataplane/cell dataplane/keepers dataplane/engine dataplane/access dataplane/io dataplane/edge
     results/verdict results/merge results/report results/replay
     cluster/transport cluster/store cluster/clock cluster/membership cluster/agreement cluster/mesh cluster/capacity
-    cluster/lockstep cluster/archive cluster/protocol cluster/run cluster/host
+    cluster/archive cluster/protocol cluster/run cluster/host
     tools/client tools/sweep tools/view tools/cli)
   add_subdirectory(src/${folder})
 endforeach()

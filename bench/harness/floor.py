@@ -1,4 +1,4 @@
-"""How far a cluster's hosts trail the clock with nothing to emulate, by `skein doctor --order`."""
+"""How far a cluster's hosts trail the clock with no real packets or records, by `skein doctor --order`."""
 
 import json
 import subprocess
@@ -12,10 +12,10 @@ from harness.trial import Trial, environment
 
 COLUMNS = "hosts", "stolen cores", "floor: 1 ms, 7 ms"
 
-LockstepTest = dict[str, Any]
+Rehearsal = dict[str, Any]
 
 
-def measure(settings: Settings, file: Path, *options: str) -> list[LockstepTest]:
+def measure(settings: Settings, file: Path, *options: str) -> list[Rehearsal]:
     """By the first program that has the test, so that an older one's runs get a floor too."""
     for program in settings.programs:
         command = [str(program), "doctor", str(file), "--order", "--json", *settings.of(program).placement()]
@@ -27,7 +27,7 @@ def measure(settings: Settings, file: Path, *options: str) -> list[LockstepTest]
     return []
 
 
-def cells(trial: Trial, tests: list[LockstepTest]) -> tuple[object, ...]:
+def cells(trial: Trial, tests: list[Rehearsal]) -> tuple[object, ...]:
     hosts = trial.summary["hosts"]
     stolen = [
         (host["waits"]["stolen_ns"] / max(1, host["waits"]["span_ns"]), host["name"])

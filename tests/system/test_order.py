@@ -22,6 +22,10 @@ def lab_with_slow(machines, slow, hosts=3):
     return lab
 
 
+def senders_on(host, result):
+    return {hop["from"] for hop in result.table("hops") if hop["host"] == host and "/" not in hop["from"]}
+
+
 def run(skein, lab, settings, *options):
     started = skein.start_run(settings, *lab.options, *options)
     summary = started.result().summary
@@ -51,11 +55,14 @@ def test_a_host_that_would_hold_the_rest_up_is_left_out(skein, machines):
 @pytest.mark.parametrize("options, home", [(("--hosts", 4), {}), ((), {"host": "h1"})])
 def test_a_host_that_the_user_chose_stays_with_no_satellites(skein, machines, options, home):
     lab = lab_with_slow(machines, ["h1"], 4)
-    settings = LIGHT | {"endpoints": [endpoint("london", **home), endpoint("new-york")]}
+    settings = LIGHT | {
+        "endpoints": [endpoint("london", **home), endpoint("new-york")],
+        "record": {"hops": True},
+    }
     sync, hosts, done = run(skein, lab, settings, *options)
     assert (sync, hosts) == ("exact", lab.names) and "h1 is named or needed" in done.stderr
-    slow = done.result().hosts["h1"]
-    assert (slow["satellites"], slow["endpoints"]) == ([], ["london"] if home else [])
+    result = done.result()
+    assert (result.hosts["h1"]["satellites"], senders_on("h1", result)) == ([], {"london"} if home else set())
 
 
 @pytest.mark.alone

@@ -2,7 +2,6 @@
 
 #include "base/core_times.hh"
 #include "cluster/capacity/phases.hh"
-#include "cluster/run/local_work.hh"
 
 namespace skein {
 namespace {
@@ -19,10 +18,17 @@ MeshSettings rehearsal_mesh(const Cluster& cluster, const RunPlan& plan, const s
   return settings;
 }
 
+RunTime busiest_moment(const Scenario& scenario) {
+  if (std::ranges::count(scenario.traffic, RunTime{}, &Traffic::start) == std::ssize(scenario.traffic))
+    return {};
+  const Network network{scenario};
+  return phase_starts(scenario, Demand{network}).front();
+}
+
 // The entries of the heaviest phase run throughout. The others keep their flows, and so their memory.
 Scenario scenario_to_rehearse(const AskRehearsal& request) {
   Scenario scenario = load_bundle(decode_bundle(request.plan.bundle));
-  const RunTime peak = phase_starts(scenario).front();
+  const RunTime peak = busiest_moment(scenario);
   scenario.duration = std::max(scenario.duration, request.longest);
   for (Traffic& traffic : scenario.traffic) {
     traffic.start = is_running(traffic, peak) ? RunTime{} : RunTime{scenario.duration};

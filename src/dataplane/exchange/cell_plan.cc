@@ -35,8 +35,12 @@ CellPlan::CellPlan(const Network& network, const Placement& placement, unsigned 
                    const Connections& connections)
     : hosts_(placement.hosts) {
   std::vector<unsigned> kept(hosts_);
+  // One with no satellites may have been found slow.
+  HostSet with_satellites = placement.host_of_satellite.empty() ? first_hosts(hosts_) : 0;
+  for (const HostId host : placement.host_of_satellite) with_satellites |= only(host);
+  const std::vector<HostId> working = hosts_in(with_satellites);
   for (const Cell& cell : network.scenario().cells) {
-    const HostId host = cell.endpoints.empty() ? static_cast<HostId>(homes_.size() % hosts_)
+    const HostId host = cell.endpoints.empty() ? working[homes_.size() % working.size()]
                                                : placement.host_of_endpoint[cell.endpoints.front()];
     homes_.push_back({host, kept[index_of(host)]++ % workers});
     for (const uint32_t endpoint : cell.endpoints) is_split_ |= placement.host_of_endpoint[endpoint] != host;

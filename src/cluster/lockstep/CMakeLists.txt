@@ -1,1 +1,0 @@
-skein_library(lockstep CONTROL skein_transport skein_scheduler)
