@@ -247,6 +247,11 @@ std::string random_changes(Random& random) {
                       "queue = '3 kB'", "down = true\nfor = '60 ms'"}));
   }
   add(second, "node = 'e4'", "delay = '20 ms'\nloss = '10 %'");
+  if (first % 3 == 0) {
+    add(second, "by = 'the loss of h'",
+        fmt::format("satellites = ['a/1/1', 'a/1/2', 'a/2/1']\nuntil = '{} ms'", second + 20));
+    add(second, "by = 'catching up after a loss'", fmt::format("no_births_until = '{} ms'", second + 60));
+  }
   return toml;
 }
 

@@ -123,6 +123,12 @@ class Model {
       const Flow& flow = demand_.flows()[number];
       for (FlowState state = sources.start(number); state.next_birth < sources.stop(flow);
            sources.step(number, state)) {
+        const RunTime epoch_start = network_.epoch_start(network_.epoch_at(state.next_birth));
+        if (std::ranges::any_of(network_.scenario().birth_gaps,
+                                [&](BirthGap gap) { return gap.covers(epoch_start); })) {
+          ++totals_.synthetic_skipped;
+          continue;
+        }
         ++totals_.synthetic.offered;
         const Addressed packet{{state.next_birth, number}, flow.to};
         events_.push({.time = packet.born, .packet = packet, .node = flow.from, .header = header_of(packet)});
