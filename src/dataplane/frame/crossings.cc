@@ -191,7 +191,7 @@ bool read_runs(const Header header, const char* starts, std::vector<PackedCrossi
     }
   }
   uint16_t end = header.count;
-  for (auto each = runs.rbegin(); each != runs.rend(); ++each) each->end = std::exchange(end, each->first);
+  for (size_t at = runs.size(); at-- > 0;) runs[at].end = std::exchange(end, runs[at].first);
   return run == runs.size() && end == 0;
 }
 
