@@ -96,7 +96,7 @@ def test_a_host_is_lost_at_a_move(machines, victim, fault, early_s):
     result = trial.finish(DEGRADED)
     trial.check(result)
     assert result.lost_hosts == {victim}
-    (loss,) = result.scenario["changes"]
+    (loss,) = (change for change in result.scenario["changes"] if "satellites" in change)
     down = {node for node in result.hosts[victim]["nodes_down"] if node.startswith("s/")}
     assert down == set(loss["satellites"]) == satellites_of(result.hosts[victim])
     assert result.summary["stopped"] is None

@@ -34,7 +34,7 @@ def _steps(result: Result) -> dict[str, list[dict[str, Any]]]:
     satellites = _satellites(result)
     steps: dict[str, list[dict[str, Any]]] = {name: [] for name in satellites}
     takeovers = [{**each, "time_ns": each["down_ns"]} for each in result.summary.get("takeovers", [])]
-    for step in sorted(result.summary.get("moves", []) + takeovers, key=lambda step: step["time_ns"]):
+    for step in sorted(result.summary.get("moves", []) + takeovers, key=lambda step: int(step["time_ns"])):
         for name in _named(satellites, [step] if satellites else []):
             steps[name].append(step)
     return steps
