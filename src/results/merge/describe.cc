@@ -1,5 +1,7 @@
 #include "results/merge/describe.hh"
 
+#include "results/merge/users_table.hh"
+
 namespace skein {
 
 RunHeader describe_network(const Network& network) {
@@ -16,6 +18,7 @@ RunHeader describe_network(const Network& network) {
                    .gateways = network.gateways(),
                    .endpoints = network.endpoints(),
                    .terminals = network.terminals()};
+  header.user_entries = describe_users(scenario);
   header.warnings = scenario.warnings;
   std::ranges::move(spoiled_handovers(network), std::back_inserter(header.warnings));
   for (uint32_t node = 0; node < network.routers() + network.endpoints(); ++node)

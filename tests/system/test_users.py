@@ -1,0 +1,189 @@
+"""Synthetic users that back off, and load that follows a pair's path."""
+
+import csv
+import json
+import statistics
+
+import pytest
+from support.offline import MS, send, stream, world
+from support.program import BAD_INPUT, DEGRADED, LATE, VALID
+from support.scenario import background_load, scenario
+from support.trial import Trial
+from test_report import open_report
+
+SECOND = 1000 * MS
+HOMES = {"name": "homes", "count": 6, "lat": 47, "lon": 7, "radius": "5 km"}
+DOWN = {"from": "gateway", "to": "homes"}
+CELL = {"members": ["a", "homes"], "up_rate": "10 Mbit/s", "down_rate": "20 Mbit/s", "sharing": "fifo"}
+PAYLOAD = 1448 / 1500
+WEB = {"from": "users", "to": "users", "model": "web", "object": "10 kB", "think": "500 ms"}
+EVERYWHERE = background_load(500, 200)
+EVERYWHERE["traffic"] = [WEB, *EVERYWHERE["traffic"]]
+
+
+def town(*traffic, **settings):
+    still = {"dilation": 0, "epoch": "100 ms"}
+    usual = {"duration": "8 s", "time": still, "terminals": [HOMES], "traffic": list(traffic), "record": {}}
+    return world(**usual | settings)
+
+
+def users_of(skein, settings, *options):
+    return skein.run(settings, "--offline", *options).summary["users"]
+
+
+def checked(skein, settings, *options):
+    return json.loads(skein("check", skein.write(settings), "--json", *options).stdout)
+
+
+@pytest.mark.parametrize("direction, mbps, ends", [("down", 20, "va"), ("up", 10, "av")])
+def test_bulk_users_fill_a_cell_with_little_loss_and_real_packets_wait_behind_them(
+    skein, direction, mbps, ends
+):
+    entry = {"cell": "a", "direction": direction, "model": "bulk", "flows": 4}
+    settings = town(entry, cells=[CELL], terminal={"queue": "50 ms"})
+    result = send(skein, settings, stream(*ends, 20 * MS, 8 * SECOND, 2 * SECOND, bytes=60))
+    (users,) = result.summary["users"]
+    assert users["goodput_bps"] == pytest.approx(mbps * 1e6 * PAYLOAD, rel=0.05)
+    assert 0 < users["loss"] < 0.03 and users["flows"] == 4
+    assert statistics.median(row["wait_ns"] for row in result.packets if row["fate"] == "delivered") > 30 * MS
+    rows = result.table("users")
+    assert [row["second"] for row in rows] == list(range(8))
+    assert sum(row["sent"] - row["received"] for row in rows) == users["lost"]
+
+
+def test_one_flow_fills_a_long_fast_path(skein):
+    """That takes a window of 20,000 packets."""
+    link = {"down_rate": "400 Mbit/s", "queue": "600 ms"}
+    settings = town(
+        DOWN | {"model": "bulk", "flows": 1, "ground_delay": "300 ms", "congestion_control": "reno"}
+    )
+    rows = skein.run(settings | {"terminal": link, "duration": "13 s"}, "--offline").table("users")
+    assert 8 * rows[-1]["goodput_bytes"] == pytest.approx(400e6 * PAYLOAD, rel=0.05)
+
+
+def test_an_object_takes_a_handshake_and_the_rounds_of_slow_start(skein):
+    entry = {"model": "web", "object": "40 kB", "object_spread": 0, "think": "1 s", "ground_delay": "100 ms"}
+    (users,) = users_of(skein, town(DOWN | entry))
+    assert users["objects"] > 15 and users["lost"] == 0
+    assert users["object_p50_ns"] == pytest.approx(3 * users["mean_round_trip_ns"], rel=0.03)
+
+
+def test_video_takes_the_rate_that_fits_and_stalls_if_none_does(skein):
+    def watch(rate):
+        entry = DOWN | {"model": "video", "rates": ["100 kbit/s", "300 kbit/s", "2 Mbit/s"], "flows": 2}
+        return users_of(skein, town(entry, terminal={"down_rate": rate, "queue": "30 kB"}, duration="30 s"))[
+            0
+        ]
+
+    enough, short = watch("1 Mbit/s"), watch("70 kbit/s")
+    assert enough["stalls"] == 0 and 250e3 < enough["video_bps"] <= 300e3
+    assert short["stalls"] >= 4 and short["stalled_ns"] > 8 * SECOND and short["video_bps"] == 100e3
+
+
+def test_users_answer_marks_and_lose_next_to_nothing(skein):
+    entry = {"cell": "a", "model": "bulk", "ecn": True}
+    (users,) = users_of(skein, town(entry, cells=[CELL | {"discipline": "codel", "queue": "500 ms"}]))
+    assert users["marked"] > 50 and users["lost"] < users["marked"] / 10
+    assert users["mean_round_trip_ns"] < 60 * MS and users["goodput_bps"] > 17e6
+
+
+def test_users_of_a_pop_take_its_other_gateway_while_one_is_down(skein):
+    gateways = [{"name": "g", "lat": 48, "lon": 8}, {"name": "far", "lat": 48, "lon": 20}]
+    traffic = [{"from": "pop", "to": "homes"}, {"from": "homes", "to": "hub"}]
+    settings = town(
+        *(sides | {"model": "web", "object": "5 kB", "think": "100 ms"} for sides in traffic),
+        gateways=gateways,
+        pops=[{"name": "hub", "lat": 48, "lon": 8}],
+        events=[{"at": "3 s", "node": "g", "down": True}],
+    )
+    rows = skein.run(settings, "--offline").table("users")
+    trips = {(row["entry"], row["second"]): row["round_trips_ns"] / row["round_trips"] for row in rows}
+    for entry in (0, 1):  # The fibre to the other one takes 6.5 ms.
+        assert 12 * MS < trips[entry, 7] - trips[entry, 2] < 25 * MS
+
+
+def test_load_along_a_pair_stays_on_its_path_through_handovers(skein):
+    sky = {"time": {"dilation": 240, "epoch": "50 ms"}, "handover": {"slot": "60 s"}, "duration": "3 s"}
+    sky |= {"terminal": {"min_elevation": 10}, "gateway": {"min_elevation": 10}}
+    entry = {"along": ["v", "a"], "busy": "150 %"}
+    settings = world(
+        {"lat": 40, "lon": -40}, **sky, isl={"rate": "20 Mbit/s", "queue": "20 ms"}, traffic=[entry]
+    )
+    result = send(skein, settings, stream("v", "a", 2 * MS, 3 * SECOND, bytes=60), hosts=2)
+    assert len({row["satellite"] for row in result.table("links") if row["endpoint"] == "a"}) > 3
+    delivered = [row for row in result.packets if row["fate"] == "delivered"]
+    for slot in range(12):
+        waits = [row["wait_ns"] for row in delivered if row["sent_ns"] // (250 * MS) == slot]
+        assert statistics.median(waits) > 15 * MS
+    assert result.summary["users"][0]["sent"] == pytest.approx(1.5 * 20e6 * 3 / 9600, rel=0.05)
+
+    paths = {(path["from"], path["to"]): path for path in checked(skein, settings)["paths"]}
+    assert paths["v", "a"]["least_load"] == pytest.approx(1.5, rel=0.02)
+    assert paths["a", "v"]["most_load"] < 0.01
+
+
+def test_check_forecasts_users_and_warns_of_load_that_misses_the_endpoints(skein):
+    entry = DOWN | {"model": "web", "object": "30 kB", "think": "1 s", "flows": 100}
+    preview = checked(skein, town(entry), "--scale", 3)
+    summary = skein.run(town(entry), "--offline", "--scale", 3).summary
+    assert summary["users"][0]["flows"] == 300 and preview["warnings"] == []
+    assert preview["traffic"]["packets_per_s"] == pytest.approx(summary["synthetic"]["offered"] / 8, rel=0.15)
+
+    south = {"lat": -40, "lon": -60}
+    apart = town(entry, terminals=[HOMES | south])
+    apart["gateways"].append({"name": "south", **south})
+    assert "along = " in checked(skein, apart)["warnings"][0]
+
+
+@pytest.mark.parametrize(
+    "entry, cause",
+    [
+        (DOWN | {"model": "bulk", "rate": "1 Mbit/s"}, "find their own rate"),
+        (DOWN | {"model": "bulk", "think": "1 s"}, 'model = "web"'),
+        (DOWN | {"model": "bulk", "congestion_control": "bbr"}, "is unknown"),
+        (DOWN | {"model": "bulk", "ground_delay": "0 ms"}, "1 ms"),
+        (DOWN | {"model": "video"}, "needs its bit rates"),
+        (DOWN | {"model": "video", "rates": ["3 s"]}, "is no rate"),
+        (DOWN | {"rate": "1 Mbit/s", "flows": 3}, "add a model"),
+        (DOWN | {"from": "pop", "model": "bulk"}, "no PoPs"),
+        ({"along": ["a", "a"], "busy": "5 %"}, "two endpoints"),
+    ],
+)
+def test_bad_entries_are_refused_with_their_cause(skein, entry, cause):
+    assert cause in skein("check", skein.write(town(entry)), expect=BAD_INPUT).stderr
+
+
+def test_the_report_and_a_sweep_show_each_entry(skein, browser):
+    settings = town(DOWN | {"model": "web", "think": "1 s"}, duration="2 s")
+    open_report(browser, skein.run(settings, "--offline"))
+    assert "gateway → homes" in browser.text("#users") and "object p95" in browser.text("#users").lower()
+
+    skein("sweep", skein.write(settings), "--offline", "--out", "study")
+    with (skein.folder / "study/sweep-values.csv").open(newline="") as file:
+        measures = {row["measure"] for row in csv.DictReader(file) if row["subject"] == "traffic.0"}
+    assert {"goodput", "loss", "object time p95"} <= measures
+
+
+def test_a_run_on_three_hosts_with_a_real_program_and_a_live_change_replays(skein):
+    ping = {"on": "london", "command": "ping -i 0.02 new-york"}
+    run = skein.start_run(scenario(duration="5 s", apps=[ping], **EVERYWHERE), "--hosts", 3)
+    skein.wait_for_run_time(run, 0.5)
+    skein("event", "group=users", "loss=5%")
+    result = run.result()
+    assert result.summary["users"][0]["objects"] > 100
+    replay = skein("replay", result.folder, expect=(VALID, LATE)).stdout
+    assert "packet for packet" in replay and "digest: identical" in replay
+
+
+@pytest.mark.faults
+@pytest.mark.parametrize("order", ["exact", "loose"])
+def test_the_users_of_a_lost_host_start_anew_on_the_others(machines, order):
+    trial = Trial(machines(3), 12, "--sync", order, **EVERYWHERE)
+    trial.wait_for_traffic()
+    trial.kill(["h1"])
+    result = trial.finish(DEGRADED)
+    trial.check(result)
+    # Five connections in nine had an end there.
+    objects = {row["second"]: row["objects"] for row in result.table("users")}
+    print(objects)
+    assert objects[11] > 0.6 * 200 / 0.8
