@@ -25,7 +25,7 @@ double wanted_bps(const UserSettings& users, double path_bps) {
   constexpr double kUsualSkyS = 0.02, kWireOverPayload = double{kDataPacketBytes} / kPayloadBytes;
   switch (users.model) {
     case UserSettings::Model::kOpenLoop:
-      return users.busy * path_bps;
+      return users.busy / users.flows * path_bps;
     case UserSettings::Model::kBulk:
       return path_bps;
     case UserSettings::Model::kVideo:

@@ -116,7 +116,7 @@ void Users::offer_load(uint32_t connection, const Epoch& epoch) {
   if (std::exchange(entry.gap_until, epoch.end) != epoch.end) {
     const auto [from, to] = entry.settings->along.value();
     const double bps =
-        entry.settings->busy *
+        entry.settings->busy / entry.settings->flows *
         narrowest_shared_bps(network_, epoch, network_.terminal_node(from), network_.terminal_node(to));
     entry.mean_gap_ns = bps > 0 ? 8e9 * mean_packet_bytes(network_.scenario().traffic[number]) / bps : 0;
   }
