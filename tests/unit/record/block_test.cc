@@ -56,7 +56,9 @@ std::vector<Record> one_of_each_kind() {
       FileOutdated{"c", 3},
       FileTime{"d", 4},
       FileMove{"e", 5, true},
-      EntryRound{true}};
+      EntryRound{true},
+      HostStall{run_time(6), Nanos{7}},
+      Takeover{{run_time(9), NodeId{3}, 4, HostId{1}, HostId{2}}, run_time(8), run_time(10)}};
 }
 
 std::string plain_bytes(const std::vector<Record>& records) {
