@@ -44,7 +44,7 @@ SandboxSpec describe_sandbox(const EdgeSetup& setup, const StationMap& stations,
       .needed_folders = {setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment)},
       .scratch = scratch ? scratch->spec() : ScratchSpec{}};
   for (const EndpointId endpoint : stations.endpoints_of({})) {
-    const size_t transmitter = spec.stations.size() % (size_t{shares} * Receiver::kTransmitters);
+    const size_t transmitter = spec.stations.size() % (size_t{shares} * Receiver::transmitters(true));
     spec.stations.push_back(describe_station(network, endpoint, receiving_core(setup, transmitter)));
   }
   return spec;

@@ -150,7 +150,7 @@ void Receiver::transmit(RealHandle packet) {
 }
 
 Transmitter& Receiver::transmitter_of(uint32_t station) const {
-  return transmitters_[share_.place_of(station) % kTransmitters];
+  return transmitters_[share_.place_of(station) % transmitters_.size()];
 }
 
 }  // namespace skein

@@ -18,7 +18,9 @@ namespace skein {
 // Each turn also gives the engine a new watermark.
 class Receiver final : public Task {
  public:
-  static constexpr uint32_t kTransmitters = 8;  // Or one for each station, if that is fewer.
+  // Or one for each station, if that is fewer. Each steered one interrupts a core of its own, and an
+  // interrupt costs as much as several sends, so those are few.
+  static constexpr uint32_t transmitters(bool is_steered) { return is_steered ? 2 : 8; }
 
   struct Setup {
     const Network& network;

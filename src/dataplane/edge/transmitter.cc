@@ -7,7 +7,7 @@
 namespace skein {
 namespace {
 
-// A few sends. A transmitter that is behind then lets its thread see to the others.
+// A few sends, or a tick's. A transmitter that is behind then lets its thread see to the others.
 constexpr Nanos kLongestTurn = std::chrono::microseconds{40};
 // A packet that the kernel refuses is offered again, and is late if that takes long. Packets are dropped only
 // when their station has taken none for a while.
@@ -83,7 +83,7 @@ RunTime Transmitter::turn(RunTime now) {
   if (setup_.fence.is_closed()) abandon();
   // Before the sends, which their cores cannot have taken by the end of this turn.
   if (setup_.sandbox.is_steered()) record_taken();
-  const RunTime end = now + kLongestTurn;
+  const RunTime end = now + std::max(kLongestTurn, tick_.length());
   while (timers_.first().time <= now && now < end && release_to(timers_.first().place, now))
     now = setup_.clock.now();
   if (has_answers_.load(std::memory_order_relaxed)) send_answers();
