@@ -14,8 +14,8 @@ using namespace std::chrono_literals;
 
 namespace {
 
-// A turn that takes longer has been stalled, which is no reason for a larger crew.
-constexpr Nanos kLongestTaskTurn = 300us;
+// A turn that takes longer has been stalled, which is no reason to change the crew.
+constexpr Nanos kLongestTurn = 300us;
 
 // For a microsecond or two. A thread that looks for work without a break slows its SMT sibling.
 void leave_core_to_sibling() {
@@ -57,7 +57,11 @@ void SchedulerThread::run(std::span<Task* const> tasks, const std::atomic<bool>&
     const Nanos taken =
         end - std::exchange(start, end) - std::exchange(slept_, 0ns) - (blocked - blocked_before);
     if (had_work) busy_time_.store(busy_time() + taken, std::memory_order_relaxed);
-    if (std::exchange(served_task_, false)) crew_.add_work(std::min(taken, kLongestTaskTurn), sight.now);
+    if (std::exchange(served_task_, false)) {
+      crew_.add_work(std::min(taken, kLongestTurn), sight.now);
+    } else if (had_work && setup_.clock != nullptr) {
+      crew_.add_other_work(std::min(taken, kLongestTurn), sight.now);
+    }
     if (setup_.clock != nullptr) absences_.note(end, taken, had_work);
   }
 }

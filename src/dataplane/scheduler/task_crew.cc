@@ -12,6 +12,7 @@ constexpr double kWorthAThread = 0.5;
 // Real packets come in bursts, and wait longer the busier their threads are.
 constexpr double kMostBusy = 0.75;
 constexpr unsigned kWorkersToLendOne = 4;
+constexpr Nanos kOthersMeanOver = std::chrono::milliseconds{100};
 
 // A flood of real packets leaves half of the threads to windows.
 unsigned most_lent(const ThreadPlan& plan) {
@@ -19,23 +20,48 @@ unsigned most_lent(const ThreadPlan& plan) {
   return std::max(plan.threads() / 2, plan.io_threads) - plan.io_threads;
 }
 
+// Both loads are in threads. None is lent if that would leave the other workers busier than the crew is now.
+unsigned workers_to_lend(const ThreadPlan& plan, double in_tasks, double in_others) {
+  if (in_tasks < kWorthAThread) return 0;
+  unsigned lent = 0;
+  while (lent < most_lent(plan) &&
+         in_tasks > (plan.io_threads + lent) * std::max(kMostBusy, in_others / (plan.workers - lent - 1)))
+    ++lent;
+  return lent;
+}
+
 }  // namespace
 
 void TaskCrew::add_work(Nanos work, RunTime now) noexcept {
   if (now < RunTime{}) return;
   untold_work_ += work;
-  if (now < next_telling_) return;
-  next_telling_ = now + kTellEvery;
-  done_.work += std::exchange(untold_work_, Nanos{0}).count();
-  RunTime since = done_.reviewed_at;
-  if (now < since + kReviewEvery || !done_.reviewed_at.compare_exchange_strong(since, now)) return;
-  review(to_seconds(Nanos{done_.work.exchange(0)}) / to_seconds(now - since), now);
+  tell(now);
 }
 
-void TaskCrew::review(double busy_threads, RunTime now) const noexcept {
-  const double wanted = busy_threads < kWorthAThread ? 0 : std::ceil(busy_threads / kMostBusy);
-  const auto needed =
-      static_cast<unsigned>(std::clamp<double>(wanted - plan_.io_threads, 0, most_lent(plan_)));
+void TaskCrew::add_other_work(Nanos work, RunTime now) noexcept {
+  if (now < RunTime{}) return;
+  untold_other_work_ += work;
+  tell(now);
+}
+
+void TaskCrew::tell(RunTime now) noexcept {
+  if (now < next_telling_) return;
+  next_telling_ = now + kTellEvery;
+  done_.task_work += std::exchange(untold_work_, Nanos{0}).count();
+  done_.other_work += std::exchange(untold_other_work_, Nanos{0}).count();
+  RunTime since = done_.reviewed_at;
+  if (now < since + kReviewEvery || !done_.reviewed_at.compare_exchange_strong(since, now)) return;
+  const auto threads_busy = [&](std::atomic<Nanos::rep>& work) {
+    return to_seconds(Nanos{work.exchange(0)}) / to_seconds(now - since);
+  };
+  // Births are drawn in bursts, and a lull between two frees no worker.
+  const double weight = std::min(to_seconds(now - since) / to_seconds(kOthersMeanOver), 1.0);
+  done_.in_others = std::lerp(done_.in_others.load(), threads_busy(done_.other_work), weight);
+  review(threads_busy(done_.task_work), done_.in_others, now);
+}
+
+void TaskCrew::review(double in_tasks, double in_others, RunTime now) const noexcept {
+  const unsigned needed = workers_to_lend(plan_, in_tasks, in_others);
   const unsigned lent = done_.lent_workers;
   if (needed < lent && now < done_.needed_at.load() + kKeptFor) return;
   done_.needed_at = now;

@@ -11,7 +11,8 @@ namespace skein {
 struct TasksDone {
   alignas(64) std::atomic<RunTime> at{RunTime::min()};  // When one of the crew last found no work.
   alignas(64) std::atomic<unsigned> lent_workers{0};
-  alignas(64) std::atomic<Nanos::rep> work{0};  // Since `reviewed_at`.
+  alignas(64) std::atomic<Nanos::rep> task_work{0}, other_work{0};  // Since `reviewed_at`.
+  std::atomic<double> in_others{0};  // The threads that other work has kept busy of late.
   std::atomic<RunTime> reviewed_at{RunTime{}};
   std::atomic<RunTime> needed_at{RunTime{}};  // When the crew was last not too large.
 };
@@ -34,13 +35,16 @@ class TaskCrew {
   }
   // This thread has spent so much more in tasks' turns.
   void add_work(Nanos work, RunTime now) noexcept;
+  // Or on windows and births.
+  void add_other_work(Nanos work, RunTime now) noexcept;
 
  private:
-  void review(double busy_threads, RunTime now) const noexcept;
+  void tell(RunTime now) noexcept;
+  void review(double in_tasks, double in_others, RunTime now) const noexcept;
 
   const ThreadPlan& plan_;
   TasksDone& done_;
-  Nanos untold_work_{0};
+  Nanos untold_work_{0}, untold_other_work_{0};
   RunTime next_telling_{};
 };
 

@@ -116,9 +116,11 @@ class CrewUnderLoad {
  public:
   explicit CrewUnderLoad(const ThreadPlan& plan) : plan_(plan) {}
 
-  unsigned after(Nanos span, double busy_threads) {
-    for (const RunTime end = now_ + span; now_ < end;)
+  unsigned after(Nanos span, double busy_threads, double in_windows = 0) {
+    for (const RunTime end = now_ + span; now_ < end;) {
+      crew_.add_other_work(std::chrono::duration_cast<Nanos>(in_windows * 1ms), now_);
       crew_.add_work(std::chrono::duration_cast<Nanos>(busy_threads * 1ms), now_ += 1ms);
+    }
     unsigned size = 0;
     for (unsigned thread = 0; thread < plan_.threads(); ++thread) size += crew_.has(thread) ? 1 : 0;
     return size;
@@ -145,6 +147,14 @@ TEST(TaskCrew, LeavesWindowsTheirThreads) {
   EXPECT_EQ(CrewUnderLoad({.workers = 7, .nap = 0ns}).after(1s, 0.4), 0);
   EXPECT_EQ(CrewUnderLoad({.workers = 1, .nap = 0ns}).after(1s, 1), 0);
   EXPECT_EQ(CrewUnderLoad({.workers = 14, .io_threads = 1, .nap = kWindow}).after(1s, 5), 0);
+}
+
+TEST(TaskCrew, TakesNoWorkerFromThreadsThatWouldBeBusier) {
+  const ThreadPlan plan{.workers = 14, .io_threads = 1, .nap = 0ns};
+  EXPECT_EQ(CrewUnderLoad{plan}.after(5s, 0.8, 9), 2);
+  EXPECT_EQ(CrewUnderLoad{plan}.after(5s, 0.8, 11), 1);
+  EXPECT_EQ(CrewUnderLoad{plan}.after(5s, 0.9, 11), 2);
+  EXPECT_EQ(CrewUnderLoad{plan}.after(5s, 3.5, 9), 4);
 }
 
 TEST(ThreadPlan, AFullHostWithApplicationsKeepsACoreForTasksIfItHasMany) {
