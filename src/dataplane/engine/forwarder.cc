@@ -32,7 +32,18 @@ void Forwarder::adopt(const Epoch& epoch) {
   if (watch_) watch_->adopt(epoch);
 }
 
+// A real packet's buffer was last written by another core, or milliseconds ago. Here the misses overlap. The
+// search is worth its time only where the last window had a few.
+void Forwarder::fetch_real_packets(std::span<const Packet> due) {
+  constexpr size_t kSearchedPerMiss = 256;
+  if (std::exchange(real_hops_, 0) * kSearchedPerMiss < due.size()) return;
+  for (const Packet& packet : due) {
+    if (packet.is_real()) __builtin_prefetch(&my_.pools.real[packet.buffer()], 1);
+  }
+}
+
 void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers routers) {
+  fetch_real_packets(due);
   plain_hops_.run(due, window_start, slot_->routes, my_.dispatcher.present_until());
   if (queues_.is_busy()) [[unlikely]] {
     if (routers != Routers::kGateways) queues_.run_satellites(window_start + kWindow);
@@ -92,6 +103,7 @@ void Forwarder::drop(Packet packet, RunTime time, Fate fate, Detail detail) {
 
 std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
   const NodeId node = packet.course.node();
+  real_hops_ += packet.is_real() ? 1 : 0;
   if (packet.is_real() &&
       share_a_pop(my_.setup.network, packet.to(), my_.pools.real[packet.buffer()].entry.from)) {
     my_.real_exits.hand_to_edge(std::move(packet), reached, reached);

@@ -52,6 +52,7 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   }
 
  private:
+  void fetch_real_packets(std::span<const Packet> due);
   void send_leavers(RunTime window_start);
   void drop_refused();
 
@@ -81,6 +82,7 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   Parts my_;
   const Epoch* epoch_ = nullptr;
   const Slot* slot_ = nullptr;
+  size_t real_hops_ = 0;  // In this window.
   Leavers leavers_;
   PlainHops plain_hops_;
   RouterQueues queues_;

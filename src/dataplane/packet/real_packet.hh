@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cstddef>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -19,14 +20,15 @@ inline constexpr size_t kMtu = 1500;
 // On its way to its sender's or its destination's cell, or from the second to its endpoint's host.
 enum class ForCell : uint8_t { kNo, kUp, kDown, kLanded };
 
-// An application's packet, and what has happened to it so far.
-struct RealPacket {
+// An application's packet, and what has happened to it so far. Each thread on its way has to fetch it from
+// another's cache, so all that a hop needs is in the first line.
+struct alignas(64) RealPacket {
   Entry entry;
+  Nanos propagation{0};
   HostId entered_on{};  // Whose clock its times come from.
   uint8_t hops = 0;     // Links crossed or booked.
   ForCell for_cell = ForCell::kNo;
-  uint8_t is_marked = 0;  // With ECN, by a queue that may not have had its payload.
-  Nanos propagation{0};
+  uint8_t is_marked = 0;       // With ECN, by a queue that may not have had its payload.
   Nanos jitter{0};             // What access_jitter has added so far.
   RunTime traced_arrival{};    // If a trace gives its delay: it reaches its destination no sooner.
   Nanos slip{0};               // How far loose order has put it back.
@@ -51,6 +53,8 @@ struct RealPacket {
 
   std::string_view bytes() const { return {payload.data(), entry.bytes}; }
 };
+
+static_assert(offsetof(RealPacket, propagation) + sizeof(Nanos) <= 64);
 
 // The record of a packet that ends at packet.node at packet.time.
 Ending ending_of(const RealPacket& packet, Fate fate, Detail detail);
