@@ -8,8 +8,8 @@
 
 namespace skein {
 
-// Moves packets between one worker and the ends of connections: see dataplane/keepers/README.md. A worker has
-// one only if the scenario has connections.
+// Moves packets between one worker and the ends of connections: see src/dataplane/keepers/README.md. A worker
+// has one only if the scenario has connections.
 class UserKeeper {
  public:
   struct Parts {
