@@ -14,6 +14,7 @@ double narrowest_bps(const Network& network, const UserConnection& one) {
   const bool has_server = network.is_router(one.from) || network.is_router(one.to);
   double bps =
       std::min(scenario.satellite.rate_bps, (has_server ? scenario.gateway.bucket : scenario.isl).rate_bps);
+  if (scenario.traffic[one.entry].users->along) bps = std::min(bps, scenario.isl.rate_bps);
   for (const auto& [end, direction] : {std::pair{one.from, Direction::kUp}, {one.to, Direction::kDown}}) {
     if (is_synthetic_terminal(network, end))
       bps = std::min(bps, network.terminal_settings(network.terminal_of(end)).top_rate_bps(direction));
