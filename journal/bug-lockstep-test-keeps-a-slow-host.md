@@ -8,7 +8,6 @@
 So when no one host stands out, no smaller set is tested. Two of three hosts behind links of 30 ms show that. It is the same outcome, and perhaps not the same cause.
 Two of four were both left out, and two of three that were stopped for 45 ms in every 50 kept exact order under a light load.
 
-**Fix.** None yet. Before choosing loose order, the hosts could be tested without the one that was waited for most, whether it stands out or not. On a network that is simply too slow, that would add tests to every start.
-Running the engine itself for a moment would also replace the imitation. Until then, take a slow host out of the cluster file.
+**Fix.** The lockstep test is gone. Hosts [rehearse the run](a-slow-machine.md), and measure each host's stalls and each pair's trips apart, so no host has to stand out from the mean. Before loose order is chosen, the hosts are tried without every one that is far, down to a single host.
 
-**Test.** The first in `tests/open_bugs/test_slow_hosts.py`.
+**Test.** `test_loose_order_is_not_chosen_while_leaving_hosts_out_would_do` in `tests/system/test_order.py`.

@@ -11,7 +11,6 @@ from support.trial import Trial
 
 pytestmark = [pytest.mark.faults, pytest.mark.busy]
 
-# No planes move under a lighter load.
 LOAD = background_load(packets_per_s=750_000, terminals=20_000)
 SKY = {"shells": [{**SHELL, "planes": 24, "per_plane": 12, "altitude": "1400 km"}]}
 SLOW = "h2"
@@ -96,7 +95,10 @@ def test_a_host_is_lost_at_a_move(machines, victim, fault, early_s):
     result = trial.finish(DEGRADED)
     trial.check(result)
     assert result.lost_hosts == {victim}
-    (loss,) = (change for change in result.scenario["changes"] if "satellites" in change)
+    losses = [
+        set(change["satellites"]) for change in result.scenario.get("changes", []) if "satellites" in change
+    ]
     down = {node for node in result.hosts[victim]["nodes_down"] if node.startswith("s/")}
-    assert down == set(loss["satellites"]) == satellites_of(result.hosts[victim])
+    assert down == satellites_of(result.hosts[victim])
+    assert losses == ([down] if down else []), "the slow host may have given them all away"
     assert result.summary["stopped"] is None

@@ -1,44 +1,35 @@
 #include "cluster/run/balance_watch.hh"
 
-#include <numeric>
-
-#include "model/placement/load_forecast.hh"
+#include <spdlog/spdlog.h>
 
 namespace skein {
-namespace {
-
-Labour effort_of(const HostFacts& facts) {
-  const Totals& totals = facts.latest.totals;
-  const uint64_t crossings = std::reduce(totals.synthetic_sent.begin(), totals.synthetic_sent.end()) +
-                             std::reduce(totals.synthetic_received.begin(), totals.synthetic_received.end());
-  return {.time = facts.latest.time,
-          .work = static_cast<double>(totals.releases.total) +
-                  (1 + kEntryCost) * static_cast<double>(totals.synthetic.offered) +
-                  kGatewayCost * static_cast<double>(totals.synthetic.delivered) +
-                  kCrossingCost * static_cast<double>(crossings),
-          .busy_s = facts.waits.mean_load * to_seconds(facts.waits.span),
-          .holding_s = to_seconds(facts.waits.for_workers),
-          .behind_s = to_seconds(facts.waits.behind)};
-}
-
-}  // namespace
 
 std::optional<std::vector<HostId>> BalanceWatch::look(std::span<const Progress> hosts,
                                                       const std::vector<HostId>& placement,
                                                       RunTime placed_at) {
-  if (std::exchange(placed_at_, placed_at) != placed_at) balancer_.start_afresh(placed_at);
+  const bool has_moved = std::exchange(placed_at_, placed_at) != placed_at;
+  if (has_moved) balancer_.start_afresh(placed_at);
+  if (has_moved || working_ == 0) {
+    working_ = 0;
+    for (const HostId host : placement) working_ |= only(host);
+  }
+  HostSet up = first_hosts(hosts.size());
   for (const Progress& host : hosts) {
-    if (host.facts.latest.time == host.facts.waits.time)
-      balancer_.note(host.facts.host, effort_of(host.facts));
+    balancer_.note(host.facts.host, host.effort);
+    up &= ~host.lost;
   }
   if (search_.valid()) {
     if (search_.wait_for(Nanos{0}) != std::future_status::ready) return std::nullopt;
     std::optional<std::vector<HostId>> found = search_.get();
     return searched_for_ == placed_at ? found : std::nullopt;
   }
-  if (std::optional<std::vector<double>> speeds = balancer_.take_speeds()) {
+  if (std::optional<Balancer::Advice> advice = balancer_.take_advice(up, working_ & up)) {
+    for (const Laggard& laggard : advice->relieved) {
+      spdlog::info("run {}: {} should give up its satellites: {}", plan_.run,
+                   plan_.hosts[index_of(laggard.host)], describe(laggard));
+    }
     searched_for_ = placed_at;
-    search_ = std::async(std::launch::async, [this, placement, speeds = std::move(*speeds)] {
+    search_ = std::async(std::launch::async, [this, placement, speeds = std::move(advice->speeds)] {
       return better_placement(cutter_, placement, speeds);
     });
   }

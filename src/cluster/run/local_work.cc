@@ -30,13 +30,23 @@ bool LocalWork::keep_records(RunTime end) {
   return recorded;
 }
 
-// In loose order a host does not wait for a moved plane's queues. Under a light load no host is too slow.
+// In loose order a host does not wait for a moved plane's queues.
 std::optional<std::vector<HostId>> LocalWork::better_placement(std::span<const Progress> hosts) {
-  if (!layout_->placement.cutter || header_.sync != Sync::kExact ||
-      layout_->demand.packets_per_s() <= kPacketsPerWorker)
-    return std::nullopt;
-  if (!balance_) balance_.emplace(*layout_->placement.cutter, layout_->placement.hosts, plan_.offline);
+  if (!layout_->placement.cutter || header_.sync != Sync::kExact) return std::nullopt;
+  if (!balance_) {
+    balance_.emplace(plan_, *layout_->placement.cutter,
+                     Circumstances{plan_.offline, is_light(layout_->demand), peers_.mesh().is_one_machine()});
+  }
   return balance_->look(hosts, sky_->placement(), sky_->placed_at());
+}
+
+// The host is waited for through one more epoch, while it sends what it still holds.
+bool LocalWork::awaits_relief() {
+  const RunTime placed_at = sky_->placed_at();
+  if (placed_at == RunTime{} || progress() > placed_at + layout_->network.scenario().time.epoch) return false;
+  HostSet idle = first_hosts(plan_.hosts.size()) & ~peers_.mesh().lost();
+  for (const HostId host : sky_->placement()) idle &= ~only(host);
+  return idle != 0;
 }
 
 bool LocalWork::record_seconds(RunTime end) {

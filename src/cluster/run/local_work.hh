@@ -22,6 +22,10 @@ struct HostContext {
   Archive& archive;
 };
 
+// Throws InputError if the plan does not list this host.
+HostId position_of(const std::string& name, const RunPlan& plan);
+MeshSettings mesh_settings(const Cluster& cluster, const RunPlan& plan, HostId self);
+
 // Does what RunLife decides, with this host's shard, applications and part of the result.
 class LocalWork final : public RunWork {
  public:
@@ -50,6 +54,7 @@ class LocalWork final : public RunWork {
   RunTime progress() override { return std::max(RunTime{}, shard_->engine().progress()); }
   Totals totals() override { return shard_->with_edge(shard_->engine().totals()); }
   HostFacts facts() override { return part_.writer().facts(); }
+  Effort take_effort() override { return shard_->engine().take_effort(); }
   std::vector<EpochDigest> take_digests() override { return shard_->take_digests(part_.writer()); }
   bool keep_records(RunTime end) override;
   void record(const Stop& stop) override;
@@ -57,6 +62,7 @@ class LocalWork final : public RunWork {
   void lose(HostId peer) override;
   ChangeTarget& sky() override { return *sky_; }
   std::optional<std::vector<HostId>> better_placement(std::span<const Progress> hosts) override;
+  bool awaits_relief() override;
 
   // run_end.cc
   void stop_traffic(RunTime time) override { shard_->stop_traffic(time); }

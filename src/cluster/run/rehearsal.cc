@@ -2,21 +2,10 @@
 
 #include "base/core_times.hh"
 #include "cluster/capacity/phases.hh"
+#include "cluster/run/local_work.hh"
 
 namespace skein {
 namespace {
-
-MeshSettings rehearsal_mesh(const Cluster& cluster, const RunPlan& plan, const std::string& name) {
-  const auto self = std::ranges::find(plan.hosts, name);
-  if (self == plan.hosts.end() || plan.hosts.size() > kMaxHosts)
-    throw InputError("the list of hosts is unfit");
-  MeshSettings settings{.run = plan.run,
-                        .self = static_cast<HostId>(self - plan.hosts.begin()),
-                        .offline = plan.offline,
-                        .timeout = {plan.host_timeout}};
-  for (const std::string& each : plan.hosts) settings.hosts.push_back(cluster[cluster.find(each)]);
-  return settings;
-}
 
 RunTime busiest_moment(const Scenario& scenario) {
   if (std::ranges::count(scenario.traffic, RunTime{}, &Traffic::start) == std::ssize(scenario.traffic))
@@ -44,7 +33,7 @@ Scenario scenario_to_rehearse(const AskRehearsal& request) {
 
 Rehearsal::Rehearsal(const Cluster& cluster, const Credentials& credentials, AskRehearsal request)
     : request_(std::move(request)),
-      settings_(rehearsal_mesh(cluster, request_.plan, credentials.name())),
+      settings_(mesh_settings(cluster, request_.plan, position_of(credentials.name(), request_.plan))),
       affinity_(request_.plan.cores),
       cores_(allowed_cores()),
       inboxes_(settings_.hosts.size()) {

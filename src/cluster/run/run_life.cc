@@ -129,6 +129,8 @@ void RunLife::agree_on_changes() {
 void RunLife::check_own_health() {
   const RunTime awake = work_.now();
   if (transport_.was_paused() || work_.is_fenced()) throw Fenced(stood_still());
+  // Endpoints keep time, so a move cannot hold from before the clock's reading, however far the run trails.
+  if (work_.awaits_relief()) lag_limit_.excuse(awake - last_awake_);
   last_awake_ = awake;
   note_stalls();
   if (asked_ == Stop::Reason::kFailed) throw std::runtime_error("it was told to shut down");

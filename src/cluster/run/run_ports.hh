@@ -73,6 +73,8 @@ class RunWork {
   virtual ChangeTarget& sky() = 0;
   // Given every host's latest Progress, at each step of one host. Returns at once.
   virtual std::optional<std::vector<HostId>> better_placement(std::span<const Progress> hosts) = 0;
+  // Whether a host is to give all its satellites away, at a time that the run has yet to reach.
+  virtual bool awaits_relief() { return false; }
 
   virtual void stop_traffic(RunTime time) = 0;
   // Returns at once.

@@ -14,6 +14,16 @@ using namespace std::chrono_literals;
 
 constexpr Nanos kConnectWithin = 15s;
 
+// The cores that the emulator leaves, or all of them if it leaves none.
+Cores application_cores(const Cores& all, Cores emulator) {
+  std::ranges::sort(emulator);
+  Cores rest;
+  std::set_difference(all.begin(), all.end(), emulator.begin(), emulator.end(), std::back_inserter(rest));
+  return rest.empty() ? all : rest;
+}
+
+}  // namespace
+
 HostId position_of(const std::string& name, const RunPlan& plan) {
   const auto found = std::find(plan.hosts.begin(), plan.hosts.end(), name);
   if (found == plan.hosts.end() || plan.hosts.size() > kMaxHosts)
@@ -27,16 +37,6 @@ MeshSettings mesh_settings(const Cluster& cluster, const RunPlan& plan, HostId s
   for (const std::string& name : plan.hosts) settings.hosts.push_back(cluster[cluster.find(name)]);
   return settings;
 }
-
-// The cores that the emulator leaves, or all of them if it leaves none.
-Cores application_cores(const Cores& all, Cores emulator) {
-  std::ranges::sort(emulator);
-  Cores rest;
-  std::set_difference(all.begin(), all.end(), emulator.begin(), emulator.end(), std::back_inserter(rest));
-  return rest.empty() ? all : rest;
-}
-
-}  // namespace
 
 LocalWork::LocalWork(const HostContext& host, const RunPlan& plan)
     : host_(host),

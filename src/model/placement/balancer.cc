@@ -5,57 +5,62 @@
 namespace skein {
 namespace {
 
-constexpr size_t kSecondsKept = 2;
-// A host that needs less of each second than this catches up after a stall.
-constexpr double kRoomToSpare = 0.75;
+// Just under two of a host's reports.
+constexpr Nanos kSpell = std::chrono::milliseconds{190};
 // A move can put a busy run 20 ms behind. So one follows another soon only for a host that is late by its own
-// fault for this much of each second.
+// fault for this much of the time.
 constexpr double kLateShare = 0.25;
-constexpr Nanos kRest = std::chrono::seconds{20};
-// Of the median host's speed. A host that stalls seems slower the less work it has.
-constexpr double kLeastSpeed = 0.125;
+constexpr size_t kRestSpells = std::chrono::seconds{20} / kSpell;
 // Measured speeds are noisy by about this much.
 constexpr double kLeastGain = 1.1;
 
 }  // namespace
 
-void Balancer::note(HostId host, const Labour& effort) {
-  std::deque<Labour>& efforts = efforts_[index_of(host)];
-  if (effort.time < from_ || (!efforts.empty() && effort.time <= efforts.back().time)) return;
-  efforts.push_back(effort);
-  if (efforts.size() > kSecondsKept + 1) efforts.pop_front();
-}
+Balancer::Balancer(unsigned hosts, Circumstances circumstances)
+    : meter_(hosts, kSpell), circumstances_(circumstances), speeds_(hosts) {}
 
 void Balancer::start_afresh(RunTime time) {
-  from_ = time;
-  for (std::deque<Labour>& efforts : efforts_) efforts.clear();
+  meter_.start_afresh(time);
+  rest_ = kRestSpells;
 }
 
-std::optional<std::vector<double>> Balancer::take_speeds() {
-  std::vector<double> speeds;
-  bool is_short_of_time = offline_;
-  for (const std::deque<Labour>& efforts : efforts_) {
-    if (efforts.size() <= kSecondsKept) return std::nullopt;
-    double speed = 0, least_share = 1, least_late = 1;
-    for (size_t at = 1; at < efforts.size(); ++at) {
-      const Labour &before = efforts[at - 1], &after = efforts[at];
-      const double needed_s = std::max(after.busy_s - before.busy_s, after.holding_s - before.holding_s);
-      if (needed_s > 0) speed = std::max(speed, (after.work - before.work) / needed_s);
-      const double late_s = std::min(after.holding_s - before.holding_s, after.behind_s - before.behind_s);
-      least_share = std::min(least_share, needed_s / to_seconds(after.time - before.time));
-      least_late = std::min(least_late, late_s / to_seconds(after.time - before.time));
-    }
-    speeds.push_back(speed);
-    const bool has_rested = from_ == RunTime{} || efforts.back().time >= from_ + kRest;
-    is_short_of_time |= least_late > kLateShare || (has_rested && least_share > kRoomToSpare);
+bool Balancer::is_short_of_time(const Pace& pace, HostSet working) const {
+  const auto is_short = [&](HostId host) {
+    const Pace::Host& own = pace.hosts[index_of(host)];
+    const bool is_full = own.work > kRoomToSpare * speeds_[index_of(host)];
+    return circumstances_.offline || own.late > kLateShare || (is_full && (rest_ == 0 || !pace.is_kept()));
+  };
+  return !circumstances_.is_light && std::ranges::any_of(hosts_in(working), is_short);
+}
+
+std::optional<Balancer::Advice> Balancer::take_advice(HostSet hosts, HostSet working) {
+  const std::optional<Pace> pace = working == 0 ? std::nullopt : meter_.take(hosts, working);
+  if (!pace) return std::nullopt;
+  if (rest_ > 0) --rest_;
+  const std::vector<double> measured = speeds_of(*pace, working);
+  const double fastest = std::ranges::max(measured);
+  for (const HostId host : hosts_in(working)) speeds_[index_of(host)] = measured[index_of(host)];
+
+  // One that rests is called back only if the others need it.
+  const bool is_short = fastest > 0 && is_short_of_time(*pace, working);
+  const HostSet willing = is_short && rest_ == 0 ? hosts : working;
+  Advice advice{std::vector<double>(speeds_.size())};
+  for (const HostId host : hosts_in(willing)) {
+    const double speed = speeds_[index_of(host)];
+    advice.speeds[index_of(host)] = speed > 0 ? speed : std::max(fastest / 2, 1.0);
   }
-  std::vector<double> sorted = speeds;
-  std::ranges::sort(sorted);
-  const double median = sorted[sorted.size() / 2];
-  if (!is_short_of_time || median <= 0) return std::nullopt;
-  for (double& speed : speeds) speed = std::max(speed / median, kLeastSpeed);
-  for (std::deque<Labour>& efforts : efforts_) efforts.pop_front();
-  return speeds;
+  for (const Laggard& laggard : find_laggards(*pace, willing, advice.speeds, circumstances_)) {
+    const bool works = contains(working, laggard.host);
+    if (laggard.is_needed && works) continue;
+    advice.speeds[index_of(laggard.host)] = 0;
+    if (works) advice.relieved.push_back(laggard);
+  }
+  if (!is_short && advice.relieved.empty()) return std::nullopt;
+  // A light load says nothing of a host's speed.
+  if (circumstances_.is_light)
+    std::ranges::replace_if(
+        advice.speeds, [](double speed) { return speed > 0; }, 1);
+  return advice;
 }
 
 std::optional<std::vector<HostId>> better_placement(const PlaneCutter& cutter,
@@ -65,7 +70,9 @@ std::optional<std::vector<HostId>> better_placement(const PlaneCutter& cutter,
     return std::ranges::max(cutter.loads(hosts, speeds));
   };
   std::vector<HostId> other = cutter.recut(host_of, speeds);
-  if (busiest(host_of) < kLeastGain * busiest(other)) return std::nullopt;
+  const bool relieves =
+      std::ranges::any_of(host_of, [&](HostId host) { return speeds[index_of(host)] == 0; });
+  if (!relieves && busiest(host_of) < kLeastGain * busiest(other)) return std::nullopt;
   return other;
 }
 

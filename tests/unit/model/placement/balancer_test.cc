@@ -13,64 +13,127 @@ using testing::DoubleNear;
 using testing::Optional;
 using testing::Pointwise;
 
+// Three hosts, whose steady clocks are months apart, and whose frames have 4 ms of lookahead.
 class Balancing : public testing::Test {
  protected:
-  Balancing() { pass_second({0, 0, 0}); }
+  using Shares = std::vector<double>;
+  struct Spell {
+    Shares busy{0.2, 0.2, 0.2}, work{1, 1, 1}, stalled{0, 0, 0}, late{0, 0, 0};
+    // Of each host's own link.
+    std::vector<Nanos> delay{0ms, 0ms, 0ms}, queueing{0ms, 0ms, 0ms};
+    double pace = 1;
+  };
 
-  // Returns the speeds, once each host has been busy for that share of one more second.
-  std::optional<std::vector<double>> pass_second(const std::vector<double>& busy,
-                                                 const std::vector<double>& work = {1, 1, 1}) {
-    for (size_t host = 0; host < efforts.size(); ++host) {
-      efforts[host].time += 1s;
-      efforts[host].work += work[host];
-      efforts[host].busy_s += busy[host];
-      balancer.note(static_cast<HostId>(host), efforts[host]);
+  // Returns the advised speeds, over the greatest, after the last of these spells of 200 ms.
+  std::optional<Shares> pass(int spells, const Spell& spell) {
+    std::optional<Balancer::Advice> advice;
+    for (; spells > 0; --spells) {
+      EXPECT_FALSE(advice) << spells << " spells early";
+      for (size_t host = 0; host < efforts.size(); ++host) add(host, spell);
+      advice = balancer.take_advice(first_hosts(3), working);
     }
-    return balancer.take_speeds();
+    if (!advice) return std::nullopt;
+    const double most = std::ranges::max(advice->speeds);
+    for (double& speed : advice->speeds) speed /= most;
+    return advice->speeds;
   }
-  static auto speeds_of(const std::vector<double>& speeds) {
-    return Optional(Pointwise(DoubleNear(1e-9), speeds));
+  static auto speeds(const Shares& speeds) { return Optional(Pointwise(DoubleNear(1e-6), speeds)); }
+
+  Balancer balancer{3, {}};
+  HostSet working = first_hosts(3);
+
+ private:
+  void add(size_t host, const Spell& spell) {
+    const auto part = [](double share) { return Nanos{std::llround(2e8 * share)}; };
+    Effort& effort = efforts[host];
+    effort.least_lag = effort.span - effort.progress.time_since_epoch();
+    effort.span += part(1);
+    effort.progress += part(spell.pace);
+    effort.work += 1e6 * spell.work[host] * spell.pace;
+    effort.busy += part(spell.busy[host]);
+    effort.stalled += part(spell.stalled[host]);
+    effort.holding += part(spell.stalled[host] + spell.late[host]);
+    effort.behind += part(spell.stalled[host] + spell.late[host]);
+    effort.from.resize(3);
+    for (size_t peer = 0; peer < 3; ++peer) {
+      Inflow& inflow = effort.from[peer];
+      inflow.least_gap =
+          2000h * (static_cast<int>(host) - static_cast<int>(peer)) + spell.delay[host] + spell.delay[peer];
+      inflow.frames += 900;
+      inflow.gaps_ns += 900 * static_cast<uint64_t>(
+                                  (inflow.least_gap + spell.queueing[host] + spell.queueing[peer]).count());
+      inflow.lookaheads += 900 * 4ms;
+    }
+    balancer.note(static_cast<HostId>(host), effort);
   }
 
-  Balancer balancer{3, false};
-  std::vector<Labour> efforts{3};
+  std::vector<Effort> efforts{3};
 };
 
 TEST_F(Balancing, LeavesUnevenHostsAloneWhileAllHaveRoom) {
-  for (int second = 0; second < 9; ++second) EXPECT_FALSE(pass_second({0.1, 0.5, 0.2}));
+  EXPECT_FALSE(pass(45, {.busy = {0.1, 0.5, 0.2}}));
 }
 
-TEST_F(Balancing, FollowsASlowHostAfterTwoSecondsAndNotOneStall) {
-  for (const double busy : {0.4, 2.5, 0.4, 0.8}) EXPECT_FALSE(pass_second({0.4, busy, 0.4}));
-  EXPECT_THAT(pass_second({0.4, 0.8, 0.4}), speeds_of({1, 0.5, 1}));
-  EXPECT_FALSE(balancer.take_speeds());
+TEST_F(Balancing, FollowsASlowHostWithinASecondAndNotOneStall) {
+  for (const double busy : {0.4, 0.4, 2.5, 0.4, 0.4, 0.4, 0.4, 0.4})
+    EXPECT_FALSE(pass(1, {.busy = {0.4, busy, 0.4}}));
+  EXPECT_THAT(pass(4, {.busy = {0.4, 0.8, 0.4}}), speeds({1, 0.5, 1}));
+  EXPECT_FALSE(balancer.take_advice(working, working));
 }
 
 TEST_F(Balancing, DoesNotTakeAHeavySlotForASlowHost) {
-  pass_second({0.4, 0.8, 0.4}, {1, 2, 1});
-  EXPECT_THAT(pass_second({0.4, 0.8, 0.4}, {1, 2, 1}), speeds_of({1, 1, 1}));
+  EXPECT_THAT(pass(7, {.busy = {0.4, 0.8, 0.4}, .work = {1, 2, 1}}), speeds({1, 1, 1}));
 }
 
-TEST_F(Balancing, CountsTheTimeForWhichAHostsThreadsWereNotRun) {
-  efforts[2].holding_s += 0.8;
-  pass_second({0.2, 0.2, 0.2});
-  efforts[2].holding_s += 0.8;
-  EXPECT_THAT(pass_second({0.2, 0.2, 0.2}), speeds_of({1, 1, 0.25}));
+TEST_F(Balancing, TakesAllFromAHostThatStallsAgainAndAgain) {
+  EXPECT_THAT(pass(7, {.stalled = {0.01, 0.01, 0.1}}), speeds({1, 1, 0}));
+}
+
+TEST_F(Balancing, ForgivesTwoStallsButNotOneEachSecond) {
+  EXPECT_FALSE(pass(7, {}));
+  for (int stall = 0; stall < 2; ++stall) {
+    EXPECT_FALSE(pass(1, {.stalled = {1, 0, 0}}));
+    EXPECT_FALSE(pass(4, {}));
+  }
+  EXPECT_THAT(pass(1, {.stalled = {1, 0, 0}}), speeds({0, 1, 1}));
+}
+
+TEST_F(Balancing, BlamesNoHostForStallsThatAllHave) { EXPECT_FALSE(pass(30, {.stalled = {0.1, 0.2, 0.15}})); }
+
+TEST_F(Balancing, LeavesAStallingHostItsShareIfTheOthersWouldDoWorseWithoutIt) {
+  EXPECT_THAT(pass(7, {.busy = {0.72, 0.72, 0.8}, .stalled = {0, 0, 0.1}}), speeds({1, 1, 0.9}));
+}
+
+TEST_F(Balancing, TakesAllFromTwoFarHostsThoughEitherAloneWouldStopTheRun) {
+  EXPECT_THAT(pass(7, {.busy = {0.03, 0.03, 0.03}, .delay = {30ms, 0ms, 30ms}, .pace = 0.1}),
+              speeds({0, 1, 0}));
+}
+
+TEST_F(Balancing, MindsNoTripWhileThePaceIsKept) { EXPECT_FALSE(pass(30, {.delay = {0ms, 3500us, 0ms}})); }
+
+TEST_F(Balancing, GivesLessToAHostWhoseFramesQueue) {
+  balancer = Balancer{3, {.offline = true}};
+  EXPECT_THAT(pass(7, {.busy = {0.6, 0.6, 0.6}, .queueing = {0ms, 2400us, 0ms}, .pace = 2}),
+              speeds({1, 0.5, 1}));
 }
 
 TEST_F(Balancing, RestsAfterAMoveWhileAllKeepTime) {
-  balancer.start_afresh(RunTime{3500ms});
-  for (int second = 2; second < 24; ++second) EXPECT_FALSE(pass_second({0.4, 0.8, 0.4}));
-  EXPECT_TRUE(pass_second({0.4, 0.8, 0.4}));
+  balancer.start_afresh(RunTime{});
+  EXPECT_TRUE(pass(111, {.busy = {0.4, 0.8, 0.4}}));
 }
 
-TEST_F(Balancing, MovesAgainForALateHostButOnlyByTheSecondsAfterTheLastMove) {
-  balancer.start_afresh(RunTime{3500ms});
-  for (int second = 2; second <= 6; ++second) {
-    efforts[1].holding_s += 0.4;
-    efforts[1].behind_s += 0.3;
-    EXPECT_EQ(pass_second({0.2, 0.2, 0.2}).has_value(), second == 6);
-  }
+TEST_F(Balancing, MovesAgainForALateHostButOnlyByTheTimeAfterTheLastMove) {
+  balancer.start_afresh(RunTime{1s});
+  EXPECT_THAT(pass(12, {.late = {0, 0.4, 0}}), speeds({1, 0.5, 1}));
+}
+
+TEST_F(Balancing, CallsAHostBackOnlyOnceItIsWellAndTheOthersNeedIt) {
+  working = first_hosts(2);
+  EXPECT_FALSE(pass(7, {.work = {1, 1, 0}}));
+  EXPECT_THAT(pass(4, {.busy = {0.8, 0.8, 0}, .work = {1, 1, 0}, .stalled = {0, 0, 0.3}}), speeds({1, 1, 0}));
+  const Spell well{.busy = {0.8, 0.8, 0}, .work = {1, 1, 0}};
+  for (int spell = 0; spell < 24; ++spell) pass(1, well);
+  EXPECT_THAT(pass(1, well), speeds({1, 1, 0.5}));
 }
 
 TEST(BetterPlacement, IgnoresNoiseAndSettlesAfterOneMove) {

@@ -1,0 +1,87 @@
+"""A machine that holds the others up gives all its satellites away, and no answer changes."""
+
+import contextlib
+import re
+import signal
+import threading
+import time
+
+import pytest
+from support.network import needs_delay_line
+from support.program import FINISHED
+from support.scenario import background_load, endpoint, scenario
+from test_order import senders_on
+
+pytestmark = pytest.mark.alone
+
+PING = {"on": "london", "command": "ping -i 0.02 new-york"}
+
+
+@contextlib.contextmanager
+def stalls(lab, name):
+    over = threading.Event()
+
+    def stall():
+        while not over.wait(0.02):
+            lab.signal([name], signal.SIGSTOP)
+            time.sleep(0.08)
+            lab.signal([name], signal.SIGCONT)
+
+    thread = threading.Thread(target=stall)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
+
+
+@contextlib.contextmanager
+def is_far(lab, name):
+    lab.network.delay([name], 0.03)
+    yield
+
+
+@contextlib.contextmanager
+def has_a_thin_link(lab, name):
+    lab.network.shell(f"tc qdisc add dev to-{name} root tbf rate 4mbit burst 32k latency 100ms")
+    yield
+
+
+@pytest.mark.parametrize(
+    "fault, victim, dilation",
+    [(stalls, "h0", 0), pytest.param(is_far, "h2", 10, marks=needs_delay_line), (has_a_thin_link, "h2", 1)],
+)
+def test_a_host_that_turns_slow_gives_all_its_satellites_away(skein, machines, fault, victim, dilation):
+    lab = machines(3)
+    lab.start()
+    settings = scenario(
+        duration="4 s",
+        time={"dilation": dilation},
+        endpoints=[endpoint("london", host="h1"), endpoint("new-york", host="h1")],
+        apps=[PING],
+        **background_load(100_000),
+    )
+    run = skein.start_run(settings, *lab.options, "--hosts", 3)
+    skein.wait_for_run_time(run, 0.2, *lab.options)
+    with fault(lab, victim):
+        result = run.result()
+    summary = result.summary
+    assert (summary["sync"], summary["stopped"], result.hosts[victim]["satellites"]) == ("exact", None, [])
+    assert victim in {move["from"] for move in summary["moves"]}
+    assert {host["state"] for host in summary["hosts"]} == {"up"}
+    replay = skein("replay", run.out, expect=FINISHED).stdout
+    assert "synthetic digest: identical" in replay and re.search(r"packets: (\d+) of \1 identical", replay)
+
+
+def test_a_stalling_host_that_must_stay_gets_no_satellite_and_only_its_own_endpoint(skein, machines):
+    lab = machines(3)
+    lab.start()
+    endpoints = [endpoint("tokyo"), endpoint("new-york"), endpoint("london", host="h1")]
+    settings = scenario(duration="1 s", endpoints=endpoints, apps=[PING], record={"hops": True})
+    with stalls(lab, "h1"):
+        run = skein.start_run(settings, *lab.options)
+        result = run.result()
+    assert "h1 is named or needed, but gets no satellites: in a rehearsal it stood still" in run.stderr
+    assert (result.hosts["h1"]["satellites"], senders_on("h1", result)) == ([], {"london"})
+    assert result.summary["sync"] == "exact"
