@@ -108,6 +108,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Gateways that trail their satellites](lookahead-through-gateways.md) | More lookahead from gateways and the edge |
 | [Whether hosts wait for each other](waiting-between-hosts.md) | Exact order against keeping time |
 | [Choosing the order, and the hosts, by a lockstep test](lockstep-test.md) | Which order a run uses, and which hosts it leaves out |
+| [A slow machine](a-slow-machine.md) | How a host that holds the others up is found, left out or relieved |
 | [What made runs on separate machines late](stalls-between-machines.md) | Stalled connections, and detours round them |
 | [TCP or UDP for synthetic packets, and what a batch costs](tcp-or-udp.md) | The transport for packets between hosts |
 | [Four connections a pair, and cuts that concern one pair](four-streams.md) | Separate connections for heartbeats, messages and packets |
