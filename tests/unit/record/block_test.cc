@@ -49,7 +49,6 @@ std::vector<Record> one_of_each_kind() {
                    Nanos{12}},
       TakenDown{HostId{1}, run_time(2)},
       Outvoted{5},
-      HostStall{run_time(1), Nanos{2}},
       FilePatch{"a", 1, "b"},
       FilesLook{2, run_time(3), 4},
       FileState{"f", 6, FileState::Copy::kNoRoom},
@@ -58,7 +57,8 @@ std::vector<Record> one_of_each_kind() {
       FileMove{"e", 5, true},
       EntryRound{true},
       HostStall{run_time(6), Nanos{7}},
-      Takeover{{run_time(9), NodeId{3}, 4, HostId{1}, HostId{2}}, run_time(8), run_time(10)}};
+      Takeover{{run_time(9), NodeId{3}, 4, HostId{1}, HostId{2}}, run_time(8), run_time(10)},
+      UserSecond{1, 2, {.sent = 3, .stalls_ms = 4, .first_bin = 5, .bins = {6, 7}}}};
 }
 
 std::string plain_bytes(const std::vector<Record>& records) {
