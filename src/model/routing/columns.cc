@@ -1,5 +1,7 @@
 #include "model/routing/columns.hh"
 
+#include <bit>
+
 #include "model/routing/ground_routes.hh"
 #include "model/topology/epoch.hh"
 
@@ -8,8 +10,12 @@ namespace {
 
 size_t whole_blocks(size_t columns) { return (columns + kBlockColumns - 1) / kBlockColumns * kBlockColumns; }
 
-// An odd number of cache lines, so that a column's entries spread over all the cache's sets.
-size_t stride_for(size_t columns) { return whole_blocks(columns) | kBlockColumns; }
+// An odd number of cache lines, so that a column's entries spread over all the cache's sets. It is rounded
+// up by a few per cent, so that from slot to slot a host's rows mostly stay on the same pages.
+size_t stride_for(size_t columns) {
+  const size_t step = std::max(kBlockColumns, std::bit_floor(columns) / 32);
+  return (columns + step - 1) / step * step | kBlockColumns;
+}
 
 // Returns the column after the last.
 size_t add_columns(std::span<const uint32_t> routers, size_t column, Slot& slot) {

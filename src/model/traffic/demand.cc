@@ -106,62 +106,80 @@ size_t most_flows(const Scenario& scenario, const Traffic& traffic) {
   return most;
 }
 
-// Fills `flows` entry by entry, and returns where each starts. Of several errors it throws the first entry's.
-std::vector<ptrdiff_t> draw_entries(const Network& network, std::vector<Flow>& flows, ThreadPool& pool) {
+using FlowLists = std::vector<std::vector<Flow>>;
+
+// Returns each entry's flows, in order. Of several errors it throws the first entry's.
+FlowLists draw_entries(const Network& network, ThreadPool& pool) {
   const Scenario& scenario = network.scenario();
-  std::vector<size_t> bounds{0};
-  for (const Traffic& traffic : scenario.traffic)
-    bounds.push_back(bounds.back() + most_flows(scenario, traffic));
-  reserve_huge(flows, bounds.back());
-  flows.resize(bounds.back());
-  std::vector<std::span<Flow>> drawn(scenario.traffic.size());
+  FlowLists drawn(scenario.traffic.size());
   std::vector<std::exception_ptr> errors(drawn.size());
   pool.run(drawn.size(), [&](size_t entry, unsigned) {
     try {
-      drawn[entry] = draw_flows(network, static_cast<uint32_t>(entry),
-                                std::span{flows}.subspan(bounds[entry], bounds[entry + 1] - bounds[entry]));
+      std::vector<Flow>& flows = drawn[entry];
+      const size_t most = most_flows(scenario, scenario.traffic[entry]);
+      reserve_huge(flows, most);
+      flows.resize(most);
+      flows.resize(draw_flows(network, static_cast<uint32_t>(entry), flows).size());
     } catch (const InputError&) {
       errors[entry] = std::current_exception();
     }
   });
-  std::vector<ptrdiff_t> starts;
-  Flow* end = flows.data();
-  for (size_t entry = 0; entry < drawn.size(); ++entry) {
-    if (errors[entry]) std::rethrow_exception(errors[entry]);
-    starts.push_back(end - flows.data());
-    if (end != drawn[entry].data()) std::ranges::copy(drawn[entry], end);
-    end += drawn[entry].size();
+  for (const std::exception_ptr& error : errors) {
+    if (error) std::rethrow_exception(error);
   }
-  flows.resize(static_cast<size_t>(end - flows.data()));
-  return starts;
+  return drawn;
+}
+
+uint64_t place_in_order(const Network& network, const Flow& flow) {
+  return network.is_router(flow.from) ? network.terminals() + network.terminal_of(flow.to)
+                                      : network.terminal_of(flow.from);
+}
+
+// Puts the flows whose places in the order are from `first` to `end` where they belong among `all`.
+void merge_part(const Network& network, const FlowLists& drawn, uint64_t first, uint64_t end, Flow* all) {
+  const auto order = [&](const Flow& flow) { return place_in_order(network, flow); };
+  std::vector<std::span<const Flow>> parts;
+  for (const std::vector<Flow>& flows : drawn) {
+    const auto from = std::ranges::lower_bound(flows, first, {}, order);
+    const auto to = std::ranges::lower_bound(flows, end, {}, order);
+    all += from - flows.begin();
+    if (from != to) parts.emplace_back(from, to);
+  }
+  std::vector<Flow*> starts{all};
+  for (const std::span<const Flow> part : parts) starts.push_back(std::ranges::copy(part, starts.back()).out);
+  // Merging neighbours in rounds moves each flow once a round, and not once for each later entry.
+  for (size_t width = 1; width < parts.size(); width *= 2) {
+    for (size_t left = 0; left + width < parts.size(); left += 2 * width) {
+      std::inplace_merge(starts[left], starts[left + width], starts[std::min(left + 2 * width, parts.size())],
+                         [&](const Flow& a, const Flow& b) { return order(a) < order(b); });
+    }
+  }
+}
+
+std::vector<Flow> draw_all_flows(const Network& network) {
+  ThreadPool pool{1, setup_threads(network.terminals() / ThreadPool::kRange)};
+  std::vector<Flow> flows;
+  const FlowLists drawn = draw_entries(network, pool);
+  size_t total = 0;
+  for (const std::vector<Flow>& some : drawn) total += some.size();
+  reserve_huge(flows, total);
+  flows.resize(total);
+  const uint64_t places = uint64_t{2} * network.terminals(), parts = uint64_t{4} * pool.size();
+  pool.run(parts, [&](size_t part, unsigned) {
+    merge_part(network, drawn, places * part / parts, places * (part + 1) / parts, flows.data());
+  });
+  return flows;
 }
 
 }  // namespace
 
 Demand::Demand(const Network& network)
     : entries_(network.scenario().traffic), size_key_(key_of(network.scenario().seed, Purpose::kSize)) {
-  const auto order = [&](const Flow& flow) {
-    return network.is_router(flow.from) ? std::pair{true, flow.to} : std::pair{false, flow.from};
-  };
   for (const Traffic& traffic : entries_) {
     only_sizes_.push_back(traffic.sizes.size() == 1 ? static_cast<uint16_t>(traffic.sizes.front().bytes) : 0);
     has_mixed_sizes_ |= traffic.sizes.size() > 1;
   }
-  ThreadPool pool{1,
-                  setup_threads(std::min<size_t>(entries_.size(), network.terminals() / ThreadPool::kRange))};
-  const std::vector<ptrdiff_t> starts =
-      draw_entries(network, flows_, pool);  // Each one's flows come in order.
-  // Merging neighbours in rounds moves each flow once a round, and not once for each later entry.
-  const auto start = [&](size_t entry) {
-    return entry < starts.size() ? flows_.begin() + starts[entry] : flows_.end();
-  };
-  for (size_t width = 1; width < starts.size(); width *= 2) {
-    pool.run((starts.size() + width - 1) / (2 * width), [&](size_t pair, unsigned) {
-      const size_t left = pair * 2 * width;
-      std::inplace_merge(start(left), start(left + width), start(left + 2 * width),
-                         [&](const Flow& a, const Flow& b) { return order(a) < order(b); });
-    });
-  }
+  flows_ = draw_all_flows(network);
   connections_ = Connections{network, static_cast<uint32_t>(flows_.size())};
   forecast_ = forecast_flows(network, connections_);
   for (const std::span<const Flow> flows : all_flows()) {
