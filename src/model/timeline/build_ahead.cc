@@ -87,8 +87,11 @@ uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size
     return std::min(count / each + 2, last / each + 1) + most_extra_slots(network, count, last);
   };
   constexpr uint64_t kTablesInUse = 3;
+  const auto to_build =
+      static_cast<uint64_t>(slot_cpu_seconds(network) / to_seconds(network.scenario().time.epoch));
   const uint64_t tables =
-      std::min(slots(epochs.routes), most_tables_ahead(network, size.stride) + kTablesInUse);
+      std::min(slots(epochs.routes),
+               std::max(slots(to_build), most_tables_ahead(network, size.stride) + kTablesInUse));
   return tables * network.routers() * size.stride + slots(epochs.links) * slot_bytes +
          epochs.links * epoch_bytes + network.gateways() * size.stride * kBytesPerSeed;
 }

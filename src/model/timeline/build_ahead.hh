@@ -24,7 +24,8 @@ struct SlotSize {
 };
 SlotSize size_of(const Network& network, const Slot& slot);
 
-// Where things go down often, slots are short and each has a table. Those are routed only this far ahead.
+// Where things go down often, slots are short and each has a table. Those are routed only this far ahead, or
+// in real time for as long as a whole slot takes to build.
 inline size_t most_tables_ahead(const Network& network, size_t stride) {
   constexpr size_t kFewest = 3, kMostBytes = 1 << 30;
   return std::max(kFewest, kMostBytes / (network.routers() * stride + 1));

@@ -14,11 +14,24 @@ bool pauses_every_slot(const OutageSettings& settings) {
   return settings.outage_every_slot && settings.has_outages();
 }
 
-template <typename T>
-void copy_in_ranges(const std::vector<T>& from, std::vector<T>& to, ThreadPool& pool) {
-  to.resize(from.size());
-  pool.run_ranges(from.size(),
-                  [&](size_t first, size_t end) { std::copy_n(&from[first], end - first, &to[first]); });
+uint64_t new_edition() {
+  static std::atomic<uint64_t> last{0};
+  return ++last;
+}
+
+// A slot's memory has been another's, which after a small change differs in few ranges.
+void copy_terminals(const Slot& from, Slot& to, ThreadPool& pool) {
+  to.satellite_of.resize(from.satellite_of.size());
+  to.linked_since.resize(from.linked_since.size());
+  to.outage_ends.resize(from.outage_ends.size());
+  const std::vector<uint64_t> had = std::exchange(to.editions, {});
+  pool.run_ranges(from.satellite_of.size(), [&](size_t first, size_t end) {
+    const size_t range = first / ThreadPool::kRange;
+    if (!had.empty() && had[range] == from.editions[range]) return;
+    std::copy_n(&from.satellite_of[first], end - first, &to.satellite_of[first]);
+    std::copy_n(&from.linked_since[first], end - first, &to.linked_since[first]);
+    if (!from.outage_ends.empty()) std::copy_n(&from.outage_ends[first], end - first, &to.outage_ends[first]);
+  });
 }
 
 }  // namespace
@@ -196,13 +209,12 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
     slot.stranded_at.assign(network_.endpoints(), RunTime{});
     slot.outage_ends.assign(network_.has_outages() ? network_.terminals() : 0, RunTime{});
     slot.forced.clear();
+    slot.editions.assign(network_.terminals() / ThreadPool::kRange + 1, new_edition());
     return selector_.choose(sky_, epoch, slot);
   }
-  copy_in_ranges(last_->satellite_of, slot.satellite_of, pool_);
+  copy_terminals(*last_, slot, pool_);
   slot.routed_to = last_->routed_to;
-  copy_in_ranges(last_->linked_since, slot.linked_since, pool_);
   slot.stranded_at = last_->stranded_at;
-  copy_in_ranges(last_->outage_ends, slot.outage_ends, pool_);
   slot.forced = last_->forced;
   selector_.choose(sky_, epoch, slot, precedent_for(slot));
 
@@ -210,6 +222,7 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
     if (sky_.calendar->tail_end(network_.terminal_node(endpoint), epoch) > slot.start)
       slot.linked_since[endpoint] = static_cast<uint32_t>(epoch);
   }
+  slot.editions = last_->editions;
   std::atomic<uint64_t> handovers{0};
   pool_.run_ranges(network_.terminals(), [&](size_t first, size_t end) {
     handovers += start_links(epoch, static_cast<uint32_t>(first), static_cast<uint32_t>(end), slot);
@@ -233,9 +246,10 @@ void SlotBuilder::list_new_links(uint64_t epoch, Slot& slot) {
 // Returns how many of those terminals change satellite.
 uint64_t SlotBuilder::start_links(uint64_t epoch, uint32_t first, uint32_t end, Slot& slot) const {
   const bool may_pause = !slot.outage_ends.empty() && network_.calendar().starts_regular_slot(epoch);
-  if (!may_pause &&
+  if (!may_pause && first >= network_.endpoints() &&
       std::equal(&slot.satellite_of[first], slot.satellite_of.data() + end, &last_->satellite_of[first]))
     return 0;
+  slot.editions[first / ThreadPool::kRange] = new_edition();
   uint64_t handovers = 0;
   for (uint32_t terminal = first; terminal < end; ++terminal) {
     const NodeId from = last_->satellite_of[terminal], to = slot.satellite_of[terminal];

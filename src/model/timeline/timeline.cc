@@ -67,15 +67,12 @@ void Timeline::State::run(TimelineOptions options) {
 }
 
 void Timeline::State::keep_ahead(EpochBuilder& builder, const TimelineOptions& options) {
-  // No plan can foresee changes, and each epoch may bring one that touches a whole slot's worth.
-  const auto threads_for_changes = static_cast<unsigned>(std::min<double>(
-      options.spare_cores, 1 + slot_cpu_seconds(network) / to_seconds(network.scenario().time.epoch)));
   std::unique_lock lock{mutex};
   Clock::time_point last_idle = Clock::time_point::min();
   while (!stopping) {
     retire(builder);
     if (is_change_due()) apply_change(builder, lock);
-    has_enough_tables = builder.slots().has_enough_tables_after(network.epoch_start(gate.settled()));
+    count_tables(builder);
     if (!is_ready && (has_enough_tables || routed >= lead(Needs::kRoutes, 0)) &&
         built >= lead(Needs::kLinks, 0)) {
       name_and_pin_thread(kBuilderName, options.cores);
@@ -83,7 +80,7 @@ void Timeline::State::keep_ahead(EpochBuilder& builder, const TimelineOptions& o
       is_ready = true;
       published.notify_all();
     }
-    if (is_ready && (version > 0 || has_enough_tables)) widen(builder, threads_for_changes);
+    if (is_ready && (version > 0 || has_enough_tables)) widen(builder, options.spare_cores);
     const bool is_idle = is_ahead(0);
     if (is_idle) last_idle = Clock::now();
     if (is_idle || (is_ahead(1) && Clock::now() < last_idle + options.stagger)) {
@@ -111,10 +108,21 @@ void Timeline::State::route_next(EpochBuilder& builder) {
   if (routes_time.note(network.calendar().stretch_end(first), work_clock(builder) - start)) set_early();
 }
 
-// Until a whole slot has been timed with them, each new thread counts as half of one.
-void Timeline::State::widen(EpochBuilder& builder, unsigned threads) {
+// In real time, the routes that are ready must last while a whole slot is built.
+void Timeline::State::count_tables(EpochBuilder& builder) {
+  const RunTime settled = network.epoch_start(gate.settled());
+  has_enough_tables =
+      builder.slots().has_enough_tables_after(settled) &&
+      (!keeps_time || routed_until >= settled + (links_time.load() + routes_time.load()) * 5 / 4);
+}
+
+// No plan can foresee changes, and each epoch may bring one that touches a whole slot's worth. Until a whole
+// slot has been timed with them, each new thread counts as half of one.
+void Timeline::State::widen(EpochBuilder& builder, unsigned most) {
   const unsigned before = builder.slots().threads();
-  builder.slots().widen(threads);
+  const int64_t wanted =
+      1 + before * (links_time.load() + routes_time.load()) / network.scenario().time.epoch;
+  builder.slots().widen(static_cast<unsigned>(std::min<int64_t>(most, wanted)));
   if (builder.slots().threads() == before) return;
   for (WholeSlotTime* time : {&links_time, &routes_time})
     time->scale(2.0 * before / (before + builder.slots().threads()));

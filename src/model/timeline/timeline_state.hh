@@ -61,7 +61,8 @@ struct Timeline::State {
   void run(TimelineOptions options);
   void keep_ahead(EpochBuilder& builder, const TimelineOptions& options);
   void route_next(EpochBuilder& builder);
-  void widen(EpochBuilder& builder, unsigned threads);
+  void widen(EpochBuilder& builder, unsigned most);
+  void count_tables(EpochBuilder& builder);
   void set_early();
   void build_next(EpochBuilder& builder);
   void apply_change(EpochBuilder& builder, std::unique_lock<std::mutex>& lock);

@@ -121,7 +121,9 @@ struct Slot {
 
   // What the next slot is built from, besides terminals' links.
   std::vector<uint8_t> has_failed, is_up;  // For each satellite.
-  std::vector<PlannedEvent> forced;        // The handover_to events that still hold their endpoints.
+  // For each range of terminals. Slots that have the same number there have the same links and outages.
+  std::vector<uint64_t> editions;
+  std::vector<PlannedEvent> forced;  // The handover_to events that still hold their endpoints.
 };
 
 }  // namespace skein
