@@ -9,6 +9,7 @@
 #include "model/placement/plane_survey.hh"
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/timeline.hh"
+#include "model/traffic/access_links.hh"
 #include "model/traffic/birth_bins.hh"
 #include "model/traffic/birth_chunks.hh"
 
@@ -18,7 +19,7 @@ namespace {
 // journal/cost-model.md says how these were fitted.
 constexpr double kPeerBytesPerS = 1e5, kCrossingBytes = 12;
 constexpr double kProcessBytes = 55e6, kSlabBytes = 19e6, kEdgeThreadBytes = 53e6, kRouterBytes = 2e3,
-                 kTerminalBytes = 140, kFlowBytes = 82, kPacketBytes = 145, kQueuedPacketBytes = 90,
+                 kTerminalBytes = 38, kFlowBytes = 42, kPacketBytes = 145, kQueuedPacketBytes = 90,
                  kCellPacketBytes = 190;
 
 // Below this, a host's threads mostly sleep, and can share one core.
@@ -128,20 +129,24 @@ double user_bytes(const Network& network, const Demand& demand) {
   return connections == 0 ? 0 : kConnectionBytes * connections + kUplinkBytes * network.terminals();
 }
 
-// Every host holds all of the link state, terminals and flows. The edge keeps epochs for packets that come
+// Every host holds something of every terminal and flow. The edge keeps epochs for packets that come
 // late.
-double fixed_bytes(const Network& network, const Demand& demand, const Survey& found, const ThreadPlan& plan,
-                   bool edge, Nanos duration) {
+double fixed_bytes(const Network& network, const Demand& demand, const Placement& placement, HostId host,
+                   const Survey& found, const ThreadPlan& plan, bool edge, Nanos duration) {
   const auto kept = static_cast<uint64_t>(edge ? kLongestLag / network.scenario().time.epoch : 0);
   BuildAhead epochs = epochs_ahead(network, TimelineOptions{}.ahead);
   epochs.links += kept;
+  SlotSize slot = found.largest_slot;
+  slot.rows_elsewhere =
+      network.satellites() - static_cast<size_t>(std::ranges::count(placement.host_of_satellite, host));
   return kProcessBytes + kSlabBytes * plan.slabs() + (edge ? kEdgeThreadBytes * plan.edge_shares : 0) +
          in_worst_phase(found,
                         [&](const FlowTotals& flows) { return wheel_bytes(flows, duration, plan.workers); }) +
          trace_and_track_bytes(network.scenario()) + static_cast<double>(network.scenario().reading_bytes) +
          kRouterBytes * network.routers() + kTerminalBytes * network.terminals() +
+         AccessLinks::bytes_for(network, placement.hosts) +
          kFlowBytes * static_cast<double>(demand.flows().size()) + user_bytes(network, demand) +
-         static_cast<double>(timeline_bytes(network, epochs, found.largest_slot, RunTime{duration}));
+         static_cast<double>(timeline_bytes(network, epochs, slot, RunTime{duration}));
 }
 
 }  // namespace
@@ -194,8 +199,8 @@ std::vector<HostNeeds> estimate_needs(const Network& network, const Demand& dema
                                  needs.crossings_per_s * kCrossingBytes};
 
     const auto memory_after = [&](Nanos duration, bool edge) {
-      return Need{fixed_bytes(network, demand, found, needs.plan, edge, duration) + in_cells +
-                      bursts.on_host + bursts.for_each_thread * needs.plan.threads(),
+      return Need{fixed_bytes(network, demand, placement, host, found, needs.plan, edge, duration) +
+                      in_cells + bursts.on_host + bursts.for_each_thread * needs.plan.threads(),
                   in_worst_phase(found, [&](const FlowTotals& flows) {
                     return packet_bytes(flows, scenario, duration);
                   }) / placement.hosts};

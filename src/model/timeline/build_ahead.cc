@@ -92,7 +92,7 @@ uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size
   const uint64_t tables =
       std::min(slots(epochs.routes),
                std::max(slots(to_build), most_tables_ahead(network, size.stride) + kTablesInUse));
-  return tables * network.routers() * size.stride + slots(epochs.links) * slot_bytes +
+  return tables * (network.routers() - size.rows_elsewhere) * size.stride + slots(epochs.links) * slot_bytes +
          epochs.links * epoch_bytes + network.gateways() * size.stride * kBytesPerSeed;
 }
 

@@ -21,6 +21,7 @@ BuildAhead epochs_ahead(const Network& network, Nanos ahead);
 struct SlotSize {
   size_t stride = 0;  // Of the route table.
   size_t links = 0, antennas = 0;
+  size_t rows_elsewhere = 0;  // Of the route table: those that only other hosts have.
 };
 SlotSize size_of(const Network& network, const Slot& slot);
 

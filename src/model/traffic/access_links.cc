@@ -44,6 +44,15 @@ AccessLinks::AccessLinks(const Network& network, Direction direction, unsigned h
   idle_since_.touch(network.terminals());
 }
 
+double AccessLinks::bytes_for(const Network& network, unsigned hosts) {
+  // As a slot starts, a host has some links of the last one too.
+  constexpr double kOverlap = 1.5, kBoth = 2 * (sizeof(State) + sizeof(RunTime));
+  constexpr double kForAny = 2 * sizeof(uint32_t) + sizeof(TickTime);
+  if (network.scenario().traffic.empty()) return 0;
+  return network.terminals() *
+         (is_worth_lending(network, hosts) ? kForAny + kOverlap * kBoth / hosts : kBoth);
+}
+
 void AccessLinks::give_places(std::span<const uint32_t> terminals) {
   std::array<uint32_t, GeometryLanes::kCount> space;
   size_t count = 0;

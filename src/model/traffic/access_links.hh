@@ -51,6 +51,9 @@ class AccessLinks {
   // For one of so many hosts.
   AccessLinks(const Network& network, Direction direction, unsigned hosts = 1);
 
+  // About how much memory both directions take on such a host.
+  static double bytes_for(const Network& network, unsigned hosts);
+
   // For an uplink whose queue is to carry on through handovers. Any other starts each link empty.
   void keep_queue(uint32_t terminal) { keeps_queue_[terminal] = 1; }
 
