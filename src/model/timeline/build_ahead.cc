@@ -84,7 +84,9 @@ uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size
       (rates_differ ? size.antennas * sizeof(Limiter) : 0) + network.endpoints() * sizeof(EndpointLink);
   const auto slots = [&](uint64_t count) {
     const uint64_t each = network.calendar().epochs_per_slot(), last = network.epoch_at(until) + count;
-    return std::min(count / each + 2, last / each + 1) + most_extra_slots(network, count, last);
+    const uint64_t first_end = network.calendar().stretch_end(0);
+    const uint64_t so_far = last < first_end ? 1 : (last - first_end) / each + 2;
+    return std::min(count / each + 2, so_far) + most_extra_slots(network, count, last);
   };
   constexpr uint64_t kTablesInUse = 3;
   const auto to_build =
