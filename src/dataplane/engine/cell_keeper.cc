@@ -93,6 +93,14 @@ void CellKeeper::take_down(Packet packet, RunTime due) {
                                due - plan_.lag(Direction::kDown));
 }
 
+void CellKeeper::take_down(std::span<TimedPacket> packets) {
+  if (by_number_.empty()) {
+    for (TimedPacket& one : packets) my_.users->take(std::move(one.packet), one.time);
+  } else {
+    for (TimedPacket& one : packets) take_down(std::move(one.packet), one.time);
+  }
+}
+
 // In loose order it may have slipped, and then it reaches its link that much later.
 void CellKeeper::take(RealHandle packet) {
   const bool is_up = std::exchange(packet->for_cell, ForCell::kNo) == ForCell::kUp;

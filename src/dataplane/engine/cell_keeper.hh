@@ -39,6 +39,7 @@ class CellKeeper final : BeamObserver {
   void take_birth(Packet packet);
   // At the time that it is due here.
   void take_down(Packet packet, RunTime due);
+  void take_down(std::span<TimedPacket> packets);
   void take(RealHandle packet);
 
   // Once the window that ends at `end` has made its hops. The caller then runs the dispatcher.

@@ -68,7 +68,7 @@ void Intake::receive(const Slot& present) {
     for (TimedPacket& timed : parcel) dispatcher_.keep(std::move(timed.packet), timed.time);
   });
   queues_.for_cells.drain(post_.packet_spares, [&](std::span<TimedPacket> parcel) {
-    for (TimedPacket& timed : parcel) cells_->take_down(std::move(timed.packet), timed.time);
+    cells_->take_down(parcel);
   });
   queues_.from_hosts.drain(post_.share_spares, [&](std::span<CrossingShare> parcel) {
     for (CrossingShare& share : parcel) {

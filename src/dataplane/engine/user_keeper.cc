@@ -1,6 +1,7 @@
 #include "dataplane/engine/user_keeper.hh"
 
 #include "base/errors.hh"
+#include "base/prefetch.hh"
 #include "dataplane/peers/handoff.hh"
 #include "model/topology/cells.hh"
 
@@ -35,20 +36,21 @@ void UserKeeper::run(const Epoch& epoch, RunTime stop) {
   deliver_arrivals();
   const std::span<const Newborn> newborn = users_.run(start, epoch, stop);
   my_.fates.totals.synthetic.offered += newborn.size();
-  for (const Newborn& one : newborn) {
-    if (one.from == kNoNode || network_.is_router(one.from)) continue;
-    my_.store.uplinks.prefetch(network_.terminal_of(one.from));
-    __builtin_prefetch(&epoch.slot->satellite_of[network_.terminal_of(one.from)]);
-  }
-  for (const Newborn& one : newborn) bear(one, start + kWindow);
+  for (const Newborn& one : newborn) bear(one, *epoch.slot, start + kWindow);
   book_uplinks(epoch);
+  my_.dispatcher.send_from_gateways(at_gateways_, *epoch.slot);
+  at_gateways_.clear();
+  // What the next two windows will read first.
+  arriving_.peek(0, [&](std::span<Packet> packets) {
+    for (const Packet& packet : packets) __builtin_prefetch(&my_.pools.buffers[packet.buffer()], 1);
+  });
+  arriving_.peek(1, [](std::span<const Packet> packets) { prefetch_all(packets); });
 }
 
 void UserKeeper::deliver_arrivals() {
   BufferPool& buffers = my_.pools.buffers;
   const RunTime start = arriving_.now();
   arriving_.turn([&](std::span<Packet> packets) {
-    for (const Packet& packet : packets) __builtin_prefetch(&buffers[packet.buffer()]);
     for (Packet& packet : packets) {
       const Identity& identity = buffers[packet.buffer()];
       const uint32_t offset_ns = packet.course.offset_ns();
@@ -58,14 +60,23 @@ void UserKeeper::deliver_arrivals() {
   });
 }
 
-[[gnu::always_inline]] inline void UserKeeper::bear(const Newborn& newborn, RunTime window_end) {
+[[gnu::always_inline]] inline void UserKeeper::bear(const Newborn& newborn, const Slot& slot, RunTime window_end) {
   const auto& [identity, from, to, bytes, ground_delay] = newborn;
   if (from == kNoNode) return my_.fates.count_end(identity, Fate::kNoLink, identity.born, 0);
   const bool is_at_router = network_.is_router(from);
-  std::optional<Packet> packet =
-      my_.fates.admit(identity, to, bytes, {is_at_router ? from : NodeId{}, RouteTable::kUnreachable, 0});
+  const uint32_t column = slot.column_of[index_of(to)];
+  std::optional<Packet> packet = my_.fates.admit(identity, to, bytes, {is_at_router ? from : NodeId{}, column, 0});
   if (!packet) return;
-  if (is_at_router) return my_.dispatcher.add(std::move(*packet), identity.born + ground_delay, nullptr);
+  if (is_at_router) {
+    const RunTime arrival = identity.born + ground_delay;
+    if (arrival >= my_.dispatcher.present_until() || network_.is_satellite(from))
+      return my_.dispatcher.add(std::move(*packet), arrival, nullptr);
+    prefetch_port(slot, from, column);
+    TimedPacket& one = at_gateways_.append();
+    one.packet = std::move(*packet);
+    one.time = arrival;
+    return;
+  }
   if (cell_of(network_, from)) return my_.send_up_from_cell(std::move(*packet));
   if (identity.born >= window_end) return unborn_.add(std::move(*packet), identity.born);
   Climber& climber = climbers_.append();
@@ -99,7 +110,6 @@ void UserKeeper::book_uplinks(const Epoch& epoch) {
       continue;
     }
     one.packet.course.move_to(satellite);
-    one.packet.course.aim_at(epoch.slot->column_of[index_of(one.packet.to())]);
     terminals_.append() = one.terminal;
     if (Climber& place = linked[terminals_.size() - 1]; &place != &one) place = std::move(one);
   }

@@ -50,7 +50,7 @@ class UserKeeper {
   };
 
   void deliver_arrivals();
-  void bear(const Newborn& newborn, RunTime window_end);
+  void bear(const Newborn& newborn, const Slot& slot, RunTime window_end);
   void book_uplinks(const Epoch& epoch);
   void send_to_keeper(Packet packet, RunTime due, uint32_t keeper, RunTime soonest);
 
@@ -61,7 +61,7 @@ class UserKeeper {
   const bool follows_pairs_;
   KeptUsers users_;
   TimingWheel arriving_, unborn_;
-  Batch<TimedPacket> landings_{4096};
+  Batch<TimedPacket> landings_{4096}, at_gateways_{4096};
   Batch<Climber> climbers_{4096};  // For this window's uplinks.
   Batch<uint32_t> terminals_{4096};
 };

@@ -99,17 +99,41 @@ void KeptUsers::sort_arrivals() {
   }
 }
 
+[[gnu::always_inline]] inline void KeptUsers::fetch_end(uint64_t key) const {
+  const uint32_t connection = connections_.part_of(arrivals_[key & UINT32_MAX].flow).connection;
+  if (key < kAck) return __builtin_prefetch(&store_.ends.receiving[connection], 1);
+  __builtin_prefetch(&store_.ends.sending[connection].tcp, 1);
+  __builtin_prefetch(&store_.ends.sending[connection].alarm, 1);
+}
+
+// What the worker will read to send an end's packets on.
+[[gnu::always_inline]] inline void KeptUsers::fetch_for_sending(const UserConnection& ends, bool is_ack, const Slot& slot) const {
+  const NodeId from = is_ack ? ends.to : ends.from, to = is_ack ? ends.from : ends.to;
+  __builtin_prefetch(&slot.column_of[index_of(to)]);
+  if (setup_.network.is_router(from)) return;
+  store_.uplinks.prefetch(setup_.network.terminal_of(from));
+  __builtin_prefetch(&slot.satellite_of[setup_.network.terminal_of(from)]);
+}
+
+// Fetches in a row would soon wait for each other, so they are spread among the ends' work.
 void KeptUsers::hand_over_arrivals(RunTime start, const Epoch& epoch) {
+  constexpr size_t kAhead = 10;
   if (order_.size() > 1) sort_arrivals();
-  for (const uint64_t key : order_) {
+  for (size_t at = 0; at < order_.size() + kAhead; ++at) {
+    if (at < order_.size()) fetch_end(order_[at]);
+    if (at < kAhead) continue;
+    const uint64_t key = order_[at - kAhead];
     const Identity& packet = arrivals_[key & UINT32_MAX];
     const uint32_t connection = connections_.part_of(packet.flow).connection;
     if (packet.born < latest_start_ && packet.born < start_of(connections_.all()[connection])) [[unlikely]]
       continue;
     const RunTime now = start + Nanos{(key & ~kAck) >> 32};
     if (key < kAck) {
+      const size_t before = users_.newborn.size();
       users_.take_data(connection, packet.word, now, epoch);
+      if (users_.newborn.size() != before) fetch_for_sending(store_.ends.receiving[connection].connection, true, *epoch.slot);
     } else {
+      fetch_for_sending(store_.ends.sending[connection].connection, false, *epoch.slot);
       users_.take_acknowledgement(connection, packet.word, now, epoch);
       set_alarm(connection);
     }

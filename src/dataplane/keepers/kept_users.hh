@@ -18,13 +18,7 @@ class KeptUsers {
 
   // A packet that reaches its end so long into the next window.
   void arrive(const Identity& packet, uint32_t offset_ns) {
-    const Connections::Part part = connections_.part_of(packet.flow);
-    const void* const sender = &store_.ends.sending[part.connection];
-    const auto* const end =
-        static_cast<const char*>(part.is_ack ? sender : &store_.ends.receiving[part.connection]);
-    __builtin_prefetch(end, 1);
-    __builtin_prefetch(end + (part.is_ack ? sizeof(ConnectionEnds::Sending) / 2 : 0), 1);
-    order_.append() = (part.is_ack ? kAck : 0) | uint64_t{offset_ns} << 32 | arrivals_.size();
+    order_.append() = kAck * connections_.part_of(packet.flow).is_ack | uint64_t{offset_ns} << 32 | arrivals_.size();
     arrivals_.append() = packet;
   }
 
@@ -44,6 +38,8 @@ class KeptUsers {
   void set_alarm(uint32_t connection);
   void ring(Millis now, const Epoch& epoch);
   void sort_arrivals();
+  void fetch_end(uint64_t key) const;
+  void fetch_for_sending(const UserConnection& ends, bool is_ack, const Slot& slot) const;
   void hand_over_arrivals(RunTime start, const Epoch& epoch);
   RunTime start_of(const UserConnection& connection) const;
 

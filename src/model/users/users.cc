@@ -49,14 +49,14 @@ void Users::close_sender(uint32_t connection) {
                               tallies[end.connection.entry]);
 }
 
-// All of a packet but its birth and its word.
-[[gnu::always_inline]] inline Newborn Users::pattern_for(uint32_t connection, const UserConnection& ends,
-                                                         bool is_ack, const Slot& slot) const {
+// Adds a packet that lacks only its birth and its word.
+[[gnu::always_inline]] inline Newborn& Users::address(uint32_t connection, const UserConnection& ends, bool is_ack, const Slot& slot) {
   const UserSettings& settings = *entries_[ends.entry].settings;
-  Newborn packet{.from = is_ack ? ends.to : ends.from,
-                 .to = is_ack ? ends.from : ends.to,
-                 .bytes = is_ack ? kAckBytes : kDataPacketBytes,
-                 .ground_delay = settings.ground_delay};
+  Newborn& packet = newborn.append();
+  packet.from = is_ack ? ends.to : ends.from;
+  packet.to = is_ack ? ends.from : ends.to;
+  packet.bytes = is_ack ? kAckBytes : kDataPacketBytes;
+  packet.ground_delay = settings.ground_delay;
   const auto satellite_of = [&](NodeId end) {
     return (settings.along ? slot.routed_to : slot.satellite_of)[network_.terminal_of(end)];
   };
@@ -78,11 +78,10 @@ void Users::send(uint32_t connection, RunTime now, const Slot& slot, bool must_s
   ConnectionEnds::Sending& end = ends_.sending[connection];
   end.deadline = millis_from(now + end.tcp.patience());
   if (!must_send && !end.tcp.may_send()) return;
-  const Newborn pattern = pattern_for(connection, end.connection, false, slot);
   Random random{key_of_user(connection, end.connection.entry) + static_cast<uint64_t>(to_ns(now))};
   do {
     end.last_birth = std::max(now + Nanos{random.below(kLongestReaction.count())}, end.last_birth + Nanos{1});
-    Newborn& packet = newborn.append() = pattern;
+    Newborn& packet = address(connection, end.connection, false, slot);
     packet.identity.born = end.last_birth;
     packet.identity.word = end.tcp.send(now);
     ++tallies[end.connection.entry].sent;
@@ -123,15 +122,15 @@ void Users::offer_load(uint32_t connection, const Epoch& epoch) {
   const RunTime now = time_at(end.deadline++);
   if (entry.mean_gap_ns == 0) return;
   const auto span_ns = static_cast<double>((std::min(time_at(end.deadline), entry.stop) - now).count());
-  const Newborn pattern = pattern_for(connection, end.connection, false, *epoch.slot);
   Random random{key_of(key_of_user(connection, number), end.deadline)};
   const auto gap_ns = [&] { return std::max(0.0, -portable_log(1 - random.uniform())) * entry.mean_gap_ns; };
   double since_ns = gap_ns();
   while (since_ns < span_ns) {
     end.last_birth = std::max(now + Nanos{static_cast<int64_t>(since_ns)}, end.last_birth + Nanos{1});
-    Newborn& packet = newborn.append() = pattern;
+    Newborn& packet = address(connection, end.connection, false, *epoch.slot);
+    packet.identity.word = 0;
     packet.identity.born = end.last_birth;
-    packet.bytes = demand_.packet_bytes(pattern.identity.flow, end.last_birth);
+    packet.bytes = demand_.packet_bytes(packet.identity.flow, end.last_birth);
     ++tallies[number].sent;
     since_ns += gap_ns();
   }
@@ -145,7 +144,7 @@ void Users::take_data(uint32_t connection, uint32_t word, RunTime now, const Epo
   tally.marked += word & Identity::kMarked;
   if (!end.tcp.take(word) || now >= entry.stop || !entry.settings->backs_off()) return;
   end.last_birth = std::max(now, end.last_birth + Nanos{1});
-  Newborn& packet = newborn.append() = pattern_for(connection, end.connection, true, *epoch.slot);
+  Newborn& packet = address(connection, end.connection, true, *epoch.slot);
   packet.identity.born = end.last_birth;
   packet.identity.word = end.tcp.acknowledgement();
 }

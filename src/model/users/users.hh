@@ -84,7 +84,7 @@ class Users {
   };
 
   uint64_t key_of_user(uint32_t connection, uint32_t entry) const;
-  Newborn pattern_for(uint32_t connection, const UserConnection& ends, bool is_ack, const Slot& slot) const;
+  Newborn& address(uint32_t connection, const UserConnection& ends, bool is_ack, const Slot& slot);
   void send(uint32_t connection, RunTime now, const Slot& slot, bool must_send);
   void offer_load(uint32_t connection, const Epoch& epoch);
 
