@@ -1,13 +1,14 @@
 #!/usr/bin/python3
 """Runs each case twice, with Linux's own TCP and with synthetic users, and prints their figures side by side.
 
-A run takes 40 s and under half a core. Each is added to RUNS, a file of JSON lines, and is not run again.
+A run with real TCP takes 40 s and under half a core. Each is added to RUNS, a file of JSON lines, and is not run again.
 """
 
 import argparse
 import csv
 import dataclasses
 import json
+import random
 import re
 import statistics
 import subprocess
@@ -173,12 +174,24 @@ def measure(case: Case, result: Path, is_real: bool) -> dict[str, float]:
     return figures | {"late_%": 100 * real["late"] / real["delivered"]}
 
 
+def write_probes(case: Case, seed: int, file: Path) -> Path:
+    """With no real TCP, a run needs no clock."""
+    draw, seconds, ends = random.Random(seed), case.span_s[1], "near,far" if case.up else "far,near"
+    times = sorted(draw.randrange(seconds * 10**9) for _ in range(100 * seconds))
+    file.write_text("sent_ns,from,to,bytes,dst_port\n" + "".join(f"{ns},{ends},60,9\n" for ns in times))
+    return file
+
+
 def run(options: argparse.Namespace, name: str, seed: int, is_real: bool) -> None:
     with tempfile.TemporaryDirectory() as folder:
         file, result = Path(folder, "scenario.toml"), Path(folder, "result")
         settings = scenario(CASES[name], seed, is_real)
+        command = [options.skein, "run", file, "--out", result]
+        if not is_real and not CASES[name].rival:
+            del settings["apps"]
+            command += ["--offline", "--packets", write_probes(CASES[name], seed, Path(folder, "probes.csv"))]
         file.write_text("".join(f"{key} = {toml(value)}\n" for key, value in settings.items()))
-        done = subprocess.run([options.skein, "run", file, "--out", result], capture_output=True, text=True)
+        done = subprocess.run(command, capture_output=True, text=True)
         if not (result / "summary.json").exists():
             raise RuntimeError(f"{name}: {done.stderr}")
         row = {"case": name, "seed": seed, "real": is_real, "figures": measure(CASES[name], result, is_real)}

@@ -31,10 +31,11 @@ std::span<TimedPacket> UserKeeper::end_beside_endpoints(std::span<TimedPacket> p
   return packets.first(others);
 }
 
-void UserKeeper::run(const Epoch& epoch, RunTime stop) {
+void UserKeeper::run(const Epoch& epoch, const BirthSupply& births) {
   const RunTime start = arriving_.now();
+  if (start == epoch.start && births.gaps().cover(start)) users_.pause_until(epoch.end);
   deliver_arrivals();
-  const std::span<const Newborn> newborn = users_.run(start, epoch, stop);
+  const std::span<const Newborn> newborn = users_.run(start, epoch, births.stop_time());
   my_.fates.totals.synthetic.offered += newborn.size();
   for (const Newborn& one : newborn) bear(one, *epoch.slot, start + kWindow);
   book_uplinks(epoch);

@@ -5,6 +5,7 @@
 #include "dataplane/engine/deliveries.hh"
 #include "dataplane/engine/dispatcher.hh"
 #include "dataplane/keepers/kept_users.hh"
+#include "model/traffic/birth_supply.hh"
 
 namespace skein {
 
@@ -34,8 +35,8 @@ class UserKeeper {
   // Of packets as Exit::kDown holds them, ends those that follow an endpoint's path. Returns the others.
   std::span<TimedPacket> end_beside_endpoints(std::span<TimedPacket> packets);
 
-  // Once for each window, before its cells run. No end sends from `stop` on.
-  void run(const Epoch& epoch, RunTime stop);
+  // Once for each window, before its cells run. Senders stop and pause with the open-loop births.
+  void run(const Epoch& epoch, const BirthSupply& births);
   // Once that window has booked its last links. Sends what is on them to their keepers, or to be delivered.
   void send_landings(const Slot& slot);
 

@@ -169,7 +169,7 @@ void Worker::receive() {
 }
 
 void Worker::run_cells(RunTime end) {
-  if (users_) users_->run(*epoch_, births_.stop_time());
+  if (users_) users_->run(*epoch_, births_);
   cells_->run(end);
   if (users_) users_->send_landings(*epoch_->slot);
   fates_.has_more_to_record = end >= births_.stop_time() && cells_->is_short_of(births_.stop_time());

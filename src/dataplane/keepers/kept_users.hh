@@ -24,6 +24,7 @@ class KeptUsers {
 
   // Runs the window that starts then, and returns the packets that it made. None is made from `stop` on.
   std::span<const Newborn> run(RunTime start, const Epoch& epoch, RunTime stop);
+  void pause_until(RunTime time) { users_.pause_until(time); }
   // Hands in the tallies of the last second, once no thread runs it.
   void finish() { store_.hand_in(second_, users_.tallies); }
 

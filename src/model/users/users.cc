@@ -78,6 +78,10 @@ void Users::send(uint32_t connection, RunTime now, const Slot& slot, bool must_s
   ConnectionEnds::Sending& end = ends_.sending[connection];
   end.deadline = millis_from(now + end.tcp.patience());
   if (!must_send && !end.tcp.may_send()) return;
+  if (now < paused_until_) [[unlikely]] {
+    end.deadline = millis_from(paused_until_);
+    return;
+  }
   Random random{key_of_user(connection, end.connection.entry) + static_cast<uint64_t>(to_ns(now))};
   do {
     end.last_birth = std::max(now + Nanos{random.below(kLongestReaction.count())}, end.last_birth + Nanos{1});
@@ -93,14 +97,14 @@ void Users::wake(uint32_t connection, const Epoch& epoch) {
   const uint32_t entry = end.connection.entry;
   const UserSettings& settings = *entries_[entry].settings;
   const RunTime now = time_at(end.deadline);
-  if (now >= entries_[entry].stop) {
-    end.deadline = kNoDeadline;
+  if (now >= entries_[entry].stop || now < paused_until_) {
+    end.deadline = now < paused_until_ ? millis_from(paused_until_) : kNoDeadline;
     return;
   }
   if (!settings.backs_off()) return offer_load(connection, epoch);
   if (end.tcp.is_done()) {
     end.application.begin(settings, key_of_user(connection, entry), end.deadline, end.tcp, tallies[entry]);
-  } else {
+  } else if (!end.tcp.may_send()) {
     end.tcp.expire(settings.control);
     ++tallies[entry].timeouts;
   }

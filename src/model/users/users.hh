@@ -64,6 +64,8 @@ class Users {
   void take_data(uint32_t connection, uint32_t word, RunTime now, const Epoch& epoch);
   void take_acknowledgement(uint32_t connection, uint32_t word, RunTime now, const Epoch& epoch);
 
+  // No sender sends, or times out, before then.
+  void pause_until(RunTime time) { paused_until_ = time; }
   // No end sends from then on.
   void stop_at(RunTime time);
   // Once that time has come, counts what a sender has left open.
@@ -93,6 +95,7 @@ class Users {
   const Connections& connections_;
   ConnectionEnds& ends_;
   std::vector<EntryState> entries_;
+  RunTime paused_until_{};
 };
 
 }  // namespace skein

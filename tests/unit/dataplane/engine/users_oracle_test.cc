@@ -110,6 +110,10 @@ known = "310 ms"
 group = "world"
 rate = "500 kbit/s"
 [[changes]]
+known = "380 ms"
+by = "catching up after a loss"
+no_births_until = "470 ms"
+[[changes]]
 known = "500 ms"
 until = "700 ms"
 node = "ship"
