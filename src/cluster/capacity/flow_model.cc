@@ -7,6 +7,7 @@
 #include "cluster/capacity/phases.hh"
 #include "model/placement/load_forecast.hh"
 #include "model/topology/link_rates.hh"
+#include "model/traffic/user_forecast.hh"
 
 namespace skein {
 
@@ -18,6 +19,7 @@ class FlowModel::Solver {
         network_(model.network_),
         epoch_(epoch),
         slot_(*epoch.slot),
+        samples_(model.samples_),
         routes_(routes.of_sample),
         buckets_(routes.buckets),
         loads_(network_.satellites() + slot_.links.size()),
@@ -32,8 +34,9 @@ class FlowModel::Solver {
       cross_access_link(sample.flow, Direction::kUp, 1, stream, ignored);
       entering_.push_back(stream.packets_per_s);
     }
-    constexpr int kMostRounds = 60;
-    for (int round = 0; round < kMostRounds && !relax();) ++round;
+    follow_paths();
+    settle();
+    if (back_off()) settle();
   }
 
   EpochLoad tally(const Placement& placement) const {
@@ -61,11 +64,47 @@ class FlowModel::Solver {
     return {buckets_.data() + route.first, route.count};
   }
 
+  const std::optional<UserSettings>& users_of(const Flow& flow) const {
+    return network_.scenario().traffic[flow.entry].users;
+  }
+
+  // Load along a pair's path goes by the slowest bucket of this slot's route.
+  void follow_paths() {
+    for (size_t sample = 0; sample < samples_.size(); ++sample) {
+      auto& [flow, packets_per_s] = samples_[sample];
+      const std::optional<UserSettings>& users = users_of(flow);
+      if (!users || !users->along || routes_[sample].count == 0) continue;
+      if (users->backs_off() && users->model != UserSettings::Model::kBulk) continue;
+      double least_bps = INFINITY;
+      for (const uint32_t bucket : buckets_of(routes_[sample]))
+        least_bps = std::min(least_bps, rate_bps_of(limiter_of(bucket)));
+      packets_per_s *= least_bps / narrowest_bps(network_, {flow.from, flow.to, flow.entry});
+    }
+  }
+
+  // Users that back off hold back what their routes would drop. Returns whether there are any.
+  bool back_off() {
+    bool has_any = false;
+    for (size_t sample = 0; sample < samples_.size(); ++sample) {
+      const std::optional<UserSettings>& users = users_of(samples_[sample].flow);
+      if (!users || !users->backs_off()) continue;
+      has_any = true;
+      for (const uint32_t bucket : buckets_of(routes_[sample]))
+        samples_[sample].packets_per_s *= passages_[bucket].share;
+    }
+    return has_any;
+  }
+
+  void settle() {
+    constexpr int kMostRounds = 60;
+    for (int round = 0; round < kMostRounds && !relax();) ++round;
+  }
+
   // One round of a fixed-point iteration. Returns whether it has settled.
   bool relax() {
     std::fill(loads_.begin(), loads_.end(), BucketLoad{});
     for (size_t sample = 0; sample < routes_.size(); ++sample) {
-      const SampledFlow& sampled = model_.samples_[sample];
+      const SampledFlow& sampled = samples_[sample];
       BucketLoad load = model_.load_of(sampled.flow, sampled.packets_per_s).times(entering_[sample]);
       for (const uint32_t bucket : buckets_of(routes_[sample])) {
         loads_[bucket] += load;
@@ -142,7 +181,7 @@ class FlowModel::Solver {
   }
 
   void follow(uint32_t sample, const Placement& placement, EpochLoad& load) const {
-    const auto& [flow, offered] = model_.samples_[sample];
+    const auto& [flow, offered] = samples_[sample];
     const std::span<const uint32_t> buckets = buckets_of(routes_[sample]);
     FlowTotals& totals = load.totals;
     totals.offered += offered;
@@ -153,6 +192,9 @@ class FlowModel::Solver {
     const auto first = std::ranges::find_if(buckets, [&](uint32_t bucket) { return !is_link(bucket); });
     uint32_t keeper = first != buckets.end() ? *first : sample % network_.satellites();
     load.workloads[keeper].hops += kEntryCost * offered;
+    // A packet's share of its keepers' work, in hops. Any worker may have them.
+    constexpr double kKeeperCost = 6;
+    if (users_of(flow)) load.workloads[sample % network_.satellites()].hops += kKeeperCost * offered;
     for (const uint32_t bucket : buckets) {
       if (!is_link(bucket)) {
         if (placement.host_of_satellite[keeper] != placement.host_of_satellite[bucket]) {
@@ -188,6 +230,7 @@ class FlowModel::Solver {
   const Network& network_;
   const Epoch& epoch_;
   const Slot& slot_;
+  std::vector<SampledFlow> samples_;
   const std::vector<Route>& routes_;
   const std::vector<uint32_t>& buckets_;
   std::vector<double> entering_;  // For each sample, the share that gets to its first router.

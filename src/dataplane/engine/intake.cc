@@ -67,9 +67,8 @@ void Intake::receive(const Slot& present) {
   queues_.from_workers.drain(post_.packet_spares, [&](std::span<TimedPacket> parcel) {
     for (TimedPacket& timed : parcel) dispatcher_.keep(std::move(timed.packet), timed.time);
   });
-  queues_.for_cells.drain(post_.packet_spares, [&](std::span<TimedPacket> parcel) {
-    cells_->take_down(parcel);
-  });
+  queues_.for_cells.drain(post_.packet_spares,
+                          [&](std::span<TimedPacket> parcel) { cells_->take_down(parcel); });
   queues_.from_hosts.drain(post_.share_spares, [&](std::span<CrossingShare> parcel) {
     for (CrossingShare& share : parcel) {
       unpack(share);

@@ -61,12 +61,14 @@ void UserKeeper::deliver_arrivals() {
   });
 }
 
-[[gnu::always_inline]] inline void UserKeeper::bear(const Newborn& newborn, const Slot& slot, RunTime window_end) {
+[[gnu::always_inline]] inline void UserKeeper::bear(const Newborn& newborn, const Slot& slot,
+                                                    RunTime window_end) {
   const auto& [identity, from, to, bytes, ground_delay] = newborn;
   if (from == kNoNode) return my_.fates.count_end(identity, Fate::kNoLink, identity.born, 0);
   const bool is_at_router = network_.is_router(from);
   const uint32_t column = slot.column_of[index_of(to)];
-  std::optional<Packet> packet = my_.fates.admit(identity, to, bytes, {is_at_router ? from : NodeId{}, column, 0});
+  std::optional<Packet> packet =
+      my_.fates.admit(identity, to, bytes, {is_at_router ? from : NodeId{}, column, 0});
   if (!packet) return;
   if (is_at_router) {
     const RunTime arrival = identity.born + ground_delay;

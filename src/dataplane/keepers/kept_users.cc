@@ -107,7 +107,8 @@ void KeptUsers::sort_arrivals() {
 }
 
 // What the worker will read to send an end's packets on.
-[[gnu::always_inline]] inline void KeptUsers::fetch_for_sending(const UserConnection& ends, bool is_ack, const Slot& slot) const {
+[[gnu::always_inline]] inline void KeptUsers::fetch_for_sending(const UserConnection& ends, bool is_ack,
+                                                                const Slot& slot) const {
   const NodeId from = is_ack ? ends.to : ends.from, to = is_ack ? ends.from : ends.to;
   __builtin_prefetch(&slot.column_of[index_of(to)]);
   if (setup_.network.is_router(from)) return;
@@ -131,7 +132,8 @@ void KeptUsers::hand_over_arrivals(RunTime start, const Epoch& epoch) {
     if (key < kAck) {
       const size_t before = users_.newborn.size();
       users_.take_data(connection, packet.word, now, epoch);
-      if (users_.newborn.size() != before) fetch_for_sending(store_.ends.receiving[connection].connection, true, *epoch.slot);
+      if (users_.newborn.size() != before)
+        fetch_for_sending(store_.ends.receiving[connection].connection, true, *epoch.slot);
     } else {
       fetch_for_sending(store_.ends.sending[connection].connection, false, *epoch.slot);
       users_.take_acknowledgement(connection, packet.word, now, epoch);

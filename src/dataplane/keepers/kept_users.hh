@@ -18,7 +18,8 @@ class KeptUsers {
 
   // A packet that reaches its end so long into the next window.
   void arrive(const Identity& packet, uint32_t offset_ns) {
-    order_.append() = kAck * connections_.part_of(packet.flow).is_ack | uint64_t{offset_ns} << 32 | arrivals_.size();
+    order_.append() =
+        kAck * connections_.part_of(packet.flow).is_ack | uint64_t{offset_ns} << 32 | arrivals_.size();
     arrivals_.append() = packet;
   }
 

@@ -7,7 +7,6 @@
 #include "model/traffic/demand.hh"
 
 namespace skein {
-namespace {
 
 double narrowest_bps(const Network& network, const UserConnection& one) {
   const Scenario& scenario = network.scenario();
@@ -21,6 +20,8 @@ double narrowest_bps(const Network& network, const UserConnection& one) {
   }
   return bps;
 }
+
+namespace {
 
 double wanted_bps(const UserSettings& users, double path_bps) {
   constexpr double kUsualSkyS = 0.02, kWireOverPayload = double{kDataPacketBytes} / kPayloadBytes;

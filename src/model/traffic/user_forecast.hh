@@ -11,4 +11,7 @@ namespace skein {
 // No packet does.
 std::vector<Flow> forecast_flows(const Network& network, const Connections& connections);
 
+// What that takes for the rate of a path's slowest bucket, without knowing its route.
+double narrowest_bps(const Network& network, const UserConnection& one);
+
 }  // namespace skein

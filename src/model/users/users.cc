@@ -50,7 +50,8 @@ void Users::close_sender(uint32_t connection) {
 }
 
 // Adds a packet that lacks only its birth and its word.
-[[gnu::always_inline]] inline Newborn& Users::address(uint32_t connection, const UserConnection& ends, bool is_ack, const Slot& slot) {
+[[gnu::always_inline]] inline Newborn& Users::address(uint32_t connection, const UserConnection& ends,
+                                                      bool is_ack, const Slot& slot) {
   const UserSettings& settings = *entries_[ends.entry].settings;
   Newborn& packet = newborn.append();
   packet.from = is_ack ? ends.to : ends.from;

@@ -161,9 +161,17 @@ class Model {
     users_.newborn.clear();
   }
 
+  const Epoch& epoch_for_users(RunTime now) {
+    const Epoch& epoch = sky_->at(now);
+    for (const BirthGap gap : network_.scenario().birth_gaps) {
+      if (gap.covers(epoch.start)) users_.pause_until(epoch.end);
+    }
+    return epoch;
+  }
+
   void wake_user(uint32_t connection, RunTime now) {
     if (time_at(ends_.sending[connection].deadline) != now) return;
-    users_.wake(connection, sky_->at(now));
+    users_.wake(connection, epoch_for_users(now));
     follow_user(connection);
   }
 
@@ -172,7 +180,7 @@ class Model {
     const Connections::Part part = connections_.part_of(event.packet.flow);
     const uint32_t word = event.packet.word | (event.header.ecn == 3 ? Identity::kMarked : 0);
     (users_.*(part.is_ack ? &Users::take_acknowledgement : &Users::take_data))(
-        part.connection, word, event.time, sky_->at(event.time));
+        part.connection, word, event.time, epoch_for_users(event.time));
     follow_user(part.connection);
   }
 
