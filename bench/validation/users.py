@@ -69,7 +69,7 @@ def toml(value: Any) -> str:
 
 
 def scenario(case: Case, seed: int, is_real: bool) -> dict[str, Any]:
-    place: dict[str, Any] = {"lat": 0, "lon": 30 if case.neck == "isl" else 0}
+    place: dict[str, Any] = {"lat": 4, "lon": 31} if case.neck == "isl" else {"lat": 0, "lon": 0}
     servers = {f"s{at}": (ms, case.control) for at, ms in enumerate(case.ground_ms)}
     servers["far"] = case.ground_ms[0], case.rival or "reno"
     homes = {f"u{at}": case.control for at in range(case.users if is_real else 0)} | {

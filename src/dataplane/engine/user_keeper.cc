@@ -97,6 +97,7 @@ void UserKeeper::book_uplinks(const Epoch& epoch) {
       const uint32_t terminal = network_.terminal_of(my_.setup.demand.flow(identity.flow).from);
       const uint32_t bytes = my_.fates.bytes_of(packet);
       my_.store.uplinks.prefetch(terminal);
+      packet.course.aim_at(epoch.slot->column_of[index_of(packet.to())]);
       climbers_.append() = {std::move(packet), identity, terminal, bytes};
     }
   });
