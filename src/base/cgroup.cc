@@ -91,6 +91,12 @@ double usable_memory_bytes() {
   return usable;
 }
 
+double free_memory_bytes() {
+  const double all = usable_memory_bytes();
+  return std::min({all, cgroup_limits().free_memory_bytes.value_or(all),
+                   1024 * sum_of("/proc/meminfo", {"MemAvailable:"}).value_or(all)});
+}
+
 bool is_memory_short(const std::filesystem::path& root) {
   static constexpr double kPlenty = 512 << 20, kBytesPerKib = 1024;
   const auto is_short = [](std::optional<double> free, std::optional<double> all, double unit) {

@@ -20,6 +20,8 @@ CgroupLimits cgroup_limits(const std::filesystem::path& root = "/");
 // What the machine has, or less if the process's cores, its limits or its cgroup say so.
 unsigned usable_cores();
 double usable_memory_bytes();
+// The part of that which nothing has just now.
+double free_memory_bytes();
 // Whether the machine or the cgroup has only its last eighth left, and no more than 512 MiB.
 bool is_memory_short(const std::filesystem::path& root = "/");
 

@@ -1,14 +1,10 @@
 #pragma once
 
-#include <optional>
-
 #include "base/cores.hh"
 #include "base/time.hh"
 #include "model/scenario/load.hh"
 
 namespace skein {
-
-struct Preview;
 
 struct EngineSpeed {
   unsigned workers = 0;
@@ -24,9 +20,5 @@ ScenarioBundle probe_bundle();
 // Runs the engine unpaced on that scenario, with as many workers as a run could have on `cores`,
 // or on this machine if there are none. Takes a few seconds more than `duration`.
 EngineSpeed measure_engine(const Cores& cores, Nanos duration);
-
-// The same for a preview's own scenario, whose hosts must all be on this machine, in about a second. It gives
-// the `hop_ns`. There is none for a load that plainly fits, one that is dear to start, or a busy machine.
-std::optional<double> time_scenario(const Preview& preview, const Cores& cores);
 
 }  // namespace skein

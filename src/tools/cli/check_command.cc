@@ -5,7 +5,6 @@
 #include "apps/sandbox/congestion_control.hh"
 #include "base/errors.hh"
 #include "base/remark.hh"
-#include "cluster/capacity/engine_probe.hh"
 #include "cluster/capacity/preview.hh"
 #include "cluster/run/core_affinity.hh"
 #include "model/timeline/build_ahead.hh"
@@ -14,6 +13,7 @@
 #include "tools/cli/command.hh"
 #include "tools/cli/host_rooms.hh"
 #include "tools/cli/run_arguments.hh"
+#include "tools/client/dry_run.hh"
 #include "tools/client/result_folder.hh"
 
 namespace skein {
@@ -47,21 +47,21 @@ class CheckCommand final : public Command {
   ExitStatus run() override {
     if (!given_.out.empty()) try_result_folder(given_.out);
     given_.view.check();
-    Scenario scenario = given_.scenario.load().scenario;
+    auto [scenario, bundle] = given_.scenario.load();
     if (given_.hosts.cluster.empty() && given_.hosts.count == 0) ignore_host_names(scenario);
     const std::vector<HostSpec> hosts = hosts_of(given_.hosts.cluster, given_.hosts.count);
     const std::optional<size_t> fewer = fewer_hosts(scenario, hosts, given_.options, hosts.size());
     std::vector<HostRoom> rooms = rooms_for(scenario, hosts, given_.options);
     Preview preview{std::move(scenario), std::move(rooms), kThoroughSurvey};
     if (!given_.packets.empty()) check_listed_entries(preview.network, given_.packets);
-    if (std::ranges::all_of(hosts, &HostSpec::is_loopback)) {
+    const bool are_here = std::ranges::all_of(hosts, &HostSpec::is_loopback);
+    if (are_here) {
       const CoreAffinity refuses_missing_cores{given_.options.cores};
       if (!given_.options.offline) check_congestion_controls(preview.network.scenario());
       check_timeline_fits(preview.network, epochs_ahead(preview.network, TimelineOptions{}.ahead),
                           preview.found.largest_slot);
-      if (const std::optional<double> hop_ns = time_scenario(preview, given_.options.cores))
-        preview.go_by(note_speed(preview.network.scenario(), *hop_ns));
     }
+    go_by_dry_runs(preview, bundle, given_.options, are_here);
     nlohmann::ordered_json json = preview_json(preview, given_.scenario.overrides.scale);
     json["fit"]["fewer_hosts"] = fewer ? nlohmann::ordered_json(*fewer) : nullptr;
     // Names from an element file need not be UTF-8.

@@ -18,12 +18,14 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
+constexpr const char* kLiveFolder = "live";
+constexpr const char* kStoreFolder = "store";
 constexpr const char* kClusterFile = "cluster.toml";
 constexpr const char* kNetworkFile = "network";
 // A port that was free may be taken before its host binds it.
 constexpr int kAttempts = 3;
 
-fs::path live_folder() { return data_home() / "live"; }
+fs::path live_folder() { return data_home() / kLiveFolder; }
 
 // Each network namespace has a loopback of its own.
 std::string own_network() { return fs::read_symlink("/proc/self/ns/net"); }
@@ -46,8 +48,8 @@ bool has_living_host(const fs::path& cluster_folder) {
 
 // Removes the folders of private clusters that a power cut left behind. A recent folder is kept, since its
 // hosts may be about to start.
-void remove_old_folders() {
-  for (const fs::path& folder : entries_of(live_folder())) {
+void remove_old_folders(const fs::path& live) {
+  for (const fs::path& folder : entries_of(live)) {
     std::error_code gone;
     if (fs::last_write_time(folder, gone) < fs::file_time_type::clock::now() - 1min)
       remove_if_deserted(folder);
@@ -69,12 +71,12 @@ fs::path data_home() {
   return fs::path(home) / ".local/share/skein";
 }
 
-fs::path local_store_folder() { return data_home() / "store"; }
+fs::path local_store_folder() { return data_home() / kStoreFolder; }
 
-PrivateCluster::PrivateCluster(const std::string& run, unsigned hosts)
-    : folder_(live_folder() / run), lifeline_(make_pipe()) {
-  const Store made_durably_once(local_store_folder());
-  remove_old_folders();
+PrivateCluster::PrivateCluster(const std::string& run, unsigned hosts, const fs::path& home)
+    : folder_(home / kLiveFolder / run), store_(home / kStoreFolder), lifeline_(make_pipe()) {
+  const Store made_durably_once(store_);
+  remove_old_folders(folder_.parent_path());
   for (int attempt = 1;; ++attempt) {
     try {
       start(hosts);
@@ -94,7 +96,7 @@ void PrivateCluster::start(unsigned hosts) {
   const FileDescriptor nowhere{::open("/dev/null", O_WRONLY | O_CLOEXEC), "open /dev/null"};
   for (const HostSpec& host : directory.cluster().hosts) {
     hosts_.push_back(spawn({own_program(), "host", "--cluster", directory.cluster().file, "--name", host.name,
-                            "--shared-store", local_store_folder()},
+                            "--shared-store", store_},
                            {.in = lifeline_.read.get(), .out = nowhere.get(), .own_session = true}));
   }
 

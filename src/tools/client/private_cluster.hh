@@ -18,7 +18,8 @@ std::filesystem::path local_store_folder();
 // run, keep its parts and exit.
 class PrivateCluster {
  public:
-  PrivateCluster(const std::string& run, unsigned hosts);
+  // With another `home`, no other command sees them.
+  PrivateCluster(const std::string& run, unsigned hosts, const std::filesystem::path& home = data_home());
   PrivateCluster(const PrivateCluster&) = delete;
   // Kills the hosts: by now they have put the run away, or are lost.
   ~PrivateCluster() { end(); }
@@ -31,7 +32,7 @@ class PrivateCluster {
   void start(unsigned hosts);
   void end() noexcept;
 
-  std::filesystem::path folder_;
+  std::filesystem::path folder_, store_;
   PipeEnds lifeline_;
   std::vector<pid_t> hosts_;
   std::optional<HostDirectory> directory_;
