@@ -39,12 +39,13 @@ std::optional<double> busiest_of(const Pace& pace, std::span<const Rehearsed> re
   return most > 0 ? std::optional{most} : std::nullopt;
 }
 
-// Each has hosts of its own, whose memory no other has touched.
-DryRun dry_run(const ScenarioBundle& bundle, size_t hosts, const RunOptions& options) {
+// Each has hosts of its own, whose memory no other has touched. The traffic lasts for `least`, or the
+// scenario's duration if that is longer.
+DryRun dry_run(const ScenarioBundle& bundle, size_t hosts, const RunOptions& options, Nanos least) {
   constexpr Nanos kFilling = 150ms, kSpell = 150ms, kLongest = 10s;
   const TemporaryFolder home(std::filesystem::temp_directory_path());
   const PrivateCluster cluster(new_run_id(), static_cast<unsigned>(hosts), home.path());
-  Rehearser rehearser(cluster.directory(), cluster.directory().cluster().hosts, bundle, options, 3s);
+  Rehearser rehearser(cluster.directory(), cluster.directory().cluster().hosts, bundle, options, least);
   PaceMeter meter(static_cast<unsigned>(hosts), kSpell / 2);
   meter.start_afresh(RunTime{kFilling});
   for (const Deadline limit = after(kLongest);;) {
@@ -118,7 +119,7 @@ void time_the_limit(Preview& preview, const ScenarioBundle& bundle, RunOptions o
     const double factor = found.value_or(headroom_of(preview));
     if (!has_memory_for(preview, factor)) break;
     const std::optional<double> busy =
-        dry_run(resolve_bundle(bundle, {.scale = factor}).bundle, preview.needs.size(), options).busy;
+        dry_run(resolve_bundle(bundle, {.scale = factor}).bundle, preview.needs.size(), options, 3s).busy;
     if (!busy) continue;
     found = factor * most_busy(preview.needs.size()) / *busy;
     if (std::abs(std::log(*found / factor)) < kNear) break;
@@ -133,7 +134,7 @@ void weigh_the_hosts(Preview& preview, const ScenarioBundle& bundle, RunOptions 
     options.cores.clear();
     options.workers = preview.needs.front().plan.workers;
   }
-  const DryRun run = dry_run(bundle, preview.needs.size(), options);
+  const DryRun run = dry_run(bundle, preview.needs.size(), options, 0s);
   for (size_t host = 0; host < run.reports.size(); ++host) {
     const Rehearsed& report = run.reports[host];
     preview.rooms[host].weighed = {
