@@ -17,8 +17,7 @@ std::vector<RunTime> phase_starts(const Scenario& scenario, const Demand& demand
   }
   if (starts.empty()) return {RunTime{}};
   const std::span<const Flow> forecast = demand.all_flows().back();
-  for (const Flow& flow : forecast)
-    rates_bps[flow.entry] += flow.packets_per_s * packet_bits[flow.entry];
+  for (const Flow& flow : forecast) rates_bps[flow.entry] += flow.packets_per_s * packet_bits[flow.entry];
 
   struct Offer {
     RunTime start{};

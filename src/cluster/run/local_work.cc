@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/core_times.hh"
+
 namespace skein {
 namespace {
 
@@ -20,6 +22,13 @@ RunTime LocalWork::now() const {
 void LocalWork::lose(HostId peer) {
   sky_->note_loss(peer);
   shard_->lose(peer);
+}
+
+Effort LocalWork::take_effort() {
+  Effort effort = shard_->engine().take_effort();
+  if (!peers_.mesh().is_one_machine())
+    effort.stolen = stolen_time(plan_.cores.empty() ? affinity_.original() : plan_.cores);
+  return effort;
 }
 
 bool LocalWork::keep_records(RunTime end) {

@@ -54,7 +54,7 @@ class LocalWork final : public RunWork {
   RunTime progress() override { return std::max(RunTime{}, shard_->engine().progress()); }
   Totals totals() override { return shard_->with_edge(shard_->engine().totals()); }
   HostFacts facts() override { return part_.writer().facts(); }
-  Effort take_effort() override { return shard_->engine().take_effort(); }
+  Effort take_effort() override;
   std::vector<EpochDigest> take_digests() override { return shard_->take_digests(part_.writer()); }
   bool keep_records(RunTime end) override;
   void record(const Stop& stop) override;

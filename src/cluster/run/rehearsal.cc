@@ -101,11 +101,13 @@ Rehearsed Rehearsal::report() {
   check_peers();
   const Usage usage = meter_.read({});
   const Nanos cpu = usage.cpu - cpu_before_;
-  return {.effort = engine_->take_effort(),
+  Effort effort = engine_->take_effort();
+  effort.stolen = stolen_time(cores_) - stolen_before_;
+  return {.effort = effort,
           .machine = machine_id(),
           .cpu = cpu,
           .others_cpu = std::max(working_time(cores_) - worked_before_ - cpu, Nanos{0}),
-          .stolen = stolen_time(cores_) - stolen_before_,
+          .stolen = effort.stolen,
           .peak_rss_bytes = usage.peak_rss_bytes,
           .workers = layout_->threads.workers,
           .is_light = is_light(layout_->demand)};

@@ -85,8 +85,8 @@ RunRules LocalWork::prepare() {
 void LocalWork::build() {
   layout_.emplace(plan_, self_, !peers_.mesh().is_one_machine(), [&](HostPower own) {
     if (own.worker_speed > 0)
-      spdlog::info("run {}: {} workers, each at {:.0f} M steps/s", plan_.run, own.workers,
-                   own.worker_speed / 1e6);
+      spdlog::info("run {}: {} workers, each at {:.0f} M {}/s", plan_.run, own.workers,
+                   own.worker_speed / 1e6, plan_.forms.empty() ? "steps" : "hops");
     return peers_.exchange_powers(own);
   });
   header_ = describe_network(layout_->network);

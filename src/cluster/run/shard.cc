@@ -47,7 +47,9 @@ HostPower own_power(const ShardLayout& layout, const RunPlan& plan, HostForm for
   const unsigned workers =
       workers_with_a_core(layout.network, layout.demand, hosts, thread_request(plan, has_network, 0));
   const bool matters = plan.hosts_sharing_cores < hosts && !is_light(layout.demand) && !form.rests;
-  const double speed = !matters ? 0 : form.speed > 0 ? form.speed / workers : measure_worker_speed(workers);
+  const double speed = !matters              ? 0
+                       : !plan.forms.empty() ? form.speed / workers
+                                             : measure_worker_speed(workers);
   return {workers, speed, has_network};
 }
 

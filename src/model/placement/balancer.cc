@@ -11,6 +11,8 @@ constexpr Nanos kSpell = std::chrono::milliseconds{190};
 // fault for this much of the time.
 constexpr double kLateShare = 0.25;
 constexpr size_t kRestSpells = std::chrono::seconds{20} / kSpell;
+// Shares of the wall time for which a host is occupied.
+constexpr double kFull = 0.75, kSetsThePace = 0.9;
 // Measured speeds are noisy by about this much.
 constexpr double kLeastGain = 1.1;
 
@@ -19,18 +21,28 @@ constexpr double kLeastGain = 1.1;
 Balancer::Balancer(unsigned hosts, Circumstances circumstances)
     : meter_(hosts, kSpell), circumstances_(circumstances), speeds_(hosts) {}
 
+void Balancer::note(HostId host, const Effort& effort) {
+  meter_.note(host, effort);
+  if (coming_move_ && effort.progress > *coming_move_)
+    meter_.start_afresh(*std::exchange(coming_move_, std::nullopt));
+}
+
 void Balancer::start_afresh(RunTime time) {
-  meter_.start_afresh(time);
+  meter_.start_afresh(RunTime{});
+  coming_move_ = time;
   rest_ = kRestSpells;
 }
 
+// A move stops every host for a moment, and gains nothing while the busiest still waits for the others.
 bool Balancer::is_short_of_time(const Pace& pace, HostSet working) const {
   const auto is_short = [&](HostId host) {
     const Pace::Host& own = pace.hosts[index_of(host)];
-    const bool is_full = own.work > kRoomToSpare * speeds_[index_of(host)];
-    return circumstances_.offline || own.late > kLateShare || (is_full && (rest_ == 0 || !pace.is_kept()));
+    const double occupied = own.work > 0 ? own.work * own.rate / speeds_[index_of(host)] : 0;
+    if (circumstances_.offline) return occupied > (rest_ == 0 ? kFull : kSetsThePace);
+    return own.late > kLateShare ? occupied > kRoomToSpare
+                                 : occupied > kFull && (rest_ == 0 || !pace.is_kept());
   };
-  return !circumstances_.is_light && std::ranges::any_of(hosts_in(working), is_short);
+  return !circumstances_.is_light && !coming_move_ && std::ranges::any_of(hosts_in(working), is_short);
 }
 
 std::optional<Balancer::Advice> Balancer::take_advice(HostSet hosts, HostSet working) {

@@ -19,8 +19,8 @@ class Balancer {
 
   Balancer(unsigned hosts, Circumstances circumstances);
 
-  void note(HostId host, const Effort& effort) { meter_.note(host, effort); }
-  // For a move at this time. What hosts did before it no longer counts.
+  void note(HostId host, const Effort& effort);
+  // For a move at this time. Until then hosts may be found slow, but their shares are not judged.
   void start_afresh(RunTime time);
 
   // If some host is short of time, or holds the others up. `working` are those of `hosts` with satellites.
@@ -32,7 +32,8 @@ class Balancer {
   PaceMeter meter_;
   Circumstances circumstances_;
   std::vector<double> speeds_;  // As last measured, with satellites.
-  size_t rest_ = 0;             // In spells.
+  std::optional<RunTime> coming_move_;
+  size_t rest_ = 0;  // In spells.
 };
 
 // Another placement, if at these speeds it would clearly relieve the busiest host, or if a host with a speed

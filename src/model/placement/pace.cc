@@ -89,7 +89,13 @@ Pace::Host PaceMeter::pace_of(size_t host) const {
     return std::pair{to_seconds(std::min(after.holding - before.holding, after.behind - before.behind)),
                      to_seconds(after.span - before.span)};
   });
-  return {work, work * cost, stalled_share(host), late};
+  const double stolen_cores = usual([](const Effort& before, const Effort& after) {
+    return std::pair{to_seconds(after.stolen - before.stolen), to_seconds(after.span - before.span)};
+  });
+  const double rate = usual([](const Effort& before, const Effort& after) {
+    return std::pair{to_seconds(after.progress - before.progress), to_seconds(after.span - before.span)};
+  });
+  return {work, work * cost, stalled_share(host), late, stolen_cores, rate};
 }
 
 Pace::Pair PaceMeter::pace_of(size_t a, size_t b) const {

@@ -17,6 +17,8 @@ struct Pace {
     double working = 0;  // The seconds that its threads need for that.
     double stalled = 0;  // A share of the wall time.
     double late = 0;     // Likewise: behind the clock, and waiting for nothing but its own threads.
+    double stolen_cores = 0;
+    double rate = 0;  // Seconds of the run, a second.
   };
   // Two hosts gain one lookahead with each trip of a frame. So each of these trips, over their lookahead, is
   // the wall time that they need for a second of the run.

@@ -10,8 +10,10 @@ namespace {
 
 // Quiet guests are over 1 ms behind for up to 2.4% of the time, and with one bad machine for 12% or more.
 constexpr double kOftenStalled = 0.05, kOftenStalledTogether = 0.2;
-// A laggard is this many times as bad as the best host.
-constexpr double kStandsOut = 4;
+// Guests that lost 0.37 to 1.0 of a core kept the others behind for 15 to 58% of the time.
+constexpr double kMuchStolen = 0.3, kStalledByACore = 0.4;
+// A laggard is this many times as bad as the best host, or stalls for this much more of the time.
+constexpr double kStandsOut = 4, kFarMoreStalled = 0.35;
 // A frame goes after 30% of the lookahead, and its trip must fit in the rest.
 constexpr double kLongTrip = 0.7;
 // Of the fastest host's speed. Windows and frames cost a host the same however little it runs.
@@ -29,14 +31,19 @@ class Relief {
  public:
   Relief(const Pace& pace, HostSet hosts, std::span<const double> speeds, Circumstances circumstances)
       : pace_(pace), all_(hosts_in(hosts)), speeds_(speeds), circumstances_(circumstances) {
-    for (const HostId host : all_) work_ += pace.hosts[index_of(host)].work;
+    for (const HostId host : all_) {
+      work_ += pace.hosts[index_of(host)].work;
+      for (const HostId peer : hosts_in(hosts & ~only(host)))
+        best_trip_ = std::min(best_trip_, trip_between(pace, host, peer));
+    }
   }
 
   std::optional<Laggard> worst_of(HostSet hosts) const {
     if (std::has_single_bit(hosts)) return std::nullopt;
     const std::vector<HostId> all = hosts_in(hosts);
-    if (const std::optional<Laggard> found = farthest(all)) return found;
+    if (const std::optional<Laggard> found = most_robbed(all)) return found;
     if (const std::optional<Laggard> found = most_stalled(all)) return found;
+    if (const std::optional<Laggard> found = farthest(all)) return found;
     return slowest(all);
   }
 
@@ -48,7 +55,7 @@ class Relief {
   double time_for(HostSet hosts) const {
     double trip = 0, running = 1;
     for (const HostId host : hosts_in(hosts)) {
-      running *= 1 - std::min(stalled(host), 0.9);
+      running *= 1 - std::min(std::max(stalled(host), kStalledByACore * stolen(host)), 0.9);
       for (const HostId peer : hosts_in(hosts)) trip = std::max(trip, trip_between(pace_, host, peer));
     }
     return std::hypot(working_time(hosts), trip) / running;
@@ -56,12 +63,19 @@ class Relief {
 
  private:
   double stalled(HostId host) const { return pace_.hosts[index_of(host)].stalled; }
+  double stolen(HostId host) const { return pace_.hosts[index_of(host)].stolen_cores; }
   double speed(HostId host) const { return speeds_[index_of(host)]; }
 
   double working_time(HostSet hosts) const {
     double sum = 0;
     for (const HostId host : hosts_in(hosts)) sum += speed(host);
     return work_ > 0 ? work_ / sum : 0;
+  }
+
+  // Queues that every pair of hosts has would only grow with fewer.
+  double own_trip(HostId a, HostId b) const {
+    const double trip = trip_between(pace_, a, b);
+    return all_.size() == 2 || trip > kStandsOut * best_trip_ ? trip : pace_.between(a, b).quickest;
   }
 
   // Of two that are about as far from the rest, the later in the list goes, unless it is much the faster.
@@ -72,7 +86,7 @@ class Relief {
     double most = 0;
     for (const HostId host : hosts) {
       double sum = 0, longest = 0;
-      for (const HostId peer : hosts) longest = std::max(longest, trip_between(pace_, host, peer));
+      for (const HostId peer : hosts) longest = std::max(longest, own_trip(host, peer));
       for (const HostId peer : all_) sum += trip_between(pace_, host, peer);
       if (longest <= kLongTrip || sum <= kAboutAsFar * most) continue;
       if (worst && kAboutAsFar * sum < most && !circumstances_.is_light &&
@@ -87,8 +101,18 @@ class Relief {
   std::optional<Laggard> most_stalled(std::span<const HostId> hosts) const {
     const auto [best, worst] = std::ranges::minmax(hosts, {}, [this](HostId host) { return stalled(host); });
     const double often = circumstances_.share_a_machine ? kOftenStalledTogether : kOftenStalled;
-    if (stalled(worst) <= std::max(often, kStandsOut * stalled(best))) return std::nullopt;
+    if (stalled(worst) <=
+        std::max(often, std::min(kStandsOut * stalled(best), stalled(best) + kFarMoreStalled)))
+      return std::nullopt;
     return Laggard{worst, Laggard::Fault::kStalls, stalled(worst)};
+  }
+
+  // A hypervisor may take its time in spells too short to count as stalls, or while frames are on their way.
+  std::optional<Laggard> most_robbed(std::span<const HostId> hosts) const {
+    const auto [best, worst] = std::ranges::minmax(hosts, {}, [this](HostId host) { return stolen(host); });
+    if (circumstances_.share_a_machine || stolen(worst) <= std::max(kMuchStolen, kStandsOut * stolen(best)))
+      return std::nullopt;
+    return Laggard{worst, Laggard::Fault::kTheft, stolen(worst)};
   }
 
   std::optional<Laggard> slowest(std::span<const HostId> hosts) const {
@@ -102,7 +126,7 @@ class Relief {
   std::vector<HostId> all_;
   std::span<const double> speeds_;
   Circumstances circumstances_;
-  double work_ = 0;
+  double work_ = 0, best_trip_ = INFINITY;
 };
 
 }  // namespace
@@ -111,6 +135,8 @@ std::string describe(const Laggard& laggard) {
   switch (laggard.fault) {
     case Laggard::Fault::kStalls:
       return fmt::format("it stood still for {:.0f}% of the time", 100 * laggard.amount);
+    case Laggard::Fault::kTheft:
+      return fmt::format("it lost {:.1f} of a core to its hypervisor", laggard.amount);
     case Laggard::Fault::kNetwork:
       return fmt::format("its frames took {:.1f} times their lookahead to cross the network", laggard.amount);
     case Laggard::Fault::kSpeed:

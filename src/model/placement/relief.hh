@@ -18,12 +18,11 @@ struct Circumstances {
 };
 
 struct Laggard {
-  enum class Fault : uint8_t { kStalls, kNetwork, kSpeed };
+  enum class Fault : uint8_t { kStalls, kTheft, kNetwork, kSpeed };
 
   HostId host{};
   Fault fault{};
-  double amount =
-      0;  // Its share of time stalled, its trips over their lookahead, or its speed over the best.
+  double amount = 0;       // The figure that describe() gives.
   bool is_needed = false;  // The others would do worse without it.
 };
 
@@ -31,7 +30,7 @@ struct Laggard {
 std::string describe(const Laggard& laggard);
 
 // A host that needs less of each second than this catches up after a stall.
-inline constexpr double kRoomToSpare = 0.75;
+inline constexpr double kRoomToSpare = 0.6;
 
 // Each host's work in a second, if its threads or its network were never idle. 0 for one that did none.
 std::vector<double> speeds_of(const Pace& pace, HostSet hosts);

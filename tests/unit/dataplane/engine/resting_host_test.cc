@@ -1,6 +1,7 @@
 // Nobody waits for a host that has given all its satellites away, and no answer changes for that.
 #include "dataplane/engine/oracle.hh"
 #include "dataplane/engine/reference_model.hh"
+#include "dataplane/frame/frame.hh"
 
 namespace skein {
 namespace {

@@ -18,7 +18,7 @@ class Balancing : public testing::Test {
  protected:
   using Shares = std::vector<double>;
   struct Spell {
-    Shares busy{0.2, 0.2, 0.2}, work{1, 1, 1}, stalled{0, 0, 0}, late{0, 0, 0};
+    Shares busy{0.2, 0.2, 0.2}, work{1, 1, 1}, stalled{0, 0, 0}, late{0, 0, 0}, stolen{0, 0, 0};
     // Of each host's own link.
     std::vector<Nanos> delay{0ms, 0ms, 0ms}, queueing{0ms, 0ms, 0ms};
     double pace = 1;
@@ -29,7 +29,7 @@ class Balancing : public testing::Test {
     std::optional<Balancer::Advice> advice;
     for (; spells > 0; --spells) {
       EXPECT_FALSE(advice) << spells << " spells early";
-      for (size_t host = 0; host < efforts.size(); ++host) add(host, spell);
+      for (size_t host = 0; host < efforts_.size(); ++host) add(host, spell);
       advice = balancer.take_advice(first_hosts(3), working);
     }
     if (!advice) return std::nullopt;
@@ -45,7 +45,7 @@ class Balancing : public testing::Test {
  private:
   void add(size_t host, const Spell& spell) {
     const auto part = [](double share) { return Nanos{std::llround(2e8 * share)}; };
-    Effort& effort = efforts[host];
+    Effort& effort = efforts_[host];
     effort.least_lag = effort.span - effort.progress.time_since_epoch();
     effort.span += part(1);
     effort.progress += part(spell.pace);
@@ -54,6 +54,7 @@ class Balancing : public testing::Test {
     effort.stalled += part(spell.stalled[host]);
     effort.holding += part(spell.stalled[host] + spell.late[host]);
     effort.behind += part(spell.stalled[host] + spell.late[host]);
+    effort.stolen += part(spell.stolen[host]);
     effort.from.resize(3);
     for (size_t peer = 0; peer < 3; ++peer) {
       Inflow& inflow = effort.from[peer];
@@ -67,7 +68,7 @@ class Balancing : public testing::Test {
     balancer.note(static_cast<HostId>(host), effort);
   }
 
-  std::vector<Effort> efforts{3};
+  std::vector<Effort> efforts_{3};
 };
 
 TEST_F(Balancing, LeavesUnevenHostsAloneWhileAllHaveRoom) {
@@ -124,7 +125,21 @@ TEST_F(Balancing, RestsAfterAMoveWhileAllKeepTime) {
 
 TEST_F(Balancing, MovesAgainForALateHostButOnlyByTheTimeAfterTheLastMove) {
   balancer.start_afresh(RunTime{1s});
-  EXPECT_THAT(pass(12, {.late = {0, 0.4, 0}}), speeds({1, 0.5, 1}));
+  EXPECT_THAT(pass(12, {.late = {0, 0.8, 0}}), speeds({1, 0.25, 1}));
+}
+
+TEST_F(Balancing, MovesNothingBetweenLateHostsThatMostlyWait) {
+  EXPECT_FALSE(pass(30, {.busy = {0.3, 0.45, 0.35}, .late = {0.3, 0.45, 0.35}, .pace = 0.85}));
+}
+
+TEST_F(Balancing, TakesAllFromAHostThatLosesCoresThoughEveryHostStalls) {
+  EXPECT_THAT(pass(7, {.stalled = {0.1, 0.1, 0.2}, .stolen = {0.02, 0.2, 1.6}}), speeds({1, 1, 0}));
+}
+
+TEST_F(Balancing, FindsAFarHostWhileAnEarlierMoveIsStillToCome) {
+  balancer.start_afresh(RunTime{2s});
+  EXPECT_THAT(pass(7, {.busy = {0.03, 0.03, 0.03}, .delay = {0ms, 30ms, 0ms}, .pace = 0.1}),
+              speeds({1, 0, 1}));
 }
 
 TEST_F(Balancing, CallsAHostBackOnlyOnceItIsWellAndTheOthersNeedIt) {
