@@ -6,7 +6,6 @@ import shutil
 from pathlib import Path
 
 import pytest
-from harness.predictions import SAMPLES_PER_S, working_seconds
 from support.network import needs_delay_line
 from support.program import BAD_INPUT, REPOSITORY
 from support.scenario import SHELL, background_load, endpoint, scenario
@@ -77,11 +76,10 @@ DEAR_IN_MEMORY = {
 @pytest.mark.parametrize("name", DEAR_IN_MEMORY)
 def test_check_foresees_the_runs_memory(skein, name):
     settings = scenario(**DEAR_IN_MEMORY[name], duration="500 ms", endpoints=[])
-    needed = check(skein, settings)["needs"][0]["memory_bytes"]
-    assert needed > 200e6
-    assert skein.run(settings, "--offline").summary["hosts"][0]["peak_rss_bytes"] == pytest.approx(
-        needed, rel=0.3
-    )
+    needs = check(skein, settings, "--offline")["needs"][0]
+    assert needs["memory_bytes"] > 200e6 and needs["memory_measured"]
+    took = skein.run(settings, "--offline").summary["hosts"][0]["peak_rss_bytes"]
+    assert needs["memory_bytes"] == pytest.approx(took, rel=0.2)
 
 
 @pytest.mark.parametrize("hosts", [1, 2])
@@ -92,11 +90,16 @@ def test_check_holds_only_part_of_a_large_route_table(skein, hosts):
         terminals=[{"name": "u", "count": 60_000, "lat_range": [-55, 55]}],
         traffic=[{"from": "u", "to": "u", "rate": "100 Mbit/s"}],
     )
+    run = skein.start_run(scenario(duration="10 min"))  # No rehearsal may disturb it.
+    skein.wait_for_run_time(run, 0)
     skein.prefix = ["/usr/bin/time", "--format", "%M", "--output", "peak"]
     preview = check(skein, settings, "--hosts", hosts)
+    assert not preview["needs"][0]["memory_measured"]
     assert preview["needs"][0]["memory_bytes"] > 2e9
     assert preview["traffic"]["no_link"] == 0 and preview["traffic"]["hops_per_packet"] > 50
     assert int((skein.folder / "peak").read_text()) * 1024 < 500e6
+    skein("stop")
+    run.wait()
 
 
 def test_check_names_who_has_no_satellite(skein):
@@ -262,19 +265,6 @@ def test_a_run_advises_one_host_and_can_take_one_of_a_cluster(skein, local_clust
     alone = skein.start_run(settings, *options, "--hosts", 1)
     summary = alone.result().summary
     assert (len(summary["hosts"]), summary["copies"]) == (1, 3) and "do better" not in alone.stderr
-
-
-def test_the_benchmark_of_predictions_leaves_out_the_workers_waiting():
-    profile = """
-        3000  [.] skein::PlainHops::run
-         700  [.] skein::Watermarks::low_watermark
-         600  [k] __schedule
-         100  [k] tcp_sendmsg_locked
-          50  [k] tcp_poll
-         500  [.] skein::Intake::receive_from_hosts
-         200  [.] skein::Intake::receive
-    """
-    assert working_seconds(profile) == 3600 / SAMPLES_PER_S
 
 
 def test_doctor_measures_this_machine_and_check_goes_by_it(skein):

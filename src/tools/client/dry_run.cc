@@ -42,7 +42,7 @@ std::optional<double> busiest_of(const Pace& pace, std::span<const Rehearsed> re
 // Each has hosts of its own, whose memory no other has touched. The traffic lasts for `least`, or the
 // scenario's duration if that is longer.
 DryRun dry_run(const ScenarioBundle& bundle, size_t hosts, const RunOptions& options, Nanos least) {
-  constexpr Nanos kFilling = 150ms, kSpell = 150ms, kLongest = 10s;
+  constexpr Nanos kFilling = 150ms, kSpell = 150ms, kLongest = 6s;
   const TemporaryFolder home(std::filesystem::temp_directory_path());
   const PrivateCluster cluster(new_run_id(), static_cast<unsigned>(hosts), home.path());
   Rehearser rehearser(cluster.directory(), cluster.directory().cluster().hosts, bundle, options, least);
@@ -148,7 +148,7 @@ void weigh_the_hosts(Preview& preview, const ScenarioBundle& bundle, RunOptions 
 
 void go_by_dry_runs(Preview& preview, const ScenarioBundle& bundle, const RunOptions& options,
                     bool are_here) {
-  constexpr double kSlightBytes = 250e6;  // A host.
+  constexpr double kSlightBytes = 180e6;  // A host.
   try {
     // They would make that run late.
     if (has_a_run_here()) return;
