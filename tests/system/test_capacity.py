@@ -76,9 +76,11 @@ DEAR_IN_MEMORY = {
 @pytest.mark.parametrize("name", DEAR_IN_MEMORY)
 def test_check_foresees_the_runs_memory(skein, name):
     settings = scenario(**DEAR_IN_MEMORY[name], duration="500 ms", endpoints=[])
-    needs = check(skein, settings, "--offline")["needs"][0]
+    # Offline, links past the run's end are built only when they are needed.
+    options = () if "fast sky" in name else ("--offline",)
+    needs = check(skein, settings, *options)["needs"][0]
     assert needs["memory_bytes"] > 200e6 and needs["memory_measured"]
-    took = skein.run(settings, "--offline").summary["hosts"][0]["peak_rss_bytes"]
+    took = skein.run(settings, *options).summary["hosts"][0]["peak_rss_bytes"]
     assert needs["memory_bytes"] == pytest.approx(took, rel=0.2)
 
 
