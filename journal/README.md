@@ -114,6 +114,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Four connections a pair, and cuts that concern one pair](four-streams.md) | Separate connections for heartbeats, messages and packets |
 | [Stalls, and the timeout as a setting](stalls-and-the-timeout.md) | When a host that wakes may go on, and what counts as falling behind |
 | [Relays for a broken link](relays-for-a-broken-link.md) | Streams move to sockets that a third host passes on |
+| [Waiting once for a silent host](waiting-once-for-a-silent-host.md) | Lookouts, and sweeps that repeat a degraded run |
 | [A stream that stopped until traffic ended](a-stream-that-stopped.md) | A TCP window that stayed shut after a pause |
 | [The run clock, and how long to hold a packet](run-clock.md) | One clock for all hosts, by which no packet is early |
 | [An outage of under 2 s must lose no host](short-outages.md) | Probes beside heartbeats |

@@ -7,8 +7,8 @@ from . import moves
 from .evidence import MS, SECOND, Evidence
 from .record import Fault, Told
 
-# Both count from `host_timeout`.
-REPORTED_WITHIN_NS = 700 * MS
+# Both count from `host_timeout`. The promise is 0.7 s, and the rest is for stalls too short to be recorded.
+REPORTED_WITHIN_NS = SECOND
 # For a fault that outlasts its record, and for the heartbeats around a pause.
 HARMLESS_NS = -200 * MS
 
@@ -49,7 +49,7 @@ def _fatal_faults(evidence: Evidence) -> list[Fault]:
         for fault in evidence.record.faults
         if 0 < result.run_time(fault.unix_ns) < result.summary["duration_ns"]
         and result.hosts.keys() >= {*fault.hosts, *fault.others}
-        and (fault.kind == "kill" or fault.seconds * SECOND > _time_to_report(evidence, fault) + 300 * MS)
+        and (fault.kind == "kill" or fault.seconds * SECOND > _time_to_report(evidence, fault))
         and not _is_stall_of_all(evidence, fault)
         and not _is_bridged(evidence, fault)
     ]

@@ -8,6 +8,7 @@
 
 #include "base/spare_pages.hh"
 #include "cluster/host/result_requests.hh"
+#include "cluster/transport/lookout.hh"
 #include "cluster/transport/relay.hh"
 
 namespace skein {
@@ -128,6 +129,7 @@ void Host::serve(Caller& caller) {
   const std::shared_ptr<void> gone(nullptr, [this](void* /*nothing*/) { --callers_; });
   switch (caller.greeting().service) {
     case Service::kControl: {
+      const std::vector<Heed> heeds = post_lookouts(credentials_, cluster_, caller.greeting().silent);
       ControlChannel client(caller.accept());
       return serve_client(client);
     }

@@ -2,10 +2,12 @@
 
 namespace skein {
 
-ControlHandler::ControlHandler(PeerRoster& roster, MeshEvents& events, BlockageWatch blockages)
+ControlHandler::ControlHandler(PeerRoster& roster, MeshEvents& events, BlockageWatch blockages,
+                               std::function<void(HostId)> on_loss)
     : roster_(roster),
       events_(events),
       blockages_(std::move(blockages)),
+      on_loss_(std::move(on_loss)),
       outboxes_(roster.size()),
       present_(roster.peers()) {}
 
@@ -47,6 +49,7 @@ bool ControlHandler::report_end_of(HostId peer) {
   // A host that wakes to closed connections may have its own stall to blame.
   if (roster_.tenure() != Tenure::kHeld) return false;
   if (lost && drained) {
+    on_loss_(peer);
     events_.lost(peer, roster_.why_lost(peer));
     return true;
   }

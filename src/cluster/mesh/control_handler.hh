@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <vector>
 
@@ -15,7 +16,8 @@ namespace skein {
 class ControlHandler final : public MessageHandler {
  public:
   // It watches the other streams too, whose own threads may be waiting for a disk.
-  ControlHandler(PeerRoster& roster, MeshEvents& events, BlockageWatch blockages);
+  ControlHandler(PeerRoster& roster, MeshEvents& events, BlockageWatch blockages,
+                 std::function<void(HostId)> on_loss);
 
   bool post(HostId to, std::string_view message);
   // Peers whose `lost` or `left` has not been raised by the deadline.
@@ -32,6 +34,7 @@ class ControlHandler final : public MessageHandler {
   PeerRoster& roster_;
   MeshEvents& events_;
   BlockageWatch blockages_;
+  const std::function<void(HostId)> on_loss_;
   std::vector<PeerOutbox> outboxes_;
   std::mutex mutex_;
   std::condition_variable ended_;

@@ -14,6 +14,7 @@
 #include "cluster/mesh/heartbeat_handler.hh"
 #include "cluster/mesh/record_handler.hh"
 #include "cluster/transport/handshake_turns.hh"
+#include "cluster/transport/lookout.hh"
 #include "cluster/transport/name_book.hh"
 #include "cluster/transport/socket.hh"
 #include "dataplane/peers/frame_pace.hh"
@@ -46,7 +47,8 @@ class Mesh::State {
   State(Credentials own, MeshSettings given, MeshEvents& events)
       : credentials(std::move(own)),
         settings(std::move(given)),
-        messages(roster, events, {roster, settings.timeout, settings.offline}),
+        messages(roster, events, {roster, settings.timeout, settings.offline},
+                 [this](HostId peer) { look_out_for(peer); }),
         records(roster, events) {
     ensure(settings.hosts.size() <= kMaxHosts && index_of(settings.self) < settings.hosts.size(),
            "a mesh has this host among at most kMaxHosts");
@@ -173,6 +175,12 @@ class Mesh::State {
     end_keepalive(socket);
   }
 
+  // So that saving the run does not wait for a lost peer all over again.
+  void look_out_for(HostId peer) {
+    const Nanos left = std::max<Nanos>(kHostSilence - settings.timeout.length, 500ms);
+    heeds.push_back(post_lookout(credentials, spec_of(peer), after(left)));
+  }
+
   void settle(Deadline deadline) {
     heartbeat_thread.start("mesh-heartbeat", settings.cores);
     const bool in_time =
@@ -222,6 +230,7 @@ class Mesh::State {
   std::array<std::mutex, kMaxHosts> renewing;
   std::array<std::optional<HostId>, kMaxHosts> ways;  // Of each peer's last renewal, under its mutex.
   Prober renewer{[this](PeerCall call, Deadline deadline) { renew(call, deadline); }};
+  std::vector<Heed> heeds;  // The thread for messages has them.
   ControlHandler messages;
   RecordHandler records;
   FrameHandler frames{roster, clock};

@@ -30,7 +30,7 @@ class TlsNetwork final : public StoreNetwork {
   HostId self() const override { return cluster_.find(dialer_.credentials().name()); }
 
   std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) override {
-    return std::make_unique<TlsChannel>(dialer_.dial(cluster_[host], Service::kStore, after(patience)));
+    return std::make_unique<TlsChannel>(dialer_.dial(cluster_[host], {Service::kStore}, after(patience)));
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "cluster/transport/errors.hh"
+#include "cluster/transport/lookout.hh"
 
 namespace skein {
 namespace {
@@ -36,8 +37,9 @@ class DialRace {
 
 }  // namespace
 
-std::shared_ptr<Connection> Dialer::dial(const HostSpec& host, Service service, Deadline deadline) {
+std::shared_ptr<Connection> Dialer::dial(const HostSpec& host, const Greeting& greeting, Deadline deadline) {
   const Nanos patience = deadline - after(Nanos{0});
+  require_not_silent(host, deadline);
   look_up(host);
   const HandshakeTurns::Turn turn{turns_, host};
   deadline = after(patience);
@@ -46,9 +48,9 @@ std::shared_ptr<Connection> Dialer::dial(const HostSpec& host, Service service, 
   std::future<std::shared_ptr<Connection>> outcome = race->outcome();
   for (bool is_last = false; !is_last;) {
     is_last = after(kDialAgainAfter) >= deadline;
-    run_aside([this, host, service, deadline, race, is_last] {
+    run_aside([this, host, greeting, deadline, race, is_last] {
       try {
-        race->win(skein::dial(self_, host, {service}, deadline, [&] { race->note_open(); }));
+        race->win(skein::dial(self_, host, greeting, deadline, [&] { race->note_open(); }));
       } catch (const Refused&) {
         race->fail(std::current_exception());
       } catch (const NobodyListens&) {

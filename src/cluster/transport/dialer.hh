@@ -20,7 +20,8 @@ class Dialer {
   // As skein::dial(), but takes whichever of several connections is answered or turned away first.
   // Any other failure, such as a router's "host unreachable", may pass before the deadline.
   // The wait for a name server, or behind other dials, is no fault of the host's, and moves the deadline.
-  std::shared_ptr<Connection> dial(const HostSpec& host, Service service, Deadline deadline);
+  // A host that has a lookout is not waited for again.
+  std::shared_ptr<Connection> dial(const HostSpec& host, const Greeting& greeting, Deadline deadline);
 
  private:
   void run_aside(std::function<void()> attempt);

@@ -45,7 +45,9 @@ std::string encode(const Greeting& greeting) {
   FieldWriter fields;
   fields.number(greeting.protocol).text(greeting.version);
   fields.number(greeting.service).text(greeting.run).number(greeting.stream);
-  return fields.text(greeting.onward).flag(greeting.is_relayed).take();
+  fields.text(greeting.onward).flag(greeting.is_relayed);
+  for (const std::string& name : greeting.silent) fields.text(name);
+  return fields.take();
 }
 
 Greeting decode_greeting(std::string_view message) {
@@ -64,6 +66,8 @@ Greeting decode_greeting(std::string_view message) {
   greeting.stream = fields.number<uint8_t>();
   greeting.onward = fields.text();
   greeting.is_relayed = fields.flag();
+  while (!fields.rest().empty() && greeting.silent.size() < kMaxHosts)
+    greeting.silent.emplace_back(fields.text());
   fields.expect_end();
   if (greeting.service > Service::kMesh) throw WireError("a greeting asks for an unknown service");
   return greeting;

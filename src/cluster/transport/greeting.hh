@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "cluster/transport/cluster.hh"
 #include "cluster/transport/connection.hh"
@@ -21,10 +22,11 @@ enum class Service : uint8_t { kControl, kStore, kMesh };
 // The first message on a connection. The answer is empty, or the reason for a refusal.
 struct Greeting {
   Service service = Service::kControl;
-  std::string run;          // For kMesh.
-  uint8_t stream = 0;       // For kMesh.
-  std::string onward;       // For kMesh: the call is to be passed on to this host. See relay.hh.
-  bool is_relayed = false;  // It has come that way.
+  std::string run;                  // For kMesh.
+  uint8_t stream = 0;               // For kMesh.
+  std::string onward;               // For kMesh: the call is to be passed on to this host. See relay.hh.
+  bool is_relayed = false;          // It has come that way.
+  std::vector<std::string> silent;  // For kControl: hosts for which the caller has already waited in vain.
   uint32_t protocol = kProtocol;
   std::string version = SKEIN_VERSION;
 };

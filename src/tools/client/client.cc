@@ -51,7 +51,7 @@ std::optional<Watcher> Client::watch(const std::string& run) const {
 }
 
 const std::vector<Reply>& Client::replies() {
-  if (replies_.empty()) replies_ = directory_.value().survey();
+  if (replies_.empty()) replies_ = directory_.value().call_roll();
   return replies_;
 }
 
@@ -149,7 +149,7 @@ bool Client::is_better_left_a_draft(const StoredRun& run) const {
 // Hosts that this client cannot see may be in reach of one that it can, which then says that the run goes on.
 StoredRun Client::conclude(const std::string& run, bool shows_progress) {
   if (!directory_) return only_run_of(results().conclude(run));
-  if (replies_.empty()) replies_ = directory_->survey(HostDirectory::kAnswerWithin, run);
+  if (replies_.empty()) replies_ = directory_->call_roll(run);
   for (std::vector<size_t> named;; std::this_thread::sleep_for(ClusterResults::kAskAgainAfter)) {
     cluster_results_.reset();
     if (Listing listing = cluster_results().draft_of_up_side(run); !listing.runs.empty()) {

@@ -1,5 +1,6 @@
 #include "tools/client/cluster_control.hh"
 
+#include <future>
 #include <numeric>
 #include <thread>
 
@@ -9,6 +10,7 @@ namespace skein {
 
 void stop_and_wait(Watcher& watcher) {
   while (const std::optional<Status> status = watcher.poll()) {
+    const auto roll = std::async(std::launch::async, [&] { watcher.directory().call_roll(); });
     ask_to_stop(watcher.directory(), status->run);
     std::this_thread::sleep_for(std::chrono::milliseconds{100});
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <future>
 #include <map>
 #include <set>
 
@@ -26,7 +27,7 @@ std::map<std::string, bool> end_runs(const HostDirectory& directory, bool is_fir
   std::map<std::string, bool> ended;
   for (;; is_first_look = false, std::this_thread::sleep_for(100ms)) {
     std::set<std::string> under_way, awaited;
-    for (const Reply& reply : directory.survey()) {
+    for (const Reply& reply : directory.call_roll()) {
       if (reply.refused && !is_of_other_version(reply.trouble)) throw Refused(reply.trouble);
       if (!reply.status) continue;
       if (!reply.status->is_idle()) under_way.insert(reply.status->run);
@@ -110,7 +111,7 @@ enum class Answer : uint8_t { kAgreed, kNobodyListens, kSilence };
 // Only a process that is known to be this very host, and that has stalled, is killed.
 std::string see_off_here(const Cluster& cluster, const HostSpec& host, Answer answer) {
   const auto has_gone = [&] { return !data_folder_owner(host.data); };
-  if (!poll_until(answer == Answer::kAgreed ? 30s : 2s, has_gone)) {
+  if (!poll_until(answer == Answer::kAgreed ? 30s : answer == Answer::kSilence ? 1s : 2s, has_gone)) {
     const pid_t owner = living_owner(host.data).value_or(0);
     if (answer != Answer::kNobodyListens && owner > 0 && is_process_of(owner, cluster, host)) {
       ::kill(owner, SIGKILL);
@@ -178,7 +179,9 @@ std::string end_host(const HostDirectory& directory, size_t position) {
 }
 
 std::vector<std::string> bring_down(const HostDirectory& directory) {
+  const auto roll = std::async(std::launch::async, [&] { directory.call_roll(); });
   HostHold no_new_runs(directory, {.bars_runs = true});
+  roll.wait();
   no_new_runs.wait_for_every_host();
   std::vector<std::string> trouble;
   std::map<std::string, bool> ended;

@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <mutex>
+
+#include "cluster/transport/lookout.hh"
 #include "tools/client/in_parallel.hh"
 
 namespace skein {
@@ -11,8 +15,8 @@ HostDirectory::HostDirectory(Cluster cluster)
       dialer_(std::make_shared<Dialer>(Credentials{cluster_.credentials, kClientName})) {}
 
 std::unique_ptr<ControlChannel> HostDirectory::connect(size_t host, Nanos patience) const {
-  return std::make_unique<ControlChannel>(
-      dialer_->dial(cluster_.hosts[host], Service::kControl, after(patience)));
+  const Greeting greeting{.silent = names_looked_out_for()};
+  return std::make_unique<ControlChannel>(dialer_->dial(cluster_.hosts[host], greeting, after(patience)));
 }
 
 Reply HostDirectory::ask(size_t host, Nanos patience, const std::string& run) const {
@@ -31,6 +35,33 @@ Reply HostDirectory::ask(size_t host, Nanos patience, const std::string& run) co
 
 std::vector<Reply> HostDirectory::survey(Nanos patience, const std::string& run) const {
   return in_parallel(size(), [&](size_t host) { return ask(host, patience, run); });
+}
+
+std::vector<Reply> HostDirectory::call_roll(const std::string& run) const {
+  const Deadline in_vain = after(kHostSilence);
+  std::vector<Reply> replies = survey(kAnswerWithin, run);
+  bool is_news = false;
+  for (size_t host = 0; host < size(); ++host) {
+    if (replies[host].is_unseen() && replies[host].time >= in_vain)
+      is_news |= stop_waiting_for(cluster_.hosts[host]);
+  }
+  // That tells the others, so they all begin their own wait now. And their answers have aged meanwhile.
+  if (!is_news) return replies;
+  return in_parallel(size(), [&](size_t host) {
+    return replies[host].status ? ask(host, kAnswerWithin, run) : replies[host];
+  });
+}
+
+// False if that had been done already.
+bool HostDirectory::stop_waiting_for(const HostSpec& host) const {
+  // For a host that shakes hands at once, and was only slow with its answer.
+  constexpr Nanos kLastChance = std::chrono::milliseconds{100};
+  static std::mutex mutex;
+  static std::vector<Heed> for_good;
+  const std::lock_guard lock(mutex);
+  if (std::ranges::count(names_looked_out_for(), host.name) > 0) return false;
+  for_good.push_back(post_lookout(dialer_->credentials(), host, after(kLastChance)));
+  return true;
 }
 
 std::string HostDirectory::names_of(const std::vector<size_t>& hosts) const {

@@ -40,6 +40,9 @@ class HostDirectory {
   Reply ask(size_t host, Nanos patience = kAnswerWithin, const std::string& run = {}) const;
   // Asks all at once.
   std::vector<Reply> survey(Nanos patience = kAnswerWithin, const std::string& run = {}) const;
+  // The same. But until a host that was silent answers again, this process does not wait for it any more, and
+  // other hosts wait for it only once on this process's behalf.
+  std::vector<Reply> call_roll(const std::string& run = {}) const;
   // Such as "h1, h2".
   std::string names_of(const std::vector<size_t>& hosts) const;
   // Throws unless some host answered.
@@ -55,6 +58,8 @@ class HostDirectory {
   }
 
  private:
+  bool stop_waiting_for(const HostSpec& host) const;
+
   Cluster cluster_;
   std::shared_ptr<Dialer> dialer_;
 };

@@ -28,7 +28,7 @@ struct Reserved {
 };
 
 std::vector<HostSpec> hosts_that_answer(const HostDirectory& directory) {
-  const std::vector<Reply> replies = directory.survey();
+  const std::vector<Reply> replies = directory.call_roll();
   directory.require_answer(replies);
   std::vector<HostSpec> hosts;
   for (size_t host = 0; host < replies.size(); ++host) {

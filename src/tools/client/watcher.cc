@@ -132,7 +132,9 @@ Status Watcher::ask_status() {
 // Of those that are running it, the first that reaches most; failing that, one that is starting the run or
 // has left it.
 std::optional<Status> Watcher::choose_host(Nanos patience) {
-  replies_ = directory_.survey(patience, run_);
+  // Once some hosts have finished the run, the rest get one full wait.
+  const bool is_last_call = patience == HostDirectory::kAnswerWithin && !up_side_of(run_, replies_).empty();
+  replies_ = is_last_call ? directory_.call_roll(run_) : directory_.survey(patience, run_);
   if (run_.empty()) refuse_several(runs_among(replies_));
   std::optional<Status> chosen;
   for (size_t host = 0; host < replies_.size(); ++host) {

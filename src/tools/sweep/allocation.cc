@@ -163,7 +163,7 @@ void Allocation::run(const std::string& id, const ScenarioBundle& bundle) const 
   if (group) {
     const HostDirectory directory(*group);
     launch(directory, id, bundle, fresh);
-    follow_run(directory, id, nullptr);
+    follow_run(directory, id, nullptr, OnStall::kGiveUp);
   } else {
     const PrivateCluster hosts(id, private_hosts);
     launch(hosts.directory(), id, bundle, fresh);
@@ -174,7 +174,9 @@ void Allocation::run(const std::string& id, const ScenarioBundle& bundle) const 
 GroupState Allocation::state() const {
   if (!group) return {};
   const HostDirectory directory(*group);
-  const std::vector<Reply> replies = directory.survey();
+  const std::vector<Reply> replies = directory.call_roll();
+  // The other groups' hosts save their results on this one's too, so they are told.
+  if (!unseen_among(replies).empty()) HostDirectory(whole.value()).call_roll();
   directory.require_answer(replies);
   GroupState state;
   for (const Reply& reply : replies) {

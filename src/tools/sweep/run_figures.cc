@@ -112,6 +112,10 @@ bool was_cut_short(const Json& summary) {
          std::ranges::none_of(summary.at("hosts"), [](const Json& host) { return host.at("state") == "up"; });
 }
 
+bool has_lost_host(const Json& summary) {
+  return std::ranges::any_of(summary.at("hosts"), [](const Json& host) { return host.at("state") != "up"; });
+}
+
 RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures& named, bool strict,
                         MeasurePool& pool) {
   const Json summary = read_summary(result);
@@ -133,6 +137,7 @@ RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures
   for (const Json& warning : summary.value("warnings", Json::array()))
     figures.warnings.push_back(cell_of(warning));
   figures.was_cut_short = was_cut_short(summary);
+  figures.has_lost_host = has_lost_host(summary);
   figures.has_failed_app = !failures.empty() || std::ranges::any_of(summary.at("apps"), [](const Json& app) {
     return app.at("failed") == true;
   });

@@ -50,7 +50,8 @@ struct RunFigures {
   std::vector<const UnsureNumber*> unsure;
   std::vector<std::string> warnings;                   // The run's own, and applications that were killed.
   bool was_cut_short = false, has_failed_app = false;  // By its status, or by a report in its files.
-  bool had_other_files = false;                        // It has a result, but no figures.
+  bool has_lost_host = false;
+  bool had_other_files = false;  // It has a result, but no figures.
 
   // Whether it goes into the comparison of arms.
   bool counts() const { return exit_status == 0; }
@@ -64,6 +65,7 @@ struct RunFigures {
 
 // Whether a fault of its hosts ended the run early, by its summary.json.
 bool was_cut_short(const nlohmann::json& summary);
+bool has_lost_host(const nlohmann::json& summary);
 
 // Reads a result's files. It leaves the `folder` cell out. `strict` takes `usable` for `late`.
 RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures& named, bool strict,

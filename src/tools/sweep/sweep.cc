@@ -9,6 +9,7 @@
 #include "base/remark.hh"
 #include "base/text.hh"
 #include "cluster/capacity/amounts.hh"
+#include "results/report/report_data.hh"
 #include "tools/client/client.hh"
 #include "tools/client/host_hold.hh"
 #include "tools/client/in_parallel.hh"
@@ -122,7 +123,7 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, const SweepOption
     const PlannedRun& run = plan.runs()[at];
     if (!results.contains(run.name)) continue;
     figures_[at] = figures_in(run, results.at(run.name));
-    if (figures_[at].was_cut_short) continue;
+    if (figures_[at].was_cut_short || figures_[at].has_lost_host) continue;
     ++whole;
     if (!figures_[at].has_failed_app) succeeded.push_back({&run, results.at(run.name)});
   }
@@ -137,7 +138,8 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, const SweepOption
       continue;
     }
     const bool is_of_other_release = figures_[at].cells.at("version") != SKEIN_VERSION;
-    if (figures_[at].was_cut_short || (options.redo && (!figures_[at].counts() || is_of_other_release))) {
+    if (figures_[at].was_cut_short || figures_[at].has_lost_host ||
+        (options.redo && (!figures_[at].counts() || is_of_other_release))) {
       to_do_.push_back(at);
     } else if (is_of_other_release) {
       ++of_other_releases;
@@ -282,6 +284,8 @@ RunFigures Sweep::collect(const PlannedRun& run, Client& client, const StoredRun
   if (std::optional<RunFigures> if_unfinished = unfinished(stored)) return std::move(*if_unfinished);
   const ChangedFiles changed = watch_.note_end(run);
   client.fetch(stored, stored.usual(), folder_.new_draft(run.name), release);
+  if (folder_.is_finished(run.name) && has_lost_host(read_summary(folder_.result(run.name))))
+    folder_.set_aside(run.name);
   folder_.keep(run.name);
   if (changed.empty()) return figures_in(run, run.name);
   return {.verdict = "failed",
@@ -312,7 +316,7 @@ void Sweep::record(size_t job, size_t run, RunFigures figures, RunQueue::Failure
   const auto now = std::chrono::steady_clock::now();
   bool will_retry = false;
   const bool has_result = figures.cells.contains("folder") || figures.had_other_files;
-  if (has_result || figures.verdict == "stopped" || was_interrupted()) {
+  if ((has_result && !figures.has_lost_host) || figures.verdict == "stopped" || was_interrupted()) {
     queue_->finish(job);
   } else {
     will_retry = queue_->fail(job, run, if_failed, now);

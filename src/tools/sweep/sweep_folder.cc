@@ -151,6 +151,16 @@ void SweepFolder::keep(const std::string& name) const {
   remove_tree(pending(name + ".old"));
 }
 
+void SweepFolder::set_aside(const std::string& name) const {
+  constexpr const char* kDegraded = "degraded";
+  if (!has_data_folder(path_, relative_result(kDegraded))) fs::create_directory(result(kDegraded));
+  const auto place = [&](int number) { return result(kDegraded) / fmt::format("{}.{}", name, number); };
+  int number = 1;
+  while (fs::exists(fs::symlink_status(place(number)))) ++number;
+  fs::rename(result(name), place(number));
+  sync_path(result(kDegraded));
+}
+
 void SweepFolder::write_tables(const SweepTables& tables) const {
   const TemporaryFolder draft(path_ / kPending);
   const std::vector<std::string> entries = table_entries();

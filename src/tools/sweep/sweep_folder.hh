@@ -19,6 +19,7 @@ struct SweepTables {
 //
 //   runs/NAME/              a finished run's result, which appears whole or not at all
 //   runs/NAME/.skein.files  the FileNotes of the try that gave that result
+//   runs/degraded/NAME.N/   the result of an earlier try, which lost a host
 //   .pending/NAME.id        the id under which a try was started, written before it starts
 //   .pending/NAME.files     the FileNotes of that try. Release 0.3.1 left a result's notes here too
 //   .pending/NAME/          a result that is being written
@@ -62,6 +63,8 @@ class SweepFolder {
   // had.
   std::filesystem::path new_draft(const std::string& name) const;
   void keep(const std::string& name) const;
+  // Moves the run's result to runs/degraded/, for good.
+  void set_aside(const std::string& name) const;
 
   std::filesystem::path table() const { return path_ / "sweep.csv"; }
   // Throws InputError if the user has changed the last ones. For one thread at a time.

@@ -174,6 +174,23 @@ TEST(Mesh, TheKernelGivesUpNoStream) {
   EXPECT_GE(streams, 8);
 }
 
+TEST(Mesh, AHostPassesCallsOnOnlyBetweenHostsOfItsCluster) {
+  const TestRun run{3};
+  const std::vector<HostSpec>& hosts = run.lab().cluster.hosts;
+  const auto refusal = [&](const Credentials& caller, const HostSpec& onward) -> std::string {
+    try {
+      dial_through(caller, hosts[1], onward, {.service = Service::kMesh}, patiently());
+      return {};
+    } catch (const Refused& error) {
+      return error.what();
+    }
+  };
+  EXPECT_THAT(refusal(run.lab().credentials(0), hosts[2]), testing::HasSubstr("no such run"));
+  EXPECT_THAT(refusal(run.lab().credentials(0), {.name = "h9"}), testing::HasSubstr("only between hosts"));
+  EXPECT_THAT(refusal({run.lab().cluster.credentials, kClientName}, hosts[2]),
+              testing::HasSubstr("only between hosts"));
+}
+
 TEST(Mesh, HostsOnOneKernelShareAnExactClock) {
   TestRun run{3};
   run.connect();

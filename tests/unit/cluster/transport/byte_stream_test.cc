@@ -86,6 +86,33 @@ TEST_F(MovingStream, LosesAndRepeatsNoByte) {
   }
 }
 
+// The relay's kernel acknowledges bytes that it then takes to its grave.
+TEST_F(MovingStream, LosesNoByteWhenItsRelayDies) {
+  const std::array ends{&dialer_, &answerer_};
+  const auto comes_to = [&](const auto& holds) {
+    return eventually([&] {
+      for (End* const end : ends) {
+        end->read(1 << 16);
+        end->stream.flush();
+      }
+      return holds();
+    });
+  };
+  {
+    ByteStream dialed(dial()), relays_near_end(answer()), relays_far_end(dial()), answered(answer());
+    answerer_.stream.move_to(answered, {ByteStream::Role::kAnswerer, /*is_relayed=*/true});
+    dialer_.stream.move_to(dialed, {ByteStream::Role::kDialer, /*is_relayed=*/true});
+    std::string bytes(1 << 16, '\0');
+    dialer_.write(300'000);
+    size_t swallowed = 0;
+    ASSERT_TRUE(comes_to([&] { return (swallowed += relays_near_end.receive(bytes)) > dialer_.written; }));
+  }
+  ASSERT_TRUE(comes_to([&] { return dialer_.stream.is_stranded(); }));
+  move(false);
+  EXPECT_TRUE(comes_to([&] { return answerer_.received == dialer_.written; }));
+  EXPECT_FALSE(dialer_.stream.is_stranded());
+}
+
 TEST_F(MovingStream, AnEndIsNoticedInMidMove) {
   move(false);
   dialer_.stream.shut_down();

@@ -95,7 +95,7 @@ TEST_F(EchoHost, ADialerDoesNotWaitForAConnectionThatIsStuck) {
   });
   Dialer dialer{client_};
   std::shared_ptr<Connection> connection;
-  EXPECT_NO_THROW(connection = dialer.dial(lab_.cluster.hosts[1], Service::kControl, patiently()));
+  EXPECT_NO_THROW(connection = dialer.dial(lab_.cluster.hosts[1], {}, patiently()));
   unstick.set_value();
   ASSERT_NE(connection, nullptr);
   connection->send("heard", patiently());
