@@ -21,6 +21,7 @@ constexpr double kPacketsWorthSpinning = 2e5;
 // Applications' packets cost less on one thread than spread over all: see journal/real-time-gap.md. With
 // fewer threads than this, too much would be lost where they send few.
 constexpr unsigned kThreadsWorthATaskCore = 12;
+constexpr unsigned kCoresWorthDividing = 12;
 
 // A builder's work grows with the route table, and with how often a slot comes round.
 unsigned builders_needed(const Network& network) {
@@ -34,16 +35,19 @@ unsigned builders_needed(const Network& network) {
 // If applications filled every terminal's link. One flow's sends cannot be shared out, so a fast link needs
 // threads that have little else to do. See journal/a-million-real-packets.md.
 unsigned edge_threads_wanted(const Scenario& scenario, unsigned hosts) {
-  constexpr double kBpsPerThread = 2e9, kFastBps = 500e6, kForAFastLink = 4;
+  constexpr double kBpsForOne = 2e9, kBpsPerThread = 750e6, kFastBps = 500e6, kForAFastLink = 4;
   const TerminalRates rates = terminal_rates(scenario);
-  const double threads = std::ceil(rates.total_bps / hosts / kBpsPerThread);
+  const double bps = rates.total_bps / hosts;
+  // A few slow links are rarely full at once, and are served sooner without steering.
+  const double threads = bps > kBpsForOne ? std::ceil(bps / kBpsPerThread) : 1;
   return static_cast<unsigned>(
       std::clamp<double>(threads, rates.fastest_bps > kFastBps ? kForAFastLink : 1, kMaxWorkers));
 }
 
-unsigned edge_shares_for(unsigned threads, unsigned endpoints, unsigned cores) {
+// Each share costs time however little it carries, so past four they go by the threads that are set aside.
+unsigned edge_shares_for(unsigned wanted, unsigned set_aside, unsigned endpoints, unsigned cores) {
   if (cores < 6) return 1;
-  return std::clamp(std::min(threads, endpoints), 1U, cores < 8 ? 2U : 4U);
+  return std::clamp(std::min(wanted, endpoints), 1U, cores < 8 ? 2U : std::clamp(set_aside * 2 / 3, 4U, 8U));
 }
 
 unsigned cores_of(const ThreadRequest& request) {
@@ -55,13 +59,13 @@ unsigned cores_of(const ThreadRequest& request) {
 // An application that starts or ends can keep a thread from its core for 20 ms. So a host that has a whole
 // machine divides it unasked, as --cores would. If it takes half or less, another run may have chosen the
 // same cores. Its threads then only start there, and the kernel moves one that finds its core taken.
-void divide_cores(ThreadPlan& plan, const ThreadRequest& request, bool has_edge) {
+void divide_cores(ThreadPlan& plan, const ThreadRequest& request, bool has_edge, bool may_fill) {
   constexpr unsigned kLeastLeft = 2;
   const bool pinned = !request.cores.empty();
   const Cores own = pinned ? request.cores : allowed_cores();
   if (!pinned) {
     if ((request.offline && !request.has_network) || own.size() != cores_of(request)) return;
-    const bool takes_machine = plan.threads() > own.size() / 2;
+    const bool takes_machine = may_fill || plan.threads() > own.size() / 2;
     if (!takes_machine && (!has_edge || own.size() < plan.threads() + kLeastLeft)) return;
     if (!takes_machine) plan.may_move_to = own;
   }
@@ -114,8 +118,10 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
       std::min(workers_at(kPacketsPerWorker / (request.has_network ? 4 : 1)),
                is_free ? std::max(cores / 2.0, workers_at(kPacketsPerBusyWorker)) : INFINITY);
   const unsigned edge_threads = has_edge ? edge_threads_wanted(network.scenario(), placement.hosts) : 1;
+  // Applications that could keep half of a large machine busy at the edge leave no room for a second run.
+  const bool may_fill = is_free && cores >= kCoresWorthDividing && edge_threads > cores / 2;
   // A real packet's hops cost about a third of what its way in and out does.
-  const double for_real_hops = pinned ? std::round(std::min(edge_threads, cores / 2) / 3.0) : 0;
+  const double for_real_hops = pinned || may_fill ? std::round(std::min(edge_threads, cores / 2) / 3.0) : 0;
   plan.workers =
       request.workers > 0
           ? request.workers
@@ -123,10 +129,12 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
 
   // Any thread serves the edge and the network, but one with nothing else to do keeps real packets more
   // exact.
-  plan.edge_shares = edge_shares_for(edge_threads, network.endpoints() / placement.hosts, cores);
   const unsigned spare = most_threads - std::min(plan.workers, most_threads);
-  // Cores that it was given would otherwise be idle.
-  const unsigned for_tasks = std::max(plan.edge_shares, pinned ? std::min(edge_threads, cores / 2) : 0);
+  // Cores that it was given would otherwise be idle. Of a whole machine, applications need half.
+  const unsigned room = pinned ? spare : may_fill ? cores / 2 - std::min(plan.workers, cores / 2) : 0;
+  const unsigned set_aside = std::min(edge_threads, room);
+  plan.edge_shares = edge_shares_for(edge_threads, set_aside, network.endpoints() / placement.hosts, cores);
+  const unsigned for_tasks = std::max(plan.edge_shares, set_aside);
   plan.io_threads = has_tasks ? std::min(spare, for_tasks) : 0;
   plan.support_cores = plan.builders + plan.io_threads;
 
@@ -140,7 +148,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
 
   plan.other_cores = request.cores;
   plan.keeps_time = !request.offline;
-  if (has_room) divide_cores(plan, request, has_edge);
+  if (has_room) divide_cores(plan, request, has_edge, may_fill);
   plan.steers = edge_threads > 1 && plan.may_move_to.empty();
   // Those that nap must not go ahead of whatever carries their frames.
   plan.hurries = !plan.own_cores.empty() && plan.nap == Nanos{0};

@@ -176,21 +176,34 @@ TEST(ThreadPlan, AFullHostWithApplicationsKeepsACoreForTasksIfItHasMany) {
   EXPECT_EQ(threads_with(8, app), std::pair(7U, 0U));
 }
 
+Network with_endpoints(unsigned endpoints) {
+  std::string toml = R"(shells = [{ altitude = "1200 km", inclination = 53, planes = 20, per_plane = 20 }])";
+  for (unsigned made = 0; made < endpoints; ++made)
+    toml += "\n[[endpoints]]\nlat = 40\nlon = 0\nname = 'home" + std::to_string(made) + "'";
+  return Network{scenario_from_toml(toml, {})};
+}
+
 TEST(ThreadPlan, ManySlowLinksGetWhatOneFastLinkDoes) {
   const auto plan_for = [](unsigned endpoints, unsigned cores) {
-    std::string toml =
-        R"(shells = [{ altitude = "1200 km", inclination = 53, planes = 20, per_plane = 20 }])";
-    for (unsigned made = 0; made < endpoints; ++made)
-      toml += "\n[[endpoints]]\nlat = 40\nlon = 0\nname = 'home" + std::to_string(made) + "'";
-    const Network network{scenario_from_toml(toml, {})};
+    const Network network = with_endpoints(endpoints);
     const ThreadPlan plan = plan_threads(network, Demand{network}, {.hosts = 1},
                                          {.cores = parse_cores("1-" + std::to_string(cores))});
     return std::tuple{plan.edge_shares, plan.io_threads, plan.steers};
   };
   EXPECT_EQ(plan_for(4, 16), std::tuple(1U, 1U, false));
-  EXPECT_EQ(plan_for(15, 16), std::tuple(2U, 2U, true));
-  EXPECT_EQ(plan_for(100, 16), std::tuple(4U, 8U, true));
+  EXPECT_EQ(plan_for(15, 16), std::tuple(4U, 4U, true));
+  EXPECT_EQ(plan_for(100, 16), std::tuple(8U, 12U, true));
   EXPECT_EQ(plan_for(100, 2), std::tuple(1U, 0U, true));
+}
+
+TEST(ThreadPlan, EndpointsThatCouldFillAMachineGetHalfOfItUnasked) {
+  const auto threads_for = [](unsigned endpoints, unsigned cores) {
+    const Network network = with_endpoints(endpoints);
+    return plan_threads(network, Demand{network}, {.hosts = 1}, {.free_cores = cores}).threads();
+  };
+  EXPECT_EQ(threads_for(100, 32), 16);
+  EXPECT_EQ(threads_for(30, 32), 5);
+  EXPECT_EQ(threads_for(4, 32), 2);
 }
 
 }  // namespace
