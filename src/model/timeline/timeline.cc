@@ -153,9 +153,9 @@ bool Timeline::State::is_change_due() const {
   const std::optional<uint64_t> epoch = events.next_change();
   if (!epoch || *epoch > held_from || *epoch > built) return false;
   const Nanos rebuild = links_time.load() + routes_time.load();
-  const bool is_crowded = version > 0 && *epoch <= last_change + 1;
+  const bool is_crowded = version > 0 && *epoch <= last_change + epochs_for_a_change();
   const Nanos lead =
-      is_crowded ? std::max(kMargin, rebuild - network.scenario().time.epoch) : kMargin + 2 * rebuild;
+      is_crowded ? std::max(kMargin, rebuild * 5 / 4 - network.scenario().time.epoch) : kMargin + 2 * rebuild;
   return network.epoch_start(*epoch) <= network.epoch_start(gate.settled() + 1) + lead;
 }
 
@@ -280,6 +280,7 @@ RunTime Timeline::last_departure() const {
 uint64_t Timeline::hold(uint64_t epoch) {
   State& state = *state_;
   const std::lock_guard lock{state.mutex};
+  if (state.keeps_time) epoch = state.live_changes.next(epoch, state.epochs_for_a_change());
   state.held_from = std::max(epoch, state.last_change);
   return state.held_from = std::max(state.held_from, state.move_gate());
 }
@@ -296,6 +297,8 @@ void Timeline::place_from(uint64_t epoch, std::vector<HostId> host_of) {
 void Timeline::release(std::vector<Event> events) {
   State& state = *state_;
   const std::lock_guard lock{state.mutex};
+  if (!events.empty())
+    state.live_changes.note(state.network.epoch_at(events.front().known), state.epochs_for_a_change());
   for (Event& event : events) {
     ensure(event.known >= state.network.epoch_start(state.held_from), "a change touches no settled epoch");
     state.events.add(std::move(event));

@@ -49,6 +49,7 @@ class Timeline {
 
   // A change is made in two steps, between which hosts agree on it. hold() keeps cursors out of the epochs
   // from `epoch` on, or from the first that no cursor has had if that is later, and returns which that is.
+  // In real time, a crowd of changes may put it off a little: see ChangeSpacing.
   uint64_t hold(uint64_t epoch);
   // During a hold, gives satellites these hosts from any held epoch on. That is a change with no events, so
   // it starts a slot, and alters no packet's fate. It replaces an earlier placement for the same epoch.

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "model/timeline/build_ahead.hh"
+#include "model/timeline/change_spacing.hh"
 #include "model/timeline/epoch_gate.hh"
 #include "model/timeline/epoch_waits.hh"
 #include "model/timeline/known_events.hh"
@@ -45,6 +46,7 @@ struct Timeline::State {
   const std::atomic<uint64_t>& ready_for(Needs needs) const {
     return needs == Needs::kRoutes ? routed : built;
   }
+  uint64_t epochs_for_a_change() const { return 1 + network.epoch_at(RunTime{routes_time.load() * 3 / 2}); }
   // Throws what has stopped the builder.
   template <typename Condition>
   void wait_until(const Condition& condition) {
@@ -92,6 +94,7 @@ struct Timeline::State {
   KnownEvents events{network};
   const SkyVersion first_version = events.version();
   uint64_t held_from = EpochGate::kOpen;  // See Timeline::hold().
+  ChangeSpacing live_changes;
   uint64_t last_change = 1;
   bool is_changing = false;  // At `last_change`.
   // Those of Timeline::place_from() that the slots do not show yet, by their epochs.

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "model/timeline/build_ahead.hh"
+#include "model/timeline/change_spacing.hh"
 #include "model/timeline/timeline.hh"
 #include "support/worlds.hh"
 
@@ -52,6 +53,21 @@ TEST(SlowSlots, AreTheSameFromTheThreadsOfTheStartAndAfterThem) {
     ASSERT_EQ(epoch.digest, plain.digest);
     ASSERT_EQ(epoch.slot->handovers, plain.slot->handovers);
   }
+}
+
+// One is asked for in every epoch, and each would take five to build.
+TEST(SlowSlots, ChangesThatComeFasterThanTheyAreBuiltShareEpochs) {
+  ChangeSpacing changes;
+  const auto make = [&](uint64_t soonest) {
+    const uint64_t epoch = changes.next(soonest, 5);
+    changes.note(epoch, 5);
+    return epoch;
+  };
+  std::vector<uint64_t> epochs;
+  for (uint64_t soonest = 20; soonest < 31; ++soonest) epochs.push_back(make(soonest));
+  EXPECT_EQ(epochs, (std::vector<uint64_t>{20, 21, 22, 23, 28, 28, 28, 28, 28, 33, 33}));
+  EXPECT_EQ(make(60), 60);
+  EXPECT_EQ(make(61), 61);
 }
 
 }  // namespace
