@@ -92,7 +92,7 @@ def test_survivors_run_a_lost_hosts_satellites(machines, fault, settings):
     assert result.summary["emulator"]["dropped_packets"] == 0
     if fault == "cut":
         gaps = [change for change in result.scenario["changes"] if change["by"] == CATCHING_UP]
-        assert result.hosts["h2"]["down_at_ns"] < ns(gaps[-1]["no_births_until"])
+        assert ns(gaps[0]["known"]) < result.hosts["h2"]["down_at_ns"] < ns(gaps[-1]["no_births_until"])
         assert result.summary["synthetic"]["skipped"] > 0
 
 

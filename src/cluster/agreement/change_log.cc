@@ -160,6 +160,7 @@ void ChangeLog::propose(Nanos now, Openness openness) {
                     .spare = target_.spare_time()};
   if (is_open && ((up_ & ~kept_) != 0 || now < recovering_until_))
     proposal.no_births_until = target_.end_of_arrears();
+  if (is_open) proposal.births_held_from = target_.hold_births();
   if (is_open) proposal.queues = target_.seen_queues();
   for (; !asked_.empty() && proposed_.size() < kMostRequestsAtOnce; asked_.pop_front()) {
     proposal.requests.push_back(asked_.front().request);
@@ -223,11 +224,12 @@ void ChangeLog::take_losses(const std::vector<Proposal>& proposals, uint64_t epo
     losses_to_confirm_[consensus_.decisions() - 1] = all_ & ~up_;
     recovering_until_ = now + kRecovery;
   }
-  uint64_t until = 0;
+  uint64_t first = 0, until = 0;
   for (const Proposal& proposal : proposals) {
+    first = std::max(first, proposal.births_held_from);
     if (contains(up_, proposal.host)) until = std::max(until, proposal.no_births_until);
   }
-  if (up_ != all_ && until > epoch && target_.is_in_run(epoch)) target_.skip_births(epoch, until);
+  if (up_ != all_ && until > first && target_.is_in_run(first)) target_.skip_births(first, until, epoch);
 }
 
 ChangeOutcome ChangeLog::make(const ChangeRequest& request, uint64_t epoch, SeenQueues queues) {

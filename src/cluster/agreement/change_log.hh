@@ -20,6 +20,8 @@ class ChangeTarget {
 
   // Settles no epoch from the one returned, which is `not_before` or later, until release().
   virtual uint64_t hold(uint64_t not_before) = 0;
+  // The same for births. On a host that is behind the clock, that epoch may be much earlier.
+  virtual uint64_t hold_births() = 0;
   // Whether a change can begin in that epoch. The answer is the same on every host.
   virtual bool is_in_run(uint64_t epoch) const = 0;
   // The same for a host's loss, which is routed round for as long as applications may be sending.
@@ -36,7 +38,8 @@ class ChangeTarget {
   // The epoch up to which births would have to be skipped, for this host to catch up with the clock at once.
   // 0 if it is on time, or enough are skipped already.
   virtual uint64_t end_of_arrears() const = 0;
-  virtual void skip_births(uint64_t epoch, uint64_t until) = 0;
+  // From `first` up to `until`, by a decision that holds from `epoch`.
+  virtual void skip_births(uint64_t first, uint64_t until, uint64_t epoch) = 0;
   // A majority has these hosts' losses in its log, or changes that it made without them. It is not called
   // once the host is open to nothing.
   virtual void note_outvoted(HostSet hosts) = 0;

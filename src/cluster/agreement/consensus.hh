@@ -24,9 +24,10 @@ struct Proposal {
   std::vector<HostId> placement;  // If it asks for satellites to move: each one's host.
   bool can_store = true;          // Its disk takes what is written.
   SeenQueues queues;
-  bool is_ending = false;        // Its run has ended or been stopped, so only losses still change the sky.
-  uint32_t spare = 0;            // See ChangeTarget::spare_time().
-  uint64_t no_births_until = 0;  // An epoch, if it is behind the clock after a loss.
+  bool is_ending = false;  // Its run has ended or been stopped, so only losses still change the sky.
+  uint32_t spare = 0;      // See ChangeTarget::spare_time().
+  // Epochs: the first whose births it can still skip, and how far it asks to, if it is behind after a loss.
+  uint64_t births_held_from = 0, no_births_until = 0;
 };
 
 // One host's message of one round.

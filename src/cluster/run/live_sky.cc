@@ -23,17 +23,20 @@ LiveSky::LiveSky(const RunPlan& plan, const ShardLayout& layout, HostId self, co
       owners_(layout.placement),
       heard_until_(plan.hosts.size(), kNever) {}
 
-// The epoch is far enough ahead to be agreed on and built before a worker needs it. If that takes longer, the
-// workers wait.
-uint64_t LiveSky::next_chance() const {
+RunTime LiveSky::drawn_once_agreed() const {
   constexpr Nanos kToAgree = std::chrono::milliseconds{25};
-  const Nanos lead = kToAgree + engine_.timeline().rebuild_time() * 5 / 4 + kSettleAhead;
-  return network_.epoch_at(std::max(engine_.progress(), RunTime{}) + lead) + 1;
+  return std::max(engine_.progress(), RunTime{}) + kToAgree + kSettleAhead;
 }
 
+// The epoch is far enough ahead to be agreed on and built before a worker needs it. If that takes longer, the
+// workers wait.
 uint64_t LiveSky::hold(uint64_t not_before) {
-  return engine_.timeline().hold(std::max(not_before, next_chance()));
+  Timeline& timeline = engine_.timeline();
+  const RunTime ready = drawn_once_agreed() + timeline.rebuild_time() * 5 / 4;
+  return timeline.hold(std::max(not_before, network_.epoch_at(ready) + 1));
 }
+
+uint64_t LiveSky::hold_births() { return network_.epoch_at(engine_.birth_gaps().hold(drawn_once_agreed())); }
 
 bool LiveSky::is_before_grace_ends(uint64_t epoch) const {
   return network_.epoch_start(epoch) < layout_.end + (plan_.offline ? Nanos{0} : network_.scenario().grace);
@@ -103,21 +106,21 @@ uint64_t LiveSky::end_of_arrears() const {
   if (plan_.offline || network_.scenario().traffic.empty()) return 0;
   const RunTime now = clock_.now();
   const Nanos behind = now - engine_.progress(), to_catch_up = behind / 8;
-  const RunTime first = network_.epoch_start(next_chance());
+  const RunTime first = network_.epoch_start(network_.epoch_at(drawn_once_agreed()) + 1);
   if (behind < kSoonMadeUp || first >= layout_.end ||
       std::min(now + to_catch_up, layout_.end) <= skipped_until_)
     return 0;
   return network_.epoch_at(std::min(first + behind + to_catch_up, layout_.end) - Nanos{1}) + 1;
 }
 
-void LiveSky::skip_births(uint64_t epoch, uint64_t until) {
-  const BirthGap gap{network_.epoch_start(epoch), network_.epoch_start(until)};
+void LiveSky::skip_births(uint64_t first, uint64_t until, uint64_t epoch) {
+  const BirthGap gap{network_.epoch_start(first), network_.epoch_start(until)};
   if (gap.until <= skipped_until_ || count_ + kMaxHosts >= kMaxChanges) return;
   ++count_;
   skipped_until_ = gap.until;
   spdlog::warn("run {}: to catch up, no synthetic packet is born from {:g} s to {:g} s", plan_.run,
                to_seconds(gap.from.time_since_epoch()), to_seconds(gap.until.time_since_epoch()));
-  engine_.skip_births(gap);
+  engine_.birth_gaps().add(gap);
   records_.emplace_back(AppliedChange{EpochId{static_cast<uint32_t>(epoch)}, change_text_of(gap)});
 }
 
@@ -159,6 +162,7 @@ RunTime LiveSky::add(Change change, uint64_t epoch) {
 }
 
 uint64_t LiveSky::release() {
+  engine_.birth_gaps().release();
   engine_.timeline().release(std::exchange(events_, {}));
   return records_.empty() ? 0 : part_.append_durably(std::exchange(records_, {}));
 }

@@ -14,6 +14,7 @@ class LiveSky final : public ChangeTarget {
           OwnPart& part);
 
   uint64_t hold(uint64_t not_before) override;
+  uint64_t hold_births() override;
   bool is_in_run(uint64_t epoch) const override { return network_.epoch_start(epoch) < layout_.end; }
   bool is_before_grace_ends(uint64_t epoch) const override;
   SeenQueues seen_queues() const override;
@@ -21,7 +22,7 @@ class LiveSky final : public ChangeTarget {
   uint32_t spare_time() const override;
   void append_loss(HostId host, uint64_t epoch, std::span<const double> spare) override;
   uint64_t end_of_arrears() const override;
-  void skip_births(uint64_t epoch, uint64_t until) override;
+  void skip_births(uint64_t first, uint64_t until, uint64_t epoch) override;
   void note_outvoted(HostSet hosts) override { part_.append_durably(Outvoted{hosts}); }
   void move(const std::vector<HostId>& placement, uint64_t epoch) override;
   uint64_t release() override;
@@ -41,7 +42,7 @@ class LiveSky final : public ChangeTarget {
   Nanos longest_hop();
 
  private:
-  uint64_t next_chance() const;
+  RunTime drawn_once_agreed() const;
   RunTime add(Change change, uint64_t epoch);
 
   const RunPlan& plan_;

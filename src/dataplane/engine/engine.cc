@@ -182,6 +182,7 @@ Engine::~Engine() {
 }
 
 Timeline& Engine::timeline() { return parts_->timeline; }
+BirthGaps& Engine::birth_gaps() { return parts_->births.gaps(); }
 RealPool& Engine::real_pool() { return parts_->pools.real; }
 
 EnginePort& Engine::open_edge_port() {
@@ -201,7 +202,6 @@ void Engine::start(EdgePort* edge, Sync sync, std::vector<Task*> tasks) {
 }
 
 void Engine::stop_traffic(RunTime time) { parts_->births.stop_at(time); }
-void Engine::skip_births(BirthGap gap) { parts_->births.gaps().add(gap); }
 void Engine::lose(HostId peer) { parts_->border.value().lose(peer); }
 void Engine::take_down(HostId host, RunTime time) { parts_->exchange.take_down(host, time); }
 

@@ -9,6 +9,7 @@
 #include "dataplane/packet/ports.hh"
 #include "model/placement/effort.hh"
 #include "model/timeline/timeline.hh"
+#include "model/traffic/birth_gaps.hh"
 #include "record/run_records.hh"
 #include "record/user_second.hh"
 #include "record/waits.hh"
@@ -24,6 +25,7 @@ class Engine {
   ~Engine();
 
   Timeline& timeline();
+  BirthGaps& birth_gaps();
   RealPool& real_pool();
 
   // For a share of the endpoints. Call before start(). No window runs until its watermark has passed.
@@ -41,8 +43,6 @@ class Engine {
   void lose(HostId peer);
   // The agreed log has this host down from `time`, which the timeline is holding back. Its cells move then.
   void take_down(HostId host, RunTime time);
-  // The timeline must be holding its epochs back.
-  void skip_births(BirthGap gap);
   // Stops the workers wherever they are. Call before destroying the edge.
   void finish();
 

@@ -111,6 +111,7 @@ bool Worker::read_clock() {
 bool Worker::is_ready() {
   const RunTime start = arrivals_.now();
   if (!read_clock() || (start == epoch_end_ && !has_moved_in(start))) return false;
+  if (users_ && !births_.gaps().settle(start + kWindow)) return false;
   if (!intake_.is_birth_due() || births_.is_ready(number_)) return true;
   cursor_.at(start);  // Births cannot be drawn without their epoch, and a wait for one must be counted.
   return false;

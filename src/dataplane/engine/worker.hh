@@ -62,7 +62,7 @@ class Worker final : public Task {
   void pace_drain(RunTime now);
 
   const EngineSetup& setup_;
-  const BirthSupply& births_;
+  BirthSupply& births_;
   Ledger& ledger_;
   Watermarks& watermarks_;
   PlaneMover& mover_;

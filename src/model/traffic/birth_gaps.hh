@@ -5,37 +5,66 @@
 #include <mutex>
 #include <vector>
 
+#include "base/errors.hh"
 #include "model/scenario/scenario.hh"
 
 namespace skein {
 
 // The epochs in which no synthetic packet is born. Flows go on through them, so later births are those of a
 // run with no gap. Any thread may call it.
+//
+// A gap is added during a hold, as a change is to the timeline. It needs a hold of its own: while the workers
+// stand still the edge follows the clock, and settles the very epochs whose births are to be skipped.
 class BirthGaps {
  public:
-  explicit BirthGaps(const std::vector<BirthGap>& planned) {
-    for (const BirthGap gap : planned) add(gap);
+  explicit BirthGaps(const Scenario& scenario) : epoch_(scenario.time.epoch) {
+    for (const BirthGap gap : scenario.birth_gaps) add(gap);
   }
 
-  // Requires that none of its epochs is settled.
+  // Keeps births from being settled from the epoch that is returned, which starts at `time` or later.
+  RunTime hold(RunTime time) {
+    const std::lock_guard lock{mutex_};
+    return held_from_ = std::max(up_to_epoch(time), settled_until_.load());
+  }
   void add(BirthGap gap) {
     const std::lock_guard lock{mutex_};
-    gaps_.push_back(gap);
-    end_ = std::max(end_.load(), gap.until);
+    ensure(gap.from >= settled_until_.load(), "a gap touches no birth that is settled");
+    gaps_.push_back({up_to_epoch(gap.from), up_to_epoch(gap.until)});
+    end_ = std::max(end_.load(), gaps_.back().until);
   }
-  // For a settled epoch.
-  bool cover(RunTime epoch_start) const {
-    if (epoch_start >= end_.load()) return false;
+  void release() {
     const std::lock_guard lock{mutex_};
-    return std::ranges::any_of(gaps_, [&](BirthGap gap) { return gap.covers(epoch_start); });
+    held_from_ = kNever;
+  }
+
+  // Fixes which births before that time are skipped. False during a hold of any.
+  bool settle(RunTime until) {
+    if (until <= settled_until_.load()) return true;
+    const std::lock_guard lock{mutex_};
+    if (until > held_from_) return false;
+    settled_until_ = std::max(settled_until_.load(), up_to_epoch(until));
+    return true;
+  }
+  // For a time that is settled.
+  bool cover(RunTime time) const {
+    if (time >= end_.load()) return false;
+    const std::lock_guard lock{mutex_};
+    return std::ranges::any_of(gaps_, [&](BirthGap gap) { return gap.covers(time); });
   }
 
   void count_skipped(uint64_t births) { skipped_.fetch_add(births, std::memory_order_relaxed); }
   uint64_t skipped() const { return skipped_.load(std::memory_order_relaxed); }
 
  private:
+  RunTime up_to_epoch(RunTime time) const {
+    return RunTime{(time.time_since_epoch() + epoch_ - Nanos{1}) / epoch_ * epoch_};
+  }
+
+  const Nanos epoch_;
   mutable std::mutex mutex_;
   std::vector<BirthGap> gaps_;
+  RunTime held_from_ = kNever;
+  std::atomic<RunTime> settled_until_{};
   std::atomic<RunTime> end_{};  // Of them all.
   std::atomic<uint64_t> skipped_{0};
 };

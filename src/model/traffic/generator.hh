@@ -48,7 +48,7 @@ class Generator {
   bool trades_uplinks() const { return busy_.has_value(); }
   // Whether a block has what it needs from other hosts. Ask once the one before is drawn.
   bool is_ready_for(const Epoch& epoch, const Block& block) {
-    return !busy_ || local_share_.move_uplinks(epoch, block, *busy_);
+    return (!busy_ || local_share_.move_uplinks(epoch, block, *busy_)) && gaps_.settle(block.end);
   }
   // Draws one block for flows [first, end), which must all be from terminals or all from gateways, and not
   // split a terminal's. Each flow's blocks must be drawn in order; threads may draw different flows at once.
@@ -88,7 +88,7 @@ class Generator {
   std::optional<BusyUplinks> busy_;  // If there are uplinks, and other hosts to trade them with.
   HugeArray<FlowRecord> flows_;
   Alarms alarms_;
-  BirthGaps gaps_{network_.scenario().birth_gaps};
+  BirthGaps gaps_{network_.scenario()};
   std::vector<double> stops_ns_;  // For each entry.
 };
 

@@ -59,6 +59,9 @@ class ToySky final : public ChangeTarget {
     simulation_.require(!is_held(), "a hold began inside another");
     return held_from_ = std::max(not_before, settled() + simulation_.below(2));
   }
+  uint64_t hold_births() override {
+    return births_held_from_ = settled() - (end_of_arrears() != 0 ? settled() / 2 : 0);
+  }
   bool is_in_run(uint64_t epoch) const override { return start_of(epoch) < end_; }
   bool is_before_grace_ends(uint64_t epoch) const override { return start_of(epoch) < end_ + kGrace; }
   SeenQueues seen_queues() const override { return {}; }
@@ -83,11 +86,12 @@ class ToySky final : public ChangeTarget {
   uint64_t end_of_arrears() const override {
     return stood_until_ > std::max(skipped_until_, settled()) ? stood_until_ : 0;
   }
-  void skip_births(uint64_t epoch, uint64_t until) override {
+  void skip_births(uint64_t first, uint64_t until, uint64_t epoch) override {
+    simulation_.require(first >= births_held_from_, "births were skipped that may have been drawn");
     simulation_.require(down_ != 0, "births were skipped with no host down");
     simulation_.count("gaps in the births");
     skipped_until_ = std::max(skipped_until_, until);
-    add(epoch, fmt::format("no births until {}", until));
+    add(epoch, fmt::format("no births from {} until {}", first, until));
   }
   // Whether it has left some host's satellites down for good.
   bool has_given_up() const { return has_given_up_; }
@@ -137,7 +141,7 @@ class ToySky final : public ChangeTarget {
   std::vector<Nanos> synced_at_;  // For each entry that has been released.
   Nanos full_until_ = Nanos::min();
   size_t excused_ = 0;
-  uint64_t stood_until_ = 0, skipped_until_ = 0;
+  uint64_t stood_until_ = 0, skipped_until_ = 0, births_held_from_ = 0;
   bool has_given_up_ = false;
   HostSet down_ = 0, outvoted_ = 0;
   std::vector<TakenDown> taken_down_;

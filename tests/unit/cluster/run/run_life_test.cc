@@ -86,7 +86,8 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   }
   uint32_t spare_time() const override { return 1; }
   uint64_t end_of_arrears() const override { return 0; }
-  void skip_births(uint64_t /*epoch*/, uint64_t /*until*/) override {}
+  uint64_t hold_births() override { return 0; }
+  void skip_births(uint64_t /*first*/, uint64_t /*until*/, uint64_t /*epoch*/) override {}
   void append_loss(HostId host, uint64_t /*epoch*/, std::span<const double> /*spare*/) override {
     down_ |= only(host);
   }
