@@ -46,7 +46,7 @@ def assert_the_sky_is_back(result):
     counts = (run["count"] for host in survivors for run in host["satellites"])
     assert sum(counts) == result.summary["nodes"]["satellites"]
     for each in result.summary["takeovers"]:
-        assert 0 < each["lost_ns"] <= each["down_ns"] == each["back_ns"] - 10**8
+        assert 0 < each["lost_ns"] <= each["down_ns"] < each["back_ns"] < each["down_ns"] + 10**9
         assert each["first"] in result.hosts[each["from"]]["nodes_down"]
 
 

@@ -220,7 +220,9 @@ void ChangeLog::take_losses(const std::vector<Proposal>& proposals, uint64_t epo
   const HostSet before = std::exchange(up_, still_up(up_, proposals));
   if (up_ != before) {
     const std::vector<double> spare = spare_times(proposals, up_, all_);
-    for (const HostId host : hosts_in(before & ~up_)) target_.append_loss(host, epoch, spare);
+    last_return_ = std::max({last_return_, epoch + 1,
+                             std::ranges::max_element(proposals, {}, &Proposal::first_return)->first_return});
+    for (const HostId host : hosts_in(before & ~up_)) target_.append_loss(host, epoch, last_return_, spare);
     losses_to_confirm_[consensus_.decisions() - 1] = all_ & ~up_;
     recovering_until_ = now + kRecovery;
   }

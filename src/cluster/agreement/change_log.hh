@@ -32,9 +32,11 @@ class ChangeTarget {
   virtual RunTime append(const ChangeRequest& request, uint64_t epoch, SeenQueues queues) = 0;
   // How much more work this host could do, in any unit that all share. 0 if it should be given none.
   virtual uint32_t spare_time() const = 0;
+  // The first epoch in which satellites that go down now could be back with no wait for its routes.
+  virtual uint64_t first_return() const = 0;
   // Takes that host's satellites down, and calls off its moves that have not happened by then. The others
-  // take them over in proportion to `spare`, unless it is empty.
-  virtual void append_loss(HostId host, uint64_t epoch, std::span<const double> spare) = 0;
+  // take them over in proportion to `spare`, and run them from `back`, unless `spare` is empty.
+  virtual void append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<const double> spare) = 0;
   // The epoch up to which births would have to be skipped, for this host to catch up with the clock at once.
   // 0 if it is on time, or enough are skipped already.
   virtual uint64_t end_of_arrears() const = 0;
@@ -113,7 +115,7 @@ class ChangeLog {
   Consensus consensus_;
   HostSet up_;    // Those that the log has not taken down.
   HostSet kept_;  // This host, and the peers that it has not lost.
-  uint64_t last_epoch_ = 0, last_ticket_ = 0;
+  uint64_t last_epoch_ = 0, last_return_ = 0, last_ticket_ = 0;
   bool is_holding_ = false, is_abandoned_ = false, calls_roll_ = false;
   std::map<HostId, Nanos> lost_at_;
   Nanos recovering_until_ = Nanos::min(), proposed_at_{};

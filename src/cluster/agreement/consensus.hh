@@ -24,8 +24,9 @@ struct Proposal {
   std::vector<HostId> placement;  // If it asks for satellites to move: each one's host.
   bool can_store = true;          // Its disk takes what is written.
   SeenQueues queues;
-  bool is_ending = false;  // Its run has ended or been stopped, so only losses still change the sky.
-  uint32_t spare = 0;      // See ChangeTarget::spare_time().
+  bool is_ending = false;     // Its run has ended or been stopped, so only losses still change the sky.
+  uint32_t spare = 0;         // See ChangeTarget::spare_time().
+  uint64_t first_return = 0;  // See ChangeTarget::first_return().
   // Epochs: the first whose births it can still skip, and how far it asks to, if it is behind after a loss.
   uint64_t births_held_from = 0, no_births_until = 0;
 };

@@ -19,7 +19,7 @@ inline auto fields(ChangeRequest& m) { return std::tie(m.by, m.keys); }
 inline auto fields(SeenQueues& m) { return std::tie(m.joined_before, m.leave_by); }
 inline auto fields(Proposal& m) {
   return std::tie(m.host, m.epoch, m.cut_off, m.overdue, m.requests, m.kept, m.placement, m.can_store,
-                  m.queues, m.is_ending, m.spare, m.births_held_from, m.no_births_until);
+                  m.queues, m.is_ending, m.spare, m.first_return, m.births_held_from, m.no_births_until);
 }
 inline auto fields(Round& m) { return std::tie(m.decision, m.number, m.proposals); }
 

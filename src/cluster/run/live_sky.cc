@@ -21,7 +21,8 @@ LiveSky::LiveSky(const RunPlan& plan, const ShardLayout& layout, HostId self, co
       count_(static_cast<size_t>(std::ranges::count_if(network_.scenario().events, &Event::is_change)) +
              network_.scenario().birth_gaps.size()),
       owners_(layout.placement),
-      heard_until_(plan.hosts.size(), kNever) {}
+      heard_until_(plan.hosts.size(), kNever),
+      back_at_(plan.hosts.size(), kNever) {}
 
 RunTime LiveSky::drawn_once_agreed() const {
   constexpr Nanos kToAgree = std::chrono::milliseconds{25};
@@ -80,10 +81,18 @@ void LiveSky::note_loss(HostId peer) {
   heard = std::min(heard, std::max(RunTime{}, engine_.peer_port().peers_progress()));
 }
 
-// One epoch down empties the satellites' queues, on their new hosts and in a replay alike.
-void LiveSky::append_loss(HostId host, uint64_t epoch, std::span<const double> spare) {
-  const RunTime start = network_.epoch_start(epoch),
-                back = spare.empty() ? kNever : network_.epoch_start(epoch + 1);
+// Two slots must be built first. If that takes too long, the workers wait for the second.
+uint64_t LiveSky::first_return() const {
+  constexpr Nanos kLongest = std::chrono::milliseconds{700};
+  return network_.epoch_at(drawn_once_agreed() +
+                           std::min(engine_.timeline().rebuild_time() * 5 / 2, kLongest)) +
+         1;
+}
+
+// A `down` empties the satellites' queues, on their new hosts and in a replay alike.
+void LiveSky::append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<const double> spare) {
+  const RunTime start = network_.epoch_start(epoch);
+  const RunTime end = back_at_[index_of(host)] = spare.empty() ? kNever : network_.epoch_start(back);
   engine_.take_down(host, start);
   records_.emplace_back(TakenDown{host, start});
   std::vector<std::string> satellites;
@@ -96,8 +105,8 @@ void LiveSky::append_loss(HostId host, uint64_t epoch, std::span<const double> s
                to_seconds(start.time_since_epoch()),
                spare.empty() ? ""
                              : fmt::format(", and other hosts run them from {:g} s",
-                                           to_seconds(back.time_since_epoch())));
-  add(reader_.read(take_down(name, satellites, back), start), epoch);
+                                           to_seconds(end.time_since_epoch())));
+  add(reader_.read(take_down(name, satellites, end), start), epoch);
 }
 
 // Even epochs with no births take some time, in which the clock goes on.
@@ -105,7 +114,7 @@ uint64_t LiveSky::end_of_arrears() const {
   constexpr Nanos kSoonMadeUp = std::chrono::milliseconds{50};
   if (plan_.offline || network_.scenario().traffic.empty()) return 0;
   const RunTime now = clock_.now();
-  const Nanos behind = now - engine_.progress(), to_catch_up = behind / 8;
+  const Nanos behind = now - engine_.progress(), to_catch_up = behind / 5;
   const RunTime first = network_.epoch_start(network_.epoch_at(drawn_once_agreed()) + 1);
   if (behind < kSoonMadeUp || first >= layout_.end ||
       std::min(now + to_catch_up, layout_.end) <= skipped_until_)
@@ -139,7 +148,7 @@ void LiveSky::record_moves(RunTime time) {
     const Move move{network_.epoch_start(step.epoch), step.first, step.count, step.from, step.to};
     if (step.is_takeover) {
       part_.writer().append(Takeover{move, std::min(move.time, heard_until_[index_of(step.from)]),
-                                     network_.epoch_start(step.epoch + 1)});
+                                     back_at_[index_of(step.from)]});
     } else {
       part_.writer().append(move);
     }

@@ -20,7 +20,8 @@ class LiveSky final : public ChangeTarget {
   SeenQueues seen_queues() const override;
   RunTime append(const ChangeRequest& request, uint64_t epoch, SeenQueues queues) override;
   uint32_t spare_time() const override;
-  void append_loss(HostId host, uint64_t epoch, std::span<const double> spare) override;
+  uint64_t first_return() const override;
+  void append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<const double> spare) override;
   uint64_t end_of_arrears() const override;
   void skip_births(uint64_t first, uint64_t until, uint64_t epoch) override;
   void note_outvoted(HostSet hosts) override { part_.append_durably(Outvoted{hosts}); }
@@ -59,7 +60,7 @@ class LiveSky final : public ChangeTarget {
   std::optional<Nanos> longest_hop_;
   std::vector<Area> areas_;
   Owners owners_;
-  std::vector<RunTime> heard_until_;  // For each host that is lost.
+  std::vector<RunTime> heard_until_, back_at_;  // For each host that is lost.
   double load_ = 0;
   RunTime skipped_until_{};
   // Since the hold began.

@@ -73,12 +73,15 @@ class ToySky final : public ChangeTarget {
   }
   void note_outvoted(HostSet hosts) override { outvoted_ |= hosts; }
   uint32_t spare_time() const override { return static_cast<uint32_t>(settled() % 3); }
-  void append_loss(HostId host, uint64_t epoch, std::span<const double> spare) override {
+  uint64_t first_return() const override { return settled() + settled() % 5; }
+  void append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<const double> spare) override {
     down_ |= only(host);
     taken_down_.push_back({host, start_of(epoch)});
+    simulation_.require(back > epoch, "satellites came back with their queues");
     has_given_up_ |= spare.empty();
     if (!spare.empty()) check_takeover(spare);
-    add(epoch, fmt::format("h{} is down{}{}", index_of(host), spare.empty() ? "" : ", and shared as ",
+    add(epoch, fmt::format("h{} is down{}{}", index_of(host),
+                           spare.empty() ? "" : fmt::format(", and from {} shared as ", back),
                            fmt::join(spare, ":")));
   }
   // It is behind from when it was told to stand still, until births are skipped up to then.

@@ -88,7 +88,9 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   uint64_t end_of_arrears() const override { return 0; }
   uint64_t hold_births() override { return 0; }
   void skip_births(uint64_t /*first*/, uint64_t /*until*/, uint64_t /*epoch*/) override {}
-  void append_loss(HostId host, uint64_t /*epoch*/, std::span<const double> /*spare*/) override {
+  uint64_t first_return() const override { return 0; }
+  void append_loss(HostId host, uint64_t /*epoch*/, uint64_t /*back*/,
+                   std::span<const double> /*spare*/) override {
     down_ |= only(host);
   }
   void note_outvoted(HostSet /*hosts*/) override {}
