@@ -14,8 +14,8 @@ namespace {
 using Kind = ChangeOutcome::Kind;
 
 constexpr Nanos kOnlyTheLinkAfter = HostTimeout{}.only_the_link_after();
-// For so long after a host is taken down, to be behind the clock is put down to that.
-constexpr Nanos kRecovery = std::chrono::seconds{3};
+// Hosts that have not caught up so long after a loss are too slow for another reason.
+constexpr Nanos kRecovery = std::chrono::minutes{1};
 constexpr Nanos kBetweenSkips = std::chrono::milliseconds{50};
 // Keeps a round's message small.
 constexpr size_t kMostRequestsAtOnce = 256;

@@ -38,7 +38,7 @@ class ChangeTarget {
   // take them over in proportion to `spare`, and run them from `back`, unless `spare` is empty.
   virtual void append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<const double> spare) = 0;
   // The epoch up to which births would have to be skipped, for this host to catch up with the clock at once.
-  // 0 if it is on time, or enough are skipped already.
+  // 0 if it has got over every loss, or enough are skipped already.
   virtual uint64_t end_of_arrears() const = 0;
   // From `first` up to `until`, by a decision that holds from `epoch`.
   virtual void skip_births(uint64_t first, uint64_t until, uint64_t epoch) = 0;

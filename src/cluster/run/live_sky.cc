@@ -7,6 +7,11 @@
 #include "model/timeline/longest_wait.hh"
 
 namespace skein {
+namespace {
+
+constexpr Nanos kSoonMadeUp = std::chrono::milliseconds{50}, kToSettle = std::chrono::seconds{1};
+
+}  // namespace
 
 LiveSky::LiveSky(const RunPlan& plan, const ShardLayout& layout, HostId self, const RunClock& clock,
                  Engine& engine, OwnPart& part)
@@ -79,6 +84,12 @@ uint32_t LiveSky::spare_time() const {
 void LiveSky::note_loss(HostId peer) {
   RunTime& heard = heard_until_[index_of(peer)];
   heard = std::min(heard, std::max(RunTime{}, engine_.peer_port().peers_progress()));
+  recovers_until_ = std::max(recovers_until_.value_or(RunTime{}), clock_.now() + kToSettle);
+}
+
+void LiveSky::note_pace() {
+  if (recovers_until_ && engine_.progress() > std::max(*recovers_until_, clock_.now() - kSoonMadeUp))
+    recovers_until_.reset();
 }
 
 // Two slots must be built first. If that takes too long, the workers wait for the second.
@@ -93,6 +104,7 @@ uint64_t LiveSky::first_return() const {
 void LiveSky::append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<const double> spare) {
   const RunTime start = network_.epoch_start(epoch);
   const RunTime end = back_at_[index_of(host)] = spare.empty() ? kNever : network_.epoch_start(back);
+  recovers_until_ = network_.epoch_start(back) + kToSettle;
   engine_.take_down(host, start);
   records_.emplace_back(TakenDown{host, start});
   std::vector<std::string> satellites;
@@ -111,8 +123,7 @@ void LiveSky::append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<
 
 // Even epochs with no births take some time, in which the clock goes on.
 uint64_t LiveSky::end_of_arrears() const {
-  constexpr Nanos kSoonMadeUp = std::chrono::milliseconds{50};
-  if (plan_.offline || network_.scenario().traffic.empty()) return 0;
+  if (!recovers_until_ || plan_.offline || network_.scenario().traffic.empty()) return 0;
   const RunTime now = clock_.now();
   const Nanos behind = now - engine_.progress(), to_catch_up = behind / 5;
   const RunTime first = network_.epoch_start(network_.epoch_at(drawn_once_agreed()) + 1);

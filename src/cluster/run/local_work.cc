@@ -34,6 +34,7 @@ Effort LocalWork::take_effort() {
 bool LocalWork::keep_records(RunTime end) {
   failures_.check();
   sky_->record_moves(progress());  // Even after a stop, since packets still drain through the moved planes.
+  sky_->note_pace();
   const bool recorded = record_seconds(end);
   shard_->sample_live(part_.live());
   return recorded;

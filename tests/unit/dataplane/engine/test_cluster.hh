@@ -47,7 +47,9 @@ class TestCluster {
     };
     for (uint64_t epoch = after(first); epoch < network.epoch_at(end); epoch = after(epoch)) {
       const std::vector<HostId> before = host_of;
-      for (uint32_t runs = random.below(4); runs > 0; --runs) {
+      const bool must_move = placement.hosts > 1 && epoch == calendar.stretch_end(first);
+      for (auto runs = static_cast<int>(random.below(4)); runs > 0 || (must_move && host_of == before);
+           --runs) {
         const uint32_t from = random.below(network.satellites());
         const uint32_t count = 1 + random.below(network.satellites() - from);
         std::fill_n(host_of.begin() + from, count, static_cast<HostId>(random.below(placement.hosts)));
