@@ -5,7 +5,7 @@ import {byId, embedded, refresh} from 'dom';
 import {Globe} from 'globe';
 import {keyOf, linkLoads, PairList} from 'pair_list';
 import {pairColumns, pairNews} from 'pair_news';
-import {busiestTables, headline, hostTable, pairTable} from 'panels';
+import {busiestTables, endpointsDown, headline, hostTable, pairTable} from 'panels';
 import {Plot} from 'plot';
 import {hostSpecs, pairSpecs} from 'plot_specs';
 import {SmoothClock} from 'positions';
@@ -93,9 +93,20 @@ function loseServer() {
   if (globe) showPairs(globe);
 }
 
+/**
+ * Satellites that other hosts have taken over are lost no longer.
+ * @param {any} summary
+ * @returns {string[]}
+ */
+function stillLost({hosts, takeovers = []}) {
+  const relieved = new Set(takeovers.map((/** @type {any} */ takeover) => takeover.from));
+  return hosts.flatMap(
+      (/** @type {any} */ host) => relieved.has(host.name) ? endpointsDown(host) : host.nodes_down);
+}
+
 /** @param {Globe} shown */
 function animate(shown) {
-  shown.lost = new Set(state.summary.hosts.flatMap((/** @type {any} */ host) => host.nodes_down));
+  shown.lost = new Set(stillLost(state.summary));
   shown.down = new Set(state.down);
   shown.draw(clock.now());
   requestAnimationFrame(() => animate(shown));
