@@ -52,6 +52,7 @@ struct ReplayPlan {
 struct HostForm {
   double speed = 0;                     // As speeds_of() gives it, or 0 if it was not measured.
   bool is_slow = false, rests = false;  // As in HostPower.
+  std::optional<double> network_cores;  // As in ThreadRequest.
 };
 
 // What one host is to run. Answer: Done, once the run has started.

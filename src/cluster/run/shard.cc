@@ -31,21 +31,26 @@ std::vector<std::string> environment_for(const AskExec& request, std::vector<std
   return environment;
 }
 
-ThreadRequest thread_request(const RunPlan& plan, bool has_network, double share) {
+HostForm form_of(const RunPlan& plan, HostId host) {
+  return index_of(host) < plan.forms.size() ? plan.forms[index_of(host)] : HostForm{};
+}
+
+ThreadRequest thread_request(const RunPlan& plan, const HostForm& form, bool has_network, double share) {
   // Hosts that share their cores would all pin their workers to the same ones.
   return {.cores = plan.hosts_sharing_cores > 1 ? Cores{} : plan.cores,
           .workers = plan.workers,
           .hosts_on_machine = plan.hosts_sharing_cores,
           .offline = plan.offline,
           .has_network = has_network,
-          .share = share};
+          .share = share,
+          .network_cores = form.network_cores};
 }
 
 // Hosts on the same cores are alike, and under a light load it does not matter whether they are.
 HostPower own_power(const ShardLayout& layout, const RunPlan& plan, HostForm form, bool has_network) {
   const auto hosts = static_cast<unsigned>(plan.hosts.size());
   const unsigned workers =
-      workers_with_a_core(layout.network, layout.demand, hosts, thread_request(plan, has_network, 0));
+      workers_with_a_core(layout.network, layout.demand, hosts, thread_request(plan, form, has_network, 0));
   const bool matters = plan.hosts_sharing_cores < hosts && !is_light(layout.demand) && !form.rests;
   const double speed = !matters              ? 0
                        : !plan.forms.empty() ? form.speed / workers
@@ -55,12 +60,10 @@ HostPower own_power(const ShardLayout& layout, const RunPlan& plan, HostForm for
 
 std::vector<HostPower> powers_of(const ShardLayout& layout, const RunPlan& plan, HostId host,
                                  bool has_network, const ShardLayout::ExchangePowers& exchange) {
-  std::vector<HostForm> forms = plan.forms;
-  forms.resize(plan.hosts.size());
-  std::vector<HostPower> powers = exchange(own_power(layout, plan, forms[index_of(host)], has_network));
-  for (size_t at = 0; at < powers.size(); ++at) {
-    powers[at].is_slow = forms[at].is_slow;
-    powers[at].rests = forms[at].rests;
+  std::vector<HostPower> powers = exchange(own_power(layout, plan, form_of(plan, host), has_network));
+  for (size_t at = 0; at < std::min(powers.size(), plan.forms.size()); ++at) {
+    powers[at].is_slow = plan.forms[at].is_slow;
+    powers[at].rests = plan.forms[at].rests;
   }
   return powers;
 }
@@ -72,8 +75,9 @@ ShardLayout::ShardLayout(const RunPlan& plan, Scenario scenario, HostId host, bo
     : network(std::move(scenario)),
       demand(network),
       placement(place(network, demand, plan.hosts, powers_of(*this, plan, host, has_network, exchange))),
-      threads(plan_threads(network, demand, placement,
-                           thread_request(plan, has_network, placement.shares[index_of(host)]))),
+      threads(plan_threads(
+          network, demand, placement,
+          thread_request(plan, form_of(plan, host), has_network, placement.shares[index_of(host)]))),
       end(std::min(RunTime{network.scenario().duration}, plan.replay ? plan.replay->stop : kNever)) {}
 
 Shard::Shard(const ShardSetup& setup)

@@ -41,8 +41,9 @@ struct ThreadRequest {
   unsigned hosts_on_machine = 1;
   unsigned free_cores = 0;  // Without `cores`, how many this host has. 0 for its share of this machine's.
   bool offline = false;
-  bool has_network = false;  // Some host of the run is on another machine.
-  double share = 0;          // This host's, of the work. 0 for an even one.
+  bool has_network = false;               // Some host of the run is on another machine.
+  double share = 0;                       // This host's, of the work. 0 for an even one.
+  std::optional<double> network_cores{};  // What the network took of this host's in a rehearsal.
 };
 
 ThreadPlan plan_threads(const Network& network, const Demand& demand, const Placement& placement,

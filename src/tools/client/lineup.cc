@@ -25,6 +25,13 @@ std::vector<HostSpec> without_laggards(const Showing& showing, bool even_needed)
   return rest;
 }
 
+// A guest's network may be a program on its own cores, or the hypervisor's work.
+std::optional<double> network_cores_of(const Showing& showing, size_t host) {
+  if (host >= showing.reports.size()) return std::nullopt;
+  const Rehearsed& report = showing.reports[host];
+  return to_seconds(report.others_cpu + report.stolen) / to_seconds(report.effort.span);
+}
+
 }  // namespace
 
 Lineup choose_lineup(const std::vector<HostSpec>& hosts,
@@ -50,7 +57,8 @@ Lineup choose_lineup(const std::vector<HostSpec>& hosts,
                                         chosen.hosts.begin());
     const HostForm form{.speed = at < chosen.speeds.size() ? chosen.speeds[at] : 0,
                         .is_slow = complaints.contains(host.name),
-                        .rests = at == chosen.hosts.size()};
+                        .rests = at == chosen.hosts.size(),
+                        .network_cores = network_cores_of(chosen, at)};
     if (form.rests && !must_stay(host)) {
       lineup.left_out.push_back(host.name);
       lineup.notes.push_back(fmt::format("leaving {} out: {}", host.name, complaints[host.name]));
