@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 // Time for the AgreedStart to reach every host, and for each to start its threads.
 constexpr Nanos kLeadAlone = 50ms, kLeadTogether = 300ms;
 constexpr Nanos kReportInterval = 100ms;
+constexpr Nanos kLongestWaitForRelief = 30s;
 
 // This host stood still for so long that it may release nothing more.
 class Fenced : public std::runtime_error {
@@ -130,7 +131,8 @@ void RunLife::check_own_health() {
   const RunTime awake = work_.now();
   if (transport_.was_paused() || work_.is_fenced()) throw Fenced(stood_still());
   // Endpoints keep time, so a move cannot hold from before the clock's reading, however far the run trails.
-  if (work_.awaits_relief()) lag_limit_.excuse(awake - last_awake_);
+  if (work_.awaits_relief() && awake - work_.progress() < kLongestWaitForRelief)
+    lag_limit_.excuse(awake - last_awake_);
   last_awake_ = awake;
   note_stalls();
   if (asked_ == Stop::Reason::kFailed) throw std::runtime_error("it was told to shut down");
