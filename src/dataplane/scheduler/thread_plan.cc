@@ -94,9 +94,10 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   const bool has_edge = !request.offline && network.endpoints() > 0;
   const bool has_tasks = has_edge || (!request.offline && placement.hosts > 1);
   const unsigned app_cores = has_edge && !pinned ? std::max(cores / 8, 1U) : 0;
-  // Between machines, builders and applications share a quarter with the kernel's network stack. That is cut
-  // down to twice what it was measured to take, and under half a core fits beside them.
-  unsigned network_cores = request.has_network && !pinned ? cores / 4 : 0;
+  // Between machines, builders and applications share a quarter, or offline an eighth, with the kernel's
+  // network stack. That is cut down to twice what it was measured to take, and under half a core fits beside
+  // them.
+  unsigned network_cores = request.has_network && !pinned ? cores / (request.offline ? 8 : 4) : 0;
   if (request.network_cores && plan.builders + app_cores + 2 * *request.network_cores < network_cores)
     network_cores =
         plan.builders + app_cores + static_cast<unsigned>(std::max(2 * *request.network_cores, 0.0));

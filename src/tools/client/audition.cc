@@ -6,24 +6,22 @@
 
 #include "model/scenario/load.hh"
 #include "tools/client/rehearser.hh"
-#include "tools/client/rooms.hh"
 
 namespace skein {
 namespace {
 
-Showing judge_showing(const std::vector<HostSpec>& hosts, std::vector<Rehearsed> reports, Pace pace,
-                      bool offline) {
+Showing judge_showing(const std::vector<HostSpec>& hosts, std::vector<Rehearsed> reports, Pace pace) {
   std::set<std::string> machines;
   for (const Rehearsed& report : reports) machines.insert(report.machine);
-  const Circumstances circumstances{
-      .offline = offline, .is_light = reports.front().is_light, .share_a_machine = machines.size() == 1};
+  const Circumstances circumstances{.is_light = reports.front().is_light,
+                                    .share_a_machine = machines.size() == 1};
   std::vector<double> speeds = speeds_of(pace, first_hosts(hosts.size()));
   std::vector<Laggard> laggards = find_laggards(pace, first_hosts(hosts.size()), speeds, circumstances);
   if (circumstances.is_light) speeds.clear();
   return {hosts, std::move(reports), std::move(pace), std::move(speeds), std::move(laggards)};
 }
 
-Showing watch_rehearsal(Rehearser& rehearser, const std::vector<HostSpec>& hosts, Nanos spell, bool offline) {
+Showing watch_rehearsal(Rehearser& rehearser, const std::vector<HostSpec>& hosts, Nanos spell) {
   const HostSet all = first_hosts(hosts.size());
   PaceMeter meter(static_cast<unsigned>(hosts.size()), spell / 2);
   size_t bad = 0;
@@ -34,7 +32,7 @@ Showing watch_rehearsal(Rehearser& rehearser, const std::vector<HostSpec>& hosts
     for (const HostId host : hosts_in(all)) meter.note(host, reports[index_of(host)].effort);
     std::optional<Pace> pace = meter.take(all, all);
     if (!pace) continue;
-    Showing showing = judge_showing(hosts, std::move(reports), std::move(*pace), offline);
+    Showing showing = judge_showing(hosts, std::move(reports), std::move(*pace));
     if ((showing.pace.is_kept() && showing.laggards.empty()) || ++bad > PaceMeter::kFewestSpells)
       return showing;
   }
@@ -43,20 +41,6 @@ Showing watch_rehearsal(Rehearser& rehearser, const std::vector<HostSpec>& hosts
 
 }  // namespace
 
-bool is_worth_rehearsing(const ScenarioBundle& bundle, const std::vector<HostSpec>& hosts,
-                         const RunOptions& options) {
-  constexpr double kManyPackets = 1e9;  // For a host: about a minute's work.
-  if (share_one_machine(hosts)) return false;
-  if (!options.offline) return options.sync != Sync::kLoose;
-  const Scenario scenario = load_bundle(bundle);
-  double packets = 0;
-  for (const Traffic& traffic : scenario.traffic) {
-    const Nanos length = std::min(traffic.stop, RunTime{scenario.duration}) - traffic.start;
-    packets += traffic.rate_bps / 8 / mean_packet_bytes(traffic) * std::max(to_seconds(length), 0.0);
-  }
-  return packets > kManyPackets * static_cast<double>(hosts.size());
-}
-
 Lineup audition(const HostDirectory& directory, const std::vector<HostSpec>& hosts,
                 const ScenarioBundle& bundle, const RunOptions& options, Nanos length) {
   // The network fills during the first.
@@ -64,7 +48,7 @@ Lineup audition(const HostDirectory& directory, const std::vector<HostSpec>& hos
   const Nanos spell = std::max<Nanos>(length / kSpells, std::chrono::milliseconds{100});
   const auto rehearse = [&](const std::vector<HostSpec>& some) {
     Rehearser rehearser(directory, some, bundle, options, 2 * kSpells * spell);
-    return watch_rehearsal(rehearser, some, spell, options.offline);
+    return watch_rehearsal(rehearser, some, spell);
   };
   std::optional<Scenario> scenario;
   return choose_lineup(hosts, rehearse, [&](const HostSpec& host) {

@@ -5,10 +5,6 @@
 
 namespace skein {
 
-// Offline nothing is late, so only a long run repays a rehearsal. Throws InputError for a bad scenario.
-bool is_worth_rehearsing(const ScenarioBundle& bundle, const std::vector<HostSpec>& hosts,
-                         const RunOptions& options);
-
 // Chooses among these hosts by rehearsals of about `length` each. One that would cost the run a host or its
 // order goes on for as long again. Throws as Rehearser does.
 Lineup audition(const HostDirectory& directory, const std::vector<HostSpec>& hosts,

@@ -183,6 +183,22 @@ Network with_endpoints(unsigned endpoints) {
   return Network{scenario_from_toml(toml, {})};
 }
 
+TEST(ThreadPlan, LeavesTheNetworkTwiceWhatItTookUpToAQuarterOfTheCores) {
+  const Network network{scenario_from_toml(R"(
+    shells = [{ altitude = "1200 km", inclination = 53, planes = 20, per_plane = 20 }]
+    terminals = [{ name = "users", count = 2000, lat_range = [-50, 50] }]
+    traffic = [{ from = "users", to = "users", rate = "100 Gbit/s", size = "100 B" }])")};
+  const auto workers_with = [&](std::optional<double> took) {
+    return plan_threads(network, Demand{network}, {.hosts = 2},
+                        {.free_cores = 16, .has_network = true, .network_cores = took})
+        .workers;
+  };
+  EXPECT_EQ(workers_with(std::nullopt), 12U);
+  EXPECT_EQ(workers_with(0.2), 15U);
+  EXPECT_EQ(workers_with(0.7), 14U);
+  EXPECT_EQ(workers_with(9), 12U);
+}
+
 TEST(ThreadPlan, ManySlowLinksGetWhatOneFastLinkDoes) {
   const auto plan_for = [](unsigned endpoints, unsigned cores) {
     const Network network = with_endpoints(endpoints);
