@@ -78,6 +78,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [An endpoint's eth0, as applications may change it](endpoint-interface.md) | Offloads, MTU changes, and an interface that is taken down |
 | [How the edge waits for a packet's instant](waking-for-a-release.md) | Sleeping or polling before a release |
 | [When an edge thread stalls, or is busy](covering-for-the-edge.md) | The edge's work as tasks that any thread may take |
+| [Threads and interrupts for real packets](threads-for-real-packets.md) | The plan starved the edge. Why Mainsail at 0.1 does not fit 16 slow cores |
 | [Toward a million real packets a second](a-million-real-packets.md) | Reading until the ring is empty, ticks, netlink, and a crew that grows with the load |
 | [Sending to a fast flow](sending-to-a-fast-flow.md) | Joined TCP segments and steering |
 | [Joined segments and steering: counting what they hid](counting-what-the-edge-hid.md) | How the result accounts for both |

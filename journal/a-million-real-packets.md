@@ -102,5 +102,5 @@ The last is a seventh cheaper, but a stalled send would hold up four times as ma
 
 **Wrong guess.** That the recorder's one consumer was the next ceiling at 550,000. Without it the cost of a packet was the same.
 
-**Next.** Steer to fewer cores, with fewer transmitters and longer turns, so that one interrupt serves many packets. Time the tick and the crew under a load that is on time, and remove what gains nothing.
+**Next.** [The second round](threads-for-real-packets.md) took the two transmitters. Time the tick and the crew under a load that is on time, and remove what gains nothing.
 Deal a lent worker's slabs out at once. Keep a real packet's propagation beside its handle, so that a hop does not touch its buffer.

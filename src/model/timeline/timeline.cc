@@ -78,6 +78,7 @@ void Timeline::State::keep_ahead(EpochBuilder& builder, const TimelineOptions& o
       name_and_pin_thread(kBuilderName, options.cores);
       builder.slots().end_start();
       is_ready = true;
+      set_early();
       published.notify_all();
     }
     if (is_ready && (version > 0 || has_enough_tables)) widen(builder, options.spare_cores);
@@ -129,10 +130,13 @@ void Timeline::State::widen(EpochBuilder& builder, unsigned most) {
   set_early();
 }
 
+// During the run the builder shares its cores with records and applications, whose load the last slot may not
+// have met.
 void Timeline::State::set_early() {
+  constexpr int kSlowerWhenShared = 2;
   if (!keeps_time) return;
   early = epochs_early(network, ahead, size_of(network, *epochs.back()->slot),
-                       links_time.load() + routes_time.load());
+                       (links_time.load() + routes_time.load()) * (is_ready ? kSlowerWhenShared : 1));
 }
 
 void Timeline::State::build_next(EpochBuilder& builder) {

@@ -40,6 +40,20 @@ TEST(SlowSlots, AreBuiltBeforeATimelineThatKeepsTimeIsReady) {
   }
 }
 
+TEST(SlowSlots, AreBegunEarlierStillOnceTheirCoresAreShared) {
+  const Network network{parse(kStarlink, "handover.phase = '900 ms'")};
+  const auto slowly = [](const Slot&) {
+    std::this_thread::sleep_for(250ms);
+    return std::vector<uint8_t>{};
+  };
+  Timeline timeline{network, {.keeps_time = true, .ahead = 0s, .assign_workers = slowly}};
+  EpochCursor cursor{timeline};
+  const auto give_up = std::chrono::steady_clock::now() + 60s;
+  while (cursor.peek(RunTime{900ms}) == nullptr && std::chrono::steady_clock::now() < give_up)
+    std::this_thread::sleep_for(5ms);
+  EXPECT_NE(cursor.peek(RunTime{900ms}), nullptr);
+}
+
 TEST(SlowSlots, AreTheSameFromTheThreadsOfTheStartAndAfterThem) {
   const Network network{parse(kStarlink, fmt::format(R"(
     handover = {{ slot = "300 ms", policy = "spread", outage = "10 ms", outage_max = "50 ms" }}
