@@ -98,6 +98,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Which host gets which planes and endpoints](placing-hosts.md) | Whole planes for each host |
 | [Balancing hosts through a whole run](balancing-hosts.md) | One cut from slots all through the run, and what cutting again in each slot would add |
 | [Placing by shell](placing-by-shell.md) | Annealing from whole shells, with a price on cuts |
+| [Faults on separate machines](faults-on-separate-machines.md) | A kill, a cut and a slowed machine |
 | [Taking over a lost host's satellites](taking-over.md) | Moves from any epoch, a takeover in one decision, and skipping births to catch up |
 | [Moving planes during a run](moving-planes.md) | How queues follow planes, and when planes move |
 | [Cutting a shell across its planes](cutting-across-planes.md) | Rows and spirals, the cut that runs fastest, the dips that stay, and what a halo would gain |
