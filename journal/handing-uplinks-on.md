@@ -74,7 +74,7 @@ And the look for bursts first read a calendar's whole list of events, which a ca
 ## What is left
 
 - **Four and eight hosts against one, on 32 quiet cores, were not measured.** The targets are 0.8 and 0.68. Here eight hosts do about 1.35 times one host's work, where they did 1.9.
-- **Handing flows on is not built.** Following other hosts' flows is now about 8 ns a packet on eight hosts of Halyard. On Mainsail at scale 0.1, births still take 51.
+- **Handing flows on is not built,** since it would [slow a takeover](a-hosts-share.md#work-that-every-host-still-repeats). Following other hosts' flows is now about 8 ns a packet on eight hosts of Halyard. On Mainsail at scale 0.1, births still take 51.
   A flow's next birth, counter and piece can travel as another `Cargo`. That is only a shortcut: a host that lacks them steps its own old record forward, so losses and loose order need no rule.
   But a sleeping flow must be found when its host changes, and gateways' flows change host with the routes, so it needs a pass over a host's flows, in parallel and well before the slot.
 - Crossings are now the largest cost of sharding.
