@@ -75,7 +75,10 @@ void Intake::receive(const Slot& present) {
       share.deal.reset();
     }
   });
-  if (unpacked_.size() != 0) file_unpacked(present);
+  if (unpacked_.size() != 0) {
+    look_up_flows(present);
+    file_unpacked();
+  }
 
   queues_.mailbox.drain([&](RealHandle real) {
     if (real->for_cell != ForCell::kNo) return cells_->take(std::move(real));
@@ -104,30 +107,45 @@ void Intake::unpack(const CrossingShare& share) {
       one.identity = {time - read.age(at), read.flow(at), read.word(at)};
       one.course = {router, RouteTable::kUnreachable, read.hops(at)};
       one.whom = whom;
+      __builtin_prefetch(&flows_.place_of(one.identity.flow));
     }
   }
 }
 
-// The sender has looked up the route, so only the flow and its column are fetched. One loop does all three
-// steps, since fetches in a row would soon wait for each other.
-void Intake::file_unpacked(const Slot& present) {
-  constexpr size_t kColumnAfter = 20, kFiledAfter = 32;
+void Intake::look_up_flows(const Slot& present) {
   const Demand& demand = setup_.demand;
-  const uint32_t* const column_of = present.column_of.data();
+  const std::span<Unpacked> all = unpacked_;
+  unknown_.make_room(all.size());
+  Unpacked** end = unknown_.begin();
+  for (Unpacked& one : all) {
+    const FlowCache::Known known = flows_.place_of(one.identity.flow);
+    one.facts = known.facts;
+    *end = &one;
+    end += known.key != FlowCache::key_of(present, one.identity.flow) ? 1 : 0;
+  }
+  const std::span unknown{unknown_.begin(), end};
+  for (const Unpacked* const one : unknown) demand.prefetch(one->identity.flow);
+  for (const Unpacked* const one : unknown)
+    __builtin_prefetch(&present.column_of[index_of(demand.flow(one->identity.flow).to)]);
+  for (Unpacked* const one : unknown) {
+    const uint32_t flow = one->identity.flow;
+    const NodeId to = demand.flow(flow).to;
+    one->facts = {to, present.column_of[index_of(to)], demand.sizing_of(flow)};
+    flows_.place_of(flow) = {FlowCache::key_of(present, flow), one->facts};
+  }
+}
+
+// The sender has looked up the route.
+void Intake::file_unpacked() {
+  const Demand& demand = setup_.demand;
   const RunTime present_until = dispatcher_.present_until();
   RouterWheels& arrivals = arrivals_;
   const std::span<const Unpacked> all = unpacked_;
-  for (size_t at = 0; at < all.size() + kFiledAfter; ++at) {
-    if (at < all.size()) demand.prefetch(all[at].identity.flow);
-    if (at - kColumnAfter < all.size())
-      __builtin_prefetch(&column_of[index_of(demand.flow(all[at - kColumnAfter].identity.flow).to)]);
-    if (at < kFiledAfter) continue;
-    const Unpacked& one = all[at - kFiledAfter];
-    const NodeId to = demand.flow(one.identity.flow).to;
+  for (const Unpacked& one : all) {
     Course course = one.course;
-    course.aim_at(column_of[index_of(to)]);
-    const uint32_t bytes = demand.packet_bytes(one.identity.flow, one.identity.born);
-    std::optional<Packet> packet = fates_.admit(one.identity, to, bytes, course);
+    course.aim_at(one.facts.column());
+    const uint32_t bytes = demand.packet_bytes(one.identity.flow, one.identity.born, one.facts.sizing());
+    std::optional<Packet> packet = fates_.admit(one.identity, one.facts.to(), bytes, course);
     if (!packet) [[unlikely]]
       continue;
     if (one.whom == Unpacked::For::kWheel && one.time < present_until) [[likely]] {

@@ -4,6 +4,7 @@
 
 #include "dataplane/engine/cell_keeper.hh"
 #include "dataplane/engine/dispatcher.hh"
+#include "dataplane/engine/flow_cache.hh"
 #include "model/traffic/birth_supply.hh"
 
 namespace skein {
@@ -34,6 +35,7 @@ class Intake {
     Identity identity;
     RunTime time{};
     Course course;
+    FlowCache::Facts facts;
     For whom{};
   };
 
@@ -41,7 +43,8 @@ class Intake {
   size_t take_ordinary(std::span<const Birth> births, RunTime block_start);
   void take_any(const Birth& birth, RunTime block_start, const Slot& slot);
   void unpack(const CrossingShare& share);
-  void file_unpacked(const Slot& present);
+  void look_up_flows(const Slot& present);
+  void file_unpacked();
 
   const EngineSetup& setup_;
   BirthSupply& births_;
@@ -54,6 +57,8 @@ class Intake {
   Post& post_;
   CellKeeper* cells_;  // Null if there are no cells.
   Batch<Unpacked> unpacked_{1024};
+  Batch<Unpacked*> unknown_{1024};
+  FlowCache flows_{setup_};
 };
 
 }  // namespace skein

@@ -48,9 +48,17 @@ class Demand {
   uint16_t only_size(const Flow& flow) const { return only_sizes_[flow.entry]; }
   // The size of a flow's packet. It follows from these alone, so it need not travel between hosts.
   uint32_t packet_bytes(uint32_t flow, RunTime born) const {
+    return packet_bytes(flow, born, sizing_of(flow));
+  }
+  // All that it needs of the flow's record, in kSizingBits: the only size, or else the entry above the mark.
+  static constexpr uint32_t kSizingBits = 17, kSizesDiffer = 1 << (kSizingBits - 1);
+  uint32_t sizing_of(uint32_t flow) const {
     if (is_of_acks(flow)) return kAckBytes;
     const uint32_t entry = entry_of(flow), bytes = only_sizes_[entry];
-    return bytes != 0 ? bytes : size_from(entry, size_bits(flow, born));
+    return bytes != 0 ? bytes : kSizesDiffer + entry;
+  }
+  uint32_t packet_bytes(uint32_t flow, RunTime born, uint32_t sizing) const {
+    return sizing < kSizesDiffer ? sizing : size_from(sizing - kSizesDiffer, size_bits(flow, born));
   }
   // Its two steps: the packet's 64 random bits, and the size that they stand for in its flow's entry.
   uint64_t size_bits(uint64_t flow, RunTime born) const {
