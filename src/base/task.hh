@@ -29,8 +29,6 @@ class Task {
     return is_called(now) ? last_turn() : kNever;
   }
   bool is_held() const noexcept { return is_held_.load(std::memory_order_relaxed); }
-  // A turn would find that it must wait for another task.
-  virtual bool is_blocked() const noexcept { return false; }
   // A turn has thrown, and there will be no other.
   bool is_broken() const noexcept { return is_broken_; }
   // The scheduler's thread that ran it last.

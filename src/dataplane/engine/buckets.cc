@@ -26,16 +26,6 @@ bool has_older_tokens(EpochCursor& cursor, RunTime now, NodeId from, NodeId to, 
          LinkOutlook{cursor, from, to, now, limiter}.has_older_tokens();
 }
 
-bool is_short_both_ways(const Slot& slot, uint32_t link) {
-  constexpr uint32_t kShortKm = 300;
-  if (slot.length_km[link] >= kShortKm) return false;
-  const uint32_t to = index_of(slot.links[link].to);
-  for (uint32_t back = slot.first_link[to]; back < slot.first_link[to + 1]; ++back) {
-    if (slot.links[back].to == slot.links[link].from && slot.length_km[back] < kShortKm) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 BucketStore::BucketStore(const Network& network, unsigned workers) {
@@ -76,25 +66,13 @@ void Buckets::adopt(const Epoch& epoch) {
   refresh_busy_routers();
   lookahead_ = next_lookahead_ ? *next_lookahead_ : least_delay(border_, epoch);
   next_lookahead_.reset();
-  far_lookahead_ = least_delay(border_, epoch, false);
 }
 
-Nanos Buckets::least_delay(std::span<const BorderLink> border, const Epoch& epoch, bool with_short) {
+Nanos Buckets::least_delay(std::span<const BorderLink> border, const Epoch& epoch) {
   Nanos least = epoch.end - epoch.start;
-  for (const auto& [link, extra_ns, is_short] : border) {
-    if (with_short || !is_short) least = std::min(least, Nanos{int64_t{epoch.delay_ns[link]} + extra_ns});
-  }
+  for (const auto& [link, extra_ns] : border)
+    least = std::min(least, Nanos{int64_t{epoch.delay_ns[link]} + extra_ns});
   return least;
-}
-
-Buckets::Neighbours Buckets::neighbours() const {
-  const Slot& slot = *epoch_->slot;
-  Neighbours all{};
-  for (const BorderLink& one : border_) {
-    const uint32_t to = index_of(slot.links[one.link].to);
-    if (one.is_short && slot.host_of[to] == host_) all[slot.worker_of[to] / 64] |= uint64_t{1} << slot.worker_of[to] % 64;
-  }
-  return all;
 }
 
 std::optional<Nanos> Buckets::lookahead_in(const Epoch& next) {
@@ -143,7 +121,7 @@ void Buckets::prepare_link(const Epoch& first, uint32_t number) {
   coming_.links.push_back(number);
   const auto relay_ns =
       static_cast<uint32_t>(std::min<int64_t>(network_.scenario().gateway.delay.count(), UINT32_MAX));
-  if (exit != Exit::kHome) coming_.border.push_back({number, exit == Exit::kGateway ? relay_ns : 0, exit == Exit::kAway && is_short_both_ways(slot, number)});
+  if (exit != Exit::kHome) coming_.border.push_back({number, exit == Exit::kGateway ? relay_ns : 0});
   __builtin_prefetch(&first.delay_ns[number]);
   __builtin_prefetch(&first.limiter_of_link[number]);
 }

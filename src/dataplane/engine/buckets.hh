@@ -109,11 +109,7 @@ class Buckets {
   void adopt(const Epoch& epoch);
   // No packet that reaches one of these buckets gets to another worker's sooner than this.
   Nanos lookahead() const { return lookahead_; }
-  // The same without the short links, and the workers at the far ends of those, as a bit each.
-  Nanos far_lookahead() const { return far_lookahead_; }
-  using Neighbours = std::array<uint64_t, 2>;
-  Neighbours neighbours() const;
-  // As lookahead(), in the epoch after this one, which must be settled. Empty if its slot is not yet prepared.
+  // The same in the epoch after this one, which must be settled. Empty if its slot is not yet prepared.
   std::optional<Nanos> lookahead_in(const Epoch& next);
 
   // Indexed by node.
@@ -167,7 +163,6 @@ class Buckets {
   struct BorderLink {
     uint32_t link = 0;
     uint32_t extra_ns = 0;
-    bool is_short = false;  // And so is its reverse.
   };
   // What it will run in the next slot, as far as prepare() has got.
   struct Coming {
@@ -176,7 +171,7 @@ class Buckets {
     std::vector<BorderLink> border;
   };
 
-  static Nanos least_delay(std::span<const BorderLink> border, const Epoch& epoch, bool with_short = true);
+  static Nanos least_delay(std::span<const BorderLink> border, const Epoch& epoch);
 
   const Network& network_;
   HostId host_;
@@ -194,7 +189,7 @@ class Buckets {
   uint64_t uncounted_hops_ = 0;
   Limiter usual_satellite_;
   bool has_bursts_ = false;
-  Nanos lookahead_{0}, far_lookahead_{0};
+  Nanos lookahead_{0};
   std::optional<Nanos> next_lookahead_;
 };
 

@@ -1,7 +1,6 @@
 #include "dataplane/engine/worker.hh"
 
 #include <algorithm>
-#include <bit>
 #include <thread>
 
 #include "dataplane/peers/peer_lookahead.hh"
@@ -109,17 +108,7 @@ bool Worker::read_clock() {
   return setup_.fence.is_open(*now_);
 }
 
-bool Worker::is_blocked() const noexcept {
-  for (size_t word = 0; word < neighbours_.size(); ++word) {
-    for (uint64_t left = neighbours_[word].load(std::memory_order_relaxed); left != 0; left &= left - 1) {
-      if (watermarks_.for_neighbours[word * 64 + static_cast<size_t>(std::countr_zero(left))].get() < due()) return true;
-    }
-  }
-  return false;
-}
-
 bool Worker::is_ready() {
-  if (is_blocked()) return false;
   const RunTime start = arrivals_.now();
   if (!read_clock() || (start == epoch_end_ && !has_moved_in(start))) return false;
   if (users_ && !births_.gaps().settle(start + kWindow)) return false;
@@ -164,10 +153,6 @@ void Worker::adopt_epoch(RunTime start) {
     }
   }
   buckets_.adopt(*epoch_);
-  if (start == epoch_->slot->start) {
-    const Buckets::Neighbours all = buckets_.neighbours();
-    std::copy(all.begin(), all.end(), neighbours_.begin());
-  }
   forwarder_.adopt(*epoch_);
 
   // Threads that draw births may have waited for it in this worker's place.
@@ -217,11 +202,11 @@ void Worker::note_holdings() {
 // holds for a satellite that is now another's.
 void Worker::flush() {
   const RunTime now = arrivals_.now();
+  const Nanos lookahead = std::min({buckets_.lookahead(), cell_lookahead_, PeerLookahead::kLongest});
+  const RunTime watermark =
+      std::min({post_.flush(now), now + lookahead, epoch_end_ + lookahead_in_next_epoch(now)});
   const RunTime slot_end = dispatcher_.present_until();
-  const RunTime most = std::min({post_.flush(now), now + std::min(cell_lookahead_, PeerLookahead::kLongest),
-                                 epoch_end_ + lookahead_in_next_epoch(now), now < slot_end ? slot_end : kNever});
-  watermarks_.for_neighbours[number_].raise_to(std::min(most, now + buckets_.lookahead()));
-  watermarks_.workers[number_].raise_to(std::min(most, now + buckets_.far_lookahead()));
+  watermarks_.workers[number_].raise_to(now < slot_end ? std::min(watermark, slot_end) : watermark);
   watermarks_.progress[number_].raise_to(now);
 }
 

@@ -45,7 +45,6 @@ class Worker final : public Task {
 
  private:
   bool is_called(RunTime /*now*/) const noexcept override { return false; }
-  bool is_blocked() const noexcept override;
   RunTime turn(RunTime horizon) override;
   std::unique_ptr<UserKeeper> make_user_keeper(const Shared& shared);
   bool read_clock();
@@ -71,7 +70,6 @@ class Worker final : public Task {
   Lull& lull_;
   const AccessLinks& downlinks_;
   unsigned number_;
-  std::array<std::atomic<uint64_t>, 2> neighbours_{};
   EpochCursor cursor_;
   const Epoch* epoch_ = nullptr;
   RunTime epoch_end_{};

@@ -91,7 +91,6 @@ struct Watermarks {
 
   Watermarks(unsigned worker_count, unsigned hosts)
       : workers(worker_count, kFirst),
-        for_neighbours(worker_count, kFirst),
         edge_to(hosts),
         peers(hosts > 1 ? kFirst : kNever),
         gateways(peers.get()),
@@ -113,7 +112,6 @@ struct Watermarks {
   RunTime at_gateways() const { return std::min(edge.gateways.least(), gateways.get()); }
 
   Marks workers;
-  Marks for_neighbours;  // Only these cover short links, for the workers at their far ends.
   FromEdge edge;
   std::vector<FromEdge> edge_to;        // Each other host.
   Mark peers;                           // The least of all other hosts'.

@@ -21,7 +21,7 @@ inline constexpr Nanos kRunOn = std::chrono::milliseconds{1};
 struct SlabSight {
   RunTime due{};  // The end of its next window.
   bool is_own = false;
-  bool is_taken = false;  // Another thread is running it, or it is blocked.
+  bool is_taken = false;  // Another thread is running it.
 };
 
 // What one thread knows when it looks for work.

@@ -109,7 +109,7 @@ void SchedulerThread::note_tasks_done(RunTime now) {
 
 void SchedulerThread::look_at_slab(size_t slab) {
   const Task& task = *setup_.slabs[slab];
-  slabs_[slab] = {task.due(), !is_in_crew_ && task.owner() == setup_.number, task.is_held() || task.is_blocked()};
+  slabs_[slab] = {task.due(), !is_in_crew_ && task.owner() == setup_.number, task.is_held()};
 }
 
 // Reading what another thread writes slows them both, so it reads only what could change its choice.
@@ -117,11 +117,9 @@ Sight SchedulerThread::look() {
   take_role();
   RunTime hindmost = kNever;
   own_due_ = kNever;
-  bool is_own_taken = false;
   for (size_t slab = 0; slab < slabs_.size(); ++slab) {
     if (slabs_[slab].is_own) look_at_slab(slab);
     if (slabs_[slab].is_own) own_due_ = std::min(own_due_, slabs_[slab].due);
-    is_own_taken |= slabs_[slab].is_own && slabs_[slab].is_taken;
     hindmost = std::min(hindmost, slabs_[slab].due);
   }
   const RunTime next_due = own_due_ == kNever ? hindmost : own_due_;
@@ -140,7 +138,7 @@ Sight SchedulerThread::look() {
   const RunTime wanted = runs_on ? std::clamp(slabs_[*last_slab_].due, now, now + kRunOn) : now;
   if (low_watermark_ < wanted) low_watermark_ = groundwork_.low_watermark(sight.now);
   sight.horizon = std::min(wanted, low_watermark_);
-  if (own_due_ > sight.horizon || is_own_taken) {
+  if (own_due_ > sight.horizon) {
     const RunTime overdue = sight.overdue();
     for (size_t slab = 0; slab < slabs_.size(); ++slab) {
       if (slabs_[slab].due <= overdue) look_at_slab(slab);
