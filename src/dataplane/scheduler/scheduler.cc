@@ -133,11 +133,8 @@ Sight SchedulerThread::look() {
               .last_window = std::min(last_window_, now),
               .left_to_owner = setup_.clock != nullptr ? kLeftToOwner + setup_.plan.nap : 0ns,
               .slabs = std::span{slabs_}.first(is_in_crew_ ? 0 : slabs_.size())};
-  // Offline `now` is its hindmost slab's, which the one in its cache may pass.
-  const bool runs_on = setup_.clock == nullptr && last_slab_ && slabs_[*last_slab_].is_own;
-  const RunTime wanted = runs_on ? std::clamp(slabs_[*last_slab_].due, now, now + kRunOn) : now;
-  if (low_watermark_ < wanted) low_watermark_ = groundwork_.low_watermark(sight.now);
-  sight.horizon = std::min(wanted, low_watermark_);
+  if (low_watermark_ < sight.now) low_watermark_ = groundwork_.low_watermark(sight.now);
+  sight.horizon = std::min(sight.now, low_watermark_);
   if (own_due_ > sight.horizon) {
     const RunTime overdue = sight.overdue();
     for (size_t slab = 0; slab < slabs_.size(); ++slab) {
