@@ -1,1 +1,1 @@
-skein_library(placement skein_traffic)
+skein_library(placement skein_traffic metis)
