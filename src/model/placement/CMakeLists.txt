@@ -1,1 +1,1 @@
-skein_library(placement skein_traffic metis)
+skein_library(placement skein_traffic)

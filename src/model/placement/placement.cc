@@ -9,7 +9,6 @@
 #include "base/errors.hh"
 #include "model/placement/cut_choice.hh"
 #include "model/placement/endpoint_placement.hh"
-#include "model/placement/graph_cut.hh"
 #include "model/scenario/limits.hh"
 
 namespace skein {
@@ -66,7 +65,6 @@ Placement place(const Network& network, const Demand& demand, std::span<const st
   for (size_t host = 0; host < work.size(); ++host)
     placement.shares[host] = std::max(placement.shares[host], work[host] / all_work);
   placement.host_of_satellite = std::move(cut.host_of);
-  if (survey.work.size() == 1) placement.host_of_satellite = cut_by_traffic(survey, speeds, Nanos{0});
   placement.cutter = std::move(cut.for_moves);
   return placement;
 }
