@@ -29,6 +29,10 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Drawing births at a cost that follows packets, not flows](thin-flows.md) | One draw for each packet of an on/off flow |
 | [Work that every host repeats](other-hosts-flows.md) | Passing over other hosts' packets a burst at a time, and why routes stay on every host |
 | [Handing uplinks on](handing-uplinks-on.md) | One host books each uplink, one message for queues, and small gains of which two were taken back |
+| [Where eight hosts' time goes](where-eight-hosts-time-goes.md) | Every core-second of four and eight hosts, what each change gained, and the ratios that were missed |
+| [A packed crossing](a-packed-crossing.md) | Workers unpack frames themselves; cache misses, not passes, set the cost |
+| [A cut by traffic](a-cut-by-traffic.md) | METIS makes fewer crossings, and loses by its lookahead |
+| [Slabs in a dense sky](dense-skies.md) | Two ways to wait less, which hardly gained |
 | [What one of many hosts holds](a-hosts-share.md) | Its own rows of the routes and its own links, and why it still follows every flow |
 | [A birth, from its draw to the timing wheel](cheaper-births.md) | One cache line for a flow, births as copies of a pattern, and what is left |
 | [Smaller rules that differ from the first specification](small-rules.md) | Judgements that were not measured |

@@ -199,6 +199,18 @@ TEST(ThreadPlan, LeavesTheNetworkTwiceWhatItTookUpToAQuarterOfTheCores) {
   EXPECT_EQ(workers_with(9), 12U);
 }
 
+TEST(ThreadPlan, HostsOnOneMachineForwardOnEveryCoreOnlyOffline) {
+  const Network network{scenario_from_toml(R"(
+    shells = [{ altitude = "1200 km", inclination = 53, planes = 20, per_plane = 20 }]
+    terminals = [{ name = "users", count = 2000, lat_range = [-50, 50] }]
+    traffic = [{ from = "users", to = "users", rate = "100 Gbit/s", size = "100 B" }])")};
+  const Demand demand{network};
+  for (const bool offline : {false, true}) {
+    const ThreadRequest request{.hosts_on_machine = 8, .free_cores = 4, .offline = offline};
+    EXPECT_EQ(plan_threads(network, demand, {.hosts = 8}, request).workers, offline ? 4U : 3U);
+  }
+}
+
 TEST(ThreadPlan, ManySlowLinksGetWhatOneFastLinkDoes) {
   const auto plan_for = [](unsigned endpoints, unsigned cores) {
     const Network network = with_endpoints(endpoints);
