@@ -41,7 +41,8 @@ TEST(SlowSlots, AreBuiltBeforeATimelineThatKeepsTimeIsReady) {
 }
 
 TEST(SlowSlots, AreBegunEarlierStillOnceTheirCoresAreShared) {
-  const Network network{parse(kStarlink, "handover.phase = '900 ms'")};
+  const Network network{
+      parse(kStarlink, fmt::format("time.epoch = '300 ms'\nhandover.phase = '1200 ms'\n{}", kCrowd))};
   const auto slowly = [](const Slot&) {
     std::this_thread::sleep_for(250ms);
     return std::vector<uint8_t>{};
@@ -49,9 +50,9 @@ TEST(SlowSlots, AreBegunEarlierStillOnceTheirCoresAreShared) {
   Timeline timeline{network, {.keeps_time = true, .ahead = 0s, .assign_workers = slowly}};
   EpochCursor cursor{timeline};
   const auto give_up = std::chrono::steady_clock::now() + 60s;
-  while (cursor.peek(RunTime{900ms}) == nullptr && std::chrono::steady_clock::now() < give_up)
+  while (cursor.peek(RunTime{1200ms}) == nullptr && std::chrono::steady_clock::now() < give_up)
     std::this_thread::sleep_for(5ms);
-  EXPECT_NE(cursor.peek(RunTime{900ms}), nullptr);
+  EXPECT_NE(cursor.peek(RunTime{1200ms}), nullptr);
 }
 
 TEST(SlowSlots, AreTheSameFromTheThreadsOfTheStartAndAfterThem) {
