@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/errors.hh"
-#include "base/host_timeout.hh"
 #include "results/verdict/largest_partition.hh"
 
 namespace skein {
@@ -13,7 +12,6 @@ namespace {
 
 using Kind = ChangeOutcome::Kind;
 
-constexpr Nanos kOnlyTheLinkAfter = HostTimeout{}.only_the_link_after();
 // Hosts that have not caught up so long after a loss are too slow for another reason.
 constexpr Nanos kRecovery = std::chrono::minutes{1};
 constexpr Nanos kBetweenSkips = std::chrono::milliseconds{50};
@@ -70,10 +68,11 @@ std::vector<double> spare_times(const std::vector<Proposal>& proposals, HostSet 
 }  // namespace
 
 ChangeLog::ChangeLog(HostId self, size_t hosts, bool routes_round_losses, ChangeTarget& target,
-                     Consensus::Broadcast broadcast)
+                     Consensus::Broadcast broadcast, HostTimeout timeout)
     : self_(self),
       all_(first_hosts(hosts)),
       routes_round_losses_(routes_round_losses),
+      only_the_link_after_(timeout.only_the_link_after()),
       target_(target),
       roll_call_(self, hosts, broadcast),
       consensus_(self, hosts, std::move(broadcast)),
@@ -99,7 +98,7 @@ void ChangeLog::lose(HostId peer, Nanos now) {
 
 HostSet ChangeLog::overdue_at(Nanos now) const {
   HostSet overdue = 0;
-  for (const auto& [peer, time] : lost_at_) overdue |= now - time >= kOnlyTheLinkAfter ? only(peer) : 0;
+  for (const auto& [peer, time] : lost_at_) overdue |= now - time >= only_the_link_after_ ? only(peer) : 0;
   return overdue;
 }
 

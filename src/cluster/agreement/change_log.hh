@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "base/host_timeout.hh"
 #include "cluster/agreement/consensus.hh"
 #include "cluster/agreement/roll_call.hh"
 
@@ -65,7 +66,7 @@ class ChangeLog {
   using Answer = std::function<void(const ChangeOutcome&)>;
 
   ChangeLog(HostId self, size_t hosts, bool routes_round_losses, ChangeTarget& target,
-            Consensus::Broadcast broadcast);
+            Consensus::Broadcast broadcast, HostTimeout timeout = {});
   ~ChangeLog();
 
   // `answer` is called once, from step() or the destructor.
@@ -110,6 +111,7 @@ class ChangeLog {
   const HostId self_;
   const HostSet all_;
   const bool routes_round_losses_;
+  const Nanos only_the_link_after_;
   ChangeTarget& target_;
   RollCall roll_call_;
   Consensus consensus_;

@@ -33,8 +33,9 @@ RunLife::RunLife(RunRules rules, RunWork& work, RunTransport& transport)
       end_(rules_.duration),
       last_in_reach_(rules_.hosts.size()),
       hosts_(rules_.hosts.size()),
-      changes_(rules_.self, rules_.hosts.size(), !rules_.stop_on_host_loss, work.sky(),
-               [this](const Round& round) { transport_.broadcast(round); }) {
+      changes_(
+          rules_.self, rules_.hosts.size(), !rules_.stop_on_host_loss, work.sky(),
+          [this](const Round& round) { transport_.broadcast(round); }, rules_.timeout) {
   for (size_t host = 0; host < hosts_.size(); ++host) hosts_[host].facts.host = static_cast<HostId>(host);
 }
 
@@ -112,9 +113,7 @@ void RunLife::look_after_run() {
 }
 
 void RunLife::agree_on_changes() {
-  // The log counts from then, by the default timeout.
-  const Nanos lost_at = now_ + rules_.timeout.length - kHostSilence;
-  for (const News::Loss& loss : losses_) changes_.lose(loss.peer, lost_at);
+  for (const News::Loss& loss : losses_) changes_.lose(loss.peer, now_);
   Openness openness = Openness::kToNothing;
   if (state_ < RunState::kDraining && !rules_.is_replay)
     openness = state_ == RunState::kRunning && !is_stopped() ? Openness::kToAll : Openness::kToLosses;
