@@ -35,3 +35,27 @@ A unit test caught the first rule for far hosts. Once one of two had gone, the o
 | Keep the imitation, and try more subsets | It needed the cost model for its load, and knew nothing of a slow processor |
 | Start the run, and let the balancer act | The first seconds would be late, and endpoints cannot move. Not built |
 | Rehearse with the real engine, and judge by the balancer's rule | Built. It costs the hosts' start-up again and a second. One with a laggard takes two seconds, and then another rehearsal |
+
+## A move cannot hold from before the clock
+
+**Wrong guess:** that a run is saved once the move is agreed. With 30 ms added to one of three hosts, the first host found it within a second, and the move was set for 1.4 s. The run was still stopped, at 0.93 s.
+Endpoints keep time, and settle epochs as they do, so the run must first crawl through its arrears at a tenth of its pace. Time lost while a host is about to give up all its satellites is now excused, up to 30 s behind. The same run then ends whole, and passes its replay.
+
+## On eight guests
+
+The first rule was tried on 8-core guests, with Halyard at scale 1 and Mainsail offline. Each row is one run unless it gives more.
+
+| seen | cause | change |
+|---|---|---|
+| The rehearsal left one bad guest out, and kept another that went on to lose 1.6 cores. The run was late throughout, and that guest was relieved only at 11.6 s | By inference, every host of a late run shows some stalls, so it was not four times the best | Stolen time is a fault of its own |
+| That run moved planes three times in 6 s, between hosts that were 40% busy | Once a run is behind, every host is late by its own fault for a third of the time | The host must also be occupied for 60% of the time |
+| Offline, 99, 94 and 98 M packets/s with moves, and 103 with none. Hosts were 65% busy | A move starts a slot on every host, and they were waiting for the network anyway | Offline too, only a host that sets the pace gives planes away |
+| Offline with one guest losing four cores, 56 M packets/s, and 43 with 0.4.1 | It was relieved | |
+| With 30 ms added to a host from 2.6 s, it gave up its satellites only at 9.7 s, and the run fell 17 s behind | No host was judged until an earlier move, at 3.8 s, had been reached | Hosts are judged meanwhile |
+| Offline with 5, 6 and 7 threads, 91, 103 and 115 M packets/s | | Offline the network is left an eighth of the cores. In real time it gets twice what it took in the rehearsal, up to a quarter; no real network card was at hand to show that this gains |
+
+## What is left
+
+- Endpoints, cells and users that back off stay on the host where they began. If that host turns slow later, the others still wait for those.
+- A host with no satellites still builds link state. One that cannot do even that in time stops the run.
+- Giving less to a host whose frames queue is checked only by a unit test. A system test relieves a host behind 4 Mbit/s wholly.
