@@ -1,5 +1,7 @@
 # Choosing the order, and the hosts, by a lockstep test
 
+[Rehearsals](a-slow-machine.md) have since replaced this test.
+
 ## The problem
 
 Hosts chose loose order unless their round trips were under 0.6 ms. Loose order is always `late`. On eight guests with round trips of 0.5 to 2 ms it left 4 to 9% of real packets over 1 ms wrong,

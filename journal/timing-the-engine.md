@@ -31,3 +31,30 @@ Starting the engine beside the survey would hide some, but the survey times link
 
 - **That a check could time and forget.** `run` would then warn of a scale that `check` had just named, and two checks would disagree by their noise. So the speed is noted under the scenario's name, and stands until a timing differs by a tenth.
 - **That half a second is steady.** On one core, three timings were 1.37 to 1.65 beside runs of 1.41 to 1.72, but a fourth was 2.53. It now takes the median of three parts.
+
+## `check` rehearses the run
+
+**Problem.** That timing was of one host, offline and at the given scale, whatever the run would be. Memory was never measured, and its constants went out of date twice in one day: a host came to hold only its own routes, and offline runs stopped building links past their end.
+
+| option | |
+|---|---|
+| Search for the highest `valid` scale with real runs | Each needs several seconds, and one stall spoils it. Not built |
+| Keep no estimate | `run`'s warning, sweeps, other machines and a run that is too large for this one all need it. It also says whether a rehearsal is safe |
+| **Start real hosts, and have them [rehearse](a-slow-machine.md#before-the-run) in real time at the limit itself** | Built. The estimate lost its slabs and its frames. Its terms for memory stay, and add what a rehearsal ends too soon for |
+
+`bench/run predictions --duration 4 --set apps=[]`, on three cores and two workers of a shared EPYC guest, with one run each. No constant was fitted to these. Other work at idle priority had the same cores, so `check` was shown idle counters, as in its tests; it would otherwise have declined to time them. A run is `late` past 0.1%.
+
+| scenario, scale | GB said | took | most scale | late at 0.8 of it, % | at it | at 1.25 |
+|---|---|---|---|---|---|---|
+| Halyard, 0.2 | 0.58 | 0.66 | 0.32 | 0.035 | 0.046 | 0.12 |
+| `single-shell`, 0.2 | 0.41 | 0.49 | 0.51 | 0 | 0 | 0.50 |
+| `varying-link`, 0.2 | 0.57 | 0.64 | 0.32 | 0.064 | 0.017 | 4.8 |
+| `other-shells`, 0.2 | 0.43 | 0.51 | 0.41 | 0 | 0 | 0.87 |
+| `busy-cells`, 0.2 | 0.60 | 0.70 | 0.061 | **0.57** | 0.31 | 18 |
+| Mainsail, 0.01 | 2.64 | 2.92 | 0.015 | **0.65** | 0.96 | 1.3 |
+
+For Mainsail the estimate alone said 0.03, where 99.6% of releases were late.
+
+**Missed.** The last two keep pace at the scale that is named, but are `late` even at 0.8 of it. The limit goes by how busy a host usually is, and so does not see short peaks. Memory is 10 to 17% low in every row, and the cause was not found: a tiny sky is within 10%, so it is not the edge's ring.
+
+**Not measured:** 16 cores, several hosts, and users that back off.
