@@ -107,7 +107,7 @@ void Dispatcher::hold(Waiting& waiting) {
   const bool is_bound =
       network.scenario().handover.drop_in_flight && waiting.aimed_in != nullptr && !network.is_router(to);
   held_.add({std::move(waiting.packet), waiting.time,
-             is_bound ? waiting.aimed_in->satellite_of[network.terminal_of(to)] : kNoNode});
+             is_bound ? waiting.aimed_in->satellite_of[network.terminal_of(to)] : waiting.bound_for});
 }
 
 // A packet that is held is covered by no watermark for other hosts, so the worker waits for any epoch that is

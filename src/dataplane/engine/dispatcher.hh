@@ -60,6 +60,10 @@ class Dispatcher {
     waiting.aimed_in = aimed_in;
     waiting.bound_for = kNoNode;
   }
+  // For one whose destination had that satellite when it was last looked up.
+  void add_bound_for(NodeId satellite, Packet packet, RunTime time) {
+    waiting_.append() = {.packet = std::move(packet), .time = time, .bound_for = satellite};
+  }
   // Sends on all that were added.
   void dispatch(const Slot& present);
 

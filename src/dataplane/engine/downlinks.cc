@@ -77,13 +77,15 @@ bool Downlinks::hand_off(const Epoch& epoch, uint32_t terminal) {
     links_.end_link_here(terminal);
     return !links_.starts_to_outlast(slot, terminal, least_delay_);
   }
-  auto [busy_until, last_arrival, cut] = links_.end_link(slot, terminal);
-  if (busy_until > slot.start || last_arrival >= slot.start + least_delay_ || !cut.empty()) {
+  auto [busy_until, last_arrival, cut, long_queue] = links_.end_link(slot, terminal);
+  if (busy_until > slot.start || last_arrival >= slot.start + least_delay_ || !cut.empty() ||
+      !long_queue.empty()) {
     outgoing_[index_of(host)].push_back({.cargo = Cargo::kDownlinks,
                                          .epoch = index_of(epoch.id),
                                          .number = terminal,
                                          .queue = {busy_until, last_arrival},
-                                         .cut = std::move(cut)});
+                                         .cut = std::move(cut),
+                                         .bytes = std::move(long_queue)});
   }
   return true;
 }
@@ -97,7 +99,8 @@ void Downlinks::take_handoffs(const Epoch& epoch) {
   links_.refresh_all(epoch, stale_);
   for (QueueState& state : queues) {
     links_.inherit(epoch, state.number,
-                   {from_ticks(state.queue.busy_until), state.queue.last_arrival, std::move(state.cut)});
+                   {from_ticks(state.queue.busy_until), state.queue.last_arrival, std::move(state.cut),
+                    std::move(state.bytes)});
     watch(epoch, state.number);
   }
 }
@@ -189,11 +192,21 @@ void Downlinks::book_singly(std::span<TimedPacket> packets, const Epoch& epoch, 
   const auto entrant = [=, this](size_t at) {
     return AccessLinks::Entrant{terminal_of(all[at].packet), fates_.bytes_of(all[at].packet), all[at].time};
   };
-  const auto identity = [=, this](size_t at) { return buffers_[all[at].packet.buffer()]; };
+  const auto identity = [=, this](size_t at) {
+    const Packet& packet = all[at].packet;
+    const Identity& it = buffers_[packet.buffer()];
+    return Passenger{it.born,
+                     it.flow,
+                     it.word,
+                     packet.to(),
+                     packet.course.hops(),
+                     window_start + Nanos{packet.course.offset_ns()}};
+  };
   const auto take = [ =, this, &epoch ](size_t at, Booking booking) __attribute__((always_inline)) {
     Packet packet = std::move(all[at].packet);
     if (booking.fate != Fate::kDelivered || booking.arrival > slot_end) [[unlikely]] {
       watch(epoch, terminal_of(packet));
+      if (booking.fate == AccessLinks::kSetAside) return fates_.set_aside(std::move(packet));
       const RunTime reached = window_start + Nanos{packet.course.offset_ns()};
       if (booking.fate != Fate::kDelivered)
         return fates_.drop(std::move(packet), reached, booking.fate, Detail::kNone);

@@ -21,7 +21,7 @@ void Fates::drop_at_border(Packet packet, RunTime time, HostId host) {
 }
 
 const Totals& Fates::count_in_flight() {
-  totals.in_flight = buffers_.held() - entries_ + (has_more_to_record ? 1 : 0);
+  totals.in_flight = buffers_.held() - entries_ + (has_more_to_record || awaits_births ? 1 : 0);
   return totals;
 }
 

@@ -42,7 +42,12 @@ class Fates {
   }
   // For a caller that admits many at once.
   BufferCache& buffers() { return buffers_; }
-  // Packets that the Border has passed on.
+  // For one that a LongQueue now has. It is in flight until it enters again.
+  void set_aside(Packet packet) {
+    --entries_;
+    buffers_.give_back(std::move(packet));
+  }
+  // Packets that the Border has passed on, or that were set aside.
   void count_entries(size_t count) { entries_ += count; }
 
   uint32_t bytes_of(const Packet& packet) const {
@@ -99,6 +104,8 @@ class Fates {
   Totals totals;
   // The last rows that a cell will record count as in flight.
   bool has_more_to_record = false;
+  // So do the births that are set aside on its shelves.
+  bool awaits_births = false;
 
  private:
   void drop_at_border(Packet packet, RunTime time, HostId host);

@@ -23,7 +23,10 @@ void Intake::take_births(EpochCursor& cursor) {
   const Nanos early = start - arrivals_.now();
   // Each second's count of offered packets must be of those born in it.
   const bool starts_second = start.time_since_epoch() % std::chrono::seconds{1} == Nanos{0};
-  if (start >= births_.stop_time()) return;
+  if (start >= births_.stop_time()) {
+    fates_.totals.synthetic.offered -= std::exchange(set_aside_, 0);
+    return;
+  }
   if (early > Nanos{0} && (starts_second || !births_.is_ready(worker_) || cursor.try_at(start) == nullptr))
     return;
   const Slot& slot = *cursor.at(start).slot;
@@ -33,6 +36,7 @@ void Intake::take_births(EpochCursor& cursor) {
       take_any(births[at], block_start, slot);
   };
   births_.take_tranche(worker_, take, early);
+  if (early == Nanos{0}) set_aside_ = 0;
 }
 
 [[gnu::always_inline]] inline size_t Intake::take_ordinary(std::span<const Birth> births,
@@ -51,6 +55,10 @@ void Intake::take_births(EpochCursor& cursor) {
 }
 
 void Intake::take_any(const Birth& birth, RunTime block_start, const Slot& slot) {
+  if (birth.is_set_aside()) {
+    ++set_aside_;
+    return;
+  }
   const Identity identity = birth.identity(block_start);
   const Fate fate = birth.fate();
   if (fate != Fate::kDelivered && fate != Birth::kForCell)

@@ -55,6 +55,8 @@ class Intake {
   Fates& fates_;
   Dispatcher& dispatcher_;
   Post& post_;
+  uint64_t set_aside_ =
+      0;               // Of a tranche that is not yet whole. If a stop leaves it so, they are never sent.
   CellKeeper* cells_;  // Null if there are no cells.
   Batch<Unpacked> unpacked_{1024};
   Batch<Unpacked*> unknown_{1024};

@@ -1,7 +1,5 @@
 #include "dataplane/engine/plane_mover.hh"
 
-#include <map>
-
 namespace skein {
 namespace {
 
@@ -70,7 +68,8 @@ void PlaneMover::pack_downlinks(const Slot& slot, Outgoing& outgoing) {
            {.outlasts_slot = link->outlasts_slot,
             .number = terminal,
             .queue = link->queue,
-            .cut = std::move(link->cut)},
+            .cut = std::move(link->cut),
+            .bytes = std::move(link->long_queue)},
            outgoing);
     }
   }
@@ -100,7 +99,9 @@ void PlaneMover::unpack(const Slot& before, const Slot& slot, Transit::Queues qu
   }
   for (QueueState& moved : queues) {
     if (moved.of == QueueState::Of::kTerminal)
-      my_.downlinks.take_over(slot, moved.number, {moved.queue, std::move(moved.cut), moved.outlasts_slot});
+      my_.downlinks.take_over(
+          slot, moved.number,
+          {moved.queue, std::move(moved.cut), moved.outlasts_slot, std::move(moved.bytes)});
     if (moved.of == QueueState::Of::kLink && moved.number < before.links.size())
       links[moved.number].queue = moved.queue;
     if (moved.of == QueueState::Of::kSatellite)
@@ -109,26 +110,21 @@ void PlaneMover::unpack(const Slot& before, const Slot& slot, Transit::Queues qu
 }
 
 void PlaneMover::pack_managed(const Slot& slot, Fates& fates, Outgoing& outgoing) {
-  constexpr size_t kPiece = 16'384;
   for (uint32_t number = 0; number < my_.setup.network.satellites(); ++number) {
-    if (!leaves(slot, NodeId{number})) continue;
+    RouterQueueStore::Queues& queues = my_.managed_queues.of_satellite[number];
+    if (queues.empty() || !leaves(slot, NodeId{number})) continue;
     QueueFreight freight{my_.setup, my_.pools, my_.real_exits, fates, slot.host_of[number]};
-    const std::string bytes = freight.pack(my_.managed_queues.of_satellite[number]);
-    for (size_t at = 0; at < bytes.size(); at += kPiece) {
-      pack(slot, NodeId{number},
-           {.of = QueueState::Of::kManaged, .number = number, .piece = bytes.substr(at, kPiece)}, outgoing);
-    }
+    pack(slot, NodeId{number},
+         {.of = QueueState::Of::kManaged, .number = number, .bytes = freight.pack(queues)}, outgoing);
   }
 }
 
 void PlaneMover::unpack_managed(const Slot& slot, const Transit::Queues& queues, Fates& fates) {
-  std::map<NodeId, std::string> whole;
   for (const QueueState& moved : queues) {
-    if (moved.of == QueueState::Of::kManaged) whole[NodeId{moved.number}] += moved.piece;
-  }
-  for (const auto& [satellite, bytes] : whole) {
+    if (moved.of != QueueState::Of::kManaged) continue;
+    const NodeId satellite{moved.number};
     QueueFreight freight{my_.setup, my_.pools, my_.real_exits, fates, slot.host_before(satellite)};
-    freight.unpack(bytes, satellite, my_.managed_queues, detached_);
+    freight.unpack(moved.bytes, satellite, my_.managed_queues, detached_);
   }
 }
 

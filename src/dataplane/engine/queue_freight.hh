@@ -18,7 +18,7 @@ class QueueFreight {
 
   // It leaves none.
   std::string pack(RouterQueueStore::Queues& queues);
-  // The bytes may break off, if their host was lost. Adds the real packets that came without payloads to
+  // Adds the real packets that came without payloads to
   // `detached`.
   void unpack(std::string_view bytes, NodeId satellite, RouterQueueStore& store,
               std::vector<RealPacket*>& detached);

@@ -12,7 +12,8 @@ bool UplinkMover::prepare(const Epoch& epoch, const Block& block, BusyUplinks& u
   const Slot& slot = *epoch.slot;
   if (block.start == slot.start && slot.number > 0 && must_wait(block)) return false;
   for (QueueState& state : transit_.take(Cargo::kUplinks, index_of(epoch.id)))
-    uplinks.take(slot, state.number, state.epoch, {state.queue, std::move(state.cut)});
+    uplinks.take(slot, state.number, state.epoch,
+                 {state.queue, std::move(state.cut), false, std::move(state.bytes)});
   ready_until_ = block.end;
   return true;
 }
@@ -25,7 +26,8 @@ void UplinkMover::send(const Epoch& epoch, BusyUplinks& uplinks) {
                                       .epoch = index_of(epoch.id),
                                       .number = terminal,
                                       .queue = memory.queue,
-                                      .cut = std::move(memory.cut)});
+                                      .cut = std::move(memory.cut),
+                                      .bytes = std::move(memory.long_queue)});
   });
   duties_.note(epoch);
   if (!uplinks.is_empty()) holding_.raise_to(epoch.end);

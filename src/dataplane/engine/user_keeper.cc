@@ -123,9 +123,13 @@ void UserKeeper::book_uplinks(const Epoch& epoch) {
       [=](size_t at) {
         return AccessLinks::Entrant{linked[at].terminal, linked[at].bytes, linked[at].identity.born};
       },
-      [=](size_t at) { return linked[at].identity; },
+      [=](size_t at) {
+        const Identity& it = linked[at].identity;
+        return Passenger{it.born, it.flow, it.word, linked[at].packet.to(), 0, it.born};
+      },
       [&](size_t at, Booking booking) {
         Packet packet = std::move(linked[at].packet);
+        if (booking.fate == AccessLinks::kSetAside) return my_.fates.set_aside(std::move(packet));
         if (booking.fate != Fate::kDelivered)
           return my_.fates.drop_on_ground(std::move(packet), linked[at].identity.born, booking.fate);
         packet.course.count_hop();

@@ -41,7 +41,10 @@ Worker::Worker(const Shared& shared, unsigned number)
       lateness_(fates_.totals.releases),
       forwarder_({setup_, shared.pools, shared.downlinks, shared.transit, shared.handoffs, shared.real_exits,
                   cursor_, buckets_, shared.queues, arrivals_.satellites, deliveries_, fates_, dispatcher_,
-                  lateness_, cells_.get()}) {}
+                  lateness_, cells_.get()}),
+      long_waits_({setup_, shared.births, shared.downlinks,
+                   shared.users != nullptr ? &shared.users->uplinks : nullptr, cursor_, fates_, dispatcher_,
+                   deliveries_}) {}
 
 std::unique_ptr<UserKeeper> Worker::make_user_keeper(const Shared& shared) {
   return std::make_unique<UserKeeper>(UserKeeper::Parts{
@@ -66,6 +69,7 @@ void Worker::run_window() {
   }
   forwarder_.forward(due_.packets(), start,
                      gateways_trail ? Forwarder::Routers::kSatellites : Forwarder::Routers::kAll);
+  long_waits_.run(*epoch_, start);
   if (cells_) run_cells(start + kWindow);
   deliveries_.run(lateness_);
   if (!intake_.is_birth_due()) intake_.take_births(cursor_);  // Into the buffers that were just freed.
@@ -126,6 +130,7 @@ bool Worker::has_moved_in(RunTime start) {
 void Worker::finish() {
   buckets_.count_all();
   if (users_) users_->finish();
+  fates_.awaits_births = long_waits_.has_births();
   if (!setup_.fence.is_closed()) ledger_.publish(number_, fates_.count_in_flight());
 }
 
@@ -214,6 +219,7 @@ void Worker::report(RunTime now) {
   if (now.time_since_epoch() % std::chrono::milliseconds{1} != Nanos{0}) return;
   // Once traffic has stopped, is_drained() relies on the totals being as new as the progress.
   const bool must_publish = now >= births_.stop_time();
+  fates_.awaits_births = must_publish && long_waits_.has_births();
   must_publish ? ledger_.publish(number_, fates_.count_in_flight())
                : ledger_.offer(number_, fates_.count_in_flight());
   if (now.time_since_epoch() % std::chrono::seconds{1} == Nanos{0})

@@ -5,6 +5,7 @@
 #include "dataplane/engine/intake.hh"
 #include "dataplane/engine/lateness_meter.hh"
 #include "dataplane/engine/ledger.hh"
+#include "dataplane/engine/long_waits.hh"
 #include "dataplane/engine/lull.hh"
 #include "dataplane/engine/plane_mover.hh"
 #include "dataplane/engine/uplink_mover.hh"
@@ -90,6 +91,7 @@ class Worker final : public Task {
   DueList due_;
   LatenessMeter lateness_;
   Forwarder forwarder_;
+  LongWaits long_waits_;
 
   uint64_t releases_ = 0;       // As of the last whole millisecond.
   std::optional<RunTime> now_;  // As last read.

@@ -6,7 +6,7 @@ namespace skein {
 namespace {
 
 // The bits of the first byte. Few queues have cut packets, so the others leave those out.
-constexpr uint8_t kIsQueue = 0x80, kHasCut = 1, kOutlastsSlot = 2;
+constexpr uint8_t kIsQueue = 0x80, kHasCut = 1, kOutlastsSlot = 2, kHasBytes = 4, kGoesOn = 8;
 
 bool take_cut(std::string_view& frame, CutPackets& cut) {
   uint32_t batches = 0;
@@ -39,13 +39,14 @@ bool names_a_queue(const Network& network, const QueueState& state) {
 }  // namespace
 
 void append_queue(const QueueState& state, std::string& frame) {
-  const uint8_t first =
-      kIsQueue | (state.cut.empty() ? 0 : kHasCut) | (state.outlasts_slot ? kOutlastsSlot : 0);
+  const uint8_t first = kIsQueue | (state.cut.empty() ? 0 : kHasCut) |
+                        (state.outlasts_slot ? kOutlastsSlot : 0) | (state.bytes.empty() ? 0 : kHasBytes) |
+                        (state.goes_on ? kGoesOn : 0);
   append_values(frame, first, state.cargo, state.of, state.epoch, state.number, state.queue.busy_until,
                 state.queue.last_arrival);
-  if (state.of == QueueState::Of::kManaged) {
-    append_values(frame, static_cast<uint32_t>(state.piece.size()));
-    frame += state.piece;
+  if (!state.bytes.empty()) {
+    append_values(frame, static_cast<uint32_t>(state.bytes.size()));
+    frame += state.bytes;
   }
   if (state.cut.empty()) return;
   append_values(frame, state.cut.from, static_cast<uint32_t>(state.cut.batches.size()));
@@ -59,10 +60,11 @@ bool take_queues(std::string_view& frame, const Network& network, std::vector<Qu
     uint8_t first = 0;
     if (!take_values(frame, first, state.cargo, state.of, state.epoch, state.number, state.queue.busy_until,
                      state.queue.last_arrival) ||
-        (state.of == QueueState::Of::kManaged && !take_piece(frame, state.piece)) ||
+        ((first & kHasBytes) != 0 && !take_piece(frame, state.bytes)) ||
         ((first & kHasCut) != 0 && !take_cut(frame, state.cut)) || !names_a_queue(network, state))
       return false;
     state.outlasts_slot = (first & kOutlastsSlot) != 0;
+    state.goes_on = (first & kGoesOn) != 0;
   }
   return true;
 }

@@ -27,7 +27,8 @@ struct QueueState {
   uint32_t number = 0;         // A link's is that of the old slot.
   LinkQueue queue;
   CutPackets cut;
-  std::string piece;  // With kManaged: the next bytes of the managed queues that live with a satellite.
+  std::string bytes;  // A terminal's LongQueue, or with kManaged the RouterQueues that live with a satellite.
+  bool goes_on = false;  // It only carries the first bytes of the next, for which a frame has no room.
 };
 
 // Its first byte is no Bound, so real packets can follow.

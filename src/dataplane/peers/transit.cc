@@ -62,8 +62,21 @@ CargoMarks Transit::closed(HostId to) const {
 bool Transit::append(HostId to, std::string& frame) {
   Peer& peer = peers_[index_of(to)];
   const std::lock_guard lock{peer.mutex};
-  for (; !peer.outgoing.empty() && frame.size() < kFullFrame; peer.outgoing.pop_front())
-    append_queue(peer.outgoing.front(), frame);
+  while (!peer.outgoing.empty() && frame.size() < kFullFrame) {
+    QueueState& next = peer.outgoing.front();
+    if (next.bytes.size() > kFullFrame) {
+      append_queue({.cargo = next.cargo,
+                    .of = next.of,
+                    .number = next.number,
+                    .bytes = next.bytes.substr(0, kFullFrame),
+                    .goes_on = true},
+                   frame);
+      next.bytes.erase(0, kFullFrame);
+    } else {
+      append_queue(next, frame);
+      peer.outgoing.pop_front();
+    }
+  }
   return peer.outgoing.empty();
 }
 
@@ -75,7 +88,13 @@ bool Transit::receive(const Network& network, HostId from, Queues queues, const 
   if (std::ranges::any_of(queues, is_closed)) return false;
   if (!queues.empty()) {
     const std::lock_guard lock{arrivals_mutex_};
+    std::string& first_bytes = peers_[index_of(from)].first_bytes;
     for (QueueState& state : queues) {
+      if (!first_bytes.empty()) state.bytes = std::exchange(first_bytes, {}) + state.bytes;
+      if (state.goes_on) {
+        first_bytes = std::move(state.bytes);
+        continue;
+      }
       Arrivals& arrivals = arrivals_[index_of(state.cargo)];
       if (state.epoch <= arrivals.taken) ++late_;
       arrivals.by_epoch[state.epoch].push_back(std::move(state));

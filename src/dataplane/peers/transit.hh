@@ -44,7 +44,8 @@ class Transit {
   using Marks = std::array<std::atomic<RunTime>, std::tuple_size_v<CargoMarks>>;
   struct Peer {
     Marks closed_here{}, closed_there{};
-    std::mutex mutex;  // Guards the rest.
+    std::string first_bytes;  // Of the queue that it sends next. `arrivals_mutex_` guards them.
+    std::mutex mutex;         // Guards the rest.
     std::deque<QueueState> outgoing;
     bool is_lost = false;
   };

@@ -128,6 +128,19 @@ std::optional<TickTime> RateSchedule::charge(TickTime& busy_until, TickTime arri
   return std::max(arrival, busy_until);
 }
 
+std::optional<TickTime> RateSchedule::charge_again(TickTime& busy_until, TickTime joined, double bytes) {
+  if (waits_too_long(busy_until, joined)) return std::nullopt;
+  if (deadline_ != Limiter::kForever) deadline_ = joined + kLongestQueueWait;
+  return charge(busy_until, joined, bytes);
+}
+
+void RateSchedule::skip_stages(TickTime& from, double& bytes, TickTime time) {
+  for (Stage stage = stage_at(from); stage.until <= time; stage = stage_at(from)) {
+    if (!stage.is_paused) bytes -= stage.bytes_in(stage.until - from);
+    from = stage.until;
+  }
+}
+
 double RateSchedule::capacity(TickTime from, TickTime to) {
   Capacity sum{from, from, 0};
   return to > from ? bytes_between(from, to, sum) : 0;

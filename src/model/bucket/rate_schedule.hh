@@ -56,6 +56,10 @@ class RateSchedule {
     if (is_full(busy_until, arrival, more_bytes)) return std::nullopt;
     return charge(busy_until, arrival, bytes);
   }
+  // For a packet that joined before now, and has so many bytes left. Nothing if it would now wait too long.
+  std::optional<TickTime> charge_again(TickTime& busy_until, TickTime joined, double bytes);
+  // Does the part of charge() that the settings which end by `time` have in a packet. It must outlast them.
+  void skip_stages(TickTime& from, double& bytes, TickTime time);
 
   // What the link can send between two times.
   double capacity(TickTime from, TickTime to);

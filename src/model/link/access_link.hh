@@ -76,6 +76,11 @@ class AccessLink : public LinkOutlook {
   RunTime lost_at() const { return lost_at_; }
   // Whether its link ends before it has left, and if so when.
   bool was_cut() const { return was_cut_; }
+  // Whether it was a `down` that cut it.
+  bool was_severed() const {
+    return was_cut_ && calendar_->is_severed(from_, to_, network_.epoch_at(route_.slot_end),
+                                             network_.epoch_at(cut_time_));
+  }
   RunTime cut_time() const { return cut_time_; }
 
  private:

@@ -37,6 +37,9 @@ inline constexpr double kMinLinkRateBps = 1e3;
 inline constexpr double kMaxQueueSeconds = 30;
 // No bucket takes a packet that would wait longer for its turn, whatever becomes of its rate.
 inline constexpr Nanos kLongestQueueWait = std::chrono::seconds{60};
+// A change to a group or a region holds this long after it is known, at the latest: see
+// model/link/long_queue.hh.
+inline constexpr Nanos kChangeReach = std::chrono::milliseconds{400};
 // What a packet stands for where a queue that is counted in packets must be measured in bytes.
 inline constexpr int64_t kFullPacketBytes = 1500;
 

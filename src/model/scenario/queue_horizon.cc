@@ -117,6 +117,8 @@ void QueueHorizon::add(const Event& event, bool was_put_off) {
                       : name.size() == 1 ? satellites_
                                          : laser_links_)[name];
   subject.area = event.area;
+  if (event.area && event.is_change() && start >= event.known + kChangeReach)
+    known_.clear();  // It may have stretched a queue.
   ++count_;
   for (const Direction direction : {Direction::kUp, Direction::kDown}) {
     if (const std::optional<double> rate_bps = event.rate_for(direction))
@@ -162,8 +164,13 @@ RunTime QueueHorizon::concerned(const Event& change, const Query& query) {
       include(at_terminals(change, query));
     return horizon;
   }
-  if (change.area || ends_satellite || (change.down && chooses_by_ground_))
-    include(at_terminals(change, query));
+  if (change.area) {
+    // Packets that leave later are timed again, but whether one finds room is settled as it reaches its
+    // satellite.
+    const RunTime reach = std::max(query.known + kChangeReach - 1ns, at_satellites({}, query));
+    return std::min(at_terminals(change, query), reach);
+  }
+  if (ends_satellite || (change.down && chooses_by_ground_)) include(at_terminals(change, query));
   if (gateway != change.names.end()) include(at_antennas(*gateway, query));
   if (ends_satellite && !gateways_.empty()) include(at_antennas("", query));
   if (satellites == 2 || ends_satellite) include(at_laser_links(name, query));

@@ -248,7 +248,13 @@ Calendar::Calendar(const Network& network, const Calendar& before, size_t kept,
       epochs_before_run_(count_epochs_before_run(network.scenario(), epochs_per_regular_slot_)),
       latest_end_(network.epoch_at(RunTime{kLongestSlot})),
       layers_(before.layers_),
-      areas_(Areas::extend(before.areas_, network, events)) {
+      areas_(Areas::extend(before.areas_, network, events)),
+      last_change_of_area_(before.last_change_of_area_) {
+  for (const PlannedEvent& planned : events) {
+    // Before format 4, queued packets kept their times through a change.
+    if (planned.event->area && network.scenario().format >= 4)
+      last_change_of_area_ = std::max(last_change_of_area_, planned.known_epoch);
+  }
   layers_.resize(kept);
   layers_.push_back(std::make_shared<Layer>(std::move(events), kept == 0 ? 0 : layers_.back()->end_rank));
   changes_ = BucketChanges{before.changes_, kept, layers_.back()->events, network.scenario().time.epoch};

@@ -80,6 +80,8 @@ class Calendar {
   const BucketChanges& changes() const { return changes_; }
 
   const Areas& areas() const { return *areas_; }
+  // The epoch in which the latest change to one became known, or 0.
+  uint64_t last_change_of_area() const { return last_change_of_area_; }
 
   // Whether an event takes the node down in any of the epochs from `first` to `last`.
   bool is_down(NodeId node, uint64_t first, uint64_t last) const {
@@ -125,6 +127,7 @@ class Calendar {
   std::shared_ptr<const Areas> areas_ = std::make_shared<Areas>();
   BucketChanges changes_;
   bool has_tails_ = false;
+  uint64_t last_change_of_area_ = 0;
 };
 
 // The calendar as a run knows it between two changes.

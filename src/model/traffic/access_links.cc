@@ -1,6 +1,5 @@
 #include "model/traffic/access_links.hh"
 
-#include <cmath>
 #include <mutex>
 
 #include "model/link/geometry_lanes.hh"
@@ -150,7 +149,7 @@ void AccessLinks::refresh_group(const Epoch& epoch, uint32_t group, std::span<co
     new (&link.limiter) Limiter{lanes.limiter(lane)};
     link.epoch_after = epoch_after;
     link.group = static_cast<uint16_t>(group);
-    link.cares &= kCut | kBatches;
+    link.cares &= kCut | kBatches | kLongQueue;
     set_delay(link, lanes.propagation(lane) + access_delay + Nanos{lanes.drawn_delay_ns[lane]});
   }
   const OutageSettings& outages = lanes.settings.outages;
@@ -200,22 +199,31 @@ void AccessLinks::note_older_tokens(const Epoch& epoch, std::span<const uint32_t
 // For a link that is newer than the terminal's state.
 inline void AccessLinks::start_link(uint32_t terminal, uint32_t linked_since) {
   State& link = own(terminal);
-  const RunTime start = network_.epoch_start(linked_since);
-  const bool keeps_queue = direction_ == Direction::kUp && keeps_queue_[terminal] != 0;
-  if (linked_since == 0 || (link.epoch_after == 0 && keeps_queue)) {
+  if (linked_since == 0 || (link.epoch_after == 0 && keeps_queue(terminal))) {
     link.queue = {};
     take_cut(terminal);
-  } else if (!keeps_queue) {
-    // The new link's bucket starts with no tokens. Otherwise each handover would allow a burst.
-    if (direction_ == Direction::kUp) {
-      link.queue = {start, RunTime{}};
-      take_cut(terminal);
-      return;
-    }
-    const Remains left = take_remains(terminal, start);
-    link.queue = {std::max(start, left.busy_until), left.last_arrival};
-    add_cut(terminal, left.cut);
+  } else if (!keeps_queue(terminal)) {
+    QueueMemory memory = take_memory(terminal);
+    memory.start_link(network_.epoch_start(linked_since), direction_, false);
+    set_memory(terminal, std::move(memory));
   }
+}
+
+void AccessLinks::set_memory(uint32_t terminal, QueueMemory memory) {
+  own(terminal).queue = memory.queue;
+  set_cut(terminal, std::move(memory.cut));
+}
+
+std::string AccessLinks::hand_on_long_queue(uint32_t terminal) {
+  if ((state(terminal).cares & kLongQueue) == 0) return {};
+  own(terminal).cares &= ~kLongQueue;
+  return long_queues_.hand_on(terminal);
+}
+
+void AccessLinks::take_on_long_queue(uint32_t terminal, std::string_view bytes) {
+  if (bytes.empty()) return;
+  own(terminal).cares |= kLongQueue;
+  long_queues_.take_on(terminal, bytes);
 }
 
 CutPackets AccessLinks::take_cut(uint32_t terminal) {
@@ -249,25 +257,18 @@ void AccessLinks::add_cut(uint32_t terminal, const CutPackets& more) {
 
 bool AccessLinks::starts_to_outlast(const Slot& slot, uint32_t terminal, Nanos least_delay) {
   State& link = own(terminal);
-  return (busy_until(terminal) > slot.end || link.queue.last_arrival >= slot.end + least_delay) &&
+  return (busy_until(terminal) > slot.end || link.queue.last_arrival >= slot.end + least_delay ||
+          (link.cares & kLongQueue) != 0) &&
          !std::exchange(link.outlasts_slot, true);
 }
 
-AccessLinks::Remains AccessLinks::take_remains(uint32_t terminal, RunTime start) {
-  Remains left{busy_until(terminal), own(terminal).queue.last_arrival, take_cut(terminal)};
-  if (left.cut.empty()) return left;
-  left.cut.forget_until(start);
-  if (left.cut.from >= left.busy_until) left.cut.from = kNoCut;
-  if (left.cut.from != kNoCut && left.cut.from <= start)
-    left.busy_until = std::exchange(left.cut.from, kNoCut);
-  return left;
-}
-
 AccessLinks::Remains AccessLinks::end_link(const Slot& slot, uint32_t terminal) {
-  Remains remains = take_remains(terminal, slot.start);
+  QueueMemory left = take_memory(terminal);
+  left.end_link(slot.start);
   own(terminal).outlasts_slot = false;
   own(terminal).queue = {};
-  return remains;
+  return {from_ticks(left.queue.busy_until), left.queue.last_arrival, std::move(left.cut),
+          hand_on_long_queue(terminal)};
 }
 
 void AccessLinks::inherit(const Epoch& epoch, uint32_t terminal, const Remains& remains) {
@@ -276,13 +277,15 @@ void AccessLinks::inherit(const Epoch& epoch, uint32_t terminal, const Remains& 
   link.queue.busy_until = std::max<TickTime>(link.queue.busy_until, remains.busy_until);
   link.queue.last_arrival = std::max(link.queue.last_arrival, remains.last_arrival);
   add_cut(terminal, remains.cut);
+  take_on_long_queue(terminal, remains.long_queue);
 }
 
 std::optional<AccessLinks::Memory> AccessLinks::release(const Slot& slot, uint32_t terminal) {
   CutPackets cut = take_cut(terminal);
+  std::string long_queue = hand_on_long_queue(terminal);
   const State link = std::exchange(own(terminal), {});
   if (keeps_queue_[terminal] == 0 && link.epoch_after <= slot.linked_since[terminal]) return std::nullopt;
-  return Memory{link.queue, std::move(cut)};
+  return Memory{link.queue, std::move(cut), false, std::move(long_queue)};
 }
 
 void AccessLinks::merge(const Slot& slot, uint32_t terminal, uint32_t since, const Memory& memory) {
@@ -294,6 +297,7 @@ void AccessLinks::merge(const Slot& slot, uint32_t terminal, uint32_t since, con
   link.queue.busy_until = std::max(link.queue.busy_until, memory.queue.busy_until);
   link.queue.last_arrival = std::max(link.queue.last_arrival, memory.queue.last_arrival);
   add_cut(terminal, memory.cut);
+  take_on_long_queue(terminal, memory.long_queue);
 }
 
 std::optional<AccessLinks::Memory> AccessLinks::give_up(const Slot& slot, uint32_t terminal) {
@@ -302,8 +306,9 @@ std::optional<AccessLinks::Memory> AccessLinks::give_up(const Slot& slot, uint32
     start_link(terminal, since);
   }
   CutPackets cut = take_cut(terminal);
+  std::string long_queue = hand_on_long_queue(terminal);
   const State link = std::exchange(own(terminal), {});
-  return Memory{link.queue, std::move(cut), link.outlasts_slot};
+  return Memory{link.queue, std::move(cut), link.outlasts_slot, std::move(long_queue)};
 }
 
 void AccessLinks::take_over(const Slot& slot, uint32_t terminal, const Memory& memory) {
@@ -311,6 +316,7 @@ void AccessLinks::take_over(const Slot& slot, uint32_t terminal, const Memory& m
                    .epoch_after = static_cast<uint32_t>(network_.epoch_at(slot.start)),
                    .outlasts_slot = memory.outlasts_slot};
   add_cut(terminal, memory.cut);
+  take_on_long_queue(terminal, memory.long_queue);
 }
 
 // As pass(), for a link with cares. A packet that an outage holds is sent as if it came at the outage's end,
@@ -347,7 +353,7 @@ TickTime AccessLinks::pass_by_outage(EpochCursor& cursor, const Epoch& epoch, En
 }
 
 Booking AccessLinks::book_with_care(EpochCursor& cursor, const Epoch& epoch, Entrant packet,
-                                    const Identity& identity) {
+                                    const Passenger& passenger) {
   const auto [terminal, bytes, enters] = packet;
   const Slot& slot = *epoch.slot;
   State& state = own(terminal);
@@ -357,38 +363,68 @@ Booking AccessLinks::book_with_care(EpochCursor& cursor, const Epoch& epoch, Ent
     state.limiter = AccessLink{cursor, terminal, direction_, enters}.at(enters);
     if (state.limiter.burst != Ticks{0}) state.cares |= kUnusual;
   }
-  const KnownNetwork known{network_, *slot.version.calendar};
+  const AccessRoute route = route_of(epoch, terminal);
+  const uint64_t key = key_for(passenger);
+  AccessLink link{cursor, terminal, direction_,
+                  route,  enters,   looks_past ? Limiter{.until = Limiter::kIdle} : state.limiter};
+  if (link.is_out(enters, key)) return {Fate::kNoLink};
+
+  LongQueues::Shelf& shelf = long_queues_.shelf_of(terminal);
+  std::unique_lock lock{shelf.mutex, std::defer_lock};
+  if ((state.cares & kLongQueue) != 0) lock.lock();
+  LongQueue* long_queue = lock ? meet_long_queue(cursor, epoch, terminal) : nullptr;
+  QueueMemory memory = take_memory(terminal);
+  LongQueue::Entry entry{.passenger = passenger, .bytes = bytes, .enters = enters, .route = route};
+  const bool is_taken = entry.time(link, memory, bytes, [&] {
+    return link.pass(memory.queue.busy_until, entry.enters, entry.bytes,
+                     memory.cut.room_at(entry.enters).bytes);
+  });
+  if (long_queue != nullptr && entry.cut_before == kNoCut) long_queue->note_passing(shelf.let_go);
+  if (is_taken &&
+      ((long_queue != nullptr && !long_queue->empty()) || entry.leaves >= LongQueue::sure_until(epoch))) {
+    if (!lock) lock.lock();
+    if (long_queue == nullptr) long_queue = &shelf.add({terminal, direction_, keeps_queue(terminal), epoch});
+    entry.linked_since = slot.linked_since[terminal];
+    entry.worker = slot.worker_of.empty() ? 0 : slot.worker_of[index_of(route.satellite)];
+    if (network_.scenario().handover.drop_in_flight && !network_.is_router(passenger.to))
+      entry.bound_for = slot.satellite_of[network_.terminal_of(passenger.to)];
+    state.cares |= kLongQueue;
+    long_queue->add(cursor, entry, memory);
+    entry.booking = {kSetAside};
+  }
+  set_memory(terminal, std::move(memory));
+  return entry.booking;
+}
+
+AccessRoute AccessLinks::route_of(const Epoch& epoch, uint32_t terminal) const {
+  const State& link = state(terminal);
   const auto changes = [&] {
-    return terminal_changes(known, index_of(epoch.id), packet.terminal, kNoNode, direction_);
+    return terminal_changes({network_, *epoch.slot->version.calendar}, index_of(epoch.id), terminal, kNoNode,
+                            direction_);
   };
-  const std::optional<double> loss = (state.cares & kUnusual) != 0 ? changes().loss : std::nullopt;
-  const Nanos delay = state.delay_ns != kLong
-                          ? Nanos{state.delay_ns}
+  const std::optional<double> loss = (link.cares & kUnusual) != 0 ? changes().loss : std::nullopt;
+  const Nanos delay = link.delay_ns != kLong
+                          ? Nanos{link.delay_ns}
                           : terminal_link(network_, epoch, terminal, direction_).propagation +
                                 network_.terminal_settings(terminal).access_delay + changes().added_delay;
-  const uint64_t key = key_for(identity);
-  AccessLink link{cursor,     terminal,
-                  direction_, AccessRoute::in(slot, terminal, delay, loss),
-                  enters,     looks_past ? Limiter{.until = Limiter::kIdle} : state.limiter};
-  if (link.is_out(enters, key)) return {Fate::kNoLink};
-  CutPackets cut = take_cut(terminal);
-  if (!cut.empty()) cut.make_way(link, state.queue, enters);
-  const TickTime turn = state.queue.busy_until;
-  const std::optional<TickTime> passed =
-      link.pass(state.queue.busy_until, enters, bytes, cut.room_at(enters).bytes);
-  const Booking booking =
-      passed ? link.cross(state.queue, from_ticks(*passed), key) : Booking{Fate::kQueueFull};
-  // A handover that cuts it cuts every packet that comes before then, so only a `down` lets one pass it.
-  if (link.was_cut() &&
-      cursor.calendar().is_severed(slot.satellite_of[terminal], network_.terminal_node(terminal),
-                                   network_.epoch_at(slot.end), network_.epoch_at(link.cut_time()))) {
-    cut.add(link, turn, state.queue.busy_until, bytes);
-    cut.batches.back().room.bytes = std::round(cut.batches.back().room.bytes);
-  } else if (link.was_cut()) {
-    cut.add(link, turn);
+  return AccessRoute::in(*epoch.slot, terminal, delay, loss);
+}
+
+LongQueue* AccessLinks::meet_long_queue(EpochCursor& cursor, const Epoch& epoch, uint32_t terminal) {
+  LongQueues::Shelf& shelf = long_queues_.shelf_of(terminal);
+  if (const auto found = shelf.by_terminal.find(terminal); found != shelf.by_terminal.end()) {
+    LongQueue& queue = found->second;
+    queue.advance(cursor, epoch, shelf.let_go);
+    if (std::optional<QueueMemory> altered =
+            queue.take_altered(network_, epoch.slot->linked_since[terminal])) {
+      take_cut(terminal);
+      set_memory(terminal, std::move(*altered));
+    }
+    if (!queue.empty()) return &queue;
+    shelf.by_terminal.erase(found);
   }
-  set_cut(terminal, std::move(cut));
-  return booking;
+  own(terminal).cares &= ~kLongQueue;
+  return nullptr;
 }
 
 }  // namespace skein

@@ -12,6 +12,7 @@
 #include "model/link/noise_lanes.hh"
 #include "model/traffic/identity.hh"
 #include "model/traffic/link_places.hh"
+#include "model/traffic/long_queues.hh"
 
 namespace skein {
 
@@ -29,10 +30,14 @@ bool keeps_its_queue(const Network& network, NodeId sender);
 // end_link() and inherit(). When its satellite itself changes host, see give_up() and take_over().
 class AccessLinks {
  public:
+  // As a Booking's fate: the packet is now in long_queues(). No link loses one with a host.
+  static constexpr Fate kSetAside = Fate::kHostLost;
+
   // What a downlink leaves to the one that replaces it.
   struct Remains {
     RunTime busy_until{}, last_arrival{};
     CutPackets cut;
+    std::string long_queue;
   };
 
   // All that a link remembers from one epoch to the next.
@@ -40,6 +45,7 @@ class AccessLinks {
     LinkQueue queue;
     CutPackets cut;
     bool outlasts_slot = false;
+    std::string long_queue;
   };
 
   // A packet as it comes to a link.
@@ -76,8 +82,8 @@ class AccessLinks {
   void refresh_all(const Epoch& epoch, std::span<const uint32_t> terminals);
 
   // Books `count` packets, whose links must be fresh. Each terminal's must be in order of time. For a
-  // packet's position, `entrant` gives its Entrant and `identity` its Identity, and `take` is then given that
-  // position and its Booking, in order.
+  // packet's position, `entrant` gives its Entrant and `identity` its Passenger, and `take` is then given
+  // that position and its Booking, in order.
   template <typename EntrantAt, typename IdentityAt, typename Take>
   [[gnu::always_inline]] void book_all(EpochCursor& cursor, const Epoch& epoch, size_t count,
                                        EntrantAt&& entrant, IdentityAt&& identity, Take&& take) {
@@ -101,6 +107,8 @@ class AccessLinks {
     }
   }
 
+  LongQueues& long_queues() { return long_queues_; }
+
   RunTime busy_until(uint32_t terminal) const { return from_ticks(state(terminal).queue.busy_until); }
   // Whether the link has packets queued past the slot's end, or in the air for so long that a new link's
   // could overtake them. True only once until the link ends.
@@ -108,7 +116,8 @@ class AccessLinks {
   // Whether end_link() has anything to do for a link that ends at `time`.
   bool has_remains(uint32_t terminal, RunTime time) const {
     const State& link = state(terminal);
-    return link.outlasts_slot || std::max(busy_until(terminal), link.queue.last_arrival) > time;
+    return link.outlasts_slot || (link.cares & kLongQueue) != 0 ||
+           std::max(busy_until(terminal), link.queue.last_arrival) > time;
   }
   // For a terminal whose new link is on this host too. Its queue passes on as that is first used.
   void end_link_here(uint32_t terminal) { own(terminal).outlasts_slot = false; }
@@ -126,7 +135,7 @@ class AccessLinks {
   bool is_busy_at(uint32_t terminal, RunTime time, Nanos least_delay) const {
     const State& link = state(terminal);
     return link.queue.busy_until > time || link.queue.last_arrival >= time + least_delay ||
-           (link.cares & kCut) != 0;
+           (link.cares & (kCut | kLongQueue)) != 0;
   }
   // Leaves it unused. Empty if its link in this slot starts afresh.
   std::optional<Memory> release(const Slot& slot, uint32_t terminal);
@@ -164,20 +173,22 @@ class AccessLinks {
   // If so, refreshing a link may move its state.
   bool lends_places() const { return places_.lends(); }
   bool has_noise() const { return noise_.is_needed(); }
-  // A packet that leaves before this meets neither its slot's end nor any limit on its wait.
+  // A packet that leaves before this meets neither its slot's end nor a change, nor any limit on its wait.
   static TickTime quick_until(const Epoch& epoch) {
-    return std::min(epoch.slot->end, epoch.start + kLongestQueueWait) - Nanos{1};
+    return std::min({epoch.slot->end, LongQueue::sure_until(epoch), epoch.start + kLongestQueueWait}) -
+           Nanos{1};
   }
 
  private:
   // What keeps a link's packets from the quick way.
   enum Care : uint8_t {
-    kOutage = 1,     // Its next packet may come before an outage ends.
-    kLooksPast = 2,  // Its limiter is the one that follows that outage.
-    kUnusual = 4,    // An event sets its loss, its delay is kLong, or it may have tokens of another rate.
-    kCut = 8,        // Its entry of `cut_from_` counts.
-    kPutOff = 16,    // A packet of the present block awaits book_with_care(), so those after it must too.
-    kBatches = 32,   // With kCut: it is in `batches_`.
+    kOutage = 1,      // Its next packet may come before an outage ends.
+    kLooksPast = 2,   // Its limiter is the one that follows that outage.
+    kUnusual = 4,     // An event sets its loss, its delay is kLong, or it may have tokens of another rate.
+    kCut = 8,         // Its entry of `cut_from_` counts.
+    kPutOff = 16,     // A packet of the present block awaits book_with_care(), so those after it must too.
+    kBatches = 32,    // With kCut: it is in `batches_`.
+    kLongQueue = 64,  // It may have one, which may have altered its queue.
   };
 
   static constexpr TickTime kNeedsCare = TickTime::min();
@@ -259,14 +270,24 @@ class AccessLinks {
   void give_places(std::span<const uint32_t> terminals);
   State& own(uint32_t terminal);
   bool may_forget(const Slot& slot, uint32_t terminal, RunTime now) const;
-  Remains take_remains(uint32_t terminal, RunTime start);
+  QueueMemory take_memory(uint32_t terminal) { return {state(terminal).queue, take_cut(terminal)}; }
+  void set_memory(uint32_t terminal, QueueMemory memory);
+  std::string hand_on_long_queue(uint32_t terminal);
+  void take_on_long_queue(uint32_t terminal, std::string_view bytes);
   void start_link(uint32_t terminal, uint32_t linked_since);
-  static uint64_t key_for(const Identity& packet) { return key_of(packet.flow, to_ns(packet.born)); }
+  static uint64_t key_for(const Passenger& packet) { return key_of(packet.flow, to_ns(packet.born)); }
   // It leaves the link with none.
   CutPackets take_cut(uint32_t terminal);
   void set_cut(uint32_t terminal, CutPackets cut);
   void add_cut(uint32_t terminal, const CutPackets& more);
-  Booking book_with_care(EpochCursor& cursor, const Epoch& epoch, Entrant packet, const Identity& identity);
+  Booking book_with_care(EpochCursor& cursor, const Epoch& epoch, Entrant packet, const Passenger& passenger);
+  AccessRoute route_of(const Epoch& epoch, uint32_t terminal) const;
+  // With its shelf locked. Brings it into the epoch, and the link's state up to date with it. Null if it is
+  // empty.
+  LongQueue* meet_long_queue(EpochCursor& cursor, const Epoch& epoch, uint32_t terminal);
+  bool keeps_queue(uint32_t terminal) const {
+    return direction_ == Direction::kUp && keeps_queue_[terminal] != 0;
+  }
 
   const Network& network_;
   Direction direction_;
@@ -279,6 +300,7 @@ class AccessLinks {
   // it a burst.
   HugeArray<TickTime> idle_since_;
   LinkPlaces places_;
+  LongQueues long_queues_;
   BriefMutex batches_mutex_;
   std::unordered_map<uint32_t, std::vector<CutPackets::Batch>>
       batches_;  // By terminal. Their bytes are whole.

@@ -42,7 +42,10 @@ class Birth {
       set_oddities(laps << kFateBits);
   }
   void set_fate(Fate fate) { set_oddities(static_cast<uint32_t>(fate)); }
+  // In place of either: a LongQueue has the packet, and this only counts it as offered.
+  void set_aside() { set_oddities(kSetAside); }
 
+  bool is_set_aside() const { return oddities() == kSetAside; }
   bool is_ordinary() const { return (flow_ | to_) >> kNameBits == 0; }
   // These three require is_ordinary().
   Identity ordinary_identity(RunTime block_start) const { return {block_start + since_block(), flow_}; }
@@ -65,6 +68,7 @@ class Birth {
   static constexpr uint32_t kMaxName = (1 << kNameBits) - 1;
   static_assert(kMaxFlows <= kMaxName && kMaxRouters + kMaxEndpoints + kMaxTerminals <= kMaxName);
   static_assert(Fate::kDelivered == Fate{});
+  static constexpr uint32_t kSetAside = 1 << kFateBits | static_cast<uint32_t>(kForCell);
 
   // Its fate, and above that the top of its delay.
   uint32_t oddities() const { return flow_ >> kNameBits | to_ >> kNameBits << kSpareBits; }

@@ -109,12 +109,15 @@ void BirthFiler::file_from_terminals(const Task& task, BirthBins& bins, AccessLi
           return AccessLinks::Entrant{sender(at)->terminal, sizes.of(sender(at)->pattern, at), born(at)};
         },
         [=](size_t at) {
-          return Identity{born(at), sender(at)->pattern.flow()};
+          const Birth& pattern = sender(at)->pattern;
+          return Passenger{.born = born(at), .flow = pattern.flow(), .to = pattern.to(), .reached = born(at)};
         },
         [=](size_t at, Booking booking) {
           const Nanos delay = booking.arrival - born(at);
           Birth& birth = place(drawn_at(at), senders, filer);
           sizes.set(birth, at);
+          if (booking.fate == AccessLinks::kSetAside) [[unlikely]]
+            return birth.set_aside();
           booking.fate == Fate::kDelivered ? birth.set_delay(delay) : birth.set_fate(booking.fate);
         });
   });

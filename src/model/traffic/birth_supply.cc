@@ -115,6 +115,7 @@ void BirthSupply::step(Reader& reader) const {
     reader.next = reader.block.start;
     reader.blocks_taken.store(taken, std::memory_order_release);
   }
+  reader.taken_until.store(reader.next, std::memory_order_relaxed);
   const Nanos rest = (reader.block.end - reader.block.start) / kRestingShare / kTranche * kTranche;
   if (reader.next == reader.block.start + rest)
     reader.blocks_released.store(reader.block_number(), std::memory_order_release);

@@ -33,6 +33,12 @@ class BirthSupply {
   BirthGaps& gaps() { return generator_.gaps(); }
   const BirthGaps& gaps() const { return generator_.gaps(); }
 
+  LongQueues& long_queues() { return generator_.long_queues(); }
+
+  // As next_tranche(), for any thread.
+  RunTime taken_until(unsigned worker) const {
+    return readers_[worker].taken_until.load(std::memory_order_relaxed);
+  }
   // The start of the tranche that `worker` takes next.
   RunTime next_tranche(unsigned worker) const { return readers_[worker].next; }
   // Any thread may ask.
@@ -75,6 +81,7 @@ class BirthSupply {
     size_t rows_ahead = 0;  // That are being fetched.
     alignas(64) std::atomic<uint64_t> blocks_taken{0};
     std::atomic<uint64_t> blocks_released{0};  // To be drawn over.
+    alignas(64) std::atomic<RunTime> taken_until{};
 
     uint64_t block_number() const { return blocks_taken.load(std::memory_order_relaxed); }
   };

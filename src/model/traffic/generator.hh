@@ -45,6 +45,7 @@ class Generator {
 
   BirthGaps& gaps() { return gaps_; }
   const BirthGaps& gaps() const { return gaps_; }
+  LongQueues& long_queues() { return uplinks_.long_queues(); }
   bool trades_uplinks() const { return busy_.has_value(); }
   // Whether a block has what it needs from other hosts. Ask once the one before is drawn.
   bool is_ready_for(const Epoch& epoch, const Block& block) {

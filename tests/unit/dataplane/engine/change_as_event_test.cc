@@ -154,6 +154,30 @@ up_rate = "{}"
     expect_synthetic_totals(TestCluster(*network, 1 + GetParam() % 3, 2).run_offline(), expected);
 }
 
+TEST_P(ChangeAsEvent, AGroupsChangesHoldSoonHoweverLongItsQueues) {
+  Random random{key_of(GetParam(), 59)};
+  std::string toml = random_world(random);
+  for (uint32_t known_ms = 300; known_ms < 1500; known_ms += random.below(pick(random, {50U, 500U}))) {
+    toml += fmt::format("[[changes]]\nknown = '{} ms'\n", known_ms);
+    toml += pick(random, {"group = 'users'\n", "region = { lat = 35, lon = 20, radius = '2000 km' }\n"});
+    toml += pick(random, {"rate = '300 kbit/s'\n", "rate = '8 Mbit/s'\nfor = '100 ms'\n",
+                          "rate = '900 kbit/s'\nburst = '3 kB'\n", "rate = '5 kbit/s'\nfor = '900 ms'\n",
+                          "down = true\nfor = '70 ms'\n", "queue = '60 kB'\n"});
+  }
+  const unsigned hosts = 1 + GetParam() % 4;
+  SCOPED_TRACE(fmt::format("{} hosts\n{}", hosts, toml));
+  const Network live{
+      with_rounded_times(toml, {{"duration=2 s", "terminal.queue=100 kB", "terminal.up_rate=500 kbit/s",
+                                 "terminal.down_rate=300 kbit/s"}})};
+  for (const Event& event : live.scenario().events)
+    ASSERT_LE(event.at - event.known, std::chrono::milliseconds{520});
+
+  TestCluster cluster{live, hosts, 2};
+  cluster.move_at_random(live, random);
+  expect_synthetic_totals(cluster.run_offline(),
+                          run_reference_model(Network{reference::as_planned(live.scenario())}).totals);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ChangeAsEvent, testing::Range(1, 61));
 
 }  // namespace

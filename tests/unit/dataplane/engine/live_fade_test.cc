@@ -12,11 +12,13 @@ struct Fade {
   const char* subject;
   const char* from;
   const char* to;
+  int lifted_ms = 1800;
 };
 
 class LiveFade : public testing::TestWithParam<Fade> {};
 
 // The fade's end has to wait for the packets that were timed by the fade, but no longer than they can take.
+// A group's are timed again, unless they leave within 400 ms.
 TEST_P(LiveFade, EndsAsIfPlannedOnceItsQueueHasDrained) {
   const Fade& fade = GetParam();
   const Scenario live = scenario_from_toml(fmt::format(
@@ -32,7 +34,7 @@ TEST_P(LiveFade, EndsAsIfPlannedOnceItsQueueHasDrained) {
          changes = [{{ known = "200 ms", {0}, rate = "4 Mbit/s", queue = "400 kB" }},
                     {{ known = "900 ms", {0}, rate = "100 Mbit/s" }}])",
       fade.subject, fade.from, fade.to));
-  EXPECT_EQ(live.events.back().at, RunTime{std::chrono::milliseconds{1800}});
+  EXPECT_EQ(live.events.back().at, RunTime{std::chrono::milliseconds{fade.lifted_ms}});
   Scenario planned = live;
   for (Event& event : planned.events) event.known = RunTime{};
 
@@ -42,8 +44,8 @@ TEST_P(LiveFade, EndsAsIfPlannedOnceItsQueueHasDrained) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Buckets, LiveFade,
-                         testing::Values(Fade{"Uplink", "group = 'users'", "users", "gateway"},
-                                         Fade{"Downlink", "group = 'users'", "gateway", "users"},
+                         testing::Values(Fade{"Uplink", "group = 'users'", "users", "gateway", 1300},
+                                         Fade{"Downlink", "group = 'users'", "gateway", "users", 1300},
                                          Fade{"AntennaUp", "node = 'g'", "gateway", "users"},
                                          Fade{"AntennaDown", "node = 'g'", "users", "gateway"},
                                          Fade{"SatelliteToGateway", "node = 's/0/0'", "users", "gateway"},
