@@ -20,12 +20,13 @@ inline constexpr Ticks kAnyWait{int64_t{1} << 60};
 inline constexpr TickTime kBarred = TickTime::max() - kAnyWait;
 
 // The longest wait with which a packet goes straight into its bucket, and not to a RouterQueue. CoDel does
-// nothing to one that waits less than its target.
+// nothing to one that waits less than its target. The others leave a network card's ring alone, which keeps
+// most hops of a fast link plain.
 constexpr Ticks longest_pass(const Management& management, const Limiter& limiter) {
+  constexpr Nanos kRing = std::chrono::microseconds{20};
   if (management.discipline == Discipline::kTailDrop) return kAnyWait;
-  return management.discipline == Discipline::kCodel
-             ? std::min<Ticks>(management.target - Nanos{1}, limiter.queue)
-             : Ticks{0};
+  return std::min<Ticks>(management.discipline == Discipline::kCodel ? management.target - Nanos{1} : kRing,
+                         limiter.queue);
 }
 
 // Plain hops keep the settings that most satellites share in registers. A gateway has no bucket of its own.

@@ -54,9 +54,9 @@ class RouterQueue {
     if (!waiting_.is_at_rest(now)) return false;
     const Management management = rules_.management(now);
     const Ticks wait = rules_.busy_until(now) - enters;
-    return management.is_tail_drop() || wait <= Ticks{0} ||
-           (management.discipline == Discipline::kCodel && wait <= management.target - Nanos{1} &&
-            wait <= rules_.limiter(now).queue);
+    const bool is_codel = management.discipline == Discipline::kCodel;
+    const bool is_short = wait <= (is_codel ? management.target - Nanos{1} : std::chrono::microseconds{20});
+    return management.is_tail_drop() || (is_short && wait <= rules_.limiter(now).queue);
   }
 
   void join(RunTime now) {
