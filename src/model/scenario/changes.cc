@@ -117,7 +117,7 @@ bool is_after(RunTime time, const Entry& entry, const Scenario& scenario) {
 
 // A run's own entries come last in its log, and are left out of the times of those that it began with.
 void put_off_entries(Reading& reading, std::vector<Entry>& entries) {
-  QueueHorizon horizon{reading.scenario};
+  QueueHorizon horizon{reading.scenario, false};
   std::vector<Entry*> order;
   order.reserve(entries.size());
   for (Entry& entry : entries) order.push_back(&entry);
@@ -187,7 +187,7 @@ void read_changes(Reading& reading) {
 }
 
 struct ChangeReader::Context {
-  explicit Context(const Scenario& scenario) : horizon(scenario) {}
+  explicit Context(const Scenario& scenario) : horizon(scenario, true) {}
 
   toml::table nothing;
   Section top{nothing, "", {}};

@@ -53,7 +53,7 @@ double largest_packet_bytes(const Scenario& scenario) {
   return largest;
 }
 
-QueueHorizon::QueueHorizon(const Scenario& scenario)
+QueueHorizon::QueueHorizon(const Scenario& scenario, bool is_live)
     : epoch_(scenario.time.epoch),
       shortest_slot_(shortest_slot(scenario)),
       satellite_(scenario.satellite),
@@ -61,7 +61,8 @@ QueueHorizon::QueueHorizon(const Scenario& scenario)
       gateway_(scenario.gateway),
       packet_bytes_(largest_packet_bytes(scenario)),
       chooses_by_ground_(scenario.handover.policy == HandoverSettings::Policy::kGround),
-      counts_every_slot_(scenario.format < 5) {
+      counts_every_slot_(scenario.format < 5),
+      waits_for_groups_(scenario.format < (is_live ? 4 : 6)) {
   for (const Gateway& gateway : scenario.gateways) gateways_.insert(gateway.name);
   for (const Endpoint& endpoint : scenario.endpoints) {
     endpoints_.insert(endpoint.name);
@@ -164,13 +165,14 @@ RunTime QueueHorizon::concerned(const Event& change, const Query& query) {
       include(at_terminals(change, query));
     return horizon;
   }
-  if (change.area) {
+  if (change.area && !waits_for_groups_) {
     // Packets that leave later are timed again, but whether one finds room is settled as it reaches its
     // satellite.
     const RunTime reach = std::max(query.known + kChangeReach - 1ns, at_satellites({}, query));
     return std::min(at_terminals(change, query), reach);
   }
-  if (ends_satellite || (change.down && chooses_by_ground_)) include(at_terminals(change, query));
+  if (change.area || ends_satellite || (change.down && chooses_by_ground_))
+    include(at_terminals(change, query));
   if (gateway != change.names.end()) include(at_antennas(*gateway, query));
   if (ends_satellite && !gateways_.empty()) include(at_antennas("", query));
   if (satellites == 2 || ends_satellite) include(at_laser_links(name, query));

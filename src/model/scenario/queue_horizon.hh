@@ -25,7 +25,8 @@ struct SeenQueues {
 class QueueHorizon {
  public:
   // With the events that the scenario has so far.
-  explicit QueueHorizon(const Scenario& scenario);
+  // Before format 6, a file's changes to groups wait for their whole queues, and before 4 live ones do.
+  QueueHorizon(const Scenario& scenario, bool is_live);
 
   // The start of the first epoch from which this change can hold. Changes to one subject keep their order.
   RunTime first_chance(const Event& change, SeenQueues seen = {});
@@ -99,6 +100,7 @@ class QueueHorizon {
   double packet_bytes_;
   bool chooses_by_ground_;
   bool counts_every_slot_;  // Also an extra one that can bring no outage.
+  bool waits_for_groups_;
   std::set<std::string> gateways_, endpoints_;
   std::set<std::string> lead_terminals_;  // Endpoints that share a cell with synthetic terminals.
   std::vector<Sender> senders_;           // Each synthetic link that has traffic.

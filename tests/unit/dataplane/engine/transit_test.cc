@@ -54,6 +54,19 @@ TEST_F(Transits, GiveALongShipmentOnlyOnceItIsWhole) {
   EXPECT_EQ(queues.back().number, 7U);
 }
 
+TEST_F(Transits, CarryAQueueThatIsLargerThanAFrame) {
+  std::string bytes;
+  for (int number = 0; bytes.size() < 3 * kFullFrame; ++number) bytes += std::to_string(number);
+  send({{.epoch = kEpoch, .number = 3, .bytes = bytes}, {.epoch = kEpoch, .number = 4, .bytes = "short"}});
+  int frames = 1;
+  while (!carry()) ++frames;
+  EXPECT_EQ(frames, 4);
+  const Transit::Queues queues = taker_.take(Cargo::kUplinks, kEpoch);
+  ASSERT_EQ(queues.size(), 2U);
+  EXPECT_TRUE(queues[0].bytes == bytes);
+  EXPECT_EQ(queues[1].bytes, "short");
+}
+
 TEST_F(Transits, WaitForEachGiverUntilItIsLost) {
   taker_.lose(kThird);
   EXPECT_FALSE(taker_.has_come(only(kGiver) | only(kThird), Cargo::kUplinks, kSlotStart));

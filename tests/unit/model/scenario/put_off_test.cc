@@ -122,9 +122,21 @@ TEST(PutOff, ALiveChangeAndThoseThatItsRunBeganWithKeepTheirTimesInTheLog) {
 // The 300 ms of 50 Mbit/s would take 50 s at the fade's rate. Once it ends they take 300 ms, and two outages.
 TEST(PutOff, AFadeWithAnEndStretchesNoWaitBeyondItWhenOutagesHold) {
   const LoadedScenario loaded = with_changes("{ known = '1500 ms', group = 'users', down = true }", R"(
+format = 5
 handover = { outage = '40 ms', during_outage = 'hold' }
 events = [{ at = '1 s', until = '2 s', group = 'users', up_rate = '300 kbit/s' }])");
   EXPECT_EQ(loaded.scenario.events.back().at, RunTime{2380ms});
+}
+
+// What the fade has stretched is 300 ms of 50 Mbit/s, at 1 Mbit/s.
+TEST(PutOff, AChangeToAGroupWaitsNoLongerThanItsReachButASatellitesDownDoes) {
+  const std::string fade = "{ known = '1 s', group = 'users', up_rate = '1 Mbit/s' }, ";
+  const auto holds_at = [&](const std::string& change) {
+    return with_changes(fade + "{ known = '2 s', " + change + " }").scenario.events.back().at;
+  };
+  EXPECT_EQ(holds_at("group = 'users', up_rate = '50 Mbit/s'"), RunTime{2400ms});
+  EXPECT_EQ(holds_at("region = { lat = 0, lon = 0, radius = '9000 km' }, down = true"), RunTime{2400ms});
+  EXPECT_GT(holds_at("node = 's/0/0', down = true"), RunTime{16s});
 }
 
 // The queue takes 300 ms and two outages. An event that may move its terminal starts two slots meanwhile.
