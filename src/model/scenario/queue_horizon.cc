@@ -169,7 +169,7 @@ RunTime QueueHorizon::concerned(const Event& change, const Query& query) {
     // Packets that leave later are timed again, but whether one finds room is settled as it reaches its
     // satellite.
     const RunTime reach = std::max(query.known + kChangeReach - 1ns, at_satellites({}, query));
-    return std::min(at_terminals(change, query), reach);
+    return std::min(at_terminals(change, {query.known, query.seen, reach}), reach);
   }
   if (change.area || ends_satellite || (change.down && chooses_by_ground_))
     include(at_terminals(change, query));
@@ -313,7 +313,8 @@ RunTime QueueHorizon::horizon(const Buckets& buckets, RunTime joined_before, con
       latest = std::max(latest, drained(buckets, time));
     return std::max(latest, drained(buckets, joined_before));
   };
-  if (buckets.all.empty()) return drained(buckets, joined_before);
+  if (const RunTime last = drained(buckets, joined_before); buckets.all.empty() || last >= query.enough)
+    return last;
   Known& known = known_[{buckets.name, buckets.direction}];
   if (known.until > query.known) known = {};
   const RunTime from = std::max(known.until, query.known - 2 * kLongestQueueWait);

@@ -77,6 +77,7 @@ class QueueHorizon {
   struct Query {
     RunTime known{};
     SeenQueues seen;
+    RunTime enough = kNever;  // Any later answer is as good as another.
   };
 
   static void set(Steps& steps, RunTime until, const Setting& setting);

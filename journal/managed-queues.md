@@ -1,0 +1,61 @@
+# Managed queues where the bottleneck is
+
+**Problem.** Only an endpoint's own link had a discipline, and it is seldom the bottleneck. Behind a busy cell or a full gateway link, a study of CoDel or L4S measured tail drop.
+A router's bucket is one number, its hop runs in vectors, and the packet's handle has no free bit.
+
+## One law for every place
+
+The old `Backlog` owned real packets. Endpoints, cells and routers each hold a packet in another form.
+
+| option | |
+|---|---|
+| A template for each law, over the packet's type | Three copies in the build, and every law in a header. Not built |
+| **Laws order tickets, and the owner keeps the packets** | Built. A ticket has a flow, DSCP, ECN, size and time. What a law remembers is a few numbers, which can be sent to another host |
+
+A law's turn gives one packet and says whether to send, mark or drop it, because DualPI2 may drop the last that waits. A full queue always takes the newcomer and asks for a victim, which may be the newcomer.
+That replaced the hook `admits`, which no discipline used.
+
+A synthetic packet's DSCP and ECT follow from its entry, so only the mark travels. Each synthetic flow has a queue of its own. Hashed with the real ones into 1,024, a call beside 200 of them would share a queue in 18% of runs.
+A full FQ-CoDel looks for its longest flow at each arrival, so flows are in a heap.
+
+Two things differ from the RFCs' pseudocode, and stay so that stored runs replay. CoDel counts its 16 intervals from when the next signal was due, also when an episode ends with a drop. And an endpoint's or a cell member's FQ-CoDel keeps empty flows listed while the link is idle.
+The RFCs' text was not at hand: the laws, and the plain model's copy of them, were written by a model from its memory of the pseudocode. They have not been compared with Linux's queues.
+
+## Routers
+
+| option | |
+|---|---|
+| Decide as the packet arrives, since a FIFO's wait is known | Nothing is held, but CoDel's rule for the last packet needs what comes later, and the other three reorder. It would be a second CoDel. Not built |
+| A fixed keeper for each link, as cells have | Every hop would make two trips, and halve the lookahead. Not built |
+| **A queue in front of the ordinary bucket** | Built. At each turn it books one packet by the old rules, so rates that change, bursts and antennas needed nothing new |
+
+Plain hops must not pass waiting packets. Sending the whole router the careful way, as `record.buckets` does, would slow its other links. So the queue puts an impossible time into its bucket, and keeps the true one.
+The vector code already leaves for a full bucket, and has no new instruction.
+
+The first plan kept each packet's delay from the epoch of its arrival. That breaks the lookahead, which goes by the present delays, and after a move the hop would be recorded by a host that did not have the satellite then.
+So a packet takes the epoch of its turn. A link that has ended has no lookahead either, so its packets are routed again and do not drain.
+
+Emptying the queues into their next host as ordinary crossings would lose the law's state at each move, and the answer would depend on the hosts. So packets and state go as bytes with the satellite.
+A real packet that comes to its destination's host that way may find that its payload is still on its way from a third, and the move waits for it.
+
+### What it costs
+
+@COST@
+
+## Cells
+
+A cell has a queue for each member, and cannot serve one that is in an outage or whose own link is busy.
+
+| option | |
+|---|---|
+| A law for each member's queue | Right for `fair`, and built for it. Under `fifo` a member with a packet or two is never signalled, however long the cell's queue |
+| **One queue in front of the members'** | Built for `fifo`. Each law is then exactly itself. What an outage held rejoins it, or a sparse flow would wait behind every member's backlog after each handover |
+| That for `priority` too | A slow member's backlog would pass urgent packets. So members are ranked by their next packet's DSCP |
+
+## Checking it
+
+`control_laws_test.cc` checks each law against figures worked out from its formulas, and `test_managed_queues.py` finds CoDel's drop times in `packets.csv` at each of six places.
+The plain model has all of it. Its random worlds give each kind of queue a discipline, change them by events, and move satellites between up to five hosts. Four of the first 40 seeds differed:
+
+- A real packet's terminal came back from a `down` while it waited, and it was not told the new satellite.
+- In three, an event took a `fifo` cell's shared queue away, and the two programs ranked its packets by different times. Both now go by when a packet joined the cell.
