@@ -8,6 +8,7 @@
 #include "base/text.hh"
 #include "model/scenario/held_times.hh"
 #include "model/scenario/layers.hh"
+#include "model/scenario/limits.hh"
 #include "model/scenario/load.hh"
 #include "model/scenario/reading.hh"
 
@@ -45,6 +46,13 @@ struct Entry {
     RunTime first{};
     for (const Event& event : events) first = std::max(first, horizon.first_chance(event, seen));
     return first;
+  }
+
+  // Once its time is fixed.
+  void note_reach(int format, bool is_live) {
+    for (Event& event : events)
+      event.times_again =
+          event.area && QueueHorizon::times_again(format, is_live) && event.at >= event.known + kChangeReach;
   }
 
   void put_off(RunTime time) {
@@ -137,6 +145,7 @@ void put_off_entries(Reading& reading, std::vector<Entry>& entries) {
     if (is_too_soon && count++ == 0)
       first = fmt::format("the one at {}, until {:g} s", entry->section->origin("known"), seconds_of(time));
     if (is_too_soon && !keeps_times) entry->put_off(time);
+    entry->note_reach(reading.scenario.format, entry->is_settled);
     for (const Event& event : entry->events) horizon.add(event, is_too_soon && !keeps_times);
   }
   if (count == 0) return;
@@ -243,6 +252,7 @@ Change ChangeReader::read(const ChangeRequest& request, RunTime known, SeenQueue
     if (change.is_put_off) entry.put_off(time);
     section.resolve("settled", "true");
   }
+  entry.note_reach(context_->reading.scenario.format, true);
   change.events = std::move(entry.events);
   for (Event& event : change.events) event.where = "the change";
   change.text = section.resolved();

@@ -62,7 +62,7 @@ QueueHorizon::QueueHorizon(const Scenario& scenario, bool is_live)
       packet_bytes_(largest_packet_bytes(scenario)),
       chooses_by_ground_(scenario.handover.policy == HandoverSettings::Policy::kGround),
       counts_every_slot_(scenario.format < 5),
-      waits_for_groups_(scenario.format < (is_live ? 4 : 6)) {
+      waits_for_groups_(!times_again(scenario.format, is_live)) {
   for (const Gateway& gateway : scenario.gateways) gateways_.insert(gateway.name);
   for (const Endpoint& endpoint : scenario.endpoints) {
     endpoints_.insert(endpoint.name);
@@ -118,8 +118,7 @@ void QueueHorizon::add(const Event& event, bool was_put_off) {
                       : name.size() == 1 ? satellites_
                                          : laser_links_)[name];
   subject.area = event.area;
-  if (event.area && event.is_change() && start >= event.known + kChangeReach)
-    known_.clear();  // It may have stretched a queue.
+  if (event.times_again) known_.clear();  // It may have stretched a queue.
   ++count_;
   for (const Direction direction : {Direction::kUp, Direction::kDown}) {
     if (const std::optional<double> rate_bps = event.rate_for(direction))

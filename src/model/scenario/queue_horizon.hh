@@ -25,8 +25,10 @@ struct SeenQueues {
 class QueueHorizon {
  public:
   // With the events that the scenario has so far.
-  // Before format 6, a file's changes to groups wait for their whole queues, and before 4 live ones do.
   QueueHorizon(const Scenario& scenario, bool is_live);
+
+  // Whether a change to a group times its long queues again. In earlier formats it waits for them.
+  static bool times_again(int format, bool is_live) { return format >= (is_live ? 4 : 6); }
 
   // The start of the first epoch from which this change can hold. Changes to one subject keep their order.
   RunTime first_chance(const Event& change, SeenQueues seen = {});

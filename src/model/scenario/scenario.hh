@@ -280,6 +280,7 @@ struct Event {
   std::string handover_to;
   // For a change during the run: packets that join a queue before this time are timed without it.
   RunTime known{};
+  bool times_again = false;   // Except those that synthetic terminals would send over kChangeReach after it.
   bool ends_exactly = false;  // An endpoint's outage, which starts with an epoch and may end within one.
 
   bool changes_buckets() const {

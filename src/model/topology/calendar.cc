@@ -251,8 +251,7 @@ Calendar::Calendar(const Network& network, const Calendar& before, size_t kept,
       areas_(Areas::extend(before.areas_, network, events)),
       last_change_of_area_(before.last_change_of_area_) {
   for (const PlannedEvent& planned : events) {
-    // Before format 4, queued packets kept their times through a change.
-    if (planned.event->area && network.scenario().format >= 4)
+    if (planned.event->times_again)
       last_change_of_area_ = std::max(last_change_of_area_, planned.known_epoch);
   }
   layers_.resize(kept);

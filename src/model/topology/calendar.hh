@@ -80,7 +80,7 @@ class Calendar {
   const BucketChanges& changes() const { return changes_; }
 
   const Areas& areas() const { return *areas_; }
-  // The epoch in which the latest change to one became known, or 0.
+  // The epoch in which the latest change with Event::times_again became known, or 0.
   uint64_t last_change_of_area() const { return last_change_of_area_; }
 
   // Whether an event takes the node down in any of the epochs from `first` to `last`.

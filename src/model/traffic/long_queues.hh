@@ -17,7 +17,7 @@ class LongQueues {
   static constexpr uint32_t kShelves = 256;
 
   struct Shelf {
-    LongQueue& add(LongQueue queue) {
+    LongQueue& add(LongQueue&& queue) {
       has_any = true;
       return by_terminal.try_emplace(queue.terminal(), std::move(queue)).first->second;
     }

@@ -476,18 +476,7 @@ class Model {
       event.reached = std::exchange(event.time, time);
       return events_.push(event);
     }
-    // Like an endpoint's, a synthetic terminal's link meets every change as if it had been planned.
-    sky_ = &skies_.planned();
-    cross_synthetic_link(event, sky_->at(event.time), direction, time, bytes);
-    sky_ = known_;
-  }
 
-  void cross_synthetic_link(Event event, const Epoch& epoch, Direction direction, RunTime time,
-                            uint32_t bytes) {
-    const Slot& slot = *epoch.slot;
-    const bool up = direction == Direction::kUp;
-    const uint32_t terminal = network_.terminal_of(up ? event.node : event.packet.to);
-    const NodeId satellite = slot.satellite_of[terminal];
     const NodeId next = up ? satellite : event.packet.to;
     if (!up && event.hops < 254 && !sky_->is_cut(slot, event.node, next, time)) {
       for (RunTime then = slot.end; then <= time - handoff_time_; then = sky_->at(then).end) {
