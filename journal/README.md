@@ -24,6 +24,8 @@ describes the code as it was when the decision was made, and a later one may ove
 | [A link that pauses](pausing-a-link.md) | Held outages, traces, areas, and the fit of the `starlink` preset |
 | [A link that varies](a-link-that-varies.md) | Rates and delays for each slot, bursts of loss, and their fit |
 | [Cells](cells.md) | A queue for each member, who keeps them through handovers, and why guessing each packet's time failed |
+| [Managed queues where the bottleneck is](managed-queues.md) | One control law for endpoints, cells and routers, and how a router holds packets |
+| [Changing a group whose queues are long](long-queues.md) | Why only packets with a long wait are held, and the three rules for terminals' queues did not become one |
 | [When an endpoint's queue decides](last-hop-queues.md) | Tail drop, head drop and FQ-CoDel on an endpoint's link |
 | [Where synthetic packets come from](births.md) | Who draws synthetic packets, and when |
 | [Drawing births at a cost that follows packets, not flows](thin-flows.md) | One draw for each packet of an on/off flow |

@@ -20,9 +20,9 @@ Offline with one worker, in seconds of the processor. Old and new ran in turns, 
 | | before | after |
 |---|---|---|
 | Halyard, 1 s | 4.25, 4.08 | 4.09, 3.91 |
-@MAINSAIL@| 300 `starlink` uplinks, each offered 20 Mbit/s for 6 s: 3.7 million packets | 0.69, 0.70 | 1.90, 2.02 |
+| 300 `starlink` uplinks, each offered 20 Mbit/s for 6 s: 3.7 million packets | 0.69, 0.70 | 1.90, 2.02 |
 
-So lasting overload of long queues costs 0.3 µs more for each packet. One that is held also takes about three times the memory.
+So lasting overload of long queues costs 0.3 µs more for each packet. One that is held also takes about twice the memory.
 
 ## Between hosts
 
