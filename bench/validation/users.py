@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Runs each case twice, with Linux's own TCP and with synthetic users, and prints their figures side by side.
 
-A run with real TCP takes 40 s and under half a core. Each is added to RUNS, a file of JSON lines, and is not run again.
+A run with real TCP takes 40 s and under half a core.
+Each run is added to RUNS, a file of JSON lines, and is not run again.
 """
 
 import argparse
