@@ -101,6 +101,8 @@ class LocalWork final : public RunWork {
   std::optional<Shard> shard_;
   std::optional<LiveSky> sky_;
   std::optional<BalanceWatch> balance_;
+  RunTime placed_at_ = kNever, relieved_at_{};
+  HostSet working_ = 0;  // The hosts with satellites from `placed_at_`.
   std::optional<StealMeter> steal_;
   std::optional<CrowdingMeter> crowding_;
   std::optional<std::promise<Nanos>> grace_;  // What apps_ending_ waits for, until it is given.
