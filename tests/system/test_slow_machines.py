@@ -8,7 +8,7 @@ import time
 
 import pytest
 from support.network import needs_delay_line
-from support.program import FINISHED
+from support.program import DEGRADED, FINISHED
 from support.scenario import background_load, endpoint, scenario
 from test_order import senders_on
 
@@ -85,3 +85,15 @@ def test_a_stalling_host_that_must_stay_gets_no_satellite_and_only_its_own_endpo
     assert "h1 is named or needed, but gets no satellites: in a rehearsal it stood still" in run.stderr
     assert (result.hosts["h1"]["satellites"], senders_on("h1", result)) == ([], {"london"})
     assert result.summary["sync"] == "exact"
+
+
+def test_a_slow_host_is_relieved_after_the_first_is_lost(skein, machines):
+    lab = machines(3)
+    lab.start()
+    settings = scenario(duration="5 s", endpoints=[], **background_load())
+    run = skein.start_run(settings, *lab.options, "--hosts", 3)
+    skein.wait_for_run_time(run, 0.2, *lab.options)
+    lab.kill(["h0"])
+    with stalls(lab, "h2"):
+        run.wait(DEGRADED)
+    assert run.result(DEGRADED).hosts["h2"]["satellites"] == []

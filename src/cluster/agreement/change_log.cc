@@ -188,7 +188,7 @@ void ChangeLog::carry_out(const std::vector<Proposal>& proposals, Nanos now) {
     last_epoch_ = epoch;
     if (routes_round_losses_) take_losses(proposals, epoch, now);
     for (const Proposal& proposal : proposals) {
-      if (is_in_run && !proposal.placement.empty() && (up_ & proposers) == all_)
+      if (is_in_run && can_move(proposal.placement, proposers, epoch))
         target_.move(proposal.placement, epoch);
     }
   }
@@ -215,6 +215,12 @@ void ChangeLog::carry_out(const std::vector<Proposal>& proposals, Nanos now) {
   unconfirmed_.push_back(last_ticket_);
 }
 
+bool ChangeLog::can_move(const std::vector<HostId>& placement, HostSet proposers, uint64_t epoch) const {
+  return !placement.empty() && (up_ & ~proposers) == 0 && outnumbers(up_, all_ & ~up_) &&
+         epoch >= takeovers_end_ &&
+         std::ranges::all_of(placement, [this](HostId host) { return contains(up_, host); });
+}
+
 void ChangeLog::take_losses(const std::vector<Proposal>& proposals, uint64_t epoch, Nanos now) {
   const HostSet before = std::exchange(up_, still_up(up_, proposals));
   if (up_ != before) {
@@ -224,6 +230,7 @@ void ChangeLog::take_losses(const std::vector<Proposal>& proposals, uint64_t epo
     for (const HostId host : hosts_in(before & ~up_)) target_.append_loss(host, epoch, last_return_, spare);
     losses_to_confirm_[consensus_.decisions() - 1] = all_ & ~up_;
     recovering_until_ = now + kRecovery;
+    takeovers_end_ = epoch + 1;
   }
   uint64_t first = 0, until = 0;
   for (const Proposal& proposal : proposals) {

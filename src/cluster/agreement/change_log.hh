@@ -71,7 +71,7 @@ class ChangeLog {
 
   // `answer` is called once, from step() or the destructor.
   void request(ChangeRequest request, Answer answer);
-  // It is made only if no host is down, and every one takes part in the decision.
+  // It is made only by a majority, if every host that is up takes part, and it names no other.
   void ask_to_move(std::vector<HostId> placement) { placement_ = std::move(placement); }
   // From now on it proposes a request only once every host has shown itself awake. That is for loose order,
   // in which nothing else waits for a stalled host.
@@ -99,6 +99,7 @@ class ChangeLog {
   void propose(Nanos now, Openness openness);
   bool must_catch_up(Nanos now) const;
   void carry_out(const std::vector<Proposal>& proposals, Nanos now);
+  bool can_move(const std::vector<HostId>& placement, HostSet proposers, uint64_t epoch) const;
   void take_losses(const std::vector<Proposal>& proposals, uint64_t epoch, Nanos now);
   ChangeOutcome make(const ChangeRequest& request, uint64_t epoch, SeenQueues queues);
   void confirm_synced();
@@ -118,6 +119,7 @@ class ChangeLog {
   HostSet up_;    // Those that the log has not taken down.
   HostSet kept_;  // This host, and the peers that it has not lost.
   uint64_t last_epoch_ = 0, last_return_ = 0, last_ticket_ = 0;
+  uint64_t takeovers_end_ = 0;  // The epoch after the latest loss.
   bool is_holding_ = false, is_abandoned_ = false, calls_roll_ = false;
   std::map<HostId, Nanos> lost_at_;
   Nanos recovering_until_ = Nanos::min(), proposed_at_{};

@@ -117,9 +117,12 @@ void RunLife::agree_on_changes() {
   Openness openness = Openness::kToNothing;
   if (state_ < RunState::kDraining && !rules_.is_replay)
     openness = state_ == RunState::kRunning && !is_stopped() ? Openness::kToAll : Openness::kToLosses;
-  // The forecast by which planes are dealt out knows nothing of satellites that are down.
-  if (openness == Openness::kToAll && rules_.self == HostId{0} &&
-      std::ranges::all_of(hosts_, std::logical_not{}, &Progress::failing)) {
+  // The first host that is left moves planes, while all agree on who is lost.
+  const auto agrees = [this](const Progress& host) {
+    return contains(lost_, host.facts.host) || host.failing == lost_;
+  };
+  if (openness == Openness::kToAll && rules_.self == lowest_of(~lost_) &&
+      std::ranges::all_of(hosts_, agrees)) {
     if (std::optional<std::vector<HostId>> placement = work_.better_placement(hosts_))
       changes_.ask_to_move(std::move(*placement));
   }

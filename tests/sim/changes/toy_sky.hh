@@ -99,8 +99,8 @@ class ToySky final : public ChangeTarget {
   // Whether it has left some host's satellites down for good.
   bool has_given_up() const { return has_given_up_; }
   void move(const std::vector<HostId>& placement, uint64_t epoch) override {
-    simulation_.require(down_ == 0, "a satellite moved after a loss");
-    simulation_.count("moves");
+    simulation_.require(!contains(down_, placement.front()), "a satellite moved to a host that is down");
+    simulation_.count(down_ == 0 ? "moves" : "moves after a loss");
     add(epoch, fmt::format("a satellite moves to h{}", index_of(placement.front())));
   }
   uint64_t release() override {
