@@ -11,6 +11,8 @@ Keeping the pair is not enough: changes, the end of the run and mirrors need the
 
 Only the last was built. Detours still cover the first half second, and stalls too short to be worth a handshake.
 
+Three hosts with clocks apart, at 10,000 packets a second, had one link cut for 17 s. Before, 66% of real packets were lost in each second from the fourth on. Now none is, and the worst in each second is 3 to 8 ms late, against 4 before the cut.
+
 **The trap.** A stream forgets what the other kernel has acknowledged. Through a relay that is the relay's kernel, so the relay's death would leave a hole, and lose a second host.
 Receipts from end to end would mend that at a cost to every stream. Instead the relay's buffers are bounded, and a relayed stream keeps 3 MiB more. The reader already skips what it has.
 

@@ -16,7 +16,9 @@ The 2 s was fixed, and nine other waits were written as numbers that followed fr
 
 Until it knows, the host's threads wait inside `Fence::is_open`. So the engine and the edge did not change, and a release still costs one comparison. The fence looks at the lease once a millisecond.
 
-A frozen machine may never get the warning. Alone it has no majority, and leaves. Several hosts on it that are a majority go on, as one side of a partition.
+A host that is also cut off, or frozen whole, may never get the warning. In 1 of 2,500 seeds of `timeouts`, such a host went on with a peer that had stalled too, and the one that had given it up was down instead.
+So a silent peer that another host still hears counts as having given it up. Applied to closed connections too, that lost a healthy host in 2 of 2,500 seeds of `stalls`, where one shut down as all woke.
+A frozen host that has lost every peer has no majority, and leaves. Several on one machine that are a majority go on, as one side of a partition.
 
 ## A host's own stall
 
@@ -34,5 +36,12 @@ The result's exact span ends earlier by the same stalls (`record/silence.cc`).
 | Forgive all lag at each stall | Brief suspicions on an overloaded machine would keep it from ever stopping |
 | Excuse every gap | Hosts that get their cores in turns of 0.2 s cannot keep pace, and must stop |
 | **Excuse the length of stalls of 1 s or more and of waits for a suspected peer, until it is made up** | Chosen |
+
+## How fast it catches up
+
+Stalls of 15 s, of one host alone, of all three, and of one of three with a timeout of 30 s, at 21,000 packets a second in exact and loose order: nothing was lost, and no packet sent in the second full second after the stall was 50 ms late.
+
+Between machines the network sets the pace. Two hosts with 1.3 ms each way caught up at 1.72 times the clock, or 1.55 with 1,000 real packets a second; offline they made 1.38.
+Seven virtual machines with up to 2 ms, three of them short of cores, kept a lag of 17 s for 13 s. A cap that ties the pace to the clock was suspected, and not found.
 
 **Tests.** `tests/system/test_stalls.py`, `membership_test.cc`, and the simulator's worlds `timeouts` and `stalls`.

@@ -20,6 +20,8 @@ add_test(NAME Simulator.ASeedReplaysExactly COMMAND simulator --seeds 20 --twice
 foreach(seed 2126 20393)
   add_test(NAME Simulator.ARefusalIsCertain${seed} COMMAND simulator --world runs --from ${seed} --seeds 1)
 endforeach()
+# A host is given up while it is both paused and cut off.
+add_test(NAME Simulator.AHostThatMissedItsWarningLeaves COMMAND simulator --world timeouts --from 1386 --seeds 1)
 # The links of one cut are given up some milliseconds apart.
 foreach(seed 1543 8855)
   add_test(NAME Simulator.OneCutTakesOneSideDown${seed} COMMAND simulator --world runs --from ${seed} --seeds 1)

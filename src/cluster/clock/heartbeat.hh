@@ -25,6 +25,7 @@ struct Heartbeat {
   HostId leader{};      // The lowest-numbered host that the sender reaches, itself included.
   Slew slew{};
   bool is_last_warning = false;  // The sender is about to give the receiver up.
+  HostSet in_touch = 0;          // The hosts whose heartbeats reach the sender directly, and are not overdue.
 
   bool operator==(const Heartbeat&) const = default;
 };

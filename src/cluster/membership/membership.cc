@@ -19,7 +19,13 @@ void Membership::hear_heartbeat(HostId peer, const Heartbeat& beat, Nanos now) {
   if (!contains(heard_, peer)) known.heartbeat = now;
   known.alive = std::max(known.alive, known.heartbeat);
   known.has_warned = beat.is_last_warning;
+  known.in_touch = beat.in_touch;
   heard_ |= only(peer);
+}
+
+void Membership::fill_in(Heartbeat& beat, HostId to) const {
+  beat.is_last_warning = contains(warned_, to);
+  beat.in_touch = in_touch_;
 }
 
 void Membership::hear_probe(PeerCall call, Nanos answered) {
@@ -55,7 +61,7 @@ Membership::Actions Membership::tick(Nanos now) {
   remove(actions.silent | actions.blocked);
   present_at_tick_ = present_ & heard_;
   warned_ = silent_for(timeout_.failing_after(), now);
-  settle_doubt();
+  settle_doubt(actions.silent);
   mend_links(now, actions);
   return actions;
 }
@@ -72,11 +78,14 @@ void Membership::note_gap(Nanos now) {
 }
 
 // A peer that is gone may have died, or given this host up unheard. So those that kept it must be a majority.
-void Membership::settle_doubt() {
+void Membership::settle_doubt(HostSet silent) {
   if (!doubt_ || doubt_->asked == Nanos::max()) return;
   const HostSet awaited = doubt_->peers & ~doubt_->kept_by, gone = awaited & ~present_;
   is_given_up_ |= 2 * std::popcount(gone) > std::popcount(doubt_->peers);
   for (const HostId peer : hosts_in(gone)) is_given_up_ |= peers_[index_of(peer)].has_warned;
+  // A silent one that another host still hears has not died.
+  for (const HostId peer : hosts_in(doubt_->kept_by & present_))
+    is_given_up_ |= (peers_[index_of(peer)].in_touch & gone & silent) != 0;
   if (is_given_up_ || awaited == gone) doubt_.reset();
 }
 
@@ -88,14 +97,14 @@ void Membership::keep(Lease& lease) const {
 
 void Membership::mend_links(Nanos now, Actions& actions) {
   const std::vector<HostId> peers = hosts_in(present_ & heard_);
-  HostSet in_touch = 0;
+  in_touch_ = 0;
   for (const HostId peer : peers) {
     const Peer& known = peers_[index_of(peer)];
-    if (now - known.heartbeat < timeout_.probe_after() && !known.link.is_relayed()) in_touch |= only(peer);
+    if (now - known.heartbeat < timeout_.probe_after() && !known.link.is_relayed()) in_touch_ |= only(peer);
   }
   for (const HostId peer : peers) {
     Peer& known = peers_[index_of(peer)];
-    const LinkMender::Calls calls = known.link.tick(now, known.heartbeat, in_touch);
+    const LinkMender::Calls calls = known.link.tick(now, known.heartbeat, in_touch_);
     for (const std::optional<HostId> way : {calls.probe, calls.relayed_probe})
       if (way) actions.probes.push_back({peer, *way});
     if (calls.renewal) actions.renewals.push_back({peer, *calls.renewal});

@@ -50,8 +50,8 @@ class Membership {
   HostSet present() const { return present_; }
   // Present peers that may be about to be lost. Call it just after a tick.
   HostSet suspected(Nanos now) const { return silent_for(timeout_.suspect_after(), now); }
-  // For Heartbeat::is_last_warning.
-  bool is_out_of_patience_with(HostId peer) const { return contains(warned_, peer); }
+  // Adds what a peer needs, to tell after a stall whether it was given up.
+  void fill_in(Heartbeat& beat, HostId to) const;
   HostTimeout timeout() const { return timeout_; }
 
  private:
@@ -60,6 +60,7 @@ class Membership {
     Nanos heartbeat{};        // When the latest round trip of heartbeats began.
     Nanos alive{};            // The same, or when a probe was last answered.
     bool has_warned = false;  // In its last heartbeat, that it is about to give this host up.
+    HostSet in_touch = 0;     // As of that heartbeat.
   };
 
   // After a stall that outlasted the lease.
@@ -72,7 +73,7 @@ class Membership {
   // It runs from the tick before a stall, and still ends before any peer's patience.
   Nanos lease_length() const { return timeout_.length + kLongestHeartbeatPeriod; }
   void note_gap(Nanos now);
-  void settle_doubt();
+  void settle_doubt(HostSet silent);
   HostSet silent_for(Nanos length, Nanos now) const;
   void mend_links(Nanos now, Actions& actions);
 
@@ -81,7 +82,7 @@ class Membership {
   HostSet present_;
   HostSet heard_ = 0;  // The rest are still connecting to others, which has a deadline of its own.
   std::optional<Nanos> last_tick_;
-  HostSet present_at_tick_ = 0, warned_ = 0;
+  HostSet present_at_tick_ = 0, warned_ = 0, in_touch_ = 0;
   OwnStalls stalls_;
   std::optional<Doubt> doubt_;
   bool is_given_up_ = false;

@@ -55,7 +55,7 @@ bool HeartbeatHandler::fill(HostId to, Connection& connection, Occasion occasion
   peer.next_beat = ((now - phase) / period() + 1) * period() + phase;
   note_slew();
   Heartbeat beat = sync_.heartbeat_for(to, now, clock_.course(), membership_.present());
-  beat.is_last_warning = membership_.is_out_of_patience_with(to);
+  membership_.fill_in(beat, to);
   connection.queue(encode(beat));
   return false;
 }

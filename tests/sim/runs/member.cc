@@ -182,7 +182,7 @@ void Member::beat() {
   sync_.bound_errors(now, course_, present);
   for (const HostId to : hosts_in(present)) {
     Heartbeat beat = sync_.heartbeat_for(to, now, course_, present);
-    beat.is_last_warning = membership_.is_out_of_patience_with(to);
+    membership_.fill_in(beat, to);
     send(kHeartbeats, to, [from = self_, beat](Member& peer) {
       peer.membership_.hear_heartbeat(from, beat, peer.own_time());
       peer.sync_.hear(from, beat, peer.own_time());
