@@ -3,9 +3,11 @@ set(fast_options "")
 set(fast_headers
     <algorithm> <atomic> <chrono> <condition_variable> <deque> <filesystem> <functional> <future> <map> <memory> <mutex>
     <optional> <set> <span> <string> <thread> <unordered_map> <variant> <vector> <fmt/format.h>)
-set(control_options -O1)
+if(NOT SKEIN_SANITIZE)
+  set(control_options -O1)
+endif()
 set(control_headers ${fast_headers} <nlohmann/json.hpp> <spdlog/spdlog.h>)
-set(test_options -O1)
+set(test_options ${control_options})
 set(test_headers ${control_headers} <gmock/gmock.h> <gtest/gtest.h>)
 
 set(kinds fast control)
