@@ -54,6 +54,14 @@ Half of it is link state that is built seconds ahead of runs of 600 ms, and a th
 That link state was for the longest queue that the scenario allows, up to a minute. Offline, links past the run's end are now built only when a packet asks. For three of the slowest seeds under TSan, building fell from 93 s to 18, and all the work from 145 s to 80. A seed with short queues gained nothing.
 The rest is spread thin: 15% windows, 14% the reference model, 12% the scripted edge and 8% making engines.
 
+| TSan, two seeds on one core | seconds |
+|---|---|
+| GCC 12, `-O1` | 24.4 |
+| Clang 14, `-O1` | 17.5 |
+| **Clang 14, `-O2`** | 14.7 |
+
+The build with ASan and UBSan takes 2.6 times as long as TSan's, and the system tests wait for it. One unit took 56 s, 49 with less garbage collection, 43 with calls in place of inline checks, 42 at `-Og` and 27 at `-O0`. None is used yet, since what they cost the tests was not measured.
+
 Lint takes about 35 processor minutes for clang-tidy and 22 for each file's syntax. Precompiled headers saved 4% of the second, and huge pages for `malloc` 4% of the first, so neither is used.
 
 ccache serves any checkout once its path is out of the options: only one object of the tests has it. Lint marks a unit as clean by a digest of all that it includes.
