@@ -189,6 +189,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [What skein is measured against](baselines.md) | The simulator and the kernel emulator that skein is compared with |
 | [One host's figures, run by run](figures-of-one-host.md) | Every run behind the figures for one host, of release 0.3.0 and since. Twice its load was missed |
 | [Is it the network that stops eight machines?](what-limits-eight-machines.md) | A floor with no skein, that sends the same bytes |
+| [Faults on separate machines](faults-on-separate-machines.md) | A kill, a cut and a slowed guest of eight, and what the eight carry |
 | [Every run behind the figures for several hosts](runs-between-machines.md) | Every run behind the figures for several hosts, with its stolen time |
 | [Release 0.4.1 against 0.4.0](figures-of-0.4.1.md) | Sharding on one machine, and a small loss in real time |
 | [The figures of release 0.1.0](figures-of-0.1.0.md) | Honest load under the first verdict |
