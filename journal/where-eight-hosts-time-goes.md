@@ -76,6 +76,8 @@ The limit is no longer one thing. Four hosts may spend 97 ns a packet more than 
 | Following other hosts' flows | 13 | Handing flows on |
 
 **One host** was not timed in turns with 0.4.1 on 32 cores. In separate sittings Halyard had 75 to 85 before and 83 to 92 after, with the warm slab off. Mainsail had 102 to 110 before, and 103 to 110 half way.
+In turns on four crowded cores, Halyard at scale 1 went from 17, 16, 20 to 24, 23, 23, by the fourth thread. With three threads each, 4 s took 4.3, 4.6, 4.2 s before and 4.7, 4.9, 4.4 after.
+But two more pairs under `perf` gave 195 and 199 ns a packet before, and 193 and 167 after, with no function clearly slower. So a loss of a few percent a thread is neither shown nor ruled out.
 
 ## A hot satellite
 
