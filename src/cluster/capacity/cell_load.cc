@@ -22,7 +22,8 @@ CellPassage fill_through_run(double served, double full_wait_s, double run_s) {
   const double held_s = std::min(served * full_wait_s, (1 - served) * run_s);
   const double filling_s = held_s / (1 - served), full_s = served * (run_s - filling_s);
   return {{(filling_s + full_s) / run_s, held_s / served * (filling_s / 2 + full_s) / (filling_s + full_s)},
-          held_s};
+          held_s,
+          1 - served};
 }
 
 }  // namespace

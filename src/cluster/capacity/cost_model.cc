@@ -79,8 +79,8 @@ double wheel_bytes(const FlowTotals& flows, Nanos duration, unsigned workers) {
 }
 
 // One host keeps each cell, and --scale leaves cells as they are.
-double cell_bytes(const FlowTotals& flows, const Scenario& scenario, size_t hosts) {
-  return kCellPacketBytes * flows.in_cells /
+double cell_bytes(const FlowTotals& flows, const Scenario& scenario, size_t hosts, Nanos duration) {
+  return kCellPacketBytes * std::min(flows.in_cells, flows.piling_in_cells * to_seconds(duration)) /
          static_cast<double>(std::clamp<size_t>(scenario.cells.size(), 1, hosts));
 }
 
@@ -176,8 +176,6 @@ std::vector<HostNeeds> estimate_needs(const Network& network, const Demand& dema
                                       std::span<const HostRoom> rooms) {
   const Scenario& scenario = network.scenario();
   const BurstBytes bursts = burst_bytes(network, demand, placement.hosts);
-  const double in_cells = in_worst_phase(
-      found, [&](const FlowTotals& flows) { return cell_bytes(flows, scenario, placement.hosts); });
   std::vector<HostNeeds> all;
   for (const HostRoom& room : rooms) {
     const auto host = static_cast<HostId>(all.size());
@@ -199,6 +197,9 @@ std::vector<HostNeeds> estimate_needs(const Network& network, const Demand& dema
                                  needs.crossings_per_s * kCrossingBytes};
 
     const auto memory_after = [&](Nanos duration, bool edge) {
+      const double in_cells = in_worst_phase(found, [&](const FlowTotals& flows) {
+        return cell_bytes(flows, scenario, placement.hosts, duration);
+      });
       return Need{fixed_bytes(network, demand, placement, host, found, needs.plan, edge, duration) +
                       in_cells + bursts.on_host + bursts.for_each_thread * needs.plan.threads(),
                   in_worst_phase(found, [&](const FlowTotals& flows) {

@@ -134,6 +134,7 @@ class FlowModel::Solver {
     if (found == cells_[index_of(direction)].end()) return 1;
     const CellPassage& passage = found->second;
     totals.in_cells += stream.packets_per_s * passage.held_s;
+    totals.piling_in_cells += stream.packets_per_s * passage.unserved;
     totals.full_at_terminals += stream.packets_per_s * (1 - passage.share);
     thin(stream, passage.share, totals.queue_full);
     totals.hops += direction == Direction::kUp ? stream.packets_per_s : 0;
@@ -244,7 +245,8 @@ void FlowTotals::add(const FlowTotals& other, double weight) {
   for (double FlowTotals::*field :
        {&FlowTotals::offered, &FlowTotals::delivered, &FlowTotals::queue_full, &FlowTotals::no_link,
         &FlowTotals::full_at_terminals, &FlowTotals::hops, &FlowTotals::propagation_s, &FlowTotals::wait_s,
-        &FlowTotals::queued, &FlowTotals::in_cells, &FlowTotals::queued_s, &FlowTotals::queues}) {
+        &FlowTotals::queued, &FlowTotals::in_cells, &FlowTotals::piling_in_cells, &FlowTotals::queued_s,
+        &FlowTotals::queues}) {
     this->*field += other.*field * weight;
   }
 }

@@ -16,10 +16,11 @@ struct FlowTotals {
   double hops = 0;
   // Sums over a second's delivered packets. Propagation includes fixed delays.
   double propagation_s = 0, wait_s = 0;
-  double queued = 0;    // Packets in queues at any moment, with those that will be dropped further on.
-  double in_cells = 0;  // The most packets that cells hold, which are not in `queued`.
-  double queued_s = 0;  // The sum of those packets' waits, at routers only.
-  double queues = 0;    // How many of the routers' buckets have one.
+  double queued = 0;           // Packets in queues at any moment, with those that will be dropped further on.
+  double in_cells = 0;         // The most packets that cells hold, which are not in `queued`.
+  double piling_in_cells = 0;  // How many more they hold each second, at first.
+  double queued_s = 0;         // The sum of those packets' waits, at routers only.
+  double queues = 0;           // How many of the routers' buckets have one.
 
   void add(const FlowTotals& other, double weight);
 };
