@@ -56,11 +56,32 @@ Three offline runs of 6,400 satellites, with 150 new rates and 15 `down`s each, 
 
 **What failed.** A calendar of several layers cannot list its events, and stops the host if asked. Code that was written at the same time did ask, and a run on several hosts aborted at its second change.
 
+## In real time
+
+`bench/large_sky.py --rates 50 --downs 5` calls `skein event` under that sky, at scale 0.01. Each row is one run, and has the steps above it too.
+
+| on a quiet guest with 32 EPYC cores, for 25 s | changes taken | epochs late | GB |
+|---|---|---|---|
+| As above, on 16 cores under `perf` | 65 of 1,100 | 10 | 18 |
+| Two handshakes for a call in place of three; changes for one epoch wait for each other; tables only three ahead. The same way | 63 of 1,100 | 8 | 10 |
+| The same, without `--cores` or `perf` | all | 37 | 15 |
+
+| on three cores of a busy guest, for 42 s at scale 0.0005, with 8 rates and 5 `down`s a second | changes taken | epochs late |
+|---|---|---|
+| Routes ahead for as long as a whole slot takes; only changed ranges of terminals copied; slabs kept with their table | 233 of 481; the run ended early | 20 |
+| **And changes gathered** | all | **0**, though the run was `late` for its releases |
+
+**Calls were lost** at the host's listener, whose one thread does every handshake. That guest's OpenSSL prefers P-384, which takes several milliseconds.
+
+**Gathering is what keeps time.** A trace of the builder showed that a mended table takes 0.25 to 0.6 s on two threads, but one in fresh memory up to 2.9 s, and that some `down`s need a whole solution. No saving on the usual case covers that.
+So from the fifth change in a row, `ChangeSpacing` keeps their epochs apart by 1.5 times what a whole table took. Each change holds up to that much later, and `skein event` says when. Skies whose tables take under two thirds of an epoch are as before.
+
+**Wrong guess.** That three tables ahead were enough. The builder publishes nothing while it builds a regular slot, so the routes must last that long.
+
 ## Left
 
-- The aim is not yet shown in real time: the machine had no idle cores for it. Run that sky for 20 s on 16 cores or more, call `skein event` 55 times a second, and read `epochs.late` in `summary.json`.
-  The only tries were on three cores of a machine with a load of 40 to 120, before changes got more threads. With 15,000 terminals, 133 new rates no longer stopped the run, but 4 epochs were late while the next regular slot was built.
-  With 100,000 terminals and 55 calls a second, 83 of 880 were taken and 12 epochs were late. In a smaller repeat most calls got no answer in time or found no run, probably for want of a core; that was not proved.
-- A slot still makes passes over all terminals, at memory's speed: the copies, `Columns::assign` and the digest are most of the 38 ms. To share those arrays, the digest must no longer be seeded by the slot's number.
-- Each `down` has a table of its own, until the workers have passed it. Five a second under this sky hold 15 GB with routes built 2 s ahead, which `check` cannot foresee. Patching a spare table in place would save that and the copy, but needs columns that keep their numbers.
+- A slot with `down`s still has a table of its own. Gathering and `most_tables_ahead` bound how many there are, and `check` cannot foresee live ones. Patching a spare table in place needs columns that keep their numbers, which the digest covers. It would save the copy but no memory, since slots that are built ahead need their tables side by side.
+- A slot still hashes 200 MB for its digest, which takes about 12 ms.
+- A run's first change has the lead of the planned builders, which is several seconds under this sky.
+- Hosts that [share a table's rows](a-hosts-share.md) solve them again for a `down`. Many changes were not tried in real time on several hosts.
 - A live `handover_to` still looks at each earlier event's times, though it plans only those that hold. A change to a queue looks at each subject that earlier ones named.

@@ -47,7 +47,10 @@ So it is kept only as commit 2f50775, with its tests. Its runs were on another g
 The steps within one row were not timed apart on the quiet machine, and neither six nor four threads was compared with another number.
 
 **Wrong guesses.** That removing the squares and making stations side by side would be enough: it gained a fifth. And that the two locks are then the limit, in which case overlapping would have helped.
-What is left is unexplained. One suspect is init's main thread, which hands over every station and forks every application. Another is the lock of `/sys`, which both a new veth and a new mount take. A profile of waits on many cores should come first.
+
+**A profile on 16 quiet cores** shows two phases of 3 s, each with only two or three cores busy. While stations are made, their threads spin on a mutex: 1.2 s of a core in the two `ethtool` requests alone, which take the lock on network settings.
+While applications start, `mount` spins for 1.7 s on the lock on mount namespaces, and works for 0.4 s. All the forks take 0.4 s, so they are not the limit.
+So each phase does wait for its lock, and why overlapping them gained nothing is unexplained. No further design was built.
 
 ## Open files
 
