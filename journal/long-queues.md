@@ -12,17 +12,19 @@ Terminals' queues also had three rules. An endpoint's times a packet as it joins
 So a change to a group holds within 400 ms of being known. That is more than the `starlink` preset's longest outage and its downlink's queue together, so those are not held.
 
 **The rules did not become one, and the code grew,** by about 700 lines. `QueueHorizon` stays for routers, and for a satellite's `down`, which still waits for terminals' whole queues.
+As at an endpoint, a packet that was refused because it would have waited over 60 s stays refused. A planned lift would have let it in, so after so deep a fade the two answers differ.
 
 ## What it costs
 
-Offline with one worker, in seconds of the processor. Old and new ran in turns, on a busy machine.
+Offline with one worker, in seconds of the processor. Old and new ran in turns, on a busy machine, and gave the same digests. They also differ by other work of the same release, and Mainsail's runs vary too much to show 5%.
 
 | | before | after |
 |---|---|---|
-| Halyard, 1 s | 4.25, 4.08 | 4.09, 3.91 |
-| 300 `starlink` uplinks, each offered 20 Mbit/s for 6 s: 3.7 million packets | 0.69, 0.70 | 1.90, 2.02 |
+| Halyard, 1 s | 4.25, 4.08, 3.74 | 4.09, 3.91, 3.55 |
+| Mainsail at scale 0.1, 1 s | 8.0, 10.4, 7.7, 9.8 | 9.7, 8.6, 9.5, 9.9 |
+| 300 `starlink` uplinks, each offered 20 Mbit/s for 6 s: 3.7 million packets | 0.69, 0.70, 0.57 | 1.90, 2.02, 2.13 |
 
-So lasting overload of long queues costs 0.3 µs more for each packet. One that is held also takes about twice the memory.
+So lasting overload of long queues costs 0.3 µs more for each packet. One that is held also takes about twice the memory that `check` counts for it.
 
 ## Between hosts
 

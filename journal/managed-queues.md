@@ -44,11 +44,11 @@ Halyard for 1 s, offline with one worker, with the discipline on every link betw
 
 | | every packet that must wait is held | waits of up to 20 µs are not |
 |---|---|---|
-| `tail_drop` | 4.6, 3.3, 3.4 | 4.1, 3.9 |
-| `codel`, which holds none that waits under `target` | 5.4, 4.8, 5.1 | unchanged |
+| `tail_drop` | 4.6, 3.3, 3.4 | 4.1, 3.9, 3.5 |
+| `codel`, which holds none that waits under `target` | 5.4, 4.8, 5.1 | the same rule |
 | `fq_codel` | 43, 46, 47 | 6.9 |
-| `dualpi2` | 55, 44, 36 | not run |
-| `priority` | 43, 41, 40 | not run |
+| `dualpi2` | 55, 44, 36 | 6.0 |
+| `priority` | 43, 41, 40 | 4.9 |
 
 The guess that few packets would find a link busy was wrong: on a loaded link many wait for one or two others. Holding one fetches the queue, the law's state and the packet's flow, and none is in the cache.
 A real router's discipline does not see its card's ring either, so a packet that would wait 20 µs or less is now booked at once. An urgent packet can wait that much longer.
