@@ -10,8 +10,8 @@ They were slower than the first round's: release 0.4.1's edge carried 330,000 pa
 
 | load, before the changes | reading | sending | windows | births | of threads |
 |---|---|---|---|---|---|
-| 64 downloads of 125 Mbit/s | 1.0 | 3.4 | 0.6 | 0 | 5, with **11 cores idle** |
-| Mainsail at 0.01, with no `--cores` | 1.0 | 5.0 to 5.5 | 3.2 to 3.6 | 0.2 | 10, **not steered** |
+| 64 downloads of 125 Mbit/s | 1.0 | 3.4 | 0.6 | 0 | 6, with **nine cores idle** |
+| Mainsail at 0.01, with no `--cores` | 1.0 | 5.0 to 5.5 | 3.2 to 3.6 | 0.2 | about 11, **not steered** |
 | Mainsail at 0.1, without its downloads | 0.35 | 0.85 | 9.8 | 1.5 | 15 |
 | Mainsail at 0.1 | 0.6 to 0.9 | 1.6 to 2.2 | 9.1 to 10.7 | 1.6 | 15 |
 | Halyard at 2 | 0.2 | 0.3 to 0.55 | 13 | 0.9 | 15, with **a worker lent** at times |
@@ -23,7 +23,7 @@ The interrupt to an endpoint's core (`native_write_msr`) was 1.1 of the 3.4 thre
 
 | change | why | by itself |
 |---|---|---|
-| A steered share has two transmitters, not eight, and a turn lasts up to a tick | Each transmitter interrupts its own core once a tick | 64 downloads on five threads, one pair of runs: interrupts took 0.3 threads against 1.1, and 3.1 M packets were delivered against 2.6. Mainsail at 0.1, two pairs: 1.2 and 1.6 M against 0.9 and 1.3. All were `late` |
+| A steered share has two transmitters, not eight, and a turn lasts up to a tick | Each transmitter interrupts its own core once a tick | 64 downloads on six threads, one pair of runs: interrupts took 0.3 threads against 1.1, and 3.1 M packets were delivered against 2.6. Mainsail at 0.1, two pairs: 1.2 and 1.6 M against 0.9 and 1.3. All were `late` |
 | A thread for each 750 Mbit/s, up to all the cores given, and up to eight shares | The cores were idle | Not timed alone. It is the rest of the next table's gain |
 | Without `--cores`, endpoints that could fill half of a machine get half of it, pinned and steered | An unsteered send runs the endpoint's stack and wakes its reader | See Mainsail below |
 | No worker is lent if the others would then be busier than the crew is | Halyard's tasks take 0.7 to 0.8 of a thread, which is just where a second was lent. That leaves 28 slabs to 13 threads | Not timed alone |
@@ -48,14 +48,17 @@ The links are now the limit, and the threads are 70% busy. **No run was `valid`.
 Mainsail at 0.01 with no other option had 81% of its real packets late before, in a run of 8 s. Its replay ended with status 4, which is right for a `late` run: all 1,424,416 packets and the digest were identical.
 Afterwards a whole run of 120 s delivered 39 M real packets with **0.9% late, and was still `late`**. The hypervisor took 78 s, the slot of second 20 came 0.6 s late, and 278 notices were late. Its replay was cut off by a time limit.
 
+With the longer lead, two runs of 22 s had no late epoch. But the hypervisor took 220 and 240 s from them, and nearly half of their real packets were late. No run has been made on a quiet machine.
+
 ## What stops it
 
 - **Mainsail at 0.1 does not fit these guests.** Windows and births take 11.3 of 15 threads beside the calls alone. The edge takes 5 for what the applications send when they are on time, and runs fall apart at 90% busy.
   So they would need about 18 threads. Without the downloads it was `valid` for 8 s in the one run with two transmitters, and `late` in the one with eight.
 - **Why windows slow down beside calls.** Real hops are about 3% of the samples. But 4,000 to 6,000 windows a second, or 2%, ran on another thread than their slab's last, and [such a window costs three quarters more](one-rule.md).
   That explains a part at most. Applications that share physical cores with workers, which a guest cannot see, remain [the likely cause](real-time-gap.md).
-- **12 µs a packet.** Sending is 8, of which most is in the kernel, and no function has over 2% of the samples. Threads that keep up take smaller batches, so the cost falls little.
+- **12 µs a packet.** Sending is 8, of which most is in the kernel, and no function had over 5% of the busy time. Threads that keep up take smaller batches, so the cost falls little.
 - **Halyard at 2** was `late` on these guests before the changes, with its threads 96% busy, so the small loss could not be seen there. The lent worker is its likely cause, and is not proved to be.
+  Three later pairs of runs against release 0.4.0 each lost 7 to 11 s to the hypervisor, and all six were over 99% late.
 
 ## What failed
 
