@@ -54,6 +54,9 @@ The first rule was tried on 8-core guests, with Halyard at scale 1 and Mainsail 
 | With 30 ms added to a host from 2.6 s, it gave up its satellites only at 9.7 s, and the run fell 17 s behind | No host was judged until an earlier move, at 3.8 s, had been reached | Hosts are judged meanwhile |
 | Offline with 5, 6 and 7 threads, 91, 103 and 115 M packets/s | | Offline the network is left an eighth of the cores. In real time it gets twice what it took in the rehearsal, up to a quarter; no real network card was at hand to show that this gains |
 
+With those changes, at a noisy hour on a second set, a host with 30 ms added gave up all its satellites 1.2 s of run time later. The run was 3.1 s behind, and caught up in 7 s.
+Rehearsals left out four to six of the eight, which were losing 0.3 to 4 cores. With three left, one run was 59% late and another 2.6%. So fewer hosts must now also be no later in their own rehearsal. That has not been tried on separate machines.
+
 ## What is left
 
 - Endpoints, cells and users that back off stay on the host where they began. If that host turns slow later, the others still wait for those.

@@ -136,7 +136,7 @@ std::string describe(const Laggard& laggard) {
     case Laggard::Fault::kStalls:
       return fmt::format("it stood still for {:.0f}% of the time", 100 * laggard.amount);
     case Laggard::Fault::kTheft:
-      return fmt::format("it lost {:.1f} of a core to its hypervisor", laggard.amount);
+      return fmt::format("it lost {:.1f} cores to its hypervisor", laggard.amount);
     case Laggard::Fault::kNetwork:
       return fmt::format("its frames took {:.1f} times their lookahead to cross the network", laggard.amount);
     case Laggard::Fault::kSpeed:

@@ -60,7 +60,11 @@ std::future<void> warn_if_unfit(Scenario scenario, double scale, const std::vect
   return std::async(std::launch::async, [=, scenario = std::move(scenario)] {
     // Only one host is tried, and meanwhile, so that neither preview lasts into the run.
     auto fewer = std::async(std::launch::async, [&] { return fewer_hosts(scenario, hosts, options, 1); });
-    if (!is_slight(scenario)) {
+    const HardwareNotes notes = read_hardware_notes(hardware_notes_file());
+    const auto is_known = [&](const HostSpec& host) {
+      return host.is_loopback() || notes.contains(machine_of(host));
+    };
+    if (!is_slight(scenario) && std::ranges::all_of(hosts, is_known)) {
       const Preview preview{scenario, rooms_for(scenario, hosts, options), kQuickSurvey};
       if (!preview.fit.fits()) {
         remark("skein: this scenario is unlikely to fit: {}. Trying anyway; {}\n",

@@ -14,6 +14,18 @@ bool needs_loose_order(const Showing& showing) {
          std::ranges::count(showing.laggards, Laggard::Fault::kNetwork, &Laggard::fault) > 0;
 }
 
+double share_behind(const Showing& showing) {
+  double most = 0;
+  for (const Rehearsed& report : showing.reports)
+    most = std::max(most, to_seconds(report.effort.behind) / to_seconds(report.effort.span));
+  return most;
+}
+
+bool is_no_worse(const Showing& fewer, const Showing& more) {
+  constexpr double kNoise = 0.05;
+  return fewer.pace.is_kept() && (!more.pace.is_kept() || share_behind(fewer) <= share_behind(more) + kNoise);
+}
+
 // Before exact order is given up, the hosts are tried even without those that seem to be needed.
 std::vector<HostSpec> without_laggards(const Showing& showing, bool even_needed) {
   std::vector<HostSpec> rest = showing.hosts;
@@ -42,7 +54,7 @@ Lineup choose_lineup(const std::vector<HostSpec>& hosts,
   for (std::vector<HostSpec> rest = hosts;
        lineup.showings.empty() || rest.size() < lineup.showings.back().hosts.size();) {
     const Showing& showing = lineup.showings.emplace_back(rehearse(rest));
-    if (showing.pace.is_kept()) best = lineup.showings.size() - 1;
+    if (is_no_worse(showing, lineup.showings[best])) best = lineup.showings.size() - 1;
     rest = without_laggards(showing, !lineup.showings[best].pace.is_kept());
   }
 

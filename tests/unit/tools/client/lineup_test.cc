@@ -15,6 +15,7 @@ struct ScriptedShowing {
   std::string laggards;
   Laggard::Fault fault = Laggard::Fault::kNetwork;
   bool are_needed = false;
+  int percent_behind = 0;
 };
 
 Lineup lineup_by(const std::map<std::string, ScriptedShowing>& script, const std::string& named = "") {
@@ -26,6 +27,8 @@ Lineup lineup_by(const std::map<std::string, ScriptedShowing>& script, const std
     for (const char name : names) showing.speeds.push_back(name);
     for (const char name : given.laggards)
       showing.laggards.push_back({static_cast<HostId>(names.find(name)), given.fault, 0.5, given.are_needed});
+    showing.reports.assign(hosts.size(),
+                           {.effort = {.span = Nanos{100}, .behind = Nanos{given.percent_behind}}});
     return showing;
   };
   return choose_lineup({{.name = "a"}, {.name = "b"}, {.name = "c"}}, rehearse,
@@ -62,6 +65,12 @@ TEST(Lineup, TriesWithoutAHostThatSeemsNeededBeforeItGivesUpExactOrder) {
 TEST(Lineup, KeepsEndpointsOffAStallingHostThatIsNeeded) {
   const Lineup lineup = lineup_by({{"abc", {true, "c", Laggard::Fault::kStalls, true}}});
   EXPECT_TRUE(lineup.forms.at(2).is_slow && !lineup.forms.at(2).rests);
+}
+
+TEST(Lineup, KeepsALaggardIfTheRestAreLaterWithoutIt) {
+  const ScriptedShowing all{true, "c", Laggard::Fault::kTheft, false, 20};
+  EXPECT_THAT(lineup_by({{"abc", all}, {"ab", {.percent_behind = 50}}}).left_out, IsEmpty());
+  EXPECT_THAT(lineup_by({{"abc", all}, {"ab", {.percent_behind = 2}}}).left_out, ElementsAre("c"));
 }
 
 TEST(Lineup, KeepsExactOrderUnderTooMuchLoad) { EXPECT_TRUE(lineup_by({{"abc", {false}}}).is_exact); }
