@@ -34,7 +34,7 @@ Effort EffortMeter::take(const Totals& totals) {
   effort.work = static_cast<double>(totals.releases.total) +
                 (1 + kEntryCost) * static_cast<double>(totals.synthetic.offered) +
                 kGatewayCost * static_cast<double>(totals.synthetic.delivered) +
-                kCrossingCost * static_cast<double>(crossings);
+                (kCrossingCost + kCarryingCost) * static_cast<double>(crossings);
   return effort;
 }
 
