@@ -97,7 +97,7 @@ def test_check_holds_only_part_of_a_large_route_table(skein, hosts):
     skein.prefix = ["/usr/bin/time", "--format", "%M", "--output", "peak"]
     preview = check(skein, settings, "--hosts", hosts)
     assert not preview["needs"][0]["memory_measured"]
-    assert preview["needs"][0]["memory_bytes"] > 2e9
+    assert preview["needs"][0]["memory_bytes"] > 2e9 / hosts  # Each has its own rows of the table.
     assert preview["traffic"]["no_link"] == 0 and preview["traffic"]["hops_per_packet"] > 50
     assert int((skein.folder / "peak").read_text()) * 1024 < 500e6
     skein("stop")
