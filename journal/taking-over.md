@@ -11,6 +11,7 @@ The targets: the satellites are back within 1 s of the report, and real packets 
 
 Moves held only from a regular slot, and a frozen sky has none. A change already cuts a slot short and alters no fate. So a placement is now a change with no events, and the code that placed built slots again is gone.
 The engine needed nothing: the oracle's random moves now fall on any epoch, and it agrees with the plain model. The price is a slot's build for every move.
+**Wrong guess:** that nothing else could see such a slot. Its number was in every later epoch's digest, so a rerun that moved planes on a busy machine had another `epochs.csv`. The digest now leaves out slots that only a move begins.
 
 ## The takeover
 

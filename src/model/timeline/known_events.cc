@@ -100,7 +100,8 @@ void KnownEvents::apply(uint64_t epoch, const std::vector<PlannedEvent>& events)
   note_tokens(events);
   events_laid_ += top.size();
   version_ = {version_.number + 1,
-              std::make_shared<Calendar>(network_, *version_.calendar, layers_.size(), top), epoch};
+              std::make_shared<Calendar>(network_, *version_.calendar, layers_.size(), top), epoch,
+              !events.empty() || (epoch == version_.first_epoch && version_.has_events)};
   layers_.push_back(std::move(top));
 }
 

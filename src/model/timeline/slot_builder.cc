@@ -81,6 +81,8 @@ std::shared_ptr<Slot> SlotBuilder::begin(uint64_t epoch, std::span<const Vec3> a
       last_ ? last_->stretch_number + (epoch == sky_.calendar->stretch_start(epoch) ? 1 : 0) : 0;
   slot->start = network_.epoch_start(epoch);
   slot->end = network_.epoch_start(sky_.calendar->slot_end(epoch));
+  const bool is_for_move = last_ && slot->start < last_->end && !version_.has_events;
+  slot->number_without_moves = last_ ? last_->number_without_moves + (is_for_move ? 0 : 1) : 0;
   slot->first_link.clear();
   slot->host_of.clear();
   if (with_links)
@@ -105,10 +107,11 @@ std::shared_ptr<const Slot> SlotBuilder::build(uint64_t epoch, std::span<const V
   // The digest covers the route table's inputs, not the table, which is many times larger and follows from
   // them by integer arithmetic.
   const GatewaySettings& gateway = network_.scenario().gateway;
-  slot->digest =
-      digest_of(key_of(slot->number, to_ns(slot->end), gateway.relay, gateway.delay.count()), slot->links,
-                slot->length_km, slot->column_of, slot->satellite_of, slot->linked_since, slot->outage_ends);
+  slot->digest = digest_of(
+      key_of(slot->number_without_moves, to_ns(slot->end), gateway.relay, gateway.delay.count()), slot->links,
+      slot->length_km, slot->column_of, slot->satellite_of, slot->linked_since, slot->outage_ends);
   for (const GroundRoutes& routes : slot->ground_routes) slot->digest = digest_of(slot->digest, routes.km);
+  if (last_ && last_->number_without_moves == slot->number_without_moves) slot->digest = last_->digest;
   if (options_.routes_on_request) {
     unrouted_.push_back(slot);
     if (last_ && last_->stretch_number != slot->stretch_number) first_slots_[slot->start] = {slot, last_};

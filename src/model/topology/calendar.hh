@@ -135,6 +135,7 @@ struct SkyVersion {
   uint32_t number = 0;
   std::shared_ptr<const Calendar> calendar;
   uint64_t first_epoch = 0;
+  bool has_events = true;  // False if nothing but a move became known in that epoch.
 };
 
 // With all the scenario's events and changes.

@@ -50,7 +50,8 @@ struct Moves {
 // Immutable once published.
 struct Slot {
   uint32_t number = 0;
-  uint32_t stretch_number = 0;  // No event or change alters it: see Calendar.
+  uint32_t number_without_moves = 0;  // A slot that starts only for a move has that of the one before.
+  uint32_t stretch_number = 0;        // No event or change alters it: see Calendar.
   // False for one that starts only because a change becomes known.
   bool is_planned = true;
   // `end` is as it was planned, and packets are timed by that. A change may cut the slot short: see

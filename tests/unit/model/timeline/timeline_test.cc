@@ -39,6 +39,22 @@ TEST(Timeline, EveryCursorSeesEveryEpochInOrder) {
   }
 }
 
+TEST(Timeline, MovesChangeNoEpochsDigest) {
+  const Network network{parse(kStarlink, R"(
+    time = { dilation = 15, epoch = "100 ms" }
+    gateways = [{ name = "g", lat = 48, lon = 2 }]
+    terminals = [{ name = "u", count = 200, lat_range = [-50, 50] }]
+    events = [{ at = "1300 ms", until = "2500 ms", node = "s/3/4", down = true }]
+  )")};
+  Timeline timeline{network, {.held_from = 1}};
+  EpochCursor cursor{timeline};
+  for (const uint64_t epoch : {1, 2, 7, 13, 20, 24})
+    timeline.place_from(epoch, std::vector<HostId>(network.satellites(), static_cast<HostId>(epoch % 3)));
+  timeline.release({});
+  for (const Epoch& plain : first_epochs(network, 40))
+    ASSERT_EQ(cursor.at(plain.start).digest, plain.digest) << "in epoch " << index_of(plain.id);
+}
+
 TEST(Timeline, AStaggerHoldsUpNeitherTheStartNorACursor) {
   const Network network{parse(kStarlink)};
   Timeline timeline{network, {.stagger = std::chrono::hours{1}}};
