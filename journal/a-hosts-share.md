@@ -70,7 +70,7 @@ But a host that takes over from a dead one would then step its new flows from wh
 
 | | before | now |
 |---|---|---|
-| One host of the large sky on 16 cores, s | 3.4, 4.4 | 3.2 |
+| One host of the large sky on 16 cores, s | 3.4, 4.4 | 3.11, 2.94, 2.79, on another such guest, which was less quiet |
 | 64 hosts of Halyard on 32 cores, s | not run | 9.5, 11.4, before the last three steps below |
 | Eight hosts of the large sky on 32 cores, s | not run | 10.1 |
 

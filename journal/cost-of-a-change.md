@@ -71,7 +71,10 @@ Three offline runs of 6,400 satellites, with 150 new rates and 15 `down`s each, 
 | Routes ahead for as long as a whole slot takes; only changed ranges of terminals copied; slabs kept with their table | 233 of 481; the run ended early | 20 |
 | **And changes gathered** | all | **0**, though the run was `late` for its releases |
 
-**Calls were lost** at the host's listener, whose one thread does every handshake. That guest's OpenSSL prefers P-384, which takes several milliseconds.
+**The aim is still not shown at the full rate.** With all these steps, three runs of 38 s fell on a 32-core guest that waited 260 to 300 seconds of a core for its hypervisor in each.
+They had 0, 0 and 2 late epochs, but took only 104, 135 and 715 of 1,815 changes, and 9 to 11 GB. The other calls got no answer in time. One handshake for a call, or several changes in one call, should come next.
+
+**Calls were probably lost** at the host's listener, whose one thread does every handshake. That guest's OpenSSL prefers P-384, which takes several milliseconds.
 
 **Gathering is what keeps time.** A trace of the builder showed that a mended table takes 0.25 to 0.6 s on two threads, but one in fresh memory up to 2.9 s, and that some `down`s need a whole solution. No saving on the usual case covers that.
 So from the fifth change in a row, `ChangeSpacing` keeps their epochs apart by 1.5 times what a whole table took. Each change holds up to that much later, and `skein event` says when. Skies whose tables take under two thirds of an epoch are as before.

@@ -50,7 +50,7 @@ The steps within one row were not timed apart on the quiet machine, and neither 
 
 **A profile on 16 quiet cores** shows two phases of 3 s, each with only two or three cores busy. While stations are made, their threads spin on a mutex: 1.2 s of a core in the two `ethtool` requests alone, which take the lock on network settings.
 While applications start, `mount` spins for 1.7 s on the lock on mount namespaces, and works for 0.4 s. All the forks take 0.4 s, so they are not the limit.
-So each phase does wait for its lock, and why overlapping them gained nothing is unexplained. No further design was built.
+So each phase does wait for its lock, and why overlapping them gained nothing is unexplained. No further design was built. One run without the mounts in `/etc` took 8.5 s on a noisy guest, which shows no gain.
 
 ## Open files
 
