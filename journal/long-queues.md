@@ -41,3 +41,7 @@ The test compares random worlds that have changes with the plain model's answer 
 - In one more, the time from which the link earned tokens after a cut was worked out again from the first packet's turn, which had moved on.
 
 At first every change to a group timed its queues again. That also applied earlier changes that had not waited, such as a lost host's, and so altered answers that were right. Now only a change that may not have waited does.
+
+The new rule was first given to scenario format 6, and to live changes from format 4, on the guess that timing a queue again alters nothing once a change has waited for it. Both changed what had been released.
+A fade and its lifting in `[[changes]]` delivered 99.95% where 0.4.1 delivered 57%. And a stored result with a lost host and a later change to a group differed from its replay, since that change applied the loss to packets which had been timed before it.
+So the rule came with format 7, and earlier formats time nothing again.

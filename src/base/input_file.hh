@@ -7,7 +7,7 @@
 namespace skein {
 
 // The latest. A scenario of an earlier format keeps the meaning that its files had then, mistakes included.
-inline constexpr int kScenarioFormat = 6;
+inline constexpr int kScenarioFormat = 7;
 
 // A user's file while it is read, and what its reader has to say about it.
 struct InputFile {

@@ -49,10 +49,10 @@ struct Entry {
   }
 
   // Once its time is fixed.
-  void note_reach(int format, bool is_live) {
+  void note_reach(int format) {
     for (Event& event : events)
       event.times_again =
-          event.area && QueueHorizon::times_again(format, is_live) && event.at >= event.known + kChangeReach;
+          event.area && QueueHorizon::times_again(format) && event.at >= event.known + kChangeReach;
   }
 
   void put_off(RunTime time) {
@@ -125,7 +125,7 @@ bool is_after(RunTime time, const Entry& entry, const Scenario& scenario) {
 
 // A run's own entries come last in its log, and are left out of the times of those that it began with.
 void put_off_entries(Reading& reading, std::vector<Entry>& entries) {
-  QueueHorizon horizon{reading.scenario, false};
+  QueueHorizon horizon{reading.scenario};
   std::vector<Entry*> order;
   order.reserve(entries.size());
   for (Entry& entry : entries) order.push_back(&entry);
@@ -139,19 +139,27 @@ void put_off_entries(Reading& reading, std::vector<Entry>& entries) {
   const bool keeps_times = reading.scenario.format < 4;
   size_t count = 0;
   std::string first;
+  bool may_hold_sooner = false;
   for (Entry* entry : order) {
     const RunTime time = entry->is_settled ? entry->at() : entry->first_chance(horizon);
     const bool is_too_soon = is_after(time, *entry, reading.scenario);
     if (is_too_soon && count++ == 0)
       first = fmt::format("the one at {}, until {:g} s", entry->section->origin("known"), seconds_of(time));
+    may_hold_sooner |= is_too_soon && entry->events.front().area && time > entry->known() + kChangeReach;
     if (is_too_soon && !keeps_times) entry->put_off(time);
-    entry->note_reach(reading.scenario.format, entry->is_settled);
+    entry->note_reach(reading.scenario.format);
     for (const Event& event : entry->events) horizon.add(event, is_too_soon && !keeps_times);
   }
   if (count == 0) return;
   reading.warn(
       fmt::format("changes: {} of {} {} for packets that were queued before they are known, such as {}",
                   count, entries.size(), keeps_times ? "would with format = 4 wait" : "wait", first));
+  if (may_hold_sooner && !keeps_times && !QueueHorizon::times_again(reading.scenario.format)) {
+    reading.warn(
+        fmt::format("changes: one to a group or a region waits for its terminals' whole queues, as in every "
+                    "scenario of format {}; set format = {} for it to hold sooner",
+                    reading.scenario.format, kScenarioFormat));
+  }
 }
 
 // With --set the last one wins, but whoever names two nodes means both.
@@ -196,7 +204,7 @@ void read_changes(Reading& reading) {
 }
 
 struct ChangeReader::Context {
-  explicit Context(const Scenario& scenario) : horizon(scenario, true) {}
+  explicit Context(const Scenario& scenario) : horizon(scenario) {}
 
   toml::table nothing;
   Section top{nothing, "", {}};
@@ -252,7 +260,7 @@ Change ChangeReader::read(const ChangeRequest& request, RunTime known, SeenQueue
     if (change.is_put_off) entry.put_off(time);
     section.resolve("settled", "true");
   }
-  entry.note_reach(context_->reading.scenario.format, true);
+  entry.note_reach(context_->reading.scenario.format);
   change.events = std::move(entry.events);
   for (Event& event : change.events) event.where = "the change";
   change.text = section.resolved();

@@ -53,7 +53,7 @@ double largest_packet_bytes(const Scenario& scenario) {
   return largest;
 }
 
-QueueHorizon::QueueHorizon(const Scenario& scenario, bool is_live)
+QueueHorizon::QueueHorizon(const Scenario& scenario)
     : epoch_(scenario.time.epoch),
       shortest_slot_(shortest_slot(scenario)),
       satellite_(scenario.satellite),
@@ -62,7 +62,7 @@ QueueHorizon::QueueHorizon(const Scenario& scenario, bool is_live)
       packet_bytes_(largest_packet_bytes(scenario)),
       chooses_by_ground_(scenario.handover.policy == HandoverSettings::Policy::kGround),
       counts_every_slot_(scenario.format < 5),
-      waits_for_groups_(!times_again(scenario.format, is_live)) {
+      waits_for_groups_(!times_again(scenario.format)) {
   for (const Gateway& gateway : scenario.gateways) gateways_.insert(gateway.name);
   for (const Endpoint& endpoint : scenario.endpoints) {
     endpoints_.insert(endpoint.name);

@@ -25,10 +25,10 @@ struct SeenQueues {
 class QueueHorizon {
  public:
   // With the events that the scenario has so far.
-  QueueHorizon(const Scenario& scenario, bool is_live);
+  explicit QueueHorizon(const Scenario& scenario);
 
   // Whether a change to a group times its long queues again. In earlier formats it waits for them.
-  static bool times_again(int format, bool is_live) { return format >= (is_live ? 4 : 6); }
+  static bool times_again(int format) { return format >= 7; }
 
   // The start of the first epoch from which this change can hold. Changes to one subject keep their order.
   RunTime first_chance(const Event& change, SeenQueues seen = {});

@@ -168,9 +168,12 @@ TEST_P(ChangeAsEvent, AGroupsChangesHoldSoonHoweverLongItsQueues) {
   }
   const unsigned hosts = 1 + GetParam() % 4;
   SCOPED_TRACE(fmt::format("{} hosts\n{}", hosts, toml));
-  const Network live{
+  Scenario scenario =
       with_rounded_times(toml, {{"duration=2 s", "terminal.queue=100 kB", "terminal.up_rate=500 kbit/s",
-                                 "terminal.down_rate=300 kbit/s"}})};
+                                 "terminal.down_rate=300 kbit/s"}});
+  // As the present format would have read them.
+  for (Event& event : scenario.events) event.times_again = event.known > RunTime{};
+  const Network live{scenario};
   TestCluster cluster{live, hosts, 2};
   cluster.move_at_random(live, random);
   expect_synthetic_totals(cluster.run_offline(),

@@ -122,7 +122,7 @@ TEST(PutOff, ALiveChangeAndThoseThatItsRunBeganWithKeepTheirTimesInTheLog) {
 // The 300 ms of 50 Mbit/s would take 50 s at the fade's rate. Once it ends they take 300 ms, and two outages.
 TEST(PutOff, AFadeWithAnEndStretchesNoWaitBeyondItWhenOutagesHold) {
   const LoadedScenario loaded = with_changes("{ known = '1500 ms', group = 'users', down = true }", R"(
-format = 5
+format = 6
 handover = { outage = '40 ms', during_outage = 'hold' }
 events = [{ at = '1 s', until = '2 s', group = 'users', up_rate = '300 kbit/s' }])");
   EXPECT_EQ(loaded.scenario.events.back().at, RunTime{2380ms});
@@ -137,6 +137,23 @@ TEST(PutOff, AChangeToAGroupWaitsNoLongerThanItsReachButASatellitesDownDoes) {
   EXPECT_EQ(holds_at("group = 'users', up_rate = '50 Mbit/s'"), RunTime{2400ms});
   EXPECT_EQ(holds_at("region = { lat = 0, lon = 0, radius = '9000 km' }, down = true"), RunTime{2400ms});
   EXPECT_GT(holds_at("node = 's/0/0', down = true"), RunTime{16s});
+}
+
+TEST(PutOff, InFormat6AChangeToAGroupWaitsForItsWholeQueuesAndTimesNoneAgain) {
+  const auto lifted = [](std::string_view keys, int format) {
+    return with_changes(
+               fmt::format("{{ known = '2 s', group = 'users', up_rate = '50 Mbit/s'{} }}", keys),
+               fmt::format("format = {}\nevents = [{{ at = '1 s', group = 'users', up_rate = '1 Mbit/s' }}]",
+                           format))
+        .scenario;
+  };
+  EXPECT_GT(lifted("", 6).events.back().at, RunTime{15s});
+  EXPECT_THAT(lifted("", 6).warnings, testing::Contains(HasSubstr("set format = 7")));
+  EXPECT_EQ(lifted("", 7).events.back().at, RunTime{2400ms});
+  EXPECT_THAT(lifted("", 7).warnings, testing::Not(testing::Contains(HasSubstr("set format"))));
+  // It would also apply a lost host's outage to packets that were timed before that was known.
+  EXPECT_FALSE(lifted(", at = '17 s', settled = true", 6).events.back().times_again);
+  EXPECT_TRUE(lifted(", at = '17 s', settled = true", 7).events.back().times_again);
 }
 
 // The queue takes 300 ms and two outages. An event that may move its terminal starts two slots meanwhile.
