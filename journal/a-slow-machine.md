@@ -62,3 +62,8 @@ Rehearsals left out four to six of the eight, which were losing 0.3 to 4 cores. 
 - Endpoints, cells and users that back off stay on the host where they began. If that host turns slow later, the others still wait for those.
 - A host with no satellites still builds link state. One that cannot do even that in time stops the run.
 - Giving less to a host whose frames queue is checked only by a unit test. A system test relieves a host behind 4 Mbit/s wholly.
+
+## Hosts on the same cores
+
+On a crowded machine, three of ten rehearsals of three healthy hosts on the same four cores gave the whole sky to one of them: the others had stood still for 32 to 62% of that second. A test that then slowed one of those waited for a move in vain.
+Such hosts stall each other, so a rehearsal now blames none of them for it. During the run they are still judged.

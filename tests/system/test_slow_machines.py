@@ -75,7 +75,7 @@ def test_a_host_that_turns_slow_gives_all_its_satellites_away(skein, machines, f
 
 
 def test_a_stalling_host_that_must_stay_gets_no_satellite_and_only_its_own_endpoint(skein, machines):
-    lab = machines(3)
+    lab = machines(3).set_apart("h1")
     lab.start()
     endpoints = [endpoint("tokyo"), endpoint("new-york"), endpoint("london", host="h1")]
     settings = scenario(duration="1 s", endpoints=endpoints, apps=[PING], record={"hops": True})
@@ -85,6 +85,15 @@ def test_a_stalling_host_that_must_stay_gets_no_satellite_and_only_its_own_endpo
     assert "h1 is named or needed, but gets no satellites: in a rehearsal it stood still" in run.stderr
     assert (result.hosts["h1"]["satellites"], senders_on("h1", result)) == ([], {"london"})
     assert result.summary["sync"] == "exact"
+
+
+def test_a_rehearsal_blames_no_host_for_stalls_on_cores_that_all_share(skein, machines):
+    lab = machines(3)
+    lab.start()
+    with stalls(lab, "h1"):
+        run = skein.start_run(scenario(duration="200 ms"), *lab.options)
+        result = run.result()
+    assert "it stood still" not in run.stderr and len(result.hosts) == 3
 
 
 def test_a_slow_host_is_relieved_after_the_first_is_lost(skein, machines):

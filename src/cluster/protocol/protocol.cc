@@ -89,7 +89,7 @@ inline auto fields(Echo& m) { return std::tie(m.unix_ns); }
 inline auto fields(AskRehearsal& m) { return std::tie(m.plan, m.longest); }
 inline auto fields(AskEffort& /*m*/) { return std::tie(); }
 inline auto fields(Rehearsed& m) {
-  return std::tie(m.effort, m.machine, m.cpu, m.others_cpu, m.stolen, m.peak_rss_bytes, m.workers,
+  return std::tie(m.effort, m.machine, m.cores, m.cpu, m.others_cpu, m.stolen, m.peak_rss_bytes, m.workers,
                   m.is_light);
 }
 

@@ -264,6 +264,7 @@ struct AskEffort {};
 struct Rehearsed {
   Effort effort;
   std::string machine;
+  Cores cores;
   // Summed over the host's cores: what it used, what the kernel and other programs did, and what the
   // hypervisor took.
   Nanos cpu{0}, others_cpu{0}, stolen{0};

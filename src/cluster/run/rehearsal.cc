@@ -105,6 +105,7 @@ Rehearsed Rehearsal::report() {
   effort.stolen = stolen_time(cores_) - stolen_before_;
   return {.effort = effort,
           .machine = machine_id(),
+          .cores = cores_,
           .cpu = cpu,
           .others_cpu = std::max(working_time(cores_) - worked_before_ - cpu, Nanos{0}),
           .stolen = effort.stolen,

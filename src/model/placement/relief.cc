@@ -101,8 +101,9 @@ class Relief {
   std::optional<Laggard> most_stalled(std::span<const HostId> hosts) const {
     const auto [best, worst] = std::ranges::minmax(hosts, {}, [this](HostId host) { return stalled(host); });
     const double often = circumstances_.share_a_machine ? kOftenStalledTogether : kOftenStalled;
-    if (stalled(worst) <=
-        std::max(often, std::min(kStandsOut * stalled(best), stalled(best) + kFarMoreStalled)))
+    if (circumstances_.ignores_stalls ||
+        stalled(worst) <=
+            std::max(often, std::min(kStandsOut * stalled(best), stalled(best) + kFarMoreStalled)))
       return std::nullopt;
     return Laggard{worst, Laggard::Fault::kStalls, stalled(worst)};
   }

@@ -15,6 +15,8 @@ struct Circumstances {
   bool is_light = false;  // Any one host could carry the load.
   // Hosts that share a machine disturb each other, so it takes more to single one out.
   bool share_a_machine = false;
+  // On the very same cores, which host stalls in the second of a rehearsal is chance.
+  bool ignores_stalls = false;
 };
 
 struct Laggard {

@@ -12,9 +12,14 @@ namespace {
 
 Showing judge_showing(const std::vector<HostSpec>& hosts, std::vector<Rehearsed> reports, Pace pace) {
   std::set<std::string> machines;
-  for (const Rehearsed& report : reports) machines.insert(report.machine);
+  std::set<Cores> cores;
+  for (const Rehearsed& report : reports) {
+    machines.insert(report.machine);
+    cores.insert(report.cores);
+  }
   const Circumstances circumstances{.is_light = reports.front().is_light,
-                                    .share_a_machine = machines.size() == 1};
+                                    .share_a_machine = machines.size() == 1,
+                                    .ignores_stalls = machines.size() == 1 && cores.size() == 1};
   std::vector<double> speeds = speeds_of(pace, first_hosts(hosts.size()));
   std::vector<Laggard> laggards = find_laggards(pace, first_hosts(hosts.size()), speeds, circumstances);
   if (circumstances.is_light) speeds.clear();

@@ -40,6 +40,13 @@ class Machines:
             self._cores = {name: cores[at * each : (at + 1) * each] for at, name in enumerate(self.names)}
         return self
 
+    def set_apart(self, name):
+        """For a host yet to start: it gets other cores than the rest, as on a machine of its own."""
+        cores = sorted(os.sched_getaffinity(0))
+        own = max(len(cores) // len(self.names), 1)
+        self._cores = {**dict.fromkeys(self.names, cores[own:] or cores), name: cores[:own]}
+        return self
+
     def logging_syncs(self, disk):
         """What to put before a command, so that the disk knows which of its writes are synced."""
         sanitizer = self.skein.environment.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
