@@ -32,12 +32,16 @@ The likely cause is that a hold leaves time to build one slot, and the second ca
 
 In a gap, flows are stepped and their births counted, but nothing is filed. So `offered` and `skipped` add up to what a run with no gap offers, and later births are the same. Jumping flows to the gap's end would be quicker, but gives no count.
 
-Two wrong guesses:
+Three wrong guesses:
 
 - **That the timeline's hold would do.** The workers stood at 2.56 s, and the first gap began at 5.4 s. The edge follows the clock, and had settled all the epochs between. Births now have a hold of their own.
   For the same reason the `down` begins at the report, and real packets that reach those satellites before then are `host_lost`.
 - **That hosts may ask for more gaps for a fixed 3 s.** Between seven machines, with the first fault too, the run stayed 0.5 s behind for 16 s. On one machine, overloaded survivors asked for nine short gaps that no stand-still explained.
-  Now a host asks until it is on time, a second or more after the takeover, and for a minute at most. Survivors that are badly overloaded can still skip for that minute.
+- **That they may ask until they are on time, for a minute at most.** Lag is not standstill. Overloaded survivors of a kill skipped 0.9 s in six gaps. And gaps were rounded up to epochs:
+  with epochs of 5 s, a standstill of 1.3 s cost the births from 5 s to 10 s.
+
+Now each host measures its standstills (`cluster/run/skip_allowance.hh`), and may ask for that much and 0.5 s, rounded down to epochs, until a second after the takeover.
+The price is a longer tail where running through the gap takes over 0.5 s, as between distant hosts: the rest is made up under load.
 
 ## Figures
 

@@ -97,6 +97,16 @@ def test_survivors_run_a_lost_hosts_satellites(machines, fault, settings):
 
 
 @pytest.mark.faults
+def test_no_epoch_of_births_is_skipped_that_is_longer_than_the_standstill(machines):
+    long_epochs = {"time": {"dilation": 1, "epoch": "7500 ms"}, "host_timeout": "1 s"}
+    trial = Trial(machines(3), 8, "--sync", "exact", **long_epochs).wait_for_traffic()
+    cut_off(trial, "h2")
+    result = trial.finish(DEGRADED)
+    trial.check(result)
+    assert result.summary["synthetic"]["skipped"] == 0
+
+
+@pytest.mark.faults
 def test_a_second_host_is_lost_while_the_others_agree_on_the_first(machines):
     trial = Trial(machines(5), 600, "--sync", "exact").wait_for_traffic()
     cut_off(trial, "h3")

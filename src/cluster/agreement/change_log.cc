@@ -12,8 +12,6 @@ namespace {
 
 using Kind = ChangeOutcome::Kind;
 
-// Hosts that have not caught up so long after a loss are too slow for another reason.
-constexpr Nanos kRecovery = std::chrono::minutes{1};
 constexpr Nanos kBetweenSkips = std::chrono::milliseconds{50};
 // Keeps a round's message small.
 constexpr size_t kMostRequestsAtOnce = 256;
@@ -125,7 +123,7 @@ void ChangeLog::step(Nanos now, Openness openness) {
     }
     const std::optional<std::vector<Proposal>> decision = consensus_.advance();
     if (!decision) break;
-    carry_out(*decision, now);
+    carry_out(*decision);
   }
   confirm_synced();
   if (openness != Openness::kToNothing) note_outvoted();
@@ -133,7 +131,7 @@ void ChangeLog::step(Nanos now, Openness openness) {
 }
 
 bool ChangeLog::must_catch_up(Nanos now) const {
-  return now < recovering_until_ && now >= proposed_at_ + kBetweenSkips && contains(up_, self_) &&
+  return up_ != all_ && now >= proposed_at_ + kBetweenSkips && contains(up_, self_) &&
          target_.end_of_arrears() != 0;
 }
 
@@ -157,10 +155,11 @@ void ChangeLog::propose(Nanos now, Openness openness) {
                     .can_store = target_.can_store(),
                     .is_ending = openness != Openness::kToAll,
                     .spare = target_.spare_time()};
-  if (is_open && ((up_ & ~kept_) != 0 || now < recovering_until_))
+  if (is_open) {
     proposal.no_births_until = target_.end_of_arrears();
-  if (is_open) proposal.births_held_from = target_.hold_births();
-  if (is_open) proposal.queues = target_.seen_queues();
+    proposal.births_held_from = target_.hold_births();
+    proposal.queues = target_.seen_queues();
+  }
   for (; !asked_.empty() && proposed_.size() < kMostRequestsAtOnce; asked_.pop_front()) {
     proposal.requests.push_back(asked_.front().request);
     proposed_.push_back(std::move(asked_.front()));
@@ -169,7 +168,7 @@ void ChangeLog::propose(Nanos now, Openness openness) {
 }
 
 // All that it does to the target follows from the proposals and from earlier decisions.
-void ChangeLog::carry_out(const std::vector<Proposal>& proposals, Nanos now) {
+void ChangeLog::carry_out(const std::vector<Proposal>& proposals) {
   uint64_t epoch = 0;
   HostSet proposers = 0, storing = 0;
   SeenQueues queues{.joined_before = kNever};
@@ -186,7 +185,7 @@ void ChangeLog::carry_out(const std::vector<Proposal>& proposals, Nanos now) {
   const HostSet up = up_;
   if (takes_losses) {
     last_epoch_ = epoch;
-    if (routes_round_losses_) take_losses(proposals, epoch, now);
+    if (routes_round_losses_) take_losses(proposals, epoch);
     for (const Proposal& proposal : proposals) {
       if (is_in_run && can_move(proposal.placement, proposers, epoch))
         target_.move(proposal.placement, epoch);
@@ -221,7 +220,7 @@ bool ChangeLog::can_move(const std::vector<HostId>& placement, HostSet proposers
          std::ranges::all_of(placement, [this](HostId host) { return contains(up_, host); });
 }
 
-void ChangeLog::take_losses(const std::vector<Proposal>& proposals, uint64_t epoch, Nanos now) {
+void ChangeLog::take_losses(const std::vector<Proposal>& proposals, uint64_t epoch) {
   const HostSet before = std::exchange(up_, still_up(up_, proposals));
   if (up_ != before) {
     const std::vector<double> spare = spare_times(proposals, up_, all_);
@@ -229,7 +228,6 @@ void ChangeLog::take_losses(const std::vector<Proposal>& proposals, uint64_t epo
                              std::ranges::max_element(proposals, {}, &Proposal::first_return)->first_return});
     for (const HostId host : hosts_in(before & ~up_)) target_.append_loss(host, epoch, last_return_, spare);
     losses_to_confirm_[consensus_.decisions() - 1] = all_ & ~up_;
-    recovering_until_ = now + kRecovery;
     takeovers_end_ = epoch + 1;
   }
   uint64_t first = 0, until = 0;

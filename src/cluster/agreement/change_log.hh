@@ -38,8 +38,8 @@ class ChangeTarget {
   // Takes that host's satellites down, and calls off its moves that have not happened by then. The others
   // take them over in proportion to `spare`, and run them from `back`, unless `spare` is empty.
   virtual void append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<const double> spare) = 0;
-  // The epoch up to which births would have to be skipped, for this host to catch up with the clock at once.
-  // 0 if it has got over every loss, or enough are skipped already.
+  // The epoch up to which births should be skipped, for this host to make up the time that a loss cost it.
+  // 0 if no loss is recent, or enough are skipped already.
   virtual uint64_t end_of_arrears() const = 0;
   // From `first` up to `until`, by a decision that holds from `epoch`.
   virtual void skip_births(uint64_t first, uint64_t until, uint64_t epoch) = 0;
@@ -98,9 +98,9 @@ class ChangeLog {
   bool may_propose_requests();
   void propose(Nanos now, Openness openness);
   bool must_catch_up(Nanos now) const;
-  void carry_out(const std::vector<Proposal>& proposals, Nanos now);
+  void carry_out(const std::vector<Proposal>& proposals);
   bool can_move(const std::vector<HostId>& placement, HostSet proposers, uint64_t epoch) const;
-  void take_losses(const std::vector<Proposal>& proposals, uint64_t epoch, Nanos now);
+  void take_losses(const std::vector<Proposal>& proposals, uint64_t epoch);
   ChangeOutcome make(const ChangeRequest& request, uint64_t epoch, SeenQueues queues);
   void confirm_synced();
   bool is_majority(Confirmers confirmers) const;
@@ -122,7 +122,7 @@ class ChangeLog {
   uint64_t takeovers_end_ = 0;  // The epoch after the latest loss.
   bool is_holding_ = false, is_abandoned_ = false, calls_roll_ = false;
   std::map<HostId, Nanos> lost_at_;
-  Nanos recovering_until_ = Nanos::min(), proposed_at_{};
+  Nanos proposed_at_{};
   HostSet new_losses_ = 0, proposed_overdue_ = 0;
   std::deque<uint64_t>
       unconfirmed_;  // The target's ticket for each decision that this host has yet to confirm.

@@ -9,7 +9,8 @@
 namespace skein {
 namespace {
 
-constexpr Nanos kSoonMadeUp = std::chrono::milliseconds{50}, kToSettle = std::chrono::seconds{1};
+// No lag that comes later than this after a takeover is put down to it.
+constexpr Nanos kToSettle = std::chrono::seconds{1};
 
 }  // namespace
 
@@ -84,13 +85,11 @@ uint32_t LiveSky::spare_time() const {
 void LiveSky::note_loss(HostId peer) {
   RunTime& heard = heard_until_[index_of(peer)];
   heard = std::min(heard, std::max(RunTime{}, engine_.peer_port().peers_progress()));
-  recovers_until_ = std::max(recovers_until_.value_or(RunTime{}), clock_.now() + kToSettle);
+  note_pace();
+  allowance_.open_until(clock_.now() + kToSettle);
 }
 
-void LiveSky::note_pace() {
-  if (recovers_until_ && engine_.progress() > std::max(*recovers_until_, clock_.now() - kSoonMadeUp))
-    recovers_until_.reset();
-}
+void LiveSky::note_pace() { allowance_.look(clock_.now(), engine_.progress()); }
 
 // Two slots must be built first. If that takes too long, the workers wait for the second.
 uint64_t LiveSky::first_return() const {
@@ -104,7 +103,7 @@ uint64_t LiveSky::first_return() const {
 void LiveSky::append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<const double> spare) {
   const RunTime start = network_.epoch_start(epoch);
   const RunTime end = back_at_[index_of(host)] = spare.empty() ? kNever : network_.epoch_start(back);
-  recovers_until_ = network_.epoch_start(back) + kToSettle;
+  allowance_.open_until(std::max(clock_.now(), network_.epoch_start(back)) + kToSettle);
   engine_.take_down(host, start);
   records_.emplace_back(TakenDown{host, start});
   std::vector<std::string> satellites;
@@ -123,20 +122,23 @@ void LiveSky::append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<
 
 // Even epochs with no births take some time, in which the clock goes on.
 uint64_t LiveSky::end_of_arrears() const {
-  if (!recovers_until_ || plan_.offline || network_.scenario().traffic.empty()) return 0;
+  if (plan_.offline || network_.scenario().traffic.empty()) return 0;
   const RunTime now = clock_.now();
   const Nanos behind = now - engine_.progress(), to_catch_up = behind / 5;
+  if (behind < SkipAllowance::kSoonMadeUp || now + to_catch_up <= skipped_until_) return 0;
   const RunTime first = network_.epoch_start(network_.epoch_at(drawn_once_agreed()) + 1);
-  if (behind < kSoonMadeUp || first >= layout_.end ||
-      std::min(now + to_catch_up, layout_.end) <= skipped_until_)
-    return 0;
-  return network_.epoch_at(std::min(first + behind + to_catch_up, layout_.end) - Nanos{1}) + 1;
+  const RunTime wanted = std::min(first + behind + to_catch_up, layout_.end),
+                from = std::max(first, skipped_until_);
+  const uint64_t end =
+      std::min(network_.epoch_at(wanted - Nanos{1}) + 1, network_.epoch_at(from + allowance_.left()));
+  return network_.epoch_start(end) > from ? end : 0;
 }
 
 void LiveSky::skip_births(uint64_t first, uint64_t until, uint64_t epoch) {
   const BirthGap gap{network_.epoch_start(first), network_.epoch_start(until)};
   if (gap.until <= skipped_until_ || count_ + kMaxHosts >= kMaxChanges) return;
   ++count_;
+  allowance_.spend(gap.until - std::max(gap.from, skipped_until_));
   skipped_until_ = gap.until;
   spdlog::warn("run {}: to catch up, no synthetic packet is born from {:g} s to {:g} s", plan_.run,
                to_seconds(gap.from.time_since_epoch()), to_seconds(gap.until.time_since_epoch()));

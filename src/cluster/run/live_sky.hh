@@ -3,6 +3,7 @@
 #include "cluster/agreement/change_log.hh"
 #include "cluster/run/own_part.hh"
 #include "cluster/run/shard.hh"
+#include "cluster/run/skip_allowance.hh"
 #include "model/placement/owners.hh"
 
 namespace skein {
@@ -39,7 +40,7 @@ class LiveSky final : public ChangeTarget {
   void note_load(double load) { load_ = load; }
   // Call it before the engine stops waiting for that peer.
   void note_loss(HostId peer);
-  // Call it often. Once this host has been on time again, no later lag is put down to a loss.
+  // Call it often.
   void note_pace();
   // No packet takes longer over one hop, under the scenario and the changes so far.
   Nanos longest_hop();
@@ -65,7 +66,7 @@ class LiveSky final : public ChangeTarget {
   std::vector<RunTime> heard_until_, back_at_;  // For each host that is lost.
   double load_ = 0;
   RunTime skipped_until_{};
-  std::optional<RunTime> recovers_until_;  // At least.
+  SkipAllowance allowance_;
   // Since the hold began.
   std::vector<Event> events_;
   std::vector<Record> records_;
