@@ -88,3 +88,6 @@ On two cores that other work shared, with no cache, the build took 14.5 minutes,
 | test | cause | cure |
 |---|---|---|
 | A sweep waits for hosts that start nothing | The disk did not stay full. A host frees 5 to 9 pages as a run ends, and when the disk was filled late in the first run, the second could start in them | Each file gets a second name, so removing it frees nothing. The disk then stayed full for 12 moments of filling, where it had for 2 |
+| A host is lost at a move | [A rehearsal had left the slowed host no satellites](a-slow-machine.md#hosts-on-the-same-cores) | Hosts on the same cores are not blamed for stalls |
+| Four hundred endpoints reach each other | Under a load of 150, only 348 of 800 packets were delivered when the run's 8 s were over. Probably the other programs had not yet had a core | It waits for every answer, and then stops the run |
+| A user on Debian's kernel | Under that load, the emulated guest's only host answered nothing for 7 s as its run was set up, and the client gave up | None yet. The client should outwait its own hosts there, as it does during a run |

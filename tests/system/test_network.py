@@ -294,11 +294,14 @@ def test_only_fq_codel_keeps_a_sparse_flow_quick_beside_a_flood(skein, disciplin
 def test_four_hundred_endpoints_reach_each_other(any_user):
     names = [f"e{number}" for number in range(400)]
     settings = scenario(
-        duration="8 s",
+        duration="10 min",
         endpoints=[
             {"name": name, "lat": 30 + number / 20, "lon": number % 40} for number, name in enumerate(names)
         ],
         apps=[{"on": names, "command": "ping -q -c 1 e$(( (${SKEIN_ENDPOINT#e} + 1) % 400 ))"}],
     )
-    result = any_user.run(settings)
+    run = any_user.start_run(settings)
+    wait_until(lambda: any_user.wait_for_run_time(run, 8)["real"]["delivered"] >= 800, "every answer")
+    any_user("stop", expect=None)
+    result = run.result()
     assert result.summary["real"]["delivered"] == result.summary["real"]["offered"] == 800
