@@ -61,11 +61,21 @@ def test_one_flow_fills_a_long_fast_path(skein):
     assert 8 * rows[-1]["goodput_bytes"] == pytest.approx(400e6 * PAYLOAD, rel=0.05)
 
 
-def test_an_object_takes_a_handshake_and_the_rounds_of_slow_start(skein):
-    entry = {"model": "web", "object": "40 kB", "object_spread": 0, "think": "1 s", "ground_delay": "100 ms"}
-    (users,) = users_of(skein, town(DOWN | entry))
+@pytest.mark.parametrize("delay, duration", [("100 ms", "8 s"), ("600 ms", "20 s")])
+def test_an_object_takes_a_handshake_and_the_rounds_of_slow_start(skein, delay, duration):
+    entry = {"model": "web", "object": "40 kB", "object_spread": 0, "think": "1 s", "ground_delay": delay}
+    (users,) = users_of(skein, town(DOWN | entry, duration=duration))
     assert users["objects"] > 15 and users["lost"] == 0
     assert users["object_p50_ns"] == pytest.approx(3 * users["mean_round_trip_ns"], rel=0.03)
+
+
+def test_a_sender_learns_the_round_trip_of_a_link_that_has_faded(skein):
+    fade = {"at": "2 s", "group": "homes", "down_rate": "20 kbit/s"}
+    link = {"down_rate": "1 Mbit/s", "queue": "15 kB"}
+    settings = town(DOWN | {"model": "bulk", "flows": 1}, terminal=link, events=[fade], duration="30 s")
+    rows = [row for row in skein.run(settings, "--offline").table("users") if row["second"] > 2]
+    assert sum(row["timeouts"] for row in rows) <= 3
+    assert max(row["round_trips_ns"] for row in rows) > 2 * SECOND
 
 
 def test_video_takes_the_rate_that_fits_and_stalls_if_none_does(skein):

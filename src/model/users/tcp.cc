@@ -54,7 +54,7 @@ Nanos TcpSender::patience() const {
 
 void TcpSender::expire(Control control) {
   constexpr uint8_t kMostDoublings = 10;
-  if (expiries_ == 0 && round_trip_us_ != 0) {
+  if (round_trip_us_ != 0) {
     if (!has_reduced_) reduce(control);
     window_ = 1;
     is_recovering_ = may_undo_ = false;
@@ -72,16 +72,24 @@ TcpSender::News TcpSender::take(uint32_t acknowledgement, RunTime now, Control c
   const auto lost = static_cast<int32_t>(covered - came);  // Below 0 if some that were given up have come.
   settled_ += covered;
   count_heard_ += counted;
-  expiries_ = 0;
 
   News news{std::min(came, unconfirmed_), static_cast<uint32_t>(std::max(lost, 0))};
   if (unconfirmed_ != kEndless) unconfirmed_ -= news.confirmed;
-  const bool is_connecting = round_trip_us_ == 0;
+  if (round_trip_us_ == 0) {
+    if (covered == 0) return news;  // It is the last connection's.
+    // This may answer an earlier try than the one that is timed. Each left a timeout before the next.
+    for (uint32_t later = std::min<uint32_t>(in_flight(), expiries_); later > 0; --later) {
+      --expiries_;
+      timed_at_ -= patience();
+    }
+    is_timing_ = false;
+    measure(news.round_trip = now - timed_at_, control);
+    return news;
+  }
   if (is_timing_ && is_past(timed_)) {
     is_timing_ = false;
     if (lost <= 0 || settled_ == timed_ + 1) measure(news.round_trip = now - timed_at_, control);
   }
-  if (is_connecting) return news;
   const bool is_marked = (acknowledgement & kEcho) != 0;
   if (lost != 0 || is_marked || has_reduced_) answer_congestion(lost, is_marked, control);
   if (!is_recovering_ && in_flight() < unconfirmed_) grow(came, now, control);
@@ -94,6 +102,7 @@ void TcpSender::measure(Nanos round_trip, Control control) {
     round_trip_us_ = least_round_trip_us_ = sample;
     window_ = kFirstWindow;
   }
+  expiries_ = 0;
   round_trip_us_ = (round_trip_us_ + sample) / 2;
   least_round_trip_us_ = std::min(least_round_trip_us_, sample);
 

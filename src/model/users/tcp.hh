@@ -109,7 +109,7 @@ class TcpSender {
   uint32_t first_after_reduction_ = 0;
   uint32_t missing_ = 0;  // Given up since then. They may only have been overtaken.
   uint16_t count_heard_ = 0;
-  uint8_t expiries_ = 0;  // In a row.
+  uint8_t expiries_ = 0;  // Since a round trip was last measured, as Karn's rule has it.
   bool is_timing_ : 1 = false, has_curve_ : 1 = false, must_say_reduced_ : 1 = false;
   bool has_reduced_ : 1 = false;    // For the packets that are still in flight.
   bool is_recovering_ : 1 = false;  // The window stands still meanwhile, unless the timer reduced it.

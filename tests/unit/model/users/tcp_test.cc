@@ -137,6 +137,40 @@ TEST(Tcp, SilenceDoublesTheTimeoutAndTheTransferStillEndsWhole) {
   EXPECT_NEAR(static_cast<double>(received), 500.5, 0.5);
 }
 
+TEST(Tcp, AHandshakeEndsWithTheFirstAnswerToAnyOfItsTries) {
+  for (const size_t answered : {0, 1, 2}) {
+    Lockstep path{Control::kCubic};
+    std::vector<std::pair<uint32_t, RunTime>> tries{{path.sender.send(path.now), path.now}};
+    while (tries.size() < 3) {
+      path.now += path.sender.patience();
+      path.sender.expire(path.control);
+      tries.emplace_back(path.sender.send(path.now), path.now);
+    }
+    const auto [word, sent] = tries[answered];
+    path.now += 200ms;
+    ASSERT_TRUE(path.receiver.take(word));
+    EXPECT_EQ(path.sender.take(path.receiver.acknowledgement(), path.now, path.control).round_trip,
+              path.now - sent);
+    EXPECT_EQ(path.sender.window(), 10);
+  }
+}
+
+TEST(Tcp, ADoubledTimeoutStandsUntilARoundTripIsMeasured) {
+  Lockstep path{Control::kReno};
+  path.round();
+  const auto answer = [&](uint32_t word, Nanos later) {
+    path.receiver.take(word);
+    path.sender.take(path.receiver.acknowledgement(), path.now += later, path.control);
+  };
+  const uint32_t delayed = path.sender.send(path.now);
+  path.sender.expire(path.control);
+  const uint32_t again = path.sender.send(path.now += 300ms);
+  answer(delayed, 400ms);
+  EXPECT_EQ(path.sender.patience(), 600ms);
+  answer(again, 500ms);
+  EXPECT_EQ(path.sender.patience(), (100ms + 900ms) / 2 + 200ms);
+}
+
 TEST(Tcp, OnlyTcpsOwnLargestWindowLimitsALongFastPath) {
   Lockstep path{Control::kReno};
   path.grow_to(tcp::kLargestWindow);
