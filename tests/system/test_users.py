@@ -90,6 +90,18 @@ def test_video_takes_the_rate_that_fits_and_stalls_if_none_does(skein):
     assert short["stalls"] >= 4 and short["stalled_ns"] > 8 * SECOND and short["video_bps"] == 100e3
 
 
+def test_a_stall_that_lasts_until_its_entry_stops_counts_then(skein):
+    entry = DOWN | {"model": "video", "rates": ["100 kbit/s"], "flows": 1}
+    entries = [entry | {"stop": "36 s"}, entry | {"stop": "37500 ms"}, entry]
+    settings = town(*entries, events=[{"at": "5 s", "node": "g", "down": True}], duration="40 s")
+    rows = [row for row in skein.run(settings, "--offline").table("users") if row["stalls"]]
+    assert [(row["entry"], row["second"], row["stalls"]) for row in rows] == [
+        (0, 35, 1),
+        (1, 37, 1),
+        (2, 39, 1),
+    ]
+
+
 def test_users_answer_marks_and_lose_next_to_nothing(skein):
     entry = {"cell": "a", "model": "bulk", "ecn": True}
     (users,) = users_of(skein, town(entry, cells=[CELL | {"discipline": "codel", "queue": "500 ms"}]))

@@ -48,10 +48,15 @@ void KeptUsers::follow_keepers(RunTime now) {
   if (latest_start_ == start) start_ends(start);
 }
 
-void KeptUsers::close_videos() {
+// Of the entries that have stopped by `until`, and had not at the last call.
+void KeptUsers::close_videos(RunTime until) {
+  const RunTime since = std::exchange(next_stop_, kNever);
   const std::vector<Traffic>& entries = setup_.network.scenario().traffic;
   for (uint32_t entry = 0; entry < entries.size(); ++entry) {
     if (!entries[entry].users || entries[entry].users->model != UserSettings::Model::kVideo) continue;
+    const RunTime stop = std::min(entries[entry].stop, stop_);
+    if (stop > until) next_stop_ = std::min(next_stop_, stop);
+    if (stop < since || stop > until) continue;
     const std::span<const UserConnection> all = connections_.all();
     for (uint32_t at = connections_.first_of_entry(entry); at < all.size() && all[at].entry == entry; ++at) {
       if (keeps(all[at].senders_keeper)) users_.close_sender(at);
@@ -147,14 +152,17 @@ void KeptUsers::hand_over_arrivals(RunTime start, const Epoch& epoch) {
 // All that comes after the stop counts in the last second before it.
 std::span<const Newborn> KeptUsers::run(RunTime start, const Epoch& epoch, RunTime stop) {
   users_.newborn.clear();
-  if (std::exchange(stop_, stop) != stop) users_.stop_at(stop);
+  if (std::exchange(stop_, stop) != stop) {
+    users_.stop_at(stop);
+    next_stop_ = std::min(next_stop_, stop);
+  }
   if (start == epoch.start && setup_.placement.hosts > 1) follow_keepers(start);
   if (const Millis now = millis_from(start); time_at(now) == start && start < stop) {
     if (now / 1000 != second_) store_.hand_in(std::exchange(second_, now / 1000), users_.tallies);
     ring(now, epoch);
   }
   hand_over_arrivals(start, epoch);
-  if (start + kWindow >= stop && !std::exchange(has_stopped_, true)) close_videos();
+  if (start + kWindow >= next_stop_) close_videos(start + kWindow);
   return users_.newborn;
 }
 

@@ -36,7 +36,7 @@ class KeptUsers {
   bool keeps(uint32_t keeper) const;
   void follow_keepers(RunTime now);
   void start_ends(RunTime time);
-  void close_videos();
+  void close_videos(RunTime until);
   void set_alarm(uint32_t connection);
   void ring(Millis now, const Epoch& epoch);
   void sort_arrivals();
@@ -71,7 +71,7 @@ class KeptUsers {
   hwy::Sorter sorter_;
 
   RunTime stop_ = kNever;
-  bool has_stopped_ = false;
+  RunTime next_stop_{};  // No video that is still open stops sooner.
   uint32_t second_ = 0;
 };
 
