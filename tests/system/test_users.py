@@ -205,6 +205,7 @@ def test_the_users_of_a_lost_host_start_anew_on_the_others(machines, order):
     trial.kill(["h1"])
     result = trial.finish(DEGRADED)
     trial.check(result)
+    assert result.summary["users"][0]["lost"] is None and result.summary["users"][0]["loss"] is None
     # Five connections in nine had an end there.
     objects = {row["second"]: row["objects"] for row in result.table("users")}
     print(objects)

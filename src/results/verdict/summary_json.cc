@@ -209,8 +209,10 @@ std::string to_json(const Summary& summary) {
   json["nodes"] = {
       {"satellites", summary.satellites}, {"terminals", summary.terminals}, {"gateways", summary.gateways}};
   add_counts(json, summary);
-  if (!summary.users.empty())
-    json["users"] = users_json(summary.users, summary.stop ? summary.stop->time : summary.time);
+  if (!summary.users.empty()) {
+    json["users"] = users_json(summary.users, summary.stop ? summary.stop->time : summary.time,
+                               std::ranges::none_of(summary.hosts, &HostSummary::down));
+  }
   json["apps"] = Json::array();
   for (const AppExit& app : summary.apps) {
     Json entry{{"name", app.name},

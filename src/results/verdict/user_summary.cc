@@ -11,7 +11,7 @@ using Json = nlohmann::ordered_json;
 
 }  // namespace
 
-Json users_json(std::span<const UserSummary> users, RunTime end) {
+Json users_json(std::span<const UserSummary> users, RunTime end, bool is_whole) {
   const auto mean = [](uint64_t sum, uint64_t count, double unit) {
     return count == 0 ? Json()
                       : Json(std::llround(unit * static_cast<double>(sum) / static_cast<double>(count)));
@@ -26,17 +26,17 @@ Json users_json(std::span<const UserSummary> users, RunTime end) {
       const std::optional<Nanos> time = tally.object_time(share);
       return time ? Json(time->count()) : Json();
     };
-    Json json = {
-        {"entry", entry.entry},
-        {"model", entry.model},
-        {"from", entry.from},
-        {"to", entry.to},
-        {"flows", entry.flows},
-        {"sent", tally.sent},
-        {"lost", lost},
-        {"loss",
-         tally.sent == 0 ? Json() : Json(static_cast<double>(lost) / static_cast<double>(tally.sent))},
-        {"marked", tally.marked}};
+    Json json = {{"entry", entry.entry},
+                 {"model", entry.model},
+                 {"from", entry.from},
+                 {"to", entry.to},
+                 {"flows", entry.flows},
+                 {"sent", tally.sent},
+                 {"lost", is_whole ? Json(lost) : Json()},
+                 {"loss", !is_whole || tally.sent == 0
+                              ? Json()
+                              : Json(static_cast<double>(lost) / static_cast<double>(tally.sent))},
+                 {"marked", tally.marked}};
     if (entry.model != "open_loop") {
       json.update({{"goodput_bps", mean(tally.confirmed_bytes, span.count(), 8e9)},
                    {"timeouts", tally.timeouts},

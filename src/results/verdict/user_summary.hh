@@ -13,7 +13,8 @@ struct UserSummary {
   UserTally tally;
 };
 
-// The summary's `users`, for a run whose traffic ended at `end`.
-nlohmann::ordered_json users_json(std::span<const UserSummary> users, RunTime end);
+// The summary's `users`, for a run whose traffic ended at `end`. Unless every host's tallies are whole, a
+// packet may be counted at only one of its ends, so the losses are not known.
+nlohmann::ordered_json users_json(std::span<const UserSummary> users, RunTime end, bool is_whole);
 
 }  // namespace skein
