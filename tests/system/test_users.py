@@ -144,6 +144,20 @@ def test_load_along_a_pair_stays_on_its_path_through_handovers(skein):
     assert paths["a", "v"]["most_load"] < 0.01
 
 
+@pytest.mark.parametrize("pair, sides", [("va", ("pop", "homes")), ("av", ("homes", "pop"))])
+def test_check_follows_a_pops_users_to_the_gateway_that_they_take(skein, pair, sides):
+    ground = {
+        "gateways": [{"name": "g", "lat": 48, "lon": 8}, {"name": "far", "lat": 48, "lon": 20}],
+        "pops": [{"name": "hub", "lat": 48, "lon": 8}],
+        "endpoints": [{"name": "a", "lat": 47, "lon": 7}, {"name": "v", "pop": "hub"}],
+        "events": [{"at": "0 s", "node": "g", "down": True}],
+    }
+    path = checked(skein, town({"along": list(pair), "busy": "50 %"}, **ground))["paths"][0]
+    assert path["least_load"] == pytest.approx(0.5, rel=0.02)
+    entry = {"from": sides[0], "to": sides[1], "model": "web"}
+    assert checked(skein, town(entry, **ground))["traffic"]["no_link"] == 0
+
+
 def test_check_forecasts_users_and_warns_of_load_that_misses_the_endpoints(skein):
     entry = DOWN | {"model": "web", "object": "30 kB", "think": "1 s", "flows": 100}
     preview = checked(skein, town(entry), "--scale", 3)

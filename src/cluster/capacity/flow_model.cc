@@ -19,7 +19,7 @@ class FlowModel::Solver {
         network_(model.network_),
         epoch_(epoch),
         slot_(*epoch.slot),
-        samples_(model.samples_),
+        samples_(routes.samples),
         routes_(routes.of_sample),
         buckets_(routes.buckets),
         loads_(network_.satellites() + slot_.links.size()),
@@ -28,7 +28,7 @@ class FlowModel::Solver {
         down_(model.terminal_loads(Direction::kDown)),
         cells_{pass_through_cells(network_, Direction::kUp, epoch, up_),
                pass_through_cells(network_, Direction::kDown, epoch, down_)} {
-    for (const SampledFlow& sample : model.samples_) {
+    for (const SampledFlow& sample : samples_) {
       Stream stream{1};
       FlowTotals ignored;
       cross_access_link(sample.flow, Direction::kUp, 1, stream, ignored);
@@ -281,21 +281,23 @@ BucketLoad FlowModel::load_of(const Flow& flow, double packets_per_s) const {
 }
 
 void FlowModel::trace(const Slot& slot, ColumnRange columns, Routes& routes) const {
+  std::vector<SampledFlow>& samples = routes.samples = samples_;
+  for (SampledFlow& sample : samples) sample.flow = with_best_gateway(network_, slot, sample.flow);
   const auto walk_buckets = [&](auto&& visit) {
     const auto take_step = [&](const FlowStep& step) {
       Routes::Route& route = routes.of_sample[step.sample];
       const bool goes_on = step.link != kNoSuchLink;
-      if (!goes_on) route.arrives = step.at == router_of(network_, slot, samples_[step.sample].flow.to);
+      if (!goes_on) route.arrives = step.at == router_of(network_, slot, samples[step.sample].flow.to);
       if (network_.is_satellite(step.at) && (goes_on || route.arrives)) visit(route, index_of(step.at));
       if (goes_on) visit(route, network_.satellites() + step.link);
     };
-    walk_flows(network_, slot, samples_, take_step, columns);
+    walk_flows(network_, slot, samples, take_step, columns);
   };
-  routes.of_sample.resize(samples_.size());
+  routes.of_sample.resize(samples.size());
   walk_buckets([](Routes::Route& route, uint32_t /*bucket*/) { ++route.count; });
   auto total = static_cast<uint32_t>(routes.buckets.size());
-  for (size_t sample = 0; sample < samples_.size(); ++sample) {
-    if (!columns.contains(slot.column_of[index_of(samples_[sample].flow.to)])) continue;
+  for (size_t sample = 0; sample < samples.size(); ++sample) {
+    if (!columns.contains(slot.column_of[index_of(samples[sample].flow.to)])) continue;
     routes.of_sample[sample].first = total;
     total += std::exchange(routes.of_sample[sample].count, 0);
   }

@@ -49,6 +49,7 @@ class FlowModel {
       uint32_t first = 0, count = 0;  // In `buckets`.
       bool arrives = false;
     };
+    std::vector<SampledFlow> samples;  // Each with this slot's gateway.
     std::vector<Route> of_sample;
     std::vector<uint32_t> buckets;
   };

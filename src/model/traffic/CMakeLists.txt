@@ -1,4 +1,4 @@
-skein_library(traffic skein_link PkgConfig::highway)
+skein_library(traffic skein_link skein_routing PkgConfig::highway)
 
 # Highway includes these files again for each instruction set.
 set_source_files_properties(alarms.cc rounds.cc size_lanes.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON SKIP_PRECOMPILE_HEADERS ON)

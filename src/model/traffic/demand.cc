@@ -78,8 +78,12 @@ std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flo
   };
   size_t count = 0;
   for (size_t at = 0; at < terminals.size(); ++at) {
-    Flow flow{network.terminal_node(terminals[at]), other_end(terminals[at]), static_cast<uint16_t>(entry),
-              false, static_cast<float>(shares[at] * packets_per_share)};
+    Flow flow{network.terminal_node(terminals[at]),
+              other_end(terminals[at]),
+              static_cast<uint16_t>(entry),
+              false,
+              Flow::kNoPop,
+              static_cast<float>(shares[at] * packets_per_share)};
     if (flow.to == kNoNode) {
       throw InputError(
           fmt::format("traffic entry {}: {} has nobody to send to; add a gateway or a second terminal",

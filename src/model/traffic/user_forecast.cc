@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <bit>
 
+#include "model/routing/ground_routes.hh"
 #include "model/topology/cells.hh"
 #include "model/traffic/demand.hh"
+#include "model/traffic/user_ends.hh"
 
 namespace skein {
 
@@ -94,15 +96,15 @@ std::vector<Flow> forecast_flows(const Network& network, const Connections& conn
 
   const auto fit_both_ends = [&](auto&& neck_at) {
     fit_necks(scenario, all, bps,
-              [&](const UserConnection& one) { return neck_at(one.from, Direction::kUp); });
+              [&](const UserConnection& one) { return neck_at(one, one.from, Direction::kUp); });
     fit_necks(scenario, all, bps,
-              [&](const UserConnection& one) { return neck_at(one.to, Direction::kDown); });
+              [&](const UserConnection& one) { return neck_at(one, one.to, Direction::kDown); });
   };
-  fit_both_ends([&](NodeId end, Direction direction) -> std::optional<Neck> {
+  fit_both_ends([&](const UserConnection&, NodeId end, Direction direction) -> std::optional<Neck> {
     if (!is_synthetic_terminal(network, end)) return std::nullopt;
     return Neck{index_of(end), network.terminal_settings(network.terminal_of(end)).top_rate_bps(direction)};
   });
-  fit_both_ends([&](NodeId end, Direction direction) -> std::optional<Neck> {
+  fit_both_ends([&](const UserConnection&, NodeId end, Direction direction) -> std::optional<Neck> {
     const std::optional<uint32_t> cell = cell_of(network, end);
     if (!cell || !is_synthetic_terminal(network, end)) return std::nullopt;
     return Neck{*cell, scenario.cells[*cell].rate(direction).mean_bps()};
@@ -111,16 +113,23 @@ std::vector<Flow> forecast_flows(const Network& network, const Connections& conn
     if (!scenario.traffic[one.entry].users->along) return std::nullopt;
     return Neck{one.entry, narrowest_bps(network, one)};
   });
-  fit_both_ends([&](NodeId end, Direction) -> std::optional<Neck> {
+  fit_both_ends([&](const UserConnection& one, NodeId end, Direction) -> std::optional<Neck> {
     if (!network.is_router(end)) return std::nullopt;
-    return Neck{index_of(end), scenario.gateway.bucket.rate_bps * scenario.gateway.antennas};
+    const double gateway_bps = scenario.gateway.bucket.rate_bps * scenario.gateway.antennas;
+    if (one.pop == UserConnection::kNoPop) return Neck{index_of(end), gateway_bps};
+    return Neck{network.routers() + one.pop,
+                gateway_bps * static_cast<double>(scenario.pops[one.pop].fibres.size())};
   });
 
   std::vector<Flow> flows;
   flows.reserve(2 * all.size());
   const auto add = [&](Connections::Part part, double packets_per_s) {
-    if (packets_per_s > 0)
-      flows.emplace_back(connections.flow(part)).packets_per_s = static_cast<float>(packets_per_s);
+    static_assert(kMaxPops < Flow::kNoPop);
+    if (!(packets_per_s > 0)) return;
+    Flow& flow = flows.emplace_back(connections.flow(part));
+    flow.packets_per_s = static_cast<float>(packets_per_s);
+    if (all[part.connection].pop != UserConnection::kNoPop)
+      flow.pop = static_cast<uint8_t>(all[part.connection].pop);
   };
   for (uint32_t at = 0; at < all.size(); ++at) {
     const Traffic& traffic = scenario.traffic[all[at].entry];
@@ -129,6 +138,17 @@ std::vector<Flow> forecast_flows(const Network& network, const Connections& conn
     if (traffic.users->backs_off()) add({at, 0, true}, packets_per_s / 2);
   }
   return flows;
+}
+
+Flow with_best_gateway(const Network& network, const Slot& slot, Flow flow) {
+  if (flow.pop == Flow::kNoPop) return flow;
+  const Scenario& scenario = network.scenario();
+  const bool is_from_pop = network.is_router(flow.from);
+  const uint32_t way = best_fibre(network, slot, flow.pop,
+                                  satellite_of_end(network, slot, *scenario.traffic[flow.entry].users,
+                                                   is_from_pop ? flow.to : flow.from));
+  (is_from_pop ? flow.from : flow.to) = network.gateway_node(scenario.pops[flow.pop].fibres[way].gateway);
+  return flow;
 }
 
 }  // namespace skein

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "model/topology/epoch.hh"
 #include "model/traffic/connections.hh"
 
 namespace skein {
@@ -13,5 +14,8 @@ std::vector<Flow> forecast_flows(const Network& network, const Connections& conn
 
 // What that takes for the rate of a path's slowest bucket, without knowing its route.
 double narrowest_bps(const Network& network, const UserConnection& one);
+
+// One of those flows, as it goes in a slot.
+Flow with_best_gateway(const Network& network, const Slot& slot, Flow flow);
 
 }  // namespace skein

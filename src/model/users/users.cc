@@ -2,6 +2,7 @@
 
 #include "model/routing/ground_routes.hh"
 #include "model/traffic/logarithm.hh"
+#include "model/traffic/user_ends.hh"
 #include "model/users/shared_path.hh"
 
 namespace skein {
@@ -58,9 +59,7 @@ void Users::close_sender(uint32_t connection) {
   packet.to = is_ack ? ends.from : ends.to;
   packet.bytes = is_ack ? kAckBytes : kDataPacketBytes;
   packet.ground_delay = settings.ground_delay;
-  const auto satellite_of = [&](NodeId end) {
-    return (settings.along ? slot.routed_to : slot.satellite_of)[network_.terminal_of(end)];
-  };
+  const auto satellite_of = [&](NodeId end) { return satellite_of_end(network_, slot, settings, end); };
   uint32_t way = 0;
   if (ends.pop != UserConnection::kNoPop) {
     const bool is_from_pop = network_.is_router(packet.from);
