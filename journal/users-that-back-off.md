@@ -61,7 +61,23 @@ Now those few packets land up to 1.75 ms later instead, and all others keep the 
 
 The manual has the table. The 16 new cases were written before any synthetic run of them, and the model was not changed afterwards. They use Reno and BBR, since the machine allowed a scenario no other. So CUBIC is compared only on the cases that shaped the prototype, and its six cases with a real CUBIC rival were not run again.
 
-Two new cases were moved. On the equator, synthetic users 1 m apart got 36 Mbit/s through a 25 Mbit/s laser link, and 107 through one of 60. They cannot all have had one route; probably two satellites tied. At 4° north both kinds were run again, and agree.
+Two new cases were moved. On the equator, synthetic users 1 m apart got 36 Mbit/s through a 25 Mbit/s laser link, and 107 through one of 60. That was right for the scenario. With no phasing, satellites 2/0 and 14/12 start at the same point over 30° east, so the users split between them and had two routes. With 14/12 down, goodput through the 60 Mbit/s links fell from 113 to 57. At 4° north both kinds were run again, and agree.
+
+## What a second look found
+
+A model that had written none of this tried it from the manual. 150 random scenarios gave the same digest and tallies on one worker as on two workers of 1 to 3 hosts. These were wrong:
+
+| what | before | now | cause |
+|---|---|---|---|
+| Timeouts of one user in a minute, after a fade from 1 Mbit/s to 20 kbit/s | 90 | 2 | Any acknowledgement undid the timer's doubling, and each expiry ended the measurement. Karn's rule keeps the doubling until a round trip is measured |
+| Its mean round trip | 0.13 s | 2.0 s | The same |
+| A 40 kB object over a round trip of 1.2 s | 4.7 s | 3.7 s | Only the answer to its last try ended a handshake |
+| The second of a stall that lasts until `stop` | The run's last | The entry's last | Videos were closed once, at the end |
+| `lost` between two groups, after losing two hosts | 522, in a run that lost 373 | Null | It is a difference of two hosts' tallies, and one's last second is missing. Counting at each drop would cost every packet a look-up, and still miss what the lost host dropped |
+| `check`'s least load on a path from a PoP with `busy = "150 %"` | 0.01% | 150% | The forecast always took the PoP's nearest gateway |
+
+The reference model shares the senders' code, so it could not show the first three. The synthetic users of all 16 validation cases, run offline without their real programs, keep their digests.
+Placement still takes a PoP's nearest gateway. That steers only the balance between hosts.
 
 ## What it costs
 
