@@ -26,10 +26,11 @@ class Codel final : public Backlog {
 
 }  // namespace
 
-Backlog::Choice CodelLine::pop(Tickets& tickets, const Management& management, RunTime now) {
+Backlog::Choice CodelLine::pop(Tickets& tickets, const Management& management, RunTime now,
+                               int64_t other_bytes) {
   const uint32_t number = tickets.remove(line_, line_.first);
   const Ticket& head = tickets[number];
-  if (!must_signal(management, now - head.joined, now)) return {number};
+  if (!must_signal(management, now - head.joined, line_.bytes + other_bytes, now)) return {number};
   return {number, head.ecn == Ecn::kNotEct ? Treatment::kDrop : Treatment::kMark};
 }
 
@@ -38,8 +39,8 @@ void CodelLine::remove(Tickets& tickets, uint32_t number) {
   if (line_.empty()) stand_down();
 }
 
-bool CodelLine::must_signal(const Management& management, Nanos sojourn, RunTime now) {
-  if (sojourn < management.target || line_.bytes <= int64_t{kMtu}) {
+bool CodelLine::must_signal(const Management& management, Nanos sojourn, int64_t bytes_left, RunTime now) {
+  if (sojourn < management.target || bytes_left <= int64_t{kMtu}) {
     stand_down();
     return false;
   }

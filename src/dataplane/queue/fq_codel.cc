@@ -88,8 +88,10 @@ class FqCodel final : public Backlog {
   FqCodel(Tickets& tickets, const Management& management) : tickets_(tickets), management_(management) {}
 
   void push(uint32_t number) override {
+    if (bytes_ == 0) stand_all_down();
     FlowQueue& flow = queue_for(tickets_[number].flow);
     flow.queue.push(tickets_, number);
+    bytes_ += tickets_[number].bytes;
     fattest_.grow(flow);
     if (flow.is_listed) return;
     flow.credit = kQuantum;
@@ -98,7 +100,9 @@ class FqCodel final : public Backlog {
 
   Choice pop(RunTime now) override {
     FlowQueue& flow = next_flow(now);
-    const Choice choice = flow.queue.pop(tickets_, management_, now);
+    const int64_t other_bytes = management_.spares_short_flows ? 0 : bytes_ - flow.queue.line().bytes;
+    const Choice choice = flow.queue.pop(tickets_, management_, now, other_bytes);
+    bytes_ -= tickets_[choice.number].bytes;
     fattest_.shrink(flow);
     if (choice.treatment != Treatment::kDrop) flow.credit -= tickets_[choice.number].bytes;
     return choice;
@@ -109,6 +113,7 @@ class FqCodel final : public Backlog {
   void remove(uint32_t number) override {
     FlowQueue& flow = queue_for(tickets_[number].flow);
     flow.queue.remove(tickets_, number);
+    bytes_ -= tickets_[number].bytes;
     fattest_.shrink(flow);
   }
 
@@ -152,6 +157,13 @@ class FqCodel final : public Backlog {
 
   FlowQueue& queue_for(uint32_t flow) { return flows_.try_emplace(flow, FlowQueue{flow}).first->second; }
 
+  // An idle link has found every flow empty, also where they stay listed.
+  void stand_all_down() {
+    for (const FlowList* list : {&new_flows_, &old_flows_}) {
+      for (FlowQueue* flow = list->first(); flow != nullptr; flow = flow->next) flow->queue.stand_down();
+    }
+  }
+
   // Deficit round robin, new flows first. An emptied new flow passes through the old list, or a flow could
   // stay new for ever.
   FlowQueue& next_flow(RunTime now) {
@@ -161,6 +173,7 @@ class FqCodel final : public Backlog {
       FlowQueue& flow = *list.first();
       const bool has_credit = flow.credit > 0;
       if (has_credit && !flow.queue.line().empty()) return flow;
+      if (has_credit) flow.queue.stand_down();
       if (!has_credit) flow.credit += kQuantum;
       if (is_new || !has_credit) {
         list.remove_first();
@@ -176,7 +189,8 @@ class FqCodel final : public Backlog {
     const auto is_spent = [&](const FlowQueue& flow) {
       return !flow.is_listed && !flow.queue.would_resume(management_, now);
     };
-    const FlowQueue& first = *list.first();
+    FlowQueue& first = *list.first();
+    first.queue.stand_down();
     list.remove_first();
     if (const uint32_t number = first.flow; is_spent(first)) {
       flows_.erase(number);
@@ -201,6 +215,7 @@ class FqCodel final : public Backlog {
   std::unordered_map<uint32_t, FlowQueue> flows_;
   FlowList new_flows_, old_flows_;
   Fattest fattest_;
+  int64_t bytes_ = 0;
   RunTime next_sweep_{};
 };
 

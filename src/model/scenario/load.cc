@@ -46,6 +46,21 @@ void warn_of_late_starts(Reading& reading) {
   warn("events", scenario.events, [&](const Event& event) { return event.at >= end; });
 }
 
+void keep_earlier_fq_codel(Reading& reading) {
+  if (reading.scenario.format >= 7) return;
+  bool is_used = false;
+  for (Endpoint& endpoint : reading.scenario.endpoints) {
+    Management &up = endpoint.settings.up.management, &down = endpoint.settings.down.management;
+    up.spares_short_flows = down.spares_short_flows = up.discipline == Discipline::kFqCodel;
+    is_used |= up.spares_short_flows;
+  }
+  if (!is_used) return;
+  reading.warn(
+      fmt::format("endpoints: fq_codel lets each flow keep two packets queued, however long they wait, as in "
+                  "every scenario of format {}; set format = {} to change that",
+                  reading.scenario.format, kScenarioFormat));
+}
+
 Nanos read_host_timeout(Section& top) {
   return top.time("host_timeout", {Dimension::kTime, "0.2 s", "60 s"}, "2 s");
 }
@@ -85,8 +100,8 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   reading.scenario.format =
       static_cast<int>(top.integer("format", 1, kScenarioFormat, implied_format(table)));
   read_run(top, reading.scenario, file);
-  for (const auto step : {read_sky, read_links, read_ground, read_cells, read_apps, read_traffic,
-                          size_least_queues, read_events, read_changes})
+  for (const auto step : {read_sky, read_links, read_ground, keep_earlier_fq_codel, read_cells, read_apps,
+                          read_traffic, size_least_queues, read_events, read_changes})
     step(reading);
   read_record(top.table("record", {"hops", "buckets", "pcap"}), reading.scenario);
   warn_of_late_starts(reading);

@@ -31,6 +31,8 @@ struct Management {
   Discipline discipline = Discipline::kTailDrop;
   Nanos target = std::chrono::milliseconds{discipline == Discipline::kDualPi2 ? 15 : 5};
   Nanos interval = std::chrono::milliseconds{100};
+  // Up to format 6, an endpoint's FQ-CoDel leaves a flow of one packet alone, whatever the others hold.
+  bool spares_short_flows = false;
 
   bool is_tail_drop() const { return discipline == Discipline::kTailDrop; }
   bool operator==(const Management&) const = default;

@@ -21,6 +21,11 @@ inline Scenario with_rounded_times(const ScenarioBundle& bundle, Overrides overr
   overrides.sets.emplace_back("format=5");
   Scenario scenario = resolve_bundle(bundle, overrides).scenario;
   scenario.format = kScenarioFormat;
+  // Every other endpoint keeps the earlier FQ-CoDel, which stored results need.
+  for (size_t at = 0; at < scenario.endpoints.size(); at += 2) {
+    TerminalSettings& settings = scenario.endpoints[at].settings;
+    settings.up.management.spares_short_flows = settings.down.management.spares_short_flows = false;
+  }
   return scenario;
 }
 inline Scenario with_rounded_times(const std::string& toml, const Overrides& overrides = {}) {

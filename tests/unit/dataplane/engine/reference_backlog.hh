@@ -47,6 +47,9 @@ class Backlog {
 
   void push(const Packet& packet, RunTime now) {
     update_until(now);
+    if (packets() == 0) {
+      for (auto& [number, idle] : flows_) idle.forget_if_empty();
+    }
     Flow& flow = flows_[queue_for(packet.header)];
     flow.packets.push_back({packet, now, ++pushes_});
     if (std::ranges::count(new_flows_, &flow) + std::ranges::count(old_flows_, &flow) > 0) return;
@@ -61,8 +64,7 @@ class Backlog {
   }
   void erase_if(const std::function<bool(const Packet&)>& is_gone) {
     for (auto& [number, flow] : flows_) {
-      std::erase_if(flow.packets, is_gone);
-      flow.forget_if_empty();
+      if (std::erase_if(flow.packets, is_gone) > 0) flow.forget_if_empty();
     }
   }
 
@@ -139,9 +141,15 @@ class Backlog {
       dropping = false;
     }
 
-    Packet do_dequeue(const Management& rules, RunTime now) {
-      const Queued head = take();
-      if (now - head.since < rules.target || bytes() <= kQuantum) {
+    std::optional<Packet> do_dequeue(const Management& rules, RunTime now, int64_t other_bytes) {
+      if (packets.empty()) {
+        first_above_time.reset();
+        ok_to_drop = false;
+        return std::nullopt;
+      }
+      const Queued head = packets.front();
+      packets.pop_front();
+      if (now - head.since < rules.target || bytes() + other_bytes <= kQuantum) {
         first_above_time.reset();
       } else if (!first_above_time) {
         first_above_time = now + rules.interval;
@@ -151,14 +159,15 @@ class Backlog {
     }
 
     // A packet whose sender understands ECN is marked and sent, in place of being dropped.
-    Packet dequeue(const Management& rules, RunTime now, const Drop& drop) {
+    std::optional<Packet> dequeue(const Management& rules, RunTime now, const Drop& drop,
+                                  int64_t other_bytes = 0) {
       const auto control_law = [&](RunTime time) {
         return time + std::chrono::duration_cast<Nanos>(rules.interval / std::sqrt(count));
       };
-      Packet head = do_dequeue(rules, now);
+      std::optional<Packet> head = do_dequeue(rules, now, other_bytes);
       const auto is_marked_or_replaced = [&] {
-        if (head.header.ecn != 0) return head.header.ecn = kCe, true;
-        drop(std::exchange(head, do_dequeue(rules, now)));
+        if (head->header.ecn != 0) return head->header.ecn = kCe, true;
+        drop(*std::exchange(head, do_dequeue(rules, now, other_bytes)));
         return false;
       };
       if (!dropping && ok_to_drop) {
@@ -205,10 +214,12 @@ class Backlog {
     for (;;) {
       std::deque<Flow*>& list = new_flows_.empty() ? old_flows_ : new_flows_;
       Flow& flow = *list.front();
-      if (flow.credits > 0 && !flow.packets.empty()) {
-        const Packet packet = flow.dequeue(rules_, now, drop);
-        flow.credits -= packet.header.bytes;
-        return packet;
+      if (flow.credits > 0) {
+        const int64_t other_bytes = rules_.spares_short_flows ? 0 : bytes() - flow.bytes();
+        if (const std::optional<Packet> packet = flow.dequeue(rules_, now, drop, other_bytes)) {
+          flow.credits -= packet->header.bytes;
+          return *packet;
+        }
       }
       list.pop_front();
       if (flow.credits <= 0) {

@@ -44,8 +44,9 @@ TEST(CodelLaw, DropsComeAnIntervalOverTheRootOfTheirCountApart) {
 }
 
 // The first episode has five drops, four of them after its start. 100 ms over the roots of 4 and 1 follow.
+// Its sixth was due at 428.2 ms, so the 16 intervals end at 2028.2 ms.
 TEST(CodelLaw, AnEpisodeTakesUpTheLastOnesRateOnlyWithinSixteenIntervals) {
-  for (const auto& [start, gap] : {std::pair{1000, 50}, {3000, 100}}) {
+  for (const auto& [start, gap] : {std::pair{1000, 50}, {1923, 50}, {1924, 100}, {3000, 100}}) {
     LawQueue queue{{Discipline::kCodel}};
     add(queue, 0ms, {}, 1000);
     ASSERT_EQ(drop_times(queue, 0ms, 400ms).size(), 5);
@@ -63,6 +64,21 @@ TEST(CodelLaw, AQueueOfOnePacketIsLeftAloneHoweverSlow) {
   for (Nanos now = 1s; now < 20s; now += 1s) {
     add(queue, now);
     EXPECT_EQ(queue.pop(RunTime{now}).treatment, Treatment::kNone);
+  }
+}
+
+// RFC 8289, section 4.4. Each of 20 flows has two packets waiting, for 40 ms.
+TEST(FqCodelLaw, WhetherAQueueIsTooShortToSignalGoesByAllItsFlows) {
+  for (const bool is_format_6 : {false, true}) {
+    LawQueue queue{{.discipline = Discipline::kFqCodel, .spares_short_flows = is_format_6}};
+    for (uint32_t flow = 0; flow < 20; ++flow) add(queue, 0ms, {flow, 0, Ecn::kEct0}, 2, 1500);
+    int marks = 0;
+    for (Nanos now = 40ms; now < 160ms; now += 1ms) {
+      const LawQueue::Taken taken = queue.pop(RunTime{now});
+      marks += taken.treatment == Treatment::kMark ? 1 : 0;
+      add(queue, now, {taken.ticket.flow, 0, Ecn::kEct0}, 1, 1500);
+    }
+    EXPECT_EQ(marks, is_format_6 ? 0 : 20);
   }
 }
 

@@ -64,6 +64,16 @@ TEST(Format, AScenarioThatAPersonWroteHasThePresentOneAndALaterOneIsRefused) {
               HasSubstr("use a later release"));
 }
 
+TEST(Format6, KeepsAnEndpointsFqCodelAndSaysSo) {
+  for (const int format : {6, 7}) {
+    const Scenario scenario =
+        load_with_shell("format = " + std::to_string(format) +
+                        "\nendpoints = [{ name = 'a', lat = 0, lon = 0, discipline = 'fq_codel' }]");
+    EXPECT_EQ(scenario.endpoints[0].settings.down.management.spares_short_flows, format == 6);
+    EXPECT_EQ(testing::Value(scenario.warnings, Contains(HasSubstr("set format = 7"))), format == 6);
+  }
+}
+
 TEST(Warnings, NameWhatStartsAfterTheRun) {
   EXPECT_THAT(resolve_bundle(full_scenario(), {{"duration=3s"}}).scenario.warnings,
               Contains("events: 2 of 4 would start only once the run's 3 s are over"));
