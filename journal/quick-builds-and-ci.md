@@ -91,3 +91,5 @@ On two cores that other work shared, with no cache, the build took 14.5 minutes,
 | A host is lost at a move | [A rehearsal had left the slowed host no satellites](a-slow-machine.md#hosts-on-the-same-cores) | Hosts on the same cores are not blamed for stalls |
 | Four hundred endpoints reach each other | Under a load of 150, only 348 of 800 packets were delivered when the run's 8 s were over. Probably the other programs had not yet had a core | It waits for every answer, and then stops the run |
 | A user on Debian's kernel | Under that load, the emulated guest's only host answered nothing for 7 s as its run was set up, and the client gave up | None yet. The client should outwait its own hosts there, as it does during a run |
+| A live change sets a cell's discipline | It stopped the run, whose replay then compares no digest. So it passed only when the run was `late` | The run ends by itself, and the digests must agree |
+| `check` foresees a fast sky's memory | That sky needed 197 MB, and the test asks for a case of over 200 | More terminals, and the same limits |

@@ -65,7 +65,7 @@ DEAR_IN_MEMORY = {
         "time": {"dilation": 150},
         "shells": [{**SHELL, "planes": 48, "per_plane": 48}],
         "terminals": [
-            {"name": "u", "count": 10_000, "lat_range": [-55, 55]},
+            {"name": "u", "count": 14_000, "lat_range": [-55, 55]},
             {"name": "slow", "count": 1, "city": "London", "up_rate": "100 kbit/s", "queue": "20 s"},
         ],
         "traffic": [{"from": "slow", "to": "u", "rate": "10 Mbit/s"}],

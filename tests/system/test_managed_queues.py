@@ -1,7 +1,6 @@
 """Disciplines act on real and synthetic packets wherever the bottleneck is."""
 
 import math
-import signal
 
 import pytest
 from support.offline import MS, event, send, stream, world
@@ -182,10 +181,9 @@ def test_a_kernel_accepts_marks_that_a_router_set_on_another_host_and_the_replay
 
 
 def test_a_live_change_sets_a_cells_discipline(skein):
-    run = skein.start_run(bottleneck("fifo", {}, {"rate": "11 Mbit/s"}, duration="600 s"))
+    run = skein.start_run(bottleneck("fifo", {}, {"rate": "11 Mbit/s"}, duration="15 s"))
     skein.wait_for_run_time(run, 0.1)
     skein("event", "cell=cell0", "discipline=dualpi2", "target=20ms")
-    run.signal(signal.SIGINT)
     result = run.result()
     assert result.scenario["changes"][-1]["discipline"] == "dualpi2"
-    skein("replay", result.folder, expect=(0, LATE))
+    assert "synthetic digest: identical" in skein("replay", result.folder, expect=(0, LATE)).stdout
