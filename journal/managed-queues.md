@@ -19,7 +19,13 @@ A synthetic packet's DSCP and ECT follow from its entry, so only the mark travel
 A full FQ-CoDel looks for its longest flow at each arrival, so flows are in a heap.
 
 Two things differ from the RFCs' pseudocode, and stay so that stored runs replay. CoDel counts its 16 intervals from when the next signal was due, also when an episode ends with a drop. And an endpoint's or a cell member's FQ-CoDel keeps empty flows listed while the link is idle.
-The RFCs' text was not at hand: the laws, and the plain model's copy of them, were written by a model from its memory of the pseudocode. They have not been compared with Linux's queues.
+The laws, and the plain model's copy of them, were written by a model from its memory of the pseudocode. Another then read them beside RFC 8289, RFC 8290 and Linux's source. Of RFC 9332 it found only a few quoted lines, so DualPI2's gains and ramp are still from memory. Nothing was run beside Linux's queues.
+
+| difference | |
+|---|---|
+| FQ-CoDel spared a packet with up to 1,500 B of its own flow behind it. Section 4.4 of RFC 8289, and Linux, count all flows | Mended. Every flow could keep two packets queued with no signal, however many flows there were. The plain model had the same fault, and the law's test had one flow. An endpoint keeps the old rule up to scenario format 6 |
+| A full FQ-CoDel drops only what the newcomer needs. RFC 8290 drops half of the longest flow, up to 64 packets | Kept. The RFC does that to search less often, and here a heap does |
+| Linux's DualPI2 applies no probability while under two full packets wait, and marks L4S packets at a step, not on a ramp | Kept |
 
 ## Routers
 
