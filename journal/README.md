@@ -191,6 +191,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Is it the network that stops eight machines?](what-limits-eight-machines.md) | A floor with no skein, that sends the same bytes |
 | [Faults on separate machines](faults-on-separate-machines.md) | A kill, a cut and a slowed guest of eight, and what the eight carry |
 | [Every run behind the figures for several hosts](runs-between-machines.md) | Every run behind the figures for several hosts, with its stolen time |
+| [Release 0.4.2 against 0.4.1](figures-of-0.4.2.md) | Sharding on one machine, true link rates, real time, and a whole Mainsail |
 | [Release 0.4.1 against 0.4.0](figures-of-0.4.1.md) | Sharding on one machine, and a small loss in real time |
 | [The figures of release 0.1.0](figures-of-0.1.0.md) | Honest load under the first verdict |
 | [The first working version](first-working.md) | The figures of the first version |
