@@ -52,3 +52,20 @@ Commit 127be99, seeds 6301 to 6303, processor family 25, model 1. With applicati
 0.4.1's first turn lost the most time to the hypervisor, so it flatters 0.4.2. Mainsail has a smaller share of late real packets with every seed, but in the quietest pair at 0.03 it has more late releases: 0.087% against 0.003%.
 
 These runs' digests cannot be compared, since real packets share the queues and differ from run to run. None was replayed.
+
+## Halyard with equal workers, again
+
+Its median above was 10% lower in 0.4.2, so it was timed again with `--workers 24`, at commit 9795ab6, with seeds 6401, 6411, 6402, 6412, 6403 and 6413. The digests agreed.
+
+| | M packets a second | stolen |
+|---|---|---|
+| 0.4.1 | 60.9, 67.7, 67.5, 68.3, 71.4, 70.7 | 2590, 160, 90, 160, 20, 30 |
+| 0.4.2 | 51.9, 43.1, 69.1, 70.1, 72.7, 67.6 | 8740, 16790, 100, 50, 30, 50 |
+
+The four quiet pairs show no loss: their medians are 69.5 and 69.6.
+
+## A whole Mainsail
+
+`skein run mainsail.toml --scale 0.01`, with no other option, at commit 9795ab6: 120 s with seed 1.
+
+The first attempt, on the last section's guest, was `late`: 3.77% of releases and 9.96% of real packets, with one epoch and 93 notices. The hypervisor took 467 s from the cores in 129 s, and the verdict named it as the cause. **Its replay matched all 34,928,618 real packets and the digest**, and took 229 s, after 14 s for `skein fetch`.
