@@ -36,7 +36,7 @@ The scenario has the presets `starlink-gen2`, `starlink-gateways` and `starlink`
 
 ## Real time, on 16 cores
 
-Commit 127be99, seeds 6301 to 6303, processor family 25, model 1. With applications and `--cores 0-15`, for 10 s, which is less than a slot. Late releases and late real packets are in percent.
+Commit 127be99, seeds 6301 to 6303, processor family 25, model 1. With applications and `--cores 0-15`, for 10 s. Late releases and late real packets are in percent.
 
 | | release | verdicts | late releases | late real packets | stolen |
 |---|---|---|---|---|---|
@@ -69,3 +69,7 @@ The four quiet pairs show no loss: their medians are 69.5 and 69.6.
 `skein run mainsail.toml --scale 0.01`, with no other option, at commit 9795ab6: 120 s with seed 1.
 
 The first attempt, on the last section's guest, was `late`: 3.77% of releases and 9.96% of real packets, with one epoch and 93 notices. The hypervisor took 467 s from the cores in 129 s, and the verdict named it as the cause. **Its replay matched all 34,928,618 real packets and the digest**, and took 229 s, after 14 s for `skein fetch`.
+
+A second attempt, on a fresh guest, was also `late`: 3.93% of releases, the worst by 819 ms, and 5.2% of real packets. The hypervisor took 282 s in 128 s, and was named again. It was not replayed.
+
+**So neither attempt shows that a whole Mainsail keeps time.** Stolen time may not be the only cause: the late epochs were in second 20 of the first attempt, and in seconds 20, 35 and 50 of the second, which are one slot apart. The second also kept 27 cores busy on average, with its applications. Next, time it on a machine with no hypervisor, with and without `--cores 0-15`.
