@@ -479,6 +479,7 @@ Each page says who found the bug, how it showed, its cause, its fix and its test
 - [A pause during the save has the healthy host down](bug-pause-while-saving-blames-the-other-host.md)
 - [A result lacked a confirmed event, and did not warn of it](bug-paused-survivor-hides-missing-event.md)
 - [A host leaked memory after one broken link](bug-payloads-leak-after-a-broken-link.md)
+- [Hosts stood still for good at a slot's start](bug-a-payload-waits-for-its-own-packet.md)
 - [An event's `delay` did nothing if the peer had a traced delay](bug-peer-delay-hidden-by-trace.md)
 - [A pipeline lost its output if its writer was in a redirected command](bug-pipeline-output-lost.md)
 - [Lists in plain degrees were refused for their headings](bug-plain-place-headings-refused.md)

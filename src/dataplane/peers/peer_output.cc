@@ -168,8 +168,9 @@ bool PeerOutput::is_due(const Peer& peer, RunTime progress) const {
   const RunTime now = setup_.is_offline() ? kNever : setup_.clock->now();
   if (progress >= peer.next_step.load(std::memory_order_relaxed)) return true;
   if (is_urgent(peer, progress, now)) return true;
-  // A peer holds back a third host's watermark until it has the payloads of that host's packets.
-  return watermarks_.peers.get() < progress + kWindow && now >= peer.sent_at + kFrameTrip / 2 &&
+  // A peer holds back a third host's watermark until it has the payloads of that host's packets. So they
+  // never wait for this host's progress, which may itself wait for that peer's watermark or queues.
+  return now >= peer.sent_at + kFrameTrip / 2 &&
          std::ranges::any_of(peer.real, [](const auto& each) { return each.second == Bound::kPayload; });
 }
 

@@ -16,23 +16,25 @@ class PayloadRoute : public testing::Test {
  protected:
   static constexpr HostId kNext{1}, kHome{2};
 
-  PayloadRoute() { cluster_.placement.host_of_endpoint = {HostId{0}, kHome}; }
+  PayloadRoute() {
+    cluster_.placement.host_of_endpoint = {HostId{0}, kHome};
+    port_.advance({RunTime{20ms}});
+  }
 
   void send() {
-    EnginePort& port = sender_.open_edge_port();
     const std::vector<HostId>& host_of = cluster_.placement.host_of_satellite;
     RealHandle packet = sender_.real_pool().take();
     packet->entry = {.from = network_.terminal_node(0), .to = network_.terminal_node(1), .bytes = 1000};
     packet->entry.ttl = 255;
     packet->node = NodeId{static_cast<uint32_t>(std::ranges::find(host_of, kNext) - host_of.begin())};
     packet->time = RunTime{20ms};
-    port.inject(std::move(packet));
-    port.advance({RunTime{20ms}});
+    port_.inject(std::move(packet));
   }
 
   std::vector<std::string> sent_to(HostId host) {
     std::string frame;
     sender_.peer_port().collect(host, frame);
+    if (frame.empty()) return {};
     std::string_view rest = frame;
     std::vector<Crossing> crossings;
     EXPECT_TRUE(open_frame(rest, crossings));
@@ -50,9 +52,17 @@ class PayloadRoute : public testing::Test {
       endpoints = [{name = "a", lat = 0, lon = 0}, {name = "b", lat = 40, lon = 100}])")};
   TestCluster cluster_{network_, 3, 1};
   Engine& sender_ = cluster_.engines.front();
+  EnginePort& port_ = sender_.open_edge_port();
 };
 
 TEST_F(PayloadRoute, APayloadGoesAheadOfItsPacket) {
+  send();
+  EXPECT_THAT(sent_to(kNext), ElementsAre("account"));
+  EXPECT_THAT(sent_to(kHome), ElementsAre("payload"));
+}
+
+TEST_F(PayloadRoute, APayloadGoesAlthoughItsHostStandsStill) {
+  ASSERT_THAT(sent_to(kHome), IsEmpty());
   send();
   EXPECT_THAT(sent_to(kNext), ElementsAre("account"));
   EXPECT_THAT(sent_to(kHome), ElementsAre("payload"));
