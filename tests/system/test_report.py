@@ -102,13 +102,15 @@ def test_zooming_one_plot_zooms_the_others_and_their_exports(skein, browser):
 
 
 def test_a_late_run_shows_its_stall(skein, browser):
-    run = skein.start_run(scenario(duration="5 s", apps=[PING], **background_load()))
+    run = skein.start_run(scenario(duration="600 s", apps=[PING], **background_load()))
     skein.wait_for_run_time(run, 1)
     stalled = skein.processes()
     for number in (signal.SIGSTOP, signal.SIGCONT):
         for pid in stalled:
             os.kill(pid, number)
         time.sleep(0.3)
+    skein.wait_for_run_time(run, skein.wait_for_run_time(run, 1)["time_ns"] / 1e9 + 2)
+    run.signal(signal.SIGINT)
     open_report(browser, run.result(LATE))
     assert drawn_top(browser.export("Late releases"), BLUE, "stroke") > 1
 
