@@ -11,6 +11,7 @@
 #include "model/orbit/earth.hh"
 #include "model/orbit/shell_spec.hh"
 #include "model/scenario/link_trace.hh"
+#include "model/scenario/own_links.hh"
 #include "model/scenario/user_settings.hh"
 
 // A scenario after loading: checked, with defaults and --scale applied, in SI units.
@@ -282,8 +283,9 @@ struct Event {
   std::string handover_to;
   // For a change during the run: packets that join a queue before this time are timed without it.
   RunTime known{};
-  bool times_again = false;   // Except those that synthetic terminals would send over kChangeReach after it.
-  bool ends_exactly = false;  // An endpoint's outage, which starts with an epoch and may end within one.
+  bool times_again = false;  // Except those that synthetic terminals would send over kChangeReach after it.
+  bool is_for_lost_host = false;  // Its satellite keeps its links' aim, so they need no setting up.
+  bool ends_exactly = false;      // An endpoint's outage, which starts with an epoch and may end within one.
 
   bool changes_buckets() const {
     return rate_bps || up_rate_bps || down_rate_bps || queue || burst_bytes || management || loss || delay;
@@ -328,6 +330,7 @@ struct Scenario {
   EarthModel earth = EarthModel::kWgs84;
   std::vector<ShellSpec> shells;
   BucketSpec satellite, isl;
+  OwnLinks own_links;
   GatewaySettings gateway;
   std::vector<Gateway> gateways;
   std::vector<Pop> pops;
