@@ -25,6 +25,11 @@ std::string_view HttpRequestReader::path() const {
   return target.substr(0, target.find('?'));
 }
 
+std::string_view HttpRequestReader::query() const {
+  const std::string_view target{message().target().data(), message().target().size()};
+  return target.substr(std::min(path().size() + 1, target.size()));
+}
+
 void HttpRequestReader::read(Part part, Done done) {
   if (const error_code outcome = parse(part); outcome != http::error::need_more) return done(outcome);
   socket_.async_read_some(unparsed_.prepare(std::min(kHttpReadBytes, most_bytes_ - unparsed_.size())),

@@ -33,6 +33,8 @@ class HttpRequestReader {
   const Message& message() const { return parser_.get(); }
   // Without the query.
   std::string_view path() const;
+  // What follows the question mark.
+  std::string_view query() const;
 
  private:
   enum class Part : uint8_t { kHeader, kBody };

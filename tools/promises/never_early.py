@@ -102,7 +102,7 @@ def _is_too_late(evidence: Evidence) -> bool:
     for row in evidence.result.packets:
         if row["fate"] == "delivered" or _is_late(row):
             by_pair[row["from"], row["to"]].append(_is_late(row))
-    endpoints = {each["name"] for each in evidence.result.scenario.get("endpoints", [])}
+    endpoints = evidence.result.endpoints
     return bool(
         summary["epochs"]["late"]
         or (by_pair and not summary.get("exact", True) and summary.get("proof") != "replayed")

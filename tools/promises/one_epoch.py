@@ -86,7 +86,7 @@ def _epoch_in_force(evidence: Evidence) -> Iterator[str]:
 
 def _hops(evidence: Evidence) -> Iterator[str]:
     result = evidence.result
-    endpoints = {endpoint["name"] for endpoint in result.scenario.get("endpoints", [])}
+    endpoints = result.endpoints
     delays: dict[tuple[str, str, int], int] = {}
     for hop in result.table("hops"):
         epoch = hop["epoch"]

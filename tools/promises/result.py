@@ -58,6 +58,11 @@ class Result:
         return {host["name"]: host for host in self.summary["hosts"]}
 
     @property
+    def endpoints(self) -> set[str]:
+        """One entry of the scenario may make many."""
+        return {str(row["node"]) for row in self.table("places") if row["kind"] == "endpoint"}
+
+    @property
     def lost_hosts(self) -> set[str]:
         return {name for name, host in self.hosts.items() if host["state"] == "down"}
 

@@ -103,7 +103,7 @@ void ApiConnection::handle(error_code error, const Handler& handler) {
   // Some clients hold back a stream's lines unless it comes in chunks.
   is_chunked_ = request.version() >= kHttp11;
   try {
-    handler(*this, {request.method(), request_.path(), request.body()});
+    handler(*this, {request.method(), request_.path(), request.body(), request_.query()});
   } catch (const std::exception& failure) {
     if (is_replied_ || is_stream_) return close();
     reply(Status::service_unavailable, error_message(failure.what()));

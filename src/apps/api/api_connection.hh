@@ -20,7 +20,7 @@ class ApiConnection : public std::enable_shared_from_this<ApiConnection> {
   using Method = boost::beast::http::verb;
   struct Request {
     Method method{};
-    std::string_view path, body;
+    std::string_view path, body, query;
   };
   // Calls begin_stream(), or reply() then or later.
   using Handler = std::function<void(ApiConnection& connection, const Request& request)>;

@@ -10,7 +10,9 @@
 #include "apps/api/api_connection.hh"
 #include "apps/api/messages.hh"
 #include "apps/api/notice_publisher.hh"
+#include "apps/api/on_board.hh"
 #include "apps/api/steering.hh"
+#include "base/errors.hh"
 #include "base/thread_failures.hh"
 
 namespace skein {
@@ -45,7 +47,8 @@ std::vector<EndpointId> endpoints_of(const std::vector<ApiListener>& listeners) 
 class EndpointApi::Service {
  public:
   Service(const ApiSetup& setup, std::vector<ApiListener> listeners)
-      : clock_(setup.clock),
+      : network_(setup.network),
+        clock_(setup.clock),
         cores_(setup.cores),
         steering_(setup),
         board_(setup, endpoints_of(listeners), [this](EndpointId to, std::string_view line) {
@@ -140,9 +143,11 @@ class EndpointApi::Service {
     using Method = ApiConnection::Method;
     follow_wall_clock();
     const std::string_view path = request.path;
-    if (path != "/link" && path != "/notices" && path != "/satellites" && path != "/handover")
+    if (path != "/link" && path != "/notices" && path != "/satellites" && path != "/handover" &&
+        !is_asked_on_board(path))
       return connection.reply(Status::not_found,
-                              error_message("use /link, /notices, /satellites or /handover"));
+                              error_message("use /link, /notices, /satellites or /handover; on a satellite, "
+                                            "also /position, /neighbours or /contacts"));
     const Method method = path == "/handover" ? Method::post : Method::get;
     if (request.method == Method::options) return connection.offer_method(method);
     if (request.method != method) return connection.refuse_method(method);
@@ -154,11 +159,22 @@ class EndpointApi::Service {
       connection.begin_stream();
       return connection.stream(board_.open_notices(endpoint));
     }
-    const std::optional<std::string> json =
-        path == "/link" ? board_.present_link(endpoint)
-                        : steering_.present_satellites(endpoint, board_.start_unix_ns());
-    connection.reply(json ? Status::ok : Status::service_unavailable,
-                     json.value_or(error_message("the link state is running late; ask again")));
+    try {
+      const std::optional<std::string> json = present_state(endpoint, request);
+      connection.reply(json ? Status::ok : Status::service_unavailable,
+                       json.value_or(error_message("the link state is running late; ask again")));
+    } catch (const InputError& error) {
+      connection.reply(Status::bad_request, error_message(error.what()));
+    }
+  }
+
+  // Nothing if the present epoch is not built yet.
+  std::optional<std::string> present_state(EndpointId endpoint, const ApiConnection::Request& request) {
+    if (request.path == "/link") return board_.present_link(endpoint);
+    if (request.path == "/satellites") return steering_.present_satellites(endpoint, board_.start_unix_ns());
+    const Epoch* const epoch = steering_.present_epoch();
+    if (epoch == nullptr) return std::nullopt;
+    return answer_on_board(network_, *epoch, {endpoint, request.path, request.query, board_.start_unix_ns()});
   }
 
   void await_handovers() {
@@ -169,6 +185,7 @@ class EndpointApi::Service {
     });
   }
 
+  const Network& network_;
   const RunClock& clock_;
   Cores cores_;
   boost::asio::io_context loop_{1};

@@ -8,7 +8,7 @@ namespace skein {
 LinkView view_link(const Network& network, const Epoch& epoch, EndpointId endpoint) {
   const EndpointLink& link = epoch.endpoints[index_of(endpoint)];
   const Endpoint& settings = network.scenario().endpoints[index_of(endpoint)];
-  if (settings.gateway) return {.is_up = !link.down, .delay = link.propagation};
+  if (settings.is_server()) return {.is_up = !link.down, .delay = link.propagation};
   if (link.satellite == kNoNode) return {};
   const RunTime tail_end =
       epoch.slot->version.calendar->tail_end(network.endpoint_node(endpoint), index_of(epoch.id));

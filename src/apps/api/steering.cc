@@ -18,7 +18,7 @@ void Steering::keep_up() {
 }
 
 std::optional<std::string> Steering::present_satellites(EndpointId endpoint, int64_t start_unix_ns) {
-  const Epoch* const epoch = cursor_.try_at(std::max(setup_.clock.now(), RunTime{}));
+  const Epoch* const epoch = present_epoch();
   if (epoch == nullptr) return std::nullopt;
   return satellites_message(setup_.network, start_unix_ns, endpoint,
                             satellites_in_view(setup_.network, *epoch, endpoint), epoch->start);

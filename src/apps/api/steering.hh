@@ -18,6 +18,8 @@ class Steering {
 
   // Call it often: it lets go of old epochs.
   void keep_up();
+  // Null if it is not built yet.
+  const Epoch* present_epoch() { return cursor_.try_at(std::max(setup_.clock.now(), RunTime{})); }
   // Nothing if the present epoch is not built yet.
   std::optional<std::string> present_satellites(EndpointId endpoint, int64_t start_unix_ns);
   // For POST /handover. Refuses it at once, or asks the run for the change.

@@ -226,6 +226,9 @@ void Applications::place(LaunchSpec& spec, EndpointId endpoint, const std::strin
   std::erase_if(spec.environment, names_a_proxy);
   for (const auto& [name, value] : scenario_variables(scenario, index_of(endpoint)))
     set_variable(spec.environment, name, value);
+  if (const NodeId carrier = setup_.network.carrier_of(setup_.network.endpoint_node(endpoint));
+      carrier != kNoNode)
+    set_variable(spec.environment, "SKEIN_SATELLITE", setup_.network.name(carrier));
   set_variable(spec.environment, "SKEIN_OUT", (shown_folder_ / out_name).string());
   set_variable(spec.environment, "SKEIN_API", fmt::format("http://127.0.0.1:{}", kServicePort));
 }

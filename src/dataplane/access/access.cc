@@ -18,13 +18,13 @@ Access::Access(const AccessContext& context, EndpointId endpoint, Direction dire
       queue_(*this),
       departures_(context.cursor, endpoint_, direction, queue_,
                   [this](Departure one) { depart(std::move(one)); }),
-      watch_(spec_.gateway ? nullptr : QueueWatch::make(context.network, context.recorder, true)) {}
+      watch_(spec_.is_server() ? nullptr : QueueWatch::make(context.network, context.recorder, true)) {}
 
 void Access::offer(RealHandle packet) {
   const Epoch& epoch = context_.cursor.at(packet->reached);
   const NodeId router = router_in(epoch, packet->entry, packet->reached);
   if (router == kNoNode) return context_.accounts.drop(*packet, Fate::kNoLink, Detail::kNoRoute);
-  if (spec_.gateway) return cross_ground(std::move(packet), epoch, router);
+  if (spec_.is_server()) return cross_ground(std::move(packet), epoch, router);
 
   const Slot& slot = *epoch.slot;
   const EndpointLink& link = epoch.endpoints[endpoint_];
@@ -71,7 +71,7 @@ void Access::admit(Offer offer) {
 // The queue stops at every epoch's start, so what it holds then does not depend on how far other hosts have
 // let it run ahead. No packet may be still to join it before `time`.
 void Access::pass_epochs_until(RunTime time) {
-  while (departures_.epoch_end() <= time && !spec_.gateway && !is_abandoned_) {
+  while (departures_.epoch_end() <= time && !spec_.is_server() && !is_abandoned_) {
     const RunTime start = departures_.epoch_end();
     queue_.advance(start - 1ns);
     departures_.begin_epoch();
@@ -268,14 +268,14 @@ Nanos Access::fixed_delay(const Epoch& epoch) const {
 
 NodeId Access::router_in(const Epoch& epoch, const Entry& entry, RunTime time) const {
   const EndpointLink& link = epoch.endpoints[endpoint_];
-  if (!spec_.gateway) return link.satellite;
+  if (!spec_.is_server()) return link.satellite;
   const Network& network = context_.network;
   const uint64_t now = index_of(epoch.id);
   const Calendar& calendar = *epoch.slot->version.calendar;
   const NodeId server = network.terminal_node(endpoint_);
   const bool is_down =
       share_a_pop(network, entry.from, entry.to) ? calendar.is_down(server, now, now) : link.down;
-  return is_down || time < calendar.tail_end(server, now) ? kNoNode : network.gateway_node(*spec_.gateway);
+  return is_down || time < calendar.tail_end(server, now) ? kNoNode : network.gateway_of_server(server);
 }
 
 }  // namespace skein

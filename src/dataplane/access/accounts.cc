@@ -1,12 +1,18 @@
 #include "dataplane/access/accounts.hh"
 
 #include "base/errors.hh"
+#include "model/topology/fleets.hh"
 
 namespace skein {
 void Accounts::enter(Entry& entry) noexcept {
   const uint64_t count = ++offered_;
   if (entry.id == PacketId{}) entry.id = packet_id(host_, count);
-  recorder_.write(entry);
+  if (!is_fleet(entry.to)) recorder_.write(entry);
+}
+
+void Accounts::address(RealPacket& packet, NodeId to) noexcept {
+  packet.entry.to = to;
+  recorder_.write(packet.entry);
 }
 
 RealHandle Accounts::admit(RealPool& pool, Entry entry) noexcept {
@@ -22,6 +28,7 @@ RealHandle Accounts::admit(RealPool& pool, Entry entry) noexcept {
 }
 
 void Accounts::turn_away(Entry entry) noexcept {
+  if (is_fleet(entry.to)) entry.to = kNoNode;
   enter(entry);
   close({.entry = entry,
          .fate = Fate::kQueueFull,

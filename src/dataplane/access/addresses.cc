@@ -6,11 +6,14 @@
 #include <algorithm>
 #include <cctype>
 
+#include "model/topology/fleets.hh"
+
 namespace skein {
 namespace {
 
 // An address is a prefix and then a 24-bit number.
 constexpr uint32_t kFirstEndpoint = 1, kFirstRouter = 0x80'0001;
+constexpr uint32_t kCallers = 0x40'0000, kFleets = 0x60'0000;  // Each is a block of 16 bits.
 
 size_t last_byte(IpVersion version) { return version == IpVersion::k4 ? 3 : 15; }
 
@@ -45,6 +48,8 @@ NodeId endpoint_at(const Network& network, const IpAddress& address) {
   const size_t last = last_byte(address.version);
   uint32_t number = 0;
   for (size_t at = last - 2; at <= last; ++at) number = number << 8 | address.bytes[at];
+  if (const uint32_t fleet = number - kFleets - 1; fleet < network.scenario().fleets.size())
+    return address == numbered(number, address.version) ? fleet_node(fleet) : kNoNode;
   const uint32_t endpoint = number - kFirstEndpoint;
   if (endpoint >= network.endpoints() || address != numbered(number, address.version)) return kNoNode;
   return network.endpoint_node(EndpointId{endpoint});
@@ -72,6 +77,11 @@ std::string hosts_lines(const Network& network, NodeId node) {
 
 std::string hosts_file(const Network& network) {
   std::string file = "127.0.0.1 localhost\n::1 localhost ip6-localhost\n";
+  for (uint32_t number = kFleets + 1; const Fleet& fleet : network.scenario().fleets) {
+    for (const IpVersion version : {IpVersion::k4, IpVersion::k6})
+      file += fmt::format("{} {}\n", numbered(number, version).text(), fleet.name);
+    ++number;
+  }
   for (uint32_t endpoint = 0; endpoint < network.endpoints(); ++endpoint)
     file += hosts_lines(network, network.terminal_node(endpoint));
   return file;

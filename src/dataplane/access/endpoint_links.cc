@@ -6,6 +6,7 @@
 #include "dataplane/scheduler/uplink_trail.hh"
 #include "model/routing/ground_routes.hh"
 #include "model/topology/cells.hh"
+#include "model/topology/fleets.hh"
 
 namespace skein {
 namespace {
@@ -41,14 +42,22 @@ EndpointLinks::EndpointLinks(Setup setup)
 void EndpointLinks::enter(RealHandle packet) {
   packet->node = packet->entry.from;
   packet->reached = packet->time = packet->entry.sent;
-  if (is_abandoned_) return setup_.accounts.drop(*packet, Fate::kHostLost);
+  if (is_abandoned_) return lose(*packet);
   if (before_their_epochs_.empty() && measure_until(packet->time + Nanos{1}))
     return offer_up(std::move(packet));
   before_their_epochs_.push_back(std::move(packet));
 }
 
+void EndpointLinks::lose(RealPacket& packet) const {
+  if (is_fleet(packet.entry.to)) setup_.accounts.address(packet, kNoNode);
+  setup_.accounts.drop(packet, Fate::kHostLost);
+}
+
 void EndpointLinks::offer_up(RealHandle packet) {
   const Entry& entry = packet->entry;
+  if (is_fleet(entry.to))
+    setup_.accounts.address(*packet,
+                            member_for(setup_.network, *cursor_.at(entry.sent).slot, entry.to, entry.from));
   if (const Detail refusal = refusal_at_entry(entry); refusal != Detail::kNone)
     return setup_.accounts.drop(*packet, Fate::kNoLink, refusal);
   if (entry.too_big && share_a_pop(setup_.network, entry.from, entry.to) &&
@@ -186,6 +195,8 @@ void EndpointLinks::begin_epoch(const Epoch& epoch) {
   const bool samples = epoch.start < RunTime{setup_.network.scenario().duration} && !is_abandoned_;
   RunTime needed = std::min(epoch.start, measured_until_);
   for (Attachment& attachment : attachments_) {
+    // A link on board never varies and holds nothing, and there may be thousands.
+    if (setup_.network.scenario().endpoints[index_of(attachment.endpoint)].satellite) continue;
     if (samples) setup_.recorder.write(attachment.sample(setup_.network, epoch));
     needed = std::min(
         {needed, attachment.up.forget_before(epoch.start), attachment.down.forget_before(epoch.start)});
@@ -227,10 +238,11 @@ bool EndpointLinks::measure_until(RunTime time) {
 void EndpointLinks::measure(const Epoch& epoch) {
   for (const Attachment& attachment : attachments_) {
     if (epoch.endpoints[index_of(attachment.endpoint)].propagation == Nanos{0}) continue;
-    const bool is_server = setup_.network.is_server(setup_.network.endpoint_node(attachment.endpoint));
-    Nanos& least = is_server ? to_gateways_ : to_satellites_;
+    const bool has_gateway =
+        setup_.network.scenario().endpoints[index_of(attachment.endpoint)].gateway.has_value();
+    Nanos& least = has_gateway ? to_gateways_ : to_satellites_;
     least = std::min(least, attachment.up.fixed_delay(epoch));
-    if (is_server) trail_ = std::min(trail_, trail_in(setup_.network, epoch));
+    if (has_gateway) trail_ = std::min(trail_, trail_in(setup_.network, epoch));
   }
   measured_until_ = epoch.end;
 }
@@ -250,7 +262,10 @@ void EndpointLinks::narrow(EdgeMarks& marks, RunTime entered) {
     for (const Attachment& attachment : attachments_) {
       std::ranges::for_each(attachment.up.satellites_of_timed(), add);
       const uint32_t endpoint = index_of(attachment.endpoint);
-      if (const NodeId node = setup_.network.terminal_node(endpoint); setup_.network.is_server(node)) {
+      const NodeId node = setup_.network.terminal_node(endpoint);
+      if (const NodeId carrier = setup_.network.carrier_of(node); carrier != kNoNode) {
+        add(carrier);
+      } else if (setup_.network.is_server(node)) {
         for (const NodeId gateway : setup_.network.gateways_of(node)) {
           for (uint32_t link = slot.first_link[index_of(gateway)];
                link < slot.first_link[index_of(gateway) + 1]; ++link)
@@ -267,7 +282,7 @@ void EndpointLinks::narrow(EdgeMarks& marks, RunTime entered) {
 
 void EndpointLinks::abandon() {
   if (std::exchange(is_abandoned_, true)) return;
-  const auto drop = [this](RealHandle packet) { setup_.accounts.drop(*packet, Fate::kHostLost); };
+  const auto drop = [this](RealHandle packet) { lose(*packet); };
   arrivals_.close(drop);
   for (RealHandle& packet : std::exchange(before_their_epochs_, {})) drop(std::move(packet));
   for (size_t place = 0; place < attachments_.size(); ++place) {

@@ -3,6 +3,7 @@
 #include <netinet/ip.h>
 
 #include "dataplane/access/addresses.hh"
+#include "model/topology/fleets.hh"
 
 namespace skein {
 namespace {
@@ -12,6 +13,7 @@ constexpr size_t kLeastMtu = 1280;
 size_t path_mtu(const Network& network, NodeId from, NodeId to) {
   const auto mtu_of = [&](NodeId node) -> size_t {
     if (node == kNoNode || network.is_router(node)) return kMtu;
+    if (is_fleet(node)) node = network.terminal_node(fleet_at(network, node).first);
     return network.scenario().endpoints[network.terminal_of(node)].stack.mtu;
   };
   return std::min(mtu_of(from), mtu_of(to));

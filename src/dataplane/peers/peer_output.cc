@@ -13,7 +13,7 @@ constexpr Nanos kLooseStep = 1ms;
 // From an endpoint's last router, at least.
 Nanos last_link(const Endpoint& endpoint) {
   constexpr Nanos kFromLowOrbit = 1750us;
-  return endpoint.gateway ? endpoint.ground_delay : kFromLowOrbit + endpoint.settings.access_delay;
+  return endpoint.is_server() ? endpoint.ground_delay : kFromLowOrbit + endpoint.settings.access_delay;
 }
 
 void add_whole(const std::vector<ShortCrossing>& short_ones, std::vector<Crossing>& all) {
@@ -38,7 +38,7 @@ PeerOutput::PeerOutput(const EngineSetup& setup, Timeline& timeline, RealPool& r
   const std::vector<Endpoint>& endpoints = setup.network.scenario().endpoints;
   for (size_t at = 0; at < endpoints.size() && !setup.is_offline(); ++at) {
     Nanos& longest = peers_[index_of(setup.placement.host_of_endpoint[at])].longest_step;
-    if (!endpoints[at].gateway) longest = std::min(longest, last_link(endpoints[at]) * 3 / 5);
+    if (!endpoints[at].is_server()) longest = std::min(longest, last_link(endpoints[at]) * 3 / 5);
   }
 }
 
@@ -144,7 +144,8 @@ void PeerOutput::note_deadline(Peer& peer, const RealPacket& packet, Bound bound
     peer.awaited.push({});
   } else if (bound == Bound::kForEndpoint) {
     const Endpoint& to = setup_.network.scenario().endpoints[setup_.network.terminal_of(packet.entry.to)];
-    peer.awaited.push({packet.time + last_link(to) - kFrameTrip, to.gateway ? RunTime{} : packet.time + 1ns});
+    peer.awaited.push(
+        {packet.time + last_link(to) - kFrameTrip, to.is_server() ? RunTime{} : packet.time + 1ns});
   } else if (bound == Bound::kForRouter && exchange_.sync == Sync::kLoose) {
     peer.awaited.push({packet.time - 2 * kFrameTrip, RunTime{}});
   }

@@ -68,7 +68,7 @@ void EndpointHop::cross(RealPacket& packet, EpochId epoch, NodeId router, Nanos 
 Nanos fixed_delay(const Network& network, const Epoch& epoch, uint32_t endpoint) {
   const Endpoint& spec = network.scenario().endpoints[endpoint];
   const EndpointLink& link = epoch.endpoints[endpoint];
-  return link.propagation + link.added_delay + (spec.gateway ? Nanos{0} : spec.settings.access_delay);
+  return link.propagation + link.added_delay + (spec.is_server() ? Nanos{0} : spec.settings.access_delay);
 }
 
 LinkSample sample_link(const Network& network, const Epoch& epoch, uint32_t endpoint) {

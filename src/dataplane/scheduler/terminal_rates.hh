@@ -14,7 +14,7 @@ struct TerminalRates {
 inline TerminalRates terminal_rates(const Scenario& scenario) {
   TerminalRates rates;
   for (const Endpoint& endpoint : scenario.endpoints) {
-    if (endpoint.gateway) continue;
+    if (endpoint.is_server()) continue;
     rates.fastest_bps = std::max(rates.fastest_bps, endpoint.settings.top_rate_bps());
     rates.total_bps += endpoint.settings.top_rate_bps();
   }

@@ -37,17 +37,19 @@ std::vector<const App*> most_telling_first(const std::vector<App>& apps) {
   return order;
 }
 
+bool may_go_anywhere(const Endpoint& endpoint) { return endpoint.host.empty() && !endpoint.satellite; }
+
 // For each endpoint, the first of those that it should share a host with.
 std::vector<size_t> group_talkers(const Scenario& scenario, size_t hosts) {
   std::map<std::string_view, size_t> movable;
   for (size_t at = 0; at < scenario.endpoints.size(); ++at) {
-    if (scenario.endpoints[at].host.empty()) movable.emplace(scenario.endpoints[at].name, at);
+    if (may_go_anywhere(scenario.endpoints[at])) movable.emplace(scenario.endpoints[at].name, at);
   }
   const auto room = static_cast<ptrdiff_t>((movable.size() + hosts - 1) / hosts);
   std::vector<size_t> group_of(scenario.endpoints.size());
   std::iota(group_of.begin(), group_of.end(), 0);
   for (const App* app : most_telling_first(scenario.apps)) {
-    if (!scenario.endpoints[app->endpoint].host.empty()) continue;
+    if (!may_go_anywhere(scenario.endpoints[app->endpoint])) continue;
     const std::string script = app->exports + app->command;
     for (const std::string_view word : words_of(script)) {
       const auto named = movable.find(word);
@@ -81,6 +83,8 @@ std::vector<HostId> place_endpoints(const Scenario& scenario, std::span<const st
   for (size_t at = 0; at < group_of.size(); ++at) {
     if (!scenario.endpoints[at].host.empty()) {
       host_of.push_back(named_host(scenario.endpoints[at], host_names));
+    } else if (scenario.endpoints[at].satellite) {
+      host_of.push_back(HostId{0});  // Until place() has dealt the satellites out.
     } else if (group_of[at] != at) {
       host_of.push_back(host_of[group_of[at]]);
     } else {

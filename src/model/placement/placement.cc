@@ -65,6 +65,12 @@ Placement place(const Network& network, const Demand& demand, std::span<const st
   for (size_t host = 0; host < work.size(); ++host)
     placement.shares[host] = std::max(placement.shares[host], work[host] / all_work);
   placement.host_of_satellite = std::move(cut.host_of);
+  // A link on board is too short to hide the way between two hosts.
+  for (uint32_t at = 0; at < network.endpoints(); ++at) {
+    const Endpoint& endpoint = network.scenario().endpoints[at];
+    if (endpoint.satellite && endpoint.host.empty())
+      placement.host_of_endpoint[at] = placement.host_of_satellite[*endpoint.satellite];
+  }
   placement.cutter = std::move(cut.for_moves);
   return placement;
 }

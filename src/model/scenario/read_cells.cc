@@ -57,7 +57,7 @@ class CellReader {
 
   void add_endpoint(uint32_t number) {
     Endpoint& endpoint = scenario_.endpoints[number];
-    if (endpoint.gateway) refuse(endpoint.name, "is a server, and has no terminal; remove it");
+    if (endpoint.is_server()) refuse(endpoint.name, "is a server, and has no terminal; remove it");
     if (!endpoint.track.empty()) refuse(endpoint.name, "follows a track, and a cell stands still; remove it");
     require_near(endpoint.name, endpoint.place, 0);
     enrol(endpoint.name, endpoint.settings, 1);

@@ -151,7 +151,7 @@ Event read_event(const Reading& reading, Section& section, std::optional<RunTime
     section.forbid(
         with_management_keys({"link", "rate", "up_rate", "down_rate", "queue", "burst", "loss", "delay"}),
         "an event with handover_to takes only at, until and node");
-    if (reading.scenario.endpoints[reading.endpoints.require(event.names[0], section, "node")].gateway) {
+    if (reading.scenario.endpoints[reading.endpoints.require(event.names[0], section, "node")].is_server()) {
       section.refuse("node", "a server has no satellite to leave; name an endpoint with lat and lon");
     }
     event.handover_to = read_name(section, "handover_to", NameUse::kLabel);

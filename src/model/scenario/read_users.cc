@@ -81,6 +81,10 @@ void read_pair(const Reading& reading, Section& section, Traffic& traffic) {
   const std::array pair{reading.endpoints.require(names[0], section, "along"),
                         reading.endpoints.require(names[1], section, "along")};
   const Endpoint &from = reading.scenario.endpoints[pair[0]], &to = reading.scenario.endpoints[pair[1]];
+  if (from.satellite || to.satellite)
+    section.refuse(
+        "along",
+        R"(this load runs between endpoints on the ground; for a satellite's, write from = "s/4/7")");
   if (from.gateway && to.gateway && (from.gateway == to.gateway || from.pop || to.pop)) {
     section.refuse(
         "along",

@@ -163,21 +163,31 @@ struct Waypoint {
 
 struct Endpoint {
   std::string name;
-  LatLon place;                     // A server has its gateway's, or its PoP's.
-  TerminalSettings settings;        // Unused by a server.
-  std::optional<uint32_t> gateway;  // Makes it a server, behind this entry of Scenario::gateways.
-  std::optional<uint32_t> pop;      // A server there uses all the PoP's gateways. `gateway` is the nearest.
-  Nanos ground_delay{0};
-  std::string host;  // Empty lets skein choose.
+  LatLon place;                       // A server has its gateway's, or its PoP's.
+  TerminalSettings settings;          // Unused by a server.
+  std::optional<uint32_t> gateway;    // Makes it a server, behind this entry of Scenario::gateways.
+  std::optional<uint32_t> pop;        // A server there uses all the PoP's gateways. `gateway` is the nearest.
+  std::optional<uint32_t> satellite;  // Makes it a server on board of the one with this number.
+  Nanos ground_delay{0};              // Between a server and its router or its PoP.
+  std::string host;                   // Empty lets skein choose.
   StackSettings stack;
   std::vector<Waypoint> track;  // Empty unless it moves.
   // Where one has rates, `settings` has their mean, at which a queue that is given as a time gets its size.
   LinkTrace up_trace, down_trace;
   Nanos least_noticed_gap{0};  // Unless 0, its notices are of its trace's gaps.
 
+  // It has no terminal: it is wired to a gateway, a PoP or a satellite.
+  bool is_server() const { return gateway || satellite; }
   const LinkTrace& trace(Direction direction) const {
     return direction == Direction::kUp ? up_trace : down_trace;
   }
+};
+
+// The endpoints that one entry puts on many satellites. Its name stands for the one on the sender's
+// satellite.
+struct Fleet {
+  std::string name;
+  uint32_t first = 0, count = 0;  // Of Scenario::endpoints, where they are in their satellites' order.
 };
 
 // Terminals that share a satellite, and a capacity each way.
@@ -240,6 +250,9 @@ struct Traffic {
   RunTime start{}, stop = kNever;
   std::optional<UserSettings> users;  // If so, its packets are not drawn ahead, and `rate_bps` is 0.
   uint8_t dscp = 0, ecn = 0;          // As its packets are sent: `ecn` is 1 for ECT(1), and 2 for ECT(0).
+  std::vector<uint32_t> satellites;   // Unless empty, these send in place of `from`. In ascending order.
+  // If they have no `to`: each sends to the nearest gateway of this entry of Scenario::gateway_sets.
+  std::optional<uint32_t> gateway_set;
 };
 
 // Its OutageSettings are what terminals inherit.
@@ -336,9 +349,11 @@ struct Scenario {
   std::vector<Pop> pops;
   std::vector<TerminalGroup> terminal_groups;
   std::vector<Endpoint> endpoints;
+  std::vector<Fleet> fleets;
   std::vector<Cell> cells;
   std::vector<App> apps;
   std::vector<Traffic> traffic;
+  std::vector<std::vector<uint32_t>> gateway_sets;  // Positions in `gateways`.
   HandoverSettings handover;
   NoticeSettings notices;
   std::vector<Event> events;  // Those of [[events]], and then those of [[changes]] as they become known.

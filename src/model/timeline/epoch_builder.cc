@@ -191,10 +191,11 @@ void EpochBuilder::measure_endpoints(Epoch& epoch) const {
     link.down_link = down.bucket;
     link.added_delay = up.added_delay;
     link.loss = up.loss;
-    if (endpoint.gateway) {
+    if (endpoint.is_server()) {
       link.down = std::ranges::all_of(network_.gateways_of(node), [&](NodeId gateway) {
         return calendar.is_severed(node, gateway, number_, number_);
       });
+      link.down |= endpoint.satellite && slot_->has_failed[*endpoint.satellite] != 0;
       link.propagation = std::max(endpoint.ground_delay, kMinLinkDelay);
       continue;
     }

@@ -105,7 +105,7 @@ Waits longest_waits(const Network& network, std::span<const Event> changes = {})
       waits.at_link_s = std::max(waits.at_link_s, to_seconds(2 * kLongestQueueWait));
   };
   for (uint32_t endpoint = 0; endpoint < network.endpoints(); ++endpoint) {
-    if (!scenario.endpoints[endpoint].gateway) include_terminal(endpoint, of_endpoint[endpoint]);
+    if (!scenario.endpoints[endpoint].is_server()) include_terminal(endpoint, of_endpoint[endpoint]);
   }
   for (uint32_t group = 0; group < scenario.terminal_groups.size(); ++group) {
     if (scenario.terminal_groups[group].count > 0)

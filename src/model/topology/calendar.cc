@@ -107,6 +107,10 @@ void check_target(const Network& network, const SatellitePairs& grid, const Plan
                        event.names[0], event.names[1]));
   }
   const NodeId last = is_link ? planned.other : planned.node;
+  if (const NodeId carrier = network.carrier_of(last); carrier != kNoNode && !event.down) {
+    refuse(event, fmt::format("{} has no queue of its own; name its satellite, {}", network.name(last),
+                              network.name(carrier)));
+  }
   if (network.is_server(last) && !event.down) {
     refuse(event,
            fmt::format("{} is a server, which has no satellite and no queue of its own; name its gateway",

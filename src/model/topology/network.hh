@@ -57,10 +57,17 @@ class Network {
   NodeId endpoint_node(EndpointId endpoint) const { return terminal_node(index_of(endpoint)); }
   uint32_t terminal_of(NodeId node) const { return index_of(node) - routers_; }
   bool is_server(NodeId node) const {
-    return terminal_of(node) < endpoints() && scenario_.endpoints[terminal_of(node)].gateway;
+    return terminal_of(node) < endpoints() && scenario_.endpoints[terminal_of(node)].is_server();
   }
-  // For one at a PoP, the nearest.
+  // The satellite that has this node on board, or kNoNode.
+  NodeId carrier_of(NodeId node) const {
+    if (terminal_of(node) >= endpoints()) return kNoNode;
+    const std::optional<uint32_t>& satellite = scenario_.endpoints[terminal_of(node)].satellite;
+    return satellite ? NodeId{*satellite} : kNoNode;
+  }
+  // For one at a PoP, the nearest. One on board has its satellite for a gateway.
   NodeId gateway_of_server(NodeId server) const {
+    if (const NodeId carrier = carrier_of(server); carrier != kNoNode) return carrier;
     return gateway_node(*scenario_.endpoints[terminal_of(server)].gateway);
   }
   // Null unless the node is a server at a PoP.

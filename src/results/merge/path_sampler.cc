@@ -14,6 +14,7 @@ bool is_endpoint_pair(const Network& network, NodeId from, NodeId to) {
 }
 
 Vec3 position_of(const Network& network, const Epoch& epoch, NodeId node, RunTime time) {
+  if (network.carrier_of(node) != kNoNode) node = network.carrier_of(node);
   if (network.is_satellite(node)) {
     if (time == epoch.start) return epoch.positions[index_of(node)];
     const Vec3 flown_on =

@@ -8,6 +8,7 @@
 #include "base/csv_writer.hh"
 #include "base/errors.hh"
 #include "base/files.hh"
+#include "model/topology/fleets.hh"
 #include "results/replay/entry_file.hh"
 
 namespace skein {
@@ -64,7 +65,8 @@ class PacketList {
 
   NodeId endpoint(Column column) const {
     const std::string_view name = without_text_mark(reader_.text(column));
-    const std::optional<NodeId> node = network_.find(name);
+    std::optional<NodeId> node = network_.find(name);
+    if (!node && column == kTo) node = find_fleet(network_, name);
     if (!node || network_.is_router(*node))
       reader_.fail(fmt::format("the scenario has no endpoint \"{}\"", name));
     return *node;

@@ -164,6 +164,7 @@ Json Board::scene() const {
           {"names", header.node_names},
           {"places", places},
           {"servers", sky_->servers()},
+          {"carried", sky_->carried()},
           {"shells", shells}};
 }
 

@@ -49,6 +49,15 @@ std::vector<std::string> SkyFrames::servers() const {
   return names;
 }
 
+std::vector<std::pair<uint32_t, uint32_t>> SkyFrames::carried() const {
+  std::vector<std::pair<uint32_t, uint32_t>> pairs;
+  for (uint32_t node = network_.routers(); const Endpoint& endpoint : network_.scenario().endpoints) {
+    if (endpoint.satellite) pairs.emplace_back(node, *endpoint.satellite);
+    ++node;
+  }
+  return pairs;
+}
+
 RunTime SkyFrames::next_slot(RunTime time) const {
   const auto epoch = static_cast<uint64_t>(std::max(time, RunTime{}).time_since_epoch() / time_.epoch);
   return network_.epoch_start(network_.calendar().slot_end(epoch));

@@ -15,6 +15,8 @@ class SkyFrames {
   const std::vector<Shell>& shells() const { return network_.constellation().shells(); }
   // The endpoints that have no satellite.
   std::vector<std::string> servers() const;
+  // The node of each endpoint that is on a satellite, and that satellite's.
+  std::vector<std::pair<uint32_t, uint32_t>> carried() const;
   // When the next regular slot starts.
   RunTime next_slot(RunTime time) const;
   // A reel is the frames that cover a few seconds. Returns the number of the one for `time`. It changes at

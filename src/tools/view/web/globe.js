@@ -33,7 +33,9 @@ export class Globe {
     canvas.onmousemove = (event) => canvas.style.cursor =
         this.endpointAt(event) === undefined ? '' : 'pointer';
     const first = scene.satellites + scene.gateways;
-    this.endpoints = scene.names.slice(first).map((_name, index) => first + index);
+    const carriers = new Map(scene.carried);
+    /** Those on the ground. The others are drawn as their satellites. */
+    this.endpoints = [...scene.names.keys()].filter((node) => node >= first && !carriers.has(node));
     /** @type {number[][]} Each one's left, right, baseline and node. */
     this.labels = [];
     this.positions = new Positions(scene);
@@ -81,7 +83,7 @@ export class Globe {
   }
 
   /** @param {ListedPair} pair */
-  face(pair) { this.camera.face(pair.ends.map((node) => this.scene.places[node - this.scene.satellites])); }
+  face(pair) { this.camera.face(pair.ends.map((node) => this.positions.placeBelow(node))); }
 
   /** @param {number} time_ns */
   draw(time_ns) {

@@ -24,6 +24,7 @@ interface Scene {
   places: [number, number][];
   /** The endpoints that have no satellite. */
   servers: string[];
+  carried: [number, number][];
   shells: {name: string, first: number, count: number}[];
 }
 

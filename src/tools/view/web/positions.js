@@ -9,7 +9,8 @@ export const unitVector = ([lon, lat]) =>
 
 export class Positions {
   /** @param {Scene} scene */
-  constructor({satellites, places}) {
+  constructor({satellites, places, carried}) {
+    this.carried = carried;
     this.satellites = satellites;
     this.xyz = new Float32Array(3 * (satellites + places.length));
     this.xyz.set(places.flatMap(unitVector), 3 * satellites);
@@ -35,6 +36,13 @@ export class Positions {
     const later = unit * (position - frame), earlier = unit - later;
     for (let index = 0, at = frame * size; index < size; ++index, ++at)
       xyz[index] = earlier * frames[at] + later * frames[at + size];
+    for (const [node, satellite] of this.carried) xyz.copyWithin(3 * node, 3 * satellite, 3 * satellite + 3);
+  }
+
+  /** @param {number} node */
+  placeBelow(node) {
+    const [x, y, z] = this.xyz.subarray(3 * node, 3 * node + 3);
+    return [Math.atan2(y, x) / RADIANS, Math.atan2(z, Math.hypot(x, y)) / RADIANS];
   }
 }
 
