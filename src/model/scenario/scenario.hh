@@ -12,6 +12,7 @@
 #include "model/orbit/shell_spec.hh"
 #include "model/scenario/link_trace.hh"
 #include "model/scenario/own_links.hh"
+#include "model/scenario/study.hh"
 #include "model/scenario/user_settings.hh"
 
 // A scenario after loading: checked, with defaults and --scale applied, in SI units.
@@ -233,6 +234,8 @@ struct App {
   // Only a sweep reads these. They change no run.
   std::vector<std::string> inputs;
   std::vector<NamedMeasure> measures;
+  bool status_counts = false;  // Even once it has been told to stop.
+  bool ends_run = false;       // The run ends once all such applications have.
 };
 
 struct SizeShare {
@@ -359,6 +362,7 @@ struct Scenario {
   std::vector<Event> events;  // Those of [[events]], and then those of [[changes]] as they become known.
   std::vector<BirthGap> birth_gaps;
   bool record_hops = false, record_buckets = false, record_pcap = false;
+  Study study;
   size_t reading_bytes = 0;  // About how much memory the files that it names take, to hold and to read.
 };
 
