@@ -61,7 +61,8 @@ inline auto fields(RunHeader& r) {
   return std::tie(r.run, r.start_unix_ns, r.offline, r.hosts, r.host_of_satellite, r.host_of_endpoint, r.name,
                   r.version, r.seed, r.duration, r.epoch, r.record_hops, r.record_pcap, r.satellites,
                   r.gateways, r.endpoints, r.terminals, r.node_names, r.ground_places, r.sync, r.replay_of,
-                  r.warnings, r.replay_stop, r.record_buckets, r.host_timeout, r.user_entries);
+                  r.warnings, r.replay_stop, r.record_buckets, r.host_timeout, r.user_entries, r.record_loads,
+                  r.has_controller);
 }
 inline auto fields(UserEntry& r) {
   return std::tie(r.entry, r.model, r.from, r.to, r.flows, r.start, r.stop);
@@ -76,7 +77,7 @@ inline auto fields(NodeTable& r) { return std::tie(r.nodes); }
 inline auto fields(PeerLoss& r) { return std::tie(r.peer, r.time, r.cause, r.terminals_served); }
 inline auto fields(Stop& r) { return std::tie(r.reason, r.time, r.message, r.is_after_work); }
 inline auto fields(AppExit& r) {
-  return std::tie(r.name, r.endpoint, r.status, r.failed, r.killed, r.never_started, r.start_late);
+  return std::tie(r.name, r.endpoint, r.status, r.failed, r.killed, r.never_started, r.start_late, r.cause);
 }
 inline auto fields(NotStored& r) { return std::tie(r.cause, r.folder); }
 inline auto fields(Usage& r) { return std::tie(r.startup, r.wall, r.cpu, r.peak_rss_bytes, r.clock_error); }
@@ -85,6 +86,12 @@ inline auto fields(Platform& r) {
 }
 inline auto fields(PathSample& r) { return std::tie(r.time, r.nodes, r.places); }
 inline auto fields(AppliedChange& r) { return std::tie(r.epoch, r.text); }
+inline auto fields(LoggedAnswer& r) { return std::tie(r.holds_from, r.is_late, r.is_last, r.rows); }
+inline auto fields(LinkLoad& r) {
+  LinkTally& t = r.tally;
+  return std::tie(r.from, r.to, r.rate_bps, t.packets, t.bytes, t.drops, t.dropped_bytes, r.queue);
+}
+inline auto fields(LinkLoads& r) { return std::tie(r.start, r.end, r.links, r.flows); }
 inline auto fields(Waits& r) {
   return std::tie(r.time, r.span, r.for_workers, r.for_edge, r.for_link_state, r.for_peer, r.behind,
                   r.busiest_load, r.mean_load, r.stolen, r.crowded, r.self_made, r.stolen_from_threads);
@@ -112,7 +119,8 @@ inline auto fields(HostFacts& r) {
   return std::tie(r.host, r.latest, r.usage, r.losses, r.stops, r.apps, r.not_stored, r.lost_records,
                   r.epochs_applied, r.epochs_late, r.handovers, r.cross_host_handovers, r.late_releases,
                   r.late_packets, r.late_epochs, r.ended, r.end, r.platform, r.notices_late, r.late_notices,
-                  r.waits, r.late_waits, r.moves, r.taken_down, r.outvoted, r.stalls, r.takeovers);
+                  r.waits, r.late_waits, r.moves, r.taken_down, r.outvoted, r.stalls, r.takeovers, r.answers,
+                  r.answers_late, r.late_answers);
 }
 
 // The greatest value that a reader accepts.

@@ -40,6 +40,13 @@ void absorb_notice(HostFacts& facts, const Notice& notice) {
   facts.late_notices.add(notice.due);
 }
 
+void absorb_answer(HostFacts& facts, const LoggedAnswer& answer) {
+  if (!answer.is_last) ++facts.answers;
+  if (!answer.is_late) return;
+  ++facts.answers_late;
+  facts.late_answers.add(answer.holds_from);
+}
+
 void absorb_waits(HostFacts& facts, const Waits& second) {
   facts.waits += second;
   if (second.behind > Nanos{0}) facts.late_waits += second.while_behind();
@@ -98,6 +105,7 @@ void HostFacts::absorb(const Record& record) {
                         [&](const Checkpoint& checkpoint) { absorb_checkpoint(*this, checkpoint); },
                         [&](const AppliedEpoch& epoch) { absorb_epoch(*this, epoch); },
                         [&](const Notice& notice) { absorb_notice(*this, notice); },
+                        [&](const LoggedAnswer& answer) { absorb_answer(*this, answer); },
                         [&](const Waits& second) { absorb_waits(*this, second); },
                         [&](const Usage& next) { absorb_usage(*this, next); },
                         [&](const Platform& next) { platform = next; },

@@ -6,6 +6,7 @@
 
 #include "base/host_set.hh"
 #include "base/host_stall.hh"
+#include "model/topology/link_load.hh"
 #include "record/records.hh"
 #include "record/user_second.hh"
 #include "record/waits.hh"
@@ -48,6 +49,7 @@ struct RunHeader {
   RunTime replay_stop = kNever;       // For a replay: when that run was stopped, and so this one is to stop.
   Nanos host_timeout = kHostSilence;
   std::vector<UserEntry> user_entries;
+  bool record_loads = false, has_controller = false;
 
   uint32_t format = kPartFormat;  // Not stored here: a reader copies it from the part's PartStart.
 };
@@ -90,6 +92,7 @@ struct AppExit {
   bool killed = false;  // Some process of it outlasted the grace time.
   bool never_started = false;
   Nanos start_late{0};  // How long past its start it waited, whether or not it then began.
+  std::string cause;    // Why skein failed it, whatever its status.
 };
 
 // This host's disk did not take the applications' files, which stay in `folder`; or, with no folder, the
@@ -126,6 +129,14 @@ struct PathSample {
 struct AppliedChange {
   EpochId epoch{};   // From which it is known.
   std::string text;  // A [[changes]] table.
+};
+
+// An entry of the same log: what came of one of the controller's views.
+struct LoggedAnswer {
+  RunTime holds_from{};
+  std::string rows;      // From pack_answer(). Empty if it changes nothing.
+  bool is_late = false;  // So it has no rows.
+  bool is_last = false;  // There was none, since the controller has ended.
 };
 
 // This host's log has routed round a host, which may be this one, for the rest of the run.
@@ -243,10 +254,11 @@ struct PartEnd {
 };
 
 // A record's position here is its tag on disk, so add new kinds only at the end.
-using Record = std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
-                            AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage,
-                            FilePiece, LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits,
-                            Move, BucketSample, TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated,
-                            FileTime, FileMove, FileState, EntryRound, HostStall, Takeover, UserSecond>;
+using Record =
+    std::variant<PartStart, PartEnd, RunHeader, Entry, Ending, Hop, Handover, Notice, LinkSample,
+                 AppliedEpoch, Capture, Checkpoint, NodeTable, PeerLoss, Stop, AppExit, Usage, FilePiece,
+                 LostRecords, PathSample, NotStored, Platform, AppliedChange, Waits, Move, BucketSample,
+                 TakenDown, Outvoted, FilePatch, FilesLook, FileOutdated, FileTime, FileMove, FileState,
+                 EntryRound, HostStall, Takeover, UserSecond, LinkLoads, LoggedAnswer>;
 
 }  // namespace skein

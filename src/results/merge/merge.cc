@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <future>
 
+#include "results/merge/answers_file.hh"
 #include "results/merge/app_files.hh"
 #include "results/merge/change_log.hh"
 #include "results/merge/format_4_mirrors.hh"
+#include "results/merge/loads_table.hh"
 #include "results/merge/mirrored_files.hh"
 #include "results/merge/output_file.hh"
 #include "results/merge/output_warnings.hh"
@@ -95,6 +97,8 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
   Summary summary = summarize(sources, header, parts, packets.get());
   summary.users = write_users(header, parts, folder);
   restore_host_states(summary, sources.saved_summary);
+  if (selection.is_whole()) write_loads(header, parts, summary, folder);
+  if (selection.has_all_packets()) write_answers(header, parts, summary, folder);
   for (const auto& [name, bytes] : sources.scenario) {
     OutputFile(inside(folder, name))
         .write(name == "scenario.toml" ? bytes + merge_changes(parts, summary) : bytes);

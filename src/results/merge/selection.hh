@@ -17,6 +17,7 @@ class Selection {
   static Selection excerpt(std::optional<PacketId> packet = std::nullopt) { return {false, false, packet}; }
 
   bool is_whole() const { return whole_; }
+  bool has_all_packets() const { return all_packets_; }
   bool has_hops() const { return whole_ || packet_; }
   bool has(PacketId id) const { return all_packets_ || packet_ == id; }
 

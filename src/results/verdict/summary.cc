@@ -30,6 +30,7 @@ Summary from_header(const RunHeader& header) {
                   .endpoints = header.endpoints};
   summary.warnings = header.warnings;
   summary.host_timeout = header.host_timeout;
+  summary.has_controller = header.has_controller;
   for (const std::string& name : header.hosts) summary.hosts.push_back({.name = name});
   return summary;
 }
@@ -43,6 +44,8 @@ void add_host(Summary& summary, const HostFacts& host) {
   // Every host sees every epoch and counts the whole constellation's handovers.
   summary.epochs_applied = std::max(summary.epochs_applied, host.epochs_applied);
   summary.epochs_late = std::max(summary.epochs_late, host.epochs_late);
+  summary.answers = std::max(summary.answers, host.answers);
+  summary.answers_late = std::max(summary.answers_late, host.answers_late);
   summary.handovers = std::max(summary.handovers, host.handovers);
   summary.cross_host_handovers = std::max(summary.cross_host_handovers, host.cross_host_handovers);
   if (host.ended && own_failure(host) == nullptr) summary.leaked += host.latest.totals.in_flight;

@@ -97,6 +97,8 @@ struct Summary {
   uint64_t mean_delay_ns = 0;  // Of delivered synthetic packets.
   Nanos error_p99{0};
   PacketNotes packet_notes;  // Empty while the run is going.
+  bool has_controller = false;
+  uint64_t answers = 0, answers_late = 0;
   uint64_t epochs_applied = 0, epochs_late = 0, notices_late = 0, handovers = 0, cross_host_handovers = 0;
   uint64_t leaked = 0, lost_records = 0;
   std::vector<HostSummary> hosts;

@@ -213,12 +213,15 @@ std::string to_json(const Summary& summary) {
     json["users"] = users_json(summary.users, summary.stop ? summary.stop->time : summary.time,
                                std::ranges::none_of(summary.hosts, &HostSummary::down));
   }
+  if (summary.has_controller)
+    json["controller"] = {{"answers", summary.answers}, {"late", summary.answers_late}};
   json["apps"] = Json::array();
   for (const AppExit& app : summary.apps) {
     Json entry{{"name", app.name},
                {"status", app.never_started ? Json{} : Json(app.status)},
                {"failed", app.failed}};
     if (summary.part_format >= 5 && !app.never_started) entry["start_late_ns"] = app.start_late.count();
+    if (!app.cause.empty()) entry["cause"] = app.cause;
     if (app.killed) entry["killed"] = true;
     if (app.never_started) entry["never_started"] = true;
     json["apps"].push_back(std::move(entry));

@@ -151,6 +151,7 @@ class Judge {
     if (header_.format <= 2) return;
     check_order();
     check_notices();
+    check_answers();
     check_starts();
     if (releases.is_too_large() && summary_.reasons.size() == 1) excuse_late_releases(evidence);
   }
@@ -208,6 +209,14 @@ class Judge {
     if (summary_.notices_late == 0) return;
     add(Verdict::kLate, fmt::format("{} handover notices were sent over 20 ms late{}", summary_.notices_late,
                                     in_seconds(on_any_host(&HostFacts::late_notices))));
+  }
+
+  void check_answers() {
+    if (summary_.answers_late == 0) return;
+    add(Verdict::kLate, fmt::format("{} of the controller's {} answers came too late to hold{}; a longer "
+                                    "routing.lag gives it more time",
+                                    summary_.answers_late, summary_.answers,
+                                    in_seconds(on_any_host(&HostFacts::late_answers))));
   }
 
   // Before format 5 no start was timed.

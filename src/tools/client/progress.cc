@@ -156,8 +156,10 @@ std::string describe_summary(const Json& summary) {
       text += fmt::format("  {:<10} {}: the run ended before its `start`\n", "not run",
                           printable(app.at("name")));
     if (app.at("failed") != true) continue;
-    text += fmt::format("  {0:<10} {1} exited with status {2}; see apps/{1}.err\n", "failed",
-                        printable(app.at("name")), app.at("status").get<int>());
+    const std::string how = app.contains("cause")
+                                ? printable(app.at("cause"))
+                                : fmt::format("exited with status {}", app.at("status").get<int>());
+    text += fmt::format("  {0:<10} {1} {2}; see apps/{1}.err\n", "failed", printable(app.at("name")), how);
   }
   return text;
 }

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.hh"
+#include "base/time.hh"
+
+namespace skein {
+
+// What a bucket has taken, and what its queue has turned away.
+struct LinkTally {
+  uint64_t packets = 0, bytes = 0, drops = 0, dropped_bytes = 0;
+
+  void pass(uint64_t size) { ++packets, bytes += size; }
+  void drop(uint64_t size) { ++drops, dropped_bytes += size; }
+  bool is_empty() const { return packets == 0 && drops == 0; }
+  bool operator==(const LinkTally&) const = default;
+};
+
+// One direction of a link between routers, in one period. A satellite's own bucket has it at both ends.
+struct LinkLoad {
+  NodeId from{}, to{};
+  LinkTally tally;
+  // At the period's end. Both are 0 if the link is gone by then.
+  uint64_t rate_bps = 0;
+  Nanos queue{0};
+
+  std::pair<NodeId, NodeId> ends() const { return {from, to}; }
+  bool is_idle() const { return tally.is_empty() && queue == Nanos{0}; }
+  bool operator==(const LinkLoad&) const = default;
+};
+
+// Some of one period's loads. A link that changed hands in it has several, which add up.
+struct LinkLoads {
+  RunTime start{}, end{};
+  std::vector<LinkLoad> links;
+  // Only for routing.balance: what reached its first router, by sender and receiver.
+  std::vector<LinkLoad> flows;
+};
+
+// Leaves one for each link, in the order of their ends.
+void add_up(std::vector<LinkLoad>& loads);
+
+}  // namespace skein
