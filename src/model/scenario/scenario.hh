@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "model/orbit/shell_spec.hh"
 #include "model/scenario/link_trace.hh"
 #include "model/scenario/own_links.hh"
+#include "model/scenario/rate_change.hh"
 #include "model/scenario/study.hh"
 #include "model/scenario/user_settings.hh"
 
@@ -85,6 +87,8 @@ struct OutageSettings {
   constexpr bool drops() const { return has_outages() && held_share == 0; }
 };
 
+class Obstructions;
+
 struct TerminalSettings {
   BucketSpec up, down;
   Reach reach;
@@ -92,7 +96,8 @@ struct TerminalSettings {
   Nanos delay_spread{0};  // Each regular slot adds up to this much to that.
   LinkNoise up_noise, down_noise;
   OutageSettings outages;
-  std::optional<uint32_t> cell;  // Its position in Scenario::cells.
+  std::optional<uint32_t> cell;                      // Its position in Scenario::cells.
+  std::shared_ptr<const Obstructions> obstructions;  // Null under an open sky.
 
   const BucketSpec& bucket(Direction direction) const { return direction == Direction::kUp ? up : down; }
   const LinkNoise& noise(Direction direction) const {
@@ -264,7 +269,8 @@ struct HandoverSettings : OutageSettings {
   Nanos slot{0}, phase{0};  // Orbit time.
   Policy policy = Policy::kHighest;
   bool drop_in_flight = false;
-  bool by_apps = false;  // Whether applications may choose their endpoint's satellite.
+  bool by_apps = false;             // Whether applications may choose their endpoint's satellite.
+  std::optional<Nanos> wall_clock;  // A regular slot begins so far into each minute.
 };
 
 struct NoticeSettings {
@@ -302,6 +308,9 @@ struct Event {
   bool times_again = false;  // Except those that synthetic terminals would send over kChangeReach after it.
   bool is_for_lost_host = false;  // Its satellite keeps its links' aim, so they need no setting up.
   bool ends_exactly = false;      // An endpoint's outage, which starts with an epoch and may end within one.
+  std::optional<double> share, up_share, down_share;  // Of the link's own rate, in place of a new one.
+  std::optional<double> rain_mm_h;
+  Nanos ramp{0};  // How long its rates, rain, loss and delay take to come.
 
   bool changes_buckets() const {
     return rate_bps || up_rate_bps || down_rate_bps || queue || burst_bytes || management || loss || delay;
