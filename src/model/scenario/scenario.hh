@@ -96,7 +96,8 @@ struct TerminalSettings {
   Nanos delay_spread{0};  // Each regular slot adds up to this much to that.
   LinkNoise up_noise, down_noise;
   OutageSettings outages;
-  std::optional<uint32_t> cell;                      // Its position in Scenario::cells.
+  std::optional<Nanos> phase;    // An endpoint's own, in place of HandoverSettings::phase.
+  std::optional<uint32_t> cell;  // Its position in Scenario::cells.
   std::shared_ptr<const Obstructions> obstructions;  // Null under an open sky.
 
   const BucketSpec& bucket(Direction direction) const { return direction == Direction::kUp ? up : down; }
@@ -134,6 +135,12 @@ struct Pop {
   std::vector<Fibre> fibres;  // At least one, and the shortest first.
 };
 
+// The fibre that joins any two places on the ground. Ground links always use it.
+struct FibreSettings {
+  double detour = 0.5;  // How much longer than the great circle it is.
+  bool between_servers = false;
+};
+
 struct WeightedPlace {
   LatLon place;
   double weight = 1;
@@ -167,6 +174,21 @@ struct Waypoint {
   double altitude_m = 0;
 };
 
+// Each of an endpoint's `links` is an Endpoint, named ENDPOINT.LINK. The first has the endpoint's position in
+// Scenario::endpoints, and runs its applications. The others come after all that the scenario lists.
+struct LinkRole {
+  std::string name;               // Empty for an endpoint without `links`.
+  std::optional<uint32_t> first;  // Only for the later links.
+  bool is_ground = false;         // It has a queue and no satellite, and is `ground_delay` long.
+};
+
+// Which satellites a dish may choose.
+struct DishRules {
+  std::vector<std::string> shells;  // Empty for all.
+  std::string where;                // "FILE:LINE" of those.
+  std::vector<uint32_t> avoids;     // Other dishes, which avoid this one too.
+};
+
 struct Endpoint {
   std::string name;
   LatLon place;                       // A server has its gateway's, or its PoP's.
@@ -184,6 +206,16 @@ struct Endpoint {
 
   // It has no terminal: it is wired to a gateway, a PoP or a satellite.
   bool is_server() const { return gateway || satellite; }
+  LinkRole link;
+  DishRules dish;
+  std::vector<uint32_t> notices_of;  // Other endpoints, whose links' notices it gets too.
+  std::vector<std::string> devices;  // On its LAN.
+  bool has_nat = false;
+
+  // Without its link's.
+  std::string own_name() const {
+    return link.name.empty() ? name : name.substr(0, name.size() - link.name.size() - 1);
+  }
   const LinkTrace& trace(Direction direction) const {
     return direction == Direction::kUp ? up_trace : down_trace;
   }
@@ -239,6 +271,7 @@ struct App {
   // Only a sweep reads these. They change no run.
   std::vector<std::string> inputs;
   std::vector<NamedMeasure> measures;
+  uint32_t device = 0;         // Its position in Endpoint::devices, from 1. 0 for the endpoint itself.
   bool status_counts = false;  // Even once it has been told to stop.
   bool ends_run = false;       // The run ends once all such applications have.
 };
@@ -277,6 +310,8 @@ struct NoticeSettings {
   Nanos lead{0}, jitter{0};
   double miss = 0, false_alarm = 0;
   double outage_error = 0;  // A warning's outage is off by up to this share of the true one, either way.
+
+  bool operator==(const NoticeSettings&) const = default;
 };
 
 // The terminals that are in a group, in a region, or in both.
@@ -359,6 +394,7 @@ struct Scenario {
   GatewaySettings gateway;
   std::vector<Gateway> gateways;
   std::vector<Pop> pops;
+  FibreSettings fibre;
   std::vector<TerminalGroup> terminal_groups;
   std::vector<Endpoint> endpoints;
   std::vector<Fleet> fleets;
