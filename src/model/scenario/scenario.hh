@@ -11,6 +11,7 @@
 #include "base/time.hh"
 #include "model/orbit/earth.hh"
 #include "model/orbit/shell_spec.hh"
+#include "model/scenario/control_settings.hh"
 #include "model/scenario/link_trace.hh"
 #include "model/scenario/own_links.hh"
 #include "model/scenario/rate_change.hh"
@@ -403,6 +404,7 @@ struct Scenario {
   std::vector<Traffic> traffic;
   std::vector<std::vector<uint32_t>> gateway_sets;  // Positions in `gateways`.
   HandoverSettings handover;
+  ControlSettings control;
   NoticeSettings notices;
   std::vector<Event> events;  // Those of [[events]], and then those of [[changes]] as they become known.
   std::vector<BirthGap> birth_gaps;
