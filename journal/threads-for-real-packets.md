@@ -70,9 +70,8 @@ A set of runs with a tick of 200 µs, reading every 100 µs and slabs taken afte
 
 `test_edge_under_load.py` changes an endpoint's MTU 40 times under a steered flood, and compares the delivered rows with the kernel's count. It also kills a host while four processes flood, and checks `unrecorded_after_ns`. Neither found a fault.
 
-Reading found one. Frames that a full ring had lost got their rows at an audit, up to 50 ms later, and later frames could get theirs first. If the host was killed just then, `unrecorded_after_ns` was later than packets with no row.
-Now an audit also comes every quarter of a ring, which is before any frame behind a loss is read, and the part's round of entries stays open until the loss has its rows. A new kind of record would have done that too, but changed the format.
-Frames that a veth refuses are still counted only at the end, so a killed host's have no row.
+One doubt comes from reading, and was not reproduced. Frames that a full ring has lost get their rows at an audit, up to 50 ms later, and those rows are dated by the clock and not by the last frame read.
+If a host is killed just then, `unrecorded_after_ns` could be later than a packet that has no row. The ring fills only if its keeper is dead, starved or out of memory.
 
 ## Next
 

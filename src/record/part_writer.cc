@@ -92,20 +92,18 @@ struct PartWriter::State {
       unpack<Handover, Notice, LinkSample, AppliedEpoch, BucketSample>(tag, message, record);
       add(record);
     }
-    // The lanes change sheets between the two readings.
-    const uint64_t paid = debts_paid;
-    lanes.collect([&](Sheets sheets) { add_round(sheets, debts == paid); });
+    lanes.collect([this](Sheets sheets) { add_round(sheets); });
     const uint64_t lost_now = lost.load(std::memory_order_relaxed) + lanes.lost();
     if (std::exchange(lost_written, lost_now) != lost_now) add(LostRecords{lost_now});
   }
 
   // Entries go first, so that wherever the part breaks off, its endings' entries on this host are in it.
-  void add_round(Sheets sheets, bool is_whole) {
+  void add_round(Sheets sheets) {
     if (std::ranges::any_of(sheets, [](const Sheet* sheet) { return !sheet->batches<Entry>().empty(); })) {
-      if (!std::exchange(is_round_open, true)) encoder.add(EntryRound{.is_open = true});
+      encoder.add(EntryRound{.is_open = true});
       add_batches<Entry>(sheets);
+      encoder.add(EntryRound{.is_open = false});
     }
-    if (is_whole && std::exchange(is_round_open, false)) encoder.add(EntryRound{.is_open = false});
     add_batches<Ending>(sheets);
     add_batches<Hop>(sheets);
     for (const Sheet* const sheet : sheets) remember(sheet->first_sent());
@@ -171,14 +169,13 @@ struct PartWriter::State {
   MessageQueue queue;
   RecordLanes lanes;
   std::atomic<uint64_t> lost{0};
-  std::atomic<uint64_t> debts{0}, debts_paid{0};  // Of entries.
-  std::atomic<bool> has_ended = false;            // The part is closed, or its thread has failed.
+  std::atomic<bool> has_ended = false;  // The part is closed, or its thread has failed.
 
   std::mutex writing;  // Held across the sink. Its holder is the queue's consumer.
   BlockEncoder encoder;
   std::string message;
   uint64_t lost_written = 0;
-  bool closed = false, is_round_open = false;
+  bool closed = false;
   std::exception_ptr failure;
   std::map<std::chrono::seconds, Pairs> active_pairs;
 
@@ -209,9 +206,6 @@ void PartWriter::write(const Notice& record) noexcept { state_->push<Notice>(byt
 void PartWriter::write(const LinkSample& record) noexcept { state_->push<LinkSample>(bytes_of(record)); }
 void PartWriter::write(const BucketSample& record) noexcept { state_->push<BucketSample>(bytes_of(record)); }
 void PartWriter::write(const AppliedEpoch& record) noexcept { state_->push<AppliedEpoch>(bytes_of(record)); }
-
-void PartWriter::begin_owing_entries() noexcept { ++state_->debts; }
-void PartWriter::end_owing_entries() noexcept { ++state_->debts_paid; }
 
 void PartWriter::capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept {
   state_->push<Capture>(bytes_of(CaptureHead{endpoint, time}), packet);

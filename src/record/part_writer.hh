@@ -43,8 +43,6 @@ class PartWriter final : public Recorder {
   void write(const LinkSample& record) noexcept override;
   void write(const BucketSample& record) noexcept override;
   void write(const AppliedEpoch& record) noexcept override;
-  void begin_owing_entries() noexcept override;
-  void end_owing_entries() noexcept override;
   void capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept override;
   void describe(const Platform& platform) override { append(platform); }
   void report(const AppExit& failure) override { append(failure); }

@@ -20,9 +20,6 @@ class Recorder {
   virtual void write(const LinkSample& record) noexcept = 0;
   virtual void write(const AppliedEpoch& record) noexcept = 0;
   virtual void write(const BucketSample& /*record*/) noexcept {}
-  // Between these two, entries may be written though earlier packets of their senders have none yet.
-  virtual void begin_owing_entries() noexcept {}
-  virtual void end_owing_entries() noexcept {}
   // With record.pcap: an IP packet as it left or reached an endpoint.
   virtual void capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept = 0;
   // Once, as a host's endpoints start. Unlike the rest, it may wait.

@@ -107,7 +107,7 @@ struct Edge::Parts {
     Recorder* const pcap = setup.network.scenario().record_pcap ? &setup.recorder : nullptr;
     shares.emplace_back(
         Receiver::Setup{setup.network, stations, *sandbox, setup.clock, setup.fence, admission, router_names,
-                        setup.recorder, pcap, keeping_for(setup, share)},
+                        pcap, keeping_for(setup, share)},
         EndpointLinks::Setup{setup.network, setup.placement, setup.timeline, setup.pool, accounts,
                              setup.recorder, setup.open_engine_port(), edge, stations.endpoints_of(share)},
         Transmitter::Setup{setup.host, stations, *sandbox, setup.clock, setup.fence, setup.pool, accounts,

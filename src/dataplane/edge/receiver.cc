@@ -14,9 +14,6 @@ constexpr uint32_t kFramesPerLookAtClock = 16;
 // Booking is a link's delay ahead of its time, and costs less in batches.
 constexpr Nanos kTurnEvery = std::chrono::microseconds{50};
 constexpr Nanos kAuditEvery = std::chrono::milliseconds{50};
-// Half a ring or more lies between the reader and a frame as it is lost. So an audit comes before any later
-// frame is read.
-constexpr uint32_t kMostReadPerAudit = SharedRing::kSlots / 4;
 // Packets hold buffers until a stalled host has caught up. So past both of these, frames may be left to wait.
 constexpr Nanos kLongestLead = std::chrono::milliseconds{100};
 constexpr uint32_t kMostReadAhead = 32'768;
@@ -68,20 +65,18 @@ RunTime Receiver::turn(RunTime now) {
 // Returns the time before which nothing more will enter.
 RunTime Receiver::receive(RunTime now) {
   if (entrance_ == Entrance::kClosing) {
-    owe_entries(true);
     read_ring(ring_.most_waiting(), now);
     audit_ring();
-    owe_entries(false);
     entrance_ = Entrance::kClosed;
   }
   if (!is_listening(now)) return std::max(now, reader_.watermark());
 
-  if (now >= next_audit_ || read_since_audit_ >= kMostReadPerAudit) {
+  if (now >= next_audit_) {
     audit_ring();
     next_audit_ = now + kAuditEvery;
   }
   if (reader_.watermark() - kLongestLead <= links_.least_progress()) read_ahead_ = 0;
-  while (!is_far_ahead() && read_since_audit_ < kMostReadPerAudit && read_ring(kFramesPerLookAtClock, now) &&
+  while (!is_far_ahead() && read_ring(kFramesPerLookAtClock, now) &&
          setup_.clock.now() < now + kLongestReading) {
   }
   return reader_.watermark();
@@ -100,7 +95,6 @@ bool Receiver::read_ring(uint64_t most, RunTime since) {
     enter(*timed);
     ring_.pop();
     ++read_ahead_;
-    ++read_since_audit_;
   }
   return true;
 }
@@ -129,22 +123,12 @@ void Receiver::enter(const RingReader::TimedFrame& timed) {
 }
 
 // The ring knows how many frames it lost, and the veths how many each station sent. Once the ring has been
-// emptied of all that the veths had counted, a station's shortfall is its loss. Those rows are dated by the
-// clock, so entries are owed until the reader has passed them.
+// emptied of all that the veths had counted, a station's shortfall is its loss.
 void Receiver::audit_ring() {
-  read_since_audit_ = 0;
-  const bool has_overflowed = reader_.has_overflowed();
-  owe_entries(has_overflowed || reader_.watermark() < last_miss_);
-  if (!has_overflowed) return;
+  if (!reader_.has_overflowed()) return;
   const std::vector<uint64_t> sent = setup_.sandbox.frames_sent();
   read_ring(ring_.most_waiting(), reader_.watermark());
   account_for(reader_.overflows(sent));
-  last_miss_ = setup_.clock.now();
-}
-
-void Receiver::owe_entries(bool owes) {
-  if (std::exchange(owes_entries_, owes) == owes) return;
-  owes ? setup_.recorder.begin_owing_entries() : setup_.recorder.end_owing_entries();
 }
 
 void Receiver::account_for(const std::vector<RingReader::Loss>& losses) const {

@@ -30,7 +30,6 @@ class Receiver final : public Task {
     Fence& fence;
     const Admission& admission;
     RouterNames& router_names;
-    Recorder& recorder;
     Recorder* pcap = nullptr;  // Null unless packets are captured.
     PacketRing::Keeping keeping;
   };
@@ -60,7 +59,6 @@ class Receiver final : public Task {
   bool is_far_ahead() const;
   void enter(const RingReader::TimedFrame& timed);
   void audit_ring();
-  void owe_entries(bool owes);
   void account_for(const std::vector<RingReader::Loss>& losses) const;
   void transmit(RealHandle packet);
   Transmitter& transmitter_of(uint32_t station) const;
@@ -75,9 +73,7 @@ class Receiver final : public Task {
 
   alignas(64) EndpointLinks links_;
   RingReader reader_;
-  RunTime next_audit_{}, last_miss_{};
-  uint64_t read_since_audit_ = 0;
-  bool owes_entries_ = false;
+  RunTime next_audit_{};
   uint64_t read_ahead_ = 0;  // Frames read since the engine was last close behind.
 };
 

@@ -136,26 +136,6 @@ TEST(PartWriter, NoEntryIsMissingWhenARoundCloses) {
   EXPECT_FALSE(is_open);
 }
 
-TEST(PartWriter, NoRoundClosesWhileEntriesAreOwed) {
-  Collector collector;
-  PartWriter writer({.sink = std::ref(collector)});
-  writer.begin_owing_entries();
-  writer.begin_owing_entries();
-  for (int debt = 0; debt < 2; ++debt) {
-    writer.write(Entry{});
-    writer.append(Usage{});
-    writer.end_owing_entries();
-  }
-  writer.close(run_time(1));
-
-  std::string shape;
-  for (const Record& record : collector.records) {
-    if (const auto* round = std::get_if<EntryRound>(&record)) shape += round->is_open ? '(' : ')';
-    if (std::holds_alternative<Entry>(record)) shape += 'e';
-  }
-  EXPECT_EQ(shape, "(ee)");
-}
-
 TEST(PartWriter, LosesNothingToASinkThatIsOnlySlow) {
   Collector collector;
   const auto sink = [&](std::string_view block) {

@@ -17,8 +17,6 @@ class KeptRecords final : public Recorder {
   void write(const Handover& /*record*/) noexcept override {}
   void write(const Notice& /*record*/) noexcept override {}
   void write(const AppliedEpoch& record) noexcept override { keep(epochs, record); }
-  void begin_owing_entries() noexcept override { note_count(owed_from); }
-  void end_owing_entries() noexcept override { note_count(owed_until); }
   void capture(EndpointId /*endpoint*/, RunTime /*time*/, std::string_view /*packet*/) noexcept override {}
 
   // Unlike the rest, this may be read at any time.
@@ -32,13 +30,8 @@ class KeptRecords final : public Recorder {
   std::vector<Hop> hops;
   std::vector<LinkSample> samples;
   std::vector<AppliedEpoch> epochs;
-  std::vector<size_t> owed_from, owed_until;  // In `entries`.
 
  private:
-  void note_count(std::vector<size_t>& counts) {
-    const std::lock_guard lock{mutex_};
-    counts.push_back(entries.size());
-  }
   template <typename Record>
   void keep(std::vector<Record>& records, const Record& record) {
     const std::lock_guard lock{mutex_};

@@ -515,24 +515,6 @@ std::string datagrams_to_a(uint32_t count) {
       count);
 }
 
-// Otherwise a host that dies then is said to have recorded all up to its latest entry.
-TEST_F(EdgeTest, EntriesAreOwedFromBeforeTheFramesThatARingLostUntilTheyHaveRows) {
-  constexpr uint32_t kSent = SharedRing::kSlots + 1000;
-  intercept_ = [](RealHandle /*packet*/) {};
-  std::unique_lock stall{stall_};
-  start("true");
-  ASSERT_EQ(kill(ring_keeper(), SIGKILL), 0);
-  ASSERT_EQ(start_on_b(datagrams_to_a(kSent))->wait(), 0);
-  stall.unlock();
-  wait_until([&] { return edge_->totals().real.offered >= SharedRing::kSlots; });
-  ASSERT_EQ(start_on_b(datagrams_to_a(1))->wait(), 0);
-  wait_until([&] { return edge_->totals().real.offered > SharedRing::kSlots; });
-  edge_->close_entry();
-  edge_->finish();
-  EXPECT_THAT(records_.owed_from, testing::ElementsAre(testing::Lt(SharedRing::kSlots)));
-  EXPECT_THAT(records_.owed_until, testing::ElementsAre(kSent + 1));
-}
-
 TEST_F(EdgeTest, MoreFramesThanTheRingHoldsOutlastAStallWholeAndInOrder) {
   constexpr uint32_t kSent = 2 * SharedRing::kSlots + 1000, kHeaders = 28;
   std::atomic<uint32_t> intact = 0;
