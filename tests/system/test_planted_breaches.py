@@ -319,6 +319,15 @@ def the_loss_is_noticed_late(evidence):
     evidence.result.hosts["h1"]["down_at_ns"] += 4 * SECOND
 
 
+@plant("loss is reported", "down in time", run="killed")
+def the_loss_is_noticed_late_though_only_one_witness_stalled(evidence):
+    lost = evidence.result.hosts["h1"]
+    evidence.result.summary["stalls"] = [
+        {"host": "h0", "time_ns": lost["down_at_ns"], "length_ns": 4 * SECOND}
+    ]
+    lost["down_at_ns"] += 4 * SECOND
+
+
 @plant("loss is reported", "status still had h1 up", run="killed")
 def status_hides_the_loss(evidence):
     told(evidence, "status").stdout = json.dumps({"hosts": [{"name": "h1", "state": "up"}]})

@@ -18,14 +18,18 @@ def _is_stall_of_all(evidence: Evidence, fault: Fault) -> bool:
 
 
 def _time_to_report(evidence: Evidence, fault: Fault) -> int:
-    """The other hosts do not count the time for which they stood still themselves."""
+    """A host does not count the time for which it stood still itself. One witness is enough to report a
+    silent host, but either end of a cut may be needed to say which is down."""
     began = evidence.result.run_time(fault.unix_ns)
     deadlines = dict.fromkeys(evidence.result.hosts, began + evidence.host_timeout_ns + REPORTED_WITHIN_NS)
     for stall in evidence.result.summary.get("stalls", []):
         host, start = stall["host"], stall["time_ns"]
-        if start < deadlines[host] and (fault.kind == "cut" or host not in fault.hosts):
+        if start < deadlines[host]:
             deadlines[host] += max(0, start + stall["length_ns"] - max(start, began))
-    return int(max(deadlines.values()) - began)
+    if fault.kind == "cut":
+        return int(max(deadlines.values()) - began)
+    witnesses = deadlines.keys() - evidence.result.lost_hosts - set(fault.hosts)
+    return int(min((deadlines[host] for host in witnesses), default=max(deadlines.values())) - began)
 
 
 def _is_bridged(evidence: Evidence, fault: Fault) -> bool:

@@ -347,10 +347,10 @@ TEST_F(RealTime, APacketThatMissesItsAntennaIsLateOnceForOneHop) {
   EXPECT_EQ(totals.releases.late, totals.releases.total);
 }
 
-TEST_F(RealTime, AHostThatWasPausedReleasesNothingMore) {
+TEST_F(RealTime, AHostThatWasGivenUpInAPauseReleasesNothingMore) {
   start(std::string{kSky} + std::string{kTraffic}, 1, 2);
   advance_to(RunTime{100ms});
-  cluster_->fence.close();
+  cluster_->tenure = Tenure::kLost;
   clock_.time = RunTime{100ms + kHostSilence};
   while (!cluster_->fence.is_closed()) std::this_thread::sleep_for(1ms);
   const Totals totals = cluster_->finish();

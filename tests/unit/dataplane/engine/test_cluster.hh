@@ -119,7 +119,8 @@ class TestCluster {
     return finish();
   }
 
-  Fence fence;
+  std::atomic<Tenure> tenure = Tenure::kHeld;
+  Fence fence{[this] { return tenure.load(); }};
   std::function<bool(unsigned from, unsigned to)> is_stalled = [](unsigned, unsigned) { return false; };
   // Sees each frame as it is received.
   std::function<void(unsigned from, std::string_view frame)> look_at_frame = [](unsigned, std::string_view) {
