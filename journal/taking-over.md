@@ -27,6 +27,7 @@ Only the lost host's planes move, in runs, by the idle time that each proposal g
 
 The `down` first lasted one epoch. After a kill at scale 1 the worst packet was then 77 ms late, against 41 ms before, and all were on time after 0.47 s, against 0.05 s.
 The likely cause is that a hold leaves time to build one slot, and the second came 100 ms later. So each host now proposes an epoch by which both can be built, at most 0.7 s on.
+At first that field was never filled in, so every figure here and on separate machines is of a `down` of one epoch. The simulator now checks it.
 
 ## Skipping births
 

@@ -159,6 +159,7 @@ void ChangeLog::propose(Nanos now, Openness openness) {
     proposal.no_births_until = target_.end_of_arrears();
     proposal.births_held_from = target_.hold_births();
     proposal.queues = target_.seen_queues();
+    proposal.first_return = target_.first_return();
   }
   for (; !asked_.empty() && proposed_.size() < kMostRequestsAtOnce; asked_.pop_front()) {
     proposal.requests.push_back(asked_.front().request);

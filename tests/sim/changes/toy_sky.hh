@@ -73,11 +73,12 @@ class ToySky final : public ChangeTarget {
   }
   void note_outvoted(HostSet hosts) override { outvoted_ |= hosts; }
   uint32_t spare_time() const override { return static_cast<uint32_t>(settled() % 3); }
-  uint64_t first_return() const override { return settled() + settled() % 5; }
+  uint64_t first_return() const override { return held_from_ + held_from_ % 5; }
   void append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<const double> spare) override {
     down_ |= only(host);
     taken_down_.push_back({host, start_of(epoch)});
     simulation_.require(back > epoch, "satellites came back with their queues");
+    simulation_.require(back >= first_return(), "satellites came back before a host could be ready");
     has_given_up_ |= spare.empty();
     if (!spare.empty()) check_takeover(spare);
     add(epoch, fmt::format("h{} is down{}{}", index_of(host),
