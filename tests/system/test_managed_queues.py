@@ -103,6 +103,14 @@ def test_an_event_sets_a_discipline_for_its_time(skein, place, subject):
     assert times == sorted(times)
 
 
+def test_explain_tells_of_a_mark_only_if_a_queue_set_it(skein):
+    packets = [each for ecn in (ECT_0, CE) for each in stream("v", "a", every=MS, until=400 * MS, ecn=ecn)]
+    result = send(skein, bottleneck("gateway", {"discipline": "codel"}), packets)
+    ids = {(row["ecn"], row["delivered_ecn"]): row["id"] for row in result.packets}
+    told = {ecns: "marked it" in skein("explain", result.folder, one).stdout for ecns, one in ids.items()}
+    assert told == {(ECT_0, ECT_0): False, (ECT_0, CE): True, (CE, CE): False}
+
+
 def test_synthetic_packets_with_ecn_are_marked_and_not_dropped(skein):
     def drops(ecn):
         settings = bottleneck("gateway", {"discipline": "codel"}, {"rate": "12 Mbit/s", "ecn": ecn})

@@ -188,6 +188,12 @@ std::string hop_by_hop(const fs::path& path, const ResultTable& packet) {
   return text;
 }
 
+std::string congestion_mark(const ResultTable& packet) {
+  constexpr int64_t kCe = 3;
+  if (packet.integer_or_zero("delivered_ecn") != kCe || packet.integer_or_zero("ecn") == kCe) return "";
+  return "A managed queue on its way marked it with CE, to signal congestion.\n";
+}
+
 std::string handovers_nearby(const fs::path& folder, const ResultTable& packet) {
   const int64_t sent = packet.integer("sent_ns");
   const int64_t ended = packet.has("due_ns") ? packet.integer("due_ns") : sent;
@@ -213,11 +219,12 @@ std::string explain_packet(const fs::path& folder, uint64_t id) {
       rows_of(path, id, 1), path,
       {"id", "from", "to", "protocol", "src_port", "dst_port", "bytes", "sent_ns", "due_ns", "released_ns",
        "fate", "detail", "node", "hops", "propagation_ns", "wait_ns"},
-      {"jitter_ns", "bucket", "bucket_to", "drop_rule", "lag_ns", "slip_ns", "off_ns", "exact_fate"});
+      {"jitter_ns", "bucket", "bucket_to", "drop_rule", "lag_ns", "slip_ns", "off_ns", "exact_fate", "ecn",
+       "delivered_ecn"});
   if (!packet.next())
     throw InputError(
         fmt::format("this run has no packet {}; take an id from the first column of packets.csv", id));
-  return introduction(packet) + outcome(packet) + disturbance(packet) +
+  return introduction(packet) + outcome(packet) + congestion_mark(packet) + disturbance(packet) +
          hop_by_hop(folder / "hops.csv", packet) + handovers_nearby(folder, packet);
 }
 

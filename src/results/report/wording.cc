@@ -21,8 +21,7 @@ std::string bucket_of(const ResultTable& packet) {
 std::string reason_of_bucket(const ResultTable& packet) {
   const std::string rule = packet.text("drop_rule");
   if (rule == "no_room") return "had no room for it";
-  if (rule == "codel")
-    return "dropped it by CoDel's rule, as its flow's packets kept waiting over the target";
+  if (rule == "codel") return "dropped it by CoDel's rule, as packets kept waiting over the target";
   if (rule == "dualpi2") return "dropped it by DualPI2's rule, to bring its wait down to the target";
   return rule == "wait_limit" ? "could not send it without a wait of over 60 s" : "dropped it";
 }
