@@ -144,7 +144,8 @@ def test_what_it_shows_is_what_the_result_holds(skein):
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
 def test_a_lost_host_shows_within_3_s(skein, browser, local_cluster, fault):
     cluster = local_cluster(3)
-    run = skein.start_run(long_scenario(endpoints=APART), *cluster.options)
+    # With short epochs, its satellites would be back before the page had drawn them.
+    run = skein.start_run(long_scenario(endpoints=APART, time={"epoch": "5 s"}), *cluster.options)
     view = View(skein.start("status", *cluster.options, *ANY_PORT))
     browser.open(view.url)
     wait_for_text(browser, "#route", "new-york")
@@ -159,6 +160,7 @@ def test_a_lost_host_shows_within_3_s(skein, browser, local_cluster, fault):
     assert browser.text("#verdict") == "degraded"
     assert [view.metric("skein_host_up", host=name) for name in ("h0", "h1", "h2")] == [0, 1, 1]
     wait_until(lambda: browser.driver.execute_script(COUNT_PIXELS, LOST_RED) > 50, "its satellites in red")
+    wait_until(lambda: browser.driver.execute_script(COUNT_PIXELS, LOST_RED) < 50, "their return")
     browser.assert_no_errors()
     stop(run, DEGRADED)
 

@@ -98,8 +98,9 @@ function loseServer() {
  * @param {any} summary
  * @returns {string[]}
  */
-function stillLost({hosts, takeovers = []}) {
-  const relieved = new Set(takeovers.map((/** @type {any} */ takeover) => takeover.from));
+function stillLost({hosts, takeovers = [], time_ns}) {
+  const past = takeovers.filter((/** @type {any} */ takeover) => takeover.back_ns <= time_ns);
+  const relieved = new Set(past.map((/** @type {any} */ takeover) => takeover.from));
   return hosts.flatMap(
       (/** @type {any} */ host) => relieved.has(host.name) ? endpointsDown(host) : host.nodes_down);
 }
