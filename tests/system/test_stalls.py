@@ -1,7 +1,9 @@
 """Stalls that a run rides out: those of all its hosts, and those under its `host_timeout`."""
 
+import contextlib
 import signal
 import time
+from pathlib import Path
 
 import pytest
 from support.program import DEGRADED, LATE
@@ -51,6 +53,23 @@ def test_the_client_waits_for_hosts_that_all_get_no_core(skein, local_cluster):
         time.sleep(6)  # Past its patience with hosts that are out of reach.
     result = run.result(LATE)
     assert result.summary["stopped"] is None and not result.lost_hosts
+
+
+def test_the_client_waits_for_the_only_host_while_it_sets_a_run_up(skein, local_cluster):
+    cluster = local_cluster(1)
+    children = Path(f"/proc/{cluster.pid('h0')}/task")
+
+    def child_count():
+        with contextlib.suppress(OSError):
+            return sum(len(path.read_text().split()) for path in children.glob("*/children"))
+
+    at_rest = wait_until(lambda: (count := child_count()) is not None and [count], "its children")[0]
+    places = [{"name": f"e{at}", "lat": 50, "lon": at / 10} for at in range(60)]
+    run = skein.start_run(scenario(duration="2 s", endpoints=places), *cluster.options)
+    wait_until(lambda: (child_count() or 0) > at_rest or run.status is not None, "the set-up")
+    with cluster.paused("h0"):
+        time.sleep(9)  # Past its patience with a host that is out of reach.
+    assert run.result().summary["stopped"] is None
 
 
 def test_a_death_in_a_stall_of_every_host_costs_only_that_host(machines):

@@ -10,9 +10,6 @@
 
 namespace skein {
 
-// For when every host of a run stands still. A sweep has other hosts on which to do the run.
-enum class OnStall : uint8_t { kWait, kGiveUp };
-
 // Both wait for a run's end, and return what its hosts said last. An interrupt stops the run. `progress` may
 // be null.
 std::vector<Reply> follow_run(const HostDirectory& cluster, const std::string& run, ProgressLine* progress,

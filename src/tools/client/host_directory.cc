@@ -71,11 +71,11 @@ std::string HostDirectory::names_of(const std::vector<size_t>& hosts) const {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-ControlMessage HostDirectory::receive_while_alive(ControlChannel& host) const {
+ControlMessage HostDirectory::receive_while_alive(ControlChannel& host, OnStall on_stall) const {
   while (true) {
     if (std::optional<ControlMessage> message = host.try_receive(kHostSilence)) return std::move(*message);
     const Reply reply = ask(index_of(cluster_.find(host.peer())), 2 * kAnswerWithin);
-    if (!reply.status) throw WireError(reply.trouble);
+    if (!reply.status && !(reply.is_stalled && on_stall == OnStall::kWait)) throw WireError(reply.trouble);
   }
 }
 

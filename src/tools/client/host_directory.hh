@@ -24,6 +24,9 @@ struct Reply {
   bool is_unseen() const { return !status && !is_off; }
 };
 
+// For when every host of a run stands still. A sweep has other hosts on which to do the run.
+enum class OnStall : uint8_t { kWait, kGiveUp };
+
 // A cluster's hosts, as a client reaches them. Thread-safe.
 class HostDirectory {
  public:
@@ -49,12 +52,13 @@ class HostDirectory {
   void require_answer(const std::vector<Reply>& replies) const;
 
   // A host that is working on an answer, such as the merge of a long run, still answers other questions.
-  // These wait for as long as it does, and no longer.
-  ControlMessage receive_while_alive(ControlChannel& host) const;
+  // These wait for as long as it does, or with kWait for as long as its machine takes calls for it.
+  ControlMessage receive_while_alive(ControlChannel& host, OnStall on_stall = OnStall::kGiveUp) const;
   template <typename Answer>
-  Answer ask_patiently(ControlChannel& host, const ControlMessage& request) const {
+  Answer ask_patiently(ControlChannel& host, const ControlMessage& request,
+                       OnStall on_stall = OnStall::kGiveUp) const {
     host.send(request);
-    return ControlChannel::expect<Answer>(receive_while_alive(host));
+    return ControlChannel::expect<Answer>(receive_while_alive(host, on_stall));
   }
 
  private:

@@ -92,9 +92,11 @@ struct NoStart {
 };
 
 // Nothing if the host has started.
-std::optional<NoStart> start_host(const HostDirectory& directory, ControlChannel& host, const RunPlan& plan) {
+// Of several hosts, the others give up on one that stands still.
+std::optional<NoStart> start_host(const HostDirectory& directory, ControlChannel& host, const RunPlan& plan,
+                                  OnStall on_stall) {
   try {
-    directory.ask_patiently<Done>(host, plan);
+    directory.ask_patiently<Done>(host, plan, plan.hosts.size() == 1 ? on_stall : OnStall::kGiveUp);
     return std::nullopt;
   } catch (const std::exception& error) {
     Failure failure = failure_of(error);
@@ -181,7 +183,7 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
     plan.hosts_sharing_cores = shares[host].hosts_sharing_cores;
     // This user's environment may hold secrets, and means little on another machine.
     if (reserved.hosts[host].is_loopback()) plan.environment = own_environment();
-    return start_host(directory, *reserved.channels[host], plan);
+    return start_host(directory, *reserved.channels[host], plan, options.on_stall);
   });
   if (std::find(failures.begin(), failures.end(), std::nullopt) != failures.end()) return;
   // No host starts before the first does.

@@ -18,6 +18,7 @@ struct RunOptions {
   unsigned workers = 0;
   std::filesystem::path working_folder;
   bool own_scratch = false;  // As in RunPlan.
+  OnStall on_stall = OnStall::kWait;
   std::chrono::steady_clock::time_point asked = std::chrono::steady_clock::now();
 };
 

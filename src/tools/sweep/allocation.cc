@@ -162,8 +162,9 @@ void Allocation::run(const std::string& id, const ScenarioBundle& bundle) const 
   fresh.asked = std::chrono::steady_clock::now();
   if (group) {
     const HostDirectory directory(*group);
+    fresh.on_stall = OnStall::kGiveUp;
     launch(directory, id, bundle, fresh);
-    follow_run(directory, id, nullptr, OnStall::kGiveUp);
+    follow_run(directory, id, nullptr, fresh.on_stall);
   } else {
     const PrivateCluster hosts(id, private_hosts);
     launch(hosts.directory(), id, bundle, fresh);
