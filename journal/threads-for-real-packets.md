@@ -70,8 +70,15 @@ A set of runs with a tick of 200 µs, reading every 100 µs and slabs taken afte
 
 `test_edge_under_load.py` changes an endpoint's MTU 40 times under a steered flood, and compares the delivered rows with the kernel's count. It also kills a host while four processes flood, and checks `unrecorded_after_ns`. Neither found a fault.
 
-One doubt comes from reading, and was not reproduced. Frames that a full ring has lost get their rows at an audit, up to 50 ms later, and those rows are dated by the clock and not by the last frame read.
-If a host is killed just then, `unrecorded_after_ns` could be later than a packet that has no row. The ring fills only if its keeper is dead, starved or out of memory.
+Reading found two. Frames that a full ring had lost got their rows at an audit, up to 50 ms later. Those that a veth had refused, at a core with a full backlog, got theirs only as the run ended.
+Later frames had rows meanwhile, so a host that was killed had an `unrecorded_after_ns` later than packets with no row.
+
+| option | |
+|---|---|
+| Audit every quarter of a ring, and keep the part's round of entries open while rows are owed | Built, and taken back. It needs no new field, but must know of a loss before it reads the next frame, and a refusal shows only in a counter |
+| Say in the part how far the rings and the counters have been checked | Chosen: one rule for both. A thread reads the counters every 20 ms, and 0.25 ms more for each endpoint. `unrecorded_after_ns` is earlier by up to that and the ring's 50 ms |
+
+The test has the veth refuse frames for their size, since it cannot fill a core's backlog.
 
 ## Next
 

@@ -111,7 +111,7 @@ inline auto fields(FileOutdated& r) { return std::tie(r.path, r.before_look); }
 inline auto fields(FileTime& r) { return std::tie(r.path, r.modified_unix_ns); }
 inline auto fields(FileMove& r) { return std::tie(r.path, r.inode, r.is_arrival); }
 inline auto fields(LostRecords& r) { return std::tie(r.count); }
-inline auto fields(EntryRound& r) { return std::tie(r.is_open); }
+inline auto fields(EntryRound& r) { return std::tie(r.is_open, r.whole_until); }
 inline auto fields(PartEnd& r) { return std::tie(r.time); }
 inline auto fields(Seconds::Range& r) { return std::tie(r.first, r.last); }
 inline auto fields(Seconds& r) { return std::tie(r.ranges); }

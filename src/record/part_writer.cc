@@ -92,17 +92,18 @@ struct PartWriter::State {
       unpack<Handover, Notice, LinkSample, AppliedEpoch, BucketSample>(tag, message, record);
       add(record);
     }
-    lanes.collect([this](Sheets sheets) { add_round(sheets); });
+    const RunTime whole_until = vouched;  // Read first, so that this round has all that it speaks of.
+    lanes.collect([&](Sheets sheets) { add_round(sheets, whole_until); });
     const uint64_t lost_now = lost.load(std::memory_order_relaxed) + lanes.lost();
     if (std::exchange(lost_written, lost_now) != lost_now) add(LostRecords{lost_now});
   }
 
   // Entries go first, so that wherever the part breaks off, its endings' entries on this host are in it.
-  void add_round(Sheets sheets) {
+  void add_round(Sheets sheets, RunTime whole_until) {
     if (std::ranges::any_of(sheets, [](const Sheet* sheet) { return !sheet->batches<Entry>().empty(); })) {
-      encoder.add(EntryRound{.is_open = true});
+      encoder.add(EntryRound{.is_open = true, .whole_until = std::exchange(vouched_written, whole_until)});
       add_batches<Entry>(sheets);
-      encoder.add(EntryRound{.is_open = false});
+      encoder.add(EntryRound{.is_open = false, .whole_until = whole_until});
     }
     add_batches<Ending>(sheets);
     add_batches<Hop>(sheets);
@@ -169,12 +170,14 @@ struct PartWriter::State {
   MessageQueue queue;
   RecordLanes lanes;
   std::atomic<uint64_t> lost{0};
+  std::atomic<RunTime> vouched{kNever};
   std::atomic<bool> has_ended = false;  // The part is closed, or its thread has failed.
 
   std::mutex writing;  // Held across the sink. Its holder is the queue's consumer.
   BlockEncoder encoder;
   std::string message;
   uint64_t lost_written = 0;
+  RunTime vouched_written = kNever;
   bool closed = false;
   std::exception_ptr failure;
   std::map<std::chrono::seconds, Pairs> active_pairs;
@@ -206,6 +209,8 @@ void PartWriter::write(const Notice& record) noexcept { state_->push<Notice>(byt
 void PartWriter::write(const LinkSample& record) noexcept { state_->push<LinkSample>(bytes_of(record)); }
 void PartWriter::write(const BucketSample& record) noexcept { state_->push<BucketSample>(bytes_of(record)); }
 void PartWriter::write(const AppliedEpoch& record) noexcept { state_->push<AppliedEpoch>(bytes_of(record)); }
+
+void PartWriter::vouch_for_entries(RunTime time) noexcept { state_->vouched = time; }
 
 void PartWriter::capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept {
   state_->push<Capture>(bytes_of(CaptureHead{endpoint, time}), packet);

@@ -20,6 +20,9 @@ class Recorder {
   virtual void write(const LinkSample& record) noexcept = 0;
   virtual void write(const AppliedEpoch& record) noexcept = 0;
   virtual void write(const BucketSample& /*record*/) noexcept {}
+  // Every packet that this host's endpoints sent before `time` now has its entry. Until the first call, that
+  // is taken to hold of all before the latest entry.
+  virtual void vouch_for_entries(RunTime /*time*/) noexcept {}
   // With record.pcap: an IP packet as it left or reached an endpoint.
   virtual void capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept = 0;
   // Once, as a host's endpoints start. Unlike the rest, it may wait.

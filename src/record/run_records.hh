@@ -246,6 +246,8 @@ struct LostRecords {
 // entry has all that came before it.
 struct EntryRound {
   bool is_open = false;
+  // A frame that was lost on its way in from this time on may have no entry before this mark.
+  RunTime whole_until = kNever;
 };
 
 // The last record of a whole part. The last Checkpoint before it holds the host's final totals.

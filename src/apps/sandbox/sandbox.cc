@@ -149,6 +149,7 @@ std::vector<uint64_t> Sandbox::frames_refused() const {
 // The hub's /proc/net/dev has rows that read "NAME: BYTES PACKETS ERRORS DROPS ...", of what it received.
 std::vector<uint64_t> Sandbox::hub_counts(unsigned column) const {
   std::vector<uint64_t> counts(listeners_.size());
+  const std::lock_guard lock{counting_};
   std::istringstream rows{read_from_start(hub_counters_)};
   for (std::string row; std::getline(rows, row);) {
     if (!row.starts_with(kHubInterfacePrefix)) continue;

@@ -118,7 +118,8 @@ class Sandbox {
   std::vector<FileDescriptor> receiving_sockets_, sending_sockets_, listeners_;
   std::vector<Probe> probes_;
   mutable std::optional<InterfaceNews> interface_news_;
-  mutable std::mutex asking_;  // From a request on a probe until its answer.
+  mutable std::mutex counting_;  // Two reads of the hub's counters at once could tear a row.
+  mutable std::mutex asking_;    // From a request on a probe until its answer.
   std::set<std::string> congestion_controls_;
   std::string stand_in_control_;
   FileDescriptor stations_folder_, layers_, hub_counters_;

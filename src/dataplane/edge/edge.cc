@@ -10,6 +10,7 @@
 #include "dataplane/access/addresses.hh"
 #include "dataplane/edge/admission.hh"
 #include "dataplane/edge/edge_share.hh"
+#include "dataplane/edge/entry_audit.hh"
 #include "dataplane/scheduler/terminal_rates.hh"
 
 namespace skein {
@@ -74,6 +75,8 @@ struct Edge::Parts {
     const uint32_t share_count = std::min(setup.shares, stations.size());
     open_endpoints(share_count);
     for (uint32_t share = 0; share < share_count; ++share) add_share({share, share_count}, edge);
+    audit.emplace(EntryAudit::Setup{stations, *sandbox, setup.clock, admission, setup.recorder,
+                                    [this] { return rings_audited_until(); }});
   }
 
   ~Parts() {
@@ -82,6 +85,13 @@ struct Edge::Parts {
 
   void finish_shares() {
     for (EdgeShare& share : shares) share.finish();
+    if (audit) audit->close();
+  }
+
+  RunTime rings_audited_until() const {
+    RunTime least = kNever;
+    for (const EdgeShare& share : shares) least = std::min(least, share.audited_until());
+    return least;
   }
 
   void open_endpoints(uint32_t share_count) {
@@ -126,6 +136,7 @@ struct Edge::Parts {
   std::optional<Applications> applications;
   std::optional<EndpointApi> api;
   std::deque<EdgeShare> shares;
+  std::optional<EntryAudit> audit;
 };
 
 Edge::Edge(const EdgeSetup& setup) : parts_(std::make_unique<Parts>(setup, *this)) {}
@@ -139,6 +150,7 @@ std::vector<Task*> Edge::tasks() {
 }
 
 void Edge::start(int64_t start_unix_ns) {
+  if (parts_->audit) parts_->audit->start(parts_->setup.api_cores);
   if (parts_->api) parts_->api->start(start_unix_ns);
   if (parts_->applications) parts_->applications->start();
 }
@@ -170,6 +182,7 @@ std::vector<AppOutcome> Edge::stop_apps(Nanos grace) {
 
 void Edge::close_entry() {
   for (EdgeShare& share : parts_->shares) share.close_entry();
+  if (parts_->audit) parts_->audit->close();
 }
 
 void Edge::finish() {

@@ -18,6 +18,7 @@ class EdgeShare {
 
   // Any thread.
   void arrive(RealHandle packet) noexcept { receiver_.arrive(std::move(packet)); }
+  RunTime audited_until() const { return receiver_.audited_until(); }
   void close_entry() { receiver_.close_entry(); }
   void finish();
 

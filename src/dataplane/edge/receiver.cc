@@ -30,13 +30,11 @@ Receiver::Receiver(const Setup& setup, StationShare share, FileDescriptor socket
       links_(std::move(links)),
       reader_(ring_, setup.sandbox, share, setup.clock) {}
 
-// Counting refusals takes milliseconds, for which no turn may hold up the engine.
 void Receiver::close_entry() {
   Entrance expected = Entrance::kOpen;
   if (!entrance_.compare_exchange_strong(expected, Entrance::kClosing)) return;
   while (entrance_ != Entrance::kClosed && !is_broken() && !try_turn(setup_.clock.now()))
     std::this_thread::yield();
-  account_for(reader_.refusals());
 }
 
 void Receiver::finish() {
@@ -125,7 +123,10 @@ void Receiver::enter(const RingReader::TimedFrame& timed) {
 // The ring knows how many frames it lost, and the veths how many each station sent. Once the ring has been
 // emptied of all that the veths had counted, a station's shortfall is its loss.
 void Receiver::audit_ring() {
-  if (!reader_.has_overflowed()) return;
+  if (!reader_.has_overflowed()) {
+    audited_until_ = reader_.watermark();
+    return;
+  }
   const std::vector<uint64_t> sent = setup_.sandbox.frames_sent();
   read_ring(ring_.most_waiting(), reader_.watermark());
   account_for(reader_.overflows(sent));

@@ -40,6 +40,8 @@ class Receiver final : public Task {
 
   // Any thread.
   void arrive(RealHandle packet) noexcept { links_.arrive(std::move(packet)); }
+  // Every frame that came to the ring before this has a row, even if the ring lost it. Any thread.
+  RunTime audited_until() const { return audited_until_; }
 
   // Takes in what the stations have already sent, and nothing after that. One thread only.
   void close_entry();
@@ -70,6 +72,7 @@ class Receiver final : public Task {
   SendTick& tick_;
   std::atomic<Entrance> entrance_{Entrance::kOpen};
   std::atomic<bool> is_behind_{false};
+  std::atomic<RunTime> audited_until_{RunTime{}};
 
   alignas(64) EndpointLinks links_;
   RingReader reader_;

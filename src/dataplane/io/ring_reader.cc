@@ -11,11 +11,7 @@ constexpr uint32_t kFramesPerReading = 32;
 }  // namespace
 
 RingReader::RingReader(PacketRing& ring, const Sandbox& sandbox, StationShare share, const RunClock& clock)
-    : ring_(ring),
-      sandbox_(sandbox),
-      share_(share),
-      clock_(clock),
-      accounted_(sandbox.frames_sent().size()) {}
+    : ring_(ring), share_(share), clock_(clock), accounted_(sandbox.frames_sent().size()) {}
 
 // One comparison of the clocks serves all the frames that were seen before it.
 std::optional<RingReader::TimedFrame> RingReader::next(RunTime since) {
@@ -62,15 +58,6 @@ std::vector<RingReader::Loss> RingReader::overflows(const std::vector<uint64_t>&
     unblamed_ -= frames;
     losses.push_back({station, frames});
   }
-  return losses;
-}
-
-// Only a veth's counter shows that it refused a frame, and the counters take too long to read during a run.
-std::vector<RingReader::Loss> RingReader::refusals() const {
-  const std::vector<uint64_t> refused = sandbox_.frames_refused();
-  std::vector<Loss> losses;
-  for (uint32_t station = share_.remainder; station < refused.size(); station += share_.divisor)
-    losses.push_back({station, refused[station]});
   return losses;
 }
 

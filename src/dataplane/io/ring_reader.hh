@@ -8,7 +8,7 @@
 namespace skein {
 
 // Reads a PacketRing, and gives each frame the run time at which it was sent. It also reports which stations'
-// frames were dropped before they reached the ring.
+// frames the ring had no room for.
 class RingReader {
  public:
   struct TimedFrame {
@@ -32,15 +32,12 @@ class RingReader {
   bool has_overflowed();
   // `sent` is Sandbox::frames_sent(), and the ring has been emptied since it was read.
   std::vector<Loss> overflows(const std::vector<uint64_t>& sent);
-  // The frames that a veth has refused. Call once, from any thread, when no more are taken.
-  std::vector<Loss> refusals() const;
 
  private:
   // Returns the time.
   RunTime compare_clocks();
 
   PacketRing& ring_;
-  const Sandbox& sandbox_;
   const StationShare share_;
   const RunClock& clock_;
   StampClock stamps_;

@@ -82,6 +82,7 @@ uint64_t index_packets(Part& part) {
 
   uint64_t well_formed = part.intact_bytes;
   LastEntries all = part.last_entry;
+  RunTime whole_until = kNever;
   std::optional<LastEntries> before_open_round;
   in_order(
       stretches, [&](std::span<Segment> segments) { return Stretch(part, segments); },
@@ -90,12 +91,14 @@ uint64_t index_packets(Part& part) {
         // In format 1 the engine counted some of them, and the rest stay uncounted.
         if (part.format > 1) part.real_drops.add(stretch.real_drops);
         part.first_fault = std::min(part.first_fault, stretch.first_fault);
+        if (stretch.last_mark) whole_until = stretch.last_mark->whole_until;
         if (stretch.last_mark) before_open_round.reset();
         if (stretch.last_mark && stretch.last_mark->is_open)
           raise_to(before_open_round.emplace(all), stretch.last_entry_at_mark);
         raise_to(all, stretch.last_entry);
       });
   part.last_entry = before_open_round.value_or(all);
+  for (RunTime& last : part.last_entry) last = std::min(last, whole_until);
   return well_formed;
 }
 

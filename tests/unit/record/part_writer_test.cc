@@ -136,6 +136,26 @@ TEST(PartWriter, NoEntryIsMissingWhenARoundCloses) {
   EXPECT_FALSE(is_open);
 }
 
+TEST(PartWriter, NoMarkVouchesForAnEntryThatComesAfterIt) {
+  constexpr int64_t kEntries = 20'000;
+  Collector collector;
+  PartWriter writer({.sink = std::ref(collector)});
+  for (int64_t sent = 0; sent < kEntries; ++sent) {
+    writer.vouch_for_entries(run_time(sent));
+    if (sent % 1000 == 999) writer.append(Usage{});
+    writer.write(Entry{.sent = run_time(sent)});
+  }
+  writer.close(run_time(kEntries));
+
+  int64_t entries = 0;
+  for (const Record& record : collector.records) {
+    entries += std::holds_alternative<Entry>(record) ? 1 : 0;
+    const auto* const round = std::get_if<EntryRound>(&record);
+    ASSERT_TRUE(round == nullptr || entries == 0 || round->whole_until <= run_time(entries));
+  }
+  EXPECT_EQ(collector.all<EntryRound>().back().whole_until, run_time(kEntries - 1));
+}
+
 TEST(PartWriter, LosesNothingToASinkThatIsOnlySlow) {
   Collector collector;
   const auto sink = [&](std::string_view block) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <map>
 #include <mutex>
 #include <vector>
 
@@ -17,6 +19,11 @@ class KeptRecords final : public Recorder {
   void write(const Handover& /*record*/) noexcept override {}
   void write(const Notice& /*record*/) noexcept override {}
   void write(const AppliedEpoch& record) noexcept override { keep(epochs, record); }
+  void vouch_for_entries(RunTime time) noexcept override {
+    const std::lock_guard lock{mutex_};
+    entries_when_vouched.try_emplace(time, entries.size());
+    vouched = time;
+  }
   void capture(EndpointId /*endpoint*/, RunTime /*time*/, std::string_view /*packet*/) noexcept override {}
 
   // Unlike the rest, this may be read at any time.
@@ -30,6 +37,8 @@ class KeptRecords final : public Recorder {
   std::vector<Hop> hops;
   std::vector<LinkSample> samples;
   std::vector<AppliedEpoch> epochs;
+  std::map<RunTime, size_t> entries_when_vouched;
+  std::atomic<RunTime> vouched{kNever};
 
  private:
   template <typename Record>

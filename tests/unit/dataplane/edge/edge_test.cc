@@ -584,6 +584,37 @@ TEST_F(EdgeTest, FramesThatTheVethRefusesAreAccountedFor) {
   EXPECT_THAT(records_.entries, Each(Field(&Entry::from, network_->endpoint_node(EndpointId{1}))));
 }
 
+// Otherwise a host that dies is said to have recorded all up to its latest entry.
+TEST_F(EdgeTest, NoTimeIsVouchedForUntilTheFramesRefusedBeforeItHaveRows) {
+  start("true");
+  change_hub_end(SIOCSIFMTU, {.ifr_ifru{.ifru_mtu = 1500}});
+  ASSERT_EQ(start_on_b("ip link set eth0 mtu 9000 && for bytes in 3000 3000 10; do "
+                       "head -c $bytes /dev/zero >/dev/udp/a/9; done")
+                ->wait(),
+            0);
+  wait_until([&] { return edge_->totals().real.offered > edge_->totals().emulator_drops; });
+  tick_until([&] { return records_.vouched.load() > RunTime{}; });
+  ASSERT_EQ(edge_->totals().real.offered, 3);
+  edge_->finish();
+  EXPECT_EQ(records_.entries_when_vouched.upper_bound(RunTime{})->second, 3);
+  EXPECT_EQ(records_.entries.size(), 3);
+}
+
+TEST_F(EdgeTest, NoTimeIsVouchedForUntilTheFramesThatARingLostBeforeItHaveRows) {
+  constexpr uint32_t kSent = SharedRing::kSlots + 1000;
+  intercept_ = [](RealHandle /*packet*/) {};
+  std::unique_lock stall{stall_};
+  start("true");
+  ASSERT_EQ(kill(ring_keeper(), SIGKILL), 0);
+  ASSERT_EQ(start_on_b(datagrams_to_a(kSent))->wait(), 0);
+  clock_.time = RunTime{1ms};
+  stall.unlock();
+  tick_until([&] { return records_.vouched.load() > RunTime{}; });
+  ASSERT_EQ(edge_->totals().real.offered, kSent);
+  edge_->finish();
+  EXPECT_EQ(records_.entries_when_vouched.upper_bound(RunTime{})->second, kSent);
+}
+
 TEST_F(EdgeTest, FinishingEndsWhatIsHeldAndWhatComesLater) {
   start("echo >/dev/udp/b/9; echo >/dev/udp/b/9; echo >/dev/udp/10.9.9.9/9");
   wait_for_script();

@@ -179,6 +179,19 @@ TEST(Merge, ARoundThatBreaksOffDoesNotSayHowFarEntriesAreWhole) {
   EXPECT_EQ(run.merge().totals.real.offered, 4U);
 }
 
+TEST(Merge, EntriesAreWholeOnlyAsFarAsTheEdgeHadLookedForLostFrames) {
+  FakeRun run(2);
+  run.hosts[1].add(EntryRound{.is_open = true, .whole_until = at_ms(0)});
+  run.enter(1, 0, at_ms(90));
+  run.hosts[1].add(EntryRound{.is_open = false, .whole_until = at_ms(50)});
+  run.hosts[1].seal();
+  run.hosts[0].add(PeerLoss{HostId{1}, at_ms(500)});
+  run.hosts[0].end();
+  run.merge();
+  EXPECT_THAT(read_file(run.scratch / "out/summary.json"),
+              testing::HasSubstr(R"("unrecorded_after_ns": 50000000)"));
+}
+
 TEST(Merge, BytesDependOnNeitherOrderNorShorterCopies) {
   FakeRun run(2);
   run.deliver(run.enter(0, 1, at_ms(5)));
