@@ -5,9 +5,11 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <set>
 #include <thread>
 
 #include "apps/api/api_connection.hh"
+#include "apps/api/link_choice.hh"
 #include "apps/api/messages.hh"
 #include "apps/api/notice_publisher.hh"
 #include "apps/api/on_board.hh"
@@ -35,11 +37,11 @@ bool has_spare_descriptor(int any_open) {
   return static_cast<rlim_t>(lowest_free) < limit.rlim_cur / 4 * 3;
 }
 
-std::vector<EndpointId> endpoints_of(const std::vector<ApiListener>& listeners) {
-  std::vector<EndpointId> endpoints;
-  endpoints.reserve(listeners.size());
-  for (const ApiListener& listener : listeners) endpoints.push_back(listener.endpoint);
-  return endpoints;
+std::vector<EndpointId> links_heard_at(const Scenario& scenario, const std::vector<ApiListener>& listeners) {
+  std::set<EndpointId> links;
+  for (const ApiListener& listener : listeners)
+    std::ranges::copy(links_heard_by(scenario, listener.endpoint), std::inserter(links, links.end()));
+  return {links.begin(), links.end()};
 }
 
 }  // namespace
@@ -51,9 +53,8 @@ class EndpointApi::Service {
         clock_(setup.clock),
         cores_(setup.cores),
         steering_(setup),
-        board_(setup, endpoints_of(listeners), [this](EndpointId to, std::string_view line) {
-          for (const auto& connection : ports_.at(to).connections) connection->stream(line);
-        }) {
+        board_(setup, links_heard_at(scenario_, listeners),
+               [this](EndpointId link, std::string_view line) { post(link, line); }) {
     for (ApiListener& listener : listeners) {
       ports_.emplace(listener.endpoint,
                      ApiPort{listener.endpoint,
@@ -107,6 +108,15 @@ class EndpointApi::Service {
       board_.set_start(start.count());
   }
 
+  void post(EndpointId link, std::string_view line) {
+    for (const auto& reader : readers_of(link)) reader->stream(line);
+  }
+
+  std::vector<std::shared_ptr<ApiConnection>>& readers_of(EndpointId link) {
+    std::erase_if(readers_[link], [](const auto& reader) { return !reader->is_open(); });
+    return readers_[link];
+  }
+
   void tick() {
     steering_.keep_up();
     follow_wall_clock();
@@ -151,13 +161,20 @@ class EndpointApi::Service {
     const Method method = path == "/handover" ? Method::post : Method::get;
     if (request.method == Method::options) return connection.offer_method(method);
     if (request.method != method) return connection.refuse_method(method);
+    const LinkChoice choice = choose_links(scenario_, endpoint, request.query, path == "/notices");
+    if (choice.links.empty()) return connection.reply(Status::not_found, error_message(choice.problem));
+    endpoint = choice.links.front();
     if (path == "/handover") {
       steering_.ask(endpoint, connection, request.body);
       return await_handovers();
     }
     if (path == "/notices") {
       connection.begin_stream();
-      return connection.stream(board_.open_notices(endpoint));
+      for (const EndpointId link : choice.links) {
+        readers_of(link).push_back(connection.shared_from_this());
+        connection.stream(board_.open_notices(link));
+      }
+      return;
     }
     try {
       const std::optional<std::string> json = present_state(endpoint, request);
@@ -186,12 +203,14 @@ class EndpointApi::Service {
   }
 
   const Network& network_;
+  const Scenario& scenario_ = network_.scenario();
   const RunClock& clock_;
   Cores cores_;
   boost::asio::io_context loop_{1};
   boost::asio::steady_timer timer_{loop_}, steering_timer_{loop_};
   Steering steering_;
-  std::map<EndpointId, ApiPort> ports_;
+  std::multimap<EndpointId, ApiPort> ports_;
+  std::map<EndpointId, std::vector<std::shared_ptr<ApiConnection>>> readers_;  // Of each link's notices.
   NoticePublisher board_;
   std::thread thread_;
 };

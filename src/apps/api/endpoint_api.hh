@@ -33,7 +33,8 @@ struct ApiSetup {
 // Serves SKEIN_API to one host's endpoints, and writes their Handover and Notice records.
 class EndpointApi {
  public:
-  // Takes one listener for each local endpoint, servers too. Makes EpochCursors.
+  // Takes the listeners of each local endpoint, servers too. That of a first link answers for the others.
+  // Makes EpochCursors.
   EndpointApi(const ApiSetup& setup, std::vector<ApiListener> listeners);
   ~EndpointApi();
 

@@ -29,7 +29,8 @@ void Forecaster::look_at(const Epoch& epoch, std::vector<NoticePlan>& out) {
   const LinkView before = std::exchange(link_, view_link(network_, epoch, endpoint_));
   const Nanos outage = std::max(link_.outage_end - epoch.start, Nanos{0});
   const bool outage_begins = outage > Nanos{0} && link_.outage_end != before.outage_end;
-  const bool changes = epoch.start > RunTime{} && (link_.satellite != before.satellite || outage_begins);
+  const bool changes = epoch.start > RunTime{} && (link_.satellite != before.satellite ||
+                                                   link_.has_rates != before.has_rates || outage_begins);
   const bool has_gaps = notices_gaps(network_, endpoint_) && link_.is_up;
   const bool is_new_sky = std::exchange(version_, epoch.slot->version.number) != epoch.slot->version.number;
   if (has_gaps && before.is_up && std::max(gap_end_, usable_at_) > epoch.start && (is_new_sky || changes))

@@ -9,7 +9,7 @@ LinkView view_link(const Network& network, const Epoch& epoch, EndpointId endpoi
   const EndpointLink& link = epoch.endpoints[index_of(endpoint)];
   const Endpoint& settings = network.scenario().endpoints[index_of(endpoint)];
   if (settings.is_server()) return {.is_up = !link.down, .delay = link.propagation};
-  if (link.satellite == kNoNode) return {};
+  if (settings.link.is_ground ? link.down : link.satellite == kNoNode) return {};
   const RunTime tail_end =
       epoch.slot->version.calendar->tail_end(network.endpoint_node(endpoint), index_of(epoch.id));
   return {.satellite = link.satellite,
@@ -18,7 +18,8 @@ LinkView view_link(const Network& network, const Epoch& epoch, EndpointId endpoi
           .delay = link.propagation + link.added_delay + settings.settings.access_delay,
           .up_bps = rate_within_cell(network, epoch, index_of(endpoint), Direction::kUp),
           .down_bps = rate_within_cell(network, epoch, index_of(endpoint), Direction::kDown),
-          .outage_end = std::max(epoch.slot->outage_end(index_of(endpoint)), tail_end)};
+          .outage_end = std::max(epoch.slot->outage_end(index_of(endpoint)), tail_end),
+          .has_rates = true};
 }
 
 }  // namespace skein

@@ -14,6 +14,7 @@ struct LinkView {
   Nanos delay{0};  // One way, with access_delay, as in links.csv.
   double up_bps = 0, down_bps = 0;
   RunTime outage_end{};
+  bool has_rates = false;
 };
 
 LinkView view_link(const Network& network, const Epoch& epoch, EndpointId endpoint);

@@ -18,10 +18,15 @@ const char* name_of(Notice::Kind kind) {
 }
 
 void add_delay_and_rates(Json& message, const LinkView& link) {
-  const bool has_rates = link.satellite != kNoNode;
   message["delay_ns"] = link.is_up ? Json(link.delay.count()) : Json();
-  message["up_bps"] = has_rates ? Json(std::llround(link.up_bps)) : Json();
-  message["down_bps"] = has_rates ? Json(std::llround(link.down_bps)) : Json();
+  message["up_bps"] = link.has_rates ? Json(std::llround(link.up_bps)) : Json();
+  message["down_bps"] = link.has_rates ? Json(std::llround(link.down_bps)) : Json();
+}
+
+void name_link(Json& message, const Network& network, EndpointId id) {
+  const Endpoint& endpoint = network.scenario().endpoints[index_of(id)];
+  message["endpoint"] = endpoint.own_name();
+  if (!endpoint.link.name.empty()) message["link"] = endpoint.link.name;
 }
 
 std::string as_line(const Json& message) {
@@ -40,6 +45,7 @@ std::string link_message(const Network& network, int64_t start_unix_ns, Endpoint
                {"satellite", name_or_null(network, link.satellite)},
                {"elevation_deg", link.satellite == kNoNode ? Json() : Json(link.elevation_deg)}};
   add_delay_and_rates(message, link);
+  name_link(message, network, endpoint);
   return as_line(message);
 }
 
@@ -52,6 +58,7 @@ std::string notice_message(const Network& network, int64_t start_unix_ns, Notice
                {"to", name_or_null(network, change.next.satellite)},
                {"outage_ns", change.outage.count()}};
   add_delay_and_rates(message, change.next);
+  name_link(message, network, change.endpoint);
   return as_line(message);
 }
 
@@ -69,10 +76,12 @@ std::string satellites_message(const Network& network, std::optional<int64_t> st
                     {"serving", seen.is_serving},
                     {"can_be_chosen", seen.can_be_chosen}});
   }
-  return as_line({{"endpoint", network.name(network.endpoint_node(endpoint))},
-                  {"time_ns", to_ns(time)},
-                  {"unix_ns", start_unix_ns ? Json(*start_unix_ns + to_ns(time)) : Json()},
-                  {"satellites", std::move(list)}});
+  Json message;
+  name_link(message, network, endpoint);
+  message["time_ns"] = to_ns(time);
+  message["unix_ns"] = start_unix_ns ? Json(*start_unix_ns + to_ns(time)) : Json();
+  message["satellites"] = std::move(list);
+  return as_line(message);
 }
 
 std::string handover_message(const Network& network, int64_t start_unix_ns, NodeId satellite, RunTime at) {
