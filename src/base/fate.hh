@@ -19,6 +19,7 @@ enum class Detail : uint8_t {
   kEth0Down,
   kEth0Mtu,
   kCell,  // The queue that was full is its cell's.
+  kObstructed,
 };
 // Why a bucket dropped a packet. Parts of 0.3.0 and before have only kNone.
 enum class DropRule : uint8_t { kNone, kNoRoom, kCodel, kWaitLimit, kDualPi2 };

@@ -8,7 +8,7 @@ from .evidence import MS, Datagram, Evidence
 DETAILS = {
     "delivered": {""},
     "queue_full": {"", "cell", "emulator"},
-    "no_link": {"", "handover", "no_route", "ttl", "loss", "too_big", "eth0_down", "eth0_mtu"},
+    "no_link": {"", "handover", "no_route", "ttl", "loss", "too_big", "eth0_down", "eth0_mtu", "obstructed"},
     "host_lost": {"", "unconfirmed"},
 }
 CLOCK_MARGIN_NS = 2 * MS

@@ -13,6 +13,8 @@ TraceGaps::TraceGaps(const Network& network, const Epoch& epoch, EndpointId endp
       least_(network.scenario().endpoints[index_of(endpoint)].least_noticed_gap),
       epoch_length_(epoch.end - epoch.start),
       epoch_end_(epoch.end),
+      stretch_end_(network.epoch_start(calendar_.stretch_end(index_of(epoch.id)))),
+      sight_(network, index_of(endpoint), satellite_),
       present_(columns_at(epoch.start)) {}
 
 BucketChanges::Settings TraceGaps::settings_at(RunTime time, Direction direction) const {
@@ -41,8 +43,22 @@ RunTime TraceGaps::horizon(RunTime from) const {
   return std::max(from, RunTime{scenario.duration + scenario.grace}) + std::chrono::minutes{10};
 }
 
+// It is followed only until terminals next choose, since another satellite may then be in the clear.
+RunTime TraceGaps::end_of_obstruction(RunTime time) const {
+  if (time >= stretch_end_ || !sight_.is_blocked(time)) return time;
+  RunTime start = time - least_;
+  for (RunTime change = start; change <= time; change = sight_.next_change(change, time + Nanos{1}))
+    start = change;
+  const RunTime end = sight_.next_change(time, std::max(stretch_end_, start + least_));
+  if (end < start + least_) return time;
+  return end > horizon(time) ? kNever : std::min(end, stretch_end_);
+}
+
 RunTime TraceGaps::next(RunTime time) const {
   RunTime first = kNever;
+  for (RunTime from = time; from < std::min(first, epoch_end_); from = sight_.next_change(from, epoch_end_)) {
+    if (end_of_obstruction(from) > from) first = from;
+  }
   for (const Column& column : present_.each) {
     for (RunTime from = time; from < std::min(first, epoch_end_);) {
       const StepSeries::Step step = column.series->at(from);
@@ -60,6 +76,7 @@ RunTime TraceGaps::end_of(RunTime time) const {
   for (RunTime before = RunTime::min(); time != before && time != kNever;) {
     before = time;
     if (time >= columns.until) columns = columns_at(time);
+    time = end_of_obstruction(before);
     for (const Column& column : columns.each) {
       const StepSeries::Step step = column.series->at(before);
       if (is_gap(column, step))

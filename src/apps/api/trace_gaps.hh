@@ -4,6 +4,7 @@
 
 #include "apps/api/link_view.hh"
 #include "model/topology/epoch.hh"
+#include "model/topology/sight_line.hh"
 
 namespace skein {
 
@@ -11,8 +12,9 @@ inline bool notices_gaps(const Network& network, EndpointId endpoint) {
   return network.scenario().endpoints[index_of(endpoint)].least_noticed_gap > Nanos{0};
 }
 
-// When an endpoint's trace has no rate, or loses everything, either way and for long enough to be noticed.
-// What an event replaces has no gaps meanwhile, by the events known in this epoch. Gaps that overlap are one.
+// When an endpoint's trace has no rate or loses everything, either way, or its satellite is obstructed, for
+// long enough to be noticed. What an event replaces has no gaps meanwhile, by the events known in this epoch.
+// Gaps that overlap are one.
 class TraceGaps {
  public:
   TraceGaps(const Network& network, const Epoch& epoch, EndpointId endpoint);
@@ -39,6 +41,8 @@ class TraceGaps {
   BucketChanges::Settings settings_at(RunTime time, Direction direction) const;
   Columns columns_at(RunTime time) const;
   RunTime horizon(RunTime from) const;
+  // `time` itself unless it is in an obstruction that is noticed.
+  RunTime end_of_obstruction(RunTime time) const;
   bool is_gap(const Column& column, const StepSeries::Step& step) const {
     return step.value == column.in_gap && step.start + least_ <= step.end;
   }
@@ -48,7 +52,8 @@ class TraceGaps {
   EndpointId endpoint_;
   NodeId satellite_;
   Nanos least_, epoch_length_;
-  RunTime epoch_end_;
+  RunTime epoch_end_, stretch_end_;
+  SightLine sight_;
   Columns present_;
 };
 

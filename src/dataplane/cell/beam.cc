@@ -270,7 +270,7 @@ Detail Beam::why_cut(const Member& member, const Waiting& waiting) const {
   if (now_ < waiting.route.slot_end) return Detail::kNone;
   LinkQueue unused;
   const Detail why = link_of(member, waiting.route).cross(unused, now_, waiting.key).detail;
-  return why == Detail::kLoss ? Detail::kNone : why;
+  return why == Detail::kLoss || why == Detail::kObstructed ? Detail::kNone : why;
 }
 
 // Whether a packet that joined then has waited too long, or is in a run of outages that will make it.

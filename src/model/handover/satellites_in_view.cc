@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "model/orbit/bearing.hh"
 #include "model/topology/link_rates.hh"
 #include "model/topology/rate_within_cell.hh"
+#include "model/topology/sight_line.hh"
 
 namespace skein {
 namespace {
@@ -61,13 +63,15 @@ std::vector<SatelliteInView> satellites_in_view(const Network& network, const Ep
     };
     seen.push_back({.satellite = satellite,
                     .elevation_deg = trig::degrees(look.elevation()),
+                    .azimuth_deg = bearing_of(site, epoch.positions[index]).azimuth_deg,
                     .delay = link_delay(look.range_m()) + settings.access_delay + up.added_delay,
                     .up_bps = rate_of(Direction::kUp, up),
                     .down_bps = rate_of(Direction::kDown, down),
                     .time_left = time_left(network, number, terminal, satellite),
                     .is_serving = epoch.slot->satellite_of[terminal] == satellite,
                     .can_be_chosen = stays_in_reach(
-                        network, calendar, {.end_epoch = UINT64_MAX, .node = node}, satellite, number)});
+                        network, calendar, {.end_epoch = UINT64_MAX, .node = node}, satellite, number),
+                    .is_obstructed = SightLine{network, terminal, satellite}.is_blocked(epoch.start)});
   }
   std::ranges::stable_sort(seen, std::greater{}, &SatelliteInView::elevation_deg);
   return seen;

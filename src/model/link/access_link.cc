@@ -5,6 +5,7 @@
 #include "base/random.hh"
 #include "model/link/noise.hh"
 #include "model/topology/link_rates.hh"
+#include "model/topology/sight_line.hh"
 
 namespace skein {
 
@@ -138,6 +139,8 @@ Booking AccessLink::cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key)
   if (was_cut_ || is_let_go) {
     return {Fate::kNoLink, {}, why_lost(slot_end, lost_at_)};
   }
+  if (settings_.obstructions && SightLine{network_, terminal_, route_.satellite}.is_blocked(leaves))
+    return {Fate::kNoLink, {}, Detail::kObstructed};
   if (const double loss = loss_at(leaves); loss > 0 && draw_loss(leaves, packet_key) < loss)
     return {Fate::kNoLink, {}, Detail::kLoss};
   jitter_ = jitter_at(NoiseDraws{seed_, direction_, terminal_}.jitter_key(),

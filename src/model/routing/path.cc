@@ -7,6 +7,7 @@
 #include "model/topology/cells.hh"
 #include "model/topology/link_rates.hh"
 #include "model/topology/rate_within_cell.hh"
+#include "model/topology/sight_line.hh"
 
 namespace skein {
 namespace {
@@ -20,6 +21,12 @@ void pass(Path& path, const Limiter& limiter, const StepSeries* traced = nullptr
   if (path.untraced_bps == 0 || rate < path.untraced_bps) path.untraced_bps = rate;
 }
 
+void add_timed_loss(const Epoch& epoch, const StepSeries& loss, Path& path) {
+  if (loss.empty()) return;
+  path.timed_losses.push_back(loss);
+  path.is_silent |= loses_all(loss, epoch.start, epoch.end);
+}
+
 // An event's loss wins over a trace's, and that over the usual one.
 void add_loss(const Network& network, const Epoch& epoch, uint32_t terminal, Direction direction,
               std::optional<double> by_event, Path& path) {
@@ -31,8 +38,7 @@ void add_loss(const Network& network, const Epoch& epoch, uint32_t terminal, Dir
   }
   const LinkTrace* const trace = network.trace(terminal, direction);
   if (!by_event && trace != nullptr && trace->loss.is_measured(epoch.end - Nanos{1})) {
-    path.traced_losses.push_back(&trace->loss);
-    path.is_silent |= loses_all(trace->loss, epoch.start, epoch.end);
+    add_timed_loss(epoch, trace->loss, path);
   } else {
     path.is_silent |= by_event.value_or(network.terminal_settings(terminal).noise(direction).loss) >= 1;
   }
@@ -54,6 +60,8 @@ Nanos add_access(const Network& network, const Epoch& epoch, NodeId node, Direct
   const double mean_bps = traced == nullptr ? 0 : rate_within_cell(network, epoch, terminal, direction);
   path.is_silent |= traced != nullptr && mean_bps == 0;
   add_loss(network, epoch, terminal, direction, changed.loss, path);
+  const SightLine sight{network, terminal, epoch.slot->satellite_of[terminal]};
+  add_timed_loss(epoch, sight.losses(epoch.start, epoch.end), path);
   const bool is_measured = traced != nullptr && traced->is_measured(epoch.start);
   pass(path,
        traced != nullptr ? Limiter::of({std::max(mean_bps, 1.0)})

@@ -23,7 +23,7 @@ struct Path {
   double untraced_bps = 0;  // Of the slowest of the other buckets.
   // An end has no rate, or loses every packet, all through the epoch.
   bool is_silent = false;
-  std::vector<const StepSeries*> traced_losses;  // They may silence it for part of the epoch.
+  std::vector<StepSeries> timed_losses;  // By traces and obstructions, which may silence part of the epoch.
   // An end that is in an outage at the epoch's start has its link back at this time.
   RunTime opens{};
 };

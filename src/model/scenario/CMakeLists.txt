@@ -1,4 +1,5 @@
-skein_library(scenario skein_orbit PkgConfig::toml)
+find_package(PNG REQUIRED)
+skein_library(scenario skein_orbit PkgConfig::toml PNG::PNG)
 skein_embed(skein_scenario preset_files "${PROJECT_SOURCE_DIR}/presets")
 skein_embed(skein_scenario starter_files "${PROJECT_SOURCE_DIR}/examples/starter")
 

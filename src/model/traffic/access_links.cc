@@ -5,6 +5,7 @@
 #include "model/link/geometry_lanes.hh"
 #include "model/topology/cells.hh"
 #include "model/topology/link_rates.hh"
+#include "model/topology/sight_line.hh"
 
 namespace skein {
 
@@ -162,10 +163,18 @@ void AccessLinks::refresh_group(const Epoch& epoch, uint32_t group, std::span<co
     }
   }
 
+  if (lanes.settings.obstructions) note_obstructions(epoch, terminals);
   const bool has_areas = !slot.version.calendar->areas().empty();
   if (has_areas) apply_events(epoch, lanes, terminals);
   if (has_areas || (lanes.settings.bucket(direction_).burst_bytes != 0 && lanes.settings.varies_by_slot()))
     note_older_tokens(epoch, terminals);
+}
+
+void AccessLinks::note_obstructions(const Epoch& epoch, std::span<const uint32_t> terminals) {
+  for (const uint32_t terminal : terminals) {
+    const SightLine sight{network_, terminal, epoch.slot->satellite_of[terminal]};
+    if (!sight.is_surely_clear(epoch.start, from_ticks(quick_until(epoch)))) own(terminal).cares |= kUnusual;
+  }
 }
 
 void AccessLinks::apply_events(const Epoch& epoch, const GeometryLanes& lanes,

@@ -184,7 +184,7 @@ class AccessLinks {
   enum Care : uint8_t {
     kOutage = 1,      // Its next packet may come before an outage ends.
     kLooksPast = 2,   // Its limiter is the one that follows that outage.
-    kUnusual = 4,     // An event sets its loss, its delay is kLong, or it may have tokens of another rate.
+    kUnusual = 4,     // By an event's loss, an obstruction, a delay of kLong, or tokens of another rate.
     kCut = 8,         // Its entry of `cut_from_` counts.
     kPutOff = 16,     // A packet of the present block awaits book_with_care(), so those after it must too.
     kBatches = 32,    // With kCut: it is in `batches_`.
@@ -265,6 +265,7 @@ class AccessLinks {
 
   void refresh_group(const Epoch& epoch, uint32_t group, std::span<const uint32_t> terminals);
   void apply_events(const Epoch& epoch, const GeometryLanes& lanes, std::span<const uint32_t> terminals);
+  void note_obstructions(const Epoch& epoch, std::span<const uint32_t> terminals);
   void note_older_tokens(const Epoch& epoch, std::span<const uint32_t> terminals);
   // For terminals that may have no place yet.
   void give_places(std::span<const uint32_t> terminals);

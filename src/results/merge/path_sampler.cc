@@ -25,15 +25,15 @@ Vec3 position_of(const Network& network, const Epoch& epoch, NodeId node, RunTim
   return network.terminal_site(network.terminal_of(node), index_of(epoch.id)).position;
 }
 
-// The first moment from `from` on at which neither end is in an outage, or loses everything by its trace. It
-// looks no further than `until`.
+// The first moment from `from` on at which neither end is in an outage, or loses everything. It looks no
+// further than `until`.
 RunTime first_open(const Path& path, RunTime from, RunTime until) {
   RunTime time = std::max(from, path.opens);
-  const auto is_closed = [&](const StepSeries* loss) { return loses_all(*loss, time, time + Nanos{1}); };
+  const auto is_closed = [&](const StepSeries& loss) { return loses_all(loss, time, time + Nanos{1}); };
   while (time < until) {
-    const auto closed = std::ranges::find_if(path.traced_losses, is_closed);
-    if (closed == path.traced_losses.end()) break;
-    time = (*closed)->at(time).end;
+    const auto closed = std::ranges::find_if(path.timed_losses, is_closed);
+    if (closed == path.timed_losses.end()) break;
+    time = closed->at(time).end;
   }
   return time;
 }

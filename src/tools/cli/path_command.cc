@@ -25,8 +25,8 @@ class DeliveryTrace {
   void add(const Path& path, RunTime start, RunTime end, std::string& lines) {
     constexpr double kBitsPerChance = 1500 * 8;
     for (RunTime tick = start; tick < end; tick += kTick) {
-      const auto is_lost = [&](const StepSeries* loss) { return loses_all(*loss, tick, tick + kTick); };
-      const Nanos open = path.is_silent || std::ranges::any_of(path.traced_losses, is_lost)
+      const auto is_lost = [&](const StepSeries& loss) { return loses_all(loss, tick, tick + kTick); };
+      const Nanos open = path.is_silent || std::ranges::any_of(path.timed_losses, is_lost)
                              ? Nanos{0}
                              : std::clamp<Nanos>(tick + kTick - path.opens, Nanos{0}, kTick);
       ++millisecond_;

@@ -66,14 +66,17 @@ class SkyCommand final : public Command {
   static void print_table(const Network& network, const std::vector<SatelliteInView>& seen) {
     size_t width = std::string_view{"satellite"}.size();
     for (const SatelliteInView& one : seen) width = std::max(width, network.name(one.satellite).size());
-    fmt::print("{:{}}  elevation  delay ms  up Mbit/s  down Mbit/s  time left\n", "satellite", width);
+    fmt::print("{:{}}  elevation  azimuth  delay ms  up Mbit/s  down Mbit/s  time left\n", "satellite",
+               width);
     for (const SatelliteInView& one : seen) {
-      fmt::print("{:{}}  {:9.1f}  {:8.3f}  {:9.4g}  {:11.4g}  {:>9}{}\n", network.name(one.satellite), width,
-                 one.elevation_deg, 1e3 * to_seconds(one.delay), one.up_bps / 1e6, one.down_bps / 1e6,
+      fmt::print("{:{}}  {:9.1f}  {:7.1f}  {:8.3f}  {:9.4g}  {:11.4g}  {:>9}{}{}\n",
+                 network.name(one.satellite), width, one.elevation_deg, one.azimuth_deg,
+                 1e3 * to_seconds(one.delay), one.up_bps / 1e6, one.down_bps / 1e6,
                  one.time_left ? fmt::format("{:.1f} s", to_seconds(*one.time_left)) : "-",
                  one.is_serving      ? "  serving"
                  : one.can_be_chosen ? ""
-                                     : "  sets in this slot");
+                                     : "  sets in this slot",
+                 one.is_obstructed ? "  obstructed" : "");
     }
   }
 
