@@ -11,6 +11,7 @@
 #include "base/text.hh"
 #include "base/toml_keys.hh"
 #include "model/scenario/environment.hh"
+#include "model/scenario/named_arms.hh"
 #include "model/scenario/presets.hh"
 #include "model/scenario/section.hh"
 #include "model/scenario/suggest.hh"
@@ -241,10 +242,12 @@ void apply_set(toml::table& scenario, const std::string& set, Layer layer) {
 }  // namespace
 
 toml::table stack_layers(std::string_view text, const std::string& file_name,
-                         const std::vector<std::string>& sets, const std::vector<std::string>& varied) {
+                         const std::vector<std::string>& sets, const std::vector<std::string>& varied,
+                         std::string_view arm) {
   toml::table scenario = parse_toml(text, file_name);
+  const std::vector<std::string> of_arm = choose_arm(scenario, arm);
   const auto apply_layers = [&](bool of_presets) {
-    for (const Layer layer : {Layer{sets}, Layer{varied}}) {
+    for (const Layer layer : {Layer{sets}, Layer{of_arm}, Layer{varied}}) {
       for (const std::string& set : layer) {
         if (set.starts_with("presets") == of_presets) apply_set(scenario, set, layer);
       }
@@ -255,6 +258,10 @@ toml::table stack_layers(std::string_view text, const std::string& file_name,
   apply_layers(false);
   expand_variables(scenario);
   return scenario;
+}
+
+std::vector<std::string> arms_in(std::string_view text, const std::string& file_name) {
+  return names_of_arms(parse_toml(text, file_name));
 }
 
 bool is_typed(const toml::node& node) {

@@ -10,9 +10,12 @@
 namespace skein {
 
 // Parses a scenario and lays it over the presets that it names, then lays each KEY=VALUE of `sets` on top,
-// and those of `varied` over them. Every value remembers where it came from. Throws InputError.
+// then the settings of the named arm, and then `varied`. Every value remembers where it came from. Throws
+// InputError.
 toml::table stack_layers(std::string_view text, const std::string& file_name,
-                         const std::vector<std::string>& sets, const std::vector<std::string>& varied = {});
+                         const std::vector<std::string>& sets, const std::vector<std::string>& varied = {},
+                         std::string_view arm = {});
+std::vector<std::string> arms_in(std::string_view text, const std::string& file_name);
 
 // Whether --set gave this node.
 bool is_typed(const toml::node& node);

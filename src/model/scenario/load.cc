@@ -6,6 +6,7 @@
 #include "base/text.hh"
 #include "model/scenario/layers.hh"
 #include "model/scenario/limits.hh"
+#include "model/scenario/read_study.hh"
 #include "model/scenario/reading.hh"
 
 namespace skein {
@@ -88,14 +89,15 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
     throw InputError(
         fmt::format("--scale {} will not do; write a positive number, like 0.25", overrides.scale));
   }
-  const toml::table table =
-      stack_layers(plain_text(bytes, file.string()), file.string(), overrides.sets, overrides.varied);
+  const toml::table table = stack_layers(plain_text(bytes, file.string()), file.string(), overrides.sets,
+                                         overrides.varied, overrides.arm);
   refuse_later_format(table);
-  Section top{table, "", {"format",  "name",     "seed",     "duration",    "grace",     "on_host_loss",
-                          "presets", "time",     "earth",    "shells",      "satellite", "isl",
-                          "gateway", "terminal", "gateways", "terminals",   "endpoints", "apps",
-                          "traffic", "handover", "notices",  "events",      "record",    "endpoint",
-                          "changes", "cells",    "pops",     "host_timeout"}};
+  Section top{
+      table, "", {"format",  "name",      "seed",        "duration", "grace",     "on_host_loss", "arms",
+                  "checks",  "tolerance", "presets",     "time",     "earth",     "shells",       "satellite",
+                  "isl",     "gateway",   "terminal",    "gateways", "terminals", "endpoints",    "apps",
+                  "traffic", "handover",  "notices",     "events",   "record",    "endpoint",     "changes",
+                  "cells",   "pops",      "host_timeout"}};
   Reading reading{top, inputs, overrides.scale};
   reading.scenario.format =
       static_cast<int>(top.integer("format", 1, kScenarioFormat, implied_format(table)));
@@ -104,6 +106,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
                           read_traffic, size_least_queues, read_events, read_changes})
     step(reading);
   read_record(top.table("record", {"hops", "buckets", "pcap"}), reading.scenario);
+  read_study(reading);
   warn_of_late_starts(reading);
 
   reading.scenario.reading_bytes = inputs.reading_bytes();
@@ -115,20 +118,36 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   return loaded;
 }
 
+bool is_of_result(const std::filesystem::path& file) {
+  std::error_code unknown;
+  return std::filesystem::exists(file.parent_path() / "summary.json", unknown);
+}
+
 }  // namespace
 
-LoadedScenario load_scenario(const std::filesystem::path& file, const Overrides& overrides) {
-  std::error_code unknown;
-  const bool is_of_result = std::filesystem::exists(file.parent_path() / "summary.json", unknown);
-  LoadedScenario loaded =
-      load(read_input_file(file, is_of_result ? kMaxResultScenarioBytes : kMaxScenarioBytes), file,
-           Inputs{file.parent_path()}, overrides);
-  if (!is_of_result && loaded.bundle.at(kScenarioEntry).size() > kMaxResolvedBytes) {
+ScenarioFile::ScenarioFile(const std::filesystem::path& file)
+    : path_(file),
+      bytes_(read_input_file(file, is_of_result(file) ? kMaxResultScenarioBytes : kMaxScenarioBytes)) {}
+
+std::vector<std::string> ScenarioFile::arms() const {
+  return arms_in(plain_text(bytes_, path_.string()), path_.string());
+}
+
+LoadedScenario ScenarioFile::load(const Overrides& overrides) const try {
+  LoadedScenario loaded = skein::load(bytes_, path_, Inputs{path_.parent_path()}, overrides);
+  if (!is_of_result(path_) && loaded.bundle.at(kScenarioEntry).size() > kMaxResolvedBytes) {
     throw InputError(fmt::format(
         "{}: with every setting written out, this passes the limit of {} MB; use fewer or shorter entries",
-        file.string(), kMaxResolvedBytes / 1'000'000));
+        path_.string(), kMaxResolvedBytes / 1'000'000));
   }
   return loaded;
+} catch (const InputError& error) {
+  if (overrides.arm.empty()) throw;
+  throw InputError(fmt::format("arm {}: {}", excerpt(overrides.arm), error.what()));
+}
+
+LoadedScenario load_scenario(const std::filesystem::path& file, const Overrides& overrides) {
+  return ScenarioFile(file).load(overrides);
 }
 
 LoadedScenario resolve_bundle(const ScenarioBundle& bundle, const Overrides& overrides) {

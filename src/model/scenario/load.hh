@@ -18,11 +18,25 @@ struct Overrides {
   std::vector<std::string> sets;  // Each KEY=VALUE of --set.
   double scale = 1;
   std::vector<std::string> varied;  // Those of a sweep's --vary, which lie over `sets`.
+  std::string arm;                  // One of [[arms]], whose settings lie between those two.
 };
 
 struct LoadedScenario {
   Scenario scenario;
   ScenarioBundle bundle;  // load_bundle gives the same `scenario`, to the bit, but for Event::where.
+};
+
+// It is read once, however often it is loaded. All throw as load_scenario does.
+class ScenarioFile {
+ public:
+  explicit ScenarioFile(const std::filesystem::path& file);
+
+  std::vector<std::string> arms() const;
+  LoadedScenario load(const Overrides& overrides) const;
+
+ private:
+  std::filesystem::path path_;
+  std::string bytes_;
 };
 
 // All throw InputError with the file, line and remedy.

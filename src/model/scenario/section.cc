@@ -52,10 +52,10 @@ std::optional<Quantity> quantity_in(const toml::node& node, Dimension wanted) {
 std::string remedy_for_key(std::string_view key, const Words& keys) {
   const auto takes = [&](std::string_view word) { return std::ranges::count(keys, word) > 0; };
   // TOML gives a key to the last [table] above it, however many blank lines are between.
-  if (std::ranges::count(
-          Words{"format", "seed", "duration", "grace", "on_host_loss", "host_timeout", "presets", "shells",
-                "gateways", "pops", "terminals", "endpoints", "apps", "traffic", "events"},
-          key) > 0)
+  if (std::ranges::count(Words{"format", "seed", "duration", "grace", "on_host_loss", "host_timeout",
+                               "presets", "shells", "gateways", "pops", "terminals", "endpoints", "apps",
+                               "traffic", "events", "tolerance", "checks", "arms", "end_with"},
+                         key) > 0)
     return "it belongs at the top of the file, above the first [table]";
   if (key == "rate" && takes("up_rate")) return "a terminal has up_rate and down_rate";
   return suggest(key, keys);

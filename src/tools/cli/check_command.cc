@@ -15,6 +15,7 @@
 #include "tools/cli/run_arguments.hh"
 #include "tools/client/dry_run.hh"
 #include "tools/client/result_folder.hh"
+#include "tools/sweep/possible_checks.hh"
 
 namespace skein {
 namespace {
@@ -38,6 +39,13 @@ void check_congestion_controls(const Scenario& scenario) {
   }
 }
 
+void check_arms(const ScenarioFile& file, Overrides overrides) {
+  for (std::string& arm : file.arms()) {
+    overrides.arm = std::move(arm);
+    refuse_impossible_checks(file.load(overrides).scenario);
+  }
+}
+
 class CheckCommand final : public Command {
  public:
   explicit CheckCommand(CLI::App& app) : given_(app) {
@@ -47,7 +55,10 @@ class CheckCommand final : public Command {
   ExitStatus run() override {
     if (!given_.out.empty()) try_result_folder(given_.out);
     given_.view.check();
-    auto [scenario, bundle] = given_.scenario.load();
+    const ScenarioFile file(given_.scenario.file);
+    auto [scenario, bundle] = file.load(given_.scenario.overrides);
+    refuse_impossible_checks(scenario);
+    if (given_.scenario.overrides.arm.empty()) check_arms(file, given_.scenario.overrides);
     if (given_.hosts.cluster.empty() && given_.hosts.count == 0) ignore_host_names(scenario);
     const std::vector<HostSpec> hosts = hosts_of(given_.hosts.cluster, given_.hosts.count);
     const std::optional<size_t> fewer = fewer_hosts(scenario, hosts, given_.options, hosts.size());

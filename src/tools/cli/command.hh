@@ -17,6 +17,7 @@ enum class ExitStatus : int {
   kIncomplete = 5,  // Or not saved.
   kAppFailed = 6,
   kDiffers = 7,  // From its replay.
+  kCheckFailed = 8,
 };
 
 // A subcommand. Its constructor declares its options on the CLI::App it is given, and keeps their values.

@@ -16,7 +16,7 @@ void print_warnings(const std::vector<std::string>& warnings) {
   for (const std::string& warning : warnings) remark("skein: warning: {}\n", warning);
 }
 
-void add_scenario_options(CLI::App& app, ScenarioOptions& options) {
+void add_scenario_options(CLI::App& app, ScenarioOptions& options, std::vector<std::string>* arms) {
   app.add_option("SCENARIO", options.file, "The scenario's TOML file")->required()->type_name("FILE");
   app.add_option("--set", options.overrides.sets, "Override one setting; repeatable")
       ->type_name("KEY=VALUE")
@@ -24,6 +24,11 @@ void add_scenario_options(CLI::App& app, ScenarioOptions& options) {
   app.add_option("--scale", options.overrides.scale,
                  "Multiply synthetic traffic, and satellite, ISL and gateway rates")
       ->type_name("K");
+  CLI::Option* const arm =
+      arms != nullptr
+          ? app.add_option("--arm", *arms, "Do only this one of the scenario's arms; repeatable")
+          : app.add_option("--arm", options.overrides.arm, "Take the settings of one of the scenario's arms");
+  arm->type_name("NAME")->allow_extra_args(false);
 }
 
 CLI::Option* add_cluster_option(CLI::App& app, std::filesystem::path& file) {

@@ -19,8 +19,8 @@ struct ScenarioOptions {
 
 void print_warnings(const std::vector<std::string>& warnings);
 
-// SCENARIO, --set and --scale.
-void add_scenario_options(CLI::App& app, ScenarioOptions& options);
+// SCENARIO, --set, --scale and --arm. With `arms`, that takes several, and they go there.
+void add_scenario_options(CLI::App& app, ScenarioOptions& options, std::vector<std::string>* arms = nullptr);
 // --cluster FILE. `file` stays empty without it.
 CLI::Option* add_cluster_option(CLI::App& app, std::filesystem::path& file);
 

@@ -21,12 +21,15 @@ void announce(const StoredRun& run, const Revision& revision) {
 
 // A user who reads "saved" may switch the cluster off, so the parts are downloaded first.
 ExitStatus present(Client& client, const StoredRun& run, const Revision& revision,
-                   const std::filesystem::path& folder, bool strict) {
+                   const std::filesystem::path& folder, bool strict, bool is_quiet) {
+  const auto tell = [&] {
+    if (!is_quiet) announce(run, revision);
+  };
   if (folder.empty()) {
-    announce(run, revision);
+    tell();
   } else {
     try {
-      client.fetch(run, revision, folder, [&] { announce(run, revision); });
+      client.fetch(run, revision, folder, tell);
     } catch (const RunRemoved&) {
       throw;
     } catch (const std::runtime_error& error) {
@@ -35,7 +38,7 @@ ExitStatus present(Client& client, const StoredRun& run, const Revision& revisio
       if (dynamic_cast<const NotSaved*>(&error) != nullptr) throw NotSaved(why);
       throw std::runtime_error(why);
     }
-    fmt::print("written to {}\n", folder.string());
+    if (!is_quiet) fmt::print("written to {}\n", folder.string());
   }
   return run.saved ? static_cast<ExitStatus>(exit_status_of_json(revision.summary, strict))
                    : ExitStatus::kIncomplete;

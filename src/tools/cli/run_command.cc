@@ -10,6 +10,7 @@
 #include "tools/cli/host_rooms.hh"
 #include "tools/cli/outcome.hh"
 #include "tools/cli/run_arguments.hh"
+#include "tools/cli/run_judgement.hh"
 #include "tools/client/client.hh"
 #include "tools/client/interrupts.hh"
 #include "tools/client/launch.hh"
@@ -32,10 +33,13 @@ void advise(const nlohmann::json& summary) {
 
 class RunCommand final : public Command {
  public:
-  explicit RunCommand(CLI::App& app) : given_(app) {}
+  explicit RunCommand(CLI::App& app) : given_(app) {
+    app.add_flag("--json", json_, "Print the summary, the checks and where the result is, as JSON");
+  }
 
   ExitStatus run() override {
     auto [scenario, bundle] = given_.scenario.load_and_warn();
+    RunJudgement judgement(scenario);
     if (!scenario.events.empty()) check_against_sky(scenario);
     given_.options.working_folder = working_folder_of(given_.scenario.file);
     if (!given_.packets.empty()) read_packets(scenario);
@@ -59,7 +63,7 @@ class RunCommand final : public Command {
                                       return shown;
                                     });
     }
-    return conclude(client);
+    return conclude(client, judgement);
   }
 
  private:
@@ -71,24 +75,59 @@ class RunCommand final : public Command {
     given_.options.replay = ReplayPlan{.entries = entries};
   }
 
-  ExitStatus conclude(Client& client) {
+  ExitStatus conclude(Client& client, RunJudgement& judgement) {
     StoredRun stored;
     try {
       stored = client.conclude(id_, /*shows_progress=*/true);
     } catch (const std::exception& error) {
-      fmt::print("not saved: run {}; once its hosts are back, `skein fetch` gives what they kept\n", id_);
+      if (json_) print_json({{"run", id_}, {"saved", false}}, ExitStatus::kIncomplete);
+      fmt::print(json_ ? stderr : stdout,
+                 "not saved: run {}; once its hosts are back, `skein fetch` gives what they kept\n", id_);
       if (const std::string unseen = client.unseen_hosts(); !unseen.empty())
         remark("skein: the run may be going on: {} did not answer\n", unseen);
       throw NotSaved(error.what());
     }
     shown_.reset();
     if (view_) view_->show_end(stored.usual().summary);
-    const ExitStatus status = present(client, stored, stored.usual(), given_.out, given_.strict);
+    const ExitStatus of_run = present(client, stored, stored.usual(), given_.out, given_.strict, json_);
+    if (judgement.needs_files() && of_run != ExitStatus::kIncomplete) judge(client, stored, judgement);
+    const ExitStatus status = judgement.status(of_run);
+    if (json_) {
+      print_json(outcome_json(stored, judgement), status);
+    } else {
+      fmt::print("{}", judgement.text());
+    }
     advise(nlohmann::json::parse(stored.usual().summary));
     return status;
   }
 
+  void judge(Client& client, const StoredRun& stored, RunJudgement& judgement) const {
+    if (!given_.out.empty()) return judgement.judge(given_.out);
+    // The tables can be gigabytes, and the temporary directory is often memory.
+    std::filesystem::create_directories(data_home());
+    const TemporaryFolder spare(data_home());
+    client.fetch(stored, stored.usual(), spare.path() / "result");
+    judgement.judge(spare.path() / "result");
+  }
+
+  nlohmann::ordered_json outcome_json(const StoredRun& stored, const RunJudgement& judgement) const {
+    auto json = nlohmann::ordered_json::parse(stored.usual().summary);
+    json.update({{"saved", stored.saved},
+                 {"copies", stored.copies},
+                 {"revision", stored.usual().id},
+                 {"folder", nullptr}});
+    if (!given_.out.empty()) json["folder"] = std::filesystem::absolute(given_.out).string();
+    judgement.add_to(json);
+    return json;
+  }
+
+  static void print_json(nlohmann::ordered_json json, ExitStatus status) {
+    json["exit_status"] = static_cast<int>(status);
+    fmt::print("{}\n", json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  }
+
   RunArguments given_;
+  bool json_ = false;
   std::optional<TemporaryFolder> scratch_;
   std::unique_ptr<LiveView> view_;
   std::shared_ptr<void> shown_;  // A cluster's run may come back into sight until it is saved.

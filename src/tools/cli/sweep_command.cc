@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/remark.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/engine_options.hh"
 #include "tools/cli/host_rooms.hh"
@@ -18,7 +19,7 @@ namespace {
 class SweepCommand final : public Command {
  public:
   explicit SweepCommand(CLI::App& app) {
-    add_scenario_options(app, scenario_);
+    add_scenario_options(app, scenario_, &arms_);
     app.add_option("--vary", varied_, "Try each of these values of one setting; repeatable")
         ->type_name("KEY=A,B")
         ->allow_extra_args(false);
@@ -28,6 +29,10 @@ class SweepCommand final : public Command {
         ->type_name("DIR");
     app.add_flag("--redo", options_.redo,
                  "Also repeat finished runs that do not count, had other files, or are another release's");
+    app.add_option("--until-counted", options_.until_counted,
+                   "Try each run up to N times, until it counts. Every attempt is kept")
+        ->type_name("N")
+        ->transform(whole_number(1, 1000));
     app.add_option("--ignore", options_.ignored,
                    "Do not watch this in the scenario's folder; a pattern, and repeatable")
         ->type_name("NAME")
@@ -48,7 +53,8 @@ class SweepCommand final : public Command {
     request_.options.working_folder = working_folder_of(scenario_.file);
     request_.options.own_scratch = true;
     const SweepPlan plan(scenario_.file, scenario_.overrides, parse_axes(varied_),
-                         seeds_ ? parse_seeds(*seeds_) : std::vector<uint64_t>{}, request_.options.offline);
+                         seeds_ ? parse_seeds(*seeds_) : std::vector<uint64_t>{}, request_.options.offline,
+                         arms_);
     print_warnings({plan.warnings().begin(), plan.warnings().end()});
     request_.options.keeps_hosts = request_.hosts > 0;
     request_.rooms =
@@ -59,20 +65,25 @@ class SweepCommand final : public Command {
     catch_interrupts(static_cast<int>(ExitStatus::kIncomplete));
     sweep.run(allocations);
 
-    fmt::print("{}written to {}\n", table_as_text(plan, sweep.figures()), folder.table().string());
+    fmt::print("{}{}written to {}\n", table_as_text(plan, sweep.figures()),
+               checks_as_text(arms_of(plan, sweep.figures()), sweep.checks()), folder.table().string());
     const auto status = static_cast<ExitStatus>(sweep.exit_status());
     if (std::ranges::any_of(sweep.figures(), &RunFigures::had_other_files)) {
       fmt::print(
           "files changed during the sweep; undo that or add --ignore, and the same command resumes it\n");
     } else if (status == ExitStatus::kIncomplete || status == ExitStatus::kOther) {
       fmt::print("some runs are not finished; the same command resumes the sweep\n");
+    } else if (status == ExitStatus::kLate && options_.until_counted == 0) {
+      remark(
+          "some runs were late; --until-counted N tries them again, and a scenario's `tolerance` lets them "
+          "count\n");
     }
     return status;
   }
 
  private:
   ScenarioOptions scenario_;
-  std::vector<std::string> varied_;
+  std::vector<std::string> varied_, arms_;
   std::optional<std::string> seeds_;
   std::filesystem::path out_;
   SweepOptions options_;

@@ -132,6 +132,14 @@ std::set<fs::path> files_of_apps(const fs::path& result) {
 
 }  // namespace
 
+NamedMeasures named_measures_of(const Scenario& scenario) {
+  NamedMeasures named;
+  for (const App& app : scenario.apps) {
+    if (!app.measures.empty()) named[app.name] = app.measures;
+  }
+  return named;
+}
+
 AppMeasurements measure_apps(const fs::path& result, const NamedMeasures& named) {
   AppMeasurements found;
   std::set<const NamedMeasure*> met;

@@ -13,6 +13,7 @@ inline constexpr size_t kLargestNamedFile = 128 << 20;
 
 // Each application's `measures`, by its name.
 using NamedMeasures = std::map<std::string, std::vector<NamedMeasure>>;
+NamedMeasures named_measures_of(const Scenario& scenario);
 
 struct AppMeasurements {
   Measurements measurements;

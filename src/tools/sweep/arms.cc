@@ -12,7 +12,8 @@ std::vector<Arm> arms_of(const SweepPlan& plan, std::span<const RunFigures> figu
     const auto [place, is_new] = places.emplace(run.values, arms.size());
     if (is_new)
       arms.push_back({.name = run.values.empty() ? "all runs" : fmt::to_string(fmt::join(run.values, ", ")),
-                      .values = run.values});
+                      .values = run.values,
+                      .checks = run.study->checks});
     Arm& arm = arms[place->second];
     arm.all_runs[run.seed] = &figures[at];
     ++arm.outcomes[figures[at].outcome()];

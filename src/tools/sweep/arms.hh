@@ -10,7 +10,7 @@
 
 namespace skein {
 
-// One choice of the varied settings.
+// One choice of the scenario's arms and the varied settings.
 struct Arm {
   std::string name;
   std::vector<std::string> values;             // One for each axis.
@@ -18,6 +18,7 @@ struct Arm {
   std::map<uint64_t, const RunFigures*> all_runs;
   std::map<std::string, size_t> outcomes;  // Of all its runs.
   std::vector<std::string> left_out;       // Such as "seed 3 (late)".
+  std::span<const MeasureCheck> checks;
 };
 
 // `figures` has one for each of the plan's runs.

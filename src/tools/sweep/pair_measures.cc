@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "model/scenario/study.hh"
 #include "results/report/result_table.hh"
+#include "tools/sweep/own_measures.hh"
 
 namespace skein {
 namespace {
@@ -15,7 +17,7 @@ struct DirectionTotals {
 };
 
 std::string subject_of(const Direction& direction) {
-  return fmt::format("{} → {}", direction.first, direction.second);
+  return fmt::format("{}{}{}", direction.first, kPairArrow, direction.second);
 }
 
 std::map<Direction, DirectionTotals> totals_in(const std::filesystem::path& flows) {
@@ -64,13 +66,12 @@ void add_flows(const std::filesystem::path& result, bool lacks_expired, Measurem
   if (has_packets && lacks_expired) add_expired(result / "packets.csv", totals);
   if (has_packets) narrow_to_packets(result / "packets.csv", totals);
   const auto add_throughput = [&](const std::string& subject, double bytes, int64_t span_ns) {
-    measurements[{subject, Measure::Kind::kThroughput, kThroughputName, "Mbit/s"}] =
+    measurements[own_measures::kThroughput.of(subject)] =
         span_ns > 0 ? 8e3 * bytes / static_cast<double>(span_ns) : 0;
   };
   const auto add_loss = [&](const std::string& subject, const DirectionTotals& sums) {
     if (sums.packets == 0 || (lacks_expired && !has_packets)) return;
-    measurements[{subject, Measure::Kind::kQuality, "packets lost", "%"}] =
-        100 * (sums.packets - sums.delivered) / sums.packets;
+    measurements[own_measures::kLost.of(subject)] = 100 * (sums.packets - sums.delivered) / sums.packets;
   };
   DirectionTotals all;
   for (const auto& [direction, sums] : totals) {
@@ -84,7 +85,7 @@ void add_flows(const std::filesystem::path& result, bool lacks_expired, Measurem
     const int64_t span_ns = std::max(sums.end_ns, back.end_ns) - std::min(sums.begin_ns, back.begin_ns);
     const std::string subject = subject_of(direction);
     add_throughput(subject, sums.arrived_bytes, span_ns);
-    measurements[{subject, Measure::Kind::kThroughput, "volume delivered", "MB"}] = sums.arrived_bytes / 1e6;
+    measurements[own_measures::kVolume.of(subject)] = sums.arrived_bytes / 1e6;
     add_loss(subject, sums);
   }
   add_loss(kAllPairs, all);
@@ -99,10 +100,11 @@ void add_percentiles(const std::filesystem::path& delays, Measurements& measurem
     int64_t total = 0, seen = 0;
     for (const auto& [delay_ns, packets] : histogram) total += packets;
     auto bin = histogram.begin();
-    for (const int percent : {50, 95, 99}) {
+    for (const auto& [percent, measure] : {std::pair{50, own_measures::kDelayP50},
+                                           {95, own_measures::kDelayP95},
+                                           {99, own_measures::kDelayP99}}) {
       while (100 * (seen + bin->second) < percent * total) seen += bin++->second;
-      measurements[{subject_of(direction), Measure::Kind::kQuality, fmt::format("delay p{}", percent),
-                    "ms"}] = static_cast<double>(bin->first) / 1e6;
+      measurements[measure.of(subject_of(direction))] = static_cast<double>(bin->first) / 1e6;
     }
   }
 }

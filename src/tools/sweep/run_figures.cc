@@ -12,6 +12,7 @@
 #include "results/report/report_data.hh"
 #include "results/verdict/summary.hh"
 #include "tools/sweep/app_measures.hh"
+#include "tools/sweep/own_measures.hh"
 #include "tools/sweep/pair_measures.hh"
 #include "tools/sweep/user_measures.hh"
 
@@ -61,12 +62,14 @@ std::vector<std::string> killed_in(const Json& summary) {
   return lines;
 }
 
-std::string reasons_of(const Json& summary, std::span<const std::string> failures) {
+std::string reasons_of(const Json& summary, std::span<const std::string> failures, const RunErrors* errors) {
   std::vector<std::string> reasons = summary.at("reasons");
+  if (errors != nullptr) reasons.push_back(errors->text());
   for (const Json& app : summary.at("apps")) {
-    if (app.at("failed") == true)
-      reasons.push_back(
-          fmt::format("{} exited with status {}", cell_of(app.at("name")), cell_of(app.at("status"))));
+    if (app.at("failed") != true) continue;
+    reasons.push_back(cell_of(app.at("name")) + (app.at("status").is_null()
+                                                     ? " never started"
+                                                     : " exited with status " + cell_of(app.at("status"))));
   }
   if (!failures.empty()) reasons.push_back(first_few(failures));
   std::ranges::move(killed_in(summary), std::back_inserter(reasons));
@@ -74,20 +77,29 @@ std::string reasons_of(const Json& summary, std::span<const std::string> failure
 }
 
 Measurements measure_totals(const RunFigures& run) {
-  using enum Measure::Kind;
+  namespace own = own_measures;
   Measurements measurements;
   const auto add = [&](Measure measure, std::optional<double> value) {
     if (value) measurements.emplace(std::move(measure), *value);
   };
-  add({kAllPairs, kQuality, "mean delay", "ms"}, run.mean_delay_ms("real"));
-  add({"whole run", kWholeRun, "real packets whose TTL ran out", ""}, run.number("real.expired"));
-  add({"whole run", kWholeRun, "synthetic packets lost", "%"}, run.percent_lost("synthetic"));
-  add({"whole run", kWholeRun, "synthetic packets' mean delay", "ms"}, run.mean_delay_ms("synthetic"));
-  add({"whole run", kWholeRun, "terminals' handovers", ""}, run.number("handovers.total"));
+  add(own::kMeanDelay.of(kAllPairs), run.mean_delay_ms("real"));
+  add(own::kExpired.of(own::kWholeRun), run.number("real.expired"));
+  add(own::kSyntheticLost.of(own::kWholeRun), run.percent_lost("synthetic"));
+  add(own::kSyntheticDelay.of(own::kWholeRun), run.mean_delay_ms("synthetic"));
+  add(own::kHandovers.of(own::kWholeRun), run.number("handovers.total"));
   return measurements;
 }
 
 }  // namespace
+
+std::string RunFigures::cell(std::string_view column) const {
+  const auto found = cells.find(column);
+  return found == cells.end() ? "" : found->second;
+}
+
+std::string RunFigures::outcome() const {
+  return verdict + (exit_status == 6 ? ", app failed" : is_tolerated ? ", within tolerance" : "");
+}
 
 std::optional<double> RunFigures::number(std::string_view column) const {
   const auto found = cells.find(column);
@@ -116,11 +128,16 @@ bool has_lost_host(const Json& summary) {
   return std::ranges::any_of(summary.at("hosts"), [](const Json& host) { return host.at("state") != "up"; });
 }
 
-RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures& named, bool strict,
-                        MeasurePool& pool) {
+RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures& named,
+                        const Counting& counting, MeasurePool& pool) {
   const Json summary = read_summary(result);
   RunFigures figures{.verdict = summary.at("verdict"),
-                     .exit_status = exit_status_of_json(summary.dump(), strict)};
+                     .exit_status = exit_status_of_json(summary.dump(), counting.strict)};
+  if (counting.tolerance) figures.errors = measure_errors(result, summary, *counting.tolerance);
+  const RunErrors* const deciding =
+      figures.errors && figures.verdict == "late" && !counting.strict ? &*figures.errors : nullptr;
+  figures.is_tolerated = deciding != nullptr && deciding->is_within();
+  if (figures.is_tolerated) figures.exit_status = 0;
   for (const std::string_view column : kFigureColumns) {
     if (const size_t dot = column.find('.'); dot != std::string_view::npos)
       figures.cells[column] =
@@ -132,7 +149,7 @@ RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures
   figures.cells["version"] = summary.at("version");
   figures.cells["run"] = summary.at("run");
   auto [measurements, unread, words, other_files, unsure, failures] = measure_apps(result, named);
-  figures.cells["reasons"] = reasons_of(summary, failures);
+  figures.cells["reasons"] = reasons_of(summary, failures, deciding);
   figures.warnings = killed_in(summary);
   for (const Json& warning : summary.value("warnings", Json::array()))
     figures.warnings.push_back(cell_of(warning));

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "tools/sweep/app_measures.hh"
+#include "tools/sweep/run_errors.hh"
 
 namespace skein {
 
@@ -41,7 +42,7 @@ inline constexpr std::array<std::string_view, 23> kFigureColumns{"real.offered",
 // One run, as the table shows it.
 struct RunFigures {
   std::string verdict = "not_run";
-  int exit_status = 5;                            // As `skein run` would have ended.
+  int exit_status = 5;                            // As `skein run` would have ended, but for the tolerance.
   std::map<std::string_view, std::string> cells;  // By column. A missing one is unknown.
   std::vector<MeasuredValue> values;              // What arms are compared on.
   // As in AppMeasurements.
@@ -51,12 +52,16 @@ struct RunFigures {
   std::vector<std::string> warnings;                   // The run's own, and applications that were killed.
   bool was_cut_short = false, has_failed_app = false;  // By its status, or by a report in its files.
   bool has_lost_host = false;
-  bool had_other_files = false;  // It has a result, but no figures.
+  bool had_other_files = false;     // It has a result, but no figures.
+  std::optional<RunErrors> errors;  // If the scenario has a tolerance.
+  bool is_tolerated = false;        // It is late, but within that.
 
   // Whether it goes into the comparison of arms.
   bool counts() const { return exit_status == 0; }
-  // The verdict, and whether an application failed.
-  std::string outcome() const { return exit_status == 6 ? verdict + ", app failed" : verdict; }
+  bool has_result() const { return cells.contains("folder") || had_other_files; }
+  // The verdict, and whether an application failed or the tolerance was needed.
+  std::string outcome() const;
+  std::string cell(std::string_view column) const;
   std::optional<double> number(std::string_view column) const;
   // `kind` is "real" or "synthetic". Nothing if there were no such packets.
   std::optional<double> percent_lost(const std::string& kind) const;
@@ -67,8 +72,14 @@ struct RunFigures {
 bool was_cut_short(const nlohmann::json& summary);
 bool has_lost_host(const nlohmann::json& summary);
 
-// Reads a result's files. It leaves the `folder` cell out. `strict` takes `usable` for `late`.
-RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures& named, bool strict,
-                        MeasurePool& pool);
+// Which runs count, besides those that are valid.
+struct Counting {
+  bool strict = false;  // None.
+  std::optional<Tolerance> tolerance;
+};
+
+// Reads a result's files. It leaves the `folder` cell out.
+RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures& named,
+                        const Counting& counting, MeasurePool& pool);
 
 }  // namespace skein

@@ -62,7 +62,7 @@ bool RunQueue::fail(size_t allocation, size_t run, Failure failure, Moment now) 
     health.rests_until = now + kShortestRest * (1 << std::min(earlier, kMostDoublings));
   // Hosts that fail at everything say nothing about this run.
   if (!may_mend && (earlier == 0 || !others_may_do_better)) failed_.push_back(run);
-  if (std::ranges::count(failed_, run) == kTries) return false;
+  if (std::ranges::count(failed_, run) >= kTries) return false;
   waiting_.push_back(run);
   return true;
 }

@@ -37,6 +37,9 @@ class RunQueue {
   // So many of its hosts answer.
   void count_hosts(size_t allocation, size_t answering);
 
+  // A run that has ended is to be done once more, after those that are waiting.
+  void repeat(size_t run) { waiting_.push_back(run); }
+
   void finish(size_t allocation);
   // None of its hosts answered, so the run was not tried. True if they have only now gone.
   bool find_absent(size_t allocation, size_t run, Moment now);

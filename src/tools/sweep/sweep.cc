@@ -112,9 +112,11 @@ std::map<std::string, std::string> results_by_present_name(const SweepPlan& plan
 Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, const SweepOptions& options)
     : plan_(plan),
       folder_(folder),
-      strict_(options.strict),
+      options_(options),
+      most_results_(plan.runs().size(), options.until_counted),
       watch_(plan, folder, options.ignored),
-      figures_(plan.runs().size()) {
+      figures_(plan.runs().size()),
+      attempts_(plan.runs().size()) {
   const std::map<std::string, std::string> results = results_by_present_name(plan, folder);
   // A run that failed says nothing of what the files must hold, so its program can be mended.
   std::vector<InputWatch::Result> succeeded;
@@ -132,13 +134,16 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, const SweepOption
   for (size_t at = 0; at < figures_.size(); ++at) {
     const auto result = results.find(plan.runs()[at].name);
     finished += result != results.end() ? 1 : 0;
-    if (result == results.end() || outdated.contains(result->second)) {
+    recall_attempts(at);
+    const bool is_outdated = result != results.end() && outdated.contains(result->second);
+    if (options.redo || is_outdated) most_results_[at] += attempts_[at].results();
+    if (result == results.end() || is_outdated) {
       figures_[at] = {};
       to_do_.push_back(at);
       continue;
     }
     const bool is_of_other_release = figures_[at].cells.at("version") != SKEIN_VERSION;
-    if (figures_[at].was_cut_short || figures_[at].has_lost_host ||
+    if (figures_[at].was_cut_short || figures_[at].has_lost_host || wants_another_attempt(at, figures_[at]) ||
         (options.redo && (!figures_[at].counts() || is_of_other_release))) {
       to_do_.push_back(at);
     } else if (is_of_other_release) {
@@ -146,6 +151,9 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, const SweepOption
     }
   }
   for (const size_t run : to_do_) folder.check_replaceable(plan.runs()[run].name);
+  for (const size_t run : to_do_) {
+    if (!attempts_[run].all().empty()) folder.note_attempts(plan.runs()[run].name, attempts_[run].stored());
+  }
   ended_ = figures_.size() - to_do_.size();
   if (const size_t strangers = results.size() - finished; strangers > 0) {
     remark("the scenario or grid has changed: {} of the folder's runs stay out of the table\n", strangers);
@@ -156,6 +164,40 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, const SweepOption
         "which, and --redo repeats them\n",
         of_other_releases);
   }
+}
+
+// The record may lack an earlier release's result, and the try during which the sweep was killed.
+void Sweep::recall_attempts(size_t run) {
+  const std::string& name = plan_.runs()[run].name;
+  const std::string stored = folder_.attempts_at(name);
+  try {
+    attempts_[run] = Attempts(stored);
+  } catch (const InputError&) {
+    remark("skein: the record of earlier attempts at {} is damaged, so it begins anew\n", name);
+  }
+  if (figures_[run].has_result()) attempts_[run].note(figures_[run]);
+  if (const std::optional<std::string> id = folder_.started_as(name); id && !attempts_[run].has(*id))
+    attempts_[run].note(
+        {.verdict = "failed", .cells = {{"run", *id}, {"reasons", "it gave the sweep no result"}}});
+  place_attempts(run);
+}
+
+void Sweep::place_attempts(size_t run) {
+  Attempts& attempts = attempts_[run];
+  for (const std::string& name : folder_.results_of(plan_.runs()[run].name, attempts.all().size()))
+    attempts.place(read_summary(folder_.result(name)).at("run"), SweepFolder::relative_result(name));
+}
+
+void Sweep::note_attempt(size_t run, const RunFigures& figures) try {
+  attempts_[run].note(figures);
+  place_attempts(run);
+  folder_.note_attempts(plan_.runs()[run].name, attempts_[run].stored());
+} catch (const std::exception& error) {
+  remark("skein: cannot note an attempt: {}\n", error.what());
+}
+
+bool Sweep::wants_another_attempt(size_t run, const RunFigures& latest) const {
+  return latest.cells.contains("folder") && !latest.counts() && attempts_[run].results() < most_results_[run];
 }
 
 void Sweep::run(const std::vector<Allocation>& allocations) {
@@ -175,9 +217,10 @@ void Sweep::run(const std::vector<Allocation>& allocations) {
 }
 
 int Sweep::exit_status() const {
-  return *std::find_first_of(kStatusesWorstFirst.begin(), kStatusesWorstFirst.end(), figures_.begin(),
-                             figures_.end(),
-                             [](int status, const RunFigures& run) { return run.exit_status == status; });
+  const int worst = *std::find_first_of(
+      kStatusesWorstFirst.begin(), kStatusesWorstFirst.end(), figures_.begin(), figures_.end(),
+      [](int status, const RunFigures& run) { return run.exit_status == status; });
+  return worst == 0 && !std::ranges::all_of(checks_, &CheckOutcome::passed) ? kCheckFailedStatus : worst;
 }
 
 // A cluster's hosts start their next run while this machine writes the last one's files. Hosts on this
@@ -214,12 +257,13 @@ std::optional<size_t> Sweep::take(size_t job) {
 }
 
 void Sweep::see_through(size_t job, size_t run, const Allocation& allocation, const Release& release) {
-  bool has_answered = false, has_started = false;
+  bool has_answered = false;
+  std::string started_as;
   RunFigures figures;
   try {
     count_hosts(job, allocation.state().answering);
     has_answered = true;
-    figures = attempt(plan_.runs()[run], allocation, release, has_started);
+    figures = attempt(plan_.runs()[run], allocation, release, started_as);
   } catch (const Unreachable& error) {
     if (!has_answered) return give_back(job, run, error);
     figures = failure(error, 5);
@@ -234,11 +278,12 @@ void Sweep::see_through(size_t job, size_t run, const Allocation& allocation, co
   }
   using enum RunQueue::Failure;
   const RunQueue::Failure before_start = allocation.group && figures.exit_status != 2 ? kAtStart : kRefused;
-  record(job, run, std::move(figures), has_started ? kInRun : before_start);
+  if (!started_as.empty()) figures.cells["run"] = started_as;
+  record(job, run, std::move(figures), started_as.empty() ? before_start : kInRun);
 }
 
 RunFigures Sweep::attempt(const PlannedRun& run, const Allocation& allocation, const Release& release,
-                          bool& has_started) const {
+                          std::string& started_as) const {
   if (std::optional<RunFigures> recovered = recover(run, allocation)) return std::move(*recovered);
   if (!wait_while([&] { return allocation.state().is_taken; }, "waiting for hosts that have another run"))
     return {};
@@ -248,7 +293,7 @@ RunFigures Sweep::attempt(const PlannedRun& run, const Allocation& allocation, c
   std::optional<HostHold> hold;
   if (allocation.group) hold.emplace(HostDirectory(*allocation.group), Hold{.run = id});
   allocation.run(id, run.bundle());
-  has_started = true;
+  started_as = id;
   // Throws if the hosts are out of reach. The run may be going on, so the next try looks for it first.
   allocation.state();
   Client client = allocation.client();
@@ -284,8 +329,10 @@ RunFigures Sweep::collect(const PlannedRun& run, Client& client, const StoredRun
   if (std::optional<RunFigures> if_unfinished = unfinished(stored)) return std::move(*if_unfinished);
   const ChangedFiles changed = watch_.note_end(run);
   client.fetch(stored, stored.usual(), folder_.new_draft(run.name), release);
-  if (folder_.is_finished(run.name) && has_lost_host(read_summary(folder_.result(run.name))))
-    folder_.set_aside(run.name);
+  if (folder_.is_finished(run.name)) {
+    const bool is_degraded = has_lost_host(read_summary(folder_.result(run.name)));
+    if (is_degraded || options_.until_counted > 0) folder_.set_aside(run.name, is_degraded);
+  }
   folder_.keep(run.name);
   if (changed.empty()) return figures_in(run, run.name);
   return {.verdict = "failed",
@@ -294,8 +341,8 @@ RunFigures Sweep::collect(const PlannedRun& run, Client& client, const StoredRun
 }
 
 RunFigures Sweep::figures_in(const PlannedRun& run, const std::string& name) const {
-  RunFigures figures =
-      read_figures(folder_.result(name), run.apps ? run.apps->measures : NamedMeasures{}, strict_, measures_);
+  RunFigures figures = read_figures(folder_.result(name), run.apps ? run.apps->measures : NamedMeasures{},
+                                    {options_.strict, run.study->tolerance}, measures_);
   figures.cells["folder"] = SweepFolder::relative_result(name);
   return figures;
 }
@@ -315,11 +362,16 @@ void Sweep::record(size_t job, size_t run, RunFigures figures, RunQueue::Failure
   const std::lock_guard lock(mutex_);
   const auto now = std::chrono::steady_clock::now();
   bool will_retry = false;
-  const bool has_result = figures.cells.contains("folder") || figures.had_other_files;
+  const bool has_result = figures.has_result();
+  if (figures.cells.contains("run")) note_attempt(run, figures);
   if ((has_result && !figures.has_lost_host) || figures.verdict == "stopped" || was_interrupted()) {
     queue_->finish(job);
   } else {
     will_retry = queue_->fail(job, run, if_failed, now);
+  }
+  if (!will_retry && !was_interrupted() && wants_another_attempt(run, figures)) {
+    queue_->repeat(run);
+    will_retry = true;
   }
   run_ended_.notify_all();
   const std::string& reasons = figures.cells["reasons"];
@@ -339,15 +391,18 @@ void Sweep::record(size_t job, size_t run, RunFigures figures, RunQueue::Failure
   }
 }
 
-void Sweep::write_tables() const {
+void Sweep::write_tables() {
   const std::vector<RunFigures> figures = in_common_units(figures_, measures_);
   const std::vector<RunFigures> compared = without_unsure(figures);
   const std::vector<Arm> arms = arms_of(plan_, compared);
   const std::vector<ComparedSubject> subjects = compare_arms(arms);
+  checks_ = judge_checks(arms);
   folder_.write_tables({.runs = table_as_csv(plan_, figures),
                         .values = values_as_csv(plan_, figures),
                         .means = means_as_csv(plan_, arms, subjects),
-                        .page = sweep_report(plan_, figures, arms, subjects)});
+                        .attempts = attempts_as_csv(plan_, attempts_),
+                        .checks = checks_as_csv(plan_, arms, checks_),
+                        .page = sweep_report(plan_, figures, arms, subjects, attempts_, checks_)});
 }
 
 }  // namespace skein

@@ -6,6 +6,8 @@
 #include <mutex>
 
 #include "tools/sweep/allocation.hh"
+#include "tools/sweep/attempts.hh"
+#include "tools/sweep/checks.hh"
 #include "tools/sweep/input_watch.hh"
 #include "tools/sweep/run_figures.hh"
 #include "tools/sweep/run_queue.hh"
@@ -14,8 +16,9 @@
 namespace skein {
 
 struct SweepOptions {
-  bool redo = false;    // Finished runs are done again, unless they count and this release made them.
-  bool strict = false;  // A usable run does not count.
+  bool redo = false;         // Finished runs are done again, unless they count and this release made them.
+  bool strict = false;       // Only a valid run counts.
+  size_t until_counted = 0;  // A run that does not count is done again until it has had so many results.
   std::vector<std::string> ignored;  // Patterns for what is not watched in the scenario's folder.
 };
 
@@ -29,18 +32,24 @@ class Sweep {
 
   // One for each of the plan's runs.
   const std::vector<RunFigures>& figures() const { return figures_; }
-  // The worst of the runs'.
+  // Once run() has returned.
+  const std::vector<CheckOutcome>& checks() const { return checks_; }
+  // The worst of the runs', or else that of the checks.
   int exit_status() const;
 
  private:
   // Called once a run no longer needs its hosts.
   using Release = std::function<void()>;
 
+  void recall_attempts(size_t run);
+  void place_attempts(size_t run);
+  void note_attempt(size_t run, const RunFigures& figures);
+  bool wants_another_attempt(size_t run, const RunFigures& latest) const;
   void work_at(size_t job, const Allocation& allocation);
   std::optional<size_t> take(size_t job);
   void see_through(size_t job, size_t run, const Allocation& allocation, const Release& release);
   RunFigures attempt(const PlannedRun& run, const Allocation& allocation, const Release& release,
-                     bool& has_started) const;
+                     std::string& started_as) const;
   std::optional<RunFigures> recover(const PlannedRun& run, const Allocation& allocation) const;
   RunFigures collect(const PlannedRun& run, Client& client, const StoredRun& stored,
                      const Release& release) const;
@@ -48,12 +57,13 @@ class Sweep {
   void count_hosts(size_t job, size_t answering);
   void give_back(size_t job, size_t run, const Unreachable& why);
   void record(size_t job, size_t run, RunFigures figures, RunQueue::Failure if_failed);
-  void write_tables() const;
+  void write_tables();
 
   const SweepPlan& plan_;
   const SweepFolder& folder_;
-  const bool strict_;
+  const SweepOptions options_;
   std::deque<size_t> to_do_;
+  std::vector<size_t> most_results_;  // For each run: how many it may come to under --until-counted.
   mutable MeasurePool measures_;
   mutable InputWatch watch_;
 
@@ -61,6 +71,8 @@ class Sweep {
   std::optional<RunQueue> queue_;
   std::condition_variable run_ended_;
   std::vector<RunFigures> figures_;
+  std::vector<Attempts> attempts_;
+  std::vector<CheckOutcome> checks_;
   size_t ended_ = 0;
   std::chrono::steady_clock::time_point next_tables_;
 };

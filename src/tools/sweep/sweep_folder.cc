@@ -18,13 +18,20 @@ namespace fs = std::filesystem;
 constexpr const char* kPending = ".pending";
 constexpr const char* kResultNotes = ".skein.files";
 constexpr const char *kAlone = "alone", *kLogs = "logs";
+constexpr const char* kAttemptNotes = ".skein.attempts";
+constexpr const char *kDegradedShelf = "degraded", *kAttemptShelf = "attempts";
 constexpr size_t kLongestId = 128;
 constexpr std::string_view kRunRemedy = "move it away, so that the run can be done again";
 constexpr std::string_view kTableRemedy = "move it away, and the same command writes the table again";
 
 // In the order of SweepTables.
 std::vector<std::string> table_entries() {
-  return {"sweep.csv", "sweep-values.csv", "sweep-means.csv", "sweep.html"};
+  return {"sweep.csv",          "sweep-values.csv", "sweep-means.csv",
+          "sweep-attempts.csv", "sweep-checks.csv", "sweep.html"};
+}
+
+std::string shelved(std::string_view shelf, const std::string& name, size_t number) {
+  return fmt::format("{}/{}.{}", shelf, name, number);
 }
 
 const fs::path& prepared(const fs::path& path) {
@@ -47,7 +54,7 @@ SweepFolder::SweepFolder(const fs::path& path) : path_(prepared(path)), lock_(pa
   OwnFiles(path_).check(table_entries(), kTableRemedy);
   const bool is_alone =
       !has_data_folder(path_, kWatch) && (entries_in(path_).empty() || has_data_folder(path_, "runs"));
-  for (const char* const entry : {kWatch, kPending, "runs"}) {
+  for (const char* const entry : {kWatch, kPending, kAttemptNotes, "runs"}) {
     if (!has_data_folder(path_, entry)) fs::create_directory(path_ / entry);
   }
   if (is_alone) note_watched(kAlone, "");
@@ -101,6 +108,14 @@ void SweepFolder::put_notes_into(const fs::path& result, std::string_view text) 
   OwnFiles(result).replace(std::vector<std::string>{kResultNotes}, draft.path(), kRunRemedy);
 }
 
+void SweepFolder::note_attempts(const std::string& name, std::string_view text) const {
+  write_data_file(path_, fs::path{kAttemptNotes} / name, text);
+}
+
+std::string SweepFolder::attempts_at(const std::string& name) const {
+  return notes_in(path_, fs::path{kAttemptNotes} / name);
+}
+
 void SweepFolder::note_watched(const std::string& name, std::string_view text) const {
   write_data_file(path_, fs::path{kWatch} / name, text);
 }
@@ -151,21 +166,31 @@ void SweepFolder::keep(const std::string& name) const {
   remove_tree(pending(name + ".old"));
 }
 
-void SweepFolder::set_aside(const std::string& name) const {
-  constexpr const char* kDegraded = "degraded";
-  if (!has_data_folder(path_, relative_result(kDegraded))) fs::create_directory(result(kDegraded));
-  const auto place = [&](int number) { return result(kDegraded) / fmt::format("{}.{}", name, number); };
-  int number = 1;
-  while (fs::exists(fs::symlink_status(place(number)))) ++number;
-  fs::rename(result(name), place(number));
-  sync_path(result(kDegraded));
+void SweepFolder::set_aside(const std::string& name, bool has_lost_host) const {
+  const char* const shelf = has_lost_host ? kDegradedShelf : kAttemptShelf;
+  if (!has_data_folder(path_, relative_result(shelf))) fs::create_directory(result(shelf));
+  size_t number = 1;
+  while (fs::exists(fs::symlink_status(result(shelved(shelf, name, number))))) ++number;
+  fs::rename(result(name), result(shelved(shelf, name, number)));
+  sync_path(result(shelf));
+}
+
+std::vector<std::string> SweepFolder::results_of(const std::string& name, size_t tries) const {
+  std::vector<std::string> names{name};
+  for (size_t number = 1; number <= tries; ++number) {
+    for (const char* const shelf : {kDegradedShelf, kAttemptShelf})
+      names.push_back(shelved(shelf, name, number));
+  }
+  std::erase_if(names, [&](const std::string& each) { return !is_finished(each); });
+  return names;
 }
 
 void SweepFolder::write_tables(const SweepTables& tables) const {
   const TemporaryFolder draft(path_ / kPending);
   const std::vector<std::string> entries = table_entries();
   auto entry = entries.begin();
-  for (const std::string* text : {&tables.runs, &tables.values, &tables.means, &tables.page})
+  for (const std::string* text :
+       {&tables.runs, &tables.values, &tables.means, &tables.attempts, &tables.checks, &tables.page})
     write_file(draft.path() / *entry++, *text);
   OwnFiles(path_).replace(entries, draft.path(), kTableRemedy);
 }

@@ -11,7 +11,7 @@
 namespace skein {
 
 struct SweepTables {
-  std::string runs, values, means, page;
+  std::string runs, values, means, attempts, checks, page;
 };
 
 // A sweep's folder, which is all that resuming needs. Threads may work on different runs at once. It may be
@@ -20,6 +20,8 @@ struct SweepTables {
 //   runs/NAME/              a finished run's result, which appears whole or not at all
 //   runs/NAME/.skein.files  the FileNotes of the try that gave that result
 //   runs/degraded/NAME.N/   the result of an earlier try, which lost a host
+//   runs/attempts/NAME.N/   the result of any other earlier try that is kept
+//   .skein.attempts/NAME    the Attempts at a run
 //   .pending/NAME.id        the id under which a try was started, written before it starts
 //   .pending/NAME.files     the FileNotes of that try. Release 0.3.1 left a result's notes here too
 //   .pending/NAME/          a result that is being written
@@ -27,7 +29,7 @@ struct SweepTables {
 //   .skein.watch/NAME       FileNotes for an earlier release's result, from when this one first met it
 //   .skein.watch/logs       the paths of the files that have had the command's own output
 //   .skein.watch/alone      says that the folder held nothing before the sweep
-//   sweep.csv, sweep-values.csv, sweep-means.csv, sweep.html
+//   sweep.csv, sweep-values.csv, sweep-means.csv, sweep-attempts.csv, sweep-checks.csv, sweep.html
 class SweepFolder {
  public:
   // Throws InputError if it holds something else, or another sweep is using it.
@@ -52,6 +54,8 @@ class SweepFolder {
   // Empty if nothing was noted.
   std::string files_of_try(const std::string& name) const;
   std::string files_of_result(const std::string& name) const;
+  void note_attempts(const std::string& name, std::string_view text) const;
+  std::string attempts_at(const std::string& name) const;
   void note_watched(const std::string& name, std::string_view text) const;
   std::string watched(const std::string& name) const;
   // Adds to them. For one thread at a time.
@@ -63,8 +67,10 @@ class SweepFolder {
   // had.
   std::filesystem::path new_draft(const std::string& name) const;
   void keep(const std::string& name) const;
-  // Moves the run's result to runs/degraded/, for good.
-  void set_aside(const std::string& name) const;
+  // Moves the run's result to runs/degraded/ or runs/attempts/, for good.
+  void set_aside(const std::string& name, bool has_lost_host) const;
+  // What so many tries at a run have left, its present result too, as names for result().
+  std::vector<std::string> results_of(const std::string& name, size_t tries) const;
 
   std::filesystem::path table() const { return path_ / "sweep.csv"; }
   // Throws InputError if the user has changed the last ones. For one thread at a time.

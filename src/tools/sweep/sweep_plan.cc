@@ -12,6 +12,7 @@
 #include "model/topology/sky_check.hh"
 #include "tools/client/working_folder.hh"
 #include "tools/sweep/file_list.hh"
+#include "tools/sweep/possible_checks.hh"
 
 namespace skein {
 namespace {
@@ -37,10 +38,12 @@ bool has_slow_link(const Scenario& scenario) {
   return least_bps * least_share * kShortestDefaultS < 8 * largest_packet_bytes(scenario);
 }
 
-// Without what changes no run: comments, what applications tell the sweep, and a default queue's least size
-// where it is never reached. So runs of earlier releases, whose queues had none, still count.
+// Without what changes no run: comments, how it is judged, what applications tell the sweep, and a default
+// queue's least size where it is never reached. So runs of earlier releases, whose queues had none, still
+// count.
 std::string what_runs(std::string_view resolved, const Scenario& scenario) {
   toml::table table = toml::parse(resolved);
+  for (const char* key : {"tolerance", "checks"}) table.erase(key);
   const auto plain_queue = [](toml::node& node) {
     toml::table* const link = node.as_table();
     for (const std::string time : {"20 ms", "50 ms"}) {
@@ -62,9 +65,8 @@ std::string what_runs(std::string_view resolved, const Scenario& scenario) {
 }
 
 PlannedApps planned_apps(const Scenario& scenario, const std::filesystem::path& folder) {
-  PlannedApps planned;
+  PlannedApps planned{.measures = named_measures_of(scenario)};
   for (const App& app : scenario.apps) {
-    if (!app.measures.empty()) planned.measures[app.name] = app.measures;
     for (const std::string& input : app.inputs) {
       std::error_code out_of_reach;
       if (!planned.inputs.insert(listed_path(folder, input)).second || exists(folder / input, out_of_reach))
@@ -106,7 +108,8 @@ ScenarioBundle PlannedRun::bundle() const {
 }
 
 SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& overrides,
-                     std::vector<GridAxis> axes, const std::vector<uint64_t>& seeds, bool offline)
+                     std::vector<GridAxis> axes, const std::vector<uint64_t>& seeds, bool offline,
+                     std::vector<std::string> arms)
     : origin_(scenario.filename()),
       file_(std::filesystem::absolute(scenario)),
       working_folder_(working_folder_of(scenario)),
@@ -114,6 +117,10 @@ SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& ove
   for (const std::string& set : overrides.sets) origin_ += " --set " + set;
   if (overrides.scale != 1) origin_ += fmt::format(" --scale {}", overrides.scale);
   if (offline) origin_ += " --offline";
+  const ScenarioFile source(scenario);
+  if (arms.empty()) arms = source.arms();
+  const bool has_arms = !arms.empty();
+  if (has_arms) axes_.insert(axes_.begin(), {"arm", std::move(arms)});
   const size_t rounds = std::max<size_t>(seeds.size(), 1);
   const std::vector<std::vector<std::string>> choices = combinations(axes_, rounds);
   std::set<Nanos> offsets;  // A seed may draw them.
@@ -121,13 +128,16 @@ SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& ove
   for (size_t round = 0; round < rounds; ++round) {
     for (const std::vector<std::string>& values : choices) {
       Overrides own = overrides;
-      for (size_t axis = 0; axis < axes_.size(); ++axis)
+      if (has_arms) own.arm = values.front();
+      for (size_t axis = has_arms ? 1 : 0; axis < axes_.size(); ++axis)
         own.varied.push_back(fmt::format("{}={}", axes_[axis].key, values[axis]));
       if (!seeds.empty()) own.varied.push_back(fmt::format("seed={}", seeds[round]));
-      const LoadedScenario loaded = load_scenario(scenario, own);
+      const LoadedScenario loaded = source.load(own);
       const bool is_new_sky = offsets.insert(loaded.scenario.time.offset).second;
       if (is_new_sky || !loaded.scenario.events.empty()) check_sky_of(loaded.scenario, round > 0);
       add(loaded, values, offline);
+      if (choices.size() == 1)
+        std::ranges::move(warn_of_differences(loaded.scenario), std::inserter(warnings_, warnings_.end()));
       epochs.insert(loaded.scenario.time.epoch);
     }
   }
@@ -149,6 +159,12 @@ void SweepPlan::add(const LoadedScenario& loaded, const std::vector<std::string>
     throw InputError(fmt::format("({}) and ({}) are the same scenario; leave one of those values out",
                                  describe(runs_[twin->second]), describe(run)));
   }
+  std::shared_ptr<const Study>& study = study_of_arm_[values];
+  if (!study) {
+    refuse_impossible_checks(loaded.scenario);
+    study = std::make_shared<Study>(loaded.scenario.study);
+  }
+  run.study = study;
   for (const auto& [path, text] : loaded.bundle) run.files[path] = &*texts_.insert(text).first;
   if (!offline && !loaded.scenario.apps.empty())
     run.apps = std::make_shared<PlannedApps>(planned_apps(loaded.scenario, working_folder_));

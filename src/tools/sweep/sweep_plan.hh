@@ -27,6 +27,7 @@ struct PlannedRun {
   std::string name;
   std::map<std::string, const std::string*> files;  // Held by the plan.
   std::shared_ptr<const PlannedApps> apps;          // Null if none will run.
+  std::shared_ptr<const Study> study;               // One for all runs of an arm.
 
   ScenarioBundle bundle() const;
 };
@@ -35,9 +36,9 @@ struct PlannedRun {
 // that is edited meanwhile changes nothing.
 class SweepPlan {
  public:
-  // With no seeds it uses the scenario's. Throws InputError.
+  // With no seeds it uses the scenario's, and with no `arms` all that it has. Throws InputError.
   SweepPlan(const std::filesystem::path& scenario, const Overrides& overrides, std::vector<GridAxis> axes,
-            const std::vector<uint64_t>& seeds, bool offline);
+            const std::vector<uint64_t>& seeds, bool offline, std::vector<std::string> arms = {});
   SweepPlan(const SweepPlan&) = delete;
 
   // Its first scenario's.
@@ -47,6 +48,7 @@ class SweepPlan {
   const std::filesystem::path& file() const { return file_; }
   // Where its applications start.
   const std::filesystem::path& working_folder() const { return working_folder_; }
+  // The first is "arm", if the scenario has [[arms]].
   const std::vector<GridAxis>& axes() const { return axes_; }
   // A seed at a time, so that an unfinished sweep has whole pairs.
   const std::vector<PlannedRun>& runs() const { return runs_; }
@@ -65,6 +67,7 @@ class SweepPlan {
   std::vector<PlannedRun> runs_;
   std::set<std::string> warnings_;
   std::map<std::string, size_t> run_named_;
+  std::map<std::vector<std::string>, std::shared_ptr<const Study>> study_of_arm_;
   std::set<std::string> texts_;  // Runs share their large input files.
 };
 

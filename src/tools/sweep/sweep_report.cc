@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "results/report/page.hh"
+#include "tools/sweep/judging_report.hh"
 #include "tools/sweep/measure_notes.hh"
 
 namespace skein {
@@ -232,7 +233,8 @@ std::string unsure_section(std::span<const UnsureNumber* const> numbers) {
 }  // namespace
 
 std::string sweep_report(const SweepPlan& plan, std::span<const RunFigures> figures,
-                         std::span<const Arm> arms, std::span<const ComparedSubject> subjects) {
+                         std::span<const Arm> arms, std::span<const ComparedSubject> subjects,
+                         std::span<const Attempts> attempts, std::span<const CheckOutcome> checks) {
   SweepPage page(plan, arms);
   const std::vector<const UnsureNumber*> numbers = unsure_numbers(figures);
   const std::string unsure = unsure_section(numbers);
@@ -248,9 +250,11 @@ std::string sweep_report(const SweepPlan& plan, std::span<const RunFigures> figu
        {"origin", html_text(plan.origin())},
        {"valid", fmt::to_string(valid)},
        {"runs", fmt::to_string(figures.size())},
-       {"unread", unread_notes(reasons_for_leaving_out(arms)) + unread_notes(notes_on_runs(figures)) +
-                      unread_notes(notes_on_measures(figures)) + pointer},
-       {"sections", page.verdicts() + page.subjects(subjects) + unsure}});
+       {"unread", judging_notes(figures, attempts, checks) + unread_notes(reasons_for_leaving_out(arms)) +
+                      unread_notes(notes_on_runs(figures)) + unread_notes(notes_on_measures(figures)) +
+                      pointer},
+       {"sections", page.verdicts() + page.subjects(subjects) + checks_section(arms, checks) +
+                        attempts_section(plan, attempts) + unsure}});
 }
 
 }  // namespace skein

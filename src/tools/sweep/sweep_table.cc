@@ -21,16 +21,11 @@ TableRow first_headings(const SweepPlan& plan) {
   return row;
 }
 
-TableRow first_cells(const PlannedRun& run, const RunFigures& figures) {
+TableRow first_cells(const PlannedRun& run, const std::string& verdict) {
   TableRow row{std::to_string(run.seed)};
   row.insert(row.end(), run.values.begin(), run.values.end());
-  row.push_back(figures.verdict);
+  row.push_back(verdict);
   return row;
-}
-
-std::string cell(const RunFigures& figures, std::string_view column) {
-  const auto found = figures.cells.find(column);
-  return found == figures.cells.end() ? "" : found->second;
 }
 
 // A latitude of -33.9 stays a number.
@@ -43,7 +38,7 @@ std::string csv_line(TableRow row) {
 
 void append_traffic(TableRow& row, const RunFigures& figures, const std::string& kind) {
   const std::optional<double> lost = figures.percent_lost(kind), delay = figures.mean_delay_ms(kind);
-  row.push_back(figures.number(kind + ".offered") > 0 ? cell(figures, kind + ".offered") : "");
+  row.push_back(figures.number(kind + ".offered") > 0 ? figures.cell(kind + ".offered") : "");
   row.push_back(lost ? significant(*lost, 2) + " %" : "");
   row.push_back(delay ? fmt::format("{:.2f} ms", *delay) : "");
 }
@@ -142,10 +137,11 @@ std::string table_as_csv(const SweepPlan& plan, std::span<const RunFigures> figu
     std::string& heading = headings.emplace_back(column);
     std::replace(heading.begin(), heading.end(), '.', '_');
   }
-  std::string csv = csv_line(headings);
+  std::string csv = leading_cells(headings) + "counts\n";
   for (size_t at = 0; at < figures.size(); ++at) {
-    TableRow row = first_cells(plan.runs()[at], figures[at]);
-    for (const std::string_view column : kFigureColumns) row.push_back(cell(figures[at], column));
+    TableRow row = first_cells(plan.runs()[at], figures[at].verdict);
+    for (const std::string_view column : kFigureColumns) row.push_back(figures[at].cell(column));
+    row.emplace_back(figures[at].counts() ? "1" : "0");
     csv += csv_line(std::move(row));
   }
   return csv;
@@ -156,7 +152,7 @@ std::string values_as_csv(const SweepPlan& plan, std::span<const RunFigures> fig
   std::unordered_map<const Measure*, std::string> labels;
   const Throughputs throughputs = throughputs_of(figures);
   for (size_t at = 0; at < figures.size(); ++at) {
-    const std::string run = leading_cells(first_cells(plan.runs()[at], figures[at]));
+    const std::string run = leading_cells(first_cells(plan.runs()[at], figures[at].verdict));
     for (const auto& [measure, value] : with_zeros(figures[at], throughputs)) {
       std::string& label = labels[measure];
       if (label.empty()) label = measure_cells(*measure);
@@ -185,19 +181,72 @@ std::string means_as_csv(const SweepPlan& plan, std::span<const Arm> arms,
   return csv;
 }
 
+std::string attempts_as_csv(const SweepPlan& plan, std::span<const Attempts> attempts) {
+  std::string csv = leading_cells(first_headings(plan)) +
+                    "attempt,counts,run,folder,reasons,tolerance_error_ns,tolerance_share,within_tolerance,"
+                    "packets,packets_over,error_p99_ns,error_max_ns\n";
+  for (size_t at = 0; at < attempts.size(); ++at) {
+    size_t number = 0;
+    for (const Attempt& each : attempts[at].all()) {
+      csv += fmt::format("{}{},{:d},{}", leading_cells(first_cells(plan.runs()[at], each.verdict)), ++number,
+                         each.counts, leading_cells({each.run, each.folder, each.reasons}));
+      if (const std::optional<RunErrors>& errors = each.errors) {
+        append_row(csv, errors->tolerance.error, errors->tolerance.share, errors->is_within(),
+                   errors->over.total, errors->over.late, errors->p99, errors->worst);
+      } else {
+        csv += ",,,,,,\n";
+      }
+    }
+  }
+  return csv;
+}
+
+std::string checks_as_csv(const SweepPlan& plan, std::span<const Arm> arms,
+                          std::span<const CheckOutcome> outcomes) {
+  TableRow headings = first_headings(plan);
+  headings.back() = "passed";
+  std::string csv = leading_cells(headings) + "subject,measure,of,min,max,unit,value,failure\n";
+  for (const CheckOutcome& each : outcomes) {
+    const MeasureCheck& check = *each.check;
+    TableRow row = arms[each.arm].values;
+    row.insert(row.begin(), each.seed ? std::to_string(*each.seed) : "");
+    row.insert(row.end(), {each.passed() ? "1" : "0", check.subject, check.measure,
+                           std::string{name_of(check.of)}, limit_text(check.min), limit_text(check.max),
+                           each.unit, each.value ? fmt::to_string(*each.value) : "", each.failure});
+    csv += csv_line(std::move(row));
+  }
+  return csv;
+}
+
+std::string checks_as_text(std::span<const Arm> arms, std::span<const CheckOutcome> outcomes) {
+  constexpr size_t kMostFailuresPrinted = 20;
+  std::string text;
+  size_t failed = 0;
+  for (const CheckOutcome& each : outcomes) {
+    if (each.passed() || ++failed > kMostFailuresPrinted) continue;
+    TableRow which = arms[each.arm].values;
+    if (each.seed) which.push_back(fmt::format("seed {}", *each.seed));
+    text += printable(fmt::format("check failed{}{}: {}", which.empty() ? "" : " for ",
+                                  fmt::join(which, ", "), each.text())) +
+            '\n';
+  }
+  if (!outcomes.empty())
+    text += fmt::format("{} of {} checks passed\n", outcomes.size() - failed, outcomes.size());
+  return text;
+}
+
 std::string table_as_text(const SweepPlan& plan, std::span<const RunFigures> figures) {
   const Measure* const throughput = main_throughput(figures);
   std::vector<TableRow> rows{first_headings(plan)};
   rows[0].insert(rows[0].end(), {throughput ? throughput->subject : "", "real", "lost", "delay", "synthetic",
                                  "lost", "delay", "handovers", "folder"});
   for (size_t at = 0; at < figures.size(); ++at) {
-    TableRow& row = rows.emplace_back(first_cells(plan.runs()[at], figures[at]));
-    row.back() = figures[at].outcome();
+    TableRow& row = rows.emplace_back(first_cells(plan.runs()[at], figures[at].outcome()));
     row.push_back(throughput_cell(figures[at], throughput));
     append_traffic(row, figures[at], "real");
     append_traffic(row, figures[at], "synthetic");
-    row.push_back(cell(figures[at], "handovers.total"));
-    row.push_back(cell(figures[at], "folder"));
+    row.push_back(figures[at].cell("handovers.total"));
+    row.push_back(figures[at].cell("folder"));
   }
   std::string text = aligned(rows);
   for (const Arm& arm : arms_of(plan, figures)) {

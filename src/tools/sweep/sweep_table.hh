@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "tools/sweep/attempts.hh"
+#include "tools/sweep/checks.hh"
 #include "tools/sweep/comparison.hh"
 
 namespace skein {
@@ -16,5 +18,13 @@ std::string table_as_text(const SweepPlan& plan, std::span<const RunFigures> fig
 // A row for each measure and arm.
 std::string means_as_csv(const SweepPlan& plan, std::span<const Arm> arms,
                          std::span<const ComparedSubject> subjects);
+
+// A row for each try. It takes one entry for each of the plan's runs.
+std::string attempts_as_csv(const SweepPlan& plan, std::span<const Attempts> attempts);
+
+std::string checks_as_csv(const SweepPlan& plan, std::span<const Arm> arms,
+                          std::span<const CheckOutcome> outcomes);
+// The first few that failed, and a count. Empty if there are no outcomes.
+std::string checks_as_text(std::span<const Arm> arms, std::span<const CheckOutcome> outcomes);
 
 }  // namespace skein

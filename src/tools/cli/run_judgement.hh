@@ -1,0 +1,32 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "tools/cli/command.hh"
+#include "tools/sweep/checks.hh"
+
+namespace skein {
+
+// What a scenario's `tolerance` and `checks` make of a single run.
+class RunJudgement {
+ public:
+  // Throws InputError for a check that cannot pass, and warns of any that will not be judged.
+  explicit RunJudgement(const Scenario& scenario);
+  RunJudgement(const RunJudgement&) = delete;
+
+  bool needs_files() const { return study_.tolerance || !study_.checks.empty(); }
+  void judge(const std::filesystem::path& result);
+
+  // A failed check takes the place only of success.
+  ExitStatus status(ExitStatus of_run) const;
+  std::string text() const;
+  void add_to(nlohmann::ordered_json& json) const;
+
+ private:
+  const Study study_;
+  const NamedMeasures named_;
+  std::optional<RunErrors> errors_;
+  std::vector<CheckOutcome> outcomes_;
+};
+
+}  // namespace skein

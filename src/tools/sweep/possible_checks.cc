@@ -1,0 +1,95 @@
+#include "tools/sweep/possible_checks.hh"
+
+#include <fmt/format.h>
+
+#include "base/errors.hh"
+#include "base/text.hh"
+#include "model/scenario/suggest.hh"
+#include "tools/sweep/checks.hh"
+#include "tools/sweep/own_measures.hh"
+
+namespace skein {
+namespace {
+
+using OwnMeasures = std::vector<own_measures::Named>;
+
+[[noreturn]] void refuse_check(const MeasureCheck& check, std::string_view problem) {
+  throw InputError(fmt::format("{}: checks: {}", check.where, problem));
+}
+
+template <typename Entry>
+const Entry& require_named(const MeasureCheck& check, const std::vector<Entry>& entries,
+                           std::string_view kind, std::string_view name) {
+  std::vector<std::string_view> names;
+  for (const Entry& entry : entries) {
+    if (entry.name == name) return entry;
+    names.emplace_back(entry.name);
+  }
+  refuse_check(check, fmt::format("there is no {} {}{}", kind, excerpt(name),
+                                  names.empty() ? "" : "; " + suggest(name, names)));
+}
+
+bool is_of_users(const MeasureCheck& check, const Scenario& scenario) {
+  for (size_t entry = 0; entry < scenario.traffic.size(); ++entry) {
+    if (scenario.traffic[entry].users && check.subject == fmt::format("traffic.{}", entry)) return true;
+  }
+  return false;
+}
+
+// None for an application's file, which may hold any.
+OwnMeasures measures_of_subject(const MeasureCheck& check, const Scenario& scenario) {
+  namespace own = own_measures;
+  const std::string_view subject = check.subject;
+  if (subject == kAllPairs) return {own::kOfAllPairs.begin(), own::kOfAllPairs.end()};
+  if (subject == own::kWholeRun) return {own::kOfWholeRun.begin(), own::kOfWholeRun.end()};
+  if (const size_t arrow = subject.find(kPairArrow); arrow != subject.npos) {
+    for (const std::string_view end : {subject.substr(0, arrow), subject.substr(arrow + kPairArrow.size())})
+      require_named(check, scenario.endpoints, "endpoint", end);
+    return {own::kOfPair.begin(), own::kOfPair.end()};
+  }
+  OwnMeasures measures;
+  if (const size_t slash = subject.find('/'); slash != subject.npos) {
+    require_named(check, scenario.apps, "application", subject.substr(0, slash));
+  } else if (is_of_users(check, scenario)) {
+    for (const own::OfUsers& each : own::kOfUsers)
+      measures.push_back({Measure::Kind::kWholeRun, each.name, each.unit});
+  } else {
+    refuse_check(check,
+                 fmt::format(R"({} is no subject; write "FROM -> TO", "APPLICATION/FILE", "all pairs", )"
+                             R"("whole run", or "traffic.N" for an entry that has a model)",
+                             excerpt(subject)));
+  }
+  return measures;
+}
+
+}  // namespace
+
+void refuse_impossible_checks(const Scenario& scenario) {
+  for (const MeasureCheck& check : scenario.study.checks) {
+    if (const OwnMeasures measures = measures_of_subject(check, scenario); !measures.empty()) {
+      const std::string_view unit = require_named(check, measures, "measure", check.measure).unit;
+      for (const std::optional<MeasureCheck::Limit>& limit : {check.min, check.max}) {
+        if (!limit || limit_in(*limit, unit)) continue;
+        refuse_check(check,
+                     fmt::format("{} is no limit for {}; write {}", excerpt(limit_text(limit)), check.measure,
+                                 unit.empty() ? "a bare number" : fmt::format(R"(one like "1 {}")", unit)));
+      }
+    }
+    if (!check.min || !check.max) continue;
+    if (const std::optional<double> least = limit_in(*check.min, check.max->unit); least > check.max->number)
+      refuse_check(check, "min is over max; put the lesser in min");
+  }
+}
+
+std::vector<std::string> warn_of_differences(const Scenario& scenario) {
+  std::vector<std::string> warnings;
+  for (const MeasureCheck& check : scenario.study.checks) {
+    if (check.of == MeasureCheck::Of::kDifference)
+      warnings.push_back(
+          check.where +
+          ": checks: this difference is not judged, since that takes a sweep with an earlier arm");
+  }
+  return warnings;
+}
+
+}  // namespace skein

@@ -1,0 +1,131 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/errors.hh"
+#include "base/files.hh"
+#include "base/temporary_folder.hh"
+#include "tools/sweep/attempts.hh"
+#include "tools/sweep/checks.hh"
+
+namespace skein {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class ToleranceTest : public testing::Test {
+ protected:
+  void add_packets(int count, std::string_view from, Nanos error, bool is_delivered = true) {
+    for (int each = 0; each < count; ++each) {
+      packets_ += is_delivered ? fmt::format("{},z,7,{},1\n", from, 6 + error.count())
+                               : fmt::format("{},z,7,,{}\n", from, error.count());
+    }
+  }
+
+  RunErrors errors(double share = 0.01) {
+    const TemporaryFolder folder(testing::TempDir());
+    write_file(folder.path() / "packets.csv", packets_);
+    write_file(folder.path() / "notices.csv", notices_);
+    return measure_errors(folder.path(), summary_, {5ms, share});
+  }
+
+  std::string excess_with(const char* patch) {
+    const nlohmann::json before = summary_;
+    summary_.update(nlohmann::json::parse(patch));
+    std::string excess = errors().excess;
+    summary_ = before;
+    return excess;
+  }
+
+  std::string packets_ = "from,to,due_ns,released_ns,lag_ns\n", notices_ = "due_ns,sent_ns,missed\n";
+  nlohmann::json summary_ = nlohmann::json::parse(R"({"verdict": "late", "exact": true, "stopped": null,
+      "duration_ns": 1000, "apps": [], "real": {"error_p99_ns": 12}})");
+};
+
+TEST_F(ToleranceTest, HoldsUpToItsErrorAndItsShare) {
+  add_packets(71, "a", 5ms);
+  add_packets(29, "a", 5ms + 1ns);
+  EXPECT_TRUE(errors(0.29).is_within());
+  EXPECT_FALSE(errors(0.289).is_within());
+  EXPECT_EQ(errors().worst, 5ms + 1ns);
+}
+
+TEST_F(ToleranceTest, CountsADropOnlyIfItIsLate) {
+  add_packets(9, "a", 1ms);
+  add_packets(200, "a", 0ms, false);
+  add_packets(1, "a", 6ms, false);
+  EXPECT_THAT(errors().excess, HasSubstr("10% of real packets"));
+}
+
+TEST_F(ToleranceTest, LetsNoBusyPairHideAnother) {
+  add_packets(500, "download", 1ms);
+  add_packets(3, "call", 9ms);
+  EXPECT_TRUE(errors().is_within());
+  add_packets(1, "call", 9ms);
+  EXPECT_THAT(errors().excess, HasSubstr("from call to z"));
+}
+
+TEST_F(ToleranceTest, ExcusesNothingThatPacketsDoNotShow) {
+  EXPECT_EQ(excess_with(R"({"stopped": {"reason": "app_ended", "time_ns": 5}})"), "");
+  EXPECT_THAT(excess_with(R"({"exact": false})"), HasSubstr("not exact"));
+  EXPECT_THAT(excess_with(R"({"verdict": "degraded"})"), HasSubstr("degraded"));
+  EXPECT_THAT(excess_with(R"({"stopped": {"reason": "behind", "time_ns": 5}})"), HasSubstr("behind"));
+  EXPECT_THAT(excess_with(R"({"apps": [{"name": "x", "start_late_ns": 300000000}]})"), HasSubstr("x began"));
+  EXPECT_THAT(excess_with(R"({"stalls": [{"host": "h", "time_ns": 9, "length_ns": 1000000000}]})"),
+              HasSubstr("h stood still"));
+  EXPECT_EQ(excess_with(R"({"stalls": [{"host": "h", "time_ns": 1000, "length_ns": 1000000000}]})"), "");
+  notices_ += "0,20000000,0\n0,,1\n1000,90000000,0\n";
+  EXPECT_EQ(excess_with(R"({"notices": {"late": 1}})"), "");
+  notices_ += "0,20000001,0\n";
+  EXPECT_THAT(excess_with(R"({"notices": {"late": 1}})"), HasSubstr("1 of 2 notices"));
+}
+
+TEST(Attempts, KeepOneEntryForEachTry) {
+  Attempts attempts;
+  attempts.note({.verdict = "failed", .cells = {{"run", "a"}}});
+  attempts.note({.verdict = "failed", .cells = {{"run", "b"}}});
+  attempts.note(
+      {.verdict = "late", .cells = {{"run", "b"}, {"folder", "f"}}, .errors = RunErrors{.worst = 3ms}});
+  const Attempts read(attempts.stored());
+  ASSERT_EQ(read.all().size(), 2);
+  EXPECT_EQ(read.results(), 1);
+  EXPECT_EQ(read.all()[1].errors.value().worst, 3ms);
+  EXPECT_EQ(read.stored(), attempts.stored());
+  for (const char* damaged : {"[", "[1]", R"([{"run": 1}])"}) EXPECT_THROW(Attempts{damaged}, InputError);
+}
+
+TEST(Checks, ConvertUnitsAndGuessNone) {
+  EXPECT_EQ(limit_in({0.5, "s"}, "ms"), 500);
+  EXPECT_EQ(limit_in({30, "fps"}, "fps"), 30);
+  EXPECT_EQ(limit_in({0, ""}, "ms"), 0);
+  EXPECT_EQ(limit_in({1, ""}, "%"), std::nullopt);
+  EXPECT_EQ(limit_in({1, "ms"}, ""), std::nullopt);
+  EXPECT_EQ(limit_in({1, "MB"}, "ms"), std::nullopt);
+}
+
+TEST(Checks, PairBySeedAndFailWhereANumberIsMissing) {
+  using enum MeasureCheck::Of;
+  const Measure measure{"a/f", Measure::Kind::kApplication, "x", "ms"};
+  const auto run_with = [&](double value) { return RunFigures{.values = {{&measure, value}}}; };
+  const RunFigures one = run_with(1), four = run_with(4), nine = run_with(9), none;
+  const auto judged = [&](MeasureCheck::Of of, const RunFigures& last) {
+    const std::array checks{MeasureCheck{.subject = "a/f", .measure = "x", .of = of, .max = {{5, "ms"}}}};
+    const std::array arms{Arm{.runs = {{1, &nine}, {2, &one}}},
+                          Arm{.runs = {{2, &four}, {3, &last}}, .checks = checks}};
+    std::vector<std::string> texts;
+    for (const CheckOutcome& each : judge_checks(arms))
+      texts.push_back(each.text() + (each.passed() ? "" : "!"));
+    return texts;
+  };
+  EXPECT_THAT(judged(kRun, nine), ElementsAre("a/f: x is 4 ms", "a/f: x is 9 ms, over 5 ms!"));
+  EXPECT_THAT(judged(kMean, nine), ElementsAre("a/f: x (mean) is 6.5 ms, over 5 ms!"));
+  EXPECT_THAT(judged(kDifference, nine), ElementsAre("a/f: x (difference) is 3 ms"));
+  EXPECT_THAT(judged(kRun, none), ElementsAre("a/f: x is 4 ms", "a/f: x has no number!"));
+  EXPECT_THAT(judged(kMean, none), ElementsAre("a/f: x (mean) with seed 3 has no number!"));
+}
+
+}  // namespace
+}  // namespace skein
