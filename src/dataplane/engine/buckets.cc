@@ -28,7 +28,7 @@ bool has_older_tokens(EpochCursor& cursor, RunTime now, NodeId from, NodeId to, 
 
 }  // namespace
 
-BucketStore::BucketStore(const Network& network, unsigned workers) {
+BucketStore::BucketStore(const Network& network, unsigned workers) : loads(workers) {
   for (unsigned worker = 0; worker < workers; ++worker) {
     std::uninitialized_default_construct_n(routers.emplace_back(network.routers()).data(), network.routers());
     counts.emplace_back(network.routers()).touch(network.routers());
@@ -260,6 +260,13 @@ void Buckets::count(uint32_t router) {
   routers_[router].counts -= both;
   counts.packets.add(both / RouterState::kOnePacket);
   counts.bytes.add(both % RouterState::kOnePacket);
+}
+
+LinkTally Buckets::passed_by(NodeId router) const {
+  const RouterCounts& counts = store_.counts[worker_][index_of(router)];
+  const uint64_t both = routers_[index_of(router)].counts & ~RouterState::kNeedsCare;
+  return {counts.packets.get() + both / RouterState::kOnePacket,
+          counts.bytes.get() + both % RouterState::kOnePacket};
 }
 
 void Buckets::make_room_to_count(size_t hops) {

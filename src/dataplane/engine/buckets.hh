@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "dataplane/engine/load_store.hh"
 #include "dataplane/engine/router_counts.hh"
 #include "dataplane/packet/packet.hh"
 #include "model/link/access_link.hh"
@@ -96,6 +97,7 @@ struct BucketStore {
   // Links are numbered afresh in each slot, so even and odd slots have an array each.
   std::array<HugeArray<LinkState>, 2> links;
   uint32_t most_links = 0;
+  LoadStore loads;
 };
 
 // One worker's buckets.
@@ -150,6 +152,9 @@ class Buckets {
   void make_room_to_count(size_t hops);
   // Otherwise a router's packets are counted when it is next refreshed.
   void count_all();
+  // All that this worker has taken through that router's own bucket.
+  LinkTally passed_by(NodeId router) const;
+  LoadStore& loads() { return store_.loads; }
 
  private:
   Limiter limiter_of(NodeId router) const;

@@ -243,6 +243,8 @@ std::vector<UserSecond> Engine::take_user_seconds() {
   return parts_->users ? parts_->users->take_seconds() : std::vector<UserSecond>{};
 }
 
+std::vector<LinkLoads> Engine::take_loads() { return parts_->buckets.loads.take(); }
+
 std::vector<Waits> Engine::take_waits() { return parts_->wait_meter.take(); }
 
 Effort Engine::take_effort() {

@@ -63,6 +63,9 @@ class Engine {
   std::vector<Waits> take_waits();
   // What its users have done since the last call. The last second comes with finish().
   std::vector<UserSecond> take_user_seconds();
+  // Its buckets' loads in the oldest period that it has finished and not yet given, in pieces. Empty if there
+  // is none.
+  std::vector<LinkLoads> take_loads();
   // What it has done up to this moment.
   Effort take_effort();
   // For routers that have seen a packet. A router's latest busy epoch is missing until finish().

@@ -22,11 +22,17 @@ Forwarder::Forwarder(const Parts& parts)
                  parts.cursor, parts.deliveries, parts.fates, parts.dispatcher) {
   if (parts.setup.network.scenario().record_buckets)
     watch_.emplace(parts.setup.network, parts.setup.recorder, parts.buckets);
+  if (parts.setup.network.scenario().control.measures())
+    meter_.emplace(parts.setup.network, parts.buckets, parts.queues);
 }
 
 void Forwarder::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
   slot_ = epoch.slot.get();
+  if (meter_) {
+    meter_->adopt(epoch);
+    plain_hops_.count_in({&my_.buckets.link(0), meter_->links(), meter_->satellites()});
+  }
   downlinks_.adopt(epoch);
   queues_.adopt(epoch);
   if (watch_) watch_->adopt(epoch);
@@ -44,6 +50,8 @@ void Forwarder::fetch_real_packets(std::span<const Packet> due) {
 
 void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers routers) {
   fetch_real_packets(due);
+  if (meter_ && my_.setup.network.scenario().control.balances)
+    meter_->count_flows(due, my_.setup.demand, my_.pools, my_.fates);
   plain_hops_.run(due, window_start, slot_->routes, my_.dispatcher.present_until());
   if (queues_.is_busy()) [[unlikely]] {
     if (routers != Routers::kGateways) queues_.run_satellites(window_start + kWindow);
@@ -52,6 +60,8 @@ void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers rou
     going_down_.clear();
   }
   send_leavers(window_start);
+  if (meter_ && window_start + kWindow == epoch_->end && routers != Routers::kGateways)
+    meter_->finish(*epoch_);
   if (const Epoch* const coming = my_.dispatcher.coming()) my_.buckets.prepare(*coming);
 }
 
@@ -191,6 +201,7 @@ void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTim
     return overflow(std::move(packet), refused_at, slot_->links[link].to,
                     why_refused(my_.buckets.link_busy_until(link), enters));
   }
+  if (meter_ && !booking.stays) meter_->links()[link].pass(bytes);
   if (booking.fate != Fate::kDelivered) {
     const RunTime lost_at = packet.is_real() ? booking.arrival : reached;
     return drop(std::move(packet), lost_at, booking.fate, booking.detail);
@@ -203,6 +214,11 @@ void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTim
 }
 
 void Forwarder::overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule) {
+  if (const NodeId node = packet.course.node(); meter_) {
+    (node == bucket_to ? meter_->satellites()[index_of(node)]
+                       : meter_->links()[slot_->find_link(node, bucket_to)])
+        .drop(my_.fates.bytes_of(packet));
+  }
   if (packet.is_real()) {
     RealPacket& real = my_.pools.real[packet.buffer()];
     real.bucket_to = bucket_to;

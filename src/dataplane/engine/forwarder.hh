@@ -7,6 +7,7 @@
 #include "dataplane/engine/dispatcher.hh"
 #include "dataplane/engine/downlinks.hh"
 #include "dataplane/engine/lateness_meter.hh"
+#include "dataplane/engine/load_meter.hh"
 #include "dataplane/engine/plain_hops.hh"
 #include "dataplane/engine/router_queues.hh"
 
@@ -90,6 +91,7 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   std::vector<TimedPacket> going_down_;
   Downlinks downlinks_;
   std::optional<BucketWatch> watch_;  // Only with record.buckets.
+  std::optional<LoadMeter> meter_;    // Only with record.loads or a controller.
 };
 
 }  // namespace skein

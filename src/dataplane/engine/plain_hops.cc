@@ -177,8 +177,13 @@ HWY_INLINE bool hop_together(Loop& loop, const Addresses& block, size_t place, h
 
 // A hot satellite can drop more packets than a whole slab forwards in the same time, and every slab and host
 // waits for that one. So drops are listed too, and their buffers are fetched together.
-HWY_NOINLINE void refuse(Loop& loop, size_t place) {
+// `link` is null if the satellite's own queue is full.
+HWY_NOINLINE void refuse(Loop& loop, size_t place, const LinkState* link) {
   Packet& packet = loop.due[place];
+  if (const PlainHops::Tallies& tallies = loop.tallies; tallies.links != nullptr) {
+    (link != nullptr ? tallies.of(link) : tallies.satellites[index_of(packet.course.node())])
+        .drop(packet.plain_bytes());
+  }
   TimedPacket& refused = loop.leavers.refused.append();
   refused.time = loop.window_start + Nanos{packet.course.offset_ns()};
   refused.packet = std::move(packet);
@@ -208,7 +213,7 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
   };
   if (loop.satellite.is_full(router.busy_until, reached)) [[unlikely]] {
     if (!router.lets_pass(reached) || !is_sure(loop.satellite.queue, router.busy_until)) return false;
-    refuse(loop, place);
+    refuse(loop, place, nullptr);
     return true;
   }
   const bool is_link_full = link_busy - enters > link.longest_wait;
@@ -218,7 +223,7 @@ HWY_INLINE bool hop_alone(Loop& loop, const Addresses& block, size_t place) {
   router.busy_until = router_busy;
   router.counts += static_cast<uint64_t>(terms.counts[place]);
   if (is_link_full) [[unlikely]] {
-    refuse(loop, place);
+    refuse(loop, place, &link);
     return true;
   }
   link.queue = {now_busy, run_time(to_ns(link.queue.last_arrival) & stays)};
@@ -264,6 +269,18 @@ HWY_NOINLINE void hop_block(Loop& loop, size_t count, const Addresses& block, Ad
       hop_one_by_one(loop, block, place, place + kGroup);
   }
   for (; place < count; ++place) hop_one_by_one(loop, block, place, place + 1);
+}
+
+// A hop that took care has been counted already, and has left the exit of no link.
+HWY_NOINLINE void count_block(const Loop& loop, size_t count, const Addresses& block) {
+  const PlainHops::Tallies tallies = loop.tallies;
+  uint64_t on_links = 0;
+  for (size_t place = 0; place < count; ++place)
+    on_links |= uint64_t{std::bit_cast<FarEnd>(loop.far_ends[place]).exit() <= Exit::kGateway} << place;
+  for (; on_links != 0; on_links &= on_links - 1) {
+    const uint64_t place = hwy::Num0BitsBelowLS1Bit_Nonzero64(on_links);
+    tallies.of(at_address<LinkState>(block.link[place])).pass(loop.due[place].plain_bytes());
+  }
 }
 
 // Moves the block's packets to their far ends, and does the arithmetic of TimingWheel::add(). Returns a bit
@@ -344,6 +361,7 @@ void run_blocks(Loop& loop) {
     find_routes(loop, 2 * kBlock, *last);
     hop(loop, count, *block, *next, *last,
         number < loop.coming.size() ? loop.coming[number] : loop.due.data());
+    if (loop.tallies.links != nullptr) count_block(loop, count, *block);
     file_block(loop, count);
     loop.due = loop.due.subspan(count);
     last = std::exchange(block, std::exchange(next, last));

@@ -56,6 +56,15 @@ class PlainHops {
   // The routes hold for packets that reach a router before `routes_end`.
   void run(std::span<Packet> due, RunTime window_start, const RouteTable& routes, RunTime routes_end);
 
+  // A LoadMeter's, for the links whose states start at `states`. Without them it counts nothing for links.
+  struct Tallies {
+    const LinkState* states = nullptr;
+    LinkTally *links = nullptr, *satellites = nullptr;
+
+    LinkTally& of(const LinkState* link) const { return links[link - states]; }
+  };
+  void count_in(Tallies tallies) { loop_.tallies = tallies; }
+
   // Of what a block's packets will read.
   struct alignas(64) Addresses {
     std::array<int64_t, kBlock> route{}, router{}, link{};
@@ -78,6 +87,7 @@ class PlainHops {
     Limiter satellite;
     uint32_t satellites = 0;
     bool has_bursts = false;
+    Tallies tallies;
     std::span<Packet> due;  // From the present block on.
     RunTime window_start{}, files_until{};
     Batch<const Packet*> coming{256};  // Blocks of the next window, to fetch during those of this one.

@@ -1,0 +1,86 @@
+#include "dataplane/engine/load_meter.hh"
+
+#include <cmath>
+
+namespace skein {
+
+LoadMeter::LoadMeter(const Network& network, Buckets& buckets, const RouterQueueStore& queues)
+    : network_(network),
+      buckets_(buckets),
+      queues_(queues),
+      end_(network.epoch_start(network.epoch_at(RunTime{network.scenario().duration}))),
+      satellites_(network.satellites()) {}
+
+// A slot numbers its links afresh, and may give them to other workers.
+void LoadMeter::adopt(const Epoch& epoch) {
+  if (epoch.start != epoch.slot->start) return;
+  for (OwnBucket& bucket : own_) {
+    if (const LinkTally tally = take_tally(bucket); !tally.is_empty())
+      period_.links.push_back({bucket.from, bucket.to, tally});
+  }
+  links_.resize(epoch.slot->links.size());
+  own_.clear();
+  if (epoch.start < end_) list_own(*epoch.slot);
+}
+
+void LoadMeter::list_own(const Slot& slot) {
+  for (uint32_t number = 0; number < network_.routers(); ++number) {
+    const NodeId router{number};
+    const bool is_satellite = network_.is_satellite(router);
+    if (is_satellite && !buckets_.runs(slot, router)) continue;
+    if (is_satellite) own_.push_back({.from = router, .to = router, .passed = buckets_.passed_by(router)});
+    for (uint32_t link = slot.first_link[number]; link < slot.first_link[number + 1]; ++link) {
+      if (is_satellite || buckets_.runs(slot, slot.links[link].to))
+        own_.push_back({router, slot.links[link].to, link});
+    }
+  }
+}
+
+void LoadMeter::count_flows(std::span<const Packet> due, const Demand& demand, Pools& pools,
+                            const Fates& fates) {
+  for (const Packet& packet : due) {
+    if (packet.course.hops() > 1) continue;
+    const NodeId from = packet.is_real() ? pools.real[packet.buffer()].entry.from
+                                         : demand.flow(pools.buffers[packet.buffer()].flow).from;
+    if (packet.course.hops() == 0 || !network_.is_router(from))
+      flow_bytes_.at({from, packet.to()}) += fates.bytes_of(packet);
+  }
+}
+
+void LoadMeter::finish(const Epoch& epoch) {
+  if (epoch.end != std::min(period_.start + network_.scenario().control.period, end_)) return;
+  period_.end = epoch.end;
+  period_.links.reserve(period_.links.size() + own_.size());
+  for (OwnBucket& bucket : own_) period_.links.push_back(read(bucket, epoch));
+  for (const auto& [ends, bytes] : flow_bytes_)
+    period_.flows.push_back({ends.first, ends.second, {.bytes = bytes}});
+  flow_bytes_.clear();
+  buckets_.loads().add(std::exchange(period_, {.start = epoch.end}));
+}
+
+LinkTally LoadMeter::take_tally(OwnBucket& bucket) {
+  if (bucket.link != kNoSuchLink) return std::exchange(links_[bucket.link], {});
+  LinkTally tally = std::exchange(satellites_[index_of(bucket.from)], {});
+  const LinkTally before = std::exchange(bucket.passed, buckets_.passed_by(bucket.from));
+  tally.packets = bucket.passed.packets - before.packets;
+  tally.bytes = bucket.passed.bytes - before.bytes;
+  return tally;
+}
+
+LinkLoad LoadMeter::read(OwnBucket& bucket, const Epoch& epoch) {
+  const bool is_link = bucket.link != kNoSuchLink;
+  const Limiter limiter = is_link ? epoch.link_limiter(bucket.link) : epoch.satellite_limiter(bucket.from);
+  const TickTime busy_until =
+      is_link ? buckets_.link_busy_until(bucket.link) : buckets_.routers()[index_of(bucket.from)].busy_until;
+  Ticks queue = std::max(busy_until - TickTime{epoch.end}, Ticks{0});
+  const NodeId keeper = network_.is_satellite(bucket.from) ? bucket.from : bucket.to;
+  for (const std::unique_ptr<RouterQueue>& managed : queues_.of_satellite[index_of(keeper)]) {
+    if (managed->from != bucket.from || managed->to != bucket.to) continue;
+    const auto bytes = static_cast<double>(managed->waiting.bytes());
+    queue += limiter.time_for(std::min(bytes, limiter.bytes_in(kLongestQueueWait)));
+  }
+  return {bucket.from, bucket.to, take_tally(bucket), static_cast<uint64_t>(std::llround(limiter.rate_bps())),
+          std::chrono::ceil<Nanos>(queue)};
+}
+
+}  // namespace skein
