@@ -14,8 +14,9 @@ namespace skein {
 
 inline constexpr std::string_view kHelperArgument = "--internal-sandbox";
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationAlias, address, peers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationSpec, host_name, ipv4, ipv6, receiving_core, mtu,
-                                   congestion_control, name_servers)
+                                   congestion_control, name_servers, aliases)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScratchSpec, folders, shared, foreign, layers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SandboxSpec, stations, hosts_file, receiving_sockets, sending_sockets,
                                    cores, needed_folders, scratch)

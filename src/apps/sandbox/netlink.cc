@@ -81,11 +81,14 @@ void Netlink::add_address(int interface, const std::string& address) {
   check_added(rtnl_addr_add(socket_.get(), assignment.get(), NLM_F_EXCL), "add the address " + address);
 }
 
-void Netlink::add_default_route(int interface, const std::string& next_hop) {
+void Netlink::add_route(int interface, const std::string& next_hop, const std::string& prefix,
+                        const std::string& source) {
   const auto gateway = parse_address(next_hop);
   const auto route = own(rtnl_route_alloc(), rtnl_route_put);
-  check(rtnl_route_set_dst(route.get(), parse_address("default", nl_addr_get_family(gateway.get())).get()),
-        "set the default route");
+  check(rtnl_route_set_dst(route.get(), parse_address(prefix, nl_addr_get_family(gateway.get())).get()),
+        "set the route to " + prefix);
+  if (!source.empty())
+    check(rtnl_route_set_pref_src(route.get(), parse_address(source).get()), "set the source " + source);
   auto hop = own(rtnl_route_nh_alloc(), rtnl_route_nh_free);
   rtnl_route_nh_set_ifindex(hop.get(), interface);
   rtnl_route_nh_set_gateway(hop.get(), gateway.get());

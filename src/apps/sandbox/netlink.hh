@@ -24,7 +24,8 @@ class Netlink {
   void bring_up(int interface);
   void add_address(int interface, const std::string& address);
   // Makes `next_hop` the way to everywhere.
-  void add_default_route(int interface, const std::string& next_hop);
+  void add_route(int interface, const std::string& next_hop, const std::string& prefix = "default",
+                 const std::string& source = {});
   // A permanent entry: no packet waits for it, and it takes no room in the table that all namespaces share.
   void add_neighbour(int interface, const std::string& address);
 

@@ -13,6 +13,11 @@
 // What a host asks of its sandbox. The host and the sandbox's init both use these types.
 namespace skein {
 
+// A further address of a station, on its loopback. It is the source of what the station sends to `peers`.
+struct StationAlias {
+  std::string address, peers;  // Such as "10.96.0.1" and "10.64.0.0/16".
+};
+
 // A station is one endpoint's network namespace. Its only way out is `eth0`.
 struct StationSpec {
   std::string host_name;
@@ -23,6 +28,7 @@ struct StationSpec {
   uint32_t mtu = 1500;
   std::string congestion_control;         // Empty for the default.
   std::vector<std::string> name_servers;  // Addresses.
+  std::vector<StationAlias> aliases;
 };
 
 // Where the sandbox keeps its changes from the rest of the machine. All paths are canonical.

@@ -21,6 +21,7 @@ namespace skein {
 namespace {
 
 constexpr const char* kInterface = "eth0";
+constexpr int kLoopbackInterface = 1;  // In every namespace.
 // Half of a socket's buffer is window: 64 MB fills 1 Gbit/s over a round trip of 250 ms.
 constexpr std::string_view kTcpBuffers = "4096 131072 67108864";
 // About half of the work is under a lock of the whole machine, so more threads would only wait for it.
@@ -112,7 +113,13 @@ void configure_interface(const Station& station, InterfaceParts parts) {
   Netlink netlink;
   const auto add = [&](const std::string& address, const char* next_hop) {
     netlink.add_address(station.interface, address);
-    netlink.add_default_route(station.interface, next_hop);
+    netlink.add_route(station.interface, next_hop);
+    const auto is_ipv6 = [](std::string_view text) { return text.find(':') != std::string_view::npos; };
+    for (const StationAlias& alias : station.aliases) {
+      if (is_ipv6(alias.address) != is_ipv6(address)) continue;
+      netlink.add_address(kLoopbackInterface, alias.address);
+      netlink.add_route(station.interface, next_hop, alias.peers, alias.address);
+    }
   };
   if (parts.ipv4) add(station.ipv4, kNextHop4);
   if (parts.neighbours) netlink.add_neighbour(station.interface, kNextHop4);

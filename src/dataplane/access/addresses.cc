@@ -36,6 +36,21 @@ std::string distinct_name(const Network& network, NodeId node) {
              : name;
 }
 
+// A server that is bound to no address answers from the one that its route gives. So a fleet is called from
+// an address of its own kind, and the route back to those gives the fleet's.
+std::vector<StationAlias> aliases_of(const Scenario& scenario, uint32_t endpoint) {
+  std::vector<StationAlias> aliases;
+  const auto add = [&](uint32_t own, uint32_t peers) {
+    aliases.push_back({numbered(own, IpVersion::k4).text(), numbered(peers, IpVersion::k4).text() + "/16"});
+    aliases.push_back({numbered(own, IpVersion::k6).text(), numbered(peers, IpVersion::k6).text() + "/112"});
+  };
+  if (!scenario.fleets.empty()) add(kCallers + 1 + endpoint, kFleets);
+  for (uint32_t at = 0; at < scenario.fleets.size(); ++at) {
+    if (endpoint - scenario.fleets[at].first < scenario.fleets[at].count) add(kFleets + 1 + at, kCallers);
+  }
+  return aliases;
+}
+
 }  // namespace
 
 IpAddress address_of(const Network& network, NodeId node, IpVersion version) {
@@ -50,7 +65,8 @@ NodeId endpoint_at(const Network& network, const IpAddress& address) {
   for (size_t at = last - 2; at <= last; ++at) number = number << 8 | address.bytes[at];
   if (const uint32_t fleet = number - kFleets - 1; fleet < network.scenario().fleets.size())
     return address == numbered(number, address.version) ? fleet_node(fleet) : kNoNode;
-  const uint32_t endpoint = number - kFirstEndpoint;
+  const bool is_caller = number > kCallers && !network.scenario().fleets.empty();
+  const uint32_t endpoint = number - (is_caller ? kCallers : 0) - kFirstEndpoint;
   if (endpoint >= network.endpoints() || address != numbered(number, address.version)) return kNoNode;
   return network.endpoint_node(EndpointId{endpoint});
 }
@@ -95,7 +111,8 @@ StationSpec describe_station(const Network& network, EndpointId endpoint, Cores 
                    .ipv6 = address_of(network, node, IpVersion::k6).text(),
                    .receiving_core = std::move(receiving_core),
                    .mtu = stack.mtu,
-                   .congestion_control = stack.congestion_control};
+                   .congestion_control = stack.congestion_control,
+                   .aliases = aliases_of(network.scenario(), index_of(endpoint))};
   for (const uint32_t server : stack.name_servers)
     spec.name_servers.push_back(address_of(network, network.terminal_node(server), IpVersion::k4).text());
   return spec;

@@ -45,7 +45,7 @@ void walk_flows(const Network& network, const Slot& slot, std::span<const Sample
     const Flow& flow = samples[sample].flow;
     const NodeId first =
         network.is_router(flow.from) ? flow.from : slot.satellite_of[network.terminal_of(flow.from)];
-    const uint32_t column = slot.column_of[index_of(flow.to)];
+    const uint32_t column = slot.column_of[index_of(destination_in(network, slot, flow))];
     if (first != kNoNode && columns.contains(column)) walkers.push_back({sample, first, column});
   }
   for (uint32_t hop = 0; hop < kMaxHops && !walkers.empty(); ++hop) {

@@ -100,6 +100,9 @@ void Columns::find_serving(const Sky& sky, const Slot& slot, ThreadPool& pool) {
     mark(all.subspan(first, std::min(ThreadPool::kRange, all.size() - first)), serves[thread].data());
   });
   mark(slot.routed_to, serves[0].data());
+  for (const Endpoint& endpoint : network_.scenario().endpoints) {
+    if (endpoint.satellite && slot.has_failed[*endpoint.satellite] == 0) serves[0][*endpoint.satellite] = 1;
+  }
   serving_.clear();
   for (uint32_t satellite = 0; satellite < network_.satellites(); ++satellite) {
     if (std::ranges::any_of(serves, [&](const auto& marks) { return marks[satellite] != 0; }))

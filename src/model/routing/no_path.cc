@@ -46,6 +46,8 @@ std::string explain_if_down(const Network& network, const Epoch& epoch, NodeId n
                        network.name(node));
   }
   const NodeId gateway = network.gateway_of_server(node);
+  if (network.is_satellite(gateway) && epoch.slot->has_failed[index_of(gateway)] != 0)
+    return fmt::format("{} no longer flies", network.name(gateway));
   if (is_down(node, gateway))
     return fmt::format("the link from {} to {} is down", network.name(node), network.name(gateway));
   return explain_if_down(network, epoch, gateway);

@@ -3,6 +3,7 @@
 #include "base/text.hh"
 #include "model/scenario/environment.hh"
 #include "model/scenario/limits.hh"
+#include "model/scenario/read_on_board.hh"
 #include "model/scenario/reading.hh"
 
 namespace skein {
@@ -83,7 +84,7 @@ void read_apps(Reading& reading) {
   for (size_t index = 0; index < sections.size(); ++index) {
     Section& section = *sections[index];
     const std::string given = section.has("name") ? read_name(section, "name", NameUse::kPathPart) : "";
-    const std::vector<std::string> on = section.texts("on");
+    const auto [on, is_single] = read_endpoint_names(reading, section, "on");
     const App app = read_command(section);
     const Nanos start = section.time("start", kRunTimes, "0 s");
     if (apps.size() + on.size() > kMaxApps) {
@@ -91,7 +92,7 @@ void read_apps(Reading& reading) {
     }
     for (const std::string& endpoint : on) {
       std::string name = given.empty() ? fmt::format("{}-{}", endpoint, index) : given;
-      if (!given.empty() && on.size() > 1) name += "-" + endpoint;
+      if (!given.empty() && !is_single) name += "-" + endpoint;
       apps.push_back({name, reading.endpoints.require(endpoint, section, "on"), app.command, start,
                       app.exports, app.inputs, app.measures});
       if (name.starts_with(kGuestPrefix) && reading.endpoints.find(name.substr(kGuestPrefix.size())))

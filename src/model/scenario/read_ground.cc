@@ -6,6 +6,7 @@
 #include "model/scenario/link_settings.hh"
 #include "model/scenario/place_file.hh"
 #include "model/scenario/presets.hh"
+#include "model/scenario/read_on_board.hh"
 #include "model/scenario/reading.hh"
 #include "model/scenario/stack_settings.hh"
 #include "model/scenario/suggest.hh"
@@ -221,10 +222,22 @@ void read_ground(Reading& reading) {
   Names host_names{"endpoint"};  // They resolve in any letter case.
   const Words endpoint_keys = with_stack_keys(with_terminal_keys(
       {"name", "lat", "lon", "city", "gateway", "pop", "ground_delay", "host", "track", "track_offset",
-       "trace", "trace_offset", "trace_holes", "notice_gaps", "handover"}));
-  const std::vector<Section*> endpoints = reading.top.tables("endpoints", endpoint_keys, kMaxEndpoints);
-  for (Section* section : endpoints)
-    scenario.endpoints.push_back(read_endpoint(reading, *section, host_names));
+       "trace", "trace_offset", "trace_holes", "notice_gaps", "handover", "satellite", "board_delay"}));
+  SatellitePatterns satellites{scenario};
+  std::vector<Section*> endpoints;  // The entry of each.
+  for (Section* section : reading.top.tables("endpoints", endpoint_keys, kMaxEndpoints)) {
+    if (section->has("satellite")) {
+      read_on_board(reading, *section, endpoint_keys, satellites, host_names);
+    } else {
+      section->forbid({"board_delay"},
+                      "only an endpoint on a satellite has this; add satellite, or remove it");
+      scenario.endpoints.push_back(read_endpoint(reading, *section, host_names));
+    }
+    endpoints.resize(scenario.endpoints.size(), section);
+    if (endpoints.size() <= kMaxEndpoints) continue;
+    section->refuse("name", fmt::format("this makes {} endpoints, past the limit of {}; use fewer",
+                                        endpoints.size(), kMaxEndpoints));
+  }
   read_stack_settings(reading, endpoints);
   warn_of_traced_outages(reading);
 }

@@ -6,6 +6,7 @@
 
 #include "model/scenario/limits.hh"
 #include "model/scenario/link_settings.hh"
+#include "model/scenario/read_on_board.hh"
 #include "model/scenario/read_users.hh"
 #include "model/scenario/reading.hh"
 
@@ -41,6 +42,7 @@ size_t terminals_in(const Scenario& scenario, const std::vector<uint32_t>& group
 }
 
 size_t senders_or_clients(const Scenario& scenario, const Traffic& traffic) {
+  if (!traffic.satellites.empty()) return traffic.satellites.size();
   return terminals_in(scenario, traffic.from.empty() ? traffic.to : traffic.from);
 }
 
@@ -100,8 +102,7 @@ void read_load_of_cell(const Reading& reading, Section& section, Traffic& traffi
       section.quantity("busy", {Dimension::kFraction, "0 %", "1000 %"}) * cell.rate(direction).mean_bps();
 }
 
-void read_load_between_sides(const Reading& reading, Section& section, Traffic& traffic) {
-  section.forbid({"direction", "busy"}, "this is for a cell's traffic; add cell, or remove it");
+void read_sides_on_ground(const Reading& reading, Section& section, Traffic& traffic) {
   traffic.from = read_side(reading, section, "from", traffic);
   traffic.to = read_side(reading, section, "to", traffic);
   if (traffic.from.empty() && traffic.to.empty())
@@ -111,15 +112,25 @@ void read_load_between_sides(const Reading& reading, Section& section, Traffic& 
     section.refuse("to",
                    "its one terminal would have to send to itself; add terminals, or send to another group");
   }
+}
+
+void read_load_between_sides(Reading& reading, Section& section, SatellitePatterns& satellites,
+                             Traffic& traffic) {
+  section.forbid({"direction", "busy"}, "this is for a cell's traffic; add cell, or remove it");
+  if (!read_sides_from_satellites(reading, section, satellites, traffic))
+    read_sides_on_ground(reading, section, traffic);
   if (traffic.users) return;
   traffic.rate_bps = read_rate(section, "rate", {Dimension::kRate, "0 bit/s", "100 Tbit/s"}, reading.scale);
 }
 
-Traffic read_entry(const Reading& reading, Section& section) {
+Traffic read_entry(Reading& reading, Section& section, SatellitePatterns& satellites) {
   Traffic traffic;
   read_model(section, traffic);
-  const auto read_sides = section.has("cell") ? read_load_of_cell : read_load_between_sides;
-  (section.has("along") ? read_pair : read_sides)(reading, section, traffic);
+  if (section.has("along") || section.has("cell")) {
+    (section.has("along") ? read_pair : read_load_of_cell)(reading, section, traffic);
+  } else {
+    read_load_between_sides(reading, section, satellites, traffic);
+  }
   if (!traffic.users || !traffic.users->backs_off()) traffic.sizes = read_sizes(section);
   if (traffic.users) {
     read_users(reading, section, senders_or_clients(reading.scenario, traffic), traffic);
@@ -138,8 +149,9 @@ void read_traffic(Reading& reading) {
              "start", "stop", "cell", "direction", "busy",  "dscp", "ecn"};
   std::ranges::copy(user_keys(), std::back_inserter(keys));
   size_t flows = 0;
+  SatellitePatterns satellites{reading.scenario};
   for (Section* section : reading.top.tables("traffic", keys, kMaxTrafficEntries)) {
-    const Traffic& traffic = reading.scenario.traffic.emplace_back(read_entry(reading, *section));
+    const Traffic& traffic = reading.scenario.traffic.emplace_back(read_entry(reading, *section, satellites));
     flows += traffic.users ? 2 * size_t{traffic.users->flows} : senders_or_clients(reading.scenario, traffic);
     if (flows <= kMaxFlows) continue;
     section->refuse("from",

@@ -3,6 +3,7 @@
 #include "base/random.hh"
 #include "model/handover/handover_policy.hh"
 #include "model/routing/ground_routes.hh"
+#include "model/routing/nearest_gateways.hh"
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/digest.hh"
 
@@ -101,6 +102,7 @@ std::shared_ptr<const Slot> SlotBuilder::build(uint64_t epoch, std::span<const V
                                                std::span<const Vec3> at_end) {
   const std::shared_ptr<Slot> slot = begin(epoch, at_start, at_end, true);
   route_to_pops(network_, *slot);
+  find_nearest_gateways(network_, *slot);
   columns_.assign(sky_, epoch, *slot, pool_);
   place(*slot, last_ && !last_->host_of.empty() ? last_.get() : nullptr);
   if (options_.routes && !last_) check_timeline_fits(network_, {}, size_of(network_, *slot));

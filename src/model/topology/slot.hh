@@ -72,6 +72,8 @@ struct Slot {
   // Servers at PoPs have columns of their own. Those whose working fibres are the same share one.
   std::vector<GroundRoutes> ground_routes;
   std::vector<uint32_t> ground_routes_of;  // For each endpoint that is such a server, a position in those.
+  // For each of Scenario::gateway_sets and each satellite, the one with the shortest way, or else the first.
+  std::vector<std::vector<NodeId>> nearest_gateways;
 
   // For each terminal: its satellite or kNoNode, and the number of the epoch in which that link began. An
   // outage begins a new link, even to the same satellite.

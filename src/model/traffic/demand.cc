@@ -32,14 +32,13 @@ std::vector<uint32_t> terminals_of(const Network& network, std::vector<uint32_t>
 
 namespace {
 
-// Each terminal's weight, times rank^-zipf.
-std::vector<double> shares_of(const Network& network, uint32_t entry,
-                              const std::vector<uint32_t>& terminals) {
+// For each of an entry's terminals or satellites: rank^-zipf, times a terminal's weight.
+std::vector<double> shares_of(const Network& network, uint32_t entry, const std::vector<uint32_t>& owners) {
   const Scenario& scenario = network.scenario();
   Random random{key_of(scenario.seed, Purpose::kRank, entry)};
   std::vector<double> shares;
-  reserve_huge(shares, terminals.size());
-  shares.resize(terminals.size());
+  reserve_huge(shares, owners.size());
+  shares.resize(owners.size());
   constexpr size_t kForEachThread = 500'000;
   ThreadPool{1, setup_threads(shares.size() / kForEachThread)}.run_ranges(
       shares.size(), [&](size_t first, size_t end) {
@@ -50,18 +49,21 @@ std::vector<double> shares_of(const Network& network, uint32_t entry,
   // In a loop of its own, so that its cache misses overlap.
   for (uint32_t rank = 0; rank < shares.size(); ++rank)
     std::swap(shares[rank], shares[random.below(rank + 1)]);
-  for (size_t at = 0; at < shares.size(); ++at) shares[at] *= network.terminal_weight(terminals[at]);
+  if (!scenario.traffic[entry].satellites.empty()) return shares;
+  for (size_t at = 0; at < shares.size(); ++at) shares[at] *= network.terminal_weight(owners[at]);
   return shares;
 }
 
-// `room` has a place for each of the entry's terminals. Returns the part that it has filled.
+// `room` has a place for each of the entry's terminals or satellites. Returns the part that it has filled.
 std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flow> room) {
   const Traffic& traffic = network.scenario().traffic[entry];
   if (traffic.users) return room.first(0);
-  const bool from_gateways = traffic.from.empty();
-  const std::vector<uint32_t> terminals = terminals_of(network, from_gateways ? traffic.to : traffic.from);
+  const bool from_satellites = !traffic.satellites.empty(),
+             from_gateways = traffic.from.empty() && !from_satellites;
+  const std::vector<uint32_t> owners =
+      from_satellites ? traffic.satellites : terminals_of(network, from_gateways ? traffic.to : traffic.from);
   const std::vector<uint32_t> peers = terminals_of(network, from_gateways ? traffic.from : traffic.to);
-  const std::vector<double> shares = shares_of(network, entry, terminals);
+  const std::vector<double> shares = shares_of(network, entry, owners);
   const double packets_per_share = traffic.rate_bps / (8 * mean_packet_bytes(traffic)) /
                                    std::accumulate(shares.begin(), shares.end(), 0.0);
 
@@ -70,6 +72,10 @@ std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flo
 
   Random random{key_of(network.scenario().seed, Purpose::kPeer, entry)};
   const auto other_end = [&](uint32_t terminal) {
+    if (from_satellites) {
+      return peers.empty() ? network.gateway_node(0)
+                           : network.terminal_node(peers[random.below(static_cast<uint32_t>(peers.size()))]);
+    }
     if (peers.empty()) return network.nearest_gateway(terminal);
     if (peers.size() == 1 && peers.front() == terminal) return kNoNode;
     uint32_t peer = terminal;
@@ -77,9 +83,9 @@ std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flo
     return network.terminal_node(peer);
   };
   size_t count = 0;
-  for (size_t at = 0; at < terminals.size(); ++at) {
-    Flow flow{network.terminal_node(terminals[at]),
-              other_end(terminals[at]),
+  for (size_t at = 0; at < owners.size(); ++at) {
+    Flow flow{from_satellites ? NodeId{owners[at]} : network.terminal_node(owners[at]),
+              other_end(owners[at]),
               static_cast<uint16_t>(entry),
               false,
               Flow::kNoPop,
@@ -104,6 +110,7 @@ std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flo
 
 size_t most_flows(const Scenario& scenario, const Traffic& traffic) {
   if (traffic.users) return 0;
+  if (!traffic.satellites.empty()) return traffic.satellites.size();
   size_t most = 0;
   for (const uint32_t group : traffic.from.empty() ? traffic.to : traffic.from)
     most += scenario.terminal_groups[group].count;
@@ -135,6 +142,7 @@ FlowLists draw_entries(const Network& network, ThreadPool& pool) {
 }
 
 uint64_t place_in_order(const Network& network, const Flow& flow) {
+  if (network.is_satellite(flow.from)) return uint64_t{2} * network.terminals() + index_of(flow.from);
   return network.is_router(flow.from) ? network.terminals() + network.terminal_of(flow.to)
                                       : network.terminal_of(flow.from);
 }
@@ -168,7 +176,8 @@ std::vector<Flow> draw_all_flows(const Network& network) {
   for (const std::vector<Flow>& some : drawn) total += some.size();
   reserve_huge(flows, total);
   flows.resize(total);
-  const uint64_t places = uint64_t{2} * network.terminals(), parts = uint64_t{4} * pool.size();
+  const uint64_t places = uint64_t{2} * network.terminals() + network.satellites(),
+                 parts = uint64_t{4} * pool.size();
   pool.run(parts, [&](size_t part, unsigned) {
     merge_part(network, drawn, places * part / parts, places * (part + 1) / parts, flows.data());
   });
@@ -178,17 +187,37 @@ std::vector<Flow> draw_all_flows(const Network& network) {
 }  // namespace
 
 Demand::Demand(const Network& network)
-    : entries_(network.scenario().traffic), size_key_(key_of(network.scenario().seed, Purpose::kSize)) {
+    : entries_(network.scenario().traffic),
+      size_key_(key_of(network.scenario().seed, Purpose::kSize)),
+      first_gateway_(network.satellites()) {
   for (const Traffic& traffic : entries_) {
     only_sizes_.push_back(traffic.sizes.size() == 1 ? static_cast<uint16_t>(traffic.sizes.front().bytes) : 0);
     has_mixed_sizes_ |= traffic.sizes.size() > 1;
   }
   flows_ = draw_all_flows(network);
-  connections_ = Connections{network, static_cast<uint32_t>(flows_.size())};
+  const auto is_from_ground = [&](const Flow& flow) { return !network.is_satellite(flow.from); };
+  satellites_flows_ = static_cast<uint32_t>(
+      flows_.end() - std::partition_point(flows_.begin(), flows_.end(), is_from_ground));
+  const uint64_t later_gateways = network.scenario().gateway_sets.empty() ? 0 : network.gateways() - 1;
+  const uint64_t numbers = flows_.size() + later_gateways * satellites_flows_;
+  if (numbers > kMaxFlows) {
+    throw InputError(
+        fmt::format("traffic: a flow from a satellite counts once for each gateway, which makes {}, past the "
+                    "limit of {}; use fewer satellites, entries or gateways",
+                    numbers, kMaxFlows));
+  }
+  connections_ = Connections{network, static_cast<uint32_t>(numbers)};
   forecast_ = forecast_flows(network, connections_);
   for (const std::span<const Flow> flows : all_flows()) {
     for (const Flow& flow : flows) packets_per_s_ += flow.packets_per_s;
   }
+}
+
+Flow Demand::flow_to_later_gateway(uint32_t number) const {
+  const auto first = static_cast<uint32_t>(flows_.size()) - satellites_flows_;
+  Flow flow = flows_[first + (number - first) % satellites_flows_];
+  flow.to = NodeId{first_gateway_ + (number - first) / satellites_flows_};
+  return flow;
 }
 
 double mean_packet_bytes(const Traffic& traffic) {

@@ -6,6 +6,7 @@
 
 #include "base/random.hh"
 #include "model/topology/network.hh"
+#include "model/topology/slot.hh"
 #include "model/traffic/connections.hh"
 
 namespace skein {
@@ -17,9 +18,14 @@ class Demand {
   explicit Demand(const Network& network);
 
   // The open-loop ones, whose births are drawn ahead. Those from terminals come first, by sender; then those
-  // from gateways, by receiver.
+  // from gateways, by receiver; then those from satellites.
   const std::vector<Flow>& flows() const { return flows_; }
-  // Their flows are numbered after those.
+  // A satellite's flow to its nearest gateway has a further number for each gateway but the first, so that a
+  // packet's destination follows from its flow.
+  uint32_t number_towards(uint32_t flow, NodeId gateway) const {
+    return flow + (index_of(gateway) - first_gateway_) * satellites_flows_;
+  }
+  // Their flows are numbered after all those.
   const Connections& connections() const { return connections_; }
   // For plans: the open-loop flows, and then the connections' with the rates that are forecast for them.
   std::array<std::span<const Flow>, 2> all_flows() const { return {flows_, forecast_}; }
@@ -28,11 +34,14 @@ class Demand {
   // Any packet's flow has a number below this.
   uint32_t flow_count() const { return connections_.end_of_flows(); }
   Flow flow(uint32_t number) const {
-    return connections_.has_flow(number) ? connections_.flow(connections_.part_of(number)) : flows_[number];
+    if (number < flows_.size()) return flows_[number];
+    return connections_.has_flow(number) ? connections_.flow(connections_.part_of(number))
+                                         : flow_to_later_gateway(number);
   }
   [[gnu::always_inline]] void prefetch(uint32_t flow) const {
-    if (!connections_.has_flow(flow)) return __builtin_prefetch(&flows_[flow]);
-    __builtin_prefetch(&connections_.all()[connections_.part_of(flow).connection]);
+    if (flow < flows_.size()) return __builtin_prefetch(&flows_[flow]);
+    if (connections_.has_flow(flow))
+      __builtin_prefetch(&connections_.all()[connections_.part_of(flow).connection]);
   }
   // The sum over all flows.
   double packets_per_s() const { return packets_per_s_; }
@@ -77,19 +86,29 @@ class Demand {
   bool is_of_acks(uint32_t flow) const {
     return connections_.has_flow(flow) && connections_.part_of(flow).is_ack;
   }
+  Flow flow_to_later_gateway(uint32_t number) const;
   uint32_t entry_of(uint32_t flow) const {
+    if (flow < flows_.size()) return flows_[flow].entry;
     return connections_.has_flow(flow) ? connections_.all()[connections_.part_of(flow).connection].entry
-                                       : flows_[flow].entry;
+                                       : flow_to_later_gateway(flow).entry;
   }
 
   std::span<const Traffic> entries_;
   uint64_t size_key_;
   std::vector<uint16_t> only_sizes_;  // For each entry.
   std::vector<Flow> flows_, forecast_;
+  uint32_t first_gateway_, satellites_flows_ = 0;
   Connections connections_;
   double packets_per_s_ = 0;
   bool has_mixed_sizes_ = false;
 };
+
+// Where a flow's packets go that are born in a slot.
+inline NodeId destination_in(const Network& network, const Slot& slot, const Flow& flow) {
+  if (!network.is_satellite(flow.from)) return flow.to;
+  const std::optional<uint32_t>& set = network.scenario().traffic[flow.entry].gateway_set;
+  return set ? slot.nearest_gateways[*set][index_of(flow.from)] : flow.to;
+}
 
 // In ascending order.
 std::vector<uint32_t> terminals_of(const Network& network, std::vector<uint32_t> groups);

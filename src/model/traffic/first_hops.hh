@@ -61,7 +61,10 @@ class FirstHops {
     if constexpr (!kFromGateway) __builtin_prefetch(&satellite_of_[terminal(flow)]);
   }
 
+  // Or from a satellite.
   [[gnu::always_inline]] Start from_gateway(const Flow& flow) const {
+    if (network_.is_satellite(flow.from)) [[unlikely]]
+      return under(flow.from, flow.from);
     const uint8_t port = routes_.port(flow.from, column(flow));
     if (port >= RouteTable::kHere) [[unlikely]]
       return without_satellite(flow, flow.from, Fate::kDelivered);

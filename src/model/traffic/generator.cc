@@ -140,6 +140,12 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
     sender = {{number, flow.to, {start.router, hops.column(flow), kFromGateways ? 0U : 1U}, bytes},
               terminal,
               static_cast<uint16_t>(flow.entry)};
+    if (kFromGateways && network_.is_satellite(flow.from) && network_.is_router(flow.to)) [[unlikely]] {
+      Flow aimed = flow;
+      aimed.to = destination_in(network_, *job.epoch.slot, flow);
+      sender.pattern = {
+          demand_.number_towards(number, aimed.to), aimed.to, {flow.from, hops.column(aimed), 0}, bytes};
+    }
     bool shares_uplink = false;
     if constexpr (!kFromGateways) {
       shares_uplink =

@@ -339,6 +339,58 @@ TEST_P(Oracle, RandomTracesAndLiveChangesEndAsInThePlainModel) {
   compare_real_packets(random, Network{with_rounded_times(bundle)}, hosts, workers);
 }
 
+// Programs and instruments on satellites, some of which go down or are slowed by the other events.
+constexpr const char* kOnBoard = R"(
+[[endpoints]]
+name = "fleet"
+satellite = ["a/[123]/[13]", "b/0/0"]
+[[endpoints]]
+name = "beside"
+satellite = "a/2/3"
+board_delay = "3 ms"
+[[events]]
+at = "310 ms"
+until = "420 ms"
+link = ["fleet-a-3-1", "a/3/1"]
+down = true
+[[traffic]]
+from = ["a/[0-3]/*", "b/*"]
+to = "gateway"
+rate = "12 Mbit/s"
+sizes = [{size = "200 B", share = 9}, {size = "3000 B", share = 1}]
+zipf = 1
+[[traffic]]
+from = "a/*/3"
+to = ["g1", "g4"]
+rate = "5 Mbit/s"
+on = "60 ms"
+off = "40 ms"
+[[traffic]]
+from = "a/1/*"
+to = "city"
+rate = "5 Mbit/s"
+)";
+
+class OracleInOrbit : public Oracle {};
+
+TEST_P(OracleInOrbit, EndpointsAndTrafficOnSatellitesEndAsInThePlainModel) {
+  Random random{key_of(GetParam(), 53)};
+  ScenarioBundle bundle;
+  std::string toml = random_scenario(random, 3);
+  toml += random_endpoints(random) + kOnBoard;
+  toml += random_traced_endpoints(random, bundle);
+  toml += GetParam() % 2 == 0 ? random_changes(random) : random_outages(random, {}, "beside");
+  bundle["scenario.toml"] = toml;
+  const unsigned hosts = 1 + (GetParam() + 2) % 5;
+  const unsigned workers = pick(random, {1, 2, 4});
+  SCOPED_TRACE(fmt::format("{} hosts x {} workers\n{}", hosts, workers, toml));
+  const Overrides overrides{
+      {pick(random, {"satellite.discipline=tail_drop", "satellite.discipline=fq_codel"})}};
+  compare_real_packets(random, Network{with_rounded_times(bundle, overrides)}, hosts, workers);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OracleInOrbit, testing::Range(1, 7));
+
 constexpr const char* kPops = R"(
 [[pops]]
 name = "wide"

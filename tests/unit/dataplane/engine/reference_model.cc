@@ -130,7 +130,12 @@ class Model {
           continue;
         }
         ++totals_.synthetic.offered;
-        const Addressed packet{{state.next_birth, number}, flow.to};
+        Addressed packet{{state.next_birth, number}, flow.to};
+        // The choice of gateway is compared with every gateway's path in nearest_gateways_test.cc.
+        if (network_.scenario().traffic[flow.entry].gateway_set) {
+          packet.to = destination_in(network_, *skies_.known_at(packet.born).at(packet.born).slot, flow);
+          packet.flow = demand_.number_towards(number, packet.to);
+        }
         events_.push({.time = packet.born, .packet = packet, .node = flow.from, .header = header_of(packet)});
       }
     }
@@ -458,7 +463,7 @@ class Model {
       return deliver(event);
     }
     if (network_.is_server(network_.terminal_node(terminal)))
-      return cross_to_or_from_server(event, epoch, terminal);
+      return cross_to_or_from_server(event, epoch, terminal, time);
     const NodeId satellite = slot.satellite_of[terminal];
     if (event.entry == nullptr && is_in_cell(event)) {
       if (!up && sky_->is_cut(slot, event.node, event.packet.to, time)) return end(event, Fate::kNoLink);
@@ -528,14 +533,15 @@ class Model {
                   .header = event.header});
   }
 
-  void cross_to_or_from_server(Event event, const Epoch& epoch, uint32_t server) {
+  void cross_to_or_from_server(Event event, const Epoch& epoch, uint32_t server, RunTime enters) {
+    const RunTime reached = std::exchange(event.time, enters);
     const EndpointLink& link = epoch.endpoints[server];
     const uint64_t now = index_of(epoch.id);
     if (is_within_a_pop(event)
             ? epoch.slot->version.calendar->is_down(network_.terminal_node(server), now, now)
             : link.down)
       return end(event, Fate::kNoLink, Detail::kNoRoute);
-    if (sky_->is_down_at(network_.terminal_node(server), event.time))
+    if (sky_->is_down_at(network_.terminal_node(server), reached))
       return end(event, Fate::kNoLink, Detail::kNoRoute);
     if (network_.pop_of(network_.terminal_node(server)) != nullptr) return cross_fibre(event, epoch, server);
     event.propagation += link.propagation;
