@@ -6,6 +6,7 @@
 
 #include "cluster/archive/revisions.hh"
 #include "cluster/archive/saved_revision.hh"
+#include "cluster/archive/stored_part.hh"
 
 // Reading and removing results. Nothing here concludes anything from a view that may be partial.
 namespace skein {
@@ -81,6 +82,14 @@ Listing Archive::list(const std::vector<std::string>& running) {
     stored.notes = std::move(notes);
     listing.runs.push_back(std::move(stored));
   }
+  return listing;
+}
+
+Listing Archive::list_one(const std::string& run) {
+  const Catalog seen = catalog(run);
+  Listing listing{.sight = sight_of(seen, hosts())};
+  if (const RunView view = view_of(seen, run); view.has_revision())
+    listing.runs.push_back(describe(view, listing.notes));
   return listing;
 }
 
@@ -299,6 +308,26 @@ void Archive::read(const ObjectKey& key, const std::function<void(std::string_vi
     throw NotSaved(problem + ": " + silence_of(view.unreachable));
   }
   for (std::string_view piece = reader->next(); !piece.empty(); piece = reader->next()) take(piece);
+}
+
+std::optional<PartSource> Archive::open_part(const ObjectKey& key, uint64_t bytes) {
+  try {
+    if (const auto held = store_.find(key); held && held->bytes >= bytes)
+      return part_in_store(store_, key, bytes);
+  } catch (const StoreError&) {
+    // read() finds another copy, or says why there is none.
+  }
+  return std::nullopt;
+}
+
+std::string Archive::excerpt(const ObjectKey& key, uint64_t bytes, PacketId packet) {
+  try {
+    return excerpt_of_part(store_, key, bytes, packet);
+  } catch (const StoreError&) {
+    refuse_if_removed(view_of(catalog(key.run), key.run));
+    bring_sources(key.run, {.parts = {{key.name, bytes}}});
+    return excerpt_of_part(store_, key, bytes, packet);
+  }
 }
 
 void Archive::remove(const std::string& run) {

@@ -35,6 +35,7 @@ class Archive final : public Results {
 
   // archive.cc
   Listing list(const std::vector<std::string>& running) override;
+  Listing list_one(const std::string& run) override;
   Listing settle(const std::string& run, bool or_draft) override { return settle(run, or_draft, 0); }
   // Throws NotSaved, and changes nothing, if fewer hosts than that can be reached.
   Listing settle(const std::string& run, bool or_draft, size_t least_hosts);
@@ -42,6 +43,8 @@ class Archive final : public Results {
   // Only for a single store.
   Listing conclude(const std::string& run) override;
   void read(const ObjectKey& key, const std::function<void(std::string_view)>& take) override;
+  std::optional<PartSource> open_part(const ObjectKey& key, uint64_t bytes) override;
+  std::string excerpt(const ObjectKey& key, uint64_t bytes, PacketId packet) override;
   void remove(const std::string& run) override;
 
   Store& store() { return store_; }

@@ -83,7 +83,7 @@ Archive::Presence::~Presence() {
 std::string Archive::summarize(const std::string& run, const Revision& revision) {
   if (options_.summarize) return options_.summarize(*this, run, revision);
   const TemporaryFolder folder(store_.folder());
-  return to_json(merge_summary(gather(*this, run, revision, folder, true)));
+  return to_json(merge_summary(gather(*this, run, revision, folder, Selection::excerpt())));
 }
 
 // The sources are saved first, so a revision never names a part that is less safe than it says.

@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <map>
+
+#include "base/bytes.hh"
 #include "base/file_descriptor.hh"
 #include "base/files.hh"
 #include "cluster/archive/revisions.hh"
@@ -27,6 +30,28 @@ void read_prefix(Results& results, const std::string& run, const PartPrefix& par
     throw StoreError(fmt::format("only the beginning of {}/{} is within reach", run, part.name));
   if (!has_length_of(part, length))
     throw StoreError(fmt::format("the copy of {}/{} within reach is not the result's", run, part.name));
+}
+
+// Of each host's longest copy.
+std::vector<PartSource> gather_excerpts(Results& results, const std::string& run, const Revision& revision,
+                                        const TemporaryFolder& folder, PacketId packet) {
+  std::map<std::filesystem::path, uint64_t> longest;
+  for (const PartPrefix& part : revision.parts) {
+    if (!is_records_name(part.name)) continue;
+    const std::string excerpt = results.excerpt({run, part.name}, part.bytes, packet);
+    std::string_view records = excerpt;
+    uint64_t intact = 0;
+    if (!take_values(records, intact))
+      throw StoreError(fmt::format("an excerpt of {} is cut short", part.name));
+    const std::filesystem::path path = folder.path() / original_of(part.name);
+    if (intact < longest[path]) continue;
+    longest[path] = intact;
+    write_file(path, records);
+  }
+  std::vector<PartSource> excerpts;
+  excerpts.reserve(longest.size());
+  for (const auto& [path, intact] : longest) excerpts.push_back({path});
+  return excerpts;
 }
 
 }  // namespace
@@ -116,7 +141,7 @@ ScenarioBundle read_bundle(Results& results, const std::string& run) {
 }
 
 ResultSources gather(Results& results, const std::string& run, const Revision& revision,
-                     const TemporaryFolder& folder, bool is_for_summary) {
+                     const TemporaryFolder& folder, Selection selection) {
   ResultSources sources{.run = run,
                         .scenario = read_bundle(results, run),
                         .copies = revision.copies,
@@ -125,10 +150,23 @@ ResultSources gather(Results& results, const std::string& run, const Revision& r
                         .saved_summary = revision.summary,
                         .with_output = hosts_with_output(revision),
                         .with_rescued_files = hosts_with_rescued_files(revision)};
+  // Whether a proof holds for a packet depends on all of the run.
+  const std::optional<PacketId> packet =
+      std::ranges::count(revision.parts, kProofObject, &PartPrefix::name) == 0 ? selection.only_packet()
+                                                                               : std::nullopt;
+  if (packet) {
+    sources.parts = gather_excerpts(results, run, revision, folder, *packet);
+    return sources;
+  }
   size_t count = 0;
   for (const PartPrefix& part : revision.parts) {
+    if (auto in_place =
+            is_records_name(part.name) ? results.open_part({run, part.name}, part.bytes) : std::nullopt) {
+      sources.parts.push_back(std::move(*in_place));
+      continue;
+    }
     const bool is_output = is_output_name(part.name), is_indexed = has_edition(part.name);
-    const bool is_copied = !is_for_summary || !(is_output || is_app_files_name(part.name));
+    const bool is_copied = selection.is_whole() || !(is_output || is_app_files_name(part.name));
     if (!is_copied && !is_indexed) continue;
     const std::filesystem::path path = folder.path() / std::to_string(count++);
     const std::string attempt = "write " + path.string();
@@ -144,8 +182,10 @@ ResultSources gather(Results& results, const std::string& run, const Revision& r
     } else if (is_indexed) {
       index.finish();
       sources.mirrors.push_back({std::move(index), path});
+    } else if (is_output) {
+      sources.outputs.push_back(path);
     } else {
-      (is_output ? sources.outputs : sources.parts).push_back(path);
+      sources.parts.push_back({path});
     }
   }
   return sources;

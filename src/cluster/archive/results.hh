@@ -95,6 +95,8 @@ class Results {
   // Oldest first, without the `running` ones that have no result. It writes only the revision of a run that
   // was deserted in a store without a cluster.
   virtual Listing list(const std::vector<std::string>& running) = 0;
+  // The same of one run, but only if it has a revision. It reads no part.
+  virtual Listing list_one(const std::string& run) = 0;
   // The id of the latest that has ended. Throws NotSaved if hosts that do not answer may have a later one.
   // If it is asked `to_remove` that run, it also throws whenever the user may mean another.
   virtual std::string last(const std::vector<std::string>& running, bool to_remove) = 0;
@@ -108,6 +110,12 @@ class Results {
   virtual Listing conclude(const std::string& run) = 0;
   // Gives `take` the object's bytes, in pieces.
   virtual void read(const ObjectKey& key, const std::function<void(std::string_view)>& take) = 0;
+  // The first `bytes` of a part, if this process can read them where they are stored.
+  virtual std::optional<PartSource> open_part(const ObjectKey& /*key*/, uint64_t /*bytes*/) {
+    return std::nullopt;
+  }
+  // As excerpt_of_part.
+  virtual std::string excerpt(const ObjectKey& key, uint64_t bytes, PacketId packet) = 0;
   // Throws NotSaved unless every host has recorded it.
   virtual void remove(const std::string& run) = 0;
 };
@@ -133,9 +141,10 @@ std::string encode_bundle(const ScenarioBundle& bundle);
 ScenarioBundle decode_bundle(std::string_view bytes);
 ScenarioBundle read_bundle(Results& results, const std::string& run);
 
-// Copies a revision's parts into `folder`, ready to merge. A summary needs no copy of applications' files,
-// which may not fit twice.
+// Makes a revision ready to merge. What cannot be read in place is copied into `folder`, but only as much as
+// `selection` needs: applications' files may not fit twice. For one packet, that is what excerpt_of_part
+// gives.
 ResultSources gather(Results& results, const std::string& run, const Revision& revision,
-                     const TemporaryFolder& folder, bool is_for_summary = false);
+                     const TemporaryFolder& folder, Selection selection = Selection::whole());
 
 }  // namespace skein

@@ -14,15 +14,6 @@ namespace {
 constexpr std::string_view kFault = "fault-", kFromCopy = "-copy";
 constexpr std::string_view kPart = "part-", kMirror = "mirror-";
 
-// "mirror-3-on-4" stands in for "part-3", and "files-3-DIGEST" for "files-3". "output-3-on-4-1" is one of
-// "output-3". Any other name is its own.
-std::string original_of(const std::string& name) {
-  if (is_output_name(name)) return name.substr(0, name.find("-on-"));
-  if (is_app_files_name(name)) return name.substr(0, name.find('-', kAppFilesPrefix.size()));
-  if (!name.starts_with(kMirror)) return name;
-  return std::string(kPart) + name.substr(kMirror.size(), name.find("-on-") - kMirror.size());
-}
-
 bool is_before(const PartPrefix& a, const PartPrefix& b) {
   return std::tie(a.name, a.bytes) < std::tie(b.name, b.bytes);
 }
@@ -76,6 +67,13 @@ bool has_edition(std::string_view name) { return is_output_name(name) && std::ra
 
 bool has_length_of(const PartPrefix& counted, uint64_t bytes) {
   return is_app_files_name(counted.name) ? bytes == counted.bytes : bytes >= counted.bytes;
+}
+
+std::string original_of(const std::string& name) {
+  if (is_output_name(name)) return name.substr(0, name.find("-on-"));
+  if (is_app_files_name(name)) return name.substr(0, name.find('-', kAppFilesPrefix.size()));
+  if (!name.starts_with(kMirror)) return name;
+  return std::string(kPart) + name.substr(kMirror.size(), name.find("-on-") - kMirror.size());
 }
 
 bool is_records_name(std::string_view name) { return name.starts_with(kPart) || name.starts_with(kMirror); }

@@ -69,4 +69,8 @@ HostSet absent_hosts(const Revision& revision, const std::set<std::string>& atte
 std::optional<std::vector<PartPrefix>> parts_for_new_revision(std::span<const ObjectInfo> objects,
                                                               std::span<const Revision> revisions);
 
+// "mirror-3-on-4" stands in for "part-3", and "files-3-DIGEST" for "files-3". "output-3-on-4-1" is one of
+// "output-3". Any other name is its own.
+std::string original_of(const std::string& name);
+
 }  // namespace skein

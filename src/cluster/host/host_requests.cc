@@ -231,6 +231,13 @@ void Host::answer(ControlChannel& client, const Hold& request) {
 
 void Host::answer_from_archive(ControlChannel& client, const ControlMessage& request) {
   wait_until_restored();
+  const WorkWatch watch([&](const WorkDone& done) {
+    try {
+      client.send(done);
+    } catch (const WireError&) {
+      // The result is worth finishing though the client has gone.
+    }
+  });
   answer_about_results(archive_, request, [&](const ControlMessage& answer) { client.send(answer); });
 }
 

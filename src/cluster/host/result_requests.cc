@@ -8,6 +8,7 @@ struct Answers {
   const std::function<void(const ControlMessage&)>& send;
 
   void operator()(const AskList& request) const { send(archive.list(request.running)); }
+  void operator()(const AskListOne& request) const { send(archive.list_one(request.run)); }
   void operator()(const AskLast& request) const {
     send(Done{{archive.last(request.running, request.to_remove)}});
   }
@@ -29,6 +30,14 @@ struct Answers {
 
   void operator()(const AskObject& request) const {
     archive.read(request.key, [&](std::string_view bytes) { send(Piece{.bytes = std::string(bytes)}); });
+    send(Done{});
+  }
+
+  void operator()(const AskExcerpt& request) const {
+    constexpr size_t kPieceBytes = 256 << 10;
+    const std::string excerpt = archive.excerpt(request.key, request.bytes, request.packet);
+    for (size_t at = 0; at < excerpt.size(); at += kPieceBytes)
+      send(Piece{.bytes = excerpt.substr(at, kPieceBytes)});
     send(Done{});
   }
 

@@ -70,6 +70,9 @@ inline auto fields(StoreSight& m) {
 }
 inline auto fields(Listing& m) { return std::tie(m.runs, m.notes, m.removed, m.sight); }
 inline auto fields(AskObject& m) { return std::tie(m.key.run, m.key.name); }
+inline auto fields(AskListOne& m) { return std::tie(m.run); }
+inline auto fields(AskExcerpt& m) { return std::tie(m.key.run, m.key.name, m.bytes, m.packet); }
+inline auto fields(WorkDone& m) { return std::tie(m.stage, m.percent); }
 inline auto fields(AskRemove& m) { return std::tie(m.run); }
 inline auto fields(AskHoldings& m) { return std::tie(m.run); }
 inline auto fields(ObjectInfo& m) { return std::tie(m.key.run, m.key.name, m.bytes, m.digest, m.torn); }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/cores.hh"
+#include "base/work_watch.hh"
 #include "cluster/archive/results.hh"
 #include "cluster/protocol/live.hh"
 #include "cluster/protocol/peer_protocol.hh"
@@ -151,9 +152,13 @@ struct Hold {
   bool bars_runs = false;  // The host takes no new run.
 };
 
-// The calls of Archive. Each is answered with a Listing, unless it says otherwise.
+// The calls of Archive. Each is answered with a Listing, unless it says otherwise. Any number of WorkDone
+// may come first.
 struct AskList {
   std::vector<std::string> running;
+};
+struct AskListOne {
+  std::string run;
 };
 struct AskSettle {
   std::string run;
@@ -183,6 +188,12 @@ struct AskLast {
 // Answer: Pieces, and then Done.
 struct AskObject {
   ObjectKey key;
+};
+// Answered likewise.
+struct AskExcerpt {
+  ObjectKey key;
+  uint64_t bytes = 0;
+  PacketId packet{};
 };
 // Answer: Done.
 struct AskRemove {
@@ -278,7 +289,8 @@ using ControlMessage =
                  AskRepair, AskShutDown, AskList, AskSettle, Listing, AskObject, AskRemove, Piece, WindowSize,
                  AskExec, Elsewhere, Signal, Exited, AskCheckup, AskPeerCheckup, AskEcho, Echo, AskHoldings,
                  Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade, AskRehearsal, Rehearsed, Hold,
-                 HostReserved, AskSetup, Setup, AskLeaveToHosts, AskKeepRevision, AskEffort>;
+                 HostReserved, AskSetup, Setup, AskLeaveToHosts, AskKeepRevision, AskEffort, AskListOne,
+                 AskExcerpt, WorkDone>;
 
 // With no `data`.
 Setup setup_of(const Cluster& cluster);

@@ -15,7 +15,6 @@ namespace {
 constexpr std::string_view kFormat = "skein object 1";
 constexpr size_t kMaxName = 128;
 constexpr int kReadTries = 3;
-constexpr size_t kBlockStart = sizeof(BlockKind) + sizeof(uint32_t);
 constexpr size_t kBlockOverhead = kBlockStart + sizeof(uint64_t);
 constexpr size_t kSealPayload = 2 * sizeof(uint64_t) + 1;
 
@@ -118,7 +117,7 @@ ObjectInfo ObjectFileReader::to_seal(Block block) const {
 
 std::pair<BlockKind, size_t> ObjectFileReader::read_start(uint64_t offset) const {
   std::array<char, kBlockStart> start{};
-  read_exactly(start.data(), start.size(), offset);
+  read_exactly(file_, start.data(), start.size(), offset);
   FieldReader fields{{start.data(), start.size()}};
   const auto kind = fields.number<BlockKind>();
   return {kind, fields.number<uint32_t>()};
@@ -129,7 +128,7 @@ ObjectFileReader::Block ObjectFileReader::read_block(uint64_t offset) {
   if (length > kMaxBlock) throw Damaged(fmt::format("the block at byte {} has an impossible length", offset));
 
   block_.resize(length + kBlockOverhead);
-  read_exactly(block_.data(), block_.size(), offset);
+  read_exactly(file_, block_.data(), block_.size(), offset);
   FieldReader whole{block_};
   const std::string_view covered = whole.raw(kBlockStart + length);
   if (whole.number<uint64_t>() != checksum(covered, offset)) {
@@ -138,10 +137,22 @@ ObjectFileReader::Block ObjectFileReader::read_block(uint64_t offset) {
   return {kind, covered.substr(kBlockStart)};
 }
 
-void ObjectFileReader::read_exactly(char* into, size_t size, uint64_t offset) const {
+std::vector<BlockPlace> ObjectFileReader::map(BlockPlace first, uint64_t end) const {
+  std::vector<BlockPlace> blocks{first.in_file == 0 ? BlockPlace{0, offset_} : first};
+  while (blocks.back().in_content < end) {
+    const auto [in_content, in_file] = blocks.back();
+    const auto [kind, length] = read_start(in_file);
+    if (kind != BlockKind::kContent || length == 0 || length > kMaxBlock)
+      throw Damaged(fmt::format("the block at byte {} has no content", in_file));
+    blocks.push_back({in_content + length, in_file + length + kBlockOverhead});
+  }
+  return blocks;
+}
+
+void read_exactly(const DiskFile& file, char* into, size_t size, uint64_t offset) {
   for (int tries = 1;; ++tries) {
     try {
-      if (file_.read(into, size, offset) != size) throw CutShort("it is cut short");
+      if (file.read(into, size, offset) != size) throw CutShort("it is cut short");
       return;
     } catch (const std::system_error& error) {
       if (!is_unreadable(error)) throw;

@@ -11,6 +11,7 @@
 
 #include "cluster/store/disk.hh"
 #include "cluster/store/object.hh"
+#include "cluster/store/object_content.hh"
 
 // One object's file, as README.md describes it. Neither class owns its file.
 namespace skein {
@@ -36,6 +37,11 @@ class ContentSum {
 ObjectInfo describe_content(const ObjectKey& key, const ContentSource& source);
 
 enum class BlockKind : uint32_t { kHeader = 1, kContent = 2, kSeal = 3 };
+// A block's kind and length, which come before its payload.
+inline constexpr size_t kBlockStart = sizeof(BlockKind) + sizeof(uint32_t);
+
+// Throws Damaged.
+void read_exactly(const DiskFile& file, char* into, size_t size, uint64_t offset);
 
 class ObjectFileWriter {
  public:
@@ -67,6 +73,8 @@ class ObjectFileReader {
   std::string_view next();
   // Reads the one block there.
   void check_block(uint64_t offset) { read_block(offset); }
+  // The places of the blocks that ObjectContent describes, and of the next. Reads no content.
+  std::vector<BlockPlace> map(BlockPlace first, uint64_t end) const;
 
   // Of the blocks read so far.
   uint64_t sound_length() const { return offset_; }
@@ -81,7 +89,6 @@ class ObjectFileReader {
   // A block's kind and length, unchecked.
   std::pair<BlockKind, size_t> read_start(uint64_t offset) const;
   Block read_block(uint64_t offset);
-  void read_exactly(char* into, size_t size, uint64_t offset) const;
   ObjectInfo to_seal(Block block) const;
 
   const DiskFile& file_;

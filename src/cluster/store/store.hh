@@ -13,6 +13,7 @@
 
 #include "cluster/store/disk.hh"
 #include "cluster/store/object.hh"
+#include "cluster/store/object_content.hh"
 
 namespace skein {
 
@@ -109,6 +110,14 @@ class Store {
   unsigned damage_count() const { return damage_count_; }
   // Whether a stream has been recovered, or rescued files have come, since the last call.
   bool has_newly_recovered() { return recovered_.exchange(false); }
+
+  // As open(), for reading here and there. See ObjectContent.
+  std::unique_ptr<ObjectContent> open_content(const ObjectKey& key, BlockPlace first, uint64_t end);
+  // An index is worked out from this store's copy of an object, and can be again. So it is never synced or
+  // copied, and is not written where room is short. Reading gives nothing for one that is damaged, or was
+  // made from other content.
+  void write_index(const ObjectKey& key, std::string_view index);
+  std::optional<std::string> read_index(const ObjectKey& key);
 
   // Whether some object of the run is still being written, or is waiting for room to be sealed.
   bool has_unfinished(const std::string& run) const;

@@ -122,7 +122,7 @@ void Store::purge(const std::string& run) {
   // The tombstone must outlast what it replaces.
   disk_->sync_folder(kRemovedFolder);
   disk_->sync_folder("");
-  for (const char* const folder : {kAttendedFolder, kDamagedFolder, kRunsFolder})
+  for (const char* const folder : {kAttendedFolder, kDamagedFolder, kIndexesFolder, kRunsFolder})
     disk_->remove(path_in(folder, run));
 }
 

@@ -1,7 +1,6 @@
 #include "results/merge/merge.hh"
 
 #include <algorithm>
-#include <future>
 
 #include "results/merge/answers_file.hh"
 #include "results/merge/app_files.hh"
@@ -33,7 +32,7 @@ RunHeader header_of(const ResultSources& sources, std::span<const Part> parts) {
 PacketTally tally_packets(const ResultSources& sources, const RunHeader& header, std::span<const Part> parts,
                           const fs::path* folder, Selection selection) {
   if (sources.proof.empty()) return merge_packets(header, parts, nullptr, folder, selection);
-  const Part proof(sources.proof);
+  const Part proof{PartFile(sources.proof)};
   return merge_packets(header, parts, proof.facts.ended ? &proof : nullptr, folder, selection);
 }
 
@@ -82,8 +81,7 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
   fs::create_directories(folder / "apps");
   fs::remove(folder / "summary.json");
 
-  auto packets = std::async(std::launch::async,
-                            [&] { return tally_packets(sources, header, parts, &folder, selection); });
+  PacketTally packets = tally_packets(sources, header, parts, &folder, selection);
   write_tables(header, parts, folder, selection);
   write_waits(header, parts, folder);
   if (selection.is_whole()) {
@@ -94,7 +92,7 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
     if (!sources.mirrors.empty()) add_log_ends(parts, folder / "apps");
   }
 
-  Summary summary = summarize(sources, header, parts, packets.get());
+  Summary summary = summarize(sources, header, parts, std::move(packets));
   summary.users = write_users(header, parts, folder);
   restore_host_states(summary, sources.saved_summary);
   if (selection.is_whole()) write_loads(header, parts, summary, folder);

@@ -7,6 +7,7 @@
 
 #include "model/scenario/load.hh"
 #include "results/merge/mirror_choice.hh"
+#include "results/merge/part_source.hh"
 #include "results/merge/selection.hh"
 #include "results/verdict/summary.hh"
 
@@ -15,9 +16,9 @@ namespace skein {
 struct ResultSources {
   std::string run;  // Used only if no part has a header.
   ScenarioBundle scenario;
-  // Files that hold a part or any prefix of one, in any order; there may be none. Of several for one host,
+  // In any order; there may be none. Of several for one host,
   // the one that is intact for longest is used. They may not change during the merge.
-  std::vector<std::filesystem::path> parts;
+  std::vector<PartSource> parts;
   std::filesystem::path proof;  // Only a loose run of format 2 may have one.
   unsigned copies = 1;          // Goes into summary.json.
   HostGroup absent;             // Hosts that had died by the time that the result was made.

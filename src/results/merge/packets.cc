@@ -196,7 +196,7 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
   ErrorHistogram errors;
   std::optional<PacketFiles> files;
   if (folder != nullptr) files.emplace(*folder, cells, Flows(interval, header.format));
-  in_order(cut_windows(parts, kPacketKinds), merge_window, [&](Window window) {
+  const auto take = [&](Window window) {
     add(tally, window.tally);
     for (const auto& [ends, share] : window.pairs) tally.pairs[ends] += share;
     for (const Nanos error : window.errors) {
@@ -205,7 +205,9 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
     }
     if (files) files->add(window);
     spares.give(std::move(window));
-  });
+  };
+  in_order(cut_windows(parts, kPacketKinds), merge_window, take,
+           files ? "writing packets" : "counting packets");
   if (files) files->finish();
   tally.error_p99 = errors.percentile(99);
   return tally;

@@ -1,19 +1,19 @@
 #include "results/merge/part.hh"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <bit>
 #include <map>
 
 #include "record/overloaded.hh"
 #include "results/merge/in_order.hh"
-#include "results/merge/packet_index.hh"
+#include "results/merge/stretch.hh"
+#include "results/verdict/names.hh"
 
 namespace skein {
 namespace {
 
 constexpr uint64_t kSegmentBytes = 48 << 10;
+constexpr uint64_t kStretchBytes = 1 << 20;
 
 SecondTotals tally(const Totals& totals) {
   const FateCounts& synthetic = totals.synthetic;
@@ -50,39 +50,72 @@ void note_fault(Part& part, const Checkpoint& next) {
   if (next.totals.emulator_drops > 0) part.first_fault = std::min(part.first_fault, part.facts.latest.time);
 }
 
-void take_format(Part& part, const PartStart& start) {
-  part.format = start.format;
-  if (start.format > kPartFormat)
-    throw std::runtime_error(fmt::format("{} has format {}, and needs a later release of skein",
-                                         part.file.path().string(), start.format));
+void absorb(Part& part, const Record& record) {
+  std::visit(
+      Overloaded{[&](const PartStart& start) { part.format = start.format; },
+                 [&](const RunHeader& header) {
+                   part.header = header;
+                   part.header->format = part.format;
+                   // Format 1 had no choice: its hosts waited for each other only offline.
+                   if (part.format == 1 && !header.offline) part.header->sync = Sync::kLoose;
+                   part.last_entry.resize(header.endpoints);
+                 },
+                 [&](const Checkpoint& checkpoint) {
+                   add_second(part, checkpoint);
+                   part.synthetic.push_back(synthetic_of(checkpoint));
+                   note_fault(part, checkpoint);
+                 },
+                 [&](const PeerLoss&) { part.synthetic_at_loss.push_back(part.synthetic.size() - 1); },
+                 [&](const AppliedChange& change) { part.changes.push_back(change); },
+                 [&](const FileOutdated& file) { part.outdated.push_back(file); },
+                 [&](const FileTime& file) { part.file_times.push_back(file); },
+                 [&](const NodeTable& table) { part.nodes = table; },
+                 [&](const Handover& handover) { part.handovers.push_back(handover); }, [](const auto&) {}},
+      record);
+  part.facts.absorb(record);
 }
 
-void absorb(Part& part, Segment& segment, const Record& record) {
-  if (const auto key = sort_key(record)) segment.keys_by_tag[record.index()].cover({*key, *key});
-  std::visit(Overloaded{[&](const PartStart& start) { take_format(part, start); },
-                        [&](const RunHeader& header) {
-                          part.header = header;
-                          part.header->format = part.format;
-                          // Format 1 had no choice: its hosts waited for each other only offline.
-                          if (part.format == 1 && !header.offline) part.header->sync = Sync::kLoose;
-                          part.last_entry.resize(header.endpoints);
-                        },
-                        [&](const Checkpoint& checkpoint) {
-                          add_second(part, checkpoint);
-                          part.synthetic.push_back(synthetic_of(checkpoint));
-                          note_fault(part, checkpoint);
-                        },
-                        [&](const PeerLoss&) { part.synthetic_at_loss.push_back(part.synthetic.size() - 1); },
-                        [&](const AppliedChange& change) { part.changes.push_back(change); },
-                        [&](const FileOutdated& file) { part.outdated.push_back(file); },
-                        [&](const FileTime& file) { part.file_times.push_back(file); },
-                        [&](const NodeTable& table) { part.nodes = table; },
-                        [&](const FilePiece&) {
-                          part.files_offset = part.files_offset.value_or(segment.extent.begin);
-                        },
-                        [](const auto&) {}},
-             record);
-  part.facts.absorb(record);
+// Makes Part::last_entry of stretches, in order.
+class EntryReach {
+ public:
+  explicit EntryReach(Part& part) : part_(part) {}
+
+  void add(const Stretch& stretch) {
+    unmarked_.resize(part_.last_entry.size());
+    if (stretch.last_mark) {
+      mark_ = *stretch.last_mark;
+      raise(stretch.before_mark);
+      part_.last_entry = unmarked_;
+    }
+    raise(stretch.after_mark);
+  }
+  void finish() {
+    if (!mark_.is_open) part_.last_entry = unmarked_;
+    for (RunTime& last : part_.last_entry) last = std::min(last, mark_.whole_until);
+  }
+
+ private:
+  void raise(const LastEntries& entries) {
+    if (!part_.header) return;
+    for (const auto& [node, sent] : entries) {
+      const uint32_t endpoint = endpoint_index(*part_.header, std::get<NodeId>(node));
+      if (endpoint < unmarked_.size()) unmarked_[endpoint] = std::max(unmarked_[endpoint], sent);
+    }
+  }
+
+  Part& part_;
+  EntryRound mark_;
+  std::vector<RunTime> unmarked_;  // With the entries after mark_.
+};
+
+std::vector<std::span<const Extent>> in_stretches(std::span<const Extent> extents) {
+  std::vector<std::span<const Extent>> stretches;
+  while (!extents.empty()) {
+    const auto end =
+        std::ranges::lower_bound(extents, extents.front().begin + kStretchBytes, {}, &Extent::begin);
+    extents = extents.subspan(stretches.emplace_back(extents.begin(), end).size());
+  }
+  return stretches;
 }
 
 // A fault does not matter if a mirror has the whole part.
@@ -128,26 +161,45 @@ Kinds Segment::kinds_in(KeyRange window, Kinds kinds) const {
   return found;
 }
 
-Part::Part(const std::filesystem::path& path, uint64_t most_bytes) : file(path) {
-  for (BlockDecoder decoder;;) {
-    Segment segment{.extent = {intact_bytes, std::min(most_bytes, intact_bytes + kSegmentBytes)}};
-    segment.extent.end = file.read(segment.extent, decoder, ~kPerPacketKinds,
-                                   [&](const Record& record) { absorb(*this, segment, record); });
-    if (segment.extent.end == intact_bytes) break;
-    intact_bytes = segment.extent.end;
-    segments.push_back(segment);
-  }
-  if (!header && files_offset) return;
-  if (const uint64_t well_formed = index_packets(*this); well_formed < intact_bytes)
-    *this = Part(path, well_formed);
+Part::Part(const PartFile& source) : Part(source, source.cut(kSegmentBytes)) {}
+
+Part::Part(PartFile source, std::span<const Extent> extents) : file(std::move(source)) {
+  EntryReach entries(*this);
+  bool is_cut_short = false;
+  segments.reserve(extents.size());
+  const auto add = [&](const Stretch& stretch) {
+    if (is_cut_short) return;
+    is_cut_short = stretch.is_cut_short;
+    if (stretch.segments.empty()) return;
+    decode_records(stretch.in_order.plain(), kAllKinds, [&](const Record& record) { absorb(*this, record); });
+    segments.insert(segments.end(), stretch.segments.begin(), stretch.segments.end());
+    ids.push_back({intact_bytes, segments.back().extent.end, stretch.ids.list()});
+    intact_bytes = ids.back().end;
+    // In format 1 the engine counted some of them, and the rest stay uncounted.
+    if (format > 1) real_drops.add(stretch.real_drops);
+    first_fault = std::min(first_fault, stretch.first_fault);
+    if (!files_offset) files_offset = stretch.files_offset;
+    entries.add(stretch);
+  };
+  in_order(
+      in_stretches(extents), [&](std::span<const Extent> some) { return Stretch::read(file, some); }, add,
+      "reading records");
+  entries.finish();
 }
 
-std::vector<Part> read_parts(std::span<const std::filesystem::path> paths, std::vector<Part>* file_parts) {
+std::vector<Part> read_parts(std::span<const PartSource> sources, std::vector<Part>* file_parts) {
   std::map<HostId, Part> longest;
   std::vector<Part> additions;
   in_order(
-      paths, [](const std::filesystem::path& path) { return Part(path); },
-      [&](Part part) {
+      sources,
+      [](const PartSource& source) {
+        const PartFile file = source.file ? *source.file : PartFile(source.path);
+        return std::tuple(&source, file, file.cut(kSegmentBytes));
+      },
+      [&](const auto& cut) {
+        const auto& [source, file, extents] = cut;
+        Part part(file, extents);
+        if (source->on_read) source->on_read(part);
         if (!part.header && (part.files_offset || !part.facts.not_stored.empty()))
           return additions.push_back(std::move(part));
         const HostId host = part.facts.host;

@@ -7,6 +7,8 @@
 
 #include "record/host_facts.hh"
 #include "record/part_file.hh"
+#include "results/merge/id_spans.hh"
+#include "results/merge/part_source.hh"
 #include "results/merge/real_drops.hh"
 
 namespace skein {
@@ -53,7 +55,8 @@ struct SyntheticTotals {
 // A part is all that one host recorded during a run. This is what is intact of one: its small records, and an
 // index of the others.
 struct Part {
-  explicit Part(const std::filesystem::path& path, uint64_t most_bytes = UINT64_MAX);
+  explicit Part(const PartFile& source);
+  Part(PartFile source, std::span<const Extent> extents);
 
   PartFile file;
   uint64_t intact_bytes = 0;
@@ -71,6 +74,8 @@ struct Part {
   // Before this, the host dropped no packet that the model would have carried.
   RunTime first_fault = kNever;
   std::vector<Segment> segments;
+  std::vector<IdsInBlocks> ids;
+  std::vector<Handover> handovers;
   std::optional<uint64_t> files_offset;  // Of the first segment with a FilePiece.
   std::vector<FileOutdated> outdated;
   std::vector<FileTime> file_times;
@@ -78,7 +83,6 @@ struct Part {
 
 // The longest part of each host that has one, in the hosts' order.
 // Those that hold only applications' files go to `file_parts`.
-std::vector<Part> read_parts(std::span<const std::filesystem::path> paths,
-                             std::vector<Part>* file_parts = nullptr);
+std::vector<Part> read_parts(std::span<const PartSource> sources, std::vector<Part>* file_parts = nullptr);
 
 }  // namespace skein

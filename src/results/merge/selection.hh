@@ -18,6 +18,7 @@ class Selection {
 
   bool is_whole() const { return whole_; }
   bool has_all_packets() const { return all_packets_; }
+  std::optional<PacketId> only_packet() const { return packet_; }
   bool has_hops() const { return whole_ || packet_; }
   bool has(PacketId id) const { return all_packets_ || packet_ == id; }
 

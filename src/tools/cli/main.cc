@@ -9,7 +9,9 @@
 #include <map>
 
 #include "base/errors.hh"
+#include "base/remark.hh"
 #include "base/text.hh"
+#include "base/work_watch.hh"
 #include "cluster/archive/results.hh"
 #include "dataplane/edge/edge.hh"
 #include "tools/cli/command.hh"
@@ -27,6 +29,14 @@ namespace {
   }
   throw InputError(fmt::format("did not expect {}; `{} --help` shows what it takes",
                                fmt::join(app.remaining(true), " "), command));
+}
+
+// On a terminal it is one line, which goes when its stage is over.
+void show_work(const WorkDone& done) {
+  const bool is_terminal = ::isatty(STDERR_FILENO) == 1;
+  if (is_terminal) remark("\r\x1b[K");
+  if (done.percent < 100)
+    remark("{}: {}%{}", without_controls(done.stage), done.percent, is_terminal ? "" : "\n");
 }
 
 ExitStatus dispatch(int argc, char** argv) {
@@ -57,6 +67,7 @@ ExitStatus dispatch(int argc, char** argv) {
     }
     return app.exit(error) == 0 ? ExitStatus::kOk : ExitStatus::kBadInput;
   }
+  const WorkWatch watch(show_work);
   return commands.at(app.get_subcommands().front())->run();
 }
 

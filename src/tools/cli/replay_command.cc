@@ -22,7 +22,8 @@ static_assert(Comparison::kDiffersStatus == static_cast<int>(ExitStatus::kDiffer
 // Writes as much of a stored run's result as a Recording needs.
 void write_packets(Client& client, const StoredRun& run, const fs::path& folder) {
   const TemporaryFolder parts(folder.parent_path());
-  merge_result(gather(client.results(), run.run, run.usual(), parts), folder, Selection::all_packets());
+  const Selection packets = Selection::all_packets();
+  merge_result(gather(client.results(), run.run, run.usual(), parts, packets), folder, packets);
 }
 
 void require_sound(const nlohmann::json& summary) {

@@ -22,11 +22,11 @@ class ResultOptions {
   std::filesystem::path open(Selection selection) {
     if (is_folder()) return run_;
     Client client(cluster_);
-    const StoredRun stored = client.settle(run_);
+    const StoredRun stored = selection.only_packet() ? client.find(run_) : client.settle(run_);
     const TemporaryFolder parts(std::filesystem::temp_directory_path());
     std::filesystem::path folder =
         fetched_.emplace(std::filesystem::temp_directory_path()).path() / stored.run;
-    merge_result(gather(client.results(), stored.run, stored.usual(), parts), folder, selection);
+    merge_result(gather(client.results(), stored.run, stored.usual(), parts, selection), folder, selection);
     return folder;
   }
 

@@ -125,6 +125,14 @@ StoredRun Client::settle(const std::string& run, bool or_draft) {
   refuse_unended(id);
 }
 
+StoredRun Client::find(const std::string& run) {
+  const std::string id = resolve(run, false);
+  Listing listing = results().list_one(id);
+  const bool is_plain = listing.sight.unreached == 0 && listing.runs.size() == 1 && listing.runs[0].saved &&
+                        listing.runs[0].standing == Standing::kFixed;
+  return is_plain ? std::move(listing.runs[0]) : settle(id);
+}
+
 void Client::keep_revision(StoredRun& run, const std::string& revision) {
   const StoredRun kept = only_run_of(results().keep_revision(run.run, revision));
   run.saved = kept.saved;

@@ -41,7 +41,9 @@ class Client {
   // not stop it goes to stderr. Throws InputError if there is no such run.
   // See Results::settle for `or_draft`.
   StoredRun settle(const std::string& run, bool or_draft = false);
-  // The same, once, for a run that this process started. If that turns out to be going on, it is followed
+  // The same, but a result that is saved, with every host in sight, is not read through.
+  StoredRun find(const std::string& run);
+  // As settle(), once, for a run that this process started. If that turns out to be going on, it is followed
   // again.
   StoredRun conclude(const std::string& run, bool shows_progress = false);
   // Saves a later revision of a settled run, whose `saved` and `copies` then speak of that one.

@@ -16,7 +16,13 @@ ClusterResults::Call calls_through(HostDirectory directory) {
     try {
       const std::unique_ptr<ControlChannel> channel = directory.connect(host);
       channel->send(request);
-      while (!hear(directory.receive_while_alive(*channel))) {
+      for (bool is_answered = false; !is_answered;) {
+        ControlMessage message = directory.receive_while_alive(*channel);
+        if (const auto* const done = std::get_if<WorkDone>(&message)) {
+          WorkWatch::report(*done);
+        } else {
+          is_answered = hear(std::move(message));
+        }
       }
     } catch (const Refused&) {
       throw;
@@ -154,6 +160,8 @@ Listing ClusterResults::list(const std::vector<std::string>& running) {
   return all;
 }
 
+Listing ClusterResults::list_one(const std::string& run) { return ask_any<Listing>(AskListOne{run}); }
+
 std::string ClusterResults::last(const std::vector<std::string>& running, bool to_remove) {
   return ask_any<Done>(AskLast{running, to_remove}).notes.at(0);
 }
@@ -270,12 +278,23 @@ Listing ClusterResults::draft_of_up_side(const std::string& run) {
   }
 }
 
-// Every copy has the same bytes, so a second host takes over where the first failed.
 void ClusterResults::read(const ObjectKey& key, const std::function<void(std::string_view)>& take) {
+  read_pieces(AskObject{key}, take);
+}
+
+std::string ClusterResults::excerpt(const ObjectKey& key, uint64_t bytes, PacketId packet) {
+  std::string excerpt;
+  read_pieces(AskExcerpt{key, bytes, packet}, [&](std::string_view piece) { excerpt += piece; });
+  return excerpt;
+}
+
+// Every copy has the same bytes, so a second host takes over where the first failed.
+void ClusterResults::read_pieces(const ControlMessage& request,
+                                 const std::function<void(std::string_view)>& take) {
   size_t taken = 0;
   try_hosts(hosts_, [&](size_t host) {
     size_t offset = 0;
-    call_(host, AskObject{key}, [&](ControlMessage message) {
+    call_(host, request, [&](ControlMessage message) {
       if (std::holds_alternative<Done>(message)) return true;
       const auto piece = ControlChannel::expect<Piece>(std::move(message));
       offset += piece.bytes.size();

@@ -23,6 +23,7 @@ class ClusterResults final : public Results {
   ClusterResults(const HostDirectory& directory, const std::vector<Reply>& replies);
 
   Listing list(const std::vector<std::string>& running) override;
+  Listing list_one(const std::string& run) override;
   std::string last(const std::vector<std::string>& running, bool to_remove) override;
   Listing settle(const std::string& run, bool or_draft) override;
   Listing keep_revision(const std::string& run, const std::string& revision) override;
@@ -33,6 +34,7 @@ class ClusterResults final : public Results {
   // In place of the second. It does nothing if no host will note it.
   void leave_to_hosts(const std::string& run);
   void read(const ObjectKey& key, const std::function<void(std::string_view)>& take) override;
+  std::string excerpt(const ObjectKey& key, uint64_t bytes, PacketId packet) override;
   void remove(const std::string& run) override;
 
  private:
@@ -42,6 +44,7 @@ class ClusterResults final : public Results {
   Answer ask(size_t host, const ControlMessage& request);
   template <typename Answer>
   Answer ask_any(const ControlMessage& request);
+  void read_pieces(const ControlMessage& request, const std::function<void(std::string_view)>& take);
   // The listing of one host on each side of a partition that `sight` is not of.
   std::vector<Listing> list_beyond(const StoreSight& sight, const std::vector<std::string>& running);
   Listing best_answer(const std::vector<size_t>& hosts, const ControlMessage& request);

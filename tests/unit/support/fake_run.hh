@@ -97,8 +97,8 @@ class FakeRun {
     ResultSources sources{.run = "fake",
                           .scenario = {{"scenario.toml", "seed = 1\n"}, {"inputs/a.csv", "a\n"}}};
     for (const Host& host : hosts) {
-      sources.parts.push_back(scratch / fmt::format("{}.part", sources.parts.size()));
-      write_file(sources.parts.back(), host.bytes);
+      sources.parts.push_back({scratch / fmt::format("{}.part", sources.parts.size())});
+      write_file(sources.parts.back().path, host.bytes);
     }
     if (proof) {
       BlockEncoder encoder;

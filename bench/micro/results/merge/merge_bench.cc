@@ -46,7 +46,8 @@ Ending draw_packet(FakeRun& run, RunTime sent, std::mt19937_64& random) {
 ResultSources write_parts(FakeRun& run, int64_t seconds, int64_t rate) {
   ResultSources sources = run.sources();
   const RunHeader header = read_parts(sources.parts).front().header.value();
-  std::vector<std::ofstream> files(sources.parts.begin(), sources.parts.end());
+  std::vector<std::ofstream> files;
+  for (const PartSource& part : sources.parts) files.emplace_back(part.path);
   std::deque<PartWriter> writers;
   for (std::ofstream& file : files) {
     const PartOptions options{.host = static_cast<HostId>(writers.size()),
@@ -90,7 +91,8 @@ void merge(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) merge_result(sources, run.scratch / "out");
 
   double part_bytes = 0;
-  for (const auto& part : sources.parts) part_bytes += static_cast<double>(std::filesystem::file_size(part));
+  for (const auto& part : sources.parts)
+    part_bytes += static_cast<double>(std::filesystem::file_size(part.path));
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   state.counters["packets"] = packets;

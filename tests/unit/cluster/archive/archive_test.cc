@@ -5,6 +5,7 @@
 
 #include "cluster/archive/revisions.hh"
 #include "cluster/archive/spool.hh"
+#include "results/merge/part.hh"
 #include "support/fake_run.hh"
 
 namespace skein {
@@ -106,7 +107,9 @@ TEST_F(ArchiveTest, ARevisionKeepsItsBytesWhenATornPartGrows) {
 
   EXPECT_EQ(settle().revision("latest").parts.at(0).bytes, run_.hosts[0].bytes.size());
   const TemporaryFolder folder(std::filesystem::temp_directory_path());
-  EXPECT_EQ(read_file(gather(archive_, "fake", first, folder).parts.at(0)), beginning);
+  const std::vector<Part> parts = read_parts(gather(archive_, "fake", first, folder).parts);
+  EXPECT_EQ(parts.at(0).file.size(), beginning.size());
+  EXPECT_EQ(parts.at(0).intact_bytes, beginning.size());
 }
 
 TEST_F(ArchiveTest, AMirrorOfAWholePartAddsNothing) {

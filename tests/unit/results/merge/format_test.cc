@@ -35,7 +35,7 @@ void expect_same_values(const std::string& stored, const std::string& merged) {
 ResultSources stored_sources() {
   ResultSources sources{.copies = 2};
   for (const auto& part : std::filesystem::directory_iterator(kStored / "parts"))
-    sources.parts.push_back(part);
+    sources.parts.push_back({part});
   return sources;
 }
 

@@ -203,8 +203,11 @@ TEST(Merge, BytesDependOnNeitherOrderNorShorterCopies) {
   write_file(run.scratch / "damaged", damaged);
   write_file(run.scratch / "mirror", run.hosts[0].bytes.substr(0, run.hosts[0].bytes.size() - 50));
   write_file(run.scratch / "empty", "");
-  sources.parts = {run.scratch / "damaged", sources.parts[1], run.scratch / "empty", sources.parts[0],
-                   run.scratch / "mirror"};
+  sources.parts = {{run.scratch / "damaged"},
+                   sources.parts[1],
+                   {run.scratch / "empty"},
+                   sources.parts[0],
+                   {run.scratch / "mirror"}};
   merge_result(sources, run.scratch / "again");
   EXPECT_EQ(files_under(run.scratch / "again"), files_under(run.scratch / "out"));
 }

@@ -34,7 +34,7 @@ class MirroredFiles : public testing::Test {
   }
 
   void on_disk(const Files& files, const std::vector<Record>& notes = {}) {
-    sources_.parts.push_back(part_of(files, notes));
+    sources_.parts.push_back({part_of(files, notes)});
     sources_.with_files = sources_.with_rescued_files = HostGroup{}.set(1);
   }
 

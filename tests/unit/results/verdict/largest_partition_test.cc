@@ -23,7 +23,8 @@ Summary summary_of(FakeRun& run, const std::string& dead) {
   for (unsigned host = 0; host < run.hosts.size(); ++host) {
     host < dead.size() && dead[host] == 'D' ? run.hosts[host].seal() : run.hosts[host].end();
     sources.absent[host] = host < dead.size() && dead[host] == 'A';
-    write_file(sources.parts.emplace_back(folder / std::to_string(host)), run.hosts[host].bytes);
+    write_file(sources.parts.emplace_back(PartSource{folder / std::to_string(host)}).path,
+               run.hosts[host].bytes);
   }
   return merge_summary(sources);
 }
