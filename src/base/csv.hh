@@ -59,6 +59,13 @@ class CsvReader {
   char separator() const { return separator_; }
   // Moves to the next row that holds anything. False at the end.
   bool next();
+  // The text that is still to be read, and the line where it starts. A copy of this reader may go on with any
+  // whole rows of it instead.
+  std::pair<std::string_view, size_t> unread() const { return {rest_, next_line_}; }
+  void go_on_with(std::string_view rows, size_t line) {
+    rest_ = rows;
+    next_line_ = line;
+  }
   // Where the present row starts, from 1.
   size_t line() const { return row_line_; }
   // "FILE:LINE".

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "record/block.hh"
+#include "record/columns.hh"
 #include "results/merge/output_file.hh"
 
 namespace skein {
@@ -12,18 +13,28 @@ class EntryFile {
 
   // In order of `sent`, then of id.
   void add(const Entry& entry) {
-    encoder_.add(entry);
+    batch_.push_back(entry);
+    if (batch_.size() == kBatchRecords) pack();
     if (encoder_.plain().size() >= kBlockBytes) finish();
   }
   void finish() {
+    if (!batch_.empty()) pack();
     if (!encoder_.plain().empty()) output_.write(encoder_.seal());
   }
 
  private:
-  static constexpr size_t kBlockBytes = 256 << 10;
+  static constexpr size_t kBlockBytes = 32 << 10;
+
+  void pack() {
+    std::string columns;
+    pack_columns<Entry>(batch_, columns);
+    encoder_.add_batch(tag_of<Entry>(), columns);
+    batch_.clear();
+  }
 
   OutputFile output_;
   BlockEncoder encoder_;
+  std::vector<Entry> batch_;
 };
 
 }  // namespace skein

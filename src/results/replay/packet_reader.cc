@@ -5,9 +5,40 @@
 #include <utility>
 
 #include "record/fields.hh"
+#include "results/merge/in_order.hh"
 #include "results/verdict/names.hh"
 
 namespace skein {
+namespace {
+
+constexpr size_t kBytesParsedAtOnce = 1 << 20;
+
+std::pair<RunTime, PacketId> place_of(const Ending& packet) { return {packet.entry.sent, packet.entry.id}; }
+
+}  // namespace
+
+// One chunk.
+class PacketReader::Rows {
+ public:
+  Rows(const PacketReader& reader, std::string_view rows, size_t line,
+       std::pair<RunTime, PacketId> after = {})
+      : header_(reader.header_), nodes_(reader.nodes_), table_(reader.table_, rows, line), last_(after) {}
+
+  std::optional<Ending> next();
+
+ private:
+  Entry entry() const;
+  NodeId node(std::string_view heading) const;
+  template <typename Number>
+  Number number(std::string_view heading) const;
+  template <typename Enum>
+  Enum named(std::string_view heading) const;
+
+  const RunHeader& header_;
+  const std::unordered_map<std::string_view, NodeId>& nodes_;
+  ResultTable table_;
+  std::pair<RunTime, PacketId> last_;
+};
 
 PacketReader::PacketReader(const std::filesystem::path& folder, const RunHeader& header)
     : header_(header),
@@ -19,9 +50,52 @@ PacketReader::PacketReader(const std::filesystem::path& folder, const RunHeader&
              {"dscp"}) {
   for (uint32_t node = 0; node < header.node_names.size(); ++node)
     nodes_[header.node_names[node]] = NodeId{node};
+  std::tie(unread_, line_) = table_.unread();
+  most_ahead_ = items_at_once(unread_.size() / kBytesParsedAtOnce);
+}
+
+void PacketReader::read_ahead() {
+  while (!unread_.empty() && ahead_.size() < most_ahead_) {
+    const size_t line = line_;
+    size_t size = 0;
+    // A line may end within quotes.
+    for (bool is_quoted = false; size < unread_.size() && (size < kBytesParsedAtOnce || is_quoted); ++line_) {
+      const std::string_view text =
+          unread_.substr(size, std::min(unread_.find('\n', size), unread_.size()) + 1 - size);
+      if (text.find('"') != std::string_view::npos) is_quoted ^= std::ranges::count(text, '"') % 2 == 1;
+      size += text.size();
+    }
+    const std::string_view rows = unread_.substr(0, size);
+    unread_.remove_prefix(size);
+    const auto parse = [this, rows, line, lines = line_ - line] {
+      std::vector<Ending> packets;
+      packets.reserve(lines);
+      for (Rows reader(*this, rows, line); const std::optional<Ending> packet = reader.next();)
+        packets.push_back(*packet);
+      return packets;
+    };
+    ahead_.push_back({rows, line, std::async(std::launch::async, parse)});
+  }
 }
 
 std::optional<Ending> PacketReader::next() {
+  while (given_ == packets_.size()) {
+    read_ahead();
+    if (ahead_.empty()) return std::nullopt;
+    Chunk chunk = std::move(ahead_.front());
+    ahead_.pop_front();
+    std::vector<Ending> packets = chunk.packets.get();
+    if (packets.empty()) continue;
+    // Reading its first row again then says what is wrong, and where.
+    if (given_ > 0 && place_of(packets.front()) <= place_of(packets_.back()))
+      Rows(*this, chunk.rows, chunk.line, place_of(packets_.back())).next();
+    packets_ = std::move(packets);
+    given_ = 0;
+  }
+  return packets_[given_++];
+}
+
+std::optional<Ending> PacketReader::Rows::next() {
   if (!table_.next()) return std::nullopt;
   Ending packet{
       .entry = entry(), .fate = named<Fate>("fate"), .detail = named<Detail>("detail"), .due = kNever};
@@ -40,7 +114,7 @@ std::optional<Ending> PacketReader::next() {
   return packet;
 }
 
-Entry PacketReader::entry() const {
+Entry PacketReader::Rows::entry() const {
   const uint8_t dscp = table_.has("dscp") ? number<uint8_t>("dscp") : 0, ecn = number<uint8_t>("ecn");
   if (dscp > 63 || ecn > 3) table_.fail(fmt::format("dscp and ecn cannot be {} and {}", dscp, ecn));
   const Entry entry{
@@ -62,7 +136,7 @@ Entry PacketReader::entry() const {
   return entry;
 }
 
-NodeId PacketReader::node(std::string_view heading) const {
+NodeId PacketReader::Rows::node(std::string_view heading) const {
   const std::string name = table_.untrimmed_text(heading);
   if (name.empty()) return kNoNode;
   const auto found = nodes_.find(name);
@@ -71,14 +145,14 @@ NodeId PacketReader::node(std::string_view heading) const {
 }
 
 template <typename Number>
-Number PacketReader::number(std::string_view heading) const {
+Number PacketReader::Rows::number(std::string_view heading) const {
   const int64_t value = table_.integer(heading);
   if (!std::in_range<Number>(value)) table_.fail(fmt::format("{} cannot be {}", heading, value));
   return static_cast<Number>(value);
 }
 
 template <typename Enum>
-Enum PacketReader::named(std::string_view heading) const {
+Enum PacketReader::Rows::named(std::string_view heading) const {
   const std::string name = table_.text(heading);
   for (uint64_t value = 0; value <= kGreatest<Enum>; ++value)
     if (name_of(static_cast<Enum>(value)) == name) return static_cast<Enum>(value);

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <filesystem>
+#include <future>
 #include <optional>
 #include <unordered_map>
 
@@ -9,8 +11,8 @@
 
 namespace skein {
 
-// Turns the rows of a packets.csv back into records. A row that skein would not have written is an
-// InputError.
+// Turns the rows of a packets.csv back into records, on several threads. A row that skein would not have
+// written is an InputError.
 class PacketReader {
  public:
   // `header` names the nodes, and must outlive the reader.
@@ -20,17 +22,24 @@ class PacketReader {
   std::optional<Ending> next();
 
  private:
-  Entry entry() const;
-  NodeId node(std::string_view heading) const;
-  template <typename Number>
-  Number number(std::string_view heading) const;
-  template <typename Enum>
-  Enum named(std::string_view heading) const;
+  class Rows;
+  struct Chunk {
+    std::string_view rows;
+    size_t line = 0;
+    std::future<std::vector<Ending>> packets;
+  };
+
+  void read_ahead();
 
   const RunHeader& header_;
   std::unordered_map<std::string_view, NodeId> nodes_;
-  ResultTable table_;
-  std::pair<RunTime, PacketId> last_{};
+  const ResultTable table_;
+  std::string_view unread_;
+  size_t line_ = 0;  // Where unread_ starts.
+  size_t most_ahead_ = 0;
+  std::deque<Chunk> ahead_;
+  std::vector<Ending> packets_;
+  size_t given_ = 0;  // Of packets_.
 };
 
 }  // namespace skein

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "base/errors.hh"
+#include "base/ids.hh"
+#include "results/report/large_table.hh"
 #include "results/report/report_data.hh"
 #include "results/report/result_table.hh"
 #include "results/report/wording.hh"
@@ -18,25 +20,37 @@ namespace fs = std::filesystem;
 // A handover this close to a packet's flight is worth a mention.
 constexpr int64_t kNearNs = 50'000'000;
 
-// The heading and one packet's rows, from a table that may be larger than memory.
-std::string rows_of(const fs::path& path, uint64_t id, size_t at_most) {
-  if (!fs::exists(path)) throw InputError(path.string() + " is missing; fetch the result again");
-  const MappedFile file(path);
-  std::string_view rest = file.bytes();
-  const auto next_line = [&] {
-    const std::string_view line = rest.substr(0, rest.find('\n'));
-    rest.remove_prefix(std::min(line.size() + 1, rest.size()));
-    return line;
+// With the heading. Rows are in order of sending, and so each host's ids are nearly in order.
+std::string row_of_packet(const fs::path& path, uint64_t id) {
+  const LargeTable table(path);
+  const size_t guess = table.bisect([&](std::string_view row) {
+    uint64_t other = 0;
+    std::from_chars(row.data(), row.data() + row.size(), other);
+    return other % kMaxHosts == id % kMaxHosts ? std::optional(other < id) : std::nullopt;
+  });
+  return table.heading() + table.rows_of(id, 1, guess);
+}
+
+// With the heading. Rows are in order of arrival, and only a delivered packet has a known number of them.
+std::string rows_of_hops(const fs::path& path, const ResultTable& packet) {
+  const LargeTable table(path);
+  const auto place_of = [&](int64_t time) {
+    return table.bisect([&](std::string_view row) {
+      ResultTable hop(table.heading().append(row), path, {"arrived_ns"});
+      return hop.next() ? std::optional(hop.integer("arrived_ns") < time) : std::nullopt;
+    });
   };
-  std::string rows{next_line()};
-  const std::string start = fmt::format("{},", id);
-  while (at_most > 0 && !rest.empty()) {
-    const std::string_view line = next_line();
-    if (!line.starts_with(start)) continue;
-    (rows += '\n') += line;
-    --at_most;
+  const auto id = static_cast<uint64_t>(packet.integer("id"));
+  const size_t first = place_of(packet.integer("sent_ns"));
+  const int64_t hops = packet.integer_or_zero("hops");
+  if (packet.text("fate") == "delivered")
+    return table.heading() + table.rows_of(id, static_cast<size_t>(hops), first);
+  if (packet.has("due_ns")) {
+    const size_t end = std::max(first, place_of(packet.integer("due_ns") + kNearNs));
+    const std::string rows = lines_with(table.rows().substr(first, end - first), fmt::format("\n{},", id));
+    if (std::ranges::count(rows, '\n') >= hops) return table.heading() + rows;
   }
-  return rows;
+  return table.heading() + table.rows_of(id, SIZE_MAX, first);
 }
 
 std::string introduction(const ResultTable& packet) {
@@ -132,10 +146,7 @@ void fill_gaps(std::map<int64_t, HopLine>& hops, int64_t propagation, const std:
 }
 
 std::map<int64_t, HopLine> read_hops(const fs::path& path, const ResultTable& packet) {
-  // A delivered packet has a known number of rows, so the search can stop early.
-  const size_t at_most =
-      packet.text("fate") == "delivered" ? static_cast<size_t>(packet.integer("hops")) : SIZE_MAX;
-  ResultTable table(rows_of(path, static_cast<uint64_t>(packet.integer("id")), at_most), path,
+  ResultTable table(rows_of_hops(path, packet), path,
                     {"hop", "from", "to", "host", "epoch", "arrived_ns", "left_ns", "delay_ns"});
   std::map<int64_t, HopLine> hops;
   while (table.next()) {
@@ -215,12 +226,11 @@ std::string handovers_nearby(const fs::path& folder, const ResultTable& packet) 
 std::string explain_packet(const fs::path& folder, uint64_t id) {
   read_summary(folder);
   const fs::path path = folder / "packets.csv";
-  ResultTable packet(
-      rows_of(path, id, 1), path,
-      {"id", "from", "to", "protocol", "src_port", "dst_port", "bytes", "sent_ns", "due_ns", "released_ns",
-       "fate", "detail", "node", "hops", "propagation_ns", "wait_ns"},
-      {"jitter_ns", "bucket", "bucket_to", "drop_rule", "lag_ns", "slip_ns", "off_ns", "exact_fate", "ecn",
-       "delivered_ecn"});
+  ResultTable packet(row_of_packet(path, id), path,
+                     {"id", "from", "to", "protocol", "src_port", "dst_port", "bytes", "sent_ns", "due_ns",
+                      "released_ns", "fate", "detail", "node", "hops", "propagation_ns", "wait_ns"},
+                     {"jitter_ns", "bucket", "bucket_to", "drop_rule", "lag_ns", "slip_ns", "off_ns",
+                      "exact_fate", "ecn", "delivered_ecn"});
   if (!packet.next())
     throw InputError(
         fmt::format("this run has no packet {}; take an id from the first column of packets.csv", id));

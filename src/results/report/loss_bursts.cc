@@ -3,43 +3,38 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstring>
 
+#include "results/merge/in_order.hh"
+#include "results/report/large_table.hh"
 #include "results/report/wording.hh"
 
 namespace skein {
 namespace {
 
 constexpr int64_t kLongestLullNs = 250'000'000;
-constexpr size_t kBurstsKept = 8, kBatchBytes = 1 << 20;
+constexpr size_t kBurstsKept = 8;
+
+// Where, when and why one packet was lost.
+struct LostRow {
+  std::pair<std::string, std::string> pair;
+  LossBurst burst;
+};
 
 // Parsing every row would take longer than the merge that wrote them, and few are losses.
-template <typename Visit>
-void visit_rows_of_fate(const std::filesystem::path& path, std::string_view fate, const Visit& visit) {
-  const MappedFile file(path);
-  const std::string_view text = file.bytes();
-  const std::string cell = fmt::format(",{},", fate);
-  const auto end_of_line = [&](size_t at) { return std::min(text.find('\n', at), text.size()); };
-  const std::string_view heading = text.substr(0, end_of_line(0));
-  for (size_t at = heading.size(); at < text.size();) {
-    std::string batch(heading);
-    while (at < text.size() && batch.size() < kBatchBytes) {
-      const auto* found =
-          static_cast<const char*>(::memmem(&text[at], text.size() - at, cell.data(), cell.size()));
-      if (found == nullptr) {
-        at = text.size();
-        break;
-      }
-      const size_t start = text.rfind('\n', static_cast<size_t>(found - text.data()));
-      at = end_of_line(start + 1);
-      batch += text.substr(start, at - start);
-    }
-    for (ResultTable packet(std::move(batch), path, {"id", "from", "to", "sent_ns", "fate", "detail", "node"},
-                            {"bucket", "bucket_to", "drop_rule"});
-         packet.next();) {
-      if (packet.text("fate") == fate) visit(packet);
-    }
+std::vector<LostRow> losses_in(const std::string& heading, std::string_view rows,
+                               const std::filesystem::path& path, std::string_view fate) {
+  std::vector<LostRow> losses;
+  for (ResultTable packet(heading + lines_with(rows, fmt::format(",{},", fate)), path,
+                          {"id", "from", "to", "sent_ns", "fate", "detail", "node"},
+                          {"bucket", "bucket_to", "drop_rule"});
+       packet.next();) {
+    if (packet.text("fate") != fate) continue;
+    const int64_t sent = packet.integer("sent_ns");
+    losses.push_back(
+        {{packet.text("from"), packet.text("to")},
+         {place_and_cause_of_loss(packet), 1, static_cast<uint64_t>(packet.integer("id")), sent, sent}});
   }
+  return losses;
 }
 
 void rank_burst(LossBursts& bursts, const LossBurst& burst) {
@@ -64,18 +59,27 @@ std::map<std::pair<std::string, std::string>, LossBursts> loss_bursts(
   using Pair = std::pair<std::string, std::string>;
   std::map<Pair, LossBursts> bursts;
   std::map<Pair, std::map<std::string, LossBurst>> latest;  // By cause.
-  const auto add = [&](const ResultTable& packet) {
-    const Pair pair(packet.text("from"), packet.text("to"));
-    const std::string cause = place_and_cause_of_loss(packet);
-    const int64_t sent = packet.integer("sent_ns");
-    LossBurst& burst = latest[pair][cause];
-    if (burst.packets > 0 && sent - burst.last_ns > kLongestLullNs)
-      rank_burst(bursts[pair], std::exchange(burst, {}));
-    if (burst.packets == 0) burst = {cause, 0, static_cast<uint64_t>(packet.integer("id")), sent};
-    ++burst.packets;
-    burst.last_ns = sent;
+  const auto add = [&](const std::vector<LostRow>& losses) {
+    for (const auto& [pair, lost] : losses) {
+      LossBurst& burst = latest[pair][lost.cause];
+      if (burst.packets == 0) {
+        burst = lost;
+      } else if (lost.first_ns - burst.last_ns > kLongestLullNs) {
+        rank_burst(bursts[pair], std::exchange(burst, lost));
+      } else {
+        ++burst.packets;
+        burst.last_ns = lost.last_ns;
+      }
+    }
   };
-  for (const std::string_view fate : fates) visit_rows_of_fate(folder / "packets.csv", fate, add);
+  const std::filesystem::path path = folder / "packets.csv";
+  const LargeTable table(path);
+  for (const std::string_view fate : fates) {
+    in_order(
+        in_chunks(table.rows()),
+        [&](std::string_view rows) { return losses_in(table.heading(), rows, path, fate); }, add,
+        "finding losses");
+  }
   for (const auto& [pair, by_cause] : latest)
     for (const auto& [cause, burst] : by_cause) rank_burst(bursts[pair], burst);
   return bursts;

@@ -29,8 +29,14 @@ class ResultTable {
       : text_(std::move(text)),
         headings_(std::move(headings)),
         reader_(text_, path.string(), columns(later)) {}
+  // Some of the rows that `whole` has yet to read, which start at `line`. It must outlive this.
+  ResultTable(const ResultTable& whole, std::string_view rows, size_t line)
+      : headings_(whole.headings_), reader_(whole.reader_) {
+    reader_.go_on_with(rows, line);
+  }
   ResultTable(const ResultTable&) = delete;
 
+  std::pair<std::string_view, size_t> unread() const { return reader_.unread(); }
   bool next() { return reader_.next(); }
 
   bool has(std::string_view heading) const { return !reader_.text(column(heading)).empty(); }
