@@ -35,7 +35,7 @@ inline auto fields(Notice& r) {
 }
 inline auto fields(LinkSample& r) {
   return std::tie(r.epoch, r.endpoint, r.satellite, r.elevation_deg, r.delay, r.up_bps, r.down_bps,
-                  r.up_queue, r.down_queue, r.is_stand_in);
+                  r.up_queue, r.down_queue, r.is_stand_in, r.azimuth_deg, r.is_obstructed);
 }
 inline auto fields(AppliedEpoch& r) {
   return std::tie(r.epoch, r.due, r.applied, r.digest, r.late, r.handovers, r.cross_host_handovers,
@@ -131,7 +131,7 @@ inline constexpr uint64_t kGreatest<HostId> = kMaxHosts - 1;
 template <>
 inline constexpr uint64_t kGreatest<Fate> = index_of(Fate::kHostLost);
 template <>
-inline constexpr uint64_t kGreatest<Detail> = index_of(Detail::kCell);
+inline constexpr uint64_t kGreatest<Detail> = index_of(Detail::kObstructed);
 template <>
 inline constexpr uint64_t kGreatest<DropRule> = index_of(DropRule::kDualPi2);
 template <>

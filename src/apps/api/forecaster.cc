@@ -18,6 +18,14 @@ Random draws(const Scenario& scenario, Draw draw, EndpointId endpoint, RunTime t
   return Random(key_of(scenario.seed, Purpose::kNotice, draw, endpoint, to_ns(time)));
 }
 
+// A measurement has its handovers in it, so the sky's mean nothing to an application.
+bool has_own_handovers(const Endpoint& endpoint) {
+  const auto is_measured = [](const LinkTrace& trace) {
+    return !trace.rate_bps.empty() || !trace.loss.empty();
+  };
+  return is_measured(endpoint.up_trace) || is_measured(endpoint.down_trace);
+}
+
 Nanos part_of(Nanos span, double part) {
   return Nanos{std::llround(static_cast<double>(span.count()) * part)};
 }
@@ -41,7 +49,9 @@ void Forecaster::look_at(const Epoch& epoch, std::vector<NoticePlan>& out) {
     out.push_back(has_gaps ? forecast_through_gaps(change, {network_, epoch, endpoint_}) : forecast(change));
     is_surprise = is_unannounced(network_, epoch, change);
     out.back().missed |= is_surprise;
-    out.back().is_silent = has_gaps && !outage_begins && before.is_up;
+    out.back().is_silent = has_gaps &&
+                           has_own_handovers(network_.scenario().endpoints[index_of(endpoint_)]) &&
+                           !outage_begins && before.is_up;
   }
   if (outage_begins) last_outage_ = outage;
   if (has_gaps) look_for_gaps(epoch, is_surprise && !before.is_up, out);

@@ -2,6 +2,7 @@
 
 #include "model/topology/epoch.hh"
 #include "model/topology/rate_within_cell.hh"
+#include "model/topology/sight_line.hh"
 
 namespace skein {
 
@@ -15,6 +16,7 @@ LinkView view_link(const Network& network, const Epoch& epoch, EndpointId endpoi
   return {.satellite = link.satellite,
           .is_up = true,
           .elevation_deg = link.elevation_deg,
+          .azimuth_deg = azimuth_deg_of(network, epoch, index_of(endpoint)),
           .delay = link.propagation + link.added_delay + settings.settings.access_delay,
           .up_bps = rate_within_cell(network, epoch, index_of(endpoint), Direction::kUp),
           .down_bps = rate_within_cell(network, epoch, index_of(endpoint), Direction::kDown),

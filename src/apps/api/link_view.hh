@@ -10,7 +10,7 @@ struct Epoch;
 struct LinkView {
   NodeId satellite = kNoNode;
   bool is_up = false;  // Outages aside. A server's link is up without a satellite.
-  double elevation_deg = 0;
+  double elevation_deg = 0, azimuth_deg = 0;
   Nanos delay{0};  // One way, with access_delay, as in links.csv.
   double up_bps = 0, down_bps = 0;
   RunTime outage_end{};

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "model/topology/sight_line.hh"
+
 namespace skein {
 namespace {
 
@@ -37,13 +39,15 @@ std::string as_line(const Json& message) {
 
 std::string link_message(const Network& network, int64_t start_unix_ns, EndpointId endpoint,
                          const LinkView& link, RunTime now) {
-  const char* const usable = now < link.outage_end ? "outage" : "up";
+  const char* usable = now < link.outage_end ? "outage" : "up";
+  if (SightLine{network, index_of(endpoint), link.satellite}.is_blocked(now)) usable = "obstructed";
   Json message{{"endpoint", network.name(network.endpoint_node(endpoint))},
                {"time_ns", to_ns(now)},
                {"unix_ns", start_unix_ns + to_ns(now)},
                {"state", link.is_up ? usable : "no_link"},
                {"satellite", name_or_null(network, link.satellite)},
-               {"elevation_deg", link.satellite == kNoNode ? Json() : Json(link.elevation_deg)}};
+               {"elevation_deg", link.satellite == kNoNode ? Json() : Json(link.elevation_deg)},
+               {"azimuth_deg", link.satellite == kNoNode ? Json() : Json(link.azimuth_deg)}};
   add_delay_and_rates(message, link);
   name_link(message, network, endpoint);
   return as_line(message);
@@ -69,12 +73,14 @@ std::string satellites_message(const Network& network, std::optional<int64_t> st
   for (const SatelliteInView& seen : satellites) {
     list.push_back({{"satellite", network.name(seen.satellite)},
                     {"elevation_deg", seen.elevation_deg},
+                    {"azimuth_deg", seen.azimuth_deg},
                     {"delay_ns", seen.delay.count()},
                     {"up_bps", std::llround(seen.up_bps)},
                     {"down_bps", std::llround(seen.down_bps)},
                     {"time_left_ns", seen.time_left ? Json(seen.time_left->count()) : Json()},
                     {"serving", seen.is_serving},
-                    {"can_be_chosen", seen.can_be_chosen}});
+                    {"can_be_chosen", seen.can_be_chosen},
+                    {"obstructed", seen.is_obstructed}});
   }
   Json message;
   name_link(message, network, endpoint);

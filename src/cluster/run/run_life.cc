@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 
 // Time for the AgreedStart to reach every host, and for each to start its threads.
 constexpr Nanos kLeadAlone = 50ms, kLeadTogether = 300ms;
+// Hosts wait out any longer time before they agree, and so can still be stopped at once.
+constexpr Nanos kLongestWaitForStart = 1s;
 constexpr Nanos kReportInterval = 100ms;
 constexpr Nanos kLongestWaitForRelief = 30s;
 
@@ -83,7 +85,15 @@ void RunLife::wait_for_start() {
           fmt::format("{} was lost before the start: {}", name_of(losses_[0].peer), losses_[0].why));
     const auto is_ready = [](const Progress& host) { return host.state == RunState::kReady; };
     if (rules_.self != HostId{0} || !std::all_of(hosts_.begin(), hosts_.end(), is_ready)) return;
-    start_ = work_.start_after(rules_.offline ? 0ms : hosts_.size() == 1 ? kLeadAlone : kLeadTogether);
+    const AgreedStart soonest = work_.start_after(rules_.offline       ? 0ms
+                                                  : hosts_.size() == 1 ? kLeadAlone
+                                                                       : kLeadTogether);
+    const Nanos period = asked_ || rules_.offline ? 1ns : rules_.start_period;
+    const Nanos wait = ((rules_.start_offset - Nanos{soonest.unix_ns}) % period + period) % period;
+    if (wait > kLongestWaitForStart) return;
+    start_ = soonest;
+    start_->zero += wait;
+    start_->unix_ns += wait.count();
     start_->sync = std::ranges::max(hosts_, {}, &Progress::sync).sync;
     transport_.broadcast(*start_);
   }

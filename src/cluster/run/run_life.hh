@@ -21,6 +21,8 @@ struct RunRules {
   bool is_replay = false;    // It takes no changes.
   Sync sync = Sync::kExact;  // What this host asks for. The run is loose if any host asks for that.
   HostTimeout timeout;
+  // Run time 0 must be `start_offset` past a multiple of `start_period` in Unix time.
+  Nanos start_period{1}, start_offset{0};
 };
 
 // The state machine of a run on one host, from being ready to its goodbye: when to start, stop, drain and

@@ -254,8 +254,10 @@ Beam::Member& Beam::meet(uint32_t number) {
   }
   member.limit = settings.bucket.queue;
   member.added_delay = settings.added_delay;
-  const Nanos light =
-      satellite == kNoNode ? Nanos{0} : terminal_link(network, *epoch_, terminal, direction_).propagation;
+  const Nanos light = terminal < network.endpoints() ? epoch_->endpoints[terminal].propagation
+                      : satellite == kNoNode
+                          ? Nanos{0}
+                          : terminal_link(network, *epoch_, terminal, direction_).propagation;
   const Nanos delay = light + network.terminal_settings(terminal).access_delay + settings.added_delay;
   member.route = AccessRoute::in(slot, terminal, std::max(delay, context_.least_delay), settings.loss);
   return member;

@@ -11,13 +11,17 @@ Nanos least_cell_delay(const Network& network) {
   constexpr Nanos kLongest = std::chrono::milliseconds{10};
   const Scenario& scenario = network.scenario();
   Nanos access_delay = kLongest;
+  double altitude_m = 0;
   for (const Cell& cell : scenario.cells) {
-    for (const uint32_t endpoint : cell.endpoints)
+    for (const uint32_t endpoint : cell.endpoints) {
       access_delay = std::min(access_delay, scenario.endpoints[endpoint].settings.access_delay);
+      for (const Waypoint& point : scenario.endpoints[endpoint].track)
+        altitude_m = std::max(altitude_m, point.altitude_m);
+    }
     for (const uint32_t group : cell.groups)
       access_delay = std::min(access_delay, scenario.terminal_groups[group].settings.access_delay);
   }
-  const Nanos least = least_ground_delay(network, kLongest) + access_delay;
+  const Nanos least = least_ground_delay(network, kLongest, altitude_m) + access_delay;
   return std::clamp(least / kWindow * kWindow, 2 * kWindow, kLongest);
 }
 

@@ -5,6 +5,7 @@
 #include "base/random.hh"
 #include "model/topology/link_rates.hh"
 #include "model/topology/rate_within_cell.hh"
+#include "model/topology/sight_line.hh"
 
 namespace skein {
 
@@ -74,13 +75,16 @@ Nanos fixed_delay(const Network& network, const Epoch& epoch, uint32_t endpoint)
 LinkSample sample_link(const Network& network, const Epoch& epoch, uint32_t endpoint) {
   const EndpointLink& link = epoch.endpoints[endpoint];
   const Nanos delay = link.propagation == Nanos{0} ? Nanos{0} : fixed_delay(network, epoch, endpoint);
-  return {epoch.id,
-          static_cast<EndpointId>(endpoint),
-          link.satellite,
-          link.elevation_deg,
-          delay,
-          rate_within_cell(network, epoch, endpoint, Direction::kUp),
-          rate_within_cell(network, epoch, endpoint, Direction::kDown)};
+  LinkSample sample{epoch.id,
+                    static_cast<EndpointId>(endpoint),
+                    link.satellite,
+                    link.elevation_deg,
+                    delay,
+                    rate_within_cell(network, epoch, endpoint, Direction::kUp),
+                    rate_within_cell(network, epoch, endpoint, Direction::kDown)};
+  sample.azimuth_deg = azimuth_deg_of(network, epoch, endpoint);
+  sample.is_obstructed = SightLine{network, endpoint, link.satellite}.is_blocked(epoch.start);
+  return sample;
 }
 
 }  // namespace skein

@@ -6,12 +6,12 @@
 
 namespace skein {
 
-Nanos least_ground_delay(const Network& network, Nanos most) {
+Nanos least_ground_delay(const Network& network, Nanos most, double altitude_m) {
   constexpr double kFarthestM = 1e9;
   const Scenario& scenario = network.scenario();
   const double radius_m = network.constellation().least_radius_m(
       scenario.time.orbit_time(RunTime{}), scenario.time.orbit_time(RunTime{scenario.duration}));
-  const double height_m = radius_m - equator_radius_m(scenario.earth);
+  const double height_m = radius_m - equator_radius_m(scenario.earth) - altitude_m;
   return std::min(most, link_delay(std::clamp(height_m, 0.0, kFarthestM)));
 }
 

@@ -131,13 +131,14 @@ std::vector<EventPair> successions(std::span<const WrittenEvent> events) {
     if (!written.is_settled) order.push_back(&written);
   }
   std::ranges::stable_sort(order, {}, [](const WrittenEvent* written) { return written->event->at; });
-  constexpr size_t kSettings = 9;
+  constexpr size_t kSettings = 10;
   std::map<std::vector<std::string>, std::array<const WrittenEvent*, kSettings>> latest;
   std::vector<EventPair> pairs;
   for (const WrittenEvent* written : order) {
     const Event& event = *written->event;
     const std::array<bool, kSettings> sets{event.rate_for(Direction::kUp).has_value(),
                                            event.rate_for(Direction::kDown).has_value(),
+                                           event.rain_mm_h.has_value(),
                                            event.queue.has_value(),
                                            event.burst_bytes.has_value(),
                                            event.loss.has_value(),

@@ -26,6 +26,8 @@ inline constexpr uint32_t kMaxCells = 1'000;
 inline constexpr uint32_t kMaxUserKeepers = 2048;
 // So that their backlogs, of a minute at most, add up to a number of Ticks.
 inline constexpr uint32_t kMaxCellMembers = 1'000;
+// From its first member that stands still. One that moves further off chooses its own satellite.
+inline constexpr double kWidestCellM = 300e3;
 
 inline constexpr size_t kMaxScenarioBytes = 16'000'000;
 // With every default written out. A result's has as much again for the changes made during its run.

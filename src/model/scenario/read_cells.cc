@@ -11,7 +11,7 @@ namespace skein {
 namespace {
 
 constexpr int64_t kUsualNeighbours = 10;
-constexpr double kNeighbourhoodM = 10e3, kWidestCellM = 300e3;
+constexpr double kNeighbourhoodM = 10e3;
 
 Cell::Rate read_cell_rate(Section& section, std::string_view key, QueueLimit queue) {
   Cell::Rate rate;

@@ -29,6 +29,7 @@ Units make_units() {
   add(Dimension::kLength, 0.3048, {"ft", "feet"});
   add(Dimension::kAngle, 1, {"deg", "degree", "degrees", "\u00b0"});
   add(Dimension::kFraction, 1e-2, {"%"});
+  add(Dimension::kRainfall, 1, {"mm/h", "mm/hr"});
   add(Dimension::kSize, 1, {"byte", "bytes"});
   const std::map<std::string, double> prefixes{{"", 1},        {"k", 1e3},     {"K", 1e3},
                                                {"M", 1e6},     {"G", 1e9},     {"T", 1e12},
@@ -67,6 +68,8 @@ std::string_view how_to_write(Dimension dimension) {
       return R"(a length like "550 km" (m, km, ft))";
     case Dimension::kAngle:
       return R"(an angle like 53.2 or "53.2 deg")";
+    case Dimension::kRainfall:
+      return R"(a rainfall like "5 mm/h")";
     case Dimension::kFraction:
       return R"(a share like "0.5 %" or 0.005)";
   }

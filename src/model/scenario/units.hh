@@ -7,8 +7,8 @@
 
 namespace skein {
 
-// In nanoseconds, bit/s, bytes, packets, metres, degrees and parts of 1.
-enum class Dimension : uint8_t { kTime, kRate, kSize, kPackets, kLength, kAngle, kFraction };
+// In nanoseconds, bit/s, bytes, packets, metres, degrees, parts of 1 and mm/h.
+enum class Dimension : uint8_t { kTime, kRate, kSize, kPackets, kLength, kAngle, kFraction, kRainfall };
 
 struct Quantity {
   double value = 0;

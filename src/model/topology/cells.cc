@@ -14,6 +14,16 @@ std::vector<uint32_t> members_of(const Network& network, uint32_t cell) {
   return members;
 }
 
+void leave_out_strays(const Network& network, uint64_t epoch, std::vector<uint32_t>& members) {
+  const auto moves = [&](uint32_t member) { return network.moves(member); };
+  const auto still = std::ranges::find_if_not(members, moves);
+  const Vec3 centre =
+      network.terminal_site(still == members.end() ? members.front() : *still, epoch).position;
+  std::erase_if(members, [&](uint32_t member) {
+    return moves(member) && Look{network.terminal_site(member, epoch), centre}.range_m() > kWidestCellM;
+  });
+}
+
 Limiter cell_limiter(const Network& network, uint32_t cell, Direction direction, RunTime time) {
   const Cell& spec = network.scenario().cells[cell];
   const Cell::Rate& rate = spec.rate(direction);

@@ -5,6 +5,13 @@
 
 namespace skein {
 
+double azimuth_deg_of(const Network& network, const Epoch& epoch, uint32_t endpoint) {
+  const NodeId satellite = epoch.endpoints[endpoint].satellite;
+  if (!network.is_satellite(satellite)) return 0;
+  return bearing_of(network.terminal_site(endpoint, index_of(epoch.id)), epoch.positions[index_of(satellite)])
+      .azimuth_deg;
+}
+
 SightLine::Glance SightLine::glance(RunTime time) const {
   using std::chrono::milliseconds;
   // Nothing in orbit is as fast, with the Earth's turning too.

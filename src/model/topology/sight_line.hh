@@ -1,8 +1,11 @@
 #pragma once
 
-#include "model/topology/network.hh"
+#include "model/topology/epoch.hh"
 
 namespace skein {
+
+// Of an endpoint's satellite at the epoch's start, or 0 if it has none.
+double azimuth_deg_of(const Network& network, const Epoch& epoch, uint32_t endpoint);
 
 // When a terminal's obstructions hide one satellite from it. That is judged at each whole millisecond of run
 // time, from the orbit itself, so no epoch, slot or change bears on it.

@@ -77,8 +77,8 @@ class Tables {
   void links() const {
     OutputFile file(folder_ / "links.csv");
     file.write(
-        "time_ns,epoch,endpoint,satellite,elevation_deg,delay_ns,up_bps,down_bps,up_queue_ns,down_queue_"
-        "ns\n");
+        "time_ns,epoch,endpoint,satellite,elevation_deg,delay_ns,up_bps,down_bps,up_queue_ns,down_queue_ns,"
+        "azimuth_deg,obstructed\n");
     const auto format = [&](const std::vector<Written<LinkSample>>& records) {
       std::string rows;
       std::optional<std::pair<EpochId, EndpointId>> last;
@@ -173,7 +173,8 @@ class Tables {
     const auto backlog = [&](Nanos span) { return link.is_stand_in ? std::nullopt : std::optional{span}; };
     append_row(rows, index_of(link.epoch) * header_.epoch, index_of(link.epoch), cells_(link.endpoint),
                cells_(link.satellite), has_satellite ? degrees(link.elevation_deg) : "", link.delay,
-               rate(link.up_bps), rate(link.down_bps), backlog(link.up_queue), backlog(link.down_queue));
+               rate(link.up_bps), rate(link.down_bps), backlog(link.up_queue), backlog(link.down_queue),
+               has_satellite && link.azimuth_deg >= 0 ? degrees(link.azimuth_deg) : "", link.is_obstructed);
   }
 
   template <typename Kind, typename Order, typename AppendRow, typename Wanted = EveryRecord>
