@@ -1,0 +1,35 @@
+"""skein's tables as pandas frames."""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    import pandas
+
+# These hold text even where it looks like a number, as an endpoint named 007 or a digest may.
+_TEXT_COLUMNS = """arm bucket_to digest endpoint folder from handovers_digest host link measure node path
+    reasons run satellite subject synthetic_digest to unit version""".split()
+
+
+def read_table(path: Path, **reading: Any) -> pandas.DataFrame:
+    import pandas  # Only here, so that an application or a controller starts quickly, and needs none.
+
+    frame = pandas.read_csv(
+        path,
+        **{
+            "dtype": dict.fromkeys(_TEXT_COLUMNS, str),
+            "keep_default_na": False,
+            "na_values": [""],
+            "float_precision": "round_trip",
+            "low_memory": False,
+            **reading,
+        },
+    )
+    for column in frame.select_dtypes(exclude=["number", "bool"]):
+        # A leading apostrophe is only there for spreadsheets.
+        marked = [text for text in frame[column].unique() if isinstance(text, str) and text.startswith("'")]
+        if marked:
+            frame[column] = frame[column].replace({text: text[1:] for text in marked})
+    return frame

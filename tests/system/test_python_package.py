@@ -1,0 +1,177 @@
+"""The Python package, as its users install and call it."""
+
+import importlib
+import json
+import os
+import shutil
+import subprocess
+import sys
+
+import nbformat
+import numpy
+import pytest
+from nbclient import NotebookClient
+from support import program
+from support.offline import world
+from support.program import REPOSITORY
+from support.scenario import background_load, endpoint, scenario
+
+PACKAGE = REPOSITORY / "python"
+# A busy machine makes a run late, and the package then warns.
+may_be_late = pytest.mark.filterwarnings("ignore:run .* is late")
+
+
+@pytest.fixture
+def package(skein, monkeypatch):
+    monkeypatch.chdir(skein.folder)
+    monkeypatch.syspath_prepend(PACKAGE)
+    monkeypatch.setenv("PYTHONPATH", str(PACKAGE))
+    monkeypatch.setenv("SKEIN", str(program.PROGRAM))
+    monkeypatch.setenv("XDG_DATA_HOME", skein.environment["XDG_DATA_HOME"])
+    return importlib.import_module("skein")
+
+
+@pytest.mark.parametrize("source", ["wheel", "checkout"])
+def test_it_installs_with_pip(skein, source):
+    def python(*words, interpreter=sys.executable):
+        return skein.spawn([interpreter, *words], "python").wait(0).stdout
+
+    offline = ("--no-index", "--no-build-isolation", "--no-cache-dir")
+    given = shutil.copytree(PACKAGE, skein.folder / "python", ignore=shutil.ignore_patterns("__pycache__"))
+    if source == "wheel":
+        python("-m", "pip", "wheel", *offline, "--no-deps", given)
+        (given,) = skein.folder.glob("skein_emulator-*-py3-none-any.whl")
+    python("-m", "venv", "--system-site-packages", "--without-pip", "env")
+    own = skein.folder / "env/bin/python"
+    python("-m", "pip", "install", *offline, given, interpreter=own)
+    shutil.rmtree(skein.folder / "python")
+    code = "import skein, sys; assert 'pandas' not in sys.modules; print('skein', skein.__version__)"
+    assert python("-c", code, interpreter=own) == skein("--version").stdout
+    assert list(skein.folder.glob("env/lib/*/site-packages/skein/py.typed"))
+
+
+def test_tables_keep_names_as_text(skein, package):
+    ends = [{"name": "NA", "lat": 47, "lon": 7}, {"name": "v", "gateway": "=g"}]
+    file = skein.write(world(endpoints=ends, gateways=[{"name": "=g", "lat": 48, "lon": 8}]))
+    (skein.folder / "list.csv").write_text("sent_ns,from,to,bytes\n5,NA,v,100\n")
+    name = '"a", [b] #\\ é'
+    result = package.run(file, "out", set={"name": name}, offline=True, packets="list.csv", hosts=2)
+    assert (result.verdict, result.exit_status, result.summary["name"]) == ("valid", 0, name)
+    assert result.table("packets", usecols=["from", "sent_ns"]).values.tolist() == [["NA", 5]]
+    assert "=g" in set(result.table("places").node)
+    opened = package.Result("out")
+    assert len(opened.tables) > 10 and all(len(opened.table(name).columns) > 1 for name in opened.tables)
+    assert opened.replay()["identical"]
+    with pytest.raises(KeyError, match="packets"):
+        opened.table("pakets")
+
+
+def test_a_sweep_takes_pythons_values(skein, package):
+    arms = [{"name": "007"}, {"name": "1e3", "set": {"terminal.loss": "50 %"}}]
+    file = skein.write(scenario(duration="100 ms", arms=arms, **background_load(5000, 50)))
+    given = {"seeds": range(1, 2), "vary": {"time.dilation": numpy.array([0.5, 2])}, "offline": True}
+    study = package.sweep(file, "study", **given)
+    found = [(row["arm"], row["time.dilation"], result.verdict) for row, result in study.results()]
+    assert found == [(arm, dilation, "valid") for arm in ("007", "1e3") for dilation in (0.5, 2)]
+    checks = [{"subject": "whole run", "measure": "synthetic packets lost", "max": "30 %"}]
+    with pytest.warns(package.SkeinWarning, match="2 of 4 checks passed"):
+        assert package.sweep(file, "study", set={"checks": checks}, **given).exit_status == 8
+    assert list(study.table("checks").passed) == [1, 1, 0, 0] and len(study.table("attempts")) == 4
+
+
+def test_refusals_are_exceptions(skein, package, monkeypatch):
+    file = skein.write(scenario())
+    for call in package.run, package.start, package.sweep:
+        with pytest.raises(package.BadInput, match="duration"):
+            call(file, "out", set={"duraton": "1 s"})
+    with pytest.raises(package.BadInput, match="--no-such"):
+        package.check(file, no_such=True)
+    with pytest.raises(package.SkeinError, match="on no endpoint"):
+        package.Endpoint()
+    monkeypatch.setenv("SKEIN", "./absent")
+    with pytest.raises(package.SkeinError, match="no program"):
+        package.check(file)
+
+
+ON_ENDPOINT = """
+import skein
+here = skein.Endpoint()
+assert here.link()["endpoint"] == here.name and here.satellites()
+try:
+    here.handover("s/0/0")
+except skein.ApiError as refusal:
+    print(refusal.http_status, next(here.notices())["at_ns"])
+"""
+
+
+@may_be_late
+def test_it_acts_on_a_run_on_several_hosts(skein, package):
+    settings = scenario(
+        duration="1 h",
+        host_timeout="60 s",
+        handover={"slot": "1 s", "outage": "20 ms", "outage_every_slot": True},
+        endpoints=[endpoint("london", host="h1"), endpoint("rome", host="h0")],
+    )
+    with package.start(skein.write(settings), "out", hosts=2) as run:
+        notices = run.notices("london")
+        heard = next(notices)
+        with pytest.raises(package.BadInput, match="paris"):
+            next(run.notices("paris"))
+        inside = run.exec("london", sys.executable, "-c", ON_ENDPOINT)
+        assert inside.returncode == 0, inside.stderr
+        at_ns = run.event(node="rome", delay="200 ms", for_="30 min")["at_ns"]
+        run.wait_until(at_ns / 1e9)
+        assert run.exec("london", "ping", "-c1", "-i0.3", "-w100", "rome").returncode == 0
+        result = run.stop()
+    assert all(notice["at_ns"] >= heard["at_ns"] for notice in notices)
+    status, heard_inside = map(int, inside.stdout.split())
+    assert status == 403 and {heard["at_ns"], heard_inside} <= set(result.table("notices").at_ns)
+    assert result.table("packets").query("fate == 'delivered'").propagation_ns.min() > 200e6
+    assert result.summary["run"] == run.id and result.replay()["identical"]
+
+
+def test_an_exception_stops_the_run_and_keeps_its_result(skein, package):
+    with pytest.raises(ZeroDivisionError), package.start(skein.write(scenario(duration="1 h")), "out"):
+        raise ZeroDivisionError
+    assert package.Result("out").summary["stopped"]["reason"] == "asked"
+
+
+CONTROLLER = """
+import skein
+
+class Mine(skein.Controller):
+    def decide(self, view, answer):
+        print("thinking")
+        if view["time_ns"] > 0:
+            answer.set_weight("a", "b", 2)
+            answer.set_weight("b", "a", None)
+
+Mine().run()
+"""
+
+
+def test_a_controller_answers_each_view_whatever_it_prints(package):
+    views = '{"time_ns": 0}\n{"time_ns": 5}\n{"time'
+    done = subprocess.run([sys.executable, "-c", CONTROLLER], input=views, text=True, capture_output=True)
+    assert (done.returncode, done.stderr) == (0, "thinking\nthinking\n")
+    weights = [{"from": "a", "to": "b", "weight": 2}, {"from": "b", "to": "a", "weight": None}]
+    assert list(map(json.loads, done.stdout.splitlines())) == [{}, {"weights": weights}]
+
+
+def test_the_notebook_runs(skein, package, monkeypatch):
+    for name in "IPYTHONDIR", "JUPYTER_DATA_DIR":
+        monkeypatch.setenv(name, str(skein.folder / name))
+    folder = shutil.copytree(
+        REPOSITORY / "examples/notebook", skein.folder / "notebook", ignore=lambda *_: ["out"]
+    )
+    notebook = nbformat.read(folder / "handovers.ipynb", as_version=4)
+    client = NotebookClient(
+        notebook, timeout=300, startup_timeout=300, resources={"metadata": {"path": folder}}
+    )
+    # Over TCP, another test could take a port between its choice and its use.
+    client.km = client.create_kernel_manager()
+    client.km.transport, client.km.ip = "ipc", f"@skein-notebook-{os.getpid()}"
+    client.execute(cleanup_kc=True)
+    outputs = [output for cell in notebook.cells for output in cell.get("outputs", [])]
+    assert sum("image/png" in output.get("data", {}) for output in outputs) == 2
+    assert list(package.Sweep(folder / "out/study").table("checks").passed) == [1]
