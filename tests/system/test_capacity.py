@@ -22,11 +22,11 @@ def check(skein, settings, *options):
     return skein("check", skein.write(settings), "--json", *options).json()
 
 
-def note_speed(skein, hop_ns, memory_bytes=1e11):
+def note_speed(skein, hop_ns, memory_bytes=1e11, address="192.0.2.1", cores=8):
     """As if `skein doctor` had seen a machine at this address."""
-    machine = dict(processor="p", cores=8, memory_bytes=memory_bytes, hop_ns=hop_ns, network_bytes_per_s=1e9)
+    machine = dict(processor="p", cores=cores, memory_bytes=memory_bytes, hop_ns=hop_ns, network_bytes_per_s=1e9)
     (skein.folder / "data/skein").mkdir(parents=True, exist_ok=True)
-    (skein.folder / "data/skein/hardware.json").write_text(json.dumps({"192.0.2.1": machine}))
+    (skein.folder / "data/skein/hardware.json").write_text(json.dumps({address: machine}))
 
 
 def test_check_previews_what_the_run_then_does(skein):
@@ -179,6 +179,25 @@ def test_a_run_that_will_not_fit_says_so_and_goes_ahead(skein):
     light = skein.start_run(settings, "--cores", one_core(), "--scale", fit["most_scale"] / 2)
     light.result()
     assert "fit" not in light.stderr
+
+
+@pytest.mark.parametrize("cores, noted_cores", [(3, 1), (1, 64)])
+def test_a_clusters_warning_goes_by_the_cores_that_its_host_has(skein, machines, cores, noted_cores):
+    own = sorted(os.sched_getaffinity(0))
+    if len(own) < cores:
+        pytest.skip("needs three cores")
+    lab = machines(1).give_cores("h0", own[:cores])
+    lab.start()
+    settings = scenario(**background_load(2_500_000), duration="100 ms", endpoints=[])
+
+    def note(hop_ns):
+        note_speed(skein, hop_ns, address=lab.network.address("h0"), cores=noted_cores)
+        return check(skein, settings, *lab.options)["needs"][0]
+
+    assert note(20 / note(20)["forwarding_cores"])["workers"] == 2
+    run = skein.start_run(settings, *lab.options)
+    run.result()
+    assert ("needs 2 workers and would have 1" in run.stderr) == (cores == 1)
 
 
 HEAVY = scenario(**background_load(2_000_000, 20_000), duration="2 s", endpoints=[])

@@ -161,7 +161,8 @@ ThreadRequest HostRoom::thread_request(double share) const {
           .free_cores = cores,
           .offline = offline,
           .has_network = has_network,
-          .share = share};
+          .share = share,
+          .network_cores = network_cores};
 }
 
 void set_speed(std::span<HostRoom> rooms, double hop_ns) {

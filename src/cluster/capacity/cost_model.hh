@@ -39,6 +39,10 @@ struct HostRoom {
     Nanos after{0};
   };
   std::optional<Weighed> weighed{};
+
+  // From the rehearsal before a run, as in ThreadRequest and HostPower.
+  std::optional<double> network_cores{};
+  bool is_slow = false, rests = false;
 };
 
 // To one that was measured.

@@ -210,6 +210,8 @@ std::vector<HostPower> powers_of(const Network& network, const Demand& demand,
     const unsigned workers =
         workers_with_a_core(network, demand, static_cast<unsigned>(rooms.size()), room.thread_request());
     powers.push_back({workers, room.is_measured ? 1 / room.hop_ns : 0, room.has_network});
+    powers.back().is_slow = room.is_slow;
+    powers.back().rests = room.rests;
   }
   return powers;
 }

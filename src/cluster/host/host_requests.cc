@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/cgroup.hh"
 #include "cluster/archive/app_folder.hh"
 #include "cluster/host/exec_session.hh"
 #include "cluster/host/host.hh"
@@ -64,7 +65,8 @@ void Host::answer(ControlChannel& client, const Reserve& request) {
   last_snapshot_.reset();
   const Posted reservation(std::move(lock), changed_, reserved_for_, request.run);
   const Archive::Presence presence(archive_, request.run);
-  client.send(HostReserved{archive_.next_order(std::chrono::system_clock::now().time_since_epoch())});
+  client.send(HostReserved{archive_.next_order(std::chrono::system_clock::now().time_since_epoch()),
+                           usable_cores(), usable_memory_bytes(), machine_id()});
   ReceivedPlan received(client, spec_.data);
   take_part(client, std::move(received.plan));
 }

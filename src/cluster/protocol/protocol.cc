@@ -10,7 +10,7 @@ namespace skein {
 inline auto fields(Done& m) { return std::tie(m.notes); }
 inline auto fields(Failure& m) { return std::tie(m.kind, m.message); }
 inline auto fields(Reserve& m) { return std::tie(m.run); }
-inline auto fields(HostReserved& m) { return std::tie(m.least_order); }
+inline auto fields(HostReserved& m) { return std::tie(m.least_order, m.cores, m.memory_bytes, m.machine); }
 inline auto fields(ReplayPlan& m) { return std::tie(m.run, m.stop); }
 inline auto fields(HostForm& m) { return std::tie(m.speed, m.is_slow, m.rests, m.network_cores); }
 inline auto fields(RunPlan& m) {

@@ -39,6 +39,9 @@ struct Reserve {
 
 struct HostReserved {
   uint64_t least_order = 0;  // For RunPlan::order.
+  uint32_t cores = 0;        // Those that it plans its threads by, without --cores.
+  double memory_bytes = 0;
+  std::string machine;  // From machine_id().
 };
 
 struct ReplayPlan {

@@ -55,24 +55,21 @@ std::optional<size_t> fewer_hosts(const Scenario& scenario, const std::vector<Ho
   });
 }
 
-std::future<void> warn_if_unfit(Scenario scenario, double scale, const std::vector<HostSpec>& hosts,
+std::future<void> warn_if_unfit(Scenario scenario, double scale, const ChosenHosts& chosen,
                                 const RunOptions& options) {
   return std::async(std::launch::async, [=, scenario = std::move(scenario)] {
     // Only one host is tried, and meanwhile, so that neither preview lasts into the run.
-    auto fewer = std::async(std::launch::async, [&] { return fewer_hosts(scenario, hosts, options, 1); });
-    const HardwareNotes notes = read_hardware_notes(hardware_notes_file());
-    const auto is_known = [&](const HostSpec& host) {
-      return host.is_loopback() || notes.contains(machine_of(host));
-    };
-    if (!is_slight(scenario) && std::ranges::all_of(hosts, is_known)) {
-      const Preview preview{scenario, rooms_for(scenario, hosts, options), kQuickSurvey};
+    auto fewer =
+        std::async(std::launch::async, [&] { return fewer_hosts(scenario, chosen.hosts, options, 1); });
+    if (!is_slight(scenario)) {
+      const Preview preview{scenario, rooms_for(scenario, chosen, options), kQuickSurvey};
       if (!preview.fit.fits()) {
         remark("skein: this scenario is unlikely to fit: {}. Trying anyway; {}\n",
                fmt::join(preview.fit.problems, "; "), preview.fit.remedy(scale));
       }
     }
     if (const std::optional<size_t> count = fewer.get())
-      remark("skein: {}\n", fewer_hosts_advice(*count, hosts.size()));
+      remark("skein: {}\n", fewer_hosts_advice(*count, chosen.hosts.size()));
   });
 }
 

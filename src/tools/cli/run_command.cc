@@ -48,9 +48,10 @@ class RunCommand final : public Command {
     Client client(given_.hosts.cluster);
     view_ = given_.view.open();
     catch_interrupts(static_cast<int>(ExitStatus::kIncomplete));
-    const std::future<void> warning =
-        warn_if_unfit(std::move(scenario), given_.scenario.overrides.scale,
-                      hosts_of(given_.hosts.cluster, given_.hosts.count), given_.options);
+    std::future<void> warning;
+    given_.options.on_chosen = [&, &judged = scenario](const ChosenHosts& chosen) {
+      warning = warn_if_unfit(std::move(judged), given_.scenario.overrides.scale, chosen, given_.options);
+    };
     std::unique_ptr<HostHold> hold;
     {
       ProgressLine progress;

@@ -24,6 +24,7 @@ namespace {
 struct Reserved {
   std::vector<HostSpec> hosts;
   std::vector<std::unique_ptr<ControlChannel>> channels;
+  std::vector<HostReserved> reports;
   uint64_t order = 0;
 };
 
@@ -70,7 +71,7 @@ Reserved reserve_hosts(const HostDirectory& directory, const std::vector<HostSpe
     });
     if (answer.wait_for(std::chrono::seconds{2}) == std::future_status::timeout)
       remark("skein: waiting for {}, which is repairing its store or ending a run\n", spec.name);
-    reserved.order = std::max(reserved.order, answer.get().least_order);
+    reserved.order = std::max(reserved.order, reserved.reports.emplace_back(answer.get()).least_order);
     reserved.hosts.push_back(spec);
   }
   return reserved;
@@ -158,6 +159,7 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
             const RunOptions& options) {
   const Lineup lineup = lineup_for(directory, bundle, options);
   const Reserved reserved = reserve_hosts(directory, lineup.hosts, run);
+  if (options.on_chosen) options.on_chosen({reserved.hosts, reserved.reports, lineup.forms});
   if (options.replay) send_to_all(reserved, options.replay->entries);
   const std::vector<RunPlan> shares = split_cores(reserved.hosts, options.cores);
   ScenarioBundle stored = bundle;

@@ -2,12 +2,20 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "tools/client/host_directory.hh"
 
 namespace skein {
+
+// The hosts that are about to start a run, with all that they will plan by.
+struct ChosenHosts {
+  std::vector<HostSpec> hosts;
+  std::vector<HostReserved> reports;
+  std::vector<HostForm> forms;  // If they have rehearsed.
+};
 
 struct RunOptions {
   bool offline = false;
@@ -20,6 +28,7 @@ struct RunOptions {
   bool own_scratch = false;  // As in RunPlan.
   OnStall on_stall = OnStall::kWait;
   std::chrono::steady_clock::time_point asked = std::chrono::steady_clock::now();
+  std::function<void(const ChosenHosts&)> on_chosen;  // It may not wait.
 };
 
 // Such as 20260314-091526-5f2c: the time in UTC, so that ids sort by age.

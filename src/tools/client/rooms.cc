@@ -32,6 +32,44 @@ double noted_speed(const Scenario& scenario) {
   return noted.processor == local_hardware().processor ? noted.hop_ns : 0;
 }
 
+// Hosts that have made no reports go by the notes.
+std::vector<HostRoom> rooms_of_chosen(const ChosenHosts& chosen, const RunOptions& options) {
+  const std::vector<HostSpec>& hosts = chosen.hosts;
+  const HardwareNotes notes = read_hardware_notes(hardware_notes_file());
+  const std::vector<RunPlan> shares = split_cores(hosts, options.cores);
+  std::vector<HostRoom> rooms;
+  for (const HostSpec& host : hosts) {
+    Hardware hardware = hardware_of(host, notes);
+    bool has_network = !share_one_machine(hosts);
+    if (!chosen.reports.empty()) {
+      const HostReserved& report = chosen.reports[rooms.size()];
+      hardware.cores = report.cores;
+      hardware.memory_bytes = report.memory_bytes;
+      has_network =
+          std::ranges::count(chosen.reports, report.machine, &HostReserved::machine) < std::ssize(hosts);
+    }
+    const HostForm form = chosen.forms.empty() ? HostForm{} : chosen.forms[rooms.size()];
+    const RunPlan& share = shares[rooms.size()];
+    const auto neighbours = static_cast<double>(std::ranges::count(hosts, machine_of(host), machine_of));
+    const size_t cores = share.cores.empty() ? hardware.cores : share.cores.size();
+    rooms.push_back({.name = host.name,
+                     .cores = std::max(static_cast<unsigned>(cores) / share.hosts_sharing_cores, 1U),
+                     .is_pinned = !share.cores.empty() && share.hosts_sharing_cores == 1,
+                     .hosts_on_machine = share.hosts_sharing_cores,
+                     .workers = options.workers,
+                     .offline = options.offline,
+                     .has_network = has_network,
+                     .hop_ns = hardware.hop_ns > 0 ? hardware.hop_ns : kUsualHopNs,
+                     .is_measured = hardware.hop_ns > 0,
+                     .memory_bytes = hardware.memory_bytes / neighbours,
+                     .network_bytes_per_s = hardware.network_bytes_per_s / neighbours,
+                     .network_cores = form.network_cores,
+                     .is_slow = form.is_slow,
+                     .rests = form.rests});
+  }
+  return rooms;
+}
+
 }  // namespace
 
 std::filesystem::path hardware_notes_file() { return data_home() / "hardware.json"; }
@@ -43,35 +81,19 @@ bool share_one_machine(const std::vector<HostSpec>& hosts) {
 }
 
 std::vector<HostRoom> rooms_of(const std::vector<HostSpec>& hosts, const RunOptions& options) {
-  const HardwareNotes notes = read_hardware_notes(hardware_notes_file());
-  const std::vector<RunPlan> shares = split_cores(hosts, options.cores);
-  std::vector<HostRoom> rooms;
-  for (const HostSpec& host : hosts) {
-    const Hardware hardware = hardware_of(host, notes);
-    const RunPlan& share = shares[rooms.size()];
-    const auto neighbours = static_cast<double>(std::ranges::count(hosts, machine_of(host), machine_of));
-    const size_t cores = share.cores.empty() ? hardware.cores : share.cores.size();
-    const bool has_network = neighbours < static_cast<double>(hosts.size());
-    rooms.push_back({.name = host.name,
-                     .cores = std::max(static_cast<unsigned>(cores) / share.hosts_sharing_cores, 1U),
-                     .is_pinned = !share.cores.empty() && share.hosts_sharing_cores == 1,
-                     .hosts_on_machine = share.hosts_sharing_cores,
-                     .workers = options.workers,
-                     .offline = options.offline,
-                     .has_network = has_network,
-                     .hop_ns = hardware.hop_ns > 0 ? hardware.hop_ns : kUsualHopNs,
-                     .is_measured = hardware.hop_ns > 0,
-                     .memory_bytes = hardware.memory_bytes / neighbours,
-                     .network_bytes_per_s = hardware.network_bytes_per_s / neighbours});
-  }
-  return rooms;
+  return rooms_of_chosen({hosts}, options);
 }
 
 std::vector<HostRoom> rooms_for(const Scenario& scenario, const std::vector<HostSpec>& hosts,
                                 const RunOptions& options) {
-  std::vector<HostRoom> rooms = rooms_of(hosts, options);
+  return rooms_for(scenario, ChosenHosts{hosts}, options);
+}
+
+std::vector<HostRoom> rooms_for(const Scenario& scenario, const ChosenHosts& chosen,
+                                const RunOptions& options) {
+  std::vector<HostRoom> rooms = rooms_of_chosen(chosen, options);
   const double hop_ns = noted_speed(scenario);
-  if (hop_ns > 0 && std::ranges::all_of(hosts, &HostSpec::is_loopback)) set_speed(rooms, hop_ns);
+  if (hop_ns > 0 && std::ranges::all_of(chosen.hosts, &HostSpec::is_loopback)) set_speed(rooms, hop_ns);
   return rooms;
 }
 

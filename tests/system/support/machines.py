@@ -40,6 +40,11 @@ class Machines:
             self._cores = {name: cores[at * each : (at + 1) * each] for at, name in enumerate(self.names)}
         return self
 
+    def give_cores(self, name, cores):
+        """For a host yet to start."""
+        self._cores[name] = cores
+        return self
+
     def set_apart(self, name):
         """For a host yet to start: it gets other cores than the rest, as on a machine of its own."""
         cores = sorted(os.sched_getaffinity(0))
