@@ -18,6 +18,14 @@ std::optional<int> reap(pid_t child, int flags) {
   return WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
 }
 
+std::vector<char*> pointers_to(const std::vector<std::string>& words) {
+  std::vector<char*> pointers;
+  pointers.reserve(words.size() + 1);
+  for (const std::string& word : words) pointers.push_back(const_cast<char*>(word.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
 }  // namespace
 
 std::vector<std::string> own_environment() {
@@ -40,29 +48,34 @@ PipeEnds make_pipe() {
 }
 
 pid_t spawn(const std::vector<std::string>& command, const SpawnOptions& options) {
-  std::vector<char*> arguments;
-  arguments.reserve(command.size() + 1);
-  for (const std::string& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
-  arguments.push_back(nullptr);
+  const std::vector<char*> arguments = pointers_to(command);
+  const std::vector<char*> variables =
+      options.environment ? pointers_to(*options.environment) : std::vector<char*>{};
 
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   if (options.in >= 0) posix_spawn_file_actions_adddup2(&actions, options.in, STDIN_FILENO);
   if (options.out >= 0) posix_spawn_file_actions_adddup2(&actions, options.out, STDOUT_FILENO);
   if (options.err >= 0) posix_spawn_file_actions_adddup2(&actions, options.err, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  if (options.third >= 0) posix_spawn_file_actions_adddup2(&actions, options.third, STDERR_FILENO + 1);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + (options.third >= 0 ? 2 : 1));
 
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   sigset_t none;
   sigemptyset(&none);
   posix_spawnattr_setsigmask(&attributes, &none);
-  posix_spawnattr_setflags(&attributes, (options.keep_signal_mask ? 0 : POSIX_SPAWN_SETSIGMASK) |
+  sigset_t all;
+  sigfillset(&all);
+  posix_spawnattr_setsigdefault(&attributes, &all);
+  posix_spawnattr_setflags(&attributes, (options.default_signals ? POSIX_SPAWN_SETSIGDEF : 0) |
+                                            (options.keep_signal_mask ? 0 : POSIX_SPAWN_SETSIGMASK) |
                                             (options.own_session ? POSIX_SPAWN_SETSID : 0));
 
   const std::string& program = options.program.empty() ? command[0] : options.program;
   pid_t child = 0;
-  const int error = ::posix_spawnp(&child, program.c_str(), &actions, &attributes, arguments.data(), environ);
+  const int error = ::posix_spawnp(&child, program.c_str(), &actions, &attributes, arguments.data(),
+                                   options.environment ? variables.data() : environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) throw std::system_error(error, std::generic_category(), "start " + command[0]);

@@ -20,10 +20,13 @@ struct PipeEnds {
 PipeEnds make_pipe();
 
 struct SpawnOptions {
-  int in = -1, out = -1, err = -1;  // -1 leaves the stream as this process has it.
-  bool own_session = false;         // Out of reach of the terminal's Ctrl-C and hang-up.
-  bool keep_signal_mask = false;    // Otherwise it starts with no signal blocked.
-  std::string program;              // If it is not the command's first word.
+  int in = -1, out = -1, err = -1;                      // -1 leaves the stream as this process has it.
+  bool own_session = false;                             // Out of reach of the terminal's Ctrl-C and hang-up.
+  bool keep_signal_mask = false;                        // Otherwise it starts with no signal blocked.
+  std::string program;                                  // If it is not the command's first word.
+  int third = -1;                                       // Its descriptor 3, if it is to have one.
+  bool default_signals = false;                         // Otherwise it ignores those that this process does.
+  std::optional<std::vector<std::string>> environment;  // In place of this process's.
 };
 
 // Searches PATH for the program.

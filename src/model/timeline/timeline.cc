@@ -155,7 +155,7 @@ void Timeline::State::build_next(EpochBuilder& builder) {
 bool Timeline::State::is_change_due() const {
   constexpr Nanos kMargin = std::chrono::milliseconds{50};
   const std::optional<uint64_t> epoch = events.next_change();
-  if (!epoch || *epoch > held_from || *epoch > built) return false;
+  if (!epoch || *epoch > held_from || *epoch >= awaited_from || *epoch > built) return false;
   const Nanos rebuild = links_time.load() + routes_time.load();
   const bool is_crowded = version > 0 && *epoch <= last_change + epochs_for_a_change();
   const Nanos lead =
@@ -192,7 +192,7 @@ void Timeline::State::apply_change(EpochBuilder& builder, std::unique_lock<std::
 uint64_t Timeline::State::move_gate() {
   const uint64_t first =
       std::min(held_from, is_changing ? last_change : events.next_change().value_or(EpochGate::kOpen));
-  const uint64_t limit = gate.stop_at(first);
+  const uint64_t limit = gate.stop_at(std::min(first, awaited_from));
   published.notify_all();
   return limit;
 }
@@ -296,6 +296,14 @@ void Timeline::place_from(uint64_t epoch, std::vector<HostId> host_of) {
   ensure(host_of.size() == state.network.satellites(), "a placement has every satellite");
   state.placements[epoch] = std::move(host_of);
   state.events.add_empty_change(epoch);
+}
+
+void Timeline::await(std::optional<uint64_t> epoch) {
+  State& state = *state_;
+  const std::lock_guard lock{state.mutex};
+  state.awaited_from = epoch.value_or(EpochGate::kOpen);
+  state.move_gate();
+  state.needed.notify_one();
 }
 
 void Timeline::release(std::vector<Event> events) {

@@ -57,7 +57,10 @@ class Timeline {
   // Ends the hold. Epochs are built again from the one in which the events become known, which must not be
   // before that of the hold. Each must have passed check_change().
   void release(std::vector<Event> events);
-  // About how long the first of those epochs may take.
+  // Keeps cursors out of the epochs from this one on, through any holds, and applies no change there. So a
+  // later hold can begin with it. It replaces the last call's, and must be held or awaited already.
+  void await(std::optional<uint64_t> epoch);
+  // About how long the first epoch of a change may take.
   Nanos rebuild_time() const;
   // The latest that any cursor has been given by note_departure().
   RunTime last_departure() const;

@@ -93,7 +93,8 @@ struct Timeline::State {
   uint64_t oldest = 0, oldest_routed = 0;
   KnownEvents events{network};
   const SkyVersion first_version = events.version();
-  uint64_t held_from = EpochGate::kOpen;  // See Timeline::hold().
+  uint64_t held_from = EpochGate::kOpen;     // See Timeline::hold().
+  uint64_t awaited_from = EpochGate::kOpen;  // See Timeline::await().
   ChangeSpacing live_changes;
   uint64_t last_change = 1;
   bool is_changing = false;  // At `last_change`.

@@ -19,6 +19,8 @@ RunHeader describe_network(const Network& network) {
                    .endpoints = network.endpoints(),
                    .terminals = network.terminals()};
   header.user_entries = describe_users(scenario);
+  header.record_loads = scenario.control.records_loads;
+  header.has_controller = scenario.control.has_controller();
   header.warnings = scenario.warnings;
   std::ranges::move(spoiled_handovers(network), std::back_inserter(header.warnings));
   for (uint32_t node = 0; node < network.routers() + network.endpoints(); ++node)

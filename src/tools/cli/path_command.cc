@@ -105,6 +105,9 @@ class PathCommand final : public Command {
     const Network network{without_terminals(options_.load_and_warn().scenario)};
     const NodeId from = find_end(network, from_), to = find_end(network, to_);
     if (from == to) throw InputError(fmt::format("FROM and TO are both {}; name two different nodes", from_));
+    if (network.scenario().control.has_controller())
+      remark(
+          "skein: these paths lack the controller's answers, which only a run can give; see its hops.csv\n");
 
     const uint64_t step = epochs_per_step(network.scenario());
 

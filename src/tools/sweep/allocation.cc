@@ -44,6 +44,7 @@ struct RunNeeds {
 RunNeeds needs_of(const SweepPlan& plan, const AllocationRequest& request) {
   const auto needs_of_run = [&](Scenario scenario) {
     RunNeeds needs{.app_cores = request.options.offline ? 0 : scenario.apps.size()};
+    needs.app_cores += !request.options.offline && scenario.control.has_controller() ? 1 : 0;
     const Preview preview(std::move(scenario), request.rooms, kQuickSurvey);
     for (const HostNeeds& host : preview.needs) {
       const bool has_estimate = host.workers > 0 && request.options.workers == 0;

@@ -166,7 +166,7 @@ void SweepPlan::add(const LoadedScenario& loaded, const std::vector<std::string>
   }
   run.study = study;
   for (const auto& [path, text] : loaded.bundle) run.files[path] = &*texts_.insert(text).first;
-  if (!offline && !loaded.scenario.apps.empty())
+  if ((!offline && !loaded.scenario.apps.empty()) || !loaded.scenario.control.command.empty())
     run.apps = std::make_shared<PlannedApps>(planned_apps(loaded.scenario, working_folder_));
   warnings_.insert(loaded.scenario.warnings.begin(), loaded.scenario.warnings.end());
   if (runs_.empty()) name_ = loaded.scenario.name;
