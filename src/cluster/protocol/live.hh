@@ -18,6 +18,15 @@ struct HostSecond {
   uint64_t delivered = 0, dropped = 0, releases = 0, late = 0;
 };
 
+// One direction of a link, in the last period that was measured.
+struct LiveLink {
+  NodeId from{}, to{};
+  uint32_t millionths = 0;  // Of its rate.
+  bool drops = false;
+};
+// Leaves as many of the fullest as a globe can show, in no order.
+void keep_fullest(std::vector<LiveLink>& links);
+
 // How many of each have been sent to one reader.
 struct LiveBookmark {
   uint64_t flows = 0, handovers = 0, seconds = 0, node_samples = 0, notices = 0;
@@ -42,6 +51,7 @@ struct Live {
   // The endpoints that an event had taken down, or a server's gateways, when `paths` were sampled.
   RunTime paths_time{};
   std::vector<NodeId> endpoints_down;
+  std::vector<LiveLink> links;  // They come with `nodes`.
 };
 
 // Answer: Scene.

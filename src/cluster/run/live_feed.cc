@@ -95,9 +95,26 @@ void LiveFeed::sample(RunTime now, const Probes& probes) {
   }
 }
 
+void LiveFeed::note_loads(std::span<const LinkLoads> shares) {
+  if (const std::lock_guard lock(mutex_); !std::exchange(links_wanted_, false)) return;
+  std::vector<LinkLoad> loads;
+  for (const LinkLoads& share : shares) loads.insert(loads.end(), share.links.begin(), share.links.end());
+  add_up(loads);
+  const double seconds = to_seconds(shares.front().end - shares.front().start);
+  std::vector<LiveLink> links;
+  for (const auto& [from, to, tally, rate_bps, queue] : loads) {
+    if (from == to || rate_bps == 0 || tally.is_empty()) continue;
+    const double share = 8 * static_cast<double>(tally.bytes) / seconds / static_cast<double>(rate_bps);
+    links.push_back({from, to, static_cast<uint32_t>(1e6 * std::min(share, 1.0)), tally.drops > 0});
+  }
+  keep_fullest(links);
+  const std::lock_guard lock(mutex_);
+  links_ = std::move(links);
+}
+
 Live LiveFeed::read(LiveBookmark bookmark) {
   const std::lock_guard lock(mutex_);
-  paths_wanted_ = nodes_wanted_ = true;
+  paths_wanted_ = nodes_wanted_ = links_wanted_ = true;
   close_flows();
   Live live{.flows = flows_.since(bookmark.flows),
             .handovers = handovers_.since(bookmark.handovers),
@@ -107,7 +124,10 @@ Live LiveFeed::read(LiveBookmark bookmark) {
             .notices = notices_.since(bookmark.notices),
             .paths_time = paths_time_,
             .endpoints_down = endpoints_down_};
-  if (std::exchange(bookmark.node_samples, node_samples_) != node_samples_) live.nodes = nodes_;
+  if (std::exchange(bookmark.node_samples, node_samples_) != node_samples_) {
+    live.nodes = nodes_;
+    live.links = links_;
+  }
   live.bookmark = bookmark;
   return live;
 }

@@ -47,6 +47,8 @@ class LiveFeed {
   std::unique_ptr<EndingTally> make_tally();
   // Call it often. It uses the probes at a fixed pace however many read, and not at all if none does.
   void sample(RunTime now, const Probes& probes);
+  // All of one period. It does nothing unless some view has read since the last.
+  void note_loads(std::span<const LinkLoads> shares);
   Live read(LiveBookmark bookmark);
 
  private:
@@ -63,13 +65,14 @@ class LiveFeed {
   Recent<HostSecond, 128> seconds_;
   std::map<std::pair<NodeId, NodeId>, RunTime> last_packet_;
 
-  bool paths_wanted_ = false, nodes_wanted_ = false;
+  bool paths_wanted_ = false, nodes_wanted_ = false, links_wanted_ = false;
   RunTime now_{}, next_paths_{}, next_nodes_{}, paths_time_{}, nodes_time_{};
   std::vector<PathSample> paths_;
   std::vector<NodeId> endpoints_down_;
   uint32_t routers_ = 0;
   RealDrops real_drops_;
   std::vector<NodeTotals> nodes_;
+  std::vector<LiveLink> links_;
   uint64_t node_samples_ = 0;
 };
 

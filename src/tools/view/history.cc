@@ -44,8 +44,10 @@ void LiveHistory::add(HostId host, Live live) {
     history.paths = std::move(live.paths);
     history.endpoints_down = std::move(live.endpoints_down);
   }
-  if (live.nodes_time > history.nodes_time && live.nodes_time <= end_)
+  if (live.nodes_time > history.nodes_time && live.nodes_time <= end_) {
     add_nodes(history, live.nodes_time, live.nodes);
+    history.links = std::move(live.links);
+  }
 }
 
 void LiveHistory::add_notice(const Notice& notice) {
@@ -153,12 +155,25 @@ std::vector<std::string> LiveHistory::endpoints_down() const {
   return names;
 }
 
+bool LiveHistory::has_fresh_rates(const HostHistory& host) const {
+  const Nanos lasts =
+      header_.offline ? std::max(kRatesLast, kIntervalsRatesLast * host.nodes_interval) : kRatesLast;
+  return std::min(now_, end_) - host.nodes_time <= lasts;
+}
+
+std::vector<LiveLink> LiveHistory::fullest_links() const {
+  std::vector<LiveLink> links;
+  for (const HostHistory& host : hosts_) {
+    if (has_fresh_rates(host)) links.insert(links.end(), host.links.begin(), host.links.end());
+  }
+  keep_fullest(links);
+  return links;
+}
+
 std::vector<LiveHistory::NodeRates> LiveHistory::busiest_nodes(size_t count) const {
   std::vector<NodeRates> nodes(header_.satellites + header_.gateways);
   for (const HostHistory& host : hosts_) {
-    const Nanos lasts =
-        header_.offline ? std::max(kRatesLast, kIntervalsRatesLast * host.nodes_interval) : kRatesLast;
-    if (std::min(now_, end_) - host.nodes_time > lasts) continue;
+    if (!has_fresh_rates(host)) continue;
     for (const NodeRates& more : host.rates) {
       NodeRates& sum = nodes[index_of(more.node)];
       sum = {more.node, sum.packets + more.packets, sum.bytes + more.bytes, sum.queue_full + more.queue_full,

@@ -38,6 +38,7 @@ class LiveHistory {
   const RunHeader& header() const { return header_; }
   const std::map<Ends, Pair>& pairs() const { return pairs_; }
   std::vector<NodeRates> busiest_nodes(size_t count) const;
+  std::vector<LiveLink> fullest_links() const;
   // By events, and not with their host.
   std::vector<std::string> endpoints_down() const;
 
@@ -62,11 +63,13 @@ class LiveHistory {
     Nanos nodes_interval{0};  // Between its last two samples.
     std::vector<NodeTotals> nodes;
     std::vector<NodeRates> rates;
+    std::vector<LiveLink> links;
   };
 
   void add_notice(const Notice& notice);
   void add_link_change(const Handover& change);
   bool is_lost(const HostHistory& host) const { return host.down_at <= std::min(now_, end_); }
+  bool has_fresh_rates(const HostHistory& host) const;
   RunTime known_from(Ends ends) const;
   void count_known_rows();
   Rows known_rows(Ends ends) const;

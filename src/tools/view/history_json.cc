@@ -133,9 +133,16 @@ Json LiveHistory::traffic() const {
                        {"queue_full", std::lround(node.queue_full)},
                        {"no_link", std::lround(node.no_link)}});
   }
-  return {{"since_ns", to_ns(since_)}, {"until_ns", to_ns(complete_)},
-          {"pairs", pairs_json()},     {"pairs_left_out", last_left_out_ >= since_},
-          {"seconds", seconds_json()}, {"busiest", busiest}};
+  Json links = Json::array();
+  for (const LiveLink& link : fullest_links())
+    links.push_back({index_of(link.from), index_of(link.to), link.millionths / 10'000, link.drops});
+  return {{"since_ns", to_ns(since_)},
+          {"until_ns", to_ns(complete_)},
+          {"pairs", pairs_json()},
+          {"pairs_left_out", last_left_out_ >= since_},
+          {"seconds", seconds_json()},
+          {"busiest", busiest},
+          {"links", links}};
 }
 
 Json LiveHistory::pair_detail(Ends ends) const {

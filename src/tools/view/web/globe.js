@@ -8,6 +8,14 @@ import {Positions} from 'positions';
 const SHELL_COLOURS = ['#8fc7ff', '#b9a7ff', '#7fe3e0', '#e3ecf8', '#6f9dff', '#9ad0c2', '#c3b8e8'];
 const LOST = '#ff4d5e', HOT = '#ff9d2e', DROPPING = '#ff4fd8', GATEWAY = '#35d69b', ENDPOINT = '#ffffff';
 const ROUTE = '#5fe0ff', CHOSEN = '#ffe066', SPACE = '#050a16';
+// Links' colours, each from a load in per cent. The last is for those that drop.
+const LOADS = [
+  {from: 0, colour: '#4a76b8', width: 0.8, text: 'link under 25%'},
+  {from: 25, colour: '#b8d95a', width: 1.3, text: '25–60%'},
+  {from: 60, colour: HOT, width: 1.8, text: '60–90%'},
+  {from: 90, colour: '#ff6a3d', width: 2.3, text: 'over 90%'},
+  {from: Infinity, colour: DROPPING, width: 2.3, text: ''}
+];
 // How near to an endpoint a click must be.
 const REACH_PIXELS = 12;
 
@@ -41,8 +49,8 @@ export class Globe {
     this.positions = new Positions(scene);
     this.screen = new Float32Array(this.positions.xyz.length);
     this.context = freshContext(canvas);
-    /** @type {Pick<Traffic, 'pairs'|'busiest'>} */
-    this.traffic = {pairs: [], busiest: []};
+    /** @type {Pick<Traffic, 'pairs'|'busiest'|'links'>} */
+    this.traffic = {pairs: [], busiest: [], links: []};
     /** @type {ListedPair|undefined} */
     this.chosen = undefined;
     /** @type {Set<string>} The names of the nodes that are down with their hosts. */
@@ -60,9 +68,11 @@ export class Globe {
   signs() {
     const red =
         [this.lost.size > 0 && 'host lost', this.down.size > 0 && 'down'].filter(Boolean).join(', or ');
+    const loads = this.traffic.links.length > 0 ? LOADS.slice(0, -1) : [];
     return [
       sign(ENDPOINT, 'endpoint'), sign(GATEWAY, 'gateway'), sign(ROUTE, 'path'), sign(HOT, 'hot spot'),
-      sign(DROPPING, 'queue full'), ...(red ? [sign(LOST, red)] : [])
+      sign(DROPPING, 'queue full'), ...(red ? [sign(LOST, red)] : []),
+      ...loads.map(({colour, text}) => sign(colour, text))
     ];
   }
 
@@ -95,6 +105,7 @@ export class Globe {
     camera.project(positions.xyz, this.screen);
     this.backdrop.draw(camera);
     this.context = freshContext(canvas);
+    this.drawLinks();
     this.drawSatellites();
     this.drawHotSpots();
     this.drawRoutes();
@@ -151,6 +162,15 @@ export class Globe {
     }
     Object.assign(context, {lineWidth: width, strokeStyle: colour, lineJoin: 'round'});
     context.stroke();
+  }
+
+  // Of a link's two directions, the fuller is on top.
+  drawLinks() {
+    /** @type {number[][][]} */
+    const bands = LOADS.map(() => []);
+    for (const [from, to, percent, drops] of this.traffic.links)
+      bands[drops ? LOADS.length - 1 : LOADS.findIndex((band) => band.from > percent) - 1].push([from, to]);
+    LOADS.forEach(({colour, width}, band) => this.stroke(bands[band], width, colour));
   }
 
   drawRoutes() {

@@ -76,6 +76,8 @@ interface Traffic extends Minute {
   seconds: HostSeconds[];
   /** Counts are for one second. */
   busiest: (NodeRow&{id: number})[];
+  /** If the run measures them. Each has its two ends, its load in per cent, and whether it drops. */
+  links: [number, number, number, boolean][];
 }
 
 /** pair/FROM/TO.json. pairs.json lists them all. */
