@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "model/routing/next_hop.hh"
+#include "model/routing/sweep_graph.hh"
 #include "support/worlds.hh"
 
 namespace skein {
@@ -24,6 +25,7 @@ TEST(NearestGateways, NoOtherOfTheSetHasAShorterRoute) {
           if (link == kNoSuchLink) return UINT64_MAX;
           km += slot.length_km[link];
           at = slot.links[link].to;
+          if (at != gateway && !network.is_satellite(at)) km += relay_km_of(scenario.gateway);
         }
         return km;
       };

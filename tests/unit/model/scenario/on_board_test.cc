@@ -48,7 +48,7 @@ TEST(OnBoard, APatternMakesAnEndpointAndAnApplicationOnEachSatellite) {
 
 TEST(OnBoard, MistakesAreRefusedWithTheirCause) {
   for (const auto& mistake : std::vector<std::pair<std::string, std::string>>{
-           {"endpoints.one.satellite=s/4/8", "no satellite is named"},
+           {"endpoints.one.satellite=s/4/8", "no satellite is called"},
            {"endpoints.one.satellite=t/*", R"(write a pattern like "s/*")"},
            {"endpoints.one.city=Paris", "has no place and no terminal"},
            {"endpoints.one.gateway=g", "has no place and no terminal"},
@@ -60,9 +60,10 @@ TEST(OnBoard, MistakesAreRefusedWithTheirCause) {
            {"apps.0.on=x*", "no endpoint on a satellite has a name that fits"},
            {"traffic.0.to=s/1/1", "ends on the ground"},
            {"traffic.0.to=[g, g]", "name each once"},
-           {"traffic.0.to=[users, g]", "no group of terminals is named"},
-           {"traffic.0.from=[s/1/1, users]", "no satellite is named"},
-           {"traffic.0.model=bulk", "users that back off are terminals"},
+           {"traffic.0.to=[users, g]", "no group of terminals is called"},
+           {"traffic.0.from=[s/1/1, users]", "no satellite is called"},
+           {R"(traffic=[{ from = "s/1/1", to = "users", model = "bulk" }])",
+            "users that back off are terminals"},
            {R"(traffic=[{ along = ["one", "home"], busy = 0.5 }])", "between endpoints on the ground"},
            {R"(cells=[{ members = "one", up_rate = "1 Mbps", down_rate = "1 Mbps" }])", "has no terminal"},
            {R"(events=[{ at = "1 s", node = "one", handover_to = "s/0/0" }])", "no satellite to leave"}}) {
