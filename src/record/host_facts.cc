@@ -63,10 +63,12 @@ void absorb_stall(HostFacts& facts, const HostStall& stall) {
   facts.stalls.back().length = stall.end() - facts.stalls.back().time;
 }
 
-// A failure is recorded when it happens, and again with the rest at the end, when it may be excused.
+// A failure, or an exit that the run waits for, is recorded when it happens, and again with the rest at the
+// end, when it may be excused.
 void absorb_exit(HostFacts& facts, const AppExit& app) {
-  std::erase_if(facts.apps,
-                [&](const AppExit& known) { return (app.failed || known.failed) && known.name == app.name; });
+  std::erase_if(facts.apps, [&](const AppExit& known) {
+    return known.endpoint == app.endpoint && known.name == app.name;
+  });
   facts.apps.push_back(app);
 }
 

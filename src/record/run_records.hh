@@ -76,6 +76,7 @@ struct Stop {
     kMismatch,  // Hosts disagreed on an epoch's digest.
     kFenced,    // This host alone: it was paused, or cut by the others.
     kFailed,    // This host alone: an error.
+    kAppEnded,  // Those of `end_with` have. No fault.
   };
   Reason reason = Reason::kAsked;
   RunTime time{};

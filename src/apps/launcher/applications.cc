@@ -137,7 +137,8 @@ void Applications::prepare(Job& job) {
                   .environment = setup_.environment,
                   .folder = setup_.working_folder,
                   .logs = true};
-  set_variable(spec.environment, "SKEIN_ENV", app.exports);
+  // A shell with no trap dies of SIGINT, and so hides the status of a program that has caught it.
+  set_variable(spec.environment, "SKEIN_ENV", app.exports + (app.status_counts ? "trap : INT" : ""));
   // The longest command would leave a single variable no room for its name.
   const size_t cut = std::min(app.command.size(), kLongestPiece);
   set_variable(spec.environment, "SKEIN_COMMAND", app.command.substr(0, cut));
@@ -175,13 +176,12 @@ void Applications::look_at(std::span<Job> started) {
     job.gate.value().passed(setup_.clock);
     if (!job.process.value().has_ended()) continue;
     const AppOutcome& outcome = outcome_of(job);
-    if (!outcome.failed || failures_reported_ == kMostEarlyFailures) continue;
+    if (!job.app->ends_run && (!outcome.failed || ++failures_reported_ > kMostEarlyFailures)) continue;
     setup_.recorder.report({.name = outcome.name,
                             .endpoint = outcome.endpoint,
                             .status = outcome.status,
-                            .failed = true,
+                            .failed = outcome.failed,
                             .start_late = outcome.start_late});
-    ++failures_reported_;
   }
 }
 
@@ -189,6 +189,7 @@ const AppOutcome& Applications::outcome_of(Job& job) const {
   if (job.outcome) return *job.outcome;
   const RunTime start{job.app->start}, run_end{setup_.network.scenario().duration};
   AppOutcome& outcome = job.outcome.emplace(AppOutcome{job.app->name, EndpointId{job.app->endpoint}});
+  outcome.status_counts = job.app->status_counts;
   if (job.gate && job.gate->is_open()) {
     const ProcessEnd end = job.process.value().wait();
     const std::optional<RunTime> began = job.gate->passed(setup_.clock);
@@ -197,12 +198,13 @@ const AppOutcome& Applications::outcome_of(Job& job) const {
       outcome.status = end.status;
       outcome.start_late = began.value_or(start) - start;
       outcome.ended = std::max(start, setup_.clock.now() - (std::chrono::steady_clock::now() - end.time));
-      outcome.failed = end.status != 0 && !end.was_told_to_stop;
+      outcome.failed = end.status != 0 && (outcome.status_counts || !end.was_told_to_stop);
       outcome.excuse_exit_from(run_end);
       return outcome;
     }
   }
   outcome.never_started = true;
+  outcome.failed = outcome.status_counts;
   outcome.start_late = std::max(std::min(stopped_, run_end) - start, Nanos{0});
   return outcome;
 }

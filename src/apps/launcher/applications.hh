@@ -30,16 +30,17 @@ struct AppOutcome {
   std::string name;
   EndpointId endpoint{};
   int status = 0;       // As a shell gives it.
-  bool failed = false;  // It ended badly before it was told to stop.
+  bool failed = false;  // It ended badly: before it was told to stop, unless its status counts.
   bool killed = false;  // Some process of it outlasted the grace time.
   bool never_started = false;
   Nanos start_late{0};  // How long past its start it waited, whether or not it then began.
   RunTime ended{};
   std::vector<FilePiece> unwritten;  // The ends of NAME.out and NAME.err, if the disk has refused them.
   std::error_code lost_output;       // The disk's error, if it refused more than that.
+  bool status_counts = false;
 
   // Another host may have stopped the application's peer from that time on, before this one was told to stop.
-  void excuse_exit_from(RunTime time) { failed = failed && ended < time; }
+  void excuse_exit_from(RunTime time) { failed = failed && (status_counts || ended < time); }
 };
 
 // A command started by `skein exec`.

@@ -163,7 +163,20 @@ void RunLife::check_own_health() {
          fmt::format("packets from other hosts reached {} over 5 s late", name_of(rules_.self))});
   } else if (std::exchange(asked_, std::nullopt)) {
     stops_.push_back({Stop::Reason::kAsked, awake});
+  } else if (have_ending_apps_ended()) {
+    stops_.push_back({Stop::Reason::kAppEnded, awake});
   }
+}
+
+// Each host's Progress has the exits that it has recorded, so whichever host first hears of the last one
+// acts.
+bool RunLife::have_ending_apps_ended() const {
+  if (rules_.ending_apps.empty()) return false;
+  size_t ended = 0;
+  for (const Progress& host : hosts_) {
+    for (const AppExit& app : host.facts.apps) ended += rules_.ending_apps.count(app.name);
+  }
+  return ended == rules_.ending_apps.size();
 }
 
 void RunLife::note_stalls() {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,7 @@ struct RunRules {
   bool is_replay = false;    // It takes no changes.
   Sync sync = Sync::kExact;  // What this host asks for. The run is loose if any host asks for that.
   HostTimeout timeout;
+  std::set<std::string> ending_apps;  // If there are any, the run ends once they all have.
   // Run time 0 must be `start_offset` past a multiple of `start_period` in Unix time.
   Nanos start_period{1}, start_offset{0};
 };
@@ -65,6 +67,7 @@ class RunLife {
   void agree_on_changes();
   void look_after_run();
   void check_own_health();
+  bool have_ending_apps_ended() const;
   void note_stalls();
   std::string stood_still() const;
   bool watch_peers();

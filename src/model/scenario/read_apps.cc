@@ -1,16 +1,20 @@
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/text.hh"
 #include "model/scenario/environment.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/read_on_board.hh"
 #include "model/scenario/reading.hh"
+#include "model/scenario/suggest.hh"
 
 namespace skein {
 namespace {
 
 constexpr size_t kLongestCommand = 131'071;  // What Linux allows one argument, or one variable.
 constexpr size_t kMostNamedMeasures = 100;
+constexpr size_t kMostEndingApps = 1000;  // Hosts keep telling each other which of them have ended.
 
 // Returns shell commands that set the variables.
 std::string read_env(Section& section) {
@@ -74,19 +78,39 @@ App read_command(Section& section) {
   return app;
 }
 
+// `entries` has, for each application, the `name` of its entry, which stands for all that the entry starts.
+void read_end_with(Section& top, std::vector<App>& apps, const std::vector<std::string>& entries) {
+  for (const std::string& name : optional_texts(top, "end_with")) {
+    Words known;
+    bool is_known = false;
+    for (size_t at = 0; at < apps.size(); ++at) {
+      known.push_back(apps[at].name);
+      if (name == apps[at].name || (name == entries[at] && !name.empty()))
+        is_known = apps[at].ends_run = true;
+    }
+    if (!is_known)
+      top.refuse("end_with", fmt::format("there is no application {}; {}", excerpt(name),
+                                         known.empty() ? "add one to apps" : suggest(name, known)));
+  }
+  if (std::cmp_greater(std::ranges::count_if(apps, &App::ends_run), kMostEndingApps))
+    top.refuse("end_with", fmt::format("a run can wait for {} applications; name fewer", kMostEndingApps));
+}
+
 }  // namespace
 
 void read_apps(Reading& reading) {
   std::vector<App>& apps = reading.scenario.apps;
   Names names{"application"};
-  const std::vector<Section*> sections =
-      reading.top.tables("apps", {"on", "command", "start", "name", "env", "inputs", "measures"}, kMaxApps);
+  std::vector<std::string> entries;
+  const std::vector<Section*> sections = reading.top.tables(
+      "apps", {"on", "command", "start", "name", "env", "inputs", "measures", "status_counts"}, kMaxApps);
   for (size_t index = 0; index < sections.size(); ++index) {
     Section& section = *sections[index];
     const std::string given = section.has("name") ? read_name(section, "name", NameUse::kPathPart) : "";
     const auto [on, is_single] = read_endpoint_names(reading, section, "on");
     const App app = read_command(section);
     const Nanos start = section.time("start", kRunTimes, "0 s");
+    const bool status_counts = section.has("status_counts") && section.flag("status_counts", false);
     if (apps.size() + on.size() > kMaxApps) {
       section.refuse("on", fmt::format("this passes the limit of {} applications; start fewer", kMaxApps));
     }
@@ -95,6 +119,8 @@ void read_apps(Reading& reading) {
       if (!given.empty() && !is_single) name += "-" + endpoint;
       apps.push_back({name, reading.endpoints.require(endpoint, section, "on"), app.command, start,
                       app.exports, app.inputs, app.measures});
+      apps.back().status_counts = status_counts;
+      entries.push_back(given);
       if (name.starts_with(kGuestPrefix) && reading.endpoints.find(name.substr(kGuestPrefix.size())))
         section.refuse("name",
                        fmt::format("apps/{} keeps the files of skein exec; choose another name", name));
@@ -106,6 +132,7 @@ void read_apps(Reading& reading) {
       for (const char* const suffix : {"", ".out", ".err"}) names.add(name + suffix, section.origin("name"));
     }
   }
+  read_end_with(reading.top, apps, entries);
 }
 
 }  // namespace skein

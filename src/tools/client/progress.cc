@@ -153,9 +153,9 @@ std::string describe_summary(const Json& summary) {
       text += fmt::format("  {:<10} {} outlasted `grace`, so its output may be cut short\n", "killed",
                           printable(app.at("name")));
     if (app.contains("never_started"))
-      text += fmt::format("  {:<10} {}: the run ended before its `start`\n", "not run",
-                          printable(app.at("name")));
-    if (app.at("failed") != true) continue;
+      text += fmt::format("  {:<10} {}: the run ended before its `start`\n",
+                          app.at("failed") == true ? "failed" : "not run", printable(app.at("name")));
+    if (app.at("failed") != true || app.contains("never_started")) continue;
     const std::string how = app.contains("cause")
                                 ? printable(app.at("cause"))
                                 : fmt::format("exited with status {}", app.at("status").get<int>());
