@@ -7,6 +7,7 @@
 #include "base/random.hh"
 #include "model/scenario/drawn_time.hh"
 #include "model/scenario/limits.hh"
+#include "model/scenario/read_obstructions.hh"
 #include "model/scenario/reading.hh"
 
 namespace skein {
@@ -277,14 +278,14 @@ void check_bucket(const BucketSpec& bucket, const Section& section, std::string_
 }
 
 Words with_terminal_keys(Words own) {
-  own.insert(own.end(), {"up_rate",         "down_rate",     "queue",
-                         "up_queue",        "down_queue",    "burst",
-                         "min_elevation",   "max_range",     "rate_at_min_elevation",
-                         "access_delay",    "access_jitter", "up_jitter",
-                         "down_jitter",     "loss",          "up_loss",
-                         "down_loss",       "loss_burst",    "up_loss_burst",
-                         "down_loss_burst", "up_rate_max",   "down_rate_max",
-                         "access_delay_max"});
+  own.insert(own.end(), {"up_rate",          "down_rate",     "queue",
+                         "up_queue",         "down_queue",    "burst",
+                         "min_elevation",    "max_range",     "rate_at_min_elevation",
+                         "access_delay",     "access_jitter", "up_jitter",
+                         "down_jitter",      "loss",          "up_loss",
+                         "down_loss",        "loss_burst",    "up_loss_burst",
+                         "down_loss_burst",  "up_rate_max",   "down_rate_max",
+                         "access_delay_max", "obstructions"});
   return with_management_keys(std::move(own));
 }
 
@@ -337,8 +338,9 @@ void read_links(Reading& reading) {
                 with_management_keys({"antennas", "rate", "queue", "burst", "delay", "min_elevation",
                                       "max_range", "rate_at_min_elevation", "relay"})),
       reading);
-  reading.terminal = read_terminal(top.table("terminal", with_terminal_keys({})), {}, Role::kDefaults,
-                                   usual_queue(scenario, "50 ms"));
+  Section& terminal = top.table("terminal", with_terminal_keys({}));
+  reading.terminal = read_terminal(terminal, {}, Role::kDefaults, usual_queue(scenario, "50 ms"));
+  read_obstructions(reading, terminal, reading.terminal);
   reading.handover = &top.table("handover", outage_keys({"slot", "phase", "policy", "in_flight", "by_apps"}));
   scenario.handover = read_handover(*reading.handover, scenario.seed);
   reading.terminal.outages = scenario.handover;

@@ -6,6 +6,7 @@
 #include "model/scenario/link_settings.hh"
 #include "model/scenario/place_file.hh"
 #include "model/scenario/presets.hh"
+#include "model/scenario/read_obstructions.hh"
 #include "model/scenario/read_on_board.hh"
 #include "model/scenario/reading.hh"
 #include "model/scenario/stack_settings.hh"
@@ -123,6 +124,7 @@ TerminalGroup read_group(Reading& reading, Section& section) {
   reading.groups.add(group.name, section.origin("name"));
   read_layout(reading, section, group);
   group.settings = read_group_settings(section, reading.terminal);
+  read_obstructions(reading, section, group.settings);
   return group;
 }
 
@@ -150,10 +152,9 @@ Endpoint read_endpoint(Reading& reading, Section& section, Names& host_names) {
   reading.endpoints.add(endpoint.name, section.origin("name"));
   if (!section.has("track")) section.forbid({"track_offset"}, "this is for a track; add track, or remove it");
   if (!section.has("trace"))
-    section.forbid({"trace_offset", "trace_holes", "notice_gaps"},
-                   "this is for a trace; add trace, or remove it");
+    section.forbid({"trace_offset", "trace_holes"}, "this is for a trace; add trace, or remove it");
   if (section.has("gateway") || section.has("pop")) {
-    section.forbid(with_terminal_keys({"lat", "lon", "city", "track", "trace", "handover"}),
+    section.forbid(with_terminal_keys({"lat", "lon", "city", "track", "trace", "handover", "notice_gaps"}),
                    section.has("pop")
                        ? "a server sits at its PoP and has no terminal; remove this, or pop"
                        : "a server sits behind its gateway and has no terminal; remove this, or gateway");

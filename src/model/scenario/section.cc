@@ -269,13 +269,18 @@ Nanos Section::time(std::string_view key, const Range& range, std::string_view f
 std::pair<double, double> Section::interval(std::string_view key, const Range& range) {
   const std::string form =
       fmt::format(R"(the least and the greatest, like ["{}", "{}"])", range.least, range.most);
+  const auto [least, most] = two_ends(key, range, form);
+  if (least > most) refuse(key, "the ends are the wrong way round; put the lesser first");
+  return {least, most};
+}
+
+std::pair<double, double> Section::two_ends(std::string_view key, const Range& range, std::string_view form) {
   const toml::array* ends = required(key, form).as_array();
   if (ends == nullptr || ends->size() != 2) refuse(key, fmt::format("write {}", form));
-  const double least = checked(key, ends->front(), {range}).value;
-  const double most = checked(key, ends->back(), {range}).value;
-  if (least > most) refuse(key, "the ends are the wrong way round; put the lesser first");
+  const double first = checked(key, ends->front(), {range}).value;
+  const double second = checked(key, ends->back(), {range}).value;
   resolve(key, fmt::format("[{}, {}]", scalar_toml(ends->front()), scalar_toml(ends->back())));
-  return {least, most};
+  return {first, second};
 }
 
 void Section::resolve(std::string_view key, std::string value) {

@@ -69,6 +69,8 @@ class Section {
   Nanos time(std::string_view key, const Range& range, std::string_view fallback = {});
   // A list of the least and the greatest.
   std::pair<double, double> interval(std::string_view key, const Range& range);
+  // A list of two, in any order. `form` says how to write it.
+  std::pair<double, double> two_ends(std::string_view key, const Range& range, std::string_view form);
 
   // Changes what the resolved scenario says of `key`. `value` is TOML; an empty one leaves the key out.
   void resolve(std::string_view key, std::string value);

@@ -10,6 +10,7 @@
 #include "model/scenario/file_start.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/link_settings.hh"
+#include "model/scenario/read_obstructions.hh"
 #include "model/scenario/trace_table.hh"
 #include "model/scenario/track_file.hh"
 
@@ -205,12 +206,6 @@ void follow_trace(Reading& reading, Section& section, BothWays both, const Drawn
   shift_trace(section, offset, both);
   if (both.holes && !section.has("trace_holes"))
     check_holes(reading, both, offset, section.is_list("trace_offset"));
-  if (section.has("notice_gaps")) {
-    if (!has_rates && up.loss.empty() && down.loss.empty())
-      section.refuse("notice_gaps",
-                     "a trace of delays alone has no gaps; give it rates or loss, or remove this");
-    endpoint.least_noticed_gap = section.time("notice_gaps", {Dimension::kTime, "1 ms", "60 s"});
-  }
 
   TerminalSettings& settings = endpoint.settings;
   if (has_delays) {
@@ -231,6 +226,20 @@ void follow_trace(Reading& reading, Section& section, BothWays both, const Drawn
   }
   endpoint.up_trace = std::move(up);
   endpoint.down_trace = std::move(down);
+}
+
+void read_notice_gaps(Section& section, Endpoint& endpoint) {
+  const auto may_have_gaps = [](const LinkTrace& trace) {
+    return !trace.rate_bps.empty() || !trace.loss.empty();
+  };
+  if (!may_have_gaps(endpoint.up_trace) && !may_have_gaps(endpoint.down_trace) &&
+      !endpoint.settings.obstructions) {
+    section.refuse("notice_gaps",
+                   section.has("trace")
+                       ? "a trace of delays alone has no gaps; give it rates or loss, or remove this"
+                       : "this is for a trace or obstructions; add trace or obstructions, or remove it");
+  }
+  endpoint.least_noticed_gap = section.time("notice_gaps", {Dimension::kTime, "1 ms", "60 s"});
 }
 
 std::vector<Waypoint> read_track(Reading& reading, Section& section, FileStart& start) {
@@ -267,11 +276,13 @@ void read_place_and_link(Reading& reading, Section& section, Endpoint& endpoint)
     endpoint.place = read_place(section);
   }
   endpoint.settings = read_endpoint_settings(section, reading.terminal);
+  read_obstructions(reading, section, endpoint.settings);
   if (section.has("trace")) {
     BothWays trace = read_trace(reading, section, endpoint, trace_start);
     put_in_step(reading, track_start, trace_start);
     follow_trace(reading, section, std::move(trace), trace_start.offset, endpoint);
   }
+  if (section.has("notice_gaps")) read_notice_gaps(section, endpoint);
   if (!endpoint.track.empty()) start_on_track(reading, section, track_start.offset, endpoint);
   compare_with_other_endpoints(reading, track_start.dated ? track_start : trace_start);
 }
