@@ -15,7 +15,9 @@ using namespace std::chrono_literals;
 constexpr Nanos kConnectWithin = 15s;
 
 // The cores that the emulator leaves, or all of them if it leaves none.
-Cores application_cores(const Cores& all, Cores emulator) {
+Cores application_cores(const Cores& all, Cores emulator, const ThreadPlan& threads) {
+  for (const Cores* more : {&threads.own_cores, &threads.kept_cores})
+    emulator.insert(emulator.end(), more->begin(), more->end());
   std::ranges::sort(emulator);
   Cores rest;
   std::set_difference(all.begin(), all.end(), emulator.begin(), emulator.end(), std::back_inserter(rest));
@@ -101,8 +103,7 @@ void LocalWork::build() {
   header_.host_of_satellite = layout_->placement.host_of_satellite;
   header_.host_of_endpoint = layout_->placement.host_of_endpoint;
 
-  const Cores app_cores = application_cores(
-      affinity_.original(), plan_.emulator_cores.empty() ? layout_->threads.own_cores : plan_.emulator_cores);
+  const Cores app_cores = application_cores(affinity_.original(), plan_.emulator_cores, layout_->threads);
   if (!plan_.offline && app_cores == affinity_.original()) crowding_.emplace();
   shard_.emplace(ShardSetup{
       .plan = plan_,

@@ -154,6 +154,10 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.other_cores = request.cores;
   plan.keeps_time = !request.offline;
   if (has_room) divide_cores(plan, request, has_edge, may_fill);
+  // Among busy applications a builder can get an eighth of a core: see journal/a-core-for-the-builder.md.
+  const bool has_slow_slots = slot_cpu_seconds(network) > to_seconds(network.scenario().time.epoch);
+  if (has_slow_slots && plan.may_move_to.empty() && plan.other_cores.size() >= size_t{2} * plan.builders)
+    plan.kept_cores.assign(plan.other_cores.end() - plan.builders, plan.other_cores.end());
   plan.steers = edge_threads > 1 && plan.may_move_to.empty();
   // Those that nap must not go ahead of whatever carries their frames.
   plan.hurries = !plan.own_cores.empty() && plan.nap == Nanos{0};

@@ -31,6 +31,7 @@ struct ThreadPlan {
   unsigned builders = 1;  // Link-state threads.
   Nanos stagger{};        // How much later each host builds an epoch than the one before it.
   Cores other_cores;      // Empty, or where builders, heartbeats and the recorder run.
+  Cores kept_cores;       // Those of them that applications may not use.
   unsigned support_cores = 1;  // For the builders and the threads with no worker.
   unsigned most_workers = 1;   // That would each have a core.
 };
