@@ -86,6 +86,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [How the edge waits for a packet's instant](waking-for-a-release.md) | Sleeping or polling before a release |
 | [When an edge thread stalls, or is busy](covering-for-the-edge.md) | The edge's work as tasks that any thread may take |
 | [Threads and interrupts for real packets](threads-for-real-packets.md) | The plan starved the edge. Why Mainsail at 0.1 does not fit 16 slow cores |
+| [A core for the builder](a-core-for-the-builder.md) | Applications starved it, and the hypervisor got the blame |
 | [Toward a million real packets a second](a-million-real-packets.md) | Reading until the ring is empty, ticks, netlink, and a crew that grows with the load |
 | [Sending to a fast flow](sending-to-a-fast-flow.md) | Joined TCP segments and steering |
 | [Joined segments and steering: counting what they hid](counting-what-the-edge-hid.md) | How the result accounts for both |
@@ -189,6 +190,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [What skein is measured against](baselines.md) | The simulator and the kernel emulator that skein is compared with |
 | [One host's figures, run by run](figures-of-one-host.md) | Every run behind the figures for one host, of release 0.3.0 and since. Twice its load was missed |
 | [Is it the network that stops eight machines?](what-limits-eight-machines.md) | A floor with no skein, that sends the same bytes |
+| [Do sixteen machines carry more than eight?](sixteen-machines.md) | Not these guests, whose stalls add up |
 | [Faults on separate machines](faults-on-separate-machines.md) | A kill, a cut and a slowed guest of eight, and what the eight carry |
 | [Every run behind the figures for several hosts](runs-between-machines.md) | Every run behind the figures for several hosts, with its stolen time |
 | [Release 0.4.2 against 0.4.1](figures-of-0.4.2.md) | Sharding on one machine, true link rates, real time, and a whole Mainsail |

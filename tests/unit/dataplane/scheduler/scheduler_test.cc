@@ -176,6 +176,21 @@ TEST(ThreadPlan, AFullHostWithApplicationsKeepsACoreForTasksIfItHasMany) {
   EXPECT_EQ(threads_with(8, app), std::pair(7U, 0U));
 }
 
+TEST(ThreadPlan, KeepsApplicationsOffTheCoresThatBuildALargeSky) {
+  const auto kept_with = [](unsigned planes, unsigned workers) {
+    const Network network{scenario_from_toml(fmt::format(R"(
+      shells = [{{ altitude = "550 km", inclination = 53, planes = {}, per_plane = 150 }}]
+      terminals = [{{ name = "users", count = 20000, lat_range = [-50, 50] }}])",
+                                                         planes),
+                                             {})};
+    const ThreadRequest request{.cores = parse_cores("1-16"), .workers = workers};
+    return plan_threads(network, Demand{network}, {.hosts = 1}, request).kept_cores.size();
+  };
+  EXPECT_EQ(kept_with(200, 4), 1);
+  EXPECT_EQ(kept_with(200, 15), 0);
+  EXPECT_EQ(kept_with(20, 4), 0);
+}
+
 Network with_endpoints(unsigned endpoints) {
   std::string toml = R"(shells = [{ altitude = "1200 km", inclination = 53, planes = 20, per_plane = 20 }])";
   for (unsigned made = 0; made < endpoints; ++made)
