@@ -10,6 +10,7 @@
 #include "apps/sandbox/steering.hh"
 #include "base/cgroup.hh"
 #include "base/thread_failures.hh"
+#include "model/scenario/devices.hh"
 #include "model/scenario/environment.hh"
 
 namespace skein {
@@ -136,7 +137,8 @@ void Applications::prepare(Job& job) {
   LaunchSpec spec{.command = {"/bin/sh", "-c", std::string{StartGate::kScript}},
                   .environment = setup_.environment,
                   .folder = setup_.working_folder,
-                  .logs = true};
+                  .logs = true,
+                  .device = app.device};
   // A shell with no trap dies of SIGINT, and so hides the status of a program that has caught it.
   set_variable(spec.environment, "SKEIN_ENV", app.exports + (app.status_counts ? "trap : INT" : ""));
   // The longest command would leave a single variable no room for its name.
@@ -237,8 +239,8 @@ void Applications::place(LaunchSpec& spec, EndpointId endpoint, const std::strin
 
 std::unique_ptr<GuestProcess> Applications::exec(EndpointId endpoint, LaunchSpec spec, int in, int out,
                                                  int err) {
-  const std::string out_name =
-      fmt::format("{}{}", kGuestPrefix, setup_.network.scenario().endpoints[index_of(endpoint)].name);
+  const std::string out_name = fmt::format(
+      "{}{}", kGuestPrefix, name_of(setup_.network.scenario(), {index_of(endpoint), spec.device}));
   make_out_folder(out_name);
   spec.folder = setup_.working_folder;
   for (const std::string& variable : spec.environment) {

@@ -16,12 +16,13 @@ inline constexpr std::string_view kHelperArgument = "--internal-sandbox";
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationAlias, address, peers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationSpec, host_name, ipv4, ipv6, receiving_core, mtu,
-                                   congestion_control, name_servers, aliases)
+                                   congestion_control, name_servers, aliases, interface_name, rank, owner,
+                                   has_siblings, expects_multipath, endpoint, devices, has_nat)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScratchSpec, folders, shared, foreign, layers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SandboxSpec, stations, hosts_file, receiving_sockets, sending_sockets,
                                    cores, needed_folders, scratch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchSpec, station, command, environment, folder, terminal, bind_from,
-                                   bind_at, logs)
+                                   bind_at, logs, device)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnwrittenLog, stream, offset, bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Harm, killed, unwritten, lost_output)
 
@@ -34,7 +35,8 @@ SocketPair make_socket_pair(int type = SOCK_STREAM);
 //
 //   host: SandboxSpec
 //   init: {error}, or {} with one file each: the stations' folder, any layers
-//         {interface, congestion_control} with its StationSockets, for each station
+//         {interface, congestion_control} with its StationSockets, for each station,
+//           and after each, {} with the listener of each of its devices
 //         {} with one file each: the hub's counters, its news of interfaces, packet sockets
 //         {has_notifier} with the socket for ProcessEnds
 //   host: {launch, process, open_files} with in, out, err and any gate

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "apps/sandbox/cable.hh"
 #include "apps/sandbox/capabilities.hh"
 #include "apps/sandbox/channel.hh"
 #include "apps/sandbox/interface_keeper.hh"
@@ -61,13 +62,15 @@ std::vector<Station> set_up(const SandboxSpec& spec, Channel& channel, Channel& 
   to_helper.send({}, {make_socket_pair().kept.get()});
   std::vector<Station> stations =
       make_stations(spec.stations, [&](const Station& made, const StationSockets& sockets) {
-        std::vector<int> files{sockets.listener.get(), sockets.probe.get()};
+        std::vector<int> files{sockets.probe.get()};
+        if (sockets.listener) files.push_back(sockets.listener.get());
         if (sockets.tap) {
           files.push_back(sockets.tap.get());
           to_helper.send(kPacketSocket, {sockets.tap.get()});
         }
         channel.send({{"interface", made.interface}, {"congestion_control", made.congestion_control}}, files);
-        to_helper.send({}, {made.network.get()});
+        std::ranges::for_each(sockets.devices_listeners, hand_over);
+        if (made.rank == 0) to_helper.send({}, {made.network.get()});
       });
   // These come last, since the kernel shows each new veth to every packet socket of the hub.
   const FileDescriptor counters{open("/proc/self/net/dev", O_RDONLY | O_CLOEXEC), "open the veths' counters"};
@@ -146,6 +149,7 @@ std::pair<pid_t, FileDescriptor> start_relay(const Channel& to_host) {
 
 void become_helper_if_asked(int argc, char** argv) {
   if (argc == 2 && argv[1] == kHelperArgument) run_helper();
+  become_lan_end_if_asked(argc, argv);
 }
 
 }  // namespace skein

@@ -36,7 +36,7 @@ void enter_station(const Station& station, int network, int ipc, const std::stri
   check_call(setns(ipc, CLONE_NEWIPC), "enter an IPC namespace");
   const std::string name = station.host_name.substr(0, HOST_NAME_MAX);
   check_call(sethostname(name.data(), name.size()), "set the host name");
-  mount_station_files(station, station.number, folder);
+  mount_station_files(station, folder);
 }
 
 std::vector<char*> null_terminated(std::vector<std::string>& words) {

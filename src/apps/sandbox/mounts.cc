@@ -205,9 +205,10 @@ void keep_in_sight(const fs::path& folder) {
   if (fs::create_directory(kNeededMemory / name)) bind_tree(memory / name, kNeededMemory / name);
 }
 
-void mount_station_files(const StationSpec& station, uint32_t number, const fs::path& start) {
+void mount_station_files(const Station& station, const fs::path& start) {
+  const uint32_t number = station.number;
   check_call(unshare(CLONE_NEWNS), "make a mount namespace");
-  cover_with_own("/etc/hosts", hosts_file_name(number),
+  cover_with_own("/etc/hosts", hosts_file_name(station.is_device ? station.owner : number),
                  [] { return read_file(fs::path{kStationsFolder} / "hosts"); });
   cover_with_own("/etc/resolv.conf", fmt::format("resolv.conf-{}", number),
                  [&] { return resolver_file(station.name_servers); });

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "apps/sandbox/spec.hh"
+#include "apps/sandbox/stations.hh"
 #include "base/file_descriptor.hh"
 
 namespace skein {
@@ -20,7 +20,8 @@ void keep_in_sight(const std::filesystem::path& folder);
 // Gives the calling process a mount namespace with its station's own /etc/hosts, /etc/resolv.conf, identity
 // and /dev/shm, which the station's first process makes. /sys and /dev/mqueue show the network and IPC
 // namespaces that it is in, and the machine's mounts below /sys stay. It moves to `start`, if that exists.
-void mount_station_files(const StationSpec& station, uint32_t number, const std::filesystem::path& start);
+// A device shares its endpoint's /etc/hosts.
+void mount_station_files(const Station& station, const std::filesystem::path& start);
 
 // Covers the parent of `place` with a folder that any user may enter, and mounts `folder` at `place`.
 void show_folder(const std::filesystem::path& folder, const std::filesystem::path& place);

@@ -8,6 +8,7 @@
 #include <netlink/route/link/veth.h>
 #include <netlink/route/neighbour.h>
 #include <netlink/route/route.h>
+#include <netlink/route/rule.h>
 
 #include <stdexcept>
 
@@ -37,10 +38,14 @@ auto parse_address(const std::string& text, int family = AF_UNSPEC) {
 }
 
 // A veth otherwise gets a queue, with its sysfs folders, for every processor.
-void describe_veth_end(rtnl_link* end, const char* name, unsigned flags) {
+void name_with_one_queue(rtnl_link* end, const char* name) {
   rtnl_link_set_name(end, name);
   rtnl_link_set_num_tx_queues(end, 1);
   rtnl_link_set_num_rx_queues(end, 1);
+}
+
+void describe_veth_end(rtnl_link* end, const char* name, unsigned flags) {
+  name_with_one_queue(end, name);
   rtnl_link_set_flags(end, flags | IFF_NOARP);
   rtnl_link_unset_flags(end, IFF_MULTICAST);
 }
@@ -66,6 +71,36 @@ void Netlink::add_veth(const std::string& name, int number, const char* far_name
   check(rtnl_link_add(socket_.get(), near.get(), NLM_F_CREATE | NLM_F_EXCL), "add a veth");
 }
 
+void Netlink::add_lan_veth(const std::string& name, int bridge, const char* far_name, int far_namespace,
+                           const HardwareAddress& far_address) {
+  const auto near = own(rtnl_link_veth_alloc(), rtnl_link_put);
+  const auto far = own(rtnl_link_veth_get_peer(near.get()), rtnl_link_put);
+  name_with_one_queue(near.get(), name.c_str());
+  rtnl_link_set_flags(near.get(), IFF_UP);
+  rtnl_link_set_master(near.get(), bridge);
+  name_with_one_queue(far.get(), far_name);
+  rtnl_link_set_addr(far.get(), hardware_address(far_address).get());
+  rtnl_link_set_ns_fd(far.get(), far_namespace);
+  check(rtnl_link_add(socket_.get(), near.get(), NLM_F_CREATE | NLM_F_EXCL), "add a veth");
+}
+
+void Netlink::add_bridge(const char* name, const HardwareAddress& address) {
+  const auto bridge = own(rtnl_link_alloc(), rtnl_link_put);
+  check(rtnl_link_set_type(bridge.get(), "bridge"), "describe a bridge");
+  rtnl_link_set_name(bridge.get(), name);
+  rtnl_link_set_addr(bridge.get(), hardware_address(address).get());
+  check_added(rtnl_link_add(socket_.get(), bridge.get(), NLM_F_CREATE | NLM_F_EXCL),
+              "add a LAN, which needs the kernel's module bridge");
+}
+
+void Netlink::add_to_bridge(int interface, int bridge) {
+  const auto link = own(rtnl_link_alloc(), rtnl_link_put);
+  rtnl_link_set_ifindex(link.get(), interface);
+  rtnl_link_set_master(link.get(), bridge);
+  rtnl_link_set_flags(link.get(), IFF_UP);
+  check(rtnl_link_add(socket_.get(), link.get(), 0), "add a port to a LAN");
+}
+
 void Netlink::bring_up(int interface) {
   const auto link = own(rtnl_link_alloc(), rtnl_link_put);
   rtnl_link_set_ifindex(link.get(), interface);
@@ -81,10 +116,26 @@ void Netlink::add_address(int interface, const std::string& address) {
   check_added(rtnl_addr_add(socket_.get(), assignment.get(), NLM_F_EXCL), "add the address " + address);
 }
 
-void Netlink::add_route(int interface, const std::string& next_hop, const std::string& prefix,
-                        const std::string& source) {
+void Netlink::add_route_from(const std::string& source, int interface, const std::string& next_hop,
+                             uint32_t rank) {
+  constexpr uint32_t kFirstTable = 1000, kFirstPriority = 32'000;  // A program's own rules come before.
+  add_route(interface, next_hop, {.table = kFirstTable + rank});
+  const auto rule = own(rtnl_rule_alloc(), rtnl_rule_put);
+  check(rtnl_rule_set_src(rule.get(), parse_address(source).get()), "set the source " + source);
+  rtnl_rule_set_action(rule.get(), FR_ACT_TO_TBL);
+  rtnl_rule_set_table(rule.get(), kFirstTable + rank);
+  rtnl_rule_set_prio(rule.get(), kFirstPriority + rank);
+  check_added(rtnl_rule_add(socket_.get(), rule.get(), NLM_F_EXCL),
+              "route by source address, as an endpoint with several links must");
+}
+
+void Netlink::add_route(int interface, const std::string& next_hop, const KernelRoute& spec) {
+  constexpr uint32_t kUsualIpv6Metric = 1024;
+  const auto& [prefix, source, rank, table] = spec;
   const auto gateway = parse_address(next_hop);
   const auto route = own(rtnl_route_alloc(), rtnl_route_put);
+  rtnl_route_set_table(route.get(), table.value_or(RT_TABLE_MAIN));
+  if (rank != 0) rtnl_route_set_priority(route.get(), kUsualIpv6Metric + rank);
   check(rtnl_route_set_dst(route.get(), parse_address(prefix, nl_addr_get_family(gateway.get())).get()),
         "set the route to " + prefix);
   if (!source.empty())

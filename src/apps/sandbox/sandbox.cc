@@ -78,9 +78,13 @@ void Sandbox::receive_sockets(const SandboxSpec& spec) {
   if (!spec.scratch.folders.empty()) layers_ = receive_file(*channel_);
   for (const StationSpec& asked : spec.stations) {
     Channel::Message station = receive_step(*channel_);
-    listeners_.push_back(std::move(station.files.at(0)));
-    probes_.push_back({std::move(station.files.at(1)), station.body.at("interface").get<int>()});
-    if (station.files.size() > 2) probes_.back().tap = std::move(station.files[2]);
+    size_t taken = 0;
+    const auto take = [&] { return std::move(station.files.at(taken++)); };
+    probes_.push_back({take(), station.body.at("interface").get<int>()});
+    listeners_.push_back(asked.rank == 0 ? take() : FileDescriptor{});
+    if (station.files.size() > taken) probes_.back().tap = take();
+    for (auto& listeners = devices_listeners_.emplace_back(); listeners.size() < asked.devices.size();)
+      listeners.push_back(receive_file(*channel_));
     is_steered_ = is_steered_ || probes_.back().tap;
     const auto control = station.body.at("congestion_control").get<std::string>();
     congestion_controls_.insert(control);

@@ -65,6 +65,11 @@ class Sandbox {
   // Listens on 127.0.0.1:kServicePort inside the station.
   FileDescriptor take_listener(uint32_t station) { return std::move(listeners_.at(station)); }
 
+  // The same inside each of its devices.
+  std::vector<FileDescriptor> take_devices_listeners(uint32_t station) {
+    return std::move(devices_listeners_.at(station));
+  }
+
   // Any thread may call the rest.
   // For Scratch::keep().
   const FileDescriptor& layers() const { return layers_; }
@@ -116,6 +121,7 @@ class Sandbox {
   pid_t helper_ = 0;
   bool is_steered_ = false, has_notifier_ = false;
   std::vector<FileDescriptor> receiving_sockets_, sending_sockets_, listeners_;
+  std::vector<std::vector<FileDescriptor>> devices_listeners_;
   std::vector<Probe> probes_;
   mutable std::optional<InterfaceNews> interface_news_;
   mutable std::mutex counting_;  // Two reads of the hub's counters at once could tear a row.

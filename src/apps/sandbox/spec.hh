@@ -18,7 +18,7 @@ struct StationAlias {
   std::string address, peers;  // Such as "10.96.0.1" and "10.64.0.0/16".
 };
 
-// A station is one endpoint's network namespace. Its only way out is `eth0`.
+// A station is one interface of an endpoint's network namespace, and its way out.
 struct StationSpec {
   std::string host_name;
   std::string ipv4, ipv6;
@@ -28,6 +28,15 @@ struct StationSpec {
   uint32_t mtu = 1500;
   std::string congestion_control;         // Empty for the default.
   std::vector<std::string> name_servers;  // Addresses.
+  std::string interface_name = "eth0";
+  // An endpoint's first link has rank 0, and owns the namespace. Stations of other ranks come after all of
+  // those, and give the number of theirs.
+  uint32_t rank = 0, owner = 0;
+  bool has_siblings = false;
+  uint32_t endpoint = 0;             // Its number in the run, which gives its LAN's addresses.
+  std::vector<std::string> devices;  // The host names of the namespaces on that LAN.
+  bool has_nat = false;
+  bool expects_multipath = false;  // Some endpoint of the run has several links.
   std::vector<StationAlias> aliases;
 };
 
@@ -64,7 +73,8 @@ struct LaunchSpec {
   std::string folder;                    // Where it starts, if that exists.
   bool terminal = false;                 // Its standard input is a pseudo-terminal to control.
   std::string bind_from, bind_at;        // A folder that it also sees in another, as its only entry.
-  bool logs = false;  // Its standard output and error are files, which it is to reach through pipes.
+  bool logs = false;    // Its standard output and error are files, which it is to reach through pipes.
+  uint32_t device = 0;  // Unless 0, it runs on that one of the station's, counted from 1.
 };
 
 // The end of a log, which its disk has refused.

@@ -11,7 +11,10 @@
 
 #include "apps/sandbox/congestion_control.hh"
 #include "apps/sandbox/identity.hh"
+#include "apps/sandbox/lan.hh"
 #include "apps/sandbox/mounts.hh"
+#include "apps/sandbox/multipath.hh"
+#include "apps/sandbox/nat.hh"
 #include "apps/sandbox/segmentation.hh"
 #include "apps/sandbox/side_by_side.hh"
 #include "apps/sandbox/steering.hh"
@@ -20,7 +23,6 @@
 namespace skein {
 namespace {
 
-constexpr const char* kInterface = "eth0";
 constexpr int kLoopbackInterface = 1;  // In every namespace.
 // Half of a socket's buffer is window: 64 MB fills 1 Gbit/s over a round trip of 250 ms.
 constexpr std::string_view kTcpBuffers = "4096 131072 67108864";
@@ -29,6 +31,10 @@ constexpr size_t kMostMadeAtOnce = 6;
 
 FileDescriptor own_network() {
   return {open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC), "open a network namespace"};
+}
+
+FileDescriptor own_ipc() {
+  return {open("/proc/thread-self/ns/ipc", O_RDONLY | O_CLOEXEC), "open an IPC namespace"};
 }
 
 std::string option_file(std::string_view name) { return fmt::format("/proc/sys/net/{}", name); }
@@ -66,28 +72,67 @@ FileDescriptor listen_on_service_port() {
   return listener;
 }
 
-// The calling thread is in `hub` before and after.
+// Adds the next. The calling thread is in the router's network namespace before and after.
+FileDescriptor add_device(Station& router, int bridge) {
+  constexpr uint32_t kMoreThanStations = 1 << 16;
+  const auto earlier = static_cast<uint32_t>(router.on_lan.size());
+  const LanPlace place{router.endpoint, LanPlace::kFirstDevice + earlier};
+  Netlink in_router;
+  check_call(unshare(CLONE_NEWNET | CLONE_NEWIPC), "make a device's namespaces");
+  Station& device = router.on_lan.emplace_back(Station{{.host_name = router.devices[earlier],
+                                                        .ipv4 = place.ipv4(),
+                                                        .name_servers = router.name_servers,
+                                                        .owner = router.number},
+                                                       router.number + (earlier + 1) * kMoreThanStations,
+                                                       own_network(),
+                                                       own_ipc()});
+  device.is_device = true;
+  set_station_options();
+  choose_congestion_control(device.host_name, router.congestion_control);
+  in_router.add_lan_veth(fmt::format("lan.{}", place.number), bridge, device.interface_name.c_str(),
+                         device.network.get(), hardware_address_of(device));
+  device.interface = static_cast<int>(if_nametoindex(device.interface_name.c_str()));
+  bring_up_interfaces(device);
+  join_lan(device.interface, place);
+  FileDescriptor listener = listen_on_service_port();
+  enter_network(router.network);
+  return listener;
+}
+
+std::vector<FileDescriptor> make_devices(Station& router) {
+  std::vector<FileDescriptor> listeners;
+  if (router.devices.empty() && !router.has_nat) return listeners;
+  const int bridge = open_lan(router.endpoint);
+  if (router.has_nat) translate_addresses_of(bridge);
+  while (listeners.size() < router.devices.size()) listeners.push_back(add_device(router, bridge));
+  return listeners;
+}
+
+// The calling thread is in `hub` before and after. `owner` is null for a station of rank 0.
 std::pair<Station, StationSockets> make_station(const StationSpec& spec, uint32_t number,
-                                                const FileDescriptor& hub) {
+                                                const FileDescriptor& hub, const Station* owner) {
   Netlink in_hub;
-  check_call(unshare(CLONE_NEWNET | CLONE_NEWIPC), "make an endpoint's namespaces");
-  Station station{spec,
-                  number,
-                  own_network(),
-                  {open("/proc/thread-self/ns/ipc", O_RDONLY | O_CLOEXEC), "open an IPC namespace"}};
+  if (owner != nullptr) {
+    enter_network(owner->network);
+  } else {
+    check_call(unshare(CLONE_NEWNET | CLONE_NEWIPC), "make an endpoint's namespaces");
+  }
+  Station station{spec, number, own_network(), own_ipc()};
   set_station_options();
   station.congestion_control = choose_congestion_control(spec.host_name, spec.congestion_control);
   station.is_steered = !spec.receiving_core.empty() && steer_new_interfaces(spec.receiving_core.front());
   in_hub.add_veth(fmt::format("{}{}", kHubInterfacePrefix, station.number),
-                  kFirstHubInterface + static_cast<int>(station.number), kInterface, station.network.get(),
-                  spec.mtu, hardware_address_of(spec));
-  station.interface = static_cast<int>(if_nametoindex(kInterface));
+                  kFirstHubInterface + static_cast<int>(station.number), spec.interface_name.c_str(),
+                  station.network.get(), spec.mtu, hardware_address_of(spec));
+  station.interface = static_cast<int>(if_nametoindex(spec.interface_name.c_str()));
   turn_off_segmentation_offload(station.interface);
   bring_up_interfaces(station);
   configure_interface(station, {.ipv4 = true, .ipv6 = true});
-  StationSockets sockets{listen_on_service_port(),
+  if (spec.expects_multipath) offer_to_multipath(spec);
+  StationSockets sockets{owner == nullptr ? listen_on_service_port() : FileDescriptor{},
                          {socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "open a socket"}};
   if (station.is_steered) sockets.tap = open_tap(station.interface);
+  sockets.devices_listeners = make_devices(station);
   enter_network(hub);
   return {std::move(station), std::move(sockets)};
 }
@@ -99,13 +144,17 @@ std::vector<Station> make_stations(const std::vector<StationSpec>& specs,
   const FileDescriptor hub = own_network();
   if (kernel_has_ipv6()) set_option("ipv6/conf/default/disable_ipv6", "1");
   std::vector<Station> stations;
+  const auto keep = [&](std::pair<Station, StationSockets> next) {
+    made(stations.emplace_back(std::move(next.first)), next.second);
+    forget_proc_names();
+  };
   side_by_side(
-      specs.size(), std::min(allowed_cores().size(), kMostMadeAtOnce),
-      [&](size_t number) { return make_station(specs[number], static_cast<uint32_t>(number), hub); },
-      [&](std::pair<Station, StationSockets> next) {
-        made(stations.emplace_back(std::move(next.first)), next.second);
-        forget_proc_names();
-      });
+      static_cast<size_t>(std::ranges::count(specs, 0U, &StationSpec::rank)),
+      std::min(allowed_cores().size(), kMostMadeAtOnce),
+      [&](size_t number) { return make_station(specs[number], static_cast<uint32_t>(number), hub, nullptr); },
+      keep);
+  for (auto number = static_cast<uint32_t>(stations.size()); number < specs.size(); ++number)
+    keep(make_station(specs[number], number, hub, &stations.at(specs[number].owner)));
   return stations;
 }
 
@@ -113,12 +162,13 @@ void configure_interface(const Station& station, InterfaceParts parts) {
   Netlink netlink;
   const auto add = [&](const std::string& address, const char* next_hop) {
     netlink.add_address(station.interface, address);
-    netlink.add_route(station.interface, next_hop);
+    netlink.add_route(station.interface, next_hop, {.rank = station.rank});
+    if (station.has_siblings) netlink.add_route_from(address, station.interface, next_hop, station.rank);
     const auto is_ipv6 = [](std::string_view text) { return text.find(':') != std::string_view::npos; };
     for (const StationAlias& alias : station.aliases) {
       if (is_ipv6(alias.address) != is_ipv6(address)) continue;
       netlink.add_address(kLoopbackInterface, alias.address);
-      netlink.add_route(station.interface, next_hop, alias.peers, alias.address);
+      netlink.add_route(station.interface, next_hop, {alias.peers, alias.address, station.rank});
     }
   };
   if (parts.ipv4) add(station.ipv4, kNextHop4);

@@ -13,15 +13,20 @@ namespace skein {
 struct Station : StationSpec {
   uint32_t number = 0;
   FileDescriptor network, ipc;  // Its namespaces.
-  int interface = 0;            // eth0's number.
+  int interface = 0;            // Its number.
   bool is_steered = false;
+  // Its `devices`. They have no veth in the hub, their numbers follow all other stations', and it is their
+  // `owner`.
+  std::vector<Station> on_lan;
+  bool is_device = false;
 };
 
 // What the host keeps of a station.
 struct StationSockets {
-  FileDescriptor listener;  // On kServicePort.
+  FileDescriptor listener;  // On kServicePort, if it owns its namespace.
   FileDescriptor probe;     // Of netlink, for asking about its interface.
   FileDescriptor tap;       // If it is steered.
+  std::vector<FileDescriptor> devices_listeners;
 };
 
 // The calling thread's network namespace becomes the hub, where every station's veth ends. It has no

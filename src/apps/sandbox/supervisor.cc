@@ -127,7 +127,8 @@ class Supervisor {
 
   pid_t fork_command(const LaunchSpec& spec, uint64_t open_files,
                      std::span<const FileDescriptor> files) const {
-    const Station& station = stations_.at(spec.station);
+    const Station& router = stations_.at(spec.station);
+    const Station& station = spec.device == 0 ? router : router.on_lan.at(spec.device - 1);
     std::vector<int> needed{station.network.get(), station.ipc.get()};
     for (const FileDescriptor& file : files) needed.push_back(file.get());
     return fork_(needed, [&](std::span<const int> own) { become_command(spec, open_files, station, own); });

@@ -7,6 +7,7 @@
 #include "cluster/host/host.hh"
 #include "cluster/host/result_requests.hh"
 #include "cluster/protocol/received_plan.hh"
+#include "model/scenario/devices.hh"
 
 namespace skein {
 namespace {
@@ -37,8 +38,13 @@ class Posted {
 EndpointId find_endpoint(const Scenario& scenario, const std::string& name) {
   std::vector<std::string> names;
   for (const Endpoint& endpoint : scenario.endpoints) {
-    if (endpoint.name == name) return static_cast<EndpointId>(names.size());
-    names.push_back(endpoint.name);
+    if (endpoint.link.first) break;
+    if (endpoint.own_name() == name) return static_cast<EndpointId>(names.size());
+    names.push_back(endpoint.own_name());
+  }
+  for (const auto& [device, place] : devices_by_name(scenario)) {
+    if (device == name) return EndpointId{place.endpoint};
+    names.push_back(device);
   }
   throw InputError(
       fmt::format("the scenario has no endpoint \"{}\"; it has: {}", name, fmt::join(names, ", ")));

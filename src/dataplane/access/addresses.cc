@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cctype>
 
+#include "apps/sandbox/lan.hh"
+#include "model/scenario/devices.hh"
 #include "model/topology/fleets.hh"
 
 namespace skein {
@@ -28,7 +30,7 @@ IpAddress numbered(uint32_t number, IpVersion version) {
 std::string distinct_name(const Network& network, NodeId node) {
   const std::string name = host_name_for(network.name(node));
   const auto is_namesake = [&](const Endpoint& endpoint) {
-    return strcasecmp(endpoint.name.c_str(), name.c_str()) == 0;
+    return strcasecmp(endpoint.own_name().c_str(), name.c_str()) == 0;
   };
   const std::vector<Endpoint>& endpoints = network.scenario().endpoints;
   return network.is_router(node) && std::any_of(endpoints.begin(), endpoints.end(), is_namesake)
@@ -51,6 +53,11 @@ std::vector<StationAlias> aliases_of(const Scenario& scenario, uint32_t endpoint
   return aliases;
 }
 
+std::string lines_naming(const Network& network, NodeId node, std::string_view names) {
+  return fmt::format("{1} {0}\n{2} {0}\n", names, address_of(network, node, IpVersion::k4).text(),
+                     address_of(network, node, IpVersion::k6).text());
+}
+
 }  // namespace
 
 IpAddress address_of(const Network& network, NodeId node, IpVersion version) {
@@ -65,6 +72,11 @@ NodeId endpoint_at(const Network& network, const IpAddress& address) {
   for (size_t at = last - 2; at <= last; ++at) number = number << 8 | address.bytes[at];
   if (const uint32_t fleet = number - kFleets - 1; fleet < network.scenario().fleets.size())
     return address == numbered(number, address.version) ? fleet_node(fleet) : kNoNode;
+  if (const uint32_t router = (number - kFirstLanNumber) / kLanSize; router < network.endpoints()) {
+    const bool is_routed =
+        address == numbered(number, address.version) && !network.scenario().endpoints[router].has_nat;
+    return is_routed ? network.terminal_node(router) : kNoNode;
+  }
   const bool is_caller = number > kCallers && !network.scenario().fleets.empty();
   const uint32_t endpoint = number - (is_caller ? kCallers : 0) - kFirstEndpoint;
   if (endpoint >= network.endpoints() || address != numbered(number, address.version)) return kNoNode;
@@ -86,9 +98,7 @@ std::string host_name_for(std::string_view name) {
 }
 
 std::string hosts_lines(const Network& network, NodeId node) {
-  return fmt::format("{1} {0}\n{2} {0}\n", distinct_name(network, node),
-                     address_of(network, node, IpVersion::k4).text(),
-                     address_of(network, node, IpVersion::k6).text());
+  return lines_naming(network, node, distinct_name(network, node));
 }
 
 std::string hosts_file(const Network& network) {
@@ -98,21 +108,37 @@ std::string hosts_file(const Network& network) {
       file += fmt::format("{} {}\n", numbered(number, version).text(), fleet.name);
     ++number;
   }
-  for (uint32_t endpoint = 0; endpoint < network.endpoints(); ++endpoint)
-    file += hosts_lines(network, network.terminal_node(endpoint));
+  for (uint32_t number = 0; number < network.endpoints(); ++number) {
+    const Endpoint& endpoint = network.scenario().endpoints[number];
+    const bool is_first_link = !endpoint.link.name.empty() && !endpoint.link.first;
+    file += lines_naming(network, network.terminal_node(number),
+                         (is_first_link ? endpoint.own_name() + ' ' : "") + host_name_for(endpoint.name));
+  }
+  for (const auto& [name, device] : devices_by_name(network.scenario())) {
+    const LanPlace place{device.endpoint, LanPlace::kFirstDevice + device.device - 1};
+    file += fmt::format("{1} {0}\n{2} {0}\n", name, place.ipv4(), place.ipv6());
+  }
   return file;
 }
 
 StationSpec describe_station(const Network& network, EndpointId endpoint, Cores receiving_core) {
   const NodeId node = network.endpoint_node(endpoint);
-  const StackSettings& stack = network.scenario().endpoints[index_of(endpoint)].stack;
-  StationSpec spec{.host_name = host_name_for(network.name(node)),
+  const std::vector<Endpoint>& all = network.scenario().endpoints;
+  const Endpoint& own = all[index_of(endpoint)];
+  const StackSettings& stack = own.stack;
+  StationSpec spec{.host_name = host_name_for(own.own_name()),
                    .ipv4 = address_of(network, node, IpVersion::k4).text(),
                    .ipv6 = address_of(network, node, IpVersion::k6).text(),
                    .receiving_core = std::move(receiving_core),
                    .mtu = stack.mtu,
                    .congestion_control = stack.congestion_control,
                    .aliases = aliases_of(network.scenario(), index_of(endpoint))};
+  if (!own.link.name.empty()) spec.interface_name = own.link.name;
+  spec.endpoint = index_of(endpoint);
+  spec.has_nat = own.has_nat;
+  for (uint32_t device = 1; device <= own.devices.size(); ++device)
+    spec.devices.push_back(name_of(network.scenario(), {spec.endpoint, device}));
+  spec.expects_multipath = all.back().link.first.has_value();
   for (const uint32_t server : stack.name_servers)
     spec.name_servers.push_back(address_of(network, network.terminal_node(server), IpVersion::k4).text());
   return spec;

@@ -9,6 +9,7 @@
 // Addresses follow from nodes' numbers, so every host knows them all:
 //
 //   endpoint n   10.0.0.1 + n     fd00::1 + n
+//   its LAN      10.16.0.0/24 + 256 n, and the same in fd00::10:0/108
 //   router n     10.128.0.1 + n   fd00::80:1 + n
 //   fleet n      10.96.0.1 + n    fd00::60:1 + n
 //   caller n     10.64.0.1 + n    fd00::40:1 + n    Endpoint n, as it sends to a fleet.
@@ -16,7 +17,8 @@ namespace skein {
 
 // Requires an endpoint or a router.
 IpAddress address_of(const Network& network, NodeId node, IpVersion version);
-// kNoNode unless the address is an endpoint's, or a fleet's: see fleet_node().
+// kNoNode unless the address is an endpoint's, or a fleet's: see fleet_node(). An endpoint without NAT has
+// its LAN's too.
 NodeId endpoint_at(const Network& network, const IpAddress& address);
 
 // A node's name as one word: "Aerzen, Germany" becomes "Aerzen-Germany".

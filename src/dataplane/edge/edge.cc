@@ -34,6 +34,15 @@ std::string temporary_folder_in(const std::vector<std::string>& environment) {
   return {};
 }
 
+// An endpoint's later links are next to each other.
+void join_last_to(uint32_t owner, std::vector<StationSpec>& stations) {
+  StationSpec& link = stations.back();
+  const StationSpec& before = stations[stations.size() - 2];
+  link.rank = before.owner == owner ? before.rank + 1 : 1;
+  link.owner = owner;
+  link.has_siblings = stations[owner].has_siblings = true;
+}
+
 SandboxSpec describe_sandbox(const EdgeSetup& setup, const StationMap& stations, uint32_t shares,
                              const std::optional<Scratch>& scratch) {
   const Network& network = setup.network;
@@ -47,6 +56,8 @@ SandboxSpec describe_sandbox(const EdgeSetup& setup, const StationMap& stations,
   for (const EndpointId endpoint : stations.endpoints_of({})) {
     const size_t transmitter = spec.stations.size() % (size_t{shares} * Receiver::transmitters(true));
     spec.stations.push_back(describe_station(network, endpoint, receiving_core(setup, transmitter)));
+    if (const std::optional<uint32_t> first = network.scenario().endpoints[index_of(endpoint)].link.first)
+      join_last_to(stations.station_of(network.terminal_node(*first)), spec.stations);
   }
   return spec;
 }
@@ -106,8 +117,12 @@ struct Edge::Parts {
                  scratch ? scratch->working_folder() : setup.working_folder, setup.environment},
         *sandbox, stations.by_endpoint());
     std::vector<ApiListener> listeners;
-    for (uint32_t station = 0; station < stations.size(); ++station)
-      listeners.push_back({stations.endpoint_at(station), sandbox->take_listener(station)});
+    for (uint32_t station = 0; station < stations.size(); ++station) {
+      if (FileDescriptor socket = sandbox->take_listener(station))
+        listeners.push_back({stations.endpoint_at(station), std::move(socket)});
+      for (FileDescriptor& socket : sandbox->take_devices_listeners(station))
+        listeners.push_back({stations.endpoint_at(station), std::move(socket)});
+    }
     api.emplace(ApiSetup{setup.network, setup.timeline, setup.clock, setup.recorder, setup.api_cores,
                          setup.request_change},
                 std::move(listeners));
@@ -157,14 +172,15 @@ void Edge::start(int64_t start_unix_ns) {
 
 std::unique_ptr<GuestProcess> Edge::exec(EndpointId endpoint, const std::vector<std::string>& command,
                                          const std::vector<std::string>& environment, FileDescriptor in,
-                                         FileDescriptor out, FileDescriptor err, bool terminal) {
+                                         FileDescriptor out, FileDescriptor err, bool terminal,
+                                         uint32_t device) {
   const EdgeSetup& setup = parts_->setup;
   if (setup.placement.host_of_endpoint.at(index_of(endpoint)) != setup.host || !parts_->applications) {
     throw std::invalid_argument(fmt::format("endpoint {} is on another host", index_of(endpoint)));
   }
-  return parts_->applications->exec(endpoint,
-                                    {.command = command, .environment = environment, .terminal = terminal},
-                                    in.get(), out.get(), err.get());
+  return parts_->applications->exec(
+      endpoint, {.command = command, .environment = environment, .terminal = terminal, .device = device},
+      in.get(), out.get(), err.get());
 }
 
 std::vector<AppOutcome> Edge::stop_apps(Nanos grace) {

@@ -60,7 +60,8 @@ class Edge final : public EdgePort {
   // Runs a command on one of this host's endpoints. With `terminal`, `in` is a pseudo-terminal to control.
   std::unique_ptr<GuestProcess> exec(EndpointId endpoint, const std::vector<std::string>& command,
                                      const std::vector<std::string>& environment, FileDescriptor in,
-                                     FileDescriptor out, FileDescriptor err, bool terminal);
+                                     FileDescriptor out, FileDescriptor err, bool terminal,
+                                     uint32_t device = 0);
   // Sends SIGINT, kills what is left after `grace`, and returns when all have gone. Packets still flow.
   std::vector<AppOutcome> stop_apps(Nanos grace);
   // Takes in what the endpoints have already sent, and nothing after that.

@@ -41,7 +41,7 @@ std::string export_command(std::string_view name, std::string_view value) {
 }
 
 std::map<std::string, std::string> scenario_variables(const Scenario& scenario, size_t endpoint) {
-  return {{"SKEIN_ENDPOINT", scenario.endpoints[endpoint].name},
+  return {{"SKEIN_ENDPOINT", scenario.endpoints[endpoint].own_name()},
           {"SKEIN_DURATION_S", fmt::to_string(to_seconds(scenario.duration))},
           {"SKEIN_SEED", fmt::to_string(scenario.seed)}};
 }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/text.hh"
+#include "model/scenario/devices.hh"
 #include "model/scenario/environment.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/read_on_board.hh"
@@ -63,6 +64,13 @@ NamedMeasure read_measure(Section& section) {
   return measure;
 }
 
+DevicePlace read_endpoint_of_app(const Reading& reading, const Section& section, const std::string& name) {
+  const uint32_t endpoint = reading.endpoints.require(name, section, "on");
+  if (const std::string own = reading.scenario.endpoints[endpoint].own_name(); own != name)
+    section.refuse("on", fmt::format("{} is a link; run this on {}, and bind it to that address", name, own));
+  return {endpoint};
+}
+
 App read_command(Section& section) {
   App app{.command = section.text("command")};
   if (trimmed(app.command).empty()) section.refuse("command", "this is empty; write a command for sh -c");
@@ -101,6 +109,7 @@ void read_end_with(Section& top, std::vector<App>& apps, const std::vector<std::
 void read_apps(Reading& reading) {
   std::vector<App>& apps = reading.scenario.apps;
   Names names{"application"};
+  const std::map<std::string, DevicePlace> devices = devices_by_name(reading.scenario);
   std::vector<std::string> entries;
   const std::vector<Section*> sections = reading.top.tables(
       "apps", {"on", "command", "start", "name", "env", "inputs", "measures", "status_counts"}, kMaxApps);
@@ -117,11 +126,14 @@ void read_apps(Reading& reading) {
     for (const std::string& endpoint : on) {
       std::string name = given.empty() ? fmt::format("{}-{}", endpoint, index) : given;
       if (!given.empty() && !is_single) name += "-" + endpoint;
-      apps.push_back({name, reading.endpoints.require(endpoint, section, "on"), app.command, start,
-                      app.exports, app.inputs, app.measures});
+      const DevicePlace place = devices.contains(endpoint) ? devices.at(endpoint)
+                                                           : read_endpoint_of_app(reading, section, endpoint);
+      apps.push_back({name, place.endpoint, app.command, start, app.exports, app.inputs, app.measures});
       apps.back().status_counts = status_counts;
       entries.push_back(given);
-      if (name.starts_with(kGuestPrefix) && reading.endpoints.find(name.substr(kGuestPrefix.size())))
+      apps.back().device = place.device;
+      if (name.starts_with(kGuestPrefix) && (reading.endpoints.find(name.substr(kGuestPrefix.size())) ||
+                                             devices.contains(name.substr(kGuestPrefix.size()))))
         section.refuse("name",
                        fmt::format("apps/{} keeps the files of skein exec; choose another name", name));
       if (reading.scenario.format >= 6 && name.find("+mirror") != std::string::npos)
