@@ -111,6 +111,7 @@ void ChangeLog::step(Nanos now, Openness openness) {
     for (const Waiting& waiting : std::exchange(asked_, {})) waiting.answer({Kind::kRefused, {}, refusal});
   }
   if (is_abandoned_) return;
+  if (openness != Openness::kToAll) steering_.reset();
   const HostSet overdue = overdue_at(now);
   for (;;) {
     const bool has_requests = may_propose_requests();
@@ -137,7 +138,7 @@ bool ChangeLog::must_catch_up(Nanos now) const {
 
 // It also answers the others' roll calls.
 bool ChangeLog::may_propose_requests() {
-  const bool is_wanted = !asked_.empty() && !consensus_.is_deciding();
+  const bool is_wanted = (!asked_.empty() || steering_) && !consensus_.is_deciding();
   const bool are_all_awake = roll_call_.advance(kept_, is_wanted && calls_roll_);
   return is_wanted && (are_all_awake || !calls_roll_);
 }
@@ -154,7 +155,8 @@ void ChangeLog::propose(Nanos now, Openness openness) {
                     .placement = std::exchange(placement_, {}),
                     .can_store = target_.can_store(),
                     .is_ending = openness != Openness::kToAll,
-                    .spare = target_.spare_time()};
+                    .spare = target_.spare_time(),
+                    .answer = std::exchange(steering_, std::nullopt)};
   if (is_open) {
     proposal.no_births_until = target_.end_of_arrears();
     proposal.births_held_from = target_.hold_births();
@@ -181,8 +183,8 @@ void ChangeLog::carry_out(const std::vector<Proposal>& proposals) {
     if (proposal.can_store) storing |= only(proposal.host);
   }
   const bool takes_losses = epoch != Proposal::kTooLate && target_.is_before_grace_ends(epoch);
-  const bool is_in_run =
-      takes_losses && target_.is_in_run(epoch) && std::ranges::none_of(proposals, &Proposal::is_ending);
+  const bool is_ending = std::ranges::any_of(proposals, &Proposal::is_ending);
+  const bool is_in_run = takes_losses && target_.is_in_run(epoch) && !is_ending;
   const HostSet up = up_;
   if (takes_losses) {
     last_epoch_ = epoch;
@@ -209,6 +211,9 @@ void ChangeLog::carry_out(const std::vector<Proposal>& proposals) {
       if (outcome.kind == Kind::kInvalid) waiting.must_confirm = up | proposers;
       waiting.decision = consensus_.decisions() - 1;
     }
+  }
+  for (const Proposal& proposal : proposals) {
+    if (proposal.answer && !is_ending) target_.steer(*proposal.answer, epoch);
   }
   // A decision that adds nothing is stored only once those before it are.
   if (std::exchange(is_holding_, false)) last_ticket_ = std::max(last_ticket_, target_.release());

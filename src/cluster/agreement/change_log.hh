@@ -48,6 +48,8 @@ class ChangeTarget {
   virtual void note_outvoted(HostSet hosts) = 0;
   // Gives satellites these hosts, from that epoch on.
   virtual void move(const std::vector<HostId>& placement, uint64_t epoch) = 0;
+  // Takes the controller's answer, by a decision whose changes hold from `epoch`.
+  virtual void steer(const LoggedAnswer& answer, uint64_t epoch) = 0;
   // Also starts to sync what was added, and returns a ticket for that. Ticket 0 needs no sync.
   virtual uint64_t release() = 0;
   // Whether all that was added up to that ticket is on the disk.
@@ -60,7 +62,8 @@ class ChangeTarget {
 enum class Openness : uint8_t { kToAll, kToLosses, kToNothing };
 
 // Keeps this host's log of changes the same as that of every peer that it has not lost: users' requests,
-// which hosts are down, where satellites move, and which births are skipped. It does no I/O and never waits.
+// which hosts are down, where satellites move, which births are skipped, and the controller's answers. It
+// does no I/O and never waits.
 class ChangeLog {
  public:
   using Answer = std::function<void(const ChangeOutcome&)>;
@@ -73,6 +76,9 @@ class ChangeLog {
   void request(ChangeRequest request, Answer answer);
   // It is made only by a majority, if every host that is up takes part, and it names no other.
   void ask_to_move(std::vector<HostId> placement) { placement_ = std::move(placement); }
+  // It needs no majority, since nobody is told that it holds. Each side of a partition has its own
+  // controller.
+  void ask_to_steer(LoggedAnswer answer) { steering_ = std::move(answer); }
   // From now on it proposes a request only once every host has shown itself awake. That is for loose order,
   // in which nothing else waits for a stalled host.
   void call_roll_first() { calls_roll_ = true; }
@@ -82,6 +88,7 @@ class ChangeLog {
   void step(Nanos now, Openness openness);
   // Whether a decision that may change something is under way.
   bool is_holding() const { return is_holding_; }
+  HostSet up() const { return up_; }
   // For a host that leaves the run. It ends any hold, and makes no more decisions.
   void abandon();
 
@@ -128,6 +135,7 @@ class ChangeLog {
       unconfirmed_;  // The target's ticket for each decision that this host has yet to confirm.
   std::map<uint64_t, HostSet> losses_to_confirm_;  // By decision: all that were down after it.
   std::vector<HostId> placement_;                  // To be proposed.
+  std::optional<LoggedAnswer> steering_;           // Likewise.
   std::deque<Waiting> asked_, proposed_, decided_;
 };
 

@@ -7,6 +7,7 @@
 
 #include "base/host_set.hh"
 #include "model/scenario/changes.hh"
+#include "record/run_records.hh"
 
 namespace skein {
 
@@ -29,6 +30,7 @@ struct Proposal {
   uint64_t first_return = 0;  // See ChangeTarget::first_return().
   // Epochs: the first whose births it can still skip, and how far it asks to, if it is behind after a loss.
   uint64_t births_held_from = 0, no_births_until = 0;
+  std::optional<LoggedAnswer> answer;  // The controller's.
 };
 
 // One host's message of one round.

@@ -14,12 +14,14 @@ inline auto fields(OutputBytes& m) { return std::tie(m.bytes); }
 inline auto fields(OutputSaved& /*m*/) { return std::tie(); }
 inline auto fields(OutputTaken& /*m*/) { return std::tie(); }
 inline auto fields(DiskState& m) { return std::tie(m.is_stalled); }
+inline auto fields(LoadReport& m) { return std::tie(m.loads, m.is_last); }
 inline auto fields(HostPower& m) { return std::tie(m.workers, m.worker_speed, m.has_network); }
 inline auto fields(ChangeRequest& m) { return std::tie(m.by, m.keys); }
 inline auto fields(SeenQueues& m) { return std::tie(m.joined_before, m.leave_by); }
 inline auto fields(Proposal& m) {
   return std::tie(m.host, m.epoch, m.cut_off, m.overdue, m.requests, m.kept, m.placement, m.can_store,
-                  m.queues, m.is_ending, m.spare, m.first_return, m.births_held_from, m.no_births_until);
+                  m.queues, m.is_ending, m.spare, m.first_return, m.births_held_from, m.no_births_until,
+                  m.answer);
 }
 inline auto fields(Round& m) { return std::tie(m.decision, m.number, m.proposals); }
 

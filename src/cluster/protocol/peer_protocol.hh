@@ -93,8 +93,14 @@ struct DiskState {
   bool is_stalled = false;
 };
 
+// For the controller: the sender's loads in a period, but for the idle ones.
+struct LoadReport {
+  LinkLoads loads;
+  bool is_last = false;  // Of that period.
+};
+
 using PeerMessage = std::variant<Progress, AgreedStart, EpochDigest, Stop, PartBytes, PartSaved, HostPower,
-                                 Round, OutputBytes, OutputSaved, OutputTaken, DiskState>;
+                                 Round, OutputBytes, OutputSaved, OutputTaken, DiskState, LoadReport>;
 
 std::string encode_peer_message(const PeerMessage& message);
 // Throws WireError.

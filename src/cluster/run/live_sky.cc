@@ -155,6 +155,11 @@ void LiveSky::move(const std::vector<HostId>& placement, uint64_t epoch) {
   engine_.timeline().place_from(epoch, placement);
 }
 
+void LiveSky::steer(const LoggedAnswer& answer, uint64_t epoch) {
+  if (std::optional<LoggedAnswer> entry = answers_.take(answer, epoch))
+    records_.emplace_back(std::move(*entry));
+}
+
 void LiveSky::record_moves(RunTime time) {
   if (time <= RunTime{}) return;
   for (const Owners::Step& step : owners_.take_steps(network_.epoch_at(time - Nanos{1}))) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/agreement/change_log.hh"
+#include "cluster/run/answer_gate.hh"
 #include "cluster/run/own_part.hh"
 #include "cluster/run/shard.hh"
 #include "cluster/run/skip_allowance.hh"
@@ -27,10 +28,12 @@ class LiveSky final : public ChangeTarget {
   void skip_births(uint64_t first, uint64_t until, uint64_t epoch) override;
   void note_outvoted(HostSet hosts) override { part_.append_durably(Outvoted{hosts}); }
   void move(const std::vector<HostId>& placement, uint64_t epoch) override;
+  void steer(const LoggedAnswer& answer, uint64_t epoch) override;
   uint64_t release() override;
   bool is_synced(uint64_t ticket) const override { return part_.is_synced(ticket); }
   bool can_store() const override { return part_.can_store(); }
 
+  AnswerGate& answers() { return answers_; }
   // Each satellite's host once the latest move has happened, and when that is.
   const std::vector<HostId>& placement() const { return owners_.latest(); }
   RunTime placed_at() const { return network_.epoch_start(owners_.latest_epoch()); }
@@ -67,6 +70,7 @@ class LiveSky final : public ChangeTarget {
   double load_ = 0;
   RunTime skipped_until_{};
   SkipAllowance allowance_;
+  AnswerGate answers_{plan_, network_, engine_.timeline()};
   // Since the hold began.
   std::vector<Event> events_;
   std::vector<Record> records_;

@@ -35,6 +35,8 @@ bool LocalWork::keep_records(RunTime end) {
   failures_.check();
   sky_->record_moves(progress());  // Even after a stop, since packets still drain through the moved planes.
   sky_->note_pace();
+  while (const std::optional<LoggedAnswer> answer = sky_->answers().take_recorded(progress()))
+    part_.writer().append(*answer);
   const bool recorded = record_seconds(end);
   shard_->sample_live(part_.live());
   return recorded;
@@ -64,6 +66,7 @@ bool LocalWork::awaits_relief() {
 
 bool LocalWork::record_seconds(RunTime end) {
   record_waits(end);
+  record_loads(end);
   bool recorded = false;
   for (const Checkpoint& checkpoint : shard_->engine().take_checkpoints()) {
     if (plan_.offline && checkpoint.time >= end) break;

@@ -5,6 +5,7 @@
 
 #include "base/thread_failures.hh"
 #include "cluster/run/balance_watch.hh"
+#include "cluster/run/control_loop.hh"
 #include "cluster/run/core_affinity.hh"
 #include "cluster/run/crowding_meter.hh"
 #include "cluster/run/live_sky.hh"
@@ -64,6 +65,11 @@ class LocalWork final : public RunWork {
   std::optional<std::vector<HostId>> better_placement(std::span<const Progress> hosts) override;
   bool awaits_relief() override;
 
+  // run_control.cc
+  void hear(HostId from, const LoadReport& report) override;
+  std::optional<LoggedAnswer> next_answer(HostSet up, HostSet lost) override;
+  void await_no_answers() override { sky_->answers().open(); }
+
   // run_end.cc
   void stop_traffic(RunTime time) override { shard_->stop_traffic(time); }
   void stop_applications() override;
@@ -80,11 +86,14 @@ class LocalWork final : public RunWork {
 
  private:
   void build();
+  void start_control(const Cores& cores);
   void save_scenario();
   void stand_by_to_stop_applications();
   void give_grace(Nanos grace);
   bool record_seconds(RunTime end);
   void record_waits(RunTime end);
+  void record_loads(RunTime end);
+  void report_loads(std::span<const LinkLoads> shares);
   void record_usage();
 
   ThreadFailures failures_;  // It outlasts every thread of the run.
@@ -100,6 +109,7 @@ class LocalWork final : public RunWork {
   OwnPart part_;
   std::optional<Shard> shard_;
   std::optional<LiveSky> sky_;
+  std::optional<ControlLoop> control_;
   std::optional<BalanceWatch> balance_;
   RunTime placed_at_ = kNever, relieved_at_{};
   HostSet working_ = 0;  // The hosts with satellites from `placed_at_`.

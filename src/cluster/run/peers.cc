@@ -102,9 +102,14 @@ void Peers::take(HostId from, PeerMessage message) {
     return changed_.notify_all();
   }
   if (std::holds_alternative<AgreedStart>(message) || std::holds_alternative<Stop>(message) ||
-      std::holds_alternative<Round>(message))
+      std::holds_alternative<Round>(message) || std::holds_alternative<LoadReport>(message))
     wake();
   news_.messages.push_back({from, std::move(message)});
+}
+
+void Peers::wake_run() {
+  const std::lock_guard lock(mutex_);
+  wake();
 }
 
 void Peers::wake() {

@@ -44,6 +44,8 @@ class Peers final : public RunTransport, private MeshEvents {
   std::future<ChangeOutcome> request_change(ChangeRequest request);
   // Returns early for a start, a stop, a loss or anything to do with a change.
   News wait_for_news(Nanos longest);
+  // Makes that return early too.
+  void wake_run();
 
  private:
   void message(HostId from, std::string_view message) override;

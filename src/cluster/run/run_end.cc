@@ -14,6 +14,7 @@ void LocalWork::stand_by_to_stop_applications() {
 }
 
 void LocalWork::give_grace(Nanos grace) {
+  if (control_) control_->stop();
   if (grace_) grace_->set_value(grace);
   grace_.reset();
 }
@@ -21,7 +22,7 @@ void LocalWork::give_grace(Nanos grace) {
 void LocalWork::stop_applications() { give_grace(layout_->network.scenario().grace); }
 
 bool LocalWork::applications_have_ended() const {
-  return apps_ending_.wait_for(0s) == std::future_status::ready;
+  return apps_ending_.wait_for(0s) == std::future_status::ready && (!control_ || control_->has_ended());
 }
 
 // Not on this thread: a packet that enters may wait for an epoch that this thread is holding.
@@ -45,6 +46,8 @@ std::vector<HostStall> LocalWork::record_stalls() {
 }
 
 void LocalWork::finish(RunTime end, RunTime first_stop) {
+  control_.reset();
+  await_no_answers();
   PartWriter& writer = part_.writer();
   std::vector<FilePiece> unwritten;
   try {

@@ -136,7 +136,12 @@ void RunLife::agree_on_changes() {
     if (std::optional<std::vector<HostId>> placement = work_.better_placement(hosts_))
       changes_.ask_to_move(std::move(*placement));
   }
+  if (openness == Openness::kToAll) {
+    if (std::optional<LoggedAnswer> answer = work_.next_answer(changes_.up(), lost_))
+      changes_.ask_to_steer(std::move(*answer));
+  }
   changes_.step(now_, openness);
+  if (openness != Openness::kToAll && !rules_.is_replay && !changes_.is_holding()) work_.await_no_answers();
 }
 
 void RunLife::check_own_health() {

@@ -51,6 +51,8 @@ LocalWork::LocalWork(const HostContext& host, const RunPlan& plan)
 
 // The shard's threads use the mesh, and the mesh's use the engine, so both stop before either goes.
 LocalWork::~LocalWork() {
+  control_.reset();
+  if (sky_) sky_->answers().open();
   grace_.reset();
   if (apps_ending_.valid()) apps_ending_.wait();
   if (entry_closing_.valid()) entry_closing_.wait();
@@ -117,6 +119,7 @@ void LocalWork::build() {
       .tenure = [&mesh = peers_.mesh()] { return mesh.tenure(); }});
   sky_.emplace(plan_, *layout_, self_, peers_.mesh().clock(), shard_->engine(), part_);
   affinity_.move_housekeeping(layout_->threads.other_cores);
+  start_control(app_cores);
 }
 
 // Every host keeps it, so that either side of a partition can make a result.

@@ -3,6 +3,7 @@
 #include "base/process.hh"
 #include "base/random.hh"
 #include "base/thread_failures.hh"
+#include "cluster/run/answer_gate.hh"
 
 namespace skein {
 namespace {
@@ -15,7 +16,8 @@ EngineSetup engine_setup(const ShardSetup& setup, Fence& fence) {
           .threads = setup.layout.threads,
           .clock = setup.plan.offline ? nullptr : &setup.clock,
           .recorder = setup.recorder,
-          .fence = fence};
+          .fence = fence,
+          .held_from = AnswerGate::first_hold(setup.plan, setup.layout.network)};
 }
 
 // A caller on this machine sends its whole environment, which has its folder. Another adds to the run's.

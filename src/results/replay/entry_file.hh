@@ -11,6 +11,11 @@ class EntryFile {
  public:
   explicit EntryFile(const std::filesystem::path& path) : output_(path) {}
 
+  // Before any entry, and in order.
+  void add(const LoggedAnswer& answer) {
+    encoder_.add(answer);
+    finish();
+  }
   // In order of `sent`, then of id.
   void add(const Entry& entry) {
     batch_.push_back(entry);

@@ -8,6 +8,7 @@
 #include "dataplane/packet/real_packet.hh"
 #include "model/scenario/pins.hh"
 #include "record/silence.hh"
+#include "results/merge/answers_file.hh"
 #include "results/merge/describe.hh"
 #include "results/replay/entry_file.hh"
 #include "results/replay/packet_reader.hh"
@@ -23,9 +24,13 @@ namespace fs = std::filesystem;
 // Any other setting would make it another run, which proves nothing about this one.
 void check_sets(const std::vector<std::string>& sets) {
   for (const std::string& set : sets) {
-    if (set.starts_with("record.hops=") || set.starts_with("record.buckets=")) continue;
-    throw InputError(fmt::format(
-        "a replay cannot take --set {}; only record.hops and record.buckets leave the run as it was", set));
+    if (set.starts_with("record.hops=") || set.starts_with("record.buckets=") ||
+        set.starts_with("record.loads="))
+      continue;
+    throw InputError(
+        fmt::format("a replay cannot take --set {}; only record.hops, record.buckets and record.loads leave "
+                    "the run as it was",
+                    set));
   }
 }
 
@@ -93,6 +98,7 @@ Recording::Recording(fs::path result_folder, std::vector<std::string> sets)
 
 void Recording::write_entries(const fs::path& file) const {
   EntryFile output(file);
+  if (header.has_controller) read_answers(folder, [&](const LoggedAnswer& answer) { output.add(answer); });
   uint64_t count = 0;
   PacketReader reader(folder, header);
   for (std::optional<Ending> packet; (packet = reader.next()); ++count) {

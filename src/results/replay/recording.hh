@@ -33,7 +33,8 @@ struct Recording {
   // `sets` are those of --set. Throws InputError.
   Recording(std::filesystem::path result_folder, std::vector<std::string> sets);
 
-  // Writes every real packet's Entry as the blocks of a part, in order. Throws InputError.
+  // Writes the controller's answers and then every real packet's Entry as the blocks of a part, in order.
+  // Throws InputError.
   void write_entries(const std::filesystem::path& file) const;
 
   std::filesystem::path folder;

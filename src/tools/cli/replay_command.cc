@@ -50,7 +50,8 @@ class ReplayCommand final : public Command {
     app.add_option("RUN", run_, "A run's id, `last`, or a result's folder")->required();
     app.add_option("--out", out_, "Write the replay's own result there")->type_name("DIR");
     app.add_flag("--json", json_, "Print the comparison as JSON");
-    app.add_option("--set", sets_, "Only record.hops and record.buckets, to explain packets afterwards")
+    app.add_option("--set", sets_,
+                   "Only record.hops, record.buckets and record.loads, to explain packets afterwards")
         ->type_name("KEY=VALUE")
         ->allow_extra_args(false);
     hosts_.add_to(app);

@@ -31,6 +31,12 @@ class ChangesWorld {
     }
     if (simulation.chance(0.3)) simulation.after(simulation.between(0s, 3s), [this] { kill(any_host()); });
     if (simulation.chance(0.3)) plan_full_disks();
+    for (Host& host : hosts_) {
+      simulation.after(1s * (index_of(host.self) % 4) + 2ms, [this, &host] {
+        host.log->ask_to_steer({.rows = fmt::format("an answer from h{}", index_of(host.self))});
+        step(host);
+      });
+    }
     tick();
   }
 

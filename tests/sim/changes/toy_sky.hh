@@ -104,6 +104,10 @@ class ToySky final : public ChangeTarget {
     simulation_.count(down_ == 0 ? "moves" : "moves after a loss");
     add(epoch, fmt::format("a satellite moves to h{}", index_of(placement.front())));
   }
+  void steer(const LoggedAnswer& answer, uint64_t epoch) override {
+    simulation_.count(down_ == 0 ? "answers" : "answers after a loss");
+    add(epoch, answer.rows);
+  }
   uint64_t release() override {
     using namespace std::chrono_literals;
     held_from_ = UINT64_MAX;

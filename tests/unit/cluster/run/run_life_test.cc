@@ -60,6 +60,7 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   std::optional<std::vector<HostId>> better_placement(std::span<const Progress> /*hosts*/) override {
     return {};
   }
+  void steer(const LoggedAnswer& /*answer*/, uint64_t /*epoch*/) override {}
   void move(const std::vector<HostId>& /*placement*/, uint64_t /*epoch*/) override {}
   void stop_traffic(RunTime /*time*/) override {}
   void stop_applications() override {}

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "cluster/protocol/protocol.hh"
+#include "model/timeline/timeline.hh"
+#include "record/part_file.hh"
+
+namespace skein {
+
+// Gives the timeline the controller's answers: those of the agreed log, or in a replay those of its run. Each
+// has a fixed time. Offline the packets wait there until it has come. For the run's thread.
+class AnswerGate {
+ public:
+  // From which the timeline must be held as it is made, if at all.
+  static std::optional<uint64_t> first_hold(const RunPlan& plan, const Network& network);
+
+  AnswerGate(const RunPlan& plan, const Network& network, Timeline& timeline);
+
+  // When the next answer holds, or kNever if there will be none.
+  RunTime awaited() const { return awaited_; }
+  // When those that were late would have held.
+  const std::vector<RunTime>& late() const { return late_; }
+
+  // During a hold, for a decision whose changes hold from `epoch`. Returns what the log is to have.
+  std::optional<LoggedAnswer> take(LoggedAnswer answer, uint64_t epoch);
+  // In a replay, takes the next answer if the run has come near it, and returns it.
+  std::optional<LoggedAnswer> take_recorded(RunTime progress);
+  // From now on it awaits none.
+  void open() { await(kNever); }
+
+ private:
+  void await(RunTime time);
+  void await_recorded();
+  void steer(const LoggedAnswer& answer);
+
+  const Network& network_;
+  Timeline& timeline_;
+  const bool is_offline_;
+  RunTime awaited_ = kNever;
+  std::vector<RunTime> late_;
+
+  std::optional<PartFile> recording_;
+  BlockDecoder decoder_;
+  uint64_t offset_ = 0;
+  std::deque<LoggedAnswer> recorded_;
+};
+
+}  // namespace skein
