@@ -20,6 +20,8 @@ enum class Detail : uint8_t {
   kEth0Mtu,
   kCell,  // The queue that was full is its cell's.
   kObstructed,
+  kLoop,         // It ran out of hops on a route that goes round.
+  kDeadNextHop,  // Its route names a link that is not there.
 };
 // Why a bucket dropped a packet. Parts of 0.3.0 and before have only kNone.
 enum class DropRule : uint8_t { kNone, kNoRoom, kCodel, kWaitLimit, kDualPi2 };

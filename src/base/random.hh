@@ -39,6 +39,7 @@ enum class Purpose : uint8_t {
   kFileOffset,
   kCellRate,
   kUsers,
+  kSplit,
 };
 
 // A counter-based generator: its nth draw is a function of its key and n, the same on every host.

@@ -48,11 +48,11 @@ inline auto fields(ReleaseCounts& r) {
   return std::tie(r.total, r.early, r.late, r.out_of_order, r.max_late);
 }
 inline auto fields(Totals& r) {
-  static_assert(sizeof(Totals) == 8 * (25 + 4 * kMaxHosts), "a new field of Totals needs a place on disk");
+  static_assert(sizeof(Totals) == 8 * (27 + 4 * kMaxHosts), "a new field of Totals needs a place on disk");
   return std::tie(r.synthetic, r.real, r.synthetic_hops, r.synthetic_delay_ns, r.synthetic_delay_ns_high,
                   r.synthetic_digest, r.real_late, r.emulator_drops, r.releases, r.synthetic_sent,
                   r.synthetic_received, r.real_sent, r.real_received, r.in_flight, r.real_late_drops,
-                  r.real_slipped, r.synthetic_skipped);
+                  r.real_slipped, r.synthetic_skipped, r.synthetic_looped, r.synthetic_dead_next_hop);
 }
 inline auto fields(Checkpoint& r) { return std::tuple_cat(std::tie(r.time), fields(r.totals)); }
 inline auto fields(NodeTotals& r) { return std::tie(r.node, r.packets, r.bytes, r.queue_full, r.no_link); }
@@ -131,7 +131,7 @@ inline constexpr uint64_t kGreatest<HostId> = kMaxHosts - 1;
 template <>
 inline constexpr uint64_t kGreatest<Fate> = index_of(Fate::kHostLost);
 template <>
-inline constexpr uint64_t kGreatest<Detail> = index_of(Detail::kObstructed);
+inline constexpr uint64_t kGreatest<Detail> = index_of(Detail::kDeadNextHop);
 template <>
 inline constexpr uint64_t kGreatest<DropRule> = index_of(DropRule::kDualPi2);
 template <>

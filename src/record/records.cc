@@ -41,6 +41,8 @@ Totals& Totals::operator+=(const Totals& other) {
   real_late_drops += other.real_late_drops;
   real_slipped += other.real_slipped;
   synthetic_skipped += other.synthetic_skipped;
+  synthetic_looped += other.synthetic_looped;
+  synthetic_dead_next_hop += other.synthetic_dead_next_hop;
   emulator_drops += other.emulator_drops;
   add(releases, other.releases);
   for (unsigned host = 0; host < kMaxHosts; ++host) {

@@ -175,6 +175,7 @@ struct Totals {
   uint64_t real_late_drops = 0;    // Among real_late: those that were not delivered.
   uint64_t real_slipped = 0;       // Among real_late: those that loose order touched.
   uint64_t synthetic_skipped = 0;  // Births that were left out after a loss, and so are not offered.
+  uint64_t synthetic_looped = 0, synthetic_dead_next_hop = 0;  // Among no_link, by Detail.
 
   Totals& operator+=(const Totals& other);
 };

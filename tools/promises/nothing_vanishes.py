@@ -8,7 +8,8 @@ from .evidence import MS, Datagram, Evidence
 DETAILS = {
     "delivered": {""},
     "queue_full": {"", "cell", "emulator"},
-    "no_link": {"", "handover", "no_route", "ttl", "loss", "too_big", "eth0_down", "eth0_mtu", "obstructed"},
+    "no_link": {"", "handover", "no_route", "ttl", "loss", "too_big", "eth0_down", "eth0_mtu", "obstructed"}
+    | {"loop", "dead_next_hop"},
     "host_lost": {"", "unconfirmed"},
 }
 CLOCK_MARGIN_NS = 2 * MS

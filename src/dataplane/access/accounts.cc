@@ -42,7 +42,10 @@ void Accounts::drop(const RealPacket& packet, Fate fate, Detail detail) noexcept
 }
 
 void Accounts::expire(const RealPacket& packet) noexcept {
-  drop(packet, Fate::kNoLink, packet.entry.too_big ? Detail::kTooBig : Detail::kTtl);
+  drop(packet, Fate::kNoLink,
+       packet.entry.too_big ? Detail::kTooBig
+       : packet.is_in_loop  ? Detail::kLoop
+                            : Detail::kTtl);
 }
 
 void Accounts::deliver(const RealPacket& packet, RunTime released, uint8_t joined) noexcept {

@@ -35,7 +35,7 @@ void Dispatcher::send_within(std::span<TimedPacket> packets, const Slot& slot, R
   const bool is_only_host = setup_.placement.hosts == 1;
   Outbox<TimedPacket>* const outboxes = &post_.to_worker(0);
   for (TimedPacket& one : packets) {
-    const NodeId satellite = owner(slot, one.packet.course);
+    const NodeId satellite = owner(slot, one.packet);
     if (satellite == kNoNode || one.time >= until) [[unlikely]] {
       send(std::move(one.packet), one.time, slot);
     } else if (!is_only_host && host_of[index_of(satellite)] != host) {
@@ -75,14 +75,16 @@ void Dispatcher::send_all(std::span<TimedPacket> packets, const Slot& present, O
 }
 
 void Dispatcher::send_to_satellites(std::span<TimedPacket> packets, const Slot& present) {
-  send_all(packets, present, [](const Slot&, Course course) {
+  send_all(packets, present, [](const Slot&, const Packet& packet) {
+    const Course course = packet.course;
     return course.column() == RouteTable::kUnreachable ? kNoNode : course.node();
   });
 }
 
 void Dispatcher::send_from_gateways(std::span<TimedPacket> packets, const Slot& present) {
-  send_all(packets, present,
-           [](const Slot& slot, Course course) { return next_router(slot, course.node(), course.column()); });
+  send_all(packets, present, [this](const Slot& slot, const Packet& packet) {
+    return next_router(slot, packet.course.node(), packet.course.column(), keys_.of(packet));
+  });
 }
 
 // With in_flight = drop, a packet whose terminal has moved gets the unreachable column, and so is dropped at
@@ -157,7 +159,8 @@ void Dispatcher::dispatch(const Slot& present) {
   }
   waiting_.clear();
   for (Leaving& one : leaving_) {
-    const uint32_t entry_point = entry_point_of(setup_.network, *one.slot, one.packet.course);
+    const uint32_t entry_point =
+        entry_point_of(setup_.network, *one.slot, one.packet.course, keys_.of(one.packet));
     fates_.hand_to_host(std::move(one.packet), one.time, entry_point, one.host, post_.to_host(one.host));
   }
   leaving_.clear();

@@ -120,7 +120,7 @@ class Dispatcher {
   [[gnu::always_inline]] bool send_away(Packet& packet, RunTime time, const Slot& slot) {
     const Course course = packet.course;
     // A packet with no way on uses no bucket, so any worker can end it.
-    const NodeId satellite = owner_of(setup_.network, slot, course.node(), course.column());
+    const NodeId satellite = owner_of(setup_.network, slot, course.node(), course.column(), keys_.of(packet));
     if (satellite == kNoNode || course.column() == RouteTable::kUnreachable) [[unlikely]]
       return false;
 
@@ -144,6 +144,7 @@ class Dispatcher {
   const EngineSetup& setup_;
   BufferPool& buffers_;
   RealPool& real_pool_;
+  SplitKeys keys_{buffers_, real_pool_, setup_.network.satellites()};
   RealExits& real_exits_;
   unsigned worker_;
   EpochCursor& cursor_;

@@ -6,6 +6,8 @@ void Fates::drop(Packet packet, RunTime time, Fate fate, Detail detail) {
   RouterCounts& counts = router_counts_[index_of(packet.course.node())];
   if (fate == Fate::kNoLink) counts.no_link.add(1);
   if (fate == Fate::kQueueFull && detail != Detail::kEmulator) counts.queue_full.add(1);
+  if (detail == Detail::kLoop) ++totals.synthetic_looped;
+  if (detail == Detail::kDeadNextHop) ++totals.synthetic_dead_next_hop;
   if (detail == Detail::kEmulator) ++totals.emulator_drops;
   drop_on_ground(std::move(packet), time, fate);
 }

@@ -3,6 +3,7 @@
 #include "dataplane/peers/peer_lookahead.hh"
 #include "model/link/antenna.hh"
 #include "model/routing/ground_routes.hh"
+#include "model/routing/route_walk.hh"
 
 namespace skein {
 namespace {
@@ -48,11 +49,37 @@ void Forwarder::fetch_real_packets(std::span<const Packet> due) {
   }
 }
 
+const uint8_t* Forwarder::choose_at_forks(std::span<const Packet> due) {
+  constexpr size_t kAhead = 24;
+  const Forks& forks = *slot_->routes.forks;
+  const RouteTable::View table = slot_->routes.view();
+  if (chosen_.size() < due.size()) chosen_.resize(2 * due.size());
+  uint8_t* const chosen = chosen_.data();
+  for (size_t at = 0; at < due.size() + kAhead; ++at) {
+    if (at < due.size()) {
+      const Course course = due[at].course;
+      __builtin_prefetch(table.entry(course.node(), course.column()));
+      if (forks.may_fork(course.node())) {
+        forks.prefetch(course.node(), course.column());
+        if (!course.is_real()) __builtin_prefetch(&my_.pools.buffers[due[at].buffer()]);
+      }
+    }
+    if (at < kAhead) continue;
+    const Packet& packet = due[at - kAhead];
+    const Course course = packet.course;
+    const uint32_t port = forks.choose(course.node(), course.column(), keys_.of(packet));
+    chosen[at - kAhead] = port == Forks::kAsInTable ? *table.entry(course.node(), course.column())
+                                                    : RouteTable::entry_for(static_cast<uint8_t>(port));
+  }
+  return chosen;
+}
+
 void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers routers) {
   fetch_real_packets(due);
   if (meter_ && my_.setup.network.scenario().control.balances)
     meter_->count_flows(due, my_.setup.demand, my_.pools, my_.fates);
-  plain_hops_.run(due, window_start, slot_->routes, my_.dispatcher.present_until());
+  plain_hops_.run(due, window_start, slot_->routes, my_.dispatcher.present_until(),
+                  slot_->routes.forks == nullptr ? nullptr : choose_at_forks(due));
   if (queues_.is_busy()) [[unlikely]] {
     if (routers != Routers::kGateways) queues_.run_satellites(window_start + kWindow);
     if (routers != Routers::kSatellites) queues_.run_gateways(window_start + kWindow);
@@ -129,16 +156,15 @@ std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
 
 bool Forwarder::ends_here(Packet& packet, RunTime reached) {
   const Course course = packet.course;
-  if (course.hops() < kMaxHops && slot_->routes.port(course.node(), course.column()) != RouteTable::kNoRoute)
-    return false;
-  const Detail why = course.hops() >= kMaxHops ? Detail::kTtl : why_no_route(packet);
+  if (course.hops() < kMaxHops && port_for(packet) != RouteTable::kNoRoute) return false;
+  const Detail why = course.hops() >= kMaxHops ? why_spent(packet) : why_no_route(packet);
   drop(std::move(packet), reached, Fate::kNoLink, why);
   return true;
 }
 
 std::optional<RunTime> Forwarder::pass_router(Packet& packet, RunTime reached, std::optional<Nanos> waited) {
   const NodeId node = packet.course.node();
-  const uint8_t port = slot_->routes.port(node, packet.course.column());
+  const uint8_t port = port_for(packet);
   const uint32_t bytes = my_.fates.bytes_of(packet), link = slot_->first_link[index_of(node)] + port;
   const std::optional<TickTime> enters =
       watch_ ? watch_->pass_router(node, reached, bytes, entry_of(packet), waited.value_or(Nanos{0}))
@@ -252,15 +278,27 @@ void Forwarder::expire(Packet packet, RunTime arrival, bool relays) {
       network.is_satellite(packet.course.node()) ? arrival : arrival + network.scenario().gateway.delay;
   ++my_.fates.totals.releases.total;
   // Only a packet with a lower limit carries the payload that an answer quotes.
+  const Detail why = why_spent(packet);
   if (packet.course.hops() >= kMaxHops)
-    return drop(std::move(packet), relays ? answered : arrival, Fate::kNoLink, Detail::kTtl);
+    return drop(std::move(packet), relays ? answered : arrival, Fate::kNoLink, why);
+  my_.pools.real[packet.buffer()].is_in_loop = why == Detail::kLoop;
   if (std::optional<Packet> answer =
           my_.real_exits.expire(std::move(packet), relays ? answered : arrival, answered))
     my_.dispatcher.add(std::move(*answer), answered, nullptr);
 }
 
+Detail Forwarder::why_spent(const Packet& packet) const {
+  return is_on_loop(my_.setup.network, *slot_, packet.course.node(), packet.to(), keys_.of(packet)())
+             ? Detail::kLoop
+             : Detail::kTtl;
+}
+
 Detail Forwarder::why_no_route(const Packet& packet) const {
   const Network& network = my_.setup.network;
+  if (const Forks* const forks = slot_->routes.forks;
+      forks != nullptr &&
+      forks->choose(packet.course.node(), packet.course.column(), keys_.of(packet)) == Forks::kDead)
+    return Detail::kDeadNextHop;
   if (!packet.is_real() || !network.scenario().handover.drop_in_flight) return Detail::kNoRoute;
   const RealPacket& real = my_.pools.real[packet.buffer()];
   const uint32_t endpoint = network.terminal_of(real.entry.to);

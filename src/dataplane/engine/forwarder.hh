@@ -54,6 +54,12 @@ class Forwarder final : CarefulHops, RouterQueueExits {
 
  private:
   void fetch_real_packets(std::span<const Packet> due);
+  // Returns each packet's route entry.
+  const uint8_t* choose_at_forks(std::span<const Packet> due);
+  uint8_t port_for(const Packet& packet) const {
+    return slot_->routes.port(packet.course.node(), packet.course.column(), keys_.of(packet));
+  }
+  Detail why_spent(const Packet& packet) const;
   void send_leavers(RunTime window_start);
   void drop_refused();
 
@@ -81,6 +87,8 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   }
 
   Parts my_;
+  SplitKeys keys_{my_.pools.buffers, my_.pools.real, my_.setup.network.satellites()};
+  std::vector<uint8_t> chosen_;
   const Epoch* epoch_ = nullptr;
   const Slot* slot_ = nullptr;
   size_t real_hops_ = 0;  // In this window.

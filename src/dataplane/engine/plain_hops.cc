@@ -25,7 +25,7 @@ static_assert(kGroup <= PlainHops::kMostLanes);
 
 // The first stage, for the block that starts with loop.due[first]. Places past the last packet get no route,
 // whose link any worker may read.
-HWY_INLINE void find_routes(Loop& loop, size_t first, Addresses& block) {
+HWY_INLINE void find_in_table(Loop& loop, size_t first, Addresses& block) {
   const Wide d;
   const auto routers = hn::Set(d, address_of(loop.routers)),
              ports = hn::Set(d, address_of(loop.routes.ports));
@@ -50,6 +50,14 @@ HWY_INLINE void find_routes(Loop& loop, size_t first, Addresses& block) {
     find(place, place < count ? hn::IfThenElseZero(hn::FirstN(d, count - place), load_courses(d, due + place))
                               : hn::Zero(d));
   }
+}
+
+HWY_INLINE void find_routes(Loop& loop, size_t first, Addresses& block) {
+  find_in_table(loop, first, block);
+  if (loop.chosen == nullptr) [[likely]]
+    return;
+  for (size_t at = first; at < std::min(first + kBlock, loop.due.size()); ++at)
+    block.route[at - first] = address_of(loop.chosen + at);
 }
 
 HWY_INLINE void fetch_route(const Addresses& block, size_t place) {
@@ -364,6 +372,7 @@ void run_blocks(Loop& loop) {
     if (loop.tallies.links != nullptr) count_block(loop, count, *block);
     file_block(loop, count);
     loop.due = loop.due.subspan(count);
+    if (loop.chosen != nullptr) loop.chosen += count;
     last = std::exchange(block, std::exchange(next, last));
   }
 }
@@ -395,10 +404,11 @@ PlainHops::PlainHops(uint32_t satellites, Buckets& buckets, TimingWheel& arrival
   }
 }
 
-void PlainHops::run(std::span<Packet> due, RunTime window_start, const RouteTable& routes,
-                    RunTime routes_end) {
+void PlainHops::run(std::span<Packet> due, RunTime window_start, const RouteTable& routes, RunTime routes_end,
+                    const uint8_t* chosen) {
   if (due.empty()) return;
   loop_.routes = routes.view();
+  loop_.chosen = chosen;
   loop_.has_bursts = buckets_.has_bursts();
   loop_.window_start = window_start;
   loop_.files_until = std::min(routes_end, loop_.arrivals.rim());

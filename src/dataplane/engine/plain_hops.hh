@@ -53,8 +53,10 @@ class PlainHops {
             CarefulHops& careful);
   PlainHops(const PlainHops&) = delete;
 
-  // The routes hold for packets that reach a router before `routes_end`.
-  void run(std::span<Packet> due, RunTime window_start, const RouteTable& routes, RunTime routes_end);
+  // The routes hold for packets that reach a router before `routes_end`. Where they fork, `chosen` has each
+  // packet's entry, in place of the table's.
+  void run(std::span<Packet> due, RunTime window_start, const RouteTable& routes, RunTime routes_end,
+           const uint8_t* chosen);
 
   // A LoadMeter's, for the links whose states start at `states`. Without them it counts nothing for links.
   struct Tallies {
@@ -90,6 +92,7 @@ class PlainHops {
     Tallies tallies;
     std::span<Packet> due;  // From the present block on.
     RunTime window_start{}, files_until{};
+    const uint8_t* chosen = nullptr;   // For each of `due`.
     Batch<const Packet*> coming{256};  // Blocks of the next window, to fetch during those of this one.
 
     std::array<Addresses, 3> pipeline{};  // A ring: this block and the next two.

@@ -28,7 +28,8 @@ void Ingress::route(RealHandle packet) {
   }
 
   const NodeId satellite =
-      owner_of(setup_.network, *slot, packet->node, slot->column_of[index_of(packet->entry.to)]);
+      owner_of(setup_.network, *slot, packet->node, slot->column_of[index_of(packet->entry.to)],
+               [&] { return split_key_of(packet->entry); });
   unsigned worker = 0;
   if (satellite != kNoNode) {
     const HostId host = slot->host_of[index_of(satellite)];

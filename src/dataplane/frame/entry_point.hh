@@ -1,6 +1,7 @@
 #pragma once
 
 #include "dataplane/packet/packet.hh"
+#include "dataplane/packet/split_keys.hh"
 #include "model/routing/next_hop.hh"
 #include "model/scenario/limits.hh"
 #include "model/topology/network.hh"
@@ -25,11 +26,13 @@ inline bool enters_cell(const Network& network, uint32_t entry_point) {
   return entry_point >= entry_point_count(network);
 }
 
-inline uint32_t entry_point_of(const Network& network, const Slot& slot, Course course) {
+// Here and below, `key` is as for RouteTable::port().
+template <typename Key>
+uint32_t entry_point_of(const Network& network, const Slot& slot, Course course, const Key& key) {
   if (network.is_satellite(course.node())) return index_of(course.node());
   const uint32_t gateway = index_of(course.node()) - network.satellites();
   return network.satellites() + gateway * network.scenario().gateway.antennas +
-         slot.routes.port(course.node(), course.column());
+         slot.routes.port(course.node(), course.column(), key);
 }
 
 inline NodeId router_at(const Network& network, uint32_t entry_point) {
@@ -48,8 +51,10 @@ inline NodeId owner_at(const Network& network, const Slot& slot, uint32_t entry_
 
 // The satellite whose worker runs a packet at `router`: a gateway's uplink lives with the satellite that it
 // reaches. kNoNode for a packet at a gateway with no way on, which uses no bucket.
-inline NodeId owner_of(const Network& network, const Slot& slot, NodeId router, uint32_t column) {
-  return network.is_satellite(router) ? router : next_router(slot, router, column);
+template <typename Key>
+[[gnu::always_inline]] inline NodeId owner_of(const Network& network, const Slot& slot, NodeId router,
+                                              uint32_t column, const Key& key) {
+  return network.is_satellite(router) ? router : next_router(slot, router, column, key);
 }
 
 }  // namespace skein

@@ -34,6 +34,7 @@ struct alignas(64) RealPacket {
   Nanos slip{0};               // How far loose order has put it back.
   NodeId bucket_to = kNoNode;  // As in Ending: set when a bucket drops it,
   DropRule drop_rule = DropRule::kNoRoom;  // and only then does this count.
+  bool is_in_loop = false;                 // Set as its TTL runs out.
 
   // Where and when it next enters a queue: at a router, or, from the engine to the edge, at its last router.
   NodeId node = kNoNode;

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "model/routing/ground_routes.hh"
+#include "model/routing/link_weights.hh"
 #include "model/topology/epoch.hh"
 
 namespace skein {
@@ -37,15 +38,16 @@ Columns::Columns(const Network& network, NodeId only_to)
 size_t Columns::widest_stride() const {
   const auto is_at_pop = [](const Endpoint& endpoint) { return endpoint.pop.has_value(); };
   return stride_for(first_seeded_ + std::min(network_.satellites(), network_.terminals()) +
-                    pops_of_users(network_.scenario()).size() +
+                    pops_of_users(network_.scenario()).size() + network_.endpoints() +
                     static_cast<size_t>(std::ranges::count_if(network_.scenario().endpoints, is_at_pop)));
 }
 
-void Columns::assign(const Sky& sky, uint64_t epoch, Slot& slot, ThreadPool& pool) {
+void Columns::assign(const Sky& sky, Slot& slot, ThreadPool& pool) {
   const uint32_t routers = network_.routers();
   reserve_huge(slot.column_of, routers + network_.terminals());
   slot.column_of.resize(routers + network_.terminals());
   std::fill_n(slot.column_of.begin(), routers, RouteTable::kUnreachable);
+  size_t column = 2;
   if (only_to_ != kNoNode) {
     const NodeId router = router_of(network_, slot, only_to_);
     if (network_.pop_of(only_to_) != nullptr) {
@@ -53,20 +55,17 @@ void Columns::assign(const Sky& sky, uint64_t epoch, Slot& slot, ThreadPool& poo
     } else if (router != kNoNode) {
       add_columns(std::array{index_of(router)}, 1, slot);
     }
-    slot.routes.stride = stride_for(first_seeded_);
   } else {
     add_columns(gateways_, 1, slot);
     find_serving(sky, slot, pool);
-    size_t column = add_columns(serving_, first_seeded_, slot);
+    column = add_columns(serving_, first_seeded_, slot);
     for (GroundRoutes& routes : slot.ground_routes) {
       if (!routes.fibres.empty()) routes.column = static_cast<uint32_t>(column++);
     }
-    slot.routes.stride = stride_for(column);
   }
 
-  const Calendar& calendar = *sky.calendar;
   for (const uint32_t gateway : gateways_) {
-    if (calendar.is_down(NodeId{gateway}, epoch, epoch)) slot.column_of[gateway] = RouteTable::kUnreachable;
+    if (is_known_down(network_, slot, NodeId{gateway})) slot.column_of[gateway] = RouteTable::kUnreachable;
   }
   const auto column_of = [columns = slot.column_of.data()](NodeId router) {
     return router == kNoNode ? RouteTable::kUnreachable : columns[index_of(router)];
@@ -85,6 +84,27 @@ void Columns::assign(const Sky& sky, uint64_t epoch, Slot& slot, ThreadPool& poo
       slot.column_of[index_of(node)] = column_of(network_.gateway_of_server(node));
     }
   }
+  slot.routes.stride = stride_for(std::max(first_seeded_, add_own_columns(column, slot)));
+}
+
+size_t Columns::add_own_columns(size_t column, Slot& slot) const {
+  slot.own_columns.clear();
+  std::vector<bool> is_named(network_.endpoints());
+  for (const NextHop& row : slot.rules.next_hops()) {
+    if (!network_.is_router(row.destination)) is_named[network_.terminal_of(row.destination)] = true;
+  }
+  for (uint32_t endpoint = 0; endpoint < network_.endpoints(); ++endpoint) {
+    const NodeId node = network_.terminal_node(endpoint);
+    uint32_t& own = slot.column_of[index_of(node)];
+    if (!is_named[endpoint] || own == RouteTable::kUnreachable) continue;
+    if (only_to_ != kNoNode && only_to_ != node) {
+      own = RouteTable::kUnreachable;
+      continue;
+    }
+    slot.own_columns.push_back({node, static_cast<uint32_t>(column), own});
+    own = static_cast<uint32_t>(column++);
+  }
+  return column;
 }
 
 void Columns::find_serving(const Sky& sky, const Slot& slot, ThreadPool& pool) {
@@ -122,6 +142,10 @@ void Columns::find_destinations(const Slot& slot, std::vector<NodeId>& destinati
   }
   for (const GroundRoutes& routes : slot.ground_routes)
     destinations.resize(std::max(destinations.size(), whole_blocks(routes.column + 1)), kNoNode);
+  for (const OwnColumn& own : slot.own_columns) {
+    destinations.resize(std::max(destinations.size(), whole_blocks(own.column + 1)), kNoNode);
+    destinations[own.column] = destinations[own.like];
+  }
 }
 
 }  // namespace skein

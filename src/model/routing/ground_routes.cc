@@ -3,13 +3,14 @@
 #include <queue>
 #include <set>
 
+#include "model/routing/link_weights.hh"
 #include "model/routing/sweep_graph.hh"
 
 namespace skein {
 namespace {
 
-uint32_t km_of(const Fibre& fibre) {
-  return static_cast<uint32_t>(std::lround(to_seconds(fibre.delay) * kLightSpeed / 1000));
+uint32_t cost_of(const Fibre& fibre, RouteMeasure measure) {
+  return (measure.counts_hops ? 1 : km_of(fibre)) * measure.scale;
 }
 
 const GroundRoutes& routes_to(const Network& network, const Slot& slot, NodeId server) {
@@ -22,25 +23,31 @@ struct WayDown {
 };
 
 // That of a packet which starts at `router`, and so is not relayed by it.
-WayDown way_from(const Slot& slot, const GroundRoutes& routes, NodeId router) {
+WayDown way_from(const WeightedLinks& links, const GroundRoutes& routes, NodeId router) {
   const uint32_t at = index_of(router);
   if (routes.ports[at] >= RouteTable::kHere) return {routes.km[at], routes.last_gateway[at]};
-  const uint32_t link = slot.first_link[at] + routes.ports[at], next = index_of(slot.links[link].to);
-  return {uint64_t{slot.length_km[link]} + routes.km[next], routes.last_gateway[next]};
+  const uint32_t link = links.first_link[at] + routes.ports[at], next = index_of(links.links[link].to);
+  return {uint64_t{links.cost[link]} + routes.km[next], routes.last_gateway[next]};
+}
+
+// The gateway by which the far end of those fibres best reaches `router`, or kNoNode.
+NodeId gateway_towards(const Slot& slot, const GroundRoutes& routes, NodeId router) {
+  if (router == kNoNode) return kNoNode;
+  return way_from(slot.weighted_links().reversed(), routes.back ? *routes.back : routes, router).last_gateway;
 }
 
 // The sky may be shorter than a gateway's own fibre for a packet that starts there, though not for one that
 // would have to be relayed.
-void add_ways_up(const Network& network, const Slot& slot, GroundRoutes& routes) {
+void add_ways_up(const Network& network, const WeightedLinks& links, GroundRoutes& routes) {
   for (const Fibre& fibre : routes.fibres) {
     const uint32_t gateway = index_of(network.gateway_node(fibre.gateway));
     if (routes.ports[gateway] != RouteTable::kHere) continue;
     uint64_t least = routes.km[gateway];
-    for (uint32_t link = slot.first_link[gateway]; link < slot.first_link[gateway + 1]; ++link) {
-      const uint64_t km = uint64_t{slot.length_km[link]} + routes.km[index_of(slot.links[link].to)];
+    for (uint32_t link = links.first_link[gateway]; link < links.first_link[gateway + 1]; ++link) {
+      const uint64_t km = uint64_t{links.cost[link]} + routes.km[index_of(links.links[link].to)];
       if (km >= least) continue;
       least = km;
-      routes.ports[gateway] = static_cast<uint8_t>(link - slot.first_link[gateway]);
+      routes.ports[gateway] = static_cast<uint8_t>(link - links.first_link[gateway]);
     }
   }
 }
@@ -48,8 +55,8 @@ void add_ways_up(const Network& network, const Slot& slot, GroundRoutes& routes)
 }  // namespace
 
 // Of equally short ways a fibre wins, and then the lowest port.
-void find_ground_routes(const Network& network, const Slot& slot, GroundRoutes& routes) {
-  const uint32_t relay_km = relay_km_of(network.scenario().gateway);
+void find_ground_routes(const Network& network, const WeightedLinks& links, GroundRoutes& routes) {
+  const uint32_t relay_km = relay_cost(relay_km_of(network.scenario().gateway), links.measure);
   routes.km.assign(network.routers(), GroundRoutes::kNoWay);
   routes.ports.assign(network.routers(), RouteTable::kNoRoute);
   routes.last_gateway.assign(network.routers(), kNoNode);
@@ -62,35 +69,54 @@ void find_ground_routes(const Network& network, const Slot& slot, GroundRoutes& 
   };
   for (const Fibre& fibre : routes.fibres) {
     const NodeId gateway = network.gateway_node(fibre.gateway);
-    if (km_of(fibre) < routes.km[index_of(gateway)])
-      reach(index_of(gateway), km_of(fibre), RouteTable::kHere, gateway);
+    if (const uint32_t km = cost_of(fibre, links.measure); km < routes.km[index_of(gateway)])
+      reach(index_of(gateway), km, RouteTable::kHere, gateway);
   }
   while (!open.empty()) {
     const auto [km, router] = open.top();
     open.pop();
     const bool relays = router >= network.satellites() && routes.ports[router] != RouteTable::kHere;
     if (km > routes.km[router] || (relays && relay_km == SweepGraph::kFar)) continue;
-    for (uint32_t link = slot.first_link[router]; link < slot.first_link[router + 1]; ++link) {
-      const NodeId neighbour = slot.links[link].to;
+    for (uint32_t link = links.first_link[router]; link < links.first_link[router + 1]; ++link) {
+      const NodeId neighbour = links.links[link].to;
       const uint32_t from = index_of(neighbour);
       const bool is_gateway = !network.is_satellite(neighbour), may_relay = relay_km != SweepGraph::kFar;
-      const uint32_t total = km + slot.length_km[link] + (is_gateway && may_relay ? relay_km : 0);
-      if (total > routes.km[from]) continue;
+      const uint32_t total = km + links.cost_back[link] + (is_gateway && may_relay ? relay_km : 0);
+      if (total > routes.km[from] || total >= SweepGraph::kFar) continue;
       if (routes.ports[from] == RouteTable::kHere && (!may_relay || total == routes.km[from])) continue;
-      const auto port =
-          static_cast<uint8_t>(slot.find_link(neighbour, NodeId{router}) - slot.first_link[from]);
+      const auto port = static_cast<uint8_t>(links.find(neighbour, NodeId{router}) - links.first_link[from]);
       if (total < routes.km[from] || port < routes.ports[from])
         reach(from, total, port, routes.last_gateway[router]);
     }
   }
-  add_ways_up(network, slot, routes);
+  add_ways_up(network, links, routes);
+}
+
+std::vector<uint8_t> equal_ports(const Network& network, const Slot& slot, const GroundRoutes& routes,
+                                 uint32_t router) {
+  if (routes.ports[router] >= RouteTable::kHere) return {};
+  const WeightedLinks links = slot.weighted_links();
+  const uint64_t least = way_from(links, routes, NodeId{router}).km;
+  std::vector<uint8_t> ports;
+  for (uint32_t link = links.first_link[router]; link < links.first_link[router + 1]; ++link) {
+    const NodeId next = links.links[link].to;
+    const bool goes_on = network.is_satellite(next) || network.scenario().gateway.relay ||
+                         routes.last_gateway[index_of(next)] == next;
+    if (goes_on && uint64_t{links.cost[link]} + routes.km[index_of(next)] == least)
+      ports.push_back(static_cast<uint8_t>(link - links.first_link[router]));
+  }
+  return ports;
+}
+
+bool has_fibre(const Network& network, const Slot& slot, NodeId server, NodeId router) {
+  return !network.is_satellite(router) && fibre_delay(network, slot, server, router, router).has_value();
 }
 
 bool is_routed_through(const Network& network, const Slot& slot, NodeId server, NodeId gateway) {
   const Calendar& calendar = *slot.version.calendar;
   const uint64_t epoch = network.epoch_at(slot.start);
   if (!routes_to_down_endpoints(network.scenario()) && calendar.is_down(server, epoch, epoch)) return false;
-  return !calendar.is_down(gateway, epoch, epoch) && !calendar.is_down(server, gateway, epoch, epoch);
+  return !is_known_down(network, slot, gateway) && !calendar.is_down(server, gateway, epoch, epoch);
 }
 
 // In ground_routes_of, PoPs follow the endpoints.
@@ -103,8 +129,14 @@ void route_to_pops(const Network& network, Slot& slot) {
     std::erase_if(fibres, [&](const Fibre& fibre) { return !works(network.gateway_node(fibre.gateway)); });
     const auto found = std::ranges::find(slot.ground_routes, fibres, &GroundRoutes::fibres);
     slot.ground_routes_of[position] = static_cast<uint32_t>(found - slot.ground_routes.begin());
-    if (found == slot.ground_routes.end())
-      find_ground_routes(network, slot, slot.ground_routes.emplace_back(GroundRoutes{std::move(fibres)}));
+    if (found != slot.ground_routes.end()) return;
+    const WeightedLinks links = slot.weighted_links();
+    GroundRoutes& routes = slot.ground_routes.emplace_back(GroundRoutes{fibres});
+    find_ground_routes(network, links, routes);
+    if (std::ranges::equal(links.cost, links.cost_back)) return;
+    GroundRoutes back{std::move(fibres)};
+    find_ground_routes(network, links.reversed(), back);
+    routes.back = std::make_shared<const GroundRoutes>(std::move(back));
   };
   for (uint32_t endpoint = 0; endpoint < network.endpoints(); ++endpoint) {
     const NodeId server = network.terminal_node(endpoint);
@@ -112,10 +144,9 @@ void route_to_pops(const Network& network, Slot& slot) {
       add(endpoint, pop->fibres,
           [&](NodeId gateway) { return is_routed_through(network, slot, server, gateway); });
   }
-  const uint64_t epoch = network.epoch_at(slot.start);
   for (const uint32_t pop : pops_of_users(network.scenario())) {
     add(network.endpoints() + pop, pops[pop].fibres,
-        [&](NodeId gateway) { return !slot.version.calendar->is_down(gateway, epoch, epoch); });
+        [&](NodeId gateway) { return !is_known_down(network, slot, gateway); });
   }
 }
 
@@ -132,9 +163,12 @@ std::vector<uint32_t> pops_of_users(const Scenario& scenario) {
   return {pops.begin(), pops.end()};
 }
 
-uint32_t best_fibre(const Network& network, const Slot& slot, uint32_t pop, NodeId satellite) {
+uint32_t best_fibre(const Network& network, const Slot& slot, uint32_t pop, NodeId satellite,
+                    bool is_from_pop) {
+  if (satellite == kNoNode) return 0;
   const GroundRoutes& routes = slot.ground_routes[slot.ground_routes_of[network.endpoints() + pop]];
-  const NodeId gateway = satellite == kNoNode ? kNoNode : way_from(slot, routes, satellite).last_gateway;
+  const NodeId gateway = is_from_pop ? gateway_towards(slot, routes, satellite)
+                                     : way_from(slot.weighted_links(), routes, satellite).last_gateway;
   if (gateway == kNoNode) return 0;
   const std::vector<Fibre>& fibres = network.scenario().pops[pop].fibres;
   return static_cast<uint32_t>(
@@ -151,12 +185,13 @@ std::vector<Fibre> ways_off_the_sky(const Scenario& scenario) {
 
 bool is_relayed(const Network& network, const Slot& slot, NodeId router, NodeId to) {
   if (network.is_satellite(router)) return false;
-  if (network.pop_of(to) != nullptr)
+  const uint32_t column = slot.column_of[index_of(to)];
+  if (network.pop_of(to) != nullptr &&
+      (slot.routes.forks == nullptr || slot.routes.forks->find(router, column) == nullptr))
     return routes_to(network, slot, to).last_gateway[index_of(router)] != router;
-  return slot.routes.port(router, slot.column_of[index_of(to)]) != RouteTable::kHere;
+  return slot.routes.port(router, column) != RouteTable::kHere;
 }
 
-// Links are as long both ways, so the best way out is the best way in.
 NodeId best_gateway(const Network& network, const Slot& slot, NodeId server, NodeId to) {
   // Within a PoP it is the receiver's nearest, from which no route leads to another host's satellite.
   const bool stays = share_a_pop(network, server, to);
@@ -166,15 +201,16 @@ NodeId best_gateway(const Network& network, const Slot& slot, NodeId server, Nod
   if (stays) return nearest;
   if (network.pop_of(to) != nullptr) {
     const GroundRoutes& onward = routes_to(network, slot, to);
+    const WeightedLinks links = slot.weighted_links();
     const auto whole_km = [&](const Fibre& fibre) {
-      return km_of(fibre) + way_from(slot, onward, network.gateway_node(fibre.gateway)).km;
+      return cost_of(fibre, links.measure) + way_from(links, onward, network.gateway_node(fibre.gateway)).km;
     };
     return network.gateway_node(std::ranges::min(own.fibres, {}, whole_km).gateway);
   }
   const bool has_dish =
       !network.is_router(to) && !network.is_server(to) && network.terminal_of(to) < network.endpoints();
   const NodeId last = has_dish ? slot.routed_to[network.terminal_of(to)] : router_of(network, slot, to);
-  const NodeId best = last == kNoNode ? kNoNode : way_from(slot, own, last).last_gateway;
+  const NodeId best = gateway_towards(slot, own, last);
   return best == kNoNode ? nearest : best;
 }
 

@@ -3,13 +3,23 @@
 #include "model/topology/epoch.hh"
 
 // Ways to the ground, which end at any of several gateways, and ways from it. Like all routes they are
-// measured in kilometres of light's flight, so a fibre counts by its delay.
+// measured in kilometres of light's flight, so a fibre counts by its delay, unless [routing] says otherwise.
 namespace skein {
 
 // Fills the rest of `routes` from its fibres, by Dijkstra's search. Requires the slot's links. A gateway's
 // port is for a packet that starts there or has been relayed. Its km and last_gateway are for one that lands
 // there.
-void find_ground_routes(const Network& network, const Slot& slot, GroundRoutes& routes);
+void find_ground_routes(const Network& network, const WeightedLinks& links, GroundRoutes& routes);
+// By length, whatever [routing] says.
+inline void find_ground_routes(const Network& network, const Slot& slot, GroundRoutes& routes) {
+  find_ground_routes(network, slot.links_by_length(), routes);
+}
+// For one of the slot's ground_routes: the router's port, and those that are as good. None unless it is a
+// link.
+std::vector<uint8_t> equal_ports(const Network& network, const Slot& slot, const GroundRoutes& routes,
+                                 uint32_t router);
+// Whether the slot has a fibre from `router` to a server at a PoP.
+bool has_fibre(const Network& network, const Slot& slot, NodeId server, NodeId router);
 
 // Whether routes to a server may end at one of its gateways. They still do while only the server is down.
 bool is_routed_through(const Network& network, const Slot& slot, NodeId server, NodeId gateway);
@@ -19,9 +29,10 @@ void route_to_pops(const Network& network, Slot& slot);
 
 // The PoPs at which synthetic users have servers, in ascending order. They have ground routes too.
 std::vector<uint32_t> pops_of_users(const Scenario& scenario);
-// For one of those, the position in Pop::fibres of the shortest whole path to a satellite. 0 if there is
-// none.
-uint32_t best_fibre(const Network& network, const Slot& slot, uint32_t pop, NodeId satellite);
+// For one of those, the position in Pop::fibres of the shortest whole path to a satellite, or from it. 0 if
+// there is none.
+uint32_t best_fibre(const Network& network, const Slot& slot, uint32_t pop, NodeId satellite,
+                    bool is_from_pop);
 
 // The fibres of every PoP; or, if there is none, one of no length at each gateway.
 std::vector<Fibre> ways_off_the_sky(const Scenario& scenario);

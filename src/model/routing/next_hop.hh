@@ -1,5 +1,6 @@
 #pragma once
 
+#include "model/routing/course.hh"
 #include "model/topology/slot.hh"
 
 namespace skein {
@@ -19,6 +20,20 @@ inline uint32_t next_link(const Slot& slot, NodeId router, uint32_t column) {
 inline NodeId next_router(const Slot& slot, NodeId router, uint32_t column) {
   const uint32_t link = next_link(slot, router, column);
   return link == kNoSuchLink ? kNoNode : slot.links[link].to;
+}
+
+// The same for one packet: see RouteTable::port().
+template <typename Key>
+[[gnu::always_inline]] inline NodeId next_router(const Slot& slot, NodeId router, uint32_t column,
+                                                 const Key& key) {
+  const uint8_t port = slot.routes.port(router, column, key);
+  return port >= RouteTable::kHere ? kNoNode : slot.links[slot.first_link[index_of(router)] + port].to;
+}
+
+// A synthetic flow is drawn by whoever runs its first link. So one that starts at a gateway leaves it whole.
+inline SplitKey synthetic_split_key(uint32_t flow, RunTime born, Course course, uint32_t satellites) {
+  const bool is_whole = course.hops() == 0 && index_of(course.node()) >= satellites;
+  return {flow, is_whole ? 0 : static_cast<uint64_t>(to_ns(born))};
 }
 
 }  // namespace skein

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include "model/routing/ground_routes.hh"
+#include "model/routing/route_overrides.hh"
+#include "model/routing/route_reasons.hh"
+#include "model/routing/route_walk.hh"
 
 namespace skein {
 namespace {
@@ -80,6 +83,18 @@ std::string explain_no_route(const Network& network, const Slot& slot, NodeId fi
                      relays);
 }
 
+std::string explain_broken_route(const Network& network, const Slot& slot, const RouteWalk& walk, NodeId to) {
+  const NodeId last = walk.routers.back();
+  if (walk.end != RouteWalk::End::kLoop) {
+    return fmt::format("{} at {}: {}", walk.end == RouteWalk::End::kNoRoute ? "no route" : "dead next hop",
+                       network.name(last), why_no_hop(network, slot, last, to));
+  }
+  std::vector<std::string> names;
+  for (auto router = std::ranges::find(walk.routers, last); router != walk.routers.end(); ++router)
+    names.push_back(network.name(*router));
+  return fmt::format("loop: next hops send it from {}", fmt::join(names, " to "));
+}
+
 }  // namespace
 
 std::string explain_no_path(const Network& network, const Epoch& epoch, NodeId from, NodeId to) {
@@ -95,7 +110,16 @@ std::string explain_no_path(const Network& network, const Epoch& epoch, NodeId f
     if (router_of(network, slot, end) == kNoNode) return explain_no_satellite(network, epoch, end);
   }
   const NodeId first = first_router(network, slot, from, to), last = router_of(network, slot, to);
-  if (slot.routes.port_anywhere(first, slot.column_of[index_of(to)]) != RouteTable::kNoRoute) return {};
+  const RouteWalk walk = walk_route(network, slot, first, to);
+  if (walk.end == RouteWalk::End::kArrived) return {};
+  if (walk.end != RouteWalk::End::kNoRoute || !walk.links.empty() ||
+      !rows_for(network, slot, first, to).empty())
+    return explain_broken_route(network, slot, walk, to);
+  if (std::ranges::count(slot.rules.weights(), LinkWeight::kClosed, &LinkWeight::weight) > 0 &&
+      has_links(slot, first) && has_links(slot, last)) {
+    return fmt::format("no route from {} to {} over the links that weights leave open", network.name(from),
+                       network.name(to));
+  }
   for (const NodeId end : {from, to}) {
     if (const Pop* const pop = network.pop_of(end)) {
       return fmt::format("no route joins {} to any gateway of the PoP {}",

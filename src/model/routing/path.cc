@@ -4,6 +4,7 @@
 
 #include "model/routing/ground_routes.hh"
 #include "model/routing/no_path.hh"
+#include "model/routing/route_walk.hh"
 #include "model/topology/cells.hh"
 #include "model/topology/link_rates.hh"
 #include "model/topology/rate_within_cell.hh"
@@ -84,18 +85,14 @@ Nanos add_access(const Network& network, const Epoch& epoch, NodeId node, Direct
 }
 
 void add_route(const Network& network, const Epoch& epoch, NodeId first, NodeId to, Path& path) {
-  const Slot& slot = *epoch.slot;
-  for (NodeId router = first;;) {
-    path.nodes.push_back(router);
+  const RouteWalk walk = walk_route(network, *epoch.slot, first, to);
+  for (size_t hop = 0; hop < walk.routers.size(); ++hop) {
+    const NodeId router = path.nodes.emplace_back(walk.routers[hop]);
     if (network.is_satellite(router)) pass(path, epoch.satellite_limiter(router));
-    const uint8_t port = slot.routes.port_anywhere(router, slot.column_of[index_of(to)]);
-    const bool has_landed = !network.is_satellite(router) && router != first;
-    if (has_landed ? !is_relayed(network, slot, router, to) : port == RouteTable::kHere) return;
-    if (has_landed) path.delay += network.scenario().gateway.delay;
-    const uint32_t link = slot.first_link[index_of(router)] + port;
-    pass(path, epoch.link_limiter(link));
-    path.delay += Nanos{epoch.delay_ns[link]};
-    router = slot.links[link].to;
+    if (hop == walk.links.size()) return;
+    if (!network.is_satellite(router) && hop > 0) path.delay += network.scenario().gateway.delay;
+    pass(path, epoch.link_limiter(walk.links[hop]));
+    path.delay += Nanos{epoch.delay_ns[walk.links[hop]]};
   }
 }
 

@@ -1,18 +1,9 @@
 #include "model/routing/route_builder.hh"
 
+#include "model/routing/route_overrides.hh"
+
 namespace skein {
 namespace {
-
-void copy_ground_routes(Slot& slot, ColumnRange columns) {
-  for (const GroundRoutes& routes : slot.ground_routes) {
-    if (routes.column == RouteTable::kUnreachable || !columns.contains(routes.column)) continue;
-    for (size_t router = 0; router < routes.ports.size(); ++router) {
-      if (slot.routes.has_row.empty() || slot.routes.has_row[router] != 0)
-        slot.routes.ports[router * slot.routes.stride + routes.column] =
-            RouteTable::entry_for(routes.ports[router]);
-    }
-  }
-}
 
 // The memory may have had a table with other rows, or another stride. To read the rest costs none.
 void clear_unreachable(RouteTable& routes) {
@@ -42,28 +33,34 @@ RouteBuilder::RouteBuilder(const Network& network, const Columns& columns, Threa
 void RouteBuilder::fill_table(Slot& slot) {
   take_back_table(slot);
   SolvedTable::Inputs inputs{slot, destinations_in(slot)};
-  std::vector<uint8_t> rows = tracer_ ? tracer_->aim(slot) : std::vector<uint8_t>{};
+  const bool has_forks = needs_forks(network_, slot), is_by_length = !has_forks && !slot.route_graph;
+  std::vector<uint8_t> rows = tracer_ && !has_forks ? tracer_->aim(slot) : std::vector<uint8_t>{};
   for (Kept& kept : kept_) {
     SolvedTable& table = *kept.table;
     if (kept.stretch != slot.stretch_number || table.inputs != inputs || !has_rows(table, rows)) continue;
     if (table.traced)
       slot.routes.traced = table.traced = tracer_->complete(table.traced, inputs.destinations);
+    slot.routes.forks = has_forks ? &table.forks : nullptr;
     return lend(kept, slot);
   }
-  const SolvedTable* const nearest = rows.empty() ? nearest_to(slot, inputs) : nullptr;
+  const SolvedTable* const nearest = rows.empty() && is_by_length ? nearest_to(slot, inputs) : nullptr;
   Kept& kept = spare_for(slot, nearest);
   SolvedTable& table = *kept.table;
   table.inputs = std::move(inputs);
   table.has_row = std::move(rows);
+  table.is_by_length = is_by_length;
+  Forks* const forks = has_forks ? &table.forks : nullptr;
+  if (has_forks) prepare_forks(network_, slot, table.forks);
+  slot.routes.forks = forks;
   lend(kept, slot);
   const size_t columns = table.inputs.destinations.size();
   const auto most =
       std::min(static_cast<size_t>(most_mended_ * static_cast<double>(columns)), columns_.widest_stride());
   const std::optional<size_t> mended = nearest ? mender_.mend(*nearest, slot, table, most) : std::nullopt;
   if (mended) {
-    copy_ground_routes(slot, {});
+    finish_columns(network_, slot, {0, columns}, nullptr);
   } else {
-    solve(slot, table.inputs.destinations, [](ColumnRange) {});
+    solve(slot, table.inputs.destinations, forks, [](ColumnRange) {});
   }
   clear_unreachable(slot.routes);
   slot.routes.traced = table.traced = table.has_row.empty() ? nullptr : tracer_->take();
@@ -77,7 +74,7 @@ void RouteBuilder::fill_in_parts(Slot& slot, size_t most_bytes, const VisitColum
   const size_t whole = slot.routes.stride;
   slot.routes.stride = std::min(whole, (most_bytes / routers_ / kBlockColumns | 1) * kBlockColumns);
   lend(spare_for(slot, nullptr), slot);
-  solve(slot, destinations_in(slot), visit);
+  solve(slot, destinations_in(slot), nullptr, visit);
   slot.routes.stride = whole;
   take_back_table(slot);
 }
@@ -93,7 +90,8 @@ const SolvedTable* RouteBuilder::nearest_to(const Slot& slot, const SolvedTable:
   const SolvedTable* nearest = nullptr;
   size_t fewest = SIZE_MAX;
   for (const Kept& kept : kept_) {
-    if (kept.stretch != slot.stretch_number || !kept.table->has_row.empty()) continue;
+    if (kept.stretch != slot.stretch_number || !kept.table->has_row.empty() || !kept.table->is_by_length)
+      continue;
     const size_t differing = inputs.differing_routers(kept.table->inputs).size();
     if (differing < fewest) nearest = kept.table.get();
     fewest = std::min(fewest, differing);
@@ -125,15 +123,16 @@ void RouteBuilder::lend(Kept& kept, Slot& slot) {
   slot.routes.owner = kept.table;
 }
 
-void RouteBuilder::solve(Slot& slot, std::span<const NodeId> destinations, const VisitColumns& visit) {
+void RouteBuilder::solve(Slot& slot, std::span<const NodeId> destinations, Forks* forks,
+                         const VisitColumns& visit) {
   const std::span<const uint8_t> rows = slot.routes.has_row;
   algorithm_.start(slot, destinations, rows.empty() ? nullptr : tracer_->reader(destinations));
   const size_t stride = slot.routes.stride;
   for (size_t first = 0; first < destinations.size(); first += stride) {
     const size_t end = std::min(first + stride, destinations.size());
     algorithm_.fill(
-        {first, destinations.subspan(first, end - first), &slot.routes.ports[first], stride, rows});
-    copy_ground_routes(slot, {first, end});
+        {first, destinations.subspan(first, end - first), &slot.routes.ports[first], stride, rows, forks});
+    finish_columns(network_, slot, {first, end}, forks);
     visit({first, end});
   }
 }

@@ -44,7 +44,7 @@ class RouteBuilder {
   const SolvedTable* nearest_to(const Slot& slot, const SolvedTable::Inputs& inputs) const;
   Kept& spare_for(const Slot& slot, const SolvedTable* but);
   static void lend(Kept& kept, Slot& slot);
-  void solve(Slot& slot, std::span<const NodeId> destinations, const VisitColumns& visit);
+  void solve(Slot& slot, std::span<const NodeId> destinations, Forks* forks, const VisitColumns& visit);
 
   const Network& network_;
   const Columns& columns_;

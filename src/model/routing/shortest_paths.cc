@@ -14,7 +14,14 @@ ShortestPaths::ShortestPaths(const Network& network, const Columns& columns, Thr
 void ShortestPaths::start(const Slot& slot, std::span<const NodeId> destinations, BlockReader reader) {
   reader_ = std::move(reader);
   destinations_ = destinations;
-  graph_.lay_out(slot);
+  const WeightedLinks links = slot.weighted_links();
+  graph_.lay_out(links);
+  if (std::ranges::equal(links.cost, links.cost_back)) {
+    reversed_.reset();
+  } else {
+    (reversed_ ? *reversed_ : reversed_.emplace(graph_)).lay_out(links.reversed());
+  }
+  if (std::exchange(scale_, links.measure.scale) != links.measure.scale) wide_ = false;
   wide_ |= graph_.longest_step_km > UINT16_MAX / 2;
 }
 
@@ -58,11 +65,22 @@ bool ShortestPaths::sweep_blocks(const TablePart& part, size_t first, size_t end
   std::atomic<bool> fits{true};
   pool_.run((end - first) / kBlockColumns, [&](size_t block, unsigned thread) {
     const size_t column = first + block * kBlockColumns;
-    const TablePart own{column, destinations_.subspan(column, kBlockColumns),
-                        part.ports + (column - part.first_column), part.stride, part.has_row};
+    const TablePart own{column,
+                        destinations_.subspan(column, kBlockColumns),
+                        part.ports + (column - part.first_column),
+                        part.stride,
+                        part.has_row,
+                        part.forks};
     SweepSpace& space = keeps_distances_ ? kept_spaces_[column / kBlockColumns] : spaces_[thread];
-    if (fits && !sweep_block(graph_, {own, destinations_, wide_, first_seeded_, seeds_.data()}, space))
-      fits = false;
+    SweepJob job{own, destinations_, wide_, first_seeded_, seeds_.data()};
+    if (reversed_ && column < first_seeded_) {
+      SweepJob seeding = job;
+      seeding.block = {column, own.destinations, own.ports, own.stride, no_rows_};
+      job.seeds = nullptr;
+      if (fits && destinations_.size() > first_seeded_ && !sweep_block(*reversed_, seeding, space))
+        fits = false;
+    }
+    if (fits && !sweep_block(graph_, job, space)) fits = false;
     if (fits && reader_) reader_(column, space, thread);
   });
   return fits;

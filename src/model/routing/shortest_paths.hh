@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/thread_pool.hh"
@@ -7,7 +8,7 @@
 
 namespace skein {
 
-// The routing algorithm: each route is the shortest by Slot::length_km.
+// The routing algorithm: each route is the shortest by Slot::weighted_links().
 class ShortestPaths {
  public:
   // Reads a block's distances while they are in the cache, on the thread that found them. If they turn out
@@ -38,13 +39,16 @@ class ShortestPaths {
 
   ThreadPool& pool_;
   SweepGraph graph_;
+  std::optional<SweepGraph> reversed_;  // Unless every link costs the same both ways.
+  std::vector<uint8_t> no_rows_ = std::vector<uint8_t>(graph_.routers);
   std::vector<SweepSpace> spaces_, kept_spaces_;  // For each thread, and for each block.
   bool keeps_distances_ = false;
   size_t first_seeded_;
   HugeArray<uint32_t> seeds_;
   std::span<const NodeId> destinations_;
   BlockReader reader_;
-  bool wide_ = false;  // Once 16 bits have failed, they are not tried again.
+  bool wide_ = false;  // Once 16 bits have failed, they are not tried again while costs keep their scale.
+  uint32_t scale_ = 1;
 };
 
 }  // namespace skein

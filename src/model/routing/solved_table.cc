@@ -3,7 +3,12 @@
 namespace skein {
 
 SolvedTable::Inputs::Inputs(const Slot& slot, std::vector<NodeId> column_ends)
-    : stride(slot.routes.stride), destinations(std::move(column_ends)), first_way(slot.first_link) {
+    : stride(slot.routes.stride),
+      destinations(std::move(column_ends)),
+      first_way(slot.first_link),
+      rules(slot.rules.digest()),
+      lost_links(slot.lost_links),
+      own_columns(slot.own_columns) {
   for (const GroundRoutes& routes : slot.ground_routes)
     ground_columns.emplace_back(routes.column, routes.fibres);
   ways.reserve(slot.links.size());

@@ -29,6 +29,10 @@ struct SolvedTable {
     std::vector<std::pair<uint32_t, std::vector<Fibre>>> ground_columns;
     std::vector<uint32_t> first_way;
     std::vector<Way> ways;
+    // With those, these fix the rest of what [routing] adds.
+    uint64_t rules = 0;
+    std::vector<LostLink> lost_links;
+    std::vector<OwnColumn> own_columns;
   };
 
   // The way that a router takes, or null if it has none or is the destination.
@@ -42,6 +46,8 @@ struct SolvedTable {
   // As in RouteTable.
   std::vector<uint8_t> has_row;
   std::shared_ptr<const TracedRoutes> traced;
+  Forks forks;
+  bool is_by_length = true;  // It has nothing but shortest paths by `inputs.ways`.
 };
 
 }  // namespace skein

@@ -9,10 +9,19 @@ uint32_t relay_km_of(const GatewaySettings& gateway) {
   return gateway.relay ? static_cast<uint32_t>(std::lround(km)) : SweepGraph::kFar;
 }
 
+uint32_t relay_cost(uint32_t relay_km, RouteMeasure measure) {
+  if (relay_km == SweepGraph::kFar) return relay_km;
+  return measure.counts_hops ? 0 : relay_km * measure.scale;
+}
+
+uint32_t km_of(const Fibre& fibre) {
+  return static_cast<uint32_t>(std::lround(to_seconds(fibre.delay) * kLightSpeed / 1000));
+}
+
 SweepGraph::SweepGraph(const Network& network)
     : satellites(network.satellites()),
       routers(network.routers()),
-      relay_km(relay_km_of(network.scenario().gateway)) {
+      relay_length_km(relay_km_of(network.scenario().gateway)) {
   for (const Shell& shell : network.constellation().shells()) {
     const auto first_plane = static_cast<uint32_t>(planes.size());
     for (const uint32_t size : shell.plane_sizes) {
@@ -20,23 +29,26 @@ SweepGraph::SweepGraph(const Network& network)
       plane_of.insert(plane_of.end(), size, static_cast<uint32_t>(planes.size()));
       if (size > 0) planes.push_back({first, first + size});
     }
-    if (shell.count > 0) shells.push_back({first_plane, static_cast<uint32_t>(planes.size())});
+    if (shell.count > 0) true_shells.push_back({first_plane, static_cast<uint32_t>(planes.size())});
   }
 }
 
-void SweepGraph::lay_out(const Slot& slot) {
-  longest_step_km =
-      (slot.links.empty() ? 0 : std::ranges::max(slot.length_km)) + (relay_km == kFar ? 0 : relay_km);
+void SweepGraph::lay_out(const WeightedLinks& links) {
+  relay_km = relay_cost(relay_length_km, links.measure);
+  longest_step_km = 0;
+  for (const uint32_t km : links.cost) longest_step_km = std::max(longest_step_km, km == kFar ? 0 : km);
+  longest_step_km += relay_km == kFar ? 0 : relay_km;
   first_way.assign(1, 0);
   ways.clear();
   for (uint32_t router = 0; router < routers; ++router) {
-    for (uint32_t link = slot.first_link[router]; link < slot.first_link[router + 1]; ++link) {
-      ways.push_back({index_of(slot.links[link].to), slot.length_km[link]});
+    for (uint32_t link = links.first_link[router]; link < links.first_link[router + 1]; ++link) {
+      ways.push_back({index_of(links.links[link].to), links.cost[link]});
     }
     while (ways.size() < first_way.back() + kFewestWays) ways.push_back({router, kFar});
     first_way.push_back(static_cast<uint32_t>(ways.size()));
   }
 
+  join_shells();
   rings.assign(satellites, {});
   for (Plane& plane : planes) {
     for (std::vector<Pull>& pulls : plane.pulls) pulls.clear();
@@ -47,6 +59,19 @@ void SweepGraph::lay_out(const Slot& slot) {
       for (uint32_t way = first_way[satellite]; way < first_way[satellite + 1]; ++way) {
         if (ways[way].km != kFar) add_pull(shell, satellite, ways[way]);
       }
+    }
+  }
+}
+
+void SweepGraph::join_shells() {
+  shells.clear();
+  uint32_t reached = 0;  // One past the last satellite that the shells so far have a link to.
+  for (const ShellPlanes& shell : true_shells) {
+    const uint32_t first = planes[shell.first].first, end = planes[shell.end - 1].end;
+    if (reached <= first) shells.push_back(shell);
+    shells.back().end = shell.end;
+    for (uint32_t way = first_way[first]; way < first_way[end]; ++way) {
+      if (ways[way].to < satellites) reached = std::max(reached, ways[way].to + 1);
     }
   }
 }

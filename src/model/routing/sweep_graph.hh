@@ -10,7 +10,7 @@ namespace skein {
 
 // A slot's links, laid out for finding shortest paths by repeated relaxation. Each orbital plane is a ring. A
 // sweep first relaxes the links that enter a plane, its "pulls", and then carries the distances round the
-// ring.
+// ring. Its `km` are WeightedLinks' costs, which are kilometres unless a scenario has [routing].
 struct SweepGraph {
   // Longer than any path, small enough to add twice, and all ones when cut to 16 bits.
   static constexpr uint32_t kFar = 0x4000ffff;
@@ -45,14 +45,16 @@ struct SweepGraph {
   };
 
   explicit SweepGraph(const Network& network);
-  void lay_out(const Slot& slot);
-  // What passing through a router costs.
-  uint32_t toll_km(uint32_t router) const { return router < satellites ? 0 : relay_km; }
+  void lay_out(const WeightedLinks& links);
+  // What passing through a router costs, for routes by length.
+  uint32_t toll_km(uint32_t router) const { return router < satellites ? 0 : relay_length_km; }
 
   uint32_t satellites = 0, routers = 0;
-  std::vector<ShellPlanes> shells;
+  std::vector<ShellPlanes> true_shells;
+  std::vector<ShellPlanes> shells;  // Those, but as one where links join them.
   std::vector<Plane> planes;
   std::vector<uint32_t> plane_of;
+  uint32_t relay_length_km = kFar;
   uint32_t relay_km = kFar;  // What passing through a gateway costs.
 
   std::vector<RingLinks> rings;
@@ -64,10 +66,14 @@ struct SweepGraph {
   uint32_t longest_step_km = 0;  // The longest link, plus any relay.
 
  private:
+  void join_shells();
   void add_pull(const ShellPlanes& shell, uint32_t satellite, Way way);
 };
 
 // What passing through a gateway costs, or SweepGraph::kFar if gateways do not relay.
 uint32_t relay_km_of(const GatewaySettings& gateway);
+// The same by a slot's measure.
+uint32_t relay_cost(uint32_t relay_km, RouteMeasure measure);
+uint32_t km_of(const Fibre& fibre);
 
 }  // namespace skein

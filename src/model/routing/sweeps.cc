@@ -35,8 +35,10 @@ class Sweeper {
     choose_ports(graph_.satellites, graph_.routers);
     hwy::FlushStream();
     for (size_t lane = 0; lane < kBlockColumns; ++lane) {
-      if (destinations_[lane] != kNoNode && job_.block.has(index_of(destinations_[lane])))
-        table_row(index_of(destinations_[lane]))[lane] = RouteTable::entry_for(RouteTable::kHere);
+      const uint32_t destination = index_of(destinations_[lane]);
+      if (destinations_[lane] == kNoNode || !job_.block.has(destination)) continue;
+      table_row(destination)[lane] = RouteTable::entry_for(RouteTable::kHere);
+      for (size_t row = 0; row < tie_rows(destination); ++row) ties(destination, row)[lane] = 0;
     }
     return fits_;
   }
@@ -93,6 +95,12 @@ class Sweeper {
   uint32_t first_of(const SweepGraph::ShellPlanes& shell) const { return graph_.planes[shell.first].first; }
   uint32_t end_of(const SweepGraph::ShellPlanes& shell) const { return graph_.planes[shell.end - 1].end; }
   uint8_t* table_row(size_t router) const { return job_.block.row(router).data(); }
+  size_t tie_rows(uint32_t router) const {
+    return job_.block.forks == nullptr ? 0 : job_.block.forks->router(router).tie_rows;
+  }
+  uint8_t* ties(uint32_t router, size_t row) const {
+    return job_.block.forks->ties(router, row) + job_.block.first_column;
+  }
   Rows seeds(size_t column) const {
     const size_t block = (column - job_.first_seeded) / kBlockColumns;
     return {Rows{static_cast<Km*>(job_.seeds)}[block * (graph_.routers - graph_.satellites)]};
@@ -119,7 +127,7 @@ class Sweeper {
         if (graph_.relay_km != SweepGraph::kFar) relay_into(shell);
       }
     }
-    give_seeds();
+    if (job_.seeds != nullptr) give_seeds();
     choose_ports(0, graph_.satellites);
   }
 
@@ -201,9 +209,11 @@ class Sweeper {
     alignas(kBlockColumns) std::array<std::array<Km, kBlockColumns>, kBlockColumns> tile;
     for (size_t block = job_.first_seeded; block < job_.destinations.size(); block += kBlockColumns) {
       for (size_t at = 0; at < kBlockColumns; ++at) {
-        const NodeId satellite = job_.destinations[block + at];
+        const uint32_t end = index_of(job_.destinations[block + at]);
         tile[at].fill(kFar);
-        if (satellite != kNoNode) relax(tile[at].data(), rows_[index_of(satellite)], graph_.relay_km, all(0));
+        // An endpoint's own column may lead to a gateway, whose distances have a relay in them already.
+        if (end < graph_.routers)
+          relax(tile[at].data(), rows_[end], end < graph_.satellites ? graph_.relay_km : 0, all(0));
       }
       for (size_t lane = 0; lane < kBlockColumns; ++lane) {
         if (destinations_[lane] == kNoNode) continue;
@@ -217,7 +227,7 @@ class Sweeper {
   void take_seeds() {
     const Rows given = seeds(job_.block.first_column);
     for (uint32_t gateway = graph_.satellites; gateway < graph_.routers; ++gateway) {
-      if (graph_.ways[graph_.first_way[gateway]].km == SweepGraph::kFar) {
+      if (graph_.ways[graph_.first_way[gateway]].to == gateway) {
         std::fill_n(rows_[gateway], kBlockColumns, kFar);
       } else {
         std::copy_n(given[gateway - graph_.satellites], kBlockColumns, rows_[gateway]);
@@ -252,8 +262,33 @@ class Sweeper {
       }
       stream(ports.data(), table_row(router));
     }
+    if (job_.block.forks != nullptr) {
+      for (uint32_t router = first; router < end; ++router) find_ties(router);
+    }
     // A path that overflows passes a router within one step of the limit.
     if (sizeof(Km) == 2) fits_ &= hn::AllTrue(Tag{}, hn::Lt(longest, all(kFar - graph_.longest_step_km)));
+  }
+
+  void find_ties(uint32_t router) const {
+    const hn::Rebind<uint8_t, Tag> bytes;
+    const Rows rows = rows_;
+    const Way* const ways = &graph_.ways[graph_.first_way[router]];
+    const size_t count = graph_.first_way[router + 1] - graph_.first_way[router];
+    for (size_t row = 0; row < tie_rows(router); ++row) {
+      alignas(kBlockColumns) std::array<uint8_t, kBlockColumns> found;
+      for (size_t lane = 0; lane < kBlockColumns; lane += lanes()) {
+        // Just short of kFar, which no way of a router without a route equals.
+        Vector best = all(kFar - 1), bits = all(0);
+        for (size_t way = 0; way < count; ++way)
+          best = hn::Min(best, plus(load(rows[ways[way].to] + lane), all(ways[way].km)));
+        for (size_t way = 8 * row; way < std::min(count, 8 * row + 8); ++way) {
+          const Vector total = plus(load(rows[ways[way].to] + lane), all(ways[way].km));
+          bits = hn::Or(bits, hn::IfThenElseZero(hn::Eq(total, best), all(1U << way % 8)));
+        }
+        hn::StoreU(hn::DemoteTo(bytes, hn::BitCast(hn::RebindToSigned<Tag>{}, bits)), bytes, &found[lane]);
+      }
+      stream(found.data(), ties(router, row));
+    }
   }
 
   static HWY_INLINE void try_way(const Km* next, uint32_t km, uint32_t number, Vector& best, Vector& port) {

@@ -28,9 +28,9 @@ struct SweepSpace {
 
 // One block of columns to solve.
 //
-// Links are symmetric, so solving the gateways' columns also gives each gateway's distance to every
-// satellite. With those as seeds, a satellite's column is solved one shell at a time, with no search between
-// shells.
+// Solving the gateways' columns with every link reversed gives each gateway's distance to every
+// satellite. Where links cost the same both ways, that is no further work. With those as seeds, a satellite's
+// column is solved one shell at a time, with no search between shells.
 struct SweepJob {
   TablePart block;
   std::span<const NodeId> destinations;  // For all columns.
@@ -38,7 +38,7 @@ struct SweepJob {
   // Columns from this one on are seeded, and those before it give the seeds. They are kept block by block,
   // then gateway by gateway.
   size_t first_seeded = 0;
-  void* seeds = nullptr;
+  void* seeds = nullptr;  // Null for a gateways' block that is to give none.
 };
 
 // Returns false, with the block unfinished, if a path may be too long for 16 bits.

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/ids.hh"
+#include "model/topology/forks.hh"
 
 namespace skein {
 
@@ -14,6 +15,7 @@ struct TablePart {
   uint8_t* ports = nullptr;
   size_t stride = 0;
   std::span<const uint8_t> has_row{};  // As in RouteTable. No other row may be written.
+  Forks* forks = nullptr;              // If it has ties to fill.
 
   bool has(size_t router) const { return has_row.empty() || has_row[router] != 0; }
   // A router's entry for each of the destinations: see RouteTable.

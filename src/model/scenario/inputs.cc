@@ -43,12 +43,12 @@ std::string read_input_file(const std::filesystem::path& path, size_t most_bytes
   }
 }
 
-InputFile Inputs::open(Section& section, std::string_view key) {
+InputFile Inputs::open(Section& section, std::string_view key, Gather gather) {
   const std::string path = section.text(key);
   if (!copy_of_.contains(path)) {
     std::string bytes;
     try {
-      bytes = read(path);
+      bytes = read(path, gather);
     } catch (const InputError& error) {
       section.refuse(key, error.what());
     }
@@ -70,15 +70,18 @@ size_t Inputs::reading_bytes() const {
   return kCopies * total_bytes_ + parsed;
 }
 
-std::string Inputs::read(const std::string& path) const {
+std::string Inputs::read(const std::string& path, Gather gather) const {
   if (path.starts_with(kPresetPrefix)) {
     const std::string name = path.substr(kPresetPrefix.size());
     if (const auto bytes = find_preset(name, ".csv")) return std::string{*bytes};
     throw InputError(
         fmt::format("there is no built-in list {}; {}", excerpt(name), suggest(name, preset_names(".csv"))));
   }
-  if (source_ == nullptr)
-    return read_input_file(folder_ / path, kMaxInputBytes - std::min(total_bytes_, kMaxInputBytes));
+  if (source_ == nullptr) {
+    const size_t room = kMaxInputBytes - std::min(total_bytes_, kMaxInputBytes);
+    std::optional<std::string> gathered = gather == nullptr ? std::nullopt : gather(folder_ / path, room);
+    return gathered ? std::move(*gathered) : read_input_file(folder_ / path, room);
+  }
   const auto found = source_->find(path);
   if (found == source_->end())
     throw InputError(fmt::format("the saved scenario has no file {}", excerpt(path)));

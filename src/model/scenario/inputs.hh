@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/input_file.hh"
@@ -21,14 +22,17 @@ class Inputs {
   // Paths are entries of `bundle`, which must outlive this. The disk is never read.
   explicit Inputs(const ScenarioBundle& bundle) : source_(&bundle) {}
 
+  // Makes one file's bytes of what is at a path, or declines.
+  using Gather = std::optional<std::string> (*)(const std::filesystem::path& path, size_t most_bytes);
+
   // Reads the file that `key` names, and points the resolved scenario at its copy.
-  InputFile open(Section& section, std::string_view key);
+  InputFile open(Section& section, std::string_view key, Gather gather = nullptr);
   // See Scenario::reading_bytes.
   size_t reading_bytes() const;
   ScenarioBundle take_copies() { return std::move(copies_); }
 
  private:
-  std::string read(const std::string& path) const;
+  std::string read(const std::string& path, Gather gather) const;
   std::string unused_name(const std::string& path) const;
 
   std::filesystem::path folder_;

@@ -75,6 +75,7 @@ void read_traffic(Reading& reading);
 void size_least_queues(Reading& reading);
 void read_events(Reading& reading);
 void read_changes(Reading& reading);  // Also settles the epoch, and the times of events and slots.
+void read_routing(Reading& reading);
 
 Words event_keys();
 // The same for all events on one node, link or area.

@@ -15,6 +15,7 @@
 #include "model/scenario/link_trace.hh"
 #include "model/scenario/own_links.hh"
 #include "model/scenario/rate_change.hh"
+#include "model/scenario/routing_settings.hh"
 #include "model/scenario/study.hh"
 #include "model/scenario/user_settings.hh"
 
@@ -406,6 +407,7 @@ struct Scenario {
   HandoverSettings handover;
   ControlSettings control;
   NoticeSettings notices;
+  RoutingSettings routing;
   std::vector<Event> events;  // Those of [[events]], and then those of [[changes]] as they become known.
   std::vector<BirthGap> birth_gaps;
   bool record_hops = false, record_buckets = false, record_pcap = false;

@@ -29,6 +29,9 @@ std::vector<uint64_t> extra_slots(const Network& network) {
         starts.push_back(epoch);
     }
   }
+  for (uint64_t epoch = 0; (epoch = calendar.next_rerouting(epoch + 1)) <= last;) {
+    if (epoch != calendar.stretch_start(epoch)) starts.push_back(epoch);
+  }
   std::ranges::sort(starts);
   starts.erase(std::unique(starts.begin(), starts.end()), starts.end());
   return starts;
@@ -94,8 +97,13 @@ uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size
   const uint64_t tables =
       std::min(slots(epochs.routes),
                std::max(slots(to_build), most_tables_ahead(network, size.stride) + kTablesInUse));
-  return tables * (network.routers() - size.rows_elsewhere) * size.stride + slots(epochs.links) * slot_bytes +
-         epochs.links * epoch_bytes + network.gateways() * size.stride * kBytesPerSeed;
+  // With forks a table has all rows, and with ties each has a second.
+  const RoutingSettings& routing = network.scenario().routing;
+  const bool has_forks = routing.next_hops || routing.equal_cost || routing.convergence > Nanos{0};
+  const uint64_t rows =
+      uint64_t{network.routers()} * (routing.equal_cost ? 2 : 1) - (has_forks ? 0 : size.rows_elsewhere);
+  return tables * rows * size.stride + slots(epochs.links) * slot_bytes + epochs.links * epoch_bytes +
+         network.gateways() * size.stride * kBytesPerSeed;
 }
 
 uint64_t epochs_early(const Network& network, BuildAhead ahead, SlotSize size, Nanos build_time) {

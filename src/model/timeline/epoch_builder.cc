@@ -2,6 +2,7 @@
 
 #include "base/random.hh"
 #include "model/routing/ground_routes.hh"
+#include "model/routing/route_walk.hh"
 #include "model/timeline/digest.hh"
 #include "model/topology/link_rates.hh"
 
@@ -78,6 +79,11 @@ void EpochBuilder::resume(SkyVersion version, uint64_t number, std::shared_ptr<c
   network_.positions(network_.calendar().stretch_end(number), at_slot_end_);
 }
 
+void EpochBuilder::steer(RouteRows rows) {
+  slot_ = nullptr;
+  slot_builder_.steer(number_, std::move(rows));
+}
+
 void EpochBuilder::start_slot(bool will_be_read) {
   if (number_ == network_.calendar().stretch_start(number_)) {
     std::swap(at_slot_start_, at_slot_end_);
@@ -91,14 +97,13 @@ void EpochBuilder::start_slot(bool will_be_read) {
 void EpochBuilder::find_route() {
   route_links_.clear();
   route_satellites_.clear();
-  const uint32_t column = slot_->column_of[index_of(only_to_)];
-  NodeId router = first_router(network_, *slot_, only_from_, only_to_);
-  if (router == kNoNode || slot_->routes.port(router, column) == RouteTable::kNoRoute) return;
-  for (;; router = slot_->links[route_links_.back()].to) {
+  const NodeId first = first_router(network_, *slot_, only_from_, only_to_);
+  if (first == kNoNode) return;
+  RouteWalk walk = walk_route(network_, *slot_, first, only_to_);
+  if (walk.end != RouteWalk::End::kArrived) return;
+  route_links_ = std::move(walk.links);
+  for (const NodeId router : walk.routers) {
     if (network_.is_satellite(router)) route_satellites_.push_back(index_of(router));
-    const uint8_t port = slot_->routes.port(router, column);
-    if (port == RouteTable::kHere) return;
-    route_links_.push_back(slot_->first_link[index_of(router)] + port);
   }
 }
 

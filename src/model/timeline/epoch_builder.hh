@@ -21,6 +21,8 @@ class EpochBuilder {
   // Makes `number` the next epoch, and goes on by that version's calendar. `before` is the slot of the epoch
   // before it, if there is one. A slot of another version ends there.
   void resume(SkyVersion version, uint64_t number, std::shared_ptr<const Slot> before);
+  // Makes the rows hold from the next epoch, as Timeline::steer_from() does in a run.
+  void steer(RouteRows rows);
   SlotBuilder& slots() { return slot_builder_; }
 
  private:

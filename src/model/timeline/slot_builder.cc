@@ -3,6 +3,7 @@
 #include "base/random.hh"
 #include "model/handover/handover_policy.hh"
 #include "model/routing/ground_routes.hh"
+#include "model/routing/link_weights.hh"
 #include "model/routing/nearest_gateways.hh"
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/digest.hh"
@@ -76,34 +77,54 @@ std::shared_ptr<Slot> SlotBuilder::begin(uint64_t epoch, std::span<const Vec3> a
   slot->earlier_plans_end = last_ ? std::max(last_->earlier_plans_end, last_->end) : RunTime{};
   slot->number = last_ ? last_->number + 1 : 0;
   const auto cuts_here = [](const PlannedEvent* planned) { return planned->changes_links(); };
-  slot->is_planned = epoch != version_.first_epoch || epoch == sky_.calendar->stretch_start(epoch) ||
+  slot->is_planned = (epoch != version_.first_epoch && epoch != sky_.calendar->next_rerouting(epoch)) ||
+                     epoch == sky_.calendar->stretch_start(epoch) ||
                      std::ranges::any_of(sky_.calendar->events_at(epoch), cuts_here);
   slot->stretch_number =
       last_ ? last_->stretch_number + (epoch == sky_.calendar->stretch_start(epoch) ? 1 : 0) : 0;
   slot->start = network_.epoch_start(epoch);
   slot->end = network_.epoch_start(sky_.calendar->slot_end(epoch));
-  const bool is_for_move = last_ && slot->start < last_->end && !version_.has_events;
+  add_rules(epoch, *slot);
+  const bool is_for_move = last_ && slot->start < last_->end && !version_.has_events &&
+                           slot->rules.digest() == last_->rules.digest();
   slot->number_without_moves = last_ ? last_->number_without_moves + (is_for_move ? 0 : 1) : 0;
   slot->first_link.clear();
   slot->host_of.clear();
   if (with_links)
     router_links_.connect(sky_, epoch, last_ && !last_->first_link.empty() ? last_.get() : nullptr, *slot);
+  find_lost_links(network_, with_links && last_ && !last_->first_link.empty() ? last_.get() : nullptr, *slot);
   HandoverPolicy::survey(network_, *slot, sky_);
   attach_terminals(epoch, *slot);
   return slot;
 }
 
+void SlotBuilder::steer(uint64_t epoch, RouteRows rows) {
+  if (std::exchange(steered_epoch_, epoch) != epoch) steered_rows_.clear();
+  steered_rows_.push_back(std::move(rows));
+}
+
+void SlotBuilder::add_rules(uint64_t epoch, Slot& slot) const {
+  slot.rules = last_ ? last_->rules : RouteRules{};
+  if (const RouteRows* const rows = network_.route_plan().rows_at(epoch))
+    slot.rules.add(*rows, network_.routers());
+  if (epoch != steered_epoch_) return;
+  for (const RouteRows& rows : steered_rows_) slot.rules.add(rows, network_.routers());
+}
+
 std::shared_ptr<const Slot> SlotBuilder::pass_over(uint64_t epoch, std::span<const Vec3> at_start,
                                                    std::span<const Vec3> at_end) {
-  return last_ = begin(epoch, at_start, at_end, HandoverPolicy::needs_links(network_.scenario()));
+  return last_ = begin(epoch, at_start, at_end,
+                       network_.scenario().routing.convergence > Nanos{0} ||
+                           HandoverPolicy::needs_links(network_.scenario()));
 }
 
 std::shared_ptr<const Slot> SlotBuilder::build(uint64_t epoch, std::span<const Vec3> at_start,
                                                std::span<const Vec3> at_end) {
   const std::shared_ptr<Slot> slot = begin(epoch, at_start, at_end, true);
+  weigh_links(network_, *slot);
   route_to_pops(network_, *slot);
   find_nearest_gateways(network_, *slot);
-  columns_.assign(sky_, epoch, *slot, pool_);
+  columns_.assign(sky_, *slot, pool_);
   place(*slot, last_ && !last_->host_of.empty() ? last_.get() : nullptr);
   if (options_.routes && !last_) check_timeline_fits(network_, {}, size_of(network_, *slot));
   // The digest covers the route table's inputs, not the table, which is many times larger and follows from
@@ -113,6 +134,8 @@ std::shared_ptr<const Slot> SlotBuilder::build(uint64_t epoch, std::span<const V
       key_of(slot->number_without_moves, to_ns(slot->end), gateway.relay, gateway.delay.count()), slot->links,
       slot->length_km, slot->column_of, slot->satellite_of, slot->linked_since, slot->outage_ends);
   for (const GroundRoutes& routes : slot->ground_routes) slot->digest = digest_of(slot->digest, routes.km);
+  if (slot->route_graph) slot->digest = digest_of(slot->digest, slot->route_graph->cost);
+  if (slot->rules.digest() != 0) slot->digest = key_of(slot->digest, slot->rules.digest());
   if (last_ && last_->number_without_moves == slot->number_without_moves) slot->digest = last_->digest;
   if (options_.routes_on_request) {
     unrouted_.push_back(slot);

@@ -73,10 +73,13 @@ class SlotBuilder {
   void drop_routes_until(RunTime time);
   // Gives satellites these hosts in the slots that are built from now on.
   void place_next(std::vector<HostId> host_of) { options_.host_of_satellite = std::move(host_of); }
+  // Adds to the rows that start to hold in `epoch`, at which it has just been resumed.
+  void steer(uint64_t epoch, RouteRows rows);
 
  private:
   std::shared_ptr<Slot> begin(uint64_t epoch, std::span<const Vec3> at_start, std::span<const Vec3> at_end,
                               bool with_links);
+  void add_rules(uint64_t epoch, Slot& slot) const;
   void place(Slot& slot, const Slot* before) const;
   void route(Slot& slot);
   Precedent precedent_for(const Slot& slot) const;
@@ -102,6 +105,9 @@ class SlotBuilder {
   // By their starts: the first slot of each stretch that a change may yet displace, and the slot before it.
   std::map<RunTime, std::array<std::shared_ptr<const Slot>, 2>> first_slots_;
   Sky sky_;
+  // Those of the newest epoch that was steered. A change may build its slot again, but no earlier one.
+  uint64_t steered_epoch_ = 0;
+  std::vector<RouteRows> steered_rows_;
 };
 
 }  // namespace skein

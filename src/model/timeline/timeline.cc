@@ -48,6 +48,7 @@ void Timeline::State::run(TimelineOptions options) {
                                           .route_share = std::move(options.route_share),
                                           .routes_on_request = true});
     builder->resume(first_version, 0, nullptr);
+    builder->steer(std::move(options.first_rows));
     build_next(*builder);
     // Before it allocates a route table, since that may be what does not fit in memory.
     check_timeline_fits(network, ahead, size_of(network, *epochs.front()->slot));
@@ -106,6 +107,8 @@ void Timeline::State::route_next(EpochBuilder& builder) {
   const Clock::time_point start = work_clock(builder);
   const uint64_t first = network.epoch_at(routed_until);
   routed_until = builder.slots().route_next();
+  if (steering_began && first >= last_change)
+    steering_time = Clock::now() - *std::exchange(steering_began, std::nullopt);
   if (routes_time.note(network.calendar().stretch_end(first), work_clock(builder) - start)) set_early();
 }
 
@@ -156,7 +159,10 @@ bool Timeline::State::is_change_due() const {
   constexpr Nanos kMargin = std::chrono::milliseconds{50};
   const std::optional<uint64_t> epoch = events.next_change();
   if (!epoch || *epoch > held_from || *epoch >= awaited_from || *epoch > built) return false;
-  const Nanos rebuild = links_time.load() + routes_time.load();
+  constexpr int kSlowerWithWeights = 8;
+  Nanos rebuild = links_time.load() + routes_time.load();
+  if (steerings.contains(*epoch))
+    rebuild = std::max(rebuild, steering_time.value_or(kSlowerWithWeights * rebuild));
   const bool is_crowded = version > 0 && *epoch <= last_change + epochs_for_a_change();
   const Nanos lead =
       is_crowded ? std::max(kMargin, rebuild * 5 / 4 - network.scenario().time.epoch) : kMargin + 2 * rebuild;
@@ -169,12 +175,17 @@ void Timeline::State::apply_change(EpochBuilder& builder, std::unique_lock<std::
   SkyVersion old = events.version();
   const std::vector<PlannedEvent> added = events.take_next();
   const auto placement = placements.extract(first);
+  std::vector<FetchRouteRows> rows;
+  while (!steerings.empty() && steerings.begin()->first == first)
+    rows.push_back(std::move(steerings.extract(steerings.begin()).mapped()));
+  if (!rows.empty()) steering_began = Clock::now();
   is_changing = true;
   lock.unlock();
   if (placement) builder.slots().place_next(std::move(placement.mapped()));
   events.apply(first, added);
   const std::shared_ptr<const Slot> before = epochs[first - 1 - oldest]->slot;
   builder.resume(events.version(), first, before);
+  for (const FetchRouteRows& fetch : std::exchange(rows, {})) builder.steer(fetch());
   lock.lock();
 
   std::deque<std::unique_ptr<Epoch>> displaced;
@@ -304,6 +315,14 @@ void Timeline::await(std::optional<uint64_t> epoch) {
   state.awaited_from = epoch.value_or(EpochGate::kOpen);
   state.move_gate();
   state.needed.notify_one();
+}
+
+void Timeline::steer_from(uint64_t epoch, FetchRouteRows rows) {
+  State& state = *state_;
+  const std::lock_guard lock{state.mutex};
+  ensure(epoch >= state.held_from && epoch > 0, "routes change in no settled epoch");
+  state.steerings.emplace(epoch, std::move(rows));
+  state.events.add_empty_change(epoch);
 }
 
 void Timeline::release(std::vector<Event> events) {

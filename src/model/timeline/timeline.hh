@@ -34,6 +34,7 @@ struct TimelineOptions {
   std::optional<RouteShare> route_share;
   // It starts as after Timeline::hold(), before any of the scenario's own changes can have been applied.
   std::optional<uint64_t> held_from;
+  RouteRows first_rows;  // They hold from the start, on top of the scenario's.
 };
 
 // Builds a scenario's epochs in order on its own threads, without end, and frees those that every cursor has
@@ -54,6 +55,9 @@ class Timeline {
   // During a hold, gives satellites these hosts from any held epoch on. That is a change with no events, so
   // it starts a slot, and alters no packet's fate. It replaces an earlier placement for the same epoch.
   void place_from(uint64_t epoch, std::vector<HostId> host_of);
+  // The same for routing rows, which hold from that epoch. Those of one epoch are applied in the order of the
+  // calls. Epoch 0 can be steered only through TimelineOptions::first_rows.
+  void steer_from(uint64_t epoch, FetchRouteRows rows);
   // Ends the hold. Epochs are built again from the one in which the events become known, which must not be
   // before that of the hold. Each must have passed check_change().
   void release(std::vector<Event> events);

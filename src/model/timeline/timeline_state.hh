@@ -100,6 +100,7 @@ struct Timeline::State {
   bool is_changing = false;  // At `last_change`.
   // Those of Timeline::place_from() that the slots do not show yet, by their epochs.
   std::map<uint64_t, std::vector<HostId>> placements;
+  std::multimap<uint64_t, FetchRouteRows> steerings;  // The same for Timeline::steer_from().
   bool is_ready = false, stopping = false;
   std::exception_ptr failure;
 
@@ -107,6 +108,9 @@ struct Timeline::State {
   std::deque<std::unique_ptr<Epoch>> epochs;  // From `oldest` on.
   std::vector<std::unique_ptr<Epoch>> spares;
   RunTime routed_until{};
+  // What the newest slot that was steered took, from its rows to its routes, and when that work began.
+  std::optional<Nanos> steering_time;
+  std::optional<std::chrono::steady_clock::time_point> steering_began;
   bool has_enough_tables = false;
   uint64_t early = 0;  // Epochs that it adds to `ahead`.
   std::jthread thread;

@@ -155,6 +155,12 @@ std::vector<PlannedEvent> plan_scenario(const Network& network) {
 
 }  // namespace
 
+std::function<bool(NodeId, NodeId)> link_test(const Network& network) {
+  return [&network, grid = grid_of(network)](NodeId a, NodeId b) {
+    return can_link(network, grid, std::min(a, b), std::max(a, b));
+  };
+}
+
 // The network owns that calendar.
 SkyVersion whole_sky(const Network& network) { return {0, {std::shared_ptr<void>{}, &network.calendar()}}; }
 
@@ -258,6 +264,8 @@ Calendar::Calendar(const Network& network, const Calendar& before, size_t kept,
     if (planned.event->times_again)
       last_change_of_area_ = std::max(last_change_of_area_, planned.known_epoch);
   }
+  routing_rows_ = network.route_plan().epochs();
+  epochs_to_converge_ = network.epoch_at(RunTime{network.scenario().routing.convergence});
   layers_.resize(kept);
   layers_.push_back(std::make_shared<Layer>(std::move(events), kept == 0 ? 0 : layers_.back()->end_rank));
   changes_ = BucketChanges{before.changes_, kept, layers_.back()->events, network.scenario().time.epoch};
@@ -282,6 +290,7 @@ Calendar::Layer::Layer(std::vector<PlannedEvent> unsorted, size_t first_rank)
 
 // Events come in the order in which they start, so only the last spell can overlap a new one.
 void Calendar::Layer::add_down(const PlannedEvent& planned) {
+  failures.push_back(planned.first_epoch);
   std::map<uint64_t, uint64_t>& spells = downs[{planned.node, planned.other}];
   const uint64_t first = std::max(planned.first_epoch, spells.empty() ? 0 : spells.rbegin()->first);
   if (first < planned.end_epoch) spells[planned.end_epoch] = first;
@@ -314,13 +323,24 @@ uint64_t Calendar::stretch_end(uint64_t epoch) const {
                   regular_slot_end(epoch));
 }
 
+uint64_t Calendar::next_rerouting(uint64_t epoch) const {
+  const auto first_of = [&](std::span<const uint64_t> epochs, uint64_t delay) {
+    const auto found = std::ranges::lower_bound(epochs, epoch - std::min(epoch, delay));
+    return found == epochs.end() ? UINT64_MAX : *found + delay;
+  };
+  uint64_t next = first_of(routing_rows_, 0);
+  if (epochs_to_converge_ == 0) return next;
+  for (const auto& layer : layers_) next = std::min(next, first_of(layer->failures, epochs_to_converge_));
+  return next;
+}
+
 uint64_t Calendar::slot_end(uint64_t epoch) const {
   uint64_t end = stretch_end(epoch);
   for (const auto& layer : layers_) {
     const auto extra = std::ranges::upper_bound(layer->extra_slots, epoch);
     if (extra != layer->extra_slots.end()) end = std::min(end, *extra);
   }
-  return end;
+  return std::min(end, next_rerouting(epoch + 1));
 }
 
 bool Calendar::is_down(NodeId a, NodeId b, uint64_t first, uint64_t last) const {

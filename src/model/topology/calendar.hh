@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -70,6 +71,8 @@ class Calendar {
   uint64_t stretch_end(uint64_t epoch) const;
   // The first epoch of the next slot, regular or extra.
   uint64_t slot_end(uint64_t epoch) const;
+  // The first from `epoch` on in which a file's routing rows start to hold, or routes converge.
+  uint64_t next_rerouting(uint64_t epoch) const;
 
   // In the order in which they start, then in the file's. Of two that set the same thing, the later wins.
   // Requires a calendar of one layer, as a network's own is.
@@ -111,6 +114,7 @@ class Calendar {
     size_t end_rank;
     std::vector<std::pair<uint64_t, size_t>> ends;  // Epochs, and the positions of events that end there.
     std::vector<uint64_t> extra_slots;
+    std::vector<uint64_t> failures;  // The first epochs of those that take something down.
     // For each node or link that goes down: the end of each spell, and its first epoch. No two overlap.
     std::map<std::pair<NodeId, NodeId>, std::map<uint64_t, uint64_t>> downs;
     std::map<std::pair<NodeId, uint64_t>, RunTime> tails;
@@ -126,6 +130,8 @@ class Calendar {
   std::vector<std::shared_ptr<const Layer>> layers_;
   std::shared_ptr<const Areas> areas_ = std::make_shared<Areas>();
   BucketChanges changes_;
+  std::span<const uint64_t> routing_rows_;  // RoutePlan::epochs().
+  uint64_t epochs_to_converge_ = 0;
   bool has_tails_ = false;
   uint64_t last_change_of_area_ = 0;
 };
@@ -140,6 +146,9 @@ struct SkyVersion {
 
 // With all the scenario's events and changes.
 SkyVersion whole_sky(const Network& network);
+
+// Tells whether two nodes ever can have a link.
+std::function<bool(NodeId, NodeId)> link_test(const Network& network);
 
 // Throws InputError for a name that no node has.
 PlannedEvent plan_event(const Network& network, const Event& event);

@@ -10,6 +10,7 @@
 #include "model/orbit/constellation.hh"
 #include "model/scenario/scenario.hh"
 #include "model/topology/calendar.hh"
+#include "model/topology/route_plan.hh"
 #include "model/topology/sky.hh"
 
 namespace skein {
@@ -30,6 +31,7 @@ class Network {
 
   const Scenario& scenario() const { return scenario_; }
   const Constellation& constellation() const { return constellation_; }
+  const RoutePlan& route_plan() const { return route_plan_; }
   const Calendar& calendar() const { return calendar_; }
 
   RunTime epoch_start(uint64_t epoch) const {
@@ -169,6 +171,7 @@ class Network {
   SiteTree gateway_tree_, endpoint_tree_;
   std::vector<std::pair<Horizon, SiteTree>> terminal_trees_;
   std::map<std::string, NodeId, std::less<>> nodes_by_name_;
+  RoutePlan route_plan_;
   Calendar calendar_;
 };
 

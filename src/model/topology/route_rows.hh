@@ -19,6 +19,7 @@ struct LinkWeight {
   NodeId from{}, to{};
   float weight = kUsual;
 
+  uint64_t key() const { return uint64_t{index_of(from)} << 32 | index_of(to); }
   bool operator==(const LinkWeight&) const = default;
 };
 
@@ -30,11 +31,14 @@ struct NextHop {
 
   NodeId node{};
   // A satellite stands for the terminals that it serves too, and a gateway for the servers behind it. An
-  // endpoint's own rows win over those. So do a group's, which is given as its first terminal.
+  // endpoint's own rows win over those. It is no synthetic terminal.
   NodeId destination{};
   NodeId next{};  // A router, or the destination itself.
   float share = 1;
 
+  uint64_t key() const { return uint64_t{index_of(node)} << 32 | index_of(destination); }
+  // Whether it takes every packet, whatever the others of its key say: `next` is kShortest or an endpoint.
+  bool stands_alone(uint32_t routers) const { return index_of(next) >= routers && next != kNowhere; }
   bool operator==(const NextHop&) const = default;
 };
 

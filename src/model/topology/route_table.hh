@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.hh"
+#include "model/topology/forks.hh"
 
 namespace skein {
 
@@ -64,6 +65,7 @@ struct RouteTable {
   std::span<const uint8_t> has_row;
   std::shared_ptr<const void> owner;  // Of those two. Slots with the same links and columns share them.
   std::shared_ptr<const TracedRoutes> traced;  // Unless it has all rows.
+  const Forks* forks = nullptr;                // Null if every route is one port. `owner` has them.
   size_t columns_solved = 0;                   // The work that this slot's took.
 
   // A copy that a loop can keep in registers.
@@ -79,8 +81,20 @@ struct RouteTable {
   View view() const { return {ports.data(), stride}; }
   // Requires that the table has the entry.
   uint8_t port(NodeId router, uint32_t column) const { return view().port(router, column); }
-  // The same at any host's router, on a route between endpoints or of RouteShare::flows. Off those it may
-  // give kNoRoute.
+  // The same for one packet. `key` is called for its SplitKey, if that is needed.
+  template <typename Key>
+  [[gnu::always_inline]] uint8_t port(NodeId router, uint32_t column, const Key& key) const {
+    if (forks == nullptr) [[likely]]
+      return port(router, column);
+    return forked_port(router, column, key);
+  }
+  template <typename Key>
+  [[gnu::noinline]] uint8_t forked_port(NodeId router, uint32_t column, Key key) const {
+    const uint32_t chosen = forks->choose(router, column, key);
+    return chosen == Forks::kAsInTable ? port(router, column) : static_cast<uint8_t>(chosen);
+  }
+  // The likeliest at any host's router, on a route between endpoints or of RouteShare::flows. Off those it
+  // may give kNoRoute.
   uint8_t port_anywhere(NodeId router, uint32_t column) const {
     if (has_row.empty() || has_row[index_of(router)] != 0) return port(router, column);
     const uint32_t* const step = traced->find(index_of(router), column);

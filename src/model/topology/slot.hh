@@ -12,21 +12,14 @@
 #include "base/ids.hh"
 #include "base/time.hh"
 #include "model/topology/calendar.hh"
+#include "model/topology/route_graph.hh"
+#include "model/topology/route_rules.hh"
 #include "model/topology/route_table.hh"
 
 namespace skein {
 
-inline constexpr uint32_t kNoSuchLink = UINT32_MAX;
-
 // Earlier formats drop a packet for an endpoint that is down wherever it is.
 inline bool routes_to_down_endpoints(const Scenario& scenario) { return scenario.format >= 6; }
-
-// One direction of a link between two routers.
-struct Link {
-  NodeId from{}, to{};
-  uint32_t previous =
-      kNoSuchLink;  // Its number in the slot before, or kNoSuchLink if it is new and starts empty.
-};
 
 // Each router's shortest way to the far end of any of some fibres.
 struct GroundRoutes {
@@ -37,6 +30,15 @@ struct GroundRoutes {
   std::vector<uint32_t> km;          // A gateway's includes the cost of relaying, unless it takes its fibre.
   std::vector<NodeId> last_gateway;  // kNoNode if there is no way.
   uint32_t column = RouteTable::kUnreachable;
+  std::shared_ptr<const GroundRoutes> back;  // With every link reversed, unless that changes nothing.
+};
+
+// The column of an endpoint that next hops name as their destination. Elsewhere it is `like` another.
+struct OwnColumn {
+  NodeId endpoint{};
+  uint32_t column = 0, like = 0;
+
+  bool operator==(const OwnColumn&) const = default;
 };
 
 // The satellites that change host as a slot starts.
@@ -52,7 +54,7 @@ struct Slot {
   uint32_t number = 0;
   uint32_t number_without_moves = 0;  // A slot that starts only for a move has that of the one before.
   uint32_t stretch_number = 0;        // No event or change alters it: see Calendar.
-  // False for one that starts only because a change becomes known.
+  // False for one that starts only because a change becomes known, or because routes change.
   bool is_planned = true;
   // `end` is as it was planned, and packets are timed by that. A change may cut the slot short: see
   // EpochCursor::sure_until().
@@ -65,6 +67,12 @@ struct Slot {
   // Router r sends on links [first_link[r], first_link[r + 1]). A satellite's links to satellites come first.
   std::vector<uint32_t> first_link;
   std::vector<Link> links;
+
+  // What [routing] has in force.
+  RouteRules rules;
+  std::vector<LostLink> lost_links;  // In order of `from`.
+  std::optional<RouteGraph> route_graph;
+  std::vector<OwnColumn> own_columns;
 
   RouteTable routes;
   // For every node, the column that leads to it. A terminal has its satellite's, and a server its gateway's.
@@ -110,16 +118,14 @@ struct Slot {
     return outage_ends.empty() ? RunTime{} : outage_ends[terminal];
   }
 
+  WeightedLinks links_by_length() const { return {first_link, links, length_km, length_km}; }
+  // What routes are chosen by.
+  WeightedLinks weighted_links() const { return route_graph ? route_graph->view() : links_by_length(); }
   // The link from one router to another, or kNoSuchLink.
-  uint32_t find_link(NodeId from, NodeId to) const {
-    for (uint32_t link = first_link[index_of(from)]; link < first_link[index_of(from) + 1]; ++link) {
-      if (links[link].to == to) return link;
-    }
-    return kNoSuchLink;
-  }
+  uint32_t find_link(NodeId from, NodeId to) const { return links_by_length().find(from, to); }
 
   std::vector<RunTime> outage_ends;  // Empty if the scenario has no outages.
-  std::vector<uint32_t> length_km;   // For each link, at `start`: what routes are chosen by.
+  std::vector<uint32_t> length_km;   // For each link, at `start`.
   uint64_t digest = 0;
 
   // What the next slot is built from, besides terminals' links.

@@ -45,7 +45,7 @@ class FirstHops {
         now_(now),
         host_(share.host),
         routers_(network.routers()),
-        routes_(slot.routes.view()),
+        routes_(slot.routes),
         first_link_(slot.first_link.data()),
         links_(slot.links.data()),
         column_of_(slot.column_of.data()),
@@ -62,10 +62,10 @@ class FirstHops {
   }
 
   // Or from a satellite.
-  [[gnu::always_inline]] Start from_gateway(const Flow& flow) const {
+  [[gnu::always_inline]] Start from_gateway(const Flow& flow, uint32_t number) const {
     if (network_.is_satellite(flow.from)) [[unlikely]]
       return under(flow.from, flow.from);
-    const uint8_t port = routes_.port(flow.from, column(flow));
+    const uint8_t port = routes_.port(flow.from, column(flow), [number] { return SplitKey{number}; });
     if (port >= RouteTable::kHere) [[unlikely]]
       return without_satellite(flow, flow.from, Fate::kDelivered);
     return under(links_[first_link_[index_of(flow.from)] + port].to, flow.from);
@@ -106,7 +106,7 @@ class FirstHops {
   RunTime now_;
   HostId host_;
   uint32_t routers_;
-  RouteTable::View routes_;
+  const RouteTable& routes_;
   const uint32_t* first_link_;
   const Link* links_;
   const uint32_t* column_of_;

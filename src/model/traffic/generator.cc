@@ -85,7 +85,7 @@ void Generator::step_back(const Epoch& epoch, uint32_t first, uint32_t end) {
     FlowRecord& flow = flows_[number];
     const Flow& ends = demand_.flows()[number];
     const bool is_booked_here =
-        (network_.is_router(ends.from) ? hops.from_gateway(ends) : hops.from_terminal(ends)).is_here;
+        (network_.is_router(ends.from) ? hops.from_gateway(ends, number) : hops.from_terminal(ends)).is_here;
     if (!is_booked_here || !flow.is_passed_over() || flow.has_ended()) continue;
     FlowState state = flow.state();
     sources_.step_back(number, state, epoch.start);
@@ -127,7 +127,7 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
     const uint32_t number = ringing;
     const Flow& flow = all[number];
     FlowRecord& record = records[number];
-    const FirstHops::Start start = kFromGateways ? hops.from_gateway(flow) : hops.from_terminal(flow);
+    const FirstHops::Start start = kFromGateways ? hops.from_gateway(flow, number) : hops.from_terminal(flow);
     record.set_passed_over(!start.is_here);
     if (!start.is_here) {
       add_elsewhere(job, name_of(number, kNotBooked));

@@ -41,7 +41,9 @@ void Flows::add(const Ending& packet) {
   FlowSums& sums = sums_.at({latest_, entry.from, entry.to});
   sums.fates.add(packet.fate);
   if (packet.detail == Detail::kHandover) ++sums.handover;
-  if (packet.detail == Detail::kNoRoute) ++sums.no_route;
+  if (packet.detail == Detail::kNoRoute || packet.detail == Detail::kLoop ||
+      packet.detail == Detail::kDeadNextHop)
+    ++sums.no_route;
   if (packet.detail == Detail::kLoss) ++sums.loss;
   if (packet.detail == Detail::kTtl) ++sums.expired;
   if (packet.fate != Fate::kDelivered) return;

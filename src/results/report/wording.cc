@@ -45,6 +45,8 @@ std::string cause_of_loss(const ResultTable& packet) {
       {"no_route", "there was no route to its destination"},
       {"unconfirmed", "no surviving record says how it ended"},
       {"ttl", "its TTL ran out"},
+      {"loop", "next hops sent it round a loop until its TTL ran out"},
+      {"dead_next_hop", "its route named a link that was not there"},
       {"too_big", "it was larger than the `mtu` of its sender or its receiver"},
       {"eth0_down", "an application had taken the receiver's eth0 down"},
       {"eth0_mtu", "it was larger than the MTU that an application had given the receiver's eth0"},

@@ -22,7 +22,7 @@ std::string_view name_of(Fate fate) { return pick(fate, "delivered", "queue_full
 
 std::string_view name_of(Detail detail) {
   return pick(detail, "", "handover", "no_route", "ttl", "loss", "emulator", "unconfirmed", "too_big",
-              "eth0_down", "eth0_mtu", "cell", "obstructed");
+              "eth0_down", "eth0_mtu", "cell", "obstructed", "loop", "dead_next_hop");
 }
 
 std::string_view name_of(DropRule rule) {

@@ -142,6 +142,8 @@ void add_counts(Json& json, const Summary& summary) {
                                     {"mean_delay_ns", summary.mean_delay_ns},
                                     {"digest", fmt::format("{:016x}", totals.synthetic_digest)}});
   if (summary.part_format > 5) json["synthetic"]["skipped"] = totals.synthetic_skipped;
+  if (totals.synthetic_looped > 0) json["synthetic"]["loop"] = totals.synthetic_looped;
+  if (totals.synthetic_dead_next_hop > 0) json["synthetic"]["dead_next_hop"] = totals.synthetic_dead_next_hop;
   json["real"] =
       fates_json(totals.real, {{"late", totals.real_late},
                                {"slipped", totals.real_slipped},

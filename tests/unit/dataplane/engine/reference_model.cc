@@ -10,6 +10,7 @@
 #include "dataplane/engine/reference_backlog.hh"
 #include "dataplane/engine/reference_cells.hh"
 #include "dataplane/engine/reference_routers.hh"
+#include "dataplane/engine/reference_routes.hh"
 #include "dataplane/engine/reference_skies.hh"
 #include "dataplane/exchange/cell_plan.hh"
 #include "dataplane/peers/handoff.hh"
@@ -273,21 +274,31 @@ class Model {
     if (!network_.is_router(event.node)) return cross_ground(event, epoch, Direction::kUp, event.time, bytes);
     if (event.takes_fibre || is_within_a_pop(event))
       return cross_ground(event, epoch, Direction::kDown, event.time, bytes);
-    if (has_no_way(event, slot)) return end(event, Fate::kNoLink, Detail::kNoRoute);
+    if (has_no_way(event, slot)) return end(event, Fate::kNoLink, why_no_way(event, slot));
     if (!network_.is_satellite(event.node) || !is_managed(event, event.node, event.time))
       pass_router(event, epoch);
   }
 
-  static uint8_t port_for(const Event& event, const Slot& slot) {
-    return slot.routes.port(event.node, slot.column_of[index_of(event.packet.to)]);
+  reference::Router router_for(const Event& event, const Slot& slot) const {
+    if (event.entry != nullptr)
+      return {network_, slot, event.packet.to, reference::flow_of(*event.entry), index_of(event.entry->id)};
+    const bool starts_at_gateway = event.hops == 0 && !network_.is_satellite(event.node);
+    return {network_, slot, event.packet.to, event.packet.flow,
+            starts_at_gateway ? 0 : static_cast<uint64_t>(to_ns(event.packet.born))};
   }
-  static bool has_no_way(const Event& event, const Slot& slot) {
+  uint8_t port_for(const Event& event, const Slot& slot) const {
+    return router_for(event, slot).port(event.node).value_or(RouteTable::kNoRoute);
+  }
+  Detail why_no_way(const Event& event, const Slot& slot) const {
+    return router_for(event, slot).port(event.node) ? Detail::kNoRoute : Detail::kDeadNextHop;
+  }
+  bool has_no_way(const Event& event, const Slot& slot) const {
     return port_for(event, slot) == RouteTable::kNoRoute || event.hops == 255;
   }
 
   void pass_router(Event event, const Epoch& epoch) {
     const Slot& slot = *epoch.slot;
-    if (has_no_way(event, slot)) return end(event, Fate::kNoLink, Detail::kNoRoute);
+    if (has_no_way(event, slot)) return end(event, Fate::kNoLink, why_no_way(event, slot));
     const uint32_t bytes = bytes_of(event);
     const uint8_t port = port_for(event, slot);
     TickTime time = event.time;
@@ -887,8 +898,12 @@ class Model {
   void reach(Event event, NodeId next, RunTime time) {
     const NodeId to = event.packet.to;
     const bool is_relayed = network_.is_router(event.node) && !network_.is_satellite(next);
+    const RunTime left = event.time;
+    const bool is_from_router = network_.is_router(event.node);
     const auto takes_fibre = [&] {
       const Slot& slot = *sky_->at(event.time).slot;
+      if (const auto rows = router_for(event, slot).rows(next); !rows.empty())
+        return rows[0].next == to && router_for(event, slot).port(next);
       const GroundRoutes& routes = slot.ground_routes[slot.ground_routes_of[network_.terminal_of(to)]];
       return routes.last_gateway[index_of(next)] == next;
     };
@@ -911,7 +926,9 @@ class Model {
     if (!is_last) event.time = handled;
     event.propagation += event.time - time;
     if (event.entry == nullptr || event.hops < event.entry->ttl) return events_.push(event);
-    end(event, Fate::kNoLink, Detail::kTtl);
+    const bool loops = is_from_router && router_for(event, *sky_->at(left).slot).returns_to(next);
+    end(event, Fate::kNoLink, loops ? Detail::kLoop : Detail::kTtl);
+    if (event.hops == 255) return;
     send(answers_.emplace_back(stand_in_answer(*event.entry, next, handled)));
   }
 
