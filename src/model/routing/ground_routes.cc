@@ -220,6 +220,9 @@ std::optional<Nanos> fibre_delay(const Network& network, const Slot& slot, NodeI
   const std::vector<Fibre>& fibres = routes_to(network, slot, server).fibres;
   const auto fibre = std::ranges::find(fibres, index_of(gateway) - network.satellites(), &Fibre::gateway);
   if (fibre == fibres.end()) return std::nullopt;
+  // Until routes converge they still end at a gateway that is down.
+  const uint64_t epoch = network.epoch_at(slot.start);
+  if (!slot.lost_links.empty() && slot.version.calendar->is_down(gateway, epoch, epoch)) return std::nullopt;
   return fibre->delay;
 }
 

@@ -111,7 +111,8 @@ std::string explain_no_path(const Network& network, const Epoch& epoch, NodeId f
   }
   const NodeId first = first_router(network, slot, from, to), last = router_of(network, slot, to);
   const RouteWalk walk = walk_route(network, slot, first, to);
-  if (walk.end == RouteWalk::End::kArrived) return {};
+  if (walk.end == RouteWalk::End::kArrived)
+    return slot.lost_links.empty() ? "" : explain_if_down(network, epoch, first);
   if (walk.end != RouteWalk::End::kNoRoute || !walk.links.empty() ||
       !rows_for(network, slot, first, to).empty())
     return explain_broken_route(network, slot, walk, to);

@@ -53,6 +53,13 @@ void SweepGraph::lay_out(const WeightedLinks& links) {
   for (Plane& plane : planes) {
     for (std::vector<Pull>& pulls : plane.pulls) pulls.clear();
     plane.readers.clear();
+    plane.uplinks.clear();
+  }
+  for (uint32_t link = links.first_link[satellites]; link < links.links.size(); ++link) {
+    const uint32_t satellite = index_of(links.links[link].to);
+    if (links.cost[link] != kFar)
+      planes[plane_of[satellite]].uplinks.push_back(
+          {satellite, {index_of(links.links[link].from), links.cost[link]}});
   }
   for (const ShellPlanes& shell : shells) {
     for (uint32_t satellite = planes[shell.first].first; satellite < planes[shell.end - 1].end; ++satellite) {

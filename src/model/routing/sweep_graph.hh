@@ -39,6 +39,7 @@ struct SweepGraph {
     uint32_t first = 0, end = 0;
     std::array<std::vector<Pull>, kSides> pulls;
     std::vector<Reader> readers;
+    std::vector<Pull> uplinks;  // From the gateway `way.to`.
   };
   struct ShellPlanes {
     uint32_t first = 0, end = 0;

@@ -194,10 +194,10 @@ class Sweeper {
   // Relaxes the links from gateways to a shell's satellites.
   void relay_into(const SweepGraph::ShellPlanes& shell) {
     for (uint32_t plane = shell.first; plane < shell.end; ++plane) {
-      for (const auto& [satellite, way] : graph_.planes[plane].pulls[SweepGraph::kGround]) {
+      for (const auto& [satellite, way] : graph_.planes[plane].uplinks) {
         if (is_zero(relax(rows_[way.to], rows_[satellite], way.km + graph_.relay_km, all(0)))) continue;
         for (uint32_t up = graph_.first_way[way.to]; up < graph_.first_way[way.to + 1]; ++up) {
-          if (graph_.ways[up].km != SweepGraph::kFar)
+          if (graph_.ways[up].to != way.to)
             stale_[graph_.plane_of[graph_.ways[up].to]] |= 1 << SweepGraph::kGround;
         }
       }
