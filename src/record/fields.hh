@@ -143,6 +143,6 @@ inline constexpr uint64_t kGreatest<Sync> = index_of(Sync::kLoose);
 template <>
 inline constexpr uint64_t kGreatest<Notice::Kind> = index_of(Notice::Kind::kCancelled);
 template <>
-inline constexpr uint64_t kGreatest<Stop::Reason> = index_of(Stop::Reason::kFailed);
+inline constexpr uint64_t kGreatest<Stop::Reason> = index_of(Stop::Reason::kAppEnded);
 
 }  // namespace skein

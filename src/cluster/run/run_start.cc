@@ -76,6 +76,10 @@ RunRules LocalWork::prepare() {
   failures_.check();
   save_scenario();
   const Scenario& scenario = layout_->network.scenario();
+  std::set<std::string> ending_apps;
+  for (const App& app : scenario.apps) {
+    if (app.ends_run) ending_apps.insert(app.name);
+  }
   return {.hosts = plan_.hosts,
           .self = self_,
           .duration = layout_->end.time_since_epoch(),
@@ -83,7 +87,8 @@ RunRules LocalWork::prepare() {
           .stop_on_host_loss = scenario.stop_on_host_loss,
           .is_replay = plan_.replay.has_value(),
           .sync = plan_.offline || plan_.hosts.size() == 1 ? Sync::kExact : plan_.sync,
-          .timeout = {plan_.host_timeout}};
+          .timeout = {plan_.host_timeout},
+          .ending_apps = std::move(ending_apps)};
 }
 
 void LocalWork::build() {

@@ -34,7 +34,7 @@ std::string_view name_of(Sync sync) { return pick(sync, "exact", "loose"); }
 std::string_view name_of(Notice::Kind kind) { return pick(kind, "planned", "done", "cancelled"); }
 
 std::string_view name_of(Stop::Reason reason) {
-  return pick(reason, "asked", "host_loss", "behind", "mismatch", "fenced", "failed");
+  return pick(reason, "asked", "host_loss", "behind", "mismatch", "fenced", "failed", "app_ended");
 }
 
 std::string_view node_name(const RunHeader& header, NodeId node) {
