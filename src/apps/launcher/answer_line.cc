@@ -6,6 +6,7 @@
 #include "apps/launcher/controller_lines.hh"
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/topology/route_plan.hh"
 
 namespace skein {
 namespace {
@@ -47,6 +48,14 @@ uint32_t terminal_named(const Network& network, std::string_view name) {
       group == groups.end() || number >= group->count)
     throw InputError(fmt::format("no terminal is named {}", excerpt(name)));
   return network.first_terminal_of_group(static_cast<uint32_t>(group - groups.begin())) + number;
+}
+
+void add_weight(const Network& network, const AnswerCells& cells, ControllerAnswer& answer) {
+  answer.routes.weights.push_back(read_weight(network, cells[0], cells[1], cells[2]));
+}
+
+void add_next_hop(const Network& network, const AnswerCells& cells, ControllerAnswer& answer) {
+  answer.routes.next_hops.push_back(read_next_hop(network, cells[0], cells[1], cells[2], cells[3]));
 }
 
 void add_link(const Network& network, const AnswerCells& cells, ControllerAnswer& answer) {
@@ -94,6 +103,8 @@ AnswerCells cells_of(const Json& row, const std::vector<AnswerColumn>& columns) 
 
 ControllerAnswer read_answer_line(const Network& network, std::string_view line) {
   static const std::vector<AnswerTable> tables{
+      {"weights", {{"from"}, {"to"}, {"weight"}}, add_weight},
+      {"next_hops", {{"node"}, {"destination"}, {"next"}, {"share", true}}, add_next_hop},
       {"links", {{"a"}, {"b"}, {"up", true}}, add_link},
       {"terminals", {{"terminal"}, {"satellite"}}, add_terminal}};
   const Json json = Json::parse(line, nullptr, false);

@@ -69,7 +69,11 @@ void AnswerGate::await_recorded() {
 }
 
 void AnswerGate::steer(const LoggedAnswer& answer) {
-  if (unpack_answer(network_, answer.rows).rows() > 0) throw InputError("the timeline takes no rows yet");
+  const uint64_t epoch = network_.epoch_at(answer.holds_from);
+  ControllerAnswer rows = unpack_answer(network_, answer.rows);
+  if (!rows.orders.empty()) throw InputError("the timeline takes no links or terminals yet");
+  if (!rows.routes.weights.empty() || !rows.routes.next_hops.empty())
+    timeline_.steer_from(epoch, [routes = std::move(rows.routes)]() mutable { return std::move(routes); });
 }
 
 }  // namespace skein

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/thread_failures.hh"
+#include "model/routing/load_balancer.hh"
 #include "record/packed_answer.hh"
 
 namespace skein {
@@ -36,7 +37,12 @@ void ControllerThread::run(const std::stop_token& stop) {
   std::optional<ControllerProgram> program;
   std::string cause;
   try {
-    serve(program.emplace(setup_, stop), stop);
+    if (setup_.network.scenario().control.balances) {
+      LoadBalancer balancer{setup_.network};
+      serve(balancer, stop);
+    } else {
+      serve(program.emplace(setup_, stop), stop);
+    }
   } catch (const std::exception& error) {
     cause = cause_of(error);
   }

@@ -1,14 +1,17 @@
 #include <fmt/format.h>
 
+#include "model/scenario/read_control.hh"
 #include "model/scenario/reading.hh"
 #include "model/scenario/route_file.hh"
 
 namespace skein {
 
 void read_routing(Reading& reading) {
-  if (!reading.top.has("routing")) return;
+  if (!reading.top.has("routing")) return read_control(reading, nullptr);
   Section& section =
-      reading.top.table("routing", {"weights", "next_hops", "metric", "equal_cost", "split", "convergence"});
+      reading.top.table("routing", {"weights", "next_hops", "metric", "equal_cost", "split", "convergence",
+                                    "balance", "controller", "period", "lag", "timeout", "show_terminals"});
+  read_control(reading, &section);
   RoutingSettings& routing = reading.scenario.routing;
   if (section.has("weights"))
     routing.weights = std::make_shared<RouteFile>(reading.read_file(section, "weights", read_weights_file));

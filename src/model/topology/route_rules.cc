@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <set>
 
 namespace skein {
 namespace {
@@ -42,6 +43,17 @@ void RouteRules::add(RouteRows rows, uint32_t routers) {
   };
   if (!rows.weights.empty()) weights_ = with_rows(weights(), rows.weights, digest_, keep_weight);
   if (!rows.next_hops.empty()) next_hops_ = with_rows(next_hops(), rows.next_hops, digest_, keep_next_hops);
+}
+
+void RouteRules::forget_next_hops(const std::function<bool(const NextHop&)>& spoils) {
+  std::set<NodeId> spoiled;
+  for (const NextHop& row : next_hops()) {
+    if (spoils(row)) spoiled.insert(row.destination);
+  }
+  if (spoiled.empty()) return;
+  std::vector<NextHop> kept = *next_hops_;
+  std::erase_if(kept, [&](const NextHop& row) { return spoiled.contains(row.destination); });
+  next_hops_ = std::make_shared<const std::vector<NextHop>>(std::move(kept));
 }
 
 }  // namespace skein

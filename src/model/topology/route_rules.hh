@@ -13,6 +13,9 @@ class RouteRules {
  public:
   // `routers` is how many the network has.
   void add(RouteRows rows, uint32_t routers);
+  void forget_next_hops() { next_hops_.reset(); }
+  // Only those to each destination that has such a row.
+  void forget_next_hops(const std::function<bool(const NextHop&)>& spoils);
 
   // Both are in order of key. None gives the usual weight or route back, or has a share of 0.
   std::span<const LinkWeight> weights() const { return weights_ ? *weights_ : std::span<const LinkWeight>{}; }

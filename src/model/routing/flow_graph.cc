@@ -1,0 +1,204 @@
+#include "model/routing/flow_graph.hh"
+
+#include <map>
+#include <queue>
+
+#include "model/routing/course.hh"
+#include "model/routing/sweep_graph.hh"
+
+namespace skein {
+namespace {
+
+constexpr double kUnreached = std::numeric_limits<double>::infinity();
+// A bucket costs nothing up to this share of its rate, and as much as so many links once it is full. So a
+// way that is ten times as long still gets its share.
+constexpr double kRoomy = 0.6, kLinksWhenFull = 300;
+
+using Arcs = std::map<uint32_t, double>;  // What each of a router's carries.
+
+// Takes every circle out of the flows from some routers on. That leaves what enters and leaves the sky.
+class Untangler {
+ public:
+  Untangler(const Slot& slot, std::map<uint32_t, Arcs>& arcs_of) : slot_(slot), arcs_of_(arcs_of) {}
+
+  void untangle_from(uint32_t first) {
+    for (std::vector<Step> path{{first}}; !path.empty();) {
+      Step& step = path.back();
+      Arcs& arcs = arcs_of_[step.router];
+      step.arc = std::ranges::find_if(arcs, [this](const auto& arc) {
+        return arc.second > 0 && arc.first < slot_.links.size() && !is_done_[head(arc.first)];
+      });
+      if (step.arc == arcs.end()) {
+        is_done_[step.router] = true;
+        path.pop_back();
+        continue;
+      }
+      const uint32_t next = head(step.arc->first);
+      const auto again = std::ranges::find(path, next, &Step::router);
+      if (again == path.end()) {
+        path.push_back({next});
+        continue;
+      }
+      double least = kUnreached;
+      for (auto one = again; one != path.end(); ++one) least = std::min(least, one->arc->second);
+      for (auto one = again; one != path.end(); ++one) one->arc->second -= least;
+      path.erase(again + 1, path.end());
+    }
+  }
+
+ private:
+  struct Step {
+    uint32_t router = 0;
+    Arcs::iterator arc;
+  };
+
+  uint32_t head(uint32_t link) const { return index_of(slot_.links[link].to); }
+
+  const Slot& slot_;
+  std::map<uint32_t, Arcs>& arcs_of_;
+  std::map<uint32_t, bool> is_done_;
+};
+
+}  // namespace
+
+FlowGraph::FlowGraph(const Network& network, const Epoch& epoch)
+    : network_(network), slot_(*epoch.slot), links_(static_cast<uint32_t>(slot_.links.size())) {
+  const WeightedLinks weighted = slot_.weighted_links();
+  const auto as_cost = [](uint32_t cost) { return cost == SweepGraph::kFar ? kUnreached : cost; };
+  for (uint32_t number = 0; number < links_; ++number) {
+    const Link& link = slot_.links[number];
+    cost_.push_back(as_cost(weighted.cost[weighted.find(link.from, link.to)]));
+    back_.push_back(slot_.find_link(link.to, link.from));
+    rate_.push_back(epoch.link_limiter(number).rate_bps());
+    if (cost_.back() != kUnreached) mean_cost_ += cost_.back() / links_;
+  }
+  for (uint32_t satellite = 0; satellite < network.satellites(); ++satellite)
+    rate_.push_back(epoch.satellite_limiter(NodeId{satellite}).rate_bps());
+  rate_.resize(links_ + network.routers(), kUnreached);
+  load_.resize(rate_.size());
+  relay_cost_ = as_cost(relay_cost(relay_km_of(network.scenario().gateway), weighted.measure));
+}
+
+void FlowGraph::lay(const Spread& spread, double sign) {
+  for (const auto& [arc, bps] : spread) {
+    if (is_link(arc)) load_[arc] += sign * bps;
+    load_[links_ + tail(arc)] += sign * bps;
+  }
+}
+
+double FlowGraph::excess(double share) const {
+  double sum = 0;
+  for (size_t bucket = 0; bucket < load_.size(); ++bucket)
+    sum += std::max(0.0, load_[bucket] - share * rate_[bucket]);
+  return sum;
+}
+
+double FlowGraph::rate_of_fullest() const {
+  size_t fullest = 0;
+  for (size_t bucket = 0; bucket < load_.size(); ++bucket)
+    fullest = load_[bucket] / rate_[bucket] > load_[fullest] / rate_[fullest] ? bucket : fullest;
+  return rate_[fullest];
+}
+
+bool FlowGraph::is_crowded(const Spread& spread) const {
+  return std::ranges::any_of(spread, [this](const ArcFlow& flow) {
+    return toll(flow.arc, 0) + toll(links_ + tail(flow.arc), 0) > 0;
+  });
+}
+
+double FlowGraph::toll(uint32_t bucket, double more_bps) const {
+  const double crowding = ((load_[bucket] + more_bps) / rate_[bucket] - kRoomy) / (1 - kRoomy);
+  return crowding > 0 ? kLinksWhenFull * mean_cost_ * crowding * crowding * crowding * crowding : 0;
+}
+
+// Dijkstra's algorithm, backwards from the exits. Unless it `is_whole`, it ends with the last source.
+void FlowGraph::search(const Commodity& commodity, std::optional<double> more_bps, bool is_whole) {
+  using Reached = std::pair<double, uint32_t>;
+  std::priority_queue<Reached, std::vector<Reached>, std::greater<>> queue;
+  next_.assign(network_.routers(), kNoArc);
+  distance_.assign(network_.routers(), kUnreached);
+  settled_.clear();
+  const auto offer = [&](uint32_t arc, double distance) {
+    const uint32_t router = tail(arc);
+    if (distance >= distance_[router]) return;
+    if (more_bps) distance += toll(links_ + router, *more_bps) + (is_link(arc) ? toll(arc, *more_bps) : 0);
+    if (distance >= distance_[router]) return;
+    next_[router] = arc;
+    queue.emplace(distance_[router] = distance, router);
+  };
+  for (const Commodity::Exit& exit : commodity.exits) offer(links_ + exit.router, exit.cost);
+  for (size_t left = commodity.sources.size(); !queue.empty() && (left > 0 || is_whole);) {
+    const auto [distance, router] = queue.top();
+    queue.pop();
+    if (distance > distance_[router]) continue;
+    settled_.push_back(router);
+    left -= std::ranges::binary_search(commodity.sources, router, {}, &Commodity::Source::router) ? 1 : 0;
+    const double relaying = router >= network_.satellites() && is_link(next_[router]) ? relay_cost_ : 0;
+    for (uint32_t link = slot_.first_link[router]; link < slot_.first_link[router + 1]; ++link)
+      offer(back_[link], distance + relaying + cost_[back_[link]]);
+  }
+  work_ += settled_.size();
+}
+
+// Rates are whole numbers, so that sums and differences of them are exact.
+Spread FlowGraph::route(const Commodity& commodity, double share, bool minds_load) {
+  const double largest = std::ranges::max(commodity.sources, {}, &Commodity::Source::bps).bps;
+  search(commodity, minds_load ? std::optional{share * largest} : std::nullopt, false);
+  std::vector<double>& carried = distance_;
+  std::ranges::fill(carried, 0);
+  for (const Commodity::Source& source : commodity.sources)
+    carried[source.router] = std::ceil(share * source.bps);
+  Spread spread;
+  for (auto router = settled_.rbegin(); router != settled_.rend(); ++router) {
+    if (carried[*router] == 0) continue;
+    const uint32_t arc = next_[*router];
+    spread.push_back({arc, carried[*router]});
+    if (is_link(arc)) carried[index_of(slot_.links[arc].to)] += carried[*router];
+  }
+  return spread;
+}
+
+Spread FlowGraph::follow(const Commodity& commodity, std::span<const NextHop> rows) {
+  search(commodity, std::nullopt, true);
+  std::map<uint32_t, double> front;
+  for (const Commodity::Source& source : commodity.sources) front[source.router] = source.bps;
+  Spread spread;
+  const auto take = [&](uint32_t arc, double bps) {
+    static_assert(kNoArc == kNoSuchLink);
+    if (arc == kNoArc) return;
+    spread.push_back({arc, bps});
+    if (is_link(arc)) front[index_of(slot_.links[arc].to)] += bps;
+  };
+  for (uint32_t hops = 0; hops < kMaxHops && !front.empty(); ++hops) {
+    for (const auto& [router, bps] : std::exchange(front, {})) {
+      const std::span<const NextHop> own =
+          rows_with_key(rows, NextHop{NodeId{router}, commodity.destination}.key());
+      if (own.empty()) take(next_[router], bps);
+      for (const NextHop& row : own)
+        take(network_.is_router(row.next) ? slot_.find_link(row.node, row.next) : links_ + router,
+             bps * row.share);
+    }
+  }
+  return spread;
+}
+
+std::vector<NextHop> FlowGraph::rows_of(const Commodity& commodity, const Spread& spread) const {
+  std::map<uint32_t, Arcs> arcs_of;
+  for (const auto& [arc, bps] : spread) arcs_of[tail(arc)][arc] += bps;
+  Untangler untangler{slot_, arcs_of};
+  for (const auto& [router, arcs] : arcs_of) untangler.untangle_from(router);
+  std::vector<NextHop> rows;
+  for (const auto& [router, arcs] : arcs_of) {
+    double total = 0;
+    for (const auto& [arc, bps] : arcs) total += bps;
+    for (const auto& [arc, bps] : arcs) {
+      if (bps == 0 || NodeId{router} == commodity.destination) continue;
+      rows.push_back({NodeId{router}, commodity.destination,
+                      is_link(arc) ? slot_.links[arc].to : commodity.destination,
+                      static_cast<float>(bps / total)});
+    }
+  }
+  return rows;
+}
+
+}  // namespace skein

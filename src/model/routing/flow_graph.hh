@@ -1,0 +1,82 @@
+#pragma once
+
+#include <span>
+
+#include "model/topology/epoch.hh"
+#include "model/topology/route_rows.hh"
+
+namespace skein {
+
+// All the traffic for one destination.
+struct Commodity {
+  struct Source {
+    uint32_t router = 0;
+    double bps = 0;
+  };
+  struct Exit {
+    uint32_t router = 0;
+    double cost = 0;
+  };
+
+  NodeId destination{};  // A router, or a server at a PoP.
+  std::vector<Source> sources;
+  std::vector<Exit> exits;  // That router, or the PoP's gateways.
+  double bps = 0;
+};
+
+// Some of a commodity's traffic, as it lies on the arcs. An arc may come more than once.
+struct ArcFlow {
+  uint32_t arc = 0;
+  double bps = 0;
+};
+using Spread = std::vector<ArcFlow>;
+
+// An epoch's links as a graph that carries steady flows. Its arcs are the links, by their numbers, and then
+// one for each router, by which flows leave the sky.
+class FlowGraph {
+ public:
+  FlowGraph(const Network& network, const Epoch& epoch);
+
+  // Adds a spread to the buckets' loads, or with a sign of -1 takes it off.
+  void lay(const Spread& spread, double sign = 1);
+  void clear() { std::ranges::fill(load_, 0); }
+  // What the buckets are given beyond that share of their rates, in bit/s.
+  double excess(double share) const;
+  double rate_of_fullest() const;
+  bool is_crowded(const Spread& spread) const;
+
+  // That share of each source's traffic, along its cheapest path. With `minds_load`, crowded buckets cost
+  // more.
+  Spread route(const Commodity& commodity, double share, bool minds_load);
+  // All of it, along these rows and else the shortest paths.
+  Spread follow(const Commodity& commodity, std::span<const NextHop> rows);
+  // Rows for every router that the spread passes. They form no loop, and never lead to a router without one.
+  std::vector<NextHop> rows_of(const Commodity& commodity, const Spread& spread) const;
+
+  // Routers that its searches have settled.
+  uint64_t work() const { return work_; }
+
+ private:
+  static constexpr uint32_t kNoArc = UINT32_MAX;
+
+  bool is_link(uint32_t arc) const { return arc < links_; }
+  uint32_t tail(uint32_t arc) const { return is_link(arc) ? index_of(slot_.links[arc].from) : arc - links_; }
+  double toll(uint32_t bucket, double more_bps) const;
+  void search(const Commodity& commodity, std::optional<double> more_bps, bool is_whole);
+
+  const Network& network_;
+  const Slot& slot_;
+  const uint32_t links_;
+  std::vector<double> cost_;    // Of each link.
+  std::vector<uint32_t> back_;  // Its other direction.
+  double mean_cost_ = 0, relay_cost_ = 0;
+  // Of the links' buckets, and then of the routers' own.
+  std::vector<double> rate_, load_;
+
+  // The last search: each router's arc, and the routers from the nearest on.
+  std::vector<uint32_t> next_, settled_;
+  std::vector<double> distance_;
+  uint64_t work_ = 0;
+};
+
+}  // namespace skein

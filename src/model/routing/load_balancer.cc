@@ -1,0 +1,155 @@
+#include "model/routing/load_balancer.hh"
+
+#include <map>
+
+#include "model/routing/flow_graph.hh"
+#include "model/routing/ground_routes.hh"
+
+namespace skein {
+namespace {
+
+// It acts on buckets that are given more than the first share of their rates. It goes back to shortest paths
+// once those would have stayed under the second for some periods.
+constexpr double kFull = 0.9, kCalm = 0.7;
+constexpr int kCalmPeriods = 4;
+// Traffic moves in slices of about this share of the fullest bucket's rate, and no smaller gain is worth a
+// change.
+constexpr double kSlice = 0.02;
+constexpr double kMostSlices = 64;
+constexpr int kRounds = 4;
+constexpr uint64_t kMostWork = 2'000'000;  // About 0.2 s. It is a count, so that the answer needs no clock.
+
+std::vector<Commodity::Exit> exits_to(const Network& network, const Slot& slot, NodeId destination) {
+  if (network.is_router(destination)) return {{index_of(destination)}};
+  const GroundRoutes& routes = slot.ground_routes[slot.ground_routes_of[network.terminal_of(destination)]];
+  std::vector<Commodity::Exit> exits;
+  for (const Fibre& fibre : routes.fibres) {
+    const uint32_t gateway = index_of(network.gateway_node(fibre.gateway));
+    if (routes.ports[gateway] == RouteTable::kHere)
+      exits.push_back({gateway, static_cast<double>(routes.km[gateway])});
+  }
+  return exits;
+}
+
+// With terminals where they will be when the answer holds. The largest come first.
+std::vector<Commodity> commodities_of(const Network& network, const NetworkView& view) {
+  const Slot& slot = *view.ahead.slot;
+  std::vector<LinkLoad> pairs;  // From the destination to the source.
+  for (const LinkLoad& flow : view.flows) {
+    const NodeId source = first_router(network, slot, flow.from, flow.to);
+    const NodeId destination =
+        network.pop_of(flow.to) != nullptr ? flow.to : router_of(network, slot, flow.to);
+    if (source != kNoNode && destination != kNoNode) pairs.push_back({destination, source, flow.tally});
+  }
+  add_up(pairs);
+  std::vector<Commodity> all;
+  for (const LinkLoad& pair : pairs) {
+    if (all.empty() || all.back().destination != pair.from)
+      all.push_back({.destination = pair.from, .exits = exits_to(network, slot, pair.from)});
+    const double bps = 8 * static_cast<double>(pair.tally.bytes) / to_seconds(view.span);
+    all.back().sources.push_back({index_of(pair.to), bps});
+    all.back().bps += bps;
+  }
+  std::ranges::stable_sort(all, std::greater{}, &Commodity::bps);
+  return all;
+}
+
+// Starts from the shortest paths, and routes one slice at a time again, given all the others.
+class Rerouter {
+ public:
+  Rerouter(FlowGraph& graph, std::span<const Commodity> commodities, std::span<const Spread> shortest,
+           double slice_bps)
+      : graph_(graph),
+        commodities_(commodities),
+        shortest_(shortest),
+        slice_bps_(slice_bps),
+        slices_(commodities.size()) {}
+
+  std::vector<NextHop> plan() {
+    graph_.clear();
+    for (const Spread& spread : shortest_) graph_.lay(spread);
+    const uint64_t most_work = graph_.work() + kMostWork;
+    for (int round = 0; round < kRounds; ++round) {
+      for (size_t at = 0; at < commodities_.size() && graph_.work() < most_work; ++at) reroute(at);
+    }
+    std::vector<NextHop> rows;
+    for (size_t at = 0; at < commodities_.size(); ++at) {
+      Spread whole;
+      for (const Spread& slice : slices_[at]) whole.insert(whole.end(), slice.begin(), slice.end());
+      const std::vector<NextHop> more = graph_.rows_of(commodities_[at], whole);
+      if (rows.size() + more.size() <= ControllerAnswer::kMostRows)
+        rows.insert(rows.end(), more.begin(), more.end());
+    }
+    return rows;
+  }
+
+ private:
+  void reroute(size_t at) {
+    std::vector<Spread>& slices = slices_[at];
+    const double count = std::min(std::ceil(commodities_[at].bps / slice_bps_), kMostSlices);
+    if (slices.empty() && graph_.is_crowded(shortest_[at])) {
+      slices.assign(static_cast<size_t>(count), graph_.route(commodities_[at], 1 / count, false));
+      graph_.lay(shortest_[at], -1);
+      graph_.lay(slices.front(), count);
+    }
+    for (Spread& slice : slices) {
+      if (!graph_.is_crowded(slice)) continue;
+      graph_.lay(slice, -1);
+      slice = graph_.route(commodities_[at], 1 / count, true);
+      graph_.lay(slice);
+    }
+  }
+
+  FlowGraph& graph_;
+  std::span<const Commodity> commodities_;
+  std::span<const Spread> shortest_;
+  double slice_bps_;
+  std::vector<std::vector<Spread>> slices_;  // None for a commodity that keeps its shortest paths.
+};
+
+// With no rows it must still have one, to replace the others.
+ControllerAnswer answer_of(std::vector<NextHop> rows, std::span<const NextHop> in_force) {
+  if (rows.empty() && !in_force.empty())
+    rows.push_back({in_force[0].node, in_force[0].destination, NextHop::kShortest});
+  return {.routes = {.next_hops = std::move(rows)}};
+}
+
+}  // namespace
+
+std::optional<ControllerAnswer> LoadBalancer::answer(const NetworkView& view) {
+  const std::span<const NextHop> in_force = view.ahead.slot->rules.next_hops();
+  const auto is_calm = [&](const LinkLoad& load) {
+    const auto bits = static_cast<double>(8 * (load.tally.bytes + load.tally.dropped_bytes));
+    return load.rate_bps == 0 || bits < kCalm * static_cast<double>(load.rate_bps) * to_seconds(view.span);
+  };
+  if (in_force.empty() && std::ranges::all_of(view.loads, is_calm)) return ControllerAnswer{};
+
+  FlowGraph graph{network_, view.ahead};
+  const std::vector<Commodity> commodities = commodities_of(network_, view);
+  std::vector<Spread> shortest;
+  shortest.reserve(commodities.size());
+  for (const Commodity& commodity : commodities)
+    graph.lay(shortest.emplace_back(graph.route(commodity, 1, false)));
+  calm_periods_ = graph.excess(kCalm) == 0 ? calm_periods_ + 1 : 0;
+  if (calm_periods_ >= kCalmPeriods) return answer_of({}, in_force);
+  const double slice_bps = kSlice * graph.rate_of_fullest();
+
+  std::map<NodeId, std::vector<NextHop>> rows_to;
+  for (const NextHop& row : in_force) rows_to[row.destination].push_back(row);
+  for (size_t at = 0; at < commodities.size(); ++at) {
+    const auto rows = rows_to.find(commodities[at].destination);
+    if (rows == rows_to.end()) continue;
+    graph.lay(shortest[at], -1);
+    graph.lay(graph.follow(commodities[at], rows->second));
+  }
+  const double excess = graph.excess(kFull);
+  const bool is_outdated = !in_force.empty() && planned_for_ != view.ahead.slot->stretch_number;
+  if (excess == 0 && !is_outdated) return ControllerAnswer{};
+
+  std::vector<NextHop> rows = Rerouter{graph, commodities, shortest, slice_bps}.plan();
+  if (excess - graph.excess(kFull) < slice_bps && !is_outdated) return ControllerAnswer{};
+  planned_for_ = view.ahead.slot->stretch_number;
+  return answer_of(std::move(rows), in_force);
+}
+
+}  // namespace skein

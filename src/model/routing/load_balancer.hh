@@ -1,0 +1,23 @@
+#pragma once
+
+#include "model/routing/controller.hh"
+
+namespace skein {
+
+// The controller of routing.balance. It takes what each sender was measured to send to each receiver, and
+// gives next hops with shares that keep buckets from filling. Unlike a link's load, that measure does not
+// follow the routes, so they do not chase it. Each answer replaces all next hops, and a destination has
+// shortest paths again as soon as one of its rows is dead.
+class LoadBalancer final : public Controller {
+ public:
+  explicit LoadBalancer(const Network& network) : network_(network) {}
+
+  std::optional<ControllerAnswer> answer(const NetworkView& view) override;
+
+ private:
+  const Network& network_;
+  int calm_periods_ = 0;      // In a row, in which shortest paths would have done.
+  uint32_t planned_for_ = 0;  // A Slot::stretch_number.
+};
+
+}  // namespace skein
