@@ -23,7 +23,7 @@ endpoints = [
 ]
 apps = [
   { on = "one", name = "a", command = "true" },
-  { on = "cache", name = "b", command = "true" },
+  { on = "cache", name = "b", start = ["1 s", "2 s"], command = "true" },
   { on = "lone", name = "c", command = "true" },
   { on = "cache-*-3", command = "true" },
 ]
@@ -37,6 +37,8 @@ TEST(OnBoard, APatternMakesAnEndpointAndAnApplicationOnEachSatellite) {
         names_on_board(scenario),
         testing::ElementsAre("a on 39", "b-cache-s-0-0 on 0", "b-cache-s-1-3 on 11", "b-cache-s-2-3 on 19",
                              "c-lone-s-5-0 on 40", "cache-s-1-3-3 on 11", "cache-s-2-3-3 on 19"));
+    for (int at = 1; at <= 3; ++at)
+      EXPECT_EQ(scenario.apps[at].start, std::chrono::milliseconds{500 + 500 * at});
     ASSERT_EQ(scenario.fleets.size(), 2U);
     EXPECT_EQ(std::pair(scenario.fleets[0].first, scenario.fleets[0].count), std::pair(2U, 3U));
     EXPECT_EQ(scenario.endpoints[1].ground_delay, std::chrono::milliseconds{2});
