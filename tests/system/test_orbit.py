@@ -56,6 +56,8 @@ def test_a_fleets_name_follows_the_handovers_on_any_hosts(skein):
     for pin in ({}, {"host": "h1"}):
         assert endings(send(skein, with_endpoints(fleet | pin, **STORM), packets, hosts=3)) == endings(result)
     assert_replays(skein, result, "--hosts", 2)
+    paths = skein("path", result.folder / "scenario.toml", "a", "cache").stdout.splitlines()[1:]
+    assert [line.split(">")[-1] if ">" in line else None for line in paths] == expected
 
 
 def test_a_satellite_without_a_member_takes_nothing_for_the_fleet(skein):
@@ -151,8 +153,9 @@ def test_programs_reach_the_serving_satellite_through_a_live_failure_on_two_host
     run = skein.start_run(settings, "--hosts", 2)
     skein.wait_for_run_time(run, 0.1)
 
+    member = f"cache-{first}".replace("/", "-")
+
     def api(path):
-        member = f"cache-{first}".replace("/", "-")
         return json.loads(
             skein("exec", member, "--", "sh", "-c", f"curl -sf --retry 60 $SKEIN_API{path}").stdout
         )
@@ -162,6 +165,9 @@ def test_programs_reach_the_serving_satellite_through_a_live_failure_on_two_host
     assert {each["name"] for each in api("/contacts?within_s=5")["contacts"]} == {"a", "g"}
     kinds = sorted(each["kind"] for each in api("/neighbours")["neighbours"])
     assert kinds == ["gateway", *["satellite"] * 4, "terminal"]
+    # A router's answer to the fleet's address goes back to the member that sent from it.
+    expire = "until ping -c 1 -W 2 -t 1 -I 10.96.0.1 a | grep exceeded; do :; done"
+    skein("exec", member, "--", "sh", "-c", expire)
 
     skein("event", f"node={first}", "down=true")
     wait_until(lambda: api("/position")["state"] == "down", "the satellite to go down")
@@ -180,7 +186,7 @@ def test_the_cache_example_draws_its_figure(skein):
 
     def has_enough():
         logs = [log.read_text() for log in (skein.folder / "data").glob("**/unsaved/*/apps/user-*.out")]
-        return len(logs) == 2 and all(min(log.count("orbit,hit"), log.count("pop,hit")) > 20 for log in logs)
+        return len(logs) == 2 and all(min(log.count("orbit,hit"), log.count("pop,hit")) > 100 for log in logs)
 
     skein.wait_for_run_time(run, 2)
     wait_until(has_enough, "both users to have had hits")

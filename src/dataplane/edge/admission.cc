@@ -1,6 +1,7 @@
 #include "dataplane/edge/admission.hh"
 
 #include "dataplane/access/packet_entry.hh"
+#include "model/topology/fleets.hh"
 
 namespace skein {
 
@@ -14,7 +15,9 @@ RealHandle Admission::admit_answer(const RealPacket& expired, RunTime answered) 
   const std::string bytes = answer_to(network_, expired);
   if (bytes.empty()) return nullptr;
 
-  RealHandle answer = admit(describe_entry(network_, expired.node, bytes, bytes.size(), answered), bytes);
+  Entry entry = describe_entry(network_, expired.node, bytes, bytes.size(), answered);
+  if (is_fleet(entry.to)) entry.to = expired.entry.from;
+  RealHandle answer = admit(entry, bytes);
   if (!answer) return nullptr;
   answer->node = expired.node;
   answer->time = answered;

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <cmath>
 #include <utility>
 
 #include "base/text.hh"
@@ -86,6 +87,20 @@ App read_command(Section& section) {
   return app;
 }
 
+// A range spreads an entry's applications evenly, since a thousand cannot begin at once.
+std::vector<Nanos> read_starts(Section& section, size_t count) {
+  std::vector<Nanos> starts;
+  if (!section.is_list("start")) {
+    starts.assign(count, section.time("start", kRunTimes, "0 s"));
+    return starts;
+  }
+  const auto [first_ns, last_ns] = section.interval("start", kRunTimes);
+  const double step_ns = (last_ns - first_ns) / static_cast<double>(std::max<size_t>(count - 1, 1));
+  while (starts.size() < count)
+    starts.emplace_back(std::llround(first_ns + step_ns * static_cast<double>(starts.size())));
+  return starts;
+}
+
 // `entries` has, for each application, the `name` of its entry, which stands for all that the entry starts.
 void read_end_with(Section& top, std::vector<App>& apps, const std::vector<std::string>& entries) {
   for (const std::string& name : optional_texts(top, "end_with")) {
@@ -118,12 +133,13 @@ void read_apps(Reading& reading) {
     const std::string given = section.has("name") ? read_name(section, "name", NameUse::kPathPart) : "";
     const auto [on, is_single] = read_endpoint_names(reading, section, "on");
     const App app = read_command(section);
-    const Nanos start = section.time("start", kRunTimes, "0 s");
+    const std::vector<Nanos> starts = read_starts(section, on.size());
     const bool status_counts = section.has("status_counts") && section.flag("status_counts", false);
     if (apps.size() + on.size() > kMaxApps) {
       section.refuse("on", fmt::format("this passes the limit of {} applications; start fewer", kMaxApps));
     }
-    for (const std::string& endpoint : on) {
+    for (size_t turn = 0; const std::string& endpoint : on) {
+      const Nanos start = starts[turn++];
       std::string name = given.empty() ? fmt::format("{}-{}", endpoint, index) : given;
       if (!given.empty() && !is_single) name += "-" + endpoint;
       const DevicePlace place = devices.contains(endpoint) ? devices.at(endpoint)

@@ -11,6 +11,7 @@
 #include "model/scenario/units.hh"
 #include "model/scenario/without_terminals.hh"
 #include "model/timeline/epoch_builder.hh"
+#include "model/topology/fleets.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/options.hh"
 
@@ -103,7 +104,8 @@ class PathCommand final : public Command {
   ExitStatus run() override {
     std::signal(SIGPIPE, SIG_DFL);  // A reader such as `head` ends it quietly.
     const Network network{without_terminals(options_.load_and_warn().scenario)};
-    const NodeId from = find_end(network, from_), to = find_end(network, to_);
+    const std::optional<NodeId> fleet = find_fleet(network, to_);
+    const NodeId from = find_end(network, from_), to = fleet ? *fleet : find_end(network, to_);
     if (from == to) throw InputError(fmt::format("FROM and TO are both {}; name two different nodes", from_));
     if (network.scenario().control.has_controller())
       remark(
@@ -113,14 +115,17 @@ class PathCommand final : public Command {
 
     if (format_ != "mahimahi")
       append_row(text_, "time_ns", "delay_ns", format_ == "rate" ? "rate_bps" : "path");
-    EpochBuilder builder{network, {.only_to = to, .only_from = from}};
+    // A fleet's member is on the sender's own satellite.
+    EpochBuilder builder{network, {.only_to = fleet ? from : to, .only_from = fleet ? kNoNode : from}};
     const RunTime end{network.scenario().duration};
     Path path;
     Epoch epoch;
     const auto look_at = [&](uint64_t number) {
       builder.skip_to(number);
       builder.build_next(epoch);
-      path = trace_path(network, epoch, from, to);
+      const NodeId last = fleet ? member_for(network, *epoch.slot, to, from) : to;
+      path = last != kNoNode ? trace_path(network, epoch, from, last)
+                             : Path{.why_not = fmt::format("{} has no satellite with {} on it", from_, to_)};
     };
     for (uint64_t number = 0; network.epoch_start(number) < end; number += step) {
       look_at(number);
