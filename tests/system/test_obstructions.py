@@ -50,6 +50,7 @@ def test_packets_are_lost_to_the_millisecond_on_any_hosts(skein):
     assert len(list(itertools.groupby(blocked))) >= 3
     assert [row["detail"] == "obstructed" for row in result.packets] == blocked
     assert [row["fate"] != "delivered" for row in result.packets] == blocked
+    assert sum(row["obstructed"] for row in result.table("flows")) == sum(blocked)
     assert skein("replay", result.folder, "--json", "--hosts", 1).json()["identical"]
 
     chances = set(skein("path", skein.write(wooded()), "a", "v", "--format", "mahimahi").stdout.split())

@@ -29,7 +29,7 @@ inline auto fields(Status& m) {
 }
 inline auto fields(FlowSums& m) {
   return std::tie(m.fates, m.arrived_bytes, m.propagation, m.wait, m.error, m.max_delay, m.jitter, m.handover,
-                  m.no_route, m.loss, m.expired);
+                  m.no_route, m.loss, m.expired, m.obstructed);
 }
 inline auto fields(FlowRow& m) { return std::tie(m.time, m.from, m.to, m.sums); }
 inline auto fields(HostSecond& m) { return std::tie(m.time, m.delivered, m.dropped, m.releases, m.late); }

@@ -22,6 +22,7 @@ FlowSums& FlowSums::operator+=(const FlowSums& more) {
   no_route += more.no_route;
   loss += more.loss;
   expired += more.expired;
+  obstructed += more.obstructed;
   max_delay = std::max(max_delay, more.max_delay);
   return *this;
 }
@@ -46,6 +47,7 @@ void Flows::add(const Ending& packet) {
     ++sums.no_route;
   if (packet.detail == Detail::kLoss) ++sums.loss;
   if (packet.detail == Detail::kTtl) ++sums.expired;
+  if (packet.detail == Detail::kObstructed) ++sums.obstructed;
   if (packet.fate != Fate::kDelivered) return;
   sums.propagation += packet.propagation;
   sums.wait += packet.wait;
@@ -88,7 +90,8 @@ std::string Flows::take_rows(const Cells& cells, bool all) {
                fates.delivered, fates.queue_full, fates.no_link, fates.host_lost, sums.arrived_bytes,
                sums.mean(sums.propagation), sums.mean(sums.wait), sums.mean(sums.error), sums.worst(),
                sums.mean(sums.jitter), sums.handover, sums.no_route, sums.loss,
-               flows_lack_expired(part_format_) ? std::nullopt : std::optional(sums.expired));
+               flows_lack_expired(part_format_) ? std::nullopt : std::optional(sums.expired),
+               sums.obstructed);
   }
   return rows;
 }

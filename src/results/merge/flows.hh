@@ -21,9 +21,10 @@ constexpr bool flows_lack_expired(uint32_t part_format) { return part_format >= 
 struct FlowSums {
   FateCounts fates;
   uint64_t arrived_bytes = 0;
-  Nanos propagation{0}, wait{0}, error{0}, max_delay{0};       // Of delivered packets.
-  Nanos jitter{0};                                             // Part of `wait`.
-  uint64_t handover = 0, no_route = 0, loss = 0, expired = 0;  // Among fates.no_link, by Detail.
+  Nanos propagation{0}, wait{0}, error{0}, max_delay{0};  // Of delivered packets.
+  Nanos jitter{0};                                        // Part of `wait`.
+  uint64_t handover = 0, no_route = 0, loss = 0, expired = 0,
+           obstructed = 0;  // Among fates.no_link, by Detail.
 
   FlowSums& operator+=(const FlowSums& more);
   // Each is nothing if no packet was delivered.
@@ -43,7 +44,7 @@ class Flows {
  public:
   static constexpr std::string_view kHeading =
       "time_ns,interval_ns,from,to,packets,delivered,queue_full,no_link,host_lost,arrived_bytes,"
-      "propagation_ns,wait_ns,error_ns,max_delay_ns,jitter_ns,handover,no_route,loss,expired\n";
+      "propagation_ns,wait_ns,error_ns,max_delay_ns,jitter_ns,handover,no_route,loss,expired,obstructed\n";
 
   explicit Flows(Nanos interval, uint32_t part_format = kPartFormat)
       : interval_(interval), part_format_(part_format) {}

@@ -64,7 +64,8 @@ void add_flows(const fs::path& folder, const std::map<Ends, size_t>& chosen, Jso
       "from",       "to",       "time_ns",     "packets",       "delivered",
       "queue_full", "no_link",  "host_lost",   "arrived_bytes", "propagation_ns",
       "wait_ns",    "error_ns", "max_delay_ns"};
-  const std::vector<std::string_view> later = {"jitter_ns", "handover", "no_route", "loss", "expired"};
+  const std::vector<std::string_view> later = {"jitter_ns", "handover", "no_route",
+                                               "loss",      "expired",  "obstructed"};
   for (ResultTable flows(folder / "flows.csv", columns, later); flows.next();) {
     const auto pair = chosen.find(ends_of(flows));
     if (pair == chosen.end()) continue;

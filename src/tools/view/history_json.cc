@@ -40,6 +40,7 @@ Json LiveHistory::columns(Ends ends, const Rows& rows) const {
   column("handover", [](RunTime, const FlowSums& sums) { return sums.handover; });
   column("no_route", [](RunTime, const FlowSums& sums) { return sums.no_route; });
   column("loss", [](RunTime, const FlowSums& sums) { return sums.loss; });
+  column("obstructed", [](RunTime, const FlowSums& sums) { return sums.obstructed; });
   column("expired", [](RunTime, const FlowSums& sums) { return sums.expired; });
   return pair;
 }

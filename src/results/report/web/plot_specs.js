@@ -145,11 +145,12 @@ export function pairSpecs(data, pair) {
     area('emulator error', RED, inMs(pair.error_ns)),
     {label: 'worst packet', colour: BLUE, values: inMs(pair.max_delay_ns)},
   ];
-  const named = [pair.handover, pair.no_route, pair.loss, pair.expired];
+  const named = [pair.handover, pair.no_route, pair.loss, pair.expired, pair.obstructed];
   const others = pair.no_link.map((count, row) => count - sum(named.map((counts) => counts[row])));
   const loss = [
     optionalArea('queue full', ORANGE, inPercent(pair.queue_full)),
     optionalArea('handover or outage', BLUE, inPercent(pair.handover)),
+    optionalArea('obstructed', PALE_BLUE, inPercent(pair.obstructed)),
     optionalArea('no route', DARK, inPercent(pair.no_route)),
     optionalArea('random loss', PALE_GREEN, inPercent(pair.loss)),
     optionalArea('TTL ran out', PURPLE, inPercent(pair.expired)),

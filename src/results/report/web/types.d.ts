@@ -77,6 +77,7 @@ interface Flow {
   no_route: number[];
   loss: number[];
   expired: number[];
+  obstructed: number[];
 }
 
 interface Pair extends Flow {

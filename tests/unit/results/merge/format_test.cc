@@ -91,7 +91,7 @@ TEST(Format, TablesFollowTheRulesOfTheirPartsFormat) {
     run.end_all();
     run.merge();
     EXPECT_EQ(run.rows("links.csv").at(0), format < 3 ? "0,0,e0,,,0,5,7,0,0,,0" : "0,0,e0,,,0,,,0,0,,0");
-    const std::vector<std::string> counted = {"0,100000000,e0,e1,1,0,0,1,0,0,,,,,,0,0,0,1"}, left_out;
+    const std::vector<std::string> counted = {"0,100000000,e0,e1,1,0,0,1,0,0,,,,,,0,0,0,1,0"}, left_out;
     EXPECT_EQ(run.rows("flows.csv"), format == 1 || format >= 5 ? counted : left_out);
   }
 }

@@ -33,8 +33,8 @@ TEST(Merge, GivesOneRowForEachPacket) {
           "0,0,0,0,0,0,0,,,,,",
           "128,e0,e1,17,1000,2000,100,9000000,,,host_lost,unconfirmed,,,,,,,,0,0,,0,0,,,,,,,"));
   EXPECT_THAT(run.rows("flows.csv"),
-              ElementsAre("0,100000000,e0,e1,2,0,0,1,1,0,,,,,,1,0,0,0",
-                          "0,100000000,e1,e0,1,1,0,0,0,100,10000000,1000000,50000,11050000,0,0,0,0,0"));
+              ElementsAre("0,100000000,e0,e1,2,0,0,1,1,0,,,,,,1,0,0,0,0",
+                          "0,100000000,e1,e0,1,1,0,0,0,100,10000000,1000000,50000,11050000,0,0,0,0,0,0"));
   // 11,050,000 ns is in a bin that is 2^15 wide.
   EXPECT_THAT(run.rows("delays.csv"), ElementsAre("e1,e0,11075583,1"));
 }
@@ -45,8 +45,8 @@ TEST(Merge, AFlowsBytesCountWhenTheyArrive) {
   run.end_all();
   run.merge();
   EXPECT_THAT(run.rows("flows.csv"),
-              ElementsAre("0,100000000,e0,e1,1,1,0,0,0,0,10000000,1000000,50000,11050000,0,0,0,0,0",
-                          "100000000,100000000,e0,e1,0,0,0,0,0,100,,,,,,0,0,0,0"));
+              ElementsAre("0,100000000,e0,e1,1,1,0,0,0,0,10000000,1000000,50000,11050000,0,0,0,0,0,0",
+                          "100000000,100000000,e0,e1,0,0,0,0,0,100,,,,,,0,0,0,0,0"));
 }
 
 TEST(Merge, DeliveryOutweighsAnotherHostsLoss) {
