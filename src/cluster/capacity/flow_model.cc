@@ -173,7 +173,8 @@ class FlowModel::Solver {
     if (direction == Direction::kUp) cross_cell(terminal, direction, stream, totals);
   }
 
-  void cross_link(const Flow& flow, uint32_t link, Stream& stream) const {
+  void cross_link(const Flow& flow, uint32_t link, Stream& stream, FlowTotals& totals) const {
+    if (const double loss = epoch_.link_loss(link); loss > 0) thin(stream, 1 - loss, totals.no_link);
     const NodeId to = slot_.links[link].to;
     const bool relays = !network_.is_satellite(to) && to != flow.to;
     stream.propagation_s +=
@@ -210,7 +211,7 @@ class FlowModel::Solver {
       totals.queued += queued;
       totals.queued_s += queued * passages_[bucket].wait_s;
       if (!is_link(bucket)) continue;
-      cross_link(flow, bucket - network_.satellites(), stream);
+      cross_link(flow, bucket - network_.satellites(), stream, totals);
       totals.hops += stream.packets_per_s;
       load.workloads[keeper].hops += stream.packets_per_s;
       if (!network_.is_satellite(slot_.links[bucket - network_.satellites()].to))

@@ -22,7 +22,9 @@ bool suits_plain_hops(const Limiter& limiter) {
 
 // Whether an event changed the bucket so lately that some of its tokens were earned at another rate.
 bool has_older_tokens(EpochCursor& cursor, RunTime now, NodeId from, NodeId to, const Limiter& limiter) {
-  return limiter.burst != Ticks{0} && !cursor.calendar().changes().subjects().empty() &&
+  const bool may_change = !cursor.calendar().changes().subjects().empty() ||
+                          !cursor.network().link_plan().unusual_pairs().empty();
+  return limiter.burst != Ticks{0} && may_change &&
          LinkOutlook{cursor, from, to, now, limiter}.has_older_tokens();
 }
 
@@ -33,10 +35,12 @@ BucketStore::BucketStore(const Network& network, unsigned workers) : loads(worke
     std::uninitialized_default_construct_n(routers.emplace_back(network.routers()).data(), network.routers());
     counts.emplace_back(network.routers()).touch(network.routers());
   }
-  most_links = 4 * network.satellites() + 2 * network.gateways() * network.scenario().gateway.antennas;
+  const uint32_t foreseen = 4 * network.satellites() + 2 * network.link_plan().most_at_once() +
+                            2 * network.gateways() * network.scenario().gateway.antennas;
+  most_links = foreseen + 2 * StandingOrders::kMostPairsForEach * network.satellites();
   for (HugeArray<LinkState>& side : links) {
     side = HugeArray<LinkState>{most_links};
-    side.touch(side.size());
+    side.touch(foreseen);
   }
 }
 
@@ -218,7 +222,8 @@ void Buckets::refresh(NodeId router) {
         longest_pass(router_management(network_, *epoch_, router, slot.links[link].to), limiter);
     state.longest_wait = std::min(limiter.queue, state.longest_pass);
     state.burst = limiter.burst;
-    state.until = suits_plain_hops(limiter) && (has_bursts_ || limiter.burst == Ticks{0}) &&
+    state.until = suits_plain_hops(limiter) && epoch_->link_loss(link) == 0 &&
+                          (has_bursts_ || limiter.burst == Ticks{0}) &&
                           !has_older_tokens(cursor_, epoch_->start, router, slot.links[link].to, limiter)
                       ? std::min<TickTime>(limiter.until, slot.end - Nanos{1})
                       : LinkState::kNoPlainHops;
@@ -251,7 +256,11 @@ Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, uint32_t byt
   if (outlook.is_cut(slot.end, from_ticks(*leaves)))
     return {{Fate::kNoLink, outlook.time_of_cut(slot.end, from_ticks(*leaves)),
              outlook.why_lost(slot.end, from_ticks(*leaves))}};
-  return {{Fate::kDelivered, state.queue.book_arrival(from_ticks(*leaves) + Nanos{state.far_end.delay_ns})}};
+  const RunTime arrival = state.queue.book_arrival(from_ticks(*leaves) + Nanos{state.far_end.delay_ns});
+  if (link_loses(network_.scenario().seed, slot.links[link].from, slot.links[link].to, arrival,
+                 epoch_->link_loss(link)))
+    return {{Fate::kNoLink, from_ticks(*leaves), Detail::kLoss}};
+  return {{Fate::kDelivered, arrival}};
 }
 
 void Buckets::count(uint32_t router) {

@@ -91,12 +91,17 @@ void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, Slot& slot, Prece
   const auto cells = static_cast<uint32_t>(network_.scenario().cells.size());
   for (uint32_t cell = 0; cell < cells; ++cell) rejoin_cell(members_of(network_, cell), chosen);
   choose_for_endpoints(sky, epoch, chosen);
-  const std::vector<uint32_t> held = force_handovers(sky, epoch, chosen, slot.forced);
+  if (precedent.slot != nullptr &&
+      precedent.slot->version.calendar->orders().terminals != sky.calendar->orders().terminals)
+    precedent = {};
   if (precedent.before != nullptr && HandoverPolicy::needs_links(network_.scenario()) &&
       !have_same_links(slot, *precedent.slot))
     precedent = {};
   for (const auto& [horizon, tree] : network_.terminal_trees())
     slot.terminals_reviewed += choose_for_tree(tree, horizon, sky, epoch, chosen, precedent);
+  std::vector<uint32_t> held = obey_orders(sky, epoch, chosen);
+  for (const uint32_t endpoint : force_handovers(sky, epoch, chosen, slot.forced))
+    held.insert(std::ranges::lower_bound(held, endpoint), endpoint);
   for (uint32_t cell = 0; cell < cells; ++cell)
     gather_cell(members_of(network_, cell), sky, epoch, chosen, held);
   take_down(sky, epoch, slot);
@@ -109,7 +114,7 @@ void SatelliteSelector::gather_cell(std::vector<uint32_t> members, const Sky& sk
                                     std::span<NodeId> chosen, std::span<const uint32_t> held) const {
   std::erase_if(members, [&](uint32_t member) { return chosen[member] == kNoNode; });
   if (members.empty()) return;
-  const auto is_held = [&](uint32_t member) { return std::ranges::count(held, member) > 0; };
+  const auto is_held = [&](uint32_t member) { return std::ranges::binary_search(held, member); };
   const auto suits_all = [&](uint32_t satellite) {
     return std::ranges::all_of(
         members, [&](uint32_t member) { return can_use(member, NodeId{satellite}, sky, epoch); });
@@ -199,6 +204,16 @@ void SatelliteSelector::choose_for_endpoints(const Sky& sky, uint64_t epoch, std
   }
   in_reach_.aim(sky, Horizon{widest});
   for (const uint32_t region : tree.regions()) tree.search(region, sky.up, in_reach_, visit);
+}
+
+std::vector<uint32_t> SatelliteSelector::obey_orders(const Sky& sky, uint64_t epoch,
+                                                     std::span<NodeId> chosen) const {
+  std::vector<uint32_t> held;
+  if (!sky.calendar->orders().terminals) return held;
+  for (const auto& [terminal, satellite] : *sky.calendar->orders().terminals) {
+    if (can_use(terminal, satellite, sky, epoch)) chosen[held.emplace_back(terminal)] = satellite;
+  }
+  return held;
 }
 
 // An event lasts until it ends or its satellite sets. A `down`, or a later one that is to end sooner, only

@@ -31,6 +31,8 @@ class SatelliteSelector {
   // Returns how many terminals it had to review.
   size_t choose_for_tree(const SiteTree& tree, const Horizon& horizon, const Sky& sky, uint64_t epoch,
                          std::span<NodeId> chosen, Precedent precedent);
+  // Returns the terminals that can use the satellites that a controller has given them, in order.
+  std::vector<uint32_t> obey_orders(const Sky& sky, uint64_t epoch, std::span<NodeId> chosen) const;
   // Returns the endpoints that events hold in this slot.
   std::vector<uint32_t> force_handovers(const Sky& sky, uint64_t epoch, std::span<NodeId> chosen,
                                         std::vector<PlannedEvent>& forced) const;

@@ -23,7 +23,8 @@ QueueLimit LinkOutlook::queue_at(TickTime time) {
   const BucketChanges& changes = calendar_->changes();
   if (to_ == kNoNode) return changes.in(epoch, scenario.satellite, {from_, kNoNode}).bucket.queue;
   const BucketChanges::Subject link = std::minmax(from_, to_);
-  if (network_.is_satellite(link.second)) return changes.in(epoch, scenario.isl, link).bucket.queue;
+  if (network_.is_satellite(link.second))
+    return isl_settings({network_, *calendar_}, epoch, from_, to_).bucket.queue;
   if (!network_.is_router(link.second)) return terminal_settings_at(whole).bucket.queue;
   return changes.in(epoch, scenario.gateway.bucket, {link.second, kNoNode}, link).bucket.queue;
 }

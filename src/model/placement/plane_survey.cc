@@ -29,21 +29,30 @@ std::vector<uint32_t> plane_sizes(const Network& network, unsigned hosts) {
 
 // A link between planes is shortest twice an orbit. Instants are drawn, one from each part of the run, so
 // that they keep time with no orbit.
-std::vector<PlaneSurvey::Neighbours> find_neighbours(const Network& network) {
+std::vector<PlaneSurvey::Neighbours> find_neighbours(const Network& network,
+                                                     std::span<const uint32_t> plane_of) {
   constexpr uint64_t kInstants = 64;
   const uint64_t last = network.epoch_at(RunTime{network.scenario().duration});
-  const std::vector<LinkPair>& pairs = network.constellation().link_pairs();
-  RouterLinks router_links{network};
+  std::vector<LinkPair> pairs = network.constellation().link_pairs();
+  std::vector<const LinkPlan::Listed*> rows(pairs.size());
+  for (const LinkPlan::Listed& listed : network.link_plan().pairs()) {
+    if (listed.is_in_grid) continue;
+    const uint32_t a = index_of(listed.ends.first), b = index_of(listed.ends.second);
+    pairs.push_back({a, b, plane_of[a] != plane_of[b]});
+    rows.push_back(&listed);
+  }
+  const LaserLinks lasers{network};
   std::vector<double> least_square(pairs.size(), INFINITY);
   std::vector<Vec3> positions;
   Random random{0};
   for (uint64_t instant = 0; instant < kInstants; ++instant) {
     const double share = (static_cast<double>(instant) + random.uniform()) / kInstants;
-    network.positions(static_cast<uint64_t>(share * static_cast<double>(last)), positions);
+    const auto epoch = static_cast<uint64_t>(share * static_cast<double>(last));
+    network.positions(epoch, positions);
     for (size_t at = 0; at < pairs.size(); ++at) {
       const Vec3 a = positions[pairs[at].a], b = positions[pairs[at].b];
       if (dot(a - b, a - b) < least_square[at] && is_flying(a) && is_flying(b) &&
-          router_links.can_link(pairs[at], positions))
+          lasers.can_link(pairs[at], positions) && (rows[at] == nullptr || rows[at]->is_ready(epoch)))
         least_square[at] = dot(a - b, a - b);
     }
   }
@@ -142,10 +151,11 @@ std::vector<uint64_t> slots_to_survey(const Network& network, const Demand& dema
 
 PlaneSurvey survey_planes(const Network& network, const Demand& demand, unsigned hosts,
                           std::span<const uint64_t> epochs, unsigned threads) {
-  PlaneSurvey survey{.neighbours = find_neighbours(network)};
+  PlaneSurvey survey;
   uint32_t plane = 0;
   for (const uint32_t size : plane_sizes(network, hosts))
     survey.plane_of.insert(survey.plane_of.end(), size, plane++);
+  survey.neighbours = find_neighbours(network, survey.plane_of);
   if (epochs.empty()) return survey;
   LoadSurveyor surveyor{network, demand, threads};
   for (const uint64_t epoch : epochs) survey.work.push_back(surveyor.work_at(epoch));

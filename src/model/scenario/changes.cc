@@ -114,7 +114,10 @@ Entry read_change(const Reading& reading, Section& section) {
     entry.events.front().until = entry.at() + section.time("for", kSpans);
   }
   entry.keeps_length = section.has("for") || reading.scenario.format >= 6;
-  for (Event& event : entry.events) event.known = known;
+  for (Event& event : entry.events) {
+    event.known = known;
+    event.is_for_lost_host = is_loss;
+  }
   return entry;
 }
 

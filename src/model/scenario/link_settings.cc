@@ -332,7 +332,10 @@ void read_links(Reading& reading) {
   Section& top = reading.top;
   const Words bucket_keys = with_management_keys({"rate", "queue", "burst"});
   scenario.satellite = read_bucket(top.table("satellite", bucket_keys), reading, "200 Gbit/s", "1500 B");
-  scenario.isl = read_bucket(top.table("isl", bucket_keys), reading, "100 Gbit/s", "0 B");
+  Section& isl = top.table(
+      "isl", with_management_keys({"rate", "queue", "burst", "links", "grid", "setup", "rate_scale"}));
+  scenario.isl = read_bucket(isl, reading, "100 Gbit/s", "0 B");
+  read_own_links(reading, isl);
   scenario.gateway = read_gateway(
       top.table("gateway",
                 with_management_keys({"antennas", "rate", "queue", "burst", "delay", "min_elevation",

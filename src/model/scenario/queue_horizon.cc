@@ -81,6 +81,9 @@ QueueHorizon::QueueHorizon(const Scenario& scenario)
     const TerminalGroup& group = scenario.terminal_groups[number];
     senders_.push_back({group.name, group.settings, direction});
   }
+  if (scenario.own_links.most_rate_bps > 0) {
+    for (const auto& table : scenario.own_links.tables) add_rates(*table);
+  }
   std::vector<const Event*> events;
   for (const Event& event : scenario.events) events.push_back(&event);
   std::ranges::stable_sort(events, {}, [this](const Event* event) { return next_epoch(event->at); });
@@ -125,6 +128,19 @@ void QueueHorizon::add(const Event& event, bool was_put_off) {
       set(subject.rates[static_cast<size_t>(direction)], until, {start, count_, *rate_bps});
   }
   if (event.queue) set(subject.queue, until, {start, count_, 0, *event.queue});
+}
+
+// A row is like an event that is older than any other. Once it has ended, what is queued may still go at its
+// rate, or at the usual one.
+void QueueHorizon::add_rates(const LinkTable& table) {
+  for (const LinkTable::Row& row : table.rows) {
+    const auto [a, b] = std::minmax(table.names[row.a], table.names[row.b]);
+    Subject& subject = laser_links_[{a, b}];
+    const double rate_bps = row.rate_bps > 0 ? row.rate_bps : isl_.rate_bps;
+    subject.listed[next_epoch(row.at)] = {rate_bps, rate_bps};
+    if (row.until != kNever)
+      subject.listed.try_emplace(next_epoch(row.until), std::minmax(rate_bps, isl_.rate_bps));
+  }
 }
 
 void QueueHorizon::set(Steps& steps, RunTime until, const Setting& setting) {
@@ -287,14 +303,20 @@ QueueHorizon::Limits QueueHorizon::limits_at(const Buckets& buckets, RunTime tim
     }
     return found;
   };
+  std::pair usual_bps{buckets.usual.rate_bps, buckets.usual.rate_bps + buckets.spread_bps};
+  for (const Subject* subject : buckets.all) {
+    const auto next = subject->listed.upper_bound(time);
+    if (next != subject->listed.end()) limits.until = std::min(limits.until, next->first);
+    if (next != subject->listed.begin()) usual_bps = std::prev(next)->second;
+  }
   double top_bps = 0;
   limits.least_bps = HUGE_VAL;
   for (const Setting& rate : candidates([&](const Subject& one) -> auto& {
          return one.rates[static_cast<size_t>(buckets.direction)];
        })) {
     const bool is_usual = rate.number == 0;
-    top_bps = std::max(top_bps, is_usual ? buckets.usual.rate_bps + buckets.spread_bps : rate.rate_bps);
-    limits.least_bps = std::min(limits.least_bps, is_usual ? buckets.usual.rate_bps : rate.rate_bps);
+    top_bps = std::max(top_bps, is_usual ? usual_bps.second : rate.rate_bps);
+    limits.least_bps = std::min(limits.least_bps, is_usual ? usual_bps.first : rate.rate_bps);
   }
   limits.least_bps *= buckets.least_fraction;
   for (const Setting& size : candidates([](const Subject& one) -> auto& { return one.queue; })) {

@@ -53,6 +53,8 @@ class QueueHorizon {
     std::optional<Area> area;
     std::array<Steps, 2> rates;  // By direction.
     Steps queue;
+    // The least and the greatest rate that a table's rows may give it, from each time on.
+    std::map<RunTime, std::pair<double, double>> listed;
   };
   // Some buckets, and the subjects whose events set them all, or may set some of them.
   struct Buckets {
@@ -82,6 +84,7 @@ class QueueHorizon {
     RunTime enough = kNever;  // Any later answer is as good as another.
   };
 
+  void add_rates(const LinkTable& table);
   static void set(Steps& steps, RunTime until, const Setting& setting);
   static Limits limits_at(const Buckets& buckets, RunTime time);
   RunTime next_epoch(RunTime time) const;

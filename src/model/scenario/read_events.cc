@@ -65,23 +65,31 @@ std::vector<BucketSpec> buckets_of(const Reading& reading, const Event& event) {
   return {event.names.size() == 1 ? reading.scenario.satellite : reading.scenario.isl};
 }
 
-void read_impairment(Section& section, Event& event) {
+void read_impairment(Section& section, Event& event, bool is_terminal) {
+  constexpr Range kRoutersDelays{Dimension::kTime, "0 s", "1 s"};  // A link's whole delay must fit 31 bits.
   event.up_rate_bps = section.optional_quantity("up_rate", kLinkRates);
   event.down_rate_bps = section.optional_quantity("down_rate", kLinkRates);
   event.loss = section.optional_quantity("loss", kShares);
-  if (section.has("delay")) event.delay = section.time("delay", kDelays);
+  if (section.has("delay")) event.delay = section.time("delay", is_terminal ? kDelays : kRoutersDelays);
 }
 
 void read_bucket_change(const Reading& reading, Section& section, Event& event) {
   const bool is_endpoint = endpoint_of(reading, event) != nullptr;
   const bool is_terminal = is_endpoint || event.area;
   if (!is_terminal) {
-    section.forbid({"up_rate", "down_rate", "loss", "delay"},
+    section.forbid({"up_rate", "down_rate"},
                    fmt::format("only a terminal's link has this, and no endpoint is named {}; name an "
                                "endpoint, a group or a region",
                                listed_excerpts(event.names)));
   }
-  read_impairment(section, event);
+  if (!is_terminal && event.names.size() == 1 && !reading.gateways.find(event.names.front())) {
+    section.forbid(
+        {"loss", "delay"},
+        fmt::format("only a link has this, and no endpoint is named {}, nor a gateway; name one, a "
+                    "link, a group or a region",
+                    listed_excerpts(event.names)));
+  }
+  read_impairment(section, event, is_terminal);
   if (section.has("rate"))
     event.rate_bps = read_rate(section, "rate", kLinkRates, is_terminal ? 1 : reading.scale);
   if (section.has("queue")) event.queue = read_queue(section, "queue", is_endpoint);

@@ -152,7 +152,7 @@ ShellSpec read_shell(Reading& reading, Section& section) {
       section.forbid({"raan_spread"}, R"(a delta's planes go all the way round; add pattern = "star")");
     count_routers(reading, size_t{shell.planes} * shell.per_plane, section, "planes");
   }
-  shell.has_isl = section.choice("isl", {"grid", "none"}) == 0;
+  shell.has_isl = read_shell_links(reading, section, shell);
   shell.cross_plane_max_lat_deg =
       section.optional_quantity("cross_plane_max_lat", {Dimension::kAngle, "0 deg", "90 deg"});
   return shell;

@@ -44,6 +44,7 @@ struct Reading {
       endpoints{"endpoint"};
   Names cells{"cell"};
   std::map<size_t, std::string> remote_pops;  // A warning for each, should a server be put there.
+  std::vector<LinkTable> link_tables;
   size_t routers = 0;
   std::map<std::pair<std::string, std::string>, BothWays> traces;  // By file, and how it was read.
   std::optional<DatedFile> first_dated;  // Of any endpoint. Its dates start where the run does.
@@ -65,6 +66,9 @@ struct Reading {
 
 void read_sky(Reading& reading);
 void read_links(Reading& reading);
+// Parts of those two. The first reads a shell's `isl`, and returns whether it has its grid.
+bool read_shell_links(Reading& reading, Section& section, const ShellSpec& shell);
+void read_own_links(Reading& reading, Section& isl);
 void read_ground(Reading& reading);
 void read_pops(Reading& reading);  // A part of read_ground.
 void read_cells(Reading& reading);

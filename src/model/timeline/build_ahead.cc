@@ -32,6 +32,9 @@ std::vector<uint64_t> extra_slots(const Network& network) {
   for (uint64_t epoch = 0; (epoch = calendar.next_rerouting(epoch + 1)) <= last;) {
     if (epoch != calendar.stretch_start(epoch)) starts.push_back(epoch);
   }
+  for (const uint64_t epoch : network.link_plan().cuts()) {
+    if (epoch <= last && epoch != calendar.stretch_start(epoch)) starts.push_back(epoch);
+  }
   std::ranges::sort(starts);
   starts.erase(std::unique(starts.begin(), starts.end()), starts.end());
   return starts;
@@ -89,7 +92,8 @@ uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size
     const uint64_t each = network.calendar().epochs_per_slot(), last = network.epoch_at(until) + count;
     const uint64_t first_end = network.calendar().stretch_end(0);
     const uint64_t so_far = last < first_end ? 1 : (last - first_end) / each + 2;
-    return std::min(count / each + 2, so_far) + most_extra_slots(network, count, last);
+    const uint64_t parts = network.link_plan().setup_epochs() % each == 0 ? 1 : 2;
+    return parts * std::min(count / each + 2, so_far) + most_extra_slots(network, count, last);
   };
   constexpr uint64_t kTablesInUse = 3;
   const auto to_build =

@@ -17,6 +17,16 @@ uint32_t add_limiter(Epoch& epoch, const Limiter& limiter) {
   return static_cast<uint32_t>(epoch.limiters.size() - 1);
 }
 
+void impair(Epoch& epoch, uint32_t link, const BucketChanges::Settings& settings) {
+  const Link& ends = epoch.slot->links[link];
+  for (const uint32_t way : {link, epoch.slot->find_link(ends.to, ends.from)}) {
+    epoch.delay_ns[way] += static_cast<uint32_t>(settings.added_delay.count());
+    if (settings.loss.value_or(0) == 0) continue;
+    epoch.losses.resize(epoch.delay_ns.size());
+    epoch.losses[way] = *settings.loss;
+  }
+}
+
 uint64_t digest_epoch(const Epoch& epoch) {
   uint64_t digest = key_of(epoch.slot->digest, index_of(epoch.id));
   for (const EndpointLink& link : epoch.endpoints) {
@@ -27,6 +37,7 @@ uint64_t digest_epoch(const Epoch& epoch) {
                       bucket.queue.amount, bucket.burst_bytes);
     }
   }
+  if (!epoch.losses.empty()) digest = digest_of(digest, epoch.losses);
   return digest_of(digest, epoch.positions, epoch.delay_ns, epoch.limiters, epoch.limiter_of_satellite,
                    epoch.limiter_of_link);
 }
@@ -136,6 +147,7 @@ void EpochBuilder::measure_links(Epoch& epoch) const {
   epoch.delay_ns.reserve(links.capacity());
   epoch.limiter_of_link.reserve(links.capacity());
   epoch.delay_ns.resize(links.size());
+  epoch.losses.clear();
   epoch.limiters = {Limiter::of(scenario.satellite), Limiter::of(scenario.isl)};
   epoch.limiter_of_satellite.assign(network_.satellites(), kUsualSatellite);
   epoch.limiter_of_link.assign(links.size(), kUsualIsl);
@@ -166,17 +178,38 @@ void EpochBuilder::measure_links(Epoch& epoch) const {
 }
 
 void EpochBuilder::apply_rate_events(Epoch& epoch) const {
-  for (const auto& [node, other] : known().calendar.changes().subjects()) {
-    if (!network_.is_satellite(node)) continue;
-    if (other == kNoNode) {
+  const std::vector<BucketChanges::Subject>& subjects = known().calendar.changes().subjects();
+  std::set<NodeId> gateways;
+  for (const auto& [node, other] : subjects) {
+    const NodeId last = other == kNoNode ? node : other;
+    if (!network_.is_satellite(last)) {
+      if (network_.is_router(last)) gateways.insert(last);
+    } else if (other == kNoNode) {
       epoch.limiter_of_satellite[index_of(node)] =
           add_limiter(epoch, satellite_limiter(known(), number_, node));
-    } else if (network_.is_satellite(other) && slot_->find_link(node, other) != kNoSuchLink) {
-      const uint32_t number = add_limiter(epoch, isl_limiter(known(), number_, node, other));
-      epoch.limiter_of_link[slot_->find_link(node, other)] = number;
-      epoch.limiter_of_link[slot_->find_link(other, node)] = number;
+    } else {
+      set_laser_link(epoch, node, other);
     }
   }
+  for (const SatellitePair& ends : network_.link_plan().unusual_pairs()) {
+    if (!std::ranges::binary_search(subjects, ends)) set_laser_link(epoch, ends.first, ends.second);
+  }
+  for (const NodeId gateway : gateways) {
+    for (uint32_t up = slot_->first_link[index_of(gateway)]; up < slot_->first_link[index_of(gateway) + 1];
+         ++up) {
+      impair(epoch, up,
+             known().calendar.changes().in(number_, {}, {gateway, kNoNode}, {slot_->links[up].to, gateway}));
+    }
+  }
+}
+
+void EpochBuilder::set_laser_link(Epoch& epoch, NodeId a, NodeId b) const {
+  const uint32_t link = slot_->find_link(a, b);
+  if (link == kNoSuchLink) return;
+  const BucketChanges::Settings settings = isl_settings(known(), number_, a, b);
+  epoch.limiter_of_link[link] = epoch.limiter_of_link[slot_->find_link(b, a)] =
+      add_limiter(epoch, Limiter::of(settings.bucket, 1, limiter_end(network_, settings.end_epoch)));
+  impair(epoch, link, settings);
 }
 
 void EpochBuilder::measure_endpoints(Epoch& epoch) const {

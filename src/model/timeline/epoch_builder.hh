@@ -32,6 +32,7 @@ class EpochBuilder {
   void locate_satellites(Epoch& epoch) const;
   void measure_links(Epoch& epoch) const;
   void apply_rate_events(Epoch& epoch) const;
+  void set_laser_link(Epoch& epoch, NodeId a, NodeId b) const;
   void measure_endpoints(Epoch& epoch) const;
 
   const Network& network_;

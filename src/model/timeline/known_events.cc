@@ -62,7 +62,7 @@ bool has_link_bursts(const Scenario& scenario) {
 
 }  // namespace
 
-KnownEvents::KnownEvents(const Network& network)
+KnownEvents::KnownEvents(const Network& network, const SkyOrders& first_orders)
     : network_(network), version_(whole_sky(network)), may_have_tokens_(has_link_bursts(network.scenario())) {
   for (const Event& event : network.scenario().events) {
     const PlannedEvent planned = plan_event(network, event);
@@ -70,11 +70,20 @@ KnownEvents::KnownEvents(const Network& network)
   }
   note_tokens(layers_.front());
   if (!pending_.empty()) version_.calendar = std::make_shared<Calendar>(network, layers_.front());
+  if (!first_orders.empty())
+    version_.calendar = std::make_shared<Calendar>(version_.calendar->with_orders(0, first_orders));
 }
 
 void KnownEvents::add(Event event) {
   const PlannedEvent planned = plan_event(network_, added_.emplace_back(std::move(event)));
   pending_[planned.known_epoch].push_back(planned);
+}
+
+void KnownEvents::add_orders(uint64_t epoch, SkyOrders orders) {
+  add_empty_change(epoch);
+  SkyOrders& all = pending_orders_[epoch];
+  std::ranges::move(orders.links, std::back_inserter(all.links));
+  std::ranges::move(orders.terminals, std::back_inserter(all.terminals));
 }
 
 std::optional<uint64_t> KnownEvents::next_change() const {
@@ -83,6 +92,8 @@ std::optional<uint64_t> KnownEvents::next_change() const {
 }
 
 std::vector<PlannedEvent> KnownEvents::take_next() {
+  if (auto orders = pending_orders_.extract(pending_.begin()->first))
+    taken_orders_ = std::move(orders.mapped());
   return std::move(pending_.extract(pending_.begin()).mapped());
 }
 
@@ -102,6 +113,11 @@ void KnownEvents::apply(uint64_t epoch, const std::vector<PlannedEvent>& events)
   version_ = {version_.number + 1,
               std::make_shared<Calendar>(network_, *version_.calendar, layers_.size(), top), epoch,
               !events.empty() || (epoch == version_.first_epoch && version_.has_events)};
+  if (!taken_orders_.empty()) {
+    version_.calendar =
+        std::make_shared<Calendar>(version_.calendar->with_orders(epoch, std::exchange(taken_orders_, {})));
+    version_.has_events = true;
+  }
   layers_.push_back(std::move(top));
 }
 

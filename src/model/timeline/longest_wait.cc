@@ -84,6 +84,10 @@ Waits longest_waits(const Network& network, std::span<const Event> changes = {})
     waits.at_link_s = std::max(waits.at_link_s, wait_s);
     if (reads_sky) waits.at_link_that_reads_sky_s = std::max(waits.at_link_that_reads_sky_s, wait_s);
   };
+  // Tables' rates count as events that last the whole run.
+  const Event slowest{.rate_bps = scenario.own_links.least_rate_bps},
+      fastest{.rate_bps = scenario.own_links.most_rate_bps};
+  if (scenario.own_links.most_rate_bps > 0) of_isls.insert(of_isls.end(), {&slowest, &fastest});
   include(scenario.isl, {}, of_isls, scenario.handover.drop_in_flight);
   include(scenario.gateway.bucket, scenario.gateway.reach, of_gateways, true);
   const auto include_terminal = [&](uint32_t terminal, const Events& events) {

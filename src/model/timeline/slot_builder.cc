@@ -78,7 +78,7 @@ std::shared_ptr<Slot> SlotBuilder::begin(uint64_t epoch, std::span<const Vec3> a
   slot->number = last_ ? last_->number + 1 : 0;
   const auto cuts_here = [](const PlannedEvent* planned) { return planned->changes_links(); };
   slot->is_planned = (epoch != version_.first_epoch && epoch != sky_.calendar->next_rerouting(epoch)) ||
-                     epoch == sky_.calendar->stretch_start(epoch) ||
+                     epoch == sky_.calendar->stretch_start(epoch) || sky_.calendar->cuts_at(epoch) ||
                      std::ranges::any_of(sky_.calendar->events_at(epoch), cuts_here);
   slot->stretch_number =
       last_ ? last_->stretch_number + (epoch == sky_.calendar->stretch_start(epoch) ? 1 : 0) : 0;

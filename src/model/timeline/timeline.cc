@@ -28,7 +28,8 @@ Timeline::State::State(const Network& of, const TimelineOptions& options)
     : network(of),
       ahead(epochs_ahead(of, options.ahead)),
       keeps_time(options.keeps_time),
-      ring(std::bit_ceil(ahead.links + kSpareEpochs)) {
+      ring(std::bit_ceil(ahead.links + kSpareEpochs)),
+      events(of, options.first_orders) {
   held_from = options.held_from.value_or(EpochGate::kOpen);
   move_gate();
 }
@@ -323,6 +324,13 @@ void Timeline::steer_from(uint64_t epoch, FetchRouteRows rows) {
   ensure(epoch >= state.held_from && epoch > 0, "routes change in no settled epoch");
   state.steerings.emplace(epoch, std::move(rows));
   state.events.add_empty_change(epoch);
+}
+
+void Timeline::order_from(uint64_t epoch, SkyOrders orders) {
+  State& state = *state_;
+  const std::lock_guard lock{state.mutex};
+  ensure(epoch >= state.held_from, "orders touch no settled epoch");
+  state.events.add_orders(epoch, std::move(orders));
 }
 
 void Timeline::release(std::vector<Event> events) {

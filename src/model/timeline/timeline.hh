@@ -34,7 +34,8 @@ struct TimelineOptions {
   std::optional<RouteShare> route_share;
   // It starts as after Timeline::hold(), before any of the scenario's own changes can have been applied.
   std::optional<uint64_t> held_from;
-  RouteRows first_rows;  // They hold from the start, on top of the scenario's.
+  SkyOrders first_orders;  // They hold from epoch 0, and their links are set up already.
+  RouteRows first_rows;    // They hold from the start, on top of the scenario's.
 };
 
 // Builds a scenario's epochs in order on its own threads, without end, and frees those that every cursor has
@@ -58,6 +59,9 @@ class Timeline {
   // The same for routing rows, which hold from that epoch. Those of one epoch are applied in the order of the
   // calls. Epoch 0 can be steered only through TimelineOptions::first_rows.
   void steer_from(uint64_t epoch, FetchRouteRows rows);
+  // Likewise for a controller's orders. They wait for no queue: a packet keeps the time that it has been
+  // given.
+  void order_from(uint64_t epoch, SkyOrders orders);
   // Ends the hold. Epochs are built again from the one in which the events become known, which must not be
   // before that of the hold. Each must have passed check_change().
   void release(std::vector<Event> events);

@@ -67,7 +67,7 @@ bool can_link(const Network& network, const SatellitePairs& grid, NodeId low, No
   if (network.is_server(high)) return std::ranges::count(network.gateways_of(high), low) > 0;
   if (!network.is_satellite(high)) return network.is_satellite(low);
   const OrbitTime end = network.scenario().time.orbit_time(RunTime{network.scenario().duration});
-  return grid.contains({low, high}) ||
+  return grid.contains({low, high}) || network.link_plan().find({low, high}) != nullptr ||
          network.constellation().may_pair_by(index_of(low), index_of(high), end);
 }
 
@@ -259,6 +259,8 @@ Calendar::Calendar(const Network& network, const Calendar& before, size_t kept,
       latest_end_(network.epoch_at(RunTime{kLongestSlot})),
       layers_(before.layers_),
       areas_(Areas::extend(before.areas_, network, events)),
+      link_plan_(&network.link_plan()),
+      orders_(before.orders_),
       last_change_of_area_(before.last_change_of_area_) {
   for (const PlannedEvent& planned : events) {
     if (planned.event->times_again)
@@ -267,12 +269,19 @@ Calendar::Calendar(const Network& network, const Calendar& before, size_t kept,
   routing_rows_ = network.route_plan().epochs();
   epochs_to_converge_ = network.epoch_at(RunTime{network.scenario().routing.convergence});
   layers_.resize(kept);
-  layers_.push_back(std::make_shared<Layer>(std::move(events), kept == 0 ? 0 : layers_.back()->end_rank));
+  layers_.push_back(
+      std::make_shared<Layer>(network, std::move(events), kept == 0 ? 0 : layers_.back()->end_rank));
   changes_ = BucketChanges{before.changes_, kept, layers_.back()->events, network.scenario().time.epoch};
   has_tails_ = std::ranges::any_of(layers_, [](const auto& layer) { return !layer->tails.empty(); });
 }
 
-Calendar::Layer::Layer(std::vector<PlannedEvent> unsorted, size_t first_rank)
+Calendar Calendar::with_orders(uint64_t epoch, const SkyOrders& orders) const {
+  Calendar copy = *this;
+  copy.orders_ = orders_.after(orders, epoch, link_plan_->setup_epochs());
+  return copy;
+}
+
+Calendar::Layer::Layer(const Network& network, std::vector<PlannedEvent> unsorted, size_t first_rank)
     : events(std::move(unsorted)), end_rank(first_rank) {
   std::ranges::stable_sort(events, {}, &PlannedEvent::first_epoch);
   for (PlannedEvent& planned : events) {
@@ -283,9 +292,19 @@ Calendar::Layer::Layer(std::vector<PlannedEvent> unsorted, size_t first_rank)
       extra_slots.insert(extra_slots.end(), {planned.first_epoch, planned.end_epoch});
     if (planned.event->is_change()) extra_slots.push_back(planned.known_epoch);
     if (planned.event->down) add_down(planned);
+    if (planned.event->down) add_setup(network, planned);
   }
   std::ranges::sort(ends);
   std::ranges::sort(extra_slots);
+  std::ranges::sort(setup_ends);
+}
+
+void Calendar::Layer::add_setup(const Network& network, const PlannedEvent& down) {
+  const uint64_t setup = network.link_plan().setup_epochs();
+  if (setup == 0 || down.end_epoch == UINT64_MAX || down.event->is_for_lost_host ||
+      !network.is_satellite(down.other == kNoNode ? down.node : down.other))
+    return;
+  setups[{down.node, down.other}].insert(setup_ends.emplace_back(down.end_epoch + setup));
 }
 
 // Events come in the order in which they start, so only the last spell can overlap a new one.
@@ -334,8 +353,34 @@ uint64_t Calendar::next_rerouting(uint64_t epoch) const {
   return next;
 }
 
+// A link that comes into sight does so as a stretch starts.
+uint64_t Calendar::next_cut(uint64_t epoch) const {
+  const uint64_t setup = link_plan_->setup_epochs();
+  uint64_t next = setup == 0 ? UINT64_MAX : stretch_end(epoch - std::min(epoch, setup)) + setup;
+  const auto include = [&](const std::vector<uint64_t>& cuts) {
+    if (const auto cut = std::ranges::upper_bound(cuts, epoch); cut != cuts.end())
+      next = std::min(next, *cut);
+  };
+  include(link_plan_->cuts());
+  include(orders_.cuts);
+  for (const auto& layer : layers_) include(layer->setup_ends);
+  return next;
+}
+
+bool Calendar::is_setting_up(NodeId a, NodeId b, uint64_t epoch) const {
+  return std::ranges::any_of(layers_, [&](const auto& layer) {
+    const auto waits = [&](std::pair<NodeId, NodeId> subject) {
+      const auto ends = layer->setups.find(subject);
+      if (ends == layer->setups.end()) return false;
+      const auto ready = ends->second.upper_bound(epoch);
+      return ready != ends->second.end() && *ready - link_plan_->setup_epochs() <= epoch;
+    };
+    return waits({a, kNoNode}) || waits({b, kNoNode}) || waits(std::minmax(a, b));
+  });
+}
+
 uint64_t Calendar::slot_end(uint64_t epoch) const {
-  uint64_t end = stretch_end(epoch);
+  uint64_t end = std::min(stretch_end(epoch), next_cut(epoch));
   for (const auto& layer : layers_) {
     const auto extra = std::ranges::upper_bound(layer->extra_slots, epoch);
     if (extra != layer->extra_slots.end()) end = std::min(end, *extra);

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <utility>
 #include <vector>
@@ -13,6 +14,7 @@
 #include "model/scenario/scenario.hh"
 #include "model/topology/areas.hh"
 #include "model/topology/bucket_changes.hh"
+#include "model/topology/standing_orders.hh"
 
 namespace skein {
 
@@ -54,6 +56,8 @@ class Calendar {
   Calendar(const Network& network, std::vector<PlannedEvent> events);
   // The same on top of the first `kept` layers of `before`.
   Calendar(const Network& network, const Calendar& before, size_t kept, std::vector<PlannedEvent> events);
+  // A copy in which a controller's orders hold too. It is right only from their epoch on.
+  Calendar with_orders(uint64_t epoch, const SkyOrders& orders) const;
 
   // In a whole stretch.
   uint64_t epochs_per_slot() const { return epochs_per_stretch_; }
@@ -73,6 +77,8 @@ class Calendar {
   uint64_t slot_end(uint64_t epoch) const;
   // The first from `epoch` on in which a file's routing rows start to hold, or routes converge.
   uint64_t next_rerouting(uint64_t epoch) const;
+  // Whether a table, an order or the end of a link's setting up starts a slot there.
+  bool cuts_at(uint64_t epoch) const { return epoch > 0 && next_cut(epoch - 1) == epoch; }
 
   // In the order in which they start, then in the file's. Of two that set the same thing, the later wins.
   // Requires a calendar of one layer, as a network's own is.
@@ -81,6 +87,7 @@ class Calendar {
   std::vector<const PlannedEvent*> events_at(uint64_t epoch) const;
 
   const BucketChanges& changes() const { return changes_; }
+  const StandingOrders& orders() const { return orders_; }
 
   const Areas& areas() const { return *areas_; }
   // The epoch in which the latest change with Event::times_again became known, or 0.
@@ -97,6 +104,8 @@ class Calendar {
   bool is_severed(NodeId a, NodeId b, uint64_t first, uint64_t last) const {
     return is_down(a, first, last) || is_down(b, first, last) || is_down(a, b, first, last);
   }
+  // Whether two satellites' link is not yet set up again, after it or one of them was down.
+  bool is_setting_up(NodeId a, NodeId b, uint64_t epoch) const;
 
   // Those are whole epochs. In the epoch of a `down`'s tail an endpoint has its satellite and its routes, but
   // its link is new and carries nothing until this time. Zero in any other epoch.
@@ -107,8 +116,9 @@ class Calendar {
 
  private:
   struct Layer {
-    Layer(std::vector<PlannedEvent> unsorted, size_t first_rank);
+    Layer(const Network& network, std::vector<PlannedEvent> unsorted, size_t first_rank);
     void add_down(const PlannedEvent& planned);
+    void add_setup(const Network& network, const PlannedEvent& down);
 
     std::vector<PlannedEvent> events;
     size_t end_rank;
@@ -118,8 +128,12 @@ class Calendar {
     // For each node or link that goes down: the end of each spell, and its first epoch. No two overlap.
     std::map<std::pair<NodeId, NodeId>, std::map<uint64_t, uint64_t>> downs;
     std::map<std::pair<NodeId, uint64_t>, RunTime> tails;
+    // With isl.setup, for each satellite or link between two that comes back: when links are ready again.
+    std::map<std::pair<NodeId, NodeId>, std::set<uint64_t>> setups;
+    std::vector<uint64_t> setup_ends;  // All of those, in order.
   };
 
+  uint64_t next_cut(uint64_t epoch) const;
   uint64_t into_regular_slot(uint64_t epoch) const {
     return (epoch + epochs_before_run_) % epochs_per_regular_slot_;
   }
@@ -132,6 +146,8 @@ class Calendar {
   BucketChanges changes_;
   std::span<const uint64_t> routing_rows_;  // RoutePlan::epochs().
   uint64_t epochs_to_converge_ = 0;
+  const LinkPlan* link_plan_ = nullptr;
+  StandingOrders orders_;
   bool has_tails_ = false;
   uint64_t last_change_of_area_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/random.hh"
 #include "model/bucket/limiter.hh"
 #include "model/topology/network.hh"
 #include "model/topology/slot.hh"
@@ -16,6 +17,11 @@ inline constexpr Nanos kMinLinkDelay{131'072};
 // Light's time over a distance, rounded up so that no packet beats it.
 inline Nanos link_delay(double length_m) {
   return std::max(kMinLinkDelay, Nanos{static_cast<int64_t>(length_m * (1e9 / kLightSpeed)) + 1});
+}
+
+// Whether a link that is no terminal's loses a packet. No two of its packets would arrive at one time.
+inline bool link_loses(uint64_t seed, NodeId from, NodeId to, RunTime arrival, double loss) {
+  return loss > 0 && Random{key_of(seed, Purpose::kLoss, from, to, to_ns(arrival))}.uniform() < loss;
 }
 
 // One direction of a terminal's link, for one epoch.
@@ -44,8 +50,9 @@ struct Epoch {
   uint64_t digest = 0;
 
   std::vector<Vec3> positions;  // Of satellites, at `start`.
-  // For each of the slot's links: propagation alone, rounded up, and at least kMinLinkDelay.
+  // For each of the slot's links: propagation, rounded up and at least kMinLinkDelay, and what events add.
   std::vector<uint32_t> delay_ns;
+  std::vector<double> losses;  // For each of them too. Empty if none has any.
   std::vector<EndpointLink> endpoints;
 
   // Each costs a few nanoseconds, and has events applied.
@@ -53,6 +60,7 @@ struct Epoch {
     return limiters[limiter_of_satellite[index_of(satellite)]];
   }
   Limiter link_limiter(uint32_t link) const { return limiters[limiter_of_link[link]]; }
+  double link_loss(uint32_t link) const { return losses.empty() ? 0 : losses[link]; }
 
   std::vector<Limiter> limiters;  // Most satellites share one, and most links another.
   std::vector<uint32_t> limiter_of_satellite, limiter_of_link;

@@ -41,10 +41,19 @@ Limiter satellite_limiter(KnownNetwork known, uint64_t epoch, NodeId satellite) 
   return limiter_from(network, changes.in(epoch, network.scenario().satellite, {satellite, kNoNode}));
 }
 
+// An event wins over a table's row.
+BucketChanges::Settings isl_settings(KnownNetwork known, uint64_t epoch, NodeId a, NodeId b) {
+  const LinkPlan::Settings listed = known.network.link_plan().settings(std::minmax(a, b), epoch);
+  BucketSpec usual = known.network.scenario().isl;
+  if (listed.rate_bps > 0) usual.rate_bps = listed.rate_bps;
+  BucketChanges::Settings settings = known.calendar.changes().in(epoch, usual, std::minmax(a, b));
+  settings.loss = settings.loss.value_or(listed.loss);
+  settings.end_epoch = std::min(settings.end_epoch, listed.end_epoch);
+  return settings;
+}
+
 Limiter isl_limiter(KnownNetwork known, uint64_t epoch, NodeId a, NodeId b) {
-  const Network& network = known.network;
-  const BucketChanges& changes = known.calendar.changes();
-  return limiter_from(network, changes.in(epoch, network.scenario().isl, std::minmax(a, b)));
+  return limiter_from(known.network, isl_settings(known, epoch, a, b));
 }
 
 Management router_management(const Network& network, const Epoch& epoch, NodeId from, NodeId to) {

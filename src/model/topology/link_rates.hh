@@ -21,6 +21,7 @@ TickTime limiter_end(const Network& network, uint64_t end_epoch);
 // A satellite's own bucket.
 Limiter satellite_limiter(KnownNetwork known, uint64_t epoch, NodeId satellite);
 // Between two satellites.
+BucketChanges::Settings isl_settings(KnownNetwork known, uint64_t epoch, NodeId a, NodeId b);
 Limiter isl_limiter(KnownNetwork known, uint64_t epoch, NodeId a, NodeId b);
 
 // The discipline of a link between routers, or with `from` as `to` of a satellite's own bucket.

@@ -43,6 +43,7 @@ Network::Network(Scenario scenario)
   // In descending order, so that a name which an endpoint shares with a router finds the endpoint.
   for (uint32_t node = routers_ + endpoints(); node-- > 0;)
     nodes_by_name_.emplace(name(NodeId{node}), NodeId{node});
+  link_plan_ = LinkPlan{*this};
   route_plan_ = RoutePlan{*this};
   calendar_ = Calendar{*this};
 }

@@ -33,6 +33,7 @@ class Network {
   const Constellation& constellation() const { return constellation_; }
   const RoutePlan& route_plan() const { return route_plan_; }
   const Calendar& calendar() const { return calendar_; }
+  const LinkPlan& link_plan() const { return link_plan_; }
 
   RunTime epoch_start(uint64_t epoch) const {
     return RunTime{scenario_.time.epoch * static_cast<int64_t>(epoch)};
@@ -171,6 +172,7 @@ class Network {
   SiteTree gateway_tree_, endpoint_tree_;
   std::vector<std::pair<Horizon, SiteTree>> terminal_trees_;
   std::map<std::string, NodeId, std::less<>> nodes_by_name_;
+  LinkPlan link_plan_;
   RoutePlan route_plan_;
   Calendar calendar_;
 };

@@ -16,17 +16,15 @@ uint32_t rounded_km(Vec3 a, Vec3 b) {
 }  // namespace
 
 RouterLinks::RouterLinks(const Network& network)
-    : network_(network), horizon_(network.scenario().gateway.reach) {
-  for (const Shell& shell : network.constellation().shells()) {
-    shell_of_.insert(shell_of_.end(), shell.count, static_cast<uint32_t>(cross_plane_limit_.size()));
-    const double sine = trig::sin(trig::radians(shell.cross_plane_max_lat_deg.value_or(90)));
-    cross_plane_limit_.push_back(sine * sine);
-  }
+    : network_(network), horizon_(network.scenario().gateway.reach), lasers_(network) {
+  uint32_t number = 0;
+  for (const Shell& shell : network.constellation().shells())
+    shell_of_.insert(shell_of_.end(), shell.count, number++);
 }
 
 void RouterLinks::connect(const Sky& sky, uint64_t epoch, const Slot* before, Slot& slot) {
   pairs_.clear();
-  add_grid(sky, epoch);
+  for (const LinkPair& pair : lasers_.find(sky, epoch)) pairs_.push_back({pair.a, pair.b});
   add_antennas(sky, epoch);
 
   slot.first_link.assign(network_.routers() + 1, 0);
@@ -38,7 +36,7 @@ void RouterLinks::connect(const Sky& sky, uint64_t epoch, const Slot* before, Sl
   next_link_ = slot.first_link;
   // Room for the most there can be, so that a recycled slot never has to grow.
   const size_t antennas = size_t{network_.gateways()} * network_.scenario().gateway.antennas;
-  slot.links.reserve(2 * (partners_.size() + antennas));
+  slot.links.reserve(2 * (lasers_.usual_most() + antennas));
   slot.length_km.reserve(slot.links.capacity());
   slot.links.resize(2 * pairs_.size());
   slot.length_km.resize(slot.links.size());
@@ -54,35 +52,17 @@ void RouterLinks::connect(const Sky& sky, uint64_t epoch, const Slot* before, Sl
   }
 }
 
-bool RouterLinks::can_link(const LinkPair& pair, std::span<const Vec3> positions) const {
-  const Vec3 a = positions[pair.a], b = positions[pair.b];
-  const double limit = cross_plane_limit_[shell_of_[pair.a]];
-  const auto too_high = [&](Vec3 position) {
-    return position.z * position.z > limit * dot(position, position);
-  };
-  if (pair.cross_plane && (too_high(a) || too_high(b))) return false;
-  return clears_ground(network_.scenario().earth, a, b, kLinkClearanceM);
-}
-
-void RouterLinks::add_grid(const Sky& sky, uint64_t epoch) {
-  const Constellation& constellation = network_.constellation();
-  const OrbitTime pairing = constellation.last_pairing(
-      network_.scenario().time.orbit_time(network_.epoch_start(sky.calendar->stretch_start(epoch))));
-  if (std::exchange(paired_at_, pairing) != pairing) partners_ = constellation.link_pairs_at(pairing);
-  for (const LinkPair& pair : partners_) {
-    if (sky.is_up[pair.a] && sky.is_up[pair.b] && can_link(pair, sky.at_start) &&
-        can_link(pair, sky.at_end) && !sky.calendar->is_down(NodeId{pair.a}, NodeId{pair.b}, epoch, epoch)) {
-      pairs_.push_back({pair.a, pair.b});
-    }
-  }
-}
-
 void RouterLinks::add_antennas(const Sky& sky, uint64_t epoch) {
   const SiteTree& tree = network_.gateway_tree();
   const auto visit = [&](const Patch& patch, std::span<const uint32_t> near) {
     for (const uint32_t gateway : tree.members(patch)) point_antennas(gateway, sky, epoch, near);
   };
-  ground_links_.assign(network_.satellites(), 0);
+  free_ports_.assign(network_.satellites(), RouteTable::kHere);
+  for (const Pair& pair : pairs_) {
+    --free_ports_[pair.a];
+    --free_ports_[pair.b];
+  }
+  for (uint32_t& ports : free_ports_) ports = std::min(ports, kMostGroundLinks);
   in_reach_.aim(sky, horizon_);
   for (const uint32_t region : tree.regions()) tree.search(region, sky.up, in_reach_, visit);
 }
@@ -98,7 +78,7 @@ void RouterLinks::point_antennas(uint32_t gateway, const Sky& sky, uint64_t epoc
   size_t leader =
       0;  // Of the present shell: `near` is in ascending order, so a shell's satellites come together.
   for (const uint32_t satellite : near) {
-    if (!sky.holds(site, horizon_, satellite) || ground_links_[satellite] == kMostGroundLinks ||
+    if (!sky.holds(site, horizon_, satellite) || free_ports_[satellite] == 0 ||
         calendar.is_down(node, NodeId{satellite}, epoch, epoch)) {
       continue;
     }
@@ -117,7 +97,7 @@ void RouterLinks::point_antennas(uint32_t gateway, const Sky& sky, uint64_t epoc
     return std::tuple{!seen.leads_shell, -seen.rank, seen.satellite};
   });
   for (const InView& seen : used) {
-    ++ground_links_[seen.satellite];
+    --free_ports_[seen.satellite];
     pairs_.push_back({seen.satellite, index_of(node)});
   }
 }

@@ -23,6 +23,7 @@ RunHeader describe_network(const Network& network) {
   header.has_controller = scenario.control.has_controller();
   header.warnings = scenario.warnings;
   std::ranges::move(spoiled_handovers(network), std::back_inserter(header.warnings));
+  std::ranges::move(doubtful_links(network), std::back_inserter(header.warnings));
   for (uint32_t node = 0; node < network.routers() + network.endpoints(); ++node)
     header.node_names.push_back(network.name(NodeId{node}));
   for (const Gateway& gateway : scenario.gateways)

@@ -343,11 +343,22 @@ class Model {
       if (event.entry != nullptr) event.time = std::max(*cut, from_ticks(time));
       return end(event, Fate::kNoLink, sky_->why_lost(slot, event.node, next, from_ticks(*leaves)));
     }
+    const RunTime due =
+        std::max(from_ticks(*leaves) + Nanos{epoch.delay_ns[link]}, bucket.last_arrival + Nanos{1});
+    if (draw_for_link(event.node, next, due) < epoch.link_loss(link)) {
+      bucket.last_arrival = due;
+      if (event.entry != nullptr) event.time = from_ticks(*leaves);
+      return end(event, Fate::kNoLink, Detail::kLoss);
+    }
     event.propagation += Nanos{epoch.delay_ns[link]};
     arrive(event, bucket, next, from_ticks(*leaves) + Nanos{epoch.delay_ns[link]});
     if (is_antenna)
       by_antennas_.push_back(
           {std::min(event.node, next), from_ticks(time), from_ticks(*leaves), bucket.last_arrival});
+  }
+
+  double draw_for_link(NodeId from, NodeId to, RunTime due) const {
+    return Random{key_of(network_.scenario().seed, Purpose::kLoss, from, to, to_ns(due))}.uniform();
   }
 
   // If its router's bucket towards `to` has or has had a discipline, gives the packet to that.

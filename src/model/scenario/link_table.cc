@@ -1,0 +1,198 @@
+#include "model/scenario/link_table.hh"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <unordered_map>
+
+#include "base/csv.hh"
+#include "base/errors.hh"
+#include "base/text.hh"
+#include "model/scenario/heading.hh"
+#include "model/scenario/link_settings.hh"
+
+namespace skein {
+namespace {
+
+enum LinkColumn : uint8_t { kEndA, kEndB, kLinkAt, kLinkUntil, kLinkRate, kLinkLoss, kLinkColumns };
+
+struct LinkHeadings {
+  Words names;
+  Range range{};
+};
+
+const std::array<LinkHeadings, kLinkColumns>& link_headings() {
+  constexpr Range kPlanTimes{Dimension::kTime, "0 s", "365 d"};
+  static const std::array<LinkHeadings, kLinkColumns> all{
+      {{{"a", "satellite_a", "sat_a", "satellite1", "sat1", "source", "src", "from"}},
+       {{"b", "satellite_b", "sat_b", "satellite2", "sat2", "target", "dst", "to"}},
+       {{"at", "start", "start_time", "time", "from"}, kPlanTimes},
+       {{"until", "end", "end_time", "stop", "stop_time", "to"}, kPlanTimes},
+       {{"rate", "bandwidth", "capacity"}, kLinkRates},
+       {{"loss"}, {Dimension::kFraction, "0 %", "100 %"}}}};
+  return all;
+}
+
+std::optional<Heading> match_link_heading(std::string_view heading, size_t column) {
+  for (const std::string_view name : link_headings()[column].names) {
+    if (const auto found = read_heading(heading, name, link_headings()[column].range)) return found;
+  }
+  return std::nullopt;
+}
+
+// `from` and `to` are times if other columns name the satellites.
+std::vector<size_t> places_of_quantity(size_t column, std::span<const std::string> headings) {
+  std::vector<size_t> places;
+  for (size_t place = 0; place < headings.size(); ++place) {
+    if (match_link_heading(headings[place], column)) places.push_back(place);
+  }
+  for (const LinkColumn end : {kEndA, kEndB}) {
+    for (const size_t taken : places_of({link_headings()[end].names}, headings)) std::erase(places, taken);
+  }
+  return places;
+}
+
+std::vector<CsvColumn> link_columns(bool has_header) {
+  std::vector<CsvColumn> columns;
+  for (size_t column = 0; column < kLinkColumns; ++column) {
+    const bool is_end = column <= kEndB;
+    CsvColumn& added = columns.emplace_back(
+        CsvColumn{.headings = link_headings()[column].names, .required = is_end, .may_be_large = !is_end});
+    if (is_end && !has_header) added.position = column;
+    if (!is_end) added.find = [column](auto headings) { return places_of_quantity(column, headings); };
+  }
+  return columns;
+}
+
+// Empty if the file has only comments and blank lines.
+std::string_view first_word(const InputFile& file) {
+  for (std::string_view rest = plain_text(file.bytes, file.name); !rest.empty();) {
+    std::string_view line = trimmed(take_line(rest));
+    if (line.empty() || line.starts_with('#')) continue;
+    if (line.size() > 1 && line.starts_with('"')) line.remove_prefix(1);
+    return line.substr(0, line.find_first_of(" \t,;|\"", 1));
+  }
+  return {};
+}
+
+class LinkTableReader {
+ public:
+  LinkTableReader(InputFile& file, std::span<const ShellSpec> shells, bool has_header)
+      : file_(file), shells_(shells), has_header_(has_header), rows_(file, link_columns(has_header)) {
+    for (size_t column = kLinkAt; column < kLinkColumns; ++column) {
+      const Range& range = link_headings()[column].range;
+      limits_[column] = {parse_quantity(range.least).value().value, parse_quantity(range.most).value().value};
+      if (rows_.has(column)) units_[column] = unit_of(column);
+    }
+  }
+
+  LinkTable read() {
+    constexpr size_t kMostRows = 4'000'000;
+    while (rows_.next()) {
+      if (table_.rows.size() == kMostRows)
+        rows_.fail(fmt::format("a table holds {} links at most", kMostRows));
+      table_.rows.push_back(read_row());
+    }
+    if (const std::vector<std::string> unused = rows_.unread_headings(); !unused.empty())
+      file_.warn(fmt::format("these columns are not used: {}", listed_excerpts(unused)));
+    return std::move(table_);
+  }
+
+ private:
+  std::optional<Quantity> unit_of(size_t column) const {
+    const Dimension dimension = link_headings()[column].range.dimension;
+    const Heading heading = match_link_heading(rows_.heading(column), column).value_or(Heading{});
+    if (!heading.is_clear) {
+      throw InputError(fmt::format("{}: the unit in {} is unknown, or there are two; write {}", file_.name,
+                                   excerpt(rows_.heading(column)), how_to_write(dimension)));
+    }
+    return !heading.unit && dimension == Dimension::kFraction ? Quantity{1, dimension} : heading.unit;
+  }
+
+  LinkTable::Row read_row() {
+    if (!has_header_ && !rows_.text_at(2).empty())
+      rows_.fail(
+          "this has more than two satellites; start the file with a header like a,b,at,until,rate,loss");
+    LinkTable::Row row{satellite(kEndA), satellite(kEndB), rows_.line()};
+    if (row.a == row.b) rows_.fail(fmt::format("this links {} to itself", excerpt(table_.names[row.a])));
+    if (const auto at = value(kLinkAt)) row.at = run_time(std::llround(*at));
+    if (const auto until = value(kLinkUntil)) row.until = run_time(std::llround(*until));
+    if (row.until <= row.at) rows_.fail("this link ends no later than it starts");
+    row.rate_bps = value(kLinkRate).value_or(0);
+    row.loss = value(kLinkLoss).value_or(0);
+    return row;
+  }
+
+  uint32_t satellite(size_t column) {
+    std::string name{rows_.text(column)};
+    if (name.empty()) rows_.fail("a link needs two satellites");
+    if (std::ranges::all_of(name, is_digit)) {
+      uint64_t number = UINT64_MAX;
+      std::from_chars(name.data(), name.data() + name.size(), number);
+      const std::optional<std::string> found = numbered_satellite(shells_, number);
+      if (!found)
+        rows_.fail(fmt::format("there is no satellite number {}; they count from 0", excerpt(name)));
+      name = *found;
+    }
+    const auto [entry, is_new] = place_of_.try_emplace(name, static_cast<uint32_t>(table_.names.size()));
+    if (is_new) table_.names.push_back(std::move(name));
+    return entry->second;
+  }
+
+  std::optional<double> value(size_t column) {
+    const std::string_view text = rows_.text(column);
+    if (text.empty()) return std::nullopt;
+    const Range& range = link_headings()[column].range;
+    std::optional<Quantity> quantity = parse_quantity(text);
+    if (const std::optional<Quantity>& unit = units_[column]; !quantity && unit)
+      quantity = Quantity{rows_.number(column) * unit->value, unit->dimension};
+    if (!quantity || quantity->dimension != range.dimension) {
+      rows_.fail(fmt::format("{} under {} needs a unit, there or in brackets in the heading; write {}",
+                             excerpt(text), excerpt(rows_.heading(column)), how_to_write(range.dimension)));
+    }
+    if (quantity->value < limits_[column].first || quantity->value > limits_[column].second) {
+      rows_.fail(fmt::format("{} under {} is not from {} to {}; check its unit", excerpt(text),
+                             excerpt(rows_.heading(column)), range.least, range.most));
+    }
+    return quantity->value;
+  }
+
+  InputFile& file_;
+  std::span<const ShellSpec> shells_;
+  bool has_header_;
+  CsvReader rows_;
+  std::array<std::optional<Quantity>, kLinkColumns> units_;
+  std::array<std::pair<double, double>, kLinkColumns> limits_;
+  LinkTable table_{file_.name};
+  std::unordered_map<std::string, uint32_t> place_of_;
+};
+
+}  // namespace
+
+std::optional<std::string> numbered_satellite(std::span<const ShellSpec> shells, uint64_t number) {
+  for (const ShellSpec& shell : shells) {
+    const auto* const elements = std::get_if<ElementOrbits>(&shell.orbits);
+    const bool is_catalogue = elements != nullptr && shell.planes == 0;
+    const uint64_t count = is_catalogue ? elements->objects.size() : uint64_t{shell.planes} * shell.per_plane;
+    if (number >= count) {
+      number -= count;
+    } else if (is_catalogue) {
+      return fmt::format("{}/{}", shell.name, elements->objects[number].catalogue_number);
+    } else {
+      return fmt::format("{}/{}/{}", shell.name, number / shell.per_plane, number % shell.per_plane);
+    }
+  }
+  return std::nullopt;
+}
+
+LinkTable parse_link_table(InputFile& file, std::span<const ShellSpec> shells) {
+  const std::string_view word = first_word(file);
+  if (word.empty()) return {file.name};
+  const bool names_a_satellite = std::ranges::all_of(word, is_digit) || word.find('/') != std::string::npos;
+  return LinkTableReader{file, shells, !names_a_satellite}.read();
+}
+
+}  // namespace skein
