@@ -8,9 +8,10 @@ from typing import TYPE_CHECKING, Any
 if TYPE_CHECKING:
     import pandas
 
-# These hold text even where it looks like a number, as an endpoint named 007 or a digest may.
-_TEXT_COLUMNS = """arm bucket_to digest endpoint folder from handovers_digest host link measure node path
-    reasons run satellite subject synthetic_digest to unit version""".split()
+# These hold text even where it looks like a number, as an endpoint named 007 may, or is empty for long.
+_TEXT_COLUMNS = """arm bucket bucket_to detail digest drop_rule endpoint exact_fate folder from
+    handovers_digest host link measure node path reasons run satellite subject synthetic_digest to unit
+    version""".split()
 
 
 def read_table(path: Path, **reading: Any) -> pandas.DataFrame:
@@ -23,7 +24,6 @@ def read_table(path: Path, **reading: Any) -> pandas.DataFrame:
             "keep_default_na": False,
             "na_values": [""],
             "float_precision": "round_trip",
-            "low_memory": False,
             **reading,
         },
     )

@@ -71,6 +71,7 @@ def test_arms_are_paired_by_seed_and_judged_again_without_a_run(skein):
     assert [row["run"] for row in table(skein, "sweep")] == [
         row["run"] for row in runs if row["arm"] != names[1]
     ]
+    assert "difference is not judged" in sweep(skein, file, "--arm", "slow", "--arm", "plain").stderr
 
 
 def test_a_run_is_held_to_its_checks(skein):

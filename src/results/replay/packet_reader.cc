@@ -11,8 +11,6 @@
 namespace skein {
 namespace {
 
-constexpr size_t kBytesParsedAtOnce = 1 << 20;
-
 std::pair<RunTime, PacketId> place_of(const Ending& packet) { return {packet.entry.sent, packet.entry.id}; }
 
 }  // namespace
@@ -50,31 +48,21 @@ PacketReader::PacketReader(const std::filesystem::path& folder, const RunHeader&
              {"dscp"}) {
   for (uint32_t node = 0; node < header.node_names.size(); ++node)
     nodes_[header.node_names[node]] = NodeId{node};
-  std::tie(unread_, line_) = table_.unread();
-  most_ahead_ = items_at_once(unread_.size() / kBytesParsedAtOnce);
+  std::tie(unread_.rows, unread_.line) = table_.unread();
+  most_ahead_ = items_at_once(unread_.rows.size() / kTablePieceBytes);
 }
 
 void PacketReader::read_ahead() {
-  while (!unread_.empty() && ahead_.size() < most_ahead_) {
-    const size_t line = line_;
-    size_t size = 0;
-    // A line may end within quotes.
-    for (bool is_quoted = false; size < unread_.size() && (size < kBytesParsedAtOnce || is_quoted); ++line_) {
-      const std::string_view text =
-          unread_.substr(size, std::min(unread_.find('\n', size), unread_.size()) + 1 - size);
-      if (text.find('"') != std::string_view::npos) is_quoted ^= std::ranges::count(text, '"') % 2 == 1;
-      size += text.size();
-    }
-    const std::string_view rows = unread_.substr(0, size);
-    unread_.remove_prefix(size);
-    const auto parse = [this, rows, line, lines = line_ - line] {
+  while (!unread_.rows.empty() && ahead_.size() < most_ahead_) {
+    const TablePiece piece = unread_.take();
+    const auto parse = [this, piece, lines = unread_.line - piece.line] {
       std::vector<Ending> packets;
       packets.reserve(lines);
-      for (Rows reader(*this, rows, line); const std::optional<Ending> packet = reader.next();)
+      for (Rows reader(*this, piece.rows, piece.line); const std::optional<Ending> packet = reader.next();)
         packets.push_back(*packet);
       return packets;
     };
-    ahead_.push_back({rows, line, std::async(std::launch::async, parse)});
+    ahead_.push_back({piece.rows, piece.line, std::async(std::launch::async, parse)});
   }
 }
 

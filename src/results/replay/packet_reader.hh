@@ -7,7 +7,7 @@
 #include <unordered_map>
 
 #include "record/run_records.hh"
-#include "results/report/result_table.hh"
+#include "results/report/table_pieces.hh"
 
 namespace skein {
 
@@ -34,8 +34,7 @@ class PacketReader {
   const RunHeader& header_;
   std::unordered_map<std::string_view, NodeId> nodes_;
   const ResultTable table_;
-  std::string_view unread_;
-  size_t line_ = 0;  // Where unread_ starts.
+  TablePiece unread_;
   size_t most_ahead_ = 0;
   std::deque<Chunk> ahead_;
   std::vector<Ending> packets_;

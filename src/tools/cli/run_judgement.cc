@@ -16,7 +16,7 @@ static_assert(kCheckFailedStatus == static_cast<int>(ExitStatus::kCheckFailed));
 RunJudgement::RunJudgement(const Scenario& scenario)
     : study_(scenario.study), named_(named_measures_of(scenario)) {
   refuse_impossible_checks(scenario);
-  print_warnings(warn_of_differences(scenario));
+  print_warnings(warn_of_differences(study_));
 }
 
 void RunJudgement::judge(const std::filesystem::path& result) {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "model/scenario/study.hh"
-#include "results/report/result_table.hh"
+#include "results/report/table_pieces.hh"
 #include "tools/sweep/own_measures.hh"
 
 namespace skein {
@@ -14,6 +14,11 @@ using Direction = std::pair<std::string, std::string>;
 struct DirectionTotals {
   double packets = 0, delivered = 0, arrived_bytes = 0;
   int64_t begin_ns = INT64_MAX, end_ns = 0;
+
+  void cover(int64_t from_ns, int64_t until_ns) {
+    begin_ns = std::min(begin_ns, from_ns);
+    end_ns = std::max(end_ns, until_ns);
+  }
 };
 
 std::string subject_of(const Direction& direction) {
@@ -30,8 +35,7 @@ std::map<Direction, DirectionTotals> totals_in(const std::filesystem::path& flow
     sums.packets += table.number("packets");
     sums.delivered += table.number("delivered");
     sums.arrived_bytes += table.number("arrived_bytes");
-    sums.begin_ns = std::min(sums.begin_ns, table.integer("time_ns"));
-    sums.end_ns = std::max(sums.end_ns, table.integer("time_ns") + table.integer("interval_ns"));
+    sums.cover(table.integer("time_ns"), table.integer("time_ns") + table.integer("interval_ns"));
   }
   return totals;
 }
@@ -41,20 +45,29 @@ void add_expired(const std::filesystem::path& packets, std::map<Direction, Direc
     if (table.text("detail") == "ttl") ++totals[{table.text("from"), table.text("to")}].packets;
 }
 
+std::map<Direction, DirectionTotals> spans_in(ResultTable& packets) {
+  std::map<Direction, DirectionTotals> spans;
+  while (packets.next()) {
+    const int64_t sent_ns = packets.integer("sent_ns");
+    spans[{packets.text("from"), packets.text("to")}].cover(
+        sent_ns, std::max(sent_ns, packets.integer_or_zero("released_ns")));
+  }
+  return spans;
+}
+
 // Whole intervals would understate a short transfer's rate, and by more in the arm that is quicker.
 void narrow_to_packets(const std::filesystem::path& packets, std::map<Direction, DirectionTotals>& totals) {
   for (auto& [direction, sums] : totals) {
     sums.begin_ns = INT64_MAX;
     sums.end_ns = 0;
   }
-  for (ResultTable table(packets, {"from", "to", "sent_ns", "released_ns"}); table.next();) {
-    const auto found = totals.find({table.text("from"), table.text("to")});
-    if (found == totals.end()) continue;
-    DirectionTotals& sums = found->second;
-    const int64_t sent_ns = table.integer("sent_ns");
-    sums.begin_ns = std::min(sums.begin_ns, sent_ns);
-    sums.end_ns = std::max({sums.end_ns, sent_ns, table.integer_or_zero("released_ns")});
-  }
+  read_in_pieces(ResultTable(packets, {"from", "to", "sent_ns", "released_ns"}), spans_in,
+                 [&](const std::map<Direction, DirectionTotals>& spans) {
+                   for (const auto& [direction, span] : spans) {
+                     const auto found = totals.find(direction);
+                     if (found != totals.end()) found->second.cover(span.begin_ns, span.end_ns);
+                   }
+                 });
 }
 
 // Over the run's length, every transfer of a fixed size would have one throughput, and the transport that
@@ -78,8 +91,7 @@ void add_flows(const std::filesystem::path& result, bool lacks_expired, Measurem
     all.packets += sums.packets;
     all.delivered += sums.delivered;
     all.arrived_bytes += sums.arrived_bytes;
-    all.begin_ns = std::min(all.begin_ns, sums.begin_ns);
-    all.end_ns = std::max(all.end_ns, sums.end_ns);
+    all.cover(sums.begin_ns, sums.end_ns);
     const auto reverse = totals.find({direction.second, direction.first});
     const DirectionTotals& back = reverse == totals.end() ? sums : reverse->second;
     const int64_t span_ns = std::max(sums.end_ns, back.end_ns) - std::min(sums.begin_ns, back.begin_ns);

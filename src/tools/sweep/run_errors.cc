@@ -5,7 +5,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "results/report/result_table.hh"
+#include "results/report/table_pieces.hh"
 
 namespace skein {
 namespace {
@@ -24,19 +24,38 @@ bool exceeds(LateShare found, double share) {
   return static_cast<double>(found.late) > share * kRounding * static_cast<double>(found.total);
 }
 
+struct PacketErrors {
+  PairErrors pairs;
+  Nanos worst{0};
+};
+
 // As the verdict counts them: a dropped packet only if it is late, so that a flood hides no late delivery.
+PacketErrors errors_in(ResultTable& rows, Nanos tolerated) {
+  PacketErrors found;
+  while (rows.next()) {
+    const bool is_delivered = rows.has("released_ns");
+    const Nanos error{rows.integer_or_zero("lag_ns") +
+                      (is_delivered ? rows.integer("released_ns") - rows.integer("due_ns") : 0)};
+    const bool is_over = error > tolerated;
+    found.pairs[{rows.text("from"), rows.text("to")}] +=
+        {is_over ? 1U : 0U, is_over || is_delivered ? 1U : 0U};
+    found.worst = std::max(found.worst, error);
+  }
+  return found;
+}
+
 PairErrors count_packet_errors(const std::filesystem::path& packets, RunErrors& errors) {
   PairErrors pairs;
-  for (ResultTable table(packets, {"released_ns", "due_ns", "from", "to"}, {"lag_ns"}); table.next();) {
-    const bool is_delivered = table.has("released_ns");
-    const Nanos error{table.integer_or_zero("lag_ns") +
-                      (is_delivered ? table.integer("released_ns") - table.integer("due_ns") : 0)};
-    const bool is_over = error > errors.tolerance.error;
-    const LateShare one{is_over ? 1U : 0U, is_over || is_delivered ? 1U : 0U};
-    pairs[{table.text("from"), table.text("to")}] += one;
-    errors.over += one;
-    errors.worst = std::max(errors.worst, error);
-  }
+  read_in_pieces(
+      ResultTable(packets, {"released_ns", "due_ns", "from", "to"}, {"lag_ns"}),
+      [tolerated = errors.tolerance.error](ResultTable& rows) { return errors_in(rows, tolerated); },
+      [&](const PacketErrors& some) {
+        errors.worst = std::max(errors.worst, some.worst);
+        for (const auto& [ends, over] : some.pairs) {
+          pairs[ends] += over;
+          errors.over += over;
+        }
+      });
   return pairs;
 }
 

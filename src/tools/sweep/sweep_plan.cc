@@ -136,11 +136,13 @@ SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& ove
       const bool is_new_sky = offsets.insert(loaded.scenario.time.offset).second;
       if (is_new_sky || !loaded.scenario.events.empty()) check_sky_of(loaded.scenario, round > 0);
       add(loaded, values, offline);
-      if (choices.size() == 1)
-        std::ranges::move(warn_of_differences(loaded.scenario), std::inserter(warnings_, warnings_.end()));
       epochs.insert(loaded.scenario.time.epoch);
     }
   }
+  std::vector<const Study*> later_arms;
+  for (size_t at = 1; at < choices.size(); ++at) later_arms.push_back(runs_[at].study.get());
+  for (std::string& warning : warn_of_differences(*runs_.front().study, later_arms))
+    warnings_.insert(std::move(warning));
   const auto varies_time = [](const GridAxis& axis) {
     return axis.key == "time" || axis.key == "time.epoch";
   };

@@ -245,7 +245,8 @@ std::string sweep_report(const SweepPlan& plan, std::span<const RunFigures> figu
   const auto valid = std::ranges::count_if(figures, &RunFigures::counts);
   return fill_page(
       web_assets().at("sweep.html"),
-      {{"state", valid == std::ssize(figures) ? "valid" : "late"},
+      {{"state", valid == std::ssize(figures) && std::ranges::all_of(checks, &CheckOutcome::passed) ? "valid"
+                                                                                                    : "late"},
        {"name", html_text(plan.name())},
        {"origin", html_text(plan.origin())},
        {"valid", fmt::to_string(valid)},

@@ -68,6 +68,15 @@ TEST_F(ToleranceTest, LetsNoBusyPairHideAnother) {
   EXPECT_THAT(errors().excess, HasSubstr("from call to z"));
 }
 
+TEST_F(ToleranceTest, AddsUpATableThatIsReadInPieces) {
+  const std::string name = '"' + std::string(1000, 'a') + "\nb\"";
+  add_packets(1, name, 9ms);
+  add_packets(1200, name, 1ms);
+  add_packets(1, name, 6ms);
+  const RunErrors found = errors();
+  EXPECT_EQ(std::tuple(found.over.late, found.over.total, found.worst), std::tuple(2U, 1202U, 9ms));
+}
+
 TEST_F(ToleranceTest, ExcusesNothingThatPacketsDoNotShow) {
   EXPECT_EQ(excess_with(R"({"stopped": {"reason": "app_ended", "time_ns": 5}})"), "");
   EXPECT_THAT(excess_with(R"({"exact": false})"), HasSubstr("not exact"));
