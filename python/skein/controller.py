@@ -11,6 +11,7 @@ class _Place(TypedDict):
     name: str
     lat: float
     lon: float
+    altitude_m: float
 
 
 class _Bucket(TypedDict, total=False):
@@ -26,7 +27,6 @@ class _Bucket(TypedDict, total=False):
 
 class Node(_Place, _Bucket):
     kind: Literal["satellite", "gateway"]
-    altitude_m: float
     up: bool
 
 

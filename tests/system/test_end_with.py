@@ -1,9 +1,13 @@
 """A run that ends with its applications, and exit statuses that count at the end."""
 
 import csv
+import os
+import signal
 
-from support.program import APP_FAILED, BAD_INPUT, FINISHED, LATE, VALID
+import pytest
+from support.program import APP_FAILED, BAD_INPUT, DEGRADED, FINISHED, LATE, VALID
 from support.scenario import background_load, endpoint, scenario
+from support.waiting import wait_until
 
 FAILED = (APP_FAILED, LATE)
 
@@ -34,6 +38,30 @@ def test_a_run_on_several_hosts_ends_with_the_last_application_and_replays(skein
     replies = [row for row in result.packets if row["to"] == "rome" and row["fate"] == "delivered"]
     assert replies[4]["released_ns"] < result.summary["stopped"]["time_ns"]
     skein("replay", "last", expect=FINISHED)
+
+
+@pytest.mark.faults
+def test_an_exit_is_remembered_through_an_event_and_the_loss_of_its_host(skein, local_cluster):
+    cluster = local_cluster(3)
+    settings = scenario(
+        duration="1 h",
+        host_timeout="10 s",
+        endpoints=[endpoint("london", host="h2"), endpoint("rome", host="h1")],
+        apps=[app("early", "true"), app("last", "until [ -e go ]; do sleep 0.05; done", "rome")],
+        end_with=["early", "last"],
+    )
+    run = skein.start_run(settings, *cluster.options, "--hosts", 3)
+
+    def so_far(key):
+        return skein("status", "--json", *cluster.options).json().get(key)
+
+    wait_until(lambda: so_far("apps"), "the first exit")
+    # Hosts hear each other in order, so all know of that exit once they have agreed on this.
+    skein("event", "node=rome", "loss=1%", *cluster.options)
+    os.kill(cluster.pid("h2"), signal.SIGKILL)
+    wait_until(lambda: so_far("takeovers"), "the takeover")
+    (skein.folder / "go").touch()
+    assert run.result(DEGRADED).summary["stopped"]["reason"] == "app_ended"
 
 
 def test_a_sweep_keeps_such_a_run_and_its_failure(skein):

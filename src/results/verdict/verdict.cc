@@ -129,6 +129,7 @@ class Judge {
   }
 
   // A result keeps the verdict that it was saved with, so each format of part has its own rules.
+  // A cause that packets' errors do not show also needs a rule in tools/sweep/run_errors.cc.
   void check_lateness(const Evidence* evidence) {
     if (header_.offline) return;
     check_stalls();

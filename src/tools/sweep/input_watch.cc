@@ -18,8 +18,10 @@ namespace fs = std::filesystem;
 
 // Stands for the files of a list that is missing.
 constexpr const char* kWholeFolder = ".";
-// Git and editors write these while the user only looks. An edit itself shows in the file that was edited.
-constexpr std::array kAlwaysIgnored{".git", ".*.sw[a-p]", "*~", ".#*", "#*#", ".~lock.*#"};
+// Git, editors and Python write these while the user only looks. An edit itself shows in the file that was
+// edited.
+constexpr std::array kAlwaysIgnored{".git", ".*.sw[a-p]", "*~",          ".#*",
+                                    "#*#",  ".~lock.*#",  "__pycache__", ".ipynb_checkpoints"};
 
 template <typename Same>
 ChangedFiles differences(const FileList& before, const FileList& after, const Same& same) {

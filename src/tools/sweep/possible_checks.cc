@@ -49,7 +49,9 @@ OwnMeasures measures_of_subject(const MeasureCheck& check, const Scenario& scena
   }
   OwnMeasures measures;
   if (const size_t slash = subject.find('/'); slash != subject.npos) {
-    require_named(check, scenario.apps, "application", subject.substr(0, slash));
+    const std::string_view writer = subject.substr(0, slash);
+    if (writer != kControllerName || scenario.control.command.empty())
+      require_named(check, scenario.apps, "application", writer);
   } else if (is_of_users(check, scenario)) {
     for (const own::OfUsers& each : own::kOfUsers)
       measures.push_back({Measure::Kind::kWholeRun, each.name, each.unit});

@@ -109,6 +109,8 @@ std::string flaw_of_run(const nlohmann::json& summary) {
   if (verdict == "degraded" || verdict == "incomplete") return "the run is " + verdict.get<std::string>();
   if (!summary.value("exact", false)) return "the run is not exact";
   if (!stop.is_null() && stop.at("reason") == "behind") return "the run fell behind and stopped";
+  if (summary.value("/controller/late"_json_pointer, uint64_t{0}) > 0)
+    return "a controller's late answer was dropped";
   return "";
 }
 

@@ -86,6 +86,7 @@ TEST_F(ToleranceTest, ExcusesNothingThatPacketsDoNotShow) {
   EXPECT_THAT(excess_with(R"({"stalls": [{"host": "h", "time_ns": 9, "length_ns": 1000000000}]})"),
               HasSubstr("h stood still"));
   EXPECT_EQ(excess_with(R"({"stalls": [{"host": "h", "time_ns": 1000, "length_ns": 1000000000}]})"), "");
+  EXPECT_THAT(excess_with(R"({"controller": {"late": 1}})"), HasSubstr("controller"));
   notices_ += "0,20000000,0\n0,,1\n1000,90000000,0\n";
   EXPECT_EQ(excess_with(R"({"notices": {"late": 1}})"), "");
   notices_ += "0,20000001,0\n";
