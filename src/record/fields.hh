@@ -31,7 +31,8 @@ inline auto fields(Handover& r) {
   return std::tie(r.time, r.endpoint, r.from, r.to, r.outage, r.notice, r.cross_host);
 }
 inline auto fields(Notice& r) {
-  return std::tie(r.endpoint, r.kind, r.missed, r.false_alarm, r.due, r.sent, r.at, r.from, r.to);
+  return std::tie(r.endpoint, r.kind, r.missed, r.false_alarm, r.due, r.sent, r.at, r.from, r.to,
+                  r.audience.is_read, r.audience.is_awaited, r.audience.is_copy);
 }
 inline auto fields(LinkSample& r) {
   return std::tie(r.epoch, r.endpoint, r.satellite, r.elevation_deg, r.delay, r.up_bps, r.down_bps,
@@ -120,7 +121,7 @@ inline auto fields(HostFacts& r) {
                   r.epochs_applied, r.epochs_late, r.handovers, r.cross_host_handovers, r.late_releases,
                   r.late_packets, r.late_epochs, r.ended, r.end, r.platform, r.notices_late, r.late_notices,
                   r.waits, r.late_waits, r.moves, r.taken_down, r.outvoted, r.stalls, r.takeovers, r.answers,
-                  r.answers_late, r.late_answers);
+                  r.answers_late, r.late_answers, r.notices_read, r.notices_awaited);
 }
 
 // The greatest value that a reader accepts.

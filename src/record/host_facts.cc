@@ -34,6 +34,12 @@ bool is_due_after_end(const HostFacts& facts, const Notice& notice) {
 }
 
 void absorb_notice(HostFacts& facts, const Notice& notice) {
+  const auto add_to = [&](std::vector<EndpointId>& endpoints) {
+    const auto place = std::ranges::lower_bound(endpoints, notice.endpoint);
+    if (place == endpoints.end() || *place != notice.endpoint) endpoints.insert(place, notice.endpoint);
+  };
+  if (notice.audience.is_read) add_to(facts.notices_read);
+  if (notice.audience.is_awaited) add_to(facts.notices_awaited);
   if (notice.missed || notice.sent - notice.due <= kNoticeLateAfter) return;
   if (facts.format >= 5 && is_due_after_end(facts, notice)) return;
   ++facts.notices_late;

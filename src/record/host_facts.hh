@@ -43,6 +43,8 @@ struct HostFacts {
   // Seconds in which over 0.1% of releases or of real packets were late, or an epoch or a notice was.
   Seconds late_releases, late_packets, late_epochs, late_notices;
   uint64_t notices_late = 0;
+  // Ascending. The endpoints of which some notice had that Notice::Audience.
+  std::vector<EndpointId> notices_read, notices_awaited;
   uint64_t answers = 0, answers_late = 0;  // Of the controller.
   Seconds late_answers;
   Waits waits;       // Summed over the run.

@@ -117,6 +117,12 @@ struct Notice {
   bool false_alarm = false;
   RunTime due{}, sent{}, at{};
   NodeId from = kNoNode, to = kNoNode;
+  // All are false in a run that has no applications.
+  struct Audience {
+    bool is_read = false;     // Some program had the stream open.
+    bool is_awaited = false;  // The scenario shows that one was meant to.
+    bool is_copy = false;     // For an endpoint with `notices_of`. The notice has another record too.
+  } audience;
 };
 
 // One endpoint in one epoch.

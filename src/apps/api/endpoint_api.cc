@@ -53,8 +53,11 @@ class EndpointApi::Service {
         clock_(setup.clock),
         cores_(setup.cores),
         steering_(setup),
-        board_(setup, links_heard_at(scenario_, listeners),
+        board_(with_audience(setup), links_heard_at(scenario_, listeners),
                [this](EndpointId link, std::string_view line) { post(link, line); }) {
+    for (const EndpointId link : links_heard_at(scenario_, listeners)) {
+      if (are_notices_awaited(scenario_, link)) awaited_.insert(link);
+    }
     for (ApiListener& listener : listeners) {
       ports_.emplace(listener.endpoint,
                      ApiPort{listener.endpoint,
@@ -106,6 +109,14 @@ class EndpointApi::Service {
     const Nanos doubt = after - before + clock_.error_bound() + kLateAfter;
     if (after - before < kLateAfter && std::chrono::abs(start - Nanos{board_.start_unix_ns()}) > doubt)
       board_.set_start(start.count());
+  }
+
+  ApiSetup with_audience(ApiSetup setup) {
+    setup.audience = [this](EndpointId link) {
+      const EndpointId first{scenario_.endpoints[index_of(link)].link.first.value_or(index_of(link))};
+      return Notice::Audience{!readers_of(link).empty(), awaited_.contains(link), !ports_.contains(first)};
+    };
+    return setup;
   }
 
   void post(EndpointId link, std::string_view line) {
@@ -211,6 +222,7 @@ class EndpointApi::Service {
   Steering steering_;
   std::multimap<EndpointId, ApiPort> ports_;
   std::map<EndpointId, std::vector<std::shared_ptr<ApiConnection>>> readers_;  // Of each link's notices.
+  std::set<EndpointId> awaited_;
   NoticePublisher board_;
   std::thread thread_;
 };
@@ -218,7 +230,11 @@ class EndpointApi::Service {
 EndpointApi::EndpointApi(const ApiSetup& setup, std::vector<ApiListener> listeners) {
   const size_t threads = (listeners.size() + kEndpointsPerThread - 1) / kEndpointsPerThread;
   std::vector<std::vector<ApiListener>> shares(threads);
-  for (size_t at = 0; at < listeners.size(); ++at) shares[at % threads].push_back(std::move(listeners[at]));
+  std::map<EndpointId, size_t> turns;  // One thread has all of an endpoint's.
+  for (ApiListener& listener : listeners) {
+    const size_t turn = turns.try_emplace(listener.endpoint, turns.size()).first->second;
+    shares[turn % threads].push_back(std::move(listener));
+  }
   for (std::vector<ApiListener>& share : shares)
     services_.push_back(std::make_unique<Service>(setup, std::move(share)));
 }

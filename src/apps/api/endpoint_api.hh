@@ -28,6 +28,7 @@ struct ApiSetup {
   Recorder& recorder;
   Cores cores;  // For its threads. Empty leaves them unpinned.
   RequestChange request_change;
+  std::function<Notice::Audience(EndpointId)> audience;  // For a NoticePublisher. EndpointApi gives its own.
 };
 
 // Serves SKEIN_API to one host's endpoints, and writes their Handover and Notice records.

@@ -58,7 +58,7 @@ void Forecaster::look_at(const Epoch& epoch, std::vector<NoticePlan>& out) {
 
   // Not in the extra slots that events start: one on another continent starts them too.
   const uint64_t number = index_of(epoch.id);
-  if (number == network_.calendar().stretch_start(number))
+  if (number == network_.grid_of(index_of(endpoint_)).stretch_start(number))
     draw_false_alarm(number, changes || epoch.start == RunTime{});
   if (false_alarm_at_ >= epoch.end) return;
   const RunTime at = std::exchange(false_alarm_at_, kNever);
@@ -116,7 +116,7 @@ Nanos Forecaster::outage_between(RunTime start, RunTime end) const {
 void Forecaster::draw_false_alarm(uint64_t first_epoch, bool starts_with_change) {
   const Scenario& scenario = network_.scenario();
   const RunTime start = network_.epoch_start(first_epoch);
-  const RunTime end = network_.epoch_start(network_.calendar().stretch_end(first_epoch));
+  const RunTime end = network_.epoch_start(network_.grid_of(index_of(endpoint_)).stretch_end(first_epoch));
   Random random = draws(scenario, Draw::kFalseAlarm, endpoint_, start);
   false_alarm_at_ = kNever;
   if (start >= RunTime{scenario.duration} || random.uniform() >= scenario.notices.false_alarm) return;

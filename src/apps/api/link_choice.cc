@@ -33,6 +33,13 @@ std::vector<EndpointId> links_heard_by(const Scenario& scenario, EndpointId endp
   return links;
 }
 
+bool are_notices_awaited(const Scenario& scenario, EndpointId link) {
+  const uint32_t first = scenario.endpoints[index_of(link)].link.first.value_or(index_of(link));
+  const auto asks = [&](const Endpoint& reader) { return std::ranges::count(reader.notices_of, first) > 0; };
+  return (scenario.notices != NoticeSettings{.lead = std::chrono::seconds{1}} && !scenario.apps.empty()) ||
+         std::ranges::any_of(scenario.endpoints, asks);
+}
+
 LinkChoice choose_links(const Scenario& scenario, EndpointId endpoint, std::string_view query,
                         bool of_notices) {
   std::vector<EndpointId> all;

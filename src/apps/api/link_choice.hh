@@ -9,6 +9,10 @@ namespace skein {
 // Those whose notices it gets, with its own first link first.
 std::vector<EndpointId> links_heard_by(const Scenario& scenario, EndpointId endpoint);
 
+// Whether the scenario shows that this link's notices are meant to be read: an endpoint asks for them, or
+// they have settings of their own and there are applications.
+bool are_notices_awaited(const Scenario& scenario, EndpointId link);
+
 struct LinkChoice {
   std::vector<EndpointId> links;
   std::string problem;  // If there are none.

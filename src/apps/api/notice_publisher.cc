@@ -235,7 +235,7 @@ void NoticePublisher::warn(const ItemPointer& item) {
 }
 
 void NoticePublisher::happen(const ItemPointer& item) {
-  record_handover(*item);
+  if (!audience_of(item->forecast.change.endpoint).is_copy) record_handover(*item);
   const NoticePlan& forecast = item->forecast;
   if (forecast.is_silent || forecast.change.false_alarm) return;
   std::vector<ItemPointer>& under_way = under_way_[index_of(forecast.change.endpoint)];
@@ -280,7 +280,8 @@ RunTime NoticePublisher::announce(const NoticePlan& forecast, Notice::Kind kind,
                                .sent = sent,
                                .at = change.at,
                                .from = change.from,
-                               .to = change.next.satellite});
+                               .to = change.next.satellite,
+                               .audience = audience_of(change.endpoint)});
   return sent;
 }
 

@@ -56,6 +56,9 @@ class NoticePublisher {
     std::vector<Forecaster> before;
   };
 
+  Notice::Audience audience_of(EndpointId endpoint) const {
+    return setup_.audience ? setup_.audience(endpoint) : Notice::Audience{};
+  }
   const Epoch* read(RunTime time);
   void follow_changes(uint32_t newest, RunTime settled);
   void forget_from(RunTime time);

@@ -13,7 +13,7 @@ TraceGaps::TraceGaps(const Network& network, const Epoch& epoch, EndpointId endp
       least_(network.scenario().endpoints[index_of(endpoint)].least_noticed_gap),
       epoch_length_(epoch.end - epoch.start),
       epoch_end_(epoch.end),
-      stretch_end_(network.epoch_start(calendar_.stretch_end(index_of(epoch.id)))),
+      stretch_end_(network.epoch_start(network.grid_of(index_of(endpoint)).stretch_end(index_of(epoch.id)))),
       sight_(network, index_of(endpoint), satellite_),
       present_(columns_at(epoch.start)) {}
 

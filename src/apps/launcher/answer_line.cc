@@ -35,7 +35,7 @@ NodeId satellite_named(const Network& network, std::string_view name) {
 
 uint32_t terminal_named(const Network& network, std::string_view name) {
   if (const std::optional<NodeId> node = network.find(name)) {
-    if (network.is_router(*node) || network.is_server(*node))
+    if (network.is_router(*node) || network.is_server(*node) || network.is_ground_link(*node))
       throw InputError(fmt::format("{} has no dish, so it cannot be given a satellite", excerpt(name)));
     return network.terminal_of(*node);
   }

@@ -56,6 +56,7 @@ void add_coverage(const Network& network, const Slot& slot, double weight, Cover
     return slot.first_link[index_of(gateway)] < slot.first_link[index_of(gateway) + 1];
   };
   const auto has_satellite = [&](NodeId node) {
+    if (network.is_ground_link(node)) return true;  // It needs none.
     if (network.is_server(node)) return std::ranges::any_of(network.gateways_of(node), has_antenna);
     return network.is_router(node) ? has_antenna(node) : router_of(network, slot, node) != kNoNode;
   };

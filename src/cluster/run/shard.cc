@@ -4,6 +4,7 @@
 #include "base/random.hh"
 #include "base/thread_failures.hh"
 #include "cluster/run/answer_gate.hh"
+#include "model/scenario/devices.hh"
 
 namespace skein {
 namespace {
@@ -151,8 +152,9 @@ std::unique_ptr<GuestProcess> Shard::exec(EndpointId endpoint, const AskExec& re
   if (!edge_) throw InputError("an offline run has no endpoints to run commands on");
   const std::lock_guard lock(guests_mutex_);
   if (!takes_guests_) throw std::runtime_error("the run has ended");
+  const uint32_t device = devices_by_name(layout_.network.scenario())[request.endpoint].device;
   return edge_->exec(endpoint, request.command, environment_for(request, environment_), std::move(in),
-                     std::move(out), std::move(err), request.terminal);
+                     std::move(out), std::move(err), request.terminal, device);
 }
 
 std::vector<AppOutcome> Shard::stop_applications(Nanos grace) {

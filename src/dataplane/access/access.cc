@@ -7,6 +7,10 @@ namespace skein {
 
 using namespace std::chrono_literals;
 
+// Takes a satellite's place in a ground link's route, and a router's in a packet that passes none. No record
+// names it.
+constexpr NodeId kStandInRouter{0};
+
 Access::Access(const AccessContext& context, EndpointId endpoint, Direction direction,
                std::vector<RealHandle>& crossed)
     : context_(context),
@@ -37,6 +41,8 @@ void Access::offer(RealHandle packet) {
                limit.unit == QueueLimit::Unit::kPackets ? limit.amount : INT64_MAX, link.added_delay},
               slot.linked_since[endpoint_],
               bucket.management};
+  if (spec_.link.is_ground && !aim_over_fibre(offer.waiting, slot))
+    return drop(offer.waiting, enters, Fate::kNoLink, Detail::kNoRoute);
   if (enters >= context_.cursor.sure_until(slot)) {
     coming_.emplace(enters, std::move(offer));
     return;
@@ -59,9 +65,7 @@ void Access::admit(Offer offer) {
   if (finds_no_link(offer.waiting, time)) return;
   if (watch_) {
     const Entry& entry = offer.waiting.packet->entry;
-    const NodeId satellite = offer.waiting.route.satellite;
-    watch_->come(time, entry.bytes, &entry, direction_ == Direction::kUp ? entry.from : satellite,
-                 hop_.far_end(satellite));
+    watch_->come(time, entry.bytes, &entry, near_end(offer.waiting), far_end(offer.waiting));
   }
   linked_since_ = std::max(linked_since_, offer.linked_since);
   departures_.make_way(offer.waiting, time);
@@ -143,6 +147,10 @@ void Access::depart(Departure departure) {
     watch_->go(waiting.packet->time, false);
   }
   if (booking.fate != Fate::kDelivered) return drop(waiting, time, booking.fate, booking.detail);
+  if (spec_.link.is_ground) {
+    hop_.note_leaving(waiting, time, jitter);
+    return leave_ground_link(std::move(waiting), booking.arrival);
+  }
   hop_.leave(waiting, time, jitter, booking.arrival);
   crossed_.push_back(std::move(waiting.packet));
 }
@@ -153,7 +161,7 @@ void Access::overflow(Waiting waiting, RunTime time) {
     time > joined ? watch_->note_wait(joined, time - joined) : note_refusal(joined);
     watch_->go(joined, true);
   }
-  waiting.packet->bucket_to = hop_.far_end(waiting.route.satellite);
+  waiting.packet->bucket_to = far_end(waiting);
   drop(waiting, time, Fate::kQueueFull, Detail::kNone);
 }
 
@@ -179,36 +187,81 @@ void Access::drop(const Waiting& waiting, RunTime time, Fate fate, Detail detail
 // packets, whose timestamps can be equal, are moved apart. An answer to itself has no place in their order.
 void Access::cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway) {
   const bool is_up = direction_ == Direction::kUp;
-  const bool is_within_pop = share_a_pop(context_.network, packet->entry.from, packet->entry.to);
-  // A PoP has no router, so one that is too big for the next server goes to a gateway for its answer.
-  const bool seeks_router = is_within_pop && packet->entry.too_big;
+  const Network& network = context_.network;
+  const Entry& entry = packet->entry;
+  const bool meets = network.meet_on_ground(entry.from, entry.to);
+  // The ground has no router, so one that is too big for its receiver goes to a gateway for its answer.
+  const bool passes_gateway = !meets || entry.too_big;
   std::optional<Nanos> fibre = 0ns;
-  if (spec_.pop) {
-    const Network& network = context_.network;
-    const NodeId server = network.terminal_node(endpoint_),
-                 peer = is_up ? packet->entry.to : packet->entry.from;
-    gateway = is_up ? best_gateway(network, *epoch.slot, server, seeks_router ? server : peer) : packet->node;
-    fibre = fibre_delay(network, *epoch.slot, server, seeks_router ? gateway : peer, gateway);
+  if (spec_.pop && passes_gateway) {
+    const NodeId server = network.terminal_node(endpoint_);
+    gateway = !is_up  ? packet->node
+              : meets ? nearest_gateway(network, *epoch.slot, server)
+                      : best_gateway(network, *epoch.slot, server, entry.to);
+    fibre = fibre_delay(network, *epoch.slot, server, gateway);
     if (!fibre) return context_.accounts.drop(*packet, Fate::kNoLink, Detail::kNoRoute);
   }
   RunTime arrival = packet->time + fixed_delay(epoch);
-  if (is_up && packet->entry.from != packet->entry.to)
+  if (is_up && entry.from != entry.to)
     arrival = last_ground_arrival_ = std::max(arrival, last_ground_arrival_ + 1ns);
-  if (!is_within_pop || seeks_router)
-    return cross(std::move(packet), epoch.id, gateway, fixed_delay(epoch) + *fibre, arrival + *fibre);
+  if (!passes_gateway) return cross_between_endpoints(std::move(packet), fixed_delay(epoch), arrival);
+  cross(std::move(packet), epoch.id, gateway, fixed_delay(epoch) + *fibre, arrival + *fibre);
+}
 
-  // Each server's end carries it half of the way, and the receiver's records the whole as one hop.
-  if (is_up) {
-    packet->propagation = fixed_delay(epoch);
-    packet->node = gateway;
-    packet->time = arrival;
+// False if the packet is for the sky, and no gateway has a route for it.
+bool Access::aim_over_fibre(Waiting& waiting, const Slot& slot) const {
+  const Entry& entry = waiting.packet->entry;
+  waiting.route.satellite = kStandInRouter;
+  if (context_.network.meet_on_ground(entry.from, entry.to)) return true;
+  waiting.gateway = direction_ == Direction::kUp ? best_gateway(context_.network, slot, entry.from, entry.to)
+                                                 : waiting.packet->node;
+  return waiting.gateway != kNoNode;
+}
+
+// The link and the fibre beyond it are one hop. Coming down, the packet has crossed the fibre already.
+void Access::leave_ground_link(Waiting waiting, RunTime arrival) {
+  RealHandle& packet = waiting.packet;
+  if (waiting.gateway == kNoNode)
+    return cross_between_endpoints(std::move(packet), waiting.route.delay, arrival);
+  const Network& network = context_.network;
+  const Nanos fibre = fibre_between(network, network.terminal_node(endpoint_), waiting.gateway);
+  if (direction_ == Direction::kUp) {
+    arrival += fibre;
+  } else {
+    packet->reached -= fibre;
+    packet->propagation -= fibre;
+  }
+  const auto began_in = static_cast<EpochId>(network.epoch_at(packet->reached));
+  cross(std::move(packet), began_in, waiting.gateway, waiting.route.delay + fibre, arrival);
+}
+
+// `delay` and `arrival` are of this endpoint's own link. The sender's end takes the packet on over the fibre,
+// and the receiver's records the whole as one hop.
+void Access::cross_between_endpoints(RealHandle packet, Nanos delay, RunTime arrival) {
+  const Entry& entry = packet->entry;
+  if (direction_ == Direction::kUp) {
+    const Nanos fibre = fibre_between(context_.network, entry.from, entry.to);
+    packet->propagation = delay + fibre;
+    packet->node = kStandInRouter;
+    packet->reached = packet->time = arrival + fibre;
     return crossed_.push_back(std::move(packet));
   }
-  const Nanos delay = std::exchange(packet->propagation, 0ns) + fixed_delay(epoch);
-  const auto sent_in = static_cast<EpochId>(context_.network.epoch_at(packet->entry.sent));
-  packet->node = packet->entry.from;
-  packet->reached = packet->entry.sent;
-  cross(std::move(packet), sent_in, gateway, delay, arrival);
+  delay += std::exchange(packet->propagation, 0ns);
+  const auto sent_in = static_cast<EpochId>(context_.network.epoch_at(entry.sent));
+  packet->node = entry.from;
+  packet->reached = entry.sent;
+  cross(std::move(packet), sent_in, kStandInRouter, delay, arrival);
+}
+
+// The ends that records give this bucket. A ground link's uplink has the link at both.
+NodeId Access::near_end(const Waiting& waiting) const {
+  const bool is_satellite = direction_ == Direction::kDown && !spec_.link.is_ground;
+  return is_satellite ? waiting.route.satellite : waiting.packet->entry.from;
+}
+
+NodeId Access::far_end(const Waiting& waiting) const {
+  return spec_.link.is_ground ? context_.network.terminal_node(endpoint_)
+                              : hop_.far_end(waiting.route.satellite);
 }
 
 void Access::cross(RealHandle packet, EpochId epoch, NodeId router, Nanos delay, RunTime arrival) {
@@ -268,13 +321,14 @@ Nanos Access::fixed_delay(const Epoch& epoch) const {
 
 NodeId Access::router_in(const Epoch& epoch, const Entry& entry, RunTime time) const {
   const EndpointLink& link = epoch.endpoints[endpoint_];
+  if (spec_.link.is_ground) return link.down ? kNoNode : kStandInRouter;
   if (!spec_.is_server()) return link.satellite;
   const Network& network = context_.network;
   const uint64_t now = index_of(epoch.id);
   const Calendar& calendar = *epoch.slot->version.calendar;
   const NodeId server = network.terminal_node(endpoint_);
   const bool is_down =
-      share_a_pop(network, entry.from, entry.to) ? calendar.is_down(server, now, now) : link.down;
+      network.meet_on_ground(entry.from, entry.to) ? calendar.is_down(server, now, now) : link.down;
   return is_down || time < calendar.tail_end(server, now) ? kNoNode : network.gateway_of_server(server);
 }
 

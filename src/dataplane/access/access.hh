@@ -21,7 +21,7 @@ struct AccessContext {
 };
 
 // One direction between an endpoint and its first or last router, through all its handovers. For a server it
-// is the ground link to its gateway, which has no bucket.
+// is the wire to its gateway, which has no bucket. A ground link has a bucket, and fibre beyond it.
 class Access final : private LinkObserver {
  public:
   // A packet is added to `crossed` as soon as it is known to reach packet->node at packet->time.
@@ -78,6 +78,11 @@ class Access final : private LinkObserver {
   bool finds_no_link(Waiting& waiting, RunTime now);
   void drop(const Waiting& waiting, RunTime time, Fate fate, Detail detail) const;
   void cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway);
+  bool aim_over_fibre(Waiting& waiting, const Slot& slot) const;
+  void leave_ground_link(Waiting waiting, RunTime arrival);
+  void cross_between_endpoints(RealHandle packet, Nanos delay, RunTime arrival);
+  NodeId near_end(const Waiting& waiting) const;
+  NodeId far_end(const Waiting& waiting) const;
   void cross(RealHandle packet, EpochId epoch, NodeId router, Nanos delay, RunTime arrival);
   NodeId router_in(const Epoch& epoch, const Entry& entry, RunTime time) const;
 

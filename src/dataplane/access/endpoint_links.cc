@@ -60,8 +60,9 @@ void EndpointLinks::offer_up(RealHandle packet) {
                             member_for(setup_.network, *cursor_.at(entry.sent).slot, entry.to, entry.from));
   if (const Detail refusal = refusal_at_entry(entry); refusal != Detail::kNone)
     return setup_.accounts.drop(*packet, Fate::kNoLink, refusal);
-  if (entry.too_big && share_a_pop(setup_.network, entry.from, entry.to) &&
-      is_up_without_gateway(cursor_.at(entry.sent), entry.from))
+  if (entry.too_big && setup_.network.meet_on_ground(entry.from, entry.to) &&
+      (setup_.network.is_ground_link(entry.from) ||
+       is_up_without_gateway(cursor_.at(entry.sent), entry.from)))
     return answer_without_router(std::move(packet));
   packet->bound_for = cursor_.at(entry.sent).slot->satellite_of[setup_.network.terminal_of(entry.to)];
 
@@ -83,7 +84,7 @@ bool EndpointLinks::is_up_without_gateway(const Epoch& epoch, NodeId server) con
          !epoch.slot->version.calendar->is_down(server, now, now);
 }
 
-// For a packet that is too big for a server at its sender's PoP, which has no gateway left. The answer goes
+// For a packet that is too big for its way over the ground, and whose sender has no gateway. The answer goes
 // from the sender to itself, so it enters on this host and at this time, as it will in a replay.
 void EndpointLinks::answer_without_router(RealHandle packet) {
   const RunTime sent = packet->entry.sent;
@@ -148,8 +149,15 @@ void EndpointLinks::take_arrival(RealHandle packet) {
     return at_endpoints_.push_back(std::move(packet));
   }
   const size_t place = place_of(packet->entry.to);
-  // A server's link has no queue, so its packets need no order.
-  if (setup_.network.is_server(packet->entry.to)) return attachments_[place].down.offer(std::move(packet));
+  const Network& network = setup_.network;
+  if (const NodeId to = packet->entry.to;
+      network.is_wired(to) && !network.meet_on_ground(packet->entry.from, to)) {
+    // A server's link has no queue, so its packets need no order.
+    if (network.is_server(to)) return attachments_[place].down.offer(std::move(packet));
+    const Nanos fibre = fibre_between(network, packet->node, to);
+    packet->propagation += fibre;
+    packet->reached = packet->time += fibre;
+  }
 
   Downlink& downlink = downlinks_[place];
   downlink.waiting.push_back(std::move(packet));
@@ -162,6 +170,8 @@ void EndpointLinks::take_arrival(RealHandle packet) {
 bool EndpointLinks::serve_downlink(size_t place, RunTime everywhere) {
   Downlink& downlink = downlinks_[place];
   Access& access = attachments_[place].down;
+  if (setup_.network.is_wired(setup_.network.endpoint_node(attachments_[place].endpoint)))
+    return serve_wired(place, everywhere);
   downlink.complete_until = std::max(downlink.complete_until, everywhere);
   RunTime in_order_until = downlink.complete_until;
   // A lost host's progress is kNever, so the search needs a limit of its own.
@@ -176,13 +186,31 @@ bool EndpointLinks::serve_downlink(size_t place, RunTime everywhere) {
     if (downlink.complete_until < in_order_until) break;
   }
 
-  while (!downlink.waiting.empty() && downlink.waiting.front()->reached < in_order_until) {
-    std::ranges::pop_heap(downlink.waiting, reached_later);
-    access.offer(std::move(downlink.waiting.back()));
-    downlink.waiting.pop_back();
-  }
+  offer_down_before(place, in_order_until);
   access.advance(downlink.complete_until - Nanos{1});
   return !downlink.waiting.empty() || access.next_turn() != kNever;
+}
+
+// Any host may send to a ground link, so its queue waits for them all. A server's packets wait only for their
+// epoch.
+bool EndpointLinks::serve_wired(size_t place, RunTime everywhere) {
+  const Network& network = setup_.network;
+  Access& access = attachments_[place].down;
+  const bool has_queue = network.is_ground_link(network.endpoint_node(attachments_[place].endpoint));
+  const RunTime until =
+      has_queue ? trailing(network, std::min(everywhere, measured_until_)) : measured_until_;
+  offer_down_before(place, until);
+  access.advance(until - Nanos{1});
+  return !downlinks_[place].waiting.empty() || access.next_turn() != kNever;
+}
+
+void EndpointLinks::offer_down_before(size_t place, RunTime time) {
+  std::vector<RealHandle>& waiting = downlinks_[place].waiting;
+  while (!waiting.empty() && waiting.front()->reached < time) {
+    std::ranges::pop_heap(waiting, reached_later);
+    attachments_[place].down.offer(std::move(waiting.back()));
+    waiting.pop_back();
+  }
 }
 
 void EndpointLinks::sample_until(RunTime time) {
@@ -238,8 +266,7 @@ bool EndpointLinks::measure_until(RunTime time) {
 void EndpointLinks::measure(const Epoch& epoch) {
   for (const Attachment& attachment : attachments_) {
     if (epoch.endpoints[index_of(attachment.endpoint)].propagation == Nanos{0}) continue;
-    const bool has_gateway =
-        setup_.network.scenario().endpoints[index_of(attachment.endpoint)].gateway.has_value();
+    const bool has_gateway = setup_.network.is_wired(setup_.network.endpoint_node(attachment.endpoint));
     Nanos& least = has_gateway ? to_gateways_ : to_satellites_;
     least = std::min(least, attachment.up.fixed_delay(epoch));
     if (has_gateway) trail_ = std::min(trail_, trail_in(setup_.network, epoch));
@@ -265,7 +292,7 @@ void EndpointLinks::narrow(EdgeMarks& marks, RunTime entered) {
       const NodeId node = setup_.network.terminal_node(endpoint);
       if (const NodeId carrier = setup_.network.carrier_of(node); carrier != kNoNode) {
         add(carrier);
-      } else if (setup_.network.is_server(node)) {
+      } else if (setup_.network.is_wired(node)) {
         for (const NodeId gateway : setup_.network.gateways_of(node)) {
           for (uint32_t link = slot.first_link[index_of(gateway)];
                link < slot.first_link[index_of(gateway) + 1]; ++link)

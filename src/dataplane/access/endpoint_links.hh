@@ -71,6 +71,8 @@ class EndpointLinks {
   void serve_uplinks(RunTime entered);
   void take_arrival(RealHandle packet);
   bool serve_downlink(size_t place, RunTime everywhere);
+  bool serve_wired(size_t place, RunTime everywhere);
+  void offer_down_before(size_t place, RunTime time);
   void sample_until(RunTime time);
   void begin_epoch(const Epoch& epoch);
   EdgeMarks marks_after(RunTime entered);

@@ -141,11 +141,6 @@ void Forwarder::drop(Packet packet, RunTime time, Fate fate, Detail detail) {
 std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
   const NodeId node = packet.course.node();
   real_hops_ += packet.is_real() ? 1 : 0;
-  if (packet.is_real() &&
-      share_a_pop(my_.setup.network, packet.to(), my_.pools.real[packet.buffer()].entry.from)) {
-    my_.real_exits.hand_to_edge(std::move(packet), reached, reached);
-    return std::nullopt;
-  }
   if (ends_here(packet, reached)) return std::nullopt;
   my_.buckets.bring_up_to_date(node);
   if (my_.buckets.routers()[index_of(node)].lets_pass(reached))

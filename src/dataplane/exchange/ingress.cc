@@ -58,7 +58,8 @@ RunTime Ingress::retry() {
 
 EdgeIngress::EdgeIngress(const EngineSetup& setup, Timeline& timeline, Exchange& exchange,
                          Watermarks& watermarks, RealExits& real_exits)
-    : host_(setup.host),
+    : network_(setup.network),
+      host_(setup.host),
       cells_(exchange.cells),
       real_exits_(real_exits),
       watermarks_(watermarks),
@@ -66,6 +67,8 @@ EdgeIngress::EdgeIngress(const EngineSetup& setup, Timeline& timeline, Exchange&
       share_(watermarks.add_edge_share()) {}
 
 void EdgeIngress::inject(RealHandle packet) noexcept {
+  if (network_.meet_on_ground(packet->entry.from, packet->entry.to))
+    return real_exits_.send_home(std::move(packet));
   if (packet->for_cell == ForCell::kNo) return ingress_.route(std::move(packet));
   packet->time += cells_.lag(Direction::kUp);
   real_exits_.send_to_keeper(std::move(packet));

@@ -61,6 +61,7 @@ class EdgeIngress final : public EnginePort {
   void read_progress(std::span<RunTime> hosts) const noexcept override;
 
  private:
+  const Network& network_;
   HostId host_;
   const CellPlan& cells_;
   RealExits& real_exits_;

@@ -25,7 +25,8 @@ class EnginePort {
 
   // The packet reaches router packet->node, on any host, at packet->time. Call as soon as that is known: the
   // edge has booked the first link, set `hops`, `propagation` and `bound_for`, and checked the TTL. One for
-  // its sender's cell has booked nothing, and its time is when it was sent.
+  // its sender's cell has booked nothing, and its time is when it was sent. One between endpoints that
+  // meet on the ground goes straight to its receiver's edge.
   virtual void inject(RealHandle packet) noexcept = 0;
 
   // The engine runs no window past these.

@@ -13,6 +13,8 @@ constexpr Nanos kLooseStep = 1ms;
 // From an endpoint's last router, at least.
 Nanos last_link(const Endpoint& endpoint) {
   constexpr Nanos kFromLowOrbit = 1750us;
+  // Half of a ground link's delay may go in waiting for gateways.
+  if (endpoint.link.is_ground) return std::max(endpoint.ground_delay / 2, kFromLowOrbit / 2);
   return endpoint.is_server() ? endpoint.ground_delay : kFromLowOrbit + endpoint.settings.access_delay;
 }
 

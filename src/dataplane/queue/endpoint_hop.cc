@@ -15,9 +15,13 @@ uint64_t EndpointHop::key_for(const Entry& entry) {
   return key_of(key, repeats_);
 }
 
-void EndpointHop::leave(Waiting& waiting, RunTime leaves, Nanos jitter, RunTime arrival) {
+void EndpointHop::note_leaving(Waiting& waiting, RunTime leaves, Nanos jitter) {
   waiting.packet->jitter += jitter;
   add_traced_delay(waiting, leaves);
+}
+
+void EndpointHop::leave(Waiting& waiting, RunTime leaves, Nanos jitter, RunTime arrival) {
+  note_leaving(waiting, leaves, jitter);
   cross(*waiting.packet, waiting.epoch, waiting.route.satellite, waiting.route.delay, arrival);
 }
 

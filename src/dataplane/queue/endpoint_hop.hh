@@ -17,6 +17,8 @@ class EndpointHop {
   uint64_t key_for(const Entry& entry);
   // For a packet whose last bit is sent at `leaves`.
   void leave(Waiting& waiting, RunTime leaves, Nanos jitter, RunTime arrival);
+  // The same without cross().
+  void note_leaving(Waiting& waiting, RunTime leaves, Nanos jitter);
   // Afterwards the packet is at packet.node at packet.time.
   void cross(RealPacket& packet, EpochId epoch, NodeId router, Nanos delay, RunTime arrival) const;
   double rate_bps(const Epoch& epoch) const {

@@ -16,6 +16,7 @@ struct Waiting {
   uint64_t key = 0;                  // That its chances are drawn from.
   // In a cell: how long its member had waited for turns when it joined, and how much longer it may.
   Nanos waited_before{0}, longest_wait = Nanos::max();
+  NodeId gateway = kNoNode;  // On a ground link: where it goes up to the sky or has come down, if it does.
 };
 
 }  // namespace skein

@@ -18,8 +18,7 @@ Kind kind_of(const Scenario& scenario) {
 }
 
 // Whether terminals keep their satellite in this slot, if it is still usable.
-bool is_loyal(const Network& network, uint64_t epoch) {
-  const Calendar& calendar = network.calendar();
+bool is_loyal(const Network& network, const Calendar& calendar, uint64_t epoch) {
   switch (network.scenario().handover.policy) {
     case Kind::kSticky:
     case Kind::kLongest:
@@ -77,12 +76,12 @@ NodeId best_of(std::span<const uint32_t> candidates, const Sky& sky, const Site&
 
 }  // namespace
 
-HandoverPolicy::HandoverPolicy(const Network& network, const Sky& sky, const Horizon& horizon, uint64_t epoch)
-    : kind_(kind_of(network.scenario())),
-      is_loyal_(is_loyal(network, epoch)),
-      sky_(sky),
-      horizon_(horizon),
-      spread_key_(key_of(network.scenario().seed, Purpose::kSpread, network.calendar().regular_slot(epoch))) {
+HandoverPolicy::HandoverPolicy(const Network& network, const Sky& sky, const Horizon& horizon, uint64_t epoch,
+                               const Calendar* grid)
+    : kind_(kind_of(network.scenario())), sky_(sky), horizon_(horizon) {
+  const Calendar& calendar = grid != nullptr ? *grid : network.calendar();
+  is_loyal_ = is_loyal(network, calendar, epoch);
+  spread_key_ = key_of(network.scenario().seed, Purpose::kSpread, calendar.regular_slot(epoch));
 }
 
 bool HandoverPolicy::needs_links(const Scenario& scenario) {

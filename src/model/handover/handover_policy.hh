@@ -11,7 +11,9 @@ namespace skein {
 // Whatever differs between policies is a `switch`, so the compiler names each place that a new one must fill.
 class HandoverPolicy {
  public:
-  HandoverPolicy(const Network& network, const Sky& sky, const Horizon& horizon, uint64_t epoch);
+  // `grid` is for a dish with its own phase: see Network::grid_of().
+  HandoverPolicy(const Network& network, const Sky& sky, const Horizon& horizon, uint64_t epoch,
+                 const Calendar* grid = nullptr);
 
   // Adds to `sky` what the scenario's policy reads. The slot must have its links if needs_links() says so.
   static void survey(const Network& network, const Slot& slot, Sky& sky);

@@ -87,6 +87,7 @@ SatelliteSelector::SatelliteSelector(const Network& network, ThreadPool& pool)
 // would have gone, and no other member moves as it leaves or returns.
 void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, Slot& slot, Precedent precedent) {
   const std::span<NodeId> chosen = slot.satellite_of;
+  const std::vector<NodeId> before{chosen.begin(), chosen.begin() + network_.endpoints()};
   slot.terminals_reviewed = 0;
   const auto cells = static_cast<uint32_t>(network_.scenario().cells.size());
   for (uint32_t cell = 0; cell < cells; ++cell) rejoin_cell(members_of(network_, cell), chosen);
@@ -104,6 +105,7 @@ void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, Slot& slot, Prece
     held.insert(std::ranges::lower_bound(held, endpoint), endpoint);
   for (uint32_t cell = 0; cell < cells; ++cell)
     gather_cell(members_of(network_, cell), sky, epoch, chosen, held);
+  own_choices_.choose(sky, epoch, before, held, slot);
   take_down(sky, epoch, slot);
 }
 
@@ -157,19 +159,6 @@ void SatelliteSelector::take_down(const Sky& sky, uint64_t epoch, Slot& slot) co
     if (std::ranges::any_of(sky.calendar->areas().around(network_.terminal_node(terminal)), is_down))
       chosen[terminal] = kNoNode;
   }
-}
-
-bool SatelliteSelector::can_use(uint32_t endpoint, NodeId satellite, const Sky& sky, uint64_t epoch) const {
-  const NodeId node = network_.terminal_node(endpoint);
-  const Calendar& calendar = *sky.calendar;
-  const auto holds_from = [&](uint64_t when) {
-    return sky.holds(network_.terminal_site(endpoint, when), network_.terminal_horizon(endpoint),
-                     index_of(satellite));
-  };
-  return satellite != kNoNode && !network_.is_server(node) && sky.is_up[index_of(satellite)] &&
-         holds_from(calendar.stretch_start(epoch)) &&
-         (!network_.moves(endpoint) || holds_from(calendar.stretch_end(epoch))) &&
-         !calendar.is_down(node, satellite, epoch, epoch);
 }
 
 // Each endpoint has its own horizon and events, so the search only finds what is above the lowest of them.

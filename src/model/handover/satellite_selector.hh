@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/thread_pool.hh"
+#include "model/handover/own_choices.hh"
 #include "model/topology/network.hh"
 #include "model/topology/slot.hh"
 
@@ -39,11 +40,14 @@ class SatelliteSelector {
   void take_down(const Sky& sky, uint64_t epoch, Slot& slot) const;
   void gather_cell(std::vector<uint32_t> members, const Sky& sky, uint64_t epoch, std::span<NodeId> chosen,
                    std::span<const uint32_t> held) const;
-  bool can_use(uint32_t endpoint, NodeId satellite, const Sky& sky, uint64_t epoch) const;
+  bool can_use(uint32_t terminal, NodeId satellite, const Sky& sky, uint64_t epoch) const {
+    return can_use_satellite(network_, terminal, satellite, sky, epoch);
+  }
 
   const Network& network_;
   ThreadPool& pool_;
   InReach in_reach_;
+  OwnChoices own_choices_{network_};
 };
 
 }  // namespace skein

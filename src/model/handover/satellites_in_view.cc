@@ -50,7 +50,7 @@ std::vector<SatelliteInView> satellites_in_view(const Network& network, const Ep
   for (uint32_t index = 0; index < network.satellites(); ++index) {
     const NodeId satellite{index};
     const Look look{site, epoch.positions[index]};
-    if (epoch.slot->has_failed[index] || !horizon.admits(look) ||
+    if (epoch.slot->has_failed[index] || !horizon.admits(look) || !network.is_tuned_to(terminal, satellite) ||
         calendar.is_severed(satellite, node, number, number))
       continue;
     const auto settings_of = [&](Direction direction) {

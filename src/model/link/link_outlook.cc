@@ -43,9 +43,16 @@ BucketChanges::Settings LinkOutlook::terminal_settings_at(RunTime time) {
   return settings;
 }
 
+// A ground link's satellite only gives its direction.
+bool LinkOutlook::is_cut_off(RunTime slot_end, RunTime leaves) const {
+  const auto [low, high] = std::minmax(from_, to_);
+  return calendar_->is_cut_off(network_.is_ground_link(high) ? high : low, high, network_.epoch_at(slot_end),
+                               network_.epoch_at(leaves));
+}
+
 bool LinkOutlook::is_cut(RunTime slot_end, RunTime leaves) {
   if (leaves < slot_end) return false;
-  if (calendar_->is_cut_off(from_, to_, network_.epoch_at(slot_end), network_.epoch_at(leaves))) return true;
+  if (is_cut_off(slot_end, leaves)) return true;
 
   const HandoverSettings& handover = network_.scenario().handover;
   if (const NodeId station = std::max(from_, to_); !network_.is_router(station)) {
@@ -74,8 +81,7 @@ std::optional<RunTime> LinkOutlook::time_of_down(RunTime slot_end, RunTime leave
 Detail LinkOutlook::why_lost(RunTime slot_end, RunTime leaves) {
   if (is_in_tail(leaves)) return Detail::kNoRoute;
   if (leaves < slot_end) return Detail::kHandover;
-  if (calendar_->is_cut_off(from_, to_, network_.epoch_at(slot_end), network_.epoch_at(leaves)))
-    return Detail::kNoRoute;
+  if (is_cut_off(slot_end, leaves)) return Detail::kNoRoute;
   const NodeId station = std::max(from_, to_);
   if (network_.is_router(station)) return Detail::kHandover;
   const Slot& slot = *sky_at(leaves).slot;

@@ -78,6 +78,7 @@ class LinkOutlook : public RateSchedule {
   RunTime now_;
 
  private:
+  bool is_cut_off(RunTime slot_end, RunTime leaves) const;
   Limiter look_up(TickTime time) override { return limiter_at(time, std::chrono::floor<Nanos>(time)); }
   Limiter limiter_at(TickTime time, RunTime sky_time);
   Capacity& last_capacity() override { return cursor_.last_capacity(from_, to_); }

@@ -41,9 +41,10 @@ bool may_go_anywhere(const Endpoint& endpoint) { return endpoint.host.empty() &&
 
 // For each endpoint, the first of those that it should share a host with.
 std::vector<size_t> group_talkers(const Scenario& scenario, size_t hosts) {
-  std::map<std::string_view, size_t> movable;
+  std::map<std::string, size_t, std::less<>> movable;
   for (size_t at = 0; at < scenario.endpoints.size(); ++at) {
-    if (may_go_anywhere(scenario.endpoints[at])) movable.emplace(scenario.endpoints[at].name, at);
+    const Endpoint& endpoint = scenario.endpoints[at];
+    if (may_go_anywhere(endpoint) && !endpoint.link.first) movable.emplace(endpoint.own_name(), at);
   }
   const auto room = static_cast<ptrdiff_t>((movable.size() + hosts - 1) / hosts);
   std::vector<size_t> group_of(scenario.endpoints.size());
@@ -81,7 +82,9 @@ std::vector<HostId> place_endpoints(const Scenario& scenario, std::span<const st
   std::vector<ptrdiff_t> given(hosts.size());
   std::vector<HostId> host_of;
   for (size_t at = 0; at < group_of.size(); ++at) {
-    if (!scenario.endpoints[at].host.empty()) {
+    if (const std::optional<uint32_t> first = scenario.endpoints[at].link.first) {
+      host_of.push_back(host_of[*first]);
+    } else if (!scenario.endpoints[at].host.empty()) {
       host_of.push_back(named_host(scenario.endpoints[at], host_names));
     } else if (scenario.endpoints[at].satellite) {
       host_of.push_back(HostId{0});  // Until place() has dealt the satellites out.

@@ -5,6 +5,7 @@
 
 #include "model/routing/link_weights.hh"
 #include "model/routing/sweep_graph.hh"
+#include "model/scenario/fibre.hh"
 
 namespace skein {
 namespace {
@@ -109,7 +110,7 @@ std::vector<uint8_t> equal_ports(const Network& network, const Slot& slot, const
 }
 
 bool has_fibre(const Network& network, const Slot& slot, NodeId server, NodeId router) {
-  return !network.is_satellite(router) && fibre_delay(network, slot, server, router, router).has_value();
+  return !network.is_satellite(router) && fibre_delay(network, slot, server, router).has_value();
 }
 
 bool is_routed_through(const Network& network, const Slot& slot, NodeId server, NodeId gateway) {
@@ -123,7 +124,7 @@ bool is_routed_through(const Network& network, const Slot& slot, NodeId server, 
 void route_to_pops(const Network& network, Slot& slot) {
   const std::vector<Pop>& pops = network.scenario().pops;
   slot.ground_routes.clear();
-  if (pops.empty()) return;
+  if (pops.empty() && network.shortest_ground_link() == Nanos::max()) return;
   slot.ground_routes_of.assign(network.endpoints() + pops.size(), 0);
   const auto add = [&](uint32_t position, std::vector<Fibre> fibres, const auto& works) {
     std::erase_if(fibres, [&](const Fibre& fibre) { return !works(network.gateway_node(fibre.gateway)); });
@@ -192,13 +193,15 @@ bool is_relayed(const Network& network, const Slot& slot, NodeId router, NodeId 
   return slot.routes.port(router, column) != RouteTable::kHere;
 }
 
+NodeId nearest_gateway(const Network& network, const Slot& slot, NodeId server) {
+  const std::vector<Fibre>& fibres = routes_to(network, slot, server).fibres;
+  return fibres.empty() ? network.gateway_of_server(server) : network.gateway_node(fibres.front().gateway);
+}
+
 NodeId best_gateway(const Network& network, const Slot& slot, NodeId server, NodeId to) {
-  // Within a PoP it is the receiver's nearest, from which no route leads to another host's satellite.
-  const bool stays = share_a_pop(network, server, to);
-  const GroundRoutes& own = routes_to(network, slot, stays ? to : server);
-  if (own.fibres.empty()) return network.gateway_of_server(server);
-  const NodeId nearest = network.gateway_node(own.fibres.front().gateway);
-  if (stays) return nearest;
+  const GroundRoutes& own = routes_to(network, slot, server);
+  const NodeId nearest = network.is_server(server) ? nearest_gateway(network, slot, server) : kNoNode;
+  if (own.fibres.empty()) return nearest;
   if (network.pop_of(to) != nullptr) {
     const GroundRoutes& onward = routes_to(network, slot, to);
     const WeightedLinks links = slot.weighted_links();
@@ -214,9 +217,16 @@ NodeId best_gateway(const Network& network, const Slot& slot, NodeId server, Nod
   return best == kNoNode ? nearest : best;
 }
 
-std::optional<Nanos> fibre_delay(const Network& network, const Slot& slot, NodeId server, NodeId peer,
-                                 NodeId gateway) {
-  if (share_a_pop(network, server, peer)) return Nanos{0};
+Nanos fibre_between(const Network& network, NodeId a, NodeId b) {
+  const auto up = [&](NodeId node) {
+    return network.is_router(node) ? network.gateway_site(index_of(node) - network.satellites()).up
+                                   : network.terminal_up(network.terminal_of(node));
+  };
+  return time_in_fibre(great_circle_m(up(a), up(b)), network.scenario().fibre.detour);
+}
+
+std::optional<Nanos> fibre_delay(const Network& network, const Slot& slot, NodeId server, NodeId gateway) {
+  if (network.is_ground_link(server)) return fibre_between(network, server, gateway);
   const std::vector<Fibre>& fibres = routes_to(network, slot, server).fibres;
   const auto fibre = std::ranges::find(fibres, index_of(gateway) - network.satellites(), &Fibre::gateway);
   if (fibre == fibres.end()) return std::nullopt;

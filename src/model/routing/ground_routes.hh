@@ -40,14 +40,14 @@ std::vector<Fibre> ways_off_the_sky(const Scenario& scenario);
 // Whether a packet for `to` that lands at `router` goes back up, and does not leave the sky there.
 bool is_relayed(const Network& network, const Slot& slot, NodeId router, NodeId to);
 
-// Whether both are servers at one PoP. Their packets take one hop, from one to the other. The engine holds
-// them halfway, at a gateway that they do not use and no record names.
-inline bool share_a_pop(const Network& network, NodeId a, NodeId b) {
-  return network.pop_of(a) != nullptr && network.pop_of(a) == network.pop_of(b);
-}
+// Between a ground link and a gateway, or between two endpoints that meet on the ground.
+Nanos fibre_between(const Network& network, NodeId a, NodeId b);
+
+// Of those that a server at a PoP has left, if any.
+NodeId nearest_gateway(const Network& network, const Slot& slot, NodeId server);
 
 // The gateway from which a server at a PoP sends to `to`: that of the shortest whole path, or the nearest if
-// there is no path.
+// there is no path. A ground link's is the one with the shortest way on, or kNoNode.
 NodeId best_gateway(const Network& network, const Slot& slot, NodeId server, NodeId to);
 
 // The router at which a packet from `from` to `to` starts.
@@ -56,9 +56,7 @@ inline NodeId first_router(const Network& network, const Slot& slot, NodeId from
                                          : router_of(network, slot, from);
 }
 
-// What a packet between a server at a PoP and `peer` spends in the fibre to `gateway`, or nothing if the
-// slot has no such fibre. Servers at one PoP spend none on each other.
-std::optional<Nanos> fibre_delay(const Network& network, const Slot& slot, NodeId server, NodeId peer,
-                                 NodeId gateway);
+// From a server at a PoP, or a ground link, to `gateway`. Nothing if the slot has no such fibre.
+std::optional<Nanos> fibre_delay(const Network& network, const Slot& slot, NodeId server, NodeId gateway);
 
 }  // namespace skein

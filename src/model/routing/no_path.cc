@@ -18,8 +18,9 @@ std::string explain_no_satellite(const Network& network, const Epoch& epoch, Nod
   const Reach& reach =
       is_gateway ? network.scenario().gateway.reach : network.terminal_settings(number).reach;
 
-  const auto top = std::ranges::max_element(epoch.positions, {}, [&](Vec3 position) {
-    return Look{site, position}.rank();
+  const auto top = std::ranges::max_element(epoch.positions, {}, [&](const Vec3& position) {
+    const NodeId satellite{static_cast<uint32_t>(&position - epoch.positions.data())};
+    return std::pair{is_gateway || network.is_tuned_to(number, satellite), Look{site, position}.rank()};
   });
   const NodeId highest{static_cast<uint32_t>(top - epoch.positions.begin())};
   const Look look{site, *top};
@@ -99,7 +100,7 @@ std::string explain_broken_route(const Network& network, const Slot& slot, const
 
 std::string explain_no_path(const Network& network, const Epoch& epoch, NodeId from, NodeId to) {
   const Slot& slot = *epoch.slot;
-  if (share_a_pop(network, from, to)) {
+  if (network.meet_on_ground(from, to)) {
     const auto is_down = [&](NodeId server) {
       return slot.version.calendar->is_down(server, index_of(epoch.id), index_of(epoch.id));
     };
@@ -107,15 +108,21 @@ std::string explain_no_path(const Network& network, const Epoch& epoch, NodeId f
   }
   for (const NodeId end : {from, to}) {
     if (std::string reason = explain_if_down(network, epoch, end); !reason.empty()) return reason;
-    if (router_of(network, slot, end) == kNoNode) return explain_no_satellite(network, epoch, end);
+    if (!network.is_ground_link(end) && router_of(network, slot, end) == kNoNode)
+      return explain_no_satellite(network, epoch, end);
   }
   const NodeId first = first_router(network, slot, from, to), last = router_of(network, slot, to);
+  const auto lacks_gateway = [&](NodeId node) {
+    return fmt::format("no route joins {} to any gateway", network.name(node));
+  };
+  if (first == kNoNode) return lacks_gateway(to);
   const RouteWalk walk = walk_route(network, slot, first, to);
   if (walk.end == RouteWalk::End::kArrived)
     return slot.lost_links.empty() ? "" : explain_if_down(network, epoch, first);
   if (walk.end != RouteWalk::End::kNoRoute || !walk.links.empty() ||
       !rows_for(network, slot, first, to).empty())
     return explain_broken_route(network, slot, walk, to);
+  if (last == kNoNode) return lacks_gateway(from);
   if (std::ranges::count(slot.rules.weights(), LinkWeight::kClosed, &LinkWeight::weight) > 0 &&
       has_links(slot, first) && has_links(slot, last)) {
     return fmt::format("no route from {} to {} over the links that weights leave open", network.name(from),

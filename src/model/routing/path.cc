@@ -114,11 +114,15 @@ Path trace_path(const Network& network, const Epoch& epoch, NodeId from, NodeId 
     traced += add_access(network, epoch, from, Direction::kUp, path);
   }
   const Slot& slot = *epoch.slot;
-  const NodeId first = first_router(network, slot, from, to);
-  if (!share_a_pop(network, from, to)) add_route(network, epoch, first, to, path);
-  if (network.pop_of(from) != nullptr) path.delay += fibre_delay(network, slot, from, to, first).value();
-  if (network.pop_of(to) != nullptr)
-    path.delay += fibre_delay(network, slot, to, from, path.nodes.back()).value();
+  if (network.meet_on_ground(from, to)) {
+    path.delay += fibre_between(network, from, to);
+  } else {
+    const NodeId first = first_router(network, slot, from, to);
+    add_route(network, epoch, first, to, path);
+    if (network.pop_of(from) != nullptr) path.delay += fibre_delay(network, slot, from, first).value();
+    if (network.pop_of(to) != nullptr)
+      path.delay += fibre_delay(network, slot, to, path.nodes.back()).value();
+  }
   if (!network.is_router(to)) {
     path.nodes.push_back(to);
     traced += add_access(network, epoch, to, Direction::kDown, path);

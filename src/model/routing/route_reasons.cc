@@ -85,18 +85,19 @@ std::vector<HopReason> explain_path(const Network& network, const Epoch& epoch, 
   const Slot& slot = *epoch.slot;
   const Path path = trace_path(network, epoch, from, to);
   const NodeId first = first_router(network, slot, from, to);
-  if (first == kNoNode || share_a_pop(network, from, to))
+  if (first == kNoNode || network.meet_on_ground(from, to))
     return {path.nodes.empty() ? HopReason{from, kNoNode, path.why_not}
-                               : HopReason{from, to, "they share a PoP"}};
+                               : HopReason{from, to, "they meet on the ground"}};
   const RouteWalk walk = walk_route(network, slot, first, to);
   if (path.nodes.empty() && walk.end == RouteWalk::End::kArrived) return {{from, kNoNode, path.why_not}};
 
   std::vector<HopReason> hops;
   if (first != from) {
     hops.push_back({from, first,
-                    network.pop_of(from) != nullptr ? "of its PoP's gateways, that one has the best route"
-                    : network.is_satellite(first)   ? "its satellite"
-                                                    : "its gateway"});
+                    network.is_ground_link(from)      ? "of all gateways, that one has the best route"
+                    : network.pop_of(from) != nullptr ? "of its PoP's gateways, that one has the best route"
+                    : network.is_satellite(first)     ? "its satellite"
+                                                      : "its gateway"});
   }
   for (const uint32_t number : walk.links) {
     const Link& link = slot.links[number];

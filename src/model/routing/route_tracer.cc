@@ -35,7 +35,7 @@ void RouteTracer::find_endpoints() {
   for (uint32_t endpoint = 0; endpoint < network_.endpoints(); ++endpoint) {
     const NodeId node = network_.terminal_node(endpoint);
     wanted_[slot_->column_of[index_of(node)]].is_from_endpoints = true;
-    if (network_.is_server(node)) {
+    if (network_.is_server(node) || network_.is_ground_link(node)) {
       for (const NodeId gateway : network_.gateways_of(node)) endpoints_routers_.push_back(index_of(gateway));
     } else if (const NodeId satellite = slot_->satellite_of[endpoint]; satellite != kNoNode) {
       endpoints_routers_.push_back(index_of(satellite));

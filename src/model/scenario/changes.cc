@@ -223,7 +223,12 @@ ChangeReader::ChangeReader(const Scenario& scenario) : context_(std::make_unique
   reading.scenario.terminal_groups = {};
   reading.scenario.events = {};
   for (const Gateway& gateway : scenario.gateways) reading.gateways.add(gateway.name, "");
-  for (const Endpoint& endpoint : scenario.endpoints) reading.endpoints.add(endpoint.name, "");
+  for (uint32_t number = 0; number < scenario.endpoints.size(); ++number) {
+    const Endpoint& endpoint = scenario.endpoints[number];
+    reading.endpoints.add(endpoint.name, "");
+    if (!reading.endpoints.find(endpoint.own_name()))
+      reading.endpoints.add_alias(endpoint.own_name(), "", number);
+  }
   for (const Cell& cell : scenario.cells) reading.cells.add(cell.name, "");
 }
 

@@ -157,7 +157,7 @@ TerminalSettings read_terminal(Section& section, TerminalSettings settings, Role
   read_noise(section, settings, role);
   read_loss_bursts(section, settings);
   read_slot_spreads(section, settings);
-  if (role != Role::kDefaults && section.has("handover"))
+  if (role == Role::kGroup && section.has("handover"))
     read_outages(section.table("handover", outage_keys({})), settings.outages, role);
   return settings;
 }
@@ -173,14 +173,15 @@ GatewaySettings read_gateway(Section& section, const Reading& reading) {
   return gateway;
 }
 
+std::optional<Nanos> read_phase(Section& section, uint64_t key) {
+  if (!section.has("phase")) return std::nullopt;
+  return read_drawn_time(section, "phase", {Dimension::kTime, "0 s", "365 d"}, key).time;
+}
+
 HandoverSettings read_handover(Section& section, uint64_t seed) {
   HandoverSettings handover;
   handover.slot = section.time("slot", {Dimension::kTime, "1 ms", "365 d"}, "15 s");
-  if (section.has("phase")) {
-    handover.phase =
-        read_drawn_time(section, "phase", {Dimension::kTime, "0 s", "365 d"}, key_of(seed, Purpose::kPhase))
-            .time;
-  }
+  handover.phase = read_phase(section, key_of(seed, Purpose::kPhase)).value_or(Nanos{0});
   handover.policy = static_cast<HandoverSettings::Policy>(
       section.choice("policy", {"highest", "sticky", "longest", "spread", "ground"}));
   read_outages(section, handover, Role::kDefaults);
@@ -289,8 +290,17 @@ Words with_terminal_keys(Words own) {
   return with_management_keys(std::move(own));
 }
 
-TerminalSettings read_endpoint_settings(Section& section, TerminalSettings settings) {
-  return read_terminal(section, settings, Role::kEndpoint);
+uint64_t phase_key(const Scenario& scenario) {
+  return key_of(scenario.seed, Purpose::kPhase, scenario.endpoints.size());
+}
+
+TerminalSettings read_endpoint_settings(Section& section, TerminalSettings settings, uint64_t phase_key) {
+  settings = read_terminal(section, settings, Role::kEndpoint);
+  if (!section.has("handover")) return settings;
+  Section& handover = section.table("handover", outage_keys({"phase"}));
+  read_outages(handover, settings.outages, Role::kEndpoint);
+  if (handover.has("phase")) settings.phase = read_phase(handover, phase_key);
+  return settings;
 }
 
 TerminalSettings read_group_settings(Section& section, TerminalSettings settings) {

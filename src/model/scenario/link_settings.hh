@@ -28,7 +28,11 @@ void check_bucket(const BucketSpec& bucket, const Section& section, std::string_
 // `own` and the keys of the terminal table.
 Words with_terminal_keys(Words own);
 // Lays the section's terminal keys over `settings`.
-TerminalSettings read_endpoint_settings(Section& section, TerminalSettings settings);
+// A range for its own handover.phase is drawn from `phase_key`.
+TerminalSettings read_endpoint_settings(Section& section, TerminalSettings settings, uint64_t phase_key);
 TerminalSettings read_group_settings(Section& section, TerminalSettings settings);
+
+// For the endpoint that is to be the scenario's next.
+uint64_t phase_key(const Scenario& scenario);
 
 }  // namespace skein

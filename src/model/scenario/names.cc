@@ -61,8 +61,13 @@ std::string read_name(Section& section, std::string_view key, NameUse use,
 }
 
 void Names::add(const std::string& name, const std::string& origin) {
+  add_alias(name, origin, count_);
+  ++count_;
+}
+
+void Names::add_alias(const std::string& name, const std::string& origin, uint32_t number) {
   check_unused(name, origin);
-  entries_.emplace(name, Entry{static_cast<uint32_t>(entries_.size()), origin});
+  entries_.emplace(name, Entry{number, origin});
 }
 
 void Names::check_unused(const std::string& name, const std::string& origin) const {

@@ -27,6 +27,8 @@ class Names {
 
   // Throws InputError, starting with `origin`, if the name is taken.
   void add(const std::string& name, const std::string& origin);
+  // The same for a second name of the thing with that number.
+  void add_alias(const std::string& name, const std::string& origin, uint32_t number);
   // Throws the same if the name is taken, but does not take it.
   void check_unused(const std::string& name, const std::string& origin) const;
   std::optional<uint32_t> find(std::string_view name) const;
@@ -40,6 +42,7 @@ class Names {
   };
 
   std::string kind_;
+  uint32_t count_ = 0;
   std::map<std::string, Entry, std::less<>> entries_;
 };
 

@@ -60,6 +60,9 @@ class CellReader {
     if (endpoint.is_server()) refuse(endpoint.name, "is a server, and has no terminal; remove it");
     if (!endpoint.track.empty()) refuse(endpoint.name, "follows a track, and a cell stands still; remove it");
     require_near(endpoint.name, endpoint.place, 0);
+    if (endpoint.link.is_ground) refuse(endpoint.name, "is a ground link; name a dish");
+    if (endpoint.settings.phase || !endpoint.dish.avoids.empty())
+      refuse(endpoint.name, "must choose its satellite with the cell; remove its handover.phase or avoid");
     enrol(endpoint.name, endpoint.settings, 1);
     cell_.endpoints.push_back(number);
   }

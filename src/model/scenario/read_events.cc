@@ -27,6 +27,16 @@ std::vector<std::string> read_subject(Section& section) {
   return ends;
 }
 
+void require_named_links(const Reading& reading, const Section& section, const Event& event) {
+  for (const std::string& name : event.names) {
+    const std::optional<uint32_t> number = reading.endpoints.find(name);
+    if (!number || reading.scenario.endpoints[*number].name == name) continue;
+    section.refuse(section.has("link") ? "link" : "node",
+                   fmt::format("{} has links, and an event is on one; write a name like \"{}\"", name,
+                               reading.scenario.endpoints[*number].name));
+  }
+}
+
 Area read_area(Section& section) {
   section.forbid({"node", "link", "handover_to"},
                  "this does not go with a group or region; remove one of them");
@@ -148,6 +158,7 @@ Event read_event(const Reading& reading, Section& section, std::optional<RunTime
     event.area = read_area(section);
   } else {
     event.names = read_subject(section);
+    require_named_links(reading, section, event);
   }
   event.announced = !section.has("announced") || section.flag("announced", true);
   event.down = section.has("down") && section.flag("down", false);

@@ -3,6 +3,7 @@
 #include "base/errors.hh"
 #include "base/text.hh"
 #include "model/scenario/limits.hh"
+#include "model/scenario/link_reader.hh"
 #include "model/scenario/link_settings.hh"
 #include "model/scenario/place_file.hh"
 #include "model/scenario/presets.hh"
@@ -154,7 +155,8 @@ Endpoint read_endpoint(Reading& reading, Section& section, Names& host_names) {
   if (!section.has("trace"))
     section.forbid({"trace_offset", "trace_holes"}, "this is for a trace; add trace, or remove it");
   if (section.has("gateway") || section.has("pop")) {
-    section.forbid(with_terminal_keys({"lat", "lon", "city", "track", "trace", "handover", "notice_gaps"}),
+    section.forbid(with_terminal_keys({"lat", "lon", "city", "track", "trace", "handover", "links", "shells",
+                                       "notice_gaps"}),
                    section.has("pop")
                        ? "a server sits at its PoP and has no terminal; remove this, or pop"
                        : "a server sits behind its gateway and has no terminal; remove this, or gateway");
@@ -163,7 +165,8 @@ Endpoint read_endpoint(Reading& reading, Section& section, Names& host_names) {
     endpoint.settings = reading.terminal;
   } else {
     section.forbid({"ground_delay"}, "only a server has this; add gateway or pop, or use access_delay");
-    read_place_and_link(reading, section, endpoint);
+    read_dish_shells(section, endpoint.dish);
+    if (!section.has("links")) read_place_and_link(reading, section, section, reading.terminal, endpoint);
   }
   if (section.has("host")) endpoint.host = read_name(section, "host", NameUse::kLabel);
   return endpoint;
@@ -220,11 +223,19 @@ void read_ground(Reading& reading) {
     read_gateways(reading, *section);
   }
   read_pops(reading);
+  if (reading.top.has("fibre")) {
+    Section& fibre = reading.top.table("fibre", {"detour", "between_servers"});
+    scenario.fibre = {fibre.quantity("detour", {Dimension::kFraction, "0 %", "1000 %"}, "50 %"),
+                      fibre.flag("between_servers", false)};
+  }
   Names host_names{"endpoint"};  // They resolve in any letter case.
-  const Words endpoint_keys = with_stack_keys(with_terminal_keys(
-      {"name", "lat", "lon", "city", "gateway", "pop", "ground_delay", "host", "track", "track_offset",
-       "trace", "trace_offset", "trace_holes", "notice_gaps", "handover", "satellite", "board_delay"}));
+  const Words endpoint_keys = with_stack_keys(
+      with_terminal_keys({"name",         "lat",    "lon",          "city",        "gateway",     "pop",
+                          "ground_delay", "host",   "devices",      "nat",         "notices_of",  "track",
+                          "track_offset", "trace",  "trace_offset", "trace_holes", "notice_gaps", "handover",
+                          "links",        "shells", "satellite",    "board_delay"}));
   SatellitePatterns satellites{scenario};
+  std::vector<LinkReader> link_readers;
   std::vector<Section*> endpoints;  // The entry of each.
   for (Section* section : reading.top.tables("endpoints", endpoint_keys, kMaxEndpoints)) {
     if (section->has("satellite")) {
@@ -232,7 +243,9 @@ void read_ground(Reading& reading) {
     } else {
       section->forbid({"board_delay"},
                       "only an endpoint on a satellite has this; add satellite, or remove it");
-      scenario.endpoints.push_back(read_endpoint(reading, *section, host_names));
+      Endpoint endpoint = read_endpoint(reading, *section, host_names);
+      if (section->has("links")) link_readers.emplace_back(reading, *section, host_names, endpoint);
+      scenario.endpoints.push_back(std::move(endpoint));
     }
     endpoints.resize(scenario.endpoints.size(), section);
     if (endpoints.size() <= kMaxEndpoints) continue;
@@ -240,6 +253,8 @@ void read_ground(Reading& reading) {
                                         endpoints.size(), kMaxEndpoints));
   }
   read_stack_settings(reading, endpoints);
+  for (LinkReader& reader : link_readers) reader.add_later_links();
+  read_devices_and_readers(reading, endpoints, host_names);
   warn_of_traced_outages(reading);
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/scenario/fibre.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/place_file.hh"
 #include "model/scenario/reading.hh"
@@ -34,17 +35,14 @@ Joining read_joining(const Reading& reading, Section& section) {
   return joining;
 }
 
-double great_circle_m(LatLon a, LatLon b) {
-  const Vec3 chord = site_at(EarthModel::kSphere, a).up - site_at(EarthModel::kSphere, b).up;
-  return 2 * equator_radius_m(EarthModel::kSphere) *
-         trig::asin(std::min(1.0, std::sqrt(dot(chord, chord)) / 2));
+double distance_m(LatLon a, LatLon b) {
+  return great_circle_m(site_at(EarthModel::kSphere, a).up, site_at(EarthModel::kSphere, b).up);
 }
 
 std::vector<Fibre> lay_fibres(const std::vector<Gateway>& gateways, LatLon place, const Joining& joining) {
-  constexpr double kGroupIndex = 1.468;  // Of single-mode fibre at 1550 nm.
   std::vector<std::pair<double, uint32_t>> joined;
   const auto join = [&](uint32_t gateway) {
-    joined.emplace_back(great_circle_m(place, gateways[gateway].place), gateway);
+    joined.emplace_back(distance_m(place, gateways[gateway].place), gateway);
   };
   std::ranges::for_each(joining.gateways, join);
   for (uint32_t gateway = 0; joining.gateways.empty() && gateway < gateways.size(); ++gateway) join(gateway);
@@ -53,8 +51,7 @@ std::vector<Fibre> lay_fibres(const std::vector<Gateway>& gateways, LatLon place
   std::vector<Fibre> fibres;
   for (const auto& [length_m, gateway] : joined) {
     if (joining.gateways.empty() && !fibres.empty() && length_m > joining.radius_m) break;
-    fibres.push_back(
-        {gateway, Nanos{std::llround(length_m * (1 + joining.detour) * kGroupIndex / kLightSpeed * 1e9)}});
+    fibres.push_back({gateway, time_in_fibre(length_m, joining.detour)});
   }
   return fibres;
 }
@@ -62,7 +59,7 @@ std::vector<Fibre> lay_fibres(const std::vector<Gateway>& gateways, LatLon place
 std::optional<std::string> warn_if_remote(const std::vector<Gateway>& gateways, const Pop& pop,
                                           const Joining& joining) {
   const Gateway& nearest = gateways[pop.fibres.front().gateway];
-  const double length_m = great_circle_m(pop.place, nearest.place);
+  const double length_m = distance_m(pop.place, nearest.place);
   if (!joining.gateways.empty() || length_m <= joining.radius_m) return std::nullopt;
   return fmt::format(
       "the PoP {} has no gateway within {:g} km, so its servers are behind {:.1f} ms of fibre to {}, {:.0f} "

@@ -91,6 +91,10 @@ void read_pair(const Reading& reading, Section& section, Traffic& traffic) {
         "these servers may reach each other without a satellite; name a terminal, or servers behind "
         "two gateways");
   }
+  if (from.link.is_ground || to.link.is_ground ||
+      (from.gateway && to.gateway && reading.scenario.fibre.between_servers))
+    section.refuse("along", "synthetic load takes no ground link, and no fibre between servers; name a dish");
+  if (pair[0] == pair[1]) section.refuse("along", "these are one link; name two");
   traffic.users->along = pair;
   if (traffic.users->backs_off()) return;
   section.forbid({"rate"}, "load that follows a path is a share of its slowest link; write busy");

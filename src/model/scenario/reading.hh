@@ -71,6 +71,8 @@ bool read_shell_links(Reading& reading, Section& section, const ShellSpec& shell
 void read_own_links(Reading& reading, Section& isl);
 void read_ground(Reading& reading);
 void read_pops(Reading& reading);  // A part of read_ground.
+// Another: the endpoints' `devices`, `nat` and `notices_of`.
+void read_devices_and_readers(Reading& reading, const std::vector<Section*>& sections, Names& host_names);
 void read_cells(Reading& reading);
 // The key `cell`, which names one or any of its endpoints.
 uint32_t read_named_cell(const Reading& reading, Section& section);

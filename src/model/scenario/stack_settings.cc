@@ -17,13 +17,6 @@ constexpr Range kMtus{Dimension::kSize, "1280 B", "1500 B"};
 constexpr size_t kLongestAlgorithmName = 15;  // Linux's limit.
 constexpr size_t kMostNameServers = 3;        // The C library reads no more.
 
-uint32_t read_mtu(Section& section) {
-  if (section.is_number("mtu")) return static_cast<uint32_t>(section.integer("mtu", 1280, 1500));
-  const double bytes = section.quantity("mtu", kMtus);
-  if (bytes != std::floor(bytes)) section.refuse("mtu", "write a whole number of bytes");
-  return static_cast<uint32_t>(bytes);
-}
-
 // Whether the kernel has it is known only on the host where the endpoint runs.
 std::string read_congestion_control(Section& section) {
   std::string name = lower_case(section.text("congestion_control"));
@@ -54,6 +47,13 @@ StackSettings read_stack(const Reading& reading, Section& section, StackSettings
 }
 
 }  // namespace
+
+uint32_t read_mtu(Section& section) {
+  if (section.is_number("mtu")) return static_cast<uint32_t>(section.integer("mtu", 1280, 1500));
+  const double bytes = section.quantity("mtu", kMtus);
+  if (bytes != std::floor(bytes)) section.refuse("mtu", "write a whole number of bytes");
+  return static_cast<uint32_t>(bytes);
+}
 
 Words with_stack_keys(Words keys) {
   keys.insert(keys.end(), {"mtu", "congestion_control", "name_servers"});

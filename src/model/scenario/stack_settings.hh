@@ -11,4 +11,6 @@ Words with_stack_keys(Words keys);
 // must have been named by now.
 void read_stack_settings(Reading& reading, const std::vector<Section*>& sections);
 
+uint32_t read_mtu(Section& section);
+
 }  // namespace skein

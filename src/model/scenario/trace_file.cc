@@ -268,14 +268,15 @@ void start_on_track(const Reading& reading, const Section& section, const DrawnT
 
 }  // namespace
 
-void read_place_and_link(Reading& reading, Section& section, Endpoint& endpoint) {
+void read_place_and_link(Reading& reading, Section& place, Section& section,
+                         const TerminalSettings& inherited, Endpoint& endpoint) {
   FileStart track_start, trace_start;
-  if (section.has("track")) {
-    endpoint.track = read_track(reading, section, track_start);
+  if (place.has("track")) {
+    endpoint.track = read_track(reading, place, track_start);
   } else {
-    endpoint.place = read_place(section);
+    endpoint.place = read_place(place);
   }
-  endpoint.settings = read_endpoint_settings(section, reading.terminal);
+  endpoint.settings = read_endpoint_settings(section, inherited, phase_key(reading.scenario));
   read_obstructions(reading, section, endpoint.settings);
   if (section.has("trace")) {
     BothWays trace = read_trace(reading, section, endpoint, trace_start);

@@ -238,6 +238,13 @@ void EpochBuilder::measure_endpoints(Epoch& epoch) const {
       continue;
     }
     link.down = calendar.is_down(node, number_, number_);
+    if (endpoint.link.is_ground) {
+      const Site site = network_.terminal_site(number);
+      const Look overhead{site, site.position + site.up};
+      link.propagation = std::max(endpoint.ground_delay, kMinLinkDelay);
+      link.up.rate_bps = terminal_rate_bps(network_, epoch, number, Direction::kUp, up, overhead);
+      link.down_link.rate_bps = terminal_rate_bps(network_, epoch, number, Direction::kDown, down, overhead);
+    }
     if (link.satellite == kNoNode) continue;
     const Look look{network_.terminal_site(number, number_), epoch.positions[index_of(link.satellite)]};
     link.elevation_deg = trig::degrees(look.elevation());

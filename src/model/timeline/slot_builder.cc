@@ -79,6 +79,7 @@ std::shared_ptr<Slot> SlotBuilder::begin(uint64_t epoch, std::span<const Vec3> a
   const auto cuts_here = [](const PlannedEvent* planned) { return planned->changes_links(); };
   slot->is_planned = (epoch != version_.first_epoch && epoch != sky_.calendar->next_rerouting(epoch)) ||
                      epoch == sky_.calendar->stretch_start(epoch) || sky_.calendar->cuts_at(epoch) ||
+                     sky_.calendar->starts_own_stretch(epoch) ||
                      std::ranges::any_of(sky_.calendar->events_at(epoch), cuts_here);
   slot->stretch_number =
       last_ ? last_->stretch_number + (epoch == sky_.calendar->stretch_start(epoch) ? 1 : 0) : 0;
@@ -247,7 +248,10 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
   selector_.choose(sky_, epoch, slot, precedent_for(slot));
 
   for (uint32_t endpoint = 0; endpoint < network_.endpoints(); ++endpoint) {
-    if (sky_.calendar->tail_end(network_.terminal_node(endpoint), epoch) > slot.start)
+    const NodeId node = network_.terminal_node(endpoint);
+    const auto is_down = [&](uint64_t when) { return sky_.calendar->is_down(node, when, when); };
+    if (sky_.calendar->tail_end(node, epoch) > slot.start ||
+        (network_.is_ground_link(node) && is_down(epoch) != is_down(epoch - 1)))
       slot.linked_since[endpoint] = static_cast<uint32_t>(epoch);
   }
   slot.editions = last_->editions;
@@ -281,8 +285,9 @@ uint64_t SlotBuilder::start_links(uint64_t epoch, uint32_t first, uint32_t end, 
   uint64_t handovers = 0;
   for (uint32_t terminal = first; terminal < end; ++terminal) {
     const NodeId from = last_->satellite_of[terminal], to = slot.satellite_of[terminal];
-    if (from == to && !(may_pause && pauses_every_slot(network_.terminal_settings(terminal).outages)))
-      continue;
+    const bool is_due =
+        terminal < network_.endpoints() ? network_.grid_of(terminal).starts_regular_slot(epoch) : may_pause;
+    if (from == to && !(is_due && pauses_every_slot(network_.terminal_settings(terminal).outages))) continue;
     slot.linked_since[terminal] = static_cast<uint32_t>(epoch);
     if (from != kNoNode && to == kNoNode && terminal < network_.endpoints())
       slot.stranded_at[terminal] = slot.start;

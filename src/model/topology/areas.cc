@@ -51,7 +51,8 @@ std::shared_ptr<const Areas> Areas::extend(std::shared_ptr<const Areas> known, c
     const Cap cap{network.scenario(), *area};
     for (uint32_t endpoint = 0; endpoint < network.endpoints() && area->group.empty(); ++endpoint) {
       planned.node = network.terminal_node(endpoint);
-      if (!network.is_server(planned.node) && cap.holds(network.terminal_site(endpoint, planned.first_epoch)))
+      if (!network.is_server(planned.node) && !network.is_ground_link(planned.node) &&
+          cap.holds(network.terminal_site(endpoint, planned.first_epoch)))
         events.push_back(planned);
     }
   }

@@ -30,9 +30,8 @@ uint64_t count_epochs_per_slot(const Scenario& scenario) {
   return std::max<uint64_t>(count_epochs(scenario.time, scenario.handover.slot), 1);
 }
 
-uint64_t count_epochs_before_run(const Scenario& scenario, uint64_t epochs_per_slot) {
-  const HandoverSettings& handover = scenario.handover;
-  return (epochs_per_slot - count_epochs(scenario.time, handover.phase % handover.slot)) % epochs_per_slot;
+uint64_t count_epochs_before_run(const Scenario& scenario, Nanos phase, uint64_t epochs_per_slot) {
+  return (epochs_per_slot - count_epochs(scenario.time, phase % scenario.handover.slot)) % epochs_per_slot;
 }
 
 // In more than a few minutes a satellite can set and rise again, or cross a pole, between a slot's two ends.
@@ -64,6 +63,7 @@ SatellitePairs grid_of(const Network& network, std::optional<NodeId> only_low = 
 }
 
 bool can_link(const Network& network, const SatellitePairs& grid, NodeId low, NodeId high) {
+  if (network.is_ground_link(high)) return false;
   if (network.is_server(high)) return std::ranges::count(network.gateways_of(high), low) > 0;
   if (!network.is_satellite(high)) return network.is_satellite(low);
   const OrbitTime end = network.scenario().time.orbit_time(RunTime{network.scenario().duration});
@@ -116,6 +116,9 @@ void check_target(const Network& network, const SatellitePairs& grid, const Plan
            fmt::format("{} is a server, which has no satellite and no queue of its own; name its gateway",
                        network.name(last)));
   }
+  if (planned.handover_to != kNoNode && network.is_ground_link(last))
+    refuse(event,
+           fmt::format("{} is a ground link, which has no satellite; name a dish", network.name(last)));
   if (planned.handover_to != kNoNode && !network.is_satellite(planned.handover_to)) {
     refuse(event, fmt::format("{} is not a satellite; give handover_to a name like {}", event.handover_to,
                               network.name(NodeId{0})));
@@ -237,7 +240,9 @@ bool stays_in_reach(const Network& network, const Calendar& calendar, const Plan
     return is_flying(position) &&
            network.terminal_horizon(terminal).admits({network.terminal_site(terminal, when), position});
   };
-  return is_in_reach(epoch) && is_in_reach(std::min(planned.end_epoch, calendar.stretch_end(epoch)));
+  const Calendar& grid = network.terminal_settings(terminal).phase ? network.grid_of(terminal) : calendar;
+  return network.is_tuned_to(terminal, satellite) && is_in_reach(epoch) &&
+         is_in_reach(std::min(planned.end_epoch, grid.stretch_end(epoch)));
 }
 
 // A change may spoil a handover that was sound when it was asked for, which is no mistake of the scenario's.
@@ -255,7 +260,8 @@ Calendar::Calendar(const Network& network, const Calendar& before, size_t kept,
                    std::vector<PlannedEvent> events)
     : epochs_per_regular_slot_(count_epochs_per_slot(network.scenario())),
       epochs_per_stretch_(count_epochs_per_stretch(network.scenario(), epochs_per_regular_slot_)),
-      epochs_before_run_(count_epochs_before_run(network.scenario(), epochs_per_regular_slot_)),
+      epochs_before_run_(count_epochs_before_run(network.scenario(), network.scenario().handover.phase,
+                                                 epochs_per_regular_slot_)),
       latest_end_(network.epoch_at(RunTime{kLongestSlot})),
       layers_(before.layers_),
       areas_(Areas::extend(before.areas_, network, events)),
@@ -268,6 +274,7 @@ Calendar::Calendar(const Network& network, const Calendar& before, size_t kept,
   }
   routing_rows_ = network.route_plan().epochs();
   epochs_to_converge_ = network.epoch_at(RunTime{network.scenario().routing.convergence});
+  for (const auto& [phase, grid] : network.own_grids()) own_grids_.push_back(&grid);
   layers_.resize(kept);
   layers_.push_back(
       std::make_shared<Layer>(network, std::move(events), kept == 0 ? 0 : layers_.back()->end_rank));
@@ -279,6 +286,17 @@ Calendar Calendar::with_orders(uint64_t epoch, const SkyOrders& orders) const {
   Calendar copy = *this;
   copy.orders_ = orders_.after(orders, epoch, link_plan_->setup_epochs());
   return copy;
+}
+
+Calendar Calendar::with_phase(const Network& network, Nanos phase) {
+  Calendar grid{network, {}};
+  grid.epochs_before_run_ = count_epochs_before_run(network.scenario(), phase, grid.epochs_per_regular_slot_);
+  return grid;
+}
+
+bool Calendar::starts_own_stretch(uint64_t epoch) const {
+  return std::ranges::any_of(own_grids_,
+                             [=](const Calendar* grid) { return grid->stretch_start(epoch) == epoch; });
 }
 
 Calendar::Layer::Layer(const Network& network, std::vector<PlannedEvent> unsorted, size_t first_rank)
@@ -381,6 +399,7 @@ bool Calendar::is_setting_up(NodeId a, NodeId b, uint64_t epoch) const {
 
 uint64_t Calendar::slot_end(uint64_t epoch) const {
   uint64_t end = std::min(stretch_end(epoch), next_cut(epoch));
+  for (const Calendar* const grid : own_grids_) end = std::min(end, grid->stretch_end(epoch));
   for (const auto& layer : layers_) {
     const auto extra = std::ranges::upper_bound(layer->extra_slots, epoch);
     if (extra != layer->extra_slots.end()) end = std::min(end, *extra);

@@ -59,6 +59,9 @@ class Calendar {
   // A copy in which a controller's orders hold too. It is right only from their epoch on.
   Calendar with_orders(uint64_t epoch, const SkyOrders& orders) const;
 
+  // With no events, and this in place of handover.phase. Only for its regular slots and stretches.
+  static Calendar with_phase(const Network& network, Nanos phase);
+
   // In a whole stretch.
   uint64_t epochs_per_slot() const { return epochs_per_stretch_; }
   uint64_t regular_slot(uint64_t epoch) const {
@@ -73,6 +76,8 @@ class Calendar {
     return epoch - std::min(epoch, into_regular_slot(epoch) % epochs_per_stretch_);
   }
   uint64_t stretch_end(uint64_t epoch) const;
+  // Whether that of a dish with its own phase starts here. So does a slot, then.
+  bool starts_own_stretch(uint64_t epoch) const;
   // The first epoch of the next slot, regular or extra.
   uint64_t slot_end(uint64_t epoch) const;
   // The first from `epoch` on in which a file's routing rows start to hold, or routes converge.
@@ -139,8 +144,9 @@ class Calendar {
   }
 
   uint64_t epochs_per_regular_slot_ = 1, epochs_per_stretch_ = 1;
-  uint64_t epochs_before_run_ = 0;  // Of the first regular slot, which handover.phase cuts short.
-  uint64_t latest_end_ = 0;         // Of any slot.
+  uint64_t epochs_before_run_ = 0;          // Of the first regular slot, which handover.phase cuts short.
+  uint64_t latest_end_ = 0;                 // Of any slot.
+  std::vector<const Calendar*> own_grids_;  // The network's.
   std::vector<std::shared_ptr<const Layer>> layers_;
   std::shared_ptr<const Areas> areas_ = std::make_shared<Areas>();
   BucketChanges changes_;

@@ -73,7 +73,8 @@ std::vector<Contact> find_contacts(const Network& network, NodeId satellite, uin
   std::vector<Contact> contacts;
   for (uint32_t node = network.satellites(); node < network.routers() + network.endpoints(); ++node) {
     const NodeId station{node};
-    if (network.is_server(station)) continue;
+    if (!network.is_router(station) && !network.is_tuned_to(network.terminal_of(station), satellite))
+      continue;
     const PassFinder passes{network, satellite, station};
     std::optional<uint64_t> rise = passes.is_in_reach(first) ? first : passes.next_change(first, last);
     while (rise) {

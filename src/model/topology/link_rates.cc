@@ -21,11 +21,12 @@ BucketChanges::Settings ground_settings(KnownNetwork known, uint64_t epoch, cons
 // Adds the link's draws for the regular slot. An event's rate wins over the drawn one.
 void vary_by_slot(KnownNetwork known, uint64_t epoch, uint32_t terminal, Direction direction,
                   double spread_bps, BucketChanges::Settings& settings) {
-  const SlotDraws draws{known.network.scenario().seed, terminal, known.calendar.regular_slot(epoch)};
+  const SlotDraws draws{known.network.scenario().seed, terminal,
+                        known.network.grid_of(terminal).regular_slot(epoch)};
   settings.added_delay += drawn_delay(known.network, epoch, terminal);
   if (spread_bps == 0 || settings.new_rate_bps) return;
   settings.bucket.rate_bps += draws.added_rate_bps(direction, spread_bps);
-  settings.end_epoch = std::min(settings.end_epoch, known.calendar.regular_slot_end(epoch));
+  settings.end_epoch = std::min(settings.end_epoch, known.network.grid_of(terminal).regular_slot_end(epoch));
 }
 
 }  // namespace
@@ -148,7 +149,7 @@ EventLoss event_loss(const Network& network, const Slot& slot, uint32_t terminal
 }
 
 Nanos drawn_delay(const Network& network, uint64_t epoch, uint32_t terminal) {
-  const SlotDraws draws{network.scenario().seed, terminal, network.calendar().regular_slot(epoch)};
+  const SlotDraws draws{network.scenario().seed, terminal, network.grid_of(terminal).regular_slot(epoch)};
   return Nanos{draws.added_delay_ns(real_of(network.terminal_settings(terminal).delay_spread.count()))};
 }
 

@@ -45,12 +45,16 @@ Network::Network(Scenario scenario)
     nodes_by_name_.emplace(name(NodeId{node}), NodeId{node});
   link_plan_ = LinkPlan{*this};
   route_plan_ = RoutePlan{*this};
+  for (uint32_t endpoint = 0; endpoint < endpoints(); ++endpoint)  // Its own name finds its first link.
+    nodes_by_name_.emplace(scenario_.endpoints[endpoint].own_name(), terminal_node(endpoint));
+  tune_dishes();
   calendar_ = Calendar{*this};
 }
 
 void Network::place_nodes(ThreadPool& pool) {
   std::vector<Vec3> gateway_ups;
   for (const Gateway& gateway : scenario_.gateways) {
+    at_every_gateway_.fibres.push_back({static_cast<uint32_t>(gateway_sites_.size())});
     gateway_sites_.push_back(site_at(scenario_.earth, gateway.place));
     gateway_ups.push_back(gateway_sites_.back().up);
   }
@@ -60,6 +64,8 @@ void Network::place_nodes(ThreadPool& pool) {
   for (const Endpoint& endpoint : scenario_.endpoints) {
     terminal_ups_[placed++] = site_at(scenario_.earth, endpoint.place).up;
     horizons_.emplace_back(endpoint.settings.reach);
+    if (endpoint.link.is_ground)
+      shortest_ground_link_ = std::min(shortest_ground_link_, endpoint.ground_delay);
   }
   endpoint_tree_ = SiteTree{scenario_.earth, {terminal_ups_.data(), placed}, numbers(0, endpoints()), pool};
 

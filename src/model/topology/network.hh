@@ -35,6 +35,16 @@ class Network {
   const Calendar& calendar() const { return calendar_; }
   const LinkPlan& link_plan() const { return link_plan_; }
 
+  // Gives a terminal's regular slots and stretches, by its own handover.phase if it has one. Not for events.
+  const Calendar& grid_of(uint32_t terminal) const {
+    if (own_grids_.empty() || terminal >= endpoints()) return calendar_;
+    const std::optional<Nanos>& phase = scenario_.endpoints[terminal].settings.phase;
+    return phase ? own_grids_.at(*phase) : calendar_;
+  }
+  const std::map<Nanos, Calendar>& own_grids() const { return own_grids_; }
+  // Whether the terminal has a dish, and one for that satellite's shell.
+  bool is_tuned_to(uint32_t terminal, NodeId satellite) const;
+
   RunTime epoch_start(uint64_t epoch) const {
     return RunTime{scenario_.time.epoch * static_cast<int64_t>(epoch)};
   }
@@ -68,18 +78,35 @@ class Network {
     const std::optional<uint32_t>& satellite = scenario_.endpoints[terminal_of(node)].satellite;
     return satellite ? NodeId{*satellite} : kNoNode;
   }
+  bool is_ground_link(NodeId node) const {
+    return terminal_of(node) < endpoints() && scenario_.endpoints[terminal_of(node)].link.is_ground;
+  }
+  // Whether it is an endpoint that reaches the sky only through gateways.
+  bool is_wired(NodeId node) const {
+    return is_ground_link(node) || (is_server(node) && carrier_of(node) == kNoNode);
+  }
+  // Whether packets between two nodes take one hop over the ground, and pass no router.
+  bool meet_on_ground(NodeId a, NodeId b) const {
+    return is_wired(a) && is_wired(b) &&
+           (scenario_.fibre.between_servers || is_ground_link(a) || is_ground_link(b) ||
+            (pop_of(a) != nullptr && pop_of(a) == pop_of(b)));
+  }
+  // Nanos::max() if there is none.
+  Nanos shortest_ground_link() const { return shortest_ground_link_; }
   // For one at a PoP, the nearest. One on board has its satellite for a gateway.
   NodeId gateway_of_server(NodeId server) const {
     if (const NodeId carrier = carrier_of(server); carrier != kNoNode) return carrier;
     return gateway_node(*scenario_.endpoints[terminal_of(server)].gateway);
   }
-  // Null unless the node is a server at a PoP.
+  // Null unless the node is a server at a PoP, or a ground link. Routes to that leave the sky as soon as they
+  // can, as if it had a PoP at every gateway.
   const Pop* pop_of(NodeId node) const {
+    if (is_ground_link(node)) return &at_every_gateway_;
     if (scenario_.pops.empty() || !is_server(node)) return nullptr;
     const std::optional<uint32_t>& pop = scenario_.endpoints[terminal_of(node)].pop;
     return pop ? &scenario_.pops[*pop] : nullptr;
   }
-  // All that a server is joined to.
+  // All that a server or a ground link is joined to.
   std::vector<NodeId> gateways_of(NodeId server) const {
     const Pop* const pop = pop_of(server);
     if (pop == nullptr) return {gateway_of_server(server)};
@@ -152,6 +179,7 @@ class Network {
 
  private:
   void place_nodes(ThreadPool& pool);
+  void tune_dishes();
   void plant_terminal_trees(ThreadPool& pool);
   void find_nearest_gateways(const SiteTree& terminals, ThreadPool& pool);
 
@@ -160,6 +188,8 @@ class Network {
   Constellation constellation_;
   uint32_t satellites_ = 0, routers_ = 0;
   std::vector<Site> gateway_sites_;
+  Pop at_every_gateway_;
+  Nanos shortest_ground_link_ = Nanos::max();
   HugeArray<Vec3>
       terminal_ups_;  // Every host has all, so their positions are worked out when they are needed.
   std::vector<uint32_t> group_starts_;
@@ -174,6 +204,8 @@ class Network {
   std::map<std::string, NodeId, std::less<>> nodes_by_name_;
   LinkPlan link_plan_;
   RoutePlan route_plan_;
+  std::vector<std::vector<const Shell*>> shells_of_;  // For each endpoint. Empty for all.
+  std::map<Nanos, Calendar> own_grids_;               // By phase.
   Calendar calendar_;
 };
 

@@ -30,7 +30,7 @@ RunHeader describe_network(const Network& network) {
     header.ground_places.push_back({gateway.place.lat_deg, gateway.place.lon_deg});
   for (const Endpoint& endpoint : scenario.endpoints) {
     header.ground_places.push_back({endpoint.place.lat_deg, endpoint.place.lon_deg});
-    if (endpoint.is_server()) --header.terminals;
+    if (endpoint.link.is_ground || endpoint.is_server()) --header.terminals;
   }
   return header;
 }

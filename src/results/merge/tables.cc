@@ -68,6 +68,7 @@ class Tables {
         "notices.csv", "due_ns,sent_ns,endpoint,kind,at_ns,from,to,missed,false_alarm\n",
         [](const Notice& notice) { return std::tuple(notice.due, notice.endpoint); },
         [&](std::string& rows, HostId /*host*/, const Notice& notice) {
+          if (notice.audience.is_copy) return;
           append_row(rows, notice.due, notice.missed ? kNever : notice.sent, cells_(notice.endpoint),
                      name_of(notice.kind), notice.at, cells_(notice.from), cells_(notice.to), notice.missed,
                      notice.false_alarm);

@@ -13,6 +13,7 @@ std::string bucket_of(const ResultTable& packet) {
   if (bucket == "isl") return fmt::format("the queue of its ISL to {}", to);
   if (bucket == "cell_uplink") return fmt::format("the uplink queue that {} shares with its cell", to);
   if (bucket == "cell_downlink") return fmt::format("the downlink queue that {} shares with its cell", to);
+  if (to.empty()) return fmt::format("the queue of {}'s uplink", node);
   return bucket.ends_with("uplink") ? fmt::format("the queue of {}'s uplink to {}", node, to)
                                     : fmt::format("the queue of {}'s downlink", to);
 }

@@ -49,9 +49,9 @@ std::string_view bucket_of(const RunHeader& header, const Ending& packet) {
   if (packet.bucket_to == kNoNode) return "";
   if (packet.detail == Detail::kCell)
     return packet.bucket_to == packet.entry.from ? "cell_uplink" : "cell_downlink";
+  if (is_endpoint(header, packet.bucket_to)) return packet.bucket_to == packet.node ? "uplink" : "downlink";
   if (packet.bucket_to == packet.node) return "satellite";
   if (is_endpoint(header, packet.node)) return "uplink";
-  if (is_endpoint(header, packet.bucket_to)) return "downlink";
   if (index_of(packet.node) >= header.satellites) return "gateway_uplink";
   return index_of(packet.bucket_to) >= header.satellites ? "gateway_downlink" : "isl";
 }

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
+#include "base/text.hh"
 #include "results/verdict/evidence.hh"
 #include "results/verdict/largest_partition.hh"
 #include "results/verdict/names.hh"
@@ -55,6 +57,27 @@ void add_host(Summary& summary, const HostFacts& host) {
   summary.hosts[index_of(host.host)].platform = host.platform;
   summary.hosts[index_of(host.host)].waits = host.waits;
   summary.hosts[index_of(host.host)].stalls = host.stalls;
+}
+
+void note_readers(Summary& summary, const RunHeader& header, std::span<const HostFacts> hosts) {
+  std::set<EndpointId> read, awaited;
+  for (const HostFacts& host : hosts) {
+    read.insert(host.notices_read.begin(), host.notices_read.end());
+    awaited.insert(host.notices_awaited.begin(), host.notices_awaited.end());
+  }
+  const auto name = [&](EndpointId endpoint) {
+    return node_name(header, NodeId{header.satellites + header.gateways + index_of(endpoint)});
+  };
+  std::vector<std::string> unread;
+  for (const EndpointId endpoint : read) summary.notices_read.emplace_back(name(endpoint));
+  for (const EndpointId endpoint : awaited) {
+    if (!read.contains(endpoint)) unread.emplace_back(name(endpoint));
+  }
+  if (unread.empty() || summary.running) return;
+  summary.warnings.push_back(
+      fmt::format("no program read the notices of {}; one gets them from $SKEIN_API/notices there, or on an "
+                  "endpoint with notices_of",
+                  first_few(unread)));
 }
 
 void mark_down(Summary& summary, HostId host, RunTime time) {
@@ -240,6 +263,7 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
         summary.stop = stop;
     }
   }
+  note_readers(summary, header, hosts);
   list_owners(summary, header, hosts);
   for (size_t index = 0; index < summary.hosts.size(); ++index) {
     const auto host = static_cast<HostId>(index);

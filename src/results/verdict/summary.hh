@@ -91,6 +91,7 @@ struct Summary {
   int64_t start_unix_ns = 0;
   RunTime time{};  // How far the run has got.
   Nanos duration{0}, startup{0}, wall{0};
+  std::vector<std::string> notices_read;  // The endpoints of which some program has read a notice.
   uint32_t satellites = 0, terminals = 0, gateways = 0, endpoints = 0;
   // Over all hosts. In `synthetic` and `real`, `offered` is the sum of the four fates.
   Totals totals;

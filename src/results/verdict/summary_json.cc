@@ -207,6 +207,7 @@ std::string to_json(const Summary& summary) {
   if (summary.part_format > 5) {
     json["host_timeout_ns"] = summary.host_timeout.count();
     json["stalls"] = stalls_json(summary.hosts);
+    json["notices_read"] = summary.notices_read;
   }
   json["nodes"] = {
       {"satellites", summary.satellites}, {"terminals", summary.terminals}, {"gateways", summary.gateways}};

@@ -289,9 +289,7 @@ class Links {
     const NodeId outer = std::max(from, to);
     for (RunTime time = slot.end; time <= leaves; time = cursor_.at(time).end) {
       const Epoch& epoch = cursor_.at(time);
-      if (network_.calendar().is_severed(from, to, index_of(epoch.id), index_of(epoch.id)) ||
-          is_down_at(outer, time))
-        return time;
+      if (is_severed(from, to, index_of(epoch.id)) || is_down_at(outer, time)) return time;
       if (network_.is_router(outer)) {
         if (handover.drop_in_flight && epoch.slot->find_link(from, to) == kNoSuchLink) return time;
       } else if (const uint32_t terminal = network_.terminal_of(outer);
@@ -307,8 +305,7 @@ class Links {
   Detail why_lost(const Slot& slot, NodeId from, NodeId to, RunTime leaves) {
     const NodeId outer = std::max(from, to);
     for (uint64_t epoch = network_.epoch_at(slot.end); epoch <= network_.epoch_at(leaves); ++epoch) {
-      if (network_.calendar().is_severed(from, to, epoch, epoch) ||
-          is_down_at(outer, network_.epoch_start(epoch)))
+      if (is_severed(from, to, epoch) || is_down_at(outer, network_.epoch_start(epoch)))
         return Detail::kNoRoute;
     }
     if (is_down_at(outer, leaves)) return Detail::kNoRoute;
@@ -326,6 +323,13 @@ class Links {
   }
 
  private:
+  // Of a ground link's two ends, the router only tells the direction.
+  bool is_severed(NodeId from, NodeId to, uint64_t epoch) const {
+    const NodeId outer = std::max(from, to);
+    return network_.is_ground_link(outer) ? network_.calendar().is_down(outer, epoch, epoch)
+                                          : network_.calendar().is_severed(from, to, epoch, epoch);
+  }
+
   bool holds_at(const PlannedEvent& one, RunTime time) const {
     return one.event->ends_exactly ? one.event->at <= time && time < one.event->until
                                    : one.covers(network_.epoch_at(time));

@@ -236,6 +236,7 @@ class Model {
 
   void end(const Event& event, Fate fate, Detail detail = Detail::kNone, NodeId bucket_to = kNoNode) {
     if (event.entry != nullptr) {
+      if (bucket_to != kNoNode && network_.is_ground_link(event.node)) bucket_to = event.node;
       const bool has_class = fate == Fate::kDelivered && event.entry->traffic_class != TrafficClass::kUnknown;
       return endings_.push_back(
           {.entry = *event.entry,
@@ -272,7 +273,7 @@ class Model {
     }
 
     if (!network_.is_router(event.node)) return cross_ground(event, epoch, Direction::kUp, event.time, bytes);
-    if (event.takes_fibre || is_within_a_pop(event))
+    if (event.takes_fibre || stays_on_ground(event))
       return cross_ground(event, epoch, Direction::kDown, event.time, bytes);
     if (has_no_way(event, slot)) return end(event, Fate::kNoLink, why_no_way(event, slot));
     if (!network_.is_satellite(event.node) || !is_managed(event, event.node, event.time))
@@ -314,6 +315,8 @@ class Model {
         return end(event, Fate::kNoLink, Detail::kNoRoute);
       }
     }
+    if (port == RouteTable::kHere && network_.is_ground_link(event.packet.to))
+      return take_fibre_to_link(event);
     if (port == RouteTable::kHere)
       return cross_ground(event, epoch, Direction::kDown, from_ticks(time), bytes);
 
@@ -486,6 +489,7 @@ class Model {
     }
     if (network_.is_server(network_.terminal_node(terminal)))
       return cross_to_or_from_server(event, epoch, terminal, time);
+    if (network_.is_ground_link(network_.terminal_node(terminal))) return come_to_ground_link(event, epoch);
     const NodeId satellite = slot.satellite_of[terminal];
     if (event.entry == nullptr && is_in_cell(event)) {
       if (!up && sky_->is_cut(slot, event.node, event.packet.to, time)) return end(event, Fate::kNoLink);
@@ -559,15 +563,17 @@ class Model {
     const RunTime reached = std::exchange(event.time, enters);
     const EndpointLink& link = epoch.endpoints[server];
     const uint64_t now = index_of(epoch.id);
-    if (is_within_a_pop(event)
+    if (stays_on_ground(event)
             ? epoch.slot->version.calendar->is_down(network_.terminal_node(server), now, now)
             : link.down)
       return end(event, Fate::kNoLink, Detail::kNoRoute);
     if (sky_->is_down_at(network_.terminal_node(server), reached))
       return end(event, Fate::kNoLink, Detail::kNoRoute);
-    if (network_.pop_of(network_.terminal_node(server)) != nullptr) return cross_fibre(event, epoch, server);
+    if (network_.pop_of(network_.terminal_node(server)) != nullptr && !stays_on_ground(event))
+      return cross_fibre(event, epoch, server);
     event.propagation += link.propagation;
     if (!is_going_up(event)) return reach(event, event.packet.to, event.time + link.propagation);
+    if (stays_on_ground(event)) return go_on_by_fibre(event, event.time + link.propagation);
     arrive(event, queue_of(event).bucket, network_.gateway_of_server(event.node),
            event.time + link.propagation);
   }
@@ -577,26 +583,53 @@ class Model {
     const bool up = is_going_up(event);
     const NodeId server = network_.terminal_node(endpoint), peer = up ? event.packet.to : event.entry->from;
     const NodeId gateway = up ? best_gateway(network_, *epoch.slot, server, peer) : event.node;
-    if (!is_within_a_pop(event) &&
-        epoch.slot->version.calendar->is_severed(server, gateway, index_of(epoch.id), index_of(epoch.id)))
+    if (epoch.slot->version.calendar->is_severed(server, gateway, index_of(epoch.id), index_of(epoch.id)))
       return end(event, Fate::kNoLink, Detail::kNoRoute);
     Nanos fibre{0};
     for (const Fibre& one : network_.pop_of(server)->fibres) {
-      if (network_.gateway_node(one.gateway) == gateway && network_.pop_of(peer) != network_.pop_of(server))
-        fibre = one.delay;
+      if (network_.gateway_node(one.gateway) == gateway) fibre = one.delay;
     }
     const Nanos ground = epoch.endpoints[endpoint].propagation;
     event.propagation += ground + fibre;
     const RunTime at_pop = up ? queue_of(event).bucket.in_order(event.time + ground) : event.time + ground;
-    if (!up || !is_within_a_pop(event)) return reach(event, up ? gateway : server, at_pop + fibre);
-    event.node = gateway;
-    event.time = at_pop;
+    reach(event, up ? gateway : server, at_pop + fibre);
+  }
+
+  void take_fibre_to_link(Event event) {
+    const Nanos fibre = fibre_between(network_, event.node, event.packet.to);
+    event.time += fibre;
+    event.propagation += fibre;
+    event.takes_fibre = true;
     events_.push(event);
   }
 
-  bool is_within_a_pop(const Event& event) const {
-    const Pop* const pop = network_.pop_of(event.packet.to);
-    return pop != nullptr && pop == network_.pop_of(event.entry->from);
+  void come_to_ground_link(Event event, const Epoch& epoch) {
+    const bool is_for_sky = is_going_up(event) && !stays_on_ground(event);
+    if (epoch.endpoints[endpoint_of(event)].down ||
+        (is_for_sky && best_gateway(network_, *epoch.slot, event.node, event.packet.to) == kNoNode))
+      return end(event, Fate::kNoLink, Detail::kNoRoute);
+    event.kind = Event::Kind::kEnter;
+    event.reached = event.time;
+    events_.push(event);
+  }
+
+  // It is at the far end of its sender's own link at `time`, unless another is ahead.
+  void go_on_by_fibre(Event event, RunTime time) {
+    const NodeId next = stays_on_ground(event)
+                            ? event.packet.to
+                            : best_gateway(network_, slot_of(event), event.node, event.packet.to);
+    const Nanos fibre = fibre_between(network_, event.node, next);
+    time = queue_of(event).bucket.in_order(time) + fibre;
+    event.propagation += fibre;
+    if (network_.is_router(next)) return reach(event, next, time);
+    event.kind = Event::Kind::kReach;
+    event.node = NodeId{0};  // Any router, so that it is going down.
+    event.time = time;
+    events_.push(event);
+  }
+
+  bool stays_on_ground(const Event& event) const {
+    return event.entry != nullptr && network_.meet_on_ground(event.entry->from, event.entry->to);
   }
   bool is_going_up(const Event& event) const { return !network_.is_router(event.node); }
   Direction direction_of(const Event& event) const {
@@ -610,6 +643,7 @@ class Model {
   }
   const Slot& slot_of(const Event& event) { return *sky_->at(event.reached).slot; }
   NodeId far_end(const Event& event) {
+    if (network_.is_ground_link(event.node)) return NodeId{0};
     return is_going_up(event) ? slot_of(event).satellite_of[endpoint_of(event)] : event.packet.to;
   }
 
@@ -814,6 +848,7 @@ class Model {
       follow_traces(event, in_queue, by_event - drawn_delay(network_, index_of(epoch.id), endpoint));
     event.jitter += added;
     event.propagation += delay;
+    if (network_.is_ground_link(event.node)) return go_on_by_fibre(event, leaves + delay + added);
     arrive(event, queue.bucket, far_end(event), leaves + delay + added);
   }
 
@@ -936,7 +971,8 @@ class Model {
     const RunTime handled = is_relayed ? time + network_.scenario().gateway.delay : time;
     if (!is_last) event.time = handled;
     event.propagation += event.time - time;
-    if (event.entry == nullptr || event.hops < event.entry->ttl) return events_.push(event);
+    if (event.entry == nullptr || event.hops < event.entry->ttl)
+      return is_last && network_.is_ground_link(to) ? take_fibre_to_link(event) : events_.push(event);
     const bool loops = is_from_router && router_for(event, *sky_->at(left).slot).returns_to(next);
     end(event, Fate::kNoLink, loops ? Detail::kLoop : Detail::kTtl);
     if (event.hops == 255) return;

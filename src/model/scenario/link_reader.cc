@@ -1,0 +1,164 @@
+#include "model/scenario/link_reader.hh"
+
+#include <fmt/format.h>
+
+#include "base/text.hh"
+#include "model/scenario/limits.hh"
+#include "model/scenario/link_settings.hh"
+#include "model/scenario/read_obstructions.hh"
+#include "model/scenario/stack_settings.hh"
+#include "model/scenario/trace_file.hh"
+
+namespace skein {
+namespace {
+
+constexpr size_t kMostLinks = 4;  // Linux's MPTCP takes eight addresses.
+constexpr size_t kLongestInterfaceName = 15;
+
+Words joined(Words some, const Words& more) {
+  some.insert(some.end(), more.begin(), more.end());
+  return some;
+}
+
+Words keys_only_of_ground() { return {"rate", "delay", "jitter", "gateway", "pop"}; }
+Words keys_of_any_link() {
+  return with_management_keys({"name",           "ground",      "mtu",       "trace",      "trace_offset",
+                               "trace_holes",    "notice_gaps", "up_rate",   "down_rate",  "queue",
+                               "up_queue",       "down_queue",  "burst",     "up_jitter",  "down_jitter",
+                               "loss",           "up_loss",     "down_loss", "loss_burst", "up_loss_burst",
+                               "down_loss_burst"});
+}
+Words keys_only_of_dish() {
+  Words keys = with_terminal_keys({"handover", "shells", "avoid"});
+  for (const std::string_view common : keys_of_any_link()) std::erase(keys, common);
+  return keys;
+}
+
+std::string read_interface_name(Section& link) {
+  std::string name = read_name(link, "name", NameUse::kHost);
+  if (name.size() > kLongestInterfaceName || name.find('.') != std::string::npos)
+    link.refuse("name", "this names an interface; write up to 15 letters and digits, with - or _ between");
+  if (std::ranges::count(Words{"lo", "lan", "all", "default"}, name) > 0)
+    link.refuse("name", fmt::format("an interface cannot be called {}; choose another name", name));
+  return name;
+}
+
+// It inherits nothing from the terminal.
+TerminalSettings read_both_ways(Section& link) {
+  TerminalSettings settings;
+  settings.up = settings.down = {
+      link.quantity("rate", kLinkRates, "100 Mbit/s"),
+      {QueueLimit::Unit::kNanoseconds, Nanos{std::chrono::milliseconds{50}}.count(), kFullPacketBytes}};
+  if (link.has("jitter"))
+    settings.up_noise.jitter = settings.down_noise.jitter = link.time("jitter", kDelays);
+  return settings;
+}
+
+// Its far end stands still.
+void place_far_end(const Reading& reading, Section& link, Endpoint& endpoint) {
+  endpoint.track.clear();
+  if (link.has("pop")) {
+    link.forbid({"gateway"}, "the link ends at one place; keep gateway or pop");
+    endpoint.place = reading.scenario.pops[reading.pops.require(link.text("pop"), link, "pop")].place;
+  } else if (link.has("gateway")) {
+    endpoint.place =
+        reading.scenario.gateways[reading.gateways.require(link.text("gateway"), link, "gateway")].place;
+  }
+}
+
+}  // namespace
+
+LinkReader::LinkReader(Reading& reading, Section& section, Names& host_names, Endpoint& endpoint)
+    : reading_(reading), section_(section), host_names_(host_names), common_(endpoint) {
+  section.forbid({"trace", "notice_gaps"}, "this is for one link; move it into its entry of links");
+  common_.settings = read_endpoint_settings(section, reading.terminal, phase_key(reading.scenario));
+  read_obstructions(reading, section, common_.settings);
+  links_ = section.tables(
+      "links", joined(joined(keys_of_any_link(), keys_only_of_dish()), keys_only_of_ground()), kMostLinks);
+  if (links_.empty())
+    section.refuse("links", R"(this is empty; add one, like { name = "dish" }, or remove it)");
+  endpoint = read_link(*links_.front());
+  reading.endpoints.add_alias(endpoint.name, links_.front()->origin("name"), positions_.front());
+}
+
+Endpoint LinkReader::read_link(Section& link) {
+  Endpoint endpoint = common_;
+  positions_.push_back(static_cast<uint32_t>(reading_.scenario.endpoints.size()));
+  endpoint.link = {.name = read_interface_name(link), .is_ground = link.flag("ground", false)};
+  endpoint.name += '.' + endpoint.link.name;
+  names_.add(endpoint.link.name, link.origin("name"));
+  host_names_.add(lower_case(endpoint.name), link.origin("name"));
+  reading_.gateways.check_unused(endpoint.name, link.origin("name"));
+  if (!endpoint.link.is_ground) {
+    link.forbid(keys_only_of_ground(),
+                "only a ground link has this; add ground = true, or use up_rate, down_rate, access_delay and "
+                "access_jitter");
+    read_dish_shells(link, endpoint.dish);
+    read_place_and_link(reading_, section_, link, common_.settings, endpoint);
+    return endpoint;
+  }
+  link.forbid(keys_only_of_dish(), "only a dish has this; a ground link has rate, delay and jitter");
+  endpoint.ground_delay = link.time("delay", kDelays, "2 ms");
+  read_place_and_link(reading_, section_, link, read_both_ways(link), endpoint);
+  if (!endpoint.up_trace.delay_ns.empty()) link.forbid({"jitter"}, "the trace gives the delay; remove this");
+  return endpoint;
+}
+
+void LinkReader::add_later_links() {
+  std::vector<Endpoint>& endpoints = reading_.scenario.endpoints;
+  common_.stack = endpoints[positions_.front()].stack;
+  for (size_t rank = 1; rank < links_.size(); ++rank) {
+    Endpoint& added = endpoints.emplace_back(read_link(*links_[rank]));
+    added.link.first = positions_.front();
+    reading_.endpoints.add(added.name, links_[rank]->origin("name"));
+  }
+  if (section_.has("track")) share_track();
+  for (size_t rank = 0; rank < links_.size(); ++rank) {
+    Section& link = *links_[rank];
+    Endpoint& endpoint = endpoints[positions_[rank]];
+    if (link.has("mtu")) endpoint.stack.mtu = read_mtu(link);
+    if (link.has("avoid")) read_avoided(rank);
+    if (endpoint.link.is_ground) place_far_end(reading_, link, endpoint);
+  }
+}
+
+// A trace with dates may have moved its link along the track, and the others must go with it.
+void LinkReader::share_track() {
+  std::vector<Endpoint>& endpoints = reading_.scenario.endpoints;
+  const Endpoint* traced = nullptr;
+  for (size_t rank = 0; rank < links_.size(); ++rank) {
+    if (!links_[rank]->has("trace")) continue;
+    const Endpoint& own = endpoints[positions_[rank]];
+    if (traced != nullptr && traced->track.front().time != own.track.front().time)
+      links_[rank]->refuse("trace",
+                           fmt::format("by its dates this starts elsewhere on the track than that of "
+                                       "{}; give each link a trace_offset",
+                                       traced->name));
+    traced = &own;
+  }
+  for (const uint32_t position : positions_) {
+    if (traced == nullptr || traced == &endpoints[position]) continue;
+    endpoints[position].track = traced->track;
+    endpoints[position].place = traced->place;
+  }
+}
+
+void LinkReader::read_avoided(size_t rank) {
+  Section& link = *links_[rank];
+  std::vector<Endpoint>& endpoints = reading_.scenario.endpoints;
+  for (const std::string& name : link.texts("avoid")) {
+    const uint32_t own = positions_[rank], other = positions_[names_.require(name, link, "avoid")];
+    if (other == own || endpoints[other].link.is_ground)
+      link.refuse("avoid", "name another dish of this endpoint");
+    endpoints[own].dish.avoids.push_back(other);
+    endpoints[other].dish.avoids.push_back(own);
+  }
+}
+
+void read_dish_shells(Section& section, DishRules& rules) {
+  if (!section.has("shells")) return;
+  rules.shells = section.texts("shells");
+  rules.where = section.origin("shells");
+}
+
+}  // namespace skein

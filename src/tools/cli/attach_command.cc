@@ -1,0 +1,123 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/nsfs.h>
+#include <net/if.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+
+#include <csignal>
+
+#include "apps/sandbox/cable.hh"
+#include "apps/sandbox/channel.hh"
+#include "apps/sandbox/lan.hh"
+#include "base/process.hh"
+#include "base/text.hh"
+#include "tools/cli/command.hh"
+#include "tools/cli/running.hh"
+#include "tools/client/exec.hh"
+
+namespace skein {
+namespace {
+
+// An ordinary user gets into one of their own by way of the user namespace that owns it.
+void enter_named_network(const std::string& name) {
+  const std::string path = name.find('/') != std::string::npos   ? name
+                           : std::ranges::all_of(name, is_digit) ? fmt::format("/proc/{}/ns/net", name)
+                                                                 : "/run/netns/" + name;
+  const std::string attempt = "enter the network namespace " + path;
+  const FileDescriptor network{open(path.c_str(), O_RDONLY | O_CLOEXEC), attempt};
+  if (setns(network.get(), CLONE_NEWNET) == 0) return;
+  if (errno != EPERM) throw_system_error(attempt);
+  const FileDescriptor owner{ioctl(network.get(), NS_GET_USERNS), attempt};
+  setns(owner.get(), CLONE_NEWUSER);
+  check_call(setns(network.get(), CLONE_NEWNET), attempt);
+}
+
+// One that the machine uses would join its whole network to the LAN.
+void require_spare(const std::string& name) {
+  const FileDescriptor any_socket{socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"};
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  if (ioctl(any_socket.get(), SIOCGIFFLAGS, &request) < 0)
+    throw InputError(fmt::format("there is no interface {}; `ip link` lists them", excerpt(name)));
+  if ((request.ifr_flags & IFF_UP) == 0)
+    throw InputError(fmt::format("{0} is down; run `ip link set {0} up`", name));
+  if (ioctl(any_socket.get(), SIOCGIFADDR, &request) == 0)
+    throw InputError(fmt::format("{} has an address, so this machine uses it; name a spare interface", name));
+}
+
+class AttachCommand final : public Command {
+ public:
+  explicit AttachCommand(CLI::App& app) : running_(app) {
+    app.add_option("ENDPOINT", endpoint_, "Whose LAN to join")->required();
+    app.add_option("--netns", network_, "A network namespace: its name, its path, or a process in it");
+    app.add_option("--tap", tap_, "A tap device to open, or to make");
+    app.add_option("--interface", interface_, "A spare interface, or a tap that a virtual machine has open");
+    app.footer("Example: skein attach home --netns $(podman inspect --format '{{.State.Pid}}' phone)");
+  }
+
+  // A child has the outer end of the cable, so that this process keeps its own network for reaching the host.
+  ExitStatus run() override {
+    if (std::ranges::count(std::array{network_, tap_, interface_}, "") != 2)
+      throw InputError("say what to attach, with one of --netns, --tap and --interface");
+    if (std::max(tap_.size(), interface_.size()) >= IFNAMSIZ)
+      throw InputError(fmt::format("an interface's name has at most {} characters", IFNAMSIZ - 1));
+    SocketPair ends = make_socket_pair();
+    const pid_t child = check_call(fork(), "start a process");
+    (child == 0 ? ends.kept : ends.given) = {};
+    if (child == 0) return hold_outer_end(ends.given.get());
+    char is_plugged = 0;
+    const int status = read(ends.kept.get(), &is_plugged, 1) == 1 ? reach_lan(ends.kept.get()) : 0;
+    shutdown(ends.kept.get(), SHUT_RDWR);
+    const int childs = wait_for_child(child);
+    return status != 0 ? ExitStatus::kOther : static_cast<ExitStatus>(childs);
+  }
+
+ private:
+  int reach_lan(int stream) {
+    const std::string run = running_.require_started().run;
+    for (const int standard : {STDIN_FILENO, STDOUT_FILENO})
+      check_call(dup2(stream, standard), "pass frames on");
+    const Watcher& watcher = running_.watcher();
+    return exec_on_endpoint(watcher.directory(), watcher.host(), run, endpoint_,
+                            {"/proc/self/exe", kLanEndArgument});
+  }
+
+  Plug plug_in() const try {
+    if (!network_.empty()) enter_named_network(network_);
+    if (interface_.empty()) return plug_into_tap(tap_.empty() ? "skein%d" : tap_);
+    require_spare(interface_);
+    return plug_into_interface(interface_);
+  } catch (const std::system_error& error) {
+    std::string_view remedy;
+    if (error.code() == std::errc::operation_not_permitted)
+      remedy = "; this needs root, unless the namespace or the tap is your own";
+    if (error.code() == std::errc::device_or_resource_busy)
+      remedy = "; if a virtual machine has it open, name it with --interface";
+    throw InputError(fmt::format("cannot {}{}", error.what(), remedy));
+  }
+
+  ExitStatus hold_outer_end(int stream) const {
+    for (const int number : {SIGINT, SIGTERM, SIGHUP})
+      std::signal(number, SIG_IGN);  // It ends with the stream.
+    const Plug plug = plug_in();
+    LanPlace place;
+    if (write(stream, "", 1) != 1 || recv(stream, &place, sizeof place, MSG_WAITALL) != sizeof place)
+      return ExitStatus::kOk;  // The parent says what went wrong.
+    if (!network_.empty()) join_lan(static_cast<int>(if_nametoindex(plug.interface.c_str())), place);
+    fmt::print("{} is on the LAN of {}: {} {}/24 and {}/120, with the routers {} and {}\n", plug.interface,
+               endpoint_, network_.empty() ? "use" : "it has", place.ipv4(), place.ipv6(),
+               LanPlace{place.endpoint}.ipv4(), LanPlace{place.endpoint}.ipv6());
+    std::fflush(stdout);
+    carry_frames(plug, stream, stream);
+  }
+
+  RunningRun running_;
+  std::string endpoint_, network_, tap_, interface_;
+};
+
+const Registration<AttachCommand> kAttach{
+    "attach", "Join a network namespace, a tap or an interface to an endpoint of the running scenario"};
+
+}  // namespace
+}  // namespace skein
