@@ -171,6 +171,9 @@ describes the code as it was when the decision was made, and a later one may ove
 | [A sweep on a cluster](a-sweep-on-a-cluster.md) | One run on each host, and resuming after an upgrade |
 | [What a failure costs a sweep](sweep-retries.md) | Retries, hosts that come back, and runs that were cut short |
 | [A sweep is told, and does not guess](a-sweep-is-told.md) | Which files it watches, and which numbers get a mean |
+| [Studies that finish](studies-that-finish.md) | A tolerance that changes no verdict, and a record of every attempt |
+| [Arms, checks and a run's end](arms-and-checks.md) | Studies that are no grid, and scenarios as tests |
+| [A thin Python client](python-client.md) | Why the package calls the command, and what that costs |
 | [What a sweep compares](comparing-arms.md) | Throughput's denominator, applications' numbers and their units |
 
 ## Testing and measuring
