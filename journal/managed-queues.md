@@ -19,12 +19,13 @@ A synthetic packet's DSCP and ECT follow from its entry, so only the mark travel
 A full FQ-CoDel looks for its longest flow at each arrival, so flows are in a heap.
 
 Two things differ from the RFCs' pseudocode, and stay so that stored runs replay. CoDel counts its 16 intervals from when the next signal was due, also when an episode ends with a drop. And an endpoint's or a cell member's FQ-CoDel keeps empty flows listed while the link is idle.
-The laws, and the plain model's copy of them, were written by a model from its memory of the pseudocode. Another then read them beside RFC 8289, RFC 8290 and Linux's source. Of RFC 9332 it found only a few quoted lines, so DualPI2's gains and ramp are still from memory. Nothing was run beside Linux's queues.
+The laws, and the plain model's copy of them, were written by a model from its memory of the pseudocode. Another then read them beside RFC 8289, RFC 8290 and Linux's source. RFC 9332's own text was not to be had. DualPI2 agrees with what other implementations and an article quote from it: the formulas for alpha, beta and the period, which `tc` has too, the 15 ms target, the 100 ms round trip, the coupling of 2, the ramp from 0.8 to 1.2 ms, overload at 25%, and the classic sixteenth. Only the number of packets below which the ramp marks none is still from memory. Nothing was run beside Linux's queues.
 
 | difference | |
 |---|---|
 | FQ-CoDel spared a packet with up to 1,500 B of its own flow behind it. Section 4.4 of RFC 8289, and Linux, count all flows | Mended. Every flow could keep two packets queued with no signal, however many flows there were. The plain model had the same fault, and the law's test had one flow. An endpoint keeps the old rule up to scenario format 6 |
 | A full FQ-CoDel drops only what the newcomer needs. RFC 8290 drops half of the longest flow, up to 64 packets | Kept. The RFC does that to search less often, and here a heap does |
+| Linux's DualPI2 has a period of 16 ms, gains of 0.16 and 3.2 Hz, and a classic tenth. The RFC's formulas give 15 ms, 0.15 and 3 Hz | Kept |
 | Linux's DualPI2 applies no probability while under two full packets wait, and marks L4S packets at a step, not on a ramp | Kept |
 
 ## Routers
