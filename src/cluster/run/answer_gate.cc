@@ -71,7 +71,7 @@ void AnswerGate::await_recorded() {
 void AnswerGate::steer(const LoggedAnswer& answer) {
   const uint64_t epoch = network_.epoch_at(answer.holds_from);
   ControllerAnswer rows = unpack_answer(network_, answer.rows);
-  if (!rows.orders.empty()) throw InputError("the timeline takes no links or terminals yet");
+  if (!rows.orders.empty()) timeline_.order_from(epoch, std::move(rows.orders));
   if (!rows.routes.weights.empty() || !rows.routes.next_hops.empty())
     timeline_.steer_from(epoch, [routes = std::move(rows.routes)]() mutable { return std::move(routes); });
 }

@@ -81,6 +81,7 @@ void read_record(Section& section, Scenario& scenario) {
   scenario.record_hops = section.flag("hops", false);
   scenario.record_buckets = section.flag("buckets", false);
   scenario.record_pcap = section.flag("pcap", false);
+  scenario.control.records_loads = section.has("loads") && section.flag("loads", false);
 }
 
 LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, Inputs inputs,
@@ -103,9 +104,9 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
       static_cast<int>(top.integer("format", 1, kScenarioFormat, implied_format(table)));
   read_run(top, reading.scenario, file);
   for (const auto step : {read_sky, read_links, read_ground, keep_earlier_fq_codel, read_cells, read_apps,
-                          read_traffic, size_least_queues, read_events, read_changes})
+                          read_traffic, size_least_queues, read_events, read_changes, read_routing})
     step(reading);
-  read_record(top.table("record", {"hops", "buckets", "pcap"}), reading.scenario);
+  read_record(top.table("record", {"hops", "buckets", "loads", "pcap"}), reading.scenario);
   read_study(reading);
   warn_of_late_starts(reading);
 

@@ -5,6 +5,7 @@
 #include "model/routing/ground_routes.hh"
 #include "model/routing/link_weights.hh"
 #include "model/routing/nearest_gateways.hh"
+#include "model/routing/route_overrides.hh"
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/digest.hh"
 
@@ -109,6 +110,7 @@ void SlotBuilder::add_rules(uint64_t epoch, Slot& slot) const {
   if (const RouteRows* const rows = network_.route_plan().rows_at(epoch))
     slot.rules.add(*rows, network_.routers());
   if (epoch != steered_epoch_) return;
+  if (network_.scenario().control.balances) slot.rules.forget_next_hops();
   for (const RouteRows& rows : steered_rows_) slot.rules.add(rows, network_.routers());
 }
 
@@ -125,6 +127,9 @@ std::shared_ptr<const Slot> SlotBuilder::build(uint64_t epoch, std::span<const V
   weigh_links(network_, *slot);
   route_to_pops(network_, *slot);
   find_nearest_gateways(network_, *slot);
+  if (network_.scenario().control.balances)
+    slot->rules.forget_next_hops(
+        [&](const NextHop& row) { return port_of(network_, *slot, row) == Forks::kDead; });
   columns_.assign(sky_, *slot, pool_);
   place(*slot, last_ && !last_->host_of.empty() ? last_.get() : nullptr);
   if (options_.routes && !last_) check_timeline_fits(network_, {}, size_of(network_, *slot));

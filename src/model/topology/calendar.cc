@@ -66,6 +66,7 @@ bool can_link(const Network& network, const SatellitePairs& grid, NodeId low, No
   if (network.is_ground_link(high)) return false;
   if (network.is_server(high)) return std::ranges::count(network.gateways_of(high), low) > 0;
   if (!network.is_satellite(high)) return network.is_satellite(low);
+  if (!network.scenario().control.command.empty()) return low != high;  // It may link any two.
   const OrbitTime end = network.scenario().time.orbit_time(RunTime{network.scenario().duration});
   return grid.contains({low, high}) || network.link_plan().find({low, high}) != nullptr ||
          network.constellation().may_pair_by(index_of(low), index_of(high), end);
