@@ -38,7 +38,7 @@ class ScriptedEdge final : public EdgePort, public Task {
     return answer;
   }
 
-  bool is_called(RunTime) const noexcept override { return true; }
+  bool is_called(RunTime now) const noexcept override { return last_turn() < now; }
   RunTime turn(RunTime now) override {
     const RunTime entered = now + std::chrono::milliseconds{2};
     for (; !entries_.empty() && entries_.front().sent < entered; entries_.pop_front())
