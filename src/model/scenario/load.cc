@@ -93,12 +93,12 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   const toml::table table = stack_layers(plain_text(bytes, file.string()), file.string(), overrides.sets,
                                          overrides.varied, overrides.arm);
   refuse_later_format(table);
-  Section top{table, "", {"format",   "name",      "seed",        "duration", "grace",   "on_host_loss",
-                          "arms",     "checks",    "tolerance",   "end_with", "presets", "time",
-                          "earth",    "shells",    "satellite",   "isl",      "gateway", "terminal",
-                          "gateways", "terminals", "endpoints",   "apps",     "traffic", "handover",
-                          "notices",  "events",    "record",      "endpoint", "changes", "cells",
-                          "pops",     "fibre",     "host_timeout"}};
+  Section top{table, "", {"format",   "name",      "seed",         "duration", "grace",   "on_host_loss",
+                          "arms",     "checks",    "tolerance",    "end_with", "presets", "time",
+                          "earth",    "shells",    "satellite",    "isl",      "gateway", "terminal",
+                          "gateways", "terminals", "endpoints",    "apps",     "traffic", "handover",
+                          "notices",  "events",    "record",       "endpoint", "changes", "cells",
+                          "pops",     "fibre",     "host_timeout", "routing"}};
   Reading reading{top, inputs, overrides.scale};
   reading.scenario.format =
       static_cast<int>(top.integer("format", 1, kScenarioFormat, implied_format(table)));
