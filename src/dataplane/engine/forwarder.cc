@@ -152,7 +152,12 @@ std::optional<RunTime> Forwarder::careful_hop(Packet& packet, RunTime reached) {
 bool Forwarder::ends_here(Packet& packet, RunTime reached) {
   const Course course = packet.course;
   if (course.hops() < kMaxHops && port_for(packet) != RouteTable::kNoRoute) return false;
-  const Detail why = course.hops() >= kMaxHops ? why_spent(packet) : why_no_route(packet);
+  const Forks* const forks = slot_->routes.forks;
+  const bool is_dead =
+      forks != nullptr && forks->choose(course.node(), course.column(), keys_.of(packet)) == Forks::kDead;
+  const Detail why = course.hops() >= kMaxHops ? why_spent(packet)
+                     : is_dead                 ? Detail::kDeadNextHop
+                                               : why_no_route(packet);
   drop(std::move(packet), reached, Fate::kNoLink, why);
   return true;
 }
@@ -290,10 +295,6 @@ Detail Forwarder::why_spent(const Packet& packet) const {
 
 Detail Forwarder::why_no_route(const Packet& packet) const {
   const Network& network = my_.setup.network;
-  if (const Forks* const forks = slot_->routes.forks;
-      forks != nullptr &&
-      forks->choose(packet.course.node(), packet.course.column(), keys_.of(packet)) == Forks::kDead)
-    return Detail::kDeadNextHop;
   if (!packet.is_real() || !network.scenario().handover.drop_in_flight) return Detail::kNoRoute;
   const RealPacket& real = my_.pools.real[packet.buffer()];
   const uint32_t endpoint = network.terminal_of(real.entry.to);

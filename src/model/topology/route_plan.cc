@@ -162,9 +162,12 @@ void check_row(const Network& network, const LinkWeight& row) {
 
 void check_row(const Network& network, const NextHop& row) {
   require_router(network, row.node);
-  if (row.node == row.destination) {
-    throw InputError(fmt::format("a packet for {} goes no further once it is there; remove the row",
-                                 network.name(row.node)));
+  const bool is_behind_it = network.is_server(row.destination) &&
+                            network.pop_of(row.destination) == nullptr &&
+                            network.gateway_of_server(row.destination) == row.node;
+  if (row.node == row.destination || (is_behind_it && !row.stands_alone(network.routers()))) {
+    throw InputError(fmt::format("a packet for {} goes no further once it is at {}; remove the row",
+                                 network.name(row.destination), network.name(row.node)));
   }
   if (row.next == NextHop::kShortest || row.next == NextHop::kNowhere) return;
   if (network.is_router(row.next) || row.next != row.destination)

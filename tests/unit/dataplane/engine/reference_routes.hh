@@ -61,6 +61,8 @@ struct Router {
 
   bool is_joined(NodeId at) const {
     if (ground_routes() == nullptr) return at == last_router();
+    const uint64_t epoch = network.epoch_at(slot.start);
+    if (slot.version.calendar->is_down(at, epoch, epoch)) return false;
     return std::ranges::any_of(ground_routes()->fibres,
                                [&](const Fibre& fibre) { return network.gateway_node(fibre.gateway) == at; });
   }
