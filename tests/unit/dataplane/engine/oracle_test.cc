@@ -621,6 +621,87 @@ TEST_P(Oracle, ManagedQueuesEndAsInThePlainModel) {
   compare_entries(random, network, entries, hosts, workers);
 }
 
+// Chords and links between the shells, which come and go, and some of the grid's own.
+std::string random_link_table(Random& random) {
+  std::set<std::pair<uint32_t, uint32_t>> pairs;
+  while (pairs.size() < 500) {
+    const uint32_t a = random.below(143);
+    pairs.emplace(a, a + 1 + random.below(143 - a));
+  }
+  std::string table = "a,b,at_ms,until_ms,rate,loss\n";
+  for (const auto& [a, b] : pairs) {
+    for (uint32_t at_ms = 0; at_ms < 600; at_ms += 150) {
+      if (random.below(4) == 0) continue;
+      table += fmt::format("{},{},{},{},{},", a, b, at_ms, at_ms + 150,
+                           pick(random, {"", "300 kbit/s", "9 Mbit/s"}));
+      table += pick(random, {"\n", "\n", "10 %\n"});
+    }
+  }
+  return table;
+}
+
+class OwnLinksOracle : public Oracle {};
+
+TEST_P(OwnLinksOracle, TablesSetupAndImpairedRoutersEndAsInThePlainModel) {
+  Random random{key_of(GetParam(), 83)};
+  ScenarioBundle bundle{{"links.csv", random_link_table(random)}};
+  std::string toml = random_scenario(random, 3);
+  toml += random_endpoints(random);
+  if (GetParam() % 3 == 0) {
+    toml += random_traced_endpoints(random, bundle);
+    toml += random_changes(random);
+  }
+  for (int number = 0; number < 8; ++number) {
+    for (const std::string& subject :
+         {fmt::format("node = 'g{}'", number), fmt::format("link = ['a/{0}/2', 'a/{0}/3']", number)}) {
+      toml += pick(random, {"[[events]]\nat", "[[changes]]\nknown"});
+      toml += fmt::format(" = '130 ms'\nuntil = '390 ms'\n{}\n{}\n", subject,
+                          pick(random, {"loss = '20 %'", "delay = '30 ms'", "delay = '1 s'\nloss = '5 %'"}));
+    }
+  }
+  bundle["scenario.toml"] = toml;
+  const Overrides overrides{
+      {"isl.links=links.csv", pick(random, {"isl.setup=0 ms", "isl.setup=30 ms", "isl.setup=70 ms"}),
+       pick(random, {"isl.burst=0 B", "isl.burst=3 kB"}),
+       pick(random, {"isl.discipline=tail_drop", "isl.discipline=tail_drop", "isl.discipline=fq_codel"})}};
+  const unsigned hosts = 1 + GetParam() % 5;
+  const unsigned workers = pick(random, {1, 2, 4});
+  SCOPED_TRACE(
+      fmt::format("{} hosts x {} workers\n{}\n{}", hosts, workers, fmt::join(overrides.sets, "\n"), toml));
+  compare_real_packets(random, Network{with_rounded_times(bundle, overrides)}, hosts, workers);
+}
+
+SkyOrders random_orders(Random& random, const Network& network) {
+  SkyOrders orders;
+  for (int row = 0; row < 800; ++row) {
+    const NodeId a{random.below(network.satellites())}, b{random.below(network.satellites())};
+    if (a != b) orders.links.push_back({a, b, random.below(2) == 0});
+    orders.terminals.push_back({random.below(network.terminals()), row % 8 == 0 ? kNoNode : a});
+  }
+  return orders;
+}
+
+TEST_P(OwnLinksOracle, OrdersGiveOneAnswerOnAnyHosts) {
+  Random random{key_of(GetParam(), 84)};
+  const std::string toml = random_scenario(random);
+  const Network network{with_rounded_times(toml, {{pick(random, {"isl.setup=0 ms", "isl.setup=70 ms"})}})};
+  const auto run_on = [&](unsigned hosts, unsigned workers, int answers) {
+    TestCluster cluster{network, hosts, workers};
+    for (Engine& engine : cluster.engines) {
+      Random same = random;
+      uint64_t epoch = engine.timeline().hold(network.epoch_at(RunTime{std::chrono::milliseconds{200}}));
+      for (int answer = 0; answer < answers; ++answer, epoch += 1 + same.below(3))
+        engine.timeline().order_from(epoch, random_orders(same, network));
+      engine.timeline().release({});
+    }
+    return cluster.run_offline();
+  };
+  const Totals alone = run_on(1, 1, 4);
+  EXPECT_NE(alone.synthetic_digest, run_on(1, 1, 0).synthetic_digest);
+  expect_synthetic_totals(run_on(2 + GetParam() % 3, 2, 4), alone);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OwnLinksOracle, testing::Range(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, Oracle, testing::Range(1, 41));
 // In these, a change takes a link down while packets wait in its Backlog, or after an outage has taken one.
 INSTANTIATE_TEST_SUITE_P(RareSeeds, Oracle, testing::Values(46, 95, 105, 216));
