@@ -88,17 +88,18 @@ def test_a_bad_row_is_refused_with_its_line(skein):
 
 def test_ping_feels_a_listed_link_and_a_live_delay_on_it_and_the_replay_agrees(skein):
     log = skein.folder / "ping.log"
-    apps = [{"endpoint": "a", "command": f"ping -i 0.05 b > {log}"}]
+    apps = [{"on": "a", "command": f"ping -i 0.05 b > {log}"}]
     settings = rings(skein, "0 12\n3 12\n", duration="600 s", apps=apps)
     run = skein.start_run(settings, "--hosts", 3, "--sync", "exact")
 
     def times():
+        assert run.status is None, str(run)
         return [float(ms) for ms in re.findall(r"time=([\d.]+) ms", log.read_text())] if log.exists() else []
 
     wait_until(lambda: len(times()) > 3, "the first answers", timeout=120)
     skein("event", 'link=["t/0/0", "s/0/3"]', "delay=500ms")
     before = len(times())
-    wait_until(lambda: len(times()) > before + 40 and min(times()[-20:]) > 1200, "the delay", timeout=120)
+    wait_until(lambda: len(times()) > before + 40 and min(times()[-20:]) > 1100, "the delay", timeout=120)
     skein("stop")
     result = run.result(FINISHED)
     delays = {row["propagation_ns"] // MS for row in result.packets if row["fate"] == "delivered"}

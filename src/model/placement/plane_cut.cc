@@ -8,7 +8,7 @@
 #include "base/random.hh"
 #include "model/orbit/linked_groups.hh"
 #include "model/placement/shell_runs.hh"
-#include "model/traffic/logarithm.hh"
+#include "model/topology/logarithm.hh"
 
 namespace skein {
 namespace {

@@ -9,87 +9,33 @@
 #include "base/huge_array.hh"
 #include "base/random.hh"
 #include "base/thread_pool.hh"
+#include "model/topology/traffic_draws.hh"
 #include "model/traffic/gaps.hh"
-#include "model/traffic/logarithm.hh"
 #include "model/traffic/user_forecast.hh"
 
 namespace skein {
 
-std::vector<uint32_t> terminals_of(const Network& network, std::vector<uint32_t> groups) {
-  std::sort(groups.begin(), groups.end());
-  groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
-  size_t total = 0;
-  for (const uint32_t group : groups) total += network.scenario().terminal_groups[group].count;
-  std::vector<uint32_t> terminals;
-  reserve_huge(terminals, total);
-  for (const uint32_t group : groups) {
-    const uint32_t count = network.scenario().terminal_groups[group].count;
-    terminals.resize(terminals.size() + count);
-    std::iota(terminals.end() - count, terminals.end(), network.first_terminal_of_group(group));
-  }
-  return terminals;
-}
-
 namespace {
-
-// For each of an entry's terminals or satellites: rank^-zipf, times a terminal's weight.
-std::vector<double> shares_of(const Network& network, uint32_t entry, const std::vector<uint32_t>& owners) {
-  const Scenario& scenario = network.scenario();
-  Random random{key_of(scenario.seed, Purpose::kRank, entry)};
-  std::vector<double> shares;
-  reserve_huge(shares, owners.size());
-  shares.resize(owners.size());
-  constexpr size_t kForEachThread = 500'000;
-  ThreadPool{1, setup_threads(shares.size() / kForEachThread)}.run_ranges(
-      shares.size(), [&](size_t first, size_t end) {
-        const double zipf = scenario.traffic[entry].zipf;
-        for (auto rank = static_cast<uint32_t>(first); rank < end; ++rank)
-          shares[rank] = portable_decay(zipf * portable_log(rank + 1.0));
-      });
-  // In a loop of its own, so that its cache misses overlap.
-  for (uint32_t rank = 0; rank < shares.size(); ++rank)
-    std::swap(shares[rank], shares[random.below(rank + 1)]);
-  if (!scenario.traffic[entry].satellites.empty()) return shares;
-  for (size_t at = 0; at < shares.size(); ++at) shares[at] *= network.terminal_weight(owners[at]);
-  return shares;
-}
 
 // `room` has a place for each of the entry's terminals or satellites. Returns the part that it has filled.
 std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flow> room) {
   const Traffic& traffic = network.scenario().traffic[entry];
   if (traffic.users) return room.first(0);
-  const bool from_satellites = !traffic.satellites.empty(),
-             from_gateways = traffic.from.empty() && !from_satellites;
-  const std::vector<uint32_t> owners =
-      from_satellites ? traffic.satellites : terminals_of(network, from_gateways ? traffic.to : traffic.from);
-  const std::vector<uint32_t> peers = terminals_of(network, from_gateways ? traffic.from : traffic.to);
-  const std::vector<double> shares = shares_of(network, entry, owners);
-  const double packets_per_share = traffic.rate_bps / (8 * mean_packet_bytes(traffic)) /
-                                   std::accumulate(shares.begin(), shares.end(), 0.0);
+  TrafficDraws draws{network, entry};
+  const std::vector<uint32_t>& owners = draws.owners;
+  const double packets_per_share = traffic.rate_bps / (8 * mean_packet_bytes(traffic)) / draws.all_shares;
 
   constexpr double kMostPacketsPerS = 1e9;
   const double peak_over_mean = OnOff::of(traffic.on, traffic.off).peak_over_mean;
 
-  Random random{key_of(network.scenario().seed, Purpose::kPeer, entry)};
-  const auto other_end = [&](uint32_t terminal) {
-    if (from_satellites) {
-      return peers.empty() ? network.gateway_node(0)
-                           : network.terminal_node(peers[random.below(static_cast<uint32_t>(peers.size()))]);
-    }
-    if (peers.empty()) return network.nearest_gateway(terminal);
-    if (peers.size() == 1 && peers.front() == terminal) return kNoNode;
-    uint32_t peer = terminal;
-    while (peer == terminal) peer = peers[random.below(static_cast<uint32_t>(peers.size()))];
-    return network.terminal_node(peer);
-  };
   size_t count = 0;
   for (size_t at = 0; at < owners.size(); ++at) {
-    Flow flow{from_satellites ? NodeId{owners[at]} : network.terminal_node(owners[at]),
-              other_end(owners[at]),
+    Flow flow{draws.from_satellites ? NodeId{owners[at]} : network.terminal_node(owners[at]),
+              draws.other_end(owners[at]),
               static_cast<uint16_t>(entry),
               false,
               Flow::kNoPop,
-              static_cast<float>(shares[at] * packets_per_share)};
+              static_cast<float>(draws.shares[at] * packets_per_share)};
     if (flow.to == kNoNode) {
       throw InputError(
           fmt::format("traffic entry {}: {} has nobody to send to; add a gateway or a second terminal",
@@ -102,7 +48,7 @@ std::span<Flow> draw_flows(const Network& network, uint32_t entry, std::span<Flo
                       "one a nanosecond; lower rate or zipf, add terminals, or shorten off",
                       entry + 1, network.name(flow.from), peak));
     }
-    if (from_gateways) std::swap(flow.from, flow.to);
+    if (draws.from_gateways) std::swap(flow.from, flow.to);
     if (flow.packets_per_s > 0) room[count++] = flow;
   }
   return room.first(count);

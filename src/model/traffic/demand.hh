@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/random.hh"
-#include "model/topology/network.hh"
 #include "model/topology/slot.hh"
+#include "model/topology/traffic_draws.hh"
 #include "model/traffic/connections.hh"
 
 namespace skein {
@@ -109,9 +109,6 @@ inline NodeId destination_in(const Network& network, const Slot& slot, const Flo
   const std::optional<uint32_t>& set = network.scenario().traffic[flow.entry].gateway_set;
   return set ? slot.nearest_gateways[*set][index_of(flow.from)] : flow.to;
 }
-
-// In ascending order.
-std::vector<uint32_t> terminals_of(const Network& network, std::vector<uint32_t> groups);
 
 // The mean size of an entry's packets.
 double mean_packet_bytes(const Traffic& traffic);

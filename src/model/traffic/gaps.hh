@@ -6,7 +6,7 @@
 
 #include "base/random.hh"
 #include "base/time.hh"
-#include "model/traffic/logarithm.hh"
+#include "model/topology/logarithm.hh"
 
 namespace skein {
 

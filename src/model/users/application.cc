@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/random.hh"
-#include "model/traffic/logarithm.hh"
+#include "model/topology/logarithm.hh"
 
 namespace skein {
 namespace {

@@ -1,7 +1,7 @@
 #include "model/users/users.hh"
 
 #include "model/routing/ground_routes.hh"
-#include "model/traffic/logarithm.hh"
+#include "model/topology/logarithm.hh"
 #include "model/traffic/user_ends.hh"
 #include "model/users/shared_path.hh"
 

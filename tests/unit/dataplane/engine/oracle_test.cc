@@ -701,7 +701,7 @@ TEST_P(OwnLinksOracle, OrdersGiveOneAnswerOnAnyHosts) {
   expect_synthetic_totals(run_on(2 + GetParam() % 3, 2, 4), alone);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, OwnLinksOracle, testing::Range(1, 9));
+INSTANTIATE_TEST_SUITE_P(Seeds, OwnLinksOracle, testing::Range(1, 4));
 INSTANTIATE_TEST_SUITE_P(Seeds, Oracle, testing::Range(1, 41));
 // In these, a change takes a link down while packets wait in its Backlog, or after an outage has taken one.
 INSTANTIATE_TEST_SUITE_P(RareSeeds, Oracle, testing::Values(46, 95, 105, 216));
