@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <future>
 #include <string>
 
 #include "base/file_descriptor.hh"
@@ -21,15 +22,27 @@ class OutputFile {
                            "create " + name_);
   }
 
-  void write(std::string_view bytes) { write_all(file_.get(), bytes, name_); }
+  void write(std::string_view bytes) {
+    write_all(file_.get(), bytes, name_);
+    if ((unhanded_ += bytes.size()) < kWriteBackEvery) return;
+    // The disk then works while the rest is merged. It is only a hint: a later sync reports any failure.
+    if (handing_.valid() && handing_.wait_for(std::chrono::seconds{0}) != std::future_status::ready) return;
+    handing_ = std::async(std::launch::async,
+                          [file = file_.get()] { ::sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE); });
+    unhanded_ = 0;
+  }
   void write_at(uint64_t offset, std::string_view bytes) {
     check_call(::lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET), "seek in " + name_);
     write(bytes);
   }
 
  private:
+  static constexpr uint64_t kWriteBackEvery = 32 << 20;
+
   std::string name_;
   FileDescriptor file_;
+  uint64_t unhanded_ = 0;
+  std::future<void> handing_;
 };
 
 }  // namespace skein
