@@ -50,6 +50,7 @@ struct ReplayPlan {
   // A file of every real packet's Entry, as the blocks of a part, in order of time. It is not sent with the
   // plan: each side has its own path.
   std::filesystem::path entries;
+  uint64_t packets = 0;  // In that file.
 };
 
 // What rehearsals showed of a host.

@@ -46,7 +46,8 @@ ThreadRequest thread_request(const RunPlan& plan, const HostForm& form, bool has
           .offline = plan.offline,
           .has_network = has_network,
           .share = share,
-          .network_cores = form.network_cores};
+          .network_cores = form.network_cores,
+          .replayed_packets = plan.replay ? plan.replay->packets : 0};
 }
 
 // Hosts on the same cores are alike, and under a light load it does not matter whether they are.
@@ -103,7 +104,8 @@ Shard::Shard(const ShardSetup& setup)
                         .open_engine_port = [this]() -> EnginePort& { return engine_.open_edge_port(); },
                         .recorder = setup.recorder,
                         .entries = setup.plan.replay ? setup.plan.replay->entries : "",
-                        .end = layout_.end});
+                        .end = layout_.end},
+        layout_.threads.edge_shares);
   }
   if (setup.plan.offline) return;
   edge_.emplace(EdgeSetup{.network = layout_.network,
@@ -136,7 +138,7 @@ void Shard::start(int64_t agreed_unix_ns, Sync sync, std::span<Task* const> netw
   EdgePort* edge = edge_ ? &*edge_ : nullptr;
   if (replay_edge_) {
     edge = &*replay_edge_;
-    tasks.push_back(&*replay_edge_);
+    replay_edge_->add_tasks_to(tasks);
   }
   engine_.start(edge, sync, std::move(tasks));
   if (!edge_) return;

@@ -9,7 +9,7 @@
 #include "cluster/protocol/protocol.hh"
 #include "cluster/run/live_feed.hh"
 #include "dataplane/edge/edge.hh"
-#include "dataplane/edge/replay_edge.hh"
+#include "dataplane/edge/replay_shares.hh"
 #include "dataplane/engine/engine.hh"
 #include "record/part_writer.hh"
 #include "results/merge/path_sampler.hh"
@@ -102,7 +102,7 @@ class Shard {
   mutable Fence fence_;
   Engine engine_;
   std::optional<Edge> edge_;
-  std::optional<ReplayEdge> replay_edge_;
+  std::optional<ReplayShares> replay_edge_;
   bool finished_ = false;
 
   EpochCursor cursor_;

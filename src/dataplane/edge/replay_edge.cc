@@ -1,7 +1,6 @@
 #include "dataplane/edge/replay_edge.hh"
 
 #include "dataplane/access/packet_entry.hh"
-#include "dataplane/edge/station_map.hh"
 
 namespace skein {
 namespace {
@@ -13,8 +12,10 @@ constexpr Nanos kAhead = 10ms;
 
 }  // namespace
 
-ReplayEdge::ReplayEdge(const ReplayEdgeSetup& setup)
+ReplayEdge::ReplayEdge(const ReplayEdgeSetup& setup, StationShare share)
     : setup_(setup),
+      stations_(setup.network, setup.placement, setup.host),
+      share_(share),
       accounts_(setup.host, setup.recorder),
       feed_(setup.entries, [this](const Entry& entry) { return enters_here(entry); }),
       links_({.network = setup.network,
@@ -25,18 +26,19 @@ ReplayEdge::ReplayEdge(const ReplayEdgeSetup& setup)
               .recorder = setup.recorder,
               .engine = setup.open_engine_port(),
               .edge = *this,
-              .endpoints = StationMap{setup.network, setup.placement, setup.host}.endpoints_of({})}),
+              .endpoints = stations_.endpoints_of(share)}),
       answers_(setup.open_engine_port()),
       notices_(
           std::in_place, ApiSetup{setup.network, setup.timeline, clock_, setup.recorder},
-          StationMap{setup.network, setup.placement, setup.host}.endpoints_of({}),
-          [](EndpointId, std::string_view) {}, NoticePublisher::Pace::kStepped) {}
+          stations_.endpoints_of(share), [](EndpointId, std::string_view) {},
+          NoticePublisher::Pace::kStepped) {}
 
 // The engine passes a router's message on to that router's host.
 bool ReplayEdge::enters_here(const Entry& entry) const {
   const Network& network = setup_.network;
-  if (network.is_router(entry.from)) return setup_.host == HostId{0};
-  return setup_.placement.host_of_endpoint[network.terminal_of(entry.from)] == setup_.host;
+  if (network.is_router(entry.from)) return setup_.host == HostId{0} && share_.remainder == 0;
+  return setup_.placement.host_of_endpoint[network.terminal_of(entry.from)] == setup_.host &&
+         stations_.station_of(entry.from) % share_.divisor == share_.remainder;
 }
 
 // The answer, if there was one, is among the recorded packets.

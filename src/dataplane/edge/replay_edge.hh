@@ -7,6 +7,7 @@
 #include "base/task.hh"
 #include "dataplane/access/endpoint_links.hh"
 #include "dataplane/edge/entry_feed.hh"
+#include "dataplane/edge/station_map.hh"
 
 namespace skein {
 
@@ -22,11 +23,11 @@ struct ReplayEdgeSetup {
   RunTime end{};                  // Of synthetic traffic.
 };
 
-// An offline run's edge: the same endpoints' links as in real time, with recorded packets in place of
-// applications. Any thread may call it.
+// A share of an offline run's edge: the same endpoints' links as in real time, with recorded packets in place
+// of applications. Any thread may call it.
 class ReplayEdge final : public EdgePort, public Task {
  public:
-  explicit ReplayEdge(const ReplayEdgeSetup& setup);
+  ReplayEdge(const ReplayEdgeSetup& setup, StationShare share);
 
   // Lets no more packets in.
   void close_entry() { is_closed_ = true; }
@@ -58,6 +59,8 @@ class ReplayEdge final : public EdgePort, public Task {
   bool record_handovers(RunTime until);
 
   const ReplayEdgeSetup setup_;
+  const StationMap stations_;
+  const StationShare share_;
   Accounts accounts_;
   std::atomic<bool> is_closed_ = false, is_spent_ = false;
 

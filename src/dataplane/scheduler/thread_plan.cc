@@ -22,6 +22,9 @@ constexpr double kPacketsWorthSpinning = 2e5;
 // fewer threads than this, too much would be lost where they send few.
 constexpr unsigned kThreadsWorthATaskCore = 12;
 constexpr unsigned kCoresWorthDividing = 12;
+// That is a second or two of work. See journal/long-runs.md.
+constexpr double kReplayedPerWorker = 250'000, kMostReplayWorkers = 12;
+constexpr unsigned kMostReplayShares = 8;
 
 // A builder's work grows with the route table, and with how often a slot comes round.
 unsigned builders_needed(const Network& network) {
@@ -127,10 +130,11 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   const bool may_fill = is_free && cores >= kCoresWorthDividing && edge_threads > cores / 2;
   // A real packet's hops cost about a third of what its way in and out does.
   const double for_real_hops = pinned || may_fill ? std::round(std::min(edge_threads, cores / 2) / 3.0) : 0;
-  plan.workers =
-      request.workers > 0
-          ? request.workers
-          : static_cast<unsigned>(std::min<double>(std::max(wanted, for_real_hops), plan.most_workers));
+  const double for_replay = std::min(
+      static_cast<double>(request.replayed_packets) * share / kReplayedPerWorker, kMostReplayWorkers);
+  plan.workers = request.workers > 0 ? request.workers
+                                     : static_cast<unsigned>(std::min<double>(
+                                           std::max({wanted, for_real_hops, for_replay}), plan.most_workers));
 
   // Any thread serves the edge and the network, but one with nothing else to do keeps real packets more
   // exact.
@@ -139,6 +143,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   const unsigned room = pinned ? spare : may_fill ? cores / 2 - std::min(plan.workers, cores / 2) : 0;
   const unsigned set_aside = std::min(edge_threads, room);
   plan.edge_shares = edge_shares_for(edge_threads, set_aside, network.endpoints() / placement.hosts, cores);
+  if (request.replayed_packets > 0) plan.edge_shares = std::clamp(plan.workers / 2, 1U, kMostReplayShares);
   const unsigned for_tasks = std::max(plan.edge_shares, set_aside);
   plan.io_threads = has_tasks ? std::min(spare, for_tasks) : 0;
   plan.support_cores = plan.builders + plan.io_threads;

@@ -45,6 +45,7 @@ struct ThreadRequest {
   bool has_network = false;               // Some host of the run is on another machine.
   double share = 0;                       // This host's, of the work. 0 for an even one.
   std::optional<double> network_cores{};  // What the network took of this host's in a rehearsal.
+  uint64_t replayed_packets = 0;          // The real ones that an offline run is given, on all hosts.
 };
 
 ThreadPlan plan_threads(const Network& network, const Demand& demand, const Placement& placement,

@@ -19,6 +19,7 @@ class PacketList {
   PacketList(const Network& network, std::string_view text, const std::string& name)
       : network_(network), reader_(text, name, columns()) {}
 
+  uint64_t rows() const { return rows_; }
   std::optional<Entry> next() {
     constexpr int64_t kIpHeaderBytes = 20, kUdp = 17, kUsualTtl = 64;
     if (!reader_.next()) return std::nullopt;
@@ -80,13 +81,14 @@ class PacketList {
 
 }  // namespace
 
-void write_listed_entries(const Network& network, const std::filesystem::path& list,
-                          const std::filesystem::path& entries) {
+uint64_t write_listed_entries(const Network& network, const std::filesystem::path& list,
+                              const std::filesystem::path& entries) {
   const std::string text = read_file(list);
   PacketList packets{network, text, list.string()};
   EntryFile file{entries};
   while (const std::optional<Entry> entry = packets.next()) file.add(*entry);
   file.finish();
+  return packets.rows();
 }
 
 void check_listed_entries(const Network& network, const std::filesystem::path& list) {

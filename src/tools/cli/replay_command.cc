@@ -88,7 +88,7 @@ class ReplayCommand final : public Command {
     catch_interrupts(static_cast<int>(ExitStatus::kIncomplete));
     RunOptions options = options_;
     options.offline = true;
-    options.replay = {recording.facts.run, recording.facts.stop, entries};
+    options.replay = {recording.facts.run, recording.facts.stop, entries, recording.facts.real_packets};
     recording.write_entries(entries);
     if (!out_.empty()) make_result_folder(folder);
 

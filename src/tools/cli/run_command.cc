@@ -72,8 +72,8 @@ class RunCommand final : public Command {
   void read_packets(const Scenario& scenario) {
     std::filesystem::create_directories(data_home());
     const std::filesystem::path entries = scratch_.emplace(data_home()).path() / "entries";
-    write_listed_entries(Network{scenario}, given_.packets, entries);
-    given_.options.replay = ReplayPlan{.entries = entries};
+    const uint64_t packets = write_listed_entries(Network{scenario}, given_.packets, entries);
+    given_.options.replay = ReplayPlan{.entries = entries, .packets = packets};
   }
 
   ExitStatus conclude(Client& client, RunJudgement& judgement) {
