@@ -2,10 +2,12 @@
 
 import platform
 import shlex
+from pathlib import Path
 
 import pytest
 from promises.result import Result
-from support import hasty
+from support import hasty, link_probe
+from support.offline import world
 from support.program import FINISHED
 from support.scenario import endpoint, scenario, to_toml
 from support.stock_kernel import USER, run_as_ordinary_user
@@ -105,3 +107,35 @@ def test_an_ordinary_users_sweep_gives_each_run_its_own_scratch_files(tmp_path):
     """
     log = run_as_ordinary_user(script, tmp_path)
     assert "seen old 1 old 1 old 2 old 2, left old old" in log, log
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the guest runs this machine's programs")
+def test_an_ordinary_user_has_mptcp_nat_and_attach(tmp_path):
+    links = [{"name": "dish"}, {"name": "lte", "ground": True}]
+    apps = [{"on": ["a", "v"], "command": "python3 -S probe serve mptcp"}]
+    own = {"links": links, "devices": ["phone"], "nat": True}
+    settings = world(own, duration="500 s", time={"dilation": 0}, record={}, apps=apps)
+    script = f"""
+        echo {shlex.quote(Path(link_probe.__file__).read_text())} >probe
+        echo {shlex.quote(to_toml(settings))} >scenario.toml
+        probe="python3 -S probe"
+        skein run scenario.toml --out result &
+        run=$!
+        unshare -Urn sleep 500 &
+        box=$!
+        until skein exec v -- true || ! kill -0 $run; do sleep 0.5; done
+        skein attach a --netns $box >cable &
+        until [ -s cable ] || ! kill -0 $!; do sleep 0.2; done
+        echo seen $(
+            skein exec a -- $probe mptcp v 2
+            skein exec v -- $probe mptcp a 2
+            skein exec phone -- $probe ask v
+            [ -s cable ] && nsenter -t $box -U -n --preserve-credentials $probe ask fd00::2
+        )
+        skein stop
+        wait $run
+    """
+    log = run_as_ordinary_user(script, tmp_path)
+    assert "seen joined joined 10.0.0.1 fd00::1" in log, log
+    by_lte = [row for row in Result(tmp_path / "result").packets if row["from"] == "a.lte"]
+    assert {row["dst_port"] for row in by_lte} & {row["src_port"] for row in by_lte} >= {link_probe.PORT}

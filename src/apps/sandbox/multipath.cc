@@ -36,15 +36,14 @@ uint16_t find_path_manager() {
 }
 
 template <typename Address>
-void offer_address(uint16_t manager, uint16_t family, uint16_t type, const std::string& text) {
+void offer_address(uint16_t manager, uint16_t family, uint16_t type, const std::string& text, uint32_t uses) {
   using raw_netlink::number;
   Address address{};
   ensure(inet_pton(family, text.c_str(), &address) == 1, "a station has addresses");
-  constexpr uint32_t kUses = MPTCP_PM_ADDR_FLAG_SUBFLOW | MPTCP_PM_ADDR_FLAG_SIGNAL;
   ask_family(manager, MPTCP_PM_CMD_ADD_ADDR,
              raw_netlink::nest(MPTCP_PM_ATTR_ADDR, number(MPTCP_PM_ADDR_ATTR_FAMILY, family) +
                                                        number(type, address) +
-                                                       number(MPTCP_PM_ADDR_ATTR_FLAGS, kUses)));
+                                                       number(MPTCP_PM_ADDR_ATTR_FLAGS, uses)));
 }
 
 }  // namespace
@@ -58,8 +57,13 @@ void offer_to_multipath(const StationSpec& station) try {
       number(MPTCP_PM_ATTR_RCV_ADD_ADDRS, kMostSubflows) + number(MPTCP_PM_ATTR_SUBFLOWS, kMostSubflows));
   write_file(kMultipathSwitch, "1");
   if (!station.has_siblings) return;
-  offer_address<in_addr>(manager, AF_INET, MPTCP_PM_ADDR_ATTR_ADDR4, station.ipv4);
-  if (kernel_has_ipv6()) offer_address<in6_addr>(manager, AF_INET6, MPTCP_PM_ADDR_ATTR_ADDR6, station.ipv6);
+  // Of addresses that have both uses, Linux announces only the first. It must not be the first link's, or a
+  // peer would open two subflows there.
+  offer_address<in_addr>(manager, AF_INET, MPTCP_PM_ADDR_ATTR_ADDR4, station.ipv4,
+                         MPTCP_PM_ADDR_FLAG_SUBFLOW | (station.rank == 1 ? MPTCP_PM_ADDR_FLAG_SIGNAL : 0));
+  if (kernel_has_ipv6())
+    offer_address<in6_addr>(manager, AF_INET6, MPTCP_PM_ADDR_ATTR_ADDR6, station.ipv6,
+                            MPTCP_PM_ADDR_FLAG_SUBFLOW);
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::operation_not_permitted) throw;
   write_file(kMultipathSwitch, "0");

@@ -13,6 +13,8 @@ from pathlib import Path
 from .program import PROGRAM
 
 MODULES = ("virtio_pci", "9pnet_virtio", "9p", "veth", "overlay")
+# A real machine loads these as they are asked for, and udev opens /dev/net/tun to all.
+MODULES += ("bridge", "tun", "crc32c_generic", "nft_chain_nat", "nft_masq", "nft_ct")
 USER = 1000
 
 INIT = f"""#!/busybox sh
@@ -20,6 +22,7 @@ INIT = f"""#!/busybox sh
 /busybox mount -t sysfs sysfs /sys
 /busybox mount -t devtmpfs devtmpfs /dev
 /busybox modprobe -a {" ".join(MODULES)}
+/busybox chmod 666 /dev/net/tun
 # Linux makes no user namespace under a root that is not the topmost mount, nor moves the initial one.
 /busybox mount -t tmpfs -o mode=755 tmpfs /guest
 /busybox cp -a /busybox /etc /skein /script /guest/
