@@ -17,23 +17,6 @@ Kind kind_of(const Scenario& scenario) {
   return kind == Kind::kLongest && scenario.time.dilation == 0 ? Kind::kSticky : kind;
 }
 
-// Whether terminals keep their satellite in this slot, if it is still usable.
-bool is_loyal(const Network& network, const Calendar& calendar, uint64_t epoch) {
-  switch (network.scenario().handover.policy) {
-    case Kind::kSticky:
-    case Kind::kLongest:
-      return true;
-    case Kind::kSpread:
-    case Kind::kGround:
-      return !calendar.starts_regular_slot(epoch);
-    case Kind::kHighest:
-      // Positions are the same throughout a regular slot's first stretch. So it picks the same satellite
-      // again, or one that an event has just restored.
-      return !calendar.starts_regular_slot(calendar.stretch_start(epoch));
-  }
-  __builtin_unreachable();
-}
-
 // The distance between two unit vectors, straight up and towards an elevation. Unlike the sine, it obeys the
 // triangle inequality.
 double zenith_chord(double sine) { return std::sqrt(std::max(0.0, 2 - 2 * sine)); }
@@ -78,10 +61,26 @@ NodeId best_of(std::span<const uint32_t> candidates, const Sky& sky, const Site&
 
 HandoverPolicy::HandoverPolicy(const Network& network, const Sky& sky, const Horizon& horizon, uint64_t epoch,
                                const Calendar* grid)
-    : kind_(kind_of(network.scenario())), sky_(sky), horizon_(horizon) {
+    : kind_(kind_of(network.scenario())), earth_(network.scenario().earth), sky_(sky), horizon_(horizon) {
   const Calendar& calendar = grid != nullptr ? *grid : network.calendar();
   is_loyal_ = is_loyal(network, calendar, epoch);
   spread_key_ = key_of(network.scenario().seed, Purpose::kSpread, calendar.regular_slot(epoch));
+}
+
+bool HandoverPolicy::is_loyal(const Network& network, const Calendar& calendar, uint64_t epoch) {
+  switch (network.scenario().handover.policy) {
+    case Kind::kSticky:
+    case Kind::kLongest:
+      return true;
+    case Kind::kSpread:
+    case Kind::kGround:
+      return !calendar.starts_regular_slot(epoch);
+    case Kind::kHighest:
+      // Positions are the same throughout a regular slot's first stretch. So it picks the same satellite
+      // again, or one that an event has just restored.
+      return !calendar.starts_regular_slot(calendar.stretch_start(epoch));
+  }
+  __builtin_unreachable();
 }
 
 bool HandoverPolicy::needs_links(const Scenario& scenario) {
@@ -105,6 +104,7 @@ void HandoverPolicy::survey(const Network& network, const Slot& slot, Sky& sky) 
     case Kind::kSpread:
       return;
     case Kind::kLongest:
+      if (network.terminals() == network.endpoints()) return;  // They work out the few that they need.
       sky.tracks.resize(network.satellites());
       for (const uint32_t satellite : sky.up)
         sky.tracks[satellite] = {scenario.earth, sky.at_start[satellite], sky.at_end[satellite]};
@@ -205,8 +205,12 @@ NodeId HandoverPolicy::highest(const Site& site, std::span<const uint32_t> candi
 }
 
 NodeId HandoverPolicy::longest(const Site& site, std::span<const uint32_t> candidates) const {
-  return best_of(candidates, sky_, site, horizon_,
-                 [&](uint32_t satellite) { return sky_.tracks[satellite].slots_in_view(site.up, horizon_); });
+  return best_of(candidates, sky_, site, horizon_, [&](uint32_t satellite) {
+    if (!sky_.tracks.empty()) return sky_.tracks[satellite].slots_in_view(site.up, horizon_);
+    if (!sky_.holds(site, horizon_, satellite)) return 0.0;
+    return GroundTrack{earth_, sky_.at_start[satellite], sky_.at_end[satellite]}.slots_in_view(site.up,
+                                                                                               horizon_);
+  });
 }
 
 // Each satellite has a draw of its own, so the choice does not depend on which others are candidates.

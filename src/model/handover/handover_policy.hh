@@ -18,6 +18,8 @@ class HandoverPolicy {
   // Adds to `sky` what the scenario's policy reads. The slot must have its links if needs_links() says so.
   static void survey(const Network& network, const Slot& slot, Sky& sky);
   static bool needs_links(const Scenario& scenario);
+  // Whether terminals keep their satellite in the slot that starts then, if it is still usable.
+  static bool is_loyal(const Network& network, const Calendar& calendar, uint64_t epoch);
 
   // Whether a terminal stays with the satellite that it has.
   bool keeps(const Site& site, NodeId satellite) const {
@@ -39,6 +41,7 @@ class HandoverPolicy {
 
   HandoverSettings::Policy kind_;
   bool is_loyal_;
+  EarthModel earth_;
   const Sky& sky_;
   Horizon horizon_;
   uint64_t spread_key_;

@@ -5,7 +5,7 @@
 #include "base/text.hh"
 #include "model/scenario/units.hh"
 #include "model/scenario/without_terminals.hh"
-#include "model/timeline/epoch_builder.hh"
+#include "model/timeline/far_epoch.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/options.hh"
 
@@ -27,10 +27,7 @@ class SkyCommand final : public Command {
     const NodeId node = find_endpoint(network);
     const EndpointId endpoint{network.terminal_of(node)};
 
-    EpochBuilder builder{network, {.only_to = node, .routes = false}};
-    builder.skip_to(network.epoch_at(read_time(network.scenario())));
-    Epoch epoch;
-    builder.build_next(epoch);
+    const Epoch epoch = far_epoch(network, endpoint, network.epoch_at(read_time(network.scenario())));
     const std::vector<SatelliteInView> seen = satellites_in_view(network, epoch, endpoint);
     if (json_) {
       fmt::print("{}", satellites_message(network, std::nullopt, endpoint, seen, epoch.start));
