@@ -88,7 +88,9 @@ RunRules LocalWork::prepare() {
           .is_replay = plan_.replay.has_value(),
           .sync = plan_.offline || plan_.hosts.size() == 1 ? Sync::kExact : plan_.sync,
           .timeout = {plan_.host_timeout},
-          .ending_apps = std::move(ending_apps)};
+          .ending_apps = std::move(ending_apps),
+          .start_period = scenario.handover.wall_clock ? scenario.handover.slot : 1ns,
+          .start_offset = scenario.handover.wall_clock.value_or(0ns) - scenario.handover.phase};
 }
 
 void LocalWork::build() {

@@ -190,6 +190,24 @@ HandoverSettings read_handover(Section& section, uint64_t seed) {
   return handover;
 }
 
+// Unless a phase is given, slots also begin at those seconds of the orbits' own date.
+void read_wall_clock(Section& section, const TimeSettings& time, HandoverSettings& handover) {
+  const Nanos slot = handover.slot;
+  handover.wall_clock = section.time("wall_clock", {Dimension::kTime, "0 s", "60 s"});
+  if (time.dilation != 1)
+    section.refuse("wall_clock",
+                   "slots keep the clock's time only at a time.dilation of 1; remove one of the two");
+  if (std::chrono::minutes{1} % slot != Nanos{0} || slot % time.epoch != Nanos{0}) {
+    section.refuse("wall_clock",
+                   "slots would drift through the minute; make handover.slot a whole part of 60 s, and a "
+                   "multiple of time.epoch");
+  }
+  if (section.has("phase")) return;
+  handover.phase =
+      ((*handover.wall_clock - time.orbit_time(RunTime{}).time_since_epoch()) % slot + slot) % slot;
+  section.resolve("phase", fmt::format("\"{} ns\"", handover.phase.count()));
+}
+
 NoticeSettings read_notices(Section& section) {
   constexpr Range kLeads{Dimension::kTime, "0 s", "60 s"};
   return {section.time("lead", kLeads, "1 s"), section.time("jitter", kLeads, "0 ms"),
@@ -354,8 +372,11 @@ void read_links(Reading& reading) {
   Section& terminal = top.table("terminal", with_terminal_keys({}));
   reading.terminal = read_terminal(terminal, {}, Role::kDefaults, usual_queue(scenario, "50 ms"));
   read_obstructions(reading, terminal, reading.terminal);
-  reading.handover = &top.table("handover", outage_keys({"slot", "phase", "policy", "in_flight", "by_apps"}));
+  reading.handover =
+      &top.table("handover", outage_keys({"slot", "phase", "policy", "in_flight", "by_apps", "wall_clock"}));
   scenario.handover = read_handover(*reading.handover, scenario.seed);
+  if (reading.handover->has("wall_clock"))
+    read_wall_clock(*reading.handover, scenario.time, scenario.handover);
   reading.terminal.outages = scenario.handover;
   scenario.notices =
       read_notices(top.table("notices", {"lead", "jitter", "miss", "false_alarm", "outage_error"}));
