@@ -90,7 +90,11 @@ void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, Slot& slot, Prece
   const std::vector<NodeId> before{chosen.begin(), chosen.begin() + network_.endpoints()};
   slot.terminals_reviewed = 0;
   const auto cells = static_cast<uint32_t>(network_.scenario().cells.size());
-  for (uint32_t cell = 0; cell < cells; ++cell) rejoin_cell(members_of(network_, cell), chosen);
+  for (uint32_t cell = 0; cell < cells; ++cell) {
+    std::vector<uint32_t> members = members_of(network_, cell);
+    leave_out_strays(network_, sky.calendar->stretch_start(epoch), members);
+    rejoin_cell(members, chosen);
+  }
   choose_for_endpoints(sky, epoch, chosen);
   if (precedent.slot != nullptr &&
       precedent.slot->version.calendar->orders().terminals != sky.calendar->orders().terminals)
@@ -114,6 +118,8 @@ void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, Slot& slot, Prece
 // cannot use it, or that an event holds, keeps its own.
 void SatelliteSelector::gather_cell(std::vector<uint32_t> members, const Sky& sky, uint64_t epoch,
                                     std::span<NodeId> chosen, std::span<const uint32_t> held) const {
+  const uint64_t start = sky.calendar->stretch_start(epoch);
+  leave_out_strays(network_, start, members);
   std::erase_if(members, [&](uint32_t member) { return chosen[member] == kNoNode; });
   if (members.empty()) return;
   const auto is_held = [&](uint32_t member) { return std::ranges::binary_search(held, member); };
@@ -131,7 +137,7 @@ void SatelliteSelector::gather_cell(std::vector<uint32_t> members, const Sky& sk
   if (leader == members.end()) std::ranges::copy_if(sky.up, std::back_inserter(common), suits_all);
   if (!common.empty()) {
     const HandoverPolicy policy{network_, sky, network_.terminal_horizon(first), epoch};
-    satellite = policy.pick(first, network_.terminal_site(first), common);
+    satellite = policy.pick(first, network_.terminal_site(first, start), common);
   }
   for (const uint32_t member : members) {
     if (!is_held(member) && can_use(member, satellite, sky, epoch)) chosen[member] = satellite;

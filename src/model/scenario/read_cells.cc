@@ -58,8 +58,7 @@ class CellReader {
   void add_endpoint(uint32_t number) {
     Endpoint& endpoint = scenario_.endpoints[number];
     if (endpoint.is_server()) refuse(endpoint.name, "is a server, and has no terminal; remove it");
-    if (!endpoint.track.empty()) refuse(endpoint.name, "follows a track, and a cell stands still; remove it");
-    require_near(endpoint.name, endpoint.place, 0);
+    if (endpoint.track.empty()) require_near(endpoint.name, endpoint.place, 0);
     if (endpoint.link.is_ground) refuse(endpoint.name, "is a ground link; name a dish");
     if (endpoint.settings.phase || !endpoint.dish.avoids.empty())
       refuse(endpoint.name, "must choose its satellite with the cell; remove its handover.phase or avoid");
@@ -90,12 +89,13 @@ class CellReader {
     reading_.groups.add(cell_.name, section_.origin("name"));
     const toml::table no_keys;
     Section inherited{no_keys, "", {}};
-    scenario_.terminal_groups.push_back({.name = cell_.name,
-                                         .layout = TerminalGroup::Layout::kAround,
-                                         .count = count,
-                                         .places = {{centre_.value()}},
-                                         .radius_m = kNeighbourhoodM,
-                                         .settings = read_group_settings(inherited, reading_.terminal)});
+    scenario_.terminal_groups.push_back(
+        {.name = cell_.name,
+         .layout = TerminalGroup::Layout::kAround,
+         .count = count,
+         .places = {{centre_ ? *centre_ : scenario_.endpoints[cell_.endpoints.at(0)].place}},
+         .radius_m = kNeighbourhoodM,
+         .settings = read_group_settings(inherited, reading_.terminal)});
     add_group(static_cast<uint32_t>(scenario_.terminal_groups.size() - 1));
   }
 
