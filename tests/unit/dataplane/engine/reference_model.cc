@@ -17,6 +17,7 @@
 #include "model/link/access_link.hh"
 #include "model/link/antenna.hh"
 #include "model/routing/ground_routes.hh"
+#include "model/topology/sight_line.hh"
 #include "model/traffic/sources.hh"
 #include "model/users/users.hh"
 
@@ -530,6 +531,7 @@ class Model {
       return end(event, Fate::kNoLink);
     }
     if (is_lost_in_queue(slot, terminal, direction, key, leaves) ||
+        SightLine{network_, terminal, slot.satellite_of[terminal]}.is_blocked(leaves) ||
         is_lost(terminal, direction, key, event.time, leaves))
       return end(event, Fate::kNoLink);
     const Nanos propagation = terminal_link(network_, epoch, terminal, direction).propagation;
@@ -835,6 +837,8 @@ class Model {
     const Direction direction = direction_of(event);
     EndpointQueue& queue = queue_of(event);
     const Nanos in_queue = leaves - std::exchange(event.time, leaves);
+    if (SightLine{network_, endpoint, slot_of(event).satellite_of[endpoint]}.is_blocked(leaves))
+      return end(event, Fate::kNoLink, Detail::kObstructed);
     if (is_lost(endpoint, direction, event.key, event.reached, leaves))
       return end(event, Fate::kNoLink, Detail::kLoss);
     const Nanos by_event = sky_->changes(endpoint, direction, event.reached).added_delay;
