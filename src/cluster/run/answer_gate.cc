@@ -13,11 +13,11 @@ std::optional<uint64_t> AnswerGate::first_hold(const RunPlan& plan, const Networ
 AnswerGate::AnswerGate(const RunPlan& plan, const Network& network, Timeline& timeline)
     : network_(network), timeline_(timeline), is_offline_(plan.offline) {
   if (!network.scenario().control.has_controller()) return;
-  if (plan.replay) {
-    recording_.emplace(plan.replay->entries);
-    await_recorded();
-  } else {
+  if (starts_controller(plan, network.scenario())) {
     await(RunTime{network.scenario().control.lag});
+  } else {
+    recording_.emplace(plan.replay.value().entries);
+    await_recorded();
   }
   if (is_offline_) timeline.release({});
 }

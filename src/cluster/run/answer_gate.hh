@@ -8,6 +8,11 @@
 
 namespace skein {
 
+// A replay does not, but a run that is only given a table of packets does.
+inline bool starts_controller(const RunPlan& plan, const Scenario& scenario) {
+  return scenario.control.has_controller() && (!plan.replay || plan.replay->run.empty());
+}
+
 // Gives the timeline the controller's answers: those of the agreed log, or in a replay those of its run. Each
 // has a fixed time. Offline the packets wait there until it has come. For the run's thread.
 class AnswerGate {

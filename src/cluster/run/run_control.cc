@@ -5,7 +5,7 @@
 namespace skein {
 
 void LocalWork::start_control(const Cores& cores) {
-  if (!layout_->network.scenario().control.has_controller() || plan_.replay) return;
+  if (!starts_controller(plan_, layout_->network.scenario())) return;
   const std::string name = self_ == HostId{0}
                                ? std::string{kControllerName}
                                : fmt::format("{}@{}", kControllerName, plan_.hosts[index_of(self_)]);

@@ -13,7 +13,7 @@ struct LinkTally {
 
   void pass(uint64_t size) { ++packets, bytes += size; }
   void drop(uint64_t size) { ++drops, dropped_bytes += size; }
-  bool is_empty() const { return packets == 0 && drops == 0; }
+  bool is_empty() const { return bytes == 0 && drops == 0; }
   bool operator==(const LinkTally&) const = default;
 };
 
