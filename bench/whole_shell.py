@@ -49,7 +49,9 @@ def measure(program: str, options: list[str], folder: Path) -> str:
         + f"hosts {sum(host['peak_rss_bytes'] for host in hosts) / 1e6:.0f} MB, "
         f"{sum(host['cpu_s'] for host in hosts):.0f} core-s; "
         f"{real['delivered']} of {real['offered']} real delivered, {real['late']} late, "
-        f"p99 {real['error_p99_ns'] / 1e6:.2f} ms; {releases['late'] / max(releases['total'], 1):.3%} of hops late"
+        f"p99 {real['error_p99_ns'] / 1e6:.2f} ms; "
+        f"{releases['late'] / max(releases['total'], 1):.3%} of hops late"
+        + "".join(f"\n  because {reason}" for reason in summary["reasons"])
     )
 
 

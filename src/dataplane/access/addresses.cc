@@ -46,7 +46,8 @@ std::vector<StationAlias> aliases_of(const Scenario& scenario, uint32_t endpoint
     aliases.push_back({numbered(own, IpVersion::k4).text(), numbered(peers, IpVersion::k4).text() + "/16"});
     aliases.push_back({numbered(own, IpVersion::k6).text(), numbered(peers, IpVersion::k6).text() + "/112"});
   };
-  if (!scenario.fleets.empty()) add(kCallers + 1 + endpoint, kFleets);
+  if (!scenario.fleets.empty() && !scenario.endpoints[endpoint].link.is_ground)
+    add(kCallers + 1 + endpoint, kFleets);
   for (uint32_t at = 0; at < scenario.fleets.size(); ++at) {
     if (endpoint - scenario.fleets[at].first < scenario.fleets[at].count) add(kFleets + 1 + at, kCallers);
   }
