@@ -6,7 +6,9 @@ import re
 import pytest
 from support.offline import EPOCH, MS, Packet, event, satellites_of, send, stream, world
 from support.program import BAD_INPUT, DEGRADED, FINISHED, REPOSITORY
+from support.view import ANY_PORT, View
 from support.waiting import wait_until
+from test_view import wait_for_text
 
 ON_BOARD = 131_072
 STORM = {"time": {"dilation": 500, "epoch": f"{EPOCH} ns"}, "handover": {"slot": "50 s"}}
@@ -104,7 +106,8 @@ def test_traffic_from_a_shell_has_one_digest_and_is_forecast(skein):
     )
     one, three = (skein.run(settings, "--offline", "--hosts", hosts).summary["synthetic"] for hosts in (1, 3))
     assert one["digest"] == three["digest"] and one["delivered"] == one["offered"] > 30_000
-    assert "100" in skein("check", skein.write(settings)).stdout
+    forecast = skein("check", skein.write(settings), "--json").json()["traffic"]
+    assert forecast["hops_per_packet"] == pytest.approx(one["hops"] / one["offered"], rel=0.1)
 
 
 ECHO = """
@@ -161,6 +164,7 @@ def test_programs_reach_the_serving_satellite_through_a_live_failure_on_two_host
         )
 
     assert skein("exec", "a", "--", "python3", "-c", ASK).stdout.split() == [first] * 4
+    assert api("/link")["satellite"] == first
     assert api("/position")["lat_deg"] == pytest.approx(47, abs=10)
     assert {each["name"] for each in api("/contacts?within_s=5")["contacts"]} == {"a", "g"}
     kinds = sorted(each["kind"] for each in api("/neighbours")["neighbours"])
@@ -174,6 +178,15 @@ def test_programs_reach_the_serving_satellite_through_a_live_failure_on_two_host
     assert skein("exec", "a", "--", "python3", "-c", ASK).stdout.split() == [second] * 4
     skein("stop", expect=None)
     assert_replays(skein, run.result())
+
+
+def test_the_live_page_follows_a_pair_to_its_satellite(skein, browser):
+    apps = [{"on": "a", "command": "ping -i 0.2 sat"}]
+    settings = with_endpoints({"name": "sat", "satellite": "s/4/7"}, duration="600 s", apps=apps)
+    browser.open(View(skein.start_run(settings, *ANY_PORT)).url + "#from=a&to=sat")
+    wait_for_text(browser, "#route", "s/4/7 › sat")
+    wait_for_text(browser, "#pair-news", "sat: on board of s/4/7")
+    browser.assert_no_errors()
 
 
 def test_the_cache_example_draws_its_figure(skein):

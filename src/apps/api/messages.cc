@@ -39,13 +39,14 @@ std::string as_line(const Json& message) {
 
 std::string link_message(const Network& network, int64_t start_unix_ns, EndpointId endpoint,
                          const LinkView& link, RunTime now) {
+  const NodeId carrier = network.carrier_of(network.endpoint_node(endpoint));
   const char* usable = now < link.outage_end ? "outage" : "up";
   if (SightLine{network, index_of(endpoint), link.satellite}.is_blocked(now)) usable = "obstructed";
   Json message{{"endpoint", network.name(network.endpoint_node(endpoint))},
                {"time_ns", to_ns(now)},
                {"unix_ns", start_unix_ns + to_ns(now)},
                {"state", link.is_up ? usable : "no_link"},
-               {"satellite", name_or_null(network, link.satellite)},
+               {"satellite", name_or_null(network, carrier != kNoNode ? carrier : link.satellite)},
                {"elevation_deg", link.satellite == kNoNode ? Json() : Json(link.elevation_deg)},
                {"azimuth_deg", link.satellite == kNoNode ? Json() : Json(link.azimuth_deg)}};
   add_delay_and_rates(message, link);

@@ -21,6 +21,8 @@ constexpr double kPeerBytesPerS = 1e5, kCrossingBytes = 12;
 constexpr double kProcessBytes = 55e6, kSlabBytes = 19e6, kEdgeThreadBytes = 53e6, kRouterBytes = 2e3,
                  kTerminalBytes = 38, kFlowBytes = 42, kPacketBytes = 145, kQueuedPacketBytes = 90,
                  kCellPacketBytes = 190;
+// Nearly all of it is the kernel's: see journal/programs-in-orbit.md.
+constexpr double kEndpointBytes = 0.8e6;
 
 // Below this, a host's threads mostly sleep, and can share one core.
 constexpr double kLightCores = 0.2;
@@ -139,7 +141,9 @@ double fixed_bytes(const Network& network, const Demand& demand, const Placement
   SlotSize slot = found.largest_slot;
   slot.rows_elsewhere =
       network.satellites() - static_cast<size_t>(std::ranges::count(placement.host_of_satellite, host));
-  return kProcessBytes + kSlabBytes * plan.slabs() + (edge ? kEdgeThreadBytes * plan.edge_shares : 0) +
+  const auto endpoints = static_cast<double>(std::ranges::count(placement.host_of_endpoint, host));
+  return kProcessBytes + kSlabBytes * plan.slabs() +
+         (edge ? kEdgeThreadBytes * plan.edge_shares + kEndpointBytes * endpoints : 0) +
          in_worst_phase(found,
                         [&](const FlowTotals& flows) { return wheel_bytes(flows, duration, plan.workers); }) +
          trace_and_track_bytes(network.scenario()) + static_cast<double>(network.scenario().reading_bytes) +

@@ -164,7 +164,7 @@ async function showPairs(shown) {
   if (!pair) return;
   const name = `${pair.from} → ${pair.to}`;
   byId('route').textContent = pair.route.map((node) => shown.scene.names[node]).join(' › ');
-  refresh(byId('pair-news'), ...pairNews(pair, state, shown.scene.servers, !shown.traffic.pairs_left_out));
+  refresh(byId('pair-news'), ...pairNews(pair, state, shown.scene, !shown.traffic.pairs_left_out));
   byId('pair-name').textContent = name;
   // Until the answer comes, another pair's plots must not stand under this one's name.
   const showOnlyOwnPlots = () => byId('pair-plots').style.visibility =

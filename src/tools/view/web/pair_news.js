@@ -64,16 +64,18 @@ function flowNews(minute, state, areAllFollowed) {
 /**
  * @param {ListedPair} pair
  * @param {State} state
- * @param {string[]} servers
+ * @param {Scene} scene
  * @param {boolean} areAllFollowed Otherwise a pair without figures may be busy.
  */
-export function pairNews({from, to, minute}, state, servers, areAllFollowed) {
+export function pairNews({from, to, minute}, state, {servers, carried, names}, areAllFollowed) {
   const {hosts} = state.summary;
   const ends = [from, to].flatMap((name, end) => {
     const line = (/** @type {Node|string} */ words) => [html('li', {}, `${name}: `, words)];
     const lost = hosts.find((/** @type {any} */ host) => endpointsDown(host).includes(name));
     if (lost)
       return line(html('b', {class: 'bad'}, `lost with ${lost.name} at ${seconds(lost.down_at_ns)}.`));
+    const aboard = carried.find(([node]) => names[node] === name);
+    if (aboard) return line(`on board of ${names[aboard[1]]}${state.down.includes(name) ? ', and down' : ''}.`);
     if (servers.includes(name) && state.down.includes(name))
       return line(html('b', {class: 'bad'}, `a server, and ${isLive(state) ? 'is' : 'was'} down.`));
     if (servers.includes(name)) return line('a server, with no satellite.');
