@@ -11,6 +11,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [The same orbits on every host, cheaply](portable-orbits.md) | Polynomials in place of libm, so that every host computes the same bits |
 | [How 420,000 terminals choose a satellite](choosing-satellites.md) | The search by which terminals pick a satellite at each slot |
 | [One route table, with no legs](flat-routes.md) | Why a route is one table entry, with no legs through gateways |
+| [Programs on satellites](programs-in-orbit.md) | A server on a satellite, what its short link costs, and one name for a fleet |
 | [Points of presence](points-of-presence.md) | Why a PoP is a route column and not a node, and the policy `ground` |
 | [Routes: one flat table, filled by vector sweeps](route-tables.md) | How that table is filled |
 | [How long a route table is kept](routes-held.md) | When a table is built and freed |

@@ -30,14 +30,14 @@ Two things made that needless. The edge's watermark follows the clock, so a shor
 | Four hosts, all programs on the first | 0.42, 0.46 | 0.08, 0.08 |
 
 All twelve runs were `valid`, with no real packet late. The last row is what a move or a takeover leaves. Between machines its error would grow by the network's trip; that was not measured.
-In one run on three hosts, 168 satellites moved under 48 pings on board, and the replay gave all 6,971 packets and the digest.
+In one run on three hosts, planes moved twice under 48 pings on board, and the replay gave all 6,971 packets and the digest.
 
 ## One name for the serving satellite
 
 | option | outcome |
 |---|---|
 | Rewrite `/etc/hosts` at each handover | Not built. Most programs look a name up once, so `ping` would stay with a satellite that has set |
-| One address, which every member has | Right for TCP and ICMP. A UDP server that is bound to no address answers from its own, and a connected client drops that |
+| One address, which every member has | Not built alone. It would do for TCP and ICMP. A UDP server that is bound to no address answers from its own, and a connected client drops that |
 | Translate addresses at the edge | Not built. It needs every checksum, fragments, and the packets that ICMP quotes |
 | **That one address, and a second address for each caller** | A route to the fleet has the caller's second address for its source, and the route back has the fleet's. The kernel does the rest, and no byte is changed |
 
