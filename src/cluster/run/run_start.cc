@@ -85,7 +85,7 @@ RunRules LocalWork::prepare() {
           .duration = layout_->end.time_since_epoch(),
           .offline = plan_.offline,
           .stop_on_host_loss = scenario.stop_on_host_loss,
-          .is_replay = plan_.replay.has_value(),
+          .is_replay = plan_.replay && !starts_controller(plan_, scenario),
           .sync = plan_.offline || plan_.hosts.size() == 1 ? Sync::kExact : plan_.sync,
           .timeout = {plan_.host_timeout},
           .ending_apps = std::move(ending_apps),
