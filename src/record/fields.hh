@@ -36,7 +36,8 @@ inline auto fields(Notice& r) {
 }
 inline auto fields(LinkSample& r) {
   return std::tie(r.epoch, r.endpoint, r.satellite, r.elevation_deg, r.delay, r.up_bps, r.down_bps,
-                  r.up_queue, r.down_queue, r.is_stand_in, r.azimuth_deg, r.is_obstructed);
+                  r.up_queue, r.down_queue, r.is_stand_in, r.azimuth_deg, r.is_obstructed,
+                  r.is_ground_link_up);
 }
 inline auto fields(AppliedEpoch& r) {
   return std::tie(r.epoch, r.due, r.applied, r.digest, r.late, r.handovers, r.cross_host_handovers,

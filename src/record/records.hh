@@ -136,8 +136,9 @@ struct LinkSample {
   Nanos up_queue{0}, down_queue{0};  // The backlog at the epoch's start.
   // From the host of a cell's member, in case the cell's own host is lost. It has no backlogs.
   bool is_stand_in = false;
-  double azimuth_deg = -1;     // Parts before format 6 have none.
-  bool is_obstructed = false;  // At the epoch's start.
+  double azimuth_deg = -1;         // Parts before format 6 have none.
+  bool is_obstructed = false;      // At the epoch's start.
+  bool is_ground_link_up = false;  // It then has rates, though no satellite.
 };
 
 // Written once all of a host's workers have applied an epoch. From the run's end on, only with record.hops.

@@ -2,18 +2,22 @@
 
 import json
 import math
+import os
 from pathlib import Path
 
 import pytest
 from support import link_probe
 from support.offline import MS, Packet, event, send, stream, world
-from support.program import FINISHED
+from support.program import DEGRADED, FINISHED
 from support.waiting import wait_until
 
 PROBE = ("python3", "-S", link_probe.__file__)
 LTE = {"name": "lte", "ground": True, "delay": "20 ms", "rate": "10 Mbit/s"}
 LEAST = 131_072  # A server's own link.
-needs_mptcp = pytest.mark.skipif(not Path("/proc/sys/net/mptcp").exists(), reason="the kernel has no MPTCP")
+MPTCP = Path("/proc/sys/net/mptcp/enabled")
+needs_mptcp = pytest.mark.skipif(
+    not MPTCP.exists() or (MPTCP.read_text() == "0\n" and os.geteuid() != 0), reason="this user has no MPTCP"
+)
 
 
 def linked(lte=None, **settings):
@@ -56,6 +60,35 @@ def test_an_event_or_a_region_touches_only_its_own_link(skein):
         [False, True, False, False, True],
         [True, False, True, True, True],
     )
+
+
+def test_a_ground_link_has_its_rows_and_its_notices(skein):
+    events = [
+        event(100 * MS, 200 * MS, node="a.lte", down=True),
+        event(200 * MS, 300 * MS, node="a.lte", up_rate="1 Mbit/s", delay="5 ms"),
+    ]
+    result = send(skein, linked(events=events), [Packet(MS, "a", "v")])
+    rows = [
+        (row["delay_ns"], row["up_bps"], row["down_bps"])
+        for row in result.table("links")
+        if row["endpoint"] == "a.lte"
+    ]
+    assert rows[0:11:5] == [(20 * MS, 10e6, 10e6), (0, None, None), (25 * MS, 1e6, 10e6)]
+    assert sorted((row["endpoint"], row["at_ns"], row["kind"]) for row in result.table("notices")) == [
+        ("a.lte", at * MS, kind) for at in (100, 200) for kind in ("done", "planned")
+    ]
+
+
+def test_two_dishes_have_their_outages_in_turn(skein):
+    links = [{"name": "x"}, {"name": "y", "avoid": "x", "handover": {"phase": "200 ms"}}]
+    handover = {"slot": "600 ms", "outage": "50 ms", "outage_every_slot": True}
+    settings = world({"links": links}, time={"epoch": "20 ms"}, handover=handover)
+    packets = [one for dish in ("a.x", "a.y") for one in stream(dish, "v", 100 * MS, 1500 * MS, start=MS)]
+    result = send(skein, settings, packets, hosts=2)
+    lost = [(row["from"], row["sent_ns"] // MS) for row in result.packets if row["fate"] != "delivered"]
+    assert lost == [("a.y", 201), ("a.x", 601), ("a.y", 801), ("a.x", 1201), ("a.y", 1401)]
+    links = [(row["epoch"], row["satellite"]) for row in result.table("links") if row["satellite"]]
+    assert len(set(links)) == len(links) == 160
 
 
 def test_a_ground_link_follows_its_trace(skein):
@@ -130,6 +163,35 @@ def test_stock_mptcp_fails_over_on_two_hosts_and_the_run_replays(skein):
     assert sum(row["bytes"] for row in later if row["from"] == "a.lte") > 1_000_000
     assert not [row for row in later if "a.dish" in (row["from"], row["to"])]
     assert skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
+
+
+@pytest.mark.faults
+def test_a_ground_link_outlives_a_host_that_was_sending_to_it(machines):
+    cluster = machines(3)
+    skein, options = cluster.skein, cluster.options
+    apps = [
+        {"on": "w", "command": "ping -q -i 0.02 a.lte"},
+        {"on": "a", "command": " ".join(PROBE) + " serve"},
+    ]
+    settings = linked(duration="600 s", time={"dilation": 0}, record={}, apps=apps)
+    settings["endpoints"].append({"name": "w", "lat": 40, "lon": -3, "links": [{**LTE, "mtu": 1300}]})
+    for number, endpoint in enumerate(settings["endpoints"]):
+        endpoint["host"] = "h2" if number == 2 else "h0"
+    cluster.start()
+    run = skein.start_run(settings, *options)
+    skein.wait_for_run_time(run, 0, *options)
+    learn_mtu = "until ping -c 1 -W 1 -M do -s 1400 -I lte w 2>&1 | grep 'mtu.*1300'; do :; done"
+    skein("exec", *options, "a", "--", "sh", "-c", learn_mtu)
+    cluster.kill(["h2"])
+    assert skein("exec", *options, "v", "--", *PROBE, "ask", "a.lte").stdout == "10.0.0.2\n"
+    wait_until(lambda: skein("status", "--json", *options).json()["verdict"] == "degraded", "the loss")
+    assert skein("exec", *options, "v", "--", *PROBE, "ask", "a.lte").stdout == "10.0.0.2\n"
+    skein("stop", *options, expect=None)
+    result = run.result(DEGRADED)
+    assert "h2" in result.lost_hosts
+    assert {row["fate"] for row in result.packets if row["from"] == "v" and row["to"] == "a.lte"} == {
+        "delivered"
+    }
 
 
 def test_a_program_that_takes_an_interface_down_gets_the_next_link_and_then_its_routes_back(skein):

@@ -4,8 +4,7 @@
 #include <linux/genetlink.h>
 #include <linux/mptcp.h>
 
-#include <cstring>
-#include <filesystem>
+#include <system_error>
 
 #include "apps/sandbox/raw_netlink.hh"
 #include "apps/sandbox/stations.hh"
@@ -24,6 +23,14 @@ std::string ask_family(uint16_t family, uint8_t command, std::string_view attrib
       NETLINK_GENERIC,
       raw_netlink::request(family, NLM_F_ACK, std::string{bytes_of(header)}.append(attributes)),
       "set up MPTCP");
+}
+
+// False if the kernel has no MPTCP, or keeps it from this user.
+bool switch_multipath_on() try {
+  write_file(kMultipathSwitch, "1");
+  return true;
+} catch (const std::system_error&) {
+  return false;
 }
 
 uint16_t find_path_manager() {
@@ -50,12 +57,11 @@ void offer_address(uint16_t manager, uint16_t family, uint16_t type, const std::
 
 void offer_to_multipath(const StationSpec& station) try {
   using raw_netlink::number;
-  if (!std::filesystem::exists(kMultipathSwitch)) return;
+  if (!switch_multipath_on()) return;
   const uint16_t manager = find_path_manager();
   ask_family(
       manager, MPTCP_PM_CMD_SET_LIMITS,
       number(MPTCP_PM_ATTR_RCV_ADD_ADDRS, kMostSubflows) + number(MPTCP_PM_ATTR_SUBFLOWS, kMostSubflows));
-  write_file(kMultipathSwitch, "1");
   if (!station.has_siblings) return;
   // Of addresses that have both uses, Linux announces only the first. It must not be the first link's, or a
   // peer would open two subflows there.

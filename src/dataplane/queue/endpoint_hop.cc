@@ -88,6 +88,10 @@ LinkSample sample_link(const Network& network, const Epoch& epoch, uint32_t endp
                     rate_within_cell(network, epoch, endpoint, Direction::kDown)};
   sample.azimuth_deg = azimuth_deg_of(network, epoch, endpoint);
   sample.is_obstructed = SightLine{network, endpoint, link.satellite}.is_blocked(epoch.start);
+  if (network.is_ground_link(network.terminal_node(endpoint))) {
+    sample.is_ground_link_up = !link.down;
+    if (link.down) sample.delay = Nanos{0};
+  }
   return sample;
 }
 

@@ -32,6 +32,11 @@ std::vector<uint64_t> extra_slots(const Network& network) {
   for (uint64_t epoch = 0; (epoch = calendar.next_rerouting(epoch + 1)) <= last;) {
     if (epoch != calendar.stretch_start(epoch)) starts.push_back(epoch);
   }
+  for (const auto& [phase, grid] : network.own_grids()) {
+    for (uint64_t epoch = 0; (epoch = grid.stretch_end(epoch)) <= last;) {
+      if (epoch != calendar.stretch_start(epoch)) starts.push_back(epoch);
+    }
+  }
   for (const uint64_t epoch : network.link_plan().cuts()) {
     if (epoch <= last && epoch != calendar.stretch_start(epoch)) starts.push_back(epoch);
   }
@@ -80,7 +85,7 @@ uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size
   const std::vector<uint32_t> users_pops = pops_of_users(network.scenario());
   std::set<uint32_t> pops_in_use{users_pops.begin(), users_pops.end()};
   for (const Endpoint& endpoint : network.scenario().endpoints) {
-    if (endpoint.pop) pops_in_use.insert(*endpoint.pop);
+    if (endpoint.pop || endpoint.link.is_ground) pops_in_use.insert(endpoint.pop.value_or(UINT32_MAX));
   }
   const uint64_t slot_bytes = network.routers() * (2 * kNumber + pops_in_use.size() * (1 + 2 * kNumber)) +
                               size.links * (sizeof(Link) + kNumber) +

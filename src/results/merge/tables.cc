@@ -169,7 +169,8 @@ class Tables {
   void append_link(std::string& rows, const LinkSample& link) const {
     const bool has_satellite = link.satellite != kNoNode;
     const auto rate = [&](double bps) {
-      return has_satellite || header_.format < 3 ? std::optional{std::llround(bps)} : std::nullopt;
+      return has_satellite || link.is_ground_link_up || header_.format < 3 ? std::optional{std::llround(bps)}
+                                                                           : std::nullopt;
     };
     const auto backlog = [&](Nanos span) { return link.is_stand_in ? std::nullopt : std::optional{span}; };
     append_row(rows, index_of(link.epoch) * header_.epoch, index_of(link.epoch), cells_(link.endpoint),

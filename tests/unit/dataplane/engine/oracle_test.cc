@@ -442,6 +442,46 @@ TEST_P(Oracle, ServersAtPopsAndThePolicyGroundEndAsInThePlainModel) {
   compare_real_packets(random, Network{with_rounded_times(toml, overrides)}, hosts, workers);
 }
 
+std::string random_links(Random& random) {
+  const auto ground = [&] {
+    std::string keys =
+        fmt::format("ground = true, delay = '{}', ", pick(random, {"0 ms", "1 ms", "7 ms", "45 ms"}));
+    keys += fmt::format("rate = '{} Mbit/s', ", pick(random, {1, 3, 30}));
+    keys +=
+        pick(random, {"queue = '20 ms', ", "queue = '8 packets', ", "queue = '150 ms', burst = '3 kB', "});
+    return keys + pick(random, {"loss = '5 %'", "jitter = '3 ms'", "discipline = 'fq_codel'", "loss = 0"});
+  };
+  std::string toml = fmt::format(
+      "[[endpoints]]\nname = 'm'\nlat = 20\nlon = 10\nlinks = [{{ name = 'a' }}, "
+      "{{ name = 'b', avoid = 'a', handover = {{ phase = '{} s' }} }}, ",
+      1 + random.below(30));
+  toml += fmt::format("{{ name = 'lte', {} }}]\n", ground());
+  toml +=
+      fmt::format("[[endpoints]]\nname = 'n'\nlat = 21\nlon = 10\nlinks = [{{ name = 'dsl', {}", ground());
+  toml += pick(random, {" }]\n", ", gateway = 'g1' }]\n", ", pop = 'wide' }]\n"});
+  toml +=
+      "[[changes]]\nknown = '150 ms'\nnode = 'm.lte'\nrate = '500 kbit/s'\ndelay = '4 ms'\nfor = '100 ms'\n";
+  toml += "[[events]]\nat = '260 ms'\nuntil = '340 ms'\nnode = 'g1'\ndown = true\n";
+  return toml + random_outages(random, {"m.lte", "n.dsl", "m.b"}, "p1");
+}
+
+class OracleOfLinks : public Oracle {};
+INSTANTIATE_TEST_SUITE_P(Seeds, OracleOfLinks, testing::Range(1, 7));
+
+TEST_P(OracleOfLinks, SeveralLinksEndAsInThePlainModel) {
+  Random random{key_of(GetParam(), 54)};
+  std::string toml = random_scenario(random, 3);
+  toml += random_endpoints(random) + kPops;
+  toml += random_links(random);
+  const Overrides overrides{{pick(random, {"fibre.between_servers=true", "fibre.detour=0"}),
+                             GetParam() % 2 == 0 ? "record.buckets=true" : "record.buckets=false"}};
+  const unsigned hosts = 1 + GetParam() % 5;
+  const unsigned workers = pick(random, {1, 2, 4});
+  SCOPED_TRACE(
+      fmt::format("{} hosts x {} workers\n{}\n{}", hosts, workers, fmt::join(overrides.sets, "\n"), toml));
+  compare_real_packets(random, Network{with_rounded_times(toml, overrides)}, hosts, workers);
+}
+
 // Two cells with endpoints, whose neighbours overload them each way. The first is so wide that its members
 // cannot always share a satellite.
 std::string random_cells(Random& random) {
