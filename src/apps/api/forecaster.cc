@@ -21,7 +21,7 @@ Random draws(const Scenario& scenario, Draw draw, EndpointId endpoint, RunTime t
 // A measurement has its handovers in it, so the sky's mean nothing to an application.
 bool has_own_handovers(const Endpoint& endpoint) {
   const auto is_measured = [](const LinkTrace& trace) {
-    return !trace.rate_bps.empty() || !trace.loss.empty();
+    return trace.replaces_rate() || (!trace.loss.empty() && !trace.mean_share);
   };
   return is_measured(endpoint.up_trace) || is_measured(endpoint.down_trace);
 }

@@ -27,8 +27,8 @@ TraceGaps::Columns TraceGaps::columns_at(RunTime time) const {
   Columns columns;
   for (const Direction direction : {Direction::kUp, Direction::kDown}) {
     const BucketChanges::Settings settings = settings_at(time, direction);
-    if (const StepSeries* const rates = traced_rates(network_, terminal, direction, settings))
-      columns.each.push_back({rates, 0});
+    if (traced_rates(network_, terminal, direction, settings) && settings.rate.fixed_bps == 0)
+      columns.each.push_back({&network_.trace(terminal, direction)->rate_bps, 0});
     if (const StepSeries& loss = network_.trace(terminal, direction)->loss; !loss.empty() && !settings.loss)
       columns.each.push_back({&loss, 1});
     if (settings.end_epoch <= network_.epoch_at(horizon(time)))
@@ -90,11 +90,11 @@ LinkView TraceGaps::with_rates_from(RunTime time, LinkView link) const {
   const uint32_t terminal = index_of(endpoint_);
   const auto rate_of = [&](Direction direction, double present_bps) {
     const BucketChanges::Settings settings = settings_at(time, direction);
-    const StepSeries* const rates = traced_rates(network_, terminal, direction, settings);
-    if (!settings.new_rate_bps && (rates == nullptr || !rates->is_measured(time))) return present_bps;
-    return rate_within_cell(
-        network_, terminal, direction, time,
-        rates == nullptr ? settings.bucket.rate_bps : rates->mean(time, time + epoch_length_), settings);
+    const std::optional<TracedRates> rates = traced_rates(network_, terminal, direction, settings);
+    if (!settings.new_rate_bps && (!rates || !rates->is_measured(time))) return present_bps;
+    return rate_within_cell(network_, terminal, direction, time,
+                            !rates ? settings.bucket.rate_bps : rates->mean(time, time + epoch_length_),
+                            settings);
   };
   link.up_bps = rate_of(Direction::kUp, link.up_bps);
   link.down_bps = rate_of(Direction::kDown, link.down_bps);

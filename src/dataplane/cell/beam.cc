@@ -246,10 +246,10 @@ Beam::Member& Beam::meet(uint32_t number) {
   const BucketChanges::Settings settings =
       terminal_changes(known, index_of(epoch_->id), terminal, satellite, direction_);
   member.limiter = terminal_limiter(known, index_of(epoch_->id), epoch_, terminal, direction_);
-  const StepSeries* const traced = traced_rates(network, terminal, direction_, settings);
-  if (traced == nullptr || !traced->is_measured(epoch_->start)) {
+  const std::optional<TracedRates> traced = traced_rates(network, terminal, direction_, settings);
+  if (!traced || !traced->is_measured(epoch_->start)) {
     member.pace.reset();
-  } else if (!member.pace) {
+  } else if (!member.pace || member.pace->rates() != *traced) {
     member.pace = std::make_unique<TracedPace>(*traced, member.limiter.rate_bps());
   }
   member.limit = settings.bucket.queue;

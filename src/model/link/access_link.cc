@@ -74,26 +74,27 @@ RateSchedule::Stage AccessLink::untraced(Stage stage, RunTime time) const {
 QueueLimit AccessLink::queue_at(TickTime time) {
   const RunTime whole = std::max(std::chrono::floor<Nanos>(time), now_);
   const QueueLimit queue = terminal_settings_at(whole).bucket.queue;
-  if (queue.unit != QueueLimit::Unit::kNanoseconds || traced_rates_at(whole) == nullptr) return queue;
-  const int64_t bytes =
-      std::llround(to_seconds(Nanos{queue.amount}) * settings_.bucket(direction_).rate_bps / 8);
+  if (queue.unit != QueueLimit::Unit::kNanoseconds) return queue;
+  const std::optional<TracedRates> rates = traced_rates_at(whole);
+  if (!rates) return queue;
+  const int64_t bytes = std::llround(to_seconds(Nanos{queue.amount}) * rates->usual_bps() / 8);
   return {QueueLimit::Unit::kBytes, std::max(bytes, queue.least_bytes)};
 }
 
 std::optional<RateSchedule::Stage> AccessLink::traced_stage_at(RunTime time) {
-  const StepSeries* const rates = traced_rates_at(time);
-  if (rates == nullptr) return std::nullopt;
+  const std::optional<TracedRates> rates = traced_rates_at(time);
+  if (!rates) return std::nullopt;
   const StepSeries::Step step = rates->at(time);
   const BucketChanges::Settings settings = terminal_settings_at(time);
   const uint64_t end_epoch = std::min(settings.end_epoch, network_.epoch_at(time + kLongestQueueWait) + 1);
-  const double rate_bps = step.value > 0 ? step.value : settings_.bucket(direction_).rate_bps;
+  const double rate_bps = step.value > 0 ? step.value : rates->usual_bps();
   return Stage{Limiter::of({rate_bps, queue_at(time), settings.bucket.burst_bytes}, 1,
                            std::min(step.end, network_.epoch_start(end_epoch))),
                step.value == 0 && !LinkTrace::is_dead(step)};
 }
 
-const StepSeries* AccessLink::traced_rates_at(RunTime time) {
-  if (trace_ == nullptr || !trace_->rate_bps.is_measured(time)) return nullptr;
+std::optional<TracedRates> AccessLink::traced_rates_at(RunTime time) {
+  if (trace_ == nullptr || !trace_->rate_bps.is_measured(time)) return std::nullopt;
   return traced_rates(network_, terminal_, direction_, terminal_settings_at(time));
 }
 
@@ -103,8 +104,8 @@ bool AccessLink::is_held(uint64_t packet_key, RunTime occasion) const {
 }
 
 double AccessLink::loss_at(RunTime time) {
-  if (const StepSeries* const rates = traced_rates_at(time);
-      rates != nullptr && LinkTrace::is_dead(rates->at(time)))
+  if (const std::optional<TracedRates> rates = traced_rates_at(time);
+      rates && LinkTrace::is_dead(rates->at(time)))
     return 1;
   if (route_.loss) return *route_.loss;
   return has_traced_loss(time) ? trace_->loss.at(time).value : settings_.noise(direction_).loss;

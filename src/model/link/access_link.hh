@@ -4,6 +4,7 @@
 
 #include "base/fate.hh"
 #include "model/link/link_outlook.hh"
+#include "model/scenario/traced_rates.hh"
 
 // The link between a terminal and its satellite. These rules are the same for an endpoint
 // (dataplane/access/access.hh) and for a synthetic terminal (model/traffic/access_links.hh), which differ
@@ -93,7 +94,7 @@ class AccessLink : public LinkOutlook {
   bool has_traced_loss(RunTime time) const { return trace_ != nullptr && trace_->loss.is_measured(time); }
   double loss_at(RunTime time);
   double draw_loss(RunTime leaves, uint64_t packet_key) const;
-  const StepSeries* traced_rates_at(RunTime time);
+  std::optional<TracedRates> traced_rates_at(RunTime time);
 
   const TerminalSettings& settings_;
   const LinkTrace* trace_;

@@ -34,12 +34,15 @@ BucketChanges::Settings LinkOutlook::terminal_settings_at(RunTime time) {
   const NodeId node = std::max(from_, to_);
   const uint32_t terminal = network_.terminal_of(node);
   const uint64_t epoch = network_.epoch_at(time);
-  const bool names_link = calendar_->changes().changes_a_link_of(node);
-  BucketChanges::Settings settings =
-      terminal_changes({network_, *calendar_}, epoch, terminal,
-                       names_link ? sky_at(std::max(time, now_)).slot->satellite_of[terminal] : kNoNode,
-                       node == from_ ? Direction::kUp : Direction::kDown);
-  if (names_link) settings.end_epoch = epoch + 1;
+  const Direction direction = node == from_ ? Direction::kUp : Direction::kDown;
+  const LinkTrace* const trace = network_.trace(terminal, direction);
+  const bool reads_sky = trace != nullptr && trace->mean_share
+                             ? rate_follows_the_sky({network_, *calendar_}, node)
+                             : calendar_->changes().changes_a_link_of(node);
+  BucketChanges::Settings settings = terminal_changes(
+      {network_, *calendar_}, epoch, terminal,
+      reads_sky ? sky_at(std::max(time, now_)).slot->satellite_of[terminal] : kNoNode, direction);
+  if (reads_sky) settings.end_epoch = epoch + 1;
   return settings;
 }
 

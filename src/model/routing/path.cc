@@ -15,10 +15,10 @@ namespace {
 
 constexpr size_t kMostHops = 255;
 
-void pass(Path& path, const Limiter& limiter, const StepSeries* traced = nullptr) {
+void pass(Path& path, const Limiter& limiter, const std::optional<TracedRates>& traced = {}) {
   const double rate = std::round(limiter.rate_bps());
   if (path.rate_bps == 0 || rate < path.rate_bps) path.rate_bps = rate;
-  if (traced != nullptr) return path.traced_rates.push_back({traced});
+  if (traced) return path.traced_rates.push_back({*traced});
   if (path.untraced_bps == 0 || rate < path.untraced_bps) path.untraced_bps = rate;
 }
 
@@ -57,21 +57,21 @@ Nanos add_access(const Network& network, const Epoch& epoch, NodeId node, Direct
   const KnownNetwork known{network, *epoch.slot->version.calendar};
   const BucketChanges::Settings changed =
       terminal_changes(known, index_of(epoch.id), terminal, epoch.slot->satellite_of[terminal], direction);
-  const StepSeries* const traced = traced_rates(network, terminal, direction, changed);
-  const double mean_bps = traced == nullptr ? 0 : rate_within_cell(network, epoch, terminal, direction);
-  path.is_silent |= traced != nullptr && mean_bps == 0;
+  const std::optional<TracedRates> traced = traced_rates(network, terminal, direction, changed);
+  const double mean_bps = !traced ? 0 : rate_within_cell(network, epoch, terminal, direction);
+  path.is_silent |= traced && mean_bps == 0;
   add_loss(network, epoch, terminal, direction, changed.loss, path);
   const SightLine sight{network, terminal, epoch.slot->satellite_of[terminal]};
   add_timed_loss(epoch, sight.losses(epoch.start, epoch.end), path);
-  const bool is_measured = traced != nullptr && traced->is_measured(epoch.start);
+  const bool is_measured = traced && traced->is_measured(epoch.start);
   pass(path,
-       traced != nullptr ? Limiter::of({std::max(mean_bps, 1.0)})
-                         : terminal_limiter(known, index_of(epoch.id), &epoch, terminal, direction),
-       is_measured ? traced : nullptr);
+       traced ? Limiter::of({std::max(mean_bps, 1.0)})
+              : terminal_limiter(known, index_of(epoch.id), &epoch, terminal, direction),
+       is_measured ? traced : std::nullopt);
   if (const std::optional<uint32_t> cell = cell_of(network, node)) {
     const Limiter shared = cell_limiter(network, *cell, direction, epoch.start);
     pass(path, shared);
-    if (is_measured) path.traced_rates.back() = {traced, shared.rate_bps(), changed.bucket.burst_bytes};
+    if (is_measured) path.traced_rates.back() = {*traced, shared.rate_bps(), changed.bucket.burst_bytes};
   }
   const Nanos propagation = terminal < network.endpoints()
                                 ? epoch.endpoints[terminal].propagation

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "model/scenario/traced_rates.hh"
 #include "model/topology/epoch.hh"
 
 namespace skein {
@@ -15,7 +16,7 @@ struct Path {
   double rate_bps = 0;        // Of its slowest bucket. 0 if it passes none.
   // Where an end's rate follows a trace, `rate_bps` has the epoch's mean. These give it at any moment.
   struct TracedEnd {
-    const StepSeries* rates = nullptr;
+    std::optional<TracedRates> rates;
     double cell_bps = 0;      // 0 if it is in no cell.
     int64_t burst_bytes = 0;  // Only in a cell.
   };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/time.hh"
@@ -59,6 +60,10 @@ struct LinkTrace {
   StepSeries loss;
   // The link's rate until one is measured, and the spread of its draws. Its settings have the trace's mean.
   double own_rate_bps = 0, own_spread_bps = 0;
+  // If this is set, `rate_bps` holds shares of the link's own rate, which its settings keep.
+  std::optional<double> mean_share;
+
+  bool replaces_rate() const { return !rate_bps.empty() && !mean_share; }
 
   // A step may begin before run time 0 and never end, so its length need not fit in Nanos.
   static bool is_dead(const StepSeries::Step& rate) {

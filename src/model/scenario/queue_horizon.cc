@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "model/scenario/limits.hh"
+#include "model/scenario/rain.hh"
 #include "model/scenario/reading.hh"
 
 namespace skein {
@@ -24,7 +25,8 @@ Nanos shortest_slot(const Scenario& scenario) {
 }
 
 bool sets_buckets(const Event& event) {
-  return event.rate_bps || event.up_rate_bps || event.down_rate_bps || event.queue || event.burst_bytes;
+  return event.alters_rate(Direction::kUp) || event.alters_rate(Direction::kDown) || event.queue ||
+         event.burst_bytes;
 }
 
 bool sets_links(const Event& event) { return event.down || !event.handover_to.empty(); }
@@ -124,10 +126,14 @@ void QueueHorizon::add(const Event& event, bool was_put_off) {
   if (event.times_again) known_.clear();  // It may have stretched a queue.
   ++count_;
   for (const Direction direction : {Direction::kUp, Direction::kDown}) {
-    if (const std::optional<double> rate_bps = event.rate_for(direction))
-      set(subject.rates[static_cast<size_t>(direction)], until, {start, count_, *rate_bps});
+    const auto note = [&](std::array<Steps, 2>& steps, RateChange rate) {
+      set(steps[static_cast<size_t>(direction)], until,
+          {start, count_, rate, {}, next_epoch(start + event.ramp)});
+    };
+    if (const std::optional<RateChange> rate = event.rate_for(direction)) note(subject.rates, *rate);
+    if (event.rain_mm_h) note(subject.rains, {0, share_in_rain(direction, *event.rain_mm_h)});
   }
-  if (event.queue) set(subject.queue, until, {start, count_, 0, *event.queue});
+  if (event.queue) set(subject.queue, until, {start, count_, {}, *event.queue});
 }
 
 // A row is like an event that is older than any other. Once it has ended, what is queued may still go at its
@@ -256,7 +262,7 @@ RunTime QueueHorizon::at_terminals(const Event& change, const Query& query) {
   for (const auto& [group, settings, direction] : senders_) {
     const auto has = [&own = group](const Area& some) { return some.group.empty() || some.group == own; };
     if (!has(area) ||
-        !(sets_links(change) || change.rate_for(direction) || change.queue || change.burst_bytes))
+        !(sets_links(change) || change.alters_rate(direction) || change.queue || change.burst_bytes))
       continue;
     const RunTime joined = direction == Direction::kUp ? query.known : at_satellites({}, query);
     const OutageSettings& outages = settings.outages;
@@ -287,12 +293,12 @@ RunTime QueueHorizon::at_terminals(const Event& change, const Query& query) {
 QueueHorizon::Limits QueueHorizon::limits_at(const Buckets& buckets, RunTime time) {
   Limits limits;
   // The newest that all have, and then each newer one that some may have.
-  const auto candidates = [&](const auto& steps_of) {
+  const auto candidates_at = [&](RunTime when, const auto& steps_of) {
     std::vector<Setting> found(1);
     const auto at = [&](const Subject* subject) {
       const Steps& steps = steps_of(*subject);
-      const auto next = steps.upper_bound(time);
-      if (next != steps.end()) limits.until = std::min(limits.until, next->first);
+      const auto next = steps.upper_bound(when);
+      if (next != steps.end() && when == time) limits.until = std::min(limits.until, next->first);
       return steps.empty() ? Setting{} : std::prev(next)->second;
     };
     for (const Subject* subject : buckets.all) {
@@ -309,14 +315,30 @@ QueueHorizon::Limits QueueHorizon::limits_at(const Buckets& buckets, RunTime tim
     if (next != subject->listed.end()) limits.until = std::min(limits.until, next->first);
     if (next != subject->listed.begin()) usual_bps = std::prev(next)->second;
   }
-  double top_bps = 0;
+  // A ramp is somewhere between its own setting and those that held just before it.
+  const auto candidates = [&](const auto& steps_of) {
+    std::vector<Setting> found;
+    for (std::set<RunTime> times{time}; !times.empty();) {
+      const RunTime when = times.extract(std::prev(times.end())).value();
+      for (const Setting& one : candidates_at(when, steps_of)) {
+        found.push_back(one);
+        if (when >= one.ramp_end) continue;
+        times.insert(one.start - 1ns);
+        if (when == time) limits.until = std::min(limits.until, one.ramp_end);
+      }
+    }
+    return found;
+  };
+  const auto way = static_cast<size_t>(buckets.direction);
+  double wettest = 1, driest = 0, top_bps = 0;
+  for (const Setting& rain : candidates([&](const Subject& one) -> auto& { return one.rains[way]; })) {
+    wettest = std::min(wettest, rain.rate.share);
+    driest = std::max(driest, rain.rate.share);
+  }
   limits.least_bps = HUGE_VAL;
-  for (const Setting& rate : candidates([&](const Subject& one) -> auto& {
-         return one.rates[static_cast<size_t>(buckets.direction)];
-       })) {
-    const bool is_usual = rate.number == 0;
-    top_bps = std::max(top_bps, is_usual ? usual_bps.second : rate.rate_bps);
-    limits.least_bps = std::min(limits.least_bps, is_usual ? usual_bps.first : rate.rate_bps);
+  for (const Setting& each : candidates([&](const Subject& one) -> auto& { return one.rates[way]; })) {
+    top_bps = std::max(top_bps, (each.rate * driest).of(usual_bps.second));
+    limits.least_bps = std::min(limits.least_bps, (each.rate * wettest).of(usual_bps.first));
   }
   limits.least_bps *= buckets.least_fraction;
   for (const Setting& size : candidates([](const Subject& one) -> auto& { return one.queue; })) {

@@ -41,8 +41,9 @@ class QueueHorizon {
   struct Setting {
     RunTime start = RunTime::min();  // That of no event.
     size_t number = 0;
-    double rate_bps = 0;
+    RateChange rate;
     QueueLimit queue;
+    RunTime ramp_end = RunTime::min();
 
     bool is_newer_than(const Setting& other) const {
       return std::pair{start, number} > std::pair{other.start, other.number};
@@ -51,7 +52,7 @@ class QueueHorizon {
   using Steps = std::map<RunTime, Setting>;
   struct Subject {
     std::optional<Area> area;
-    std::array<Steps, 2> rates;  // By direction.
+    std::array<Steps, 2> rates, rains;  // By direction.
     Steps queue;
     // The least and the greatest rate that a table's rows may give it, from each time on.
     std::map<RunTime, std::pair<double, double>> listed;

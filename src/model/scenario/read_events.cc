@@ -75,10 +75,30 @@ std::vector<BucketSpec> buckets_of(const Reading& reading, const Event& event) {
   return {event.names.size() == 1 ? reading.scenario.satellite : reading.scenario.isl};
 }
 
+// A rate may be given as a share of the link's own, which --scale leaves alone.
+void read_rate_or_share(Section& section, std::string_view key, double scale, std::optional<double>& rate_bps,
+                        std::optional<double>& share) {
+  if (!section.has(key)) return;
+  const Quantity given = section.any_quantity(key, {kLinkRates, {Dimension::kFraction, "0.001 %", "1000 %"}});
+  if (given.dimension == Dimension::kFraction) {
+    share = given.value;
+  } else {
+    rate_bps = read_rate(section, key, kLinkRates, scale);
+  }
+}
+
+void read_ramp(Section& section, Event& event) {
+  if (!event.alters_rate(Direction::kUp) && !event.alters_rate(Direction::kDown) && !event.loss &&
+      !event.delay)
+    section.refuse("ramp", "only a rate, rain, loss or delay can come by degrees; add one, or remove this");
+  event.ramp = section.time("ramp", kRunTimes);
+}
+
 void read_impairment(Section& section, Event& event, bool is_terminal) {
   constexpr Range kRoutersDelays{Dimension::kTime, "0 s", "1 s"};  // A link's whole delay must fit 31 bits.
-  event.up_rate_bps = section.optional_quantity("up_rate", kLinkRates);
-  event.down_rate_bps = section.optional_quantity("down_rate", kLinkRates);
+  read_rate_or_share(section, "up_rate", 1, event.up_rate_bps, event.up_share);
+  read_rate_or_share(section, "down_rate", 1, event.down_rate_bps, event.down_share);
+  event.rain_mm_h = section.optional_quantity("rain", {Dimension::kRainfall, "0 mm/h", "300 mm/h"});
   event.loss = section.optional_quantity("loss", kShares);
   if (section.has("delay")) event.delay = section.time("delay", is_terminal ? kDelays : kRoutersDelays);
 }
@@ -100,8 +120,9 @@ void read_bucket_change(const Reading& reading, Section& section, Event& event) 
                     listed_excerpts(event.names)));
   }
   read_impairment(section, event, is_terminal);
-  if (section.has("rate"))
-    event.rate_bps = read_rate(section, "rate", kLinkRates, is_terminal ? 1 : reading.scale);
+  if (!is_terminal)
+    section.forbid({"rain"}, "rain slows only terminals' links; name a region, a group or an endpoint");
+  read_rate_or_share(section, "rate", is_terminal ? 1 : reading.scale, event.rate_bps, event.share);
   if (section.has("queue")) event.queue = read_queue(section, "queue", is_endpoint);
   if (event.queue && event.queue->least_bytes > 0 && !is_endpoint)
     event.queue->least_bytes = std::llround(largest_packet_bytes(reading.scenario));
@@ -129,8 +150,8 @@ void read_bucket_change(const Reading& reading, Section& section, Event& event) 
 }
 
 bool is_endpoints_outage(const Reading& reading, const Event& event) {
-  const bool is_loss_alone = event.loss && !event.rate_for(Direction::kUp) &&
-                             !event.rate_for(Direction::kDown) && !event.queue && !event.burst_bytes &&
+  const bool is_loss_alone = event.loss && !event.alters_rate(Direction::kUp) &&
+                             !event.alters_rate(Direction::kDown) && !event.queue && !event.burst_bytes &&
                              !event.management && !event.delay;
   return event.names.size() == 1 && endpoint_of(reading, event) != nullptr && (event.down || is_loss_alone);
 }
@@ -163,13 +184,13 @@ Event read_event(const Reading& reading, Section& section, std::optional<RunTime
   event.announced = !section.has("announced") || section.flag("announced", true);
   event.down = section.has("down") && section.flag("down", false);
   if (event.down) {
-    section.forbid(with_management_keys(
-                       {"rate", "up_rate", "down_rate", "queue", "burst", "loss", "delay", "handover_to"}),
+    section.forbid(with_management_keys({"rain", "rate", "up_rate", "down_rate", "queue", "burst", "loss",
+                                         "delay", "handover_to"}),
                    "what is down carries nothing; make this an event of its own");
   } else if (section.has("handover_to")) {
-    section.forbid(
-        with_management_keys({"link", "rate", "up_rate", "down_rate", "queue", "burst", "loss", "delay"}),
-        "an event with handover_to takes only at, until and node");
+    section.forbid(with_management_keys(
+                       {"link", "rain", "rate", "up_rate", "down_rate", "queue", "burst", "loss", "delay"}),
+                   "an event with handover_to takes only at, until and node");
     if (reading.scenario.endpoints[reading.endpoints.require(event.names[0], section, "node")].is_server()) {
       section.refuse("node", "a server has no satellite to leave; name an endpoint with lat and lon");
     }
@@ -177,14 +198,15 @@ Event read_event(const Reading& reading, Section& section, std::optional<RunTime
   } else {
     read_bucket_change(reading, section, event);
   }
+  if (section.has("ramp")) read_ramp(section, event);
   event.ends_exactly = is_endpoints_outage(reading, event);
   return event;
 }
 
 Words event_keys() {
-  return with_management_keys({"at", "until", "node", "link", "group", "region", "announced", "down", "rate",
-                               "up_rate", "down_rate", "queue", "burst", "loss", "delay", "handover_to",
-                               "cell"});
+  return with_management_keys({"at", "until", "node", "link", "group", "region", "announced", "down", "rain",
+                               "ramp", "rate", "up_rate", "down_rate", "queue", "burst", "loss", "delay",
+                               "handover_to", "cell"});
 }
 
 void read_events(Reading& reading) {

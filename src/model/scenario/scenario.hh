@@ -350,12 +350,17 @@ struct Event {
   Nanos ramp{0};  // How long its rates, rain, loss and delay take to come.
 
   bool changes_buckets() const {
-    return rate_bps || up_rate_bps || down_rate_bps || queue || burst_bytes || management || loss || delay;
+    return alters_rate(Direction::kUp) || alters_rate(Direction::kDown) || queue || burst_bytes ||
+           management || loss || delay;
   }
-  std::optional<double> rate_for(Direction direction) const {
-    const std::optional<double>& own = direction == Direction::kUp ? up_rate_bps : down_rate_bps;
-    return own ? own : rate_bps;
+  std::optional<RateChange> rate_for(Direction direction) const {
+    const bool is_up = direction == Direction::kUp;
+    if (const auto& own = is_up ? up_rate_bps : down_rate_bps) return RateChange{*own, 0};
+    if (const auto& own = is_up ? up_share : down_share) return RateChange{0, *own};
+    if (!rate_bps && !share) return std::nullopt;
+    return RateChange{rate_bps.value_or(0), share.value_or(0)};
   }
+  bool alters_rate(Direction direction) const { return rate_for(direction) || rain_mm_h; }
   bool is_change() const { return known > RunTime{}; }
 };
 

@@ -153,12 +153,15 @@ bool TimedTable::assume_unit(size_t column, std::string_view unit) {
 }
 
 std::optional<double> TimedTable::value_in(std::string_view text, size_t column) {
-  const Range& range = columns_[column].range;
   if (text.empty() && !columns_[column].required) return std::nullopt;
   is_used_[column] = true;
   std::optional<Quantity> quantity = parse_quantity(text);
   if (const std::optional<Quantity>& unit = units_[column]; !quantity && unit)
     quantity = Quantity{reader_.number_in(text, column) * unit->value, unit->dimension};
+  const std::optional<Range>& other = columns_[column].other_range;
+  const Range& range =
+      quantity && other && quantity->dimension == other->dimension ? *other : columns_[column].range;
+  last_dimension_ = range.dimension;
   if (!quantity || quantity->dimension != range.dimension) {
     fail(fmt::format("{} under {} needs a unit, there or in brackets in the heading; write {}", excerpt(text),
                      excerpt(reader_.heading(column)), how_to_write(range.dimension)));

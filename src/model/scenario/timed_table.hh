@@ -20,8 +20,9 @@ class TimedTable {
     Words names;  // Messages use the first.
     Range range;
     bool required = false;
-    Words later_names;      // Known from scenario format 3 on.
-    bool is_spare = false;  // It only helps to read another, so nothing is missing if it is empty.
+    Words later_names;                 // Known from scenario format 3 on.
+    bool is_spare = false;             // It only helps to read another, so nothing is missing if it is empty.
+    std::optional<Range> other_range;  // For values whose unit, in the cell or in brackets, belongs to this.
   };
 
   // `columns` are those besides the time.
@@ -43,6 +44,8 @@ class TimedTable {
   std::optional<double> value(size_t column) { return value_in(text(column), column); }
   // The same for `text`, a part of the cell.
   std::optional<double> value_in(std::string_view text, size_t column);
+  // What the last value that was read measures.
+  Dimension last_dimension() const { return last_dimension_; }
   // For a column whose heading gives none. Returns whether it gives none.
   bool assume_unit(size_t column, std::string_view unit);
   const std::vector<ColumnSurvey>& survey() const { return survey_; }
@@ -68,6 +71,7 @@ class TimedTable {
   std::vector<std::optional<Quantity>> units_;
   std::vector<bool> is_used_;
   std::vector<std::string> used_elsewhere_;
+  Dimension last_dimension_ = Dimension::kTime;
   std::optional<Nanos> origin_;
   Nanos time_{0}, last_step_{0};
   std::optional<bool> has_zone_;  // Of the last row that had a date.

@@ -214,11 +214,12 @@ void follow_trace(Reading& reading, Section& section, BothWays both, const Drawn
     settings.access_delay = settings.delay_spread = settings.up_noise.jitter = settings.down_noise.jitter =
         Nanos{0};
   }
-  if ((has_rates || has_delays) && !section.has("handover"))
+  if ((up.replaces_rate() || down.replaces_rate() || has_delays) && !section.has("handover"))
     switch_outages_off(reading, section, settings.outages);
   for (auto [trace, bucket, noise] : {std::tuple{&up, &settings.up, &settings.up_noise},
                                       std::tuple{&down, &settings.down, &settings.down_noise}}) {
-    if (trace->rate_bps.empty()) continue;
+    if (trace->mean_share) trace->mean_share = trace->rate_bps.mean(reading.scenario.duration);
+    if (!trace->replaces_rate()) continue;
     trace->own_rate_bps = bucket->rate_bps;
     trace->own_spread_bps = noise->rate_spread_bps;
     bucket->rate_bps = std::max(trace->rate_bps.mean(reading.scenario.duration), kMinLinkRateBps);
@@ -294,7 +295,7 @@ void warn_of_traced_outages(Reading& reading) {
   std::vector<std::string> names;
   for (const Endpoint& endpoint : reading.scenario.endpoints) {
     const auto replaces_link = [](const LinkTrace& trace) {
-      return !trace.rate_bps.empty() || !trace.delay_ns.empty();
+      return trace.replaces_rate() || !trace.delay_ns.empty();
     };
     if ((replaces_link(endpoint.up_trace) || replaces_link(endpoint.down_trace)) &&
         !endpoint.settings.outages.has_outages())

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <utility>
 
 #include "base/errors.hh"
 #include "base/text.hh"
@@ -27,11 +28,15 @@ TimedTable open_trace_table(InputFile& file) {
         R"({} has no header; for Mahimahi's format, write trace = {{ up = "FILE", down = "FILE" }})",
         file.name));
   }
-  constexpr Range kAnyRate{Dimension::kRate, "0 bit/s", "100 Tbit/s"};
+  const auto rates = [](Words names) {
+    return TimedTable::Column{.names = std::move(names),
+                              .range = {Dimension::kRate, "0 bit/s", "100 Tbit/s"},
+                              .other_range = Range{Dimension::kFraction, "0 %", "1000 %"}};
+  };
   return {file,
-          {{{"rate", "bandwidth", "capacity"}, kAnyRate},
-           {{"up_rate", "uplink", "up"}, kAnyRate},
-           {{"down_rate", "downlink", "down"}, kAnyRate},
+          {rates({"rate", "bandwidth", "capacity"}),
+           rates({"up_rate", "uplink", "up"}),
+           rates({"down_rate", "downlink", "down"}),
            {{"delay"}, kDelays},
            {{"up_delay"}, kDelays},
            {{"down_delay"}, kDelays},
@@ -49,6 +54,7 @@ struct TraceLane {
   double untraced = 0;
   bool has_own = false;
   std::optional<double> latest;
+  bool has_shares = false;  // In place of rates.
 
   bool is_down() const { return both_ways == kRates ? latest == 0.0 : both_ways == kLosses && latest == 1.0; }
 };
@@ -80,6 +86,8 @@ class TraceRows {
                            : Row::kWorking);
       if (has_value && !is_down && delay == kRoundTrip && !trace.up.delay_ns.empty()) note_round_trip();
     }
+    if (lanes[0].has_shares) trace.up.mean_share = trace.up.rate_bps.mean();
+    if (lanes[1].has_shares) trace.down.mean_share = trace.down.rate_bps.mean();
     report();
     if (const double longest = std::max(trace.up.delay_ns.greatest(), trace.down.delay_ns.greatest());
         longest > 0 && longest < 1e6)
@@ -120,16 +128,22 @@ class TraceRows {
   bool add(TraceLane& lane, Nanos start) {
     const std::optional<double> value = value_for(lane);
     if (!value) return false;
+    const bool is_share = lane.both_ways == kRates && table_.last_dimension() == Dimension::kFraction;
+    if (std::exchange(lane.has_shares, is_share) != is_share && lane.latest)
+      table_.fail("one direction has both rates and shares of its own rate; keep to one of the two");
     // The cells above were empty, and so changed nothing.
     if (lane.series->empty() && table_.time() > start) {
-      if (file_.format > 2) {
+      if (is_share) {
+        lane.series->add(start, 1);
+      } else if (file_.format > 2) {
         lane.series->stand_in(lane.untraced, table_.time());
       } else {
         file_.warn_of_format(fmt::format("line {} also fills the empty cells above it", table_.line()));
       }
     }
-    lane.series->add(table_.time(),
-                     *value > 0 ? std::max(*value, lane.both_ways == kRates ? kMinLinkRateBps : 0) : 0);
+    lane.series->add(
+        table_.time(),
+        *value > 0 ? std::max(*value, lane.both_ways == kRates && !is_share ? kMinLinkRateBps : 0) : 0);
     lane.latest = value;
     return true;
   }

@@ -10,10 +10,14 @@ namespace skein {
 namespace {
 
 auto settings_of(const Event& event) {
-  return std::array{event.rate_bps.has_value(),      event.up_rate_bps.has_value(),
-                    event.down_rate_bps.has_value(), event.queue.has_value(),
-                    event.burst_bytes.has_value(),   event.loss.has_value(),
-                    event.delay.has_value(),         event.management.has_value()};
+  return std::array{event.rate_for(Direction::kUp).has_value(),
+                    event.rate_for(Direction::kDown).has_value(),
+                    event.rain_mm_h.has_value(),
+                    event.queue.has_value(),
+                    event.burst_bytes.has_value(),
+                    event.loss.has_value(),
+                    event.delay.has_value(),
+                    event.management.has_value()};
 }
 
 // Removes the events with no end, each of whose settings a later one had replaced before `epoch`.
@@ -68,7 +72,7 @@ KnownEvents::KnownEvents(const Network& network, const SkyOrders& first_orders)
     const PlannedEvent planned = plan_event(network, event);
     (event.is_change() ? pending_[planned.known_epoch] : layers_.front()).push_back(planned);
   }
-  note_tokens(layers_.front());
+  note_what_looks_back(layers_.front());
   if (!pending_.empty()) version_.calendar = std::make_shared<Calendar>(network, layers_.front());
   if (!first_orders.empty())
     version_.calendar = std::make_shared<Calendar>(version_.calendar->with_orders(0, first_orders));
@@ -108,7 +112,7 @@ void KnownEvents::apply(uint64_t epoch, const std::vector<PlannedEvent>& events)
   }
   forget_spent(epoch, top);
   top.insert(top.end(), events.begin(), events.end());
-  note_tokens(events);
+  note_what_looks_back(events);
   events_laid_ += top.size();
   version_ = {version_.number + 1,
               std::make_shared<Calendar>(network_, *version_.calendar, layers_.size(), top), epoch,
@@ -121,7 +125,11 @@ void KnownEvents::apply(uint64_t epoch, const std::vector<PlannedEvent>& events)
   layers_.push_back(std::move(top));
 }
 
-void KnownEvents::note_tokens(const std::vector<PlannedEvent>& events) {
+void KnownEvents::note_what_looks_back(const std::vector<PlannedEvent>& events) {
+  for (const PlannedEvent& planned : events) {
+    if (const Nanos ramp = planned.event->ramp; ramp > Nanos{0})
+      ramps_.emplace(planned.first_epoch + network_.epoch_at(RunTime{ramp}), planned.first_epoch);
+  }
   may_have_tokens_ = may_have_tokens_ || std::ranges::any_of(events, [&](const PlannedEvent& planned) {
                        const bool is_on_satellite =
                            planned.other == kNoNode && network_.is_satellite(planned.node);
@@ -132,18 +140,22 @@ void KnownEvents::note_tokens(const std::vector<PlannedEvent>& events) {
 // Events that are over or replaced are left out. So are handovers that have begun and have no end: the slots
 // carry those on. What went down is kept for as long as a packet that it cut off may still wait, at its
 // satellite and then for its link. A rate is kept for as long as tokens that were earned at it count.
+// Whatever a ramp starts from is kept for as long as that ramp matters.
 void KnownEvents::forget_spent(uint64_t epoch, std::vector<PlannedEvent>& events) const {
   const uint64_t longest_wait = network_.epoch_at(RunTime{3 * kLongestQueueWait});
   const uint64_t tokens_last = may_have_tokens_ ? network_.epoch_at(RunTime{kLongestQueueWait}) + 1 : 0;
+  uint64_t needed_from = epoch - std::min(epoch, tokens_last);
+  for (auto ramp = ramps_.begin(); ramp != ramps_.end() && ramp->first + 1 >= needed_from; ++ramp)
+    needed_from = std::min(needed_from, ramp->second);
   std::erase_if(events, [&](const PlannedEvent& planned) {
     const bool is_carried = planned.handover_to != kNoNode && planned.end_epoch == UINT64_MAX;
     const uint64_t kept_for = planned.event->down         ? longest_wait
-                              : planned.changes_buckets() ? tokens_last
+                              : planned.changes_buckets() ? epoch - needed_from
                                                           : 0;
     const bool is_over = planned.end_epoch < epoch && epoch - planned.end_epoch > kept_for;
     return is_over || (is_carried && planned.first_epoch < epoch);
   });
-  forget_replaced(network_, epoch - std::min(epoch, tokens_last), events);
+  forget_replaced(network_, needed_from, events);
 }
 
 }  // namespace skein

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "model/topology/slot.hh"
 
@@ -32,7 +33,7 @@ class KnownEvents {
   uint64_t events_laid() const { return events_laid_; }
 
  private:
-  void note_tokens(const std::vector<PlannedEvent>& events);
+  void note_what_looks_back(const std::vector<PlannedEvent>& events);
   void forget_spent(uint64_t epoch, std::vector<PlannedEvent>& events) const;
 
   const Network& network_;
@@ -43,6 +44,7 @@ class KnownEvents {
   std::vector<std::vector<PlannedEvent>> layers_{1};  // What those of the calendar were made from.
   uint64_t events_laid_ = 0;
   SkyVersion version_;
+  std::set<std::pair<uint64_t, uint64_t>, std::greater<>> ramps_;  // The last epoch of each, and its first.
   bool may_have_tokens_ = false;  // Some bucket that an event changes may have had a burst.
 };
 

@@ -5,6 +5,7 @@
 
 #include "model/scenario/limits.hh"
 #include "model/scenario/queue_horizon.hh"
+#include "model/scenario/rain.hh"
 #include "model/topology/link_rates.hh"
 
 namespace skein {
@@ -15,16 +16,24 @@ using Events = std::vector<const Event*>;
 // A queue that filled at the highest rate may have to drain at the lowest, but only while events last.
 double longest_wait_s(const BucketSpec& usual, double least_fraction, double packet_bytes,
                       const Events& events) {
-  double fastest = usual.rate_bps, slowest = usual.rate_bps;
+  double fastest = usual.rate_bps, slowest = usual.rate_bps, most_share = 1, least_share = 1, wettest = 1;
   RunTime first = kNever, last{};
   for (const Event* event : events) {
     for (const Direction direction : {Direction::kUp, Direction::kDown}) {
-      fastest = std::max(fastest, event->rate_for(direction).value_or(fastest));
-      slowest = std::min(slowest, event->rate_for(direction).value_or(slowest));
+      if (const RateChange rate = event->rate_for(direction).value_or(RateChange{}); rate.share == 0) {
+        fastest = std::max(fastest, rate.fixed_bps);
+        slowest = std::min(slowest, rate.fixed_bps);
+      } else {
+        most_share = std::max(most_share, rate.share);
+        least_share = std::min(least_share, rate.share);
+      }
+      wettest = std::min(wettest, share_in_rain(direction, event->rain_mm_h.value_or(0)));
     }
     first = std::min(first, event->at);
     last = std::max(last, event->until);
   }
+  fastest *= most_share;
+  slowest = std::max(slowest * least_share * wettest, kMinLinkRateBps);
   double bytes = bytes_in_queue(usual.queue, fastest);
   for (const Event* event : events)
     bytes = std::max(bytes, bytes_in_queue(event->queue.value_or(usual.queue), fastest));

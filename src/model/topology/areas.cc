@@ -30,6 +30,35 @@ struct Cap {
   }
 };
 
+// Adds a copy of the event for each of a moving endpoint's stays in the cap.
+void add_stays(const Network& network, const Cap& cap, const PlannedEvent& planned,
+               std::vector<PlannedEvent>& events) {
+  constexpr double kMostRadiansPerS = 2e-3, kLongestStep = 1e9;  // Nothing is as fast, except in a jump.
+  const Scenario& scenario = network.scenario();
+  const double most_per_epoch = kMostRadiansPerS * scenario.time.dilation * to_seconds(scenario.time.epoch);
+  const auto site_in = [&](uint64_t epoch) {
+    return network.terminal_site(network.terminal_of(planned.node), epoch);
+  };
+  const uint64_t end =
+      std::min(planned.end_epoch, network.epoch_at(RunTime{scenario.duration + scenario.grace}) + 1);
+  bool was_inside = false;
+  for (uint64_t epoch = planned.first_epoch; epoch < end;) {
+    const Site site = site_in(epoch);
+    const bool is_inside = cap.holds(site);
+    if (is_inside && !was_inside) {
+      events.push_back(planned);
+      events.back().first_epoch = epoch;
+      events.back().epochs_late = epoch - planned.first_epoch;
+    }
+    if (std::exchange(was_inside, is_inside) && !is_inside) events.back().end_epoch = epoch;
+    const double to_edge = std::fabs(trig::acos(dot(site.up, cap.axis)) - trig::acos(cap.least_cosine));
+    auto step = static_cast<uint64_t>(std::clamp(to_edge / most_per_epoch, 1.0, kLongestStep));
+    step = std::min(step, end - epoch);
+    while (step > 1 && cap.holds(site_in(epoch + step)) != is_inside) step /= 2;
+    epoch += step;
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<const Areas> Areas::extend(std::shared_ptr<const Areas> known, const Network& network,
@@ -51,6 +80,10 @@ std::shared_ptr<const Areas> Areas::extend(std::shared_ptr<const Areas> known, c
     const Cap cap{network.scenario(), *area};
     for (uint32_t endpoint = 0; endpoint < network.endpoints() && area->group.empty(); ++endpoint) {
       planned.node = network.terminal_node(endpoint);
+      if (planned.event->rain_mm_h && network.moves(endpoint) && network.scenario().time.dilation > 0) {
+        add_stays(network, cap, planned, events);
+        continue;
+      }
       if (!network.is_server(planned.node) && !network.is_ground_link(planned.node) &&
           cap.holds(network.terminal_site(endpoint, planned.first_epoch)))
         events.push_back(planned);

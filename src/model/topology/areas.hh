@@ -17,7 +17,8 @@ struct PlannedEvent;
 class Areas {
  public:
   // Gives each event on an area that area's NodeId, and follows it with a copy for each endpoint that is in
-  // the area when it starts. Returns `known` itself unless the events name an area that it lacks.
+  // the area when it starts. Rain falls on a moving one whenever it is there. Returns `known` itself unless
+  // the events name an area that it lacks.
   static std::shared_ptr<const Areas> extend(std::shared_ptr<const Areas> known, const Network& network,
                                              std::vector<PlannedEvent>& events);
 

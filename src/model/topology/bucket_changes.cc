@@ -1,9 +1,11 @@
 #include "model/topology/bucket_changes.hh"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "model/scenario/limits.hh"
+#include "model/scenario/rain.hh"
 #include "model/topology/calendar.hh"
 #include "model/topology/event_epochs.hh"
 
@@ -55,14 +57,20 @@ std::vector<BucketChanges::Step> BucketChanges::flatten(std::span<const PlannedE
   for (const RunTime time : boundaries) {
     for (; next != events.end() && start_of((*next)->first_epoch) <= time; ++next) {
       const Event& event = *(*next)->event;
-      if (event.rate_bps) started[kRate].push_back(*next);
-      if (event.up_rate_bps) started[kUpRate].push_back(*next);
-      if (event.down_rate_bps) started[kDownRate].push_back(*next);
-      if (event.loss) started[kLoss].push_back(*next);
-      if (event.delay) started[kDelay].push_back(*next);
-      if (event.queue) started[kQueue].push_back(*next);
-      if (event.burst_bytes) started[kBurst].push_back(*next);
-      if (event.management) started[kManagement].push_back(*next);
+      const auto start = [&](Setting setting) {
+        std::vector<const PlannedEvent*>& stack = started[setting];
+        stack.insert(std::ranges::partition_point(
+                         stack, [&](const PlannedEvent* older) { return older->precedes(**next); }),
+                     *next);
+      };
+      if (event.rate_for(Direction::kUp)) start(kUpRate);
+      if (event.rate_for(Direction::kDown)) start(kDownRate);
+      if (event.rain_mm_h) start(kRain);
+      if (event.loss) start(kLoss);
+      if (event.delay) start(kDelay);
+      if (event.queue) start(kQueue);
+      if (event.burst_bytes) start(kBurst);
+      if (event.management) start(kManagement);
     }
     Step& step = steps.emplace_back(Step{time});
     for (size_t setting = 0; setting < kSettings; ++setting) {
@@ -87,36 +95,72 @@ void BucketChanges::find(RunTime time, Subject subject, Found& found) const {
   }
 }
 
+BucketChanges::Found BucketChanges::find(RunTime time, const Subjects& subjects) const {
+  Found found;
+  find(time, subjects.first, found);
+  find(time, subjects.second, found);
+  for (const NodeId area : subjects.areas) find(time, {area, kNoNode}, found);
+  return found;
+}
+
 BucketChanges::Settings BucketChanges::in(uint64_t epoch, const BucketSpec& usual, Subject first,
                                           Subject second) const {
-  Found found;
-  for (const Subject& subject : {first, second}) find(start_of(epoch), subject, found);
-  return apply(found, usual, Direction::kUp);
+  return apply(start_of(epoch), {first, second}, usual, Direction::kUp);
 }
 
 BucketChanges::Settings BucketChanges::of_terminal(RunTime time, const BucketSpec& usual, Direction direction,
                                                    NodeId terminal, NodeId satellite,
                                                    std::span<const NodeId> areas) const {
-  Found found;
-  find(time, {terminal, kNoNode}, found);
-  find(time, {satellite, terminal}, found);
-  for (const NodeId area : areas) find(time, {area, kNoNode}, found);
-  return apply(found, usual, direction);
+  return apply(time, {{terminal, kNoNode}, {satellite, terminal}, areas}, usual, direction);
 }
 
-BucketChanges::Settings BucketChanges::apply(const Found& found, const BucketSpec& usual,
+double BucketChanges::progress_of(const PlannedEvent& planned, RunTime time) const {
+  const Nanos ramp = planned.event->ramp;
+  if (ramp == Nanos{0}) return 1;
+  const Nanos passed =
+      (time - start_of(planned.first_epoch - planned.epochs_late)) / epoch_ * epoch_ + epoch_ / 2;
+  return std::min(1.0, to_seconds(passed) / to_seconds(ramp));
+}
+
+BucketChanges::Settings BucketChanges::apply(RunTime time, const Subjects& subjects, const BucketSpec& usual,
                                              Direction direction) const {
+  const Found found = find(time, subjects);
   const Winners& newest = found.newest;
   Settings settings{.bucket = usual, .until = found.until};
   if (found.until != kNever) settings.end_epoch = first_epoch_from(found.until, epoch_);
   if (newest == Winners{}) return settings;
-  if (newest[kLoss]) settings.loss = newest[kLoss]->event->loss;
-  if (newest[kDelay]) settings.added_delay = *newest[kDelay]->event->delay;
-  const Setting own_rate = direction == Direction::kUp ? kUpRate : kDownRate;
-  if (const PlannedEvent* const last = newer_of(newest[kRate], newest[own_rate]))
-    settings.new_rate_bps = last->event->rate_for(direction);
+  // A ramp starts from what held just before it, which may have been part of the way along another.
+  const auto value_of = [&](Setting setting, auto without_events, const auto& read) {
+    constexpr double kLeastWeight = 1e-6;
+    auto sum = without_events * 0.0;
+    double weight = 1;
+    RunTime then = time;
+    for (const PlannedEvent* planned = newest[setting]; planned != nullptr;
+         planned = find(then, subjects).newest[setting]) {
+      const double progress = progress_of(*planned, then);
+      if (progress == 1 || weight < kLeastWeight) return sum + read(*planned->event) * weight;
+      sum = sum + read(*planned->event) * (weight * progress);
+      weight *= 1 - progress;
+      then = start_of(planned->first_epoch) - Nanos{1};
+      settings.end_epoch = first_epoch_from(time + Nanos{1}, epoch_);
+      settings.until = std::min(settings.until, start_of(settings.end_epoch));
+    }
+    return sum + without_events * weight;
+  };
+  if (newest[kLoss]) settings.loss = value_of(kLoss, 0.0, [](const Event& event) { return *event.loss; });
+  if (newest[kDelay]) {
+    settings.added_delay = Nanos{std::llround(
+        value_of(kDelay, 0.0, [](const Event& event) { return static_cast<double>(event.delay->count()); }))};
+  }
+  settings.rate = value_of(direction == Direction::kUp ? kUpRate : kDownRate, RateChange{},
+                           [&](const Event& event) { return *event.rate_for(direction); });
+  if (newest[kRain]) {
+    const double rain_mm_h = value_of(kRain, 0.0, [](const Event& event) { return *event.rain_mm_h; });
+    settings.rate = settings.rate * share_in_rain(direction, rain_mm_h);
+  }
   BucketSpec& bucket = settings.bucket;
-  bucket.rate_bps = settings.new_rate_bps.value_or(bucket.rate_bps);
+  bucket.rate_bps = settings.rate.of(bucket.rate_bps);
+  if (settings.rate.share == 0) settings.new_rate_bps = bucket.rate_bps;
   if (newest[kQueue]) bucket.queue = *newest[kQueue]->event->queue;
   if (newest[kBurst]) bucket.burst_bytes = *newest[kBurst]->event->burst_bytes;
   if (newest[kManagement]) bucket.management = *newest[kManagement]->event->management;

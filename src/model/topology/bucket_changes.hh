@@ -24,6 +24,7 @@ class BucketChanges {
   using Subject = std::pair<NodeId, NodeId>;
   struct Settings {
     BucketSpec bucket;
+    RateChange rate;                           // What becomes of the usual rate, or of a trace's values.
     std::optional<double> new_rate_bps, loss;  // If events set them.
     Nanos added_delay{0};
     uint64_t end_epoch = UINT64_MAX;  // The next in which they may differ.
@@ -60,7 +61,7 @@ class BucketChanges {
                        NodeId satellite, std::span<const NodeId> areas) const;
 
  private:
-  enum Setting : uint8_t { kRate, kUpRate, kDownRate, kQueue, kBurst, kLoss, kDelay, kManagement, kSettings };
+  enum Setting : uint8_t { kUpRate, kDownRate, kRain, kQueue, kBurst, kLoss, kDelay, kManagement, kSettings };
   using Winners = std::array<const PlannedEvent*, kSettings>;  // Null for a setting that is as usual.
   struct Step {
     RunTime start{};
@@ -74,6 +75,12 @@ class BucketChanges {
     bool gives_an_area_a_burst = false, sets_a_discipline = false;
   };
 
+  // All whose events bear on one bucket.
+  struct Subjects {
+    Subject first, second;
+    std::span<const NodeId> areas;
+  };
+
   // The newest events that hold at some time, over several subjects.
   struct Found {
     Winners newest{};
@@ -84,7 +91,10 @@ class BucketChanges {
     return epoch == UINT64_MAX ? kNever : RunTime{epoch_ * static_cast<int64_t>(epoch)};
   }
   void find(RunTime time, Subject subject, Found& found) const;
-  Settings apply(const Found& found, const BucketSpec& usual, Direction direction) const;
+  Found find(RunTime time, const Subjects& subjects) const;
+  Settings apply(RunTime time, const Subjects& subjects, const BucketSpec& usual, Direction direction) const;
+  // How far its ramp has come in the middle of that time's epoch, from 0 to 1.
+  double progress_of(const PlannedEvent& planned, RunTime time) const;
   std::vector<Step> flatten(std::span<const PlannedEvent* const> events) const;
 
   Nanos epoch_{1};

@@ -30,10 +30,12 @@ struct PlannedEvent {
   uint64_t known_epoch = 0;  // For a change, which always starts a slot there.
   // An endpoint's outage may have a tail: it goes on into `end_epoch`, until this time.
   RunTime tail_end{};
-  size_t rank = 0;  // Orders a calendar's events that start together.
+  size_t rank = 0;           // Orders a calendar's events that start together.
+  uint64_t epochs_late = 0;  // For an endpoint that moves into the event's region after its start.
 
   bool precedes(const PlannedEvent& later) const {
-    return std::pair{first_epoch, rank} < std::pair{later.first_epoch, later.rank};
+    return std::pair{first_epoch - epochs_late, rank} <
+           std::pair{later.first_epoch - later.epochs_late, later.rank};
   }
   bool covers(uint64_t epoch) const { return first_epoch <= epoch && epoch < end_epoch; }
   bool changes_buckets() const { return event->changes_buckets(); }

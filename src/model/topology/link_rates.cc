@@ -18,15 +18,29 @@ BucketChanges::Settings ground_settings(KnownNetwork known, uint64_t epoch, cons
   return settings;
 }
 
-// Adds the link's draws for the regular slot. An event's rate wins over the drawn one.
-void vary_by_slot(KnownNetwork known, uint64_t epoch, uint32_t terminal, Direction direction,
-                  double spread_bps, BucketChanges::Settings& settings) {
+// Adds the link's drawn delay for the regular slot, and returns what the slot adds to its own rate.
+double vary_by_slot(KnownNetwork known, uint64_t epoch, uint32_t terminal, Direction direction,
+                    double spread_bps, BucketChanges::Settings& settings) {
   const SlotDraws draws{known.network.scenario().seed, terminal,
                         known.network.grid_of(terminal).regular_slot(epoch)};
   settings.added_delay += drawn_delay(known.network, epoch, terminal);
-  if (spread_bps == 0 || settings.new_rate_bps) return;
-  settings.bucket.rate_bps += draws.added_rate_bps(direction, spread_bps);
+  if (spread_bps == 0 || settings.new_rate_bps) return 0;
   settings.end_epoch = std::min(settings.end_epoch, known.network.grid_of(terminal).regular_slot_end(epoch));
+  return draws.added_rate_bps(direction, spread_bps);
+}
+
+// A trace's shares are of the rate that the link would have without it, at its satellite's elevation.
+void scale_by_trace(const Network& network, uint64_t epoch, uint32_t terminal, NodeId satellite,
+                    double own_bps, double mean_share, BucketChanges::Settings& settings) {
+  settings.rate.share *= own_bps;
+  if (const Horizon& horizon = network.terminal_horizon(terminal); horizon.rate_varies()) {
+    settings.rate = settings.rate * (network.is_satellite(satellite)
+                                         ? horizon.rate_fraction({network.terminal_site(terminal, epoch),
+                                                                  network.position(epoch, satellite)})
+                                         : network.terminal_settings(terminal).reach.rate_at_min_elevation);
+    settings.end_epoch = epoch + 1;
+  }
+  settings.bucket.rate_bps = std::max(settings.rate.of(mean_share), kMinLinkRateBps);
 }
 
 }  // namespace
@@ -106,8 +120,8 @@ Limiter terminal_limiter(KnownNetwork known, uint64_t epoch, const Epoch* sky, u
   BucketChanges::Settings changed = terminal_changes(known, epoch, terminal, satellite, direction);
   if (!follows_sky) return limiter_from(network, changed);
   if (index_of(sky->id) == epoch) changed.end_epoch = epoch + 1;
-  if (const StepSeries* const traced = traced_rates(network, terminal, direction, changed);
-      traced != nullptr && traced->is_measured(network.epoch_start(epoch)))
+  if (const std::optional<TracedRates> traced = traced_rates(network, terminal, direction, changed);
+      traced && traced->is_measured(network.epoch_start(epoch)))
     return limiter_from(network, changed);
   // With no satellite, what is left in its queue drains at the rate of its lowest elevation.
   const double fraction =
@@ -125,17 +139,21 @@ BucketChanges::Settings terminal_changes(KnownNetwork known, uint64_t epoch, uin
   BucketChanges::Settings settings =
       known.calendar.changes().of_terminal(known.network.epoch_start(epoch), usual.bucket(direction),
                                            direction, node, satellite, known.calendar.areas().around(node));
-  double spread_bps = usual.noise(direction).rate_spread_bps;
-  if (const StepSeries* const traced = traced_rates(known.network, terminal, direction, settings);
-      traced != nullptr && !traced->is_measured(known.network.epoch_start(epoch))) {
+  double own_bps = usual.bucket(direction).rate_bps, spread_bps = usual.noise(direction).rate_spread_bps;
+  if (const std::optional<TracedRates> traced = traced_rates(known.network, terminal, direction, settings);
+      traced && !traced->is_measured(known.network.epoch_start(epoch))) {
     const LinkTrace& trace = *known.network.trace(terminal, direction);
-    settings.bucket.rate_bps = trace.own_rate_bps;
+    own_bps = trace.own_rate_bps;
     spread_bps = trace.own_spread_bps;
     settings.end_epoch =
         std::min(settings.end_epoch, known.network.epoch_at(traced->measured_from() - Nanos{1}) + 1);
   }
   if ((usual.varies_by_slot() || spread_bps != 0) && !known.network.is_server(node))
-    vary_by_slot(known, epoch, terminal, direction, spread_bps, settings);
+    own_bps += vary_by_slot(known, epoch, terminal, direction, spread_bps, settings);
+  settings.bucket.rate_bps = settings.rate.of(own_bps);
+  if (const LinkTrace* const trace = known.network.trace(terminal, direction);
+      trace != nullptr && trace->mean_share && !settings.new_rate_bps)
+    scale_by_trace(known.network, epoch, terminal, satellite, own_bps, *trace->mean_share, settings);
   return settings;
 }
 
@@ -153,18 +171,21 @@ Nanos drawn_delay(const Network& network, uint64_t epoch, uint32_t terminal) {
   return Nanos{draws.added_delay_ns(real_of(network.terminal_settings(terminal).delay_spread.count()))};
 }
 
-const StepSeries* traced_rates(const Network& network, uint32_t terminal, Direction direction,
-                               const BucketChanges::Settings& settings) {
+std::optional<TracedRates> traced_rates(const Network& network, uint32_t terminal, Direction direction,
+                                        const BucketChanges::Settings& settings) {
   const LinkTrace* const trace = network.trace(terminal, direction);
-  return trace == nullptr || trace->rate_bps.empty() || settings.new_rate_bps ? nullptr : &trace->rate_bps;
+  if (trace == nullptr || trace->rate_bps.empty() || settings.new_rate_bps) return std::nullopt;
+  return TracedRates{
+      trace->rate_bps, settings.rate,
+      trace->mean_share.value_or(network.terminal_settings(terminal).bucket(direction).rate_bps)};
 }
 
 double terminal_rate_bps(const Network& network, const Epoch& epoch, uint32_t terminal, Direction direction,
                          const BucketChanges::Settings& settings, const Look& look) {
-  const StepSeries* const traced = traced_rates(network, terminal, direction, settings);
-  if (traced != nullptr && traced->is_measured(epoch.start)) return traced->mean(epoch.start, epoch.end);
+  const std::optional<TracedRates> traced = traced_rates(network, terminal, direction, settings);
+  if (traced && traced->is_measured(epoch.start)) return traced->mean(epoch.start, epoch.end);
   const double own = settings.bucket.rate_bps * network.terminal_horizon(terminal).rate_fraction(look);
-  if (traced == nullptr || traced->measured_from() >= epoch.end) return own;
+  if (!traced || traced->measured_from() >= epoch.end) return own;
   const double share = to_seconds(epoch.end - traced->measured_from()) / to_seconds(epoch.end - epoch.start);
   return own * (1 - share) + traced->mean(traced->measured_from(), epoch.end) * share;
 }

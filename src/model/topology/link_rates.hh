@@ -1,5 +1,6 @@
 #pragma once
 
+#include "model/scenario/traced_rates.hh"
 #include "model/topology/epoch.hh"
 
 namespace skein {
@@ -50,10 +51,10 @@ struct EventLoss {
 EventLoss event_loss(const Network& network, const Slot& slot, uint32_t terminal, RunTime time);
 // The part of its `added_delay` that is the slot's draw, and no event's.
 Nanos drawn_delay(const Network& network, uint64_t epoch, uint32_t terminal);
-// The rates that an endpoint's link follows in place of its usual one, from when they were measured: null if
+// The rates that an endpoint's link follows in place of its usual one, from when they were measured: none if
 // it has no trace of them, or an event sets the rate.
-const StepSeries* traced_rates(const Network& network, uint32_t terminal, Direction direction,
-                               const BucketChanges::Settings& settings);
+std::optional<TracedRates> traced_rates(const Network& network, uint32_t terminal, Direction direction,
+                                        const BucketChanges::Settings& settings);
 // A terminal's mean rate in an epoch, with those settings and its satellite at `look`.
 double terminal_rate_bps(const Network& network, const Epoch& epoch, uint32_t terminal, Direction direction,
                          const BucketChanges::Settings& settings, const Look& look);

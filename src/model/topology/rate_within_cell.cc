@@ -14,7 +14,7 @@ constexpr double kFullPacketBits = 8.0 * kFullPacketBytes;
 // dataplane/cell/beam.hh. Times are nanoseconds since `from`.
 class LoneMember {
  public:
-  LoneMember(const StepSeries& rates, double cell_bps, double burst_bits, RunTime from, RunTime to)
+  LoneMember(const TracedRates& rates, double cell_bps, double burst_bits, RunTime from, RunTime to)
       : rates_(rates), cell_bps_(cell_bps), burst_bits_(burst_bits), from_(from), end_(since_start(to)) {
     // What it has ready at `from` depends on the last few bursts.
     RunTime start = from;
@@ -144,7 +144,7 @@ class LoneMember {
     }
   }
 
-  const StepSeries& rates_;
+  const TracedRates rates_;
   const double cell_bps_, burst_bits_;
   const RunTime from_;
   const double end_;
@@ -165,9 +165,9 @@ double rate_within_cell(const Network& network, uint32_t terminal, Direction dir
   const std::optional<uint32_t> cell = network.terminal_settings(terminal).cell;
   if (!cell) return own_bps;
   const double cell_bps = cell_limiter(network, *cell, direction, time).rate_bps();
-  const StepSeries* const traced = traced_rates(network, terminal, direction, settings);
+  const std::optional<TracedRates> traced = traced_rates(network, terminal, direction, settings);
   const RunTime end = time + network.scenario().time.epoch;
-  if (traced == nullptr || own_bps == 0 || traced->measured_from() >= end) return std::min(own_bps, cell_bps);
+  if (!traced || own_bps == 0 || traced->measured_from() >= end) return std::min(own_bps, cell_bps);
   const RunTime from = std::max(time, traced->measured_from());
   const LoneMember member{*traced, cell_bps, 8 * static_cast<double>(settings.bucket.burst_bytes), from, end};
   if (from == time) return member.rate_bps(own_bps);

@@ -31,8 +31,9 @@ bool has_slow_link(const Scenario& scenario) {
   for (const Cell& cell : scenario.cells)
     least_bps = std::min({least_bps, cell.up.least_bps, cell.down.least_bps});
   for (const Event& event : scenario.events) {
+    if (event.rain_mm_h) return true;
     for (const auto direction : {skein::Direction::kUp, skein::Direction::kDown})
-      least_bps = std::min(least_bps, event.rate_for(direction).value_or(least_bps));
+      least_bps = std::min(least_bps, event.rate_for(direction).value_or(RateChange{}).of(least_bps));
   }
   constexpr double kShortestDefaultS = 0.02;
   return least_bps * least_share * kShortestDefaultS < 8 * largest_packet_bytes(scenario);

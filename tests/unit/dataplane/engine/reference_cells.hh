@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "dataplane/cell/traced_pace.hh"
 #include "dataplane/engine/reference_backlog.hh"
 #include "dataplane/engine/reference_links.hh"
 #include "model/topology/cells.hh"
@@ -84,6 +85,7 @@ class Beam {
     bool was_ready = false, was_out = false;
     Nanos waited{0};
     RunTime spared_until = RunTime::min();
+    std::optional<TracedPace> pace;
   };
 
   const Epoch& epoch() const { return rules_.sky().at(now_); }
@@ -105,7 +107,29 @@ class Beam {
     uint32_t largest = 0;
     for (const Member& other : members_) largest = std::max(largest, &other == &member ? 0 : other.largest);
     const double turns = static_cast<double>(members_.size() - 1) * limiter(now_).ticks_per_byte;
+    if (member.pace)
+      return largest * std::min(turns * member.pace->sending_bps(now_) / Limiter::kTicksPerByteAtOneBps, 1.0);
     return largest * std::min(turns / own_limiter(member).ticks_per_byte, 1.0);
+  }
+  std::optional<TracedRates> traced_at(const Member& member, RunTime time) const {
+    return traced_rates(network_, member.terminal, direction_,
+                        rules_.sky().changes(member.terminal, direction_, time));
+  }
+  bool is_in_gap(const Member& member, RunTime time) const {
+    const std::optional<TracedRates> rates = traced_at(member, time);
+    return rates && rates->at(time).value == 0;
+  }
+  // What its link can send within the cell's queue.
+  double reach_of(Member& member) const {
+    const std::optional<TracedRates> rates = traced_at(member, now_);
+    if (!rates || !rates->is_measured(epoch().start)) {
+      member.pace.reset();
+      return own_limiter(member).bytes_in(limiter(now_).queue);
+    }
+    if (!member.pace || member.pace->rates() != *rates)
+      member.pace.emplace(*rates, own_limiter(member).rate_bps());
+    const auto span = std::chrono::duration_cast<Nanos>(limiter(now_).queue);
+    return member.pace->mean_bps(now_, span) / 8 * to_seconds(span);
   }
   Limiter own_limiter(const Member& member) const {
     return terminal_limiter({network_, *epoch().slot->version.calendar}, index_of(epoch().id), &epoch(),
@@ -309,9 +333,9 @@ class Beam {
     round = std::max(round, served);
     served = round + item.bytes;
     first->largest = std::max(first->largest, item.bytes);
+
+    first->reach = static_cast<int64_t>(std::min<double>(reach_of(*first) + 2.0 * item.bytes, INT32_MAX));
     first->lead_bytes = lead_bytes(*first);
-    first->reach = static_cast<int64_t>(
-        std::min<double>(own_limiter(*first).bytes_in(limiter(now_).queue) + 2.0 * item.bytes, INT32_MAX));
     first->excused -= item.bytes / 4;
     first->sending.push_back(item);
     return true;
@@ -335,6 +359,9 @@ class Beam {
       if (item.bytes_left > 0) return epoch().end;
       const RunTime leaves = from_ticks(std::max(member.link_free_at, item.turn_ends));
       if (leaves > now_) return leaves;
+      // A trace's gap holds a packet that was not done as the gap began.
+      if (const Stage gap = own_link(member, now_); gap.is_paused && is_in_gap(member, now_ - Nanos{1}))
+        return from_ticks(member.link_free_at = std::min<TickTime>(gap.until, epoch().end));
       rules_.leave(item, now_);
     }
     return kNever;

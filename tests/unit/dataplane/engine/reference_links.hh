@@ -213,21 +213,21 @@ class Links {
 
   // Whether a trace has a gap so long that it loses every packet.
   bool is_dead(uint32_t terminal, Direction direction, RunTime time) {
-    const StepSeries* const rates =
+    const std::optional<TracedRates> rates =
         traced_rates(network_, terminal, direction, changes(terminal, direction, time));
-    return rates != nullptr && LinkTrace::is_dead(rates->at(time));
+    return rates && LinkTrace::is_dead(rates->at(time));
   }
 
   void follow_trace(Stage& stage, const BucketChanges::Settings& settings, uint32_t terminal,
                     Direction direction, RunTime time) {
     stage.size = settings.bucket.queue;
-    const StepSeries* const rates = traced_rates(network_, terminal, direction, settings);
-    if (rates != nullptr && !rates->is_measured(time)) {
+    const std::optional<TracedRates> rates = traced_rates(network_, terminal, direction, settings);
+    if (rates && !rates->is_measured(time)) {
       stage.until = std::min<TickTime>(stage.until, rates->measured_from());
-    } else if (rates != nullptr) {
+    } else if (rates) {
       const StepSeries::Step step = rates->at(time);
       BucketSpec spec = settings.bucket;
-      spec.rate_bps = network_.terminal_settings(terminal).bucket(direction).rate_bps;
+      spec.rate_bps = rates->usual_bps();
       if (spec.queue.unit == QueueLimit::Unit::kNanoseconds)
         spec.queue = {QueueLimit::Unit::kBytes,
                       std::max<int64_t>(std::llround(spec.queue.amount / 1e9 * spec.rate_bps / 8),
