@@ -233,6 +233,15 @@ void Buckets::refresh(NodeId router) {
 
 std::optional<TickTime> Buckets::pass_router(NodeId router, RunTime reached, uint32_t bytes) {
   RouterState& state = routers_[index_of(router)];
+  // On the terms of a plain hop, as most real packets are, the rates to come do not matter.
+  if (!state.needs_care() && network_.is_satellite(router) && bytes <= Packet::kMaxPlainBytes &&
+      reached >= epoch_->start && reached < epoch_->end && state.lets_pass(reached) &&
+      !usual_satellite_.is_full(state.busy_until, reached)) {
+    const TickTime leaves = usual_satellite_.charge(state.busy_until, reached, bytes);
+    cursor_.note_departure(leaves);
+    state.counts += RouterState::kOnePacket + bytes;
+    return leaves;
+  }
   const std::optional<TickTime> leaves =
       LinkOutlook{cursor_, router, kNoNode, reached, limiter_of(router)}.pass(state.busy_until, reached,
                                                                               bytes);
@@ -243,6 +252,17 @@ std::optional<TickTime> Buckets::pass_router(NodeId router, RunTime reached, uin
 
 Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, uint32_t bytes) {
   LinkState& state = links_[link];
+  if (TickTime busy_until = state.queue.busy_until; enters >= epoch_->start && enters <= state.until &&
+                                                    bytes <= Packet::kMaxPlainBytes &&
+                                                    busy_until - enters <= state.longest_wait) {
+    const Limiter plain{.ticks_per_byte = state.ticks_per_byte, .burst = state.burst};
+    if (const TickTime leaves = plain.charge(busy_until, enters, bytes); leaves <= state.until) {
+      state.queue.busy_until = busy_until;
+      cursor_.note_departure(leaves);
+      return {
+          {Fate::kDelivered, state.queue.book_arrival(from_ticks(leaves) + Nanos{state.far_end.delay_ns})}};
+    }
+  }
   const Slot& slot = *epoch_->slot;
   LinkOutlook outlook{cursor_, slot.links[link].from, slot.links[link].to, from_ticks(enters),
                       epoch_->link_limiter(link)};
