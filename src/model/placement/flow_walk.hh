@@ -51,7 +51,10 @@ void walk_flows(const Network& network, const Slot& slot, std::span<const Sample
   for (uint32_t hop = 0; hop < kMaxHops && !walkers.empty(); ++hop) {
     size_t kept = 0;
     for (Walker walker : walkers) {
-      const uint8_t port = slot.routes.port_anywhere(walker.at, walker.column);
+      const uint8_t port =
+          slot.routes.forks == nullptr
+              ? slot.routes.port_anywhere(walker.at, walker.column)
+              : slot.routes.port(walker.at, walker.column, [&] { return SplitKey{walker.sample}; });
       const uint32_t link =
           port >= RouteTable::kHere ? kNoSuchLink : slot.first_link[index_of(walker.at)] + port;
       visit(FlowStep{walker.sample, hop, walker.at, link});

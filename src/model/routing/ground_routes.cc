@@ -226,13 +226,13 @@ Nanos fibre_between(const Network& network, NodeId a, NodeId b) {
 }
 
 std::optional<Nanos> fibre_delay(const Network& network, const Slot& slot, NodeId server, NodeId gateway) {
+  // Until routes converge they still end at a gateway that is down.
+  const uint64_t epoch = network.epoch_at(slot.start);
+  if (!slot.lost_links.empty() && slot.version.calendar->is_down(gateway, epoch, epoch)) return std::nullopt;
   if (network.is_ground_link(server)) return fibre_between(network, server, gateway);
   const std::vector<Fibre>& fibres = routes_to(network, slot, server).fibres;
   const auto fibre = std::ranges::find(fibres, index_of(gateway) - network.satellites(), &Fibre::gateway);
   if (fibre == fibres.end()) return std::nullopt;
-  // Until routes converge they still end at a gateway that is down.
-  const uint64_t epoch = network.epoch_at(slot.start);
-  if (!slot.lost_links.empty() && slot.version.calendar->is_down(gateway, epoch, epoch)) return std::nullopt;
   return fibre->delay;
 }
 

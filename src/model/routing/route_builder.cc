@@ -50,7 +50,7 @@ void RouteBuilder::fill_table(Slot& slot) {
   table.has_row = std::move(rows);
   table.is_by_length = is_by_length;
   Forks* const forks = has_forks ? &table.forks : nullptr;
-  if (has_forks) prepare_forks(network_, slot, table.forks);
+  if (has_forks) prepare_forks(network_, slot, slot.routes.stride, table.forks);
   slot.routes.forks = forks;
   lend(kept, slot);
   const size_t columns = table.inputs.destinations.size();
@@ -73,8 +73,12 @@ void RouteBuilder::fill_table(Slot& slot) {
 void RouteBuilder::fill_in_parts(Slot& slot, size_t most_bytes, const VisitColumns& visit) {
   const size_t whole = slot.routes.stride;
   slot.routes.stride = std::min(whole, (most_bytes / routers_ / kBlockColumns | 1) * kBlockColumns);
-  lend(spare_for(slot, nullptr), slot);
-  solve(slot, destinations_in(slot), nullptr, visit);
+  Kept& kept = spare_for(slot, nullptr);
+  lend(kept, slot);
+  Forks* const forks = needs_forks(network_, slot) ? &kept.table->forks : nullptr;
+  if (forks != nullptr) prepare_forks(network_, slot, whole, *forks);
+  slot.routes.forks = forks;
+  solve(slot, destinations_in(slot), forks, visit);
   slot.routes.stride = whole;
   take_back_table(slot);
 }

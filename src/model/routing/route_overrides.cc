@@ -124,7 +124,7 @@ bool needs_forks(const Network& network, const Slot& slot) {
   return network.scenario().routing.equal_cost || !slot.lost_links.empty() || !slot.rules.next_hops().empty();
 }
 
-void prepare_forks(const Network& network, const Slot& slot, Forks& forks) {
+void prepare_forks(const Network& network, const Slot& slot, size_t columns, Forks& forks) {
   const Scenario& scenario = network.scenario();
   const std::span<const uint32_t> first_way = slot.weighted_links().first_link;
   std::vector<Forks::Router> routers(network.routers());
@@ -136,7 +136,7 @@ void prepare_forks(const Network& network, const Slot& slot, Forks& forks) {
   }
   forks.reset({key_of(scenario.seed, Purpose::kSplit), scenario.routing.splits_by_packet,
                scenario.routing.equal_cost},
-              std::move(routers), slot.routes.stride);
+              std::move(routers), slot.routes.stride, columns);
 }
 
 void finish_columns(const Network& network, Slot& slot, ColumnRange columns, Forks* forks) {

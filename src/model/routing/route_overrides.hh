@@ -3,14 +3,13 @@
 #include "model/topology/network.hh"
 #include "model/topology/slot.hh"
 
-// What is done to a table once it has its shortest paths. `forks` may be null, for one who needs only each
-// route's likeliest port.
+// What is done to a table once it has its shortest paths. `forks` is null if it needs none.
 namespace skein {
 
 // Whether the slot's routes need Forks. Its table must then have all rows.
 bool needs_forks(const Network& network, const Slot& slot);
 // Before the table is solved, which fills the ties.
-void prepare_forks(const Network& network, const Slot& slot, Forks& forks);
+void prepare_forks(const Network& network, const Slot& slot, size_t columns, Forks& forks);
 
 // Gives those columns the routes to PoPs, takes away the ports of lost links, and applies the next hops.
 void finish_columns(const Network& network, Slot& slot, ColumnRange columns, Forks* forks);

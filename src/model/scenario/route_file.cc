@@ -86,6 +86,9 @@ RouteFile read_route_table(InputFile& file, std::vector<TimedTable::Column> colu
                            float (*checked)(std::optional<double>, std::string_view)) {
   const size_t last = columns.size() - 1;
   TimedTable table{file, std::move(columns), {}};
+  for (size_t column = 0; column <= last; ++column) {
+    if (table.has(column)) table.count_as_used(table.heading(column));
+  }
   RouteFile read{file.name};
   std::unordered_map<std::string, uint32_t> positions;
   while (table.next()) {

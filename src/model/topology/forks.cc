@@ -5,14 +5,15 @@
 
 namespace skein {
 
-void Forks::reset(Settings settings, std::vector<Router> routers, size_t stride) {
+void Forks::reset(Settings settings, std::vector<Router> routers, size_t stride, size_t columns) {
   settings_ = settings;
   routers_ = std::move(routers);
   stride_ = stride;
   uint32_t rows = 0;
   for (Router& one : routers_) one.first_tie_row = std::exchange(rows, rows + one.tie_rows);
   // With room to grow, since pages that are never touched cost nothing.
-  if (ties_.size() < rows * stride) ties_ = HugeArray<uint8_t>{2 * stride * rows};
+  if (const size_t bytes = rows * stride + columns; ties_.size() < bytes)
+    ties_ = HugeArray<uint8_t>{2 * bytes};
 }
 
 void Forks::set_forks(std::span<const Fork> forks, std::vector<Branch> branches) {

@@ -43,8 +43,9 @@ class Forks {
     bool splits_ties = false;  // Or else the lowest port wins.
   };
 
-  // Forgets all forks, and makes room for the ties.
-  void reset(Settings settings, std::vector<Router> routers, size_t stride);
+  // Forgets all forks, and makes room for the ties of so many columns. Their rows are laid out as the
+  // table's.
+  void reset(Settings settings, std::vector<Router> routers, size_t stride, size_t columns);
   void set_forks(std::span<const Fork> forks, std::vector<Branch> branches);
 
   const Router& router(uint32_t number) const { return routers_[number]; }

@@ -53,6 +53,7 @@ void RouteRules::forget_next_hops(const std::function<bool(const NextHop&)>& spo
   if (spoiled.empty()) return;
   std::vector<NextHop> kept = *next_hops_;
   std::erase_if(kept, [&](const NextHop& row) { return spoiled.contains(row.destination); });
+  digest_ = XXH3_64bits_withSeed(kept.data(), kept.size() * sizeof(NextHop), digest_);
   next_hops_ = std::make_shared<const std::vector<NextHop>>(std::move(kept));
 }
 

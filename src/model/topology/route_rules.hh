@@ -20,7 +20,7 @@ class RouteRules {
   // Both are in order of key. None gives the usual weight or route back, or has a share of 0.
   std::span<const LinkWeight> weights() const { return weights_ ? *weights_ : std::span<const LinkWeight>{}; }
   std::span<const NextHop> next_hops() const { return next_hops_ ? *next_hops_ : std::span<const NextHop>{}; }
-  // Of all that were ever added. 0 if none were.
+  // It changes with them, so slots that agree in it may share a route table. 0 if there never were any.
   uint64_t digest() const { return digest_; }
 
  private:

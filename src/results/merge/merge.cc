@@ -96,7 +96,7 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
   summary.users = write_users(header, parts, folder);
   restore_host_states(summary, sources.saved_summary);
   if (selection.is_whole()) write_loads(header, parts, summary, folder);
-  if (selection.has_all_packets()) write_answers(header, parts, summary, folder);
+  if (selection.has_all_packets() || selection.has_hops()) write_answers(header, parts, summary, folder);
   for (const auto& [name, bytes] : sources.scenario) {
     OutputFile(inside(folder, name))
         .write(name == "scenario.toml" ? bytes + merge_changes(parts, summary) : bytes);

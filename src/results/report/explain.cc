@@ -7,6 +7,7 @@
 
 #include "base/errors.hh"
 #include "base/ids.hh"
+#include "results/report/explain_route.hh"
 #include "results/report/large_table.hh"
 #include "results/report/report_data.hh"
 #include "results/report/result_table.hh"
@@ -110,6 +111,7 @@ std::string disturbance(const ResultTable& packet) {
 struct HopLine {
   std::string from, to, host;
   int64_t epoch = 0, arrived = 0, wait = 0, delay = 0;
+  RunTime routed{};
 
   std::string link() const { return to.empty() ? "lost at " + from : from + " > " + to; }
 };
@@ -157,7 +159,8 @@ std::map<int64_t, HopLine> read_hops(const fs::path& path, const ResultTable& pa
                                   table.integer("epoch"),
                                   arrived - packet.integer("sent_ns"),
                                   table.integer("left_ns") - arrived,
-                                  table.integer("delay_ns")};
+                                  table.integer("delay_ns"),
+                                  run_time(arrived)};
   }
   if (!hops.empty() && packet.text("fate") != "delivered" && packet.has("due_ns")) {
     const auto& [number, last] = *hops.rbegin();
@@ -169,10 +172,22 @@ std::map<int64_t, HopLine> read_hops(const fs::path& path, const ResultTable& pa
   return hops;
 }
 
+std::string reasons(const fs::path& folder, const ResultTable& packet,
+                    const std::map<int64_t, HopLine>& hops) {
+  std::vector<RouteChoice> choices;
+  for (const auto& [number, hop] : hops) {
+    if (number > 1 && !hop.to.empty()) choices.push_back({hop.routed, hop.from, hop.to});
+  }
+  if (packet.text("detail") == "dead_next_hop" || packet.text("detail") == "no_route")
+    choices.push_back({run_time(packet.integer("due_ns")), packet.text("node")});
+  return explain_route(folder, packet.text("to"), choices);
+}
+
 std::string hop_by_hop(const fs::path& path, const ResultTable& packet) {
   if (!fs::exists(path))
     return "\nFor each hop, explain it in the result of `skein replay RUN --set record.hops=true --out "
-           "DIR`.\n";
+           "DIR`.\n" +
+           reasons(path.parent_path(), packet, {});
   const std::map<int64_t, HopLine> hops = read_hops(path, packet);
   if (hops.empty()) return "";
   size_t link_width = 4, host_width = 4;
@@ -196,7 +211,7 @@ std::string hop_by_hop(const fs::path& path, const ResultTable& packet) {
                  if_crossed(std::to_string(hop.epoch)), '+' + ms(hop.arrived), ms(hop.wait),
                  if_crossed(ms(hop.delay)), &hop == longest_wait ? "  <- longest wait" : "");
   }
-  return text;
+  return text + reasons(path.parent_path(), packet, hops);
 }
 
 std::string congestion_mark(const ResultTable& packet) {

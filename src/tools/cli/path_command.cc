@@ -8,6 +8,7 @@
 #include "base/files.hh"
 #include "base/text.hh"
 #include "model/routing/path.hh"
+#include "model/routing/route_reasons.hh"
 #include "model/scenario/units.hh"
 #include "model/scenario/without_terminals.hh"
 #include "model/timeline/epoch_builder.hh"
@@ -94,8 +95,8 @@ class PathCommand final : public Command {
     app.add_option("TO", to_, "Another")->required()->type_name("NAME");
     app.add_option("--format", format_,
                    "path (default): CSV of time_ns,delay_ns,path; rate: CSV of time_ns,delay_ns,rate_bps; "
-                   "mahimahi: a trace for mm-link")
-        ->check(CLI::IsMember({"path", "rate", "mahimahi"}));
+                   "why: CSV of time_ns,node,next,why; mahimahi: a trace for mm-link")
+        ->check(CLI::IsMember({"path", "rate", "why", "mahimahi"}));
     app.add_option("--step", step_,
                    "Print a row this often, such as \"10 s\": a multiple of time.epoch, which is the default")
         ->type_name("TIME");
@@ -113,7 +114,8 @@ class PathCommand final : public Command {
 
     const uint64_t step = epochs_per_step(network.scenario());
 
-    if (format_ != "mahimahi")
+    if (format_ == "why") append_row(text_, "time_ns", "node", "next", "why");
+    if (format_ == "path" || format_ == "rate")
       append_row(text_, "time_ns", "delay_ns", format_ == "rate" ? "rate_bps" : "path");
     // A fleet's member is on the sender's own satellite.
     EpochBuilder builder{network, {.only_to = fleet ? from : to, .only_from = fleet ? kNoNode : from}};
@@ -134,7 +136,11 @@ class PathCommand final : public Command {
         const uint64_t open = network.epoch_at(path.opens - Nanos{1}) + 1;
         if (2 * (open - number) < step && network.epoch_start(open) < end) look_at(open);
       }
-      add(network, path, epoch.start, std::min(epoch.end, end));
+      if (format_ == "why") {
+        add_reasons(network, epoch.start, explain_path(network, epoch, from, to));
+      } else {
+        add(network, path, epoch.start, std::min(epoch.end, end));
+      }
       if (text_.size() >= kWriteBytes) flush();
     }
     if (format_ == "mahimahi") finish_trace(path);
@@ -177,6 +183,15 @@ class PathCommand final : public Command {
     append_row(text_, start, delay, is_open && !path.is_silent ? std::llround(path.rate_bps) : 0);
   }
 
+  // They are told again only once they have changed.
+  void add_reasons(const Network& network, RunTime start, std::vector<HopReason> reasons) {
+    if (reasons == reasons_) return;
+    reasons_ = std::move(reasons);
+    for (const auto& [node, next, why] : reasons_)
+      append_row(text_, start, csv_cell(network.name(node)),
+                 next == kNoNode ? "" : csv_cell(network.name(next)), csv_cell(why));
+  }
+
   // A path lasts for many epochs, so its names are joined once.
   std::string path_cell(const Network& network, const Path& path, RunTime start) {
     if (path.nodes.empty()) return csv_cell(path.why_not);
@@ -208,6 +223,7 @@ class PathCommand final : public Command {
   std::optional<std::string> step_;
   DeliveryTrace trace_;
   std::vector<NodeId> named_nodes_;
+  std::vector<HopReason> reasons_;
   std::string names_;
   std::string text_;
 };

@@ -1,0 +1,258 @@
+"""[routing]: weights, next hops, splits and convergence, as real and synthetic packets meet them."""
+
+import csv
+import io
+import re
+import runpy
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+from support.offline import EPOCH, MS, Packet, send, stream
+from support.program import BAD_INPUT, FINISHED, REPOSITORY, VALID
+from support.scenario import scenario
+from support.waiting import wait_until
+
+hypatia = SimpleNamespace(**runpy.run_path(str(REPOSITORY / "bench/validation/hypatia.py")))
+
+SHORT, LONG = 5, 11  # Hops from a to b, each way round.
+
+
+class Ring:
+    """Twelve still satellites. `b` and the gateway `g` are three east of `a`, and `far` is opposite."""
+
+    def __init__(self, skein):
+        self.skein = skein
+        self.settings = scenario(
+            duration="400 ms",
+            time={"dilation": 0, "epoch": f"{EPOCH} ns"},
+            shells=[{"name": "r", "altitude": "2000 km", "inclination": 0, "planes": 1, "per_plane": 12}],
+            terminal={"min_elevation": 5},
+            gateway={"min_elevation": 5, "antennas": 1},
+            gateways=[{"name": "g", "lat": 0, "lon": 90}],
+            endpoints=[
+                {"name": name, "lat": 0, "lon": lon} for name, lon in [("a", 0), ("b", 90), ("far", 180)]
+            ],
+            record={"hops": True},
+        )
+        self.first = int(self.path("a", "b")[0]["path"].split(">")[1].split("/")[2])
+
+    def __getitem__(self, steps_east):
+        return f"r/0/{(self.first + steps_east) % 12}"
+
+    def path(self, *words):
+        output = self.skein("path", self.skein.write(self.settings), *words).stdout
+        return list(csv.DictReader(io.StringIO(output)))
+
+    def route(self, weights=(), next_hops=(), **keys):
+        for key, heading, rows in [
+            ("weights", "time_ms,from,to,weight", weights),
+            ("next_hops", "time_ms,node,destination,next,share", next_hops),
+        ]:
+            if rows:
+                lines = [heading, *(",".join(map(str, row)) for row in rows)]
+                (self.skein.folder / f"{key}.csv").write_text("\r\n".join(lines), encoding="utf-8-sig")
+                keys[key] = f"{key}.csv"
+        self.settings["routing"] = keys
+
+    def westwards(self, to):
+        """Rows that take on whatever a's satellite sends west."""
+        return [(0, self[-step], to, self[-step - 1], 1) for step in range(1, 9)]
+
+    def load(self):
+        self.settings["terminals"] = [{"name": "town", "count": 400, "lat": 0, "lon": 0, "radius": "1 km"}]
+        self.settings["traffic"] = [{"from": "town", "to": "gateway", "rate": "8 Mbit/s", "size": "100 B"}]
+
+    def send(self, packets, hosts=1):
+        return send(self.skein, self.settings, packets, hosts=hosts)
+
+
+@pytest.fixture
+def ring(skein):
+    return Ring(skein)
+
+
+def second_satellites(result):
+    return {hop["id"]: hop["to"] for hop in result.table("hops") if hop["hop"] == 2}
+
+
+def test_a_weight_turns_one_direction_from_its_epoch(ring):
+    ring.route(weights=[(90, ring[0], ring[1], 100_000), (300, ring[0], ring[1], "")])
+    times = [80 * MS, 100 * MS, 280 * MS, 300 * MS]
+    result = ring.send([Packet(sent, *ends) for sent in times for ends in ["ab", "ba"]])
+    turns = second_satellites(result)
+    assert [turns[row["id"]] for row in result.packets[::2]] == [ring[1], ring[-1], ring[-1], ring[1]]
+    assert [row["hops"] for row in result.packets[:4]] == [SHORT, SHORT, LONG, SHORT]
+    assert not result.table("handovers")
+
+
+def test_rows_that_change_no_route_change_no_fate(skein):
+    settings = scenario(
+        duration="1 s",
+        time={"dilation": 50, "epoch": "20 ms"},
+        handover={"outage": "30 ms", "outage_every_slot": True, "policy": "spread"},
+        isl={"rate": "1 Mbit/s", "queue": "100 ms"},
+        terminals=[{"name": "users", "count": 300, "lat_range": [-50, 50]}],
+        traffic=[{"from": "users", "to": "users", "rate": "80 Mbit/s", "size": "500 B"}],
+    )
+    (skein.folder / "w.csv").write_text(
+        "time_ms,from,to,weight\n" + "".join(f"{time},s/0/0,s/0/1,\n" for time in range(0, 1000, 40))
+    )
+    plain, cut = (
+        skein.run({**settings, **more}, "--offline", expect=VALID).summary["synthetic"]
+        for more in [{}, {"routing": {"weights": "w.csv"}}]
+    )
+    assert plain == cut
+
+
+@pytest.mark.parametrize("split", ["flow", "packet"])
+def test_shares_split_real_and_synthetic_packets_alike_on_any_hosts(ring, split):
+    ring.load()
+    rows = []
+    for to in ["b", "g"]:
+        rows += [(0, ring[0], to, ring[1], 3), (0, ring[0], to, ring[-1], 1), *ring.westwards(to)]
+    ring.route(next_hops=rows, split=split)
+    packets = [Packet(number * MS // 3, "a", "b", 100, src_port=1 + number % 500) for number in range(1000)]
+    result, shared = ring.send(packets), ring.send(packets, hosts=3)
+    assert result.summary["synthetic"]["digest"] == shared.summary["synthetic"]["digest"]
+    assert [row["due_ns"] for row in result.packets] == [row["due_ns"] for row in shared.packets]
+
+    assert Counter(row["hops"] for row in result.packets) == pytest.approx({SHORT: 750, LONG: 250}, abs=60)
+    ways = {(row["src_port"], row["hops"]) for row in result.packets}
+    assert len(ways) == 500 if split == "flow" else len(ways) > 650
+    passed = {row["node"]: row["packets"] for row in result.table("nodes")}
+    assert passed[ring[0]] > 4500 and passed[ring[-4]] / passed[ring[0]] == pytest.approx(0.25, abs=0.06)
+
+    far = next(row["id"] for row in result.packets if row["hops"] == LONG)
+    told = ring.skein("explain", result.folder, far).stdout
+    assert re.search(
+        rf"{ring[0]} > {ring[-1]}: \S*next_hops.csv:3 \(for b\) sends 25% of {split}s there", told
+    )
+
+
+def test_loops_and_dead_next_hops_drop_with_their_reasons(ring):
+    ring.load()
+    ring.settings["duration"] = "4 s"
+    ring.settings["traffic"][0]["rate"] = "80 kbit/s"
+    ring.settings["events"] = [{"at": "3.9 s", "link": [ring[0], ring[-1]], "down": True}]
+    ring.route(next_hops=[(0, ring[0], to, ring[-1], 1) for to in ["b", "g"]])
+    result = ring.send(
+        [Packet(0, "a", "b"), Packet(0, "a", "far", ttl=2), Packet(3900 * MS, "a", "b")], hosts=2
+    )
+    assert [(row["detail"], row["hops"]) for row in result.packets] == [
+        ("loop", 64),
+        ("ttl", 2),
+        ("dead_next_hop", 1),
+    ]
+    synthetic = result.summary["synthetic"]
+    assert synthetic["loop"] > 10 and synthetic["dead_next_hop"] > 10
+    assert synthetic["loop"] + synthetic["dead_next_hop"] <= synthetic["no_link"]
+    looped, _, dead = (ring.skein("explain", result.folder, row["id"]).stdout for row in result.packets)
+    assert "round a loop" in looped and f"{ring[-1]} > {ring[0]}: shortest distance" in looped
+    assert f"next_hops.csv:2 (for b) sends every packet to {ring[-1]}, and there is no such link then" in dead
+    ends = [
+        (row["time_ns"], row["why"].split(":")[0])
+        for row in ring.path("a", "b", "--format", "why")
+        if not row["next"]
+    ]
+    assert ends == [("0", "loop"), ("3900000000", f"dead next hop at {ring[0]}")]
+
+
+def test_equal_cost_uses_both_ways_to_the_far_side(ring):
+    ring.route(metric="hops", equal_cost=True, split="packet")
+    result = ring.send(stream("a", "far", MS, 400 * MS))
+    assert Counter(second_satellites(result).values()) == pytest.approx({ring[1]: 200, ring[-1]: 200}, abs=35)
+    assert {(row["fate"], row["hops"]) for row in result.packets} == {("delivered", 8)}
+    assert (
+        ring.path("a", "far", "--format", "why")[1]["why"]
+        == "fewest hops; packets are split among 2 equal ways"
+    )
+
+
+@pytest.mark.parametrize("table, key", [("events", "at"), ("changes", "known")])
+def test_a_failure_is_a_black_hole_until_routes_converge(ring, table, key):
+    ring.settings[table] = [{key: "20 ms", "at": "100 ms", "node": ring[1], "down": True}]
+    ring.route(convergence="160 ms")
+    result = ring.send(stream("a", "b", MS, 400 * MS), hosts=2)
+    lost = [row for row in result.packets if row["detail"] == "dead_next_hop" and row["node"] == ring[0]]
+    assert [row["due_ns"] // MS for row in lost] == list(range(100, 260))
+    assert {row["hops"] for row in result.packets[260:]} == {LONG}
+    assert "routes converge only at 0.26 s" in ring.skein("explain", result.folder, lost[0]["id"]).stdout
+
+
+def test_ping_feels_a_detour_and_a_live_failure_on_three_hosts_and_the_run_replays(skein, ring):
+    ring.route(weights=[(0, ring[0], ring[1], 100_000)], convergence="200 ms")
+    log = skein.folder / "pings"
+    ring.settings |= {
+        "duration": "150 s",
+        "apps": [{"on": "a", "command": f"exec ping -n -i 0.02 b > {log}"}],
+    }
+    run = skein.start_run(ring.settings, "--hosts", 3)
+
+    def answers():
+        return log.read_text().count("bytes from") if log.exists() else 0
+
+    wait_until(answers, "an answer")
+    skein("event", f"node={ring[-4]}", "down=true")
+    before = answers()
+    wait_until(lambda: answers() > before + 80, "more answers")
+    skein("stop")
+    result = run.result()
+    out = [row for row in result.packets if row["from"] == "a" and row["fate"] == "delivered"]
+    assert (out[0]["hops"], out[-1]["hops"]) == (LONG, SHORT)
+    assert float(re.search(r"time=([\d.]+)", log.read_text())[1]) > 12 * 14
+    assert "answer is the model" in skein("replay", result.folder, expect=FINISHED).stdout
+
+
+@pytest.mark.parametrize(
+    "keys, problem",
+    [
+        (
+            {"weights": [(0, "r/0/0", "r/0/1", 1), (0, "r/0/0", "r/0/2", 1)]},
+            "weights.csv:3: r/0/0 and r/0/2 never",
+        ),
+        ({"next_hops": [(0, "r/0/0", "bb", "r/0/1", 1)]}, "next_hops.csv:2: no endpoint"),
+        ({"convergence": "30 ms"}, "routing.convergence: routes change only with an epoch"),
+    ],
+)
+def test_bad_routing_is_refused_before_the_start(skein, ring, keys, problem):
+    ring.route(**keys)
+    assert problem in skein("run", skein.write(ring.settings), expect=BAD_INPUT).stderr
+
+
+def test_hypatias_forwarding_state_gives_its_published_paths(skein, tmp_path):
+    numbers = {str(number): str(34 * 34 + at) for at, (number, _, _) in enumerate(hypatia.STATIONS.values())}
+    names = {str(34 * 34 + at): name for at, name in enumerate(hypatia.STATIONS)}
+    (state := tmp_path / "dynamic_state").mkdir()
+    (state / "gsl_if_bandwidth_0.txt").write_text("0,4,1.0\n")
+    published = {}
+    for line in (hypatia.EXPECTED / "networkx_path_1173_to_1229.txt").read_text().split():
+        time, path = line.split(",")
+        nodes = [numbers.get(node, node) for node in path.split("-") if node.isdigit()]
+        rows = [f"{node},1158,{after},0,0\n" for node, after in zip(nodes, nodes[1:])]
+        (state / f"fstate_{time}.txt").write_text("".join(rows) or "1156,1158,-1,-1,-1\n")
+        published[time] = ">".join(
+            names.get(node) or "kuiper/{}/{}".format(*divmod(int(node), 34)) for node in nodes
+        )
+
+    command = ["path", hypatia.write_scenario(tmp_path), "manila", "saint-petersburg"]
+    for setting in ["routing.next_hops=dynamic_state", "gateway.max_range=1411 km", "handover.slot=15 s"]:
+        command += ["--set", setting]
+    rows, expected = list(csv.DictReader(io.StringIO(skein(*command).stdout))), None
+    assert len(rows) == 2000 and len(published) > 5
+    for row in rows:
+        expected = published.get(row["time_ns"], expected)
+        assert row["path"] == expected or (not expected and "drops every packet" in row["path"])
+
+    (state / "fstate_7.txt").write_text("0,1158,1,0,0\n0,1159,1,0,0\n")
+    assert "dynamic_state/fstate_7.txt:2: there is no node 1159" in skein(*command, expect=BAD_INPUT).stderr
+
+
+def test_check_forecasts_load_by_the_shares(skein, ring):
+    ring.load()
+    ring.settings["isl"] = {"rate": "6 Mbit/s"}
+    whole = skein("check", skein.write(ring.settings)).output
+    ring.route(next_hops=[(0, ring[0], "g", ring[side], 1) for side in [1, -1]] + ring.westwards("g"))
+    split = skein("check", skein.write(ring.settings)).output
+    assert "25% lost to full queues" in whole and " 0% lost to full queues" in split
+    assert "warning" not in split
