@@ -90,6 +90,7 @@ Network dense_network(const DenseCase& dense, Random& random) {
   toml += random_gateways(random, 40, 55);
   Overrides overrides{dense.settings};
   overrides.sets.push_back(fmt::format("seed={}", random.below(1000)));
+  if (dense.seed % 2 == 1) overrides.sets.emplace_back("record.loads=true");
   return Network{scenario_from_toml(toml, overrides)};
 }
 
@@ -126,6 +127,7 @@ TEST_P(DenseOracle, EveryInstructionSetEqualsThePlainModel) {
     }
     expect_synthetic_totals(run_with_entries(cluster, network, entries), expected.totals);
     expect_endings(cluster, expected.endings);
+    expect_loads(cluster, expected.tallies);
   };
   // The best set runs in every way. Each of the others runs alone, and in one more.
   const std::vector<std::pair<unsigned, unsigned>> ways{{3, 1}, {1, 2}, {2, 1}};

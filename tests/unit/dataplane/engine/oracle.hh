@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.hh"
+#include "dataplane/engine/reference_model.hh"
 #include "dataplane/engine/test_cluster.hh"
 #include "model/scenario/load.hh"
 
@@ -21,6 +22,7 @@ inline Scenario with_rounded_times(const ScenarioBundle& bundle, Overrides overr
   overrides.sets.emplace_back("format=5");
   Scenario scenario = resolve_bundle(bundle, overrides).scenario;
   scenario.format = kScenarioFormat;
+  scenario.control = {.records_loads = scenario.seed % 2 == 1, .period = 3 * scenario.time.epoch};
   // Every other endpoint keeps the earlier FQ-CoDel, which stored results need.
   for (size_t at = 0; at < scenario.endpoints.size(); at += 2) {
     TerminalSettings& settings = scenario.endpoints[at].settings;
@@ -108,6 +110,28 @@ inline void expect_endings(const TestCluster& cluster, const std::vector<Ending>
   const std::vector<std::string> got = describe(endings), want = describe(expected);
   for (size_t at = 0; at < std::min(got.size(), want.size()); ++at) ASSERT_EQ(got[at], want[at]);
   EXPECT_EQ(got.size(), want.size());
+}
+
+inline void expect_loads(TestCluster& cluster, const PeriodTallies& expected) {
+  std::map<RunTime, std::vector<LinkLoad>> periods;
+  for (Engine& engine : cluster.engines) {
+    for (std::vector<LinkLoads> shares; !(shares = engine.take_loads()).empty();) {
+      for (const LinkLoads& share : shares)
+        std::ranges::copy(share.links, std::back_inserter(periods[share.start]));
+    }
+  }
+  size_t count = 0;
+  for (auto& [start, loads] : periods) {
+    add_up(loads);
+    for (const LinkLoad& load : loads) {
+      if (load.tally.is_empty()) continue;
+      const auto wanted = expected.find({start, load.from, load.to});
+      ASSERT_TRUE(wanted != expected.end() && wanted->second == load.tally)
+          << "from " << index_of(load.from) << " to " << index_of(load.to) << " at " << to_ns(start);
+      ++count;
+    }
+  }
+  EXPECT_EQ(count, expected.size());
 }
 
 inline void expect_synthetic_totals(const Totals& totals, const Totals& expected) {

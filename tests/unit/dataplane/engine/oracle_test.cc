@@ -284,6 +284,7 @@ void compare_entries(Random& random, const Network& network, const std::vector<E
   const Totals totals = run_with_entries(cluster, network, entries);
   expect_endings(cluster, expected.endings);
   EXPECT_EQ(totals.synthetic_digest, expected.totals.synthetic_digest);
+  expect_loads(cluster, expected.tallies);
 }
 
 void compare_real_packets(Random& random, const Network& network, unsigned hosts, unsigned workers) {

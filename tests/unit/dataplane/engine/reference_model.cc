@@ -115,7 +115,7 @@ class Model {
     }
     for (uint32_t connection = 0; connection < connections_.all().size(); ++connection)
       users_.close_sender(connection);
-    return {totals_, endings_, by_downlinks_, by_antennas_, users_.tallies};
+    return {totals_, endings_, by_downlinks_, by_antennas_, users_.tallies, tallies_};
   }
 
  private:
@@ -307,6 +307,7 @@ class Model {
     if (network_.is_satellite(event.node)) {
       const auto passed =
           own_bucket(event.node, index_of(epoch.id)).pass(sky_->rates_of(event.node, kNoNode), time, bytes);
+      tally(event, event.node, passed.has_value());
       if (!passed) return end(event, Fate::kQueueFull, Detail::kNone, event.node);
       time = *passed;
       for (RunTime then = slot.end; then <= from_ticks(time); then = sky_->at(then).end) {
@@ -325,6 +326,16 @@ class Model {
     if (!is_managed(event, next, time)) take_link(event, epoch, next, time);
   }
 
+  void tally(const Event& event, NodeId bucket_to, bool passes) {
+    const ControlSettings& control = network_.scenario().control;
+    if (!control.measures() ||
+        network_.epoch_at(event.time) >= network_.epoch_at(RunTime{network_.scenario().duration}))
+      return;
+    LinkTally& sum =
+        tallies_[{event.time - event.time.time_since_epoch() % control.period, event.node, bucket_to}];
+    passes ? sum.pass(bytes_of(event)) : sum.drop(bytes_of(event));
+  }
+
   Bucket& link_bucket(const Slot& slot, NodeId from, NodeId to) {
     const Slot& first = first_slot_of(slot, from, to);
     Bucket& bucket = links_[{from, to, first.number}];
@@ -340,9 +351,11 @@ class Model {
     const bool is_antenna = !network_.is_satellite(std::max(event.node, next));
     const RunTime turn = from_ticks(std::max(time, bucket.busy_until));
     const auto leaves = bucket.pass(sky_->rates_of(event.node, next), time, bytes);
+    if (!leaves) tally(event, next, false);
     if (!leaves && event.entry != nullptr) event.time = from_ticks(time);
     if (!leaves) return end(event, Fate::kQueueFull, Detail::kNone, next);
     if (is_antenna && stays_behind(event, slot, next, from_ticks(time), turn, from_ticks(*leaves))) return;
+    tally(event, next, true);
     if (const auto cut = sky_->cut_time(slot, event.node, next, from_ticks(*leaves))) {
       if (event.entry != nullptr) event.time = std::max(*cut, from_ticks(time));
       return end(event, Fate::kNoLink, sky_->why_lost(slot, event.node, next, from_ticks(*leaves)));
@@ -403,6 +416,7 @@ class Model {
     };
     const auto drop = [=, this](Event event, RunTime now) {
       event.time = now;
+      tally(event, to, false);
       end(event, Fate::kQueueFull, Detail::kNone, to);
     };
     return {busy_until, limiter, management, send_on, drop};
@@ -1020,6 +1034,7 @@ class Model {
   std::vector<Ending> endings_;
   std::vector<Passage> by_downlinks_, by_antennas_;
   Totals totals_;
+  PeriodTallies tallies_;
 };
 
 }  // namespace

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
+#include "model/topology/link_load.hh"
 #include "model/topology/network.hh"
 #include "model/users/tally.hh"
 #include "record/records.hh"
@@ -15,12 +17,16 @@ struct Passage {
   RunTime enters{}, leaves{}, lands{};
 };
 
+// By the start of a period, and the ends of a bucket.
+using PeriodTallies = std::map<std::tuple<RunTime, NodeId, NodeId>, LinkTally>;
+
 struct ReferenceRun {
   Totals totals;                // Of synthetic packets.
   std::vector<Ending> endings;  // Of real ones: fate, detail, node, due, hops, jitter and bucket_to.
   // Over synthetic downlinks, and over antennas either way, in the order in which they came to the link.
   std::vector<Passage> by_downlinks, by_antennas;
   std::vector<UserTally> users;  // For each traffic entry.
+  PeriodTallies tallies;
 };
 
 // What stands for a router's ICMP message about a packet whose TTL has ended.
