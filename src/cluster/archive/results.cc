@@ -12,6 +12,7 @@
 #include "cluster/archive/saved_revision.hh"
 #include "cluster/transport/codec.hh"
 #include "record/part_stream.hh"
+#include "results/merge/part.hh"
 
 namespace skein {
 namespace {
@@ -52,6 +53,11 @@ std::vector<PartSource> gather_excerpts(Results& results, const std::string& run
   excerpts.reserve(longest.size());
   for (const auto& [path, intact] : longest) excerpts.push_back({path});
   return excerpts;
+}
+
+bool has_controller(std::span<const PartSource> parts) {
+  return std::ranges::any_of(read_parts(parts),
+                             [](const Part& part) { return part.header && part.header->has_controller; });
 }
 
 }  // namespace
@@ -156,7 +162,8 @@ ResultSources gather(Results& results, const std::string& run, const Revision& r
                                                                                : std::nullopt;
   if (packet) {
     sources.parts = gather_excerpts(results, run, revision, folder, *packet);
-    return sources;
+    if (!has_controller(sources.parts)) return sources;
+    sources.parts.clear();  // A route then depends on all its answers so far.
   }
   size_t count = 0;
   for (const PartPrefix& part : revision.parts) {

@@ -21,14 +21,10 @@ auto fields(IndexedBlocks& r) { return std::tie(r.ids, r.place.in_content, r.pla
 struct PartIndex {
   uint32_t reader_format = 0;  // A later release may know more of the same records.
   uint64_t bytes = 0, intact_bytes = 0;
-  PartStart start;
-  std::optional<RunHeader> header;
-  std::vector<Handover> handovers;
+  std::string outline;
   std::vector<IndexedBlocks> blocks;
 };
-auto fields(PartIndex& r) {
-  return std::tie(r.reader_format, r.bytes, r.intact_bytes, r.start, r.header, r.handovers, r.blocks);
-}
+auto fields(PartIndex& r) { return std::tie(r.reader_format, r.bytes, r.intact_bytes, r.outline, r.blocks); }
 
 PartFile part_file_of(const ObjectKey& key, uint64_t end, const std::shared_ptr<ObjectContent>& content) {
   return {key.text(), end, [content](uint64_t offset, size_t size) { return content->read(offset, size); }};
@@ -38,9 +34,7 @@ PartFile part_file_of(const ObjectKey& key, uint64_t end, const std::shared_ptr<
 PartIndex take_in(Store& store, const ObjectKey& key, const Part& part, ObjectContent& content) {
   if (part.intact_bytes < part.file.size() && !store.verify(key))
     throw Damaged("no sound copy of " + key.text() + " is within reach");
-  PartIndex index{kPartFormat,       part.file.size(),
-                  part.intact_bytes, PartStart{.format = part.format, .host = part.facts.host},
-                  part.header,       part.handovers};
+  PartIndex index{kPartFormat, part.file.size(), part.intact_bytes, std::string(part.outline.plain())};
   for (const IdsInBlocks& ids : part.ids) index.blocks.push_back({ids, content.block_with(ids.begin)});
   if (index.bytes >= kLeastIndexedBytes) {
     std::string text;
@@ -69,9 +63,7 @@ std::string excerpt_by(const PartIndex& index, Store& store, const ObjectKey& ke
     if (encoder.plain().size() >= kExcerptBlockBytes) excerpt += encoder.seal();
     encoder.add(record);
   };
-  add(index.start);
-  if (index.header) add(*index.header);
-  for (const Handover& handover : index.handovers) add(handover);
+  decode_records(index.outline, kAllKinds, add);
 
   const Overloaded is_wanted{[&](const Entry& entry) { return entry.id == packet; },
                              [&](const Ending& ending) { return ending.entry.id == packet; },

@@ -22,8 +22,10 @@ class OutputFile {
                            "create " + name_);
   }
 
-  void write(std::string_view bytes) {
-    write_all(file_.get(), bytes, name_);
+  void write(std::string_view bytes) { write_all(file_.get(), bytes, name_); }
+  // For a large file that is going to be synced.
+  void write_through(std::string_view bytes) {
+    write(bytes);
     if ((unhanded_ += bytes.size()) < kWriteBackEvery) return;
     // The disk then works while the rest is merged. It is only a hint: a later sync reports any failure.
     if (handing_.valid() && handing_.wait_for(std::chrono::seconds{0}) != std::future_status::ready) return;

@@ -141,8 +141,8 @@ class PacketFiles {
     flows_.write(Flows::kHeading);
   }
 
-  void add(const Window& window) {
-    packets_.write(window.rows);
+  void add(const Window& window, Selection selection) {
+    selection.is_whole() ? packets_.write_through(window.rows) : packets_.write(window.rows);
     all_delays_.add(window.delays);
     open_flows_.add(window.flows);
     flows_.write(open_flows_.take_rows(cells_, false));
@@ -203,7 +203,7 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
       errors.add(error);
       tally.worst_error = std::max(tally.worst_error, error);
     }
-    if (files) files->add(window);
+    if (files) files->add(window, selection);
     spares.give(std::move(window));
   };
   in_order(cut_windows(parts, kPacketKinds), merge_window, take,

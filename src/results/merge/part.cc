@@ -51,28 +51,27 @@ void note_fault(Part& part, const Checkpoint& next) {
 }
 
 void absorb(Part& part, const Record& record) {
-  std::visit(
-      Overloaded{[&](const PartStart& start) { part.format = start.format; },
-                 [&](const RunHeader& header) {
-                   part.header = header;
-                   part.header->format = part.format;
-                   // Format 1 had no choice: its hosts waited for each other only offline.
-                   if (part.format == 1 && !header.offline) part.header->sync = Sync::kLoose;
-                   part.last_entry.resize(header.endpoints);
-                 },
-                 [&](const Checkpoint& checkpoint) {
-                   add_second(part, checkpoint);
-                   part.synthetic.push_back(synthetic_of(checkpoint));
-                   note_fault(part, checkpoint);
-                 },
-                 [&](const PeerLoss&) { part.synthetic_at_loss.push_back(part.synthetic.size() - 1); },
-                 [&](const AppliedChange& change) { part.changes.push_back(change); },
-                 [&](const FileOutdated& file) { part.outdated.push_back(file); },
-                 [&](const FileTime& file) { part.file_times.push_back(file); },
-                 [&](const NodeTable& table) { part.nodes = table; },
-                 [&](const Handover& handover) { part.handovers.push_back(handover); }, [](const auto&) {}},
-      record);
+  std::visit(Overloaded{[&](const PartStart& start) { part.format = start.format; },
+                        [&](const RunHeader& header) {
+                          part.header = header;
+                          part.header->format = part.format;
+                          // Format 1 had no choice: its hosts waited for each other only offline.
+                          if (part.format == 1 && !header.offline) part.header->sync = Sync::kLoose;
+                          part.last_entry.resize(header.endpoints);
+                        },
+                        [&](const Checkpoint& checkpoint) {
+                          add_second(part, checkpoint);
+                          part.synthetic.push_back(synthetic_of(checkpoint));
+                          note_fault(part, checkpoint);
+                        },
+                        [&](const PeerLoss&) { part.synthetic_at_loss.push_back(part.synthetic.size() - 1); },
+                        [&](const AppliedChange& change) { part.changes.push_back(change); },
+                        [&](const FileOutdated& file) { part.outdated.push_back(file); },
+                        [&](const FileTime& file) { part.file_times.push_back(file); },
+                        [&](const NodeTable& table) { part.nodes = table; }, [](const auto&) {}},
+             record);
   part.facts.absorb(record);
+  if ((kOutlineKinds >> record.index() & 1) != 0) part.outline.add(record);
 }
 
 // Makes Part::last_entry of stretches, in order.

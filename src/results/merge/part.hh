@@ -52,6 +52,10 @@ struct SyntheticTotals {
   uint64_t hops = 0, delay_ns = 0, delay_ns_high = 0, digest = 0;
 };
 
+// The records that bear on any one packet's story: names, handovers, and what makes the log of changes.
+inline constexpr Kinds kOutlineKinds =
+    kKinds<PartStart, RunHeader, Handover, AppliedChange, PeerLoss, TakenDown, Outvoted, Stop, PartEnd>;
+
 // A part is all that one host recorded during a run. This is what is intact of one: its small records, and an
 // index of the others.
 struct Part {
@@ -75,7 +79,7 @@ struct Part {
   RunTime first_fault = kNever;
   std::vector<Segment> segments;
   std::vector<IdsInBlocks> ids;
-  std::vector<Handover> handovers;
+  BlockEncoder outline;                  // Its records of kOutlineKinds.
   std::optional<uint64_t> files_offset;  // Of the first segment with a FilePiece.
   std::vector<FileOutdated> outdated;
   std::vector<FileTime> file_times;

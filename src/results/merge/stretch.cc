@@ -8,7 +8,7 @@ namespace skein {
 namespace {
 
 // A Part keeps only their keys.
-constexpr Kinds kOnlyInTables = kKinds<LinkSample, BucketSample, Capture, PathSample, UserSecond>;
+constexpr Kinds kOnlyInTables = kKinds<LinkSample, BucketSample, Capture, PathSample, UserSecond, LinkLoads>;
 
 void raise_entry(LastEntries& entries, NodeId node, RunTime sent) {
   RunTime& last = entries.at({node}, sent);

@@ -30,6 +30,7 @@ class StoredPart : public testing::Test {
       run_.hosts[0].seal();
       if (number == 10) keep("mirror-0-on-1", run_.hosts[0].bytes, 50'000, true);
     }
+    run_.hosts[1].add(AppliedChange{EpochId{1}, "[[changes]]\n"});
     run_.hosts[1].end();
     store_.put({"fake", kScenarioObject}, encode_bundle({{"scenario.toml", "name = 'a run'"}}));
     keep("part-0", run_.hosts[0].bytes, 30'001, true);
@@ -59,6 +60,7 @@ class StoredPart : public testing::Test {
       const std::string& text = files.at(table);
       EXPECT_EQ(text.substr(text.find('\n') + 1), run_.rows(table).at(number) + '\n');
     }
+    EXPECT_THAT(files.at("scenario.toml"), testing::EndsWith("[[changes]]\n"));
     EXPECT_EQ(files.at("handovers.csv"), read_file(run_.scratch / "out/handovers.csv"));
   }
 
