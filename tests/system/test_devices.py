@@ -43,7 +43,7 @@ def finish(skein, run):
 def test_devices_share_their_endpoints_link_with_or_without_nat(skein):
     endpoints = {
         "a": {"devices": ["phone", "tv"]},
-        "b": {"devices": ["phone"], "nat": True},
+        "b": {"devices": ["phone"], "nat": True, "links": [{"name": "x"}, {"name": "y"}]},
         "c": {"devices": ["laptop"], "nat": True},
     }
     run = start(skein, endpoints, [{"on": ["v", "tv"], "command": SERVE}])
@@ -65,7 +65,7 @@ def test_devices_share_their_endpoints_link_with_or_without_nat(skein):
 
     result = finish(skein, run)
     assert [row["detail"] for row in result.packets if row["dst_port"] == 7] == ["no_route"]
-    assert {"a", "b", "c", "v"} == {row["from"] for row in result.packets}
+    assert {"a", "b.x", "c", "v"} == {row["from"] for row in result.packets}
     assert [row["dst_port"] for row in result.packets if not row["to"]] == [
         7
     ], "the LAN's own traffic stays on it"

@@ -44,6 +44,8 @@ int open_lan(uint32_t endpoint) {
   if (!takes_ipv6()) return bridge;
   netlink.add_address(bridge, "fe80::2/64");  // A router asks for its neighbours from such an address.
   write_file("/proc/sys/net/ipv6/conf/all/forwarding", "1");
+  // A link that is added later would otherwise say that it has joined the group of all routers.
+  write_file("/proc/sys/net/ipv6/conf/default/forwarding", "0");
   return bridge;
 }
 
