@@ -222,8 +222,7 @@ void Buckets::refresh(NodeId router) {
         longest_pass(router_management(network_, *epoch_, router, slot.links[link].to), limiter);
     state.longest_wait = std::min(limiter.queue, state.longest_pass);
     state.burst = limiter.burst;
-    state.until = suits_plain_hops(limiter) && epoch_->link_loss(link) == 0 &&
-                          (has_bursts_ || limiter.burst == Ticks{0}) &&
+    state.until = suits_plain_hops(limiter) && (has_bursts_ || limiter.burst == Ticks{0}) &&
                           !has_older_tokens(cursor_, epoch_->start, router, slot.links[link].to, limiter)
                       ? std::min<TickTime>(limiter.until, slot.end - Nanos{1})
                       : LinkState::kNoPlainHops;

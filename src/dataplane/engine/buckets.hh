@@ -65,6 +65,7 @@ struct FarEnd {
   FarEnd(Exit way, NodeId node = {})
       : node_and_exit(index_of(node) | index_of(way) << kExitAt) {}  // NOLINT: implicit.
   Exit exit() const { return Exit{node_and_exit >> kExitAt}; }
+  NodeId node() const { return NodeId{node_and_exit & ((1U << kExitAt) - 1)}; }
 
   uint32_t node_and_exit = 0, delay_ns = 0;
 };

@@ -35,6 +35,7 @@ void Forwarder::adopt(const Epoch& epoch) {
     plain_hops_.count_in({&my_.buckets.link(0), meter_->links(), meter_->satellites()});
   }
   downlinks_.adopt(epoch);
+  plain_hops_.lose_by({&my_.buckets.link(0), epoch.losses, my_.setup.network.scenario().seed});
   queues_.adopt(epoch);
   if (watch_) watch_->adopt(epoch);
 }
@@ -119,6 +120,9 @@ void Forwarder::send_leavers(RunTime window_start) {
       *epoch_, window_start);
   for (Batch<TimedPacket>& list : leavers_.by_exit) list.clear();
   if (leavers_.refused.size() != 0) drop_refused();
+  for (TimedPacket& one : std::span<TimedPacket>{leavers_.lost})
+    my_.fates.drop(std::move(one.packet), one.time, Fate::kNoLink, Detail::kLoss);
+  leavers_.lost.clear();
 }
 
 void Forwarder::drop_refused() {

@@ -183,20 +183,25 @@ HWY_INLINE bool hop_together(Loop& loop, const Addresses& block, size_t place, h
   return true;
 }
 
+HWY_INLINE void end_in(Batch<TimedPacket>& drops, Loop& loop, size_t place) {
+  Packet& packet = loop.due[place];
+  TimedPacket& dropped = drops.append();
+  dropped.time = loop.window_start + Nanos{packet.course.offset_ns()};
+  dropped.packet = std::move(packet);
+  loop.times[place] = 0;
+  loop.far_ends[place] = std::bit_cast<int64_t>(FarEnd{Exit::kEnded});
+}
+
 // A hot satellite can drop more packets than a whole slab forwards in the same time, and every slab and host
 // waits for that one. So drops are listed too, and their buffers are fetched together.
 // `link` is null if the satellite's own queue is full.
 HWY_NOINLINE void refuse(Loop& loop, size_t place, const LinkState* link) {
-  Packet& packet = loop.due[place];
+  const Packet& packet = loop.due[place];
   if (const PlainHops::Tallies& tallies = loop.tallies; tallies.links != nullptr) {
     (link != nullptr ? tallies.of(link) : tallies.satellites[index_of(packet.course.node())])
         .drop(packet.plain_bytes());
   }
-  TimedPacket& refused = loop.leavers.refused.append();
-  refused.time = loop.window_start + Nanos{packet.course.offset_ns()};
-  refused.packet = std::move(packet);
-  loop.times[place] = 0;
-  loop.far_ends[place] = std::bit_cast<int64_t>(FarEnd{Exit::kEnded});
+  end_in(loop.leavers.refused, loop, place);
 }
 
 // As hop_together(), for one packet, which it may also drop. A vector with one lane would take twice as long.
@@ -291,6 +296,19 @@ HWY_NOINLINE void count_block(const Loop& loop, size_t count, const Addresses& b
   }
 }
 
+// A lost packet has used its link like any other, so the draws can follow the hops.
+HWY_NOINLINE void lose_in_block(Loop& loop, size_t count, const Addresses& block) {
+  const PlainHops::Losses losses = loop.losses;
+  for (size_t place = 0; place < count; ++place) {
+    const auto far_end = std::bit_cast<FarEnd>(loop.far_ends[place]);
+    if (far_end.exit() > Exit::kGateway) continue;
+    const auto link = static_cast<size_t>(at_address<LinkState>(block.link[place]) - losses.states);
+    if (link_loses(losses.seed, loop.due[place].course.node(), far_end.node(), run_time(loop.times[place]),
+                   losses.shares[link]))
+      end_in(loop.leavers.lost, loop, place);
+  }
+}
+
 // Moves the block's packets to their far ends, and does the arithmetic of TimingWheel::add(). Returns a bit
 // for each packet that stays.
 HWY_INLINE uint64_t find_lists(Loop& loop) {
@@ -370,6 +388,7 @@ void run_blocks(Loop& loop) {
     hop(loop, count, *block, *next, *last,
         number < loop.coming.size() ? loop.coming[number] : loop.due.data());
     if (loop.tallies.links != nullptr) count_block(loop, count, *block);
+    if (!loop.losses.shares.empty()) lose_in_block(loop, count, *block);
     file_block(loop, count);
     loop.due = loop.due.subspan(count);
     if (loop.chosen != nullptr) loop.chosen += count;

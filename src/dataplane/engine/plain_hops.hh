@@ -34,6 +34,7 @@ struct Leavers {
   std::array<Batch<TimedPacket>, index_of(Exit::kEnded) + 1> by_exit;
   // Plain packets that found a queue full, with when they reached its router.
   Batch<TimedPacket> refused{1024};
+  Batch<TimedPacket> lost{64};  // Likewise, those that a link lost.
 };
 
 // The engine's inner loop. It takes several packets at once in vectors, with no branch that depends on a
@@ -66,6 +67,13 @@ class PlainHops {
     LinkTally& of(const LinkState* link) const { return links[link - states]; }
   };
   void count_in(Tallies tallies) { loop_.tallies = tallies; }
+  // Epoch::losses, for the links whose states start at `states`.
+  struct Losses {
+    const LinkState* states = nullptr;
+    std::span<const double> shares;
+    uint64_t seed = 0;
+  };
+  void lose_by(Losses losses) { loop_.losses = losses; }
 
   // Of what a block's packets will read.
   struct alignas(64) Addresses {
@@ -90,6 +98,7 @@ class PlainHops {
     uint32_t satellites = 0;
     bool has_bursts = false;
     Tallies tallies;
+    Losses losses;
     std::span<Packet> due;  // From the present block on.
     RunTime window_start{}, files_until{};
     const uint8_t* chosen = nullptr;   // For each of `due`.
