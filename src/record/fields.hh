@@ -41,7 +41,7 @@ inline auto fields(LinkSample& r) {
 }
 inline auto fields(AppliedEpoch& r) {
   return std::tie(r.epoch, r.due, r.applied, r.digest, r.late, r.handovers, r.cross_host_handovers,
-                  r.is_after_end);
+                  r.is_after_end, r.unplaced);
 }
 inline auto fields(FateCounts& r) {
   return std::tie(r.offered, r.delivered, r.queue_full, r.no_link, r.host_lost);
@@ -121,8 +121,9 @@ inline auto fields(HostFacts& r) {
   return std::tie(r.host, r.latest, r.usage, r.losses, r.stops, r.apps, r.not_stored, r.lost_records,
                   r.epochs_applied, r.epochs_late, r.handovers, r.cross_host_handovers, r.late_releases,
                   r.late_packets, r.late_epochs, r.ended, r.end, r.platform, r.notices_late, r.late_notices,
-                  r.waits, r.late_waits, r.moves, r.taken_down, r.outvoted, r.stalls, r.takeovers, r.answers,
-                  r.answers_late, r.late_answers, r.notices_read, r.notices_awaited);
+                  r.waits, r.late_waits, r.moves, r.taken_down, r.outvoted, r.stalls, r.takeovers,
+                  r.most_unplaced, r.answers, r.answers_late, r.late_answers, r.notices_read,
+                  r.notices_awaited);
 }
 
 // The greatest value that a reader accepts.

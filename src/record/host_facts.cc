@@ -21,6 +21,7 @@ void absorb_epoch(HostFacts& facts, const AppliedEpoch& epoch) {
   if (epoch.is_after_end) return;
   ++facts.epochs_applied;
   facts.handovers += epoch.handovers;
+  facts.most_unplaced = std::max(facts.most_unplaced, epoch.unplaced);
   facts.cross_host_handovers += epoch.cross_host_handovers;
   if (!epoch.late) return;
   ++facts.epochs_late;

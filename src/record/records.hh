@@ -149,6 +149,7 @@ struct AppliedEpoch {
   bool late = false;                                 // It was not built in time.
   uint64_t handovers = 0, cross_host_handovers = 0;  // At its start, in the whole constellation.
   bool is_after_end = false;                         // It then counts in no total.
+  uint64_t unplaced = 0;                             // Terminals for which no satellite had room.
 };
 
 struct FateCounts {

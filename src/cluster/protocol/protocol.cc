@@ -20,7 +20,7 @@ inline auto fields(RunPlan& m) {
 }
 inline auto fields(Counts& m) {
   return std::tie(m.totals, m.usage, m.epochs_applied, m.epochs_late, m.handovers, m.cross_host_handovers,
-                  m.notices_late);
+                  m.notices_late, m.most_unplaced);
 }
 inline auto fields(AskStatus& m) { return std::tie(m.run, m.others, m.counted); }
 inline auto fields(Status& m) {

@@ -87,6 +87,7 @@ struct Counts {
   Totals totals;
   Usage usage;
   uint64_t epochs_applied = 0, epochs_late = 0, handovers = 0, cross_host_handovers = 0, notices_late = 0;
+  uint64_t most_unplaced = 0;
 };
 
 // Answer: Status.

@@ -13,6 +13,7 @@ void set_counts(HostFacts& facts, const Counts& counts) {
   facts.handovers = counts.handovers;
   facts.cross_host_handovers = counts.cross_host_handovers;
   facts.notices_late = counts.notices_late;
+  facts.most_unplaced = counts.most_unplaced;
 }
 
 // Of two readings from one host.
@@ -29,9 +30,9 @@ Counts later_of(const Counts& a, const Counts& b) {
 
 Counts counts_of(const Progress& word) {
   const HostFacts& facts = word.facts;
-  return {word.totals,       facts.usage,     facts.epochs_applied,
-          facts.epochs_late, facts.handovers, facts.cross_host_handovers,
-          facts.notices_late};
+  return {word.totals,        facts.usage,        facts.epochs_applied,
+          facts.epochs_late,  facts.handovers,    facts.cross_host_handovers,
+          facts.notices_late, facts.most_unplaced};
 }
 
 Counts RunSnapshot::counts_told_to(const HostGroup& side, size_t host) const {

@@ -29,7 +29,7 @@ void Ledger::apply(unsigned worker, const Epoch& epoch, RunTime now, bool waited
   const bool starts_slot = epoch.start == slot.start;
   recorder_.write(AppliedEpoch{epoch.id, epoch.start, now, epoch.digest, waited_.exchange(false),
                                starts_slot ? slot.handovers : 0, starts_slot ? slot.cross_host_handovers : 0,
-                               is_after_end});
+                               is_after_end, slot.unplaced});
 }
 
 Totals Ledger::totals() const {

@@ -14,7 +14,8 @@ constexpr double kRounding = 1e-6;
 // `longest` picks as `highest` does at dilation 0, where every satellite stays in view for ever.
 Kind kind_of(const Scenario& scenario) {
   const Kind kind = scenario.handover.policy;
-  return kind == Kind::kLongest && scenario.time.dilation == 0 ? Kind::kSticky : kind;
+  return (kind == Kind::kLongest || kind == Kind::kCapacity) && scenario.time.dilation == 0 ? Kind::kSticky
+                                                                                            : kind;
 }
 
 // The distance between two unit vectors, straight up and towards an elevation. Unlike the sine, it obeys the
@@ -71,6 +72,7 @@ bool HandoverPolicy::is_loyal(const Network& network, const Calendar& calendar, 
   switch (network.scenario().handover.policy) {
     case Kind::kSticky:
     case Kind::kLongest:
+    case Kind::kCapacity:
       return true;
     case Kind::kSpread:
     case Kind::kGround:
@@ -91,31 +93,38 @@ bool HandoverPolicy::needs_links(const Scenario& scenario) {
     case Kind::kSpread:
       return false;
     case Kind::kGround:
+    case Kind::kCapacity:
       return true;
   }
   __builtin_unreachable();
 }
 
-void HandoverPolicy::survey(const Network& network, const Slot& slot, Sky& sky) {
+void HandoverPolicy::survey(const Network& network, uint64_t epoch, Sky& sky) {
   const Scenario& scenario = network.scenario();
-  switch (kind_of(scenario)) {
+  switch (scenario.handover.policy) {
     case Kind::kHighest:
     case Kind::kSticky:
     case Kind::kSpread:
+    case Kind::kGround:
       return;
+    case Kind::kCapacity:
+      sky.loads = network.loads_during(network.epoch_start(sky.calendar->stretch_start(epoch)),
+                                       network.epoch_start(sky.calendar->stretch_end(epoch)));
+      [[fallthrough]];
     case Kind::kLongest:
-      if (network.terminals() == network.endpoints()) return;  // They work out the few that they need.
+      if (!sky.loads && network.terminals() == network.endpoints()) return;  // They work out what they need.
       sky.tracks.resize(network.satellites());
       for (const uint32_t satellite : sky.up)
         sky.tracks[satellite] = {scenario.earth, sky.at_start[satellite], sky.at_end[satellite]};
       return;
-    case Kind::kGround: {
-      GroundRoutes routes{ways_off_the_sky(scenario)};
-      find_ground_routes(network, slot, routes);
-      sky.km_to_ground = std::move(routes.km);
-      return;
-    }
   }
+}
+
+void HandoverPolicy::survey_links(const Network& network, const Slot& slot, Sky& sky) {
+  if (network.scenario().handover.policy != Kind::kGround) return;
+  GroundRoutes routes{ways_off_the_sky(network.scenario())};
+  find_ground_routes(network, slot, routes);
+  sky.km_to_ground = std::move(routes.km);
 }
 
 size_t HandoverPolicy::prune(const Patch& patch, std::span<uint32_t> candidates) const {
@@ -128,6 +137,7 @@ size_t HandoverPolicy::prune(const Patch& patch, std::span<uint32_t> candidates)
         return -(at_best ? bounds.least_chord : bounds.most_chord);
       });
     case Kind::kLongest:
+    case Kind::kCapacity:
       return prune_by(patch, candidates, [&](uint32_t satellite, const Bounds&, bool at_best) {
         const double angle = patch.tilt * 1.01 + kRounding;  // An arc is a little longer than its chord.
         return sky_.tracks[satellite].slots_in_view(patch.centre.up, horizon_, at_best ? angle : -angle);
@@ -173,6 +183,7 @@ NodeId HandoverPolicy::pick(uint32_t terminal, const Site& site, std::span<const
     case Kind::kSticky:
       return highest(site, candidates);
     case Kind::kLongest:
+    case Kind::kCapacity:  // For endpoints and cells. CapacitySeating has the last word.
       return longest(site, candidates);
     case Kind::kSpread:
       return any(terminal, site, candidates);

@@ -15,8 +15,10 @@ class HandoverPolicy {
   HandoverPolicy(const Network& network, const Sky& sky, const Horizon& horizon, uint64_t epoch,
                  const Calendar* grid = nullptr);
 
-  // Adds to `sky` what the scenario's policy reads. The slot must have its links if needs_links() says so.
-  static void survey(const Network& network, const Slot& slot, Sky& sky);
+  // They add to `sky` what the scenario's policy reads: before the slot has its links, and after. It must get
+  // them if needs_links() says so.
+  static void survey(const Network& network, uint64_t epoch, Sky& sky);
+  static void survey_links(const Network& network, const Slot& slot, Sky& sky);
   static bool needs_links(const Scenario& scenario);
   // Whether terminals keep their satellite in the slot that starts then, if it is still usable.
   static bool is_loyal(const Network& network, const Calendar& calendar, uint64_t epoch);

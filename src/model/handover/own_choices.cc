@@ -49,6 +49,15 @@ void OwnChoices::choose(const Sky& sky, uint64_t epoch, std::span<const NodeId> 
   }
 }
 
+bool OwnChoices::could_have(uint32_t terminal, NodeId satellite, const Sky& usual, uint64_t epoch,
+                            const Slot& slot) const {
+  if (!std::ranges::binary_search(dishes_, terminal))
+    return can_use_satellite(network_, terminal, satellite, usual, epoch);
+  return can_use_satellite(network_, terminal, satellite, skies_.at(&network_.grid_of(terminal)).sky,
+                           epoch) &&
+         !is_avoided(terminal, satellite, slot, epoch);
+}
+
 void OwnChoices::survey(const Calendar& grid, const Sky& usual, uint64_t epoch, const Slot& slot,
                         OwnSky& own) const {
   if (const uint64_t start = grid.stretch_start(epoch); std::exchange(own.start, start) != start) {
@@ -62,7 +71,8 @@ void OwnChoices::survey(const Calendar& grid, const Sky& usual, uint64_t epoch, 
     sky.is_up[satellite] = is_flying(sky.at_start[satellite]) && is_flying(sky.at_end[satellite]);
     return !sky.is_up[satellite];
   });
-  HandoverPolicy::survey(network_, slot, sky);
+  HandoverPolicy::survey(network_, epoch, sky);
+  HandoverPolicy::survey_links(network_, slot, sky);
 }
 
 bool OwnChoices::is_avoided(uint32_t dish, NodeId satellite, const Slot& slot, uint64_t epoch) const {

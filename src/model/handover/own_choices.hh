@@ -21,6 +21,9 @@ class OwnChoices {
   // them.
   void choose(const Sky& sky, uint64_t epoch, std::span<const NodeId> before, std::span<const uint32_t> held,
               Slot& slot);
+  // After that: whether a terminal could have this satellite instead.
+  bool could_have(uint32_t terminal, NodeId satellite, const Sky& usual, uint64_t epoch,
+                  const Slot& slot) const;
 
  private:
   // Between the two ends of one phase's present stretch.

@@ -1,5 +1,6 @@
 #include "model/handover/satellite_selector.hh"
 
+#include "model/handover/capacity_seating.hh"
 #include "model/handover/handover_policy.hh"
 #include "model/topology/cells.hh"
 
@@ -14,6 +15,10 @@ void rejoin_cell(std::span<const uint32_t> members, std::span<NodeId> chosen) {
   for (const uint32_t member : members) {
     if (chosen[member] == kNoNode) chosen[member] = chosen[*linked];
   }
+}
+
+bool has_groups_in_cells(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.cells, [](const Cell& cell) { return !cell.groups.empty(); });
 }
 
 bool have_same_links(const Slot& a, const Slot& b) {
@@ -39,8 +44,7 @@ class SatelliteSelector::Recall {
       if (sky.is_up[satellite] != slot.is_up[satellite]) changed_.push_back(satellite);
     }
     in_reach_.aim({.at_start = sky.at_start, .at_end = sky.at_end, .up = changed_}, horizon);
-    has_cells_ =
-        std::ranges::any_of(network.scenario().cells, [](const Cell& cell) { return !cell.groups.empty(); });
+    has_cells_ = has_groups_in_cells(network.scenario());
     is_local_ = precedent.before == nullptr && !has_cells_ &&
                 areas_down(*slot.version.calendar, network.epoch_at(slot.start)).empty();
   }
@@ -89,6 +93,8 @@ void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, Slot& slot, Prece
   const std::span<NodeId> chosen = slot.satellite_of;
   const std::vector<NodeId> before{chosen.begin(), chosen.begin() + network_.endpoints()};
   slot.terminals_reviewed = 0;
+  const bool goes_by_capacity = sky.loads != nullptr;
+  if (goes_by_capacity) before_ = slot.satellite_of;
   const auto cells = static_cast<uint32_t>(network_.scenario().cells.size());
   for (uint32_t cell = 0; cell < cells; ++cell) {
     std::vector<uint32_t> members = members_of(network_, cell);
@@ -102,14 +108,23 @@ void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, Slot& slot, Prece
   if (precedent.before != nullptr && HandoverPolicy::needs_links(network_.scenario()) &&
       !have_same_links(slot, *precedent.slot))
     precedent = {};
-  for (const auto& [horizon, tree] : network_.terminal_trees())
-    slot.terminals_reviewed += choose_for_tree(tree, horizon, sky, epoch, chosen, precedent);
+  if (!goes_by_capacity || has_groups_in_cells(network_.scenario())) {
+    for (const auto& [horizon, tree] : network_.terminal_trees())
+      slot.terminals_reviewed +=
+          choose_for_tree(tree, horizon, sky, epoch, chosen, goes_by_capacity ? Precedent{} : precedent);
+  }
   std::vector<uint32_t> held = obey_orders(sky, epoch, chosen);
   for (const uint32_t endpoint : force_handovers(sky, epoch, chosen, slot.forced))
     held.insert(std::ranges::lower_bound(held, endpoint), endpoint);
   for (uint32_t cell = 0; cell < cells; ++cell)
     gather_cell(members_of(network_, cell), sky, epoch, chosen, held);
   own_choices_.choose(sky, epoch, before, held, slot);
+  if (goes_by_capacity) {
+    const auto usable = [&](uint32_t terminal, NodeId satellite) {
+      return own_choices_.could_have(terminal, satellite, sky, epoch, slot);
+    };
+    CapacitySeating::seat_all(network_, sky, epoch, slot, before_, held, usable, pool_);
+  }
   take_down(sky, epoch, slot);
 }
 

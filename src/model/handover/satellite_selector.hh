@@ -47,6 +47,7 @@ class SatelliteSelector {
   const Network& network_;
   ThreadPool& pool_;
   InReach in_reach_;
+  std::vector<NodeId> before_;  // With the policy `capacity`, terminals' satellites in the last slot.
   OwnChoices own_choices_{network_};
 };
 

@@ -183,7 +183,12 @@ HandoverSettings read_handover(Section& section, uint64_t seed) {
   handover.slot = section.time("slot", {Dimension::kTime, "1 ms", "365 d"}, "15 s");
   handover.phase = read_phase(section, key_of(seed, Purpose::kPhase)).value_or(Nanos{0});
   handover.policy = static_cast<HandoverSettings::Policy>(
-      section.choice("policy", {"highest", "sticky", "longest", "spread", "ground"}));
+      section.choice("policy", {"highest", "sticky", "longest", "spread", "ground", "capacity"}));
+  if (handover.policy != HandoverSettings::Policy::kCapacity)
+    section.forbid({"max_terminals"},
+                   R"(only policy = "capacity" keeps to a limit; set that, or remove this)");
+  if (section.has("max_terminals"))
+    handover.max_terminals = static_cast<uint32_t>(section.integer("max_terminals", 1, kMaxTerminals));
   read_outages(section, handover, Role::kDefaults);
   handover.drop_in_flight = section.choice("in_flight", {"forward", "drop"}) == 1;
   handover.by_apps = section.flag("by_apps", false);
@@ -372,8 +377,8 @@ void read_links(Reading& reading) {
   Section& terminal = top.table("terminal", with_terminal_keys({}));
   reading.terminal = read_terminal(terminal, {}, Role::kDefaults, usual_queue(scenario, "50 ms"));
   read_obstructions(reading, terminal, reading.terminal);
-  reading.handover =
-      &top.table("handover", outage_keys({"slot", "phase", "policy", "in_flight", "by_apps", "wall_clock"}));
+  reading.handover = &top.table("handover", outage_keys({"slot", "phase", "policy", "in_flight",
+                                                         "max_terminals", "by_apps", "wall_clock"}));
   scenario.handover = read_handover(*reading.handover, scenario.seed);
   if (reading.handover->has("wall_clock"))
     read_wall_clock(*reading.handover, scenario.time, scenario.handover);

@@ -62,12 +62,15 @@ QueueHorizon::QueueHorizon(const Scenario& scenario)
       isl_(scenario.isl),
       gateway_(scenario.gateway),
       packet_bytes_(largest_packet_bytes(scenario)),
-      chooses_by_ground_(scenario.handover.policy == HandoverSettings::Policy::kGround),
+      chooses_by_ground_(scenario.handover.policy == HandoverSettings::Policy::kGround ||
+                         scenario.handover.policy == HandoverSettings::Policy::kCapacity),
       counts_every_slot_(scenario.format < 5),
       waits_for_groups_(!times_again(scenario.format)) {
   for (const Gateway& gateway : scenario.gateways) gateways_.insert(gateway.name);
   for (const Endpoint& endpoint : scenario.endpoints) {
     endpoints_.insert(endpoint.name);
+    if (scenario.handover.max_terminals != HandoverSettings{}.max_terminals)
+      lead_terminals_.insert(endpoint.name);
     if (const auto cell = endpoint.settings.cell; cell && !scenario.cells[*cell].groups.empty())
       lead_terminals_.insert(endpoint.name);
   }

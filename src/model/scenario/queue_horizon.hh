@@ -109,7 +109,7 @@ class QueueHorizon {
   bool counts_every_slot_;  // Also an extra one that can bring no outage.
   bool waits_for_groups_;
   std::set<std::string> gateways_, endpoints_;
-  std::set<std::string> lead_terminals_;  // Endpoints that share a cell with synthetic terminals.
+  std::set<std::string> lead_terminals_;  // Endpoints whose choices may move synthetic terminals.
   std::vector<Sender> senders_;           // Each synthetic link that has traffic.
 
   size_t count_ = 0;

@@ -300,9 +300,10 @@ struct Traffic {
 
 // Its OutageSettings are what terminals inherit.
 struct HandoverSettings : OutageSettings {
-  enum class Policy : uint8_t { kHighest, kSticky, kLongest, kSpread, kGround };
+  enum class Policy : uint8_t { kHighest, kSticky, kLongest, kSpread, kGround, kCapacity };
   Nanos slot{0}, phase{0};  // Orbit time.
   Policy policy = Policy::kHighest;
+  uint32_t max_terminals = UINT32_MAX;  // Of one satellite, with kCapacity.
   bool drop_in_flight = false;
   bool by_apps = false;             // Whether applications may choose their endpoint's satellite.
   std::optional<Nanos> wall_clock;  // A regular slot begins so far into each minute.

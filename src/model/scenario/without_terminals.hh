@@ -9,6 +9,8 @@ namespace skein {
 // Without the synthetic terminals and traffic that change no endpoint's satellite or path. The groups stay,
 // empty, since events name them.
 inline Scenario without_terminals(Scenario scenario) {
+  if (scenario.handover.policy == HandoverSettings::Policy::kCapacity)
+    return scenario;  // Load turns antennas.
   scenario.traffic.clear();
   // A cell's members choose their satellite together.
   if (std::ranges::any_of(scenario.cells, [](const Cell& cell) { return !cell.groups.empty(); }))

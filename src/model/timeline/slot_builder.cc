@@ -92,10 +92,11 @@ std::shared_ptr<Slot> SlotBuilder::begin(uint64_t epoch, std::span<const Vec3> a
   slot->number_without_moves = last_ ? last_->number_without_moves + (is_for_move ? 0 : 1) : 0;
   slot->first_link.clear();
   slot->host_of.clear();
+  HandoverPolicy::survey(network_, epoch, sky_);
   if (with_links)
     router_links_.connect(sky_, epoch, last_ && !last_->first_link.empty() ? last_.get() : nullptr, *slot);
   find_lost_links(network_, with_links && last_ && !last_->first_link.empty() ? last_.get() : nullptr, *slot);
-  HandoverPolicy::survey(network_, *slot, sky_);
+  HandoverPolicy::survey_links(network_, *slot, sky_);
   attach_terminals(epoch, *slot);
   return slot;
 }
@@ -250,6 +251,7 @@ void SlotBuilder::attach_terminals(uint64_t epoch, Slot& slot) {
   slot.routed_to = last_->routed_to;
   slot.stranded_at = last_->stranded_at;
   slot.forced = last_->forced;
+  slot.unusual_rates = last_->unusual_rates;
   selector_.choose(sky_, epoch, slot, precedent_for(slot));
 
   for (uint32_t endpoint = 0; endpoint < network_.endpoints(); ++endpoint) {

@@ -34,6 +34,9 @@ class Network {
   const RoutePlan& route_plan() const { return route_plan_; }
   const Calendar& calendar() const { return calendar_; }
   const LinkPlan& link_plan() const { return link_plan_; }
+  std::shared_ptr<const TerminalLoads> loads_during(RunTime from, RunTime until) const {
+    return loads_.during(*this, from, until);
+  }
 
   // Gives a terminal's regular slots and stretches, by its own handover.phase if it has one. Not for events.
   const Calendar& grid_of(uint32_t terminal) const {
@@ -203,6 +206,7 @@ class Network {
   std::vector<std::pair<Horizon, SiteTree>> terminal_trees_;
   std::map<std::string, NodeId, std::less<>> nodes_by_name_;
   LinkPlan link_plan_;
+  LoadForecaster loads_;
   RoutePlan route_plan_;
   std::vector<std::vector<const Shell*>> shells_of_;  // For each endpoint. Empty for all.
   std::map<Nanos, Calendar> own_grids_;               // By phase.

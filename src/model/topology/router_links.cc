@@ -25,7 +25,7 @@ RouterLinks::RouterLinks(const Network& network)
 void RouterLinks::connect(const Sky& sky, uint64_t epoch, const Slot* before, Slot& slot) {
   pairs_.clear();
   for (const LinkPair& pair : lasers_.find(sky, epoch)) pairs_.push_back({pair.a, pair.b});
-  add_antennas(sky, epoch);
+  add_antennas(sky, epoch, before);
 
   slot.first_link.assign(network_.routers() + 1, 0);
   for (const Pair& pair : pairs_) {
@@ -52,10 +52,12 @@ void RouterLinks::connect(const Sky& sky, uint64_t epoch, const Slot* before, Sl
   }
 }
 
-void RouterLinks::add_antennas(const Sky& sky, uint64_t epoch) {
+void RouterLinks::add_antennas(const Sky& sky, uint64_t epoch, const Slot* before) {
+  std::optional<AntennaDemand> demand;
+  if (sky.loads) demand.emplace(network_, sky, before);
   const SiteTree& tree = network_.gateway_tree();
   const auto visit = [&](const Patch& patch, std::span<const uint32_t> near) {
-    for (const uint32_t gateway : tree.members(patch)) point_antennas(gateway, sky, epoch, near);
+    for (const uint32_t gateway : tree.members(patch)) point_antennas(gateway, sky, epoch, near, demand);
   };
   free_ports_.assign(network_.satellites(), RouteTable::kHere);
   for (const Pair& pair : pairs_) {
@@ -67,36 +69,45 @@ void RouterLinks::add_antennas(const Sky& sky, uint64_t epoch) {
   for (const uint32_t region : tree.regions()) tree.search(region, sky.up, in_reach_, visit);
 }
 
+// Satellites are in ascending order, so those of a shell come together.
+void RouterLinks::mark_leaders() {
+  for (auto first = in_view_.begin(); first != in_view_.end();) {
+    const auto end = std::find_if(first, in_view_.end(), [&](const AntennaChoice& seen) {
+      return shell_of_[seen.satellite] != shell_of_[first->satellite];
+    });
+    std::ranges::max_element(std::exchange(first, end), end, {}, &AntennaChoice::rank)->leads_shell = true;
+  }
+}
+
 void RouterLinks::point_antennas(uint32_t gateway, const Sky& sky, uint64_t epoch,
-                                 std::span<const uint32_t> near) {
+                                 std::span<const uint32_t> near, std::optional<AntennaDemand>& demand) {
   const NodeId node = network_.gateway_node(gateway);
   const Site& site = network_.gateway_site(gateway);
   const Calendar& calendar = *sky.calendar;
   if (calendar.is_down(node, epoch, epoch)) return;
 
   in_view_.clear();
-  size_t leader =
-      0;  // Of the present shell: `near` is in ascending order, so a shell's satellites come together.
   for (const uint32_t satellite : near) {
     if (!sky.holds(site, horizon_, satellite) || free_ports_[satellite] == 0 ||
         calendar.is_down(node, NodeId{satellite}, epoch, epoch)) {
       continue;
     }
-    const double rank = Look{site, sky.at_start[satellite]}.rank();
-    const bool same_shell =
-        !in_view_.empty() && shell_of_[in_view_[leader].satellite] == shell_of_[satellite];
-    const bool leads = !same_shell || rank > in_view_[leader].rank;
-    if (leads && same_shell) in_view_[leader].leads_shell = false;
-    if (leads) leader = in_view_.size();
-    in_view_.push_back({rank, satellite, leads});
+    in_view_.push_back({Look{site, sky.at_start[satellite]}.rank(), satellite});
   }
+  if (demand) demand->rank(gateway, in_view_);
+  mark_leaders();
 
   const size_t antennas = std::min(network_.scenario().gateway.antennas, kMostGroundLinks);
   const auto used = std::span{in_view_}.first(std::min(antennas, in_view_.size()));
-  std::ranges::partial_sort(in_view_, in_view_.begin() + std::ssize(used), {}, [](const InView& seen) {
+  std::ranges::partial_sort(in_view_, in_view_.begin() + std::ssize(used), {}, [](const AntennaChoice& seen) {
     return std::tuple{!seen.leads_shell, -seen.rank, seen.satellite};
   });
-  for (const InView& seen : used) {
+  if (demand) {
+    // Ranks differ within a stretch, and the order of links settles ties between routes.
+    std::ranges::sort(used, {}, &AntennaChoice::satellite);
+    demand->take(gateway, used);
+  }
+  for (const AntennaChoice& seen : used) {
     --free_ports_[seen.satellite];
     pairs_.push_back({seen.satellite, index_of(node)});
   }

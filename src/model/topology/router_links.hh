@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "model/scenario/limits.hh"
+#include "model/topology/antenna_demand.hh"
 #include "model/topology/laser_links.hh"
 #include "model/topology/slot.hh"
 
@@ -25,14 +26,11 @@ class RouterLinks {
   struct Pair {
     uint32_t a = 0, b = 0;
   };
-  struct InView {
-    double rank = 0;
-    uint32_t satellite = 0;
-    bool leads_shell = false;
-  };
 
-  void add_antennas(const Sky& sky, uint64_t epoch);
-  void point_antennas(uint32_t gateway, const Sky& sky, uint64_t epoch, std::span<const uint32_t> near);
+  void add_antennas(const Sky& sky, uint64_t epoch, const Slot* before);
+  void point_antennas(uint32_t gateway, const Sky& sky, uint64_t epoch, std::span<const uint32_t> near,
+                      std::optional<AntennaDemand>& demand);
+  void mark_leaders();
 
   const Network& network_;
   Horizon horizon_;
@@ -40,7 +38,7 @@ class RouterLinks {
   LaserLinks lasers_;
   InReach in_reach_;
   std::vector<Pair> pairs_;
-  std::vector<InView> in_view_;
+  std::vector<AntennaChoice> in_view_;
   std::vector<uint32_t> free_ports_, next_link_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "model/topology/ground_track.hh"
 #include "model/topology/site_tree.hh"
+#include "model/topology/terminal_loads.hh"
 
 namespace skein {
 
@@ -15,10 +16,11 @@ class Calendar;
 struct Sky {
   std::span<const Vec3> at_start, at_end;
   const Calendar* calendar = nullptr;
-  std::vector<uint8_t> is_up;          // Flying, and not taken down.
-  std::vector<uint32_t> up;            // The same, as an ascending list.
-  std::vector<GroundTrack> tracks;     // Only for the policy `longest`.
-  std::vector<uint32_t> km_to_ground;  // For each router. Only for the policy `ground`.
+  std::vector<uint8_t> is_up;                  // Flying, and not taken down.
+  std::vector<uint32_t> up;                    // The same, as an ascending list.
+  std::vector<GroundTrack> tracks;             // Only for the policies `longest` and `capacity`.
+  std::vector<uint32_t> km_to_ground;          // For each router. Only for the policy `ground`.
+  std::shared_ptr<const TerminalLoads> loads;  // Only for the policy `capacity`.
 
   // Whether the satellite is in the site's reach at both ends of the stretch.
   bool holds(const Site& site, const Horizon& horizon, uint32_t satellite) const {

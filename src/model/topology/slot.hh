@@ -103,6 +103,7 @@ struct Slot {
 
   // Terminals that changed satellite at `start`, and those of them whose satellite is on another host.
   uint64_t handovers = 0, cross_host_handovers = 0;
+  uint64_t unplaced = 0;          // Terminals for which no satellite in reach has room.
   size_t terminals_reviewed = 0;  // The work that it took: synthetic terminals that had to look at the sky.
 
   // As far as is known yet.
@@ -132,6 +133,8 @@ struct Slot {
   std::vector<uint8_t> has_failed, is_up;  // For each satellite.
   // For each range of terminals. Slots that have the same number there have the same links and outages.
   std::vector<uint64_t> editions;
+  // For the policy `capacity`: the satellites whose rates events had set as the stretch began.
+  std::vector<std::pair<NodeId, double>> unusual_rates;
   std::vector<PlannedEvent> forced;  // The handover_to events that still hold their endpoints.
 };
 

@@ -49,6 +49,7 @@ void add_host(Summary& summary, const HostFacts& host) {
   summary.answers = std::max(summary.answers, host.answers);
   summary.answers_late = std::max(summary.answers_late, host.answers_late);
   summary.handovers = std::max(summary.handovers, host.handovers);
+  summary.most_unplaced = std::max(summary.most_unplaced, host.most_unplaced);
   summary.cross_host_handovers = std::max(summary.cross_host_handovers, host.cross_host_handovers);
   if (host.ended && own_failure(host) == nullptr) summary.leaked += host.latest.totals.in_flight;
   summary.apps.insert(summary.apps.end(), host.apps.begin(), host.apps.end());
@@ -248,6 +249,11 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
   for (const HostFacts& host : hosts) {
     if ((sides.largest_partition.any() ? sides.largest_partition : sides.members)[index_of(host.host)])
       mark_taken_down(summary, hosts, host);
+  }
+  if (summary.most_unplaced > 0) {
+    summary.warnings.push_back(
+        fmt::format("up to {} terminals at once had no satellite, because none in their reach had room",
+                    summary.most_unplaced));
   }
   if (evidence != nullptr) {
     mark_unended(summary, hosts);

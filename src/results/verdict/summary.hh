@@ -101,6 +101,7 @@ struct Summary {
   bool has_controller = false;
   uint64_t answers = 0, answers_late = 0;
   uint64_t epochs_applied = 0, epochs_late = 0, notices_late = 0, handovers = 0, cross_host_handovers = 0;
+  uint64_t most_unplaced = 0;  // Terminals for which no satellite had room, at one time.
   uint64_t leaked = 0, lost_records = 0;
   std::vector<HostSummary> hosts;
   std::vector<MoveSummary> moves;

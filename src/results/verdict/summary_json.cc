@@ -157,7 +157,9 @@ void add_counts(Json& json, const Summary& summary) {
                       {"out_of_order", totals.releases.out_of_order}};
   json["epochs"] = {{"applied", summary.epochs_applied}, {"late", summary.epochs_late}};
   if (summary.part_format > 2) json["notices"] = {{"late", summary.notices_late}};
-  json["handovers"] = {{"total", summary.handovers}, {"cross_host", summary.cross_host_handovers}};
+  json["handovers"] = {{"total", summary.handovers},
+                       {"cross_host", summary.cross_host_handovers},
+                       {"unplaced", summary.most_unplaced}};
   json["pool"] = {{"leaked", summary.leaked}};
   json["emulator"] = {{"dropped_packets", totals.emulator_drops}, {"lost_records", summary.lost_records}};
 }
