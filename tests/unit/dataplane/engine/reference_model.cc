@@ -699,7 +699,11 @@ class Model {
   }
 
   bool is_lost_in_cell(Event event, RunTime now) {
-    if (is_lost_with_link(event, now)) return true;
+    // A cell times nothing ahead, so a `down` that has become known since the packet joined takes it too.
+    reference::Links* const known = std::exchange(sky_, &skies_.planned());
+    const bool is_cut = is_lost_with_link(event, now);
+    sky_ = known;
+    if (is_cut) return true;
     if (!is_lost_in_queue(slot_of(event), endpoint_of(event), direction_of(event), event.key, now))
       return false;
     event.time = now;

@@ -139,7 +139,7 @@ TEST_P(WeatherOracle, AMovingMemberOfACellEndsAsInThePlainModel) {
                                       : "cells.0.members=['town', 'plane']"}});
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, WeatherOracle, testing::Values(0, 1, 2, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, WeatherOracle, testing::Values(0, 2, 8, 29));
 
 }  // namespace
 }  // namespace skein
