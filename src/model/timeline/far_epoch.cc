@@ -36,15 +36,15 @@ class ChoiceFollower {
         at_end_(network.satellites()),
         hidden_until_(network.satellites()) {
     if (const auto cell = network.terminal_settings(endpoint).cell) terminals_ = members_of(network, *cell);
+    has_own_choices_ = std::ranges::any_of(terminals_, [&](uint32_t one) {
+      return network.terminal_settings(one).phase || avoids_another(one);
+    });
   }
 
-  // Dishes that avoid each other never forget, and one with its own phase chooses within stretches.
-  bool needs_every_slot() const {
-    return std::ranges::any_of(terminals_, [&](uint32_t terminal) {
-      return network_.terminal_settings(terminal).phase ||
-             (terminal < network_.endpoints() &&
-              !network_.scenario().endpoints[terminal].dish.avoids.empty());
-    });
+  // Dishes that avoid each other and choose in turns never forget.
+  bool may_choose_in_turns() const {
+    return !network_.own_grids().empty() &&
+           std::ranges::any_of(terminals_, [&](uint32_t one) { return avoids_another(one); });
   }
 
   // Both start stretches. Returns the slot that ends at `end`, if any.
@@ -62,9 +62,14 @@ class ChoiceFollower {
   }
 
  private:
+  bool avoids_another(uint32_t terminal) const {
+    return terminal < network_.endpoints() && !network_.scenario().endpoints[terminal].dish.avoids.empty();
+  }
+
   bool all_stay(uint64_t start, uint64_t end) const {
-    if (!slot_ || !slot_->forced.empty() || !HandoverPolicy::is_loyal(network_, calendar_, start) ||
-        calendar_.slot_end(start) < end || !calendar_.events_at(start).empty())
+    if (has_own_choices_ || !slot_ || !slot_->forced.empty() ||
+        !HandoverPolicy::is_loyal(network_, calendar_, start) || calendar_.slot_end(start) < end ||
+        !calendar_.events_at(start).empty())
       return false;
     const NodeId satellite = slot_->satellite_of[terminals_.front()];
     if (satellite == kNoNode) return false;
@@ -84,7 +89,7 @@ class ChoiceFollower {
   void locate(uint64_t start, uint64_t end) {
     // Nothing in orbit is as fast, and no two horizons in a cell differ by a larger sine.
     constexpr double kMostMetresPerS = 12e3, kTilt = 0.1, kLongestS = 1e6;
-    if (HandoverPolicy::needs_links(network_.scenario()) ||
+    if (has_own_choices_ || HandoverPolicy::needs_links(network_.scenario()) ||
         std::ranges::any_of(terminals_, [&](uint32_t terminal) { return network_.moves(terminal); })) {
       network_.positions(start, at_start_);
       return network_.positions(end, at_end_);
@@ -107,6 +112,7 @@ class ChoiceFollower {
   const Calendar& calendar_;
   SlotBuilder builder_;
   std::vector<uint32_t> terminals_;
+  bool has_own_choices_ = false;  // See OwnChoices.
   std::vector<Vec3> at_start_, at_end_;
   std::vector<OrbitTime> hidden_until_;
   std::shared_ptr<const Slot> slot_;
@@ -122,7 +128,8 @@ Epoch far_epoch(const Network& network, EndpointId endpoint, uint64_t number) {
   const uint64_t start = network.calendar().stretch_start(number);
   ChoiceFollower follower{network, index_of(endpoint)};
   EpochBuilder builder{network, {.only_to = network.endpoint_node(endpoint), .routes = false}};
-  if (!follower.needs_every_slot()) builder.resume(whole_sky(network), start, follower.follow(fresh, start));
+  builder.resume(whole_sky(network), start,
+                 follower.follow(follower.may_choose_in_turns() ? 0 : fresh, start));
   builder.skip_to(number);
   Epoch epoch;
   builder.build_next(epoch);

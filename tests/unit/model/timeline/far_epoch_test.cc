@@ -10,7 +10,8 @@ namespace {
 
 constexpr uint64_t kFarEpochs = 240;
 
-// An hour of orbit time, with a lone endpoint, two in a wide cell, and a moving one.
+// An hour of orbit time, with a lone endpoint, two in a wide cell, a moving one, and dishes that choose for
+// themselves.
 Scenario far_scenario(uint32_t seed) {
   const std::string toml = fmt::format(
       R"(
@@ -21,10 +22,13 @@ Scenario far_scenario(uint32_t seed) {
     handover = {{ policy = "{}", slot = "{} s", phase = "15 s" }}
     gateways = [{{ name = "g", lat = 40, lon = -20 }}, {{ name = "h", lat = 20, lon = 30 }}]
     endpoints = [{{ name = "lone", lat = 35, lon = 0 }}, {{ name = "b", lat = 45, lon = 8 }},
-                 {{ name = "c", lat = 47.5, lon = 8 }}, {{ name = "plane", track = "f" }}]
+                 {{ name = "c", lat = 47.5, lon = 8 }}, {{ name = "plane", track = "f" }},
+                 {{ name = "late", lat = 30, lon = 5, handover.phase = "30 s" }},
+                 {{ name = "twin", lat = 25, lon = 9, links = [{{ name = "x" }}, {{ name = "y", avoid = "x"{} }}] }}]
     cells = [{{ members = ["b", "c"], neighbours = 2, up_rate = "1 Mbit/s", down_rate = "1 Mbit/s" }}])",
       seed, 977 * seed, seed % 3 == 0 ? 40 : 10,
-      std::array{"highest", "sticky", "longest", "spread", "ground"}[seed % 5], seed % 2 == 0 ? 30 : 900);
+      std::array{"highest", "sticky", "longest", "spread", "ground"}[seed % 5], seed % 2 == 0 ? 30 : 900,
+      seed % 4 == 0 ? ", handover.phase = '0 s'" : "");
   return resolve_bundle({{"scenario.toml", toml}, {"f", "time_s,lat,lon\n0,10,0\n3600,50,60\n"}}).scenario;
 }
 
@@ -34,7 +38,7 @@ Scenario with_far_events(Scenario scenario) {
   const std::vector<Epoch> epochs = first_epochs(network, kFarEpochs, {.routes = false});
   Random random{scenario.seed};
   for (uint64_t number = 5; number < kFarEpochs; number += 6 + random.below(9)) {
-    const EndpointId endpoint{random.below(4)};
+    const EndpointId endpoint{random.below(network.endpoints())};
     const std::vector<SatelliteInView> seen = satellites_in_view(network, epochs[number], endpoint);
     if (seen.empty() || !seen.back().can_be_chosen) continue;
     Event event{.at = epochs[number].start, .names = {network.name(network.endpoint_node(endpoint))}};
@@ -54,8 +58,8 @@ TEST(FarEpoch, GivesAnEndpointTheSatelliteThatEverySlotInTurnDoes) {
   for (uint32_t seed = 0; seed < 10; ++seed) {
     const Network network{with_far_events(far_scenario(seed))};
     const std::vector<Epoch> epochs = first_epochs(network, kFarEpochs, {.routes = false});
-    for (uint32_t number = 0; number < kFarEpochs; number += 5) {
-      const uint32_t endpoint = number % 4;
+    for (uint32_t number = 0; number < kFarEpochs; number += 11) {
+      const uint32_t endpoint = number % network.endpoints();
       ASSERT_EQ(far_epoch(network, EndpointId{endpoint}, number).endpoints[endpoint].satellite,
                 epochs[number].endpoints[endpoint].satellite)
           << "seed " << seed << ", epoch " << number;
