@@ -8,7 +8,8 @@ namespace skein {
 namespace {
 
 // A Part keeps only their keys.
-constexpr Kinds kOnlyInTables = kKinds<LinkSample, BucketSample, Capture, PathSample, UserSecond, LinkLoads>;
+constexpr Kinds kOnlyInTables =
+    kKinds<LinkSample, BucketSample, Capture, PathSample, UserSecond, LinkLoads, LinkLoads>;
 
 void raise_entry(LastEntries& entries, NodeId node, RunTime sent) {
   RunTime& last = entries.at({node}, sent);
@@ -57,6 +58,11 @@ void Stretch::add(const Record& record) {
                           for (const auto& [node, sent] : after_mark)
                             raise_entry(before_mark, std::get<NodeId>(node), sent);
                           after_mark.clear();
+                        },
+                        [&](const LoggedAnswer& answer) {
+                          const int64_t key = to_ns(answer.holds_from);
+                          segments.back().keys_by_tag[record.index()].cover({key, key});
+                          in_order.add(LoggedAnswer{answer.holds_from, {}, answer.is_late, answer.is_last});
                         },
                         [&](const FilePiece& /*piece*/) {
                           files_offset = files_offset.value_or(segments.back().extent.begin);

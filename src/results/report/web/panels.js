@@ -71,10 +71,11 @@ export function endpointsDown({nodes_down, endpoints_down, satellites}) {
 export function reasons(summary) {
   /** @type {any[]} */
   const apps = summary.apps;
-  const failures = apps.filter((app) => app.failed)
-                       .map(
-                           (app) => `application ${app.name} ` +
-                               (app.status === null ? 'never started' : `failed with status ${app.status}`));
+  const failures =
+      apps.filter((app) => app.failed)
+          .map(
+              (app) => `application ${app.name} ` +
+                  (app.status === null ? 'never started' : app.cause ?? `failed with status ${app.status}`));
   const killed = apps.filter((app) => app.killed).map((app) => `application ${app.name} had to be killed`);
   const unused =
       apps.filter((app) => app.never_started).map((app) => `application ${app.name} never started`);
