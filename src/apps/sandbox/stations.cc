@@ -7,6 +7,7 @@
 #include <netinet/in.h>
 #include <sched.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "apps/sandbox/congestion_control.hh"

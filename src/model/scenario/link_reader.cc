@@ -7,6 +7,7 @@
 #include "model/scenario/link_settings.hh"
 #include "model/scenario/read_obstructions.hh"
 #include "model/scenario/stack_settings.hh"
+#include "model/scenario/suggest.hh"
 #include "model/scenario/trace_file.hh"
 
 namespace skein {

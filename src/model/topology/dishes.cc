@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/errors.hh"
 #include "base/text.hh"
 #include "model/scenario/suggest.hh"
 #include "model/topology/network.hh"
