@@ -23,6 +23,9 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Queues at a change of link](queues-at-a-change-of-link.md) | Why a downlink's state is handed off, and an antenna's queue routed again |
 | [A cut in the middle of a queue](cuts-in-a-queue.md) | A queue that holds packets for a satellite that goes down, and a backlog that differed by hosts |
 | [A link that pauses](pausing-a-link.md) | Held outages, traces, areas, and the fit of the `starlink` preset |
+| [Obstructions](obstructions.md) | A blockage as a pure function of the orbit, and how dishes save their maps |
+| [Shares, ramps and rain](rain.md) | One form for every change of rate, the fit to WetLinks, a moving member of a cell, and the wall clock |
+| [A far sky](a-far-sky.md) | `skein sky` builds only the slots that can matter |
 | [A link that varies](a-link-that-varies.md) | Rates and delays for each slot, bursts of loss, and their fit |
 | [Cells](cells.md) | A queue for each member, who keeps them through handovers, and why guessing each packet's time failed |
 | [Managed queues where the bottleneck is](managed-queues.md) | One control law for endpoints, cells and routers, and how a router holds packets |

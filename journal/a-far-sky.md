@@ -1,0 +1,31 @@
+# `skein sky`, far into a run
+
+**The problem.** `skein sky --at 23h` went through all 5,520 slots before that time, because an endpoint's satellite can depend on every earlier choice.
+
+Building only the last slot would be quick, but wrong under `sticky` and `longest`, and after a `handover_to`. `far_epoch` builds the slots that can matter, with the run's own selector:
+
+1. Under a policy that forgets, it starts a regular slot earlier, or at the oldest `handover_to` that may still hold.
+2. Under one that keeps its satellite, it passes each stretch in which that holds and no event falls, at the cost of two positions.
+3. In the slots that it does build, a satellite that cannot yet have risen keeps its last position.
+4. With no synthetic terminals, `longest` works out the ground tracks of the satellites in reach, and not of all.
+
+Only the first acts on `ground`, `highest` and `spread`. The other three were not timed apart. In seconds, from one run each on a busy machine, with the same answers:
+
+| sky | policy | before | after |
+|---|---|---|---|
+| A real Starlink catalogue | `ground` | 41.6 | 0.26 |
+| | `highest` | 6.7 | 0.19 |
+| | `sticky` | 7.1 | 0.97 |
+| | `longest` | 29.9 | 0.73 |
+| `starlink-gen2` | `ground` | 32.6 | 0.06 |
+| | `highest` | 1.0 | 0.04 |
+| | `sticky` | 1.0 | 0.25 |
+| | `longest` | 22.0 | 0.20 |
+| Mainsail | `spread` | 12.2 | 0.06 |
+
+**What is still slower.** Under `sticky` and `longest` the time goes with the number of handovers, and so with dilation. Mainsail under `sticky` takes 1.7 s, of which over half is its 399 other endpoints choosing too.
+Dishes that avoid each other and have different phases never forget, and nor does a dish with its own phase or `avoid` under those two policies. They still go through every slot.
+
+It relies on `Sgp4::fate_by`, by which an object that has failed stays failed.
+
+**Test.** `far_epoch_test.cc` compares it with every slot in turn, for each policy, with events, a cell, a track and dishes that choose for themselves.
