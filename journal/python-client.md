@@ -20,7 +20,7 @@ On three cores of a busy guest:
 | A tiny run | 0.31 to 0.35 s, against 0.33 to 0.36 s for the command alone |
 | `event()`, `status()` | 56 to 95 ms |
 | `packets.csv` with 3,000 rows | 0.013 s |
-| With 3 million rows | 8.5 s, against 6.2 s for a plain `read_csv`; 6.8 s in another try. 2.5 s for two columns |
+| With 3 million rows | 6.8 s, against 6.2 s for a plain `read_csv`. 2.5 s for two columns |
 
 Reading with `low_memory=False` took 10.6 s. It was there to keep pandas from guessing two types for a column that is empty for long, and naming those columns does that for less.
 

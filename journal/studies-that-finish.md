@@ -11,7 +11,7 @@ The trial was three arms with five seeds: 2 s of UDP at 3 Mbit/s each way, in ru
 | option | runs that count, of 15 | further time |
 |---|---|---|
 | As before | 5, after 28 s | |
-| `--until-counted 5` | 9, after 32 more runs | 55 s |
+| `--until-counted 5` | 9, after 30 more runs | 55 s |
 | `tolerance = { error = "5 ms", share = "1 %" }` | 15. The worst packet was 5.5 ms late | 0.4 s, since no run is repeated |
 | Limits of the verdict that a scenario sets | Not built: `valid` would mean something else in each result | |
 

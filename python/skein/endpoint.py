@@ -4,15 +4,17 @@ import http.client
 import json
 import os
 import urllib.error
+import urllib.parse
 import urllib.request
 from collections.abc import Generator
 from typing import Literal, TypedDict
 
 from .command import Json, SkeinError
 
-Notice = TypedDict(
-    "Notice",
+_Notice = TypedDict(
+    "_Notice",
     {
+        "endpoint": str,
         "kind": Literal["planned", "done", "cancelled"],
         "at_unix_ns": int,
         "at_ns": int,
@@ -26,6 +28,15 @@ Notice = TypedDict(
 )
 
 
+class Notice(_Notice, total=False):
+    link: str  # Only if its endpoint has `links`.
+
+
+def _query(**given: str | None) -> str:
+    text = urllib.parse.urlencode({key: value for key, value in given.items() if value is not None})
+    return text and "?" + text
+
+
 class ApiError(SkeinError):
     """The API refused a request."""
 
@@ -35,7 +46,7 @@ class ApiError(SkeinError):
 
 
 class Endpoint:
-    """The API of the endpoint on which this program runs."""
+    """The API of the endpoint on which this program runs. `link` names one of its `links`."""
 
     def __init__(self) -> None:
         if "SKEIN_API" not in os.environ:
@@ -43,19 +54,19 @@ class Endpoint:
         self.name = os.environ["SKEIN_ENDPOINT"]
         self._address = os.environ["SKEIN_API"]
 
-    def link(self) -> Json:
-        return self._ask("/link")
+    def link(self, link: str | None = None) -> Json:
+        return self._ask("/link" + _query(link=link))
 
-    def satellites(self) -> list[Json]:
+    def satellites(self, link: str | None = None) -> list[Json]:
         """Those in reach, highest first."""
-        return list(self._ask("/satellites")["satellites"])
+        return list(self._ask("/satellites" + _query(link=link))["satellites"])
 
-    def handover(self, satellite: str) -> Json:
-        return self._ask("/handover", {"satellite": satellite})
+    def handover(self, satellite: str, link: str | None = None) -> Json:
+        return self._ask("/handover" + _query(link=link), {"satellite": satellite})
 
-    def notices(self) -> Generator[Notice, None, None]:
+    def notices(self, link: str | None = None, endpoint: str | None = None) -> Generator[Notice, None, None]:
         """The plans that are still open, and then each notice as it is sent."""
-        with self._open("/notices") as stream:
+        with self._open("/notices" + _query(link=link, endpoint=endpoint)) as stream:
             yield from map(json.loads, stream)
 
     def _ask(self, path: str, body: Json | None = None) -> Json:

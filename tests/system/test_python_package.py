@@ -17,8 +17,9 @@ from support.program import REPOSITORY
 from support.scenario import background_load, endpoint, scenario
 
 PACKAGE = REPOSITORY / "python"
-# A busy machine makes a run late, and the package then warns.
-may_be_late = pytest.mark.filterwarnings("ignore:run .* is late")
+# The package warns of a late run. pytest-xdist's own process cannot import that warning's class, and would
+# crash if it were told of one.
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
 @pytest.fixture
@@ -96,21 +97,25 @@ def test_refusals_are_exceptions(skein, package, monkeypatch):
 ON_ENDPOINT = """
 import skein
 here = skein.Endpoint()
-assert here.link()["endpoint"] == here.name and here.satellites()
+assert here.link()["endpoint"] == here.name and here.satellites("dish")
+assert here.link("lte")["link"] == "lte"
+notice = next(here.notices("dish", "london"))
+assert set(notice) == set(skein.Notice.__annotations__), notice
 try:
     here.handover("s/0/0")
 except skein.ApiError as refusal:
-    print(refusal.http_status, next(here.notices())["at_ns"])
+    print(refusal.http_status, notice["at_ns"])
 """
 
 
-@may_be_late
 def test_it_acts_on_a_run_on_several_hosts(skein, package):
+    links = [{"name": "dish"}, {"name": "lte", "ground": True, "delay": "20 ms", "rate": "30 Mbit/s"}]
     settings = scenario(
         duration="1 h",
         host_timeout="60 s",
+        gateways=[{"name": "g", "lat": 48, "lon": 8}],
         handover={"slot": "1 s", "outage": "20 ms", "outage_every_slot": True},
-        endpoints=[endpoint("london", host="h1"), endpoint("rome", host="h0")],
+        endpoints=[endpoint("london", host="h1", links=links), endpoint("rome", host="h0")],
     )
     with package.start(skein.write(settings), "out", hosts=2) as run:
         notices = run.notices("london")
@@ -156,6 +161,49 @@ def test_a_controller_answers_each_view_whatever_it_prints(package):
     assert (done.returncode, done.stderr) == (0, "thinking\nthinking\n")
     weights = [{"from": "a", "to": "b", "weight": 2}, {"from": "b", "to": "a", "weight": None}]
     assert list(map(json.loads, done.stdout.splitlines())) == [{}, {"weights": weights}]
+
+
+STEERING = """
+import os, skein, beside
+
+class Mine(skein.Controller):
+    def decide(self, view, answer):
+        for rows, kind in ("nodes", "Node"), ("links", "Link"), ("terminals", "Terminal"):
+            assert set(view[rows][0]) == set(getattr(skein.controller, kind).__annotations__), view[rows][0]
+        assert set(view) == set(skein.View.__annotations__)
+        first = view["terminals"][0]["satellite"]
+        *others, wanted = sorted(link["to"] for link in view["links"] if link["from"] == first)
+        print(first, wanted)
+        answer.set_satellite("london", first)
+        answer.set_next_hop(first, "new-york", wanted)
+        answer.set_weight(wanted, first, beside.HEAVY)
+        answer.set_link(first, others[0], up=False)
+        with open(os.environ["SKEIN_OUT"] + "/score", "w") as score:
+            print("others", len(others), file=score)
+
+Mine().run()
+"""
+
+
+def test_a_controller_steers_a_run_and_is_checked_in_a_sweep(skein, package, monkeypatch):
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
+    (skein.folder / "mine.py").write_text(STEERING)
+    (skein.folder / "beside.py").write_text("HEAVY = 50_000")
+    (skein.folder / "list.csv").write_text("sent_ns,from,to,bytes\n500000000,london,new-york,100\n")
+    settings = scenario(
+        duration="600 ms",
+        routing={"controller": f"{sys.executable} mine.py", "period": "200 ms"},
+        record={"hops": True},
+        # Of four links, one is wanted, and the first answer has ended another.
+        checks=[{"subject": "controller/score", "measure": "others", "min": 2, "max": 2}],
+    )
+    file = skein.write(settings)
+    assert package.sweep(file, "study", offline=True).exit_status == 0
+    assert (skein.folder / "__pycache__").exists()
+    result = package.run(file, "out", offline=True, packets="list.csv", hosts=2)
+    asked = (result.folder / "apps/controller.err").read_text().split()[:2]
+    assert result.table("hops").query("hop == 2")[["from", "to"]].values.tolist() == [asked]
+    assert result.exit_status == 0 and result.replay()["identical"]
 
 
 def test_the_notebook_runs(skein, package, monkeypatch):
