@@ -12,10 +12,12 @@ inline Scenario without_terminals(Scenario scenario) {
   if (scenario.handover.policy == HandoverSettings::Policy::kCapacity)
     return scenario;  // Load turns antennas.
   scenario.traffic.clear();
-  // A cell's members choose their satellite together.
-  if (std::ranges::any_of(scenario.cells, [](const Cell& cell) { return !cell.groups.empty(); }))
+  // A cell's members choose their satellite together, and `spread` draws by their numbers.
+  if (scenario.handover.policy == HandoverSettings::Policy::kSpread &&
+      std::ranges::any_of(scenario.cells, [](const Cell& cell) { return !cell.groups.empty(); }))
     return scenario;
   for (TerminalGroup& group : scenario.terminal_groups) {
+    if (group.settings.cell) continue;
     group.count = 0;
     group.places.clear();
   }

@@ -54,6 +54,11 @@ gateway = "g0"
 members = ["home", "next", "town"]
 up_rate = "2 Mbit/s"
 down_rate = "3 Mbit/s"
+[[changes]]
+known = "240 ms"
+by = "the loss of h"
+satellites = ["a/1/1", "a/1/2", "a/2/1", "a/11/1", "a/11/2"]
+until = "280 ms"
 )";
 }
 
