@@ -76,6 +76,7 @@ FlowGraph::FlowGraph(const Network& network, const Epoch& epoch)
     rate_.push_back(epoch.satellite_limiter(NodeId{satellite}).rate_bps());
   rate_.resize(links_ + network.routers(), kUnreached);
   load_.resize(rate_.size());
+  background_ = load_;
   relay_cost_ = as_cost(relay_cost(relay_km_of(network.scenario().gateway), weighted.measure));
 }
 
@@ -83,6 +84,21 @@ void FlowGraph::lay(const Spread& spread, double sign) {
   for (const auto& [arc, bps] : spread) {
     if (is_link(arc)) load_[arc] += sign * bps;
     load_[links_ + tail(arc)] += sign * bps;
+  }
+}
+
+void FlowGraph::lay_only(std::span<const Spread> spreads) {
+  load_ = background_;
+  for (const Spread& spread : spreads) lay(spread);
+}
+
+void FlowGraph::set_background(std::span<const LinkLoad> measured, Nanos span) {
+  for (const LinkLoad& load : measured) {
+    const uint32_t bucket =
+        load.from == load.to ? links_ + index_of(load.from) : slot_.find_link(load.from, load.to);
+    const double bps =
+        8 * static_cast<double>(load.tally.bytes + load.tally.dropped_bytes) / to_seconds(span);
+    if (bucket != kNoSuchLink) background_[bucket] = std::max(0.0, std::round(bps - load_[bucket]));
   }
 }
 
@@ -111,8 +127,8 @@ double FlowGraph::toll(uint32_t bucket, double more_bps) const {
   return crowding > 0 ? kLinksWhenFull * mean_cost_ * crowding * crowding * crowding * crowding : 0;
 }
 
-// Dijkstra's algorithm, backwards from the exits. Unless it `is_whole`, it ends with the last source.
-void FlowGraph::search(const Commodity& commodity, std::optional<double> more_bps, bool is_whole) {
+// Dijkstra's algorithm, backwards from the exits. It ends with the last source.
+void FlowGraph::search(const Commodity& commodity, std::optional<double> more_bps) {
   using Reached = std::pair<double, uint32_t>;
   std::priority_queue<Reached, std::vector<Reached>, std::greater<>> queue;
   next_.assign(network_.routers(), kNoArc);
@@ -127,7 +143,7 @@ void FlowGraph::search(const Commodity& commodity, std::optional<double> more_bp
     queue.emplace(distance_[router] = distance, router);
   };
   for (const Commodity::Exit& exit : commodity.exits) offer(links_ + exit.router, exit.cost);
-  for (size_t left = commodity.sources.size(); !queue.empty() && (left > 0 || is_whole);) {
+  for (size_t left = commodity.sources.size(); !queue.empty() && left > 0;) {
     const auto [distance, router] = queue.top();
     queue.pop();
     if (distance > distance_[router]) continue;
@@ -143,7 +159,7 @@ void FlowGraph::search(const Commodity& commodity, std::optional<double> more_bp
 // Rates are whole numbers, so that sums and differences of them are exact.
 Spread FlowGraph::route(const Commodity& commodity, double share, bool minds_load) {
   const double largest = std::ranges::max(commodity.sources, {}, &Commodity::Source::bps).bps;
-  search(commodity, minds_load ? std::optional{share * largest} : std::nullopt, false);
+  search(commodity, minds_load ? std::optional{share * largest} : std::nullopt);
   std::vector<double>& carried = distance_;
   std::ranges::fill(carried, 0);
   for (const Commodity::Source& source : commodity.sources)
@@ -159,7 +175,6 @@ Spread FlowGraph::route(const Commodity& commodity, double share, bool minds_loa
 }
 
 Spread FlowGraph::follow(const Commodity& commodity, std::span<const NextHop> rows) {
-  search(commodity, std::nullopt, true);
   std::map<uint32_t, double> front;
   for (const Commodity::Source& source : commodity.sources) front[source.router] = source.bps;
   Spread spread;

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "model/topology/epoch.hh"
+#include "model/topology/link_load.hh"
 #include "model/topology/route_rows.hh"
 
 namespace skein {
@@ -39,7 +40,10 @@ class FlowGraph {
 
   // Adds a spread to the buckets' loads, or with a sign of -1 takes it off.
   void lay(const Spread& spread, double sign = 1);
-  void clear() { std::ranges::fill(load_, 0); }
+  // Leaves only these, and the background.
+  void lay_only(std::span<const Spread> spreads);
+  // Makes that whatever the buckets were measured to get beyond their present loads.
+  void set_background(std::span<const LinkLoad> measured, Nanos span);
   // What the buckets are given beyond that share of their rates, in bit/s.
   double excess(double share) const;
   double rate_of_fullest() const;
@@ -48,7 +52,7 @@ class FlowGraph {
   // That share of each source's traffic, along its cheapest path. With `minds_load`, crowded buckets cost
   // more.
   Spread route(const Commodity& commodity, double share, bool minds_load);
-  // All of it, along these rows and else the shortest paths.
+  // All of it, along these rows, and else along the paths that route() has just found for it.
   Spread follow(const Commodity& commodity, std::span<const NextHop> rows);
   // Rows for every router that the spread passes. They form no loop, and never lead to a router without one.
   std::vector<NextHop> rows_of(const Commodity& commodity, const Spread& spread) const;
@@ -62,7 +66,7 @@ class FlowGraph {
   bool is_link(uint32_t arc) const { return arc < links_; }
   uint32_t tail(uint32_t arc) const { return is_link(arc) ? index_of(slot_.links[arc].from) : arc - links_; }
   double toll(uint32_t bucket, double more_bps) const;
-  void search(const Commodity& commodity, std::optional<double> more_bps, bool is_whole);
+  void search(const Commodity& commodity, std::optional<double> more_bps);
 
   const Network& network_;
   const Slot& slot_;
@@ -71,7 +75,7 @@ class FlowGraph {
   std::vector<uint32_t> back_;  // Its other direction.
   double mean_cost_ = 0, relay_cost_ = 0;
   // Of the links' buckets, and then of the routers' own.
-  std::vector<double> rate_, load_;
+  std::vector<double> rate_, load_, background_;
 
   // The last search: each router's arc, and the routers from the nearest on.
   std::vector<uint32_t> next_, settled_;

@@ -17,7 +17,9 @@ constexpr int kCalmPeriods = 4;
 constexpr double kSlice = 0.02;
 constexpr double kMostSlices = 64;
 constexpr int kRounds = 4;
-constexpr uint64_t kMostWork = 2'000'000;  // About 0.2 s. It is a count, so that the answer needs no clock.
+// For finding where traffic lies, and again for moving it: about 0.1 s. It is a count, so that no answer
+// depends on a clock.
+constexpr uint64_t kMostWork = 600'000;
 
 std::vector<Commodity::Exit> exits_to(const Network& network, const Slot& slot, NodeId destination) {
   if (network.is_router(destination)) return {{index_of(destination)}};
@@ -54,6 +56,25 @@ std::vector<Commodity> commodities_of(const Network& network, const NetworkView&
   return all;
 }
 
+struct Spreads {
+  std::vector<Spread> shortest, present;
+};
+
+// Of as many of the first commodities as there is time for.
+Spreads spreads_of(FlowGraph& graph, std::span<const Commodity> commodities,
+                   std::span<const NextHop> in_force) {
+  std::map<NodeId, std::vector<NextHop>> rows_to;
+  for (const NextHop& row : in_force) rows_to[row.destination].push_back(row);
+  Spreads spreads;
+  for (const Commodity& commodity : commodities) {
+    if (graph.work() > kMostWork) break;
+    const Spread& shortest = spreads.shortest.emplace_back(graph.route(commodity, 1, false));
+    const auto rows = rows_to.find(commodity.destination);
+    spreads.present.push_back(rows == rows_to.end() ? shortest : graph.follow(commodity, rows->second));
+  }
+  return spreads;
+}
+
 // Starts from the shortest paths, and routes one slice at a time again, given all the others.
 class Rerouter {
  public:
@@ -66,8 +87,7 @@ class Rerouter {
         slices_(commodities.size()) {}
 
   std::vector<NextHop> plan() {
-    graph_.clear();
-    for (const Spread& spread : shortest_) graph_.lay(spread);
+    graph_.lay_only(shortest_);
     const uint64_t most_work = graph_.work() + kMostWork;
     for (int round = 0; round < kRounds; ++round) {
       for (size_t at = 0; at < commodities_.size() && graph_.work() < most_work; ++at) reroute(at);
@@ -125,23 +145,22 @@ std::optional<ControllerAnswer> LoadBalancer::answer(const NetworkView& view) {
   if (in_force.empty() && std::ranges::all_of(view.loads, is_calm)) return ControllerAnswer{};
 
   FlowGraph graph{network_, view.ahead};
-  const std::vector<Commodity> commodities = commodities_of(network_, view);
-  std::vector<Spread> shortest;
-  shortest.reserve(commodities.size());
-  for (const Commodity& commodity : commodities)
-    graph.lay(shortest.emplace_back(graph.route(commodity, 1, false)));
+  std::vector<Commodity> commodities = commodities_of(network_, view);
+  const auto [shortest, present] = spreads_of(graph, commodities, in_force);
+  const uint64_t rules = view.epoch.slot->rules.digest();
+  const bool has_steady_routes = std::exchange(last_rules_, rules) == rules;
+  if (shortest.size() < commodities.size()) {
+    if (!has_steady_routes) return ControllerAnswer{};
+    commodities.resize(shortest.size());
+    graph.lay_only(present);
+    graph.set_background(view.loads, view.span);
+  }
+  graph.lay_only(shortest);
   calm_periods_ = graph.excess(kCalm) == 0 ? calm_periods_ + 1 : 0;
   if (calm_periods_ >= kCalmPeriods) return answer_of({}, in_force);
   const double slice_bps = kSlice * graph.rate_of_fullest();
 
-  std::map<NodeId, std::vector<NextHop>> rows_to;
-  for (const NextHop& row : in_force) rows_to[row.destination].push_back(row);
-  for (size_t at = 0; at < commodities.size(); ++at) {
-    const auto rows = rows_to.find(commodities[at].destination);
-    if (rows == rows_to.end()) continue;
-    graph.lay(shortest[at], -1);
-    graph.lay(graph.follow(commodities[at], rows->second));
-  }
+  graph.lay_only(present);
   const double excess = graph.excess(kFull);
   const bool is_outdated = !in_force.empty() && planned_for_ != view.ahead.slot->stretch_number;
   if (excess == 0 && !is_outdated) return ControllerAnswer{};

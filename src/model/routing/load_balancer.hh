@@ -18,6 +18,7 @@ class LoadBalancer final : public Controller {
   const Network& network_;
   int calm_periods_ = 0;      // In a row, in which shortest paths would have done.
   uint32_t planned_for_ = 0;  // A Slot::stretch_number.
+  uint64_t last_rules_ = 0;   // Their digest, in the last view that was not calm.
 };
 
 }  // namespace skein

@@ -23,11 +23,11 @@ bool always_arrives(const Network& network, const Slot& slot, const RouteRules& 
 TEST(LoadBalancer, ItsRowsFormNoLoopAndNoDeadEndOnAnySky) {
   size_t splits = 0;
   for (uint64_t seed = 0; seed < 12; ++seed) {
-    Scenario scenario = random_scenario(seed);
-    const Network network{std::move(scenario)};
+    const Network network{random_scenario(seed)};
     NetworkView view{.span = std::chrono::seconds{1},
                      .loads = {{.tally = {.bytes = 1}, .rate_bps = 1}},
                      .ahead = first_epochs(network, 1).front()};
+    view.epoch = view.ahead;
     Random random{seed};
     for (int flow = 0; flow < 40; ++flow) {
       const NodeId from = network.terminal_node(random.below(network.terminals()));
