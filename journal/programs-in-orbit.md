@@ -58,7 +58,15 @@ Mixed `sizes` are drawn by that number, so two skies offer such a flow the same 
 
 ## A whole shell
 
-`bench/whole_shell.py` runs a shell script on each of 1,584 satellites, which calls a server once a second.
+`bench/whole_shell.py` runs a shell script on each of 1,584 satellites, which calls a server once a second. Its programs begin between 1 and 5 s. Every run on the quiet guest:
+
+| cores | run | start-up, s | real packets late | verdict |
+|---|---|---|---|---|
+| 32 | 20 s | 5.3 | 8 of 56,010 | `valid` |
+| 32 | 20 s, with 10 million synthetic packets a second | 5.3 | 1 of 56,052 | `valid` |
+| 32 | 60 s, in which its processors waited 41 s for the hypervisor | 6.1 | 3,638 of 182,735 | `late` |
+| 8 | 20 s, twice | 4.7, 4.8 | 5, 0 | `valid` |
+| 4 | 20 s, three times | 6.2, 6.6, 6.2 | 4, 0, 0 | `late`. In the two whose reasons were kept, only for programs that began up to 0.8 s late |
 
 - Begun at one instant on four busy cores, the last was 1.8 s late. So `start` may now be a range.
 - Links on board get no rows in `links.csv`. They never vary, and would have been 15,840 rows a second, written from the edge's turn.

@@ -13,7 +13,7 @@ PORT, OBJECT_BYTES, ROOM = 7000, 1200, 200
 
 def serve(parent: tuple[str, int] | None) -> None:
     kept: OrderedDict[bytes, bytes] = OrderedDict()
-    waiting = defaultdict(list)
+    waiting: dict[bytes, list[tuple[str, int]]] = defaultdict(list)
     port = socket.socket(type=socket.SOCK_DGRAM)
     port.bind(("", PORT))
     while True:

@@ -26,13 +26,16 @@ def main(result: Path) -> None:
             asked = fetches[fetches["cache"] == cache]
             answered = asked[asked["outcome"] != "lost"]
             took = answered["took_ms"].sort_values()
-            over_time.plot(answered["time_s"], answered["took_ms"], ".", markersize=1.5, color=colour, alpha=0.15)
+            over_time.plot(
+                answered["time_s"], answered["took_ms"], ".", markersize=1.5, color=colour, alpha=0.15
+            )
             means = answered.groupby(answered["time_s"] // 1.5)[["time_s", "took_ms"]].mean()
             over_time.plot(means["time_s"], means["took_ms"], color=colour)
             spread.plot(100 * took.rank(pct=True, method="first"), took, color=colour, label=label)
             print(
                 f"{user}, {label}: median {took.median():.1f} ms, mean {took.mean():.1f} ms,",
-                f"{(asked['outcome'] == 'hit').mean():.0%} hits, {len(asked) - len(answered)} of {len(asked)} lost",
+                f"{(asked['outcome'] == 'hit').mean():.0%} hits,",
+                f"{len(asked) - len(answered)} of {len(asked)} lost",
             )
         for time_ns in handovers[handovers["endpoint"] == user]["time_ns"]:
             over_time.axvline(time_ns / 1e9, color="grey", linewidth=0.6)

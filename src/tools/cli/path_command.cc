@@ -6,6 +6,7 @@
 #include "base/csv_writer.hh"
 #include "base/errors.hh"
 #include "base/files.hh"
+#include "base/remark.hh"
 #include "base/text.hh"
 #include "model/routing/path.hh"
 #include "model/routing/route_reasons.hh"

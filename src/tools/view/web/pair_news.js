@@ -75,7 +75,8 @@ export function pairNews({from, to, minute}, state, {servers, carried, names}, a
     if (lost)
       return line(html('b', {class: 'bad'}, `lost with ${lost.name} at ${seconds(lost.down_at_ns)}.`));
     const aboard = carried.find(([node]) => names[node] === name);
-    if (aboard) return line(`on board of ${names[aboard[1]]}${state.down.includes(name) ? ', and down' : ''}.`);
+    if (aboard)
+      return line(`on board of ${names[aboard[1]]}${state.down.includes(name) ? ', and down' : ''}.`);
     if (servers.includes(name) && state.down.includes(name))
       return line(html('b', {class: 'bad'}, `a server, and ${isLive(state) ? 'is' : 'was'} down.`));
     if (servers.includes(name)) return line('a server, with no satellite.');
