@@ -50,37 +50,12 @@ void Forwarder::fetch_real_packets(std::span<const Packet> due) {
   }
 }
 
-const uint8_t* Forwarder::choose_at_forks(std::span<const Packet> due) {
-  constexpr size_t kAhead = 24;
-  const Forks& forks = *slot_->routes.forks;
-  const RouteTable::View table = slot_->routes.view();
-  if (chosen_.size() < due.size()) chosen_.resize(2 * due.size());
-  uint8_t* const chosen = chosen_.data();
-  for (size_t at = 0; at < due.size() + kAhead; ++at) {
-    if (at < due.size()) {
-      const Course course = due[at].course;
-      __builtin_prefetch(table.entry(course.node(), course.column()));
-      if (forks.may_fork(course.node())) {
-        forks.prefetch(course.node(), course.column());
-        if (!course.is_real()) __builtin_prefetch(&my_.pools.buffers[due[at].buffer()]);
-      }
-    }
-    if (at < kAhead) continue;
-    const Packet& packet = due[at - kAhead];
-    const Course course = packet.course;
-    const uint32_t port = forks.choose(course.node(), course.column(), keys_.of(packet));
-    chosen[at - kAhead] = port == Forks::kAsInTable ? *table.entry(course.node(), course.column())
-                                                    : RouteTable::entry_for(static_cast<uint8_t>(port));
-  }
-  return chosen;
-}
-
 void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers routers) {
   fetch_real_packets(due);
   if (meter_ && my_.setup.network.scenario().control.balances)
     meter_->count_flows(due, my_.setup.demand, my_.pools, my_.fates);
   plain_hops_.run(due, window_start, slot_->routes, my_.dispatcher.present_until(),
-                  slot_->routes.forks == nullptr ? nullptr : choose_at_forks(due));
+                  slot_->routes.forks == nullptr ? nullptr : fork_chooser_.choose(slot_->routes, due, keys_));
   if (queues_.is_busy()) [[unlikely]] {
     if (routers != Routers::kGateways) queues_.run_satellites(window_start + kWindow);
     if (routers != Routers::kSatellites) queues_.run_gateways(window_start + kWindow);
@@ -109,6 +84,9 @@ void Forwarder::send_leavers(RunTime window_start) {
   for (TimedPacket& one : relayed) {
     prefetch_port(*slot_, one.packet.course.node(), one.packet.course.column());
     one.time += relay_delay;
+  }
+  if (const Forks* const forks = slot_->routes.forks) {
+    for (const TimedPacket& one : relayed) ForkChooser::prefetch(*forks, one.packet, keys_);
   }
   for (const TimedPacket& one : going_down) downlinks_.prefetch(one.packet);
   my_.dispatcher.send_to_satellites(leavers_[Exit::kHome], *slot_);

@@ -10,6 +10,7 @@
 #include "dataplane/engine/load_meter.hh"
 #include "dataplane/engine/plain_hops.hh"
 #include "dataplane/engine/router_queues.hh"
+#include "dataplane/packet/fork_chooser.hh"
 
 namespace skein {
 
@@ -54,8 +55,6 @@ class Forwarder final : CarefulHops, RouterQueueExits {
 
  private:
   void fetch_real_packets(std::span<const Packet> due);
-  // Returns each packet's route entry.
-  const uint8_t* choose_at_forks(std::span<const Packet> due);
   uint8_t port_for(const Packet& packet) const {
     return slot_->routes.port(packet.course.node(), packet.course.column(), keys_.of(packet));
   }
@@ -88,7 +87,7 @@ class Forwarder final : CarefulHops, RouterQueueExits {
 
   Parts my_;
   SplitKeys keys_{my_.pools.buffers, my_.pools.real, my_.setup.network.satellites()};
-  std::vector<uint8_t> chosen_;
+  ForkChooser fork_chooser_;
   const Epoch* epoch_ = nullptr;
   const Slot* slot_ = nullptr;
   size_t real_hops_ = 0;  // In this window.

@@ -72,7 +72,7 @@ class NextHopWriter {
           write(rows, heir->second.column);
       }
     }
-    if (forks_ != nullptr) forks_->set_forks(found_, std::move(branches_));
+    if (forks_ != nullptr) forks_->set_forks(found_, std::move(branches_), slot_.routes.ports.data());
   }
 
  private:
@@ -131,6 +131,7 @@ void prepare_forks(const Network& network, const Slot& slot, size_t columns, For
   for (size_t router = 0; router < routers.size(); ++router) {
     const uint32_t links = links_at(slot.first_link, router), ways = links_at(first_way, router);
     routers[router].links = static_cast<uint8_t>(links);
+    routers[router].has_dead_ports = ways != links;
     if (scenario.routing.equal_cost || ways != links)
       routers[router].tie_rows = static_cast<uint8_t>((ways + 7) / 8);
   }

@@ -35,7 +35,7 @@ class Forks {
   struct Router {
     uint32_t first_tie_row = 0;
     uint8_t tie_rows = 0, links = 0;
-    bool has_forks = false;
+    bool has_dead_ports = false, has_forks = false;
   };
   struct Settings {
     uint64_t seed = 0;
@@ -43,10 +43,29 @@ class Forks {
     bool splits_ties = false;  // Or else the lowest port wins.
   };
 
+  // Tells most routes' entries from one byte: a router's ties if it has only a row of those, or the table's
+  // if it has neither ties nor forks.
+  struct Glancer {
+    static constexpr uint8_t kUnsure = 0;  // So ask choose(). It is also the entry of no route.
+
+    struct Row {
+      const uint8_t* bytes = nullptr;
+      const uint8_t* entry_of_byte = nullptr;
+    };
+
+    const uint8_t* byte(NodeId at, uint32_t column) const { return rows[index_of(at)].bytes + column; }
+    uint8_t entry(NodeId at, uint32_t column) const {
+      return rows[index_of(at)].entry_of_byte[*byte(at, column)];
+    }
+
+    const Row* rows = nullptr;
+  };
+
   // Forgets all forks, and makes room for the ties of so many columns. Their rows are laid out as the
   // table's.
   void reset(Settings settings, std::vector<Router> routers, size_t stride, size_t columns);
-  void set_forks(std::span<const Fork> forks, std::vector<Branch> branches);
+  // `table` is where the table's entries start.
+  void set_forks(std::span<const Fork> forks, std::vector<Branch> branches, const uint8_t* table);
 
   const Router& router(uint32_t number) const { return routers_[number]; }
   uint8_t* ties(uint32_t router, size_t row) {
@@ -56,13 +75,13 @@ class Forks {
     return &ties_[(routers_[router].first_tie_row + row) * stride_];
   }
 
-  bool may_fork(NodeId at) const {
-    return routers_[index_of(at)].has_forks || routers_[index_of(at)].tie_rows != 0;
-  }
+  Glancer glancer() const { return {glances_.data()}; }
+  // What else choose() and its caller will read, after a glance.
   [[gnu::always_inline]] void prefetch(NodeId at, uint32_t column) const {
     const Router& own = routers_[index_of(at)];
     if (own.has_forks) __builtin_prefetch(&places_[first_place(index_of(at), column)]);
-    if (own.tie_rows != 0) __builtin_prefetch(ties(index_of(at), 0) + column);
+    const uint8_t* const glanced = glancer().byte(at, column);
+    __builtin_prefetch(*glanced == 0 ? table_ + index_of(at) * stride_ + column : glanced);
   }
 
   // The first branch, or null if rows give it none.
@@ -92,7 +111,7 @@ class Forks {
     }
     const uint64_t count = count_ties(at, column);
     if (count == 0) return kAsInTable;
-    uint64_t chosen = settings_.splits_ties ? draw(at, key()) * count >> 32 : 0;
+    uint64_t chosen = count > 1 && settings_.splits_ties ? draw(at, key()) * count >> 32 : 0;
     for (uint32_t row = 0;; ++row) {
       const Bits& bits = kBits[ties(index_of(at), row)[column]];
       if (chosen < bits.count) {
@@ -134,6 +153,8 @@ class Forks {
   std::vector<Fork> places_;  // A hash table, at most half full.
   int place_shift_ = 0;
   std::vector<Branch> branches_;
+  const uint8_t* table_ = nullptr;
+  std::vector<Glancer::Row> glances_;
 };
 
 }  // namespace skein
