@@ -65,7 +65,7 @@ def test_a_bare_list_of_the_grids_pairs_gives_the_grids_paths(skein):
     assert delays(str(path)) == pytest.approx(delays("grid"), abs=20_000)
 
 
-@pytest.mark.parametrize("subject", [{"node": "g"}])
+@pytest.mark.parametrize("subject", [{"node": "g"}, {"node": "v"}, {"link": ["v", "g"]}])
 @pytest.mark.parametrize("way", ["av", "va"])
 def test_an_event_puts_loss_and_delay_on_a_link_on_the_ground(skein, subject, way):
     events = [event(400 * MS, 1200 * MS, loss="25 %", delay="7 ms", **subject)]

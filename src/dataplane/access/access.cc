@@ -204,6 +204,12 @@ void Access::cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway)
   RunTime arrival = packet->time + fixed_delay(epoch);
   if (is_up && entry.from != entry.to)
     arrival = last_ground_arrival_ = std::max(arrival, last_ground_arrival_ + 1ns);
+  if (epoch.endpoints[endpoint_].loss) {
+    const double loss = event_loss(network, *epoch.slot, endpoint_, packet->reached).share.value_or(0);
+    // One server may send to another, and then each end draws for itself.
+    if (link_loses(key_of(network.scenario().seed, direction_), entry.from, entry.to, arrival, loss))
+      return context_.accounts.drop(*packet, Fate::kNoLink, Detail::kLoss);
+  }
   if (!passes_gateway) return cross_between_endpoints(std::move(packet), fixed_delay(epoch), arrival);
   cross(std::move(packet), epoch.id, gateway, fixed_delay(epoch) + *fibre, arrival + *fibre);
 }

@@ -51,7 +51,9 @@ Nanos add_access(const Network& network, const Epoch& epoch, NodeId node, Direct
   const uint32_t terminal = network.terminal_of(node);
   path.opens = std::max(path.opens, epoch.slot->version.calendar->tail_end(node, index_of(epoch.id)));
   if (network.is_server(node)) {
-    path.delay += epoch.endpoints[terminal].propagation;
+    const EndpointLink& link = epoch.endpoints[terminal];
+    path.delay += link.propagation + link.added_delay;
+    if (link.loss) add_loss(network, epoch, terminal, direction, link.loss, path);
     return Nanos{0};
   }
   const KnownNetwork known{network, *epoch.slot->version.calendar};
@@ -92,6 +94,7 @@ void add_route(const Network& network, const Epoch& epoch, NodeId first, NodeId 
     if (hop == walk.links.size()) return;
     if (!network.is_satellite(router) && hop > 0) path.delay += network.scenario().gateway.delay;
     pass(path, epoch.link_limiter(walk.links[hop]));
+    path.is_silent |= epoch.link_loss(walk.links[hop]) >= 1;
     path.delay += Nanos{epoch.delay_ns[walk.links[hop]]};
   }
 }

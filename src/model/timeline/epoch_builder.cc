@@ -221,10 +221,9 @@ void EpochBuilder::measure_endpoints(Epoch& epoch) const {
     if (only_from_ != kNoNode && node != only_from_ && node != only_to_) continue;
     EndpointLink& link = epoch.endpoints[number];
     link.satellite = slot_->satellite_of[number];
-    const BucketChanges::Settings up =
-        terminal_changes(known(), number_, number, link.satellite, Direction::kUp);
-    const BucketChanges::Settings down =
-        terminal_changes(known(), number_, number, link.satellite, Direction::kDown);
+    const NodeId router = router_of(network_, *slot_, node);
+    const BucketChanges::Settings up = terminal_changes(known(), number_, number, router, Direction::kUp);
+    const BucketChanges::Settings down = terminal_changes(known(), number_, number, router, Direction::kDown);
     link.up = up.bucket;
     link.down_link = down.bucket;
     link.added_delay = up.added_delay;

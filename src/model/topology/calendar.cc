@@ -96,6 +96,12 @@ void check_area_limits(const Scenario& scenario) {
   }
 }
 
+bool only_impairs(Event event) {
+  event.loss.reset();
+  event.delay.reset();
+  return !event.changes_buckets();
+}
+
 void check_target(const Network& network, const SatellitePairs& grid, const PlannedEvent& planned) {
   const Event& event = *planned.event;
   if (event.cell) return;
@@ -112,7 +118,12 @@ void check_target(const Network& network, const SatellitePairs& grid, const Plan
     refuse(event, fmt::format("{} has no queue of its own; name its satellite, {}", network.name(last),
                               network.name(carrier)));
   }
-  if (network.is_server(last) && !event.down) {
+  if (is_link && !event.down && network.pop_of(last) != nullptr) {
+    refuse(event,
+           fmt::format("one of a PoP's fibres can only go down; for loss and delay write node = \"{}\"",
+                       network.name(last)));
+  }
+  if (network.is_server(last) && !event.down && !only_impairs(event)) {
     refuse(event,
            fmt::format("{} is a server, which has no satellite and no queue of its own; name its gateway",
                        network.name(last)));

@@ -162,7 +162,7 @@ EventLoss event_loss(const Network& network, const Slot& slot, uint32_t terminal
   const NodeId node = network.terminal_node(terminal);
   const BucketChanges::Settings settings =
       calendar.changes().of_terminal(time, network.terminal_settings(terminal).up, Direction::kUp, node,
-                                     slot.satellite_of[terminal], calendar.areas().around(node));
+                                     router_of(network, slot, node), calendar.areas().around(node));
   return {settings.loss, settings.until};
 }
 

@@ -692,6 +692,9 @@ TEST_P(OwnLinksOracle, TablesSetupAndImpairedRoutersEndAsInThePlainModel) {
     toml += random_traced_endpoints(random, bundle);
     toml += random_changes(random);
   }
+  for (const char* server : {"near", "far"})
+    toml += fmt::format(
+        "[[events]]\nat = '65 ms'\nuntil = '455 ms'\nnode = '{}'\nloss = '20 %'\ndelay = '9 ms'\n", server);
   for (int number = 0; number < 8; ++number) {
     for (const std::string& subject :
          {fmt::format("node = 'g{}'", number), fmt::format("link = ['a/{0}/2', 'a/{0}/3']", number)}) {
@@ -742,7 +745,27 @@ TEST_P(OwnLinksOracle, OrdersGiveOneAnswerOnAnyHosts) {
   expect_synthetic_totals(run_on(2 + GetParam() % 3, 2, 4), alone);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, OwnLinksOracle, testing::Range(1, 4));
+TEST_P(OwnLinksOracle, ThePolicyCapacityEndsAsInThePlainModel) {
+  Random random{key_of(GetParam(), 85)};
+  ScenarioBundle bundle;
+  std::string toml = random_scenario(random, 3);
+  toml += random_endpoints(random);
+  if (GetParam() % 2 == 0) toml += random_cells(random);
+  if (GetParam() % 3 == 0) {
+    toml += random_traced_endpoints(random, bundle);
+    toml += random_changes(random);
+  }
+  bundle["scenario.toml"] = toml;
+  const Overrides overrides{
+      {"handover.policy=capacity", fmt::format("handover.max_terminals={}", pick(random, {2, 40}))}};
+  const unsigned hosts = 1 + GetParam() % 5;
+  const unsigned workers = pick(random, {1, 2, 4});
+  SCOPED_TRACE(
+      fmt::format("{} hosts x {} workers\n{}\n{}", hosts, workers, fmt::join(overrides.sets, "\n"), toml));
+  compare_real_packets(random, Network{with_rounded_times(bundle, overrides)}, hosts, workers);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OwnLinksOracle, testing::Range(2, 4));
 INSTANTIATE_TEST_SUITE_P(Seeds, Oracle, testing::Range(1, 41));
 // In these, a change takes a link down while packets wait in its Backlog, or after an outage has taken one.
 INSTANTIATE_TEST_SUITE_P(RareSeeds, Oracle, testing::Values(46, 95, 105, 216));

@@ -587,11 +587,24 @@ class Model {
       return end(event, Fate::kNoLink, Detail::kNoRoute);
     if (network_.pop_of(network_.terminal_node(server)) != nullptr && !stays_on_ground(event))
       return cross_fibre(event, epoch, server);
-    event.propagation += link.propagation;
-    if (!is_going_up(event)) return reach(event, event.packet.to, event.time + link.propagation);
-    if (stays_on_ground(event)) return go_on_by_fibre(event, event.time + link.propagation);
-    arrive(event, queue_of(event).bucket, network_.gateway_of_server(event.node),
-           event.time + link.propagation);
+    const Nanos delay = link.propagation + link.added_delay;
+    if (is_lost_at_server(event, reached, delay)) return;
+    event.propagation += delay;
+    if (!is_going_up(event)) return reach(event, event.packet.to, event.time + delay);
+    if (stays_on_ground(event)) return go_on_by_fibre(event, event.time + delay);
+    arrive(event, queue_of(event).bucket, network_.gateway_of_server(event.node), event.time + delay);
+  }
+
+  bool is_lost_at_server(const Event& event, RunTime reached, Nanos delay) {
+    RunTime& last = queue_of(event).bucket.last_arrival;
+    const RunTime due =
+        is_going_up(event) ? std::max(event.time + delay, last + Nanos{1}) : event.time + delay;
+    const uint64_t key = key_of(network_.scenario().seed, direction_of(event), Purpose::kLoss,
+                                event.entry->from, event.entry->to, to_ns(due));
+    if (Random{key}.uniform() >= sky_->loss_by_event(endpoint_of(event), reached).value_or(0)) return false;
+    last = due;
+    end(event, Fate::kNoLink, Detail::kLoss);
+    return true;
   }
 
   // The choice of gateway is compared with a search of its own in ground_routes_test.cc.
@@ -605,7 +618,8 @@ class Model {
     for (const Fibre& one : network_.pop_of(server)->fibres) {
       if (network_.gateway_node(one.gateway) == gateway) fibre = one.delay;
     }
-    const Nanos ground = epoch.endpoints[endpoint].propagation;
+    const Nanos ground = epoch.endpoints[endpoint].propagation + epoch.endpoints[endpoint].added_delay;
+    if (is_lost_at_server(event, event.time, ground)) return;
     event.propagation += ground + fibre;
     const RunTime at_pop = up ? queue_of(event).bucket.in_order(event.time + ground) : event.time + ground;
     reach(event, up ? gateway : server, at_pop + fibre);
