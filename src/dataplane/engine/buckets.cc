@@ -258,8 +258,7 @@ Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, uint32_t byt
     if (const TickTime leaves = plain.charge(busy_until, enters, bytes); leaves <= state.until) {
       state.queue.busy_until = busy_until;
       cursor_.note_departure(leaves);
-      return {
-          {Fate::kDelivered, state.queue.book_arrival(from_ticks(leaves) + Nanos{state.far_end.delay_ns})}};
+      return send_over(link, from_ticks(leaves));
     }
   }
   const Slot& slot = *epoch_->slot;
@@ -275,10 +274,17 @@ Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, uint32_t byt
   if (outlook.is_cut(slot.end, from_ticks(*leaves)))
     return {{Fate::kNoLink, outlook.time_of_cut(slot.end, from_ticks(*leaves)),
              outlook.why_lost(slot.end, from_ticks(*leaves))}};
-  const RunTime arrival = state.queue.book_arrival(from_ticks(*leaves) + Nanos{state.far_end.delay_ns});
-  if (link_loses(network_.scenario().seed, slot.links[link].from, slot.links[link].to, arrival,
-                 epoch_->link_loss(link)))
-    return {{Fate::kNoLink, from_ticks(*leaves), Detail::kLoss}};
+  return send_over(link, from_ticks(*leaves));
+}
+
+Buckets::Outcome Buckets::send_over(uint32_t link, RunTime leaves) {
+  LinkState& state = links_[link];
+  const RunTime arrival = state.queue.book_arrival(leaves + Nanos{state.far_end.delay_ns});
+  if (const double loss = epoch_->link_loss(link); loss > 0) [[unlikely]] {
+    const Link& ends = epoch_->slot->links[link];
+    if (link_loses(network_.scenario().seed, ends.from, ends.to, arrival, loss))
+      return {{Fate::kNoLink, leaves, Detail::kLoss}};
+  }
   return {{Fate::kDelivered, arrival}};
 }
 

@@ -163,6 +163,7 @@ class Buckets {
   void take_over(const Epoch& first);
   void refresh_busy_routers();
   void refresh(NodeId router);
+  Outcome send_over(uint32_t link, RunTime leaves);
   bool is_usual(NodeId satellite) const;
   void count(uint32_t router);
 

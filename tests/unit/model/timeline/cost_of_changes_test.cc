@@ -120,7 +120,8 @@ void expect_fresh_choices(const Network& network, const Slot& before, const Slot
   for (uint32_t satellite = 0; satellite < network.satellites(); ++satellite) {
     if (sky.is_up[satellite]) sky.up.push_back(satellite);
   }
-  HandoverPolicy::survey(network, slot, sky);
+  HandoverPolicy::survey(network, network.epoch_at(slot.start), sky);
+  HandoverPolicy::survey_links(network, slot, sky);
   Slot fresh;
   fresh.satellite_of = before.satellite_of;
   fresh.routed_to = before.routed_to;
