@@ -1,6 +1,8 @@
 """Handovers at fixed seconds of the wall clock."""
 
 import json
+import signal
+import time
 
 import pytest
 from support.program import BAD_INPUT, FINISHED
@@ -44,3 +46,12 @@ def test_slots_that_cannot_keep_their_seconds_are_refused(skein, setting, cause)
         cause
         in skein("check", skein.write(scenario(handover=BEAT)), "--set", setting, expect=BAD_INPUT).stderr
     )
+
+
+@pytest.mark.parametrize("by", ["stop", "interrupt"])
+def test_a_run_that_is_stopped_waits_no_longer(skein, by):
+    second = (int(time.time()) - 1) % 60
+    run = skein.start_run(scenario(handover={"slot": "60 s", "phase": 0, "wall_clock": f"{second} s"}))
+    wait_until(lambda: list(skein.folder.glob("data/skein/store/runs/*/scenario")), "the host to be ready")
+    skein("stop") if by == "stop" else run.signal(signal.SIGINT)
+    assert run.result().summary["start_unix_ns"] % (60 * SECOND) != second * SECOND

@@ -13,6 +13,9 @@ class StopCommand final : public Command {
   explicit StopCommand(CLI::App& app) : running_(app) {}
 
   ExitStatus run() override {
+    // It may be waiting for the wall clock.
+    if (const std::optional<Status> early = running_.poll(); early && !early->is_running())
+      ask_to_stop(running_.watcher().directory(), early->run);
     const Status status = running_.require_started();
     try {
       stop_and_wait(running_.watcher());

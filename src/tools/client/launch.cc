@@ -13,8 +13,10 @@
 #include "base/remark.hh"
 #include "model/scenario/load.hh"
 #include "tools/client/audition.hh"
+#include "tools/client/cluster_control.hh"
 #include "tools/client/cluster_results.hh"
 #include "tools/client/in_parallel.hh"
+#include "tools/client/interrupts.hh"
 #include "tools/client/rooms.hh"
 #include "tools/client/working_folder.hh"
 
@@ -179,14 +181,20 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
                  .forms = lineup.forms};
   for (const HostSpec& host : reserved.hosts) common.hosts.push_back(host.name);
 
-  std::vector<std::optional<NoStart>> failures = in_parallel(reserved.hosts.size(), [&](size_t host) {
+  const auto start = [&](size_t host) {
     RunPlan plan = common;
     plan.cores = shares[host].cores;
     plan.hosts_sharing_cores = shares[host].hosts_sharing_cores;
     // This user's environment may hold secrets, and means little on another machine.
     if (reserved.hosts[host].is_loopback()) plan.environment = own_environment();
     return start_host(directory, *reserved.channels[host], plan, options.on_stall);
-  });
+  };
+  auto starts = std::async(std::launch::async, [&] { return in_parallel(reserved.hosts.size(), start); });
+  // Hosts that wait for the wall clock start at once if they are to stop.
+  while (starts.wait_for(std::chrono::milliseconds{500}) == std::future_status::timeout) {
+    if (was_interrupted()) ask_to_stop(directory, run);
+  }
+  const std::vector<std::optional<NoStart>> failures = starts.get();
   if (std::find(failures.begin(), failures.end(), std::nullopt) != failures.end()) return;
   // No host starts before the first does.
   if (failures.front()->is_certain) remove_refused(directory, reserved.hosts.front(), run);
