@@ -67,6 +67,8 @@ class ChoiceFollower {
   }
 
   bool all_stay(uint64_t start, uint64_t end) const {
+    // Its choices go by all other terminals' too.
+    if (network_.scenario().handover.policy == HandoverSettings::Policy::kCapacity) return false;
     if (has_own_choices_ || !slot_ || !slot_->forced.empty() ||
         !HandoverPolicy::is_loyal(network_, calendar_, start) || calendar_.slot_end(start) < end ||
         !calendar_.events_at(start).empty())

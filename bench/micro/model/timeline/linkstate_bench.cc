@@ -151,6 +151,7 @@ BENCHMARK(slot_without_avx512)->Apply(ten_times);
 BENCHMARK_CAPTURE(slot, sticky_1s, sticky_1s(), {})->Apply(ten_times);
 BENCHMARK_CAPTURE(slot, longest, halyard({"handover.policy=longest"}), {})->Apply(ten_times);
 BENCHMARK_CAPTURE(slot, spread, halyard({"handover.policy=spread"}), {})->Apply(ten_times);
+BENCHMARK_CAPTURE(slot, capacity, halyard({"handover.policy=capacity"}), {})->Apply(ten_times);
 BENCHMARK(catalogue_slot)->Apply(ten_times);
 BENCHMARK_CAPTURE(slot, grown, grown(), {.threads = 4})->Apply(ten_times);
 BENCHMARK_CAPTURE(slot, grown_without_routes, grown(), {.threads = 4, .routes = false})->Apply(ten_times);
