@@ -2,6 +2,7 @@
 
 import csv
 import io
+import json
 import re
 import runpy
 from collections import Counter
@@ -225,18 +226,18 @@ def test_hypatias_forwarding_state_gives_its_published_paths(skein, tmp_path):
     names = {str(34 * 34 + at): name for at, name in enumerate(hypatia.STATIONS)}
     (state := tmp_path / "dynamic_state").mkdir()
     (state / "gsl_if_bandwidth_0.txt").write_text("0,4,1.0\n")
-    published = {}
+    published, hops = {}, {}
     for line in (hypatia.EXPECTED / "networkx_path_1173_to_1229.txt").read_text().split():
         time, path = line.split(",")
         nodes = [numbers.get(node, node) for node in path.split("-") if node.isdigit()]
-        rows = [f"{node},1158,{after},0,0\n" for node, after in zip(nodes, nodes[1:])]
-        (state / f"fstate_{time}.txt").write_text("".join(rows) or "1156,1158,-1,-1,-1\n")
+        hops = dict.fromkeys(hops, -1) | dict(zip(nodes, nodes[1:]))
+        (state / f"fstate_{time}.txt").write_text("".join(f"{node},1158,{hops[node]},0,0\n" for node in hops))
         published[time] = ">".join(
             names.get(node) or "kuiper/{}/{}".format(*divmod(int(node), 34)) for node in nodes
         )
 
     command = ["path", hypatia.write_scenario(tmp_path), "manila", "saint-petersburg"]
-    for setting in ["routing.next_hops=dynamic_state", "gateway.max_range=1411 km", "handover.slot=15 s"]:
+    for setting in ["routing.next_hops=dynamic_state", "gateway.antennas=1", "handover.slot=15 s"]:
         command += ["--set", setting]
     rows, expected = list(csv.DictReader(io.StringIO(skein(*command).stdout))), None
     assert len(rows) == 2000 and len(published) > 5
@@ -244,8 +245,36 @@ def test_hypatias_forwarding_state_gives_its_published_paths(skein, tmp_path):
         expected = published.get(row["time_ns"], expected)
         assert row["path"] == expected or (not expected and "drops every packet" in row["path"])
 
+    (state / "fstate_7.txt").write_text("1156,1157,0,0,0\n")
+    assert "set gateway.antennas = " in skein(*command, expect=BAD_INPUT).stderr
     (state / "fstate_7.txt").write_text("0,1158,1,0,0\n0,1159,1,0,0\n")
     assert "dynamic_state/fstate_7.txt:2: there is no node 1159" in skein(*command, expect=BAD_INPUT).stderr
+
+
+def test_hypatias_numbers_follow_the_element_files_order(skein, tmp_path):
+    file = hypatia.write_scenario(tmp_path)
+    file.write_text(file.read_text().replace(", planes = 34, per_plane = 34", ""))
+    heading, *objects = (tmp_path / "kuiper.csv").read_text().splitlines()
+    (tmp_path / "kuiper.csv").write_text("\n".join([heading, *reversed(objects), ""]))
+    (tmp_path / "fstate_0.txt").write_text(f"1156,1157,{1155 - 184},0,0\n{1155 - 184},1157,-1,-1,-1\n")
+    told = skein(
+        "path", file, "manila", "dalian", "--step", "200 s", "--set", "routing.next_hops=fstate_0.txt"
+    )
+    assert re.search(r"no route at kuiper/185: \S*fstate_0.txt:2", told.stdout)
+
+
+def test_explain_tells_of_a_controllers_rows_and_links(skein, ring):
+    answer = {
+        "next_hops": [{"node": ring[-1], "destination": "b", "next": ring[-2]}],
+        "links": [{"a": ring[0], "b": ring[1], "up": False}],
+    }
+    ring.route(controller=f"while read -r view; do echo '{json.dumps(answer)}'; done", period="100 ms")
+    result = ring.send([Packet(0, "a", "b"), Packet(210 * MS, "a", "b")])
+    assert [row["hops"] for row in result.packets] == [SHORT, LONG]
+    for source in [result.folder, "last"]:
+        early, late = (skein("explain", source, row["id"]).stdout for row in result.packets)
+        assert f"{ring[0]} > {ring[1]}: shortest distance" in early
+        assert f"{ring[-1]} > {ring[-2]}: the controller (for b) sends every packet there" in late
 
 
 def test_check_forecasts_load_by_the_shares(skein, ring):

@@ -13,7 +13,8 @@ namespace {
 std::string name_of_row(const Network& network, const Slot& slot, const NextHop& row) {
   return fmt::format(
       "{} (for {})",
-      origin_of_row(network, row, network.epoch_at(slot.start))
+      network.route_plan()
+          .origin_of(row, network.epoch_at(slot.start))
           .value_or(network.scenario().control.balances ? "balancing by load" : "the controller"),
       network.name(row.destination));
 }

@@ -23,7 +23,7 @@ struct RouteFile {
   std::string origin(const Row& row) const;
 
   std::string name;
-  bool is_hypatias = false;  // Then it has no `names`: its nodes are NodeIds, or UINT32_MAX for none.
+  bool is_hypatias = false;  // Then it has no `names`: nodes are its numbers, or UINT32_MAX for none.
   std::vector<std::string> names;
   std::vector<Row> rows;  // In order of time.
 };

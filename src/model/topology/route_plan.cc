@@ -6,9 +6,11 @@
 #include <unordered_set>
 
 #include "base/errors.hh"
+#include "model/scenario/link_table.hh"
 #include "model/scenario/route_file.hh"
 #include "model/topology/event_epochs.hh"
 #include "model/topology/network.hh"
+#include "model/topology/route_rules.hh"
 
 namespace skein {
 namespace {
@@ -46,7 +48,12 @@ void require_link_ends(const Network& network, NodeId from, NodeId to) {
 class RowReader {
  public:
   RowReader(const Network& network, const RouteFile& file)
-      : network_(network), file_(file), nodes_(file.names.size(), kNoNode), may_link_(link_test(network)) {}
+      : network_(network),
+        file_(file),
+        nodes_(file.is_hypatias ? 0 : file.names.size(), kNoNode),
+        may_link_(link_test(network)) {
+    if (file.is_hypatias) number_nodes();
+  }
 
   void read(const RouteFile::Row& written, LinkWeight& row) {
     row = {node(written.nodes[0]), node(written.nodes[1]), written.value};
@@ -60,12 +67,19 @@ class RowReader {
   }
 
  private:
+  // A catalogue's satellites are not in their file's order, and some may have been left out.
+  void number_nodes() {
+    while (const auto name = numbered_satellite(network_.scenario().shells, nodes_.size()))
+      nodes_.push_back(network_.find(*name).value_or(kNoNode));
+    for (uint32_t gateway = 0; gateway < network_.gateways(); ++gateway)
+      nodes_.push_back(network_.gateway_node(gateway));
+  }
   NodeId node(uint32_t written) {
     if (!file_.is_hypatias) {
       if (nodes_[written] == kNoNode) nodes_[written] = node_in_row(network_, file_.names[written]);
       return nodes_[written];
     }
-    if (written < network_.routers()) return NodeId{written};
+    if (written < nodes_.size() && nodes_[written] != kNoNode) return nodes_[written];
     throw InputError(
         fmt::format("there is no node {} among {} satellites and {} gateways; give the scenario Hypatia's "
                     "satellites, and all its ground stations as gateways, in their order",
@@ -106,15 +120,17 @@ void check_together(const Network& network, std::span<const NextHop> rows) {
   }
 }
 
-// Within an epoch, the rows of a key's last time replace the others.
+// Within an epoch, the rows of a key's last time replace the others. Returns where those were written.
 template <typename Row>
-void plan_rows(const Network& network, const RouteFile& file, std::vector<Row> RouteRows::*kind,
-               std::map<uint64_t, RouteRows>& plan) {
+std::vector<const RouteFile::Row*> plan_rows(const Network& network, const RouteFile& file,
+                                             std::vector<Row> RouteRows::*kind,
+                                             std::map<uint64_t, RouteRows>& plan) {
   using Read = std::pair<Row, const RouteFile::Row*>;
   RowReader reader{network, file};
   const RouteFile::Row* blamed = nullptr;
   std::vector<Read> read;
   std::vector<Row> together;
+  std::vector<const RouteFile::Row*> sources;
   try {
     for (auto written = file.rows.begin(); written != file.rows.end(); read.clear()) {
       const uint64_t epoch = first_epoch_from(written->time, network.scenario().time.epoch);
@@ -128,13 +144,41 @@ void plan_rows(const Network& network, const RouteFile& file, std::vector<Row> R
         const bool key_goes_on = at + 1 < read.size() && read[at + 1].first.key() == together.back().key();
         if (key_goes_on && read[at + 1].second->time == blamed->time) continue;
         check_together(network, std::span<const Row>{together});
-        if (!key_goes_on) rows.insert(rows.end(), together.begin(), together.end());
+        for (size_t kept = at + 1 - together.size(); kept <= at && !key_goes_on; ++kept) {
+          rows.push_back(read[kept].first);
+          sources.push_back(read[kept].second);
+        }
         together.clear();
       }
     }
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", file.origin(*blamed), error.what()));
   }
+  return sources;
+}
+
+// Its rows point the gateways' antennas too: see RouterLinks.
+void require_antennas(const Network& network, const RouteFile& file,
+                      const std::map<uint64_t, RouteRows>& plan) {
+  std::unordered_map<uint64_t, NodeId> in_force;
+  std::vector<std::map<NodeId, int>> uses(network.gateways());
+  const auto count = [&](NodeId node, NodeId next, int more) {
+    const auto [low, high] = std::minmax(node, next);
+    if (network.is_satellite(high) || !network.is_router(high)) return;
+    std::map<NodeId, int>& own = uses[index_of(high) - network.satellites()];
+    if ((own[low] += more) == 0) own.erase(low);
+  };
+  size_t most = 0;
+  for (const auto& [epoch, rows] : plan) {
+    for (const NextHop& row : rows.next_hops) {
+      count(row.node, row.next, 1);
+      count(row.node, std::exchange(in_force.try_emplace(row.key(), kNoNode).first->second, row.next), -1);
+    }
+    for (const auto& own : uses) most = std::max(most, own.size());
+  }
+  if (most <= network.scenario().gateway.antennas) return;
+  throw InputError(fmt::format(
+      "{0}: a ground station uses {1} satellites at once; set gateway.antennas = {1}", file.name, most));
 }
 
 }  // namespace
@@ -143,8 +187,13 @@ RoutePlan::RoutePlan(const Network& network) {
   const RoutingSettings& routing = network.scenario().routing;
   std::map<uint64_t, RouteRows> plan;
   if (routing.weights) plan_rows(network, *routing.weights, &RouteRows::weights, plan);
-  if (routing.next_hops) plan_rows(network, *routing.next_hops, &RouteRows::next_hops, plan);
+  next_hops_file_ = routing.next_hops.get();
+  if (routing.next_hops) sources_ = plan_rows(network, *routing.next_hops, &RouteRows::next_hops, plan);
+  if (routing.next_hops && routing.next_hops->is_hypatias)
+    require_antennas(network, *routing.next_hops, plan);
+  size_t sources = 0;
   for (auto& [epoch, rows] : plan) {
+    first_source_.push_back(std::exchange(sources, sources + rows.next_hops.size()));
     epochs_.push_back(epoch);
     rows_.push_back(std::move(rows));
   }
@@ -154,6 +203,18 @@ const RouteRows* RoutePlan::rows_at(uint64_t epoch) const {
   const auto found = std::ranges::lower_bound(epochs_, epoch);
   if (found == epochs_.end() || *found != epoch) return nullptr;
   return &rows_[static_cast<size_t>(found - epochs_.begin())];
+}
+
+std::optional<std::string> RoutePlan::origin_of(const NextHop& row, uint64_t epoch) const {
+  for (auto at = static_cast<size_t>(std::ranges::upper_bound(epochs_, epoch) - epochs_.begin()); at-- > 0;) {
+    const std::span<const NextHop> all = rows_[at].next_hops;
+    for (const NextHop& given : rows_with_key(all, row.key())) {
+      if (given == row)
+        return next_hops_file_->origin(
+            *sources_[first_source_[at] + static_cast<size_t>(&given - all.data())]);
+    }
+  }
+  return std::nullopt;
 }
 
 void check_row(const Network& network, const LinkWeight& row) {
@@ -187,24 +248,6 @@ NextHop read_next_hop(const Network& network, std::string_view node, std::string
                     share_from(share)};
   check_row(network, row);
   return row;
-}
-
-std::optional<std::string> origin_of_row(const Network& network, const NextHop& row, uint64_t epoch) {
-  const RouteFile* const file = network.scenario().routing.next_hops.get();
-  if (file == nullptr) return std::nullopt;
-  const auto names = [&](uint32_t written, NodeId node) {
-    return (file->is_hypatias ? NodeId{written} : next_in_row(network, file->names[written])) == node;
-  };
-  const auto node = static_cast<uint32_t>(
-      file->is_hypatias ? index_of(row.node)
-                        : std::ranges::find(file->names, network.name(row.node)) - file->names.begin());
-  auto written = std::ranges::upper_bound(file->rows, network.epoch_start(epoch), {}, &RouteFile::Row::time);
-  while (written != file->rows.begin()) {
-    if ((--written)->nodes[0] == node && names(written->nodes[1], row.destination) &&
-        names(written->nodes[2], row.next) && written->value == row.share)
-      return file->origin(*written);
-  }
-  return std::nullopt;
 }
 
 }  // namespace skein

@@ -22,10 +22,15 @@ class RoutePlan {
   const std::vector<uint64_t>& epochs() const { return epochs_; }
   // Null if none start in that one.
   const RouteRows* rows_at(uint64_t epoch) const;
+  // "FILE:LINE" of a row that holds in `epoch`, unless it is from no file.
+  std::optional<std::string> origin_of(const NextHop& row, uint64_t epoch) const;
 
  private:
   std::vector<uint64_t> epochs_;
   std::vector<RouteRows> rows_;
+  const RouteFile* next_hops_file_ = nullptr;
+  std::vector<const RouteFile::Row*> sources_;  // Of all epochs' next hops, in order.
+  std::vector<size_t> first_source_;            // For each epoch.
 };
 
 // One row, from its cells. An empty weight or `next` gives the usual one back. These throw InputError.
@@ -36,8 +41,5 @@ NextHop read_next_hop(const Network& network, std::string_view node, std::string
 // Those checks of theirs that need no names. They require nodes that the network has.
 void check_row(const Network& network, const LinkWeight& row);
 void check_row(const Network& network, const NextHop& row);
-
-// "FILE:LINE" of a row that holds in `epoch`, unless it is from no file. It searches the whole file.
-std::optional<std::string> origin_of_row(const Network& network, const NextHop& row, uint64_t epoch);
 
 }  // namespace skein

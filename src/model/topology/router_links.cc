@@ -25,7 +25,7 @@ RouterLinks::RouterLinks(const Network& network)
 void RouterLinks::connect(const Sky& sky, uint64_t epoch, const Slot* before, Slot& slot) {
   pairs_.clear();
   for (const LinkPair& pair : lasers_.find(sky, epoch)) pairs_.push_back({pair.a, pair.b});
-  add_antennas(sky, epoch, before);
+  add_antennas(sky, epoch, before, slot.rules);
 
   slot.first_link.assign(network_.routers() + 1, 0);
   for (const Pair& pair : pairs_) {
@@ -52,7 +52,7 @@ void RouterLinks::connect(const Sky& sky, uint64_t epoch, const Slot* before, Sl
   }
 }
 
-void RouterLinks::add_antennas(const Sky& sky, uint64_t epoch, const Slot* before) {
+void RouterLinks::add_antennas(const Sky& sky, uint64_t epoch, const Slot* before, const RouteRules& rules) {
   std::optional<AntennaDemand> demand;
   if (sky.loads) demand.emplace(network_, sky, before);
   const SiteTree& tree = network_.gateway_tree();
@@ -65,8 +65,33 @@ void RouterLinks::add_antennas(const Sky& sky, uint64_t epoch, const Slot* befor
     --free_ports_[pair.b];
   }
   for (uint32_t& ports : free_ports_) ports = std::min(ports, kMostGroundLinks);
+  follow_forwarding_state(sky, epoch, rules);
   in_reach_.aim(sky, horizon_);
   for (const uint32_t region : tree.regions()) tree.search(region, sky.up, in_reach_, visit);
+}
+
+// Hypatia has judged its stations' range at each step, so its links need not hold for a whole slot.
+void RouterLinks::follow_forwarding_state(const Sky& sky, uint64_t epoch, const RouteRules& rules) {
+  followed_.assign(network_.gateways(), {});
+  const RouteFile* const file = network_.scenario().routing.next_hops.get();
+  if (file == nullptr || !file->is_hypatias) return;
+  for (const NextHop& row : rules.next_hops()) {
+    const auto [low, high] = std::minmax(row.node, row.next);
+    if (network_.is_satellite(high) || !network_.is_router(high)) continue;
+    const uint32_t satellite = index_of(low), gateway = index_of(high) - network_.satellites();
+    const auto has_risen = [&](Vec3 position) {
+      return Look{network_.gateway_site(gateway), position}.height_m > 0;
+    };
+    std::vector<uint32_t>& followed = followed_[gateway];
+    if (std::ranges::count(followed, satellite) > 0 ||
+        followed.size() == network_.scenario().gateway.antennas || free_ports_[satellite] == 0 ||
+        !sky.is_up[satellite] || sky.calendar->is_severed(low, high, epoch, epoch) ||
+        !(has_risen(sky.at_start[satellite]) || has_risen(sky.at_end[satellite])))
+      continue;
+    followed.push_back(satellite);
+    --free_ports_[satellite];
+    pairs_.push_back({satellite, index_of(high)});
+  }
 }
 
 // Satellites are in ascending order, so those of a shell come together.
@@ -89,6 +114,7 @@ void RouterLinks::point_antennas(uint32_t gateway, const Sky& sky, uint64_t epoc
   in_view_.clear();
   for (const uint32_t satellite : near) {
     if (!sky.holds(site, horizon_, satellite) || free_ports_[satellite] == 0 ||
+        std::ranges::count(followed_[gateway], satellite) > 0 ||
         calendar.is_down(node, NodeId{satellite}, epoch, epoch)) {
       continue;
     }
@@ -97,7 +123,8 @@ void RouterLinks::point_antennas(uint32_t gateway, const Sky& sky, uint64_t epoc
   if (demand) demand->rank(gateway, in_view_);
   mark_leaders();
 
-  const size_t antennas = std::min(network_.scenario().gateway.antennas, kMostGroundLinks);
+  const size_t antennas =
+      std::min(network_.scenario().gateway.antennas, kMostGroundLinks) - followed_[gateway].size();
   const auto used = std::span{in_view_}.first(std::min(antennas, in_view_.size()));
   std::ranges::partial_sort(in_view_, in_view_.begin() + std::ssize(used), {}, [](const AntennaChoice& seen) {
     return std::tuple{!seen.leads_shell, -seen.rank, seen.satellite};

@@ -27,7 +27,8 @@ class RouterLinks {
     uint32_t a = 0, b = 0;
   };
 
-  void add_antennas(const Sky& sky, uint64_t epoch, const Slot* before);
+  void add_antennas(const Sky& sky, uint64_t epoch, const Slot* before, const RouteRules& rules);
+  void follow_forwarding_state(const Sky& sky, uint64_t epoch, const RouteRules& rules);
   void point_antennas(uint32_t gateway, const Sky& sky, uint64_t epoch, std::span<const uint32_t> near,
                       std::optional<AntennaDemand>& demand);
   void mark_leaders();
@@ -39,6 +40,8 @@ class RouterLinks {
   InReach in_reach_;
   std::vector<Pair> pairs_;
   std::vector<AntennaChoice> in_view_;
+  std::vector<std::vector<uint32_t>>
+      followed_;  // For each gateway, the satellites that Hypatia's rows gave it.
   std::vector<uint32_t> free_ports_, next_link_;
 };
 

@@ -12,6 +12,12 @@ using Weigh = double (*)(uint32_t km, double uniform);
 // From a new weight for every link of Halyard's 12,000 satellites, to an epoch with its routes.
 void new_weights(benchmark::State& state, Weigh weigh, bool equal_cost) {
   Scenario scenario = halyard({"time.dilation=0"});
+  // With terminals on the oceans too, nearly every satellite is a destination.
+  if (state.range(1) != 0) {
+    TerminalGroup& users = scenario.terminal_groups.front();
+    users.layout = TerminalGroup::Layout::kBand;
+    users.min_lat_deg = -(users.max_lat_deg = 90);
+  }
   scenario.routing.equal_cost = equal_cost;
   const Network network{std::move(scenario)};
   EpochBuilder builder{network, {.threads = static_cast<unsigned>(state.range(0))}};
@@ -45,8 +51,7 @@ void on_threads(benchmark::internal::Benchmark* benchmark) {
       ->MeasureProcessCPUTime()
       ->UseRealTime()
       ->Iterations(5)
-      ->Arg(1)
-      ->Arg(4);
+      ->ArgsProduct({{1, 4}, {0, 1}});
 }
 
 BENCHMARK_CAPTURE(new_weights, length, by_length, false)->Apply(on_threads);

@@ -110,6 +110,18 @@ void expect_lightest_routes(const Network& network, const Slot& slot, uint32_t s
   }
 }
 
+// Chords within shells, and links between them.
+Scenario with_any_links(Scenario scenario, Random& random) {
+  const Network network{scenario};
+  LinkTable table{"links.csv"};
+  for (uint32_t satellite = 0; satellite < network.satellites(); ++satellite) {
+    table.names.push_back(network.name(NodeId{satellite}));
+    if (satellite > 0) table.rows.push_back({random.below(satellite), satellite});
+  }
+  scenario.own_links.tables.push_back(std::make_shared<LinkTable>(std::move(table)));
+  return scenario;
+}
+
 TEST(Steering, WeightedRoutesAndTheirTiesEqualDijkstraOnEveryInstructionSet) {
   const std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
   size_t lost_links = 0;
@@ -117,7 +129,9 @@ TEST(Steering, WeightedRoutesAndTheirTiesEqualDijkstraOnEveryInstructionSet) {
     SCOPED_TRACE(seed);
     hwy::SetSupportedTargetsForTest(targets[seed % targets.size()]);
     Random random{key_of(seed, 53)};
-    const Network network{with_random_routing(random_scenario(seed), random, at_ms(400), 0)};
+    const Network network{with_random_routing(
+        seed % 3 == 0 ? with_any_links(random_scenario(seed), random) : random_scenario(seed), random,
+        at_ms(400), 0)};
     for (const Epoch& epoch : first_epochs(network, 4, {.threads = seed % 2 == 0 ? 1U : 2U})) {
       expect_lightest_routes(network, *epoch.slot, 11);
       lost_links += epoch.slot->lost_links.size();
