@@ -15,6 +15,8 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Points of presence](points-of-presence.md) | Why a PoP is a route column and not a node, and the policy `ground` |
 | [Routes: one flat table, filled by vector sweeps](route-tables.md) | How that table is filled |
 | [How long a route table is kept](routes-held.md) | When a table is built and freed |
+| [A controller in the loop](a-controller.md) | How links are measured, why an answer has a fixed time, and how answers are agreed and stored |
+| [Balancing by load](balancing-by-load.md) | Why the balancer goes by what is sent and not by links' loads |
 | [Epochs far ahead](far-epochs.md) | Why epochs far ahead are built sparsely, beside the timeline |
 | [Time is as written, or is refused](time-as-written.md) | Outages that end within an epoch, and an epoch that is chosen to fit |
 | [A queue whose rate changes](changing-rates.md) | A token bucket that stays one number when its rate changes |

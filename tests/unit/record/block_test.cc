@@ -58,7 +58,10 @@ std::vector<Record> one_of_each_kind() {
       EntryRound{true},
       HostStall{run_time(6), Nanos{7}},
       Takeover{{run_time(9), NodeId{3}, 4, HostId{1}, HostId{2}}, run_time(8), run_time(10)},
-      UserSecond{1, 2, {.sent = 3, .stalls_ms = 4, .first_bin = 5, .bins = {6, 7}}}};
+      UserSecond{1, 2, {.sent = 3, .stalls_ms = 4, .first_bin = 5, .bins = {6, 7}}},
+      LinkLoads{
+          run_time(1), run_time(2), {{NodeId{3}, NodeId{4}, {5, 6, 7, 8}, 9, Nanos{10}}}, {{NodeId{11}}}},
+      LoggedAnswer{run_time(1), "rows", true, false}};
 }
 
 std::string plain_bytes(const std::vector<Record>& records) {

@@ -1,0 +1,69 @@
+# A controller in the loop
+
+## The problem
+
+Many studies change routes by measured load. Everything else in the sky follows from the scenario, so each host works it out
+alone, two seconds ahead. A controller breaks that twice: its input exists only once packets have moved, and its output only on
+one host. A run must still have one answer on any hosts, and replay.
+
+All figures are from four cores of a machine that was busy with builds.
+
+## Measuring links
+
+Plain hops counted nothing for a link, and `LinkState`'s 64 bytes are full.
+
+| option | verdict |
+|---|---|
+| Send measured routers the careful way, as `record.buckets` does | Not built: it would be every hop |
+| Infer bytes from `busy_until` | Not built: that time also jumps over idle spans |
+| Count inside the vector step | Not built: another template parameter, and another scatter |
+| A pass over each block of 64 hops, which still has its links' addresses | Chosen. Unused, it is one branch a block |
+
+Halyard offline, with one worker, for 400 M hops, three runs in turns:
+
+| | seconds |
+|---|---|
+| Before this work | 6.4, 7.0, 6.4 |
+| After it, measuring nothing | 5.8, 6.8, 6.7 |
+| `record.loads` | 8.3, 8.7, 9.0 |
+
+So measuring costs about 5.5 ns a hop, for a second cache line. That is why the globe colours links only in a run that measures
+them anyway: opening a page must not slow a run by a third.
+
+A packet counts in the period in which its link books it, not when it leaves. That instant is the same on any worker, and no
+count has to move with a satellite: each owner hands in what it booked, and the pieces add up. Half of the oracle's random
+scenarios now compare every bucket's counts with the reference model's. They do not compare `queue_ns`.
+
+## When an answer holds
+
+| option | verdict |
+|---|---|
+| As soon as the hosts agree, like a live event | Offline, the result would depend on the controller's speed |
+| At a fixed lag after its view | Chosen. Offline the packets wait there, at a second gate in the timeline |
+
+With the fixed lag, a real-time run in which no answer is late has the routes that the same packets would have offline.
+Lateness follows from the proposals alone, so no host can apply an answer that another drops. A late answer is dropped and not
+put off. Rows are differences, so the next view lists it.
+
+The lag is at least 100 ms, since the workers settle 50 ms ahead. A shorter one would close the gate before they had finished the
+period that the controller is waiting for.
+
+## Who runs it
+
+It runs on a host and not in the client, since a run outlives its client. Every host gets every host's loads, so the next one can
+start the controller anew with no handover. Its state is lost, but the answers so far stand. A pipe that only the host holds kills
+the controller's processes if the host dies.
+
+Lines of JSON on standard input and output need no library and no port. Rows are objects and not columns, which is larger, but a
+controller is then one list comprehension.
+
+## Storing answers
+
+As `[[changes]]` text, an hour of 48,000 weights a second would be about 8 GB, where a scenario may have 256 MB. So an answer is
+packed in columns, and is a record of each host's part. The result has them in `answers.bin`. A replay sends them ahead of the
+packets, in the same file, and reads them 3 s before they hold, so its memory does not grow.
+
+## What went wrong
+
+- `run --packets` is a replay inside, so it looked for recorded answers, found none, and ran without the controller.
+- A test expected every packet to take one of a ring's two ways. One that is under way when an answer holds turns round, and takes 18 hops.
