@@ -30,6 +30,8 @@ describes the code as it was when the decision was made, and a later one may ove
 | [A far sky](a-far-sky.md) | `skein sky` builds only the slots that can matter |
 | [A link that varies](a-link-that-varies.md) | Rates and delays for each slot, bursts of loss, and their fit |
 | [Cells](cells.md) | A queue for each member, who keeps them through handovers, and why guessing each packet's time failed |
+| [One's own links](own-links.md) | Tables of pairs, a setup time that needs no state, and loss drawn from the time of arrival |
+| [Terminals assigned by capacity](terminals-by-capacity.md) | Antennas that turn to the load, and a greedy pass that must agree with itself |
 | [Managed queues where the bottleneck is](managed-queues.md) | One control law for endpoints, cells and routers, and how a router holds packets |
 | [Changing a group whose queues are long](long-queues.md) | Why only packets with a long wait are held, and the three rules for terminals' queues did not become one |
 | [When an endpoint's queue decides](last-hop-queues.md) | Tail drop, head drop and FQ-CoDel on an endpoint's link |
