@@ -94,7 +94,9 @@ def main() -> None:
     parser.add_argument("--hosts", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--steps", nargs="*", choices=STEPS, default=STEPS)
-    parser.add_argument("--keep", type=Path, help="a folder whose run serves again, or is made and left there")
+    parser.add_argument(
+        "--keep", type=Path, help="a folder whose run serves again, or is made and left there"
+    )
     given = parser.parse_args()
     packets = int(1e6 * given.millions)
 

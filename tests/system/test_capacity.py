@@ -24,7 +24,9 @@ def check(skein, settings, *options):
 
 def note_speed(skein, hop_ns, memory_bytes=1e11, address="192.0.2.1", cores=8):
     """As if `skein doctor` had seen a machine at this address."""
-    machine = dict(processor="p", cores=cores, memory_bytes=memory_bytes, hop_ns=hop_ns, network_bytes_per_s=1e9)
+    machine = dict(
+        processor="p", cores=cores, memory_bytes=memory_bytes, hop_ns=hop_ns, network_bytes_per_s=1e9
+    )
     (skein.folder / "data/skein").mkdir(parents=True, exist_ok=True)
     (skein.folder / "data/skein/hardware.json").write_text(json.dumps({address: machine}))
 

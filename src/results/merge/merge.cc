@@ -1,6 +1,7 @@
 #include "results/merge/merge.hh"
 
 #include <algorithm>
+#include <future>
 
 #include "results/merge/answers_file.hh"
 #include "results/merge/app_files.hh"
@@ -81,8 +82,9 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
   fs::create_directories(folder / "apps");
   fs::remove(folder / "summary.json");
 
+  auto tables = std::async(std::launch::async, [&] { write_tables(header, parts, folder, selection); });
   PacketTally packets = tally_packets(sources, header, parts, &folder, selection);
-  write_tables(header, parts, folder, selection);
+  tables.get();
   write_waits(header, parts, folder);
   if (selection.is_whole()) {
     if (header.record_pcap) write_captures(header, parts, folder / "pcap");

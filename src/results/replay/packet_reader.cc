@@ -48,35 +48,32 @@ PacketReader::PacketReader(const std::filesystem::path& folder, const RunHeader&
              {"dscp"}) {
   for (uint32_t node = 0; node < header.node_names.size(); ++node)
     nodes_[header.node_names[node]] = NodeId{node};
-  std::tie(unread_.rows, unread_.line) = table_.unread();
-  most_ahead_ = items_at_once(unread_.rows.size() / kTablePieceBytes);
 }
 
 void PacketReader::read_ahead() {
-  while (!unread_.rows.empty() && ahead_.size() < most_ahead_) {
-    const TablePiece piece = unread_.take();
-    const auto parse = [this, piece, lines = unread_.line - piece.line] {
-      std::vector<Ending> packets;
-      packets.reserve(lines);
-      for (Rows reader(*this, piece.rows, piece.line); const std::optional<Ending> packet = reader.next();)
-        packets.push_back(*packet);
-      return packets;
-    };
-    ahead_.push_back({piece.rows, piece.line, std::async(std::launch::async, parse)});
-  }
+  const auto parse = [this](TablePiece piece) {
+    constexpr size_t kShortRowBytes = 100;
+    std::vector<Ending> packets;
+    packets.reserve(piece.rows.size() / kShortRowBytes);
+    for (Rows reader(*this, piece.rows, piece.line); const std::optional<Ending> packet = reader.next();)
+      packets.push_back(*packet);
+    return packets;
+  };
+  while (taken_ + ahead_.size() < chunks_.size() && ahead_.size() < most_ahead_)
+    ahead_.push_back(std::async(std::launch::async, parse, chunks_[taken_ + ahead_.size()]));
 }
 
 std::optional<Ending> PacketReader::next() {
   while (given_ == packets_.size()) {
     read_ahead();
     if (ahead_.empty()) return std::nullopt;
-    Chunk chunk = std::move(ahead_.front());
+    std::vector<Ending> packets = ahead_.front().get();
     ahead_.pop_front();
-    std::vector<Ending> packets = chunk.packets.get();
+    report_items("reading packets", ++taken_, chunks_.size());
     if (packets.empty()) continue;
     // Reading its first row again then says what is wrong, and where.
     if (given_ > 0 && place_of(packets.front()) <= place_of(packets_.back()))
-      Rows(*this, chunk.rows, chunk.line, place_of(packets_.back())).next();
+      Rows(*this, chunks_[taken_ - 1].rows, chunks_[taken_ - 1].line, place_of(packets_.back())).next();
     packets_ = std::move(packets);
     given_ = 0;
   }

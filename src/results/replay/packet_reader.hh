@@ -23,20 +23,16 @@ class PacketReader {
 
  private:
   class Rows;
-  struct Chunk {
-    std::string_view rows;
-    size_t line = 0;
-    std::future<std::vector<Ending>> packets;
-  };
 
   void read_ahead();
 
   const RunHeader& header_;
   std::unordered_map<std::string_view, NodeId> nodes_;
   const ResultTable table_;
-  TablePiece unread_;
-  size_t most_ahead_ = 0;
-  std::deque<Chunk> ahead_;
+  const std::vector<TablePiece> chunks_ = pieces_of(table_);
+  const size_t most_ahead_ = items_at_once(chunks_.size());
+  size_t taken_ = 0;  // Of chunks_.
+  std::deque<std::future<std::vector<Ending>>> ahead_;
   std::vector<Ending> packets_;
   size_t given_ = 0;  // Of packets_.
 };

@@ -15,6 +15,7 @@
 #include "results/report/report_data.hh"
 #include "results/report/result_table.hh"
 #include "results/report/scenario_events.hh"
+#include "results/report/table_pieces.hh"
 #include "results/report/wording.hh"
 
 namespace skein {
@@ -35,14 +36,17 @@ struct Loss {
 // The packets of one pair, in the window or outside it.
 struct Sample {
   uint64_t packets = 0;
-  std::vector<int64_t> delays;  // Of those delivered. So are the sums.
+  mutable std::vector<int64_t> delays;  // Of those delivered. So are the sums.
   int64_t propagation = 0, jitter = 0, queueing = 0, error = 0;
   std::pair<int64_t, uint64_t> slowest{-1, 0};  // Its delay and id.
 
   void add(const ResultTable& packet);
+  void add(const Sample& more);
   double quantile(double share) const {
     const auto rank = static_cast<size_t>(std::ceil(share * static_cast<double>(delays.size())));
-    return static_cast<double>(delays[std::max<size_t>(rank, 1) - 1]);
+    const auto nth = delays.begin() + static_cast<ptrdiff_t>(std::max<size_t>(rank, 1) - 1);
+    std::ranges::nth_element(delays, nth);
+    return static_cast<double>(*nth);
   }
 };
 
@@ -62,6 +66,24 @@ void Sample::add(const ResultTable& packet) {
   queueing += packet.integer("wait_ns") - packet.integer_or_zero("jitter_ns");
   error += late;
   slowest = std::max(slowest, {delays.back(), static_cast<uint64_t>(packet.integer("id"))});
+}
+
+void Sample::add(const Sample& more) {
+  packets += more.packets;
+  delays.insert(delays.end(), more.delays.begin(), more.delays.end());
+  for (const auto sum : {&Sample::propagation, &Sample::jitter, &Sample::queueing, &Sample::error})
+    this->*sum += more.*sum;
+  slowest = std::max(slowest, more.slowest);
+}
+
+void add_later(Flow& flow, const Flow& later) {
+  flow.inside.add(later.inside);
+  flow.outside.add(later.outside);
+  for (const auto& [cause, more] : later.losses) {
+    Loss& loss = flow.losses.try_emplace(cause, Loss{0, more.first_id, more.first_ns}).first->second;
+    loss.packets += more.packets;
+    loss.last_ns = more.last_ns;
+  }
 }
 
 void add_loss(Flow& flow, const ResultTable& packet) {
@@ -90,25 +112,29 @@ std::map<Ends, Flow> read_flows(const fs::path& folder, const FlowQuery& query) 
   const auto matches = [&](const std::string& name, const std::string& wanted) {
     return wanted.empty() ? endpoints.contains(name) : name == wanted;
   };
-  std::map<Ends, Flow> flows;
-  for (ResultTable packet(folder / "packets.csv",
+  const ResultTable table(folder / "packets.csv",
                           {"id", "from", "to", "sent_ns", "due_ns", "released_ns", "fate", "detail", "node",
                            "propagation_ns", "wait_ns"},
                           {"jitter_ns", "bucket", "bucket_to", "drop_rule", "lag_ns"});
-       packet.next();) {
-    const Ends ends(packet.text("from"), packet.text("to"));
-    if (!matches(ends.first, query.from) || !matches(ends.second, query.to)) continue;
-    Flow& flow = flows[ends];
-    const RunTime sent = run_time(packet.integer("sent_ns"));
-    const bool is_inside = sent >= query.start && sent < query.end;
-    (is_inside ? flow.inside : flow.outside).add(packet);
-    if (is_inside && packet.text("fate") != "delivered") add_loss(flow, packet);
-  }
+  const auto flows_in = [&](ResultTable& packet) {
+    std::map<Ends, Flow> flows;
+    while (packet.next()) {
+      const Ends ends(packet.text("from"), packet.text("to"));
+      if (!matches(ends.first, query.from) || !matches(ends.second, query.to)) continue;
+      Flow& flow = flows[ends];
+      const RunTime sent = run_time(packet.integer("sent_ns"));
+      const bool is_inside = sent >= query.start && sent < query.end;
+      (is_inside ? flow.inside : flow.outside).add(packet);
+      if (is_inside && packet.text("fate") != "delivered") add_loss(flow, packet);
+    }
+    return flows;
+  };
+  std::map<Ends, Flow> flows;
+  const auto add = [&](const std::map<Ends, Flow>& later) {
+    for (const auto& [ends, flow] : later) add_later(flows[ends], flow);
+  };
+  read_in_pieces(table, flows_in, add);
   std::erase_if(flows, [](const auto& each) { return each.second.inside.packets == 0; });
-  for (auto& [ends, flow] : flows) {
-    std::ranges::sort(flow.inside.delays);
-    std::ranges::sort(flow.outside.delays);
-  }
   return flows;
 }
 

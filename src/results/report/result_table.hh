@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <filesystem>
 #include <string>
@@ -62,8 +63,14 @@ class ResultTable {
   }
 
  private:
+  // It is asked for every cell of millions of rows, so it remembers where a heading of that look was.
   size_t column(std::string_view heading) const {
-    return static_cast<size_t>(std::find(headings_.begin(), headings_.end(), heading) - headings_.begin());
+    size_t& last =
+        columns_by_look_[(heading.size() * 29 + static_cast<size_t>(heading.front() + heading.back() * 7)) %
+                         columns_by_look_.size()];
+    if (last >= headings_.size() || headings_[last] != heading)
+      last = static_cast<size_t>(std::ranges::find(headings_, heading) - headings_.begin());
+    return last;
   }
 
   std::vector<CsvColumn> columns(const Headings& later) {
@@ -81,6 +88,7 @@ class ResultTable {
   std::string text_;
   Headings headings_;
   CsvReader reader_;
+  mutable std::array<size_t, 256> columns_by_look_{};
 };
 
 }  // namespace skein
