@@ -101,6 +101,8 @@ describes the code as it was when the decision was made, and a later one may ove
 | [When a packet is released, and why acknowledgements were late](when-a-packet-is-released.md) | Dating a release by the kernel's stamp |
 | [How traceroute gets 12,000 names without slowing every look-up](naming-routers.md) | Routers' names in `/etc/hosts` |
 | [Telling applications of handovers](notices.md) | Handover notices over HTTP |
+| [Several links](several-links.md) | Why a link is an endpoint, how a ground link keeps exact order, two dishes, and MPTCP |
+| [Devices, and attaching real ones](devices.md) | A LAN and its NAT, a cable through `skein exec`, and notices for a server |
 | [What a warned video call should do](warning-a-video-call.md) | What the video call example does with a notice |
 
 ## Between hosts

@@ -57,7 +57,7 @@ Instead the port is now the one for a packet that stands at the gateway, having 
 No route can loop, since the distance still falls at each step. Distances from satellites are as they were, so the policy `ground` and the digests are too.
 
 **Servers at one PoP named a gateway.** Their packets passed through the engine at the nearest one, with no fibre. `hops.csv` then had two delays for one link in one epoch, and a gateway that was down
-forwarded packets and answered expired TTLs. They now make one hop. The engine still holds them halfway, because its watermarks are what keeps an epoch alive for the receiver's host, but it counts nothing.
+forwarded packets and answered expired TTLs. They now make one hop. The engine still holds them halfway, because its watermarks are what keeps an epoch alive for the receiver's host, but it counts nothing. [Later](several-links.md) they left the engine altogether.
 The price is that a packet too big for the receiver gets no ICMP answer, as on any LAN. An answer from the receiver was rejected: a replay could not tell it from an application's packet.
 
 ## A PoP with no gateway near it
