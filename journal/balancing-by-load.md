@@ -38,5 +38,6 @@ shortest paths loses 37% of the ring's traffic. What terminals send does not fol
 ## What went wrong
 
 - The first version searched once for every destination, which took about 3 s an answer on Halyard's sky. It now models the largest, up to a count of work, and takes the rest as the measured load less the modelled one. It then waits a period after each change, since the measured load would still hold the traffic that it has moved.
+- Counting by terminal misses the cache four times for each new packet. With it, 400 M hops of Halyard on one worker took 25 to 29 s, against 6.7 s with no measuring. Fetching for 32 packets at once made that 16 s.
 - The hot spot first had links of 100 Mbit/s. The balancer delivered everything up to 3 Gbit/s, so the figure could not show a gap.
 - It does not model that a packet which is dropped loads no later link. Far past the optimum it therefore sees crowds that are not there.

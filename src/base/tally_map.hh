@@ -28,6 +28,15 @@ class TallyMap {
     return items_[slot].second;
   }
 
+  // For many keys at once, each step for all of them, so that their misses overlap.
+  [[gnu::always_inline]] void prefetch_slot(const Key& key) const {
+    if (!slots_.empty()) __builtin_prefetch(&slots_[first_place(key)]);
+  }
+  [[gnu::always_inline]] void prefetch_item(const Key& key) const {
+    if (!items_.empty())
+      __builtin_prefetch(&items_[std::min<size_t>(slots_[first_place(key)], items_.size() - 1)]);
+  }
+
   auto begin() const { return items_.begin(); }
   auto end() const { return items_.end(); }
   size_t size() const { return items_.size(); }
@@ -52,13 +61,17 @@ class TallyMap {
   static constexpr uint32_t kFree = UINT32_MAX;
   static constexpr size_t kLeastSlots = 16, kKeptItems = 1024;
 
-  uint32_t& slot_of(const Key& key) {
+  size_t first_place(const Key& key) const {
     uint64_t hash = 0;
     const auto mix = [&](auto word) {
       hash = (std::rotl(hash, 26) ^ static_cast<uint64_t>(word)) * 0x9e3779b97f4a7c15;
     };
     std::apply([&](auto... words) { (mix(words), ...); }, key);
-    for (size_t at = hash >> shift_;; at = (at + 1) & (slots_.size() - 1))
+    return hash >> shift_;
+  }
+
+  uint32_t& slot_of(const Key& key) {
+    for (size_t at = first_place(key);; at = (at + 1) & (slots_.size() - 1))
       if (slots_[at] == kFree || items_[slots_[at]].first == key) return slots_[at];
   }
 

@@ -38,12 +38,34 @@ void LoadMeter::list_own(const Slot& slot) {
 
 void LoadMeter::count_flows(std::span<const Packet> due, const Demand& demand, Pools& pools,
                             const Fates& fates) {
-  for (const Packet& packet : due) {
-    if (packet.course.hops() > 1) continue;
-    const NodeId from = packet.is_real() ? pools.real[packet.buffer()].entry.from
-                                         : demand.flow(pools.buffers[packet.buffer()].flow).from;
-    if (packet.course.hops() == 0 || !network_.is_router(from))
-      flow_bytes_.at({from, packet.to()}) += fates.bytes_of(packet);
+  // Each step misses the cache, so it is taken for a batch of packets at once.
+  constexpr size_t kBatch = 32;
+  std::array<const Packet*, kBatch> young{};
+  std::array<std::pair<NodeId, NodeId>, kBatch> ends;
+  for (auto next = due.begin(); next != due.end();) {
+    size_t count = 0;
+    for (; next != due.end() && count < kBatch; ++next) {
+      young[count] = &*next;
+      count += next->course.hops() <= 1 ? 1 : 0;
+    }
+    for (const Packet* packet : std::span{young}.first(count)) {
+      if (!packet->is_real()) __builtin_prefetch(&pools.buffers[packet->buffer()]);
+    }
+    for (const Packet* packet : std::span{young}.first(count)) {
+      if (!packet->is_real()) demand.prefetch(pools.buffers[packet->buffer()].flow);
+    }
+    for (size_t at = 0; at < count; ++at) {
+      const uint32_t buffer = young[at]->buffer();
+      ends[at] = {
+          young[at]->is_real() ? pools.real[buffer].entry.from : demand.flow(pools.buffers[buffer].flow).from,
+          young[at]->to()};
+      flow_bytes_.prefetch_slot(ends[at]);
+    }
+    for (size_t at = 0; at < count; ++at) flow_bytes_.prefetch_item(ends[at]);
+    for (size_t at = 0; at < count; ++at) {
+      if (young[at]->course.hops() == 0 || !network_.is_router(ends[at].first))
+        flow_bytes_.at(ends[at]) += fates.bytes_of(*young[at]);
+    }
   }
 }
 
