@@ -158,6 +158,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [One source for a folder of output](one-source-for-a-folder.md) | Disk or mirror after a power cut, which mirror, and dropping replaced versions |
 | [What the kernel does not promise](trusting-the-kernel.md) | Assumptions about the kernel that did not hold |
 | [Records in lanes and columns](records-in-lanes.md) | Keeping a million real packets' records a second with no core of their own |
+| [Long runs are quick to use](long-runs.md) | Parts read in place, an index of packets, and replays on many threads |
 | [Merging parts in flat memory](merging-parts.md) | How hosts' parts become the result's tables |
 | [What counts as late](what-counts-as-late.md) | The rules behind the verdict |
 | [Replaying a run](replay.md) | Judging a run by replaying its real packets offline |

@@ -226,3 +226,10 @@ So a slab's window now costs 90 plain hops times the root of the number of slabs
 
 Those are the runs that it was fitted to. On another guest, after `doctor`, it said 1.6 for 16 cores, where 1.7 was `usable`, and 2.7 for 28, where stolen time spoilt the runs. On an 8-core Zen 5 it said 0.50 busy where 0.58 was measured.
 It does not foresee that `catalogue` and `bulk-flows` are late at 1.3. For `growth` it may say that no scale fits, from the time that link state takes, though 3 s at scale 0.5 was `valid`.
+
+## Whose cores the warning goes by
+
+`run` could say that a host needed two workers and would have one, where it had more, or keep silent where it had too few. The client called the hosts' own `plan_threads`, but with other inputs:
+`doctor`'s notes or its own cores, a network wherever addresses differed, and nothing from the rehearsal.
+Each host now reports its cores, memory and machine as it is reserved, and the warning goes by those and the rehearsal. `check` contacts no host, and so still goes by the notes.
+Hosts choose their workers by packets, and the need goes by hops and a measured speed. Where those two differ the warning is true, and names the `--workers` that would fit.

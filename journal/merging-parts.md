@@ -42,7 +42,7 @@ They raised its memory from 200 to 530 MB, and were dropped. Queues of a second 
 
 Still to do: `explain` copies and merges the whole run for one packet, where the range of ids in each segment would let it read a few. Saving shows no progress. A replay parses `packets.csv` on one thread.
 
-**The price.** The merge reads at random, so it needs parts as plain files rather than as streams from the store.
+**The price.** The merge reads at random, so a cluster's client first copies the parts to files. A store's own are [read in place](long-runs.md).
 
 **Counting what a dead host took.** Its totals are up to a second old, while the survivors' include packets that it offered since. Summed over hosts, offered less
 ended equals what they hold plus what was sent and not received. That sum becomes `host_lost`; if it is negative, `offered` rises instead. Taking each pair of hosts
