@@ -12,7 +12,7 @@ Studies of caches, computing and Earth observation in orbit need a program on ea
 | **A server whose router is a satellite** | A server's link has no queue and no handovers already. The engine did not change by a line | `gateway_of_server` may give a satellite |
 
 The first comparison with the plain model failed on every seed that it ran. The model was wrong: it sent a packet on to a server as it reached the last router, since a gateway has no bucket to wait in.
-After that, 44 seeds agreed packet for packet, on one to five hosts, with random moves and live changes. Six stay in the tests.
+After that, 44 seeds agreed packet for packet, on one to five hosts, with random moves and live changes. Four stay in the tests.
 
 ## The lookahead
 

@@ -8,6 +8,7 @@ import socket
 import sys
 import threading
 import time
+from urllib.error import HTTPError
 from urllib.request import urlopen
 
 from cache import PORT
@@ -29,10 +30,17 @@ def fetch(cache: str, name: int, start_unix_s: float) -> None:
     os.write(1, f"{began - start_unix_s:.3f},{cache},{outcome},{took_ms:.2f}\n".encode())
 
 
+def start_of_run() -> float:
+    while True:
+        with contextlib.suppress(HTTPError):  # On a busy machine the API may say to ask again.
+            link = json.load(urlopen(os.environ["SKEIN_API"] + "/link"))
+            return float(link["unix_ns"] - link["time_ns"]) / 1e9
+        time.sleep(EVERY_S)
+
+
 def browse(caches: list[str]) -> None:
-    link = json.load(urlopen(os.environ["SKEIN_API"] + "/link"))
-    start_unix_s = (link["unix_ns"] - link["time_ns"]) / 1e9
-    draws = random.Random(os.environ["SKEIN_SEED"] + link["endpoint"])
+    start_unix_s = start_of_run()
+    draws = random.Random(os.environ["SKEIN_SEED"] + os.environ["SKEIN_ENDPOINT"])
     weights = [rank**-ZIPF for rank in range(1, OBJECTS + 1)]
     print("time_s,cache,outcome,took_ms", flush=True)
     while True:

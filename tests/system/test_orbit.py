@@ -198,7 +198,9 @@ def test_the_cache_example_draws_its_figure(skein):
     run = skein.start_run(example / "cache.toml", *still, *few)
 
     def has_enough():
-        logs = [log.read_text() for log in (skein.folder / "data").glob("**/unsaved/*/apps/user-*.out")]
+        logs = [
+            log.read_text() for log in (skein.folder / "data/skein/store").glob("unsaved/*/apps/user-*.out")
+        ]
         return len(logs) == 2 and all(min(log.count("orbit,hit"), log.count("pop,hit")) > 100 for log in logs)
 
     skein.wait_for_run_time(run, 2)
@@ -222,7 +224,8 @@ def test_a_program_on_board_carries_on_once_its_satellite_is_taken_over(machines
     trio = machines(3)
     cluster, skein = trio.options, trio.skein
     settings = with_endpoints(
-        {"name": "node", "satellite": [f"s/{plane}/{plane}" for plane in range(0, 24, 3)], "host": "h0"},
+        {"name": "node", "satellite": [f"s/{plane}/{plane}" for plane in range(24)], "host": "h0"},
+        {"name": "doomed", "gateway": "g", "host": "h2"},
         user={"host": "h0"},
         duration="600 s",
         traffic=[{"from": "s/*", "to": "gateway", "rate": "20 Mbit/s"}],
@@ -232,8 +235,8 @@ def test_a_program_on_board_carries_on_once_its_satellite_is_taken_over(machines
     skein.wait_for_run_time(run, 0.1, *cluster)
     trio.kill(["h2"])
     wait_until(lambda: "routes avoid h2" in trio.hosts["h0"].output, "the takeover")
-    ping_all = "for at in $(seq 0 3 23); do until ping -c 1 -W 2 node-s-$at-$at; do :; done; done"
+    ping_all = "for at in $(seq 0 23); do until ping -c 1 -W 2 node-s-$at-$at; do :; done; done"
     skein("exec", *cluster, "a", "--", "sh", "-c", ping_all)
     skein("stop", *cluster, expect=None)
     result = run.result(DEGRADED)
-    assert set(result.hosts["h2"]["nodes_down"]) & set(settings["endpoints"][-1]["satellite"])
+    assert set(result.hosts["h2"]["nodes_down"]) & set(settings["endpoints"][2]["satellite"])

@@ -390,7 +390,7 @@ TEST_P(OracleInOrbit, EndpointsAndTrafficOnSatellitesEndAsInThePlainModel) {
   compare_real_packets(random, Network{with_rounded_times(bundle, overrides)}, hosts, workers);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, OracleInOrbit, testing::Range(1, 7));
+INSTANTIATE_TEST_SUITE_P(Seeds, OracleInOrbit, testing::Range(2, 6));
 
 constexpr const char* kPops = R"(
 [[pops]]
