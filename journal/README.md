@@ -14,6 +14,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Programs on satellites](programs-in-orbit.md) | A server on a satellite, what its short link costs, and one name for a fleet |
 | [Points of presence](points-of-presence.md) | Why a PoP is a route column and not a node, and the policy `ground` |
 | [Routes: one flat table, filled by vector sweeps](route-tables.md) | How that table is filled |
+| [A user's own routes](users-routes.md) | One-way weights in the sweeps, forks beside the table, black holes, and Hypatia's state |
 | [How long a route table is kept](routes-held.md) | When a table is built and freed |
 | [A controller in the loop](a-controller.md) | How links are measured, why an answer has a fixed time, and how answers are agreed and stored |
 | [Balancing by load](balancing-by-load.md) | Why the balancer goes by what is sent and not by links' loads |

@@ -298,9 +298,9 @@ TEST_F(SteeredRing, RowsThatComeDuringARunHoldFromTheirEpochAndOutlastLaterChang
   weigh(5, "");
   timeline.place_from(3, std::vector<HostId>(network.satellites()));
   timeline.release({});
-  std::vector<size_t> nodes;
+  std::vector<size_t> nodes(6);
   for (int epoch = 0; epoch < 6; ++epoch)
-    nodes.push_back(path(network, cursor.at(at_ms(100L * epoch)), "a", "b").nodes.size());
+    nodes[epoch] = path(network, cursor.at(at_ms(100L * epoch)), "a", "b").nodes.size();
   EXPECT_THAT(nodes, testing::ElementsAre(6, 6, 12, 12, 12, 6));
 }
 
