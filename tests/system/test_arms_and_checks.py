@@ -1,11 +1,13 @@
-"""Named arms, checks and `run --json`. No clock is read."""
+"""Named arms, checks and `run --json`."""
 
 import csv
+import signal
 
 import pytest
 from support.offline import world
-from support.program import BAD_INPUT, VALID
+from support.program import APP_FAILED, BAD_INPUT, LATE, VALID
 from support.scenario import background_load, scenario, to_toml
+from support.waiting import wait_until
 
 CHECK_FAILED = 8
 LOST = {"subject": "whole run", "measure": "synthetic packets lost"}
@@ -71,7 +73,8 @@ def test_arms_are_paired_by_seed_and_judged_again_without_a_run(skein):
     assert [row["run"] for row in table(skein, "sweep")] == [
         row["run"] for row in runs if row["arm"] != names[1]
     ]
-    assert "difference is not judged" in sweep(skein, file, "--arm", "slow", "--arm", "plain").stderr
+    unjudged = sweep(skein, file, "--arm", "slow", "--arm", "plain", expect=CHECK_FAILED)
+    assert "difference is not judged" in unjudged.stderr and "has no earlier arm" in unjudged.stdout
 
 
 def test_a_run_is_held_to_its_checks(skein):
@@ -81,20 +84,42 @@ def test_a_run_is_held_to_its_checks(skein):
     def run(limit, *options, expect):
         checks = [
             {"subject": "a->v", "measure": "packets lost", "max": limit},
-            {"subject": "v → a", "measure": "throughput", "max": 0},
+            {"subject": "a → v", "measure": "volume delivered", "of": "mean", "max": "5 kB"},
         ]
         file = skein.write(world(user, checks=checks, tolerance={"error": "5 ms"}))
         return skein("run", file, "--offline", "--packets", "packets.csv", *options, expect=expect)
 
     assert "check failed: a → v: packets lost is 50 %, over 49 %" in run("49%", expect=CHECK_FAILED).stdout
     said = run("50 %", "--json", "--out", "result", expect=VALID).json()
-    assert [(check["value"], check["passed"]) for check in said["checks"]] == [(50, True), (0, True)]
+    assert [(check["value"], check["passed"]) for check in said["checks"]] == [(50, True), (0.005, True)]
     assert (said["verdict"], said["saved"], said["exit_status"]) == ("valid", True, 0)
     assert said["folder"] == str(skein.folder / "result")
     assert said["tolerance"]["within"] and said["tolerance"]["packets"] == 4
     skein("replay", "result")
     # The result's scenario has the checks too, and with no packets there is no loss to hold to them.
     assert "has no number" in skein("run", "result/scenario.toml", "--offline", expect=CHECK_FAILED).stdout
+
+
+def test_a_pair_that_sent_nothing_passes_no_check(skein):
+    subjects = ("london -> new-york", "london -> london", "all pairs")
+    checks = [{"subject": each, "measure": "throughput", "max": "1 Mbit/s"} for each in subjects]
+    file = skein.write(scenario(duration="100 ms", checks=checks))
+    said = skein("run", file, "--offline", "--json", expect=CHECK_FAILED).json()
+    assert [(check["value"], check["passed"]) for check in said["checks"]] == [(None, False)] * 3
+
+
+@pytest.mark.parametrize(
+    "then", ["exit 1", """echo '{"error": "refused"}' > $SKEIN_OUT/log.json""", "touch ready; sleep 9999"]
+)
+def test_a_single_run_that_would_not_count_passes_no_check(skein, then):
+    apps = [{"name": "call", "on": "london", "command": f"echo freezes 0 > $SKEIN_OUT/score; {then}"}]
+    checks = [{"subject": "call/score", "measure": "freezes", "max": 3}]
+    run = skein.start_run(scenario(duration="1 h", apps=apps, checks=checks, end_with="call"))
+    if "ready" in then:
+        wait_until((skein.folder / "ready").exists, "the score")
+        run.signal(signal.SIGTERM)
+    run.result((APP_FAILED if "exit" in then else CHECK_FAILED, LATE))
+    assert "check failed: call/score: freezes is 0, but the run does not count" in run.stdout
 
 
 @pytest.mark.parametrize(

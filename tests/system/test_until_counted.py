@@ -3,6 +3,7 @@
 import csv
 import json
 
+import pytest
 from support.program import APP_FAILED, LATE, VALID
 from support.scenario import background_load, scenario
 
@@ -18,16 +19,17 @@ def table(skein, name):
         return list(csv.DictReader(file))
 
 
-def make_late(skein, errors_ms=()):
+def make_late(skein, errors_ms=(), reason="3% of real packets (3 of 100) were over 1 ms late"):
     """Turns the first run's result into one that a stall has left, which no test could time."""
     folder = skein.folder / "study" / table(skein, "sweep")[0]["folder"]
     summary = json.loads((folder / "summary.json").read_text())
-    (folder / "summary.json").write_text(json.dumps({**summary, "verdict": "late", "reasons": ["a stall"]}))
+    (folder / "summary.json").write_text(json.dumps({**summary, "verdict": "late", "reasons": [reason]}))
     with (folder / "packets.csv").open("r+") as file:
         writer = csv.DictWriter(file, file.readline().strip().split(","))
-        for error in errors_ms:
+        for second, error in enumerate(errors_ms):
             ends = {"from": "london", "to": "new-york"}
-            writer.writerow({**ends, "sent_ns": 0, "due_ns": 1, "released_ns": 1 + error * 10**6})
+            due = second * 10**9
+            writer.writerow({**ends, "sent_ns": due, "due_ns": due, "released_ns": due + error * 10**6})
 
 
 def test_a_late_run_counts_within_the_tolerance_and_keeps_its_verdict(skein):
@@ -50,6 +52,33 @@ def test_a_late_run_counts_within_the_tolerance_and_keeps_its_verdict(skein):
     assert [first[key] for key in ("packets", "packets_over", "error_max_ns")] == ["100", "1", "9000000"]
     page = (skein.folder / "study/sweep.html").read_text()
     assert all(text in page for text in ("2 of 2 runs count", "of 1% over 5 ms: 1", "1 of 100", "9.00 ms"))
+
+
+@pytest.mark.parametrize(
+    "lateness, cause",
+    [({"errors_ms": [0] * 199 + [9000]}, "of the time"), ({"reason": "it rained"}, "since it rained")],
+)
+def test_few_late_packets_are_not_enough(skein, lateness, cause):
+    file = skein.write(scenario(duration="100 ms", tolerance={"error": "5 ms", "share": "1 %"}))
+    sweep(skein, file, "--offline")
+    make_late(skein, **lateness)
+    sweep(skein, file, "--offline", expect=LATE)
+    assert cause in table(skein, "sweep")[0]["reasons"]
+
+
+def test_no_check_passes_that_rests_on_a_run_that_does_not_count(skein):
+    lost = {"subject": "whole run", "measure": "synthetic packets lost", "max": "100 %"}
+    checks = [{**lost, "of": of} for of in ("run", "mean", "difference")]
+    file = skein.write(scenario(duration="100 ms", checks=checks, **background_load(1000, 50)))
+    options = ("--offline", "--seeds", "1-2", "--vary", "terminal.loss=0%,1%")
+    assert "7 of 7 checks passed" in sweep(skein, file, *options).stdout
+    make_late(skein)
+    assert "4 of 7 checks passed" in sweep(skein, file, *options, expect=LATE).stdout
+    assert [row["failure"] for row in table(skein, "sweep-checks") if row["passed"] == "0"] == [
+        "but the run does not count (late)",
+        "but it leaves out seed 1 (late)",
+        "but it leaves out the first arm's seed 1 (late)",
+    ]
 
 
 def test_every_attempt_is_kept_and_counts_toward_the_limit(skein):

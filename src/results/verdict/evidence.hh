@@ -48,6 +48,8 @@ void judge(Summary& summary, const RunHeader& header, std::span<const HostFacts>
 
 // Whether a summary.json was made with any host in Evidence::without_files.
 bool has_files_out_of_reach(std::string_view summary);
+// Whether one of a summary's `reasons` is only that something came late, by as much as the result shows.
+bool is_about_timing_alone(std::string_view reason);
 
 // The stop that took this host alone out of the run, or null.
 const Stop* own_failure(const HostFacts& host);

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "results/verdict/evidence.hh"
@@ -10,6 +11,12 @@ namespace skein {
 namespace {
 
 constexpr std::string_view kFilesOutOfReach = "applications' files were out of reach on host";
+// The reasons that a tolerance may excuse have one of these. So do those in earlier releases' results.
+constexpr std::string_view kShareLate = "were over 1 ms late", kPairLate = "% of packets from",
+                           kReleaseLate = "a usable run has none over 100 ms",
+                           kEpochsLate = "epochs were not ready in time", kStoodStill = "stood still for",
+                           kNoticesLate = "handover notices were sent over 20 ms late",
+                           kStartsLate = "applications began over 250 ms after their `start`";
 
 std::string clock_text(RunTime time) { return fmt::format("{:.1f} s", to_seconds(time.time_since_epoch())); }
 
@@ -129,7 +136,6 @@ class Judge {
   }
 
   // A result keeps the verdict that it was saved with, so each format of part has its own rules.
-  // A cause that packets' errors do not show also needs a rule in tools/sweep/run_errors.cc.
   void check_lateness(const Evidence* evidence) {
     if (header_.offline) return;
     check_stalls();
@@ -145,7 +151,7 @@ class Judge {
                 &HostFacts::late_packets);
     if (evidence != nullptr && !is_mild) check_pairs(evidence->packets.pairs);
     if (summary_.epochs_late > 0)
-      add(Verdict::kLate, fmt::format("{} epochs were not ready in time{}", summary_.epochs_late,
+      add(Verdict::kLate, fmt::format("{} {}{}", summary_.epochs_late, kEpochsLate,
                                       in_seconds(on_any_host(&HostFacts::late_epochs))));
     check_stop(Stop::Reason::kBehind, Verdict::kLate, "because it had fallen 5 s behind");
     if (evidence != nullptr && header_.format == 2) check_proof(evidence->packets, has_kept_time);
@@ -175,8 +181,8 @@ class Judge {
           reason += fmt::format(", the worst by {:.1f} ms", 1e3 * to_seconds(evidence->packets.worst_error));
       }
     } else {
-      add(Verdict::kLate, fmt::format("a release was {:.1f} ms late, and a usable run has none over 100 ms",
-                                      1e3 * to_seconds(totals.releases.max_late)));
+      add(Verdict::kLate, fmt::format("a release was {:.1f} ms late, and {}",
+                                      1e3 * to_seconds(totals.releases.max_late), kReleaseLate));
     }
   }
 
@@ -200,7 +206,7 @@ class Judge {
       for (; next != stalls.end() && is_alike(next->first); ++next) together |= only(next->second);
       std::vector<std::string_view> names;
       for (const HostId host : hosts_in(together)) names.push_back(host_name(header_, host));
-      add(Verdict::kLate, fmt::format("{} stood still for {:.1f} s from {}", fmt::join(names, ", "),
+      add(Verdict::kLate, fmt::format("{} {} {:.1f} s from {}", fmt::join(names, ", "), kStoodStill,
                                       to_seconds(first.length), clock_text(first.time)));
     }
   }
@@ -208,7 +214,7 @@ class Judge {
   void check_notices() {
     for (const HostFacts& host : hosts_) summary_.notices_late += host.notices_late;
     if (summary_.notices_late == 0) return;
-    add(Verdict::kLate, fmt::format("{} handover notices were sent over 20 ms late{}", summary_.notices_late,
+    add(Verdict::kLate, fmt::format("{} {}{}", summary_.notices_late, kNoticesLate,
                                     in_seconds(on_any_host(&HostFacts::late_notices))));
   }
 
@@ -227,10 +233,8 @@ class Judge {
         std::ranges::count_if(apps, [](const AppExit& app) { return app.start_late > kStartLateAfter; });
     if (count == 0) return;
     const AppExit& worst = *std::ranges::max_element(apps, {}, &AppExit::start_late);
-    add(Verdict::kLate,
-        fmt::format(
-            "{} of {} applications began over 250 ms after their `start`; the worst was {}, by {:.0f} ms",
-            count, apps.size(), worst.name, 1e3 * to_seconds(worst.start_late)));
+    add(Verdict::kLate, fmt::format("{} of {} {}; the worst was {}, by {:.0f} ms", count, apps.size(),
+                                    kStartsLate, worst.name, 1e3 * to_seconds(worst.start_late)));
   }
 
   // One packet out of order can change a full queue for the rest of the run, and with it packets that never
@@ -288,8 +292,8 @@ class Judge {
   void check_share(LateShare share, std::string_view what, bool some_out_of_order,
                    Seconds HostFacts::*seconds) {
     if (!share.is_too_large()) return;
-    add(Verdict::kLate, fmt::format("{:.3g}% of {} ({} of {}) were over 1 ms late{}{}", share.percent(), what,
-                                    share.late, share.total, some_out_of_order ? " or out of order" : "",
+    add(Verdict::kLate, fmt::format("{:.3g}% of {} ({} of {}) {}{}{}", share.percent(), what, share.late,
+                                    share.total, kShareLate, some_out_of_order ? " or out of order" : "",
                                     in_seconds(on_any_host(seconds))));
   }
 
@@ -304,7 +308,7 @@ class Judge {
     if (worst == nullptr) return;
     const auto& [ends, share] = *worst;
     add(Verdict::kLate,
-        fmt::format("{:.3g}% of packets from {} to {} ({} of {}) were late{}", share.percent(),
+        fmt::format("{:.3g}{} {} to {} ({} of {}) were late{}", share.percent(), kPairLate,
                     node_name(header_, ends.first), node_name(header_, ends.second), share.late, share.total,
                     count == 1 ? "" : fmt::format(", the worst of {} pairs over 1%", count)));
   }
@@ -344,6 +348,12 @@ bool has_files_out_of_reach(std::string_view summary) {
   const auto reasons = nlohmann::json::parse(summary).value("reasons", std::vector<std::string>{});
   return std::ranges::any_of(reasons,
                              [](const std::string& reason) { return reason.starts_with(kFilesOutOfReach); });
+}
+
+bool is_about_timing_alone(std::string_view reason) {
+  return std::ranges::any_of(
+      std::array{kShareLate, kPairLate, kReleaseLate, kEpochsLate, kStoodStill, kNoticesLate, kStartsLate},
+      [&](std::string_view words) { return reason.find(words) != reason.npos; });
 }
 
 void judge(Summary& summary, const RunHeader& header, std::span<const HostFacts> hosts,

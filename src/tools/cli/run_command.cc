@@ -39,7 +39,7 @@ class RunCommand final : public Command {
 
   ExitStatus run() override {
     auto [scenario, bundle] = given_.scenario.load_and_warn();
-    RunJudgement judgement(scenario);
+    RunJudgement judgement(scenario, given_.strict);
     if (!scenario.events.empty()) check_against_sky(scenario);
     given_.options.working_folder = working_folder_of(given_.scenario.file);
     if (!given_.packets.empty()) read_packets(scenario);

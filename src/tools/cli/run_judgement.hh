@@ -11,10 +11,11 @@ namespace skein {
 class RunJudgement {
  public:
   // Throws InputError for a check that cannot pass, and warns of any that will not be judged.
-  explicit RunJudgement(const Scenario& scenario);
+  RunJudgement(const Scenario& scenario, bool strict);
   RunJudgement(const RunJudgement&) = delete;
 
   bool needs_files() const { return study_.tolerance || !study_.checks.empty(); }
+  // Until this is called, every check has failed.
   void judge(const std::filesystem::path& result);
 
   // A failed check takes the place only of success.
@@ -23,7 +24,10 @@ class RunJudgement {
   void add_to(nlohmann::ordered_json& json) const;
 
  private:
-  const Study study_;
+  void hold_to_checks(const RunFigures& figures);
+
+  Study study_;
+  const bool strict_;
   const NamedMeasures named_;
   std::optional<RunErrors> errors_;
   std::vector<CheckOutcome> outcomes_;

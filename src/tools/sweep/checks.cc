@@ -6,7 +6,6 @@
 
 #include "tools/sweep/estimate.hh"
 #include "tools/sweep/measure_units.hh"
-#include "tools/sweep/own_measures.hh"
 
 namespace skein {
 namespace {
@@ -20,11 +19,6 @@ struct CheckedNumber {
 CheckedNumber number_for(const MeasureCheck& check, const RunFigures& run) {
   for (const auto& [measure, value] : run.values) {
     if (measure->name == check.measure && measure->subject == check.subject) return {value, measure->unit};
-  }
-  if (check.subject == kAllPairs || check.subject.find(kPairArrow) != std::string::npos) {
-    for (const own_measures::Named& sent : {own_measures::kThroughput, own_measures::kVolume}) {
-      if (check.measure == sent.name) return {0, sent.unit};
-    }
   }
   for (const UnsureNumber* unsure : run.unsure) {
     if (unsure->file != check.subject || unsure->name != check.measure) continue;
@@ -68,9 +62,21 @@ std::string breach_of(const MeasureCheck& check, const CheckedNumber& number) {
 }
 
 CheckOutcome outcome_of(const MeasureCheck& check, size_t arm, std::optional<uint64_t> seed,
-                        const CheckedNumber& number) {
+                        const CheckedNumber& number, const std::string& doubt = "") {
   if (!number.lack.empty()) return {.check = &check, .arm = arm, .seed = seed, .failure = number.lack};
-  return {&check, arm, seed, number.value, number.unit, breach_of(check, number)};
+  const std::string breach = breach_of(check, number);
+  return {&check, arm, seed, number.value, number.unit, breach.empty() ? doubt : breach};
+}
+
+std::string doubt_about(const RunFigures& run) {
+  return run.counts() ? "" : fmt::format("but the run does not count ({})", run.outcome());
+}
+
+// The runs that a mean leaves out may be the very ones that would take it past its limit.
+std::string doubt_about(const Arm& arm, const Arm* base) {
+  if (!arm.left_out.empty()) return "but it leaves out " + arm.left_out.front();
+  if (base == nullptr || base->left_out.empty()) return "";
+  return "but it leaves out the first arm's " + base->left_out.front();
 }
 
 }  // namespace
@@ -99,16 +105,25 @@ std::optional<double> limit_in(const MeasureCheck::Limit& limit, std::string_vie
   return limit.number * from->value / to->value;
 }
 
+bool is_among(const MeasureCheck& check, std::span<const MeasureCheck> checks) {
+  const auto key = [](const MeasureCheck& each) { return std::tie(each.subject, each.measure, each.of); };
+  return std::ranges::count(checks, key(check), key) > 0;
+}
+
 std::vector<CheckOutcome> judge_checks(std::span<const Arm> arms) {
   std::vector<CheckOutcome> outcomes;
   for (size_t at = 0; at < arms.size(); ++at) {
     const Arm& arm = arms[at];
     for (const MeasureCheck& check : arm.checks) {
       if (check.of == MeasureCheck::Of::kRun) {
-        for (const auto& [seed, run] : arm.runs)
-          outcomes.push_back(outcome_of(check, at, seed, number_for(check, *run)));
+        for (const auto& [seed, run] : arm.all_runs)
+          outcomes.push_back(outcome_of(check, at, seed, number_for(check, *run), doubt_about(*run)));
       } else if (const bool is_mean = check.of == MeasureCheck::Of::kMean; is_mean || at > 0) {
-        outcomes.push_back(outcome_of(check, at, {}, mean_for(check, arm, is_mean ? nullptr : arms.data())));
+        const Arm* const base = is_mean ? nullptr : arms.data();
+        outcomes.push_back(outcome_of(check, at, {}, mean_for(check, arm, base), doubt_about(arm, base)));
+      } else if (std::ranges::none_of(arms.subspan(1),
+                                      [&](const Arm& later) { return is_among(check, later.checks); })) {
+        outcomes.push_back(outcome_of(check, at, {}, {.lack = "has no earlier arm to differ from"}));
       }
     }
   }

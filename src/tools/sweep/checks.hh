@@ -28,9 +28,11 @@ std::string_view name_of(MeasureCheck::Of of);
 std::string limit_text(const std::optional<MeasureCheck::Limit>& limit);
 // Nothing if the two units do not measure the same. Only 0 needs no unit.
 std::optional<double> limit_in(const MeasureCheck::Limit& limit, std::string_view unit);
+// Whether one of them holds the same number to a limit.
+bool is_among(const MeasureCheck& check, std::span<const MeasureCheck> checks);
 
-// Each arm's checks, over its runs that count. A check fails if one of those lacks the number. The first arm
-// has no differences to check.
+// Each arm's checks. One passes only if every run that it covers counts, and has the number. The first arm
+// leaves a difference to the later arms, and fails it if none of them checks it.
 std::vector<CheckOutcome> judge_checks(std::span<const Arm> arms);
 
 }  // namespace skein

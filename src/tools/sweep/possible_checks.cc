@@ -86,9 +86,7 @@ void refuse_impossible_checks(const Scenario& scenario) {
 std::vector<std::string> warn_of_differences(const Study& first, const std::vector<const Study*>& later) {
   std::vector<std::string> warnings;
   for (const MeasureCheck& check : first.checks) {
-    const auto has_it = [&](const Study* arm) {
-      return std::ranges::count(arm->checks, check.where, &MeasureCheck::where) > 0;
-    };
+    const auto has_it = [&](const Study* arm) { return is_among(check, arm->checks); };
     if (check.of == MeasureCheck::Of::kDifference && std::ranges::none_of(later, has_it))
       warnings.push_back(
           check.where +

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
 
 #include "results/report/table_pieces.hh"
+#include "results/verdict/evidence.hh"
 
 namespace skein {
 namespace {
@@ -24,9 +26,32 @@ bool exceeds(LateShare found, double share) {
   return static_cast<double>(found.late) > share * kRounding * static_cast<double>(found.total);
 }
 
+using TimeSpans = std::vector<std::pair<Nanos, Nanos>>;
+
+// In order, and with no overlap.
+TimeSpans united(TimeSpans spans) {
+  std::ranges::sort(spans);
+  TimeSpans whole;
+  for (const auto& [from, until] : spans) {
+    if (whole.empty() || from > whole.back().second) whole.emplace_back(from, until);
+    whole.back().second = std::max(whole.back().second, until);
+  }
+  return whole;
+}
+
 struct PacketErrors {
   PairErrors pairs;
   Nanos worst{0};
+  Nanos first = Nanos::max(), last = Nanos::min();  // Packets were under way between these.
+  TimeSpans overdue;  // While skein had kept one waiting for longer than the tolerated error.
+
+  void operator+=(const PacketErrors& more) {
+    for (const auto& [ends, over] : more.pairs) pairs[ends] += over;
+    worst = std::max(worst, more.worst);
+    first = std::min(first, more.first);
+    last = std::max(last, more.last);
+    overdue.insert(overdue.end(), more.overdue.begin(), more.overdue.end());
+  }
 };
 
 // As the verdict counts them: a dropped packet only if it is late, so that a flood hides no late delivery.
@@ -34,29 +59,30 @@ PacketErrors errors_in(ResultTable& rows, Nanos tolerated) {
   PacketErrors found;
   while (rows.next()) {
     const bool is_delivered = rows.has("released_ns");
-    const Nanos error{rows.integer_or_zero("lag_ns") +
-                      (is_delivered ? rows.integer("released_ns") - rows.integer("due_ns") : 0)};
+    const Nanos sent{rows.integer("sent_ns")}, lag{rows.integer_or_zero("lag_ns")};
+    const Nanos due = is_delivered ? Nanos{rows.integer("due_ns")} : sent,
+                released = is_delivered ? Nanos{rows.integer("released_ns")} : sent;
+    const Nanos error = lag + released - due;
     const bool is_over = error > tolerated;
     found.pairs[{rows.text("from"), rows.text("to")}] +=
         {is_over ? 1U : 0U, is_over || is_delivered ? 1U : 0U};
     found.worst = std::max(found.worst, error);
+    found.first = std::min(found.first, sent - lag);
+    found.last = std::max(found.last, released);
+    if (lag > tolerated) found.overdue.emplace_back(sent - lag + tolerated, sent);
+    if (released - due > tolerated) found.overdue.emplace_back(due + tolerated, released);
   }
+  found.overdue = united(std::move(found.overdue));
   return found;
 }
 
-PairErrors count_packet_errors(const std::filesystem::path& packets, RunErrors& errors) {
-  PairErrors pairs;
+PacketErrors count_packet_errors(const std::filesystem::path& packets, Nanos tolerated) {
+  PacketErrors all;
   read_in_pieces(
-      ResultTable(packets, {"released_ns", "due_ns", "from", "to"}, {"lag_ns"}),
-      [tolerated = errors.tolerance.error](ResultTable& rows) { return errors_in(rows, tolerated); },
-      [&](const PacketErrors& some) {
-        errors.worst = std::max(errors.worst, some.worst);
-        for (const auto& [ends, over] : some.pairs) {
-          pairs[ends] += over;
-          errors.over += over;
-        }
-      });
-  return pairs;
+      ResultTable(packets, {"released_ns", "due_ns", "sent_ns", "from", "to"}, {"lag_ns"}),
+      [tolerated](ResultTable& rows) { return errors_in(rows, tolerated); },
+      [&](const PacketErrors& some) { all += some; });
+  return all;
 }
 
 // Each pair is judged too, so that a download's packets do not hide a call's.
@@ -71,6 +97,18 @@ std::string excess_of_packets(const RunErrors& errors, const PairErrors& pairs) 
                          ends.second);
   }
   return "";
+}
+
+// A machine that stands still stops its applications too, so only the few packets in flight are late.
+std::string excess_of_time(const PacketErrors& packets, double share) {
+  if (packets.overdue.empty()) return "";
+  Nanos overdue{0};
+  for (const auto& [from, until] : united(packets.overdue)) overdue += until - from;
+  const LateShare time{static_cast<uint64_t>(overdue.count()),
+                       static_cast<uint64_t>((packets.last - packets.first).count())};
+  if (!exceeds(time, share)) return "";
+  return fmt::format("packets were held up beyond it for {:.3g}% of the time, and may be for {:g}%",
+                     time.percent(), 100 * share);
 }
 
 std::string excess_of_notices(const std::filesystem::path& result, const nlohmann::json& summary,
@@ -103,14 +141,15 @@ std::string excess_of_waits(const nlohmann::json& summary, const Tolerance& tole
   return "";
 }
 
-// What no tolerance excuses.
+// What no tolerance excuses. That includes every cause of `late` for which this file has no measure.
 std::string flaw_of_run(const nlohmann::json& summary) {
   const nlohmann::json &verdict = summary.at("verdict"), &stop = summary.at("stopped");
   if (verdict == "degraded" || verdict == "incomplete") return "the run is " + verdict.get<std::string>();
   if (!summary.value("exact", false)) return "the run is not exact";
   if (!stop.is_null() && stop.at("reason") == "behind") return "the run fell behind and stopped";
-  if (summary.value("/controller/late"_json_pointer, uint64_t{0}) > 0)
-    return "a controller's late answer was dropped";
+  for (const std::string& reason : summary.at("reasons").get<std::vector<std::string>>()) {
+    if (!is_about_timing_alone(reason)) return reason.substr(0, reason.find(';'));
+  }
   return "";
 }
 
@@ -130,10 +169,13 @@ RunErrors measure_errors(const std::filesystem::path& result, const nlohmann::js
     errors.excess = "packets.csv has been removed";
     return errors;
   }
-  const PairErrors pairs = count_packet_errors(result / "packets.csv", errors);
+  const PacketErrors packets = count_packet_errors(result / "packets.csv", tolerance.error);
+  errors.worst = packets.worst;
+  for (const auto& [ends, over] : packets.pairs) errors.over += over;
   for (const std::string& excess :
-       {flaw_of_run(summary), excess_of_packets(errors, pairs), excess_of_notices(result, summary, tolerance),
-        excess_of_waits(summary, tolerance)}) {
+       {flaw_of_run(summary), excess_of_packets(errors, packets.pairs),
+        excess_of_notices(result, summary, tolerance), excess_of_waits(summary, tolerance),
+        excess_of_time(packets, tolerance.share)}) {
     if (errors.excess.empty()) errors.excess = excess;
   }
   return errors;

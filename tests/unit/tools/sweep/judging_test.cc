@@ -20,8 +20,9 @@ class ToleranceTest : public testing::Test {
  protected:
   void add_packets(int count, std::string_view from, Nanos error, bool is_delivered = true) {
     for (int each = 0; each < count; ++each) {
-      packets_ += is_delivered ? fmt::format("{},z,7,{},1\n", from, 6 + error.count())
-                               : fmt::format("{},z,7,,{}\n", from, error.count());
+      const int64_t due = (now_ += gap_).count();
+      packets_ += is_delivered ? fmt::format("{0},z,{1},{1},{2},1\n", from, due, due - 1 + error.count())
+                               : fmt::format("{0},z,{1},{1},,{2}\n", from, due, error.count());
     }
   }
 
@@ -40,9 +41,10 @@ class ToleranceTest : public testing::Test {
     return excess;
   }
 
-  std::string packets_ = "from,to,due_ns,released_ns,lag_ns\n", notices_ = "due_ns,sent_ns,missed\n";
+  Nanos now_{0}, gap_ = 10ms;
+  std::string packets_ = "from,to,sent_ns,due_ns,released_ns,lag_ns\n", notices_ = "due_ns,sent_ns,missed\n";
   nlohmann::json summary_ = nlohmann::json::parse(R"({"verdict": "late", "exact": true, "stopped": null,
-      "duration_ns": 1000, "apps": [], "real": {"error_p99_ns": 12}})");
+      "duration_ns": 1000, "apps": [], "reasons": [], "real": {"error_p99_ns": 12}})");
 };
 
 TEST_F(ToleranceTest, HoldsUpToItsErrorAndItsShare) {
@@ -86,11 +88,34 @@ TEST_F(ToleranceTest, ExcusesNothingThatPacketsDoNotShow) {
   EXPECT_THAT(excess_with(R"({"stalls": [{"host": "h", "time_ns": 9, "length_ns": 1000000000}]})"),
               HasSubstr("h stood still"));
   EXPECT_EQ(excess_with(R"({"stalls": [{"host": "h", "time_ns": 1000, "length_ns": 1000000000}]})"), "");
-  EXPECT_THAT(excess_with(R"({"controller": {"late": 1}})"), HasSubstr("controller"));
+  EXPECT_THAT(excess_with(R"({"reasons": ["1 of the controller's 2 answers came too late to hold"]})"),
+              HasSubstr("controller"));
   notices_ += "0,20000000,0\n0,,1\n1000,90000000,0\n";
   EXPECT_EQ(excess_with(R"({"notices": {"late": 1}})"), "");
   notices_ += "0,20000001,0\n";
   EXPECT_THAT(excess_with(R"({"notices": {"late": 1}})"), HasSubstr("1 of 2 notices"));
+}
+
+TEST_F(ToleranceTest, ExcusesOnlyTheCausesThatItKnows) {
+  summary_["reasons"] = {
+      "1.2% of releases (390 of 32548) were over 1 ms late, in seconds 2-5",
+      "1.57% of packets from b to a (29 of 1847) were late",
+      "3 epochs were not ready in time",
+      "a release was 120.0 ms late, and a usable run has none over 100 ms",
+      "h0 stood still for 1.2 s from 3.0 s",
+      "1 handover notices were sent over 20 ms late, in second 15",
+      "1 of 2 applications began over 250 ms after their `start`; the worst was x, by 300 ms"};
+  EXPECT_EQ(errors().excess, "");
+  summary_["reasons"].push_back("the moon was in the way");
+  EXPECT_EQ(errors().excess, "the moon was in the way");
+}
+
+TEST_F(ToleranceTest, CountsAStallByItsLengthAndOnlyOnce) {
+  add_packets(950, "a", 1ms);
+  gap_ = 1ms;
+  add_packets(5, "a", 505ms);  // They were in flight, and the run's last.
+  EXPECT_THAT(errors().excess, HasSubstr("5.04% of the time"));
+  EXPECT_TRUE(errors(0.051).is_within());
 }
 
 TEST(Attempts, KeepOneEntryForEachTry) {
@@ -119,12 +144,15 @@ TEST(Checks, ConvertUnitsAndGuessNone) {
 TEST(Checks, PairBySeedAndFailWhereANumberIsMissing) {
   using enum MeasureCheck::Of;
   const Measure measure{"a/f", Measure::Kind::kApplication, "x", "ms"};
-  const auto run_with = [&](double value) { return RunFigures{.values = {{&measure, value}}}; };
-  const RunFigures one = run_with(1), four = run_with(4), nine = run_with(9), none;
+  const auto run_with = [&](double value) {
+    return RunFigures{.exit_status = 0, .values = {{&measure, value}}};
+  };
+  const RunFigures one = run_with(1), four = run_with(4), nine = run_with(9), none{.exit_status = 0};
   const auto judged = [&](MeasureCheck::Of of, const RunFigures& last) {
     const std::array checks{MeasureCheck{.subject = "a/f", .measure = "x", .of = of, .max = {{5, "ms"}}}};
-    const std::array arms{Arm{.runs = {{1, &nine}, {2, &one}}},
-                          Arm{.runs = {{2, &four}, {3, &last}}, .checks = checks}};
+    const std::array arms{
+        Arm{.runs = {{1, &nine}, {2, &one}}},
+        Arm{.runs = {{2, &four}, {3, &last}}, .all_runs = {{2, &four}, {3, &last}}, .checks = checks}};
     std::vector<std::string> texts;
     for (const CheckOutcome& each : judge_checks(arms))
       texts.push_back(each.text() + (each.passed() ? "" : "!"));
