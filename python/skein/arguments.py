@@ -17,6 +17,19 @@ def typed(value: object) -> str:
     return value if isinstance(value, str) and _PLAIN_TEXT.fullmatch(value) else _toml(value)
 
 
+def untyped(texts: Iterable[str]) -> dict[str, object]:
+    """Undoes typed() for one key's values. Numbers stay text unless all survive, as 1.10 and 007 do not."""
+    values: dict[str, object] = {}
+    for text in texts:
+        try:
+            values[text] = json.loads(text)
+        except ValueError:
+            values[text] = text
+    if all(isinstance(value, (int, float)) and typed(value) == text for text, value in values.items()):
+        return values
+    return {text: value if isinstance(value, str) else text for text, value in values.items()}
+
+
 def _toml(value: object) -> str:
     if isinstance(value, (str, os.PathLike)):
         return json.dumps(os.fspath(value), ensure_ascii=False).replace("\x7f", r"\u007f")
@@ -45,7 +58,12 @@ def options(given: Settings) -> list[str]:
         if value is True:
             words.append(option)
         elif isinstance(value, Iterable) and not isinstance(value, str):
-            words += [f"{option}={each}" for each in value]
+            words += [word for each in value for word in _option_with(option, each)]
         elif value is not None and value is not False:
-            words.append(f"{option}={value}")
+            words += _option_with(option, value)
     return words
+
+
+def _option_with(option: str, value: object) -> list[str]:
+    """After a bare "=", the command would take the next word for the value."""
+    return [option, ""] if str(value) == "" else [f"{option}={value}"]

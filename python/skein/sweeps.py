@@ -33,7 +33,14 @@ class Sweep:
     def table(
         self, name: Literal["runs", "values", "means", "attempts", "checks"], **reading: Any
     ) -> pandas.DataFrame:
-        return read_table(self.folder / ("sweep.csv" if name == "runs" else f"sweep-{name}.csv"), **reading)
+        runs = self.folder / "sweep.csv"
+        headings = list(read_table(runs, nrows=0))
+        varied = [key for key in headings[1 : headings.index("verdict")] if key != "arm"]
+        frame = read_table(runs if name == "runs" else self.folder / f"sweep-{name}.csv", varied, **reading)
+        for key, texts in read_table(runs, varied, usecols=varied).items():
+            if key in frame and "dtype" not in reading:
+                frame[key] = frame[key].map(arguments.untyped(texts.dropna()))
+        return frame
 
     def results(self) -> Iterator[tuple[dict[str, Any], Result]]:
         """Each run that counts: its row of the table "runs", and its result."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -14,13 +15,13 @@ _TEXT_COLUMNS = """arm bucket bucket_to detail digest drop_rule endpoint exact_f
     version""".split()
 
 
-def read_table(path: Path, **reading: Any) -> pandas.DataFrame:
+def read_table(path: Path, more_text: Sequence[str] = (), **reading: Any) -> pandas.DataFrame:
     import pandas  # Only here, so that an application or a controller starts quickly, and needs none.
 
     frame = pandas.read_csv(
         path,
         **{
-            "dtype": dict.fromkeys(_TEXT_COLUMNS, str),
+            "dtype": dict.fromkeys([*_TEXT_COLUMNS, *more_text], str),
             "keep_default_na": False,
             "na_values": [""],
             "float_precision": "round_trip",

@@ -80,6 +80,13 @@ def test_a_sweep_takes_pythons_values(skein, package):
     assert list(study.table("checks").passed) == [1, 1, 0, 0] and len(study.table("attempts")) == 4
 
 
+def test_varied_values_come_back_as_they_were_given(skein, package):
+    file = skein.write(scenario(duration="100 ms"))
+    for names in ["1.10", "1.1", "007"], ["a,b", "'z"]:
+        study = package.sweep(file, "study", vary={"name": names}, offline=True)
+        assert list(study.table("runs")["name"]) == list(study.table("means")["name"].unique()) == names
+
+
 def test_refusals_are_exceptions(skein, package, monkeypatch):
     file = skein.write(scenario())
     for call in package.run, package.start, package.sweep:
@@ -87,6 +94,8 @@ def test_refusals_are_exceptions(skein, package, monkeypatch):
             call(file, "out", set={"duraton": "1 s"})
     with pytest.raises(package.BadInput, match="--no-such"):
         package.check(file, no_such=True)
+    with pytest.raises(package.BadInput, match="--no-such"):
+        package.sweep(file, "out", offline=True, ignore="", no_such=True)
     with pytest.raises(package.SkeinError, match="on no endpoint"):
         package.Endpoint()
     monkeypatch.setenv("SKEIN", "./absent")
