@@ -99,6 +99,19 @@ def test_a_status_at_the_end_counts_where_the_scenario_says_so(skein):
     assert "bad exited with status 3" in run.stdout
 
 
+def test_a_status_of_0_does_not_hide_that_an_application_was_cut_short(skein):
+    linger = "while :; do sleep 0.05; done"
+    apps = [
+        app("awaited", f"trap 'exit 0' INT; touch a; {linger}", status_counts=True),
+        app("parent", f"(trap '' INT; touch b; {linger}) &", status_counts=True),
+    ]
+    run = skein.start_run(scenario(duration="1 h", grace="1 s", apps=apps, end_with="awaited"))
+    wait_until(lambda: all((skein.folder / name).exists() for name in "ab"), "both applications")
+    run.signal(signal.SIGTERM)
+    assert [each["failed"] for each in run.result(FAILED).summary["apps"]] == [True, True]
+    assert "with status 0" not in run.stdout
+
+
 def test_offline_the_duration_holds_and_a_wrong_name_is_refused(skein):
     file = skein.write(scenario(duration="200 ms", apps=[app("download", "true")], end_with="download"))
     assert skein.run(file, "--offline", expect=VALID).summary["stopped"] is None

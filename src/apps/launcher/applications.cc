@@ -202,6 +202,8 @@ const AppOutcome& Applications::outcome_of(Job& job) const {
       outcome.ended = std::max(start, setup_.clock.now() - (std::chrono::steady_clock::now() - end.time));
       outcome.failed = end.status != 0 && (outcome.status_counts || !end.was_told_to_stop);
       outcome.excuse_exit_from(run_end);
+      if (job.app->ends_run && end.was_told_to_stop)
+        outcome.fail_if_status_counts("had not ended when the run did");
       return outcome;
     }
   }
@@ -262,6 +264,7 @@ std::vector<AppOutcome> Applications::stop(Nanos grace) {
     if (outcome.never_started || !job.process) continue;
     const Harm& harm = harms[job.process->number()];
     outcome.killed = harm.killed;
+    if (harm.killed) outcome.fail_if_status_counts("left a process that had to be killed");
     for (const UnwrittenLog& log : harm.unwritten)
       outcome.unwritten.push_back({log_name(*job.app, log.stream), log.offset, log.bytes});
     outcome.lost_output = {harm.lost_output, std::generic_category()};

@@ -38,6 +38,14 @@ struct AppOutcome {
   std::vector<FilePiece> unwritten;  // The ends of NAME.out and NAME.err, if the disk has refused them.
   std::error_code lost_output;       // The disk's error, if it refused more than that.
   bool status_counts = false;
+  std::string cause;  // Why it failed, if its status was 0.
+
+  // Many programs give 0 when they are cut short, and so does a shell whose last command succeeds.
+  void fail_if_status_counts(std::string_view why) {
+    if (!status_counts || failed) return;
+    failed = true;
+    cause = why;
+  }
 
   // Another host may have stopped the application's peer from that time on, before this one was told to stop.
   void excuse_exit_from(RunTime time) { failed = failed && (status_counts || ended < time); }

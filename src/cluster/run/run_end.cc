@@ -54,7 +54,7 @@ void LocalWork::finish(RunTime end, RunTime first_stop) {
     for (AppOutcome& app : apps_ending_.valid() ? apps_ending_.get() : std::vector<AppOutcome>{}) {
       app.excuse_exit_from(first_stop);
       writer.append(AppExit{app.name, app.endpoint, app.status, app.failed, app.killed, app.never_started,
-                            app.start_late});
+                            app.start_late, app.cause});
       unwritten.insert(unwritten.end(), app.unwritten.begin(), app.unwritten.end());
       if (app.lost_output)
         writer.append(

@@ -67,9 +67,9 @@ std::string reasons_of(const Json& summary, std::span<const std::string> failure
   if (errors != nullptr) reasons.push_back(errors->text());
   for (const Json& app : summary.at("apps")) {
     if (app.at("failed") != true) continue;
-    reasons.push_back(cell_of(app.at("name")) + (app.at("status").is_null()
-                                                     ? " never started"
-                                                     : " exited with status " + cell_of(app.at("status"))));
+    const std::string status = cell_of(app.at("status"));
+    const std::string ending = status.empty() ? "never started" : "exited with status " + status;
+    reasons.push_back(cell_of(app.at("name")) + ' ' + app.value("cause", ending));
   }
   if (!failures.empty()) reasons.push_back(first_few(failures));
   std::ranges::move(killed_in(summary), std::back_inserter(reasons));
