@@ -30,6 +30,9 @@ A check names a measure as `sweep-values.csv` does, with `min` or `max`. An expr
 A test that passes by mistake is worse than none, so:
 
 - A missing number fails. `subject` was at first to be optional, and mean every subject that has the measure. One application with a damaged file would then have passed unseen.
+- A pair that sent nothing has no number. It first had a throughput of 0, as it does in the means, so a `max` passed with `--offline`, or for the wrong pair. The price is that a check cannot demand silence.
+- A check fails if a run that it covers does not count. At first such runs were only left out, so a mean passed on the seeds that were left. `skein run` even exited 0 after Ctrl-C, or after an application's file had reported an error.
+- A sweep fails a difference that no arm can judge. It first gave a warning and status 0.
 - A bare limit is refused for a measure that has a unit. Elsewhere in a scenario `0.01` is 1%, and in the tables it is 0.01%.
 - A wrong endpoint, application or built-in measure is refused before any run. The code that measures and the code that refuses share one list of names.
 
@@ -39,6 +42,8 @@ Status 8 takes only the place of 0, since a late or degraded run says little abo
 
 A non-zero status after SIGINT is normal, so it cannot count by default. Counting it on request was not enough: the application's shell also gets SIGINT, and dies of it whatever its child returns.
 With `trap 'exit $?' INT`, the command `measure; judge` would pass without judging. With `trap : INT` the shell goes on to the next command. An endless loop is then killed after the grace, and fails where the user sees it.
+
+That trap made a status of 0 too easy. `ping -c 1000` and `sleep 99; echo done` both give 0 when they are interrupted, so an awaited application that ran out of time passed. So did a shell that had left a process to be killed. Both now fail, with a `cause`.
 
 ## Ending with an application
 

@@ -41,7 +41,21 @@ The share of late packets alone would count some wrong runs:
 | A late notice or start | Their packets keep time | Each has its own limit |
 | A controller's late answer | It is dropped, so the routes differ, and the run is still exact | Never excused |
 
-The last was missed at first: it became a cause of `late` while this was being written. The rules list what is not excused, so a new cause is excused until it gets one. A comment at the verdict's rules says so.
+The last was missed at first: it became a cause of `late` while this was being written, and the rules listed only what was not excused. Now each of the verdict's `reasons` must be of a kind that the tolerance measures.
+A list of causes in the summary would be neater than knowing them by their words, but earlier releases' results have only the words. The verdict writes and recognises them with the same constants, and a reason that is not recognised is not excused.
+
+### Stalls under a second
+
+A run of 20 s with a steady ping was frozen whole, six times for 0.7 s, which is 21% of its time. Only 45 of 3,694 packets (1.2%) were over 5 ms late, because a frozen sender sends nothing. A share of 2% would have passed its packets, with six freezes that the network never made.
+
+| option | against |
+|---|---|
+| A cap on the worst error | One more number, which the user did not declare |
+| Recording shorter stalls | It changes verdicts, and earlier results have none |
+| `waits.csv`'s `behind_ns`, or the latest release | The first is for 1 ms, not for `error`. Both count time in which no application was sending |
+| Holding to `share` the time for which any packet was overdue (chosen) | A stall with no packet in flight is seen only from 1 s, as by the verdict |
+
+For a steady sender that does not stall, the share of time is about the share of packets, so the rule adds little there.
 
 ## The record of attempts
 
