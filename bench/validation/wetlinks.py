@@ -7,6 +7,7 @@ CC BY-SA 4.0. FOLDER is Preprocessed_Data of https://github.com/sys-uos/WetLinks
 
 import argparse
 import csv
+import math
 import statistics
 import subprocess
 import tempfile
@@ -52,7 +53,7 @@ def emulated(skein: str, column: str, dry: float, rains: list[float]) -> list[fl
 def best_coefficient(wet: list[tuple[float, float]], dry: float) -> float:
     """The k of 1 / (1 + k sqrt(rain)) with the least absolute error."""
     choices = (step / 500 for step in range(300))
-    return min(choices, key=lambda k: sum(abs(dry / (1 + k * rain**0.5) - rate) for rain, rate in wet))
+    return min(choices, key=lambda k: sum(abs(dry / (1 + k * math.sqrt(rain)) - rate) for rain, rate in wet))
 
 
 def compare(skein: str, file: Path, column: str) -> None:
