@@ -223,466 +223,9 @@ describes the code as it was when the decision was made, and a later one may ove
 | [One translation unit a folder, for lint and the sanitizers](one-unit-a-folder.md) | Unity builds for lint and the sanitizers |
 | [A build in minutes, and a CI of a quarter of an hour](quick-builds-and-ci.md) | Unity builds for all, leased cores, and caches |
 
-## Bugs that are open
+## Bugs
 
-Each page says who found the bug, how it showed, its cause, its fix and its test.
-
-- [Output can still be dropped past the notifier](bug-output-dropped-past-the-notifier.md)
-- [Without root, a sweep's run cannot change another user's temporary file](bug-sweep-cannot-change-others-temporary-file.md)
-- [The lockstep test can keep a slow host, and choose loose order](bug-lockstep-test-keeps-a-slow-host.md)
-- [A group's live fade puts off the change that lifts it](bug-fade-puts-off-its-lifting.md)
-- [Programs can tell that skein has a seccomp notifier](bug-programs-can-tell-the-notifier.md)
-
-## Bugs that are fixed
-
-- [An altitude of `36.000` ft was read as 36 ft](bug-altitude-thousands-point.md)
-- [With very many antennas, several hosts lose packets](bug-antenna-number-overflows.md)
-- [One request to the API aborted the host](bug-api-trailer-kills-host.md)
-- [An application at the user's process limit spoils the run](bug-app-at-process-limit-spoils-run.md)
-- [`links.csv` differed with the number of hosts](bug-backlog-differs-by-hosts.md)
-- [A backup from during a run replaced its saved result](bug-backup-during-run-replaces-result.md)
-- [A merged backup left damaged objects in place](bug-backup-skips-unnoticed-damage.md)
-- [A bare `baroaltitude` beside `geoaltitude (ft)` was read as metres](bug-bare-altitude-beside-feet.md)
-- [When link state lags, one real packet doubles a host's memory](bug-behind-run-outgrows-memory.md)
-- [`bench/run` ended in a traceback on a scenario with busy cells](bug-bench-fails-on-busy-cells.md)
-- [Blame named the machine for skein's own work](bug-blame-names-the-machine.md)
-- [An empty column hid a filled one](bug-blank-column-hides-filled.md)
-- [A broken link gave a cell two keepers](bug-broken-link-splits-cell.md)
-- [`buckets.csv` left out the endpoints' own links](bug-buckets-omit-endpoint-links.md)
-- [A bucket with a burst carried many times its traced rate](bug-burst-passes-traced-rate.md)
-- [A large burst under a fine trace made a run fall behind](bug-burst-under-trace-falls-behind.md)
-- [A catalogue's links decay under dilation](bug-catalogue-links-decay.md)
-- [The drain gave up on a packet that waited in a cell](bug-cell-backlog-ends-the-drain.md)
-- [`links.csv` gave a bursty trace's whole rate, though a cell cuts it](bug-cell-cuts-bursty-trace.md)
-- [A held outage overflowed a cell's uplink](bug-cell-drops-held-uplink.md)
-- [A cell's row in `buckets.csv` had more drops than packets](bug-cell-drops-more-than-came.md)
-- [A cell judged a traced member by its whole run's mean](bug-cell-goes-by-a-traces-mean.md)
-- [A cell kept a sent packet through a trace's next gap](bug-cell-holds-sent-packet-through-gap.md)
-- [A full cell fell silent for 52 ms after an outage of 1 ms](bug-cell-idles-after-outage.md)
-- [A cell's queue kept the rate of an earlier slot](bug-cell-queue-keeps-old-rate.md)
-- [A cell's queue was in no table](bug-cell-queue-not-recorded.md)
-- [A cell worked on while all its members had no link](bug-cell-sends-through-held-outage.md)
-- [A cell sent through its members' outage](bug-cell-sends-through-outage.md)
-- [A fair cell wasted the share of a member whose link had faded](bug-cell-share-wasted-on-slow-member.md)
-- [A cell stretched a link that had grown short](bug-cell-stretches-short-links.md)
-- [`/sys/fs/cgroup` is empty on an endpoint](bug-cgroup-folder-is-empty.md)
-- [In loose order, a change holds every host while one is stalled](bug-change-waits-for-a-stalled-host.md)
-- [`check` missed the backlog of a cell's uplink](bug-check-misses-cell-backlog.md)
-- [`check` misses a later phase that overloads a link](bug-check-misses-the-heavier-phase.md)
-- [`check` did not time the engine, though its cores were free](bug-check-not-timed-on-free-cores.md)
-- [`check` passed an `--out` that `run` refuses](bug-check-passes-unwritable-out.md)
-- [`check` refuses some of `run`'s options](bug-check-refuses-runs-options.md)
-- [A socket that chose its algorithm found no route beyond the main table](bug-chooser-skips-later-rules.md)
-- [A client at one end of a broken link had the other end down](bug-client-on-a-host-blames-wrong-end.md)
-- [After a long cut the client shows nothing, and ignores Ctrl-C](bug-client-stops-watching-and-ignores-ctrl-c.md)
-- [`cluster down` in a run exited 0 with the run unsaved](bug-cluster-down-does-not-save.md)
-- [`cluster down` exited 0 though it had stopped nothing](bug-cluster-down-exits-0-with-hosts-running.md)
-- [`cluster down` ended a run that it had not seen, and exited 0](bug-cluster-down-kills-unseen-run.md)
-- [`cluster down` said nothing of a run that had ended with no result](bug-cluster-down-silent-on-unsaved-run.md)
-- [`cluster up` started empty twins of hosts that systemd had run](bug-cluster-up-starts-empty-twins.md)
-- [CoDel went on dropping after its queue had been emptied](bug-codel-remembers-emptied-queue.md)
-- [A confirmed event was missing from the result, with no word](bug-confirmed-event-missing.md)
-- [A choice of congestion control can fail with `EINTR`](bug-congestion-choice-fails-with-eintr.md)
-- [A socket that chose its congestion control kept an old default route](bug-congestion-choice-keeps-old-route.md)
-- [Before Linux 5.19, a program's choice of congestion control was still overridden](bug-congestion-choice-overridden-on-older-kernels.md)
-- [A program that chose reno ran cubic](bug-congestion-choice-overridden.md)
-- [A copy of a sweep's runs forgot which files they had](bug-copied-sweep-runs-lose-their-notes.md)
-- [A column of country codes was read as hemispheres](bug-country-code-flips-latitude.md)
-- [A sweep that was killed refused its own log](bug-crashed-sweep-refuses-its-log.md)
-- [Ctrl-C misses a host that is cut off at that moment](bug-ctrl-c-misses-a-cut-off-host.md)
-- [Damaged copies passed `cluster up`](bug-damaged-copies-pass-cluster-up.md)
-- [A route with a dead hop ran the machine's congestion control](bug-dead-hop-changes-tcp.md)
-- [A dead host's application output had one copy](bug-dead-hosts-app-output-is-lost.md)
-- [A dead host's large output was never stored](bug-dead-hosts-large-output-is-never-stored.md)
-- [A satellite that decays in mid-run may get no warning](bug-decay-warning-only-at-the-end.md)
-- [A later start flies a satellite that has decayed](bug-decayed-satellite-flies-again.md)
-- [Output with more levels than descriptors could not be replaced](bug-deep-output-cannot-be-replaced.md)
-- [A degraded run's replay was no longer compared to the nanosecond](bug-degraded-replay-is-lenient.md)
-- [A write to /dev/stderr erased what had been printed](bug-dev-stderr-erases-output.md)
-- [A track and a trace that were "kept in step" parted under dilation](bug-dilation-parts-track-and-trace.md)
-- [`doctor` printed nothing if it could not keep its figures](bug-doctor-prints-nothing-without-a-home.md)
-- [The documents disagree with each other](bug-documents-disagree.md)
-- [`done` came while the link was out](bug-done-while-link-is-out.md)
-- [`cluster down` stopped another version's hosts before their run was saved](bug-down-cuts-old-hosts-save.md)
-- [A run that never began made every `cluster down` exit 5](bug-down-fails-for-run-that-never-began.md)
-- [A planned `down` freed room in an endpoint's queue before it began](bug-down-frees-room-early.md)
-- [A planned `down` freed room in a synthetic terminal's queue before it began](bug-down-frees-synthetic-room-early.md)
-- [A host that is full and cut off loses printed output, and the result does not say so](bug-full-and-cut-host-output-short-without-a-word.md)
-- [`--hosts 010` was read as 8](bug-leading-zero-is-octal.md)
-- [A live change of rate left the old backlog in `buckets.csv`](bug-live-fade-leaves-old-backlog.md)
-- [Notices that were due after the end made a run late](bug-notices-after-end-count.md)
-- [After a power cut, a file that had just been replaced can come back](bug-replaced-file-comes-back-after-power-cut.md)
-- [Packets in a satellite's own queue were dated lost after its `down`](bug-satellite-queue-loss-dated-after-down.md)
-- [A slab with no links could hand over a packet after its window](bug-held-packet-behind-watermark.md)
-- [`links.csv` left out what `burst` adds to a traced link in a cell](bug-cell-rate-leaves-out-burst.md)
-- [`explain` left out the wait at the node that lost a packet](bug-explain-omits-last-wait.md)
-- [A host that was down gave the time of another's loss](bug-down-host-dates-anothers-loss.md)
-- [A run that was about to be refused kept hosts from stopping](bug-down-is-barred-by-refused-run.md)
-- [`cluster down` said nothing of a run whose hosts had all crashed](bug-down-passes-over-crashed-run.md)
-- [`cluster down` passed over a run that had no result](bug-down-passes-run-with-no-result.md)
-- [`cluster down` said nothing of a run that had one copy](bug-down-passes-run-with-one-copy.md)
-- [`cluster down` waited for minutes while runs were being refused](bug-down-waits-for-refused-runs.md)
-- [A host that was taken out of the cluster file was still awaited](bug-dropped-host-still-awaited.md)
-- [Many `down`s cost more memory than anyone foresaw](bug-many-downs-cost-too-much.md)
-- [A slow link's default queue held less than a packet](bug-slow-link-has-no-queue.md)
-- [Nine leads on faults, the store and ssh](leads-on-faults-and-the-store.md)
-- [Three ordinary set-ups that failed](bug-three-ordinary-set-ups.md)
-- [A program that dropped root could not write its output](bug-dropped-root-cannot-write-output.md)
-- [Ctrl-C during a short stall marked a healthy application as failed](bug-early-stop-fails-healthy-app.md)
-- [Packets were early while a time daemon slewed a clock](bug-early-while-a-daemon-slews.md)
-- [An edit that sent hosts to each other's machines started them empty](bug-edited-file-starts-empty-twins.md)
-- [Hosts that started once on empty folders turned valid results into degraded ones](bug-empty-start-replaces-results.md)
-- [An ended live page has figures of another time than it says](bug-ended-page-has-wrong-moment.md)
-- [Held outages that outlasted their slots made a run take minutes](bug-endless-held-outage-is-slow.md)
-- [Every user could read an application's `env` in `ps`](bug-env-on-command-line.md)
-- [An event with two nodes was confirmed, and changed one](bug-event-drops-repeated-key.md)
-- [A slip in an event's node was blamed on its key](bug-event-typo-blames-the-key.md)
-- [An event waited behind mirrored records, and the run was stopped](bug-event-waits-behind-mirror.md)
-- [`exact` was true though a lost host had changed fates](bug-exact-is-true-after-a-loss.md)
-- [An early `skein exec` ran before run time 0](bug-exec-before-time-zero.md)
-- [`nohup skein exec` lost its command at logout](bug-exec-dies-under-nohup.md)
-- [A command outlived `skein exec` when it had unread input](bug-exec-guest-outlives-client.md)
-- [`exec` outlasted its command, and ignored signals](bug-exec-hangs-on-background-child.md)
-- [`skein exec` ignored its caller's environment](bug-exec-ignores-callers-environment.md)
-- [At a terminal, `exec` ignored a redirected standard error](bug-exec-ignores-stderr-redirect.md)
-- [`skein exec` in the background could not be ended](bug-exec-in-background-cannot-be-ended.md)
-- [`skein exec --run A` ran inside run B](bug-exec-lands-in-another-run.md)
-- [`exec` lost a finished command's output when the run ended](bug-exec-output-cut-at-end.md)
-- [`explain` said that a queue was full when CoDel dropped the packet](bug-explain-calls-codel-drop-full.md)
-- [`explain` showed a wait in a queue as a link's delay](bug-explain-calls-queueing-delay.md)
-- [`links.csv` and `explain` ignore a cell's rate](bug-explain-ignores-cell-rate.md)
-- [`explain` listed old requests in place of a window's handovers](bug-explain-lists-ended-steering.md)
-- [`explain` did not name the event that had lost a packet](bug-explain-misses-the-event.md)
-- [A stop on the side that was down ended the whole run later](bug-failed-stop-ends-the-run-later.md)
-- [A packet's cost grew with its cell's members](bug-fair-cell-cost-grows-with-members.md)
-- [A fair cell gave a member with small packets a fifth of its share](bug-fair-cell-drops-small-packets-within-share.md)
-- [A fair cell kept packets for three times its `queue`, and gave a wrong backlog](bug-fair-cell-misjudges-its-wait.md)
-- [A fair cell delivered bursts at two to three times its rate](bug-fair-cell-passes-its-rate.md)
-- [Among many members, a fair cell refused small packets that were within their share](bug-fair-cell-refuses-small-packets-within-share.md)
-- [An event on another continent multiplied false alarms](bug-false-alarms-from-unrelated-events.md)
-- [A far `down` changes which packets an antenna sends](bug-far-down-changes-antenna-turns.md)
-- [`fetch` took a run that was being removed for a damaged one](bug-fetch-calls-removed-run-damaged.md)
-- [`fetch` during a restore gives a result without applications' files](bug-fetch-during-restore-invents-result.md)
-- [`fetch last` could give the run before the last](bug-fetch-last-gives-earlier-run.md)
-- [A FIFO's reader lost its grace to a writer in the background](bug-fifo-reader-loses-its-grace.md)
-- [Unanswered pings at a log's start were no outage](bug-first-unanswered-pings-no-outage.md)
-- [Tests read a figure before it was downloaded](bug-flaky-export-race.md)
-- [The first move was not from the host that the test had slowed](bug-flaky-first-move.md)
-- [The end of one large run stalled the applications of the next](bug-flaky-four-hundred-endpoints.md)
-- [A click on the globe missed its endpoint](bug-flaky-globe-click.md)
-- [Two tests looked at the wrong instant](bug-flaky-looks-too-soon.md)
-- [mtr sent nothing for 7 s](bug-flaky-mtr-silent.md)
-- [A test of the report left out a packet's lag](bug-flaky-report-lag.md)
-- [The live page moved under the pointer when the verdict changed](bug-flaky-table-moves.md)
-- [The video call sent a frame from within an outage that it knew of](bug-flaky-video-call.md)
-- [The test of a wait's cause failed on a busy machine](bug-flaky-wait-cause.md)
-- [A flight with a gap of 90 minutes was refused](bug-flight-gap-refused.md)
-- [A flood lost records, and its packets were shown as `host_lost`](bug-flood-loses-records.md)
-- [An endpoint's `fq_codel` did nothing behind a busy cell](bug-fq-codel-idle-behind-cell.md)
-- [One frozen disk blocked events, stops and the save](bug-frozen-disk-hangs-the-run.md)
-- [A full disk confirmed an event, and the result lacked it](bug-full-disk-confirms-event.md)
-- [Output on a full disk cost a healthy host its mirrors](bug-full-disk-output-drops-mirrors.md)
-- [A full disk refused a run slowly, and with the wrong status](bug-full-disk-refuses-with-exit-1.md)
-- [A control message was dropped, and the run hung](bug-full-outbox-drops-round-and-wedges-run.md)
-- [Output with a gap in its middle was said only to lack its end](bug-gap-in-output-is-called-a-missing-end.md)
-- [A handover's notice ignored a change that removed the gap after it](bug-gap-notice-ignores-change-in-outage.md)
-- [A gap's notice ignores an event that ends the gap](bug-gap-notice-ignores-event.md)
-- [A gateway did not count the packets that came down to it](bug-gateway-ranking-misses-uploads.md)
-- [A track in feet under OpenSky's headings flies at 38 km](bug-geoaltitude-in-feet.md)
-- [A large GeoJSON file takes more memory than `check` says](bug-geojson-memory-past-the-estimate.md)
-- [One point with no time had a recorded GPX track refused](bug-gpx-point-without-time.md)
-- [A host stopped reading its endpoints while others were in the grace](bug-grace-cut-short-on-other-host.md)
-- [`hops.csv` named epochs that `epochs.csv` lacked](bug-hops-name-unlisted-epochs.md)
-- [Applications could take a host's last descriptors, and it aborted](bug-host-aborts-out-of-files.md)
-- [Under `ulimit -v`, a host aborted](bug-host-aborts-out-of-memory.md)
-- [A host that could not start a thread aborted](bug-host-aborts-out-of-threads.md)
-- [A host's key could give every command](bug-host-key-acts-as-client.md)
-- [A result has a host `up` whose satellites were down](bug-host-up-with-satellites-down.md)
-- [An idle cell is blamed for its member's own drops](bug-idle-cell-blamed-for-own-drops.md)
-- [One endpoint's `tc` queue made others lose packets](bug-ingress-shaper-starves-others.md)
-- [One `handover_to` inside another ended the outer one for good](bug-inner-handover-ends-the-outer.md)
-- [An unfinished sweep exits with 1](bug-interrupted-sweep-exits-1.md)
-- [Places in JSON took time that grew as their square](bug-json-places-quadratic.md)
-- [The keepers of several hosts could fill a machine's memory](bug-keepers-fill-the-memory.md)
-- [A container that outlasts the grace is killed with no word](bug-killed-container-not-reported.md)
-- [A ring's keeper could block the ring by its death](bug-killed-keeper-blocks-its-ring.md)
-- [A KML track's modes were ignored](bug-kml-modes-ignored.md)
-- [A weight in a KML namespace was dropped](bug-kml-namespaced-weight-dropped.md)
-- [`last` follows a host whose clock is ahead](bug-last-follows-a-hosts-clock.md)
-- [`last` followed the client's clock](bug-last-follows-the-clients-clock.md)
-- [A last row that was cut short was read as whole](bug-last-row-cut-short.md)
-- [A sound event near the end was called bad input](bug-late-event-called-bad-input.md)
-- [A view that opened late counted a pair's losses without its deliveries](bug-late-view-counts-only-losses.md)
-- [A view that opened after a host's loss showed total loss before it](bug-late-view-invents-history.md)
-- [A warning that was sent late counted as on time](bug-late-warning-counts-as-on-time.md)
-- [A `down` still to come emptied the queue at an earlier handover](bug-later-down-empties-queue-at-handover.md)
-- [A later revision was called saved, though its output was on one disk](bug-latest-revision-claims-copies-it-lacks.md)
-- [An antenna lost its queue to a satellite that it had left](bug-left-satellite-down-cuts-antenna-queue.md)
-- [A light synthetic uplink forgot its queue at each handover](bug-light-uplink-forgets-queue.md)
-- [A link's drops were dated before the fade that caused them](bug-link-drop-dated-before-its-fade.md)
-- [`/link` gave 200 Mbit/s inside a cell of 20](bug-link-ignores-cell.md)
-- [A backup that was moved into a host's store again mended nothing](bug-linked-backup-mends-only-once.md)
-- [245 packets crossed a link after a live `down`](bug-live-down-still-delivers.md)
-- [After a live fade the drain gave up on a packet that was still being sent](bug-live-fade-ends-drain-early.md)
-- [Ending a fade live let 80 packets be overtaken in a FIFO queue](bug-live-fade-overtaken.md)
-- [The lockstep test ignored the short lookahead of cells](bug-lockstep-test-ignores-cells.md)
-- [A client that was cut off with one host fixed that host's account as the result](bug-lone-host-fixes-the-result.md)
-- [A long drain is slow, however few its packets](bug-long-drain-is-slow.md)
-- [A long file whose header was rewritten lost most of its mirror](bug-long-file-with-header-is-not-mirrored.md)
-- [Twenty quiet seconds of grace ended the drain](bug-long-grace-ends-the-drain.md)
-- [One very long path kept all of a host's output from the result](bug-long-output-path-is-not-saved.md)
-- [Output with a very long path made a sweep fail a valid run](bug-long-path-fails-sweep.md)
-- [After a power cut, the start of a larger checkpoint replaced the whole old one](bug-longer-mirror-fragment-replaces-synced-file.md)
-- [Some spellings of loopback listened on every interface](bug-loopback-address-listens-everywhere.md)
-- [In loose order, a paused host froze another's endpoints](bug-loose-pause-freezes-healthy-endpoints.md)
-- [A host that was lost in the grace was never routed round](bug-loss-in-grace-not-routed-round.md)
-- [Packets for a lost host's member of a cell were put down to the cell](bug-lost-cell-member-drops-as-queue-full.md)
-- [A traced gap vanished from an exported Mahimahi trace](bug-mahimahi-loses-trace-gaps.md)
-- [An exported trace sent through a span that loses everything](bug-mahimahi-sends-through-lost-spans.md)
-- [The manual gave a wrong default format, and wrong releases for two columns](bug-manual-has-stale-versions.md)
-- [Thousands of applications make a run overrun its end](bug-many-apps-overrun-the-end.md)
-- [64 hosts on four cores never settle](bug-many-hosts-never-settle.md)
-- [A member's backlog left out the packet that was being sent](bug-member-backlog-reads-low.md)
-- [`links.csv` lacked epochs for members whose cell's host was lost](bug-members-links-lost-with-cell.md)
-- [Merging a backup deleted runs](bug-merged-backup-deletes-runs.md)
-- [The manual's command put a cut backup over a sound store](bug-merging-a-cut-backup-destroys-run.md)
-- [`/metrics` counted jitter as queueing](bug-metrics-call-jitter-queueing.md)
-- [A disk from mid-run and two empty ones gave a run another result](bug-mid-run-disk-gives-rival-result.md)
-- [After a power cut, the start of a new checkpoint replaced the whole old one](bug-mirror-fragment-replaces-synced-checkpoint.md)
-- [A mirrored file had a content that the file never had](bug-mirrored-file-is-a-mixture.md)
-- [Mirrored output makes the run late](bug-mirrored-output-makes-the-run-late.md)
-- [Each live change logged withheld warnings again](bug-missed-notices-logged-again.md)
-- [More releases were late than there were releases](bug-more-late-than-total.md)
-- [Hosts whose folder had moved said that there were no runs](bug-moved-folder-reads-as-no-runs.md)
-- [A host that had moved was called at its old address](bug-moved-host-called-at-old-address.md)
-- [A backup that was put into a store whole was listed as a damaged run](bug-nested-store-is-a-phantom-run.md)
-- [Over ssh, a new cluster file started every host on an empty folder](bug-new-cluster-file-hides-results.md)
-- [The model changed, and the version did not](bug-new-model-keeps-old-version.md)
-- [A run that queued behind a partitioned one gave it the down side's result](bug-next-run-makes-down-side-the-result.md)
-- [A dead client's run had no result while any host was away](bug-no-result-with-one-host-away.md)
-- [One odd cell hid two columns of hemispheres](bug-odd-cell-hides-hemispheres.md)
-- [On a slow machine an offline run gave up its last packets](bug-offline-drain-gives-up.md)
-- [`cluster down` with an old file killed the new cluster's hosts](bug-old-cluster-file-kills-new-hosts.md)
-- [A disk from mid-run served other applications' files](bug-old-disk-serves-other-app-files.md)
-- [A result of 0.2.0 lost values when 0.3.0 fetched it](bug-old-result-changes-on-fetch.md)
-- [A result of 0.2.0 was fetched with other hosts down](bug-old-result-swaps-down-hosts.md)
-- [A link passed its rate when its old satellite went down](bug-old-satellite-down-doubles-link.md)
-- [An upgrade redid every run that had had a live change](bug-old-sweep-with-changes-redone.md)
-- [A sweep of 0.2.0 with `format = 2` is done again whole](bug-old-sweep-with-format-2-redone.md)
-- [One error ended an idle host](bug-one-error-ends-an-idle-host.md)
-- [One application's output filled every disk](bug-one-full-disk-fills-every-disk.md)
-- [One host's backup gave other results than were saved](bug-one-hosts-backup-gives-other-result.md)
-- [One pause before a run chose loose order](bug-one-pause-in-lockstep-test-picks-loose.md)
-- [One read error lost a run](bug-one-read-error-loses-run.md)
-- [A cut of one second saved only two copies](bug-one-second-unreachable-saves-two-copies.md)
-- [One state file starved all other mirrored output](bug-one-state-file-starves-mirrored-output.md)
-- [One run by root hid all of a user's runs](bug-one-unreadable-run-hides-all.md)
-- [`cluster up` as another ssh user started empty twins](bug-other-ssh-user-starts-empty-twins.md)
-- [Another user could stall a fetch](bug-other-user-locks-out-folder.md)
-- [Output could follow a gap in its mirror](bug-output-follows-a-gap-in-its-mirror.md)
-- [With `overlap`, a packet waited behind packets that were lost](bug-overlap-keeps-a-cut-queue.md)
-- [Time in an endpoint's own ingress queue counted as lateness](bug-own-ingress-queue-reads-as-late.md)
-- [A program that tuned its route got the machine's congestion control](bug-own-route-changes-tcp.md)
-- [TCP outside the main routing table runs the machine's congestion control](bug-own-table-changes-tcp.md)
-- [A synthetic packet went round its satellite's bucket for ever](bug-packet-chases-terminal-for-ever.md)
-- [The page hid that an endpoint had no satellite](bug-page-hides-down-endpoint.md)
-- [The page showed a suspended run as live](bug-page-live-while-suspended.md)
-- [The page said that nothing arrived while packets did](bug-page-says-nothing-arrived.md)
-- [Small untruths on the pages](bug-page-small-untruths.md)
-- [Checks that ran side by side refused each other's `--out`](bug-parallel-checks-refuse-out.md)
-- [`paths.csv` had a moving endpoint where it started](bug-path-places-track-at-its-start.md)
-- [`paths.csv` missed a run's last second](bug-paths-miss-the-last-second.md)
-- [A pause of 1.99 s loses a host](bug-pause-under-2s-loses-host.md)
-- [A pause during the save has the healthy host down](bug-pause-while-saving-blames-the-other-host.md)
-- [A result lacked a confirmed event, and did not warn of it](bug-paused-survivor-hides-missing-event.md)
-- [A host leaked memory after one broken link](bug-payloads-leak-after-a-broken-link.md)
-- [Hosts stood still for good at a slot's start](bug-a-payload-waits-for-its-own-packet.md)
-- [An event's `delay` did nothing if the peer had a traced delay](bug-peer-delay-hidden-by-trace.md)
-- [A pipeline lost its output if its writer was in a redirected command](bug-pipeline-output-lost.md)
-- [Lists in plain degrees were refused for their headings](bug-plain-place-headings-refused.md)
-- [`at=+40s` held from 40 s](bug-plus-time-is-absolute.md)
-- [A placeholder at 0, 0 became a PoP](bug-pop-at-zero-zero.md)
-- [A PoP with no gateway near it gave a long delay with no word](bug-pop-far-from-gateways-silent.md)
-- [Servers at one PoP were reached through a gateway that was down](bug-pop-hops-cross-a-down-gateway.md)
-- [A second fibre made a PoP's route longer](bug-pop-route-not-shortest.md)
-- [Path MTU discovery failed between servers at one PoP](bug-pop-servers-get-no-too-big.md)
-- [A power cut emptied the folder that `--out` wrote](bug-power-cut-empties-out-folder.md)
-- [After a power cut, output was short without a word](bug-power-cut-output-short-without-a-word.md)
-- [The `starlink` preset's uplink is too fast](bug-preset-uplink-too-fast.md)
-- [On a busy network, printed lines waited behind a large file's output](bug-printed-lines-stuck-behind-big-block.md)
-- [The systemd unit's private folder barred every other cluster](bug-private-unit-folder-bars-every-host.md)
-- [A packet in a router's queue was lost before its link went down](bug-queue-loss-dated-before-its-cause.md)
-- [Rare bursts take gigabytes before the run starts](bug-rare-bursts-take-all-memory.md)
-- [Hand-made frames are mishandled](bug-raw-frames-mishandled.md)
-- [Some traces and tracks were refused for the wrong cause](bug-refusal-misses-cause.md)
-- [A refused run became `last`](bug-refused-run-becomes-last.md)
-- [Behind a firewall that rejects, a run read as ended](bug-rejecting-firewall-reads-as-no-run.md)
-- [A removed run was listed as `running`](bug-removed-run-listed-as-running.md)
-- [A file that was renamed lost its mirror](bug-renamed-output-loses-its-mirror.md)
-- [A backup that was taken twice restored only the first one's runs](bug-repeated-backup-restores-only-the-first.md)
-- [`replay` copied a private table into its result](bug-replay-copies-private-file.md)
-- [A replay's `paths.csv` is sparse, and differs each time](bug-replay-paths-by-wall-clock.md)
-- [A gateway named with a space at its end could not be replayed](bug-replay-refuses-name-with-edge-space.md)
-- [A command with three single quotes cannot be replayed](bug-replay-refuses-triple-quotes.md)
-- [`report` wrote through a link in a colleague's result](bug-report-follows-link.md)
-- [The report ignores a changed address](bug-report-ignores-changed-address.md)
-- [`report ID` left out every loss burst](bug-report-of-id-omits-losses.md)
-- [A result could crash `report`, and send escapes to the terminal](bug-report-trusts-its-folder.md)
-- [Restarting a finished majority gave the run to the host that it had taken down](bug-restart-gives-run-to-outvoted-host.md)
-- [A restored object was still called damaged](bug-restored-copy-still-called-damaged.md)
-- [A result was fixed while a host was still storing its output](bug-result-fixed-before-app-files-return.md)
-- [After a partition the down side's result was saved](bug-result-from-the-down-side.md)
-- [A large scenario gives a result that cannot be replayed](bug-result-scenario-over-limit.md)
-- [A host that woke during the save made `run` say `not saved`](bug-returning-host-fails-the-save.md)
-- [A member that came back moved its whole cell to another satellite](bug-returning-member-moves-sticky-cell.md)
-- [A file that was rewritten was never mirrored again](bug-rewritten-file-is-never-mirrored.md)
-- [`rm last` removed the run before a saved one](bug-rm-last-removes-earlier-run.md)
-- [`rm last` passes over a later run of an older release](bug-rm-last-skips-older-releases-run.md)
-- [`rm last` removes the run before one whose only host was replaced](bug-rm-last-skips-run-of-lost-host.md)
-- [Removing a write-protected run locked the store](bug-rm-of-read-only-run-locks-the-store.md)
-- [One command by root kept a store's owner from removing runs](bug-root-takes-shared-folders.md)
-- [A busy log that was rotated lost its mirror](bug-rotated-busy-log-loses-its-mirror.md)
-- [After a power cut, a rotated log was in no file of the result](bug-rotated-synced-log-vanishes-after-power-cut.md)
-- [Any change of route made TCP over IPv6 forget its path's MTU](bug-route-change-forgets-ipv6-mtu.md)
-- [`run` names a line of the resolved scenario](bug-run-blames-resolved-line.md)
-- [A host's repair waited 2 s for each object](bug-run-waits-for-repair.md)
-- [`skein runs` during a restore lost a sound run](bug-runs-during-restore-loses-run.md)
-- [`skein runs` fixed a result while a part was damaged](bug-runs-fixes-result-without-damaged-part.md)
-- [`skein runs` fixed a result while its output waited for room](bug-runs-fixes-result-without-unsaved-files.md)
-- [`skein runs` left out a run that only a partition's smaller side had](bug-runs-omits-smaller-sides-run.md)
-- [`skein runs` called saved runs `not saved`](bug-runs-trusts-a-cut-off-host.md)
-- [A satellite's lost packets still took their turns](bug-satellite-keeps-queue-through-down.md)
-- [A deserted run that read `saved` could not be restored to a cluster](bug-saved-deserted-run-does-not-restore.md)
-- [A saved result lacked applications' output, and said nothing](bug-saved-result-lacks-output-without-a-word.md)
-- [A second cluster over ssh took the first one's data folders](bug-second-cluster-takes-firsts-data.md)
-- [`--set` could make `--vary` do nothing](bug-set-beats-vary.md)
-- [`--set shells.1` changed the shell named 2](bug-set-by-number-name-changes-another.md)
-- [`--set` of a table removed the preset's other keys](bug-set-table-wipes-preset.md)
-- [`--set` of one variable deleted another](bug-set-variable-deletes-another.md)
-- [A frozen disk that all hosts shared put every host down](bug-shared-frozen-disk-downs-every-host.md)
-- [Records were lost when all of a cluster's disks filled](bug-shared-full-disk-loses-records.md)
-- [A machine that shared the home folder deleted a live run's output](bug-shared-home-deletes-live-output.md)
-- [A new cluster file with shifted ports left stores behind](bug-shifted-ports-leave-stores-behind.md)
-- [A short pause dropped real packets](bug-short-pause-drops-packets.md)
-- [One host's short pause made another lose records](bug-short-pause-loses-a-healthy-hosts-records.md)
-- [A host was out of reach if the first address of its name was silent](bug-silent-first-address-hides-host.md)
-- [Hosts that get no core leave the client with no result](bug-silent-hosts-leave-no-result.md)
-- [Four kinds of file were misread with no word](bug-silent-misreads.md)
-- [`run --hosts 64` does not start on four cores](bug-sixty-four-hosts-do-not-start.md)
-- [A slot that ends after 39 hours hangs the run](bug-slot-past-39-hours-hangs.md)
-- [A slow cell is refused as needing 505 GB](bug-slow-cell-refused.md)
-- [A slow disk was taken for a frozen one](bug-slow-disk-is-taken-for-frozen.md)
-- [A silent name server turned a short cut into a lost host](bug-slow-dns-loses-host.md)
-- [A slow member's backlog makes others lose packets in an idle cell](bug-slow-member-fills-a-fifo-cell.md)
-- [A substituted reader was interrupted while its writer still ran](bug-slow-writer-outlives-its-reader.md)
-- [Small packets lose their share of a cell](bug-small-packets-lose-their-cell-share.md)
-- [With `spread`, an unused satellite's `down` changed a terminal's choice](bug-spread-redraws-for-unused-satellite.md)
-- [A stale mirror of applications' output outvotes a sound disk](bug-stale-mirror-outvotes-sound-disk.md)
-- [After a power cut, a half-patched mirror replaced a synced database](bug-stale-mirror-replaces-synced-file.md)
-- [Stations in degrees, minutes and hemisphere were read as whole degrees east](bug-station-list-loses-hemisphere.md)
-- [`status` changes sides as a partitioned run ends](bug-status-changes-sides.md)
-- [`status` and the view counted a down host's packets after the run was saved](bug-status-counts-down-host-after-stop.md)
-- [On an endpoint, `skein status` denied the run that it was in](bug-status-denies-run-from-endpoint.md)
-- [An endpoint went back to a satellite that it had been steered away from](bug-steering-returns-to-old-request.md)
-- [Root could be refused a file in `$SKEIN_OUT`](bug-sticky-output-folder-refuses-root.md)
-- [With `on_host_loss = "stop"`, a result lacked a confirmed event](bug-stop-on-loss-drops-confirmed-event.md)
-- [The summary has a stop that only a cut-off host heard](bug-stop-on-the-down-side-stops-nothing.md)
-- [An interrupted second try brought a spoiled run back](bug-stopped-redo-revives-spoiled-run.md)
-- [A run that was stopped had no last sample of its routes](bug-stopped-run-has-no-last-paths.md)
-- [A sweep stopped watching a file that was made after Ctrl-C](bug-stopped-sweep-stops-watching-file.md)
-- [Callers with no certificate shut out clients at other addresses](bug-strangers-pass-their-limit.md)
-- [A stray folder in `runs/` ended every host](bug-stray-folder-kills-host.md)
-- [An application's own interface made its host write out of bounds](bug-stray-hub-interface-crashes-host.md)
-- [One stuck connection held a run's end for 10 minutes](bug-stuck-connection-holds-the-end.md)
-- [A record writer that was stuck lost records](bug-stuck-writer-loses-records.md)
-- [Machines that traded addresses started empty under a new cluster file](bug-swapped-addresses-start-empty.md)
-- [A sweep averaged a number that was cut short](bug-sweep-averages-cut-off-row.md)
-- [A sweep averaged a total in JSON, or one with no label](bug-sweep-averages-json-and-unlabelled-totals.md)
-- [A sweep averaged a row of totals whose label was not in its first cell](bug-sweep-averages-labelled-totals.md)
-- [A sweep averaged rows such as `mean` and `std`](bug-sweep-averages-summary-rows.md)
-- [A sweep checks only its first seed against the sky](bug-sweep-checks-first-seed-only.md)
-- [A new install in the middle of a sweep failed its later runs](bug-sweep-fails-when-program-is-replaced.md)
-- [Resuming a colleague's sweep destroyed a file that it linked to](bug-sweep-follows-link.md)
-- [One host that was away for 10 s cost a sweep its runs](bug-sweep-gives-up-on-one-absent-host.md)
-- [A sweep showed neither killed applications nor runs' warnings](bug-sweep-hides-killed-and-warnings.md)
-- [A sweep kept a run that a pause had cut short](bug-sweep-keeps-paused-run.md)
-- [A sweep kept a run that its host's shutdown had cut short](bug-sweep-keeps-run-cut-by-sigterm.md)
-- [A sweep kept the run during which a program was edited](bug-sweep-keeps-run-of-edited-program.md)
-- [A sweep knew failures and totals only by English words](bug-sweep-knows-only-english.md)
-- [A sweep's mean skipped failures that named nothing](bug-sweep-mean-skips-bare-timeouts.md)
-- [A sweep's mean left out JSON rows that reported a failure](bug-sweep-mean-skips-failed-json-rows.md)
-- [A sweep's mean skipped failures that had a number or a colon](bug-sweep-mean-skips-numbered-timeouts.md)
-- [A sweep passed over lines such as `rtt timed out`](bug-sweep-mean-skips-timeouts.md)
-- [A sweep averaged percentiles, flagged totals and logged failures](bug-sweep-mean-takes-percentile-rows.md)
-- [A sweep still mixed two programs' runs](bug-sweep-misses-changed-program.md)
-- [A sweep missed nine ways of changing a settings file](bug-sweep-misses-changed-settings-file.md)
-- [A sweep missed a changed file whose name was computed](bug-sweep-misses-computed-name.md)
-- [A sweep missed a changed file that was named behind braces](bug-sweep-misses-file-behind-braces.md)
-- [A sweep missed a changed file that a loop's second line named](bug-sweep-misses-file-in-continued-loop.md)
-- [A sweep missed a changed file whose name was part of a word](bug-sweep-misses-file-named-by-endpoint.md)
-- [A sweep missed a changed file that a command named through `$SKEIN_SEED`](bug-sweep-misses-file-named-by-seed.md)
-- [A sweep missed a change to a program that a variable names](bug-sweep-misses-program-named-by-variable.md)
-- [A file that was saved unchanged passed for a sweep's output](bug-sweep-mixes-after-idle-save.md)
-- [A sweep stopped watching a program that was rebuilt](bug-sweep-mixes-after-rebuild.md)
-- [A long loop hid the files that later loops named](bug-sweep-range-loop-hides-files.md)
-- [A sweep read `1,200` as 1.2, and lost columns to a comma](bug-sweep-reads-thousands-as-decimals.md)
-- [A sweep refused a program that its own command makes](bug-sweep-refuses-its-own-output.md)
-- [A sweep refused a mend that was made while it ran](bug-sweep-refuses-mend-while-running.md)
-- [A heading such as `50%` made a sweep leave out a table](bug-sweep-refuses-percent-headings.md)
-- [After a script was edited, one arm mixed two programs' runs](bug-sweep-reuses-stale-runs.md)
-- [Two runs of a sweep could get one id, and one was filed with the other's result](bug-sweep-runs-share-an-id.md)
-- [A sweep left values and files out of its means with no word](bug-sweep-skips-without-a-word.md)
-- [A sweep took a log for a program](bug-sweep-takes-log-for-program.md)
-- [A sweep took a measure's name for a report of a failure](bug-sweep-takes-measure-for-failure.md)
-- [A sweep took samples for totals](bug-sweep-takes-samples-for-totals.md)
-- [`900 ms` and `4.2 s` were two measures](bug-sweep-unit-splits-measure.md)
-- [`sweep-values.csv` left out runs that sent nothing](bug-sweep-values-omit-zeros.md)
-- [A sweep took titles, data and totals for what they were not](bug-sweep-wrong-row-as-header.md)
-- [`synthetic.offered` is too low after a broken link](bug-synthetic-offered-too-low.md)
-- [An endpoint's `/sys` showed the machine's interfaces](bug-sys-shows-the-machines-interfaces.md)
-- [`36.000` between tabs was always 36](bug-tabs-read-thousands-as-decimals.md)
-- [A frame with a VLAN tag gets two rows](bug-tagged-frame-counted-twice.md)
-- [A run that lost two machines of three never got a result](bug-taken-out-hosts-leave-no-result.md)
-- [A run that outlived its sweep counted as having had a newer file](bug-taken-up-run-gets-new-file.md)
-- [TCP kept a route that had gone with its next hop, or had expired](bug-tcp-keeps-removed-route.md)
-- [In loose order hops get later without bound](bug-thin-network-never-stops.md)
-- [A client is told that nothing runs, while a run goes on](bug-told-that-nothing-runs.md)
-- [After a power cut, a torn file won over its whole mirror](bug-torn-disk-outvotes-whole-mirror.md)
-- [A gap that outlasted the run was told short](bug-trace-gap-told-short-at-the-end.md)
-- [An outage in a ping log replayed as a healthy link](bug-trace-hole-hides-outage.md)
-- [A run that began inside a trace's last gap hung its host](bug-trace-offset-in-last-gap-hangs.md)
-- [A trace's empty cells removed a link's bursts of loss](bug-trace-removes-own-bursts.md)
-- [A trace's `rtt` beside its `delay` was unused, with no warning](bug-trace-rtt-unused-in-silence.md)
-- [A trace switched its endpoint's outages off in silence](bug-trace-switches-outages-off.md)
-- [One drive's track and trace were 30 s out of step](bug-track-and-trace-out-of-step.md)
-- [A first point dated 1970 made a track stand still](bug-track-bad-first-date.md)
-- [A logger's west was read as east](bug-track-hemisphere-columns.md)
-- [A stray fix, or two ships' rows, made a track leap to and fro](bug-track-leaps-and-returns.md)
-- [A moving endpoint had a satellite only while one was near where it started](bug-track-needs-sky-over-its-start.md)
-- [Two clusters that got new keys swapped their stores](bug-two-clusters-swap-their-stores.md)
-- [One of two `cluster down` at once called saved runs unsaved](bug-two-downs-call-saved-runs-unsaved.md)
-- [Two `cluster up` at once left the ids of dead processes](bug-two-ups-leave-dead-pids.md)
-- [An unannounced event warned a cell's other members](bug-unannounced-event-warns-cell.md)
-- [A `down` that could move no terminal put a change off](bug-unrelated-down-puts-change-off.md)
-- [A host that was started just after a kill did not start](bug-up-after-kill-finds-port-taken.md)
-- [`cluster up` failed if the ssh user had csh or tcsh](bug-up-fails-under-tcsh.md)
-- [`cluster up` could take an exiting host for a running one](bug-up-misses-a-host-that-is-exiting.md)
-- [After an upgrade the old hosts could not be stopped](bug-upgrade-cannot-stop-old-hosts.md)
-- [An upgrade forgot the removals of a store that had been moved](bug-upgrade-forgets-moved-tombstones.md)
-- [An upgrade started empty twins of systemd hosts on loopback](bug-upgrade-twins-loopback-units.md)
-- [After an upgrade, a killed sweep was refused for its own log](bug-upgraded-sweep-refuses-its-log.md)
-- [A `usable` run said that real packets kept time when some had not](bug-usable-says-kept-time.md)
-- [`--vary` dropped a burst that `--set` gave](bug-vary-drops-explicit-set.md)
-- [Connections to the live view left a run unsaved](bug-view-callers-end-the-run.md)
-- [A standing view exited when a run began in another network namespace](bug-view-dies-at-run-in-other-namespace.md)
-- [A view that missed a run's end keeps an old verdict](bug-view-ends-with-stale-verdict.md)
-- [During a partition, live answers were wrong for a moment](bug-view-flips-sides-in-mid-run.md)
-- [The view kept `valid` for a run whose hosts had all crashed](bug-view-keeps-verdict-of-crashed-run.md)
-- [After a short cut near a run's end, the view's counts for pairs are short](bug-view-misses-end-after-short-cut.md)
-- [The live view missed a run's last moments](bug-view-misses-last-moments.md)
-- [One request to the live view took memory without bound](bug-view-request-fills-memory.md)
-- [The view said `no answer` while two hosts of three answered](bug-view-says-no-answer-while-hosts-answer.md)
-- [After `cluster down`, the view stayed at `saving`](bug-view-stays-saving-after-down.md)
-- [Columns headed as west or as radians were read as degrees east](bug-west-and-radians-pass.md)
-- [Paths were shown that no packet could take](bug-paths-that-no-packet-takes.md)
-- [Some commands exited with the wrong status](bug-wrong-exit-statuses.md)
+| entry | about |
+|---|---|
+| [Bugs, by cause](bugs/README.md) | Those that are open, and each one that was fixed |
+| [Nine leads on faults, the store and ssh](leads-on-faults-and-the-store.md) | What came of each |

@@ -1,6 +1,6 @@
 # A slow machine
 
-**Problem.** In exact order every host waits for the slowest. On eight guests, one that was losing two to four cores to its hypervisor stopped three runs 5 s behind. The [lockstep test](lockstep-test.md) [kept it](bug-lockstep-test-keeps-a-slow-host.md) and chose loose order, and 20% of real packets were late.
+**Problem.** In exact order every host waits for the slowest. On eight guests, one that was losing two to four cores to its hypervisor stopped three runs 5 s behind. The [lockstep test](lockstep-test.md) [kept it](bugs/verdicts-and-blame.md#the-lockstep-test-can-keep-a-slow-host-and-choose-loose-order) and chose loose order, and 20% of real packets were late.
 [Moving planes](moving-planes.md) could not help, for four reasons that the code shows:
 
 - Every host kept an eighth of a share at least.

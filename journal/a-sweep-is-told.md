@@ -2,7 +2,7 @@
 
 **Problem.** A sweep guessed two things. It imitated the shell to find the files that a command reads, and then judged from their history which were output. It knew
 failed probes and totals by lists of English words. Over 30 pages of this journal mend one guess or the other, several of them a fault that the last mend had made.
-Two bugs were still open, and neither could be mended that way: [a computed name](bug-sweep-misses-computed-name.md) and [words in other languages](bug-sweep-knows-only-english.md).
+Two bugs were still open, and neither could be mended that way: [a computed name](bugs/sweeps-guessed-files.md#a-sweep-missed-a-changed-file-whose-name-was-computed) and [words in other languages](bugs/sweeps-guessed-numbers.md#a-sweep-knew-failures-and-totals-only-by-english-words).
 Models that tried the product found two more: six runs whose `iperf3 --json` had failed to connect read "6 of 6 runs count", and the page warned in red of iperf3's random `cookie`.
 
 ## Which files

@@ -3,12 +3,12 @@
 **Problem.** A network namespace starts with the machine's algorithm, and may change its default only to one in `net.ipv4.tcp_allowed_congestion_control` (`tcp_set_default_congestion_control` in Linux's `net/ipv4/tcp_cong.c`). Only root can change that list.
 For any other algorithm skein named it on a copy of the routing table. A route's algorithm overrules a socket's own, so skein also heard of each `setsockopt` through seccomp, borrowed the socket and marked it.
 
-That was repaired [again](bug-congestion-choice-keeps-old-route.md) and [again](bug-own-route-changes-tcp.md), and independent checks run by models still had four bugs open:
+That was repaired [again](bugs/congestion-control-on-routes.md#a-socket-that-chose-its-congestion-control-kept-an-old-default-route) and [again](bugs/congestion-control-on-routes.md#a-program-that-tuned-its-route-got-the-machines-congestion-control), and independent checks run by models still had four bugs open:
 
 | bug | cause |
 |---|---|
-| [Loopback and a program's own tables ran the machine's algorithm](bug-own-table-changes-tcp.md) | Only the main table had a copy |
-| [A choice failed with `EINTR`](bug-congestion-choice-fails-with-eintr.md) | It waited for the sandbox's init |
+| [Loopback and a program's own tables ran the machine's algorithm](bugs/congestion-control-on-routes.md#tcp-outside-the-main-routing-table-runs-the-machines-congestion-control) | Only the main table had a copy |
+| [A choice failed with `EINTR`](bugs/congestion-control-on-routes.md#a-choice-of-congestion-control-can-fail-with-eintr) | It waited for the sandbox's init |
 | A choice was lost where processes may not be traced | Borrowing a socket needs that right |
 | A choice was lost after `pthread_exit` in `main` | The socket was borrowed from the first thread |
 

@@ -3,7 +3,7 @@
 **[Against 0.3.0](#all-of-040-0ef8aa4-against-b367377), release 0.4.0 forwards about 15% faster on one host, and within 5% either way on four and eight.** It includes speed work from before the fixes, which hides their cost.
 What they cost most is [availability](#availability): commands wait, or exit 5, where 0.3.0 guessed.
 
-**Keeping [light uplinks' queues](bug-light-uplink-forgets-queue.md) makes Halyard take 12% longer on eight hosts, and about 7% on four.** On one host, all the fixes
+**Keeping [light uplinks' queues](bugs/times-fixed-at-joining.md#a-light-synthetic-uplink-forgot-its-queue-at-each-handover) makes Halyard take 12% longer on eight hosts, and about 7% on four.** On one host, all the fixes
 from 2d2eab0 to f9b76b5 together cost nothing that these runs can show. For [twelve later fixes](#twelve-later-fixes-86324e5-against-f6615d8), a cost of about 10% offline is neither shown nor ruled out.
 
 **Method.** The next two sections hold three comparisons, each on a fresh 32-core AMD EPYC guest (family 25) that ran nothing else, on shared hardware. Both commits were built by `scripts/build`, and took
@@ -51,10 +51,10 @@ A refit needs a cost on every host for each packet that any terminal sends.
 
 ## The other fixes: 1593091 and f9b76b5 against 2d2eab0
 
-These have [gateways' counters](bug-gateway-ranking-misses-uploads.md), [bursts' tokens](bug-burst-passes-traced-rate.md), [the ring's filter](bug-stray-hub-interface-crashes-host.md),
-[a sending socket for each endpoint](bug-ingress-shaper-starves-others.md), [a try block round a task's turn](bug-host-aborts-out-of-threads.md) and the changes to cells' keepers.
+These have [gateways' counters](bugs/the-common-case.md#a-gateway-did-not-count-the-packets-that-came-down-to-it), [bursts' tokens](bugs/one-moment-for-the-run.md#a-bucket-with-a-burst-carried-many-times-its-traced-rate), [the ring's filter](bugs/the-common-case.md#an-applications-own-interface-made-its-host-write-out-of-bounds),
+[a sending socket for each endpoint](bugs/waiting-behind-others.md#one-endpoints-tc-queue-made-others-lose-packets), [a try block round a task's turn](bugs/no-bound.md#a-host-that-could-not-start-a-thread-aborted) and the changes to cells' keepers.
 They were measured together, with 3153e06 and every other commit between, so its gain on one host could hide a loss of a few percent. f9b76b5 is the later, and also
-[keeps a bucket's past steps](bug-burst-under-trace-falls-behind.md). These scenarios have only the satellites' default burst, no trace and no lost host, so a burst under a trace and a cell's move were not timed.
+[keeps a bucket's past steps](bugs/one-moment-for-the-run.md#a-large-burst-under-a-fine-trace-made-a-run-fall-behind). These scenarios have only the satellites' default burst, no trace and no lost host, so a burst under a trace and a cell's move were not timed.
 
 ### Offline, on one host
 
@@ -73,7 +73,7 @@ bench/run offline --cores 0-15 --scenario halyard --scenario busy-cells --scale 
 
 Every new median is within the old range. Runs differ by 11 to 22%, so a cost of under about 5% would not show.
 
-On 2d2eab0 and 1593091, `bench/run` ended with `KeyError: 'rate'` after the run of `busy-cells`, whose figures were read from the saved summary. That is [bench-fails-on-busy-cells](bug-bench-fails-on-busy-cells.md).
+On 2d2eab0 and 1593091, `bench/run` ended with `KeyError: 'rate'` after the run of `busy-cells`, whose figures were read from the saved summary. That is [bench-fails-on-busy-cells](bugs/figures-beside-the-model.md#benchrun-ended-in-a-traceback-on-a-scenario-with-busy-cells).
 
 ### Real packets: one TCP flow for 4 s
 
@@ -101,10 +101,10 @@ One flow has two endpoints, so it does not show what hundreds of sending sockets
 
 **Offline, the new medians are 9 to 13% more CPU a hop on one host, and 4% more forwarding time on four. These runs cannot tell that from the guest's slowing down.** One TCP flow carried as much as before.
 
-The fixes on the packets' path are those for [short pauses](bug-short-pause-drops-packets.md), [raw frames](bug-raw-frames-mishandled.md), [an endpoint's own ingress queue](bug-own-ingress-queue-reads-as-late.md),
-[leaked payloads](bug-payloads-leak-after-a-broken-link.md), [the memory of a run that is behind](bug-behind-run-outgrows-memory.md), [long drains](bug-long-drain-is-slow.md),
-[small packets' share](bug-small-packets-lose-their-cell-share.md), [a FIFO cell's slow member](bug-slow-member-fills-a-fifo-cell.md), [traces in a cell](bug-cell-goes-by-a-traces-mean.md),
-[loose pauses](bug-loose-pause-freezes-healthy-endpoints.md), [a killed keeper](bug-killed-keeper-blocks-its-ring.md) and [a flood's records](bug-flood-loses-records.md).
+The fixes on the packets' path are those for [short pauses](bugs/waiting-behind-others.md#a-short-pause-dropped-real-packets), [raw frames](bugs/the-common-case.md#hand-made-frames-are-mishandled), [an endpoint's own ingress queue](bugs/verdicts-and-blame.md#time-in-an-endpoints-own-ingress-queue-counted-as-lateness),
+[leaked payloads](bugs/sides-of-a-partition.md#a-host-leaked-memory-after-one-broken-link), [the memory of a run that is behind](bugs/no-bound.md#when-link-state-lags-one-real-packet-doubles-a-hosts-memory), [long drains](bugs/no-bound.md#a-long-drain-is-slow-however-few-its-packets),
+[small packets' share](bugs/cells-guessed-ahead.md#small-packets-lose-their-share-of-a-cell), [a FIFO cell's slow member](bugs/cells-guessed-ahead.md#a-slow-members-backlog-makes-others-lose-packets-in-an-idle-cell), [traces in a cell](bugs/cells-guessed-ahead.md#a-cell-judged-a-traced-member-by-its-whole-runs-mean),
+[loose pauses](bugs/waiting-behind-others.md#in-loose-order-a-paused-host-froze-anothers-endpoints), [a killed keeper](bugs/waiting-behind-others.md#a-rings-keeper-could-block-the-ring-by-its-death) and [a flood's records](bugs/waiting-behind-others.md#a-flood-lost-records-and-its-packets-were-shown-as-host_lost).
 They were measured together, with every other commit between. The method is as above, but with three rounds.
 
 ```sh
@@ -145,7 +145,7 @@ At 4 Gbit/s, the new side's medians show more carried and more late packets in b
 
 ## Measuring absences: b287ced against d84b045
 
-**[The meter for blame](bug-blame-names-the-machine.md) costs nothing that these runs can show.** There were four rounds, and this time the new commit ran first in each. Offline, where the meter does not run, the gap is within the runs' spread.
+**[The meter for blame](bugs/verdicts-and-blame.md#blame-named-the-machine-for-skeins-own-work) costs nothing that these runs can show.** There were four rounds, and this time the new commit ran first in each. Offline, where the meter does not run, the gap is within the runs' spread.
 
 | Halyard | figure | d84b045 | b287ced |
 |---|---|---|---|
@@ -157,8 +157,8 @@ At 4 Gbit/s, the new side's medians show more carried and more late packets in b
 ## The first fixes after 0.3.1: 33293b3 against d84b045
 
 **Offline, every new median is within the old range. At 4 Gbit/s, one TCP flow had more late packets at the median, which these runs cannot tell from chance.**
-The fixes on the packets' path are those for [a fair cell's waits](bug-fair-cell-misjudges-its-wait.md), [rules of drops](bug-explain-calls-codel-drop-full.md), [room before a `down`](bug-down-frees-room-early.md),
-[a queue's losses](bug-queue-loss-dated-before-its-cause.md), [endpoints' buckets](bug-buckets-omit-endpoint-links.md), [a stuck writer](bug-stuck-writer-loses-records.md) and blame.
+The fixes on the packets' path are those for [a fair cell's waits](bugs/cells-guessed-ahead.md#a-fair-cell-kept-packets-for-three-times-its-queue-and-gave-a-wrong-backlog), [rules of drops](bugs/figures-beside-the-model.md#explain-said-that-a-queue-was-full-when-codel-dropped-the-packet), [room before a `down`](bugs/times-fixed-at-joining.md#a-planned-down-freed-room-in-an-endpoints-queue-before-it-began),
+[a queue's losses](bugs/times-fixed-at-joining.md#a-packet-in-a-routers-queue-was-lost-before-its-link-went-down), [endpoints' buckets](bugs/figures-beside-the-model.md#bucketscsv-left-out-the-endpoints-own-links), [a stuck writer](bugs/waiting-behind-others.md#a-record-writer-that-was-stuck-lost-records) and blame.
 The commands are those of the twelve later fixes. There were four rounds, and the new commit ran first in each.
 
 | load | figure | d84b045 | 33293b3 |
@@ -178,7 +178,7 @@ The new commit had the slowest run on four hosts, and the old one the slowest on
 
 ## The last fixes: 0ef8aa4 against c36997f
 
-**Nothing shows.** The fixes on the packets' path are those for [small packets](bug-fair-cell-drops-small-packets-within-share.md) [in a fair cell](bug-fair-cell-refuses-small-packets-within-share.md), [the date of a link's drop](bug-link-drop-dated-before-its-fade.md) and [a lost member](bug-lost-cell-member-drops-as-queue-full.md).
+**Nothing shows.** The fixes on the packets' path are those for [small packets](bugs/cells-guessed-ahead.md#a-fair-cell-gave-a-member-with-small-packets-a-fifth-of-its-share) [in a fair cell](bugs/cells-guessed-ahead.md#among-many-members-a-fair-cell-refused-small-packets-that-were-within-their-share), [the date of a link's drop](bugs/times-fixed-at-joining.md#a-links-drops-were-dated-before-the-fade-that-caused-them) and [a lost member](bugs/cells-guessed-ahead.md#packets-for-a-lost-hosts-member-of-a-cell-were-put-down-to-the-cell).
 There were five rounds of the offline command above, old first. The old commit had the slowest run of each scenario.
 
 | CPU, ns a hop | c36997f | 0ef8aa4 |
@@ -230,10 +230,10 @@ Other costs follow from the rules, and were not timed:
 
 | when | 0.4.0 |
 |---|---|
-| A client is left with one host | [gives a draft and exits 5](bug-lone-host-fixes-the-result.md), until the others are back or out of the cluster file |
-| The side that is up reaches no other store | [reads `not saved`](bug-result-from-the-down-side.md) until the network heals |
-| A client dies, and two of its run's hosts lose their disks | [saves no result](bug-taken-out-hosts-leave-no-result.md). `--revision latest` reads what is left |
-| A disk makes no progress for 20 s | [counts it as failed](bug-frozen-disk-hangs-the-run.md) |
-| A machine is off, or a stored run has no result | [exits 5](bug-cluster-down-exits-0-with-hosts-running.md) from [`cluster down`](bug-down-passes-run-with-no-result.md) |
-| A running host's data folder is moved or deleted | [needs that host restarted](bug-moved-folder-reads-as-no-runs.md) |
-| A run is under way | takes up to 8 MiB on each disk, and up to an eighth of each mirror's free space for [output](bug-dead-hosts-app-output-is-lost.md) |
+| A client is left with one host | [gives a draft and exits 5](bugs/sides-of-a-partition.md#a-client-that-was-cut-off-with-one-host-fixed-that-hosts-account-as-the-result), until the others are back or out of the cluster file |
+| The side that is up reaches no other store | [reads `not saved`](bugs/sides-of-a-partition.md#after-a-partition-the-down-sides-result-was-saved) until the network heals |
+| A client dies, and two of its run's hosts lose their disks | [saves no result](bugs/results-from-partial-evidence.md#a-run-that-lost-two-machines-of-three-never-got-a-result). `--revision latest` reads what is left |
+| A disk makes no progress for 20 s | [counts it as failed](bugs/file-systems.md#one-frozen-disk-blocked-events-stops-and-the-save) |
+| A machine is off, or a stored run has no result | [exits 5](bugs/silence-as-an-answer.md#cluster-down-exited-0-though-it-had-stopped-nothing) from [`cluster down`](bugs/stopping-before-saving.md#cluster-down-passed-over-a-run-that-had-no-result) |
+| A running host's data folder is moved or deleted | [needs that host restarted](bugs/file-systems.md#hosts-whose-folder-had-moved-said-that-there-were-no-runs) |
+| A run is under way | takes up to 8 MiB on each disk, and up to an eighth of each mirror's free space for [output](bugs/output-not-copied.md#a-dead-hosts-application-output-had-one-copy) |

@@ -1,6 +1,6 @@
 # Handing uplinks on
 
-**Problem.** A terminal's uplink keeps its queue through a handover, and its next satellite is usually on another host. So [every host booked every uplink](bug-light-uplink-forgets-queue.md).
+**Problem.** A terminal's uplink keeps its queue through a handover, and its next satellite is usually on another host. So [every host booked every uplink](bugs/times-fixed-at-joining.md#a-light-synthetic-uplink-forgot-its-queue-at-each-handover).
 That is the largest work that did not fall as hosts were added. On eight hosts, drawing births took 96 ns a packet in all, where one host takes 17. An earlier model put it at 17 ns
 a packet for each further host, which alone caps eight hosts at 5.5 times one, and any number at 15.
 

@@ -16,7 +16,7 @@ The cores were simply full. Threads waited up to 10 s for one, and in the worst 
 | **Only the last** | 7 of 10 |
 
 **Chosen.** Only the last, since that work can serve nobody. Its gain here is within the noise. The other two change how lost packets are borne, and these counts do not justify that.
-So a dozen hosts on each core can still be silent for longer than a client waits. The client then says that they did not answer, and [claims no result](bug-silent-hosts-leave-no-result.md).
+So a dozen hosts on each core can still be silent for longer than a client waits. The client then says that they did not answer, and [claims no result](bugs/silence-as-an-answer.md#hosts-that-get-no-core-leave-the-client-with-no-result).
 
 **The test had a fault of its own.** It ended with a run of 2 s, in which every probe had to be heard. In four of ten runs of one round every packet was delivered and every promise kept, but some probe was not heard while the others were listening.
 That run was made to last until each had been heard, and was then stopped. But then no fault test saw a later run end by itself.

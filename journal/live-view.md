@@ -24,7 +24,7 @@ it with Brotli for every request. A content provider is sent as it is. The view'
 | 10 | 64.4% | 2.5% |
 
 The loser was a one-line change to `send` in `view_server.cc`, and was not committed. Pages poll, since in that library an open stream holds a thread.
-The view has since [moved to Beast](bug-view-callers-end-the-run.md), and cpp-httplib is gone.
+The view has since [moved to Beast](bugs/no-bound.md#connections-to-the-live-view-left-a-run-unsaved), and cpp-httplib is gone.
 
 **Priority.** Nice 19 and `SCHED_BATCH`, not `SCHED_IDLE`, which gets a fifth as much of a busy core: a lost host must still show within 3 s,
 and 2 of those are the hosts' own wait. At a load average of 100 on 32 cores, the page showed a killed host after 0.5 s and a paused one after 2.6 s.

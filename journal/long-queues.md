@@ -1,6 +1,6 @@
 # Changing a group whose queues are long
 
-**Problem.** Lifting a group's live fade [took 48 s](bug-fade-puts-off-its-lifting.md), because a change [waited](changes-as-events.md) for every packet that had been timed.
+**Problem.** Lifting a group's live fade [took 48 s](bugs/times-fixed-at-joining.md#a-groups-live-fade-puts-off-the-change-that-lifts-it), because a change [waited](changes-as-events.md) for every packet that had been timed.
 Terminals' queues also had three rules. An endpoint's times a packet as it joins, and again at a change. A cell times nothing ahead. A synthetic terminal's timed it once. The hope was that one rule would be less code, and cure the wait.
 
 | option | |

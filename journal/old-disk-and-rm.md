@@ -18,7 +18,7 @@ That mark is kept only in memory, so an old disk cannot bring it back. Any other
 |---|---|
 | Serve nothing after a restart until a peer has been heard | The last surviving host could never give its results, which is what three copies are for |
 | Give the files, and exit with 5 | Scripts that rescue results from a last host would stop, for the sake of a run that is true and merely unwanted |
-| Serve nothing from [a store that is a copy](bug-mid-run-disk-gives-rival-result.md) | Restoring a backup makes just such a store. A block-level image is not seen at all |
+| Serve nothing from [a store that is a copy](bugs/results-from-partial-evidence.md#a-disk-from-mid-run-and-two-empty-ones-gave-a-run-another-result) | Restoring a backup makes just such a store. A block-level image is not seen at all |
 | Have the client remember its removals | Another client does not, so the doubt would have to be said all the same |
 | Count a host as caught up once it has met one that is | It could be emptied in the middle of an `rm`, and meet a host that the tombstone has yet to reach |
 

@@ -48,8 +48,8 @@ through code that had just begun to require a new key.
 | who | may have the first revision written | how |
 |---|---|---|
 | The client that started the run | with any hosts that it reaches, if their records show how the run ended for every host | It gets a draft from one host, and offers that same draft to each in turn. A host that took part accepts it |
-| Anyone else: a host whose client has gone, or `skein fetch` | only when every host of the cluster answers, [or all of the run's own](bug-no-result-with-one-host-away.md), and none is still in the run | It first takes the client's right from every host, and checks that none has a revision |
+| Anyone else: a host whose client has gone, or `skein fetch` | only when every host of the cluster answers, [or all of the run's own](bugs/results-from-partial-evidence.md#a-dead-clients-run-had-no-result-while-any-host-was-away), and none is still in the run | It first takes the client's right from every host, and checks that none has a revision |
 
 The right is held in memory. So a host that restarts no longer has it, and an old disk cannot bring it back. Hosts conclude
-a deserted run by themselves: as the last of them starts, or about 10 s after its end. They also need [an account of each host](bug-backup-during-run-replaces-result.md).
+a deserted run by themselves: as the last of them starts, or about 10 s after its end. They also need [an account of each host](bugs/results-from-partial-evidence.md#a-backup-from-during-a-run-replaced-its-saved-result).
 `skein runs` never writes a revision.

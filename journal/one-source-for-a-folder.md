@@ -1,8 +1,8 @@
 # One source for a folder of output
 
 **Problem.** A dead host leaves its applications' files twice: on its disk, which a power cut may have set back, and on two mirrors, which lag. Releases 0.3.1 and 0.4.0 chose between them
-file by file, from lengths, zeros, times and notes of what had shrunk. That rule was mended [again](bug-torn-disk-outvotes-whole-mirror.md) [and](bug-stale-mirror-replaces-synced-file.md)
-[again](bug-mirror-fragment-replaces-synced-checkpoint.md) [and again](bug-longer-mirror-fragment-replaces-synced-file.md). Independent checks run by models then cut the power at random, and found:
+file by file, from lengths, zeros, times and notes of what had shrunk. That rule was mended [again](bugs/mirror-or-disk.md#after-a-power-cut-a-torn-file-won-over-its-whole-mirror) [and](bugs/mirror-or-disk.md#after-a-power-cut-a-half-patched-mirror-replaced-a-synced-database)
+[again](bugs/mirror-or-disk.md#after-a-power-cut-the-start-of-a-new-checkpoint-replaced-the-whole-old-one) [and again](bugs/mirror-or-disk.md#after-a-power-cut-the-start-of-a-larger-checkpoint-replaced-the-whole-old-one). Independent checks run by models then cut the power at random, and found:
 
 | in 0.4.0 | cause |
 |---|---|

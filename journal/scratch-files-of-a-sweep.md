@@ -38,7 +38,7 @@ And a host with a full disk failed while it made its layers, with advice about u
 The first limits brought that same fault back: copies stopped at 64 MiB and 10,000 entries, and a file of over 4 MiB beside a mount was read-only. An old capture is just such a file.
 Now every writable one in the scenario's folder is copied, or the run is refused. The copies moved from a lower layer in memory to the upper one on disk, which also took less code.
 A group's folder of 50,000 files costs each run about 11 s on a crowded machine. Results in it are passed over, or each run would copy those before it.
-The user's own folders were still searched only to 10,000 entries, since a home folder on NFS would take minutes for each run. That [gave the old figure too](bug-sweep-cannot-change-others-temporary-file.md), so the limit went.
+The user's own folders were still searched only to 10,000 entries, since a home folder on NFS would take minutes for each run. That [gave the old figure too](bugs/sweep-cannot-change-others-temporary-file.md), so the limit went.
 
 **Tried by that check, as root and as `nobody`.** Python's `multiprocessing`, SQLite with WAL, `git commit` and `git gc`, bubblewrap and Chromium work. As root, so did `skein exec` and a host that lacks the scenario's folder.
 A store that filled during a run made it `degraded`. `rename(2)` from `/tmp` to the scenario's folder fails with `EXDEV`, and the kernel remembers that a name was missing; the manual lists both.

@@ -47,4 +47,4 @@ recovery had cut back to before its damage still counted as damaged.
 
 The world `strays` fetches each run while most hosts are on the wrong disks. A seed failed that check, which was then narrowed to stores with no mirror. It also left out seeds with old disks or cuts.
 
-That hid [a real wrong answer](bug-mid-run-disk-gives-rival-result.md). The check is whole again, and now also covers rounds in which no host has its own disk.
+That hid [a real wrong answer](bugs/results-from-partial-evidence.md#a-disk-from-mid-run-and-two-empty-ones-gave-a-run-another-result). The check is whole again, and now also covers rounds in which no host has its own disk.

@@ -10,7 +10,7 @@ Stolen time was tried first, against a quarter of all of a host's waits, whateve
 | `hypervisor` | Time stolen from the forwarding threads, less a tenth of a core. At most the waits for the host's threads |
 | `applications` | The time that they kept its threads from their cores, with the same bound |
 | `link_state`, `edge` | The waits for those |
-| `load` | The waits for workers if a thread was 85% busy. Otherwise those that [no absence explains](bug-blame-names-the-machine.md), less the hypervisor's time and 10 ms more of what was stolen |
+| `load` | The waits for workers if a thread was 85% busy. Otherwise those that [no absence explains](bugs/verdicts-and-blame.md#blame-named-the-machine-for-skeins-own-work), less the hypervisor's time and 10 ms more of what was stolen |
 | `stalls` | The rest of the waits for workers |
 
 The last four add up to the whole. The first two explain parts of those, so they are named only with a half. The hypervisor's text gives both times.

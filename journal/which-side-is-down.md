@@ -48,7 +48,7 @@ The group is now found exactly, as a maximum independent set of the broken links
 broken links, and remembers its answers. Five random graphs of 64 hosts, with 2 to 75% of the links broken, take 10 ms together.
 
 A new check then failed 2 of 12,000 seeds: routes avoided a host that the result had up. One cut broke three links of h1, and the first to be 2.5 s old was judged alone, which took down its other end. Links now count only
-once one is 2.75 s old, and then all that are 2.5 s old do. Separate faults could still take a host's satellites down and later leave it in the largest group: see [that bug](bug-host-up-with-satellites-down.md).
+once one is 2.75 s old, and then all that are 2.5 s old do. Separate faults could still take a host's satellites down and later leave it in the largest group: see [that bug](bugs/sides-of-a-partition.md#a-result-has-a-host-up-whose-satellites-were-down).
 
 ## A host that finished and died
 

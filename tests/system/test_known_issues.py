@@ -16,11 +16,11 @@ def marked():
 
 def test_each_open_bug_has_a_line_and_a_test():
     section = (REPOSITORY / "README.md").read_text().partition("\n## Known issues\n")[2]
-    lines = re.findall(r"^- .*\]\(journal/bug-([\w-]+)\.md\)", section.partition("\n### Limits")[0], re.M)
+    lines = re.findall(r"^- .*\]\(journal/bugs/([\w-]+)\.md\)", section.partition("\n### Limits")[0], re.M)
     assert sorted(lines) == sorted(marked())
 
 
 def test_the_journal_has_no_other_bug_as_open():
-    pages = (REPOSITORY / "journal").glob("bug-*.md")
-    unfixed = {page.stem.removeprefix("bug-") for page in pages if "**Fix.** None yet" in page.read_text()}
+    pages = (REPOSITORY / "journal/bugs").glob("*.md")
+    unfixed = {page.stem for page in pages if "**Fix.** None yet" in page.read_text()}
     assert unfixed <= marked()

@@ -2,6 +2,8 @@
 
 import re
 
+import pytest
+
 from support.program import REPOSITORY
 
 FOLDERS = ("bench", "docs", "examples", "journal", "packaging", "presets", "src", "tests", "tools")
@@ -41,8 +43,9 @@ def test_pages_that_code_and_scenarios_name_exist():
     assert named and [name for name in named if not (REPOSITORY / name).exists()] == []
 
 
-def test_the_journals_index_has_every_entry():
-    index = REPOSITORY / "journal/README.md"
+@pytest.mark.parametrize("folder", ["journal", "journal/bugs"])
+def test_the_journals_index_has_every_entry(folder):
+    index = REPOSITORY / folder / "README.md"
     assert {page.name for page in index.parent.glob("*.md")} - {index.name, *links(index)} == set()
 
 

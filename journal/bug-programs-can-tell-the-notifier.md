@@ -1,12 +1,0 @@
-# Programs can tell that skein has a seccomp notifier
-
-**Found by** an independent check run by a model.
-
-**How it showed.** Under a timer of 0.2 ms, Python's `os.set_blocking(1, False)` failed within 20,000 calls. A program that asked for a notifier of its own got `EBUSY`.
-
-**Cause.** [Such a request waits for init](output-that-does-not-block.md), and a signal can end that wait, as it did for [a choice of congestion control](bug-congestion-choice-fails-with-eintr.md).
-Linux allows one notifier among a process's filters. Filters without one are not affected.
-
-**Fix.** None yet. A filter that answers by itself would cure both, but cannot tell skein's pipe from a daemon's socket on descriptor 1.
-
-**Tests.** The last two in `tests/open_bugs/test_output_notifier.py`.
