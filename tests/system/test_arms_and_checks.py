@@ -100,6 +100,10 @@ def test_a_run_is_held_to_its_checks(skein):
     assert "has no number" in skein("run", "result/scenario.toml", "--offline", expect=CHECK_FAILED).stdout
 
 
+def test_an_empty_name_does_not_skip_the_arms_and_their_checks(skein):
+    assert "--arm" in sweep(skein, study(skein), "--arm", "", expect=BAD_INPUT).stderr
+
+
 def test_a_pair_that_sent_nothing_passes_no_check(skein):
     subjects = ("london -> new-york", "london -> london", "all pairs")
     checks = [{"subject": each, "measure": "throughput", "max": "1 Mbit/s"} for each in subjects]
@@ -139,6 +143,8 @@ def test_a_single_run_that_would_not_count_passes_no_check(skein, then):
         ('checks = [{ subject = "all pairs", measure = "mean delay" }]', "needs a limit"),
         ('checks = [{ subject = "call/stats.json", measure = "x", max = 1 }]', "no application"),
         ('checks = [{ subject = "traffic.0", measure = "loss", max = 0 }]', "is no subject"),
+        ('checks = [{ subject = "call/a->b", measure = "x", max = 1 }]', "no application"),
+        ('arms = [{ name = "a", set.checks = [], checks = [{ subject = "x" }] }]', "would replace these"),
         ('tolerance = { share = "1 %" }', "tolerance.error"),
     ],
 )

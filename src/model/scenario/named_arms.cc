@@ -51,7 +51,10 @@ std::vector<std::string> names_of_arms(const toml::table& scenario) {
   std::vector<std::string> names;
   for (Section* arm : top.tables("arms", {"name", "set", "checks"}, kMostArms)) {
     taken.add(names.emplace_back(read_name(*arm, "name", NameUse::kLabel)), arm->origin("name"));
-    if (const toml::table* set = arm->free_table("set"); set != nullptr && set->contains("seed"))
+    const toml::table* const set = arm->free_table("set");
+    if (set != nullptr && (*set)["checks"].is_array() && arm->has("checks"))
+      arm->refuse("checks", "set.checks would replace these too; list them there");
+    if (set != nullptr && set->contains("seed"))
       arm->refuse("set", "arms are paired by seed, so none can have its own; give seeds with --seeds");
     if (arm->has("checks") && !arm->is_list("checks")) arm->refuse("checks", "write checks = [{ ... }]");
   }

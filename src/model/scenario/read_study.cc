@@ -23,10 +23,10 @@ std::optional<MeasureCheck::Limit> read_limit(Section& section, std::string_view
   return MeasureCheck::Limit{*number, std::string{trimmed(text.substr(end))}};
 }
 
-// "a -> b" is easier to type.
+// "a -> b" is easier to type. An arrow after a slash is part of a file's name.
 std::string with_plain_arrow(std::string_view subject) {
   for (const std::string_view arrow : {"->", "→"}) {
-    const size_t at = subject.find(arrow);
+    const size_t at = subject.substr(0, subject.find('/')).find(arrow);
     if (at == subject.npos) continue;
     return fmt::format("{}{}{}", trimmed(subject.substr(0, at)), kPairArrow,
                        trimmed(subject.substr(at + arrow.size())));

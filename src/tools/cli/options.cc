@@ -29,6 +29,7 @@ void add_scenario_options(CLI::App& app, ScenarioOptions& options, std::vector<s
           ? app.add_option("--arm", *arms, "Do only this one of the scenario's arms; repeatable")
           : app.add_option("--arm", options.overrides.arm, "Take the settings of one of the scenario's arms");
   arm->type_name("NAME")->allow_extra_args(false);
+  arm->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
 }
 
 CLI::Option* add_cluster_option(CLI::App& app, std::filesystem::path& file) {
