@@ -53,4 +53,9 @@ With 2,000 bulk TCP users there, on antennas of 100 Mbit/s, `capacity` carried 1
 
 The guess was that a pass which one thread must make would be the slowest policy. It is the faster one here: most terminals only keep their satellite, and fewer satellites in use make a smaller table.
 
-All terminals begin with satellites that have just risen, so their handovers come in waves, as under `longest`. The first 120 s have hardly any.
+Over 60 slots the slowest but the first took 250 ms. With `max_terminals = 50`, three quarters of the terminals search in vain in every slot, and it takes 620 to 770 ms.
+
+In real time, on a quiet 32-core EPYC guest, both policies ran 23 s at `--scale 0.1` without the applications, three times in turns, each with another seed. All six runs were `valid`, with no late epoch.
+`spread` took 4.45 G hops and delivered 98.7%, and `capacity` 2.26 G and 99.99%. These runs were not replayed, and none had the applications or the full scale.
+
+All terminals begin with satellites that have just risen, so their handovers come in waves, as under `longest`. The first 120 s have hardly any. Over 15 minutes of orbit, at dilation 15, each terminal moved four times and 0.002% was lost.
