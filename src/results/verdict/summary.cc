@@ -287,7 +287,7 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
   if (header.format > 2 && (summary.verdict == Verdict::kUsable || summary.verdict == Verdict::kLate))
     summary.blame = find_blame(header, hosts);
   if (summary.verdict == Verdict::kLate && summary.answers_late > 0 && summary.reasons.size() == 1)
-    summary.blame = {Cause::kApplications, "",
+    summary.blame = {Blame::Cause::kApplications, "",
                      "The engine kept time, but the controller did not. Lengthen `routing.lag` and "
                      "`routing.period`, or run offline."};
   return summary;
