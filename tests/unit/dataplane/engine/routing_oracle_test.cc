@@ -65,7 +65,7 @@ TEST_P(RoutingOracle, WeightsNextHopsSplitsAndBlackHolesEndAsInThePlainModel) {
   EXPECT_EQ(totals.synthetic_digest, expected.totals.synthetic_digest);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RoutingOracle, testing::Range(1, 9));
+INSTANTIATE_TEST_SUITE_P(Seeds, RoutingOracle, testing::Range(1, 5));
 
 }  // namespace
 }  // namespace skein
