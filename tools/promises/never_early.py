@@ -32,7 +32,7 @@ def _light_time_ns(first: dict[str, Any], second: dict[str, Any]) -> float:
 
 def _rows(evidence: Evidence) -> Iterator[str]:
     result = evidence.result
-    places = {each["name"]: each for each in result.scenario.get("endpoints", []) if "lat" in each}
+    places = {name: each for name, each in result.entries.items() if "lat" in each}
     for row in result.packets:
         if row["fate"] != "delivered":
             continue

@@ -59,8 +59,18 @@ class Result:
 
     @property
     def endpoints(self) -> set[str]:
-        """One entry of the scenario may make many."""
-        return {str(row["node"]) for row in self.table("places") if row["kind"] == "endpoint"}
+        """One entry of the scenario may make many. A table that lacks one must not switch its checks off."""
+        listed = {str(row["node"]) for row in self.table("places") if row["kind"] == "endpoint"}
+        return listed | set(self.entries)
+
+    @property
+    def entries(self) -> dict[str, dict[str, Any]]:
+        """The scenario's endpoints, under their own names and those of their links."""
+        return {
+            each["name"] + ending: each
+            for each in self.scenario.get("endpoints", [])
+            for ending in ["", *(f".{link['name']}" for link in each.get("links", []))]
+        }
 
     @property
     def lost_hosts(self) -> set[str]:
