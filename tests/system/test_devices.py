@@ -20,7 +20,7 @@ def start(skein, endpoints, apps=(), hosts=2):
     settings["endpoints"] = [
         {
             "name": name,
-            **({"gateway": "g"} if name == "v" else {"lat": 47, "lon": 7}),
+            **({"gateway": "g"} if name == "v" else {} if "satellite" in own else {"lat": 47, "lon": 7}),
             "host": f"h{at % hosts}",
             **own,
         }
@@ -70,6 +70,30 @@ def test_devices_share_their_endpoints_link_with_or_without_nat(skein):
         7
     ], "the LAN's own traffic stays on it"
     assert skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
+
+
+def test_a_device_behind_nat_calls_a_fleet_from_its_dishs_second_address(skein):
+    """Only then does a UDP server that binds to no address answer from the fleet's."""
+    serving = skein("sky", skein.write(world()), "a", "--json").json()["satellites"][0]["satellite"]
+    endpoints = {
+        "a": {"devices": ["tv"], "nat": True},
+        "b": {"devices": ["phone"], "nat": True, "links": [{"name": "x", "ground": True}, {"name": "y"}]},
+        "cache": {"satellite": [serving]},
+    }
+    run = start(skein, endpoints, [{"on": ["v", "cache"], "command": SERVE}])
+    for device, seen in [("tv", "10.64.0.1 fd00::40:1 10.0.0.1"), ("phone", "10.64.0.5 fd00::40:5 10.0.0.3")]:
+        script = f"for to in 10.96.0.1 fd00::60:1 v; do {' '.join(PROBE)} ask $to; done"
+        assert on(skein, device, "sh", "-c", script).split() == seen.split()
+    said = skein("explain", finish(skein, run).folder, "--from", "b", "--to", "cache").stdout
+    pairs = [line.split(",")[0] for line in said.splitlines() if "sent in the whole run" in line]
+    assert pairs == [f"b.y > cache-{serving}".replace("/", "-")]
+
+
+def test_a_later_link_has_no_lan_so_nothing_for_one_goes_round_the_sky(skein):
+    run = start(skein, {"a": {"devices": ["tv"], "links": [{"name": "x"}, {"name": "y"}]}}, hosts=1)
+    on(skein, "v", "bash", "-c", "echo >/dev/udp/10.16.2.2/7; until ping -c 1 a.y; do :; done")
+    rows = [row for row in finish(skein, run).packets if row["dst_port"] == 7]
+    assert [(row["from"], row["detail"]) for row in rows] == [("v", "no_route")]
 
 
 @pytest.mark.parametrize(

@@ -9,6 +9,7 @@
 #include <linux/netlink.h>
 #include <net/if.h>
 
+#include <array>
 #include <system_error>
 
 #include "apps/sandbox/raw_netlink.hh"
@@ -65,12 +66,14 @@ std::string meta(nft_meta_keys key, nft_cmp_ops how, Value value) {
   return step("meta", word(NFTA_META_KEY, key) + word(NFTA_META_DREG, NFT_REG_1)) + compare(how, value);
 }
 
+std::string load(nft_payload_bases header, uint32_t offset, uint32_t size) {
+  return step("payload", word(NFTA_PAYLOAD_DREG, NFT_REG_1) + word(NFTA_PAYLOAD_BASE, header) +
+                             word(NFTA_PAYLOAD_OFFSET, offset) + word(NFTA_PAYLOAD_LEN, size));
+}
+
 std::string is_udp_to_ephemeral_port() {
   constexpr uint16_t kFirstEphemeralPort = 32'768;
-  return meta(NFT_META_L4PROTO, NFT_CMP_EQ, uint8_t{IPPROTO_UDP}) +
-         step("payload", word(NFTA_PAYLOAD_DREG, NFT_REG_1) +
-                             word(NFTA_PAYLOAD_BASE, NFT_PAYLOAD_TRANSPORT_HEADER) +
-                             word(NFTA_PAYLOAD_OFFSET, 2) + word(NFTA_PAYLOAD_LEN, 2)) +
+  return meta(NFT_META_L4PROTO, NFT_CMP_EQ, uint8_t{IPPROTO_UDP}) + load(NFT_PAYLOAD_TRANSPORT_HEADER, 2, 2) +
          compare(NFT_CMP_GTE, uint16_t{htons(kFirstEphemeralPort)});
 }
 
@@ -94,22 +97,60 @@ std::string nat_rules(int lan) {
   constexpr uint32_t kSourceNatPriority = 100;
   const std::string is_from_outside =
       meta(NFT_META_IIF, NFT_CMP_NEQ, lan) + meta(NFT_META_IIF, NFT_CMP_NEQ, if_nametoindex("lo"));
-  return message(NFNL_MSG_BATCH_BEGIN, 0, "") + add(NFT_MSG_NEWTABLE, text(NFTA_TABLE_NAME, kTable)) +
+  return add(NFT_MSG_NEWTABLE, text(NFTA_TABLE_NAME, kTable)) +
          chain("nat", NF_INET_POST_ROUTING, kSourceNatPriority) + chain("filter", NF_INET_LOCAL_IN, 0) +
          rule("nat",
               meta(NFT_META_IIF, NFT_CMP_EQ, lan) + meta(NFT_META_OIF, NFT_CMP_NEQ, lan) + step("masq", "")) +
-         rule("filter", is_from_outside + is_udp_to_ephemeral_port() + is_new() + drop(), NLM_F_ACK) +
-         message(NFNL_MSG_BATCH_END, 0, "");
+         rule("filter", is_from_outside + is_udp_to_ephemeral_port() + is_new() + drop(), NLM_F_ACK);
+}
+
+// iif lan oif link daddr PEERS snat to ADDRESS
+//
+// A new rule goes before those that are there. The prefix is of whole bytes.
+std::string alias_rule(int lan, int link, const StationAlias& alias) {
+  const bool is_ipv6 = alias.address.find(':') != std::string::npos;
+  const auto value = [&](const std::string& address, size_t size) {
+    std::array<char, sizeof(in6_addr)> bytes{};
+    inet_pton(is_ipv6 ? AF_INET6 : AF_INET, address.c_str(), bytes.data());
+    return attribute(NFTA_DATA_VALUE, {bytes.data(), size});
+  };
+  const size_t slash = alias.peers.find('/');
+  const auto prefix_bytes = static_cast<uint32_t>(std::stoul(alias.peers.substr(slash + 1)) / 8);
+  const uint8_t family = is_ipv6 ? NFPROTO_IPV6 : NFPROTO_IPV4;
+  const uint32_t destination_at = is_ipv6 ? 24 : 16;
+  const std::string is_for_peers =
+      load(NFT_PAYLOAD_NETWORK_HEADER, destination_at, prefix_bytes) +
+      step("cmp", word(NFTA_CMP_SREG, NFT_REG_1) + word(NFTA_CMP_OP, NFT_CMP_EQ) +
+                      nest(NFTA_CMP_DATA, value(alias.peers.substr(0, slash), prefix_bytes)));
+  const std::string translate =
+      step("immediate", word(NFTA_IMMEDIATE_DREG, NFT_REG_1) +
+                            nest(NFTA_IMMEDIATE_DATA,
+                                 value(alias.address, is_ipv6 ? sizeof(in6_addr) : sizeof(in_addr)))) +
+      step("nat", word(NFTA_NAT_TYPE, NFT_NAT_SNAT) + word(NFTA_NAT_FAMILY, family) +
+                      word(NFTA_NAT_REG_ADDR_MIN, NFT_REG_1));
+  return rule("nat",
+              meta(NFT_META_IIF, NFT_CMP_EQ, lan) + meta(NFT_META_OIF, NFT_CMP_EQ, link) +
+                  meta(NFT_META_NFPROTO, NFT_CMP_EQ, family) + is_for_peers + translate,
+              NLM_F_ACK);
+}
+
+void apply(const std::string& changes) try {
+  raw_netlink::ask(NETLINK_NETFILTER,
+                   message(NFNL_MSG_BATCH_BEGIN, 0, "") + changes + message(NFNL_MSG_BATCH_END, 0, ""),
+                   "set up NAT");
+} catch (const std::system_error& error) {
+  throw std::runtime_error(fmt::format(
+      "{}; `nat` needs the kernel's modules nf_tables, nft_chain_nat, nft_nat, nft_masq and nft_ct",
+      error.what()));
 }
 
 }  // namespace
 }  // namespace nft
 
-void translate_addresses_of(int lan) try {
-  raw_netlink::ask(NETLINK_NETFILTER, nft::nat_rules(lan), "set up NAT");
-} catch (const std::system_error& error) {
-  throw std::runtime_error(fmt::format(
-      "{}; `nat` needs the kernel's modules nf_tables, nft_chain_nat, nft_masq and nft_ct", error.what()));
+void translate_addresses_of(int lan) { nft::apply(nft::nat_rules(lan)); }
+
+void translate_to_alias(int lan, int link, const StationAlias& alias) {
+  nft::apply(nft::alias_rule(lan, link, alias));
 }
 
 }  // namespace skein

@@ -134,6 +134,10 @@ std::pair<Station, StationSockets> make_station(const StationSpec& spec, uint32_
                          {socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "open a socket"}};
   if (station.is_steered) sockets.tap = open_tap(station.interface);
   sockets.devices_listeners = make_devices(station);
+  if (owner != nullptr ? owner->has_nat : station.has_nat) {
+    for (const StationAlias& alias : station.aliases)
+      translate_to_alias(static_cast<int>(if_nametoindex(kLanInterface)), station.interface, alias);
+  }
   enter_network(hub);
   return {std::move(station), std::move(sockets)};
 }

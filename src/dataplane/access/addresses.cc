@@ -74,8 +74,8 @@ NodeId endpoint_at(const Network& network, const IpAddress& address) {
   if (const uint32_t fleet = number - kFleets - 1; fleet < network.scenario().fleets.size())
     return address == numbered(number, address.version) ? fleet_node(fleet) : kNoNode;
   if (const uint32_t router = (number - kFirstLanNumber) / kLanSize; router < network.endpoints()) {
-    const bool is_routed =
-        address == numbered(number, address.version) && !network.scenario().endpoints[router].has_nat;
+    const Endpoint& own = network.scenario().endpoints[router];
+    const bool is_routed = address == numbered(number, address.version) && !own.has_nat && !own.link.first;
     return is_routed ? network.terminal_node(router) : kNoNode;
   }
   const bool is_caller = number > kCallers && !network.scenario().fleets.empty();

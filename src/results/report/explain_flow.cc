@@ -101,17 +101,23 @@ std::set<std::string> endpoints_of(const fs::path& folder) {
   return names;
 }
 
+// An endpoint with links stands for them all, and so does a fleet for its endpoints. Each is named after it.
+std::set<std::string> chosen_by(const std::string& name, const std::set<std::string>& endpoints) {
+  if (name.empty()) return endpoints;
+  if (endpoints.contains(name)) return {name};
+  std::set<std::string> chosen;
+  for (const std::string& each : endpoints)
+    if (each.starts_with(name + '.') || each.starts_with(name + '-')) chosen.insert(each);
+  if (!chosen.empty()) return chosen;
+  throw InputError(
+      fmt::format("this run has no endpoint {}; {}", excerpt(name),
+                  suggest(name, std::vector<std::string_view>(endpoints.begin(), endpoints.end()))));
+}
+
 std::map<Ends, Flow> read_flows(const fs::path& folder, const FlowQuery& query) {
   const std::set<std::string> endpoints = endpoints_of(folder);
-  for (const std::string& name : {query.from, query.to}) {
-    if (name.empty() || endpoints.contains(name)) continue;
-    throw InputError(
-        fmt::format("this run has no endpoint {}; {}", excerpt(name),
-                    suggest(name, std::vector<std::string_view>(endpoints.begin(), endpoints.end()))));
-  }
-  const auto matches = [&](const std::string& name, const std::string& wanted) {
-    return wanted.empty() ? endpoints.contains(name) : name == wanted;
-  };
+  const std::set<std::string> senders = chosen_by(query.from, endpoints),
+                              receivers = chosen_by(query.to, endpoints);
   const ResultTable table(folder / "packets.csv",
                           {"id", "from", "to", "sent_ns", "due_ns", "released_ns", "fate", "detail", "node",
                            "propagation_ns", "wait_ns"},
@@ -120,7 +126,7 @@ std::map<Ends, Flow> read_flows(const fs::path& folder, const FlowQuery& query) 
     std::map<Ends, Flow> flows;
     while (packet.next()) {
       const Ends ends(packet.text("from"), packet.text("to"));
-      if (!matches(ends.first, query.from) || !matches(ends.second, query.to)) continue;
+      if (!senders.contains(ends.first) || !receivers.contains(ends.second)) continue;
       Flow& flow = flows[ends];
       const RunTime sent = run_time(packet.integer("sent_ns"));
       const bool is_inside = sent >= query.start && sent < query.end;

@@ -44,7 +44,10 @@ class SkyCommand final : public Command {
   NodeId find_endpoint(const Network& network) const {
     const std::optional<NodeId> node = network.find(endpoint_);
     if (!node) throw InputError(network.explain_unknown(endpoint_));
-    if (network.is_router(*node) || network.is_server(*node) || network.is_ground_link(*node))
+    if (network.is_ground_link(*node))
+      throw InputError(
+          fmt::format("{} is a ground link, and chooses no satellite; name a dish", network.name(*node)));
+    if (network.is_router(*node) || network.is_server(*node))
       throw InputError(fmt::format("{} chooses no satellite; name an endpoint with lat and lon", endpoint_));
     return *node;
   }
