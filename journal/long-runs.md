@@ -26,6 +26,7 @@ On a quiet EPYC guest with 32 cores and a warm cache. Three runs of each, in tur
 | `explain FOLDER ID` | 0.6 s each | 0.02 s each |
 
 Those saved the run again after its revision was deleted. The run itself ended 1.95 s after its part was closed. `packets.csv` has the same bytes as before.
+With another seed on four hosts, in one run, saving took 2.3 s, `explain` 0.04 and 0.07 s, and a later `fetch` 8.8 s. That offline run itself took 151 s, against 63 s on one host.
 
 | a replay of 10 million, one run each | 6 workers | 12, the default | 20 |
 |---|---|---|---|
@@ -64,6 +65,7 @@ A folder has no index, since that would be a new file in every stored result. `p
 The first guess was that parsing took most of the time. But the same packets took 73 s in an offline run alone, on one worker, since workers went by the synthetic load.
 A host now has one for each 250,000 packets, up to 12, and half as many tasks share its endpoints. In a profile, the general rule for buckets had the largest share of a real hop: with a burst, it looked up the bucket's past rates each time.
 
+With another seed, four replays took 15.3 to 16.3 s, and two on only 16 cores 13.7 and 13.9 s. Why fewer cores are quicker is not known. Cutting the tables on several threads changed nothing there, and nor did leaving scratch tables unsynced.
 With 12 workers the engine takes 7 s of the 16. A replay of a heavy synthetic load takes as long as that load does.
 
 `explain` of a flow still needs all of `packets.csv`. In pieces, 10 million rows took 5.7 s on three busy cores, against 10.6 s.
