@@ -110,6 +110,11 @@ def test_weights_by_load_give_one_answer_on_any_hosts(skein):
     [
         ("sys.exit(3)", "exited with status 3"),
         ("print('hello')", "is not a JSON object"),
+        ("print('{}')", "more answers than it had views"),
+        (
+            "answer = {'next_hops': [{'node': 's/0/0', 'destination': 'g', 'next': 's/0/1', 'share': 0}]}",
+            "next_hops[0]: every share",
+        ),
         (
             "answer = {'weights': [{'from': 's/0/0', 'to': 'x', 'weight': 1}]}",
             "at 1 s: weights[0]: no endpoint",
@@ -118,7 +123,7 @@ def test_weights_by_load_give_one_answer_on_any_hosts(skein):
 )
 def test_one_that_fails_leaves_its_routes_in_force(skein, line, cause):
     routing = controller(skein, "answer = CLOSE", f"if number == 1: {line}")
-    run = skein.start_run(ring(5, duration="4 s", routing=routing), "--offline", "--hosts", 2)
+    run = skein.start_run(ring(5, duration="4 s", routing=routing, grace="20 s"), "--offline", "--hosts", 2)
     result = run.result(APP_FAILED)
     assert cause in run.output and [app["name"] for app in result.summary["apps"]] == ["controller"]
     assert [row["packets"] > 0 for row in loads_of(result, SHORT)] == [True, False, False, False]

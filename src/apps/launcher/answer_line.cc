@@ -92,6 +92,9 @@ AnswerCells cells_of(const Json& row, const std::vector<AnswerColumn>& columns) 
   AnswerCells cells;
   for (const auto& [key, value] : row.get_ref<const Json::object_t&>())
     cells[position_of(columns, key)] = cell_of(value);
+  // Elsewhere a null undoes a row, so it must not pass for an `up` that is left out, which makes the link.
+  if (const auto up = row.find("up"); up != row.end() && up->is_null())
+    throw InputError("up must be true or false");
   for (size_t at = 0; at < columns.size(); ++at) {
     if (cells[at].empty() && !columns[at].is_optional && !row.contains(columns[at].name))
       throw InputError(fmt::format("it has no {}", columns[at].name));
@@ -108,6 +111,9 @@ ControllerAnswer read_answer_line(const Network& network, std::string_view line)
       {"links", {{"a"}, {"b"}, {"up", true}}, add_link},
       {"terminals", {{"terminal"}, {"satellite"}}, add_terminal}};
   const Json json = Json::parse(line, nullptr, false);
+  if (json.is_discarded() && line.starts_with('{') &&
+      std::min(line.find("Infinity"), line.find("NaN")) != std::string_view::npos)
+    throw InputError(R"(JSON has no Infinity and no NaN; to close a link, give it the weight "inf")");
   if (!json.is_object())
     throw InputError(
         fmt::format("{} is not a JSON object; print anything else to standard error", excerpt(line)));
@@ -125,6 +131,7 @@ ControllerAnswer read_answer_line(const Network& network, std::string_view line)
       }
     }
   }
+  check_agreement(network, answer.routes);
   return answer;
 }
 

@@ -76,6 +76,7 @@ ControllerProgram::~ControllerProgram() {
 
 std::optional<ControllerAnswer> ControllerProgram::answer(const NetworkView& view) {
   const std::optional<std::string> line = exchange(view_line(setup_.network, view));
+  owes_line_ = !line;
   has_left_ = !line && !stop_.stop_requested();
   if (!line) return std::nullopt;
   try {
@@ -138,6 +139,13 @@ bool ControllerProgram::has_exited() {
   return status_.has_value();
 }
 
+// Returns whether that had an answer which no view asked for.
+bool ControllerProgram::drop_received() {
+  const size_t owed_end = owes_line_ ? received_.find('\n') : 0;
+  owes_line_ = owed_end == std::string::npos;
+  return std::exchange(received_, {}).find('{', owed_end) != std::string::npos;
+}
+
 // As with any application, no status counts once it has been told to end.
 AppExit ControllerProgram::end() {
   const bool was_told = !has_left_ && !has_exited();
@@ -146,15 +154,25 @@ AppExit ControllerProgram::end() {
   // One that has closed its output is about to exit, and its status matters.
   const Steady::time_point deadline =
       Steady::now() + (was_told ? grace : std::max<Nanos>(grace, std::chrono::seconds{2}));
+  bool has_extra = false;
   while (!has_exited() && Steady::now() < deadline) {
     if (!output_ || !receive_some()) std::this_thread::sleep_for(kBetweenLooks);
-    received_.clear();
+    has_extra |= drop_received();
   }
   const bool is_killed = !status_;
   if (is_killed) ::kill(-process_, SIGKILL);
   const int status = status_ ? *status_ : status_.emplace(wait_for_child(process_));
   lifeline_ = {};
-  return {.name = setup_.name, .status = status, .failed = status != 0 && !was_told, .killed = is_killed};
+  if (output_) receive_some();
+  has_extra |= drop_received();
+  return {.name = setup_.name,
+          .status = status,
+          .failed = has_extra || (status != 0 && !was_told),
+          .killed = is_killed,
+          .cause = has_extra
+                       ? "wrote more answers than it had views, so some may have held too late; write one "
+                         "line for each view, and anything else to standard error"
+                       : ""};
 }
 
 }  // namespace skein

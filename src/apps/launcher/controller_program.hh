@@ -33,6 +33,7 @@ class ControllerProgram final : public Controller {
   void send_some(std::string_view& rest);
   bool receive_some();
   bool has_exited();
+  bool drop_received();
 
   const ControllerSetup setup_;
   const std::stop_token stop_;
@@ -41,6 +42,7 @@ class ControllerProgram final : public Controller {
   pid_t process_ = 0;
   std::optional<int> status_;
   std::string received_;
+  bool owes_line_ = false;
   bool has_left_ = false;  // By itself, with a view unanswered.
 };
 

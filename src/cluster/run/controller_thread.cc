@@ -49,7 +49,7 @@ void ControllerThread::run(const std::stop_token& stop) {
   give({.is_last = true});
   AppExit exit = program ? program->end() : AppExit{setup_.name};
   exit.failed |= !cause.empty();
-  exit.cause = cause;
+  if (!cause.empty()) exit.cause = cause;
   if (program || exit.failed) recorder_.report(exit);
 }
 

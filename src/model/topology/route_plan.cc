@@ -120,6 +120,21 @@ void check_together(const Network& network, std::span<const NextHop> rows) {
   }
 }
 
+template <typename Row>
+void check_each_key(const Network& network, const std::vector<Row>& rows, std::string_view table) {
+  std::vector<Row> sorted = rows;
+  std::ranges::sort(sorted, {}, &Row::key);
+  for (auto first = sorted.cbegin(), end = first; first != sorted.cend(); first = end) {
+    while (end != sorted.cend() && end->key() == first->key()) ++end;
+    try {
+      check_together(network, std::span<const Row>{first, end});
+    } catch (const InputError& error) {
+      const auto blamed = std::ranges::find(rows, first->key(), &Row::key);
+      throw InputError(fmt::format("{}[{}]: {}", table, blamed - rows.begin(), error.what()));
+    }
+  }
+}
+
 // Within an epoch, the rows of a key's last time replace the others. Returns where those were written.
 template <typename Row>
 std::vector<const RouteFile::Row*> plan_rows(const Network& network, const RouteFile& file,
@@ -233,6 +248,11 @@ void check_row(const Network& network, const NextHop& row) {
   if (row.next == NextHop::kShortest || row.next == NextHop::kNowhere) return;
   if (network.is_router(row.next) || row.next != row.destination)
     require_link_ends(network, row.node, row.next);
+}
+
+void check_agreement(const Network& network, const RouteRows& rows) {
+  check_each_key(network, rows.weights, "weights");
+  check_each_key(network, rows.next_hops, "next_hops");
 }
 
 LinkWeight read_weight(const Network& network, std::string_view from, std::string_view to,

@@ -41,5 +41,7 @@ NextHop read_next_hop(const Network& network, std::string_view node, std::string
 // Those checks of theirs that need no names. They require nodes that the network has.
 void check_row(const Network& network, const LinkWeight& row);
 void check_row(const Network& network, const NextHop& row);
+// Refuses rows that start together and contradict each other, as "weights[N]: ..." or "next_hops[N]: ...".
+void check_agreement(const Network& network, const RouteRows& rows);
 
 }  // namespace skein
