@@ -67,3 +67,15 @@ packets, in the same file, and reads them 3 s before they hold, so its memory do
 
 - `run --packets` is a replay inside, so it looked for recorded answers, found none, and ran without the controller.
 - A test expected every packet to take one of a ring's two ways. One that is under way when an answer holds turns round, and takes 18 hops.
+- An answer's rows were checked one by one, and a file's together too. So shares that were all 0, or a null `next` beside `drop`, sent packets by the shortest path under `valid`. Both now pass `check_together`. `"up": null` made a link, though null undoes every other row, and is refused.
+- One spare line put every later answer off by a period, under `valid`. Refusing output that is there before a view would depend on the scheduler, and making answers repeat `time_ns` would burden every controller. So lines are counted against views as the program ends.
+- The Python class could not close a link, since JSON has no infinity. It writes `"inf"`.
+
+## Under faults
+
+Models ran these on one machine, with a controller whose answer shows in each packet's fate. No host applied a wrong answer.
+
+| trial | outcome |
+|---|---|
+| Its host or another killed, or paused for 1.7 s or 6 s; two hosts killed; live events; a stop; the program killed. Each in real time and offline, and a slow answer in real time | All 21 ended with a result. Each replay had the same fate, node, time and hops for every real packet, but for one run, whose paused host logged `host_lost` |
+| Random weights, shares, links and satellites drawn from each view, or the balancer, with failures, `convergence` and `isl.setup` | Nine scenarios each had one digest, the same packets and one `loads.csv` on 1, 3 and 5 hosts. Six more, in real time with live failures, replayed |

@@ -2,6 +2,7 @@
 
 import abc
 import json
+import math
 import os
 import sys
 from typing import Literal, TypedDict
@@ -58,9 +59,14 @@ class Answer:
 
     def __init__(self) -> None:
         self.rows: dict[str, list[dict[str, object]]] = {}
+        self._weights: dict[tuple[str, str], dict[str, object]] = {}
 
     def set_weight(self, from_: str, to: str, weight: float | None) -> None:
-        self._add("weights", {"from": from_, "to": to, "weight": None if weight is None else float(weight)})
+        """Infinity closes the link. The last call for a direction counts."""
+        row = self._weights.setdefault((from_, to), {"from": from_, "to": to})
+        if "weight" not in row:
+            self._add("weights", row)
+        row["weight"] = None if weight is None else "inf" if weight == math.inf else float(weight)
 
     def set_next_hop(self, node: str, destination: str, next: str | None, share: float | None = None) -> None:
         """Several calls with a `share` split the flows."""

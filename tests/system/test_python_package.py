@@ -172,6 +172,13 @@ def test_a_controller_answers_each_view_whatever_it_prints(package):
     assert list(map(json.loads, done.stdout.splitlines())) == [{}, {"weights": weights}]
 
 
+def test_a_links_last_weight_counts_and_infinity_closes_it(package):
+    answer = package.Answer()
+    answer.set_weight("a", "b", 2)
+    answer.set_weight("a", "b", numpy.inf)
+    assert answer.rows == {"weights": [{"from": "a", "to": "b", "weight": "inf"}]}
+
+
 STEERING = """
 import os, skein, beside
 
