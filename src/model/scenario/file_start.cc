@@ -10,22 +10,53 @@ namespace {
 
 bool overlap(const DateSpan& a, const DateSpan& b) { return a.first <= b.last && b.first <= a.last; }
 
+bool may_differ_by_zone(const DateSpan& a, const DateSpan& b) {
+  return a.has_zone != b.has_zone && std::chrono::abs(a.first - b.first) >= std::chrono::minutes{30};
+}
+
+bool have_like_offsets(const FileStart& a, const FileStart& b) {
+  return a.is_given == b.is_given && a.offset.time == b.offset.time;
+}
+
 // Clocks that are this near agree, as far as a vehicle's place goes.
 constexpr Nanos kSameMoment = std::chrono::seconds{1};
 
 }  // namespace
 
-// One draw serves an endpoint's trace and its track, so that equal ranges keep them in step.
-FileStart read_file_start(const Scenario& scenario, Section& section, std::string_view key) {
+// One draw serves an endpoint's traces and its track, so that equal ranges keep them in step.
+FileStart read_file_start(const Scenario& scenario, Section& section, std::string_view key,
+                          const SharedStart& shared) {
   if (!section.has(key)) return {};
   return {read_drawn_time(section, key, {Dimension::kTime, "0 s", "365 d"},
-                          key_of(scenario.seed, Purpose::kFileOffset, scenario.endpoints.size())),
+                          key_of(scenario.seed, Purpose::kFileOffset, shared.endpoint)),
           true};
+}
+
+std::optional<OrbitTime> common_date(std::vector<FileStart> starts) {
+  std::erase_if(starts, [](const FileStart& start) { return !start.dated; });
+  std::optional<OrbitTime> latest;
+  for (const FileStart& one : starts) {
+    const DateSpan& own = one.dated.value().dates;
+    for (const FileStart& other : starts) {
+      const DateSpan& dates = other.dated.value().dates;
+      if (!have_like_offsets(one, other) || !overlap(own, dates) || may_differ_by_zone(own, dates))
+        return std::nullopt;
+    }
+    latest = std::max(latest, std::optional{own.first + one.offset.time});
+  }
+  return latest;
+}
+
+void move_on(FileStart& start, const SharedStart& shared) {
+  if (!start.dated || !shared.date) return;
+  const Nanos lead = *shared.date - (start.dated->dates.first + start.offset.time);
+  start.offset.time += lead;
+  start.offset.most += lead;
 }
 
 void put_in_step(Reading& reading, FileStart& track, FileStart& trace) {
   if (!track.dated || !trace.dated) return;
-  const bool start_alike = track.is_given == trace.is_given && track.offset.time == trace.offset.time;
+  const bool start_alike = have_like_offsets(track, trace);
   if (start_alike && overlap(track.dated->dates, trace.dated->dates) && reading.scenario.time.dilation != 1) {
     InputFile file{trace.dated->name, {}, reading.scenario.format};
     file.reject(
@@ -49,7 +80,7 @@ void put_in_step(Reading& reading, FileStart& track, FileStart& trace) {
     file.warn(apart + ", which has ended by then, so each counts from its own first row");
   } else if (file.format < 4) {
     file.warn_of_format(apart + ", but each counts from its own first row");
-  } else if (first.has_zone != second.has_zone && lead >= std::chrono::minutes{30}) {
+  } else if (may_differ_by_zone(first, second)) {
     file.reject(apart + ", but only one has a time zone; give both their zones, or set trace_offset alone",
                 4);
   } else {

@@ -12,8 +12,19 @@ struct FileStart {
   std::optional<DatedFile> dated;
 };
 
+// What the files of all an endpoint's links have in common.
+struct SharedStart {
+  size_t endpoint = 0;            // Its position, which keys the draw of an offset.
+  std::optional<OrbitTime> date;  // Where the run starts in those that have dates, offsets included.
+};
+
 // Reads `track_offset` or `trace_offset`.
-FileStart read_file_start(const Scenario& scenario, Section& section, std::string_view key);
+FileStart read_file_start(const Scenario& scenario, Section& section, std::string_view key,
+                          const SharedStart& shared);
+// When all the dated ones have begun. None unless they were recorded together, and have like offsets.
+std::optional<OrbitTime> common_date(std::vector<FileStart> starts);
+// Moves a dated file on to the shared date, if there is one.
+void move_on(FileStart& start, const SharedStart& shared);
 // Moves the earlier of two dated files on to where the other starts, unless their offsets differ.
 void put_in_step(Reading& reading, FileStart& track, FileStart& trace);
 // Warns if another endpoint's file was recorded at the same time, but is at another date when the run starts.

@@ -78,6 +78,7 @@ LinkReader::LinkReader(Reading& reading, Section& section, Names& host_names, En
       "links", joined(joined(keys_of_any_link(), keys_only_of_dish()), keys_only_of_ground()), kMostLinks);
   if (links_.empty())
     section.refuse("links", R"(this is empty; add one, like { name = "dish" }, or remove it)");
+  start_ = find_shared_start(reading, section, links_, common_);
   endpoint = read_link(*links_.front());
   reading.endpoints.add_alias(endpoint.name, links_.front()->origin("name"), positions_.front());
 }
@@ -95,12 +96,12 @@ Endpoint LinkReader::read_link(Section& link) {
                 "only a ground link has this; add ground = true, or use up_rate, down_rate, access_delay and "
                 "access_jitter");
     read_dish_shells(link, endpoint.dish);
-    read_place_and_link(reading_, section_, link, common_.settings, endpoint);
+    read_place_and_link(reading_, section_, link, common_.settings, start_, endpoint);
     return endpoint;
   }
   link.forbid(keys_only_of_dish(), "only a dish has this; a ground link has rate, delay and jitter");
   endpoint.ground_delay = link.time("delay", kDelays, "2 ms");
-  read_place_and_link(reading_, section_, link, read_both_ways(link), endpoint);
+  read_place_and_link(reading_, section_, link, read_both_ways(link), start_, endpoint);
   if (!endpoint.up_trace.delay_ns.empty()) link.forbid({"jitter"}, "the trace gives the delay; remove this");
   return endpoint;
 }
@@ -113,7 +114,7 @@ void LinkReader::add_later_links() {
     added.link.first = positions_.front();
     reading_.endpoints.add(added.name, links_[rank]->origin("name"));
   }
-  if (section_.has("track")) share_track();
+  if (section_.has("track")) require_one_track();
   for (size_t rank = 0; rank < links_.size(); ++rank) {
     Section& link = *links_[rank];
     Endpoint& endpoint = endpoints[positions_[rank]];
@@ -123,24 +124,18 @@ void LinkReader::add_later_links() {
   }
 }
 
-// A trace with dates may have moved its link along the track, and the others must go with it.
-void LinkReader::share_track() {
-  std::vector<Endpoint>& endpoints = reading_.scenario.endpoints;
-  const Endpoint* traced = nullptr;
-  for (size_t rank = 0; rank < links_.size(); ++rank) {
-    if (!links_[rank]->has("trace")) continue;
-    const Endpoint& own = endpoints[positions_[rank]];
-    if (traced != nullptr && traced->track.front().time != own.track.front().time)
-      links_[rank]->refuse("trace",
-                           fmt::format("by its dates this starts elsewhere on the track than that of "
-                                       "{}; give each link a trace_offset",
-                                       traced->name));
-    traced = &own;
-  }
+// Files that have no date in common may each have moved their link to another part of the track.
+void LinkReader::require_one_track() const {
+  const std::vector<Endpoint>& endpoints = reading_.scenario.endpoints;
+  const Endpoint& first = endpoints[positions_.front()];
   for (const uint32_t position : positions_) {
-    if (traced == nullptr || traced == &endpoints[position]) continue;
-    endpoints[position].track = traced->track;
-    endpoints[position].place = traced->place;
+    if (endpoints[position].track.front().time == first.track.front().time) continue;
+    section_.refuse(
+        "track",
+        fmt::format(
+            "by their traces' dates, {} and {} start at different places on this; give the track and all "
+            "traces the same offset if they were recorded together, or else give only the traces one",
+            first.name, endpoints[position].name));
   }
 }
 

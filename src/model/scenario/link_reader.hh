@@ -1,6 +1,6 @@
 #pragma once
 
-#include "model/scenario/reading.hh"
+#include "model/scenario/file_start.hh"
 
 namespace skein {
 
@@ -15,13 +15,14 @@ class LinkReader {
 
  private:
   Endpoint read_link(Section& link);
-  void share_track();
+  void require_one_track() const;
   void read_avoided(size_t rank);
 
   Reading& reading_;
   Section& section_;
   Names& host_names_;
   Endpoint common_;
+  SharedStart start_;
   std::vector<Section*> links_;
   std::vector<uint32_t> positions_;  // Of each, in Scenario::endpoints.
   Names names_{"link"};

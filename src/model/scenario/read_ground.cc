@@ -166,7 +166,9 @@ Endpoint read_endpoint(Reading& reading, Section& section, Names& host_names) {
   } else {
     section.forbid({"ground_delay"}, "only a server has this; add gateway or pop, or use access_delay");
     read_dish_shells(section, endpoint.dish);
-    if (!section.has("links")) read_place_and_link(reading, section, section, reading.terminal, endpoint);
+    if (!section.has("links"))
+      read_place_and_link(reading, section, section, reading.terminal, {reading.scenario.endpoints.size()},
+                          endpoint);
   }
   if (section.has("host")) endpoint.host = read_name(section, "host", NameUse::kLabel);
   return endpoint;

@@ -165,8 +165,9 @@ BothWays read_line_traces(Reading& reading, Section& section, Nanos run_end) {
   return trace;
 }
 
-BothWays read_trace(Reading& reading, Section& section, const Endpoint& endpoint, FileStart& start) {
-  start = read_file_start(reading.scenario, section, "trace_offset");
+BothWays read_trace(Reading& reading, Section& section, const Endpoint& endpoint, const SharedStart& shared,
+                    FileStart& start) {
+  start = read_file_start(reading.scenario, section, "trace_offset", shared);
   const Nanos run_end = start.offset.time + reading.scenario.duration;
   if (!section.has_text("trace")) {
     section.forbid({"trace_holes"}, "only a table has holes; remove this");
@@ -243,11 +244,12 @@ void read_notice_gaps(Section& section, Endpoint& endpoint) {
   endpoint.least_noticed_gap = section.time("notice_gaps", {Dimension::kTime, "1 ms", "60 s"});
 }
 
-std::vector<Waypoint> read_track(Reading& reading, Section& section, FileStart& start) {
+std::vector<Waypoint> read_track(Reading& reading, Section& section, const SharedStart& shared,
+                                 FileStart& start) {
   section.forbid({"lat", "lon", "city"}, "track gives the place already; keep one or the other");
   const TimeSettings& time = reading.scenario.time;
   const Nanos run_end = time.orbit_time(RunTime{reading.scenario.duration}) - time.orbit_time(RunTime{});
-  start = read_file_start(reading.scenario, section, "track_offset");
+  start = read_file_start(reading.scenario, section, "track_offset", shared);
   return reading.read_file(section, "track", [&](InputFile& file) {
     FileTrack track = parse_track(file);
     // Under a frozen sky every track stands still.
@@ -270,23 +272,36 @@ void start_on_track(const Reading& reading, const Section& section, const DrawnT
 }  // namespace
 
 void read_place_and_link(Reading& reading, Section& place, Section& section,
-                         const TerminalSettings& inherited, Endpoint& endpoint) {
+                         const TerminalSettings& inherited, const SharedStart& shared, Endpoint& endpoint) {
   FileStart track_start, trace_start;
   if (place.has("track")) {
-    endpoint.track = read_track(reading, place, track_start);
+    endpoint.track = read_track(reading, place, shared, track_start);
   } else {
     endpoint.place = read_place(place);
   }
   endpoint.settings = read_endpoint_settings(section, inherited, phase_key(reading.scenario));
   read_obstructions(reading, section, endpoint.settings);
   if (section.has("trace")) {
-    BothWays trace = read_trace(reading, section, endpoint, trace_start);
+    BothWays trace = read_trace(reading, section, endpoint, shared, trace_start);
     put_in_step(reading, track_start, trace_start);
+    move_on(trace_start, shared);
     follow_trace(reading, section, std::move(trace), trace_start.offset, endpoint);
   }
   if (section.has("notice_gaps")) read_notice_gaps(section, endpoint);
+  move_on(track_start, shared);
   if (!endpoint.track.empty()) start_on_track(reading, section, track_start.offset, endpoint);
   compare_with_other_endpoints(reading, track_start.dated ? track_start : trace_start);
+}
+
+SharedStart find_shared_start(Reading& reading, Section& place, const std::vector<Section*>& links,
+                              const Endpoint& endpoint) {
+  SharedStart shared{reading.scenario.endpoints.size()};
+  std::vector<FileStart> starts;
+  if (place.has("track")) read_track(reading, place, shared, starts.emplace_back());
+  for (Section* link : links)
+    if (link->has("trace")) read_trace(reading, *link, endpoint, shared, starts.emplace_back());
+  shared.date = common_date(std::move(starts));
+  return shared;
 }
 
 // It goes by the outcome, so that hosts and replays, which read the resolved scenario, say the same.

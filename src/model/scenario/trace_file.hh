@@ -1,13 +1,17 @@
 #pragma once
 
-#include "model/scenario/reading.hh"
+#include "model/scenario/file_start.hh"
 
 namespace skein {
 
 // Reads a terminal's place or `track` from `place`. From `section`, which may be the same, it reads the
 // link's settings and its `trace`, which replaces some of them.
 void read_place_and_link(Reading& reading, Section& place, Section& section,
-                         const TerminalSettings& inherited, Endpoint& endpoint);
+                         const TerminalSettings& inherited, const SharedStart& shared, Endpoint& endpoint);
+// Looks at the dates of the track in `place`, and of the traces of its `links`. The endpoint is the
+// scenario's next.
+SharedStart find_shared_start(Reading& reading, Section& place, const std::vector<Section*>& links,
+                              const Endpoint& endpoint);
 // Once all endpoints are read.
 void warn_of_traced_outages(Reading& reading);
 
