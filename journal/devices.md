@@ -22,6 +22,11 @@ The rules go to nftables through netlink. Running `nft` would need that package 
 Masquerading alone is known to defeat hole punching: a peer's packet that comes first is remembered as one for the router, and the device's own then gets another port. So a second rule drops unasked UDP for ephemeral ports before it is remembered. The test punches a hole between two NATs, with one side starting first.
 IPv6 is translated too, or ICE would go round the NAT.
 
+## Calling a fleet
+
+A model that tested the feature had every namespace of one scenario ask every name over UDP. No device got an answer from a fleet. Masquerading gave the call the link's first address, so the server answered from its own, and the NAT knew no such flow.
+Each dish now has a rule that gives such a call its second address. Without `nat` a device keeps its own, and the server must answer from the address that was called: translating there would need nftables where the scenario asked for none.
+
 ## `skein attach`
 
 | option | why not |

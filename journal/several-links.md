@@ -77,6 +77,11 @@ Where a user may not set the path manager up, skein switches MPTCP off, since it
 
 That run was `late`, and its replay was identical.
 
+## Dated traces
+
+At first each link put its own trace in step with the track, and links that then disagreed were refused. But two logs of one drive never begin together, and the refusal's advice, an offset for each, parted them from the track. Without a track they ran 10 s apart in a trial.
+Now the reader looks at all the dates first, and every file starts at the latest. Offsets are drawn by the endpoint's number, not the link's. `test_links_in_step.py` holds this.
+
 ## What it costs
 
 | | without | with |
