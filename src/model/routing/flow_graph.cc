@@ -165,11 +165,12 @@ Spread FlowGraph::route(const Commodity& commodity, double share, bool minds_loa
   for (const Commodity::Source& source : commodity.sources)
     carried[source.router] = std::ceil(share * source.bps);
   Spread spread;
-  for (auto router = settled_.rbegin(); router != settled_.rend(); ++router) {
-    if (carried[*router] == 0) continue;
-    const uint32_t arc = next_[*router];
-    spread.push_back({arc, carried[*router]});
-    if (is_link(arc)) carried[index_of(slot_.links[arc].to)] += carried[*router];
+  std::ranges::reverse(settled_);
+  for (const uint32_t router : settled_) {
+    if (carried[router] == 0) continue;
+    const uint32_t arc = next_[router];
+    spread.push_back({arc, carried[router]});
+    if (is_link(arc)) carried[index_of(slot_.links[arc].to)] += carried[router];
   }
   return spread;
 }
