@@ -38,6 +38,8 @@ struct Reserve {
 };
 
 struct HostReserved {
+  using ComesFromOldHosts = void;
+
   uint64_t least_order = 0;  // For RunPlan::order.
   uint32_t cores = 0;        // Those that it plans its threads by, without --cores.
   double memory_bytes = 0;
@@ -99,6 +101,8 @@ struct AskStatus {
 };
 
 struct Status {
+  using ComesFromOldHosts = void;
+
   enum class State : uint8_t {
     kIdle,
     kStarting,

@@ -21,7 +21,11 @@ template <typename T>
 T decode_fields(std::string_view bytes) {
   T value;
   PreviousWords none{};
-  if (!FieldDecoder(bytes, none).take(value)) throw WireError("a message is malformed");
+  FieldDecoder decoder(bytes, none);
+  // `cluster down` reads some messages from hosts of earlier releases, which lack the later fields.
+  constexpr bool kMayBeShort = requires { typename T::ComesFromOldHosts; };
+  if (!(kMayBeShort ? decoder.take_record(value) : decoder.take(value)))
+    throw WireError("a message is malformed");
   return value;
 }
 
