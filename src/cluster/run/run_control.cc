@@ -22,7 +22,7 @@ void LocalWork::start_control(const Cores& cores) {
   control_->ask_ahead();
 }
 
-void LocalWork::hear(HostId from, const LoadReport& report) {
+void LocalWork::take_loads(HostId from, const LoadReport& report) {
   if (control_) control_->hear(from, report);
 }
 
@@ -46,7 +46,7 @@ void LocalWork::report_loads(std::span<const LinkLoads> shares) {
   constexpr size_t kMostInMessage = 100'000;
   LoadReport report{{shares.front().start, shares.front().end}};
   const auto send = [&] {
-    hear(self_, report);
+    take_loads(self_, report);
     if (plan_.hosts.size() > 1) peers_.broadcast(report);
     report.loads = {report.loads.start, report.loads.end};
   };

@@ -76,7 +76,7 @@ class RunWork {
   // Whether a host is to give all its satellites away, at a time that the run has yet to reach.
   virtual bool awaits_relief() { return false; }
 
-  virtual void hear(HostId /*from*/, const LoadReport& /*report*/) {}
+  virtual void take_loads(HostId /*from*/, const LoadReport& /*report*/) {}
   // What the controller has for the log, given the hosts that it has up and the peers that are lost.
   virtual std::optional<LoggedAnswer> next_answer(HostSet /*up*/, HostSet /*lost*/) { return std::nullopt; }
   // The log will take no more of those.

@@ -1,5 +1,7 @@
 #include "dataplane/edge/entry_feed.hh"
 
+#include <utility>
+
 #include "base/errors.hh"
 
 namespace skein {

@@ -1,5 +1,6 @@
 #include "dataplane/scheduler/scheduler.hh"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "model/scenario/load.hh"
