@@ -16,6 +16,14 @@ An event's effect on a rate is `fixed + share x own`. A new rate, a share, any p
 Two things had to follow. A run forgets changes that are over or replaced, and now keeps those that a ramp starts from. And the wait before a live change holds takes a ramp to be anywhere between its two ends.
 Taking the extremes of all of a subject's events would have been shorter, but that wait is cached, and later events would then have changed earlier answers.
 
+"Just before" was at first taken too literally, and gave these wrong rates:
+
+| scenario | gave | now |
+|---|---|---|
+| Rain at 0 s, and a ramp to none at 0 s | No rain at all. Two live events did the same if they fell into one epoch | A ramp also starts from an earlier event of its own epoch |
+| A car enters a region whose rain is easing | No rain, since the car had none just before: 200 Mbit/s beside a dish with 101 | The region's own events count too, as of the ramp's start |
+| A car enters two regions whose rains began together | That of the region which it entered last | That of the one listed last, as for a dish that stands there |
+
 With 100,000 terminals and 12.5 million packets, a ramp of rain on all of them took 2.8 to 3.5 s, and one plain rate on all 2.9 to 3.2 s.
 
 The random scenarios had never put a traced endpoint in a cell. When the new ones did, every seed differed from the reference model, which lacked two of the engine's documented rules for that. With those, 60 seeds agree.

@@ -122,6 +122,8 @@ void read_bucket_change(const Reading& reading, Section& section, Event& event) 
   read_impairment(section, event, is_terminal);
   if (!is_terminal)
     section.forbid({"rain"}, "rain slows only terminals' links; name a region, a group or an endpoint");
+  if (is_endpoint && endpoint_of(reading, event)->link.is_ground)
+    section.forbid({"rain"}, "rain slows only a dish; give a ground link a rate such as \"50 %\"");
   read_rate_or_share(section, "rate", is_terminal ? 1 : reading.scale, event.rate_bps, event.share);
   if (section.has("queue")) event.queue = read_queue(section, "queue", is_endpoint);
   if (event.queue && event.queue->least_bytes > 0 && !is_endpoint)

@@ -77,6 +77,7 @@ std::shared_ptr<const Areas> Areas::extend(std::shared_ptr<const Areas> known, c
     }
     planned.node = known->nodes_[number];
     events.push_back(planned);
+    planned.region = planned.node;
     const Cap cap{network.scenario(), *area};
     for (uint32_t endpoint = 0; endpoint < network.endpoints() && area->group.empty(); ++endpoint) {
       planned.node = network.terminal_node(endpoint);

@@ -55,6 +55,7 @@ std::vector<BucketChanges::Step> BucketChanges::flatten(std::span<const PlannedE
   std::array<std::vector<const PlannedEvent*>, kSettings> started;  // For each setting, newest last.
   auto next = events.begin();
   for (const RunTime time : boundaries) {
+    Step& step = steps.emplace_back(Step{.start = time});
     for (; next != events.end() && start_of((*next)->first_epoch) <= time; ++next) {
       const Event& event = *(*next)->event;
       const auto start = [&](Setting setting) {
@@ -62,6 +63,7 @@ std::vector<BucketChanges::Step> BucketChanges::flatten(std::span<const PlannedE
         stack.insert(std::ranges::partition_point(
                          stack, [&](const PlannedEvent* older) { return older->precedes(**next); }),
                      *next);
+        step.started.emplace_back(setting, *next);
       };
       if (event.rate_for(Direction::kUp)) start(kUpRate);
       if (event.rate_for(Direction::kDown)) start(kDownRate);
@@ -72,7 +74,6 @@ std::vector<BucketChanges::Step> BucketChanges::flatten(std::span<const PlannedE
       if (event.burst_bytes) start(kBurst);
       if (event.management) start(kManagement);
     }
-    Step& step = steps.emplace_back(Step{time});
     for (size_t setting = 0; setting < kSettings; ++setting) {
       std::vector<const PlannedEvent*>& stack = started[setting];
       while (!stack.empty() && end_of(stack.back()) <= time) stack.pop_back();
@@ -114,11 +115,40 @@ BucketChanges::Settings BucketChanges::of_terminal(RunTime time, const BucketSpe
   return apply(time, {{terminal, kNoNode}, {satellite, terminal}, areas}, usual, direction);
 }
 
+// It is the newest that held just before, or came earlier in the same epoch. A ramp of that epoch has changed
+// nothing yet. An endpoint that arrives late finds the ramp as it is in the region.
+const PlannedEvent* BucketChanges::before_ramp(const PlannedEvent& ramp, Setting setting,
+                                               const Subjects& subjects) const {
+  const PlannedEvent* newest = nullptr;
+  const auto consider = [&](const PlannedEvent* other) {
+    if (other != nullptr && other->precedes(ramp) &&
+        (other->event->ramp == Nanos{0} || other->began_epoch() < ramp.began_epoch()))
+      newest = newer_of(newest, other);
+  };
+  const auto search = [&](Subject subject, uint64_t epoch) {
+    for (const auto& layer : layers_) {
+      const auto entry = layer->steps.find(subject);
+      if (entry == layer->steps.end()) continue;
+      const std::vector<Step>& steps = entry->second;
+      const auto step = std::ranges::lower_bound(steps, start_of(epoch), {}, &Step::start);
+      if (step != steps.begin()) consider(std::prev(step)->winners[setting]);
+      if (step == steps.end() || step->start != start_of(epoch)) continue;
+      for (const auto& [its_setting, other] : step->started) {
+        if (its_setting == setting) consider(other);
+      }
+    }
+  };
+  search(subjects.first, ramp.first_epoch);
+  search(subjects.second, ramp.first_epoch);
+  for (const NodeId area : subjects.areas) search({area, kNoNode}, ramp.first_epoch);
+  if (ramp.epochs_late > 0) search({ramp.region, kNoNode}, ramp.began_epoch());
+  return newest;
+}
+
 double BucketChanges::progress_of(const PlannedEvent& planned, RunTime time) const {
   const Nanos ramp = planned.event->ramp;
   if (ramp == Nanos{0}) return 1;
-  const Nanos passed =
-      (time - start_of(planned.first_epoch - planned.epochs_late)) / epoch_ * epoch_ + epoch_ / 2;
+  const Nanos passed = (time - start_of(planned.began_epoch())) / epoch_ * epoch_ + epoch_ / 2;
   return std::min(1.0, to_seconds(passed) / to_seconds(ramp));
 }
 
@@ -136,12 +166,12 @@ BucketChanges::Settings BucketChanges::apply(RunTime time, const Subjects& subje
     double weight = 1;
     RunTime then = time;
     for (const PlannedEvent* planned = newest[setting]; planned != nullptr;
-         planned = find(then, subjects).newest[setting]) {
+         planned = before_ramp(*planned, setting, subjects)) {
       const double progress = progress_of(*planned, then);
       if (progress == 1 || weight < kLeastWeight) return sum + read(*planned->event) * weight;
       sum = sum + read(*planned->event) * (weight * progress);
       weight *= 1 - progress;
-      then = start_of(planned->first_epoch) - Nanos{1};
+      then = start_of(planned->began_epoch()) - Nanos{1};
       settings.end_epoch = first_epoch_from(time + Nanos{1}, epoch_);
       settings.until = std::min(settings.until, start_of(settings.end_epoch));
     }

@@ -66,6 +66,7 @@ class BucketChanges {
   struct Step {
     RunTime start{};
     Winners winners{};
+    std::vector<std::pair<Setting, const PlannedEvent*>> started;  // Just then.
   };
 
   struct Layer {
@@ -93,6 +94,8 @@ class BucketChanges {
   void find(RunTime time, Subject subject, Found& found) const;
   Found find(RunTime time, const Subjects& subjects) const;
   Settings apply(RunTime time, const Subjects& subjects, const BucketSpec& usual, Direction direction) const;
+  // The event whose value a ramp starts from, if any.
+  const PlannedEvent* before_ramp(const PlannedEvent& ramp, Setting setting, const Subjects& subjects) const;
   // How far its ramp has come in the middle of that time's epoch, from 0 to 1.
   double progress_of(const PlannedEvent& planned, RunTime time) const;
   std::vector<Step> flatten(std::span<const PlannedEvent* const> events) const;

@@ -313,11 +313,11 @@ bool Calendar::starts_own_stretch(uint64_t epoch) const {
 
 Calendar::Layer::Layer(const Network& network, std::vector<PlannedEvent> unsorted, size_t first_rank)
     : events(std::move(unsorted)), end_rank(first_rank) {
+  for (PlannedEvent& planned : events) planned.rank = end_rank++;
   std::ranges::stable_sort(events, {}, &PlannedEvent::first_epoch);
-  for (PlannedEvent& planned : events) {
-    planned.rank = end_rank++;
+  for (const PlannedEvent& planned : events) {
     if (planned.end_epoch != UINT64_MAX && planned.end_epoch != planned.first_epoch)
-      ends.emplace_back(planned.end_epoch, planned.rank - first_rank);
+      ends.emplace_back(planned.end_epoch, &planned - events.data());
     if (planned.changes_links())
       extra_slots.insert(extra_slots.end(), {planned.first_epoch, planned.end_epoch});
     if (planned.event->is_change()) extra_slots.push_back(planned.known_epoch);

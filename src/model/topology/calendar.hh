@@ -32,10 +32,11 @@ struct PlannedEvent {
   RunTime tail_end{};
   size_t rank = 0;           // Orders a calendar's events that start together.
   uint64_t epochs_late = 0;  // For an endpoint that moves into the event's region after its start.
+  NodeId region = kNoNode;   // That region.
 
+  uint64_t began_epoch() const { return first_epoch - epochs_late; }
   bool precedes(const PlannedEvent& later) const {
-    return std::pair{first_epoch - epochs_late, rank} <
-           std::pair{later.first_epoch - later.epochs_late, later.rank};
+    return std::pair{began_epoch(), rank} < std::pair{later.began_epoch(), later.rank};
   }
   bool covers(uint64_t epoch) const { return first_epoch <= epoch && epoch < end_epoch; }
   bool changes_buckets() const { return event->changes_buckets(); }

@@ -89,6 +89,21 @@ TEST(Ramps, StartFromWhatHeldJustBefore) {
   expect_down_rates(live, expected);
 }
 
+TEST(Ramps, StartFromAnEarlierEventOfTheirOwnEpoch) {
+  Scenario scenario = with_events(R"(events = [
+    { at = "0 s", region = { lat = 50, lon = 8, radius = "9 km" }, rain = "8 mm/h" },
+    { at = "0 s", node = "a", rain = "0 mm/h", ramp = "2 s" },
+    { at = "3 s", node = "a", rate = "1 Mbit/s" },
+    { at = "3 s", node = "a", rate = "10 Mbit/s" },
+    { at = "3 s", node = "a", rate = "99 Mbit/s", ramp = "1 s" },
+    { at = "3 s", node = "a", rate = "50 Mbit/s", ramp = "4 s" },
+    { at = "5 s", node = "a", delay = "1 ms" }])");
+  const Rates expected{in_rain(6), in_rain(2), 200, 15, 25, 35, 45, 50};
+  expect_down_rates(scenario, expected);
+  for (Event& event : std::span{scenario.events}.subspan(2)) event.known = event.at;
+  expect_down_rates(scenario, expected);
+}
+
 TEST(Ramps, BringLossAndDelayByDegrees) {
   const Network network{
       with_events("events = [{ at = '1 s', node = 'a', loss = '8 %', delay = '40 ms', ramp = '2 s' }]")};
@@ -122,6 +137,28 @@ TEST(Rain, FallsOnAMovingEndpointWhileItIsInTheRegion) {
   expect_down_rates(scenario, {200, 200, heavy, heavy, heavy, 200, heavy, light, light, 200, 200});
 }
 
+TEST(Rain, IsTheSameForAnEndpointThatArrivesAsForOneThatStands) {
+  // It is within 3 km from 2 s, and within 1.5 km from 3 s.
+  const std::string track = "time_s,lat,lon\n0,49.96,8\n4,50,8\n";
+  for (const std::string_view two :
+       {"at = '0 s', rain = '20 mm/h', {0} }}, {{ at = '1 s', rain = 0, ramp = '5 s', {0}",
+        "at = '0 s', rain = '20 mm/h', {0} }}, {{ at = '0 s', rain = 0, ramp = '5 s', {0}",
+        "at = 0, until = '1s', rain = '9mm/h', ramp = '2s', {0} }}, {{ at = '1s', rain = 0, ramp = '5s', {0}",
+        "at = '0 s', rain = '4 mm/h', {1} }}, {{ at = '1 s', rain = '20 mm/h', ramp = '5 s', {0}",
+        "at = '0 s', rain = '20 mm/h', {0} }}, {{ at = '0 s', rain = '2 mm/h', {1}"}) {
+    const std::string events =
+        fmt::format(fmt::runtime(two), "region = { lat = 50, lon = 8, radius = '1.5 km' }",
+                    "region = { lat = 50, lon = 8, radius = '3 km' }");
+    SCOPED_TRACE(events);
+    const Scenario scenario = with_events(fmt::format("events = [{{ {} }}]", events), "track = 'f'", track);
+    Rates expected = down_rates(scenario, 8, 1);
+    const Rates moving = down_rates(scenario, 8);
+    std::copy_n(moving.begin(), 3, expected.begin());
+    EXPECT_LT(expected[3], 190);
+    EXPECT_THAT(moving, Pointwise(DoubleNear(1e-6), expected));
+  }
+}
+
 TEST(Ramps, WhatCannotBeIsRefused) {
   for (const auto& [keys, cause] : std::initializer_list<std::pair<std::string, std::string>>{
            {"node = 'a', down = true, ramp = '1 s'", "come by degrees"},
@@ -133,6 +170,12 @@ TEST(Ramps, WhatCannotBeIsRefused) {
     EXPECT_THAT([&keys = keys] { with_events("events = [{ at = '1 s', " + keys + " }]"); },
                 testing::ThrowsMessage<InputError>(testing::HasSubstr(cause)));
   }
+  EXPECT_THAT(
+      [] {
+        with_events("events = [{ at = '1 s', node = 'a.lte', rain = '5 mm/h' }]",
+                    "lat = 1, lon = 1, links = [{ name = 'dish' }, { name = 'lte', ground = true }]");
+      },
+      testing::ThrowsMessage<InputError>(testing::HasSubstr("only a dish")));
   EXPECT_THAT([] { with_events("", "lat = 1, lon = 1, trace = 'f'", "time_s,rate\n0,50 %\n1,5 Mbit/s\n"); },
               testing::ThrowsMessage<InputError>(testing::HasSubstr("both rates and shares")));
 }
