@@ -25,6 +25,7 @@ Only the first acts on `ground`, `highest` and `spread`. The other three were no
 
 **What is still slower.** Under `sticky` and `longest` the time goes with the number of handovers, and so with dilation. Mainsail under `sticky` takes 1.7 s, of which over half is its 399 other endpoints choosing too.
 Dishes that avoid each other and have different phases never forget, and nor does a dish with its own phase or `avoid` under those two policies. They still go through every slot.
+So does `capacity`, under which each choice depends on all earlier ones. `starlink-gen1` with four endpoints takes 13 s, of which 60% goes on every satellite's ground track.
 
 It relies on `Sgp4::fate_by`, by which an object that has failed stays failed.
 
