@@ -3,12 +3,35 @@
 #include <deque>
 #include <map>
 
-#include "dataplane/cell/traced_pace.hh"
 #include "dataplane/engine/reference_backlog.hh"
 #include "dataplane/engine/reference_links.hh"
 #include "model/topology/cells.hh"
 
 namespace skein::reference {
+
+// What a cell expects of a traced link.
+struct Pace {
+  TracedRates rates;
+  double dead_bps, last_mean_bps = 0;
+  RunTime mean_expires = RunTime::min();
+
+  double bps_at(RunTime time) const {
+    return LinkTrace::is_dead(rates.at(time)) ? dead_bps : rates.at(time).value;
+  }
+  double sending_bps(RunTime time) const {
+    while (bps_at(time) == 0) time = rates.at(time).end;
+    return bps_at(time);
+  }
+  double mean_bps(RunTime now, Nanos span) {
+    if (now < mean_expires) return last_mean_bps;
+    if (span == Nanos{0}) return bps_at(now);
+    double bits = 0;
+    for (RunTime time = now; time < now + span; time = rates.at(time).end)
+      bits += bps_at(time) * to_seconds(std::min(rates.at(time).end, now + span) - time);
+    mean_expires = now + span / 16;
+    return last_mean_bps = bits / to_seconds(span);
+  }
+};
 
 // One direction of a cell, as src/model/README.md words it. It keeps no sums and no lines: at each step it
 // looks at every member. A Packet has its `header`, and the `time` at which
@@ -85,7 +108,7 @@ class Beam {
     bool was_ready = false, was_out = false;
     Nanos waited{0};
     RunTime spared_until = RunTime::min();
-    std::optional<TracedPace> pace;
+    std::optional<Pace> pace;
   };
 
   const Epoch& epoch() const { return rules_.sky().at(now_); }
@@ -126,8 +149,8 @@ class Beam {
       member.pace.reset();
       return own_limiter(member).bytes_in(limiter(now_).queue);
     }
-    if (!member.pace || member.pace->rates() != *rates)
-      member.pace.emplace(*rates, own_limiter(member).rate_bps());
+    if (!member.pace || member.pace->rates != *rates)
+      member.pace = Pace{*rates, own_limiter(member).rate_bps()};
     const auto span = std::chrono::duration_cast<Nanos>(limiter(now_).queue);
     return member.pace->mean_bps(now_, span) / 8 * to_seconds(span);
   }
