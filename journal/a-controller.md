@@ -57,11 +57,25 @@ the controller's processes if the host dies.
 Lines of JSON on standard input and output need no library and no port. Rows are objects and not columns, which is larger, but a
 controller is then one list comprehension.
 
-## Storing answers
+## Storing the answers
 
 As `[[changes]]` text, an hour of 48,000 weights a second would be about 8 GB, where a scenario may have 256 MB. So an answer is
 packed in columns, and is a record of each host's part. The result has them in `answers.bin`. A replay sends them ahead of the
 packets, in the same file, and reads them 3 s before they hold, so its memory does not grow.
+
+## A new weight for every link, each second
+
+`bench/controller_load.py` has 12,000 satellites, 100,000 terminals, 2 Gbit/s and a ping. Its controller is in Python, and takes 0.3 s a view.
+
+| real time, on four shared cores | late answers | late epochs | verdict | an answer | an hour |
+|---|---|---|---|---|---|
+| 15 s, whole weights | 0 of 14 | 0 | `usable` | 95 kB | 0.34 GB |
+| 30 s on two hosts, three decimals | 0 of 29 | 0 | `late`, with 1.5% of releases | 178 kB | 0.64 GB |
+| 20 min, whole weights | 197 of 1,199 | 0 | `late` | 95 kB | 0.34 GB |
+
+All three replayed packet for packet. In the long run 3 of the first 724 answers were late. The machine's load average then
+passed 100, and the other 194 came in the next 400 s; none of the last 73 was late. So four cores leave little to spare. The host's
+memory went from 477 to 501 MB. A whole hour, and a quiet machine, have not been tried.
 
 ## What went wrong
 
