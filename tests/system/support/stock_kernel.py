@@ -128,6 +128,8 @@ def run_as_ordinary_user(script, folder, apparmor_profiles=()):
         ),
         stdin=subprocess.DEVNULL,
         timeout=600,
+        # Linux shares a core by sessions first, and the tests' own has to cover every core.
+        start_new_session=True,
     )
     assert (folder / "log").exists(), console.decode(errors="replace")
     return (folder / "log").read_text()
