@@ -659,7 +659,16 @@ class Model {
   }
 
   bool stays_on_ground(const Event& event) const {
-    return event.entry != nullptr && network_.meet_on_ground(event.entry->from, event.entry->to);
+    if (event.entry == nullptr) return false;
+    std::vector<const Endpoint*> ends;
+    for (const NodeId node : {event.entry->from, event.entry->to}) {
+      if (network_.is_router(node) || network_.terminal_of(node) >= network_.endpoints()) return false;
+      const Endpoint* const one =
+          ends.emplace_back(&network_.scenario().endpoints[network_.terminal_of(node)]);
+      if (!one->link.is_ground && !one->pop && !one->gateway) return false;
+    }
+    return network_.scenario().fibre.between_servers || ends[0]->link.is_ground || ends[1]->link.is_ground ||
+           (ends[0]->pop && ends[0]->pop == ends[1]->pop);
   }
   bool is_going_up(const Event& event) const { return !network_.is_router(event.node); }
   Direction direction_of(const Event& event) const {
