@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from pathlib import Path
 
 from .disk import Disk
@@ -84,16 +85,20 @@ class Machines:
             self.hosts[name].process.send_signal(number)
 
     def kill(self, names):
+        """Returns the signal's Unix time in ns. A busy kernel may take a second more to end the process."""
         self.signal(names, signal.SIGKILL)
+        killed_ns = time.time_ns()
         for name in names:
             self.hosts[name].wait()
+        return killed_ns
 
     def cut_power(self, names):
         # Frozen first, so that none sees another's connections close.
         self.signal(names, signal.SIGSTOP)
-        self.kill(names)
+        killed_ns = self.kill(names)
         for name in names:
             self.disks[name].lose_unsynced_writes()
+        return killed_ns
 
     def use_small_disk(self, name):
         self.network.shell(f"mount -t tmpfs -o size=32m small {self.disks[name].folder}")

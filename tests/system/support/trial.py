@@ -48,17 +48,16 @@ class Trial:
         time.sleep(self.random.uniform(0, 0.5))
         return self
 
-    def note(self, kind, hosts, **details):
-        self._last_fault = time.time()
-        append_to_record(self.record, Fault(kind, list(hosts), time.time_ns(), **details))
+    def note(self, kind, hosts, unix_ns=None, **details):
+        unix_ns = unix_ns or time.time_ns()
+        self._last_fault = unix_ns / 1e9
+        append_to_record(self.record, Fault(kind, list(hosts), unix_ns, **details))
 
     def kill(self, hosts):
-        self.machines.kill(hosts)
-        self.note("kill", hosts)
+        self.note("kill", hosts, self.machines.kill(hosts))
 
     def cut_power(self, hosts):
-        self.machines.cut_power(hosts)
-        self.note("kill", hosts)
+        self.note("kill", hosts, self.machines.cut_power(hosts))
 
     def pause(self, hosts, seconds):
         """Follow it with resume()."""
