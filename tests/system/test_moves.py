@@ -105,7 +105,14 @@ def test_a_host_is_lost_at_a_move(machines, victim, fault, early_s):
     kept = set(had)
     for each in result.summary["moves"][earlier_moves:]:
         moved = satellites_of({"satellites": [each]})
-        kept = kept | moved if each["to"] == victim else kept - moved
+        if each["to"] == victim:
+            kept |= moved
+        elif each["from"] == victim:
+            assert moved <= kept
+            kept -= moved
+        else:
+            taken = [one for one in result.summary["takeovers"] if one["down_ns"] <= each["time_ns"]]
+            assert moved & kept <= satellites_of({"satellites": taken}), "only an heir may pass them on"
     if lead_s > 0.5:
         assert kept == had != set(), "a loss calls off its host's part of a move"
     down = {node for node in result.hosts[victim]["nodes_down"] if node.startswith("s/")}
