@@ -158,3 +158,29 @@ at both widths before the fix.
 **Fix.** The test's threads poll, and a hold lasts until the host's thread has had 300 ms without a break. Its limits are the same.
 
 **Test.** It passes beside those loops. The other `RealTime` tests go by a stepped clock, and assert nothing about wall time.
+
+## A kill was dated a second after its signal
+
+**Found by** a run of the system tests at a load of over 100.
+
+**How it showed.** `test_a_killed_host_degrades_the_run[one]` found an `unrecorded_after_ns` of 1.158 s, against a kill at 2.257 s and a limit of 1 s.
+
+**Cause.** `Trial.kill` noted the fault once the process had been reaped. The signal's time was not kept, but the test's last `status` answered at 1.07 s, and its seeded wait is 0.067 s. The host's entries and deliveries both end at 1.21 s. Its probe went on until 2.20 s, and its connections were reset at 2.22 s. So the process seems to have taken a second to end. In 81 later kills on crowded cores the longest took 0.17 s.
+
+The first guess was the audit of lost frames, which `unrecorded_after_ns` waits for. That cost 48 ms, and the test would have failed without it.
+
+**Fix.** A kill or a power cut is dated by its signal. The limits are the same, and the deadline for reporting a loss now starts at the signal too.
+
+**Test.** Its five cases passed six times each, 16 at once on 8 cores.
+
+## A move between survivors was counted against the lost host
+
+**Found by** the same run.
+
+**How it showed.** `test_a_host_is_lost_at_a_move[h1-kill-after]` expected 72 satellites to be down, and the result had 120.
+
+**Cause.** h1 was lost with 120 at 1.7 s, and h0 took 48 of them over. Then h0 was slow, and gave them to h2 at 3.4 s. The test took every move that was not to the victim for one from it. The result was right.
+
+**Fix.** Only a move from the victim takes satellites from it, and it must have had them. Other hosts may move its satellites only after their takeover.
+
+**Test.** The new assertions hold of the result that failed.
