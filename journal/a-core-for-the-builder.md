@@ -33,4 +33,16 @@ Runs of 24 s in turns, with seeds 8211 to 8213. None was replayed.
 
 What is left follows the stolen time.
 
+Two whole runs of 120 s followed, at commit 673bef6, with all 380 applications. Neither waited for link state.
+
+| seed | hypervisor | verdict | late real packets | replay |
+|---|---|---|---|---|
+| 1 | 305 s | `late` | 5.55% | Status 4, for that lateness, in 70 s |
+| 8232 | 6.8 s | **`valid`** | 0.03% of 40.5 M | **Passed**, in 61 s |
+
 **Wrong guess.** That the hypervisor made the epochs late. It did take much time, but mostly from the applications' cores: 2 to 19% of nearly every one, against 0 to 2% of those that forward.
+
+## What stops larger scales
+
+With `--cores 0-15`, in one quiet run of 14 s each: scale 0.1 with no applications was `valid` with its threads 62% busy. With them, 0.06 was `late` at 84% and 0.1 at 93%.
+At 0.1 the hop's three stages had a quarter of the samples, and no other function had over 4%. The largest in the kernel was the interrupt to an endpoint's core, with 2.6%. So no one change would make that scale fit.

@@ -73,3 +73,19 @@ The first attempt, on the last section's guest, was `late`: 3.77% of releases an
 A second attempt, on a fresh guest, was also `late`: 3.93% of releases, the worst by 819 ms, and 5.2% of real packets. The hypervisor took 282 s in 128 s, and was named again. It was not replayed.
 
 **So neither attempt shows that a whole Mainsail keeps time.** Stolen time may not be the only cause: the late epochs were in second 20 of the first attempt, and in seconds 20, 35 and 50 of the second, which are one slot apart. The second also kept 27 cores busy on average, with its applications. Next, time it on a machine with no hypervisor, with and without `--cores 0-15`.
+
+[The builder was being starved](a-core-for-the-builder.md), and with that mended a whole run was `valid`.
+
+## What unused features cost
+
+Commit 75e21b3 has no `[routing]`, own links, programs on satellites, several links or weather, and 75e125d has them all. They ran offline in turns on 16 cores, with seeds 8301 to 8303, and gave the same digests. In M packets a second:
+
+| | hosts | without | with |
+|---|---|---|---|
+| Halyard at 3 | 1 | 53.5, 55.6, 59.9 | 50.0, 56.6, 56.1 |
+| | 4 | 36.6, 42.7, 40.3 | 36.7, 41.1, 42.0 |
+| Mainsail at 0.2 | 1 | 58.3, 67.2, 68.4 | 58.4, 64.1, 68.7 |
+| | 4 | 39.1, 43.3, 44.9 | 39.3, 44.8, 49.9 |
+| Processor seconds for all four | | 312, 277, 276 | 315, 278, 268 |
+
+In all they cost under 1%. Halyard on one host was 6% slower in two pairs of three, so a loss there is not ruled out.
