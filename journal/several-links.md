@@ -30,7 +30,7 @@ The same fibre joins servers if `fibre.between_servers` is set. It is off by def
 
 A dish's downlink is fed by one satellite, so it waits for one host. Any host may feed a ground link, so it waits for the progress of all.
 
-That is not enough. Gateways [may trail satellites](../src/dataplane/scheduler/uplink_trail.hh) by 2.5 ms, and a server's packets count as being for a gateway. So a host's progress can be 2.5 ms past a packet that it has yet to send.
+That is not enough. Gateways may trail satellites (`uplink_trail.hh`) by 2.5 ms, and a server's packets count as being for a gateway. So a host's progress can be 2.5 ms past a packet that it has yet to send.
 
 | option | cost |
 |---|---|
