@@ -44,19 +44,30 @@ class Call:
         ]
 
 
-def load_call(folder: Path, seed: int, arm: str, verdict: str) -> Call:
+def end_of(folder: Path) -> float:
+    summary = json.loads((folder / "summary.json").read_text())
+    return float(summary["stopped"]["time_ns"] if summary["stopped"] else summary["duration_ns"]) / 1e9
+
+
+def load_frames(folder: Path) -> Any:
     log = folder / "apps/receiver/frames.csv"
     if not log.exists() or (frames := pd.read_csv(log)).empty:
         raise Unmeasurable(f"{folder}: no video arrived; see its apps/ folder")
-    summary = json.loads((folder / "summary.json").read_text())
-    end_s = (summary["stopped"]["time_ns"] if summary["stopped"] else summary["duration_ns"]) / 1e9
+    end_s = end_of(folder)
     frames = frames[frames.shown_s < end_s].copy()
     frames["delay_s"] = frames.shown_s - frames.captured_s
     frames["held_s"] = np.diff(frames.shown_s, append=end_s)
+    return frames
 
+
+def load_packets(folder: Path) -> Any:
     packets = pd.read_csv(folder / "packets.csv")
     packets = packets[packets["from"] == "home"]
-    packets = packets.assign(sent_s=packets.sent_ns / 1e9, arrived_s=packets.released_ns / 1e9)
+    return packets.assign(sent_s=packets.sent_ns / 1e9, arrived_s=packets.released_ns / 1e9)
+
+
+def load_call(folder: Path, seed: int, arm: str, verdict: str) -> Call:
+    frames, packets, end_s = load_frames(folder), load_packets(folder), end_of(folder)
     handovers = pd.read_csv(folder / "handovers.csv")
     handovers = handovers[(handovers.time_ns / 1e9).between(frames.shown_s.min() + BEFORE_S, end_s - AFTER_S)]
     if handovers.empty:

@@ -21,7 +21,7 @@ VALID, DEGRADED, LATE = 0, 3, 4
 # Two handovers in nine seconds, by running the sky at four times its speed.
 SHORT = ["--set", "duration=9s", "--set", "time.dilation=4"]
 # The sweep watches the rest of this folder, so these can be edited with no call repeated.
-NOT_READ_BY_CALLS = ("study.py", "measure.py", "figure.py", "README.md", "__pycache__")
+NOT_READ_BY_CALLS = ("study.py", "measure.py", "figure.py", "neighbours.*", "README.md", "__pycache__")
 
 
 def sweep(skein: str, out: Path, options: list[str]) -> int:
