@@ -84,6 +84,8 @@ memory went from 477 to 501 MB. A whole hour, and a quiet machine, have not been
 - An answer's rows were checked one by one, and a file's together too. So shares that were all 0, or a null `next` beside `drop`, sent packets by the shortest path under `valid`. Both now pass `check_together`. `"up": null` made a link, though null undoes every other row, and is refused.
 - One spare line put every later answer off by a period, under `valid`. Refusing output that is there before a view would depend on the scheduler, and making answers repeat `time_ns` would burden every controller. So lines are counted against views as the program ends.
 - The Python class could not close a link, since JSON has no infinity. It writes `"inf"`.
+- Links ordered past the limits stayed down under `valid`. Such an answer is now bad. The model counts only the ordered links that are up, but that changes with sight long after an answer, so the check counts every pair that stands ordered. Both count with `OrderRoom`. The earlier orders come from the agreed log, since a controller's own answers include late ones and lack those of a lost host's.
+- The first host waited for the first answer as it built its shard, where it heard of no stop and no loss for 10 s. It now waits where it waits for the wall clock. A first host that is killed in either wait gives the exit status 1, since no run has started. Both now leave an `incomplete` result, where this one left a run that was `not saved`.
 
 ## Under faults
 

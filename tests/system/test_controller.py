@@ -1,5 +1,6 @@
 """routing.controller: a program that is shown the network, and changes it."""
 
+import itertools
 import json
 import os
 import signal
@@ -15,6 +16,8 @@ from support.waiting import wait_until
 
 CLOSE = {"weights": [{"from": "s/0/0", "to": "s/0/1", "weight": 100_000}]}
 REOPEN = {"weights": [{"from": "s/0/0", "to": "s/0/1", "weight": None}]}
+STAR = [(0, other % 40) for other in range(-16, 17) if other]
+MESH = [(one, (one + step) % 40) for one, step in itertools.product(range(40), range(1, 5))]
 PROGRAM = """
 import json, os, pathlib, sys, time
 CLOSE, REOPEN = {close}, {reopen}
@@ -37,6 +40,16 @@ def controller(skein, *lines, **settings):
 
 def views(result, name="controller"):
     return [json.loads(line) for line in (result.folder / "apps" / name / "views").read_text().splitlines()]
+
+
+def links(pairs, up=True):
+    return [{"a": f"s/0/{a}", "b": f"s/0/{b}", "up": up} for a, b in pairs]
+
+
+def high_ring(**settings):
+    """40 satellites with no grid, each in sight of the 18 on either side."""
+    shell = {"name": "s", "altitude": "35000 km", "inclination": 0, "planes": 1, "per_plane": 40}
+    return ring(shells=[{**shell, "isl": "none"}], **settings)
 
 
 def assert_replays_without_it(skein, result, *options):
@@ -127,6 +140,78 @@ def test_one_that_fails_leaves_its_routes_in_force(skein, line, cause):
     result = run.result(APP_FAILED)
     assert cause in run.output and [app["name"] for app in result.summary["apps"]] == ["controller"]
     assert [row["packets"] > 0 for row in loads_of(result, SHORT)] == [True, False, False, False]
+
+
+@pytest.mark.parametrize(
+    "most, limit", [(STAR, "32 ordered links on one satellite"), (MESH, "160 ordered links in all")]
+)
+def test_links_past_a_limit_are_a_bad_answer(skein, most, limit):
+    swap = links([(0, 17)]) + links([(1, 0)], up=False)
+    answers = [links(most), links(most), swap, links([(0, 1)])]
+    # With this lag, no view shows the links of the answer before it.
+    routing = controller(skein, f"answer = dict(links={answers}[min(number, 3)])", lag="4 s")
+    run = skein.start_run(high_ring(duration="9 s", routing=routing), "--offline", "--hosts", 2)
+    result = run.result(APP_FAILED)
+    (app,) = result.summary["apps"]
+    assert "the view at 3 s" in app["cause"] and limit in app["cause"]
+    last = {(row["from"], row["to"]) for row in result.table("loads") if row["time_ns"] == 8e9}
+    wanted = links({*most, (0, 17)} - {(0, 1)})
+    assert SHORT not in last and all((link["a"], link["b"]) in last for link in wanted)
+    assert_replays_without_it(skein, result)
+
+
+@pytest.mark.faults
+def test_the_links_of_a_lost_controller_count_for_the_next(skein):
+    cluster = LocalCluster(skein, 3)
+    routing = controller(
+        skein,
+        "is_first = os.environ['SKEIN_OUT'].endswith('controller')",
+        f"answer = dict(links={links(STAR)} if is_first else {links([(0, 17)])})",
+        "if is_first and number == 1: open('asked-again', 'w'); time.sleep(600)",
+        timeout="10 min",
+    )
+    routing["controller"] += "; case $SKEIN_OUT in *@h1) touch ended; esac"
+    settings = high_ring(duration="24 h", routing=routing, record={}, host_timeout="30 s", grace="1 min")
+    run = skein.start_run(settings, *cluster.options, "--offline")
+    wait_until((skein.folder / "asked-again").exists, "the first answer to be agreed")
+    os.kill(cluster.pid("h0"), signal.SIGKILL)
+    outcomes = [skein.folder / name for name in ("ended", "controller@h1-1")]
+    wait_until(lambda: any(path.exists() for path in outcomes), "the second controller", timeout=180)
+    run.signal(signal.SIGINT)
+    (app,) = run.result(DEGRADED).summary["apps"]
+    assert app["name"] == "controller@h1" and app["failed"] and "limit of 32" in app["cause"]
+
+
+def start_with_silent_controller(skein, *options, **settings):
+    started = skein.folder / skein.new_name("started")
+    routing = {"controller": f"touch {started.name}; while read -r _; do :; done", **settings}
+    run = skein.start_run(
+        ring(duration="10 min", routing=routing, endpoints=[], host_timeout="30 s"), *options
+    )
+    wait_until(started.exists, "the controller")
+    return run
+
+
+def test_an_interrupt_ends_the_wait_for_the_first_answer(skein):
+    def ends_before_the_timeout():
+        run = start_with_silent_controller(skein, timeout="9 s")
+        run.signal(signal.SIGINT)
+        (app,) = run.result((*FINISHED, APP_FAILED)).summary["apps"]
+        return not app["failed"]
+
+    # A run that waits out its 10 s never does. Any other does, unless the machine stalls for as long.
+    assert any(ends_before_the_timeout() for _ in range(3))
+
+
+@pytest.mark.faults
+def test_a_host_lost_in_that_wait_is_lost_before_the_start(skein):
+    cluster = LocalCluster(skein, 3)
+    run = start_with_silent_controller(skein, *cluster.options)
+    os.kill(cluster.pid("h0"), signal.SIGKILL)
+    wait_until(lambda: run.status is not None or "has started" in run.output, "the start to fail")
+    if "has started" in run.output:
+        pytest.skip("the machine stalled until the wait was over")
+    assert run.status == 1 and "h0" in run.stderr
 
 
 @pytest.mark.parametrize(

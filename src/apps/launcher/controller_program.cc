@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "apps/launcher/controller_lines.hh"
+#include "model/topology/order_room.hh"
 
 namespace skein {
 namespace {
@@ -80,7 +81,9 @@ std::optional<ControllerAnswer> ControllerProgram::answer(const NetworkView& vie
   has_left_ = !line && !stop_.stop_requested();
   if (!line) return std::nullopt;
   try {
-    return read_answer_line(setup_.network, *line);
+    ControllerAnswer answer = read_answer_line(setup_.network, *line);
+    if (!answer.orders.links.empty()) check_room(setup_.network, view.ordered.after(answer.orders, 0, 0));
+    return answer;
   } catch (const InputError& error) {
     throw InputError(fmt::format("gave a bad answer to the view at {:g} s: {}",
                                  to_seconds(view.epoch.start.time_since_epoch()), error.what()));

@@ -71,6 +71,8 @@ void AnswerGate::await_recorded() {
 void AnswerGate::steer(const LoggedAnswer& answer) {
   const uint64_t epoch = network_.epoch_at(answer.holds_from);
   ControllerAnswer rows = unpack_answer(network_, answer.rows);
+  if (!recording_ && !rows.orders.links.empty())
+    ordered_ = ordered_.after({.links = rows.orders.links}, 0, 0);
   if (!rows.orders.empty()) timeline_.order_from(epoch, std::move(rows.orders));
   if (!rows.routes.weights.empty() || !rows.routes.next_hops.empty())
     timeline_.steer_from(epoch, [routes = std::move(rows.routes)]() mutable { return std::move(routes); });

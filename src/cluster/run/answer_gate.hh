@@ -26,6 +26,8 @@ class AnswerGate {
   RunTime awaited() const { return awaited_; }
   // When those that were late would have held.
   const std::vector<RunTime>& late() const { return late_; }
+  // The links that the answers so far have ordered. A replay keeps none.
+  const StandingOrders& ordered() const { return ordered_; }
 
   // During a hold, for a decision whose changes hold from `epoch`. Returns what the log is to have.
   std::optional<LoggedAnswer> take(LoggedAnswer answer, uint64_t epoch);
@@ -44,6 +46,7 @@ class AnswerGate {
   const bool is_offline_;
   RunTime awaited_ = kNever;
   std::vector<RunTime> late_;
+  StandingOrders ordered_;
 
   std::optional<PartFile> recording_;
   BlockDecoder decoder_;

@@ -11,10 +11,16 @@ ControlLoop::ControlLoop(Parts parts)
 }
 
 void ControlLoop::ask_ahead() {
-  constexpr Nanos kLongestStart = std::chrono::seconds{10};
   if (my_.self != HostId{0} || my_.clock == nullptr || my_.gate.awaited() == kNever) return;
   ask(views_[RunTime{}]);
-  take_answer(kLongestStart);
+}
+
+bool ControlLoop::awaits_answer() {
+  if (is_asking_) {
+    answer_ = thread_.value().take();
+    is_asking_ = !answer_;
+  }
+  return is_asking_;
 }
 
 void ControlLoop::hear(HostId from, const LoadReport& report) {
@@ -48,7 +54,7 @@ std::optional<LoggedAnswer> ControlLoop::step(HostSet up, HostSet lost) {
   const HostSet left = up & ~lost;
   if (proposed_ == due || (left != 0 && lowest_of(left) != my_.self)) return std::nullopt;
 
-  if (is_asking_) take_answer({});
+  const bool is_busy = awaits_answer();
   if (answer_ && answer_->is_last) answer_->holds_from = due;
   if (answer_ && answer_->holds_from != due) answer_.reset();
   if (!answer_ && my_.clock != nullptr && my_.clock->now() >= due)
@@ -57,22 +63,18 @@ std::optional<LoggedAnswer> ControlLoop::step(HostSet up, HostSet lost) {
     proposed_ = due;
     return answer_->is_last ? answer_ : std::exchange(answer_, std::nullopt);
   }
-  if (!is_asking_ && time < next_view_ && (left & ~views_[time].heard) == 0) ask(views_[time]);
+  if (!is_busy && time < next_view_ && (left & ~views_[time].heard) == 0) ask(views_[time]);
   return std::nullopt;
 }
 
 void ControlLoop::ask(OpenView& open) {
   if (!thread_) thread_.emplace(my_.controller, my_.cores, my_.recorder, my_.wake);
   open.view.holds_from = my_.gate.awaited();
+  open.view.ordered = my_.gate.ordered();
   for (; late_told_ < my_.gate.late().size(); ++late_told_)
     open.view.late.push_back(my_.gate.late()[late_told_] - settings_.lag);
   thread_->ask(std::move(open.view));
   is_asking_ = true;
-}
-
-void ControlLoop::take_answer(Nanos patience) {
-  answer_ = thread_.value().take(patience);
-  is_asking_ = !answer_;
 }
 
 void ControlLoop::stop() {

@@ -29,6 +29,8 @@ class ControlLoop {
 
   // Before the run, so that a program's start-up does not make its first answer late.
   void ask_ahead();
+  // Whether the controller has yet to answer its last view. An answer that has come is kept for step().
+  bool awaits_answer();
   void hear(HostId from, const LoadReport& report);
   // What this host is to propose, if anything.
   std::optional<LoggedAnswer> step(HostSet up, HostSet lost);
@@ -44,7 +46,6 @@ class ControlLoop {
 
   void follow_epochs();
   void ask(OpenView& open);
-  void take_answer(Nanos patience);
 
   const Parts my_;
   const ControlSettings& settings_;

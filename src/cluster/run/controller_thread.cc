@@ -27,9 +27,8 @@ void ControllerThread::ask(NetworkView view) {
   changed_.notify_all();
 }
 
-std::optional<LoggedAnswer> ControllerThread::take(Nanos patience) {
-  std::unique_lock lock{mutex_};
-  if (patience > Nanos{0}) changed_.wait_for(lock, patience, [this] { return answer_.has_value(); });
+std::optional<LoggedAnswer> ControllerThread::take() {
+  const std::lock_guard lock{mutex_};
   return std::exchange(answer_, std::nullopt);
 }
 
@@ -75,7 +74,6 @@ void ControllerThread::give(LoggedAnswer answer) {
   {
     const std::lock_guard lock{mutex_};
     answer_ = std::move(answer);
-    changed_.notify_all();
   }
   wake_();
 }

@@ -19,8 +19,8 @@ class ControllerThread {
 
   // The view's loads need not be added up yet. The last answer must have been taken.
   void ask(NetworkView view);
-  // The answer to that, if it has come by then.
-  std::optional<LoggedAnswer> take(Nanos patience = {});
+  // The answer to that, if it has come.
+  std::optional<LoggedAnswer> take();
 
   void stop() { thread_.request_stop(); }
   bool has_ended() const { return has_ended_; }

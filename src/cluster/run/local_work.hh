@@ -66,6 +66,7 @@ class LocalWork final : public RunWork {
   bool awaits_relief() override;
 
   // run_control.cc
+  bool awaits_controller() override { return control_ && control_->awaits_answer(); }
   void take_loads(HostId from, const LoadReport& report) override;
   std::optional<LoggedAnswer> next_answer(HostSet up, HostSet lost) override;
   void await_no_answers() override { sky_->answers().open(); }

@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 constexpr Nanos kLeadAlone = 50ms, kLeadTogether = 300ms;
 // Hosts wait out any longer time before they agree, and so can still be stopped at once.
 constexpr Nanos kLongestWaitForStart = 1s;
+constexpr Nanos kLongestWaitForController = 10s;
 constexpr Nanos kReportInterval = 100ms;
 constexpr Nanos kLongestWaitForRelief = 30s;
 
@@ -74,6 +75,7 @@ void RunLife::wait_for_start() {
   Progress& own = hosts_[index_of(rules_.self)];
   if (state_ == RunState::kPreparing) {
     state_ = own.state = RunState::kReady;
+    waiting_since_ = now_;
     own.sync = rules_.sync;
     transport_.broadcast(own);
   }
@@ -85,6 +87,7 @@ void RunLife::wait_for_start() {
           fmt::format("{} was lost before the start: {}", name_of(losses_[0].peer), losses_[0].why));
     const auto is_ready = [](const Progress& host) { return host.state == RunState::kReady; };
     if (rules_.self != HostId{0} || !std::all_of(hosts_.begin(), hosts_.end(), is_ready)) return;
+    if (!asked_ && now_ - waiting_since_ < kLongestWaitForController && work_.awaits_controller()) return;
     const AgreedStart soonest = work_.start_after(rules_.offline       ? 0ms
                                                   : hosts_.size() == 1 ? kLeadAlone
                                                                        : kLeadTogether);

@@ -76,6 +76,8 @@ class RunWork {
   // Whether a host is to give all its satellites away, at a time that the run has yet to reach.
   virtual bool awaits_relief() { return false; }
 
+  // Before the start: whether the controller has yet to give its first answer.
+  virtual bool awaits_controller() { return false; }
   virtual void take_loads(HostId /*from*/, const LoadReport& /*report*/) {}
   // What the controller has for the log, given the hosts that it has up and the peers that are lost.
   virtual std::optional<LoggedAnswer> next_answer(HostSet /*up*/, HostSet /*lost*/) { return std::nullopt; }

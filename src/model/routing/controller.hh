@@ -5,7 +5,7 @@
 #include "model/topology/epoch.hh"
 #include "model/topology/link_load.hh"
 #include "model/topology/route_rows.hh"
-#include "model/topology/sky_orders.hh"
+#include "model/topology/standing_orders.hh"
 
 namespace skein {
 
@@ -16,6 +16,7 @@ struct NetworkView {
   std::vector<LinkLoad> loads;  // Added up, and without the idle ones.
   RunTime holds_from{};         // The answer does.
   std::vector<RunTime> late;    // Earlier views whose answers were late, each told once.
+  StandingOrders ordered;       // The links of all earlier answers that hold, or will.
   // Only for routing.balance: LinkLoads::flows, and the epoch that starts at `holds_from`, as it is known
   // now.
   std::vector<LinkLoad> flows;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "model/topology/order_room.hh"
+
 namespace skein {
 namespace {
 
@@ -96,15 +98,10 @@ void LaserLinks::add_own(const Sky& sky, uint64_t epoch) {
     return order != orders->end() && order->second.was_off;
   });
   linked = sorted_ends(found_);
-  const size_t most = found_.size() + size_t{StandingOrders::kMostPairsForEach} * network_.satellites();
-  std::vector<uint32_t> added(network_.satellites());
+  // A controller's answers have passed check_room(), but those that a replay reads may not have.
+  OrderRoom room{network_.satellites()};
   for (const auto& [ends, order] : *orders) {
-    uint32_t &of_a = added[index_of(ends.first)], &of_b = added[index_of(ends.second)];
-    if (order.is_on && order.ready_epoch <= epoch && found_.size() < most &&
-        std::max(of_a, of_b) < StandingOrders::kMostLinksOfSatellite && add(ends)) {
-      ++of_a;
-      ++of_b;
-    }
+    if (order.is_on && order.ready_epoch <= epoch && room.fits(ends) && add(ends)) room.take(ends);
   }
 }
 

@@ -60,6 +60,7 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   std::optional<std::vector<HostId>> better_placement(std::span<const Progress> /*hosts*/) override {
     return {};
   }
+  bool awaits_controller() override { return awaits_controller_; }
   void steer(const LoggedAnswer& /*answer*/, uint64_t /*epoch*/) override {}
   void move(const std::vector<HostId>& /*placement*/, uint64_t /*epoch*/) override {}
   void stop_traffic(RunTime /*time*/) override {}
@@ -108,7 +109,7 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   Nanos time_{};
   RunTime stuck_at_ = kNever, peers_stuck_at_ = kNever, first_stop_{};
   bool pauses_as_it_finishes_ = false, was_paused_ = false;
-  bool is_broken_ = false, is_saved_ = false;
+  bool is_broken_ = false, is_saved_ = false, awaits_controller_ = false;
   bool has_applications_ = false, is_entry_closed_ = false, has_packets_to_replay_ = false;
   Nanos longest_hop_{};
   HostSet down_ = 0;
@@ -295,6 +296,34 @@ TEST_F(FirstHost, AFailureIsRecordedAndSavedAsItLeaves) {
 }
 
 TEST_F(FirstHost, ALossBeforeTheStartIsThePeersFailure) {
+  life_.hear({.losses = {{kPeer, "closed"}}});
+  EXPECT_THROW(step(), KnockOn);
+}
+
+class SlowController : public FirstHost {
+ protected:
+  void SetUp() override {
+    awaits_controller_ = true;
+    ASSERT_EQ(step(1min), RunState::kReady);
+  }
+};
+
+TEST_F(SlowController, TheRunStartsWithItsAnswer) {
+  awaits_controller_ = false;
+  EXPECT_EQ(step(), RunState::kRunning);
+}
+
+TEST_F(SlowController, ItIsAwaitedForTenSeconds) {
+  EXPECT_EQ(step(9s), RunState::kReady);
+  EXPECT_EQ(step(1s), RunState::kRunning);
+}
+
+TEST_F(SlowController, AStopEndsTheWait) {
+  life_.ask_to_stop();
+  EXPECT_EQ(step(), RunState::kRunning);
+}
+
+TEST_F(SlowController, ALossEndsTheWait) {
   life_.hear({.losses = {{kPeer, "closed"}}});
   EXPECT_THROW(step(), KnockOn);
 }
