@@ -242,18 +242,19 @@ def test_a_shell_on_a_terminal_has_job_control_and_ends_with_the_run(skein):
 def test_tcp_fills_a_long_fat_path(skein):
     link = {"up_rate": "200 Mbit/s", "down_rate": "200 Mbit/s", "access_delay": "40 ms", "queue": "1 s"}
     settings = scenario(
-        duration="8 s",
+        duration="60 s",
+        end_with="client",  # On a crowded machine, either program can take seconds to open its socket.
         time=FROZEN,
         terminal={**link, "rate_at_min_elevation": "100 %"},
         apps=[
             app("server", "iperf3 --server", on="new-york"),
-            app("client", "iperf3 --client new-york --congestion bbr --time 6", start="500 ms"),
+            app("client", "until iperf3 --client new-york --congestion bbr --time 6; do sleep 0.2; done"),
         ],
     )
     result = skein.run(settings)
     assert result.summary["real"]["delivered"] == result.summary["real"]["offered"]
     # The kernel's own buffers allow 3 MB in flight, which is 110 Mbit/s here.
-    seconds = [0] * 12
+    seconds = [0] * 64
     for row in result.packets:
         seconds[row["due_ns"] // 10**9] += row["bytes"] * 8 * (row["from"] == "london")
     assert max(seconds) > 160e6
