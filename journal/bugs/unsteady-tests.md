@@ -52,6 +52,8 @@ With 400 endpoints the lock was held for about 0.5 s. But for each of an interfa
 with an application has one. The pings that waited thus made their own wait longer. Beside 400 applications, the removal of only 50 endpoints held the
 lock for 1.1 s, nearly all in `ilookup` under `__kernfs_remove`. That makes about 8 s for 400.
 
+Later, two runs of CI in a row each failed in another test, whose program sent nothing for seconds just as this one ended. So it now has the machine to itself.
+
 **Fix.** The sandbox's helper keeps the namespaces open. When the run is over, a child of it frees 32 at a time, and waits for their veths to leave the
 hub before it frees more. Beside 400 applications, the removal of 200 endpoints now held the lock for at most 0.9 s at a time.
 

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 from support import program, tcp_trace
+from support.cores import MACHINE
 from support.scenario import PLACES, endpoint, scenario
 from support.waiting import wait_until
 
@@ -292,7 +293,9 @@ def test_only_fq_codel_keeps_a_sparse_flow_quick_beside_a_flood(skein, disciplin
     )
 
 
+@pytest.mark.alone(cores=len(MACHINE))
 def test_four_hundred_endpoints_reach_each_other(any_user):
+    """While the kernel removes so many namespaces, other tests' programs cannot look up a name."""
     names = [f"e{number}" for number in range(400)]
     settings = scenario(
         duration="10 min",
