@@ -10,12 +10,15 @@ from support.scenario import background_load, endpoint, scenario
 
 @pytest.mark.faults
 def test_a_paused_host_is_named_and_not_those_that_waited_for_it(skein, local_cluster):
-    """Its pauses add up to far more than a busy machine takes from the others."""
+    """Its pauses add up to far more than a busy machine takes from the others.
+
+    It has an endpoint, so the others must wait for it even once it has been relieved of its satellites.
+    """
     cluster = local_cluster(3)
     settings = scenario(
         duration="1 h",
         terminal={"access_delay": "8 ms"},
-        endpoints=[endpoint("london", host="h0"), endpoint("new-york", host="h1")],
+        endpoints=[endpoint(name, host=f"h{n}") for n, name in enumerate(["london", "new-york", "tokyo"])],
         apps=[{"on": "london", "command": "ping -q -i 0.01 new-york"}],
         **background_load(2000),
     )
