@@ -78,7 +78,7 @@ The copy is made anew at each choice and [each change of route](#a-socket-that-c
 **Test.** `tests/system/test_congestion_choice.py`. It shows the bug on a machine whose sysctl lacks cubic or bbr.
 
 **Cost.** Only where a route names the algorithm: each choice waits for init, and a signal in that moment can make it fail with `EINTR`. Applications cannot install a seccomp notifier of their own.
-A few ways of choosing never pass the notifier, and the route still wins over those. [They are listed](../../src/apps/README.md#tcp).
+A few ways of choosing never pass the notifier, and the route still wins over those. [They are listed](../../docs/applications.md#tcp).
 
 **Failed tries.** These were weighed, and not built. Refusing the run would refuse every scenario on a machine that does not allow cubic to everyone. Making the program's `setsockopt` fail would break the programs that choose after connecting, which works.
 Having init make every TCP socket would need no routes or marks, but `socket` could then fail with `EINTR` in any program.

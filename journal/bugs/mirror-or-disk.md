@@ -2,7 +2,7 @@
 
 After a crash, skein chose between a host's disk and another copy file by file, by length or age. Every such rule had a case in which a stale or partial copy replaced a synced file.
 
-Today [a folder has one source](../one-source-for-a-folder.md): the disk, if it survives. What only a mirror has is [beside it](../../docs/result.md#output-of-a-lost-host), in `apps/NAME+mirror/`.
+Today [a folder has one source](../one-source-for-a-folder.md): the disk, if it survives. What only a mirror has is [beside it](../../docs/reference.md#output-of-a-lost-host), in `apps/NAME+mirror/`.
 
 ## After a power cut, the start of a larger checkpoint replaced the whole old one
 

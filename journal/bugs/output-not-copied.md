@@ -2,7 +2,7 @@
 
 The copying of applications' output assumed files that only grow, and room for them on the disk and the network. Rewritten, renamed and large files broke that, and the result often did not say what it lacked.
 
-Today output is [mirrored as it is written](../keeping-output.md), and yields to frames. A warning and [`mirrored.csv`](../../docs/result.md#output-of-a-lost-host) name what a mirror lacks.
+Today output is [mirrored as it is written](../keeping-output.md), and yields to frames. A warning and [`mirrored.csv`](../../docs/reference.md#output-of-a-lost-host) name what a mirror lacks.
 
 ## A dead host's application output had one copy
 
