@@ -1,6 +1,7 @@
-"""Each recipe in docs/recipes.md does what that page says."""
+"""Each recipe in docs/recipes.md does what that page says. The whole studies run in other files."""
 
 import json
+import re
 import shutil
 import signal
 import statistics
@@ -10,6 +11,23 @@ from support.program import REPOSITORY
 from support.waiting import wait_until
 
 RECIPES = REPOSITORY / "examples/recipes"
+STUDIES = {
+    "transports": "test_studies.py",
+    "video-call": "test_video_call.py",
+    "hot-spot": "test_balance_by_load.py",
+    "controller": "test_controller.py",
+    "orbit": "test_orbit.py",
+    "failover": "test_failover_example.py",
+}
+
+
+def test_each_study_names_files_that_exist_and_has_a_test():
+    commands = "".join(re.findall(r"```sh\n(.*?)```", (REPOSITORY / "docs/recipes.md").read_text(), re.DOTALL))
+    named = [REPOSITORY / path for path in re.findall(r"examples/\S+", commands)]
+    assert [path for path in named if not path.is_file()] == []
+    assert {path.parent.name for path in named} == set(STUDIES)
+    for example, tests in STUDIES.items():
+        assert f'"examples/{example}' in (REPOSITORY / "tests/system" / tests).read_text()
 
 
 def test_a_link_that_is_90_percent_busy_has_the_wait_of_an_md1_queue(skein):
