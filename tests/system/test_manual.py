@@ -37,6 +37,16 @@ def test_links_resolve():
     assert [(str(page), link) for page in PAGES for link in links(page) if not resolves(page, link)] == []
 
 
+def test_no_users_page_needs_the_source_or_the_journal():
+    """The package ships neither. The figures' page may cite the journal for the runs behind them."""
+    pages = {REPOSITORY / "README.md", *REPOSITORY.glob("docs/*.md"), *REPOSITORY.glob("examples/**/*.md")}
+    pages.remove(REPOSITORY / "docs/architecture.md")
+    folders = {(page.name, link.lstrip("./").partition("/")[0]) for page in pages for link in links(page)}
+    assert ("recipes.md", "examples") in folders
+    unshipped = {(page, folder) for page, folder in folders if folder in ("src", "journal")}
+    assert unshipped <= {("performance.md", "journal")}
+
+
 def test_pages_that_code_and_scenarios_name_exist():
     sources = (path for path in FILES if path.suffix in (".cc", ".hh", ".py", ".toml", ".js"))
     named = {name for path in sources for name in re.findall(r"\w[\w-]*/[\w/.-]+\.md\b", path.read_text())}
