@@ -1,0 +1,30 @@
+# A manual that stands by itself
+
+**Problem.** A review by a model found sentences that someone doing a study could not follow, and facts that were only in `src/`. At e2fc8859 the users' pages had about 40 links into `src/`, which the package does not ship.
+Each fix had added its corner case to the sentence nearest to it.
+
+**Chosen.** A fact goes in one of three places, by who needs it.
+
+| place | holds |
+|---|---|
+| A page of `docs/` | What a study needs, with the common case first. Every key, option and column |
+| `docs/reference.md` | What a user looks up after a refusal or a failure: formats, JSON, rare limits, earlier releases |
+| A README in `src/` | Rules that only someone who changes the code needs |
+
+`test_manual.py` refuses a link from a user's page into `src/` or the journal.
+
+| not chosen | why |
+|---|---|
+| Ship the pages of `src/`, as 0.4.0 did | They mix users' facts with threads and protocols, so a reader cannot tell where to stop |
+| Drop the corner cases | Each still holds, and a user who meets one has no other way to learn the rule |
+
+**What it did not gain.** Brevity. The 18 pages that were rewritten had 29,400 words, and have about 28,500. What they lost to the reference, they nearly regained in four recipes, a list of words, and sentences that were unpacked.
+The reference adds about 7,500, most of them from `src/`. Much of what is left is tables of keys and columns, which shrink only if the product does.
+
+## Contradictions
+
+| the manual said | the code says |
+|---|---|
+| Every limiter's whole state is one time | That holds for a bucket with tail drop (`Limiter`). Managed queues and cells hold their packets |
+| In a cell the API gives the lesser of two rates, but `links.csv` what the member would get alone | Both call `rate_within_cell`, which is the second. It equals the first unless the link is traced |
+| A cell's `queue` drops any packet that would wait longer | Only going down. Going up, `Beam::refusal` takes the longer of that and the terminal's queue, and sets no limit on the wait if the terminal's is in bytes or packets |
