@@ -1,6 +1,6 @@
 # A manual that stands by itself
 
-**Problem.** A review by a model found sentences that someone doing a study could not follow, and facts that were only in `src/`. At e2fc8859 the users' pages had about 40 links into `src/`, which the package does not ship.
+**Problem.** A review by a model found sentences that someone doing a study could not follow, and facts that were only in `src/`. At e2fc8859 the users' pages had 48 links into `src/`, which the package no longer ships.
 Each fix had added its corner case to the sentence nearest to it.
 
 **Chosen.** A fact goes in one of three places, by who needs it.
@@ -18,8 +18,8 @@ Each fix had added its corner case to the sentence nearest to it.
 | Ship the pages of `src/`, as 0.4.0 did | They mix users' facts with threads and protocols, so a reader cannot tell where to stop |
 | Drop the corner cases | Each still holds, and a user who meets one has no other way to learn the rule |
 
-**What it did not gain.** Brevity. The 18 pages that were rewritten had 29,400 words, and have about 28,500. What they lost to the reference, they nearly regained in four recipes, a list of words, and sentences that were unpacked.
-The reference adds about 7,500, most of them from `src/`. Much of what is left is tables of keys and columns, which shrink only if the product does.
+**What it did not gain.** Brevity. The 18 pages that were rewritten had 29,400 words, and have about 28,600. What they lost to the reference, they nearly regained in four recipes, a list of words, and sentences that were unpacked.
+The reference adds about 7,700, most of them from `src/`. Much of what is left is tables of keys and columns, which shrink only if the product does.
 
 ## Contradictions
 
@@ -28,3 +28,11 @@ The reference adds about 7,500, most of them from `src/`. Much of what is left i
 | Every limiter's whole state is one time | That holds for a bucket with tail drop (`Limiter`). Managed queues and cells hold their packets |
 | In a cell the API gives the lesser of two rates, but `links.csv` what the member would get alone | Both call `rate_within_cell`, which is the second. It equals the first unless the link is traced |
 | A cell's `queue` drops any packet that would wait longer | Only going down. Going up, `Beam::refusal` takes the longer of that and the terminal's queue, and sets no limit on the wait if the terminal's is in bytes or packets |
+
+The last was checked offline, with 20 Mbit/s sent into a cell of 10 Mbit/s and 50 ms. These are the longest waits, under `fair`, `fifo` and `priority` alike, to 1 ms:
+
+| the terminal's own queue | down | up | either way, under `fifo` with `head_drop` |
+|---|---|---|---|
+| 20 ms | 51 ms | 51 ms | 51 ms |
+| 200 ms | 51 ms | 201 ms | 51 ms |
+| 400 packets of 1,250 B | 51 ms | 401 ms | 51 ms |

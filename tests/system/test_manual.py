@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from support.offline import Packet, send, world
 from support.program import REPOSITORY
 
 FOLDERS = ("bench", "docs", "examples", "journal", "packaging", "presets", "src", "tests", "tools")
@@ -62,3 +63,25 @@ def test_the_journals_index_has_every_entry(folder):
 def test_the_manual_gives_the_format_that_results_state(skein):
     stated = skein.run({"duration": "100 ms", "presets": ["iridium"]}, "--offline").scenario_text.split()[2]
     assert f"| `format` | {stated} |" in (REPOSITORY / "docs/scenario.md").read_text()
+
+
+def words_of_the_manual():
+    return {word for page in REPOSITORY.glob("docs/*.md") for word in re.findall(r"[\w-]+", page.read_text())}
+
+
+def test_the_manual_names_every_option(skein):
+    def options(*command):
+        usage, _, commands = skein(*command, "--help").stdout.partition("Subcommands:")
+        own = set(re.findall(r"--[a-z][a-z-]+", usage))
+        return own.union(*(options(*command, name) for name in re.findall(r"^  (\w+)", commands, re.M)))
+
+    named = options()
+    assert {"--offline", "--ssh"} <= named and named - words_of_the_manual() == set()
+
+
+def test_the_manual_names_every_column_and_every_key_of_the_summary(skein):
+    settings = world() | {"record": {"hops": True, "buckets": True, "loads": True}}
+    result = send(skein, settings, [Packet(0, "a", "v")])
+    headers = [table.read_text().partition("\n")[0] for table in result.folder.glob("*.csv")]
+    names = {*result.summary, *",".join(headers).replace("_h0_", "_NAME_").split(",")}
+    assert "backlog_ns" in names and names - words_of_the_manual() == set()

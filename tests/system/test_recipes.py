@@ -22,7 +22,9 @@ STUDIES = {
 
 
 def test_each_study_names_files_that_exist_and_has_a_test():
-    commands = "".join(re.findall(r"```sh\n(.*?)```", (REPOSITORY / "docs/recipes.md").read_text(), re.DOTALL))
+    commands = "".join(
+        re.findall(r"```sh\n(.*?)```", (REPOSITORY / "docs/recipes.md").read_text(), re.DOTALL)
+    )
     named = [REPOSITORY / path for path in re.findall(r"examples/\S+", commands)]
     assert [path for path in named if not path.is_file()] == []
     assert {path.parent.name for path in named} == set(STUDIES)
