@@ -70,6 +70,18 @@ Hosts of 0.3.1 cannot be made to decline, but their status names the runs whose 
 
 **Cost.** The client knows the first five fields of protocol 6's status.
 
+## `cluster down` could not greet the last release's hosts
+
+**Found by** a model that read the greeting's encoder, and then tried the program of 0.4.0.
+
+**How it showed.** The upgrade step exited with 5: "h0 runs skein 0.4.0, and may still be running: ... the connection was closed".
+
+**Cause.** Relays had added two fields to every greeting, and an earlier host hangs up on one that is too long. The tests' stand-in read only the protocol's number, and their other version is this program with another name.
+
+**Fix.** Only a call to a mesh has those fields. This program then stopped hosts of 0.4.0, and 0.4.0 stopped this one's.
+
+**Test.** The stand-in now takes only the exact bytes of the old greeting, so `test_a_host_of_the_last_release_is_not_stopped_while_a_client_needs_it` fails without the fix.
+
 ## A run that never began made every `cluster down` exit 5
 
 **Found by** an independent check run by a model (its `store-fixes` part). [An earlier fix](#cluster-down-passed-over-a-run-that-had-no-result) had caused it, and no release had it.

@@ -41,11 +41,12 @@ std::shared_ptr<Connection> greet_over(FileDescriptor socket, const Credentials&
 }  // namespace
 
 // The first two fields keep their place in every protocol, so that any two versions can refuse each other.
+// A plain greeting for kControl keeps all its bytes, so that `cluster down` can stop any version's hosts.
 std::string encode(const Greeting& greeting) {
   FieldWriter fields;
   fields.number(greeting.protocol).text(greeting.version);
   fields.number(greeting.service).text(greeting.run).number(greeting.stream);
-  fields.text(greeting.onward).flag(greeting.is_relayed);
+  if (greeting.service == Service::kMesh) fields.text(greeting.onward).flag(greeting.is_relayed);
   for (const std::string& name : greeting.silent) fields.text(name);
   return fields.take();
 }
@@ -64,8 +65,10 @@ Greeting decode_greeting(std::string_view message) {
   greeting.service = fields.number<Service>();
   greeting.run = fields.text();
   greeting.stream = fields.number<uint8_t>();
-  greeting.onward = fields.text();
-  greeting.is_relayed = fields.flag();
+  if (greeting.service == Service::kMesh) {
+    greeting.onward = fields.text();
+    greeting.is_relayed = fields.flag();
+  }
   while (!fields.rest().empty() && greeting.silent.size() < kMaxHosts)
     greeting.silent.emplace_back(fields.text());
   fields.expect_end();

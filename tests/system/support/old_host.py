@@ -6,7 +6,7 @@ import ssl
 import struct
 import threading
 
-PROTOCOL = 6
+GREETING = struct.pack("<II", 6, 5) + b"0.3.1" + bytes(6)
 REFUSAL = b"the host runs skein 0.3.1 (protocol 6) and the caller another; install one version everywhere"
 DONE, RESERVE, ASK_STATUS, STATUS, SHUT_DOWN, RESERVED = 0, 2, 4, 5, 12, 38
 
@@ -20,8 +20,7 @@ class Call(socketserver.BaseRequestHandler):
         with contextlib.suppress(OSError, struct.error):
             with self.server.tls.wrap_socket(self.request, server_side=True) as self.link:
                 self.incoming = self.link.makefile("rb")
-                is_own_version = self.receive().startswith(struct.pack("<I", PROTOCOL))
-                self.send(b"" if is_own_version else REFUSAL)
+                self.send(b"" if self.receive() == GREETING else REFUSAL)
                 while request := self.receive():
                     self.send(self.server.answer(request[0]) + b"\0")
 
