@@ -11,15 +11,16 @@ install(DIRECTORY packaging/ DESTINATION lib/systemd/system FILES_MATCHING PATTE
 foreach(folder "${CMAKE_INSTALL_DATADIR}/skein" "${CMAKE_INSTALL_DOCDIR}")
   install(DIRECTORY examples presets DESTINATION "${folder}" USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 endforeach()
-install(DIRECTORY docs journal licences DESTINATION "${CMAKE_INSTALL_DOCDIR}")
-file(GLOB top_pages CONFIGURE_DEPENDS "${PROJECT_SOURCE_DIR}/*.md")
-install(FILES ${top_pages} DESTINATION "${CMAKE_INSTALL_DOCDIR}")
-# The manual links to the pages that lie beside the code.
-file(GLOB_RECURSE side_pages RELATIVE "${PROJECT_SOURCE_DIR}" bench/*.md src/*.md tests/*.md tools/*.md)
-foreach(page IN LISTS side_pages ITEMS bench/harness/stage_map.py scripts/install-packages)
+install(DIRECTORY docs licences DESTINATION "${CMAKE_INSTALL_DOCDIR}")
+set(other_pages README.md CHANGELOG.md bench/README.md bench/validation/README.md)
+foreach(page IN LISTS other_pages)
   cmake_path(GET page PARENT_PATH folder)
   install(FILES "${page}" DESTINATION "${CMAKE_INSTALL_DOCDIR}/${folder}")
 endforeach()
+install(CODE "set(manual \"${CMAKE_INSTALL_DOCDIR}\")
+              cmake_path(ABSOLUTE_PATH manual BASE_DIRECTORY \"\${CMAKE_INSTALL_PREFIX}\")
+              execute_process(COMMAND \"${PROJECT_SOURCE_DIR}/packaging/unlink-pages\" \"\$ENV{DESTDIR}\${manual}\"
+                                      docs examples licences presets ${other_pages} COMMAND_ERROR_IS_FATAL ANY)")
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

@@ -52,6 +52,17 @@ def test_the_installed_manuals_links_resolve(prefix):
     assert pages and [link for page in pages for link in links(page) if not resolves(page, link)] == []
 
 
+def test_the_installed_manual_links_within_itself_and_names_what_is_only_in_the_source(prefix):
+    manual = prefix / "share/doc/skein"
+    assert not (manual / "journal").exists()
+    for source in [REPOSITORY / "README.md", *(REPOSITORY / "docs").glob("*.md")]:
+        page = manual / source.relative_to(REPOSITORY)
+        for link in links(source):
+            path = (source.parent / link.partition("#")[0]).resolve().relative_to(REPOSITORY.resolve())
+            expected = f"]({link})" if (manual / path).exists() else f"(`{path}` in the source)"
+            assert expected in page.read_text(), page
+
+
 def test_an_installed_copy_runs_the_demo_and_describes_itself(skein, prefix):
     program, share = prefix / "bin/skein", prefix / "share"
     demo = [program, "run", share / "skein/examples/demo/demo.toml", "--hosts", 3, "--out", "result"]
