@@ -66,6 +66,7 @@ void absorb_usage(HostFacts& facts, const Usage& usage) {
 }
 
 void absorb_stall(HostFacts& facts, const HostStall& stall) {
+  if (stall.is_brief()) return;
   if (facts.stalls.size() < HostFacts::kMostStalls) return facts.stalls.push_back(stall);
   facts.stalls.back().length = stall.end() - facts.stalls.back().time;
 }

@@ -66,6 +66,19 @@ def test_few_late_packets_are_not_enough(skein, lateness, cause):
     assert cause in table(skein, "sweep")[0]["reasons"]
 
 
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_brief_stall_with_no_packet_in_flight_is_held_against_the_tolerance(skein, is_late):
+    file = skein.write(scenario(duration="1 s", tolerance={"error": "5 ms", "share": "1 %"}))
+    sweep(skein, file, "--offline")
+    if is_late:
+        make_late(skein)
+    with (skein.folder / "study" / table(skein, "sweep")[0]["folder"] / "stalls.csv").open("a") as stalls:
+        stalls.write("100000000,h0,305000000,2\n")
+    sweep(skein, file, "--offline", expect=LATE)
+    assert "stalled beyond it for 30% of the time" in table(skein, "sweep")[0]["reasons"]
+    sweep(skein, file, "--offline", "--set", "tolerance.error=300ms")
+
+
 def test_no_check_passes_that_rests_on_a_run_that_does_not_count(skein):
     lost = {"subject": "whole run", "measure": "synthetic packets lost", "max": "100 %"}
     checks = [{**lost, "of": of} for of in ("run", "mean", "difference")]

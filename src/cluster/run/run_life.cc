@@ -189,6 +189,7 @@ bool RunLife::have_ending_apps_ended() const {
 
 void RunLife::note_stalls() {
   for (const HostStall& stall : work_.record_stalls()) {
+    if (stall.is_brief()) continue;
     stalled_ += stall.length;
     lag_limit_.excuse(stall.length);
   }

@@ -86,6 +86,7 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
   PacketTally packets = tally_packets(sources, header, parts, &folder, selection);
   tables.get();
   write_waits(header, parts, folder);
+  write_stalls(header, parts, folder);
   if (selection.is_whole()) {
     if (header.record_pcap) write_captures(header, parts, folder / "pcap");
     write_app_files(file_parts, parts, folder / "apps");

@@ -140,6 +140,7 @@ std::optional<int64_t> sort_key(const Record& record) {
                                [](const LinkLoads& loads) -> Key { return to_ns(loads.start); },
                                [](const LoggedAnswer& answer) -> Key { return to_ns(answer.holds_from); },
                                [](const Waits& waits) -> Key { return waits.second(); },
+                               [](const HostStall& stall) -> Key { return to_ns(stall.time); },
                                [](const auto&) -> Key { return std::nullopt; }},
                     record);
 }

@@ -39,4 +39,22 @@ void write_waits(const RunHeader& header, std::span<const Part> parts, const std
       [&](const std::string& rows) { file.write(rows); });
 }
 
+void write_stalls(const RunHeader& header, std::span<const Part> parts, const std::filesystem::path& folder) {
+  if (header.format < 6) return;
+  OutputFile file(folder / "stalls.csv");
+  file.write("time_ns,host,length_ns,endpoints\n");
+  const Cells cells(header);
+  std::array<unsigned, kMaxHosts> endpoints{};
+  for (const HostId host : header.host_of_endpoint) ++endpoints.at(index_of(host));
+  const auto format = [&](const std::vector<Written<HostStall>>& records) {
+    std::string rows;
+    for (const auto& [host, stall] : records)
+      append_row(rows, stall.time, cells(host), stall.length, endpoints.at(index_of(host)));
+    return rows;
+  };
+  merge_table<HostStall>(
+      parts, [](const HostStall& stall) { return stall.time; }, format,
+      [&](const std::string& rows) { file.write(rows); });
+}
+
 }  // namespace skein

@@ -26,7 +26,7 @@ const std::vector<std::string>& result_entries() {
       "report.html",   "delays.csv",    "epochs.csv",  "flows.csv",   "hops.csv",
       "handovers.csv", "links.csv",     "nodes.csv",   "notices.csv", "packets.csv",
       "places.csv",    "paths.csv",     "seconds.csv", "waits.csv",   "buckets.csv",
-      "mirrored.csv",  "users.csv",     "loads.csv",   "answers.bin", kWorkingFolderFile};
+      "mirrored.csv",  "users.csv",     "loads.csv",   "answers.bin", "stalls.csv", kWorkingFolderFile};
   return entries;
 }
 

@@ -99,16 +99,36 @@ std::string excess_of_packets(const RunErrors& errors, const PairErrors& pairs) 
   return "";
 }
 
-// A machine that stands still stops its applications too, so only the few packets in flight are late.
-std::string excess_of_time(const PacketErrors& packets, double share) {
-  if (packets.overdue.empty()) return "";
-  Nanos overdue{0};
-  for (const auto& [from, until] : united(packets.overdue)) overdue += until - from;
-  const LateShare time{static_cast<uint64_t>(overdue.count()),
-                       static_cast<uint64_t>((packets.last - packets.first).count())};
+// The spans may take `share` of the time between `from` and `until`.
+std::string excess_of_time(std::string_view what, const TimeSpans& spans, Nanos from, Nanos until,
+                           double share) {
+  if (until <= from) return "";
+  Nanos taken{0};
+  for (const auto& [begin, end] : united(spans))
+    taken += std::clamp(end, from, until) - std::clamp(begin, from, until);
+  const LateShare time{static_cast<uint64_t>(taken.count()), static_cast<uint64_t>((until - from).count())};
   if (!exceeds(time, share)) return "";
-  return fmt::format("packets were held up beyond it for {:.3g}% of the time, and may be for {:g}%",
-                     time.percent(), 100 * share);
+  return fmt::format("{} beyond it for {:.3g}% of the time, and may be for {:g}%", what, time.percent(),
+                     100 * share);
+}
+
+// While some endpoint's host had stood still for longer than the tolerated error.
+TimeSpans stalled_spans(const std::filesystem::path& stalls, Nanos tolerated) {
+  TimeSpans spans;
+  if (!exists(stalls)) return spans;
+  for (ResultTable rows(stalls, {"time_ns", "length_ns", "endpoints"}); rows.next();) {
+    const Nanos time{rows.integer("time_ns")}, length{rows.integer("length_ns")};
+    if (length > tolerated && rows.integer("endpoints") > 0) spans.emplace_back(time + tolerated, time + length);
+  }
+  return spans;
+}
+
+// A machine that stands still stops its applications too, so few packets are late, or none. The packets' own
+// span is judged as well, so that a long idle run does not hide a stall in a short call.
+std::string excess_of_stalls(const TimeSpans& stalled, const PacketErrors& packets, Nanos end, double share) {
+  constexpr std::string_view kWhat = "endpoints' hosts were stalled";
+  const std::string in_run = excess_of_time(kWhat, stalled, Nanos{0}, end, share);
+  return in_run.empty() ? excess_of_time(kWhat, stalled, packets.first, packets.last, share) : in_run;
 }
 
 std::string excess_of_notices(const std::filesystem::path& result, const nlohmann::json& summary,
@@ -141,6 +161,11 @@ std::string excess_of_waits(const nlohmann::json& summary, const Tolerance& tole
   return "";
 }
 
+std::string lack_of_tables(const std::filesystem::path& result) {
+  if (!exists(result / "packets.csv")) return "packets.csv has been removed";
+  return exists(result / "stalls.csv") ? "" : "it has no stalls.csv, which releases before 0.5.0 did not write";
+}
+
 // What no tolerance excuses. That includes every cause of `late` for which this file has no measure.
 std::string flaw_of_run(const nlohmann::json& summary) {
   const nlohmann::json &verdict = summary.at("verdict"), &stop = summary.at("stopped");
@@ -165,17 +190,19 @@ RunErrors measure_errors(const std::filesystem::path& result, const nlohmann::js
                          const Tolerance& tolerance) {
   RunErrors errors{.tolerance = tolerance,
                    .p99 = Nanos{summary.at("real").value("error_p99_ns", int64_t{0})}};
-  if (!exists(result / "packets.csv")) {
-    errors.excess = "packets.csv has been removed";
-    return errors;
-  }
-  const PacketErrors packets = count_packet_errors(result / "packets.csv", tolerance.error);
+  const PacketErrors packets = exists(result / "packets.csv")
+                                   ? count_packet_errors(result / "packets.csv", tolerance.error)
+                                   : PacketErrors{};
   errors.worst = packets.worst;
   for (const auto& [ends, over] : packets.pairs) errors.over += over;
+  TimeSpans held_up = stalled_spans(result / "stalls.csv", tolerance.error);
+  errors.excess = excess_of_stalls(held_up, packets, Nanos{end_ns_of(summary)}, tolerance.share);
+  errors.was_stalled = !errors.is_within();
+  held_up.insert(held_up.end(), packets.overdue.begin(), packets.overdue.end());
   for (const std::string& excess :
-       {flaw_of_run(summary), excess_of_packets(errors, packets.pairs),
+       {lack_of_tables(result), flaw_of_run(summary), excess_of_packets(errors, packets.pairs),
         excess_of_notices(result, summary, tolerance), excess_of_waits(summary, tolerance),
-        excess_of_time(packets, tolerance.share)}) {
+        excess_of_time("packets were held up", held_up, packets.first, packets.last, tolerance.share)}) {
     if (errors.excess.empty()) errors.excess = excess;
   }
   return errors;

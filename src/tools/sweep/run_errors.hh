@@ -14,6 +14,7 @@ struct RunErrors {
   LateShare over;  // Real packets with more than the tolerated error.
   Nanos p99{0}, worst{0};
   std::string excess;  // Why the run is not within the tolerance. Empty if it is.
+  bool was_stalled = false;  // Stalls alone put it beyond. They may be too brief for its verdict.
 
   bool is_within() const { return excess.empty(); }
   // Such as "within the tolerance: 3 of 900 real packets were over 5 ms late, the worst by 7.20 ms".

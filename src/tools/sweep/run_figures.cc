@@ -98,6 +98,7 @@ std::string RunFigures::cell(std::string_view column) const {
 }
 
 std::string RunFigures::outcome() const {
+  if (has_hidden_stalls) return verdict + ", stalled";
   return verdict + (exit_status == 6 ? ", app failed" : is_tolerated ? ", within tolerance" : "");
 }
 
@@ -134,8 +135,10 @@ RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures
   RunFigures figures{.verdict = summary.at("verdict"),
                      .exit_status = exit_status_of_json(summary.dump(), counting.strict)};
   if (counting.tolerance) figures.errors = measure_errors(result, summary, *counting.tolerance);
-  const RunErrors* const deciding =
-      figures.errors && figures.verdict == "late" && !counting.strict ? &*figures.errors : nullptr;
+  figures.has_hidden_stalls = figures.errors && figures.errors->was_stalled && figures.counts();
+  if (figures.has_hidden_stalls) figures.exit_status = 4;
+  const bool is_decided = figures.has_hidden_stalls || (figures.verdict == "late" && !counting.strict);
+  const RunErrors* const deciding = figures.errors && is_decided ? &*figures.errors : nullptr;
   figures.is_tolerated = deciding != nullptr && deciding->is_within();
   if (figures.is_tolerated) figures.exit_status = 0;
   for (const std::string_view column : kFigureColumns) {

@@ -55,6 +55,7 @@ struct RunFigures {
   bool had_other_files = false;     // It has a result, but no figures.
   std::optional<RunErrors> errors;  // If the scenario has a tolerance.
   bool is_tolerated = false;        // It is late, but within that.
+  bool has_hidden_stalls = false;   // Its verdict would let it count, but it was stalled beyond that.
 
   // Whether it goes into the comparison of arms.
   bool counts() const { return exit_status == 0; }

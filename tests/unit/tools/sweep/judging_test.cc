@@ -30,6 +30,7 @@ class ToleranceTest : public testing::Test {
     const TemporaryFolder folder(testing::TempDir());
     write_file(folder.path() / "packets.csv", packets_);
     write_file(folder.path() / "notices.csv", notices_);
+    if (stalls_) write_file(folder.path() / "stalls.csv", "time_ns,length_ns,endpoints\n" + *stalls_);
     return measure_errors(folder.path(), summary_, {5ms, share});
   }
 
@@ -41,6 +42,7 @@ class ToleranceTest : public testing::Test {
     return excess;
   }
 
+  std::optional<std::string> stalls_ = "";
   Nanos now_{0}, gap_ = 10ms;
   std::string packets_ = "from,to,sent_ns,due_ns,released_ns,lag_ns\n", notices_ = "due_ns,sent_ns,missed\n";
   nlohmann::json summary_ = nlohmann::json::parse(R"({"verdict": "late", "exact": true, "stopped": null,
@@ -116,6 +118,18 @@ TEST_F(ToleranceTest, CountsAStallByItsLengthAndOnlyOnce) {
   add_packets(5, "a", 505ms);  // They were in flight, and the run's last.
   EXPECT_THAT(errors().excess, HasSubstr("5.04% of the time"));
   EXPECT_TRUE(errors(0.051).is_within());
+}
+
+TEST_F(ToleranceTest, CountsAStallWithNoPacketInFlight) {
+  summary_["duration_ns"] = 100'000'000'000;
+  add_packets(1001, "a", 0ms);
+  stalls_ = "2000000000,505000000,1\n2000000000,505000000,3\n4000000000,900000000,0\n";
+  EXPECT_THAT(errors().excess, HasSubstr("stalled beyond it for 5% of the time"));
+  EXPECT_TRUE(errors(0.05).is_within());
+  stalls_ = "50000000000,905000000,1\n99795000000,900000000,1\n";  // After the last packet.
+  EXPECT_THAT(errors().excess, HasSubstr("1.1% of the time"));
+  stalls_.reset();
+  EXPECT_THAT(errors().excess, HasSubstr("no stalls.csv"));
 }
 
 TEST(Attempts, KeepOneEntryForEachTry) {
