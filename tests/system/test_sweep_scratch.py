@@ -46,6 +46,28 @@ def test_a_run_sees_the_users_files_and_its_own_changes_only(any_user, jobs):
     assert not list(any_user.folder.glob("data/skein/**/layers"))
 
 
+ANSWER_EVERY_VIEW = "while read -r view; do echo {}; done"
+
+
+def test_a_controller_has_scratch_files_of_its_own(any_user):
+    old = give(any_user, "learnt", "old\n")
+    routing = {"controller": f"{ANSWER_EVERY_VIEW}; echo $SKEIN_SEED >>learnt"}
+    file = any_user.write(scenario(duration="2 s", grace="30 s", routing=routing))
+    any_user("sweep", file, "--offline", "--seeds", "1-2", "--out", "study")
+    kept = sorted(any_user.folder.glob("study/runs/*/apps/scratch@0/learnt"))
+    assert [path.read_text() for path in (old, *kept)] == ["old\n", "old\n1\n", "old\n2\n"]
+    assert not list(any_user.folder.glob("data/skein/**/layers"))
+
+
+def test_a_controller_shares_the_applications_scratch_files_to_its_end(any_user):
+    app = {"name": "app", "on": "london", "command": "until [ -s asked ]; do sleep 0.05; done; cp asked told"}
+    routing = {"controller": f"echo word >asked; {ANSWER_EVERY_VIEW}; sleep 0.3; cp told heard"}
+    settings = scenario(duration="10 min", grace="30 s", end_with="app", apps=[app], routing=routing)
+    any_user("sweep", any_user.write(settings), "--out", "study", expect=FINISHED)
+    [heard] = any_user.folder.glob("study/runs/*/apps/scratch@0/heard")
+    assert heard.read_text() == "word\n" and not (any_user.folder / "asked").exists()
+
+
 def test_what_a_run_leaves_in_the_scenarios_folder_is_in_its_result(any_user):
     give(any_user, "read", "input\n")
     gone = give(any_user, "build/stale", "old\n")

@@ -9,6 +9,8 @@
 #include <thread>
 
 #include "apps/launcher/controller_lines.hh"
+#include "apps/sandbox/channel.hh"
+#include "apps/sandbox/outsider.hh"
 #include "model/topology/order_room.hh"
 
 namespace skein {
@@ -54,23 +56,40 @@ ControllerProgram::ControllerProgram(ControllerSetup setup, std::stop_token stop
   const std::string log = setup_.apps_folder / (setup_.name + ".err");
   const FileDescriptor errors{::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666),
                               "create " + log};
-  PipeEnds input = make_pipe(), output = make_pipe(), lifeline = make_pipe();
-  process_ = spawn(
-      {"/bin/sh", "-c", kStartScript, "sh", setup_.working_folder, setup_.network.scenario().control.command},
-      {.in = input.read.get(),
-       .out = output.write.get(),
-       .err = errors.get(),
-       .own_session = true,
-       .third = lifeline.read.get(),
-       .default_signals = true,
-       .environment = environment_of(setup_)});
-  lifeline_ = std::move(lifeline.write);
+  const Scratch* scratch = setup_.of_applications.scratch;
+  if (setup_.own_scratch && scratch == nullptr)
+    scratch = &scratch_.emplace(setup_.working_folder, setup_.apps_folder, temporary_folder_in(setup_.environment));
+  const std::string folder = scratch != nullptr ? scratch->working_folder().string() : setup_.working_folder;
+  std::vector<std::string> command{"/bin/sh", "-c", kStartScript, "sh", folder};
+  command.push_back(setup_.network.scenario().control.command);
+  if (scratch != nullptr) command.insert(command.begin(), {"/proc/self/exe", std::string{kOutsiderArgument}});
+
+  PipeEnds input = make_pipe(), output = make_pipe();
+  SocketPair lifeline = make_socket_pair();
+  lifeline_ = std::move(lifeline.kept);
   input_ = without_blocking(std::move(input.write));
   output_ = without_blocking(std::move(output.read));
+  process_ = spawn(command, {.in = input.read.get(),
+                             .out = output.write.get(),
+                             .err = errors.get(),
+                             .own_session = true,
+                             .third = lifeline.given.get(),
+                             .default_signals = true,
+                             .environment = environment_of(setup_)});
+  lifeline.given = {};
+  try {
+    if (scratch != nullptr) layers_ = admit_outsider(lifeline_, scratch->spec(), setup_.of_applications.layers);
+  } catch (...) {
+    kill();
+    throw;
+  }
 }
 
 ControllerProgram::~ControllerProgram() {
-  if (status_) return;
+  if (!status_) kill();
+}
+
+void ControllerProgram::kill() const {
   ::kill(-process_, SIGKILL);
   ::waitpid(process_, nullptr, 0);
 }
@@ -168,14 +187,19 @@ AppExit ControllerProgram::end() {
   lifeline_ = {};
   if (output_) receive_some();
   has_extra |= drop_received();
+  std::string cause;
+  if (has_extra) {
+    cause =
+        "wrote more answers than it had views, so some may have held too late; write one line for each view, "
+        "and anything else to standard error";
+  }
+  if (const std::error_code refusal = scratch_ ? scratch_->keep(layers_, setup_.host) : std::error_code{})
+    cause = "left scratch files that could not be kept: " + refusal.message();
   return {.name = setup_.name,
           .status = status,
-          .failed = has_extra || (status != 0 && !was_told),
+          .failed = !cause.empty() || (status != 0 && !was_told),
           .killed = is_killed,
-          .cause = has_extra
-                       ? "wrote more answers than it had views, so some may have held too late; write one "
-                         "line for each view, and anything else to standard error"
-                       : ""};
+          .cause = cause};
 }
 
 }  // namespace skein

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <stop_token>
 
+#include "apps/sandbox/scratch.hh"
 #include "base/process.hh"
 #include "model/routing/controller.hh"
 #include "record/run_records.hh"
@@ -15,6 +16,9 @@ struct ControllerSetup {
   std::filesystem::path apps_folder;
   std::string working_folder;
   std::vector<std::string> environment;
+  HostId host{};
+  bool own_scratch = false;  // As in RunPlan.
+  LentScratch of_applications{};
 };
 
 // The user's program, which reads a view from each line of its input, and writes a line in answer.
@@ -33,10 +37,13 @@ class ControllerProgram final : public Controller {
   void send_some(std::string_view& rest);
   bool receive_some();
   bool has_exited();
+  void kill() const;
   bool drop_received();
 
   const ControllerSetup setup_;
   const std::stop_token stop_;
+  std::optional<Scratch> scratch_;  // If it needs one, and the applications have none to lend.
+  FileDescriptor layers_;
   FileDescriptor input_, output_;
   FileDescriptor lifeline_;  // Its processes are killed when this closes, even if the host has crashed.
   pid_t process_ = 0;

@@ -1,5 +1,6 @@
 #include "apps/sandbox/capabilities.hh"
 
+#include <fmt/format.h>
 #include <linux/capability.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -9,6 +10,7 @@
 #include <cstdint>
 
 #include "base/errors.hh"
+#include "base/files.hh"
 
 namespace skein {
 namespace {
@@ -29,6 +31,12 @@ struct Capabilities {
 bool can_administer_namespaces() {
   constexpr uint32_t kNeeded = kNetwork | CAP_TO_MASK(CAP_SYS_ADMIN);
   return (Capabilities{}.words[0].effective & kNeeded) == kNeeded;
+}
+
+void map_own_identity(uid_t user, gid_t group) {
+  write_file("/proc/self/setgroups", "deny");
+  write_file("/proc/self/uid_map", fmt::format("{0} {0} 1", user));
+  write_file("/proc/self/gid_map", fmt::format("{0} {0} 1", group));
 }
 
 void pass_on_network_capabilities() {

@@ -18,7 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationAlias, address, peers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StationSpec, host_name, ipv4, ipv6, receiving_core, mtu,
                                    congestion_control, name_servers, aliases, interface_name, rank, owner,
                                    has_siblings, expects_multipath, endpoint, devices, has_nat)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScratchSpec, folders, shared, foreign, layers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScratchSpec, folders, shared, foreign, layers, is_lent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SandboxSpec, stations, hosts_file, receiving_sockets, sending_sockets,
                                    cores, needed_folders, scratch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchSpec, station, command, environment, folder, terminal, bind_from,
@@ -34,7 +34,7 @@ SocketPair make_socket_pair(int type = SOCK_STREAM);
 // A stream socket between a host and its sandbox's init, which carries messages and open files.
 //
 //   host: SandboxSpec
-//   init: {error}, or {} with one file each: the stations' folder, any layers
+//   init: {error}, or {} with one file each: the stations' folder, any layers, and what lends them
 //         {interface, congestion_control} with its StationSockets, for each station,
 //           and after each, {} with the listener of each of its devices
 //         {} with one file each: the hub's counters, its news of interfaces, packet sockets

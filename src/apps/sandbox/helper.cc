@@ -13,12 +13,12 @@
 #include "apps/sandbox/interface_news.hh"
 #include "apps/sandbox/layers.hh"
 #include "apps/sandbox/mounts.hh"
+#include "apps/sandbox/outsider.hh"
 #include "apps/sandbox/process_limit.hh"
 #include "apps/sandbox/removal.hh"
 #include "apps/sandbox/sandbox.hh"
 #include "apps/sandbox/stations.hh"
 #include "apps/sandbox/supervisor.hh"
-#include "base/files.hh"
 
 namespace skein {
 namespace {
@@ -45,19 +45,12 @@ void report(Channel& channel, const std::exception& error) {
   channel.send({{"error", fmt::format("cannot set up endpoints: {}{}", error.what(), remedy)}});
 }
 
-// Applications keep the user's own numbers. As a false root, tcpdump and the like would try to change to
-// another user, who cannot exist here.
-void map_own_identity(const InitStart& start) {
-  write_file("/proc/self/setgroups", "deny");
-  write_file("/proc/self/uid_map", fmt::format("{0} {0} 1", start.user));
-  write_file("/proc/self/gid_map", fmt::format("{0} {0} 1", start.group));
-}
-
 std::vector<Station> set_up(const SandboxSpec& spec, Channel& channel, Channel& to_helper) {
   const auto hand_over = [&](const FileDescriptor& file) { channel.send({}, {file.get()}); };
   name_and_pin_thread("skein-sandbox", spec.cores);
   hand_over(mount_common_files(spec.hosts_file));
   if (!spec.scratch.folders.empty()) hand_over(cover_with_layers(spec.scratch));
+  if (spec.scratch.is_lent) std::ranges::for_each(lend_layers(spec.scratch), hand_over);
   for (const std::string& folder : spec.needed_folders) keep_in_sight(folder);
   to_helper.send({}, {make_socket_pair().kept.get()});
   std::vector<Station> stations =
@@ -88,7 +81,7 @@ int run_init(void* argument) {
   const auto& start = *static_cast<const InitStart*>(argument);
   std::vector<Station> stations;
   try {
-    if (start.in_user_namespace) map_own_identity(start);
+    if (start.in_user_namespace) map_own_identity(start.user, start.group);
     const LeanFork lean_fork;
     if (const std::optional<Channel::Message> request = start.channel.receive()) {
       const auto spec = request->body.get<SandboxSpec>();
@@ -150,6 +143,7 @@ std::pair<pid_t, FileDescriptor> start_relay(const Channel& to_host) {
 void become_helper_if_asked(int argc, char** argv) {
   if (argc == 2 && argv[1] == kHelperArgument) run_helper();
   become_lan_end_if_asked(argc, argv);
+  become_outsider_if_asked(argc, argv);
 }
 
 }  // namespace skein

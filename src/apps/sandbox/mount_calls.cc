@@ -66,12 +66,16 @@ FileDescriptor hold_on_same_mount(const FileDescriptor& folder, const fs::path& 
   return handle_if_any(syscall(SYS_openat2, folder.get(), name.c_str(), &how, sizeof how));
 }
 
-FileDescriptor read_only_view(const fs::path& from) {
+FileDescriptor view_of_mounts(const fs::path& from) {
   // A handle's own name is a link to it. Any other link could lead into a mount.
   const bool is_handle = from.parent_path() == "/proc/self/fd";
-  FileDescriptor view = handle_if_any(syscall(SYS_open_tree, AT_FDCWD, from.c_str(),
+  return handle_if_any(syscall(SYS_open_tree, AT_FDCWD, from.c_str(),
                                               OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_RECURSIVE |
                                                   AT_NO_AUTOMOUNT | (is_handle ? 0 : AT_SYMLINK_NOFOLLOW)));
+}
+
+FileDescriptor read_only_view(const fs::path& from) {
+  FileDescriptor view = view_of_mounts(from);
   const mount_attr change{.attr_set = MOUNT_ATTR_RDONLY, .propagation = MS_PRIVATE};
   if (!view ||
       syscall(SYS_mount_setattr, view.get(), "", AT_EMPTY_PATH | AT_RECURSIVE, &change, sizeof change) < 0)

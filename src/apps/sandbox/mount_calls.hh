@@ -24,7 +24,9 @@ std::filesystem::path path_of_held(const FileDescriptor& place);
 
 // A handle on `name` itself, unless the way there from `folder` leads through a link or into a mount.
 FileDescriptor hold_on_same_mount(const FileDescriptor& folder, const std::filesystem::path& name);
-// A read-only copy of the mounts at and below `from`, which no later mount joins. It needs Linux 5.12.
+// A copy of the mounts at and below `from`.
+FileDescriptor view_of_mounts(const std::filesystem::path& from);
+// A read-only one, which no later mount joins. It needs Linux 5.12.
 FileDescriptor read_only_view(const std::filesystem::path& from);
 bool attach_view(const FileDescriptor& view, const std::filesystem::path& to);
 bool show_read_only(const std::filesystem::path& from, const std::filesystem::path& to);

@@ -73,6 +73,8 @@ class Sandbox {
   // Any thread may call the rest.
   // For Scratch::keep().
   const FileDescriptor& layers() const { return layers_; }
+  // For admit_outsider().
+  std::span<const FileDescriptor> lent_layers() const { return lent_layers_; }
   // The station's applications see the lines in /etc/hosts at once.
   void append_to_hosts_file(uint32_t station, std::string_view lines) const noexcept;
   // Asks the kernel, which takes about a microsecond.
@@ -120,7 +122,7 @@ class Sandbox {
   std::shared_ptr<ProcessEnds> ends_;
   pid_t helper_ = 0;
   bool is_steered_ = false, has_notifier_ = false;
-  std::vector<FileDescriptor> receiving_sockets_, sending_sockets_, listeners_;
+  std::vector<FileDescriptor> receiving_sockets_, sending_sockets_, listeners_, lent_layers_;
   std::vector<std::vector<FileDescriptor>> devices_listeners_;
   std::vector<Probe> probes_;
   mutable std::optional<InterfaceNews> interface_news_;

@@ -46,14 +46,22 @@ void move_written(const fs::path& from, const fs::path& original, const fs::path
 
 }  // namespace
 
-Scratch::Scratch(const fs::path& working_folder, const fs::path& out_folder, const fs::path& temporary)
+std::string temporary_folder_in(const std::vector<std::string>& environment) {
+  constexpr std::string_view kName = "TMPDIR=";
+  for (const std::string& variable : environment) {
+    if (variable.starts_with(kName)) return variable.substr(kName.size());
+  }
+  return {};
+}
+
+Scratch::Scratch(const fs::path& working_folder, const fs::path& out_folder, const fs::path& temporary, bool is_lent)
     : room_(made_folder(out_folder).parent_path()) {
   std::error_code absent;
   working_folder_ = fs::is_directory(working_folder, absent) ? fs::canonical(working_folder)
                                                              : made_folder(room_.path() / "empty");
   if (working_folder_ == working_folder_.root_path())
     throw InputError("a sweep cannot give each run its own copy of /; move the scenario into a folder");
-  spec_ = {.folders = {working_folder_}, .layers = made_folder(room_.path() / "layers")};
+  spec_ = {.folders = {working_folder_}, .layers = made_folder(room_.path() / "layers"), .is_lent = is_lent};
   for (const fs::path& folder : {fs::path{"/tmp"}, fs::path{"/var/tmp"}, temporary}) {
     if (folder.is_absolute() && folder.has_relative_path() && fs::is_directory(folder, absent))
       spec_.folders.push_back(fs::canonical(folder));
@@ -64,7 +72,8 @@ Scratch::Scratch(const fs::path& working_folder, const fs::path& out_folder, con
 }
 
 // Only the layers' own path lets a file be renamed, and it is empty if they are in memory.
-std::error_code Scratch::keep(const FileDescriptor& layers, const fs::path& place) const try {
+std::error_code Scratch::keep(const FileDescriptor& layers, HostId host) const try {
+  const fs::path place = fs::path{spec_.output()} / ("scratch@" + std::to_string(index_of(host)));
   std::error_code first_error;
   for (const Layer& layer :
        layers_in(fs::is_empty(spec_.layers) ? path_of_held(layers) : fs::path{spec_.layers})) {

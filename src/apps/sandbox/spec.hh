@@ -50,6 +50,7 @@ struct ScratchSpec {
   // to copy them, and so any change to or below them. They are sorted.
   std::vector<std::string> foreign;
   std::string layers;  // An empty folder, to hold the changes.
+  bool is_lent = false;  // The sandbox shares them with an outsider.
 
   const std::string& working() const { return folders.front(); }
   std::span<const std::string> temporary() const { return std::span{folders}.subspan(1); }

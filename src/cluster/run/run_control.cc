@@ -11,7 +11,8 @@ void LocalWork::start_control(const Cores& cores) {
                                : fmt::format("{}@{}", kControllerName, plan_.hosts[index_of(self_)]);
   control_.emplace(
       ControlLoop::Parts{.controller = {layout_->network, name, part_.app_folder(), plan_.working_folder,
-                                        plan_.environment.empty() ? own_environment() : plan_.environment},
+                                        plan_.environment.empty() ? own_environment() : plan_.environment,
+ self_, plan_.own_scratch, shard_->lend_scratch()},
                          .self = self_,
                          .clock = plan_.offline ? nullptr : &peers_.mesh().clock(),
                          .timeline = shard_->engine().timeline(),

@@ -60,6 +60,8 @@ void LocalWork::finish(RunTime end, RunTime first_stop) {
         writer.append(
             NotStored{fmt::format("some output of {} is missing: {}", app.name, app.lost_output.message())});
     }
+    if (const std::error_code refusal = shard_->keep_scratch())
+      writer.append(NotStored{"some scratch files are missing: " + refusal.message()});
     entry_closing_.valid() ? entry_closing_.get() : shard_->close_entry();
     failures_.check();
   } catch (const std::exception& error) {

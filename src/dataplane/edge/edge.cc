@@ -4,7 +4,6 @@
 
 #include "apps/api/endpoint_api.hh"
 #include "apps/launcher/open_files.hh"
-#include "apps/sandbox/scratch.hh"
 #include "base/cgroup.hh"
 #include "base/thread_failures.hh"
 #include "dataplane/access/addresses.hh"
@@ -24,14 +23,6 @@ Cores receiving_core(const EdgeSetup& setup, size_t transmitter) {
       std::count(theirs.begin(), theirs.end(), setup.cores.front()) > 0)
     return {};
   return {theirs[transmitter % theirs.size()]};
-}
-
-std::string temporary_folder_in(const std::vector<std::string>& environment) {
-  constexpr std::string_view kName = "TMPDIR=";
-  for (const std::string& variable : environment) {
-    if (variable.starts_with(kName)) return variable.substr(kName.size());
-  }
-  return {};
 }
 
 // An endpoint's later links are next to each other.
@@ -110,7 +101,8 @@ struct Edge::Parts {
     setup.pool.prepare_for(usual_in_flight(setup.network.scenario(), setup.placement.hosts));
     std::filesystem::create_directories(setup.apps_folder);
     if (setup.own_scratch && !setup.network.scenario().apps.empty())
-      scratch.emplace(setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment));
+      scratch.emplace(setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment),
+ !setup.network.scenario().control.command.empty());
     sandbox = std::make_unique<Sandbox>(describe_sandbox(setup, stations, share_count, scratch));
     applications.emplace(
         AppSetup{setup.network, setup.placement, setup.host, setup.clock, setup.recorder, setup.apps_folder,
@@ -185,15 +177,16 @@ std::unique_ptr<GuestProcess> Edge::exec(EndpointId endpoint, const std::vector<
 
 std::vector<AppOutcome> Edge::stop_apps(Nanos grace) {
   if (!parts_->applications) return {};
-  std::vector<AppOutcome> outcomes = parts_->applications->stop(grace);
-  if (!parts_->scratch) return outcomes;
-  const EdgeSetup& setup = parts_->setup;
-  const std::error_code refusal = parts_->scratch->keep(
-      parts_->sandbox->layers(), setup.apps_folder / fmt::format("scratch@{}", index_of(setup.host)));
-  for (AppOutcome& outcome : outcomes) {
-    if (!outcome.lost_output) outcome.lost_output = refusal;  // The files may have been any of theirs.
-  }
-  return outcomes;
+  return parts_->applications->stop(grace);
+}
+
+LentScratch Edge::lend_scratch() const {
+  return parts_->scratch ? LentScratch{&*parts_->scratch, parts_->sandbox->lent_layers()} : LentScratch{};
+}
+
+std::error_code Edge::keep_scratch() const {
+  if (!parts_->scratch) return {};
+  return parts_->scratch->keep(parts_->sandbox->layers(), parts_->setup.host);
 }
 
 void Edge::close_entry() {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "apps/launcher/applications.hh"
+#include "apps/sandbox/scratch.hh"
 #include "base/cores.hh"
 #include "base/fence.hh"
 #include "base/file_descriptor.hh"
@@ -64,6 +65,10 @@ class Edge final : public EdgePort {
                                      uint32_t device = 0);
   // Sends SIGINT, kills what is left after `grace`, and returns when all have gone. Packets still flow.
   std::vector<AppOutcome> stop_apps(Nanos grace);
+  // The applications' scratch files, for the controller.
+  LentScratch lend_scratch() const;
+  // As Scratch::keep(), once they and the controller have gone.
+  std::error_code keep_scratch() const;
   // Takes in what the endpoints have already sent, and nothing after that.
   void close_entry();
   // Ends the tasks. Packets still held are recorded as host_lost.
