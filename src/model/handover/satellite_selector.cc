@@ -84,8 +84,8 @@ class SatelliteSelector::Recall {
   bool is_local_ = false;  // Nothing differs out of their reach.
 };
 
-SatelliteSelector::SatelliteSelector(const Network& network, ThreadPool& pool)
-    : network_(network), pool_(pool) {}
+SatelliteSelector::SatelliteSelector(const Network& network, ThreadPool& pool, std::vector<uint32_t> choosers)
+    : network_(network), pool_(pool), choosers_(std::move(choosers)) {}
 
 // A terminal that is down chooses like the rest, and only then loses its satellite. So its cell goes where it
 // would have gone, and no other member moves as it leaves or returns.
@@ -118,7 +118,7 @@ void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, Slot& slot, Prece
     held.insert(std::ranges::lower_bound(held, endpoint), endpoint);
   for (uint32_t cell = 0; cell < cells; ++cell)
     gather_cell(members_of(network_, cell), sky, epoch, chosen, held);
-  own_choices_.choose(sky, epoch, before, held, slot);
+  if (choosers_.empty()) own_choices_.choose(sky, epoch, before, held, slot);
   if (goes_by_capacity) {
     const auto usable = [&](uint32_t terminal, NodeId satellite) {
       return own_choices_.could_have(terminal, satellite, sky, epoch, slot);
@@ -194,9 +194,14 @@ void SatelliteSelector::choose_for_endpoints(const Sky& sky, uint64_t epoch, std
     const Site site = network_.terminal_site(endpoint, sky.calendar->stretch_start(epoch));
     if (policy.keeps(site, before[endpoint]) && allowed(index_of(before[endpoint]))) return before[endpoint];
     usable.clear();
-    std::ranges::copy_if(candidates, std::back_inserter(usable), allowed);
+    const Horizon& horizon = network_.terminal_horizon(endpoint);
+    for (const uint32_t satellite : candidates) {
+      if (sky.holds(site, horizon, satellite) && allowed(satellite)) usable.push_back(satellite);
+    }
     return policy.pick(endpoint, site, usable);
   };
+  for (const uint32_t endpoint : choosers_) chosen[endpoint] = choose_among(endpoint, sky.up);
+  if (!choosers_.empty()) return;
   // The tree has a moving endpoint where it started, so it cannot tell what is near it.
   for (uint32_t endpoint = 0; endpoint < network_.endpoints(); ++endpoint) {
     if (network_.moves(endpoint)) chosen[endpoint] = choose_among(endpoint, sky.up);

@@ -19,7 +19,8 @@ struct Precedent {
 // Gives each terminal its satellite, slot after slot, by the scenario's policy and events.
 class SatelliteSelector {
  public:
-  SatelliteSelector(const Network& network, ThreadPool& pool);
+  // If there are `choosers`, no other endpoint chooses. None of them may be one of OwnChoices' dishes.
+  SatelliteSelector(const Network& network, ThreadPool& pool, std::vector<uint32_t> choosers = {});
 
   // The slot starts with `epoch`. Its `satellite_of`, `routed_to` and `forced` come as the last slot's, and
   // become its own.
@@ -46,6 +47,7 @@ class SatelliteSelector {
 
   const Network& network_;
   ThreadPool& pool_;
+  const std::vector<uint32_t> choosers_;
   InReach in_reach_;
   std::vector<NodeId> before_;  // With the policy `capacity`, terminals' satellites in the last slot.
   OwnChoices own_choices_{network_};

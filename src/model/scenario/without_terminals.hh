@@ -24,4 +24,7 @@ inline Scenario without_terminals(Scenario scenario) {
   return scenario;
 }
 
+// The least that gives every endpoint the same satellites. Paths may differ.
+Scenario for_endpoints_satellites(Scenario scenario);
+
 }  // namespace skein

@@ -30,7 +30,6 @@ class ChoiceFollower {
   ChoiceFollower(const Network& network, uint32_t endpoint)
       : network_(network),
         calendar_(network.calendar()),
-        builder_(network, {.only_to = network.terminal_node(endpoint), .routes = false}),
         terminals_{endpoint},
         at_start_(network.satellites()),
         at_end_(network.satellites()),
@@ -39,6 +38,10 @@ class ChoiceFollower {
     has_own_choices_ = std::ranges::any_of(terminals_, [&](uint32_t one) {
       return network.terminal_settings(one).phase || avoids_another(one);
     });
+    BuildOptions options{.only_to = network.terminal_node(endpoint), .routes = false};
+    if (!has_own_choices_ && !goes_by_others()) options.choosers = terminals_;
+    std::erase_if(options.choosers, [&](uint32_t terminal) { return terminal >= network.endpoints(); });
+    builder_ = std::make_unique<SlotBuilder>(network, std::move(options));
   }
 
   // Dishes that avoid each other and choose in turns never forget.
@@ -54,7 +57,7 @@ class ChoiceFollower {
       if (next == end || !all_stay(start, next)) {
         locate(start, next);
         for (; start < next; start = calendar_.slot_end(start))
-          slot_ = builder_.pass_over(start, at_start_, at_end_);
+          slot_ = builder_->pass_over(start, at_start_, at_end_);
       }
       start = next;
     }
@@ -66,10 +69,10 @@ class ChoiceFollower {
     return terminal < network_.endpoints() && !network_.scenario().endpoints[terminal].dish.avoids.empty();
   }
 
+  bool goes_by_others() const { return network_.scenario().handover.policy == HandoverSettings::Policy::kCapacity; }
+
   bool all_stay(uint64_t start, uint64_t end) const {
-    // Its choices go by all other terminals' too.
-    if (network_.scenario().handover.policy == HandoverSettings::Policy::kCapacity) return false;
-    if (has_own_choices_ || !slot_ || !slot_->forced.empty() ||
+    if (goes_by_others() || has_own_choices_ || !slot_ || !slot_->forced.empty() ||
         !HandoverPolicy::is_loyal(network_, calendar_, start) || calendar_.slot_end(start) < end ||
         !calendar_.events_at(start).empty())
       return false;
@@ -112,7 +115,7 @@ class ChoiceFollower {
 
   const Network& network_;
   const Calendar& calendar_;
-  SlotBuilder builder_;
+  std::unique_ptr<SlotBuilder> builder_;
   std::vector<uint32_t> terminals_;
   bool has_own_choices_ = false;  // See OwnChoices.
   std::vector<Vec3> at_start_, at_end_;

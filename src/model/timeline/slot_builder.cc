@@ -44,7 +44,7 @@ SlotBuilder::SlotBuilder(const Network& network, BuildOptions options)
       options_(std::move(options)),
       pool_(options_.threads, options_.start_threads),
       router_links_(network),
-      selector_(network, pool_),
+      selector_(network, pool_, options_.choosers),
       columns_(network, options_.only_to),
       route_builder_(network, columns_, pool_),
       version_(whole_sky(network)) {

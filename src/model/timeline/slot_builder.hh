@@ -28,6 +28,7 @@ struct BuildOptions {
   bool routes = true;
   // The caller says when each slot gets its ports and workers, and when it loses the ports: see SlotBuilder.
   bool routes_on_request = false;
+  std::vector<uint32_t> choosers;  // See SatelliteSelector.
 };
 
 // Builds a scenario's slots in order.

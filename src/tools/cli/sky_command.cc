@@ -23,7 +23,7 @@ class SkyCommand final : public Command {
   }
 
   ExitStatus run() override {
-    const Network network{without_terminals(options_.load_and_warn().scenario)};
+    const Network network{for_endpoints_satellites(options_.load_and_warn().scenario)};
     const NodeId node = find_endpoint(network);
     const EndpointId endpoint{network.terminal_of(node)};
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "model/handover/satellites_in_view.hh"
+#include "model/scenario/without_terminals.hh"
 #include "support/worlds.hh"
 
 namespace skein {
@@ -61,6 +62,23 @@ TEST(FarEpoch, GivesAnEndpointTheSatelliteThatEverySlotInTurnDoes) {
     for (uint32_t number = 0; number < kFarEpochs; number += 11) {
       const uint32_t endpoint = number % network.endpoints();
       ASSERT_EQ(far_epoch(network, EndpointId{endpoint}, number).endpoints[endpoint].satellite,
+                epochs[number].endpoints[endpoint].satellite)
+          << "seed " << seed << ", epoch " << number;
+    }
+  }
+}
+
+TEST(FarEpoch, DoesWithoutThePolicyCapacityOnlyWhereEveryEndpointHasRoom) {
+  for (uint32_t seed = 1; seed < 5; ++seed) {
+    Scenario scenario = far_scenario(seed);
+    scenario.handover.policy = HandoverSettings::Policy::kCapacity;
+    scenario.handover.max_terminals = seed < 3 ? 9 : 4;
+    const Network whole{with_far_events(scenario)}, less{for_endpoints_satellites(whole.scenario())};
+    EXPECT_EQ(less.scenario().handover.policy == HandoverSettings::Policy::kLongest, seed < 3);
+    const std::vector<Epoch> epochs = first_epochs(whole, kFarEpochs, {.routes = false});
+    for (uint32_t number = 0; number < kFarEpochs; number += 17) {
+      const uint32_t endpoint = number % whole.endpoints();
+      ASSERT_EQ(far_epoch(less, EndpointId{endpoint}, number).endpoints[endpoint].satellite,
                 epochs[number].endpoints[endpoint].satellite)
           << "seed " << seed << ", epoch " << number;
     }
