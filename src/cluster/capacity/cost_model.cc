@@ -20,7 +20,7 @@ namespace {
 constexpr double kPeerBytesPerS = 1e5, kCrossingBytes = 12;
 constexpr double kProcessBytes = 55e6, kSlabBytes = 19e6, kEdgeThreadBytes = 53e6, kRouterBytes = 2e3,
                  kTerminalBytes = 38, kFlowBytes = 42, kPacketBytes = 145, kQueuedPacketBytes = 90,
-                 kCellPacketBytes = 190;
+                 kCellPacketBytes = 190, kLongQueuedPacketBytes = 190;
 // Nearly all of it is the kernel's: see journal/programs-in-orbit.md.
 constexpr double kEndpointBytes = 0.8e6;
 
@@ -65,9 +65,16 @@ double packets_queued(const FlowTotals& flows, Nanos duration) {
 
 // By Little's law. Packets are made ahead of their time, and pools start at the size that is usual. One that
 // only waits needs none of the buffers that move packets.
-double packet_bytes(const FlowTotals& flows, const Scenario& scenario, Nanos duration) {
-  return std::max(kPacketBytes * flows.propagation_s + kQueuedPacketBytes * packets_queued(flows, duration),
-                  kPacketBytes * flows.offered * PoolSizes::usual_life_s(scenario));
+double packet_bytes(const FlowTotals& flows, const Network& network, Nanos filling, Nanos duration) {
+  const auto waiting_bytes = [](double all, double in_long_queues) {
+    return kQueuedPacketBytes * (all - in_long_queues) + kLongQueuedPacketBytes * in_long_queues;
+  };
+  double bytes = kPacketBytes * flows.propagation_s;
+  if (flows.queued > 0)
+    bytes += waiting_bytes(flows.queued, flows.long_queued) * packets_queued(flows, filling) / flows.queued;
+  if (network.epoch_start(network.calendar().slot_end(0)) < RunTime{duration})
+    bytes += waiting_bytes(flows.held, flows.long_held);
+  return std::max(bytes, kPacketBytes * flows.offered * PoolSizes::usual_life_s(network.scenario()));
 }
 
 // A worker's wheel takes a whole chunk for each window in which it has a packet, and long queues reach all.
@@ -107,10 +114,14 @@ BurstBytes burst_bytes(const Network& network, const Demand& demand, unsigned ho
   return {2 * sizeof(Birth) * all + kQueuedPacketBytes * taken, kScratchBytes * most};
 }
 
-// The most that any phase of the traffic needs.
-double in_worst_phase(const Survey& found, auto&& bytes_of) {
+// The most that any phase of the traffic, or any fade, needs by `duration`. `bytes_of` also gets the time for which its queues fill.
+double at_worst(const Survey& found, Nanos duration, auto&& bytes_of) {
   double most = 0;
-  for (const Phase& phase : found.phases) most = std::max(most, bytes_of(phase.flows));
+  for (const Phase& phase : found.phases) most = std::max(most, bytes_of(phase.flows, duration));
+  for (const Fade& fade : found.fades) {
+    if (fade.start < RunTime{duration})
+      most = std::max(most, bytes_of(fade.flows, std::min(fade.end, RunTime{duration}) - fade.start));
+  }
   return most;
 }
 
@@ -144,8 +155,7 @@ double fixed_bytes(const Network& network, const Demand& demand, const Placement
   const auto endpoints = static_cast<double>(std::ranges::count(placement.host_of_endpoint, host));
   return kProcessBytes + kSlabBytes * plan.slabs() +
          (edge ? kEdgeThreadBytes * plan.edge_shares + kEndpointBytes * endpoints : 0) +
-         in_worst_phase(found,
-                        [&](const FlowTotals& flows) { return wheel_bytes(flows, duration, plan.workers); }) +
+         at_worst(found, duration, [&](const FlowTotals& flows, Nanos filling) { return wheel_bytes(flows, filling, plan.workers); }) +
          trace_and_track_bytes(network.scenario()) + static_cast<double>(network.scenario().reading_bytes) +
          kRouterBytes * network.routers() + kTerminalBytes * network.terminals() +
          AccessLinks::bytes_for(network, placement.hosts) +
@@ -202,13 +212,13 @@ std::vector<HostNeeds> estimate_needs(const Network& network, const Demand& dema
                                  needs.crossings_per_s * kCrossingBytes};
 
     const auto memory_after = [&](Nanos duration, bool edge) {
-      const double in_cells = in_worst_phase(found, [&](const FlowTotals& flows) {
-        return cell_bytes(flows, scenario, placement.hosts, duration);
+      const double in_cells = at_worst(found, duration, [&](const FlowTotals& flows, Nanos filling) {
+        return cell_bytes(flows, scenario, placement.hosts, filling);
       });
       return Need{fixed_bytes(network, demand, placement, host, found, needs.plan, edge, duration) +
                       in_cells + bursts.on_host + bursts.for_each_thread * needs.plan.threads(),
-                  in_worst_phase(found, [&](const FlowTotals& flows) {
-                    return packet_bytes(flows, scenario, duration);
+                  at_worst(found, duration, [&](const FlowTotals& flows, Nanos filling) {
+                    return packet_bytes(flows, network, filling, duration);
                   }) / placement.hosts};
     };
     Need& memory = needs.memory_bytes = memory_after(scenario.duration, has_edge(network, room));

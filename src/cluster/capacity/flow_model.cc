@@ -164,7 +164,18 @@ class FlowModel::Solver {
     thin(stream, 1 - out_share * (1 - settings.outages.held_share), totals.no_link);
     totals.full_at_terminals += stream.packets_per_s * (1 - passage.share);
     thin(stream, passage.share, totals.queue_full);
+    const auto long_part = [](double wait_s) { return std::max(wait_s - to_seconds(kChangeReach), 0.0); };
     totals.queued += stream.packets_per_s * passage.wait_s;
+    totals.long_queued += stream.packets_per_s * long_part(passage.wait_s);
+    if (const OutageSettings& outages = settings.outages; outages.holds() && stream.packets_per_s > 0) {
+      // Every terminal may hand over in one slot. Its queue then takes packets until it is full.
+      const double outage_s = to_seconds(std::max(outages.outage, outages.outage_max) - outages.overlap);
+      const double room_s = std::chrono::duration<double>{link.limiter.queue}.count() - passage.wait_s;
+      const double held_s = std::min(outage_s * outages.held_share,
+                                     room_s * rate_bps_of(link.limiter) / (load.mean_bps * reaching));
+      totals.held += stream.packets_per_s * held_s;
+      totals.long_held += stream.packets_per_s * std::min(held_s, long_part(outage_s));
+    }
     thin(stream, 1 - changed.loss.value_or(settings.noise(direction).loss), totals.no_link);
     totals.hops += stream.packets_per_s;
     stream.propagation_s +=
@@ -247,7 +258,7 @@ void FlowTotals::add(const FlowTotals& other, double weight) {
        {&FlowTotals::offered, &FlowTotals::delivered, &FlowTotals::queue_full, &FlowTotals::no_link,
         &FlowTotals::full_at_terminals, &FlowTotals::hops, &FlowTotals::propagation_s, &FlowTotals::wait_s,
         &FlowTotals::queued, &FlowTotals::in_cells, &FlowTotals::piling_in_cells, &FlowTotals::queued_s,
-        &FlowTotals::queues}) {
+        &FlowTotals::queues, &FlowTotals::long_queued, &FlowTotals::held, &FlowTotals::long_held}) {
     this->*field += other.*field * weight;
   }
 }

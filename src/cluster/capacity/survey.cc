@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/thread_pool.hh"
+#include "cluster/capacity/fades.hh"
 #include "cluster/capacity/phases.hh"
 #include "model/routing/path.hh"
 #include "model/timeline/epoch_builder.hh"
@@ -126,6 +127,8 @@ class PhaseModels {
     }
   }
 
+  const FlowModel& of_peak() const { return parts_.front().model; }
+
   void trace(const Slot& slot, ColumnRange columns) {
     for (Part& part : parts_) part.model.trace(slot, columns, part.routes);
   }
@@ -230,6 +233,11 @@ Survey survey(const Network& network, const Demand& demand, const Placement& pla
   const double others_cpu_s = std::isinf(epoch_cpu_s) ? 0 : (epochs_per_slot - 1) * epoch_cpu_s;
   found.link_state_cores = (slot_cpu_s + others_cpu_s) / (epochs_per_slot * to_seconds(epoch_length)) +
                            slot_cpu_s * extra_slots_per_s(network);
+  if (!demand.empty()) {
+    const double affordable = kMostRoutes / network.routers() / static_cast<double>(found.largest_slot.stride + 1);
+    const auto most = static_cast<size_t>(std::clamp<double>(affordable, 1, effort.slots));
+    found.fades = survey_fades(network, models.of_peak(), placement, most, threads_for(network));
+  }
   return found;
 }
 

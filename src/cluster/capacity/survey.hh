@@ -29,6 +29,12 @@ struct Phase {
   FlowTotals flows;
 };
 
+// What becomes of the peak's traffic while an event slows or delays it.
+struct Fade {
+  RunTime start{}, end{};
+  FlowTotals flows;
+};
+
 // What a scenario's first slots are like, under each phase of its traffic.
 struct Survey {
   // The one with the most packets.
@@ -38,6 +44,7 @@ struct Survey {
   RunTime end{};               // Of the last slot, or of the run.
   std::vector<Phase> phases;   // In the order of phase_starts().
   size_t phases_left_out = 0;  // The last of those, if there are too many to model.
+  std::vector<Fade> fades;  // The deepest few, at any time of the run.
   Coverage coverage;
   std::vector<MissingRoute> missing_routes;  // The first few.
   // Fullest first, each at its worst.

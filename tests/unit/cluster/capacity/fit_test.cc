@@ -50,6 +50,22 @@ TEST(Fit, SuggestsTheScaleThatMemoryHolds) {
   expect_scale_is_the_limit(200, {room}, "memory");
 }
 
+TEST(Fit, MemoryCountsThePacketsThatAnOutageOrALaterFadeHolds) {
+  const auto bytes_with = [](const std::string& setting, const std::string& queue = "1MB") {
+    const Overrides overrides{{"duration=10min", "time.dilation=1", "terminal.queue=" + queue, setting}};
+    return preview_of(overrides).needs[0].memory_bytes.total();
+  };
+  constexpr double kSentIn10S = 500'000;
+  const double usual = bytes_with("seed=1");
+  const std::string outage = "handover={outage='10 s',during_outage='hold',outage_every_slot=true}",
+                    fade = "events=[{at='5 min',group='users',up_rate='0.01 %'";
+  for (const std::string& setting :
+       {outage, fade + ",until='310 s'}]", fade + "},{at='310 s',group='users',up_rate='100 %'}]"}) {
+    EXPECT_NEAR((bytes_with(setting) - usual) / kSentIn10S, 200, 120) << setting;
+    EXPECT_LT((bytes_with(setting, "1500B") - usual) / kSentIn10S, 40) << setting;
+  }
+}
+
 TEST(Fit, MemoryCountsATraceOnceHoweverManyFollowIt) {
   StepSeries rates;
   for (int step = 0; step < 100'000; ++step) rates.add(std::chrono::milliseconds{step}, 1e6 + step);
