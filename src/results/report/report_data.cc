@@ -245,6 +245,8 @@ Json report_data(const fs::path& folder) {
   const Json summary = read_summary(folder);
   const auto run_ns = std::max<int64_t>(0, summary.at("time_ns").get<int64_t>());
   const int64_t step_s = 1 + run_ns / std::nano::den / kMaxSteps;
+  // Several tables have millions of rows in a long run, so each is read on a thread of its own.
+  std::future<Json> links = std::async(std::launch::async, [&] { return busiest_links(folder); });
   Json data = {{"summary", summary},
                {"pairs", Json::array()},
                {"handovers", handovers(folder, false)},
@@ -254,16 +256,28 @@ Json report_data(const fs::path& folder) {
                {"step_s", step_s},
                {"seconds", host_seconds(folder, summary.at("hosts"), step_s)},
                {"busiest", busiest_nodes(folder, summary.at("nodes").at("satellites"))},
-               {"busiest_links", busiest_links(folder)},
                {"places", places(folder)}};
   const std::map<Ends, size_t> chosen = choose_pairs(folder, data);
-  add_flows(folder, chosen, data["pairs"]);
-  add_delays(folder, chosen, data["pairs"]);
-  add_bursts(folder, summary.at("real"), chosen, data["pairs"]);
-  if (!chosen.empty()) data["backlogs"] = backlogs(folder, chosen, std::max<int64_t>(1, data["interval_ns"]));
-  if (!chosen.empty())
-    add_path_buckets(folder, chosen, std::max<int64_t>(1, data["interval_ns"]), data["pairs"]);
-  add_paths(folder, chosen, run_ns, data["pairs"]);
+  if (!chosen.empty()) {
+    const int64_t interval_ns = std::max<int64_t>(1, data["interval_ns"]);
+    std::array<Json, 3> more_of_pairs;
+    const auto aside = [](auto read) { return std::async(std::launch::async, read); };
+    std::array readers{aside([&] { add_flows(folder, chosen, more_of_pairs[0]); }),
+                       aside([&] { add_delays(folder, chosen, more_of_pairs[1]); }),
+                       aside([&] { add_paths(folder, chosen, run_ns, more_of_pairs[2]); })};
+    std::future<Json> queues = aside([&] { return backlogs(folder, chosen, interval_ns); });
+    add_bursts(folder, summary.at("real"), chosen, data["pairs"]);
+    for (size_t reader = 0; reader < readers.size(); ++reader) {
+      readers[reader].get();
+      for (size_t pair = 0; pair < more_of_pairs[reader].size(); ++pair) {
+        for (const auto& item : more_of_pairs[reader][pair].items())
+          data["pairs"][pair][item.key()] = std::move(item.value());
+      }
+    }
+    add_path_buckets(folder, chosen, interval_ns, data["pairs"]);
+    data["backlogs"] = queues.get();
+  }
+  data["busiest_links"] = links.get();
   return data;
 }
 
