@@ -16,10 +16,8 @@ std::string digest_line(std::string_view page) {
 
 }  // namespace
 
-Summary write_result(const ResultSources& sources, const std::filesystem::path& folder) {
-  Summary summary = merge_result(sources, folder);
+void add_report(const std::filesystem::path& folder) {
   write_file(folder / "report.html", report_page(folder));
-  return summary;
 }
 
 std::string report_page(const std::filesystem::path& folder) {

@@ -4,8 +4,8 @@
 
 namespace skein {
 
-// The whole result: merge_result, and report.html.
-Summary write_result(const ResultSources& sources, const std::filesystem::path& folder);
+// Writes report.html into a folder that merge_result() has filled.
+void add_report(const std::filesystem::path& folder);
 
 // The text of report.html, from the other files of a result.
 std::string report_page(const std::filesystem::path& folder);

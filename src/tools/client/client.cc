@@ -184,7 +184,7 @@ std::string Client::remove(const std::string& run) {
 
 void Client::fetch(const StoredRun& run, const Revision& revision, const fs::path& folder,
                    const std::function<void()>& downloaded) {
-  write_result_folder(folder, [&](const fs::path& draft) {
+  const auto merge = [&](const fs::path& draft) {
     const TemporaryFolder parts(folder);
     ResultSources sources;
     try {
@@ -193,8 +193,9 @@ void Client::fetch(const StoredRun& run, const Revision& revision, const fs::pat
       throw RunRemoved(error.what());
     }
     downloaded();
-    write_result(sources, draft);
-  });
+    merge_result(sources, draft);
+  };
+  write_result_folder(folder, merge, add_report);
 }
 
 }  // namespace skein

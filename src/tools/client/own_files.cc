@@ -99,13 +99,22 @@ void OwnFiles::check(std::span<const std::string> entries, std::string_view reme
   }
 }
 
-void OwnFiles::replace(std::span<const std::string> entries, const fs::path& draft, std::string_view remedy) {
-  const std::vector<std::string> drafted = entries_in(draft);
-  Lines fresh;
-  for (const std::string& path : paths_under(draft, drafted)) {
-    if (fresh.emplace(path, digest_of(draft / path)).first->second != kOther)
-      sync_path(ShortPath(draft / path).get());
+OwnFiles::Lines OwnFiles::seal(const fs::path& draft, const std::vector<std::string>& entries) {
+  Lines lines;
+  for (const std::string& path : paths_under(draft, entries)) lines.emplace(path, digest_of(draft / path));
+  for (const auto& [path, digest] : lines) {
+    if (digest != kOther) sync_path(ShortPath(draft / path).get());
   }
+  return lines;
+}
+
+void OwnFiles::replace(std::span<const std::string> entries, const fs::path& draft, std::string_view remedy,
+                       Lines sealed) {
+  const std::vector<std::string> drafted = entries_in(draft);
+  std::vector<std::string> unsealed = drafted;
+  for (const auto& [path, digest] : sealed) std::erase(unsealed, path);
+  Lines fresh = seal(draft, unsealed);
+  fresh.merge(sealed);
   std::vector<std::string> replaced(entries.begin(), entries.end());
   for (const std::string& entry : drafted) {
     if (std::ranges::count(entries, entry) == 0) replaced.push_back(entry);

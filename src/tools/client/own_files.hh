@@ -14,6 +14,11 @@ class OwnFiles {
  public:
   static constexpr const char* kListFile = ".skein.sums";
 
+  using Lines = std::set<std::pair<std::string, std::string>>;  // A relative path, and a digest.
+
+  // Syncs these entries of a draft, and takes their digests. They may not change afterwards.
+  static Lines seal(const std::filesystem::path& draft, const std::vector<std::string>& entries);
+
   explicit OwnFiles(std::filesystem::path folder);
 
   // Those that it lists, whatever they hold now.
@@ -24,11 +29,9 @@ class OwnFiles {
   // Removes `entries`, in that order, and moves in all that `draft` holds, with the first of `entries` last.
   // It checks them first. However far it gets, what it leaves is listed, even after a power cut.
   void replace(std::span<const std::string> entries, const std::filesystem::path& draft,
-               std::string_view remedy);
+               std::string_view remedy, Lines sealed = {});
 
  private:
-  using Lines = std::set<std::pair<std::string, std::string>>;  // A relative path, and a digest.
-
   void write_list() const;
 
   std::filesystem::path folder_;

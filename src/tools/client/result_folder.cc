@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <future>
 #include <vector>
 
 #include "base/files.hh"
@@ -68,12 +69,15 @@ void try_result_folder(const fs::path& folder) {
   }
 }
 
-void write_result_folder(const fs::path& folder, const std::function<void(const fs::path&)>& write) {
+void write_result_folder(const fs::path& folder, const WriteDraft& write, const WriteDraft& add) {
   make_result_folder(folder);
   const TemporaryFolder draft(folder);
   write(draft.path());
+  auto sealing = std::async(std::launch::async, OwnFiles::seal, draft.path(), entries_in(draft.path()));
+  if (add) add(draft.path());
+  sealing.wait();
   const FolderLock exclusive{folder};
-  OwnFiles(folder).replace(result_entries(), draft.path(), kFolderRemedy);
+  OwnFiles(folder).replace(result_entries(), draft.path(), kFolderRemedy, sealing.get());
 }
 
 void write_report_file(const fs::path& file, std::string_view page) {

@@ -16,7 +16,8 @@ using testing::HasSubstr;
 
 TEST(Report, ARunWithNoPartsHasOne) {
   const FakeRun run(0);
-  write_result(run.sources(), run.scratch / "out");
+  merge_result(run.sources(), run.scratch / "out");
+  add_report(run.scratch / "out");
   EXPECT_THAT(read_file(run.scratch / "out/report.html"), HasSubstr("<title>fake: incomplete</title>"));
 }
 
