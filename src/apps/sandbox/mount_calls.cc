@@ -70,8 +70,8 @@ FileDescriptor view_of_mounts(const fs::path& from) {
   // A handle's own name is a link to it. Any other link could lead into a mount.
   const bool is_handle = from.parent_path() == "/proc/self/fd";
   return handle_if_any(syscall(SYS_open_tree, AT_FDCWD, from.c_str(),
-                                              OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_RECURSIVE |
-                                                  AT_NO_AUTOMOUNT | (is_handle ? 0 : AT_SYMLINK_NOFOLLOW)));
+                               OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_RECURSIVE | AT_NO_AUTOMOUNT |
+                                   (is_handle ? 0 : AT_SYMLINK_NOFOLLOW)));
 }
 
 FileDescriptor read_only_view(const fs::path& from) {

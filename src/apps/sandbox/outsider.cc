@@ -55,10 +55,11 @@ FileDescriptor admit_outsider(const FileDescriptor& socket, const ScratchSpec& s
   for (const FileDescriptor& file : lent) outsider.send({}, {file.get()});
   std::optional<Channel::Message> answer = outsider.receive();
   if (!answer || answer->body.contains("error")) {
-    throw std::runtime_error(fmt::format(
-        "could not be given the run's own scratch files: {}. That needs user namespaces or root: see Privileges "
-        "in docs/install.md",
-        answer ? answer->body["error"].get<std::string>() : "its process ended"));
+    throw std::runtime_error(
+        fmt::format("could not be given the run's own scratch files: {}. That needs user namespaces or root: "
+                    "see Privileges "
+                    "in docs/install.md",
+                    answer ? answer->body["error"].get<std::string>() : "its process ended"));
   }
   return answer->files.empty() ? FileDescriptor{} : std::move(answer->files.front());
 }

@@ -6,8 +6,8 @@
 #include "base/file_descriptor.hh"
 
 // An outsider is a program that has a run's scratch files, and otherwise the machine's own network, processes
-// and files. It starts as this program, with kOutsiderArgument before its command, and with a stream socket as
-// descriptor 3, which the command inherits.
+// and files. It starts as this program, with kOutsiderArgument before its command, and with a stream socket
+// as descriptor 3, which the command inherits.
 namespace skein {
 
 inline constexpr std::string_view kOutsiderArgument = "--internal-outsider";

@@ -54,7 +54,8 @@ std::string temporary_folder_in(const std::vector<std::string>& environment) {
   return {};
 }
 
-Scratch::Scratch(const fs::path& working_folder, const fs::path& out_folder, const fs::path& temporary, bool is_lent)
+Scratch::Scratch(const fs::path& working_folder, const fs::path& out_folder, const fs::path& temporary,
+                 bool is_lent)
     : room_(made_folder(out_folder).parent_path()) {
   std::error_code absent;
   working_folder_ = fs::is_directory(working_folder, absent) ? fs::canonical(working_folder)

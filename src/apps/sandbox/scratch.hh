@@ -25,8 +25,8 @@ class Scratch {
   const std::filesystem::path& working_folder() const { return working_folder_; }
 
   // Moves the files that were made or changed in the working folder to scratch@HOST in the output folder, and
-  // those in the temporary folders to scratch@HOST+tmp, under their whole paths. Each is made only if there are any. Call it once the
-  // applications have gone. Returns the first error, having moved all that it can.
+  // those in the temporary folders to scratch@HOST+tmp, under their whole paths. Each is made only if there
+  // are any. Call it once the applications have gone. Returns the first error, having moved all that it can.
   std::error_code keep(const FileDescriptor& layers, HostId host) const;
 
  private:

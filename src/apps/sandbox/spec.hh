@@ -49,7 +49,7 @@ struct ScratchSpec {
   // Files and folders in those whose owner or group a user namespace does not know. An overlay would refuse
   // to copy them, and so any change to or below them. They are sorted.
   std::vector<std::string> foreign;
-  std::string layers;  // An empty folder, to hold the changes.
+  std::string layers;    // An empty folder, to hold the changes.
   bool is_lent = false;  // The sandbox shares them with an outsider.
 
   const std::string& working() const { return folders.front(); }

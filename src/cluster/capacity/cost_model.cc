@@ -114,7 +114,8 @@ BurstBytes burst_bytes(const Network& network, const Demand& demand, unsigned ho
   return {2 * sizeof(Birth) * all + kQueuedPacketBytes * taken, kScratchBytes * most};
 }
 
-// The most that any phase of the traffic, or any fade, needs by `duration`. `bytes_of` also gets the time for which its queues fill.
+// The most that any phase of the traffic, or any fade, needs by `duration`. `bytes_of` also gets the time for
+// which its queues fill.
 double at_worst(const Survey& found, Nanos duration, auto&& bytes_of) {
   double most = 0;
   for (const Phase& phase : found.phases) most = std::max(most, bytes_of(phase.flows, duration));
@@ -155,7 +156,10 @@ double fixed_bytes(const Network& network, const Demand& demand, const Placement
   const auto endpoints = static_cast<double>(std::ranges::count(placement.host_of_endpoint, host));
   return kProcessBytes + kSlabBytes * plan.slabs() +
          (edge ? kEdgeThreadBytes * plan.edge_shares + kEndpointBytes * endpoints : 0) +
-         at_worst(found, duration, [&](const FlowTotals& flows, Nanos filling) { return wheel_bytes(flows, filling, plan.workers); }) +
+         at_worst(found, duration,
+                  [&](const FlowTotals& flows, Nanos filling) {
+                    return wheel_bytes(flows, filling, plan.workers);
+                  }) +
          trace_and_track_bytes(network.scenario()) + static_cast<double>(network.scenario().reading_bytes) +
          kRouterBytes * network.routers() + kTerminalBytes * network.terminals() +
          AccessLinks::bytes_for(network, placement.hosts) +

@@ -10,7 +10,9 @@ namespace {
 double share_left_by(const Scenario& scenario, const Event& event) {
   double least = INFINITY;
   for (const Direction direction : {Direction::kUp, Direction::kDown}) {
-    const double usual_bps = event.area && !scenario.terminal_groups.empty() ? scenario.terminal_groups.front().settings.bucket(direction).rate_bps : scenario.isl.rate_bps;
+    const double usual_bps = event.area && !scenario.terminal_groups.empty()
+                                 ? scenario.terminal_groups.front().settings.bucket(direction).rate_bps
+                                 : scenario.isl.rate_bps;
     if (const std::optional<RateChange> change = event.rate_for(direction))
       least = std::min(least, change->of(usual_bps) / usual_bps);
   }
@@ -22,8 +24,10 @@ std::vector<const PlannedEvent*> ranked_fades(const Network& network) {
   std::vector<const PlannedEvent*> fades;
   for (const PlannedEvent& planned : network.calendar().events()) {
     const Event& event = *planned.event;
-    const bool meets_traffic = event.area || network.is_router(planned.other == kNoNode ? planned.node : planned.other);
-    const bool holds_packets = event.alters_rate(Direction::kUp) || event.alters_rate(Direction::kDown) || event.queue || event.delay;
+    const bool meets_traffic =
+        event.area || network.is_router(planned.other == kNoNode ? planned.node : planned.other);
+    const bool holds_packets = event.alters_rate(Direction::kUp) || event.alters_rate(Direction::kDown) ||
+                               event.queue || event.delay;
     if (meets_traffic && holds_packets && planned.first_epoch < planned.end_epoch &&
         network.epoch_start(planned.first_epoch) < RunTime{network.scenario().duration})
       fades.push_back(&planned);
@@ -39,7 +43,9 @@ uint64_t end_of_fade(const Network& network, const PlannedEvent& fade) {
   const Scenario& scenario = network.scenario();
   uint64_t end = std::min(fade.end_epoch, network.epoch_at(RunTime{scenario.duration} - Nanos{1}) + 1);
   for (const PlannedEvent& later : network.calendar().events()) {
-    const auto replaces = [&](Direction way) { return later.event->alters_rate(way) || !fade.event->alters_rate(way); };
+    const auto replaces = [&](Direction way) {
+      return later.event->alters_rate(way) || !fade.event->alters_rate(way);
+    };
     if (later.node == fade.node && later.other == fade.other && later.first_epoch > fade.first_epoch &&
         later.end_epoch >= end && replaces(Direction::kUp) && replaces(Direction::kDown) &&
         share_left_by(scenario, *later.event) > share_left_by(scenario, *fade.event))

@@ -16,13 +16,13 @@ struct FlowTotals {
   double hops = 0;
   // Sums over a second's delivered packets. Propagation includes fixed delays.
   double propagation_s = 0, wait_s = 0;
-  double queued = 0;           // Packets in queues at any moment, with those that will be dropped further on.
+  double queued = 0;       // Packets in queues at any moment, with those that will be dropped further on.
   double long_queued = 0;  // The part of `queued` that terminals' LongQueues have.
   double held = 0, long_held = 0;  // The same two for the most that outages hold, which are not in `queued`.
-  double in_cells = 0;         // The most packets that cells hold, which are not in `queued`.
-  double piling_in_cells = 0;  // How many more they hold each second, at first.
-  double queued_s = 0;         // The sum of those packets' waits, at routers only.
-  double queues = 0;           // How many of the routers' buckets have one.
+  double in_cells = 0;             // The most packets that cells hold, which are not in `queued`.
+  double piling_in_cells = 0;      // How many more they hold each second, at first.
+  double queued_s = 0;             // The sum of those packets' waits, at routers only.
+  double queues = 0;               // How many of the routers' buckets have one.
 
   void add(const FlowTotals& other, double weight);
 };

@@ -234,7 +234,8 @@ Survey survey(const Network& network, const Demand& demand, const Placement& pla
   found.link_state_cores = (slot_cpu_s + others_cpu_s) / (epochs_per_slot * to_seconds(epoch_length)) +
                            slot_cpu_s * extra_slots_per_s(network);
   if (!demand.empty()) {
-    const double affordable = kMostRoutes / network.routers() / static_cast<double>(found.largest_slot.stride + 1);
+    const double affordable =
+        kMostRoutes / network.routers() / static_cast<double>(found.largest_slot.stride + 1);
     const auto most = static_cast<size_t>(std::clamp<double>(affordable, 1, effort.slots));
     found.fades = survey_fades(network, models.of_peak(), placement, most, threads_for(network));
   }

@@ -44,7 +44,7 @@ struct Survey {
   RunTime end{};               // Of the last slot, or of the run.
   std::vector<Phase> phases;   // In the order of phase_starts().
   size_t phases_left_out = 0;  // The last of those, if there are too many to model.
-  std::vector<Fade> fades;  // The deepest few, at any time of the run.
+  std::vector<Fade> fades;     // The deepest few, at any time of the run.
   Coverage coverage;
   std::vector<MissingRoute> missing_routes;  // The first few.
   // Fullest first, each at its worst.

@@ -12,7 +12,7 @@ void LocalWork::start_control(const Cores& cores) {
   control_.emplace(
       ControlLoop::Parts{.controller = {layout_->network, name, part_.app_folder(), plan_.working_folder,
                                         plan_.environment.empty() ? own_environment() : plan_.environment,
- self_, plan_.own_scratch, shard_->lend_scratch()},
+                                        self_, plan_.own_scratch, shard_->lend_scratch()},
                          .self = self_,
                          .clock = plan_.offline ? nullptr : &peers_.mesh().clock(),
                          .timeline = shard_->engine().timeline(),

@@ -102,7 +102,7 @@ struct Edge::Parts {
     std::filesystem::create_directories(setup.apps_folder);
     if (setup.own_scratch && !setup.network.scenario().apps.empty())
       scratch.emplace(setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment),
- !setup.network.scenario().control.command.empty());
+                      !setup.network.scenario().control.command.empty());
     sandbox = std::make_unique<Sandbox>(describe_sandbox(setup, stations, share_count, scratch));
     applications.emplace(
         AppSetup{setup.network, setup.placement, setup.host, setup.clock, setup.recorder, setup.apps_folder,

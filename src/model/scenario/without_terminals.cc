@@ -5,7 +5,9 @@ namespace {
 
 // No less than all that cells' members send and receive.
 double most_load_in_cells_bps(const Scenario& scenario) {
-  const auto is_in_cell = [&](uint32_t group) { return scenario.terminal_groups[group].settings.cell.has_value(); };
+  const auto is_in_cell = [&](uint32_t group) {
+    return scenario.terminal_groups[group].settings.cell.has_value();
+  };
   double bps = 0;
   for (const Traffic& traffic : scenario.traffic) {
     for (const std::vector<uint32_t>* groups : {&traffic.from, &traffic.to})
@@ -16,7 +18,8 @@ double most_load_in_cells_bps(const Scenario& scenario) {
 
 bool one_satellite_holds_endpoints_and_cells(const Scenario& scenario) {
   size_t terminals = scenario.endpoints.size();
-  for (const TerminalGroup& group : scenario.terminal_groups) terminals += group.settings.cell ? group.count : 0;
+  for (const TerminalGroup& group : scenario.terminal_groups)
+    terminals += group.settings.cell ? group.count : 0;
   const auto may_slow_a_satellite = [&](const Event& event) {
     return event.names.size() == 1 && (event.rate_bps || event.share) &&
            std::ranges::count(scenario.endpoints, event.names.front(), &Endpoint::name) == 0;
@@ -28,7 +31,8 @@ bool one_satellite_holds_endpoints_and_cells(const Scenario& scenario) {
 
 }  // namespace
 
-// Under `capacity`, endpoints and cells choose as under `longest`, and get their places before any other terminal.
+// Under `capacity`, endpoints and cells choose as under `longest`, and get their places before any other
+// terminal.
 Scenario for_endpoints_satellites(Scenario scenario) {
   using enum HandoverSettings::Policy;
   if (scenario.handover.policy != kCapacity) return without_terminals(std::move(scenario));

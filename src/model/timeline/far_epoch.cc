@@ -69,7 +69,9 @@ class ChoiceFollower {
     return terminal < network_.endpoints() && !network_.scenario().endpoints[terminal].dish.avoids.empty();
   }
 
-  bool goes_by_others() const { return network_.scenario().handover.policy == HandoverSettings::Policy::kCapacity; }
+  bool goes_by_others() const {
+    return network_.scenario().handover.policy == HandoverSettings::Policy::kCapacity;
+  }
 
   bool all_stay(uint64_t start, uint64_t end) const {
     if (goes_by_others() || has_own_choices_ || !slot_ || !slot_->forced.empty() ||

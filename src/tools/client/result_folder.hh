@@ -20,7 +20,8 @@ void try_result_folder(const std::filesystem::path& folder);
 // Has `write` fill an empty folder, and then puts those files in place of any result that `folder` holds. A
 // folder that has summary.json holds one whole result.
 // While that is synced, `add` may write further entries.
-void write_result_folder(const std::filesystem::path& folder, const WriteDraft& write, const WriteDraft& add = {});
+void write_result_folder(const std::filesystem::path& folder, const WriteDraft& write,
+                         const WriteDraft& add = {});
 
 // Writes a page from report_page(). If a link, a pipe or a device has that name, it is in the way.
 void write_report_file(const std::filesystem::path& file, std::string_view page);

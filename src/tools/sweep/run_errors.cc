@@ -118,7 +118,8 @@ TimeSpans stalled_spans(const std::filesystem::path& stalls, Nanos tolerated) {
   if (!exists(stalls)) return spans;
   for (ResultTable rows(stalls, {"time_ns", "length_ns", "endpoints"}); rows.next();) {
     const Nanos time{rows.integer("time_ns")}, length{rows.integer("length_ns")};
-    if (length > tolerated && rows.integer("endpoints") > 0) spans.emplace_back(time + tolerated, time + length);
+    if (length > tolerated && rows.integer("endpoints") > 0)
+      spans.emplace_back(time + tolerated, time + length);
   }
   return spans;
 }
@@ -163,7 +164,8 @@ std::string excess_of_waits(const nlohmann::json& summary, const Tolerance& tole
 
 std::string lack_of_tables(const std::filesystem::path& result) {
   if (!exists(result / "packets.csv")) return "packets.csv has been removed";
-  return exists(result / "stalls.csv") ? "" : "it has no stalls.csv, which releases before 0.5.0 did not write";
+  return exists(result / "stalls.csv") ? ""
+                                       : "it has no stalls.csv, which releases before 0.5.0 did not write";
 }
 
 // What no tolerance excuses. That includes every cause of `late` for which this file has no measure.

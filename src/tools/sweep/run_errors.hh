@@ -13,7 +13,7 @@ struct RunErrors {
   Tolerance tolerance;
   LateShare over;  // Real packets with more than the tolerated error.
   Nanos p99{0}, worst{0};
-  std::string excess;  // Why the run is not within the tolerance. Empty if it is.
+  std::string excess;        // Why the run is not within the tolerance. Empty if it is.
   bool was_stalled = false;  // Stalls alone put it beyond. They may be too brief for its verdict.
 
   bool is_within() const { return excess.empty(); }
