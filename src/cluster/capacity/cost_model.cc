@@ -20,7 +20,7 @@ namespace {
 constexpr double kPeerBytesPerS = 1e5, kCrossingBytes = 12;
 constexpr double kProcessBytes = 55e6, kSlabBytes = 19e6, kEdgeThreadBytes = 53e6, kRouterBytes = 2e3,
                  kTerminalBytes = 38, kFlowBytes = 42, kPacketBytes = 145, kQueuedPacketBytes = 90,
-                 kCellPacketBytes = 190, kLongQueuedPacketBytes = 190;
+                 kCellPacketBytes = 190, kLongQueuedPacketBytes = 200;
 // Nearly all of it is the kernel's: see journal/programs-in-orbit.md.
 constexpr double kEndpointBytes = 0.8e6;
 
@@ -66,14 +66,17 @@ double packets_queued(const FlowTotals& flows, Nanos duration) {
 // By Little's law. Packets are made ahead of their time, and pools start at the size that is usual. One that
 // only waits needs none of the buffers that move packets.
 double packet_bytes(const FlowTotals& flows, const Network& network, Nanos filling, Nanos duration) {
-  const auto waiting_bytes = [](double all, double in_long_queues) {
-    return kQueuedPacketBytes * (all - in_long_queues) + kLongQueuedPacketBytes * in_long_queues;
-  };
   double bytes = kPacketBytes * flows.propagation_s;
-  if (flows.queued > 0)
-    bytes += waiting_bytes(flows.queued, flows.long_queued) * packets_queued(flows, filling) / flows.queued;
-  if (network.epoch_start(network.calendar().slot_end(0)) < RunTime{duration})
-    bytes += waiting_bytes(flows.held, flows.long_held);
+  if (flows.queued > 0) {
+    bytes += packets_queued(flows, filling) *
+             std::lerp(kQueuedPacketBytes, kLongQueuedPacketBytes, flows.long_queued / flows.queued);
+  }
+  // The first slot has no outage. What one has held leaves together, and so is all in flight at once.
+  const Nanos since_outage = RunTime{duration} - network.epoch_start(network.calendar().slot_end(0));
+  if (flows.held > 0 && since_outage > Nanos{0}) {
+    bytes += std::min(flows.held, flows.offered * to_seconds(since_outage)) *
+             (kPacketBytes + kLongQueuedPacketBytes * flows.long_held / flows.held);
+  }
   return std::max(bytes, kPacketBytes * flows.offered * PoolSizes::usual_life_s(network.scenario()));
 }
 

@@ -142,6 +142,24 @@ class FlowModel::Solver {
     return passage.share;
   }
 
+  static double long_part(double wait_s) { return std::max(wait_s - to_seconds(kChangeReach), 0.0); }
+
+  bool holds_packets(NodeId node) const {
+    return is_synthetic_terminal(network_, node) &&
+           network_.terminal_settings(network_.terminal_of(node)).outages.holds();
+  }
+
+  // Every terminal may hand over in one slot. Its queue has room for `room_s` of its packets.
+  static void hold(const OutageSettings& outages, double room_s, const Stream& stream, FlowTotals& totals) {
+    const double shortest_s = to_seconds(outages.outage - outages.overlap),
+                 longest_s = to_seconds(outages.outage_max - outages.overlap);
+    const double fullest_s = std::max(shortest_s, longest_s / 2);
+    const double still_out = fullest_s > shortest_s ? fullest_s / (longest_s - shortest_s) : 1;
+    const double held_s = std::min(fullest_s * outages.held_share, room_s);
+    totals.held += stream.packets_per_s * still_out * held_s;
+    totals.long_held += stream.packets_per_s * still_out * std::min(held_s, long_part(fullest_s));
+  }
+
   // `reaching` is the share of the terminal's load that the network lets through.
   void cross_access_link(const Flow& flow, Direction direction, double reaching, Stream& stream,
                          FlowTotals& totals) const {
@@ -164,17 +182,13 @@ class FlowModel::Solver {
     thin(stream, 1 - out_share * (1 - settings.outages.held_share), totals.no_link);
     totals.full_at_terminals += stream.packets_per_s * (1 - passage.share);
     thin(stream, passage.share, totals.queue_full);
-    const auto long_part = [](double wait_s) { return std::max(wait_s - to_seconds(kChangeReach), 0.0); };
     totals.queued += stream.packets_per_s * passage.wait_s;
     totals.long_queued += stream.packets_per_s * long_part(passage.wait_s);
-    if (const OutageSettings& outages = settings.outages; outages.holds() && stream.packets_per_s > 0) {
-      // Every terminal may hand over in one slot. Its queue then takes packets until it is full.
-      const double outage_s = to_seconds(std::max(outages.outage, outages.outage_max) - outages.overlap);
+    // Outages start together, so a packet that its sender's link holds does not meet its receiver's.
+    if (holds_packets(node) && (direction == Direction::kUp || !holds_packets(flow.from)) &&
+        stream.packets_per_s > 0) {
       const double room_s = std::chrono::duration<double>{link.limiter.queue}.count() - passage.wait_s;
-      const double held_s = std::min(outage_s * outages.held_share,
-                                     room_s * rate_bps_of(link.limiter) / (load.mean_bps * reaching));
-      totals.held += stream.packets_per_s * held_s;
-      totals.long_held += stream.packets_per_s * std::min(held_s, long_part(outage_s));
+      hold(settings.outages, room_s * rate_bps_of(link.limiter) / (load.mean_bps * reaching), stream, totals);
     }
     thin(stream, 1 - changed.loss.value_or(settings.noise(direction).loss), totals.no_link);
     totals.hops += stream.packets_per_s;

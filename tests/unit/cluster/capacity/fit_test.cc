@@ -55,15 +55,14 @@ TEST(Fit, MemoryCountsThePacketsThatAnOutageOrALaterFadeHolds) {
     const Overrides overrides{{"duration=10min", "time.dilation=1", "terminal.queue=" + queue, setting}};
     return preview_of(overrides).needs[0].memory_bytes.total();
   };
-  constexpr double kSentIn10S = 500'000;
   const double usual = bytes_with("seed=1");
   const std::string outage = "handover={outage='10 s',during_outage='hold',outage_every_slot=true}",
                     fade = "events=[{at='5 min',group='users',up_rate='0.01 %'";
-  for (const std::string& setting :
-       {outage, fade + ",until='310 s'}]", fade + "},{at='310 s',group='users',up_rate='100 %'}]"}) {
-    EXPECT_NEAR((bytes_with(setting) - usual) / kSentIn10S, 200, 120) << setting;
-    EXPECT_LT((bytes_with(setting, "1500B") - usual) / kSentIn10S, 40) << setting;
-  }
+  // Runs take about 320 B for each packet that an outage holds, and 210 for one that waits long.
+  EXPECT_NEAR((bytes_with(outage) - usual) / 700'000, 320, 50);
+  EXPECT_LT((bytes_with(outage, "1500B") - usual) / 700'000, 40);
+  for (const char* end : {",until='310 s'}]", "},{at='310 s',group='users',up_rate='100 %'}]"})
+    EXPECT_NEAR((bytes_with(fade + end) - usual) / 375'000, 210, 50) << end;
 }
 
 TEST(Fit, MemoryCountsATraceOnceHoweverManyFollowIt) {
