@@ -36,6 +36,7 @@ class Relief {
       for (const HostId peer : hosts_in(hosts & ~only(host)))
         best_trip_ = std::min(best_trip_, trip_between(pace, host, peer));
     }
+    estimate_running();
   }
 
   std::optional<Laggard> worst_of(HostSet hosts) const {
@@ -53,18 +54,43 @@ class Relief {
 
   // For a second of the run. A host works while its frames travel, but all wait while any stalls.
   double time_for(HostSet hosts) const {
-    double trip = 0, running = 1;
+    double trip = 0;
     for (const HostId host : hosts_in(hosts)) {
-      running *= 1 - std::min(std::max(stalled(host), kStalledByACore * stolen(host)), 0.9);
       for (const HostId peer : hosts_in(hosts)) trip = std::max(trip, trip_between(pace_, host, peer));
     }
-    return std::hypot(working_time(hosts), trip) / running;
+    return std::hypot(working_time(hosts), trip) / running(hosts);
   }
 
  private:
   double stalled(HostId host) const { return pace_.hosts[index_of(host)].stalled; }
   double stolen(HostId host) const { return pace_.hosts[index_of(host)].stolen_cores; }
   double speed(HostId host) const { return speeds_[index_of(host)]; }
+
+  double running(HostSet hosts) const {
+    double share = 1;
+    for (const HostId host : hosts_in(hosts)) share *= running_[index_of(host)];
+    return share;
+  }
+
+  // Stalls overlap, and short ones hide in the lookahead. So those of the hosts that have been working are
+  // scaled down, until they explain no more time than the run has really lost.
+  void estimate_running() {
+    running_.resize(pace_.hosts.size());
+    HostSet working = 0;
+    double taken = 0;
+    for (const HostId host : all_) {
+      running_[index_of(host)] = 1 - std::min(std::max(stalled(host), kStalledByACore * stolen(host)), 0.9);
+      const Pace::Host& own = pace_.hosts[index_of(host)];
+      if (own.work <= 0 || own.rate <= 0) continue;
+      working |= only(host);
+      taken = std::max(taken, 1 / own.rate);
+    }
+    if (running(working) == 1) return;
+    const double power =
+        std::clamp(1 + std::log(time_for(working) / taken) / std::log(running(working)), 0.0, 1.0);
+    for (const HostId host : hosts_in(working))
+      running_[index_of(host)] = std::pow(running_[index_of(host)], power);
+  }
 
   double working_time(HostSet hosts) const {
     double sum = 0;
@@ -128,6 +154,7 @@ class Relief {
   std::span<const double> speeds_;
   Circumstances circumstances_;
   double work_ = 0, best_trip_ = INFINITY;
+  std::vector<double> running_;  // The share of the time for which each host holds nobody up.
 };
 
 }  // namespace

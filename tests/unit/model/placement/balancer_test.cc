@@ -136,6 +136,16 @@ TEST_F(Balancing, TakesAllFromAHostThatLosesCoresThoughEveryHostStalls) {
   EXPECT_THAT(pass(7, {.stalled = {0.1, 0.1, 0.2}, .stolen = {0.02, 0.2, 1.6}}), speeds({1, 1, 0}));
 }
 
+TEST_F(Balancing, KeepsHostsThatLoseCoresWhileTheOthersHardlyWaitForThem) {
+  balancer = Balancer{3, {.offline = true}};
+  EXPECT_FALSE(pass(30, {.busy = {0.7, 0.7, 0.7}, .stolen = {0.02, 1.1, 1.3}, .pace = 0.4}));
+}
+
+TEST_F(Balancing, TakesAllOfflineFromAHostThatLosesCoresWhileTheOthersWait) {
+  balancer = Balancer{3, {.offline = true}};
+  EXPECT_THAT(pass(7, {.busy = {0.3, 0.3, 0.3}, .stolen = {0.02, 0.05, 2}, .pace = 0.4}), speeds({1, 1, 0}));
+}
+
 TEST_F(Balancing, FindsAFarHostWhileAnEarlierMoveIsStillToCome) {
   balancer.start_afresh(RunTime{2s});
   EXPECT_THAT(pass(7, {.busy = {0.03, 0.03, 0.03}, .delay = {0ms, 30ms, 0ms}, .pace = 0.1}),
