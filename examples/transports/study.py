@@ -36,6 +36,14 @@ def usual_transports(options: list[str]) -> str:
     return ",".join(name for name in TRANSPORTS if name in allowed)
 
 
+def draw_intervals(axes: plt.Axes, middles: pd.Series, margins: pd.Series) -> None:
+    """An arm with under two runs has no margin, and Axes.errorbar fails if none has one."""
+    places = range(len(middles))
+    axes.plot(places, middles, "o", color="tab:blue")
+    for place, middle, margin in zip(places, middles, margins):
+        axes.plot([place, place], [middle - margin, middle + margin], "_-", color="tab:blue")
+
+
 def draw(folder: Path) -> plt.Figure:
     """Above, each run and each arm's mean. Below, its difference from the first arm under the same sky."""
     arms = list(pd.read_csv(folder / "sweep.csv")[SETTING].unique())
@@ -50,11 +58,11 @@ def draw(folder: Path) -> plt.Figure:
         runs = values[values["measure"] == measure]
         places, unit = range(len(arms)), rows["unit"].dropna().iloc[0]
         above.plot(runs[SETTING].map(arms.index) + 0.15, runs["value"], ".", color="tab:orange", alpha=0.6)
-        above.errorbar(places, rows["mean"], rows["margin"], fmt="o", capsize=3)
+        draw_intervals(above, rows["mean"], rows["margin"])
         above.set_ylim(bottom=0)
         above.set_title(f"{title} ({unit})", fontsize="medium")
         below.axhline(0, color="grey", linewidth=0.8)
-        below.errorbar(places, rows["difference"], rows["difference_margin"], fmt="o", capsize=3)
+        draw_intervals(below, rows["difference"], rows["difference_margin"])
         labels = [f"{arm}\nn = {count:.0f}" for arm, count in rows["runs"].fillna(0).items()]
         below.set(xticks=places, xticklabels=labels, xlim=(-0.5, len(arms) - 0.5))
     axes[0, 0].set_ylabel("Mean and 95% interval")

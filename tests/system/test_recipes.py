@@ -2,6 +2,7 @@
 
 import json
 import re
+import runpy
 import shutil
 import signal
 import statistics
@@ -30,6 +31,20 @@ def test_each_study_names_files_that_exist_and_has_a_test():
     assert {path.parent.name for path in named} == set(STUDIES)
     for example, tests in STUDIES.items():
         assert f'"examples/{example}' in (REPOSITORY / "tests/system" / tests).read_text()
+
+
+def test_the_transports_figure_is_drawn_when_too_few_runs_count_for_an_interval(tmp_path):
+    study = runpy.run_path(str(REPOSITORY / "examples/transports/study.py"))
+    columns = f"{study['SETTING']},subject,measure,unit"
+    rows = "".join(f"reno,{study['SUBJECT']},{measure},ms,1,7\n" for measure in study["MEASURES"])
+    (tmp_path / "sweep.csv").write_text(f"{study['SETTING']}\nbbr\nreno\n")
+    (tmp_path / "sweep-values.csv").write_text(f"{columns},counts,value\n{rows}")
+    (tmp_path / "sweep-means.csv").write_text(
+        f"{columns},runs,mean,margin,difference,difference_margin\n{rows}"
+    )
+    figure = study["draw"](tmp_path)
+    figure.savefig(tmp_path / "figure.png")
+    assert [label.get_text() for label in figure.axes[-1].get_xticklabels()] == ["bbr\nn = 0", "reno\nn = 1"]
 
 
 def test_a_link_that_is_90_percent_busy_has_the_wait_of_an_md1_queue(skein):
