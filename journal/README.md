@@ -117,7 +117,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Which host gets which planes and endpoints](placing-hosts.md) | Whole planes for each host |
 | [Balancing hosts through a whole run](balancing-hosts.md) | One cut from slots all through the run, and what cutting again in each slot would add |
 | [Placing by shell](placing-by-shell.md) | Annealing from whole shells, with a price on cuts |
-| [Faults on separate machines](faults-on-separate-machines.md) | A kill, a cut and a slowed machine |
+| [Faults on separate machines](faults-on-separate-machines.md) | A kill, a cut and a slowed guest of eight, and what the eight carry |
 | [Taking over a lost host's satellites](taking-over.md) | Moves from any epoch, a takeover in one decision, and skipping births to catch up |
 | [Moving planes during a run](moving-planes.md) | How queues follow planes, and when planes move |
 | [Cutting a shell across its planes](cutting-across-planes.md) | Rows and spirals, the cut that runs fastest, the dips that stay, and what a halo would gain |
@@ -206,7 +206,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [One host's figures, run by run](figures-of-one-host.md) | Every run behind the figures for one host, of release 0.3.0 and since. Twice its load was missed |
 | [Is it the network that stops eight machines?](what-limits-eight-machines.md) | A floor with no skein, that sends the same bytes |
 | [Do sixteen machines carry more than eight?](sixteen-machines.md) | Not these guests, whose stalls add up |
-| [Faults on separate machines](faults-on-separate-machines.md) | A kill, a cut and a slowed guest of eight, and what the eight carry |
+| [Features on separate machines](features-on-separate-machines.md) | Whether those of 0.5.0 give one answer there |
 | [Every run behind the figures for several hosts](runs-between-machines.md) | Every run behind the figures for several hosts, with its stolen time |
 | [Release 0.4.2 against 0.4.1](figures-of-0.4.2.md) | Sharding on one machine, true link rates, real time, and a whole Mainsail |
 | [Release 0.4.1 against 0.4.0](figures-of-0.4.1.md) | Sharding on one machine, and a small loss in real time |
