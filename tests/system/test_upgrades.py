@@ -1,5 +1,7 @@
 """What a new version, or another user, does to results that are already there."""
 
+import subprocess
+
 import pytest
 from support import program
 from support.scenario import SHELL, endpoint, scenario
@@ -32,3 +34,18 @@ def test_a_run_by_root_hides_no_other(any_user):
     any_user("run", file, "--offline")
     any_user.spawn([program.PROGRAM, "run", file, "--offline"], "root").wait()
     assert "saved" in any_user("runs", expect=None).stdout
+
+
+def test_scenarios_that_each_release_stored_give_the_paths_that_it_gave(skein):
+    stored = skein.folder / "stored"
+    stored.mkdir()
+    subprocess.run(
+        ["tar", "xf", program.REPOSITORY / "tests/data/stored-scenarios.tar.gz", "--no-same-owner"],
+        cwd=stored,
+        check=True,
+    )
+    samples = sorted(stored.iterdir())
+    assert len(samples) == 73
+    for sample in samples:
+        path = skein("path", sample / "scenario.toml", "a", "b").stdout
+        assert path == (sample / "path.csv").read_text(), sample.name
