@@ -25,10 +25,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Nanos kRedialAfter = 20ms;
-// In a greeting, in place of a Stream: the caller only wants to know that this host is there.
-constexpr uint8_t kProbe = 0xff;
-// In a greeting, added to a Stream: that stream is to go on over this socket.
-constexpr uint8_t kRenewal = 0x80;
 
 // Until `done` or the deadline; returns `done`'s last answer.
 template <typename Done>
@@ -114,8 +110,9 @@ class Mesh::State {
     }
   }
 
-  std::shared_ptr<Connection> make(PeerCall call, uint8_t stream, Deadline deadline) const {
-    const Greeting greeting{.service = Service::kMesh, .run = settings.run, .stream = stream};
+  std::shared_ptr<Connection> make(PeerCall call, MeshCall purpose, Deadline deadline,
+                                   Stream stream = {}) const {
+    const Greeting greeting{Service::kMesh, settings.run, index_of(stream), purpose};
     return call.is_relayed()
                ? dial_through(credentials, spec_of(call.way), spec_of(call.peer), greeting, deadline)
                : dial(credentials, spec_of(call.peer), greeting, deadline);
@@ -123,7 +120,7 @@ class Mesh::State {
 
   void probe(PeerCall call, Deadline deadline) {
     if (call.is_relayed() && !may_renew(call.peer)) return;
-    make(call, kProbe, deadline);
+    make(call, MeshCall::kProbe, deadline);
     heartbeats.hear_probe(call);
   }
 
@@ -148,7 +145,7 @@ class Mesh::State {
     const Nanos patience = deadline - std::chrono::steady_clock::now();
     for (const Stream stream : {Stream::kFrames, Stream::kMessages, Stream::kHeartbeats, Stream::kRecords}) {
       if (!may_renew(peer)) return;
-      const auto fresh = make(call, static_cast<uint8_t>(kRenewal + index_of(stream)), after(patience));
+      const auto fresh = make(call, MeshCall::kRenewal, after(patience), stream);
       move(peer, stream, *fresh, {ByteStream::Role::kDialer, call.is_relayed()});
     }
     heartbeats.hear_renewal(call);
@@ -253,10 +250,10 @@ void Mesh::adopt(Caller& caller) {
   const Greeting& greeting = caller.greeting();
   for (const HostId peer : state_->peers) {
     if (state_->name_of(peer) != caller.name() || greeting.run != state_->settings.run) continue;
-    if (greeting.stream == kProbe) return state_->answer_probe(peer, caller);
-    if (greeting.stream >= kRenewal && greeting.stream < kRenewal + kStreamCount)
-      return state_->answer_renewal(peer, static_cast<Stream>(greeting.stream - kRenewal), caller);
+    if (greeting.call == MeshCall::kProbe) return state_->answer_probe(peer, caller);
     const Stream stream{greeting.stream};
+    if (greeting.call == MeshCall::kRenewal && greeting.stream < kStreamCount)
+      return state_->answer_renewal(peer, stream, caller);
     if (peer < state_->settings.self || greeting.stream >= kStreamCount ||
         state_->roster.connection(peer, stream)) {
       return caller.refuse(fmt::format("another host named {} is in this run already", caller.name()));

@@ -46,7 +46,8 @@ std::string encode(const Greeting& greeting) {
   FieldWriter fields;
   fields.number(greeting.protocol).text(greeting.version);
   fields.number(greeting.service).text(greeting.run).number(greeting.stream);
-  if (greeting.service == Service::kMesh) fields.text(greeting.onward).flag(greeting.is_relayed);
+  if (greeting.service == Service::kMesh)
+    fields.number(greeting.call).text(greeting.onward).flag(greeting.is_relayed);
   for (const std::string& name : greeting.silent) fields.text(name);
   return fields.take();
 }
@@ -66,13 +67,15 @@ Greeting decode_greeting(std::string_view message) {
   greeting.run = fields.text();
   greeting.stream = fields.number<uint8_t>();
   if (greeting.service == Service::kMesh) {
+    greeting.call = fields.number<MeshCall>();
     greeting.onward = fields.text();
     greeting.is_relayed = fields.flag();
   }
   while (!fields.rest().empty() && greeting.silent.size() < kMaxHosts)
     greeting.silent.emplace_back(fields.text());
   fields.expect_end();
-  if (greeting.service > Service::kMesh) throw WireError("a greeting asks for an unknown service");
+  if (greeting.service > Service::kMesh || greeting.call > MeshCall::kRenewal)
+    throw WireError("a greeting asks for an unknown service");
   return greeting;
 }
 

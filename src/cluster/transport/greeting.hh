@@ -19,11 +19,19 @@ inline constexpr uint32_t kProtocol = 9;
 // Which part of a host a connection is for.
 enum class Service : uint8_t { kControl, kStore, kMesh };
 
+// What a call to a mesh is for.
+enum class MeshCall : uint8_t {
+  kJoin,
+  kProbe,    // The caller only wants to know that the host is there.
+  kRenewal,  // The stream is to go on over this socket.
+};
+
 // The first message on a connection. The answer is empty, or the reason for a refusal.
 struct Greeting {
   Service service = Service::kControl;
   std::string run;                  // For kMesh.
   uint8_t stream = 0;               // For kMesh.
+  MeshCall call = MeshCall::kJoin;  // For kMesh.
   std::string onward;               // For kMesh: the call is to be passed on to this host. See relay.hh.
   bool is_relayed = false;          // It has come that way.
   std::vector<std::string> silent;  // For kControl: hosts for which the caller has already waited in vain.

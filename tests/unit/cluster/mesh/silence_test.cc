@@ -77,7 +77,8 @@ TEST_F(WithAnImpostor, TheErrorBoundCoversAPeerThatIsOff) {
 TEST_F(WithAnImpostor, ProbesKeepAPeerWhoseHeartbeatsAreHeldUp) {
   for (const Deadline end = after(kHostSilence + 700ms); after(0s) < end;
        std::this_thread::sleep_for(100ms)) {
-    dial(run_.lab().credentials(1), run_.lab().cluster.hosts[0], {Service::kMesh, "test", 0xff}, patiently());
+    dial(run_.lab().credentials(1), run_.lab().cluster.hosts[0],
+         {Service::kMesh, "test", 0, MeshCall::kProbe}, patiently());
   }
   EXPECT_FALSE(mesh_.is_lost(HostId{1}));
   EXPECT_TRUE(run_.hosts[0].comes_to_see("lost", 1));
