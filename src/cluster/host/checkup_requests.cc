@@ -58,7 +58,7 @@ void Host::refuse_if_busy() const {
 
 void Host::answer(ControlChannel& client, const AskCheckup& request) {
   refuse_if_busy();
-  client.send(Done{{check_own_machine(request).dump()}});
+  client.send(CheckupReport{check_own_machine(request).dump()});
 }
 
 void Host::answer(ControlChannel& client, const AskPeerCheckup& request) {
@@ -77,7 +77,7 @@ void Host::answer(ControlChannel& client, const AskPeerCheckup& request) {
     for (const auto& peer : peers)
       found.push_back(time_round_trips(*peer, bounded(request.duration) / std::ssize(peers)));
   }
-  client.send(Done{{found.dump()}});
+  client.send(CheckupReport{found.dump()});
 }
 
 void Host::answer(ControlChannel& client, const AskEcho& request) {

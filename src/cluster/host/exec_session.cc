@@ -80,7 +80,7 @@ void ExecSession::take_input(ControlChannel& client) {
       if (auto* piece = std::get_if<Piece>(&message)) hold(std::move(piece->bytes));
       if (const auto* window = std::get_if<WindowSize>(&message); window && terminal_) resize(in_, *window);
       if (const auto* sent = std::get_if<Signal>(&message)) guest_->signal(sent->number);
-      if (std::holds_alternative<Done>(message)) output_steps_.release();
+      if (std::holds_alternative<OutputWritten>(message)) output_steps_.release();
     }
   } catch (const WireError&) {
     guest_->signal(SIGKILL);
@@ -104,7 +104,7 @@ void ExecSession::pass_on_input(const std::stop_token& stop, ControlChannel& cli
       input_.pop_front();
       lock.unlock();
       feed(bytes, ended);
-      client.send(Done{}, kNoHurry);
+      client.send(InputPassed{}, kNoHurry);
     }
   } catch (const std::exception&) {
     guest_->signal(SIGKILL);

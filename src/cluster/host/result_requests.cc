@@ -10,7 +10,7 @@ struct Answers {
   void operator()(const AskList& request) const { send(archive.list(request.running)); }
   void operator()(const AskListOne& request) const { send(archive.list_one(request.run)); }
   void operator()(const AskLast& request) const {
-    send(Done{{archive.last(request.running, request.to_remove)}});
+    send(LastRun{archive.last(request.running, request.to_remove)});
   }
   void operator()(const AskDraft& request) const { send(archive.draft(request.run, request.least_hosts)); }
   void operator()(const AskCommit& request) const { send(archive.commit(request.run, request.draft)); }

@@ -59,6 +59,7 @@ inline auto fields(AskDraft& m) { return std::tie(m.run, m.least_hosts); }
 inline auto fields(AskLeaveToHosts& m) { return std::tie(m.run); }
 inline auto fields(AskCommit& m) { return std::tie(m.run, m.draft); }
 inline auto fields(AskLast& m) { return std::tie(m.running, m.to_remove); }
+inline auto fields(LastRun& m) { return std::tie(m.run); }
 inline auto fields(PartPrefix& m) { return std::tie(m.name, m.bytes); }
 inline auto fields(Revision& m) {
   return std::tie(m.id, m.number, m.parts, m.copies, m.summary, m.saved_id, m.absent, m.author);
@@ -84,14 +85,18 @@ inline auto fields(AskExec& m) {
   return std::tie(m.endpoint, m.command, m.environment, m.terminal, m.window, m.run, m.errors_apart);
 }
 inline auto fields(Elsewhere& m) { return std::tie(m.host); }
+inline auto fields(InputPassed& /*m*/) { return std::tie(); }
+inline auto fields(OutputWritten& /*m*/) { return std::tie(); }
 inline auto fields(Signal& m) { return std::tie(m.number); }
 inline auto fields(Exited& m) { return std::tie(m.status); }
 inline auto fields(AskCheckup& m) { return std::tie(m.cores, m.duration); }
 inline auto fields(AskPeerCheckup& m) { return std::tie(m.peers, m.flood, m.duration); }
+inline auto fields(CheckupReport& m) { return std::tie(m.json); }
 inline auto fields(AskEcho& m) { return std::tie(m.ballast); }
 inline auto fields(Echo& m) { return std::tie(m.unix_ns); }
 inline auto fields(AskRehearsal& m) { return std::tie(m.plan, m.longest); }
 inline auto fields(AskEffort& /*m*/) { return std::tie(); }
+inline auto fields(EndRehearsal& /*m*/) { return std::tie(); }
 inline auto fields(Rehearsed& m) {
   return std::tie(m.effort, m.machine, m.cores, m.cpu, m.others_cpu, m.stolen, m.peak_rss_bytes, m.workers,
                   m.is_light);

@@ -101,8 +101,6 @@ struct AskStatus {
 };
 
 struct Status {
-  using ComesFromOldHosts = void;
-
   enum class State : uint8_t {
     kIdle,
     kStarting,
@@ -189,10 +187,13 @@ struct AskCommit {
 struct AskLeaveToHosts {
   std::string run;
 };
-// Answer: Done, with the id as its one note.
+// Answer: LastRun.
 struct AskLast {
   std::vector<std::string> running;
   bool to_remove = false;
+};
+struct LastRun {
+  std::string run;
 };
 // Answer: Pieces, and then Done.
 struct AskObject {
@@ -228,13 +229,12 @@ struct WindowSize {
 };
 
 // Answer: Elsewhere, or Done. After Done the client sends Pieces, WindowSizes and Signals, and the host sends
-// Pieces and then Exited. The host also sends Done for each Piece that it has passed on to the command.
+// Pieces and then Exited.
 struct AskExec {
-  // The most that the client may have sent with no Done yet. The host can hold them all, so a signal or a
-  // hang-up never waits behind input that the command is not reading.
+  // The most that the client may have sent with no InputPassed yet. The host can hold them all, so a signal
+  // or a hang-up never waits behind input that the command is not reading.
   static constexpr size_t kPiecesAhead = 16;
-  // Likewise the client sends Done for each step of output that it has written. While the command runs, the
-  // host keeps within so many steps of that.
+  // While the command runs, the host keeps within so many steps of the last OutputWritten.
   static constexpr uint32_t kOutputStep = 64 << 10, kOutputStepsAhead = 32;
 
   std::string endpoint;
@@ -247,6 +247,10 @@ struct AskExec {
 struct Elsewhere {
   std::string host;
 };
+// The host has passed one more Piece on to the command.
+struct InputPassed {};
+// The client has written one more AskExec::kOutputStep.
+struct OutputWritten {};
 struct Signal {
   int32_t number = 0;
 };
@@ -256,7 +260,7 @@ struct Exited {
 
 inline constexpr Nanos kLongestCheckup = std::chrono::minutes{10};
 
-// For `skein doctor`. The answer to each is Done, with JSON as its one note.
+// For `skein doctor`. The answer to each is CheckupReport.
 struct AskCheckup {
   Cores cores;
   Nanos duration{0};
@@ -266,6 +270,9 @@ struct AskPeerCheckup {
   bool flood = false;  // Measures bandwidth, not round trips.
   Nanos duration{0};
 };
+struct CheckupReport {
+  std::string json;
+};
 // Answer: Echo. One that carries `ballast` only loads the network, and gets no answer.
 struct AskEcho {
   std::string ballast;
@@ -274,13 +281,14 @@ struct Echo {
   int64_t unix_ns = 0;
 };
 
-// Answer: Done, once it has begun. Each AskEffort is then answered with Rehearsed. Done ends it, and is
-// answered with Done.
+// Answer: Done, once it has begun. Each AskEffort is then answered with Rehearsed.
 struct AskRehearsal {
   RunPlan plan;
   Nanos longest{0};
 };
 struct AskEffort {};
+// Answer: Done, once the host has put it away.
+struct EndRehearsal {};
 struct Rehearsed {
   Effort effort;
   std::string machine;
@@ -299,7 +307,7 @@ using ControlMessage =
                  AskExec, Elsewhere, Signal, Exited, AskCheckup, AskPeerCheckup, AskEcho, Echo, AskHoldings,
                  Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade, AskRehearsal, Rehearsed, Hold,
                  HostReserved, AskSetup, Setup, AskLeaveToHosts, AskKeepRevision, AskEffort, AskListOne,
-                 AskExcerpt, WorkDone>;
+                 AskExcerpt, WorkDone, LastRun, InputPassed, OutputWritten, CheckupReport, EndRehearsal>;
 
 // With no `data`.
 Setup setup_of(const Cluster& cluster);

@@ -129,7 +129,7 @@ class ClusterCheckup {
     return in_parallel(hosts.size(), [&](size_t at) -> Json {
       try {
         const auto channel = directory_.connect(index_of(directory_.cluster().find(hosts[at].name)));
-        return Json::parse(directory_.ask_patiently<Done>(*channel, request_for(hosts[at])).notes.at(0));
+        return Json::parse(directory_.ask_patiently<CheckupReport>(*channel, request_for(hosts[at])).json);
       } catch (const InputError&) {
         throw;
       } catch (const std::runtime_error& error) {

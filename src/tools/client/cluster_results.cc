@@ -163,7 +163,7 @@ Listing ClusterResults::list(const std::vector<std::string>& running) {
 Listing ClusterResults::list_one(const std::string& run) { return ask_any<Listing>(AskListOne{run}); }
 
 std::string ClusterResults::last(const std::vector<std::string>& running, bool to_remove) {
-  return ask_any<Done>(AskLast{running, to_remove}).notes.at(0);
+  return ask_any<LastRun>(AskLast{running, to_remove}).run;
 }
 
 // One side of a partition may refuse, and another remove the run. The user must then hear of the removal.

@@ -160,7 +160,7 @@ int receive_output(const HostDirectory& directory, ControlChannel& host, std::co
   });
   while (true) {
     ControlMessage message = directory.receive_while_alive(host);
-    if (std::holds_alternative<Done>(message)) {
+    if (std::holds_alternative<InputPassed>(message)) {
       room.release();
       continue;
     }
@@ -192,7 +192,7 @@ void write_output(HeldOutput& output, ControlChannel& host) {
     write_and_wait(piece->stream == STDERR_FILENO ? STDERR_FILENO : STDOUT_FILENO, piece->bytes);
     try {
       for (untold += piece->bytes.size(); untold >= AskExec::kOutputStep; untold -= AskExec::kOutputStep)
-        host.send(Done{}, kNoHurry);
+        host.send(OutputWritten{}, kNoHurry);
     } catch (const WireError&) {
       // The command has ended, or the receiving side reports the failure.
     }

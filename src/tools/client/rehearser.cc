@@ -30,8 +30,9 @@ Rehearser::Rehearser(const HostDirectory& directory, const std::vector<HostSpec>
 Rehearser::~Rehearser() {
   if (std::uncaught_exceptions() > 0) return;
   try {
-    in_parallel(channels_.size(),
-                [&](size_t host) { return directory_.ask_patiently<Done>(*channels_[host], Done{}); });
+    in_parallel(channels_.size(), [&](size_t host) {
+      return directory_.ask_patiently<Done>(*channels_[host], EndRehearsal{});
+    });
   } catch (const std::exception& error) {
     spdlog::debug("a rehearsal did not end well: {}", error.what());
   }
