@@ -202,17 +202,18 @@ void Downlinks::book_singly(std::span<TimedPacket> packets, const Epoch& epoch, 
                      packet.course.hops(),
                      window_start + Nanos{packet.course.offset_ns()}};
   };
-  const auto take = [ =, this, &epoch ](size_t at, Booking booking) __attribute__((always_inline)) {
+  const auto take =
+      [ =, this, &epoch ](size_t at, std::optional<Booking> booking) __attribute__((always_inline)) {
     Packet packet = std::move(all[at].packet);
-    if (booking.fate != Fate::kDelivered || booking.arrival > slot_end) [[unlikely]] {
+    if (!booking || booking->fate != Fate::kDelivered || booking->arrival > slot_end) [[unlikely]] {
       watch(epoch, terminal_of(packet));
-      if (booking.fate == AccessLinks::kSetAside) return fates_.set_aside(std::move(packet));
+      if (!booking) return fates_.set_aside(std::move(packet));
       const RunTime reached = window_start + Nanos{packet.course.offset_ns()};
-      if (booking.fate != Fate::kDelivered)
-        return fates_.drop(std::move(packet), reached, booking.fate, Detail::kNone);
+      if (booking->fate != Fate::kDelivered)
+        return fates_.drop(std::move(packet), reached, booking->fate, Detail::kNone);
     }
     packet.course.count_hop();
-    deliveries_.add(std::move(packet), booking.arrival);
+    deliveries_.add(std::move(packet), booking->arrival);
   };
   links_.book_all(cursor_, epoch, packets.size(), entrant, identity, take);
 }

@@ -55,17 +55,16 @@ void Intake::take_births(EpochCursor& cursor) {
 }
 
 void Intake::take_any(const Birth& birth, RunTime block_start, const Slot& slot) {
-  if (birth.is_set_aside()) {
+  const Birth::Kind kind = birth.kind();
+  if (kind == Birth::Kind::kSetAside) {
     ++set_aside_;
     return;
   }
   const Identity identity = birth.identity(block_start);
-  const Fate fate = birth.fate();
-  if (fate != Fate::kDelivered && fate != Birth::kForCell)
-    return fates_.count_end(identity, fate, identity.born, 0);
+  if (kind == Birth::Kind::kDropped) return fates_.count_end(identity, birth.fate(), identity.born, 0);
   std::optional<Packet> packet = fates_.admit(identity, birth.to(), birth.bytes(), birth.course());
   if (!packet) return;
-  if (fate == Birth::kForCell) return cells_->take_birth(std::move(*packet));
+  if (kind == Birth::Kind::kForCell) return cells_->take_birth(std::move(*packet));
   const RunTime arrival = identity.born + birth.delay();
   if (arrival >= dispatcher_.present_until()) return dispatcher_.add(std::move(*packet), arrival, &slot);
   arrivals_.add(std::move(*packet), arrival);

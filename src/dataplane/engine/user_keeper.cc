@@ -127,13 +127,13 @@ void UserKeeper::book_uplinks(const Epoch& epoch) {
         const Identity& it = linked[at].identity;
         return Passenger{it.born, it.flow, it.word, linked[at].packet.to(), 0, it.born};
       },
-      [&](size_t at, Booking booking) {
+      [&](size_t at, std::optional<Booking> booking) {
         Packet packet = std::move(linked[at].packet);
-        if (booking.fate == AccessLinks::kSetAside) return my_.fates.set_aside(std::move(packet));
-        if (booking.fate != Fate::kDelivered)
-          return my_.fates.drop_on_ground(std::move(packet), linked[at].identity.born, booking.fate);
+        if (!booking) return my_.fates.set_aside(std::move(packet));
+        if (booking->fate != Fate::kDelivered)
+          return my_.fates.drop_on_ground(std::move(packet), linked[at].identity.born, booking->fate);
         packet.course.count_hop();
-        my_.dispatcher.send(std::move(packet), booking.arrival, *epoch.slot);
+        my_.dispatcher.send(std::move(packet), booking->arrival, *epoch.slot);
       });
   climbers_.clear();
 }

@@ -361,8 +361,8 @@ TickTime AccessLinks::pass_by_outage(EpochCursor& cursor, const Epoch& epoch, En
   return link.queue.busy_until = passed;
 }
 
-Booking AccessLinks::book_with_care(EpochCursor& cursor, const Epoch& epoch, Entrant packet,
-                                    const Passenger& passenger) {
+std::optional<Booking> AccessLinks::book_with_care(EpochCursor& cursor, const Epoch& epoch, Entrant packet,
+                                                   const Passenger& passenger) {
   const auto [terminal, bytes, enters] = packet;
   const Slot& slot = *epoch.slot;
   State& state = own(terminal);
@@ -376,7 +376,7 @@ Booking AccessLinks::book_with_care(EpochCursor& cursor, const Epoch& epoch, Ent
   const uint64_t key = key_for(passenger);
   AccessLink link{cursor, terminal, direction_,
                   route,  enters,   looks_past ? Limiter{.until = Limiter::kIdle} : state.limiter};
-  if (link.is_out(enters, key)) return {Fate::kNoLink};
+  if (link.is_out(enters, key)) return Booking{Fate::kNoLink};
 
   LongQueues::Shelf& shelf = long_queues_.shelf_of(terminal);
   std::unique_lock lock{shelf.mutex, std::defer_lock};
@@ -389,8 +389,9 @@ Booking AccessLinks::book_with_care(EpochCursor& cursor, const Epoch& epoch, Ent
                      memory.cut.room_at(entry.enters).bytes);
   });
   if (long_queue != nullptr && entry.cut_before == kNoCut) long_queue->note_passing(shelf.let_go);
-  if (is_taken &&
-      ((long_queue != nullptr && !long_queue->empty()) || entry.leaves >= LongQueue::sure_until(epoch))) {
+  const bool is_set_aside = is_taken && ((long_queue != nullptr && !long_queue->empty()) ||
+                                         entry.leaves >= LongQueue::sure_until(epoch));
+  if (is_set_aside) {
     if (!lock) lock.lock();
     if (long_queue == nullptr) long_queue = &shelf.add({terminal, direction_, keeps_queue(terminal), epoch});
     entry.linked_since = slot.linked_since[terminal];
@@ -399,10 +400,9 @@ Booking AccessLinks::book_with_care(EpochCursor& cursor, const Epoch& epoch, Ent
       entry.bound_for = slot.satellite_of[network_.terminal_of(passenger.to)];
     state.cares |= kLongQueue;
     long_queue->add(cursor, entry, memory);
-    entry.booking = {kSetAside};
   }
   set_memory(terminal, std::move(memory));
-  return entry.booking;
+  return is_set_aside ? std::nullopt : std::optional{entry.booking};
 }
 
 AccessRoute AccessLinks::route_of(const Epoch& epoch, uint32_t terminal) const {

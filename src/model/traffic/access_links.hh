@@ -30,9 +30,6 @@ bool keeps_its_queue(const Network& network, NodeId sender);
 // end_link() and inherit(). When its satellite itself changes host, see give_up() and take_over().
 class AccessLinks {
  public:
-  // As a Booking's fate: the packet is now in long_queues(). No link loses one with a host.
-  static constexpr Fate kSetAside = Fate::kHostLost;
-
   // What a downlink leaves to the one that replaces it.
   struct Remains {
     RunTime busy_until{}, last_arrival{};
@@ -83,7 +80,7 @@ class AccessLinks {
 
   // Books `count` packets, whose links must be fresh. Each terminal's must be in order of time. For a
   // packet's position, `entrant` gives its Entrant and `identity` its Passenger, and `take` is then given
-  // that position and its Booking, in order.
+  // that position and its Booking, in order. It has none if the packet is now in long_queues().
   template <typename EntrantAt, typename IdentityAt, typename Take>
   [[gnu::always_inline]] void book_all(EpochCursor& cursor, const Epoch& epoch, size_t count,
                                        EntrantAt&& entrant, IdentityAt&& identity, Take&& take) {
@@ -281,7 +278,8 @@ class AccessLinks {
   CutPackets take_cut(uint32_t terminal);
   void set_cut(uint32_t terminal, CutPackets cut);
   void add_cut(uint32_t terminal, const CutPackets& more);
-  Booking book_with_care(EpochCursor& cursor, const Epoch& epoch, Entrant packet, const Passenger& passenger);
+  std::optional<Booking> book_with_care(EpochCursor& cursor, const Epoch& epoch, Entrant packet,
+                                        const Passenger& passenger);
   AccessRoute route_of(const Epoch& epoch, uint32_t terminal) const;
   // With its shelf locked. Brings it into the epoch, and the link's state up to date with it. Null if it is
   // empty.

@@ -16,8 +16,12 @@ namespace skein {
 // is read with next to no unpacking.
 class Birth {
  public:
-  // As its fate: it has yet to cross its uplink, which is a cell's. No birth is lost with a host.
-  static constexpr Fate kForCell = Fate::kHostLost;
+  enum class Kind : uint8_t {
+    kForRouter,  // It gets to its first router, after delay().
+    kDropped,    // It does not, and fate() says why.
+    kForCell,    // It has yet to cross its uplink, which a keeper books.
+    kSetAside,   // A LongQueue has the packet, and this only counts it as offered.
+  };
 
   Birth() = default;
   // A pattern: it has no times yet.
@@ -34,18 +38,17 @@ class Birth {
         course_(pattern.course_) {}
 
   void set_bytes(uint32_t bytes) { course_.set_offset_ns(bytes); }
-  // One of these two, at most: its time from birth to its first router, or why it does not get there.
+  // One of these four at most, each for its Kind.
   void set_delay(Nanos delay) {
     const auto ns = static_cast<uint64_t>(delay.count());
     timing_ |= ns << kTimeBits;
     if (const auto laps = static_cast<uint32_t>(ns >> kDelayBits); laps != 0) [[unlikely]]
-      set_oddities(laps << kFateBits);
+      set_oddities(Kind::kForRouter, laps);
   }
-  void set_fate(Fate fate) { set_oddities(static_cast<uint32_t>(fate)); }
-  // In place of either: a LongQueue has the packet, and this only counts it as offered.
-  void set_aside() { set_oddities(kSetAside); }
+  void drop(Fate fate) { set_oddities(Kind::kDropped, index_of(fate)); }
+  void leave_to_cell() { set_oddities(Kind::kForCell, 0); }
+  void set_aside() { set_oddities(Kind::kSetAside, 0); }
 
-  bool is_set_aside() const { return oddities() == kSetAside; }
   bool is_ordinary() const { return (flow_ | to_) >> kNameBits == 0; }
   // These three require is_ordinary().
   Identity ordinary_identity(RunTime block_start) const { return {block_start + since_block(), flow_}; }
@@ -54,25 +57,25 @@ class Birth {
 
   Identity identity(RunTime block_start) const { return {block_start + since_block(), flow()}; }
   Nanos since_block() const { return Nanos{timing_ & ((1 << kTimeBits) - 1)}; }
-  Nanos delay() const { return ordinary_delay() + Nanos{uint64_t{oddities() >> kFateBits} << kDelayBits}; }
-  // Fate::kDelivered if it gets to its first router.
-  Fate fate() const { return static_cast<Fate>(oddities() & ((1 << kFateBits) - 1)); }
+  Kind kind() const { return static_cast<Kind>(oddities() & ((1 << kKindBits) - 1)); }
+  Nanos delay() const { return ordinary_delay() + Nanos{uint64_t{oddities() >> kKindBits} << kDelayBits}; }
+  Fate fate() const { return static_cast<Fate>(oddities() >> kKindBits); }
   uint32_t flow() const { return flow_ & kMaxName; }
   NodeId to() const { return NodeId{to_ & kMaxName}; }
   uint32_t bytes() const { return course_.offset_ns(); }
   Course course() const { return course_; }
 
  private:
-  static constexpr int kTimeBits = 26, kDelayBits = 64 - kTimeBits, kFateBits = 2;
+  static constexpr int kTimeBits = 26, kDelayBits = 64 - kTimeBits, kKindBits = 2;
   static constexpr int kNameBits = 25, kSpareBits = 32 - kNameBits;
   static constexpr uint32_t kMaxName = (1 << kNameBits) - 1;
   static_assert(kMaxFlows <= kMaxName && kMaxRouters + kMaxEndpoints + kMaxTerminals <= kMaxName);
-  static_assert(Fate::kDelivered == Fate{});
-  static constexpr uint32_t kSetAside = 1 << kFateBits | static_cast<uint32_t>(kForCell);
+  static_assert(Kind::kForRouter == Kind{});
 
-  // Its fate, and above that the top of its delay.
+  // Its kind, and above that the top of its delay, or its fate.
   uint32_t oddities() const { return flow_ >> kNameBits | to_ >> kNameBits << kSpareBits; }
-  void set_oddities(uint32_t bits) {
+  void set_oddities(Kind kind, uint32_t above) {
+    const uint32_t bits = above << kKindBits | index_of(kind);
     flow_ |= bits << kNameBits;
     to_ |= bits >> kSpareBits << kNameBits;
   }

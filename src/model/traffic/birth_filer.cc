@@ -112,13 +112,13 @@ void BirthFiler::file_from_terminals(const Task& task, BirthBins& bins, AccessLi
           const Birth& pattern = sender(at)->pattern;
           return Passenger{.born = born(at), .flow = pattern.flow(), .to = pattern.to(), .reached = born(at)};
         },
-        [=](size_t at, Booking booking) {
-          const Nanos delay = booking.arrival - born(at);
+        [=](size_t at, std::optional<Booking> booking) {
+          const Nanos delay = booking ? booking->arrival - born(at) : Nanos{0};
           Birth& birth = place(drawn_at(at), senders, filer);
           sizes.set(birth, at);
-          if (booking.fate == AccessLinks::kSetAside) [[unlikely]]
+          if (!booking) [[unlikely]]
             return birth.set_aside();
-          booking.fate == Fate::kDelivered ? birth.set_delay(delay) : birth.set_fate(booking.fate);
+          booking->fate == Fate::kDelivered ? birth.set_delay(delay) : birth.drop(booking->fate);
         });
   });
 }

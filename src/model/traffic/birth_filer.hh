@@ -13,7 +13,7 @@ namespace skein {
 
 // What a flow's packets in one block have in common.
 struct alignas(32) Sender {
-  Birth pattern;  // Its size is 0 if theirs differ. It has its fate if they have no uplink to be booked on.
+  Birth pattern;  // Its size is 0 if theirs differ. It has its kind if they have no uplink to be booked on.
   uint32_t terminal = 0;
   uint32_t entry = 0;
 };

@@ -32,8 +32,7 @@ class FirstHops {
  public:
   struct Start {
     NodeId router{};
-    Fate fate =
-        Fate::kDelivered;  // Any other is for those of a terminal that has no satellite, or is in a cell.
+    Birth::Kind kind = Birth::Kind::kForRouter;  // A terminal with no satellite has its births dropped.
     bool is_here = false;
     unsigned worker = 0;  // If it is here.
   };
@@ -67,7 +66,7 @@ class FirstHops {
       return under(flow.from, flow.from);
     const uint8_t port = routes_.port(flow.from, column(flow), [number] { return SplitKey{number}; });
     if (port >= RouteTable::kHere) [[unlikely]]
-      return without_satellite(flow, flow.from, Fate::kDelivered);
+      return without_satellite(flow, flow.from, Birth::Kind::kForRouter);
     return under(links_[first_link_[index_of(flow.from)] + port].to, flow.from);
   }
 
@@ -75,11 +74,11 @@ class FirstHops {
     if (const std::optional<uint32_t> number = has_keepers_ ? keeper_of_sender(flow) : std::nullopt)
         [[unlikely]] {
       const std::optional<unsigned> keeper = share_.keeper_of(*number, now_);
-      return {NodeId{}, Birth::kForCell, keeper.has_value(), keeper.value_or(0)};
+      return {NodeId{}, Birth::Kind::kForCell, keeper.has_value(), keeper.value_or(0)};
     }
     const NodeId satellite = satellite_of_[terminal(flow)];
     if (satellite == kNoNode) [[unlikely]]
-      return without_satellite(flow, NodeId{}, Fate::kNoLink);
+      return without_satellite(flow, NodeId{}, Birth::Kind::kDropped);
     return under(satellite, satellite);
   }
 
@@ -91,13 +90,13 @@ class FirstHops {
     return cell_of(network_, flow.from);
   }
   Start under(NodeId satellite, NodeId router) const {
-    return {router, Fate::kDelivered, host_of_[index_of(satellite)] == host_,
+    return {router, Birth::Kind::kForRouter, host_of_[index_of(satellite)] == host_,
             worker_of_[index_of(satellite)]};
   }
   // Such packets are dropped at once, which any host can do.
-  Start without_satellite(const Flow& flow, NodeId router, Fate fate) const {
+  Start without_satellite(const Flow& flow, NodeId router, Birth::Kind kind) const {
     const uint32_t sender = index_of(flow.from);
-    return {router, fate, sender % share_.hosts == index_of(host_), sender / share_.hosts % share_.workers};
+    return {router, kind, sender % share_.hosts == index_of(host_), sender / share_.hosts % share_.workers};
   }
 
   const Network& network_;

@@ -150,13 +150,14 @@ void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_be
     if constexpr (!kFromGateways) {
       shares_uplink =
           (std::exchange(sender_before, flow.from) == flow.from) | (all[ahead[1]].from == flow.from);
-      if (start.fate == Fate::kDelivered) [[likely]] {
+      if (start.kind == Birth::Kind::kForRouter) [[likely]] {
         *terminals++ = terminal;
         uplinks_.prefetch(terminal);
         if (are_links_stale) uplinks_.prefetch_geometry(job.epoch, terminal);
       } else {
         sender.pattern = {number, flow.to, {NodeId{}, 0, 0}, bytes};
-        sender.pattern.set_fate(start.fate);
+        start.kind == Birth::Kind::kForCell ? sender.pattern.leave_to_cell()
+                                            : sender.pattern.drop(Fate::kNoLink);
         shares_uplink = true;
       }
     }

@@ -80,26 +80,32 @@ TEST(Birth, KeepsEachFieldApartAtItsLimits) {
   const Nanos since_block = std::chrono::milliseconds{50} - Nanos{1};
   const NodeId to{kMaxRouters + kMaxEndpoints + kMaxTerminals};
   const Birth pattern{kMaxFlows, to, {NodeId{kMaxRouters}, Course::kMaxIndex, 1}, 65535};
-  const auto expect = [&](const Birth& birth, Nanos delay, Fate fate, bool is_ordinary) {
+  const auto expect = [&](const Birth& birth, Birth::Kind kind, bool is_ordinary) {
     EXPECT_EQ(std::tuple(birth.flow(), birth.to(), birth.bytes(), birth.since_block()),
               std::tuple(kMaxFlows, to, 65535U, since_block));
     EXPECT_EQ(std::tuple(birth.course().node(), birth.course().column(), birth.course().hops()),
               std::tuple(NodeId{kMaxRouters}, Course::kMaxIndex, 1U));
-    EXPECT_EQ(std::tuple(birth.delay(), birth.fate(), birth.is_ordinary()),
-              std::tuple(delay, fate, is_ordinary));
+    EXPECT_EQ(std::tuple(birth.kind(), birth.is_ordinary()), std::tuple(kind, is_ordinary));
   };
   for (int bit = 0; bit < 50; ++bit) {
     for (const Nanos delay : {Nanos{int64_t{1} << bit}, Nanos{(int64_t{2} << bit) - 1}}) {
       Birth birth{pattern, since_block};
       birth.set_delay(delay);
-      expect(birth, delay, Fate::kDelivered, bit < 38);
+      expect(birth, Birth::Kind::kForRouter, bit < 38);
+      EXPECT_EQ(birth.delay(), delay);
     }
   }
-  for (const Fate fate : {Fate::kQueueFull, Fate::kNoLink, Birth::kForCell}) {
+  for (const Fate fate : {Fate::kQueueFull, Fate::kNoLink}) {
     Birth birth{pattern, since_block};
-    birth.set_fate(fate);
-    expect(birth, Nanos{0}, fate, false);
+    birth.drop(fate);
+    expect(birth, Birth::Kind::kDropped, false);
+    EXPECT_EQ(birth.fate(), fate);
   }
+  Birth for_cell{pattern, since_block}, aside{pattern, since_block};
+  for_cell.leave_to_cell();
+  expect(for_cell, Birth::Kind::kForCell, false);
+  aside.set_aside();
+  expect(aside, Birth::Kind::kSetAside, false);
 }
 
 TEST(BirthSupply, GivesEachBirthOnceWhateverTheHostsWorkersAndEpochs) {
