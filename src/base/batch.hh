@@ -20,13 +20,11 @@ class Batch {
       grow();
     return *end_++;
   }
-  // Lets the next `count` items be added by the two calls below, which have no branch.
+  // Lets the next `count` items be added by append_in_room(), which has no branch.
   void make_room(size_t count) {
     while (static_cast<size_t>(limit_ - end_) <= count) grow();
   }
   T& append_in_room() { return *end_++; }
-  // Returns a place that may always be written, but adds it to the list only if `kept`.
-  T& append_if(bool kept) { return *std::exchange(end_, end_ + (kept ? 1 : 0)); }
   void clear() { end_ = items_.data(); }
 
   size_t size() const { return static_cast<size_t>(end_ - items_.data()); }

@@ -26,9 +26,6 @@ class Ingress {
     return time < recent_until_ && time >= recent_->start ? recent_ : look_up(time);
   }
 
-  // The slot that slot_at() last gave is certain to last until then.
-  RunTime found_until() const { return recent_until_; }
-
   // Holds the packet if it is out of sight, or its slot is not built yet.
   void route(RealHandle packet);
 
