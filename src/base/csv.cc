@@ -96,7 +96,7 @@ CsvReader::CsvReader(std::string_view text, std::string_view file_name, std::spa
 }
 
 CsvReader::CsvReader(InputFile& file, std::span<const CsvColumn> columns, std::string_view other_remedy)
-    : file_name_(file.name), file_(&file) {
+    : file_name_(file.name), file_(&file), has_comments_(file.follows(Rule::kComments)) {
   open(file.bytes, columns, other_remedy);
 }
 
@@ -151,7 +151,7 @@ bool CsvReader::find_header(std::span<const CsvColumn> columns, std::vector<std:
       };
       if (std::ranges::any_of(headings, is_prose)) return false;
       if (headings.front() == "#") headings.erase(headings.begin());
-      if (file_ != nullptr && file_->format > 2) join_units(headings);
+      if (file_ != nullptr && file_->follows(Rule::kUnitsAsWritten)) join_units(headings);
     }
     std::vector<std::string_view> missing, repeated;
     places_.clear();
@@ -234,7 +234,7 @@ bool CsvReader::next() {
     const size_t written = field_count_;
     while (field_count_ > 0 && fields_[field_count_ - 1].empty()) --field_count_;
     if (field_count_ == 0) continue;
-    if (fields_[0].starts_with('#') && (file_ == nullptr || file_->format == 1 || field_count_ == 1)) {
+    if (fields_[0].starts_with('#') && (!has_comments_ || field_count_ == 1)) {
       if (field_count_ < header_width_) continue;
       if (file_ != nullptr && !is_quoted) hash_lines_.push_back(fmt::to_string(row_line_));
     }
@@ -284,7 +284,7 @@ void CsvReader::check_for_total() {
 
 bool CsvReader::is_at_comment() const {
   const size_t first = rest_.find_first_not_of(' ');
-  return file_ != nullptr && file_->format > 1 && first != std::string_view::npos && rest_[first] == '#';
+  return has_comments_ && first != std::string_view::npos && rest_[first] == '#';
 }
 
 bool CsvReader::skip_comment() {
@@ -292,7 +292,8 @@ bool CsvReader::skip_comment() {
   const std::string_view line = take_line(rest_);
   const auto is_error = [&](std::string_view error) { return trimmed(line).starts_with(error); };
   if (std::ranges::any_of(kSpreadsheetErrors, is_error))
-    file_->reject(fmt::format("line {} starts with a spreadsheet's error; mend that cell", next_line_), 3);
+    file_->reject(Flaw::kSpreadsheetError,
+                  fmt::format("line {} starts with a spreadsheet's error; mend that cell", next_line_));
   // It may be a row whose name starts with #, so the user should know that it does not count.
   size_t numbers = 0;
   for (size_t at = 0; (at = line.find(separator_, at)) != std::string_view::npos;) {
@@ -306,20 +307,21 @@ bool CsvReader::skip_comment() {
 
 void CsvReader::report_doubts() {
   if (file_ == nullptr) return;
-  if (!decimal_mark_is_sure_ && !ambiguity_.empty()) file_->reject(ambiguity_, 2);
+  if (!decimal_mark_is_sure_ && !ambiguity_.empty()) file_->reject(Flaw::kAmbiguousNumber, ambiguity_);
   for (const PointDoubt& doubt : point_doubts_) {
     // Whatever writes 975 with no decimals would not write 12.500 for twelve and a half.
     const bool has_points = whole_cell_has_decimals_ || separator_ == '\t';
     const bool is_settled =
         doubt.has_decimals || (has_points && !(doubt.has_whole_number && doubt.ends_in_zero));
     if (decimal_mark_is_sure_ && !is_settled && !doubt.ambiguity.empty())
-      file_->reject(doubt.ambiguity, separator_ == '\t' ? 5 : 4);
+      file_->reject(separator_ == '\t' ? Flaw::kPointBetweenTabs : Flaw::kPointBetweenSemicolons,
+                    doubt.ambiguity);
   }
   if (const size_t line = total_line_ != 0 ? total_line_ : sure_total_line_; line != 0) {
-    file_->reject(fmt::format("line {} is a total of the rows above; remove it", line),
-                  total_line_ != 0 ? 3 : 4);
+    file_->reject(total_line_ != 0 ? Flaw::kLastRowIsTotal : Flaw::kTotalAmongRows,
+                  fmt::format("line {} is a total of the rows above; remove it", line));
   }
-  if (!short_row_.empty()) file_->reject(short_row_, 4);
+  if (!short_row_.empty()) file_->reject(Flaw::kShortRow, short_row_);
   if (!short_lines_.empty()) {
     file_->warn(fmt::format("rows that have too few values are read as if their last cells were empty ({})",
                             first_few(short_lines_)));
@@ -327,9 +329,7 @@ void CsvReader::report_doubts() {
   if (hash_lines_.empty()) return;
   const std::string lines =
       fmt::format("line{} {}", hash_lines_.size() > 1 ? "s" : "", first_few(hash_lines_));
-  if (file_->format == 1) {
-    file_->warn_of_format(fmt::format("rows that start with # still count ({})", lines));
-  } else {
+  if (file_->applies(Rule::kComments, lines)) {
     file_->warn(fmt::format(
         "rows that start with # are left out ({}); if # is part of a name, put it in quotes", lines));
   }

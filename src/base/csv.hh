@@ -118,6 +118,7 @@ class CsvReader {
   std::string_view rest_;
   std::string file_name_;
   InputFile* file_ = nullptr;
+  bool has_comments_ = false;
   std::vector<std::string> column_names_;
   std::vector<bool> may_be_large_;
   std::vector<std::optional<size_t>> places_;

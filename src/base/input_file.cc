@@ -8,14 +8,20 @@ namespace skein {
 
 void InputFile::warn(std::string_view problem) { warnings.push_back(fmt::format("{}: {}", name, problem)); }
 
-void InputFile::warn_of_format(std::string_view problem) {
-  warn(fmt::format("{}, as in every scenario of format {}; set format = {} to change that", problem, format,
-                   kScenarioFormat));
+void InputFile::reject(Flaw flaw, std::string_view problem) {
+  if (!waivers.flaws.contains(flaw)) throw InputError(fmt::format("{}: {}", name, problem));
+  warn(problem);
 }
 
-void InputFile::reject(std::string_view problem, int since_format) {
-  if (format >= since_format) throw InputError(fmt::format("{}: {}", name, problem));
-  warn(problem);
+bool InputFile::applies(Rule rule, std::string_view particulars) {
+  if (follows(rule)) return true;
+  warn(waivers.warning(rule, particulars));
+  return false;
+}
+
+std::vector<std::string_view> InputFile::known(std::vector<std::string_view> headings) const {
+  std::erase_if(headings, [&](std::string_view heading) { return waivers.headings.contains(heading); });
+  return headings;
 }
 
 }  // namespace skein

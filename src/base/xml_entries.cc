@@ -29,8 +29,8 @@ bool is_own_extension(const pugi::xml_node& element) {
 
 class EntryCollector final : public pugi::xml_tree_walker {
  public:
-  EntryCollector(std::string_view entry, int format, const std::function<void(XmlEntry)>& take)
-      : entry_(entry), format_(format), take_(take) {}
+  EntryCollector(std::string_view entry, bool reads_whole, const std::function<void(XmlEntry)>& take)
+      : entry_(entry), reads_whole_(reads_whole), take_(take) {}
 
   bool for_each(pugi::xml_node& node) override {
     if (entry_depth_ && depth() <= *entry_depth_) entry_depth_.reset();
@@ -51,23 +51,23 @@ class EntryCollector final : public pugi::xml_tree_walker {
     if (present_) take_(*std::exchange(present_, std::nullopt));
   }
 
-  bool has_left_out = false;  // Something that a later format reads.
+  bool has_more = false;  // If it is read whole.
 
  private:
   void add_value(const pugi::xml_node& node) {
     const std::string name{local_name(node)}, whole = whole_text(node);
-    const std::string text = format_ > 3 ? whole : std::string{xml_text(node)};
+    const std::string text = reads_whole_ ? whole : std::string{xml_text(node)};
     present_->texts[name].push_back(text);
     if (node.text().empty()) return;
     std::string label = (name == "value" ? node.parent() : node).attribute("name").value();
     const bool is_extension = label.empty() && is_own_extension(node);
-    if (is_extension && format_ > 3) label = name;
-    has_left_out |= format_ < 4 && (is_extension || text != whole) && name != "description";
+    if (is_extension && reads_whole_) label = name;
+    has_more |= (is_extension || text != whole) && name != "description";
     present_->values.emplace(label.empty() ? name : "@" + label, text);
   }
 
   std::string_view entry_;
-  int format_;
+  bool reads_whole_;
   const std::function<void(XmlEntry)>& take_;
   std::optional<XmlEntry> present_;
   std::optional<int> entry_depth_;
@@ -78,11 +78,10 @@ class EntryCollector final : public pugi::xml_tree_walker {
 void read_xml_entries(std::string_view text, InputFile& file, std::string_view entry,
                       const std::function<void(XmlEntry)>& take) {
   pugi::xml_document document = parse_xml(text, file.name);
-  EntryCollector collector{entry, file.format, take};
+  EntryCollector collector{entry, file.follows(Rule::kWholeXmlText), take};
   document.traverse(collector);
   collector.hand_over();
-  if (collector.has_left_out)
-    file.warn_of_format("text after CDATA or a comment, and ExtendedData in a namespace, are not read");
+  if (collector.has_more) file.applies(Rule::kWholeXmlText);
 }
 
 std::vector<XmlEntry> xml_entries(std::string_view text, InputFile& file, std::string_view entry) {

@@ -22,8 +22,7 @@ struct XmlEntry {
   NamedValues attributes;                                              // The entry's own.
 };
 
-// One for each element called `entry`. Throws InputError unless `text` is XML. It is of `file`, whose format
-// decides whether text that comes in pieces is whole.
+// One for each element called `entry`. Throws InputError unless `text`, which is of `file`, is XML.
 std::vector<XmlEntry> xml_entries(std::string_view text, InputFile& file, std::string_view entry);
 // The same, one at a time.
 void read_xml_entries(std::string_view text, InputFile& file, std::string_view entry,

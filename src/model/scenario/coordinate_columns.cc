@@ -57,7 +57,7 @@ void check_coordinate_heading(InputFile& file, const std::string& heading, Axis 
     if (unit.starts_with(degrees)) unit.erase(0, degrees.size());
   }
   if (unit.starts_with("rad") || unit == "w" || unit == "west" || unit == "s" || unit == "south")
-    return file.reject(problem, is_by_position ? 4 : 2);
+    return file.reject(is_by_position ? Flaw::kUnclearCoordinates : Flaw::kCoordinateUnit, problem);
 
   const std::string all = heading_key(heading.substr(0, bracket)) + unit;
   const auto says = [&](std::string_view word) { return all.find(word) != std::string::npos; };
@@ -70,7 +70,7 @@ void check_coordinate_heading(InputFile& file, const std::string& heading, Axis 
       says_other_side && !says_usual_side && !says("neg") && heading.find('-', bracket) == std::string::npos;
   if (is_reversed || all.ends_with("rad") || unit == "gon" || unit == "m" || unit == "km" ||
       std::ranges::any_of(std::array{"radian", "dms", "ddmm", "arcmin", "arcsec", "utm"}, says))
-    file.reject(problem, 4);
+    file.reject(Flaw::kUnclearCoordinates, problem);
 }
 
 void check_for_minutes(InputFile& file, std::span<const ColumnSurvey> columns, size_t lat, size_t lon) {
@@ -83,8 +83,8 @@ void check_for_minutes(InputFile& file, std::span<const ColumnSurvey> columns, s
   };
   if ((has_minutes_next(lat) && has_minutes_next(lon)) || std::ranges::any_of(columns, names_minutes))
     file.reject(
-        "lat and lon are whole degrees, and other columns seem to hold their minutes; write decimal degrees",
-        4);
+        Flaw::kUnclearCoordinates,
+        "lat and lon are whole degrees, and other columns seem to hold their minutes; write decimal degrees");
 }
 
 }  // namespace skein

@@ -58,12 +58,12 @@ void put_in_step(Reading& reading, FileStart& track, FileStart& trace) {
   if (!track.dated || !trace.dated) return;
   const bool start_alike = have_like_offsets(track, trace);
   if (start_alike && overlap(track.dated->dates, trace.dated->dates) && reading.scenario.time.dilation != 1) {
-    InputFile file{trace.dated->name, {}, reading.scenario.format};
+    InputFile file{trace.dated->name, {}, reading.scenario.waivers};
     file.reject(
+        Flaw::kOutOfStep,
         fmt::format("this was recorded with {}, but a track follows time.dilation and a trace does not; set "
                     "time.dilation = 1, or trace_offset alone to let them part",
-                    track.dated->name),
-        4);
+                    track.dated->name));
     reading.warn(std::move(file.warnings.front()));
   }
   if (track.dated->dates.first == trace.dated->dates.first) return;
@@ -71,19 +71,18 @@ void put_in_step(Reading& reading, FileStart& track, FileStart& trace) {
   FileStart &early = track_is_first ? track : trace, &late = track_is_first ? trace : track;
   const DateSpan &first = early.dated->dates, &second = late.dated->dates;
   const Nanos lead = second.first - first.first;
-  InputFile file{late.dated->name, {}, reading.scenario.format};
+  InputFile file{late.dated->name, {}, reading.scenario.waivers};
   const std::string apart = fmt::format("this starts {:g} s after {}", to_seconds(lead), early.dated->name);
   if (!start_alike) {
     if (std::chrono::abs(lead + late.offset.time - early.offset.time) >= kSameMoment)
       file.warn(apart + ", and their offsets do not put them in step; give both the same offset, or none");
   } else if (!overlap(first, second)) {
     file.warn(apart + ", which has ended by then, so each counts from its own first row");
-  } else if (file.format < 4) {
-    file.warn_of_format(apart + ", but each counts from its own first row");
-  } else if (may_differ_by_zone(first, second)) {
-    file.reject(apart + ", but only one has a time zone; give both their zones, or set trace_offset alone",
-                4);
-  } else {
+  } else if (file.applies(Rule::kDatesInStep, apart)) {
+    if (may_differ_by_zone(first, second)) {
+      file.reject(Flaw::kOutOfStep,
+                  apart + ", but only one has a time zone; give both their zones, or set trace_offset alone");
+    }
     file.warn(apart + ", so the run starts that far into the earlier file, to keep their dates in step");
     early.offset.time += lead;
     early.offset.most += lead;
@@ -116,10 +115,10 @@ void check_offset(const Section& section, std::string_view key, const DrawnTime&
 void reject_late_start(InputFile& file, Nanos start, Nanos run_end) {
   if (start < run_end) return;
   file.reject(
+      Flaw::kLateStart,
       fmt::format("this starts at {:g} s, and the run is over at {:g} s; count its times from the run's "
                   "start, and check their unit",
-                  to_seconds(start), to_seconds(run_end)),
-      3);
+                  to_seconds(start), to_seconds(run_end)));
 }
 
 }  // namespace skein

@@ -105,18 +105,4 @@ std::optional<Heading> read_heading(std::string_view heading, std::string_view n
   return Heading{unit, unit && (!read.unit || read.unit == unit)};
 }
 
-std::optional<Heading> read_heading_of_format_2(std::string_view heading, std::string_view name,
-                                                const Range& range) {
-  const std::string key = heading_key(heading), stem = heading_key(name);
-  if (!key.starts_with(stem)) return std::nullopt;
-  const std::string ending = key.substr(stem.size());
-  const Words known{"",     "ns",   "us", "ms", "s",   "bps",     "kbps",
-                    "mbps", "gbps", "m",  "km", "deg", "percent", "pct"};
-  const std::optional<Quantity> unit = heading_unit(ending);
-  if (std::ranges::count(known, ending) == 0 || (unit && unit->dimension != range.dimension))
-    return std::nullopt;
-  const std::optional<std::string_view> in_brackets = split_at_brackets(heading).within;
-  return in_brackets ? Heading{one_of(*in_brackets), one_of(*in_brackets).has_value()} : Heading{unit};
-}
-
 }  // namespace skein

@@ -18,9 +18,5 @@ struct Heading {
 // Nothing unless `heading` is `name`, with at most a unit for `range` and something in brackets: "delay",
 // "delay_µs", "delayMs" or "Delay (ms)".
 std::optional<Heading> read_heading(std::string_view heading, std::string_view name, const Range& range);
-// The same for scenarios up to format 2, which see only ASCII letters and digits outside brackets, in any
-// case.
-std::optional<Heading> read_heading_of_format_2(std::string_view heading, std::string_view name,
-                                                const Range& range);
 
 }  // namespace skein

@@ -121,9 +121,7 @@ Hemispheres::Hemispheres(InputFile& file, std::span<const ColumnSurvey> columns)
       }
     }
   }
-  if (file.format > 3 || headings().empty()) return;
-  file.warn_of_format(fmt::format("the hemispheres under {} are not read", listed_excerpts(headings())));
-  columns_ = {};
+  if (!headings().empty() && !file.applies(Rule::kHemispheres, listed_excerpts(headings()))) columns_ = {};
 }
 
 std::vector<std::string> Hemispheres::headings() const {

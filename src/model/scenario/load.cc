@@ -6,6 +6,7 @@
 #include "base/text.hh"
 #include "model/scenario/layers.hh"
 #include "model/scenario/limits.hh"
+#include "model/scenario/migration.hh"
 #include "model/scenario/read_study.hh"
 #include "model/scenario/reading.hh"
 
@@ -13,18 +14,6 @@ namespace skein {
 namespace {
 
 constexpr const char* kScenarioEntry = "scenario.toml";
-
-// Version 0.1.0 wrote no `format` in the scenarios that it stored, but it wrote out every default. These
-// are keys of that version: a newer one must never join them.
-int implied_format(const toml::table& table) {
-  for (const char* const path :
-       {"name", "seed", "duration", "on_host_loss", "time.start", "time.offset", "time.dilation",
-        "time.epoch", "earth.model", "satellite.burst", "isl.burst", "gateway.relay", "handover.in_flight",
-        "notices.false_alarm", "record.hops", "record.pcap"}) {
-    if (!table.at_path(path)) return kScenarioFormat;
-  }
-  return 1;
-}
 
 // A later format may have keys that are unknown here, so this comes before any is refused.
 void refuse_later_format(const toml::table& table) {
@@ -102,6 +91,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   Reading reading{top, inputs, overrides.scale};
   reading.scenario.format =
       static_cast<int>(top.integer("format", 1, kScenarioFormat, implied_format(table)));
+  reading.scenario.waivers = waivers_of(reading.scenario.format);
   read_run(top, reading.scenario, file);
   for (const auto step : {read_sky, read_links, read_ground, keep_earlier_fq_codel, read_cells, read_apps,
                           read_traffic, size_least_queues, read_events, read_changes, read_routing})

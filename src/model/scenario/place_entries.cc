@@ -104,7 +104,7 @@ NamedValues note_nested(Found& found, const json& object) {
   return wanted;
 }
 
-void add_json_entry(Found& found, const json& entry, int format) {
+void add_json_entry(Found& found, const json& entry, bool looks_inside) {
   ++found.count;
   NamedValues nested = note_nested(found, entry);
   nested.merge(note_nested(found, member(entry, "properties")));
@@ -112,9 +112,9 @@ void add_json_entry(Found& found, const json& entry, int format) {
   const json& geometry = is_feature ? member(entry, "geometry") : entry;
   const json &type = member(geometry, "type"), &points = member(geometry, "coordinates");
   if (!is_feature) {
-    NamedValues values = format > 2 ? values_with_place(entry) : plain_values(entry);
+    NamedValues values = looks_inside ? values_with_place(entry) : plain_values(entry);
     const bool is_point = type == "Point" || type == "MultiPoint";
-    if (!entry.contains("coordinates") || (format > 2 && !is_point && has_latitude(values))) {
+    if (!entry.contains("coordinates") || (looks_inside && !is_point && has_latitude(values))) {
       values.merge(nested);
       found.add(values);
       return;
@@ -179,18 +179,21 @@ Found read_json(std::string_view text, InputFile& file, std::span<const CsvColum
   });
   Found found;
   for (const CsvColumn& column : columns) found.wanted.insert(column.headings.begin(), column.headings.end());
+  const bool looks_inside = file.follows(Rule::kInnerPlaces);
   if (const std::optional<std::string> list = list_in(outline, file.name)) {
     // The last list with a key is the outline's.
     size_t& to_come = lists[*list];
     if (!outline.is_array() && outline.at(*list).empty()) ++to_come;
-    if (to_come > 1) file.reject(fmt::format("{} is there twice; make one list of them", excerpt(*list)), 4);
+    if (to_come > 1)
+      file.reject(Flaw::kRepeatedList,
+                  fmt::format("{} is there twice; make one list of them", excerpt(*list)));
     parse_json(text, file.name, [&](const std::string& key, size_t index, const json& entry) {
       if (key == *list && index == 0) --to_come;
-      if (key == *list && to_come == 0) add_json_entry(found, entry, file.format);
+      if (key == *list && to_come == 0) add_json_entry(found, entry, looks_inside);
       return false;
     });
   } else {
-    add_json_entry(found, parse_json(text, file.name), file.format);
+    add_json_entry(found, parse_json(text, file.name), looks_inside);
   }
   check_crs(outline, found, file.name);
   return found;
@@ -207,9 +210,8 @@ Found read_kml(std::string_view text, InputFile& file) {
     auto& [mark, texts, attributes] = entry;
     ++found.count;
     if (texts["Point"].size() > 1) {
-      file.reject(fmt::format("entry {} has {} points; give each a placemark of its own", found.count,
-                              texts["Point"].size()),
-                  3);
+      file.reject(Flaw::kUnclearPoint, fmt::format("entry {} has {} points; give each a placemark of its own",
+                                                   found.count, texts["Point"].size()));
     }
     // A point is "LON,LAT" or "LON,LAT,HEIGHT", and a line or an outline is several of those.
     const std::string_view point = mark["coordinates"], after = point.substr(point.find(',') + 1);
@@ -260,10 +262,10 @@ PlaceEntries::PlaceEntries(InputFile& file, std::span<const CsvColumn> columns, 
         fmt::format("entries that are not single points are left out ({})", first_few(found.not_points)));
   if (!found.swapped.empty()) {
     file.reject(
+        Flaw::kUnclearPoint,
         fmt::format("coordinates have the latitude first, by their entries' own properties ({}); write "
                     "the longitude first",
-                    first_few(found.swapped)),
-        3);
+                    first_few(found.swapped)));
   }
   if (!found.elsewhere.empty()) {
     file.warn(fmt::format(

@@ -12,6 +12,7 @@
 #include "model/scenario/coordinate_columns.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/place_entries.hh"
+#include "model/scenario/section.hh"
 
 namespace skein {
 namespace {
@@ -19,37 +20,31 @@ namespace {
 // The third column is a gateway's name, or a place's weight.
 enum Column : uint8_t { kLatColumn, kLonColumn, kOwnColumn };
 
-struct ColumnRole {
-  std::vector<std::string_view> headings;
-  size_t known_to_format_1 = 0;  // How many, from the first.
-};
-
-const ColumnRole kLatitude{{"lat", "latitude", "lat_deg", "latitude_deg", "lat_degree", "lat_degrees",
-                            "latitude_degree", "latitude_degrees", "lat_dd"},
-                           4};
-const ColumnRole kLongitude{
-    {"lon", "longitude", "lng", "long", "lon_deg", "longitude_deg", "long_deg", "lng_deg", "lon_degree",
-     "lon_degrees", "longitude_degree", "longitude_degrees", "lon_dd"},
-    6};
-const ColumnRole kPlaceName{
-    {"name", "station_name", "site_name", "gateway_name", "gs_name", "station", "site", "gateway", "location",
-     "label", "title", "city", "town", "place", "id", "gid", "station_id", "gs_id"},
-    1};
-const ColumnRole kWeight{{"weight", "weights", "population", "pop"}, 2};
+const Words kLatitude{"lat",         "latitude",        "lat_deg",          "latitude_deg", "lat_degree",
+                      "lat_degrees", "latitude_degree", "latitude_degrees", "lat_dd"};
+const Words kLongitude{
+    "lon",      "longitude", "lng",        "long",        "lon_deg",          "longitude_deg",
+    "long_deg", "lng_deg",   "lon_degree", "lon_degrees", "longitude_degree", "longitude_degrees",
+    "lon_dd"};
+const Words kPlaceName{"name", "station_name", "site_name", "gateway_name", "gs_name",    "station",
+                       "site", "gateway",      "location",  "label",        "title",      "city",
+                       "town", "place",        "id",        "gid",          "station_id", "gs_id"};
+const Words kWeight{"weight", "weights", "population", "pop"};
 
 constexpr std::string_view kOtherRemedy =
     R"(, or say which is which, as in columns = { lat = "Y", lon = "X" } or, counting from 1, columns = { lat = 3, lon = 4 })";
 
 // `choice` must outlive the columns.
-std::array<CsvColumn, 3> columns_for(const ColumnRole& own, const ColumnChoice& choice, bool is_format_1) {
+std::array<CsvColumn, 3> columns_for(const Words& own, const ColumnChoice& choice, const InputFile& file) {
   std::array<CsvColumn, 3> columns;
-  const std::array<const ColumnRole*, 3> roles{&kLatitude, &kLongitude, &own};
+  const std::array<const Words*, 3> roles{&kLatitude, &kLongitude, &own};
   for (const Column at : {kLatColumn, kLonColumn, kOwnColumn}) {
     CsvColumn& column = columns[at];
-    column = {
-        .headings = roles[at]->headings, .required = at != kOwnColumn, .may_be_large = roles[at] == &kWeight};
-    if (is_format_1) column.headings.resize(roles[at]->known_to_format_1);
-    if (is_format_1 && roles[at] == &kPlaceName && choice.empty()) column.required = true;
+    column = {.headings = file.known(*roles[at]),
+              .required = at != kOwnColumn,
+              .may_be_large = roles[at] == &kWeight};
+    if (roles[at] == &kPlaceName && choice.empty() && !file.follows(Rule::kUnnamedGateways))
+      column.required = true;
     const auto chosen = choice.find(column.headings.front());
     if (chosen == choice.end()) continue;
     if (const auto* position = std::get_if<size_t>(&chosen->second)) {
@@ -70,7 +65,7 @@ bool is_label(std::string_view heading) {
   const auto is = [&](std::string_view word) { return key == heading_key(word); };
   const auto ends = [&](std::string_view word) { return key.ends_with(word); };
   return std::ranges::all_of(heading, [](char c) { return c == '#' || c == ' '; }) ||
-         std::ranges::any_of(kPlaceName.headings, is) ||
+         std::ranges::any_of(kPlaceName, is) ||
          std::ranges::any_of(
              std::array{"index", "no",      "number",   "country",     "state",   "region", "note",
                         "notes", "remark",  "remarks",  "name_ascii",  "iso_a2",  "iso_a3", "iso2",
@@ -80,13 +75,12 @@ bool is_label(std::string_view heading) {
 }
 
 template <typename Rows>
-void warn_of_unread(InputFile& file, const Rows& rows, const ColumnRole& own,
-                    const Hemispheres& hemispheres) {
+void warn_of_unread(InputFile& file, const Rows& rows, const Words& own, const Hemispheres& hemispheres) {
   std::vector<std::string> unread = rows.unread_headings();
   std::erase_if(unread, is_label);
   for (const std::string& heading : hemispheres.headings()) std::erase(unread, heading);
   if (unread.empty()) return;
-  const std::string_view role = own.headings.front();
+  const std::string_view role = own.front();
   const std::string remedy =
       rows.has(kOwnColumn)
           ? fmt::format("if that is meant, add columns = {{ {} = {} }}", role,
@@ -102,11 +96,11 @@ void warn_of_unread(InputFile& file, const Rows& rows, const ColumnRole& own,
 void check_for_nested_weight(InputFile& file, const PlaceEntries& entries) {
   for (const std::string& key : entries.nested_keys()) {
     const std::array inner{key.substr(key.rfind('.') + 1)};
-    if (places_of({.headings = kWeight.headings}, inner).empty()) continue;
+    if (places_of({.headings = kWeight}, inner).empty()) continue;
     return file.reject(
+        Flaw::kInnerWeight,
         fmt::format(R"({0} may be the weight; add columns = {{ weight = {0} }}, or "" if it is not)",
-                    excerpt(key)),
-        4);
+                    excerpt(key)));
   }
 }
 
@@ -115,7 +109,8 @@ double degrees_in(InputFile& file, Rows& row, Column column, Axis axis) {
   const auto [number, sign] = split_degrees(row.text(column), axis);
   const double degrees = row.number_in(number, column);
   if (degrees < 0 && sign < 0)
-    file.reject(fmt::format("{} has both a minus and a hemisphere; keep one", excerpt(row.text(column))), 4);
+    file.reject(Flaw::kUnclearCoordinates,
+                fmt::format("{} has both a minus and a hemisphere; keep one", excerpt(row.text(column))));
   return degrees * sign;
 }
 
@@ -138,7 +133,7 @@ class NullPlaces {
   explicit NullPlaces(std::span<const ColumnSurvey> columns) {
     std::vector<std::string> filled;
     for (const ColumnSurvey& column : columns) filled.push_back(column.values.empty() ? "" : column.heading);
-    names_ = places_of({.headings = kPlaceName.headings}, filled);
+    names_ = places_of({.headings = kPlaceName}, filled);
   }
 
   // Whether the row is a placeholder, to be left out.
@@ -151,8 +146,8 @@ class NullPlaces {
       return false;
     }
     const bool is_nameless = lacks_its_name || (!names_.empty() && row.text_at(names_.front()).empty());
-    const bool is_placeholder = is_nameless && file.format > 3;
-    has_stored_placeholder_ = has_stored_placeholder_ || (is_nameless && !is_placeholder);
+    const bool is_placeholder = is_nameless && file.follows(Rule::kPlaceholders);
+    has_nameless_ = has_nameless_ || is_nameless;
     // Without the file's name, and the colon after it.
     const std::string origin{trimmed(row.origin().substr(file.name.size() + 1))};
     (is_placeholder ? placeholders_ : doubtful_)
@@ -161,27 +156,26 @@ class NullPlaces {
   }
 
   void report(InputFile& file) const {
-    if (!placeholders_.empty())
+    if (has_nameless_ && file.applies(Rule::kPlaceholders))
       file.warn(fmt::format("places at 0, 0 that have no name are left out ({})", first_few(placeholders_)));
     if (doubtful_.empty()) return;
-    if (has_stored_placeholder_) file.warn_of_format("places at 0, 0 that have no name still count");
     if (is_on_axis_ || !has_fractions_) return;
-    file.reject(fmt::format("0, 0 is where lists put what has no place ({}); remove that, or write 0.001 if "
+    file.reject(Flaw::kNullPlace,
+                fmt::format("0, 0 is where lists put what has no place ({}); remove that, or write 0.001 if "
                             "it is meant",
-                            first_few(doubtful_)),
-                4);
+                            first_few(doubtful_)));
   }
 
  private:
   std::vector<size_t> names_;
   std::vector<std::string> placeholders_, doubtful_;
-  bool is_on_axis_ = false, has_fractions_ = false, has_stored_placeholder_ = false;
+  bool is_on_axis_ = false, has_fractions_ = false, has_nameless_ = false;
 };
 
 template <typename Entry, typename ReadRow>
-std::vector<Entry> read_rows(InputFile& file, const ColumnRole& own, const ColumnChoice& choice, size_t most,
+std::vector<Entry> read_rows(InputFile& file, const Words& own, const ColumnChoice& choice, size_t most,
                              const ReadRow& read_row) {
-  const std::array<CsvColumn, 3> columns = columns_for(own, choice, file.format == 1);
+  const std::array<CsvColumn, 3> columns = columns_for(own, choice, file);
   const bool is_by_position =
       std::ranges::any_of(columns, [](const CsvColumn& each) { return each.position.has_value(); });
   const auto read_all = [&](auto row) {
@@ -202,10 +196,10 @@ std::vector<Entry> read_rows(InputFile& file, const ColumnRole& own, const Colum
     }
     null_places.report(file);
     if (entries.empty()) row.fail("the file lists no places; add a row for each");
-    if (!choice.contains(own.headings.front())) warn_of_unread(file, row, own, hemispheres);
+    if (!choice.contains(own.front())) warn_of_unread(file, row, own, hemispheres);
     return entries;
   };
-  if (file.format == 1 || !PlaceEntries::can_read(file))
+  if (!file.follows(Rule::kPlaceEntries) || !PlaceEntries::can_read(file))
     return read_all(CsvReader{file, columns, kOtherRemedy});
   PlaceEntries entries{file, columns, kOtherRemedy};
   if (&own == &kWeight && !entries.has(kOwnColumn) && !choice.contains("weight"))

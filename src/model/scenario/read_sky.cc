@@ -65,11 +65,7 @@ ElementFilter read_filter(Section& section, InputFile& file, std::span<const Ele
   if (section.has("name")) filter.name_glob = section.text("name");
   if (filter.name_glob.size() <= kLongestGlob) {
     const std::string escaped = with_tags_escaped(filter.name_glob, objects);
-    if (file.format > 1) {
-      filter.name_glob = escaped;
-    } else if (escaped != filter.name_glob) {
-      file.warn_of_format("brackets in filter.name match any one of their letters");
-    }
+    if (escaped != filter.name_glob && file.applies(Rule::kTagsInFilter)) filter.name_glob = escaped;
   }
   if (section.has("altitude")) {
     std::tie(filter.min_altitude_m, filter.max_altitude_m) =
@@ -98,7 +94,7 @@ void read_listed_grid(Section& section, InputFile& file, std::span<const Element
       "shell {} is linked by planes = {} and per_plane = {}, but {}; correct the shell, or remove both keys "
       "to have the planes found",
       excerpt(shell.name), shell.planes, shell.per_plane, mismatch->problem);
-  mismatch->listed ? file.reject(problem, 2) : file.warn(problem);
+  mismatch->listed ? file.reject(Flaw::kWrongGrid, problem) : file.warn(problem);
 }
 
 // Takes the grid that the file's first line declares, if its orbits bear it out.
@@ -114,7 +110,7 @@ void adopt_declared_grid(Section& section, InputFile& file, std::span<const Elem
     return file.warn(fmt::format("{}, since it has {} objects", unused, objects.size()));
   if (const auto mismatch = check_grid(objects, *grid, shell.pattern))
     return file.warn(fmt::format("{}, since {}", unused, mismatch->problem));
-  if (file.format == 1) return file.warn_of_format(unused);
+  if (!file.applies(Rule::kDeclaredGrid, unused)) return;
   shell.planes = static_cast<uint32_t>(section.integer("planes", 1, kMaxRouters, grid->planes));
   shell.per_plane = static_cast<uint32_t>(section.integer("per_plane", 1, kMaxRouters, grid->per_plane));
 }
@@ -123,7 +119,7 @@ ElementOrbits read_elements(Reading& reading, Section& section, ShellSpec& shell
   section.forbid({"altitude", "inclination", "raan", "raan_spread"},
                  "the elements give the orbits; remove this, or choose among them with filter");
   return reading.read_file(section, "elements", [&](InputFile& file) {
-    ElementOrbits orbits{.objects = parse_elements(file), .may_share_numbers = file.format > 1};
+    ElementOrbits orbits{.objects = parse_elements(file), .may_share_numbers = reading.scenario.format > 1};
     count_routers(reading, orbits.objects.size(), section, "elements");
     if (section.has("planes") || section.has("per_plane")) {
       read_listed_grid(section, file, orbits.objects, shell);

@@ -53,7 +53,7 @@ struct Reading {
   template <typename Parse>
   auto read_file(Section& section, std::string_view key, const Parse& parse) {
     InputFile file = inputs.open(section, key);
-    file.format = scenario.format;
+    file.waivers = scenario.waivers;
     auto parsed = parse(file);
     for (std::string& warning : file.warnings) warn(std::move(warning));
     return parsed;

@@ -37,7 +37,7 @@ struct Management {
   Discipline discipline = Discipline::kTailDrop;
   Nanos target = std::chrono::milliseconds{discipline == Discipline::kDualPi2 ? 15 : 5};
   Nanos interval = std::chrono::milliseconds{100};
-  // Up to format 6, an endpoint's FQ-CoDel leaves a flow of one packet alone, whatever the others hold.
+  // Only a migration sets this. FQ-CoDel then leaves a flow of one packet alone, whatever the others hold.
   bool spares_short_flows = false;
 
   bool is_tail_drop() const { return discipline == Discipline::kTailDrop; }
@@ -383,8 +383,11 @@ struct TimeSettings {
   }
 };
 
+inline constexpr int kScenarioFormat = 7;  // The latest.
+
 struct Scenario {
   int format = kScenarioFormat;
+  Waivers waivers;  // What an earlier format excuses it from.
   // What was left out of the scenario or its files, or is doubtful. `check`, `run` and the summary show
   // these.
   std::vector<std::string> warnings;

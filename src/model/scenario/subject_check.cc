@@ -30,10 +30,10 @@ void SubjectCheck::check(InputFile& file, const CsvReader& row) {
     if (value.empty() || value == column.last) continue;
     if (!column.last.empty() && (column.is_fixed || column.earlier.contains(value))) {
       file.reject(
+          Flaw::kSeveralSubjects,
           fmt::format("this holds several {}: {} goes from {} to {} on line {}; keep the rows of one, "
                       "or remove that column if they are one",
-                      plural_, excerpt(column.heading), excerpt(column.last), excerpt(value), row.line()),
-          4);
+                      plural_, excerpt(column.heading), excerpt(column.last), excerpt(value), row.line()));
       watched_.clear();
       return;
     }

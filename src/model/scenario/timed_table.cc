@@ -10,6 +10,7 @@
 #include "base/errors.hh"
 #include "base/text.hh"
 #include "model/scenario/heading.hh"
+#include "model/scenario/migration_readers.hh"
 #include "model/scenario/suggest.hh"
 
 namespace skein {
@@ -19,16 +20,13 @@ double amount(std::string_view quantity) { return parse_quantity(quantity).value
 
 constexpr Range kTimes{Dimension::kTime, "0 s", "36500 d"};
 
-std::vector<TimedTable::Column> with_time(std::vector<TimedTable::Column> columns, int format) {
-  columns.push_back({{}, kTimes, false, {"date"}, true});
-  columns.push_back({{"time", "timestamp", "t"},
-                     kTimes,
-                     true,
-                     {"datetime", "time_utc", "timestamp_utc", "datetime_utc", "utc"}});
-  for (TimedTable::Column& column : columns) {
-    if (format > 2)
-      column.names.insert(column.names.end(), column.later_names.begin(), column.later_names.end());
-  }
+std::vector<TimedTable::Column> with_time(std::vector<TimedTable::Column> columns, const InputFile& file) {
+  columns.push_back({.names = {"date"}, .range = kTimes, .is_spare = true});
+  columns.push_back(
+      {{"time", "timestamp", "t", "datetime", "time_utc", "timestamp_utc", "datetime_utc", "utc"},
+       kTimes,
+       true});
+  for (TimedTable::Column& column : columns) column.names = file.known(column.names);
   return columns;
 }
 
@@ -55,8 +53,8 @@ struct HeadingMatch {
 };
 
 std::optional<HeadingMatch> match_heading(std::string_view heading, const TimedTable::Column& column,
-                                          int format) {
-  const auto read = format > 2 ? read_heading : read_heading_of_format_2;
+                                          const InputFile& file) {
+  const auto read = file.follows(Rule::kUnitsAsWritten) ? read_heading : read_earlier_heading;
   for (size_t name = 0; name < column.names.size(); ++name) {
     if (const auto found = read(heading, column.names[name], column.range)) return HeadingMatch{*found, name};
   }
@@ -65,30 +63,30 @@ std::optional<HeadingMatch> match_heading(std::string_view heading, const TimedT
 
 // Where the headings are that fit `column` best: those with a unit, then by their name, then the finest.
 std::vector<size_t> best_places(std::span<const std::string> headings, const TimedTable::Column& column,
-                                int format) {
+                                const InputFile& file) {
   std::map<std::tuple<bool, size_t, double>, std::vector<size_t>> ranked;
   for (size_t place = 0; place < headings.size(); ++place) {
-    const std::optional<HeadingMatch> match = match_heading(headings[place], column, format);
+    const std::optional<HeadingMatch> match = match_heading(headings[place], column, file);
     if (!match) continue;
     const std::optional<Quantity>& unit = match->heading.unit;
-    // Format 2 takes first a heading that is only a name, outside its brackets.
-    const bool is_second_best =
-        format > 2 ? !unit : heading_key(headings[place]) != heading_key(column.names[match->name]);
+    // Without the rule, a heading comes first that is only a name, outside its brackets.
+    const bool is_second_best = file.follows(Rule::kUnitsAsWritten)
+                                    ? !unit
+                                    : heading_key(headings[place]) != heading_key(column.names[match->name]);
     ranked[{is_second_best, match->name, unit ? unit->value : 0}].push_back(place);
   }
   return ranked.empty() ? std::vector<size_t>{} : ranked.begin()->second;
 }
 
-// `columns` must outlive the answer.
-std::vector<CsvColumn> csv_columns(const std::vector<TimedTable::Column>& columns, int format) {
+// Both must outlive the answer.
+std::vector<CsvColumn> csv_columns(const std::vector<TimedTable::Column>& columns, const InputFile& file) {
   std::vector<CsvColumn> csv;
   csv.reserve(columns.size());
   for (const TimedTable::Column& column : columns) {
-    csv.push_back(
-        {.headings = column.names,
-         .required = column.required,
-         .may_be_large = column.range.dimension != Dimension::kAngle,
-         .find = [&column, format](auto headings) { return best_places(headings, column, format); }});
+    csv.push_back({.headings = column.names,
+                   .required = column.required,
+                   .may_be_large = column.range.dimension != Dimension::kAngle,
+                   .find = [&column, &file](auto headings) { return best_places(headings, column, file); }});
   }
   return csv;
 }
@@ -97,8 +95,8 @@ std::vector<CsvColumn> csv_columns(const std::vector<TimedTable::Column>& column
 
 TimedTable::TimedTable(InputFile& file, std::vector<Column> columns, const Subjects& subjects)
     : file_(file),
-      columns_(with_time(std::move(columns), file.format)),
-      reader_(file, csv_columns(columns_, file.format)),
+      columns_(with_time(std::move(columns), file)),
+      reader_(file, csv_columns(columns_, file)),
       survey_(reader_.survey()),
       subject_check_(subjects, survey_),
       is_used_(columns_.size()) {
@@ -118,13 +116,12 @@ void TimedTable::prefer_filled_columns() {
   for (const ColumnSurvey& column : survey_) filled.push_back(column.values.empty() ? "" : column.heading);
   for (size_t column = 0; column < columns_.size(); ++column) {
     if (!has(column) || is_filled(column)) continue;
-    const std::vector<size_t> places = best_places(filled, columns_[column], file_.format);
+    const std::vector<size_t> places = best_places(filled, columns_[column], file_);
     if (places.empty()) continue;
-    if (file_.format < 4) {
-      file_.warn_of_format(fmt::format("the empty column {} is read in place of {}", excerpt(heading(column)),
-                                       excerpt(filled[places.front()])));
+    if (!file_.applies(Rule::kFilledColumns,
+                       fmt::format("{} is read in place of {}", excerpt(heading(column)),
+                                   excerpt(filled[places.front()]))))
       continue;
-    }
     reader_.move_column(column, places.front());
     survey_[places.front()].is_read = true;
   }
@@ -133,14 +130,14 @@ void TimedTable::prefer_filled_columns() {
 std::optional<Quantity> TimedTable::unit_in_heading(size_t column) {
   const std::string& text = reader_.heading(column);
   const Dimension dimension = columns_[column].range.dimension;
-  const Heading heading = match_heading(text, columns_[column], file_.format).value().heading;
+  const Heading heading = match_heading(text, columns_[column], file_).value().heading;
   if (!heading.is_clear) {
     throw InputError(fmt::format("{}: the unit in {} is unknown, or there are two; write {}", file_.name,
                                  excerpt(text), how_to_write(dimension)));
   }
-  if (const auto meant = match_heading(text, columns_[column], kScenarioFormat);
+  if (const auto meant = match_heading(text, columns_[column], InputFile{});
       !meant || meant->heading != heading)
-    file_.warn_of_format(fmt::format("the heading {} loses its letter case and its signs", excerpt(text)));
+    file_.applies(Rule::kUnitsAsWritten, excerpt(text));
   if (!heading.unit && (dimension == Dimension::kAngle || dimension == Dimension::kFraction))
     return Quantity{1, dimension};
   return heading.unit;
@@ -194,8 +191,8 @@ Nanos TimedTable::read_date(std::string_view cell) {
   // A Z that was left out is harmless, so only a leap shows that the zone mattered.
   if (has_zone_ && has_zone != has_zone_ && origin_ &&
       std::chrono::abs(moment->time_since_epoch() - *origin_ - time_) >= std::chrono::minutes{30})
-    file_.reject(fmt::format("of line {} and the row before, only one has a time zone; give both", line()),
-                 4);
+    file_.reject(Flaw::kClockLeap,
+                 fmt::format("of line {} and the row before, only one has a time zone; give both", line()));
   has_zone_ = has_zone;
   return moment->time_since_epoch();
 }
@@ -234,17 +231,17 @@ void TimedTable::check_step(Nanos written, Nanos step) {
   if (is_unix_time_ && step > std::chrono::hours{1})
     fail("as a Unix time, this is over an hour after the row before; put the times' unit in their heading");
   if (step > std::chrono::days{365}) {
-    file_.reject(fmt::format("line {} is over a year after the row before; remove the rows whose clock was "
+    file_.reject(Flaw::kClockLeap,
+                 fmt::format("line {} is over a year after the row before; remove the rows whose clock was "
                              "not set, and write all times alike",
-                             line()),
-                 4);
+                             line()));
   }
   const Nanos past_an_hour = step - std::chrono::hours{1};
   if (may_be_local && past_an_hour > Nanos{0} && past_an_hour <= std::chrono::minutes{15} &&
       last_step_ < std::chrono::minutes{30}) {
-    file_.reject(fmt::format("line {} skips an hour, as local time does when the clocks go forward; {}",
-                             line(), remedy),
-                 4);
+    file_.reject(Flaw::kClockLeap,
+                 fmt::format("line {} skips an hour, as local time does when the clocks go forward; {}",
+                             line(), remedy));
   }
   last_step_ = step;
 }

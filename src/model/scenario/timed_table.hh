@@ -20,7 +20,6 @@ class TimedTable {
     Words names;  // Messages use the first.
     Range range;
     bool required = false;
-    Words later_names;                 // Known from scenario format 3 on.
     bool is_spare = false;             // It only helps to read another, so nothing is missing if it is empty.
     std::optional<Range> other_range;  // For values whose unit, in the cell or in brackets, belongs to this.
   };

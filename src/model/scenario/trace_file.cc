@@ -78,7 +78,8 @@ BothWays parse_mahimahi(InputFile& file) {
   });
   if (fraction)
     file.reject(
-        fmt::format("{} is not whole; a Mahimahi trace is in whole milliseconds, not seconds", *fraction), 3);
+        Flaw::kNotMilliseconds,
+        fmt::format("{} is not whole; a Mahimahi trace is in whole milliseconds, not seconds", *fraction));
   if (rates.size() == 1)
     throw InputError(fmt::format("{} lasts no time; its last line must be over 0", file.name));
   const milliseconds start = rates[rates.front().second == 0 ? 1 : 0].first;
@@ -104,7 +105,8 @@ BothWays parse_delays(InputFile& file, Nanos step) {
   });
   series.repeat_after(time);
   if (series.greatest() > 0 && series.greatest() < 1e6)
-    file.reject("every delay is under 1 ms, which no path is; write milliseconds, not seconds", 3);
+    file.reject(Flaw::kNotMilliseconds,
+                "every delay is under 1 ms, which no path is; write milliseconds, not seconds");
   return {{.delay_ns = series}, {.delay_ns = series}};
 }
 
@@ -131,7 +133,7 @@ void check_holes(Reading& reading, const BothWays& trace, const DrawnTime& offse
     if (longest == nullptr || hole.end - hole.start > longest->end - longest->start) longest = &hole;
   }
   if (longest == nullptr) return;
-  InputFile file{trace.file_name, {}, reading.scenario.format};
+  InputFile file{trace.file_name, {}, reading.scenario.waivers};
   const std::string problem = fmt::format(
       R"(its rows come every {:g} s, but leave {}, of {:g} s after line {}; set trace_holes = "outage" if the )"
       R"(link was down, or "hold" to keep the row before)",
@@ -139,7 +141,7 @@ void check_holes(Reading& reading, const BothWays& trace, const DrawnTime& offse
       count == 1 ? "a hole" : fmt::format("{} holes, with the longest", count),
       to_seconds(longest->end - longest->start), longest->line);
   if (trace.dates && longest->is_long()) {
-    file.reject(problem, 4);
+    file.reject(Flaw::kLongHole, problem);
   } else {
     file.warn(problem);
   }

@@ -43,7 +43,7 @@ TimedTable open_trace_table(InputFile& file) {
            {{"loss"}, kShares},
            {{"up_loss"}, kShares},
            {{"down_loss"}, kShares},
-           {{}, kDelays, false, {"rtt", "round_trip", "ping"}}},
+           {{"rtt", "round_trip", "ping"}, kDelays}},
           kLinks};
 }
 
@@ -103,7 +103,7 @@ class TraceRows {
     const std::array delays{kOneWayDelays + 0U, kOneWayDelays + 1U, kOneWayDelays + 2U};
     if (std::ranges::any_of(delays, [&](size_t column) { return table_.is_filled(column); }))
       return kOneWayDelays;
-    if (file_.format > 3 || std::ranges::none_of(delays, [&](size_t column) { return table_.has(column); }))
+    if (follows_both_ways_ || std::ranges::none_of(delays, [&](size_t column) { return table_.has(column); }))
       return kRoundTrip;
     hides_column_ = table_.is_filled(kRoundTrip);
     return kOneWayDelays;
@@ -112,7 +112,7 @@ class TraceRows {
   std::optional<double> value_for(TraceLane& lane) {
     lane.has_own = lane.has_own || !table_.text(lane.one_way).empty();
     if (lane.has_own) return table_.value(lane.one_way);
-    if (file_.format < 4 && table_.has(lane.one_way)) {
+    if (!follows_both_ways_ && table_.has(lane.one_way)) {
       hides_column_ = hides_column_ || !table_.text(lane.both_ways).empty();
       return std::nullopt;
     }
@@ -121,7 +121,7 @@ class TraceRows {
     // That is how loggers write a ping that had no reply.
     if (*value == 0 && lane.one_way == kOneWayDelays + 1)
       no_replies_.push_back(fmt::to_string(table_.line()));
-    return *value == 0 && file_.format > 3 ? std::nullopt : std::optional{*value / 2};
+    return *value == 0 && file_.follows(Rule::kUnansweredPings) ? std::nullopt : std::optional{*value / 2};
   }
 
   // Whether the row has a value for `lane`.
@@ -135,10 +135,8 @@ class TraceRows {
     if (lane.series->empty() && table_.time() > start) {
       if (is_share) {
         lane.series->add(start, 1);
-      } else if (file_.format > 2) {
+      } else if (file_.applies(Rule::kEmptyFirstCells, fmt::to_string(table_.line()))) {
         lane.series->stand_in(lane.untraced, table_.time());
-      } else {
-        file_.warn_of_format(fmt::format("line {} also fills the empty cells above it", table_.line()));
       }
     }
     lane.series->add(
@@ -164,16 +162,16 @@ class TraceRows {
                       "give them a loss of 1",
                       first_few(unanswered_)));
     }
-    if (hides_column_) file_.warn_of_format("empty cells hide the column beside them that gives both ways");
+    if (hides_column_) file_.applies(Rule::kBothWaysColumn);
     if (no_replies_.empty()) return;
     const std::string trips = fmt::format("round trips of 0 (lines {})", first_few(no_replies_));
-    if (file_.format < 4) return file_.warn_of_format(trips + " are taken as measured");
-    file_.warn(trips + " had no reply, and are read as empty cells");
+    if (file_.applies(Rule::kUnansweredPings, trips))
+      file_.warn(trips + " had no reply, and are read as empty cells");
   }
 
   InputFile& file_;
   TimedTable table_;
-  bool hides_column_ = false;
+  bool follows_both_ways_ = file_.follows(Rule::kBothWaysColumn), hides_column_ = false;
   // The lines whose round trip is 0, and those that have other values but none.
   std::vector<std::string> no_replies_, unanswered_;
   size_t answered_ = 0;

@@ -56,13 +56,13 @@ void TrackBuilder::check_speed(const Leg& leg, const Waypoint& from, const Waypo
   if (has_doubt_ || leg.metres < kGpsErrorM + leg.seconds * (may_have_no_fix ? kAirlinerSpeed : kTopSpeed))
     return;
   file_.reject(
+      Flaw::kImpossibleSpeed,
       fmt::format("{} {} is {:.0f} km from the row before, in {:g} s; {}", noun_, leg.number,
                   leg.metres / 1e3, leg.seconds,
                   may_have_no_fix ? "remove the rows at 0, 0, where a GPS had no fix"
                   : leg.seconds == 0
                       ? "two places have the same time, so keep to one track, and give each point its own"
-                      : "remove the row that is wrong, or check the times' unit"),
-      3);
+                      : "remove the row that is wrong, or check the times' unit"));
   has_doubt_ = true;
 }
 
@@ -73,7 +73,7 @@ void TrackBuilder::fill_first_altitudes(size_t number, const Waypoint& first) {
   const std::string those = fmt::format("{} {} has the first altitude, and those above it", noun_, number);
   if (first.altitude_m <= kSteepestClimb * to_seconds(first.time - track_.back().time))
     return file_.warn(those + " are at 0 m");
-  if (file_.format < 4) return file_.warn_of_format(those + " are at 0 m");
+  if (!file_.applies(Rule::kFirstAltitude, those)) return;
   file_.warn(those + " take it too");
   for (Waypoint& point : track_) point.altitude_m = first.altitude_m;
 }
@@ -126,7 +126,7 @@ void TrackBuilder::check_leaps(bool is_recorded) {
     const std::string problem =
         told(legs_[leg]) +
         ", and the next is back again; remove the stray fix, or keep to one vehicle's rows";
-    return is_recorded ? file_.reject(problem, 4) : file_.warn(problem);
+    return is_recorded ? file_.reject(Flaw::kStrayFix, problem) : file_.warn(problem);
   }
   const Leg fastest = std::ranges::max(legs_, {}, &Leg::speed);
   const auto slow_legs = std::ranges::count_if(

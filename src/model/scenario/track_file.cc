@@ -10,6 +10,7 @@
 #include "base/text.hh"
 #include "model/scenario/coordinate_columns.hh"
 #include "model/scenario/heading.hh"
+#include "model/scenario/migration_readers.hh"
 #include "model/scenario/reading.hh"
 #include "model/scenario/timed_table.hh"
 #include "model/scenario/xml_track.hh"
@@ -26,17 +27,16 @@ const Subjects kVehicles{
      "unit", "asset", "user", "trip", "terminal", "node", "object", "tag"}};
 
 TimedTable open_track_table(InputFile& file) {
+  const auto spare = [](Words names) {
+    return TimedTable::Column{.names = std::move(names), .range = kTrackAltitudes, .is_spare = true};
+  };
   std::vector<TimedTable::Column> columns{
-      {{"lat", "latitude"}, kLatitudes, true, {"position"}},
-      {{"lon", "longitude", "lng", "long"}, kTrackLongitudes, true, {"position"}},
-      {{"altitude", "alt", "height", "elevation"},
-       kTrackAltitudes,
-       false,
-       {"ele", "geoaltitude", "baroaltitude"}},
-      {{}, kTrackAltitudes, false, {"callsign"}, true},
-      {{}, kTrackAltitudes, false, {}, true},
-      {{}, kTrackAltitudes, false, {"lastposupdate", "time_position"}, true}};
-  if (file.format > 3) columns[kPressureAltitude].names = {"baroaltitude"};
+      {{"lat", "latitude", "position"}, kLatitudes, true},
+      {{"lon", "longitude", "lng", "long", "position"}, kTrackLongitudes, true},
+      {{"altitude", "alt", "height", "elevation", "ele", "geoaltitude", "baroaltitude"}, kTrackAltitudes},
+      spare({"callsign"}),
+      spare(file.follows(Rule::kPressureAltitude) ? Words{"baroaltitude"} : Words{}),
+      spare({"lastposupdate", "time_position"})};
   return {file, std::move(columns), kVehicles};
 }
 
@@ -53,14 +53,13 @@ class StaleFixes {
  public:
   bool leaves_out(InputFile& file, std::string_view fix_time) {
     if (fix_time.empty() || std::exchange(last_, std::string{fix_time}) != fix_time) return false;
-    if (file.format < 4 && !std::exchange(has_warned_, true))
-      file.warn_of_format("rows that repeat an earlier fix still count");
-    return file.format > 3;
+    if (!are_left_out_.has_value()) are_left_out_ = file.applies(Rule::kStaleFixes);
+    return *are_left_out_;
   }
 
  private:
   std::string last_;
-  bool has_warned_ = false;
+  std::optional<bool> are_left_out_;
 };
 
 // The heading of an altitude that is not in metres, if there is one.
@@ -92,12 +91,12 @@ class AssumedMetres {
                          heading, sign);
     };
     if (highest_ > kHighestFlightM) {
-      file.reject(doubt(fmt::format("reaches {:g}", highest_)), 4);
+      file.reject(Flaw::kLooksLikeFeet, doubt(fmt::format("reaches {:g}", highest_)));
     } else if (is_in_steps_ && odd_steps_.size() == kEnoughSteps) {
-      file.reject(doubt("goes in steps of 25"), 4);
+      file.reject(Flaw::kLooksLikeFeet, doubt("goes in steps of 25"));
     } else if (const std::optional<std::string> other = altitude_in_other_unit(columns);
                other && highest_ > 0) {
-      file.reject(doubt(fmt::format("stands beside {}", excerpt(*other))), 5);
+      file.reject(Flaw::kBesideFeet, doubt(fmt::format("stands beside {}", excerpt(*other))));
     }
   }
 
@@ -141,8 +140,8 @@ FileTrack parse_table_track(InputFile& file) {
       continue;
     }
     if (is_one_cell && lon.find(',') != std::string_view::npos && !std::exchange(has_third_number, true))
-      file.reject(fmt::format("line {} has over two numbers in its position; write LAT,LON", table.line()),
-                  4);
+      file.reject(Flaw::kUnclearCoordinates,
+                  fmt::format("line {} has over two numbers in its position; write LAT,LON", table.line()));
     const LatLon place =
         hemispheres.applied(table, {track_degrees(table, lat, kLat), track_degrees(table, lon, kLon)});
     const bool lacks_first = has_two_altitudes && table.text(kAltitude).empty();
@@ -158,7 +157,9 @@ FileTrack parse_table_track(InputFile& file) {
 
 FileTrack parse_track(InputFile& file) {
   const std::string_view text = trimmed(plain_text(file.bytes, file.name));
-  return file.format > 2 && text.starts_with('<') ? parse_xml_track(text, file) : parse_table_track(file);
+  if (!text.starts_with('<') || !file.follows(Rule::kXmlTracks)) return parse_table_track(file);
+  const auto read_points = file.follows(Rule::kXmlTrackModes) ? xml_points : earlier_xml_points;
+  return track_through(read_points(text, file), file);
 }
 
 }  // namespace skein

@@ -8,54 +8,10 @@
 #include "base/errors.hh"
 #include "base/text.hh"
 #include "base/xml.hh"
-#include "base/xml_entries.hh"
 #include "model/scenario/reading.hh"
 
 namespace skein {
 namespace {
-
-// As the file has them, in degrees and metres.
-struct XmlPoint {
-  std::string time, lat, lon, altitude;
-  bool jumps = false;  // From the point before.
-
-  bool operator==(const XmlPoint&) const = default;
-};
-
-XmlPoint kml_point(std::string time, std::string_view coordinates) {
-  const std::string_view separators = coordinates.find(',') == std::string_view::npos ? " \t\r\n" : ",";
-  const std::string lon{take_coordinate(coordinates, separators)};
-  const std::string lat{take_coordinate(coordinates, separators)};
-  return {std::move(time), lat, lon, std::string{coordinates}};
-}
-
-void check_pairs(std::string_view file_name, size_t times, size_t places) {
-  if (times == places) return;
-  throw InputError(fmt::format("{}: a KML track has {} <when> and {} <gx:coord>; give each point both",
-                               file_name, times, places));
-}
-
-// Each value is the first of its name at any depth, and KML's modes are not read.
-std::vector<XmlPoint> points_of_format_3(std::string_view text, const std::string& file_name) {
-  InputFile file{file_name, text, 3};
-  std::vector<XmlPoint> points;
-  for (const char* kind : {"trkpt", "rtept", "wpt"}) {
-    for (auto& [values, texts, attributes] : xml_entries(text, file, kind))
-      points.push_back({values["time"], attributes["lat"], attributes["lon"], values["ele"]});
-    if (!points.empty()) return points;
-  }
-  for (XmlEntry& track : xml_entries(text, file, "Track")) {
-    const std::vector<std::string>&times = track.texts["when"], &places = track.texts["coord"];
-    check_pairs(file_name, times.size(), places.size());
-    for (size_t at = 0; at < times.size(); ++at) points.push_back(kml_point(times[at], places[at]));
-  }
-  if (!points.empty()) return points;
-  for (XmlEntry& mark : xml_entries(text, file, "Placemark")) {
-    if (mark.texts["Point"].size() == 1 && mark.values.contains("when"))
-      points.push_back(kml_point(mark.values["when"], mark.values["coordinates"]));
-  }
-  return points;
-}
 
 bool has_time(const XmlPoint& point) { return !point.time.empty(); }
 
@@ -129,7 +85,7 @@ class KmlPoints {
         if (local_name(child) == "when") times.push_back(xml_text(child));
         if (local_name(child) == "coord") places.push_back(xml_text(child));
       }
-      check_pairs(file.name, times.size(), places.size());
+      check_kml_pairs(file.name, times.size(), places.size());
       const std::string_view mode = xml_text(xml_child(track, "altitudeMode"));
       for (size_t at = 0; at < times.size(); ++at) {
         add(times[at], places[at], mode.empty() ? whole_mode : mode);
@@ -155,33 +111,28 @@ class KmlPoints {
   bool is_clamped_ = false, is_doubtful_ = false;
 };
 
+}  // namespace
+
+XmlPoint kml_point(std::string time, std::string_view coordinates) {
+  const std::string_view separators = coordinates.find(',') == std::string_view::npos ? " \t\r\n" : ",";
+  const std::string lon{take_coordinate(coordinates, separators)};
+  const std::string lat{take_coordinate(coordinates, separators)};
+  return {std::move(time), lat, lon, std::string{coordinates}};
+}
+
+void check_kml_pairs(std::string_view file_name, size_t times, size_t places) {
+  if (times == places) return;
+  throw InputError(fmt::format("{}: a KML track has {} <when> and {} <gx:coord>; give each point both",
+                               file_name, times, places));
+}
+
 std::vector<XmlPoint> xml_points(std::string_view text, InputFile& file) {
   const pugi::xml_document document = parse_xml(text, file.name);
   std::vector<XmlPoint> points = gpx_points(document, file);
   return points.empty() ? KmlPoints{document, file}.take() : points;
 }
 
-std::vector<XmlPoint> stored_points(std::string_view text, InputFile& file) {
-  std::vector<XmlPoint> points = points_of_format_3(text, file.name);
-  InputFile present{file.name, file.bytes};
-  bool is_same = false;
-  try {
-    is_same = xml_points(text, present) == points;
-  } catch (const InputError& error) {
-    file.warnings.emplace_back(error.what());
-  }
-  if (is_same) {
-    file.warnings.insert(file.warnings.end(), present.warnings.begin(), present.warnings.end());
-  } else {
-    file.warn_of_format("its modes and fixes are not read, and a point may take a time that is not its own");
-  }
-  return points;
-}
-
-}  // namespace
-
-FileTrack parse_xml_track(std::string_view text, InputFile& file) {
-  const std::vector<XmlPoint> points = file.format > 3 ? xml_points(text, file) : stored_points(text, file);
+FileTrack track_through(const std::vector<XmlPoint>& points, InputFile& file) {
   if (points.empty()) {
     throw InputError(
         fmt::format("{}: this XML has no points with times; give a GPX track, or KML with a gx:Track or "
@@ -208,9 +159,9 @@ FileTrack parse_xml_track(std::string_view text, InputFile& file) {
     if (!dates) dates = {*time, *time, names_zone(point.time)};
     if (*time - dates->last > std::chrono::days{365}) {
       file.reject(
+          Flaw::kClockLeap,
           fmt::format("point {} is over a year after the one before; remove those whose clock was not set",
-                      number),
-          4);
+                      number));
     }
     dates->last = *time;
     if (point.lat.empty() && point.lon.empty()) {

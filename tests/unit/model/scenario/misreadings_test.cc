@@ -2,6 +2,7 @@
 #include "model/scenario/changes.hh"
 #include "model/scenario/followed_file.hh"
 #include "model/scenario/layers.hh"
+#include "model/scenario/migration.hh"
 #include "model/scenario/place_file.hh"
 
 namespace skein {
@@ -11,7 +12,7 @@ using testing::Contains;
 using testing::HasSubstr;
 
 std::string weighted(std::string_view text, const ColumnChoice& choice = {}, int format = kScenarioFormat) {
-  InputFile file{"f", text, format};
+  InputFile file{"f", text, waivers_of(format)};
   std::string found;
   for (const WeightedPlace& row : parse_places(file, choice))
     found += fmt::format("{} {} {};", row.place.lat_deg, row.place.lon_deg, row.weight);
@@ -21,7 +22,7 @@ std::string weighted(std::string_view text, const ColumnChoice& choice = {}, int
 void expect_refused_unless_stored(std::string_view text, const char* why, const ColumnChoice& choice = {}) {
   SCOPED_TRACE(text);
   EXPECT_THAT(refusal_of([&] { weighted(text, choice); }), HasSubstr(why));
-  InputFile stored{"f", text, 3};
+  InputFile stored{"f", text, waivers_of(3)};
   parse_places(stored, choice);
   EXPECT_THAT(stored.warnings, Contains(HasSubstr(why)));
 }
@@ -73,7 +74,7 @@ TEST(Misreading, KmlValuesAreWholeAndMayHaveANamespace) {
     <Point><coordinates>7,47</coordinates></Point></Placemark></kml>)";
   EXPECT_EQ(weighted(text), "47 7 99;");
   EXPECT_EQ(weighted(text, {}, 3), "47 7 1;");
-  InputFile file{"f", text}, stored{"f", text, 3};
+  InputFile file{"f", text}, stored{"f", text, waivers_of(3)};
   EXPECT_EQ(parse_gateways(file).at(0).gateway.name, "Gate A & B");
   EXPECT_EQ(parse_gateways(stored).at(0).gateway.name, "Gate");
   EXPECT_THAT(stored.warnings, Contains(HasSubstr("set format = 7")));

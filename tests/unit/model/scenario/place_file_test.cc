@@ -1,5 +1,6 @@
 #include "model/scenario/place_file.hh"
 
+#include "model/scenario/migration.hh"
 #include "model/scenario/support.hh"
 
 namespace skein {
@@ -48,7 +49,7 @@ TEST(PlaceFile, AListThatIsThereTwiceIsRefusedThoughEarlierFormatsTakeTheLast) {
       R"({"sites": [{"lat": 1, "lon": 2}, {"lat": 3, "lon": 4}], "sites": [{"lat": 5, "lon": 6}]})";
   EXPECT_THAT([&] { places_in(kText); }, testing::ThrowsMessage<InputError>(HasSubstr("is there twice")));
   InputFile file{"p.json", kText};
-  file.format = 3;
+  file.waivers = waivers_of(3);
   const auto rows = parse_places(file, {});
   ASSERT_EQ(rows.size(), 1U);
   EXPECT_EQ(rows.front().place.lat_deg, 5);
@@ -204,7 +205,7 @@ TEST(PlaceFile, APlaceholderAtZeroZeroIsNoPlace) {
   EXPECT_EQ(gateways_in(text), "A 50.1 8.7;");
   EXPECT_EQ(gateways_in(text, "columns.name = ''"), "gateway0 50.1 8.7;");
   EXPECT_EQ(places_in(text), "50.1 8.7 1;");
-  InputFile stored{"p.csv", text, 3};
+  InputFile stored{"p.csv", text, waivers_of(3)};
   EXPECT_EQ(parse_places(stored).size(), 2U);
   EXPECT_THAT(stored.warnings, testing::Contains(HasSubstr("still count")));
   EXPECT_THAT(load_gateways(text).warnings, testing::ElementsAre(HasSubstr("left out (line 3)")));
@@ -222,7 +223,7 @@ TEST(PlaceFile, WhatFormat4RefusesFormat3StillOpens) {
       {"city,lat,lon\nA,1,2\nSubtotal,1,2\nB,4,5\n", "line 3 is a total"}};
   for (const auto& each : cases) {
     EXPECT_THAT(refusal_of([&] { places_in(each.first); }), HasSubstr(each.second));
-    InputFile stored{"p.csv", each.first, 3};
+    InputFile stored{"p.csv", each.first, waivers_of(3)};
     EXPECT_FALSE(parse_places(stored).empty());
     EXPECT_THAT(stored.warnings, testing::Contains(HasSubstr(each.second)));
   }

@@ -1,0 +1,120 @@
+#include "model/scenario/migration.hh"
+
+#include <fmt/format.h>
+
+#include "model/scenario/reading.hh"
+
+namespace skein {
+namespace {
+
+// What a format brought.
+struct FormatStep {
+  int format = 0;
+  std::vector<Flaw> flaws;
+  std::vector<std::pair<Rule, std::string>> rules;
+  Words headings;
+};
+
+std::string as_in_format(int own) {
+  return fmt::format(", as in every scenario of format {}; set format = {} to change that", own,
+                     kScenarioFormat);
+}
+
+// The warnings are for a scenario of the format `own`.
+std::vector<FormatStep> format_steps(int own) {
+  const std::string kept = as_in_format(own);
+  using enum Flaw;
+  using enum Rule;
+  return {
+      {2,
+       {kAmbiguousNumber, kCoordinateUnit, kWrongGrid},
+       {{kComments, "rows that start with # still count ({})" + kept},
+        {kPlaceEntries, ""},
+        {kUnnamedGateways, ""},
+        {kTagsInFilter, "brackets in filter.name match any one of their letters" + kept},
+        {kDeclaredGrid, "{}" + kept}},
+       {"lat_degree",
+        "lat_degrees",
+        "latitude_degree",
+        "latitude_degrees",
+        "lat_dd",
+        "long_deg",
+        "lng_deg",
+        "lon_degree",
+        "lon_degrees",
+        "longitude_degree",
+        "longitude_degrees",
+        "lon_dd",
+        "station_name",
+        "site_name",
+        "gateway_name",
+        "gs_name",
+        "station",
+        "site",
+        "gateway",
+        "location",
+        "label",
+        "title",
+        "city",
+        "town",
+        "place",
+        "id",
+        "gid",
+        "station_id",
+        "gs_id",
+        "population",
+        "pop"}},
+      {3,
+       {kSpreadsheetError, kLastRowIsTotal, kUnclearPoint, kLateStart, kNotMilliseconds, kImpossibleSpeed},
+       {{kUnitsAsWritten, "the heading {} loses its letter case and its signs" + kept},
+        {kInnerPlaces, ""},
+        {kEmptyFirstCells, "line {} also fills the empty cells above it" + kept},
+        {kXmlTracks, ""}},
+       {"date", "datetime", "time_utc", "timestamp_utc", "datetime_utc", "utc", "rtt", "round_trip", "ping",
+        "position", "ele", "geoaltitude", "baroaltitude", "callsign", "lastposupdate", "time_position"}},
+      {4,
+       {kPointBetweenSemicolons, kTotalAmongRows, kShortRow, kUnclearCoordinates, kNullPlace, kRepeatedList,
+        kInnerWeight, kClockLeap, kSeveralSubjects, kOutOfStep, kLongHole, kStrayFix, kLooksLikeFeet},
+       {{kFilledColumns, "the empty column {}" + kept},
+        {kWholeXmlText,
+         "text after CDATA or a comment, and ExtendedData in a namespace, are not read" + kept},
+        {kHemispheres, "the hemispheres under {} are not read" + kept},
+        {kPlaceholders, "places at 0, 0 that have no name still count" + kept},
+        {kBothWaysColumn, "empty cells hide the column beside them that gives both ways" + kept},
+        {kUnansweredPings, "{} are taken as measured" + kept},
+        {kXmlTrackModes,
+         "its modes and fixes are not read, and a point may take a time that is not its own" + kept},
+        {kFirstAltitude, "{} are at 0 m" + kept},
+        {kPressureAltitude, ""},
+        {kStaleFixes, "rows that repeat an earlier fix still count" + kept},
+        {kDatesInStep, "{}, but each counts from its own first row" + kept}}},
+      {5, {kPointBetweenTabs, kBesideFeet}},
+  };
+}
+
+}  // namespace
+
+// Version 0.1.0 wrote no `format` in the scenarios that it stored, but it wrote out every default. These
+// are keys of that version: a newer one must never join them.
+int implied_format(const toml::table& table) {
+  for (const char* const path :
+       {"name", "seed", "duration", "on_host_loss", "time.start", "time.offset", "time.dilation",
+        "time.epoch", "earth.model", "satellite.burst", "isl.burst", "gateway.relay", "handover.in_flight",
+        "notices.false_alarm", "record.hops", "record.pcap"}) {
+    if (!table.at_path(path)) return kScenarioFormat;
+  }
+  return 1;
+}
+
+Waivers waivers_of(int format) {
+  Waivers waivers;
+  for (const FormatStep& step : format_steps(format)) {
+    if (step.format <= format) continue;
+    waivers.flaws.insert(step.flaws.begin(), step.flaws.end());
+    waivers.rules.insert(step.rules.begin(), step.rules.end());
+    waivers.headings.insert(step.headings.begin(), step.headings.end());
+  }
+  return waivers;
+}
+
+}  // namespace skein
