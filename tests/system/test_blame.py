@@ -54,12 +54,15 @@ def test_applications_that_crowd_the_engine_out_are_named(skein):
 @pytest.mark.alone
 @pytest.mark.parametrize("cores", [1, 2])
 def test_a_burst_of_skeins_own_work_is_not_put_down_to_other_work(skein, cores):
-    """The burst is over so soon that the threads are idle for most of its second."""
+    """The burst is over so soon that the threads are idle for most of its second.
+
+    The run has no other second, since the machine's own stalls in those would count against the burst.
+    """
     mine = ",".join(map(str, sorted(os.sched_getaffinity(0))[-cores:]))
     skein.prefix = [*skein.prefix, "taskset", "--cpu-list", mine]
     load = background_load(30_000_000)
-    load["traffic"][0].update(start="1.1 s", stop="1.12 s")
-    blame = skein.run(scenario(endpoints=[], **load), expect=LATE).summary["blame"]
+    load["traffic"][0].update(start="100 ms", stop="140 ms")
+    blame = skein.run(scenario(duration="1 s", endpoints=[], **load), expect=LATE).summary["blame"]
     assert blame["cause"] == "load" and "Stop other work" not in blame["text"]
 
 

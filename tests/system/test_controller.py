@@ -182,36 +182,32 @@ def test_the_links_of_a_lost_controller_count_for_the_next(skein):
     assert app["name"] == "controller@h1" and app["failed"] and "limit of 32" in app["cause"]
 
 
-def start_with_silent_controller(skein, *options, **settings):
-    started = skein.folder / skein.new_name("started")
-    routing = {"controller": f"touch {started.name}; while read -r _; do :; done", **settings}
-    run = skein.start_run(
-        ring(duration="10 min", routing=routing, endpoints=[], host_timeout="30 s"), *options
-    )
-    wait_until(started.exists, "the controller")
-    return run
+def with_silent_controller(store, command, **settings):
+    """It gives the command once the scenario is in that store. Its 9 s are over before the run's 10 s."""
+    is_stored = f"[ -e {store}/runs/*/scenario ]"
+    script = f"read -r _; until {is_stored}; do sleep 0.05; done; {command}; while read -r _; do :; done"
+    routing = {"controller": script, "timeout": "9 s"}
+    return ring(duration="10 min", routing=routing, endpoints=[], host_timeout="30 s", **settings)
 
 
 def test_an_interrupt_ends_the_wait_for_the_first_answer(skein):
-    def ends_before_the_timeout():
-        run = start_with_silent_controller(skein, timeout="9 s")
-        run.signal(signal.SIGINT)
-        (app,) = run.result((*FINISHED, APP_FAILED)).summary["apps"]
-        return not app["failed"]
-
-    # A run that waits out its 10 s never does. Any other does, unless the machine stalls for as long.
-    assert any(ends_before_the_timeout() for _ in range(3))
+    run = skein.start_run(with_silent_controller("data/skein/store", "touch waiting"))
+    wait_until((skein.folder / "waiting").exists, "the controller")
+    run.signal(signal.SIGINT)
+    (app,) = run.result().summary["apps"]
+    assert not app["failed"]
 
 
 @pytest.mark.faults
-def test_a_host_lost_in_that_wait_is_lost_before_the_start(skein):
+@pytest.mark.parametrize("victim", ["h0", "h1"])
+def test_a_host_lost_in_that_wait_is_lost_before_the_start(skein, victim):
+    """The controller kills the host, and with no grace it does not outlive the wait."""
     cluster = LocalCluster(skein, 3)
-    run = start_with_silent_controller(skein, *cluster.options)
-    os.kill(cluster.pid("h0"), signal.SIGKILL)
+    store, kill = f"{cluster.folder.name}/h0/store", f"kill -KILL {cluster.pid(victim)}"
+    run = skein.start_run(with_silent_controller(store, kill, grace="0 s"), *cluster.options)
     wait_until(lambda: run.status is not None or "has started" in run.output, "the start to fail")
-    if "has started" in run.output:
-        pytest.skip("the machine stalled until the wait was over")
-    assert run.status == 1 and "h0" in run.stderr
+    assert "has started" not in run.output
+    assert run.status == 1 and victim in run.stderr
 
 
 @pytest.mark.parametrize(

@@ -152,20 +152,24 @@ family, level, option = (socket.AF_INET, 0, 13) if sys.argv[1] == "4" else (sock
 inbox = socket.socket(family, socket.SOCK_DGRAM)
 inbox.setsockopt(level, option, 1)
 inbox.bind(("", 5000 + int(sys.argv[1])))
+open("bound" + sys.argv[1], "w")
 while inbox.recvmsg(2000, 64)[1][0][2][0] != 4 * 10 + 3:
     pass
 print("marked")
 """
 SENDER = """
-import socket, sys, time
+import os, socket, sys, time
 family, level, option = (socket.AF_INET, 0, 1) if sys.argv[1] == "4" else (socket.AF_INET6, 41, 67)
 out = socket.socket(family, socket.SOCK_DGRAM)
 out.setsockopt(level, option, 4 * 10 + 2)
 to = socket.getaddrinfo("a", 5000 + int(sys.argv[1]), family)[0][4]
+while not (os.path.exists("bound4") and os.path.exists("bound6")):
+    time.sleep(0.01)
 for _ in range(100):
     for _ in range(8):
         out.sendto(bytes(1200), to)
     time.sleep(0.005)
+time.sleep(4)  # The queue empties.
 """
 
 
@@ -177,15 +181,17 @@ def test_a_kernel_accepts_marks_that_a_router_set_on_another_host_and_the_replay
         for version in (4, 6)
     ]
     management = {"discipline": "fq_codel", "rate": "4 Mbit/s", "queue": "2 s"}
-    settings = bottleneck("isl", management, {"rate": "2 Mbit/s"}, apps=apps, duration="4 s")
+    ending = {"duration": "60 s", "end_with": [app["name"] for app in apps]}
+    settings = bottleneck("isl", management, {"rate": "2 Mbit/s"}, apps=apps, **ending)
     result = skein.run(settings, "--hosts", 3, "--sync", "exact")
     assert all("marked" in (result.folder / f"apps/a{version}.out").read_text() for version in (4, 6))
     skein("replay", result.folder, "--out", "replay", expect=(0, LATE))
 
     def marks(of):
-        return {row["id"] for row in of.packets if row["delivered_ecn"] == CE}
+        end = result.summary["stopped"]["time_ns"]
+        return {row["id"] for row in of.packets if row["delivered_ecn"] == CE and row["due_ns"] < end}
 
-    assert marks(Result(skein.folder / "replay")) == marks(result)
+    assert marks(Result(skein.folder / "replay")) == marks(result) != set()
 
 
 def test_a_live_change_sets_a_cells_discipline(skein):

@@ -70,17 +70,19 @@ def test_planes_leave_a_slow_host_and_no_packet_changes(machines, pause_s):
 
 
 def test_a_move_under_a_frozen_sky_is_listed_though_the_run_was_stopped_before_it(machines):
-    """The second epoch starts at 7.5 s, and uplinks are so long that packets reach the sky after that."""
-    sky = {**SKY, "time": {"dilation": 0, "epoch": "7500 ms"}}
-    trial = Trial(machines(3), 30, *EXACT, **LOAD, **sky, terminal={"access_delay": "6 s"})
-    trial.summary = trial.skein.wait_for_run_time(trial.run, 0.5, *trial.machines.options)
+    """Uplinks take a whole epoch, so packets reach the sky after the move, whenever the stop comes.
+
+    Under a light load only the paused host stands out, so the move is agreed some 8 s before its time.
+    """
+    sky = {**SKY, "time": {"dilation": 0, "epoch": "10 s"}}
+    trial = Trial(machines(3), 600, *EXACT, **sky, terminal={"access_delay": "10 s"})
+    trial.summary = trial.skein.wait_for_run_time(trial.run, 0, *trial.machines.options)
     move = slow_until_planes_are_to_move(trial)
     trial.ask("stop")
     result = trial.finish(None)
     assert result.summary["moves"][0]["time_ns"] == pytest.approx(result.run_time(move * 1e9), abs=1e6)
+    assert result.summary["stopped"]["time_ns"] < result.summary["moves"][0]["time_ns"]
     trial.check(result)
-    if result.summary["stopped"]["time_ns"] >= result.summary["moves"][0]["time_ns"]:
-        pytest.skip("the move was agreed too near its time for a stop to come first")
 
 
 @pytest.mark.parametrize("early_s", [5, 0.03, -0.3], ids=["once-agreed", "between-shipments", "after"])

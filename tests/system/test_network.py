@@ -67,7 +67,7 @@ def test_stock_programs_work_over_both_ip_versions(any_user, hosts):
             app("tcpdump", "tcpdump -nl icmp6", on="server"),
             app("ping", pings, start="1 s"),
             app("curl", f"{fetch} http://server && {fetch} -6 http://server", start="1 s"),
-            app("irtt", "irtt client -Q -i 10ms -d 500ms -o - server", start="1 s"),
+            app("irtt", "irtt client -Q -i 10ms -d 500ms --wait=3s -o - server", start="1 s"),
             app("self", "uname -n; ls /sys/class/net/eth0/mtu; curl -sS $SKEIN_API/link"),
         ],
     )
@@ -242,14 +242,15 @@ def test_a_shell_on_a_terminal_has_job_control_and_ends_with_the_run(skein):
 @pytest.mark.timing
 def test_tcp_fills_a_long_fat_path(skein):
     link = {"up_rate": "200 Mbit/s", "down_rate": "200 Mbit/s", "access_delay": "40 ms", "queue": "1 s"}
+    await_server = "until grep -qs listening server.log; do sleep 0.05; done"
     settings = scenario(
         duration="60 s",
         end_with="client",  # On a crowded machine, either program can take seconds to open its socket.
         time=FROZEN,
         terminal={**link, "rate_at_min_elevation": "100 %"},
         apps=[
-            app("server", "iperf3 --server", on="new-york"),
-            app("client", "until iperf3 --client new-york --congestion bbr --time 6; do sleep 0.2; done"),
+            app("server", "iperf3 --server --forceflush > server.log", on="new-york"),
+            app("client", f"{await_server}; iperf3 --client new-york --congestion bbr --time 6"),
         ],
     )
     result = skein.run(settings)

@@ -6,6 +6,7 @@ import shutil
 import signal
 
 from support import program
+from support.processes import ending
 from support.program import BAD_INPUT, FINISHED
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
@@ -76,9 +77,8 @@ def test_a_run_that_a_shutdown_ends_is_done_again(skein, local_cluster):
     file = skein.write(scenario(duration="4 s"))
     running = skein.start("sweep", file, "--out", "study", *cluster.options)
     skein.wait_for_run_time(running, 0.1, *cluster.options)
-    host = cluster.pid("h0")
-    os.kill(host, signal.SIGTERM)
-    wait_until(lambda: host not in skein.processes(), "the host to end")
+    with ending([host := cluster.pid("h0")]):
+        os.kill(host, signal.SIGTERM)
     cluster.up()
     running.wait(FINISHED)
     assert "will try again" in running.stderr and table(skein, "sweep")[0]["verdict"] in ("valid", "late")

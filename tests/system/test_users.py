@@ -201,12 +201,13 @@ def test_the_report_and_a_sweep_show_each_entry(skein, browser):
 
 
 def test_a_run_on_three_hosts_with_a_real_program_and_a_live_change_replays(skein):
+    """A run that is stopped has no digest to compare, so this one outlasts a slow command."""
     ping = {"on": "london", "command": "ping -i 0.02 new-york"}
-    run = skein.start_run(scenario(duration="5 s", apps=[ping], **EVERYWHERE), "--hosts", 3)
+    run = skein.start_run(scenario(duration="15 s", apps=[ping], **EVERYWHERE), "--hosts", 3)
     skein.wait_for_run_time(run, 0.5)
     skein("event", "group=users", "loss=5%")
     result = run.result()
-    assert result.summary["users"][0]["objects"] > 100
+    assert result.summary["users"][0]["objects"] > 300
     replay = skein("replay", result.folder, expect=(VALID, LATE)).stdout
     assert "packet for packet" in replay and "digest: identical" in replay
 
@@ -222,5 +223,5 @@ def test_the_users_of_a_lost_host_start_anew_on_the_others(machines, order):
     assert result.summary["users"][0]["lost"] is None and result.summary["users"][0]["loss"] is None
     # Five connections in nine had an end there.
     objects = {row["second"]: row["objects"] for row in result.table("users")}
-    print(objects)
-    assert objects[11] > 0.6 * 200 / 0.8
+    # In loose order a stall puts some of one second's objects off to the next.
+    assert statistics.median(objects[second] for second in range(7, 12)) > 0.6 * 200 / 0.8
