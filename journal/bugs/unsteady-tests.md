@@ -186,3 +186,23 @@ The first guess was the audit of lost frames, which `unrecorded_after_ns` waits 
 **Fix.** Only a move from the victim takes satellites from it, and it must have had them. Other hosts may move its satellites only after their takeover.
 
 **Test.** The new assertions hold of the result that failed.
+
+## Stalls were put into tests on purpose
+
+**Found by** a model that had written none of the tests. It stopped one of a test's processes for 0.5 to 0.6 s every few seconds, and delayed some of its commands by 1 to 1.5 s. Of 250 such runs, 2 failed. It then aimed stalls at the moments that looked worst.
+
+| test | failed when | now |
+|---|---|---|
+| `test_stock_programs_work_over_both_ip_versions` | A host stood still as irtt finished. irtt waits only three round trips for its last answers | It waits up to 3 s |
+| `test_a_kernel_accepts_marks_that_a_router_set_on_another_host_and_the_replay_has_them` | Its receivers began 3 s late | The senders wait for them, and the run ends with its programs |
+| `test_the_users_of_a_lost_host_start_anew_on_the_others` | In loose order, a host stood still for 0.8 s of the one second that was judged: 93 objects, against a limit of 150 | The median of the last five seconds has that limit |
+| `test_a_burst_of_skeins_own_work_is_not_put_down_to_other_work` | Other work, and a hypervisor that took 15% of the core, cost more in 3 s than the burst's 0.1 s. The blame was right | The run is only the burst's second, and the burst is twice as long. Its thread is still only 30% busy |
+
+**Tests that could miss their moment.**
+- The test of a host's loss in the wait for a controller skipped if it came too late, and passed before the fix that it was written for. The controller now kills the host itself, once the scenario is stored, and cannot outlive the wait. Without that fix it fails 6 times in 6.
+- The test of a move after a stop skipped if the move was agreed late. It now has the longest epoch, 10 s, and a light load under which only the paused host stands out. A miss would take a stall of about 8 s, and fails.
+- The interrupt of that wait, and the long fat path's transfer, were tried again if they failed. Each now has one try.
+
+**A wrong guess.** The teardown after 400 endpoints kills the helper that paces their removal. That held the `rtnl` lock for under 0.3 s, so it was left.
+
+**What remains.** The fault tests were run at four times CI's density, and 3 of 228 failed. One run fell 5 s behind, and a cut of 1.85 s became a silence of 2 s. In the third, the victim had stood still for 56% of the time, and was relieved of its satellites before the test killed it. All three results were right. Any test that expects its victim to have satellites can fail so, since nothing holds planes in place. In a whole run of CI, planes moved only in tests that slow a host or its network.
