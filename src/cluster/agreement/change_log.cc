@@ -66,7 +66,7 @@ std::vector<double> spare_times(const std::vector<Proposal>& proposals, HostSet 
 }  // namespace
 
 ChangeLog::ChangeLog(HostId self, size_t hosts, bool routes_round_losses, ChangeTarget& target,
-                     Consensus::Broadcast broadcast, HostTimeout timeout)
+                     TellPeers broadcast, HostTimeout timeout)
     : self_(self),
       all_(first_hosts(hosts)),
       routes_round_losses_(routes_round_losses),
@@ -81,11 +81,6 @@ ChangeLog::~ChangeLog() { abandon(); }
 
 void ChangeLog::request(ChangeRequest request, Answer answer) {
   asked_.push_back({std::move(request), std::move(answer)});
-}
-
-void ChangeLog::hear(HostId from, Round round) {
-  if (round.number == Round::kRollCall) return roll_call_.hear(from, round);
-  consensus_.hear(from, std::move(round));
 }
 
 void ChangeLog::lose(HostId peer, Nanos now) {

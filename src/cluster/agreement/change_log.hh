@@ -68,8 +68,8 @@ class ChangeLog {
  public:
   using Answer = std::function<void(const ChangeOutcome&)>;
 
-  ChangeLog(HostId self, size_t hosts, bool routes_round_losses, ChangeTarget& target,
-            Consensus::Broadcast broadcast, HostTimeout timeout = {});
+  ChangeLog(HostId self, size_t hosts, bool routes_round_losses, ChangeTarget& target, TellPeers broadcast,
+            HostTimeout timeout = {});
   ~ChangeLog();
 
   // `answer` is called once, from step() or the destructor.
@@ -82,7 +82,9 @@ class ChangeLog {
   // From now on it proposes a request only once every host has shown itself awake. That is for loose order,
   // in which nothing else waits for a stalled host.
   void call_roll_first() { calls_roll_ = true; }
-  void hear(HostId from, Round round);
+  void hear(HostId from, Round round) { consensus_.hear(from, std::move(round)); }
+  void hear(HostId from, Confirmation confirmation) { consensus_.hear(from, confirmation); }
+  void hear(HostId from, RollCallStep step) { roll_call_.hear(from, step); }
   void lose(HostId peer, Nanos now);
 
   void step(Nanos now, Openness openness);

@@ -5,20 +5,20 @@
 
 namespace skein {
 
-Consensus::Consensus(HostId self, size_t hosts, Broadcast broadcast)
+Consensus::Consensus(HostId self, size_t hosts, TellPeers broadcast)
     : self_(self),
       broadcast_(std::move(broadcast)),
       peers_(first_hosts(hosts) & ~only(self)),
       hosts_(hosts) {}
 
 void Consensus::hear(HostId from, Round round) {
+  if (round.decision >= decisions_) hosts_[index_of(from)].unread.push_back(std::move(round));
+}
+
+void Consensus::hear(HostId from, Confirmation confirmation) {
   Peer& peer = hosts_[index_of(from)];
-  if (round.number == Round::kConfirmed || round.number == Round::kUnstored) {
-    peer.confirmed = round.decision + 1;
-    if (round.number == Round::kConfirmed) peer.stored = peer.confirmed;
-  } else if (round.decision >= decisions_) {
-    peer.unread.push_back(std::move(round));
-  }
+  peer.confirmed = confirmation.decision + 1;
+  if (confirmation.is_stored) peer.stored = peer.confirmed;
 }
 
 // What it has decided ahead of this host goes unread, and so confirms nothing.
@@ -38,7 +38,7 @@ void Consensus::propose(Proposal proposal) {
   proposal.kept = peers_;
   proposers_ = only(self_);
   proposals_ = {std::move(proposal)};
-  broadcast_({decisions_, round_ = 1, proposals_});
+  broadcast_(Round{decisions_, round_ = 1, proposals_});
 }
 
 bool Consensus::has_round_from_all() {
@@ -76,10 +76,10 @@ std::optional<std::vector<Proposal>> Consensus::advance() {
     }
     take({.host = self_, .kept = peers_}, news);
     if (++round_ < hosts_.size() && !has_all_in_reach()) {
-      broadcast_({decisions_, round_, std::move(news)});
+      broadcast_(Round{decisions_, round_, std::move(news)});
       continue;
     }
-    broadcast_({decisions_, Round::kDecided, std::move(news)});
+    broadcast_(Round{decisions_, round_, std::move(news), /*has_decided=*/true});
     round_ = 0;
     ++decisions_;
     for (Peer& peer : hosts_)
@@ -91,9 +91,9 @@ std::optional<std::vector<Proposal>> Consensus::advance() {
 }
 
 void Consensus::confirm_next(bool is_stored) {
-  const Round round{hosts_[index_of(self_)].confirmed, is_stored ? Round::kConfirmed : Round::kUnstored};
-  hear(self_, round);
-  broadcast_(round);
+  const Confirmation confirmation{hosts_[index_of(self_)].confirmed, is_stored};
+  hear(self_, confirmation);
+  broadcast_(confirmation);
 }
 
 std::optional<Confirmers> Consensus::confirmers_of(uint64_t decision) const {

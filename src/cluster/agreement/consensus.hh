@@ -1,47 +1,12 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <optional>
 #include <vector>
 
-#include "base/host_set.hh"
-#include "model/scenario/changes.hh"
-#include "record/run_records.hh"
+#include "cluster/agreement/messages.hh"
 
 namespace skein {
-
-// What one host brings to a decision.
-struct Proposal {
-  static constexpr uint64_t kTooLate = UINT64_MAX;
-
-  HostId host{};
-  uint64_t epoch = kTooLate;  // The first that it can still change. It settles no more until the decision.
-  HostSet cut_off = 0;        // Peers that it has lost.
-  HostSet overdue = 0;        // Those of them lost long enough ago for the others to know, had they died.
-  std::vector<ChangeRequest> requests;
-  HostSet kept =
-      0;  // Peers that it has not lost. A second proposal only narrows this, so it may differ between hosts.
-  std::vector<HostId> placement;  // If it asks for satellites to move: each one's host.
-  bool can_store = true;          // Its disk takes what is written.
-  SeenQueues queues;
-  bool is_ending = false;     // Its run has ended or been stopped, so only losses still change the sky.
-  uint32_t spare = 0;         // See ChangeTarget::spare_time().
-  uint64_t first_return = 0;  // See ChangeTarget::first_return().
-  // Epochs: the first whose births it can still skip, and how far it asks to, if it is behind after a loss.
-  uint64_t births_held_from = 0, no_births_until = 0;
-  std::optional<LoggedAnswer> answer;  // The controller's.
-};
-
-// One host's message of one round.
-struct Round {
-  static constexpr uint32_t kDecided = UINT32_MAX, kConfirmed = kDecided - 1, kUnstored = kDecided - 2;
-  static constexpr uint32_t kRollCall = kDecided - 3;  // No part of a decision. `decision` is then its step.
-
-  uint64_t decision = 0;
-  uint32_t number = 0;              // From 1; then kDecided, and later kConfirmed or kUnstored.
-  std::vector<Proposal> proposals;  // Those that it has not sent before.
-};
 
 // What is known of a decision, once it is made.
 struct Confirmers {
@@ -62,11 +27,10 @@ struct Confirmers {
 // of them. A dead host therefore costs one more round while it is being noticed, and then none.
 class Consensus {
  public:
-  using Broadcast = std::function<void(const Round&)>;
-
-  Consensus(HostId self, size_t hosts, Broadcast broadcast);
+  Consensus(HostId self, size_t hosts, TellPeers broadcast);
 
   void hear(HostId from, Round round);
+  void hear(HostId from, Confirmation confirmation);
   // Its last message must have been heard.
   void lose(HostId peer);
 
@@ -96,7 +60,7 @@ class Consensus {
   bool has_all_in_reach() const;
 
   const HostId self_;
-  const Broadcast broadcast_;
+  const TellPeers broadcast_;
   HostSet peers_;
   std::vector<Peer> hosts_;
   uint64_t decisions_ = 0;

@@ -5,7 +5,7 @@
 
 namespace skein {
 
-RollCall::RollCall(HostId self, size_t hosts, Consensus::Broadcast broadcast)
+RollCall::RollCall(HostId self, size_t hosts, TellPeers broadcast)
     : self_(self), broadcast_(std::move(broadcast)), steps_(hosts) {}
 
 bool RollCall::advance(HostSet kept, bool is_wanted) {
@@ -17,7 +17,7 @@ bool RollCall::advance(HostSet kept, bool is_wanted) {
     if (host != self_) least = std::min(least, steps_[index_of(host)]);
     goal = std::max(goal, end_of_call(steps_[index_of(host)]));
   }
-  while (own < goal && own <= least) broadcast_({++own, Round::kRollCall});
+  while (own < goal && own <= least) broadcast_(RollCallStep{++own});
   return wanted_ && least >= *wanted_;
 }
 

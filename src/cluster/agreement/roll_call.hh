@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/agreement/consensus.hh"
+#include "cluster/agreement/messages.hh"
 
 namespace skein {
 
@@ -14,16 +14,16 @@ namespace skein {
 // before. So whoever takes the second has heard from all since the call began.
 class RollCall {
  public:
-  RollCall(HostId self, size_t hosts, Consensus::Broadcast broadcast);
+  RollCall(HostId self, size_t hosts, TellPeers broadcast);
 
-  void hear(HostId from, const Round& round) { steps_[index_of(from)] = round.decision; }
+  void hear(HostId from, RollCallStep step) { steps_[index_of(from)] = step.number; }
   // Takes part in the calls of `kept`. While `is_wanted`, says whether all have answered a call that began
   // since that became so.
   bool advance(HostSet kept, bool is_wanted);
 
  private:
   const HostId self_;
-  const Consensus::Broadcast broadcast_;
+  const TellPeers broadcast_;
   std::vector<uint64_t> steps_;  // That each host has taken.
   std::optional<uint64_t> wanted_;
 };

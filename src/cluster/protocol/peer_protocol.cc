@@ -23,7 +23,13 @@ inline auto fields(Proposal& m) {
                   m.queues, m.is_ending, m.spare, m.first_return, m.births_held_from, m.no_births_until,
                   m.answer);
 }
-inline auto fields(Round& m) { return std::tie(m.decision, m.number, m.proposals); }
+inline auto fields(Round& m) { return std::tie(m.decision, m.number, m.proposals, m.has_decided); }
+inline auto fields(Confirmation& m) { return std::tie(m.decision, m.is_stored); }
+inline auto fields(RollCallStep& m) { return std::tie(m.number); }
+
+PeerMessage to_peer_message(const AgreementMessage& message) {
+  return std::visit([](const auto& each) { return PeerMessage{each}; }, message);
+}
 
 std::string encode_peer_message(const PeerMessage& message) { return encode_tagged(message); }
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/host_set.hh"
-#include "cluster/agreement/consensus.hh"
+#include "cluster/agreement/messages.hh"
 #include "model/placement/effort.hh"
 #include "model/placement/host_power.hh"
 #include "record/host_facts.hh"
@@ -99,9 +99,16 @@ struct LoadReport {
   bool is_last = false;  // Of that period.
 };
 
-using PeerMessage = std::variant<Progress, AgreedStart, EpochDigest, Stop, PartBytes, PartSaved, HostPower,
-                                 Round, OutputBytes, OutputSaved, OutputTaken, DiskState, LoadReport>;
+using PeerMessage =
+    std::variant<Progress, AgreedStart, EpochDigest, Stop, PartBytes, PartSaved, HostPower, Round,
+                 OutputBytes, OutputSaved, OutputTaken, DiskState, LoadReport, Confirmation, RollCallStep>;
 
+template <typename... Types>
+bool is_any_of(const PeerMessage& message) {
+  return (std::holds_alternative<Types>(message) || ...);
+}
+
+PeerMessage to_peer_message(const AgreementMessage& message);
 std::string encode_peer_message(const PeerMessage& message);
 // Throws WireError.
 PeerMessage decode_peer_message(std::string_view bytes);

@@ -101,9 +101,7 @@ void Peers::take(HostId from, PeerMessage message) {
     powers_[index_of(from)] = *power;
     return changed_.notify_all();
   }
-  if (std::holds_alternative<AgreedStart>(message) || std::holds_alternative<Stop>(message) ||
-      std::holds_alternative<Round>(message) || std::holds_alternative<LoadReport>(message))
-    wake();
+  if (is_any_of<AgreedStart, Stop, Round, Confirmation, RollCallStep, LoadReport>(message)) wake();
   news_.messages.push_back({from, std::move(message)});
 }
 

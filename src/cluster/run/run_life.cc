@@ -38,7 +38,8 @@ RunLife::RunLife(RunRules rules, RunWork& work, RunTransport& transport)
       hosts_(rules_.hosts.size()),
       changes_(
           rules_.self, rules_.hosts.size(), !rules_.stop_on_host_loss, work.sky(),
-          [this](const Round& round) { transport_.broadcast(round); }, rules_.timeout) {
+          [this](const AgreementMessage& message) { transport_.broadcast(to_peer_message(message)); },
+          rules_.timeout) {
   for (size_t host = 0; host < hosts_.size(); ++host) hosts_[host].facts.host = static_cast<HostId>(host);
 }
 

@@ -72,8 +72,9 @@ class ChangesWorld {
     host.sky = std::make_unique<ToySky>(
         simulation_, [this, behind] { return RunTime{std::max(simulation_.now() - behind, Nanos{0})}; },
         RunTime{kChangesRun});
-    host.log = std::make_unique<ChangeLog>(self, count_, true, *host.sky,
-                                           [this, &host](const Round& round) { broadcast(host, round); });
+    host.log = std::make_unique<ChangeLog>(
+        self, count_, true, *host.sky,
+        [this, &host](const AgreementMessage& message) { broadcast(host, message); });
     if (is_loose_) host.log->call_roll_first();
   }
 
@@ -120,25 +121,37 @@ class ChangesWorld {
     });
   }
 
-  void broadcast(Host& from, const Round& round) {
-    const std::string bytes = encode_peer_message(round);
+  static void hear(ChangeLog& log, HostId from, std::string_view bytes) {
+    const auto take = [&](const auto& body) {
+      if constexpr (requires { log.hear(from, body); }) log.hear(from, body);
+    };
+    std::visit(take, decode_peer_message(bytes));
+  }
+
+  void broadcast(Host& from, const AgreementMessage& message) {
+    const std::string bytes = encode_peer_message(to_peer_message(message));
     const size_t first = simulation_.below(count_);
     for (size_t turn = 0; turn < count_; ++turn) {
       Host& to = hosts_[(first + turn) % count_];
       if (&to == &from || contains(to.muted, from.self)) continue;
       if (faults_left_ > 0 && simulation_.now() < kLastFault && simulation_.chance(fault_odds_))
-        strike(from, to, round);
+        strike(from, to, message);
       if (contains(to.muted, from.self)) continue;
       deliver(from, to, simulation_.between(10us, simulation_.chance(0.05) ? 100ms : 2ms),
-              [&from, &to, bytes] { to.log->hear(from.self, std::get<Round>(decode_peer_message(bytes))); });
+              [&from, &to, bytes] { hear(*to.log, from.self, bytes); });
     }
   }
 
-  void strike(Host& from, Host& to, const Round& round) {
+  static std::string moment_of(const AgreementMessage& message) {
+    if (std::holds_alternative<RollCallStep>(message)) return "in a roll call";
+    const auto* const round = std::get_if<Round>(&message);
+    if (round == nullptr || round->has_decided) return "as a decision was announced or confirmed";
+    return fmt::format("in round {}", round->number);
+  }
+
+  void strike(Host& from, Host& to, const AgreementMessage& message) {
     --faults_left_;
-    simulation_.count(round.number >= Round::kUnstored   ? "faults as a decision was announced or confirmed"
-                      : round.number == Round::kRollCall ? "faults in a roll call"
-                                                         : fmt::format("faults in round {}", round.number));
+    simulation_.count("faults " + moment_of(message));
     const uint32_t kind = simulation_.below(4);
     if (kind < 2) return kill(kind == 0 ? from : to);
     has_cut_ = true;

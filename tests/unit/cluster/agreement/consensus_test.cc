@@ -22,8 +22,9 @@ unsigned rounds_to_decide(size_t count, HostSet dead, const BrokenLinks& broken 
   std::vector<std::pair<HostId, Round>> sent;
   std::deque<Consensus> hosts;
   for (const HostId self : hosts_in(first_hosts(count))) {
-    Consensus& host = hosts.emplace_back(
-        self, count, [&sent, self](const Round& round) { sent.emplace_back(self, round); });
+    Consensus& host = hosts.emplace_back(self, count, [&sent, self](const AgreementMessage& message) {
+      sent.emplace_back(self, std::get<Round>(message));
+    });
     if (contains(living, self) && !is_known) host.propose({});
     for (const HostId peer : hosts_in(lost[index_of(self)])) host.lose(peer);
     if (contains(living, self) && is_known) host.propose({});

@@ -12,9 +12,9 @@ class ThreeCalled : public testing::Test {
  protected:
   ThreeCalled() {
     for (const HostId self : hosts_in(first_hosts(3))) {
-      hosts_.emplace_back(self, 3, [this, self](const Round& round) {
+      hosts_.emplace_back(self, 3, [this, self](const AgreementMessage& message) {
         for (const HostId to : hosts_in(first_hosts(3) & ~only(self)))
-          under_way_.push_back({self, to, round});
+          under_way_.push_back({self, to, std::get<RollCallStep>(message)});
       });
     }
   }
@@ -27,7 +27,7 @@ class ThreeCalled : public testing::Test {
       std::erase_if(under_way_, [&](const Message& message) {
         const HostSet ends = only(message.from) | only(message.to);
         if ((ends & one) != 0 && (ends & other) != 0) return false;
-        hosts_[index_of(message.to)].hear(message.from, message.round);
+        hosts_[index_of(message.to)].hear(message.from, message.step);
         return true;
       });
     }
@@ -36,7 +36,7 @@ class ThreeCalled : public testing::Test {
 
   struct Message {
     HostId from, to;
-    Round round;
+    RollCallStep step;
   };
   HostSet kept_ = 0b111;
   std::vector<Message> under_way_;
