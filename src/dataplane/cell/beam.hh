@@ -32,9 +32,11 @@ class BeamObserver {
 // src/model/README.md has the rules. It times nothing past the epoch that it is in, so a live change meets
 // every packet as a planned event does.
 //
-//   offer() ─► its member's queue ─► a turn of the cell, at the cell's rate ─┬─► it leaves, once both are
-//   done
-//                                 └► its member's own link, at that rate ────┘
+//   offer() ─► its member's queue ─► a turn of the cell, at the cell's rate ─┬─► it leaves,
+//                                 └► its member's own link, at that rate ────┘   once both are done
+//
+// beam.cc has its events, epochs and accounts, beam_admission.cc decides who finds room, and beam_turns.cc
+// who is sent next.
 class Beam {
  public:
   struct Context {
@@ -64,6 +66,9 @@ class Beam {
   void show_all(const std::function<void(const Packet&)>& look) const;
 
  private:
+  // With one more than is on its link, a slow member's link never waits for a turn among packets of its size.
+  static constexpr int64_t kUsualSending = 2;
+
   struct Arrival {
     RunTime time{};
     uint64_t number = 0;  // A synthetic packet's flow. Real ones go after them, by their ids.
