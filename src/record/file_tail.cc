@@ -132,10 +132,8 @@ uint64_t FileTail::move(const Renames& renames) {
   return taken;
 }
 
-std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
+uint64_t FileTail::remove_missing(const FolderLook& look, const Renames& renames, uint64_t most) {
   uint64_t taken = 0;
-  pages_to_check_ = kPagesCheckedPerTurn;
-  const Renames renames = find_renames(look);
   for (auto file = files_.begin(); file != files_.end() && taken < most;) {
     if (look.files.contains(file->first) || renames.contains(file->first)) {
       ++file;
@@ -145,6 +143,13 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
     taken += file->first.size();
     file = files_.erase(file);
   }
+  return taken;
+}
+
+std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
+  pages_to_check_ = kPagesCheckedPerTurn;
+  const Renames renames = find_renames(look);
+  uint64_t taken = remove_missing(look, renames, most);
   // Not before all removals, since a file may be in the place of a new path's folder.
   if (taken < most) taken += move(renames);
 

@@ -54,7 +54,8 @@ class FileTail {
   using Renames = std::map<std::string, std::string>;
 
   Renames find_renames(const FolderLook& look) const;
-  // Returns how many bytes it took.
+  // These two return how many bytes they took.
+  uint64_t remove_missing(const FolderLook& look, const Renames& renames, uint64_t most);
   uint64_t move(const Renames& renames);
   void sweep(const FolderLook& look);
   // Says how far the copy of that version has got. Returns how many bytes it took.

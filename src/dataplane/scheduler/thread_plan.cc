@@ -59,6 +59,21 @@ unsigned cores_of(const ThreadRequest& request) {
                                 : std::max(usable_cores() / request.hosts_on_machine, 1U);
 }
 
+// Those that are left to builders, applications and the kernel.
+unsigned reserved_cores(const ThreadRequest& request, unsigned cores, unsigned builders, bool has_edge) {
+  const bool pinned = !request.cores.empty();
+  const unsigned app_cores = has_edge && !pinned ? std::max(cores / 8, 1U) : 0;
+  // Between machines, builders and applications share a quarter, or offline an eighth, with the kernel's
+  // network stack. That is cut down to twice what it was measured to take, and under half a core fits beside
+  // them.
+  unsigned network_cores = request.has_network && !pinned ? cores / (request.offline ? 8 : 4) : 0;
+  if (request.network_cores && builders + app_cores + 2 * *request.network_cores < network_cores)
+    network_cores = builders + app_cores + static_cast<unsigned>(std::max(2 * *request.network_cores, 0.0));
+  // Offline nothing is late, and a core of their own would be idle whenever the builders are ahead.
+  const unsigned builder_cores = request.offline && !request.has_network ? 0 : builders;
+  return std::max(builder_cores + app_cores, network_cores);
+}
+
 // An application that starts or ends can keep a thread from its core for 20 ms. So a host that has a whole
 // machine divides it unasked, as --cores would. If it takes half or less, another run may have chosen the
 // same cores. Its threads then only start there, and the kernel moves one that finds its core taken.
@@ -75,6 +90,13 @@ void divide_cores(ThreadPlan& plan, const ThreadRequest& request, bool has_edge,
   CoreShares shares = dedicate_cores(physical_cores(own), plan.threads(), plan.builders);
   plan.own_cores.assign(shares.dedicated.rbegin(), shares.dedicated.rend());
   plan.other_cores = std::move(shares.shared);
+}
+
+// Among busy applications a builder can get an eighth of a core: see journal/a-core-for-the-builder.md.
+void keep_builders_cores(ThreadPlan& plan, const Network& network) {
+  const bool has_slow_slots = slot_cpu_seconds(network) > to_seconds(network.scenario().time.epoch);
+  if (has_slow_slots && plan.may_move_to.empty() && plan.other_cores.size() >= size_t{2} * plan.builders)
+    plan.kept_cores.assign(plan.other_cores.end() - plan.builders, plan.other_cores.end());
 }
 
 }  // namespace
@@ -96,17 +118,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
     plan.stagger = network.scenario().time.epoch / placement.hosts;
   const bool has_edge = !request.offline && network.endpoints() > 0;
   const bool has_tasks = has_edge || (!request.offline && placement.hosts > 1);
-  const unsigned app_cores = has_edge && !pinned ? std::max(cores / 8, 1U) : 0;
-  // Between machines, builders and applications share a quarter, or offline an eighth, with the kernel's
-  // network stack. That is cut down to twice what it was measured to take, and under half a core fits beside
-  // them.
-  unsigned network_cores = request.has_network && !pinned ? cores / (request.offline ? 8 : 4) : 0;
-  if (request.network_cores && plan.builders + app_cores + 2 * *request.network_cores < network_cores)
-    network_cores =
-        plan.builders + app_cores + static_cast<unsigned>(std::max(2 * *request.network_cores, 0.0));
-  // Offline nothing is late, and a core of their own would be idle whenever the builders are ahead.
-  const unsigned builder_cores = request.offline && !request.has_network ? 0 : plan.builders;
-  const unsigned reserved = std::max(builder_cores + app_cores, network_cores);
+  const unsigned reserved = reserved_cores(request, cores, plan.builders, has_edge);
 
   // Hosts on one machine share what is left over, and their other threads mostly sleep.
   const unsigned at_least = std::max(!pinned && request.hosts_on_machine > 1 ? cores * 3 / 4 : 0, 1U);
@@ -159,10 +171,7 @@ ThreadPlan plan_threads(const Network& network, const Demand& demand, const Plac
   plan.other_cores = request.cores;
   plan.keeps_time = !request.offline;
   if (has_room) divide_cores(plan, request, has_edge, may_fill);
-  // Among busy applications a builder can get an eighth of a core: see journal/a-core-for-the-builder.md.
-  const bool has_slow_slots = slot_cpu_seconds(network) > to_seconds(network.scenario().time.epoch);
-  if (has_slow_slots && plan.may_move_to.empty() && plan.other_cores.size() >= size_t{2} * plan.builders)
-    plan.kept_cores.assign(plan.other_cores.end() - plan.builders, plan.other_cores.end());
+  keep_builders_cores(plan, network);
   plan.steers = edge_threads > 1 && plan.may_move_to.empty();
   // Those that nap must not go ahead of whatever carries their frames.
   plan.hurries = !plan.own_cores.empty() && plan.nap == Nanos{0};

@@ -59,6 +59,31 @@ Nanos from_seconds(double seconds) {
   return std::chrono::duration_cast<Nanos>(std::chrono::duration<double>{seconds});
 }
 
+struct BucketEvents {
+  Events of_satellites, of_isls, of_gateways, of_areas;
+  std::map<uint32_t, Events> of_endpoint;
+};
+
+BucketEvents bucket_events(const Network& network, std::span<const Event> changes) {
+  BucketEvents all;
+  const auto sort_in = [&](const PlannedEvent& planned) {
+    if (!planned.changes_buckets() || planned.event->cell) return;
+    if (planned.event->area && planned.node >= network.terminal_node(network.terminals())) {
+      all.of_areas.push_back(planned.event);
+      return;
+    }
+    const NodeId last = planned.other == kNoNode ? planned.node : planned.other;
+    Events& events = !network.is_router(last)      ? all.of_endpoint[network.terminal_of(last)]
+                     : !network.is_satellite(last) ? all.of_gateways
+                     : planned.other == kNoNode    ? all.of_satellites
+                                                   : all.of_isls;
+    events.push_back(planned.event);
+  };
+  for (const PlannedEvent& planned : network.calendar().events()) sort_in(planned);
+  for (const Event& event : changes) sort_in(plan_event(network, event));
+  return all;
+}
+
 struct Waits {
   double at_satellite_s = 0, at_link_s = 0;
   double at_link_that_reads_sky_s = 0;
@@ -66,26 +91,9 @@ struct Waits {
 
 Waits longest_waits(const Network& network, std::span<const Event> changes = {}) {
   const Scenario& scenario = network.scenario();
-  Events of_satellites, of_isls, of_gateways, of_areas;
-  std::map<uint32_t, Events> of_endpoint;
-  const auto sort_in = [&](const PlannedEvent& planned) {
-    if (!planned.changes_buckets() || planned.event->cell) return;
-    if (planned.event->area && planned.node >= network.terminal_node(network.terminals())) {
-      of_areas.push_back(planned.event);
-      return;
-    }
-    const NodeId last = planned.other == kNoNode ? planned.node : planned.other;
-    Events& events = !network.is_router(last)      ? of_endpoint[network.terminal_of(last)]
-                     : !network.is_satellite(last) ? of_gateways
-                     : planned.other == kNoNode    ? of_satellites
-                                                   : of_isls;
-    events.push_back(planned.event);
-  };
-  for (const PlannedEvent& planned : network.calendar().events()) sort_in(planned);
-  for (const Event& event : changes) sort_in(plan_event(network, event));
-
+  BucketEvents all = bucket_events(network, changes);
   const double packet_bytes = largest_packet_bytes(scenario);
-  Waits waits{.at_satellite_s = longest_wait_s(scenario.satellite, 1, packet_bytes, of_satellites)};
+  Waits waits{.at_satellite_s = longest_wait_s(scenario.satellite, 1, packet_bytes, all.of_satellites)};
   const auto include = [&](const BucketSpec& bucket, const Reach& reach, const Events& events, bool reads_sky,
                            Nanos pause = {}) {
     const double wait_s =
@@ -96,9 +104,9 @@ Waits longest_waits(const Network& network, std::span<const Event> changes = {})
   // Tables' rates count as events that last the whole run.
   const Event slowest{.rate_bps = scenario.own_links.least_rate_bps},
       fastest{.rate_bps = scenario.own_links.most_rate_bps};
-  if (scenario.own_links.most_rate_bps > 0) of_isls.insert(of_isls.end(), {&slowest, &fastest});
-  include(scenario.isl, {}, of_isls, scenario.handover.drop_in_flight);
-  include(scenario.gateway.bucket, scenario.gateway.reach, of_gateways, true);
+  if (scenario.own_links.most_rate_bps > 0) all.of_isls.insert(all.of_isls.end(), {&slowest, &fastest});
+  include(scenario.isl, {}, all.of_isls, scenario.handover.drop_in_flight);
+  include(scenario.gateway.bucket, scenario.gateway.reach, all.of_gateways, true);
   const auto include_terminal = [&](uint32_t terminal, const Events& events) {
     const TerminalSettings& settings = network.terminal_settings(terminal);
     const OutageSettings& outages = settings.outages;
@@ -118,11 +126,11 @@ Waits longest_waits(const Network& network, std::span<const Event> changes = {})
       waits.at_link_s = std::max(waits.at_link_s, to_seconds(2 * kLongestQueueWait));
   };
   for (uint32_t endpoint = 0; endpoint < network.endpoints(); ++endpoint) {
-    if (!scenario.endpoints[endpoint].is_server()) include_terminal(endpoint, of_endpoint[endpoint]);
+    if (!scenario.endpoints[endpoint].is_server()) include_terminal(endpoint, all.of_endpoint[endpoint]);
   }
   for (uint32_t group = 0; group < scenario.terminal_groups.size(); ++group) {
     if (scenario.terminal_groups[group].count > 0)
-      include_terminal(network.first_terminal_of_group(group), of_areas);
+      include_terminal(network.first_terminal_of_group(group), all.of_areas);
   }
   return waits;
 }

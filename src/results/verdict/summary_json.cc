@@ -164,6 +164,16 @@ void add_counts(Json& json, const Summary& summary) {
   json["emulator"] = {{"dropped_packets", totals.emulator_drops}, {"lost_records", summary.lost_records}};
 }
 
+Json app_json(const AppExit& app, uint32_t part_format) {
+  Json entry{
+      {"name", app.name}, {"status", app.never_started ? Json{} : Json(app.status)}, {"failed", app.failed}};
+  if (part_format >= 5 && !app.never_started) entry["start_late_ns"] = app.start_late.count();
+  if (!app.cause.empty()) entry["cause"] = app.cause;
+  if (app.killed) entry["killed"] = true;
+  if (app.never_started) entry["never_started"] = true;
+  return entry;
+}
+
 }  // namespace
 
 std::string_view name_of(Verdict verdict) { return kVerdictNames.at(index_of(verdict)); }
@@ -221,16 +231,7 @@ std::string to_json(const Summary& summary) {
   if (summary.has_controller)
     json["controller"] = {{"answers", summary.answers}, {"late", summary.answers_late}};
   json["apps"] = Json::array();
-  for (const AppExit& app : summary.apps) {
-    Json entry{{"name", app.name},
-               {"status", app.never_started ? Json{} : Json(app.status)},
-               {"failed", app.failed}};
-    if (summary.part_format >= 5 && !app.never_started) entry["start_late_ns"] = app.start_late.count();
-    if (!app.cause.empty()) entry["cause"] = app.cause;
-    if (app.killed) entry["killed"] = true;
-    if (app.never_started) entry["never_started"] = true;
-    json["apps"].push_back(std::move(entry));
-  }
+  for (const AppExit& app : summary.apps) json["apps"].push_back(app_json(app, summary.part_format));
   if (summary.part_format > 2) json["moves"] = moves_json(summary.moves);
   if (summary.part_format > 5) json["takeovers"] = takeovers_json(summary.takeovers);
   json["hosts"] = Json::array();

@@ -54,6 +54,18 @@ std::string advice_to_ignore(const ChangedFiles& changed) {
                      changed.size() == 1 ? "it" : "them");
 }
 
+void refuse_or_redo(const ChangedFiles& refused, size_t counted, bool redo) {
+  const std::string problem =
+      fmt::format("{}, which applications may read, {} changed since {} of the sweep's runs",
+                  quoted_files(refused), refused.size() == 1 ? "has" : "have", counted);
+  if (!redo) {
+    throw InputError(
+        fmt::format("{}; undo that, or give --redo to repeat those runs, or give a new --out. {}", problem,
+                    advice_to_ignore(refused)));
+  }
+  remark("{}, so those are done again\n", problem);
+}
+
 }  // namespace
 
 std::string why_left_out(const ChangedFiles& changed) {
@@ -207,17 +219,7 @@ std::set<std::string> InputWatch::outdated(std::span<const Result> results, bool
     const std::string of_today = notes_of(*first_).text();
     for (const std::string& name : unwatched) folder_.note_watched(name, of_today);
   }
-  if (counted > 0) {
-    const std::string problem =
-        fmt::format("{}, which applications may read, {} changed since {} of the sweep's runs",
-                    quoted_files(refused), refused.size() == 1 ? "has" : "have", counted);
-    if (!redo) {
-      throw InputError(
-          fmt::format("{}; undo that, or give --redo to repeat those runs, or give a new --out. {}", problem,
-                      advice_to_ignore(refused)));
-    }
-    remark("{}, so those are done again\n", problem);
-  }
+  if (counted > 0) refuse_or_redo(refused, counted, redo);
   return outdated;
 }
 
