@@ -32,7 +32,7 @@ Each run is 1,499 M hops. All hosts share the one machine. Each commit gave one 
 
 On four and eight hosts, forwarding took longer in every round: by 2 to 22% on four, and 7 to 21% on eight. On four the ranges overlap, so the size is rough.
 One host was a little quicker; the cause was not looked for. Every host repeats the added work, so expect its share to grow with the hosts. Separate machines, more than eight hosts
-and real time were not measured. The figures for several hosts in [Performance](../docs/performance.md#several-hosts) are from before this commit.
+and real time were not measured.
 
 ### What `skein check` says
 

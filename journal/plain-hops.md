@@ -36,7 +36,7 @@ has its own loop. A packet that needs anything else stops the loop before it has
 | prefetching the wheel's next line; blocks of 48 packets for 128 | no difference | no |
 | BMI2 and AVX2 for the whole engine; 62.5 us windows | all: 26.6 and 26.9 against 26.8 | no |
 
-The losers were throwaway patches of a line or two. [docs/performance.md](../docs/performance.md) has the whole engine before and after.
+The losers were throwaway patches of a line or two. [docs/performance.md](../docs/performance.md) has the whole engine beside the first working version.
 
 **Wrong guesses.**
 - That removing the branches would be most of the gain. Alone it gave about 8%. The loop is 110 instructions at over four a cycle, so it is bound by their

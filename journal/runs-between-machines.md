@@ -177,3 +177,45 @@ Builds with stamps changed variant at each second: see [a frame's trip](a-frames
 The run that was 64% late beside a floor of 0.62% is not explained. It stayed 20 to 90 ms behind for 7 s on hosts that were 52 to 62% busy, and its planes moved.
 
 Four hosts on one machine against one were run five times at 983c214 and 0.3.0, but other work had most of that machine, and the runs are void.
+
+## The summary that release 0.4.0 gave
+
+8-core EPYC guests with round trips of 1 to 4 ms. Their network is a tunnel that runs on their own cores, and stalls decide these runs more than load does.
+`skein run examples/halyard/halyard.toml --set terminal.access_delay=6ms --cluster FILE --scale K`, with `--offline` or `--sync exact`.
+
+The **pace** is run time over wall time, offline. Under 1, a run cannot keep time. The **floor** is a program that only waits and sends as skein does.
+These runs were taken in turns, each a few seconds long. The worst machine was losing 0.3 to 2.5 cores to its hypervisor, so compare the columns, and expect more of quiet machines.
+
+| on eight machines | 2d2eab0 | 0.3.0 | floor |
+|---|---|---|---|
+| Pace at scale 0.25, twice | 1.0 to 1.3 | 0.65 to 1.1 | 0.74 to 1.2 |
+| Pace at scale 2, four times | 0.64 to 1.04 | 0.84 to 0.96 | 0.61 to 1.14 |
+| Pace of `close-planes` at scale 2, once | 0.57 | 0.53 | |
+| M packets/s at scale 8, twice | 67 to 69 | 65 to 72 | |
+| That on four machines; on two | 51; 28 | 51; 25 | |
+| Real packets late at scale 2, twice | All | All | Over 90% |
+| That on four quieter machines at scale 1, once | 0.54% | 1.6% | 0.91% |
+
+A frame takes about 1.3 ms from one host's workers to another's, of which 0.3 ms is skein's.
+
+**No usable load is established on several machines.** These figures are of release 0.3.0, on quieter machines:
+
+| machines | usable load of 0.3.0 | real packets late |
+|---|---|---|
+| 1, with `--cores 0-6` | Scale 0.9, or 17 M packets/s: the median of five | At most 0.04% |
+| 2 | None found, in runs of 20 s | At best 0.28% at scale 0.5, and 0.61% at 1 |
+| 4 | None found, in runs of 20 s | At best 0.30% at scale 1, and 0.60% at 1.5 |
+| 8 | Not shown for all three seeds. 4 of 14 runs at scales 1.5 and 2 were `usable` | 0.04 to 1.3%; 5.3% and 28% with a bad machine |
+
+Eight such machines kept pace up to about scale 3, and ran 76 to 97 M packets/s offline. Sixteen were run only with noisy machines among them, and were `late`.
+
+### Faults
+
+Release 0.3.0 on eight machines, one run each.
+
+| fault | scale | outcome |
+|---|---|---|
+| One pair is cut for 1.2 s | 1.5 | No real packet is over 18 ms late |
+| One host is cut off for 1.6 s | 1.5 | Packets are up to 1.7 s late, and on time 4 s after it is back |
+| One host goes silent | 2 | The others are 2.3 s behind when it is reported, and on time 3.4 s later |
+| The same | 3 | They go on, but are still behind 13 s later |

@@ -7,6 +7,7 @@ An open bug has a page of its own, named as in [its test's mark](../../tests/ope
 ## Open
 
 - [Output can still be dropped past the notifier](output-dropped-past-the-notifier.md)
+- [Slow links share one thread](slow-links-share-one-thread.md)
 - [Without root, a sweep's run cannot change another user's temporary file](sweep-cannot-change-others-temporary-file.md)
 - [Programs can tell that skein has a seccomp notifier](programs-can-tell-the-notifier.md)
 
