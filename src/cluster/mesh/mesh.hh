@@ -24,6 +24,7 @@ struct MeshSettings {
   HostId self{};
   bool offline = false;
   // Whether packets go round a stalled connection. By default, between three machines or more in real time.
+  // Elsewhere copies could gain nothing, and only tests turn it on: journal/stalls-between-machines.md.
   std::optional<bool> detours;
   Cores cores;
   HostTimeout timeout;

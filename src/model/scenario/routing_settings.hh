@@ -33,7 +33,11 @@ struct RoutingSettings {
 
   std::shared_ptr<const RouteFile> weights, next_hops;
   Metric metric = Metric::kDistance;
+  // Spreads traffic over all the shortest paths. It is off because a run takes up to twice the processor
+  // time. Turn it on with kHops, where ties are common: journal/users-routes.md.
   bool equal_cost = false;
+  // Spreads even one flow over a split's ways. It is off because that reorders the flow. Turn it on to study
+  // packet spraying: journal/users-routes.md.
   bool splits_by_packet = false;
   Nanos convergence{0};
 };

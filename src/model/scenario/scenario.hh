@@ -80,8 +80,10 @@ struct LinkNoise {
 struct OutageSettings {
   // Each outage is drawn from [outage, outage_max], for each terminal and slot, and then cut by `overlap`.
   Nanos outage{0}, outage_max{0}, overlap{0};
-  bool outage_every_slot = false;  // Also for a terminal that keeps its satellite, at each regular slot.
-  double held_share = 0;           // Of the packets that meet an outage. The others are lost.
+  // Also for a terminal that keeps its satellite, at each regular slot. It is off because that is one
+  // network's habit. Turn it on for a link like Starlink's: journal/a-link-that-varies.md.
+  bool outage_every_slot = false;
+  double held_share = 0;  // Of the packets that meet an outage. The others are lost.
 
   constexpr bool has_outages() const { return std::max(outage, outage_max) > overlap; }
   // Whether the link pauses for an outage, or else loses its queue.
@@ -140,6 +142,8 @@ struct Pop {
 // The fibre that joins any two places on the ground. Ground links always use it.
 struct FibreSettings {
   double detour = 0.5;  // How much longer than the great circle it is.
+  // Servers reach each other by fibre, not through the sky. It is off because it would change existing
+  // scenarios' answers. Turn it on when servers at different places talk: journal/several-links.md.
   bool between_servers = false;
 };
 
@@ -304,8 +308,12 @@ struct HandoverSettings : OutageSettings {
   Nanos slot{0}, phase{0};  // Orbit time.
   Policy policy = Policy::kHighest;
   uint32_t max_terminals = UINT32_MAX;  // Of one satellite, with kCapacity.
+  // A handover loses what is on its way to the old satellite. It is off so that a handover by itself loses
+  // nothing. Turn it on for a network that does not forward those: journal/choosing-satellites.md.
   bool drop_in_flight = false;
-  bool by_apps = false;             // Whether applications may choose their endpoint's satellite.
+  // Applications may choose their endpoint's satellite. It is off because any program or page there could
+  // then change the run. Turn it on to test a handover policy of your own: journal/changing-a-run.md.
+  bool by_apps = false;
   std::optional<Nanos> wall_clock;  // A regular slot begins so far into each minute.
 };
 
@@ -394,6 +402,8 @@ struct Scenario {
   std::string name;
   uint64_t seed = 0;
   Nanos duration{0};  // 24 hours at most, so that bucket times fit 63 bits.
+  // Spares the rest of a run that is `degraded` anyway. It is off because the others can take the lost
+  // satellites over. Turn it on if only whole runs are of use: journal/taking-over.md.
   bool stop_on_host_loss = false;
   Nanos host_timeout = kHostSilence;
   Nanos grace{0};  // For applications, from SIGINT to SIGKILL.
@@ -419,7 +429,12 @@ struct Scenario {
   RoutingSettings routing;
   std::vector<Event> events;  // Those of [[events]], and then those of [[changes]] as they become known.
   std::vector<BirthGap> birth_gaps;
-  bool record_hops = false, record_buckets = false, record_pcap = false;
+  // Each hop of a real packet, and a capture of it. They are off because they multiply the records, and
+  // captures make a fast run late. Turn them on to follow single packets: journal/records-in-lanes.md.
+  bool record_hops = false, record_pcap = false;
+  // The load that real packets meet. It is off because their routers then take no plain hops. Turn it on to
+  // see why a packet waited, and under heavy load only in a replay: journal/watching-buckets.md.
+  bool record_buckets = false;
   Study study;
   size_t reading_bytes = 0;  // About how much memory the files that it names take, to hold and to read.
 };
