@@ -215,7 +215,7 @@ def test_a_controller_steers_a_run_and_is_checked_in_a_sweep(skein, package, mon
     )
     file = skein.write(settings)
     assert package.sweep(file, "study", offline=True).exit_status == 0
-    assert (skein.folder / "__pycache__").exists()
+    assert [cache.parent.name for cache in skein.folder.rglob("__pycache__")] == ["scratch@0"]
     result = package.run(file, "out", offline=True, packets="list.csv", hosts=2)
     asked = (result.folder / "apps/controller.err").read_text().split()[:2]
     assert result.table("hops").query("hop == 2")[["from", "to"]].values.tolist() == [asked]

@@ -165,6 +165,11 @@ TEST_F(WatchedSweep, AnOpenEditorIsNoChange) {
   EXPECT_EQ(refusal(), "");
 }
 
+TEST_F(WatchedSweep, PythonsCacheIsNoChange) {
+  EXPECT_THAT(sweep().run(0, [&] { put("__pycache__/a.pyc", "a"); }), testing::IsEmpty());
+  EXPECT_EQ(refusal(), "");
+}
+
 TEST_F(WatchedSweep, APathThatIsIgnoredSparesNoNamesake) {
   put("lib/conf", "a");
   sweep().run(0);
