@@ -63,8 +63,9 @@ enum class Rule : uint8_t {
   kStaleFixes,        // A row that repeats the last fix is left out.
   kDatesInStep,       // Of an endpoint's track and trace.
 
-  kTagsInFilter,  // [DTC] is that text, if a name holds it.
-  kDeclaredGrid,  // An element file's first line may give it.
+  kSharedNumbers,  // Objects in different places all fly, though they have one number.
+  kTagsInFilter,   // [DTC] is that text, if a name holds it.
+  kDeclaredGrid,   // An element file's first line may give it.
 
   kTimesAsWritten,         // Events, changes and slots keep their lengths.
   kRoutesToDownEndpoints,  // A packet for one is lost at its link.

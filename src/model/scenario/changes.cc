@@ -49,10 +49,10 @@ struct Entry {
   }
 
   // Once its time is fixed.
-  void note_reach(int format) {
+  void note_reach(const Waivers& waivers) {
     for (Event& event : events)
       event.times_again =
-          event.area && QueueHorizon::times_again(format) && event.at >= event.known + kChangeReach;
+          event.area && waivers.follows(Rule::kGroupsTimedAgain) && event.at >= event.known + kChangeReach;
   }
 
   void put_off(RunTime time) {
@@ -113,7 +113,7 @@ Entry read_change(const Reading& reading, Section& section) {
     section.forbid({"until"}, "for is given too; keep one of the two");
     entry.events.front().until = entry.at() + section.time("for", kSpans);
   }
-  entry.keeps_length = section.has("for") || reading.scenario.format >= 6;
+  entry.keeps_length = section.has("for") || reading.scenario.waivers.follows(Rule::kTimesAsWritten);
   for (Event& event : entry.events) {
     event.known = known;
     event.is_for_lost_host = is_loss;
@@ -139,7 +139,8 @@ void put_off_entries(Reading& reading, std::vector<Entry>& entries) {
     first = end;
   }
 
-  const bool keeps_times = reading.scenario.format < 4;
+  const Waivers& waivers = reading.scenario.waivers;
+  const bool keeps_times = !waivers.follows(Rule::kChangesWait);
   size_t count = 0;
   std::string first;
   bool may_hold_sooner = false;
@@ -150,19 +151,14 @@ void put_off_entries(Reading& reading, std::vector<Entry>& entries) {
       first = fmt::format("the one at {}, until {:g} s", entry->section->origin("known"), seconds_of(time));
     may_hold_sooner |= is_too_soon && entry->events.front().area && time > entry->known() + kChangeReach;
     if (is_too_soon && !keeps_times) entry->put_off(time);
-    entry->note_reach(reading.scenario.format);
+    entry->note_reach(waivers);
     for (const Event& event : entry->events) horizon.add(event, is_too_soon && !keeps_times);
   }
   if (count == 0) return;
   reading.warn(
       fmt::format("changes: {} of {} {} for packets that were queued before they are known, such as {}",
-                  count, entries.size(), keeps_times ? "would with format = 4 wait" : "wait", first));
-  if (may_hold_sooner && !keeps_times && !QueueHorizon::times_again(reading.scenario.format)) {
-    reading.warn(
-        fmt::format("changes: one to a group or a region waits for its terminals' whole queues, as in every "
-                    "scenario of format {}; set format = {} for it to hold sooner",
-                    reading.scenario.format, kScenarioFormat));
-  }
+                  count, entries.size(), keeps_times ? waivers.warning(Rule::kChangesWait) : "wait", first));
+  if (may_hold_sooner && !keeps_times) reading.warn_if_waived(Rule::kGroupsTimedAgain);
 }
 
 // With --set the last one wins, but whoever names two nodes means both.
@@ -268,7 +264,7 @@ Change ChangeReader::read(const ChangeRequest& request, RunTime known, SeenQueue
     if (change.is_put_off) entry.put_off(time);
     section.resolve("settled", "true");
   }
-  entry.note_reach(context_->reading.scenario.format);
+  entry.note_reach(context_->reading.scenario.waivers);
   change.events = std::move(entry.events);
   for (Event& event : change.events) event.where = "the change";
   change.text = section.resolved();

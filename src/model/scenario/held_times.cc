@@ -228,27 +228,19 @@ void hold_times(Reading& reading, std::span<const WrittenEvent> events) {
   };
   const EpochTrial::Verdict misfit = misfit_at(epoch);
 
-  if (scenario.format < 6) {
+  if (!scenario.waivers.follows(Rule::kTimesAsWritten)) {
     const auto differs = [&, trial = EpochTrial{scenario, epoch}](const WrittenEvent& written) {
       return trial.held(*written.event) != rounded_up(*written.event, epoch);
     };
-    if (misfit || std::ranges::any_of(events, differs)) {
-      reading.warn(
-          fmt::format("format {} rounds events and slots to epochs of {}, which changes some lengths; "
-                      "set format = {} to keep them",
-                      scenario.format, in_ms(epoch), kScenarioFormat));
-    }
+    if (misfit || std::ranges::any_of(events, differs))
+      reading.warn_if_waived(Rule::kTimesAsWritten, in_ms(epoch));
     const auto may_take_endpoint_down = [&](const WrittenEvent& written) {
       const Event& event = *written.event;
       return event.down &&
              (event.ends_exactly || (event.area && event.area->group.empty() && !scenario.endpoints.empty()));
     };
-    if (std::ranges::any_of(events, may_take_endpoint_down)) {
-      reading.warn(
-          fmt::format("format {} drops packets for an endpoint that is down wherever they are, which "
-                      "lengthens its outage by a path's delay; set format = {} to lose them at its link",
-                      scenario.format, kScenarioFormat));
-    }
+    if (std::ranges::any_of(events, may_take_endpoint_down))
+      reading.warn_if_waived(Rule::kRoutesToDownEndpoints);
     for (const WrittenEvent& written : events) written.event->ends_exactly = false;
     return;
   }
@@ -268,7 +260,7 @@ void hold_times(Reading& reading, std::span<const WrittenEvent> events) {
 void hold_times_in_run(const Scenario& scenario, const WrittenEvent& change, bool has_length) {
   Event& event = *change.event;
   const Nanos epoch = scenario.time.epoch;
-  if (scenario.format < 6) {
+  if (!scenario.waivers.follows(Rule::kTimesAsWritten)) {
     event.ends_exactly = false;
     return;
   }

@@ -5,7 +5,7 @@
 #include "model/scenario/scenario.hh"
 #include "model/scenario/section.hh"
 
-// From format 6, time is as written or is refused. An event starts with an epoch. An endpoint's outage then
+// Time is as written or is refused. An event starts with an epoch. An endpoint's outage then
 // lasts as long as was written. Other events, and slots, last whole epochs, which may change a length by 5%.
 namespace skein {
 
@@ -19,8 +19,8 @@ struct WrittenEvent {
 };
 
 // Chooses time.epoch if the scenario sets none, or else refuses one that does not fit. Then gives the events
-// and the slots the times that will hold, in the resolved scenario too. An earlier format only gets a
-// warning.
+// and the slots the times that will hold, in the resolved scenario too. Without Rule::kTimesAsWritten it only
+// warns.
 void hold_times(Reading& reading, std::span<const WrittenEvent> events);
 
 // The same for a change to a run, whose epoch is fixed. Without `has_length`, only its end was given.

@@ -59,19 +59,20 @@ void check_low_elevation(const BucketSpec& bucket, const Reach& reach, const Sec
 BucketSpec read_bucket(Section& section, const Reading& reading, std::string_view rate,
                        std::string_view burst) {
   const BucketSpec bucket{read_rate(section, "rate", kLinkRates, reading.scale, rate),
-                          read_queue(section, "queue", false, usual_queue(reading.scenario, "20 ms")),
+                          read_queue(section, "queue", false, "20 ms or 1 packet"),
                           read_burst(section, burst), read_management(section)};
   check_bucket(bucket, section, "rate");
   return bucket;
 }
 
-void read_terminal_buckets(Section& section, TerminalSettings& settings, Role role, std::string_view queue) {
+void read_terminal_buckets(Section& section, TerminalSettings& settings, Role role) {
   const auto reads = [&](std::string_view key) { return should_read(section, key, role); };
   const bool allows_packets = role != Role::kGroup;
   if (reads("up_rate")) settings.up.rate_bps = section.quantity("up_rate", kLinkRates, "50 Mbit/s");
   if (reads("down_rate")) settings.down.rate_bps = section.quantity("down_rate", kLinkRates, "200 Mbit/s");
   if (reads("queue"))
-    settings.up.queue = settings.down.queue = read_queue(section, "queue", allows_packets, queue);
+    settings.up.queue = settings.down.queue =
+        read_queue(section, "queue", allows_packets, "50 ms or 1 packet");
   if (section.has("up_queue")) settings.up.queue = read_queue(section, "up_queue", allows_packets);
   if (section.has("down_queue")) settings.down.queue = read_queue(section, "down_queue", allows_packets);
   if (reads("burst")) settings.up.burst_bytes = settings.down.burst_bytes = read_burst(section, "0 B");
@@ -144,10 +145,9 @@ void read_outages(Section& section, OutageSettings& settings, Role role) {
   if (reads("overlap")) settings.overlap = section.time("overlap", kOutages, "0 ms");
 }
 
-TerminalSettings read_terminal(Section& section, TerminalSettings settings, Role role,
-                               std::string_view queue = {}) {
+TerminalSettings read_terminal(Section& section, TerminalSettings settings, Role role) {
   const auto reads = [&](std::string_view key) { return should_read(section, key, role); };
-  read_terminal_buckets(section, settings, role, queue);
+  read_terminal_buckets(section, settings, role);
   if (role == Role::kDefaults && !section.has("discipline")) read_discipline(section);
   settings.up.management = settings.down.management = read_management(section, settings.up.management);
   read_reach(section, settings.reach, role);
@@ -256,10 +256,6 @@ QueueLimit read_queue(Section& section, std::string_view key, bool allows_packet
   }
   if (!allows_packets) section.refuse(key, R"(only an endpoint counts packets; write "20 ms" or "1.5 MB")");
   return {Unit::kPackets, std::llround(limit.value)};
-}
-
-std::string usual_queue(const Scenario& scenario, std::string_view time) {
-  return fmt::format("{}{}", time, scenario.format < 6 ? "" : kOrOnePacket);
 }
 
 int64_t read_burst(Section& section, std::string_view fallback) {
@@ -375,7 +371,7 @@ void read_links(Reading& reading) {
                                       "max_range", "rate_at_min_elevation", "relay"})),
       reading);
   Section& terminal = top.table("terminal", with_terminal_keys({}));
-  reading.terminal = read_terminal(terminal, {}, Role::kDefaults, usual_queue(scenario, "50 ms"));
+  reading.terminal = read_terminal(terminal, {}, Role::kDefaults);
   read_obstructions(reading, terminal, reading.terminal);
   reading.handover = &top.table("handover", outage_keys({"slot", "phase", "policy", "in_flight",
                                                          "max_terminals", "by_apps", "wall_clock"}));

@@ -13,8 +13,6 @@ inline constexpr Range kLinkRates{Dimension::kRate, "1 kbit/s", "100 Tbit/s"};
 
 QueueLimit read_queue(Section& section, std::string_view key, bool allows_packets,
                       std::string_view fallback = {});
-// The default for a queue. From format 6 it has room for a packet, however slow its link.
-std::string usual_queue(const Scenario& scenario, std::string_view time);
 int64_t read_burst(Section& section, std::string_view fallback = {});
 
 // With no `discipline`, `target` and `interval` alter the one that is inherited.

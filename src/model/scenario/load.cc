@@ -36,21 +36,6 @@ void warn_of_late_starts(Reading& reading) {
   warn("events", scenario.events, [&](const Event& event) { return event.at >= end; });
 }
 
-void keep_earlier_fq_codel(Reading& reading) {
-  if (reading.scenario.format >= 7) return;
-  bool is_used = false;
-  for (Endpoint& endpoint : reading.scenario.endpoints) {
-    Management &up = endpoint.settings.up.management, &down = endpoint.settings.down.management;
-    up.spares_short_flows = down.spares_short_flows = up.discipline == Discipline::kFqCodel;
-    is_used |= up.spares_short_flows;
-  }
-  if (!is_used) return;
-  reading.warn(
-      fmt::format("endpoints: fq_codel lets each flow keep two packets queued, however long they wait, as in "
-                  "every scenario of format {}; set format = {} to change that",
-                  reading.scenario.format, kScenarioFormat));
-}
-
 Nanos read_host_timeout(Section& top) {
   return top.time("host_timeout", {Dimension::kTime, "0.2 s", "60 s"}, "2 s");
 }
@@ -79,8 +64,8 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
     throw InputError(
         fmt::format("--scale {} will not do; write a positive number, like 0.25", overrides.scale));
   }
-  const toml::table table = stack_layers(plain_text(bytes, file.string()), file.string(), overrides.sets,
-                                         overrides.varied, overrides.arm);
+  toml::table table = stack_layers(plain_text(bytes, file.string()), file.string(), overrides.sets,
+                                   overrides.varied, overrides.arm);
   refuse_later_format(table);
   Section top{table, "", {"format",   "name",      "seed",         "duration", "grace",   "on_host_loss",
                           "arms",     "checks",    "tolerance",    "end_with", "presets", "time",
@@ -92,8 +77,9 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   reading.scenario.format =
       static_cast<int>(top.integer("format", 1, kScenarioFormat, implied_format(table)));
   reading.scenario.waivers = waivers_of(reading.scenario.format);
+  migrate_defaults(table, reading.scenario.format);
   read_run(top, reading.scenario, file);
-  for (const auto step : {read_sky, read_links, read_ground, keep_earlier_fq_codel, read_cells, read_apps,
+  for (const auto step : {read_sky, read_links, read_ground, migrate_endpoints, read_cells, read_apps,
                           read_traffic, size_least_queues, read_events, read_changes, read_routing})
     step(reading);
   read_record(top.table("record", {"hops", "buckets", "loads", "pcap"}), reading.scenario);

@@ -23,6 +23,9 @@ std::string as_in_format(int own) {
 // The warnings are for a scenario of the format `own`.
 std::vector<FormatStep> format_steps(int own) {
   const std::string kept = as_in_format(own);
+  const auto told = [&](std::string_view habit, std::string_view gain) {
+    return fmt::format("format {} {}; set format = {} to {}", own, habit, kScenarioFormat, gain);
+  };
   using enum Flaw;
   using enum Rule;
   return {
@@ -31,6 +34,7 @@ std::vector<FormatStep> format_steps(int own) {
        {{kComments, "rows that start with # still count ({})" + kept},
         {kPlaceEntries, ""},
         {kUnnamedGateways, ""},
+        {kSharedNumbers, ""},
         {kTagsInFilter, "brackets in filter.name match any one of their letters" + kept},
         {kDeclaredGrid, "{}" + kept}},
        {"lat_degree",
@@ -87,8 +91,23 @@ std::vector<FormatStep> format_steps(int own) {
         {kFirstAltitude, "{} are at 0 m" + kept},
         {kPressureAltitude, ""},
         {kStaleFixes, "rows that repeat an earlier fix still count" + kept},
-        {kDatesInStep, "{}, but each counts from its own first row" + kept}}},
-      {5, {kPointBetweenTabs, kBesideFeet}},
+        {kDatesInStep, "{}, but each counts from its own first row" + kept},
+        {kChangesWait, "would with format = 4 wait"}}},
+      {5, {kPointBetweenTabs, kBesideFeet}, {{kOutagesOfHandovers, ""}}},
+      {6,
+       {kReservedName},
+       {{kTimesAsWritten,
+         told("rounds events and slots to epochs of {}, which changes some lengths", "keep them")},
+        {kRoutesToDownEndpoints, told("drops packets for an endpoint that is down wherever they are, which "
+                                      "lengthens its outage by a path's delay",
+                                      "lose them at its link")},
+        {kStatedOutages, ""}}},
+      {7,
+       {},
+       {{kGroupsTimedAgain,
+         fmt::format("changes: one to a group or a region waits for its terminals' whole queues, as in every "
+                     "scenario of format {}; set format = {} for it to hold sooner",
+                     own, kScenarioFormat)}}},
   };
 }
 
@@ -116,5 +135,36 @@ Waivers waivers_of(int format) {
   }
   return waivers;
 }
+
+void migrate_defaults(toml::table& table, int format) {
+  if (format >= 6) return;
+  // What is no table is refused by its reader.
+  const auto give_queue = [](toml::node& section, const char* time) {
+    if (toml::table* const keys = section.as_table()) keys->insert("queue", time);
+  };
+  const auto section = [&](const char* key) -> toml::node& {
+    return table.emplace<toml::table>(key).first->second;
+  };
+  for (const char* const key : {"satellite", "isl", "gateway"}) give_queue(section(key), "20 ms");
+  give_queue(section("terminal"), "50 ms");
+  if (toml::array* const cells = table["cells"].as_array()) {
+    for (toml::node& cell : *cells) give_queue(cell, "50 ms");
+  }
+}
+
+void migrate_endpoints(Reading& reading) {
+  if (reading.scenario.format >= 7) return;
+  bool is_used = false;
+  for (Endpoint& endpoint : reading.scenario.endpoints) {
+    Management &up = endpoint.settings.up.management, &down = endpoint.settings.down.management;
+    up.spares_short_flows = down.spares_short_flows = up.discipline == Discipline::kFqCodel;
+    is_used |= up.spares_short_flows;
+  }
+  if (!is_used) return;
+  reading.warn("endpoints: fq_codel lets each flow keep two packets queued, however long they wait" +
+               as_in_format(reading.scenario.format));
+}
+
+bool warns_of_each_difference(int format) { return format >= 2; }
 
 }  // namespace skein

@@ -7,9 +7,18 @@
 // and settings, and nothing else looks at the number. It keeps the meaning that it had, mistakes included.
 namespace skein {
 
+struct Reading;
+
 // For a scenario that states none.
 int implied_format(const toml::table& table);
 // Empty for the present format.
 Waivers waivers_of(int format);
+// Writes in the defaults that have changed since.
+void migrate_defaults(toml::table& table, int format);
+// Sets what no key can, once they have been read.
+void migrate_endpoints(Reading& reading);
+
+// Whether equal warnings show that a later format reads a scenario's files as this one does.
+bool warns_of_each_difference(int format);
 
 }  // namespace skein

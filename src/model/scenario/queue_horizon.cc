@@ -64,8 +64,8 @@ QueueHorizon::QueueHorizon(const Scenario& scenario)
       packet_bytes_(largest_packet_bytes(scenario)),
       chooses_by_ground_(scenario.handover.policy == HandoverSettings::Policy::kGround ||
                          scenario.handover.policy == HandoverSettings::Policy::kCapacity),
-      counts_every_slot_(scenario.format < 5),
-      waits_for_groups_(!times_again(scenario.format)) {
+      counts_every_slot_(!scenario.waivers.follows(Rule::kOutagesOfHandovers)),
+      waits_for_groups_(!scenario.waivers.follows(Rule::kGroupsTimedAgain)) {
   for (const Gateway& gateway : scenario.gateways) gateways_.insert(gateway.name);
   for (const Endpoint& endpoint : scenario.endpoints) {
     endpoints_.insert(endpoint.name);

@@ -27,9 +27,6 @@ class QueueHorizon {
   // With the events that the scenario has so far.
   explicit QueueHorizon(const Scenario& scenario);
 
-  // Whether a change to a group times its long queues again. In earlier formats it waits for them.
-  static bool times_again(int format) { return format >= 7; }
-
   // The start of the first epoch from which this change can hold. Changes to one subject keep their order.
   RunTime first_chance(const Event& change, SeenQueues seen = {});
   void add(const Event& event, bool was_put_off);

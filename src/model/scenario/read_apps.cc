@@ -152,9 +152,10 @@ void read_apps(Reading& reading) {
                                              devices.contains(name.substr(kGuestPrefix.size()))))
         section.refuse("name",
                        fmt::format("apps/{} keeps the files of skein exec; choose another name", name));
-      if (reading.scenario.format >= 6 && name.find("+mirror") != std::string::npos)
+      const bool is_checked = !reading.scenario.waivers.flaws.contains(Flaw::kReservedName);
+      if (is_checked && name.find("+mirror") != std::string::npos)
         section.refuse("name", "in apps/, +mirror marks a mirror's copy of a folder; choose another name");
-      if (reading.scenario.format >= 6 && name.starts_with("scratch@"))
+      if (is_checked && name.starts_with("scratch@"))
         section.refuse("name", "in apps/, scratch@ marks what a sweep's run left; choose another name");
       // Each is an entry of the result's apps/.
       for (const char* const suffix : {"", ".out", ".err"}) names.add(name + suffix, section.origin("name"));

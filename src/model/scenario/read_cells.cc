@@ -38,7 +38,7 @@ class CellReader {
       section_.refuse("members", fmt::format("the cell has {} terminals, past the limit of {}; use fewer",
                                              members_, kMaxCellMembers));
     }
-    cell_.queue = read_queue(section_, "queue", false, usual_queue(scenario_, "50 ms"));
+    cell_.queue = read_queue(section_, "queue", false, "50 ms or 1 packet");
     cell_.up = read_cell_rate(section_, "up_rate", cell_.queue);
     cell_.down = read_cell_rate(section_, "down_rate", cell_.queue);
     cell_.is_fair = section_.choice("sharing", {"fair", "fifo"}) == 0;

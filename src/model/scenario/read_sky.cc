@@ -119,7 +119,8 @@ ElementOrbits read_elements(Reading& reading, Section& section, ShellSpec& shell
   section.forbid({"altitude", "inclination", "raan", "raan_spread"},
                  "the elements give the orbits; remove this, or choose among them with filter");
   return reading.read_file(section, "elements", [&](InputFile& file) {
-    ElementOrbits orbits{.objects = parse_elements(file), .may_share_numbers = reading.scenario.format > 1};
+    ElementOrbits orbits{.objects = parse_elements(file),
+                         .may_share_numbers = file.follows(Rule::kSharedNumbers)};
     count_routers(reading, orbits.objects.size(), section, "elements");
     if (section.has("planes") || section.has("per_plane")) {
       read_listed_grid(section, file, orbits.objects, shell);

@@ -58,6 +58,10 @@ struct Reading {
     for (std::string& warning : file.warnings) warn(std::move(warning));
     return parsed;
   }
+  // For where the rule makes a difference.
+  void warn_if_waived(Rule rule, std::string_view particulars = {}) {
+    if (!scenario.waivers.follows(rule)) warn(scenario.waivers.warning(rule, particulars));
+  }
   // Says it once, however many entries name the same file.
   void warn(std::string warning) {
     if (std::ranges::count(scenario.warnings, warning) == 0) scenario.warnings.push_back(std::move(warning));

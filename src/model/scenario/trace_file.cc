@@ -182,7 +182,7 @@ BothWays read_trace(Reading& reading, Section& section, const Endpoint& endpoint
 
 // A measurement has its own handovers in it.
 void switch_outages_off(const Reading& reading, Section& section, OutageSettings& outages) {
-  if (outages.has_outages() && reading.scenario.format >= 6) {
+  if (outages.has_outages() && reading.scenario.waivers.follows(Rule::kStatedOutages)) {
     Section& stated = section.table("handover", {"outage", "overlap"});
     stated.resolve("outage", toml_string("0 ms"));
     if (outages.overlap > Nanos{0}) stated.resolve("overlap", toml_string("0 ms"));

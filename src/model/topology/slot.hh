@@ -18,8 +18,10 @@
 
 namespace skein {
 
-// Earlier formats drop a packet for an endpoint that is down wherever it is.
-inline bool routes_to_down_endpoints(const Scenario& scenario) { return scenario.format >= 6; }
+// If not, a packet for an endpoint that is down is dropped wherever it is.
+inline bool routes_to_down_endpoints(const Scenario& scenario) {
+  return scenario.waivers.follows(Rule::kRoutesToDownEndpoints);
+}
 
 // Each router's shortest way to the far end of any of some fibres.
 struct GroundRoutes {

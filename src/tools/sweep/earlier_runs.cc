@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "model/scenario/migration.hh"
 #include "results/merge/change_log.hh"
 #include "results/report/report_data.hh"
 #include "results/report/result_scenario.hh"
@@ -21,8 +22,7 @@ std::vector<std::string> present_names_of(const std::filesystem::path& result) {
     text.resize(std::min(text.find(kChangesHeading), text.size()));
     const LoadedScenario as_run = resolve_bundle(stored);
     names.push_back(run_name(as_run, offline));
-    // Since format 2, an earlier format warns wherever it reads a file differently.
-    if (as_run.scenario.format < 2) return names;
+    if (!warns_of_each_difference(as_run.scenario.format)) return names;
     for (int format = as_run.scenario.format + 1; format <= kScenarioFormat; ++format) {
       const LoadedScenario later = resolve_bundle(stored, {.sets = {fmt::format("format={}", format)}});
       if (later.scenario.warnings == as_run.scenario.warnings) names.push_back(run_name(later, offline));

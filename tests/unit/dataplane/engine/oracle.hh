@@ -21,7 +21,7 @@ Choice pick(Random& random, std::initializer_list<Choice> choices) {
 inline Scenario with_rounded_times(const ScenarioBundle& bundle, Overrides overrides = {}) {
   overrides.sets.emplace_back("format=5");
   Scenario scenario = resolve_bundle(bundle, overrides).scenario;
-  scenario.format = kScenarioFormat;
+  scenario.waivers = {};
   scenario.control = {.records_loads = scenario.seed % 2 == 1, .period = 3 * scenario.time.epoch};
   // Every other endpoint keeps the earlier FQ-CoDel, which stored results need.
   for (size_t at = 0; at < scenario.endpoints.size(); at += 2) {
