@@ -222,6 +222,7 @@ describes the code as it was when the decision was made, and a later one may ove
 |---|---|
 | [Folders by subject, and the field's words](layout.md) | The folders of `src/`, and the words that the code uses |
 | [A manual that stands by itself](the-manual.md) | Which facts go in the manual, the reference and `src/` |
+| [A type for each message](a-type-for-each-message.md) | Messages that travelled as others, and what the search for needless code found |
 | [One translation unit a folder, for lint and the sanitizers](one-unit-a-folder.md) | Unity builds for lint and the sanitizers |
 | [A build in minutes, and a CI of a quarter of an hour](quick-builds-and-ci.md) | Unity builds for all, leased cores, and caches |
 
