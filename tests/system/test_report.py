@@ -13,8 +13,10 @@ from xml.etree import ElementTree
 import pytest
 from selenium.webdriver import ActionChains
 
+from support.offline import MS, send, stream, world
 from support.program import BAD_INPUT, DEGRADED, LATE, REPOSITORY
 from support.scenario import SHELL, background_load, endpoint, scenario
+from support.waiting import wait_until
 
 SVG = "{http://www.w3.org/2000/svg}"
 BLUE, PALE_BLUE, ORANGE, RED = "#0072b2", "#bfe0f5", "#e69f00", "#d55e00"
@@ -53,6 +55,24 @@ def drawn_values(svg, colour, attribute="fill"):
 
 def drawn_top(svg, colour, attribute="fill"):
     return max(drawn_values(svg, colour, attribute))
+
+
+COUNT_PURPLE_BARS = """
+const canvas = arguments[0].querySelector('canvas');
+const row = canvas.getContext('2d').getImageData(0, canvas.height / 2, canvas.width, 1).data;
+const isPurple = (x) => row[4 * x] > row[4 * x + 1] + 20;
+return [...Array(canvas.width).keys()].filter((x) => isPurple(x) && !isPurple(x - 1)).length;
+"""
+
+
+def test_the_plot_of_a_long_run_shows_every_brief_loss(skein, browser):
+    packets = stream("a", "v", 200 * MS, 300_000 * MS)
+    packets += stream("a", "v", 31_700 * MS, 300_000 * MS, 17_300 * MS, ttl=1)
+    open_report(
+        browser, send(skein, world(duration="300 s", time={"dilation": 0, "epoch": "100 ms"}), packets)
+    )
+    figure = browser.figure("Loss")
+    wait_until(lambda: browser.driver.execute_script(COUNT_PURPLE_BARS, figure) == 9, "a bar for each loss")
 
 
 def test_the_report_draws_what_the_tables_hold(skein, browser):

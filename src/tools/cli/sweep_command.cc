@@ -74,9 +74,11 @@ class SweepCommand final : public Command {
     } else if (status == ExitStatus::kIncomplete || status == ExitStatus::kOther) {
       fmt::print("some runs are not finished; the same command resumes the sweep\n");
     } else if (status == ExitStatus::kLate && options_.until_counted == 0) {
-      remark(
-          "some runs were late; --until-counted N tries them again, and a scenario's `tolerance` lets them "
-          "count\n");
+      const bool has_tolerance =
+          std::ranges::any_of(sweep.figures(), [](const RunFigures& run) { return run.errors.has_value(); });
+      remark("some runs were {}; --until-counted N tries them again{}\n",
+             has_tolerance ? "late or stalled" : "late",
+             has_tolerance ? "" : ", and a scenario's `tolerance` lets them count");
     }
     return status;
   }

@@ -149,6 +149,7 @@ Json Board::state() const {
           {"awaited", stage_ == Stage::kSaving ? Json(awaited_) : Json::array()},
           {"down", history_ ? Json(history_->endpoints_down()) : Json::array()},
           {"next_slot_ns", present ? Json(to_ns(sky_->next_slot(time_of(summary_)))) : Json()},
+          {"next_own_slots_ns", present ? Json(sky_->next_own_slots_ns(time_of(summary_))) : Json()},
           {"reel", present ? Json(*present) : Json()}};
 }
 
@@ -164,6 +165,7 @@ Json Board::scene() const {
           {"names", header.node_names},
           {"places", places},
           {"servers", sky_->servers()},
+          {"ground_links", sky_->ground_links()},
           {"carried", sky_->carried()},
           {"shells", shells}};
 }

@@ -58,9 +58,28 @@ std::vector<std::pair<uint32_t, uint32_t>> SkyFrames::carried() const {
   return pairs;
 }
 
-RunTime SkyFrames::next_slot(RunTime time) const {
-  const auto epoch = static_cast<uint64_t>(std::max(time, RunTime{}).time_since_epoch() / time_.epoch);
-  return network_.epoch_start(network_.calendar().slot_end(epoch));
+RunTime SkyFrames::next_slot(RunTime time) const { return next_slot(network_.calendar(), time); }
+
+RunTime SkyFrames::next_slot(const Calendar& grid, RunTime time) const {
+  return network_.epoch_start(grid.stretch_end(network_.epoch_at(std::max(time, RunTime{}))));
+}
+
+std::map<std::string, int64_t> SkyFrames::next_own_slots_ns(RunTime time) const {
+  std::map<std::string, int64_t> starts;
+  for (uint32_t dish = 0; dish < network_.endpoints(); ++dish) {
+    const Endpoint& endpoint = network_.scenario().endpoints[dish];
+    if (endpoint.settings.phase) starts[endpoint.name] = to_ns(next_slot(network_.grid_of(dish), time));
+  }
+  return starts;
+}
+
+std::vector<std::string> SkyFrames::ground_links() const {
+  std::vector<std::string> names;
+  for (uint32_t link = 0; link < network_.endpoints(); ++link) {
+    const NodeId node = network_.terminal_node(link);
+    if (network_.is_ground_link(node)) names.push_back(network_.name(node));
+  }
+  return names;
 }
 
 std::string SkyFrames::encode(int64_t reel) const {

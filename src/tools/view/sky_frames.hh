@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -15,10 +16,13 @@ class SkyFrames {
   const std::vector<Shell>& shells() const { return network_.constellation().shells(); }
   // The endpoints that have no satellite.
   std::vector<std::string> servers() const;
+  std::vector<std::string> ground_links() const;
   // The node of each endpoint that is on a satellite, and that satellite's.
   std::vector<std::pair<uint32_t, uint32_t>> carried() const;
   // When the next regular slot starts.
   RunTime next_slot(RunTime time) const;
+  // The same for each dish that has a phase of its own.
+  std::map<std::string, int64_t> next_own_slots_ns(RunTime time) const;
   // A reel is the frames that cover a few seconds. Returns the number of the one for `time`. It changes at
   // most once a second.
   int64_t reel_at(RunTime time) const { return time.time_since_epoch() / reel_; }
@@ -27,6 +31,8 @@ class SkyFrames {
   std::string encode(int64_t reel) const;
 
  private:
+  RunTime next_slot(const Calendar& grid, RunTime time) const;
+
   TimeSettings time_;
   double earth_radius_m_;
   Network network_;  // With no synthetic terminals and no events.

@@ -15,6 +15,9 @@ export function zoomAll(range) {
   for (const plot of overTime) plot.update(plot.spec);
 }
 
+/** @type {(colour: string) => (chart: any, series: number) => string} */
+const unlessEmpty = (colour) => (chart, series) => chart.data[series].some(Boolean) ? colour : 'transparent';
+
 /**
  * The series from back to front, each stacked one raised by those before it.
  * @param {Series[]} series
@@ -162,9 +165,9 @@ export class Plot {
       series: [
         {},
         ...stack(this.spec.series).map(({colour, stacked}) => ({
-                                         stroke: colour,
+                                         stroke: stacked ? unlessEmpty(colour) : colour,
                                          fill: stacked ? colour : undefined,
-                                         width: stacked ? 0 : 1.25,
+                                         width: stacked ? 1 : 1.25,  // An area may be under a pixel wide.
                                          points: {show: false},
                                        })),
       ],

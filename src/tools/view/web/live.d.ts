@@ -6,6 +6,8 @@ interface State {
   /** Changes when sky.bin does. Null until the scene is ready. */
   reel: number|null;
   next_slot_ns: number|null;
+  /** The same for each dish that has a phase of its own. */
+  next_own_slots_ns?: Record<string, number>|null;
   /** While it is `saving`, the hosts that do not answer. */
   awaited: string[];
   /** The endpoints that an event has taken down, or left with no gateway. */
@@ -24,6 +26,7 @@ interface Scene {
   places: [number, number][];
   /** The endpoints that have no satellite. */
   servers: string[];
+  ground_links: string[];
   carried: [number, number][];
   shells: {name: string, first: number, count: number}[];
 }

@@ -18,9 +18,11 @@ function lastChange(last, state) {
                               `handed over to ${last.to} ${when}${outage}`;
 }
 
-/** @type {(next: LinkNews['next'], state: State) => string} */
-function nextChange(next, {summary, next_slot_ns}) {
+/** @type {(next: LinkNews['next'], state: State, name: string) => string} */
+function nextChange(next, {summary, ...slots}, name) {
   if (!next) {
+    const own = new Map(Object.entries(slots.next_own_slots_ns ?? {}));
+    const next_slot_ns = own.get(name) ?? slots.next_slot_ns;
     const soon = next_slot_ns !== null && next_slot_ns < summary.duration_ns;
     return soon ? `Next slot in ${seconds(next_slot_ns - summary.time_ns)}.` : '';
   }
@@ -67,7 +69,7 @@ function flowNews(minute, state, areAllFollowed) {
  * @param {Scene} scene
  * @param {boolean} areAllFollowed Otherwise a pair without figures may be busy.
  */
-export function pairNews({from, to, minute}, state, {servers, carried, names}, areAllFollowed) {
+export function pairNews({from, to, minute}, state, {servers, ground_links, carried, names}, areAllFollowed) {
   const {hosts} = state.summary;
   const ends = [from, to].flatMap((name, end) => {
     const line = (/** @type {Node|string} */ words) => [html('li', {}, `${name}: `, words)];
@@ -77,12 +79,14 @@ export function pairNews({from, to, minute}, state, {servers, carried, names}, a
     const aboard = carried.find(([node]) => names[node] === name);
     if (aboard)
       return line(`on board of ${names[aboard[1]]}${state.down.includes(name) ? ', and down' : ''}.`);
+    if (ground_links.includes(name))
+      return line(`a ground link${state.down.includes(name) ? ', and down' : ''}.`);
     if (servers.includes(name) && state.down.includes(name))
       return line(html('b', {class: 'bad'}, `a server, and ${isLive(state) ? 'is' : 'was'} down.`));
     if (servers.includes(name)) return line('a server, with no satellite.');
     if (!minute) return [];
     const {last, next} = minute.news[end];
-    return line(`${lastChange(last, state)}. ${isLive(state) ? nextChange(next, state) : ''}`);
+    return line(`${lastChange(last, state)}. ${isLive(state) ? nextChange(next, state, name) : ''}`);
   });
   const when = isLive(state) ? '' : `At ${seconds(timeShown(state.summary))}: `;
   return [html('li', {}, when, ...flowNews(minute, state, areAllFollowed)), ...ends];
