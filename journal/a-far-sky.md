@@ -23,10 +23,27 @@ Only the first acts on `ground`, `highest` and `spread`. The other three were no
 | | `longest` | 22.0 | 0.20 |
 | Mainsail | `spread` | 12.2 | 0.06 |
 
-**What is still slower.** Under `sticky` and `longest` the time goes with the number of handovers, and so with dilation. Mainsail under `sticky` takes 1.7 s, of which over half is its 399 other endpoints choosing too.
-Dishes that avoid each other and have different phases never forget, and nor does a dish with its own phase or `avoid` under those two policies. They still go through every slot.
-So does `capacity`, under which each choice depends on all earlier ones. `starlink-gen1` with four endpoints takes 13 s, of which 60% goes on every satellite's ground track.
+## Other terminals' choices
+
+On Mainsail, over half of the time went on its 399 other endpoints choosing too. Now only the endpoint and its cell choose.
+
+`capacity` went through every slot with every terminal, on the guess that each choice depends on all others. But endpoints and cells get their places first, and choose as under `longest` unless that satellite is full.
+So where all of them would fit on one satellite, `for_endpoints_satellites` makes the policy `longest`. In seconds, from one run each on a busier machine. The answers are the same wherever both were run:
+
+| sky | policy | before | after |
+|---|---|---|---|
+| `starlink-gen1`, four endpoints | `capacity` | 18.4 | 0.13 |
+| Mainsail | `sticky` | 2.4 | 0.78 |
+| | `longest` | 4.4 | 0.61 |
+| | `capacity` | Not run | 0.56 |
+| | `capacity`, at 10 minutes | 7.5 | 0.11 |
+
+## What is still slower
+
+Under a policy that keeps its satellite, the time goes with the number of handovers, and so with dilation.
+Dishes that avoid each other and have different phases never forget, and nor does a dish with its own phase or `avoid` under such a policy. They still go through every slot.
+So does `capacity` where endpoints and cells could fill a satellite, as when they outnumber `max_terminals`: one can then turn another away at any time in the day. That takes as long as before, or without the other terminals if no cell has traffic.
 
 It relies on `Sgp4::fate_by`, by which an object that has failed stays failed.
 
-**Test.** `far_epoch_test.cc` compares it with every slot in turn, for each policy, with events, a cell, a track and dishes that choose for themselves.
+**Test.** `far_epoch_test.cc` compares it with every slot in turn, for each policy, with events, a cell, a track and dishes that choose for themselves. It does so for `capacity` with and without room.

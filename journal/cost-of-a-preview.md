@@ -43,3 +43,23 @@ An epoch with no path still places every satellite, to name the highest.
 
 `--step` at first built every slot on its way, and saved only a third. A slot that is stepped over needs no links and no routes: only the
 terminals' choices carry on to the next. A day now takes 14 s, or 2.1 with a row a minute; on the same machine it had taken 157.
+
+## Packets that are held
+
+`check` counted the steady queues of the first slots. So it missed what a long outage holds, and what piles up under a later fade. It also took a packet in a terminal's [long queue](long-queues.md) for 90 B, where runs show about 210. Obstructions hold nothing.
+
+It now adds the most that outages hold, and models one slot at the deepest point of up to eight events. Rehearsing as far as each would take as long as the run.
+In MB, for 2,000 terminals with queues of 2 MB and 400,000 packets a second, offline for 24 s. The sizes were fitted to these same runs:
+
+| | `check` before | after | the run's peak |
+|---|---|---|---|
+| Nothing held | 101 | 101 | 110 |
+| Held outages of 2 s | 122 | 288 | 328 |
+| Of 8 s | 140 | 1,074 | 1,122 |
+| Of 8 s, with queues of 20 kB | 139 | 335 | 383 |
+| Of 1 to 8 s | 140 | 324 | 328 |
+| From 5 s, links carry half of their load | 393 | 852 | 933 |
+| From 14 s to 20 s, a delay of 2 s | 101 | 181 | 218 |
+
+The first try gave 252 for the outage of 8 s. It counted all that an outage holds as soon as a rehearsal had passed its start, and it left out that those packets leave together, and so also need a packet's usual 145 B.
+The test is `MemoryCountsThePacketsThatAnOutageOrALaterFadeHolds`. Real packets are still left out, since `check` cannot know what applications send.

@@ -24,7 +24,7 @@ Offline with one worker, in seconds of the processor. Old and new ran in turns, 
 | Mainsail at scale 0.1, 1 s | 8.0, 10.4, 7.7, 9.8 | 9.7, 8.6, 9.5, 9.9 |
 | 300 `starlink` uplinks, each offered 20 Mbit/s for 6 s: 3.7 million packets | 0.69, 0.70, 0.57 | 1.90, 2.02, 2.13 |
 
-So lasting overload of long queues costs 0.3 µs more for each packet. One that is held also takes about twice the memory that `check` counts for it.
+So lasting overload of long queues costs 0.3 µs more for each packet. One that is held also takes about twice the memory, which [`check` counts](cost-of-a-preview.md#packets-that-are-held).
 
 ## Between hosts
 

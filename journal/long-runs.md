@@ -45,6 +45,20 @@ Work of over 100 MB reports its stage and share to the thread's `WorkWatch`. A h
 **The folder misses 5 s.** Saving and the disk alone come to 5.3 s. Of the 9.4 s, `packets.csv` took 2.9, the other tables and the report's reading of them 3.2, and digests and syncs 1.6.
 The packets are joined twice, once for the summary and once for the files. One pass would spare about 1.3 s, but `saved` would wait for the user's folder, which may be full, and on a cluster the two passes are on different machines. It was not built.
 
+### The folder again
+
+Two waits were then taken out, together: the report reads its large tables side by side, and the tables get their digests and syncs while it does. `packets.csv` and the report keep their bytes.
+A `fetch` of 50 million packets with another seed, in turns, on four cores of a busy guest:
+
+| | seconds |
+|---|---|
+| Before | 19.6, 16.7, 15.6. With a browser's test on the same cores, 18.7, 16.9, 15.7 |
+| After | 15.6, 14.6, 14.4. With that test, 14.7, 14.4, 16.4 |
+| Its 42 s of processor time, over four cores | 10.5 |
+| `dd` of as many bytes, synced; the same with `O_DIRECT` | 8.8; 4.2 |
+
+It was not timed on 32 cores again, and 5 s is still missed. This disk needs 3.6 to 4.2 s for the bytes alone, after 1.7 s of saving. Only a smaller `packets.csv`, or a folder that is not synced, would get under it, and users rely on both.
+
 ## Where the index lives
 
 | option | |

@@ -46,6 +46,18 @@ A store that filled during a run made it `degraded`. `rename(2)` from `/tmp` to 
 **Not taken.** Covering the home folder or the scenario's parent. A path that leads out of the scenario's folder is how runs share a cache on purpose.
 Two hosts of one run have separate layers even on one machine, since the kernel does not let two overlays share one.
 
+## The controller
+
+A controller ran outside the overlay. So one that kept what it had learnt in a file passed it to the next seed, and it did not see its own applications' files, as it does under `skein run`.
+
+| option | verdict |
+|---|---|
+| Start it in the endpoints' sandbox | It would lose the machine's network, and an offline run has no sandbox |
+| Always its own overlay | It would still not see its applications' files |
+| **Its own mount namespace, with copies of the sandbox's overlay mounts, or new overlays if there are none** | Built, in `apps/sandbox/outsider.cc` |
+
+Scratch files are now kept once the controller has ended too, since it may write last. The price is that an offline sweep with a controller needs user namespaces or root. Two tests in `test_sweep_scratch.py` failed before.
+
 ## Other programs' files in the temporary folders
 
 **Found by** CI. A sweep's test failed on what another test had in `/tmp` just then: a file on a FUSE mount gave `EIO` when it was copied, and a FUSE mount was taken for a file.

@@ -57,6 +57,20 @@ A run of 20 s with a steady ping was frozen whole, six times for 0.7 s, which is
 
 For a steady sender that does not stall, the share of time is about the share of packets, so the rule adds little there.
 
+### Stalls with no packet in flight
+
+That left a wrong answer. A run of 5 s with two pings was frozen for 0.7 s between them. No packet was late, so it was even `valid`, and it counted under a tolerance of 30 ms for 2%.
+
+| option | against |
+|---|---|
+| Making such a run `late` | Nearly every run on a guest has some gap, and the limit would be a guess |
+| Each second's longest gap, in `waits.csv` | Several stalls in a second count as one, and their overlap with packets or other hosts is unknown |
+| A row for each gap of 2 ms or more, in `stalls.csv` (chosen) | A crowded host wrote 855 in 16 s. Earlier releases' results have none, so no tolerance excuses their lateness any more |
+
+The guess above, that recording them changes verdicts, was wrong: the verdict leaves out those under 1 s.
+A stall counts as a packet in flight would have, for its time beyond `error`. That is held to `share` of the run, and of its packets' span, whatever the verdict. The frozen run now has 13.4%, and is tried again.
+Only hosts with endpoints count. A stall of an application's core alone is still not seen.
+
 ## The record of attempts
 
 The first idea was to read attempts back from the results that are set aside. A try that its hosts cut short leaves no folder, and so would not be there. Each run has a small file of its attempts instead, keyed by their ids, so a try that is recovered after a crash is not listed twice.
@@ -70,4 +84,4 @@ The record costs an ordinary sweep nothing that can be seen: 60 tiny runs took 6
 
 ## Tests
 
-No test can time a stall on a busy machine. `test_until_counted.py` therefore edits an offline result into a late one, and `judging_test.cc` has each rule at its limit.
+No test can time a stall on a busy machine. `test_until_counted.py` therefore edits an offline result into a late one, and `judging_test.cc` has each rule at its limit. Both plant a stall in `stalls.csv`.
