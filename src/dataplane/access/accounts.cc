@@ -10,9 +10,9 @@ void Accounts::enter(Entry& entry) noexcept {
   if (!is_fleet(entry.to)) recorder_.write(entry);
 }
 
-void Accounts::address(RealPacket& packet, NodeId to) noexcept {
-  packet.entry.to = to;
-  recorder_.write(packet.entry);
+void Accounts::enter_for_fleet(Entry entry, NodeId member) noexcept {
+  entry.to = member;
+  recorder_.write(entry);
 }
 
 RealHandle Accounts::admit(RealPool& pool, Entry entry) noexcept {

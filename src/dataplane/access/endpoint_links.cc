@@ -42,22 +42,28 @@ EndpointLinks::EndpointLinks(Setup setup)
 void EndpointLinks::enter(RealHandle packet) {
   packet->node = packet->entry.from;
   packet->reached = packet->time = packet->entry.sent;
+  const bool has_epoch =
+      !is_abandoned_ && before_their_epochs_.empty() && measure_until(packet->time + Nanos{1});
+  if (is_fleet(packet->entry.to))
+    setup_.accounts.enter_for_fleet(packet->entry, has_epoch ? receiver_of(packet->entry) : kNoNode);
   if (is_abandoned_) return lose(*packet);
-  if (before_their_epochs_.empty() && measure_until(packet->time + Nanos{1}))
-    return offer_up(std::move(packet));
+  if (has_epoch) return offer_up(std::move(packet));
   before_their_epochs_.push_back(std::move(packet));
 }
 
+NodeId EndpointLinks::receiver_of(const Entry& entry) {
+  if (!is_fleet(entry.to)) return entry.to;
+  return member_for(setup_.network, *cursor_.at(entry.sent).slot, entry.to, entry.from);
+}
+
 void EndpointLinks::lose(RealPacket& packet) const {
-  if (is_fleet(packet.entry.to)) setup_.accounts.address(packet, kNoNode);
+  if (is_fleet(packet.entry.to)) packet.entry.to = kNoNode;
   setup_.accounts.drop(packet, Fate::kHostLost);
 }
 
 void EndpointLinks::offer_up(RealHandle packet) {
   const Entry& entry = packet->entry;
-  if (is_fleet(entry.to))
-    setup_.accounts.address(*packet,
-                            member_for(setup_.network, *cursor_.at(entry.sent).slot, entry.to, entry.from));
+  packet->entry.to = receiver_of(entry);
   if (const Detail refusal = refusal_at_entry(entry); refusal != Detail::kNone)
     return setup_.accounts.drop(*packet, Fate::kNoLink, refusal);
   if (entry.too_big && setup_.network.meet_on_ground(entry.from, entry.to) &&
