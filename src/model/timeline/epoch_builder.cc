@@ -17,6 +17,11 @@ uint32_t add_limiter(Epoch& epoch, const Limiter& limiter) {
   return static_cast<uint32_t>(epoch.limiters.size() - 1);
 }
 
+// An event that is over leaves no trace, so the digest does not show whether it has been forgotten.
+uint32_t add_unless_usual(Epoch& epoch, const Limiter& limiter, uint32_t usual) {
+  return limiter == epoch.limiters[usual] ? usual : add_limiter(epoch, limiter);
+}
+
 void impair(Epoch& epoch, uint32_t link, const BucketChanges::Settings& settings) {
   const Link& ends = epoch.slot->links[link];
   for (const uint32_t way : {link, epoch.slot->find_link(ends.to, ends.from)}) {
@@ -186,7 +191,7 @@ void EpochBuilder::apply_rate_events(Epoch& epoch) const {
       if (network_.is_router(last)) gateways.insert(last);
     } else if (other == kNoNode) {
       epoch.limiter_of_satellite[index_of(node)] =
-          add_limiter(epoch, satellite_limiter(known(), number_, node));
+          add_unless_usual(epoch, satellite_limiter(known(), number_, node), kUsualSatellite);
     } else {
       set_laser_link(epoch, node, other);
     }
@@ -207,8 +212,8 @@ void EpochBuilder::set_laser_link(Epoch& epoch, NodeId a, NodeId b) const {
   const uint32_t link = slot_->find_link(a, b);
   if (link == kNoSuchLink) return;
   const BucketChanges::Settings settings = isl_settings(known(), number_, a, b);
-  epoch.limiter_of_link[link] = epoch.limiter_of_link[slot_->find_link(b, a)] =
-      add_limiter(epoch, Limiter::of(settings.bucket, 1, limiter_end(network_, settings.end_epoch)));
+  epoch.limiter_of_link[link] = epoch.limiter_of_link[slot_->find_link(b, a)] = add_unless_usual(
+      epoch, Limiter::of(settings.bucket, 1, limiter_end(network_, settings.end_epoch)), kUsualIsl);
   impair(epoch, link, settings);
 }
 

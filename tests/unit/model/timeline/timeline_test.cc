@@ -55,6 +55,28 @@ TEST(Timeline, MovesChangeNoEpochsDigest) {
     ASSERT_EQ(cursor.at(plain.start).digest, plain.digest) << "in epoch " << index_of(plain.id);
 }
 
+// Any change may forget them, and a replay does not make its changes in the run's own steps.
+TEST(Timeline, ForgettingEventsThatAreOverChangesNoEpochsDigest) {
+  for (const std::string_view subject : {R"(node = "s/3/4")", R"(link = ["s/3/4", "s/3/5"])", R"(node = "g")",
+                                         R"(node = "a")", R"(group = "u")"}) {
+    const Network network{parse(kStarlink, fmt::format(R"(
+      gateways = [{{ name = "g", lat = 48, lon = 2 }}]
+      endpoints = [{{ name = "a", lat = 50, lon = 0 }}]
+      terminals = [{{ name = "u", count = 20, lat_range = [-50, 50] }}]
+      time.epoch = "5 s"
+      duration = "100 s"
+      events = [{{ at = "5 s", until = "10 s", {}, rate = "5 Mbit/s" }}]
+    )",
+                                                       subject))};
+    Timeline timeline{network, {.held_from = 1}};
+    EpochCursor cursor{timeline};
+    timeline.place_from(17, std::vector<HostId>(network.satellites(), HostId{1}));
+    timeline.release({});
+    for (const Epoch& plain : first_epochs(network, 19))
+      EXPECT_EQ(cursor.at(plain.start).digest, plain.digest) << subject << ", epoch " << index_of(plain.id);
+  }
+}
+
 TEST(Timeline, AStaggerHoldsUpNeitherTheStartNorACursor) {
   const Network network{parse(kStarlink)};
   Timeline timeline{network, {.stagger = std::chrono::hours{1}}};
