@@ -7,11 +7,10 @@ install(CODE "execute_process(COMMAND \"${PROJECT_SOURCE_DIR}/packaging/man-page
 install(FILES "${man_page}" DESTINATION "${CMAKE_INSTALL_MANDIR}/man1")
 install(FILES packaging/skein.bash RENAME skein DESTINATION "${CMAKE_INSTALL_DATADIR}/bash-completion/completions")
 install(DIRECTORY packaging/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN "*.service")
-# The manual links to them, so it has a copy.
-foreach(folder "${CMAKE_INSTALL_DATADIR}/skein" "${CMAKE_INSTALL_DOCDIR}")
-  install(DIRECTORY examples presets DESTINATION "${folder}" USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
-endforeach()
-install(DIRECTORY docs licences DESTINATION "${CMAKE_INSTALL_DOCDIR}")
+# The manual and the examples' pages link to each other, so it has a copy, and only that has the pages.
+set(as_they_are USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY examples presets DESTINATION "${CMAKE_INSTALL_DATADIR}/skein" ${as_they_are} PATTERN "*.md" EXCLUDE)
+install(DIRECTORY docs examples licences presets DESTINATION "${CMAKE_INSTALL_DOCDIR}" ${as_they_are})
 set(other_pages README.md CHANGELOG.md bench/README.md bench/validation/README.md)
 foreach(page IN LISTS other_pages)
   cmake_path(GET page PARENT_PATH folder)

@@ -48,7 +48,7 @@ def prefix(tmp_path):
 
 
 def test_the_installed_manuals_links_resolve(prefix):
-    pages = list((prefix / "share/doc").rglob("*.md"))
+    pages = list(prefix.rglob("*.md"))
     assert pages and [link for page in pages for link in links(page) if not resolves(page, link)] == []
 
 
