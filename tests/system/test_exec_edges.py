@@ -42,7 +42,7 @@ def test_unread_input_holds_up_neither_a_signal_nor_a_hang_up(skein, number, sta
 def test_a_hang_up_is_passed_on_unless_it_is_ignored(skein, prefix, status):
     skein.wait_for_run_time(skein.start_run(scenario(duration="600 s")), 0.1)
     script = "trap 'exit 41' HUP; trap 'exit 42' TERM; echo ready; while :; do sleep 0.05; done"
-    skein.prefix = prefix
+    skein.prefix = ["env", "--default-signal=HUP", *prefix]  # The tests themselves may be under nohup.
     guest = skein.start("exec", "london", "--", "sh", "-c", script)
     wait_until(lambda: guest.stdout, "the command")
     guest.signal(signal.SIGHUP)
