@@ -131,21 +131,15 @@ std::vector<EventPair> successions(std::span<const WrittenEvent> events) {
     if (!written.is_settled) order.push_back(&written);
   }
   std::ranges::stable_sort(order, {}, [](const WrittenEvent* written) { return written->event->at; });
-  constexpr size_t kSettings = 10;
+  constexpr size_t kSettings = Event::kBucketSettings + 2;
   std::map<std::vector<std::string>, std::array<const WrittenEvent*, kSettings>> latest;
   std::vector<EventPair> pairs;
   for (const WrittenEvent* written : order) {
     const Event& event = *written->event;
-    const std::array<bool, kSettings> sets{event.rate_for(Direction::kUp).has_value(),
-                                           event.rate_for(Direction::kDown).has_value(),
-                                           event.rain_mm_h.has_value(),
-                                           event.queue.has_value(),
-                                           event.burst_bytes.has_value(),
-                                           event.loss.has_value(),
-                                           event.delay.has_value(),
-                                           event.down,
-                                           event.management.has_value(),
-                                           !event.handover_to.empty()};
+    std::array<bool, kSettings> sets{};
+    std::ranges::copy(event.bucket_settings(), sets.begin());
+    sets[Event::kBucketSettings] = event.down;
+    sets.back() = !event.handover_to.empty();
     auto& of_subject = latest[subject_of(event)];
     for (size_t setting = 0; setting < kSettings; ++setting) {
       if (!sets[setting]) continue;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -358,6 +359,18 @@ struct Event {
   std::optional<double> rain_mm_h;
   Nanos ramp{0};  // How long its rates, rain, loss and delay take to come.
 
+  // Which of a bucket's settings it gives.
+  static constexpr size_t kBucketSettings = 8;
+  std::array<bool, kBucketSettings> bucket_settings() const {
+    return {rate_for(Direction::kUp).has_value(),
+            rate_for(Direction::kDown).has_value(),
+            rain_mm_h.has_value(),
+            queue.has_value(),
+            burst_bytes.has_value(),
+            loss.has_value(),
+            delay.has_value(),
+            management.has_value()};
+  }
   bool changes_buckets() const {
     return alters_rate(Direction::kUp) || alters_rate(Direction::kDown) || queue || burst_bytes ||
            management || loss || delay;

@@ -9,22 +9,11 @@
 namespace skein {
 namespace {
 
-auto settings_of(const Event& event) {
-  return std::array{event.rate_for(Direction::kUp).has_value(),
-                    event.rate_for(Direction::kDown).has_value(),
-                    event.rain_mm_h.has_value(),
-                    event.queue.has_value(),
-                    event.burst_bytes.has_value(),
-                    event.loss.has_value(),
-                    event.delay.has_value(),
-                    event.management.has_value()};
-}
-
 // Removes the events with no end, each of whose settings a later one had replaced before `epoch`.
 void forget_replaced(const Network& network, uint64_t epoch, std::vector<PlannedEvent>& events) {
   const bool endpoints_move = std::ranges::any_of(network.scenario().endpoints,
                                                   [](const Endpoint& each) { return !each.track.empty(); });
-  using InForce = std::array<const PlannedEvent*, std::tuple_size_v<decltype(settings_of({}))>>;
+  using InForce = std::array<const PlannedEvent*, Event::kBucketSettings>;
   std::map<std::tuple<NodeId, NodeId, std::string, double, double, double>, InForce> subjects;
   std::vector<bool> is_kept(events.size(), true);
   for (const PlannedEvent& planned : events) {
@@ -37,7 +26,7 @@ void forget_replaced(const Network& network, uint64_t epoch, std::vector<Planned
     is_kept[static_cast<size_t>(&planned - events.data())] = false;
     InForce& newest =
         subjects[{planned.node, planned.other, area.group, area.lat_deg, area.lon_deg, area.radius_m}];
-    const auto sets = settings_of(event);
+    const auto sets = event.bucket_settings();
     for (size_t setting = 0; setting < sets.size(); ++setting) {
       if (sets[setting] &&
           (newest[setting] == nullptr || newest[setting]->first_epoch <= planned.first_epoch))
