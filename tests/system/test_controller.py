@@ -57,6 +57,16 @@ def assert_replays_without_it(skein, result, *options):
     assert skein("replay", result.folder, "--json", *options, expect=FINISHED).json()["identical"]
 
 
+def test_the_view_has_an_endpoint_on_board_where_its_satellite_is(skein):
+    time, endpoints = {"dilation": 30, "epoch": "100 ms"}, [{"name": "camera", "satellite": "s/0/2"}]
+    settings = ring(duration="3 s", routing=controller(skein), time=time, endpoints=endpoints)
+    seen = views(skein.run(settings, "--offline"))
+    for view in seen:
+        place = {key: view["nodes"][2][key] for key in ("lat", "lon", "altitude_m")}
+        assert view["terminals"] == [{"name": "camera", **place, "satellite": "s/0/2"}]
+    assert seen[0]["terminals"] != seen[1]["terminals"]
+
+
 def test_answers_hold_at_their_times_and_replay(skein):
     routing = controller(
         skein, "answer = {1: CLOSE, 3: REOPEN}.get(number, {})", period="500 ms", lag="200 ms"

@@ -77,6 +77,13 @@ def test_an_event_puts_loss_and_delay_on_a_link_on_the_ground(skein, subject, wa
     assert 70 < sum(row["detail"] == "loss" for row in during) < 125
 
 
+def test_explain_blames_no_terminal_for_loss_between_satellites(skein):
+    settings = rings(skein, "a,b,loss\n0,12,100 %\n3,12,\n")
+    result = send(skein, settings, stream("a", "b", 100 * MS, 100 * MS))
+    told = skein("explain", result.folder, result.packets[0]["id"]).stdout
+    assert "Dropped at s/0/0" in told and "1 hop (no_link, loss): a link's random `loss` took it" in told
+
+
 def test_a_bad_row_is_refused_with_its_line(skein):
     settings = rings(skein, "a,b\n0,1\ns/0/1,s/0/12\n")
     for command in ("check", "run"):

@@ -35,6 +35,14 @@ def checked(skein, settings, *options):
     return json.loads(skein("check", skein.write(settings), "--json", *options).stdout)
 
 
+def test_the_summary_that_a_run_prints_is_that_of_its_folder(skein):
+    path = skein.write(town({**DOWN, "model": "web", "think": "1 s"}, duration="2 s"))
+    printed = skein("run", path, "--offline", "--hosts", "2", "--json", "--out", "result").json()
+    written = json.loads((skein.folder / "result" / "summary.json").read_text())
+    assert written["users"][0]["objects"] > 0
+    assert {key: printed.get(key) for key in written} == written
+
+
 @pytest.mark.parametrize("direction, mbps, ends", [("down", 20, "va"), ("up", 10, "av")])
 def test_bulk_users_fill_a_cell_with_little_loss_and_real_packets_wait_behind_them(
     skein, direction, mbps, ends

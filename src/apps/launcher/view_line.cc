@@ -88,9 +88,12 @@ class ViewWriter {
   }
 
   void add_terminal(uint32_t terminal) {
-    add_place(quoted(network_.terminal_node(terminal)),
-              network_.terminal_site(terminal, index_of(view_.epoch.id)).position);
-    const NodeId satellite = slot_.satellite_of[terminal];
+    const NodeId node = network_.terminal_node(terminal), carrier = network_.carrier_of(node);
+    const bool is_on_board = carrier != kNoNode;
+    add_place(quoted(node), is_on_board
+                                ? network_.router_position(carrier, view_.epoch.positions)
+                                : network_.terminal_site(terminal, index_of(view_.epoch.id)).position);
+    const NodeId satellite = is_on_board ? carrier : slot_.satellite_of[terminal];
     fmt::format_to(out(), R"(,"satellite":{})",
                    satellite == kNoNode ? "null" : routers_[index_of(satellite)].c_str());
   }

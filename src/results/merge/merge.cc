@@ -96,7 +96,7 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
   }
 
   Summary summary = summarize(sources, header, parts, std::move(packets));
-  summary.users = write_users(header, parts, folder);
+  summary.users = merge_users(header, parts, &folder);
   restore_host_states(summary, sources.saved_summary);
   if (selection.is_whole()) write_loads(header, parts, summary, folder);
   if (selection.has_all_packets() || selection.has_hops()) write_answers(header, parts, summary, folder);
@@ -111,8 +111,10 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
 Summary merge_summary(const ResultSources& sources) {
   const std::vector<Part> parts = read_parts(sources.parts);
   const RunHeader header = header_of(sources, parts);
-  return summarize(sources, header, parts,
-                   tally_packets(sources, header, parts, nullptr, Selection::excerpt()));
+  Summary summary =
+      summarize(sources, header, parts, tally_packets(sources, header, parts, nullptr, Selection::excerpt()));
+  summary.users = merge_users(header, parts, nullptr);
+  return summary;
 }
 
 }  // namespace skein

@@ -1,6 +1,7 @@
 #include "results/merge/users_table.hh"
 
 #include <map>
+#include <optional>
 
 #include "base/csv_writer.hh"
 #include "base/text.hh"
@@ -36,13 +37,16 @@ std::vector<UserEntry> describe_users(const Scenario& scenario) {
   return entries;
 }
 
-std::vector<UserSummary> write_users(const RunHeader& header, std::span<const Part> parts,
-                                     const std::filesystem::path& folder) {
+std::vector<UserSummary> merge_users(const RunHeader& header, std::span<const Part> parts,
+                                     const std::filesystem::path* folder) {
   if (header.user_entries.empty()) return {};
-  OutputFile file(folder / "users.csv");
-  file.write(
-      "second,entry,sent,received,marked,found_lost,goodput_bytes,timeouts,round_trips,round_trips_ns,"
-      "objects_begun,objects,objects_ns,video_bps_sum,stalls,stalled_ns\n");
+  std::optional<OutputFile> file;
+  if (folder) {
+    file.emplace(*folder / "users.csv")
+        .write(
+            "second,entry,sent,received,marked,found_lost,goodput_bytes,timeouts,round_trips,round_trips_ns,"
+            "objects_begun,objects,objects_ns,video_bps_sum,stalls,stalled_ns\n");
+  }
 
   using Tallies = std::map<std::pair<uint32_t, uint32_t>, UserTally>;
   const auto add_up = [](const std::vector<Written<UserSecond>>& records) {
@@ -60,7 +64,7 @@ std::vector<UserSummary> write_users(const RunHeader& header, std::span<const Pa
                  tally.stalls, tally.stalls_ms * 1'000'000);
       sums[place.second] += tally;
     }
-    file.write(rows);
+    if (file) file->write(rows);
   };
   merge_table<UserSecond>(
       parts, [](const UserSecond& one) { return one.second; }, add_up, take);

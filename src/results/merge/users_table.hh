@@ -12,8 +12,8 @@ namespace skein {
 // For a run's header.
 std::vector<UserEntry> describe_users(const Scenario& scenario);
 
-// Writes users.csv, if the run had any such entries, and returns their sums.
-std::vector<UserSummary> write_users(const RunHeader& header, std::span<const Part> parts,
-                                     const std::filesystem::path& folder);
+// The sums of the run's entries that have users. If there are any, and a folder, it writes users.csv there.
+std::vector<UserSummary> merge_users(const RunHeader& header, std::span<const Part> parts,
+                                     const std::filesystem::path* folder);
 
 }  // namespace skein

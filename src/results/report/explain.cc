@@ -73,18 +73,19 @@ std::string outcome(const ResultTable& packet) {
     return "Lost (host_lost, unconfirmed): no host's surviving records say how it ended. It may have "
            "arrived.\n";
   const int64_t sent = packet.integer("sent_ns"), due = packet.integer("due_ns");
+  const std::string hops = packet.text("hops") + (packet.text("hops") == "1" ? " hop" : " hops");
   if (packet.text("fate") != "delivered")
-    return fmt::format("Dropped{} after {} and {} hops ({}{}): {}.\n",
-                       packet.has("node") ? " at " + packet.text("node") : "", ms(due - sent),
-                       packet.text("hops"), packet.text("fate"),
-                       packet.has("detail") ? ", " + packet.text("detail") : "", cause_of_loss(packet));
+    return fmt::format("Dropped{} after {} and {} ({}{}): {}.\n",
+                       packet.has("node") ? " at " + packet.text("node") : "", ms(due - sent), hops,
+                       packet.text("fate"), packet.has("detail") ? ", " + packet.text("detail") : "",
+                       cause_of_loss(packet));
   const int64_t released = packet.integer("released_ns"), jitter = packet.integer_or_zero("jitter_ns"),
                 lag = packet.integer_or_zero("lag_ns");
   const int64_t error = released - due + lag;
   const auto share = [](int64_t span, std::string_view what) {
     return fmt::format("{:>14}  {}\n", ms(span), what);
   };
-  return fmt::format("Delivered after {} and {} hops:\n", ms(released - sent + lag), packet.text("hops")) +
+  return fmt::format("Delivered after {} and {}:\n", ms(released - sent + lag), hops) +
          share(packet.integer("propagation_ns"), "propagation and fixed delays") +
          share(packet.integer("wait_ns") - jitter, "queueing and serialisation") +
          (jitter > 0 ? share(jitter, "access jitter") : "") +

@@ -52,7 +52,7 @@ std::string cause_of_loss(const ResultTable& packet) {
       {"eth0_down", "an application had taken the receiver's eth0 down"},
       {"eth0_mtu", "it was larger than the MTU that an application had given the receiver's eth0"},
       {"obstructed", "the terminal's satellite was behind one of its `obstructions`"},
-      {"loss", "the terminal's random `loss` took it"},
+      {"loss", "a link's random `loss` took it"},
       {"emulator", "skein itself had no room for it, which is no part of the model"}};
   const auto found = kCauses.find(packet.text(packet.has("detail") ? "detail" : "fate"));
   return found == kCauses.end() ? "no more is recorded" : std::string(found->second);
