@@ -210,6 +210,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Do sixteen machines carry more than eight?](sixteen-machines.md) | Not these guests, whose stalls add up |
 | [Features on separate machines](features-on-separate-machines.md) | Whether those of 0.5.0 give one answer there |
 | [Every run behind the figures for several hosts](runs-between-machines.md) | Every run behind the figures for several hosts, with its stolen time |
+| [Checking release 0.5.0 from outside](check-of-0.5.0.md) | A fresh clone, both packages, and the stores and examples of earlier releases |
 | [Release 0.5.0 against 0.4.0 and the first working version](figures-of-0.5.0.md) | Every run behind the manual's figures for one machine |
 | [Release 0.4.2 against 0.4.1](figures-of-0.4.2.md) | Sharding on one machine, true link rates, real time, and a whole Mainsail |
 | [Release 0.4.1 against 0.4.0](figures-of-0.4.1.md) | Sharding on one machine, and a small loss in real time |
