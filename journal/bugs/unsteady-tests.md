@@ -198,6 +198,8 @@ The first guess was the audit of lost frames, which `unrecorded_after_ns` waits 
 | `test_the_users_of_a_lost_host_start_anew_on_the_others` | In loose order, a host stood still for 0.8 s of the one second that was judged: 93 objects, against a limit of 150 | The median of the last five seconds has that limit |
 | `test_a_burst_of_skeins_own_work_is_not_put_down_to_other_work` | Other work, and a hypervisor that took 15% of the core, cost more in 3 s than the burst's 0.1 s. The blame was right | The run is only the burst's second, and the burst is twice as long. Its thread is still only 30% busy |
 
+`test_ping_follows_the_published_curve` failed with no such help, at two tests to a core. For 2 s the median release was 0.22 ms late, against 0.04 to 0.11 ms otherwise, and ping was 0.55 ms off. It now runs alone, with the same limit of 0.5 ms.
+
 **Tests that could miss their moment.**
 - The test of a host's loss in the wait for a controller skipped if it came too late, and passed before the fix that it was written for. The controller now kills the host itself, once the scenario is stored, and cannot outlive the wait. Without that fix it fails 6 times in 6.
 - The test of a move after a stop skipped if the move was agreed late. It now has the longest epoch, 10 s, and a light load under which only the paused host stands out. A miss would take a stall of about 8 s, and fails.

@@ -20,6 +20,7 @@ def test_path_gives_the_published_round_trips(skein, tmp_path, station, outage_s
 
 
 @pytest.mark.timing
+@pytest.mark.alone  # On shared cores, two late releases can use up the 0.5 ms.
 def test_ping_follows_the_published_curve(skein, tmp_path):
     result = skein.run(hypatia.write_scenario(tmp_path, dilation=10))
     for station in ["dalian", "saint-petersburg"]:
