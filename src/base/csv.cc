@@ -264,6 +264,7 @@ void CsvReader::check_width(size_t width, bool has_line_end) {
   // Between spaces an empty cell leaves no trace, so those after it move left.
   const bool may_be_shifted = lacks_column && separator_ == ' ';
   if ((may_be_cut || may_be_shifted) && short_row_.empty()) {
+    short_line_ = row_line_;
     short_row_ = fmt::format("line {} has {} of the {} values, and {}", row_line_, width, header_width_,
                              may_be_shifted ? "spaces do not show which are missing; part them with commas"
                                             : "no ending, so it may be cut short; complete or remove it");
@@ -490,7 +491,9 @@ double CsvReader::number_in(std::string_view written, size_t column) {
 }
 
 void CsvReader::fail(std::string_view problem) const {
-  throw InputError(fmt::format("{}: {}", origin(), problem));
+  // A row that is cut or shifted is the likelier cause of whatever is wrong with its cells.
+  const bool is_short = !short_row_.empty() && short_line_ == row_line_;
+  throw InputError(fmt::format("{}: {}{}", origin(), problem, is_short ? ". Also, " + short_row_ : ""));
 }
 
 }  // namespace skein

@@ -148,6 +148,7 @@ class CsvReader {
   size_t sure_total_line_ = 0;            // Of any row whose label can mean nothing else.
   bool has_row_above_ = false;
   std::string short_row_;  // The message about the first row whose cells may be cut or shifted.
+  size_t short_line_ = 0;  // That row's.
   std::vector<std::string> short_lines_;  // Of rows that end before a column that is read.
   std::vector<std::string> hash_lines_;   // Of rows that start with # and have every column.
 };

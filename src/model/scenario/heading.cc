@@ -105,4 +105,18 @@ std::optional<Heading> read_heading(std::string_view heading, std::string_view n
   return Heading{unit, unit && (!read.unit || read.unit == unit)};
 }
 
+std::string why_no_quantity(std::string_view cell, std::string_view heading,
+                            const std::optional<Quantity>& unit, Dimension dimension) {
+  if (unit && unit->dimension != dimension && !parse_quantity(cell))
+    return fmt::format("the unit in {} does not fit that column; it needs a unit of its own kind, or none",
+                       excerpt(heading));
+  const std::string place = fmt::format("{} under {}", excerpt(cell), excerpt(heading));
+  if (cell.find(',') != std::string_view::npos && !is_digit(cell.back()))
+    return place + " has a comma beside a unit; write a decimal point, or move the unit to the heading";
+  if (cell.find("\u00a0") != std::string_view::npos || cell.find("\u202f") != std::string_view::npos)
+    return place + " has a no-break space; remove it";
+  return fmt::format("{} needs a unit, there or in brackets in the heading; write {}", place,
+                     how_to_write(dimension));
+}
+
 }  // namespace skein

@@ -19,4 +19,8 @@ struct Heading {
 // "delay_µs", "delayMs" or "Delay (ms)".
 std::optional<Heading> read_heading(std::string_view heading, std::string_view name, const Range& range);
 
+// The message for a cell that gives no quantity of `dimension`. `unit` is its heading's.
+std::string why_no_quantity(std::string_view cell, std::string_view heading,
+                            const std::optional<Quantity>& unit, Dimension dimension);
+
 }  // namespace skein

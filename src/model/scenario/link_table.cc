@@ -150,8 +150,7 @@ class LinkTableReader {
     if (const std::optional<Quantity>& unit = units_[column]; !quantity && unit)
       quantity = Quantity{rows_.number(column) * unit->value, unit->dimension};
     if (!quantity || quantity->dimension != range.dimension) {
-      rows_.fail(fmt::format("{} under {} needs a unit, there or in brackets in the heading; write {}",
-                             excerpt(text), excerpt(rows_.heading(column)), how_to_write(range.dimension)));
+      rows_.fail(why_no_quantity(text, rows_.heading(column), units_[column], range.dimension));
     }
     if (quantity->value < limits_[column].first || quantity->value > limits_[column].second) {
       rows_.fail(fmt::format("{} under {} is not from {} to {}; check its unit", excerpt(text),
@@ -191,7 +190,8 @@ std::optional<std::string> numbered_satellite(std::span<const ShellSpec> shells,
 LinkTable parse_link_table(InputFile& file, std::span<const ShellSpec> shells) {
   const std::string_view word = first_word(file);
   if (word.empty()) return {file.name};
-  const bool names_a_satellite = std::ranges::all_of(word, is_digit) || word.find('/') != std::string::npos;
+  const bool names_a_satellite =
+      std::ranges::all_of(word, is_digit) || (word.find('/') != std::string::npos && is_digit(word.back()));
   return LinkTableReader{file, shells, !names_a_satellite}.read();
 }
 

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/errors.hh"
+#include "base/json_entries.hh"
 #include "base/text.hh"
 
 namespace skein {
@@ -65,9 +66,12 @@ MapFile parse_map_png(const InputFile& file) {
 MapFile parse_map_json(const InputFile& file) {
   using nlohmann::json;
   constexpr size_t kMostBytes = 32'000'000;
-  const json whole = file.bytes.size() > kMostBytes
-                         ? json{}
-                         : json::parse(plain_text(file.bytes, file.name), nullptr, false);
+  if (file.bytes.size() > kMostBytes)
+    refuse_map(file, fmt::format("this passes a map's limit of {} MB", kMostBytes / 1'000'000));
+  if (file.bytes.starts_with("\xFF\xD8"))
+    refuse_map(file, "this is a JPEG; give the map as it was first saved, in PNG or JSON");
+  const std::string_view text = plain_text(file.bytes, file.name);
+  const json whole = trimmed(text).starts_with('{') ? parse_json(text, file.name) : json{};
   // Protocol buffers' JSON has either spelling.
   const auto find = [](const json& object, const char* camel, const char* snake) -> const json* {
     if (object.contains(camel)) return &object[camel];

@@ -33,6 +33,17 @@ std::optional<RunTime> time_of_state(std::string_view file_name) {
   return ns && *ns >= 0 && Nanos{*ns} < std::chrono::days{365} ? std::optional{run_time(*ns)} : std::nullopt;
 }
 
+// Each file has only what has changed, so one that is passed over would leave wrong routes from then on.
+void check_state_name(const std::filesystem::path& file) {
+  const std::string name = file.filename().string();
+  const std::string proper =
+      name.substr(0, name.find_first_not_of("0123456789", kStatePrefix.size())).append(kStateSuffix);
+  std::error_code unknown;
+  if (time_of_state(proper) && !exists(file.parent_path() / proper, unknown))
+    throw InputError(fmt::format("{} would be left out; unpack it or rename it as {}, or remove it",
+                                 file.string(), proper));
+}
+
 // Its last two numbers are interfaces, which follow from the nodes.
 std::optional<std::array<uint32_t, 3>> nodes_of_state(std::string_view line) {
   if (std::ranges::count(line, ',') != 4) return std::nullopt;
@@ -155,7 +166,10 @@ std::optional<std::string> join_forwarding_state(const std::filesystem::path& pa
   };
   std::error_code error;
   if (is_directory(path, error)) {
-    for (const auto& entry : std::filesystem::directory_iterator{path, error}) add(entry.path());
+    for (const auto& entry : std::filesystem::directory_iterator{path, error}) {
+      add(entry.path());
+      check_state_name(entry.path());
+    }
     if (files.empty()) {
       throw InputError(
           fmt::format("the folder {} has no file like fstate_0.txt; name a table, or one of "

@@ -160,8 +160,7 @@ std::optional<double> TimedTable::value_in(std::string_view text, size_t column)
       quantity && other && quantity->dimension == other->dimension ? *other : columns_[column].range;
   last_dimension_ = range.dimension;
   if (!quantity || quantity->dimension != range.dimension) {
-    fail(fmt::format("{} under {} needs a unit, there or in brackets in the heading; write {}", excerpt(text),
-                     excerpt(reader_.heading(column)), how_to_write(range.dimension)));
+    fail(why_no_quantity(text, heading(column), units_[column], range.dimension));
   }
   if (quantity->value < amount(range.least) || quantity->value > amount(range.most)) {
     fail(fmt::format("{} under {} is not from {} to {}; {}", excerpt(text), excerpt(reader_.heading(column)),
