@@ -1,8 +1,19 @@
 # Slow links share one thread
 
-**Symptom.** 64 downloads of 31 Mbit/s each are `late` on 16 cores, with 97% of their packets or more, while 14 cores are idle. At twice or three times that rate they are `valid`. [The release's timing](../figures-of-0.5.0.md) found it, on the lowest step of a ladder.
+**Symptom.** 64 downloads of 2 Gbit/s in all were `late` on 16 cores, with 97% of their packets or more, while 14 cores were idle. At two or three times that rate they could be `valid`. [The release's timing](../figures-of-0.5.0.md) found it, on the lowest step of a ladder.
 
-**Cause.** `edge_threads_wanted` gives one thread, unsteered, to terminals whose rates add up to 2 Gbit/s or less. It assumes that they are few, and rarely full at once. That thread carries about 65,000 packets a second, which downloads of 0.5 Gbit/s already make. Release 0.4.0 has the same ceiling.
+**Cause.** `edge_threads_wanted` gave one thread, unsteered, to terminals whose rates added up to 2 Gbit/s or less. It assumes that they are few, and rarely full at once. That thread carries about 65,000 packets a second, which downloads of 0.5 Gbit/s already make. Release 0.4.0 has the same ceiling.
 
-**Fix.** None yet. The verdict is right, and the replay finds no difference. A lower threshold would steer small scenarios too, which adds 0.1 ms to their round trips, and steering [cannot be switched on during a run](../a-million-real-packets.md) without root.
-The next thing to time is a rule that counts the endpoints as well as their rates, where `--cores` leaves cores idle.
+**The threshold is now 1 Gbit/s.** Two plans took turns above it, for 5 s with seeds 9301 to 9303. The hypervisor took 0.7 to 1.1 s from each run of the first seed, 0.1 to 0.5 s from the second's, and at most 0.01 s from the third's.
+
+| plan | Gbit/s | threads, with the worker | real packets late, % | `valid` |
+|---|---|---|---|---|
+| A thread for each 750 Mbit/s | 1.5 | 3 | 6.4, 8.2, 0 | 1 of 3 |
+| | 2 | 4 | 3.6, 0.30, 0 | 1 of 3 |
+| **At least four, as a fast link gets** | 1.5 | 5 | 1.9, 0.034, 0 | 2 of 3 |
+| | 2 | 5 | 1.4, 0.076, 0.003 | 2 of 3 |
+
+Eight terminals of 200 Mbit/s that only ping are now steered too. Their p99 error went from 20 to 34 µs in a quiet pair of runs, and from 147 to 113 in a noisy one.
+
+**Fix.** None yet for full links of 0.5 to 1 Gbit/s in all. The verdict there is right. A lower threshold would give four threads and steering to a scenario with only three default terminals, and steering [cannot be switched on during a run](../a-million-real-packets.md) without root.
+The next thing to time is a rule that counts the endpoints as well as their rates.

@@ -1,4 +1,4 @@
-"""Endpoints whose rates add up to 2 Gbit/s or less get one thread, however many cores are idle."""
+"""Endpoints whose rates add up to 1 Gbit/s or less get one thread, however many cores are idle."""
 
 import os
 
@@ -15,7 +15,7 @@ def test_many_slow_downloads_keep_time(skein):
     flows = range(64)
     download = "iperf3 --client server{} --reverse --time 2"
     settings = scenario(
-        terminal={"up_rate": "31 Mbit/s", "down_rate": "31 Mbit/s"},
+        terminal={"up_rate": "15 Mbit/s", "down_rate": "15 Mbit/s"},
         gateways=[{"name": "gateway", "lat": 50, "lon": 9}],
         endpoints=[{"name": f"server{n}", "gateway": "gateway"} for n in flows]
         + [{"name": f"user{n}", "lat": 50, "lon": 8 - n / 10} for n in flows],

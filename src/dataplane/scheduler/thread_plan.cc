@@ -38,13 +38,13 @@ unsigned builders_needed(const Network& network) {
 // If applications filled every terminal's link. One flow's sends cannot be shared out, so a fast link needs
 // threads that have little else to do. See journal/a-million-real-packets.md.
 unsigned edge_threads_wanted(const Scenario& scenario, unsigned hosts) {
-  constexpr double kBpsForOne = 2e9, kBpsPerThread = 750e6, kFastBps = 500e6, kForAFastLink = 4;
+  constexpr double kBpsForOne = 1e9, kBpsPerThread = 750e6, kFastBps = 500e6, kLeastIfSeveral = 4;
   const TerminalRates rates = terminal_rates(scenario);
   const double bps = rates.total_bps / hosts;
   // A few slow links are rarely full at once, and are served sooner without steering.
-  const double threads = bps > kBpsForOne ? std::ceil(bps / kBpsPerThread) : 1;
+  if (bps <= kBpsForOne && rates.fastest_bps <= kFastBps) return 1;
   return static_cast<unsigned>(
-      std::clamp<double>(threads, rates.fastest_bps > kFastBps ? kForAFastLink : 1, kMaxWorkers));
+      std::clamp<double>(std::ceil(bps / kBpsPerThread), kLeastIfSeveral, kMaxWorkers));
 }
 
 // Each share costs time however little it carries, so past four they go by the threads that are set aside.

@@ -235,6 +235,7 @@ TEST(ThreadPlan, ManySlowLinksGetWhatOneFastLinkDoes) {
     return std::tuple{plan.edge_shares, plan.io_threads, plan.steers};
   };
   EXPECT_EQ(plan_for(4, 16), std::tuple(1U, 1U, false));
+  EXPECT_EQ(plan_for(6, 16), std::tuple(4U, 4U, true));
   EXPECT_EQ(plan_for(15, 16), std::tuple(4U, 4U, true));
   EXPECT_EQ(plan_for(100, 16), std::tuple(8U, 12U, true));
   EXPECT_EQ(plan_for(100, 2), std::tuple(1U, 0U, true));
