@@ -196,6 +196,7 @@ describes the code as it was when the decision was made, and a later one may ove
 | [Checking the promises from outside](checking-from-outside.md) | Probes and a checker that do not trust the result |
 | [Studies from the manual alone](studies-from-the-manual.md) | Links, weather, devices, sweeps and Python, tried as a new user would |
 | [Checking the promises on separate machines](promise-checks.md) | Three checks on separate machines under faults, and what each found |
+| [Checking the promises with 0.5.0's features in use](promises-with-every-feature.md) | 96 trials of faults and features together, and two bugs |
 | [Studies of routes and background users, from the manual alone](studies-of-the-network.md) | Each feature beside an answer worked out apart from skein, and the three faults found |
 | [Catching a leaked or twice-freed packet](packet-audit.md) | How the sanitizer builds catch a packet that is leaked or freed twice |
 | [Tests that can catch the mistakes of work on speed](tests-for-speed-work.md) | Dense windows, full frames and pinned digests, and the planted faults that they caught |
