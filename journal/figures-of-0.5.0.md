@@ -77,3 +77,54 @@ The first row is [a bug in the plan of threads](bugs/slow-links-share-one-thread
 | 0.5.0, 400,000 web users for 20 s | All three | `valid`, `late`, `late` | | 0.011, 0.78, 0.32 | 0.02, 4.0, 2.8 |
 
 These runs of Mainsail were not replayed, and which application failed was not kept. The web users' replays found no difference.
+
+## Third guest: noisy, and then quiet
+
+0.5.0 is 88f5d0b, and the seeds are 9301 to 9303. Time ran out before 0.5.0's third turn. Each seed gave one digest, and no replay found a difference. The runs that compared plans of threads are on [that bug's page](bugs/slow-links-share-one-thread.md).
+
+| | hosts | 0.5.0 | stolen | 0.4.0 | stolen |
+|---|---|---|---|---|---|
+| Halyard at 4 | 1 | 31.2, 37.9 | 43, 19 | 25.5, 32.1, 90.4 | 77, 46, 0.2 |
+| | 4 | 25.0, 67.8 | 66, 0.4 | 19.2, 30.3, 55.7 | 103, 14, 0 |
+| | 8 | 20.7, 59.8 | 102, 0.3 | 17.1, 22.9, 37.2 | 106, 21, 0 |
+| Mainsail at 0.4 | 1 | 31.6, 125.6 | 92, 0.5 | 24.9, 48.2, 115.2 | 161, 22, 0.1 |
+| | 4 | 30.3, 89.7 | 96, 0.3 | 19.5, 35.9, 65.8 | 215, 20, 0.3 |
+| | 8 | 25.5, 70.7 | 124, 0.2 | 20.4, 25.9, 50.0 | 159, 50, 0.1 |
+
+On the second guest, one host of Mainsail had been 13% slower than 0.4.0 in the only quiet pair. Here the quiet runs went the other way by 9%, so no loss is shown, and none is ruled out.
+
+| run | verdicts | thousand real packets/s | late, % | µs a packet | stolen |
+|---|---|---|---|---|---|
+| 0.5.0, 64 downloads at 4 Gbit/s | `late`, `valid` | 408, 518 | 18, 0 | 15.0, 8.1 | 2.3, 0 |
+| At 6 | `late`, `valid` | 473, 715 | 37, 0.011 | 15.4, 8.5 | 4.3, 0 |
+| 0.4.0, at 0.25 | `valid`, `late`, `valid` | 34, 34, 34 | 0.011, 0.50, 0 | 52, 54, 27 | 0.06, 0.01, 0 |
+| 0.5.0, the web users | `valid`, `valid` | | 0.055, 0, of releases | | 0.84, 0.02 |
+
+## Fourth guest: a whole Mainsail, and a controller
+
+Only 0.5.0 ran, at 06bcf21. No replay found a difference.
+
+| run | seed | verdict | thousand real packets/s | late | p99 error, µs | stolen |
+|---|---|---|---|---|---|---|
+| 64 downloads at 1 Gbit/s, on 2 threads | 9303 | `late` | 61 | 98, of real packets | 37,363 | 0 |
+| At 6, with 11.3 µs a packet | 9303 | `late` | 681 | 0.55, of real packets | 619 | 0.06 |
+| Mainsail at 0.02 for 120 s | 9401 | `late` | 377 | 0.028 / 0.121 | 487 | 1.4 |
+| | 9402 | `valid` | 404 | 0.038 / 0.083 | 485 | 0.21 |
+| | 9403 | `late` | 388 | 0.022 / 0.132 | 469 | 0.17 |
+
+**The hypervisor does not explain the last row, or the second.** Mainsail's threads were 60% busy, and its real packets are at the verdict's limit on a quiet guest too. Scale 0.01 was not run again.
+
+`bench/controller_load.py` then ran for 190 s on 8 cores, while Mainsail's three replays had the other 24. None of 189 answers or 1,900 epochs was late. It was `usable`, with 0.35% of releases and 8 of 17,356 real packets late, and its replay passed.
+
+## Beside the aims
+
+| | aim | measured |
+|---|---|---|
+| Halyard's honest load | Scale 2.5 | Missed: 1.6 |
+| Mainsail with three seeds | Scale 0.1 | Missed: one seed of three at 0.02 |
+| Real packets a second | 1 million | Missed: 712,000, in two runs of four |
+| Thread time for one | 8 µs | Missed: 8.1 at best |
+| Four local hosts over one; eight | 0.8; 0.68 | Missed: 0.70 to 0.75; 0.56 to 0.61 |
+| 400,000 web users | `valid` | In three runs of five, and in all that lost under 1 s |
+| A controller of 12,000 satellites | An hour | Not shown: 190 s |
+| The large sky's start | 3 s | Met: 1.9 to 2.8 s |
