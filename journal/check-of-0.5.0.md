@@ -16,7 +16,7 @@ At commit 512206c:
 | `scripts/test`, on two cores | 25 minutes: 2 of unit tests, 2 of seeds and 20 of system tests | one failure |
 
 - **The failure was the test's.** The tests ran under `nohup`, so the test of a hang-up inherited an ignored SIGHUP, which `skein exec` rightly left ignored. It now resets the signal first, and asserts what it did before.
-- **The quick tests were not quick.** 92 tests of 3 s or more were missing from `durations.txt`, and 39 of its lines named no test. Judged by the times of their files, the 92 took 1,090 of the 1,680 s that system tests ran. They are now listed. Nothing keeps the list current but `--note-durations`.
+- **The quick tests were not quick.** 92 tests of 3 s or more were missing from `durations.txt`, and 39 of its lines named no test. Judged by the times of their files, the 92 took 1,090 of the 1,680 s that system tests ran. They are now listed, and the command took 10 minutes at 52eec13, at a load of 9 to 13. One test failed then, of a Python controller in a sweep. Nothing keeps the list current but `--note-durations`.
 
 ## The packages
 
@@ -53,8 +53,9 @@ The inputs were then deleted. Commit 52eec13, which has the one migration of sce
 | 0.3.0, b367377 | 35 | 644 of 644 | 182 | 1 with a cell |
 | 0.3.1, d84b045 | 35 | 644 of 644 | 180 | 1 with an overloaded fair cell, only in its digest |
 | 0.4.0, 47f0170 | 34 | 625 of 625 | 175 | 0 |
+| 0.4.1, 17816e8 | 34 | 625 of 625 | 175 | 0 |
 
-The changelog has a changed answer for traced delays and for both kinds of cell. `skein path` differs for two or three traces of each release from 0.2.0 on.
+The changelog has a changed answer for traced delays and for both kinds of cell. `skein path` differs for two or three traces of each release from 0.2.0 to 0.4.0.
 The changelog lacked one cause, which is that a link with no rate shows no path.
 Sweeps resumed with no run repeated, but for that of 0.1.0, which is refused as the changelog says.
 
@@ -63,5 +64,5 @@ Sweeps resumed with no run repeated, but for that of 0.1.0, which is refused as 
 Its examples ran unchanged: Halyard at scale 0.002, the video call's study with `--short`, and the container from a root that held only BusyBox.
 So did its manual's commands, but for those that need other machines, podman, or changes to the system.
 
-- `tcp.toml` and `transports.toml` name CUBIC, which this machine does not allow in a namespace. They are refused with that cause and the `sysctl` line, and the changelog has the step under 0.4.1. The transports' study fails its CUBIC runs alike, and goes on with the rest. It was stopped after four of those.
+- `tcp.toml` and `transports.toml` name CUBIC, which this machine does not allow in a namespace. They are refused with that cause and the `sysctl` line, and the changelog has the step under 0.4.1. The transports' study fails its CUBIC runs alike, and goes on with the rest. It was stopped after four finished runs.
 - The sweep in that manual shows 0.97% lost under `spread`, and 0.5.0 gives 0.83%. That looked like a changed answer, but 0.4.0 itself gives 0.83%.
