@@ -39,6 +39,12 @@ enum class Flaw : uint8_t {
 
   kWrongGrid,
   kReservedName,
+  kIdleSetting,
+
+  kMissingStep,
+  kRoutesOfAnotherTime,
+  kTimeForSatellite,
+  kBlackForNoData,
 };
 
 // The rules that give a scenario another meaning than it would have without them.

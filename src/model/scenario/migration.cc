@@ -108,6 +108,7 @@ std::vector<FormatStep> format_steps(int own) {
          fmt::format("changes: one to a group or a region waits for its terminals' whole queues, as in every "
                      "scenario of format {}; set format = {} for it to hold sooner",
                      own, kScenarioFormat)}}},
+      {8, {kIdleSetting, kMissingStep, kRoutesOfAnotherTime, kTimeForSatellite, kBlackForNoData}},
   };
 }
 

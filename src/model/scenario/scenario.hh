@@ -404,7 +404,7 @@ struct TimeSettings {
   }
 };
 
-inline constexpr int kScenarioFormat = 7;  // The latest.
+inline constexpr int kScenarioFormat = 8;  // The latest.
 
 struct Scenario {
   int format = kScenarioFormat;
