@@ -8,7 +8,6 @@ namespace skein {
 namespace {
 
 SatellitePair ends_of(const LinkPair& pair) { return std::minmax({NodeId{pair.a}, NodeId{pair.b}}); }
-LinkPair pair_of(SatellitePair ends) { return {index_of(ends.first), index_of(ends.second)}; }
 
 std::vector<SatellitePair> sorted_ends(const std::vector<LinkPair>& pairs) {
   std::vector<SatellitePair> ends(pairs.size());
@@ -64,6 +63,9 @@ void LaserLinks::look_back(const Calendar& calendar, uint64_t epoch) {
 void LaserLinks::choose_partners(OrbitTime first, OrbitTime last) {
   const Constellation& constellation = network_.constellation();
   partners_ = constellation.link_pairs_at(last);
+  std::vector<LinkPair> across = partners_;
+  std::erase_if(across, [](const LinkPair& pair) { return !pair.cross_plane; });
+  cross_plane_ = sorted_ends(across);
   while (last > first) {
     last = constellation.last_pairing(last - Nanos{1});
     const std::vector<SatellitePair> then = sorted_ends(constellation.link_pairs_at(last));
@@ -83,8 +85,10 @@ bool LaserLinks::holds(const LinkPair& pair, const Sky& sky, uint64_t epoch) con
 void LaserLinks::add_own(const Sky& sky, uint64_t epoch) {
   std::vector<SatellitePair> linked = sorted_ends(found_);
   const auto add = [&](SatellitePair ends) {
-    if (std::ranges::binary_search(linked, ends) || !holds(pair_of(ends), sky, epoch)) return false;
-    found_.push_back(pair_of(ends));
+    const LinkPair pair{index_of(ends.first), index_of(ends.second),
+                        std::ranges::binary_search(cross_plane_, ends)};
+    if (std::ranges::binary_search(linked, ends) || !holds(pair, sky, epoch)) return false;
+    found_.push_back(pair);
     return true;
   };
   for (const LinkPlan::Listed& listed : network_.link_plan().pairs()) {
@@ -95,13 +99,13 @@ void LaserLinks::add_own(const Sky& sky, uint64_t epoch) {
 
   std::erase_if(found_, [&](const LinkPair& pair) {
     const auto order = orders->find(ends_of(pair));
-    return order != orders->end() && order->second.was_off;
+    return order != orders->end() && order->second.was_off && !order->second.is_ready(epoch);
   });
   linked = sorted_ends(found_);
   // A controller's answers have passed check_room(), but those that a replay reads may not have.
   OrderRoom room{network_.satellites()};
   for (const auto& [ends, order] : *orders) {
-    if (order.is_on && order.ready_epoch <= epoch && room.fits(ends) && add(ends)) room.take(ends);
+    if (order.is_ready(epoch) && room.fits(ends) && add(ends)) room.take(ends);
   }
 }
 

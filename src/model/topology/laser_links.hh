@@ -31,6 +31,8 @@ class LaserLinks {
   std::vector<double> cross_plane_limit_;
   // Those that the grids have had all through the time that a link takes to be set up.
   std::vector<LinkPair> partners_;
+  // The grids' pairs between planes, in order. They keep their limit of latitude, whoever else names them.
+  std::vector<SatellitePair> cross_plane_;
   std::optional<std::pair<OrbitTime, OrbitTime>> paired_at_;
   // Satellites' positions at the start of each earlier stretch within that time.
   std::map<uint64_t, std::vector<Vec3>> earlier_;

@@ -154,15 +154,22 @@ const LinkPlan::Listed* LinkPlan::find(SatellitePair ends) const {
   return found != pairs_.end() && found->ends == ends ? &*found : nullptr;
 }
 
-// A link that has ended sends what it still holds at the rate that it had.
-LinkPlan::Settings LinkPlan::settings(SatellitePair ends, uint64_t epoch) const {
+// A link that has ended sends what it still holds at the rate that it had. One that the grid or a controller
+// gives after its row has the usual rate.
+LinkPlan::Settings LinkPlan::settings(SatellitePair ends, uint64_t epoch,
+                                      const StandingOrders& orders) const {
   const Listed* const listed = unusual_pairs_.empty() ? nullptr : find(ends);
   if (listed == nullptr) return {};
   const Spell* const spell = listed->latest(epoch);
   const Spell* const next = spell == nullptr ? listed->spells.data() : spell + 1;
   const uint64_t next_epoch = spell == &listed->spells.back() ? UINT64_MAX : next->first_epoch;
   if (spell != nullptr && epoch < spell->end_epoch) return {spell->rate_bps, spell->loss, spell->end_epoch};
-  return {spell == nullptr || listed->is_in_grid ? 0 : spell->rate_bps, 0, next_epoch};
+  const StandingOrders::Link* const order = orders.find(ends);
+  if (spell == nullptr || listed->is_in_grid ||
+      (order != nullptr && (order->is_ready(epoch) || order->last_ended > spell->end_epoch)))
+    return {.end_epoch = next_epoch};
+  return {spell->rate_bps, 0,
+          order != nullptr && order->is_on ? std::min(next_epoch, order->ready_epoch) : next_epoch};
 }
 
 std::vector<std::string> doubtful_links(const Network& network) {

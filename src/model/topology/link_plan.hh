@@ -10,6 +10,7 @@
 namespace skein {
 
 class Network;
+struct StandingOrders;
 
 // Two satellites, in ascending order.
 using SatellitePair = std::pair<NodeId, NodeId>;
@@ -53,7 +54,7 @@ class LinkPlan {
   // Those to which some row gives a rate or a loss.
   const std::vector<SatellitePair>& unusual_pairs() const { return unusual_pairs_; }
   const Listed* find(SatellitePair ends) const;
-  Settings settings(SatellitePair ends, uint64_t epoch) const;
+  Settings settings(SatellitePair ends, uint64_t epoch, const StandingOrders& orders) const;
   // The epochs in which a link is ready or ends, in order.
   const std::vector<uint64_t>& cuts() const { return cuts_; }
   uint32_t most_at_once() const { return most_at_once_; }

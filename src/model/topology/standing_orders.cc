@@ -35,11 +35,18 @@ StandingOrders StandingOrders::after(const SkyOrders& orders, uint64_t epoch, ui
   for (const SkyOrders::Link& order : orders.links) {
     Link& link = all[std::minmax(order.a, order.b)];
     if (order.is_on && link.is_on) continue;
-    link = {order.is_on, link.was_off || !order.is_on, ready_epoch};
+    link = {order.is_on, link.was_off || !order.is_on, ready_epoch,
+            link.is_on && link.ready_epoch < epoch ? epoch : link.last_ended};
     if (order.is_on && next.cuts.back() < ready_epoch) next.cuts.push_back(ready_epoch);
   }
   next.links = std::make_shared<Links>(std::move(all));
   return next;
+}
+
+const StandingOrders::Link* StandingOrders::find(SatellitePair ends) const {
+  if (!links) return nullptr;
+  const auto found = links->find(ends);
+  return found == links->end() ? nullptr : &found->second;
 }
 
 }  // namespace skein

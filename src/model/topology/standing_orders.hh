@@ -15,14 +15,20 @@ struct StandingOrders {
 
   struct Link {
     bool is_on = false;
-    bool was_off = false;  // Then neither the grid nor a table gives the link any more.
+    bool was_off = false;  // Then only an order gives the link.
     uint64_t ready_epoch = 0;
+    uint64_t last_ended = 0;  // The epoch in which an order last ended the link that another had made.
+
+    bool is_ready(uint64_t epoch) const { return is_on && ready_epoch <= epoch; }
   };
   using Links = std::map<SatellitePair, Link>;
   using Terminals = std::vector<SkyOrders::Terminal>;  // In order, and each with a satellite.
 
   // With those that hold from `epoch` on top.
   StandingOrders after(const SkyOrders& orders, uint64_t epoch, uint64_t setup_epochs) const;
+
+  // Null if no order has named it.
+  const Link* find(SatellitePair ends) const;
 
   // Each is null until an order names one.
   std::shared_ptr<const Links> links;

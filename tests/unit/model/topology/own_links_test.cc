@@ -221,5 +221,45 @@ TEST(OwnLinks, OrdersStandUntilTheyAreReplaced) {
                                 "on 24: 2 23", "on 24: 1 2 23"));
 }
 
+TEST(OwnLinks, NeitherARowNorAnOrderLiftsTheGridsLimitOfLatitude) {
+  const Network network{load_bundle({{"scenario.toml", R"(
+    time.dilation = 0
+    isl.links = "l.csv"
+    [[shells]]
+    name = "p"
+    altitude = "780 km"
+    inclination = 84
+    planes = 6
+    per_plane = 12
+    pattern = "star"
+    cross_plane_max_lat = 60
+  )"},
+                                     {"l.csv", "a,b,rate\np/0/3,p/1/3,1 Mbit/s\n"}})};
+  Timeline timeline{network, {.held_from = 1}};
+  EpochCursor cursor{timeline};
+  for (const uint64_t epoch : {1, 2}) {
+    timeline.order_from(epoch, {{{node(network, "p/0/0"), node(network, "p/1/0"), epoch == 2},
+                                 {node(network, "p/0/9"), node(network, "p/1/9"), epoch == 2}},
+                                {}});
+  }
+  timeline.release({});
+  const Epoch& epoch = cursor.at(network.epoch_start(2));
+  EXPECT_NE(link_between(network, epoch, "p/0/0", "p/1/0"), kNoSuchLink);
+  EXPECT_EQ(link_between(network, epoch, "p/0/3", "p/1/3"), kNoSuchLink);
+  EXPECT_EQ(link_between(network, epoch, "p/0/9", "p/1/9"), kNoSuchLink);
+}
+
+TEST(OwnLinks, AnOrderedLinkDoesNotInheritTheRateOfAnEndedRow) {
+  const Network network{with_table("a,b,until,rate\n0,2,100 ms,8 Mbit/s\n")};
+  const auto rate_in = [&](const Calendar& calendar, uint64_t epoch) {
+    return isl_settings({network, calendar}, epoch, NodeId{0}, NodeId{2}).bucket.rate_bps;
+  };
+  const Calendar made = network.calendar().with_orders(3, {{{NodeId{0}, NodeId{2}}}, {}});
+  const Calendar ended = made.with_orders(5, {{{NodeId{0}, NodeId{2}, false}}, {}});
+  EXPECT_EQ(rate_in(network.calendar(), 3), 8e6);
+  EXPECT_EQ(rate_in(made, 3), network.scenario().isl.rate_bps);
+  EXPECT_EQ(rate_in(ended, 5), network.scenario().isl.rate_bps);
+}
+
 }  // namespace
 }  // namespace skein
