@@ -181,6 +181,76 @@ def test_a_failure_is_a_black_hole_until_routes_converge(ring, table, key):
     assert "routes converge only at 0.26 s" in ring.skein("explain", result.folder, lost[0]["id"]).stdout
 
 
+@pytest.mark.parametrize("table, key", [("events", "at"), ("changes", "known")])
+def test_a_cut_fibre_is_a_black_hole_both_ways_until_routes_converge(ring, table, key):
+    ring.settings["gateways"].append({"name": "h", "lat": 0, "lon": 93})
+    ring.settings["pops"] = [{"name": "P", "lat": 0, "lon": 90}]
+    ring.settings["endpoints"].append({"name": "v", "pop": "P"})
+    ring.settings[table] = [{key: "20 ms", "at": "100 ms", "link": ["g", "v"], "down": True}]
+    ring.route(convergence="160 ms")
+    result = ring.send(stream("a", "v", MS, 400 * MS) + stream("v", "a", MS, 400 * MS), hosts=2)
+    lost = [row for row in result.packets if row["fate"] == "no_link"]
+    assert [row["sent_ns"] // MS for row in lost if row["from"] == "v"] == list(range(100, 260))
+    # Those that were on their way down as routes changed are lost too.
+    assert 160 <= sum(row["from"] == "a" for row in lost) <= 168
+    for ends in ["av", "va"]:
+        paths = [row["path"] for row in ring.path(*ends)]
+        assert ">g>" in paths[4] and ">h>" in paths[13]
+        assert all("routes have yet to converge" in path for path in paths[5:13])
+
+
+def test_a_satellites_traffic_chooses_its_gateway_as_routes_do(ring):
+    ring.settings["gateways"].append({"name": "h", "lat": 0, "lon": 180})
+    ring.settings["traffic"] = [{"from": ring[2], "to": "gateway", "rate": "8 Mbit/s", "size": "100 B"}]
+
+    def share_lost():
+        synthetic = ring.skein.run(ring.settings, "--offline", expect=VALID).summary["synthetic"]
+        return synthetic["no_link"] / synthetic["offered"]
+
+    ring.route(weights=[(0, ring[3], "g", "inf")])
+    assert share_lost() == 0
+    ring.route(convergence="200 ms")
+    ring.settings["events"] = [{"at": "100 ms", "node": "g", "down": True}]
+    assert share_lost() == pytest.approx(0.53, abs=0.05)
+
+
+def test_path_gives_the_reasons_of_a_way_to_a_fleet(ring):
+    ring.settings["endpoints"].append({"name": "cache", "satellite": "r/*"})
+    ring.settings["events"] = [{"at": "200 ms", "node": "a", "down": True}]
+    member = ring.path("a", "cache")[0]["path"].split(">")[-1]
+    assert [row["next"] for row in ring.path("a", "cache", "--format", "why")] == [ring[0], member, ""]
+    ring.route(next_hops=[(0, ring[1], member, ring[0], 1)])
+    assert [row["next"] for row in ring.path("a", "cache", "--format", "why")] == [ring[0], member, ""]
+
+
+@pytest.mark.parametrize("split", ["flow", "packet"])
+@pytest.mark.parametrize("fork", ["tie", "shares"])
+def test_load_along_a_path_fills_it_where_routes_split(ring, fork, split):
+    ring.settings["isl"] = {"rate": "10 Mbit/s", "queue": "20 ms"}
+    ring.settings["traffic"] = [{"along": ["a", "far"], "busy": "125 %", "size": "100 B"}]
+    if fork == "tie":
+        ring.route(metric="hops", equal_cost=True, split=split)
+    else:
+        ring.route(next_hops=[(0, ring[0], "far", ring[1], 2), (0, ring[0], "far", ring[-1], 3)], split=split)
+    packets = [Packet(port * MS, "a", "far", 100, src_port=port) for port in range(200, 300)]
+    result, shared = ring.send(packets), ring.send(packets, hosts=3)
+    assert result.summary["synthetic"]["digest"] == shared.summary["synthetic"]["digest"]
+    met = sum(row["fate"] == "queue_full" or row["wait_ns"] > 15 * MS for row in result.packets)
+    # Only the fuller of two unequal ways is that busy.
+    assert 45 < met < 75 if (fork, split) == ("shares", "packet") else met == 100
+
+
+@pytest.mark.parametrize("equal_cost", [False, True])
+@pytest.mark.parametrize("way", [1, -1])
+def test_the_balancer_sees_the_load_where_ties_put_it(ring, way, equal_cost):
+    ring.settings |= {"duration": "800 ms", "isl": {"rate": "10 Mbit/s"}, "record": {}}
+    ring.settings["endpoints"] = [{"name": f"e{at}", "satellite": f"r/0/{at}"} for at in range(12)]
+    ring.route(metric="hops", equal_cost=equal_cost, split="packet", balance=True, period="100 ms")
+    pairs = [("e11", "e5"), (f"e{(11 + way) % 12}", f"e{(11 + 2 * way) % 12}")]
+    result = ring.send([packet for ends in pairs for packet in stream(*ends, 1_250_000, 800 * MS)])
+    assert {row["fate"] for row in result.packets if row["sent_ns"] > 500 * MS} == {"delivered"}
+
+
 def test_ping_feels_a_detour_and_a_live_failure_on_three_hosts_and_the_run_replays(skein, ring):
     ring.route(weights=[(0, ring[0], ring[1], 100_000)], convergence="200 ms")
     log = skein.folder / "pings"

@@ -144,7 +144,7 @@ class Dispatcher {
   const EngineSetup& setup_;
   BufferPool& buffers_;
   RealPool& real_pool_;
-  SplitKeys keys_{buffers_, real_pool_, setup_.network.satellites()};
+  SplitKeys keys_{buffers_, real_pool_, setup_.demand.connections(), setup_.network.satellites()};
   RealExits& real_exits_;
   unsigned worker_;
   EpochCursor& cursor_;

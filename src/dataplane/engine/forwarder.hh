@@ -86,7 +86,8 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   }
 
   Parts my_;
-  SplitKeys keys_{my_.pools.buffers, my_.pools.real, my_.setup.network.satellites()};
+  SplitKeys keys_{my_.pools.buffers, my_.pools.real, my_.setup.demand.connections(),
+                  my_.setup.network.satellites()};
   ForkChooser fork_chooser_;
   const Epoch* epoch_ = nullptr;
   const Slot* slot_ = nullptr;

@@ -29,7 +29,7 @@ void Ingress::route(RealHandle packet) {
 
   const NodeId satellite =
       owner_of(setup_.network, *slot, packet->node, slot->column_of[index_of(packet->entry.to)],
-               [&] { return split_key_of(packet->entry); });
+               [&] { return split_key_of(setup_.demand.connections(), packet->entry); });
   unsigned worker = 0;
   if (satellite != kNoNode) {
     const HostId host = slot->host_of[index_of(satellite)];

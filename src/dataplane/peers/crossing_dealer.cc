@@ -86,7 +86,8 @@ void CrossingDealer::deal_by_routes(PackedCrossings packets, const Slot& slot) {
       const uint32_t column = slot.column_of[index_of(setup_.demand.flow(read.flow(at)).to)];
       const Course course{router_at(network, run.entry_point), column, read.hops(at)};
       const NodeId satellite = owner_of(network, slot, course.node(), column, [&] {
-        return synthetic_split_key(read.flow(at), read.time(at) - read.age(at), course, network.satellites());
+        return synthetic_split_key(setup_.demand.connections(), read.flow(at), read.time(at) - read.age(at),
+                                   course, network.satellites());
       });
       shares.push_back(share_number(satellite == kNoNode ? 0 : slot.worker_of[index_of(satellite)], false));
     }

@@ -124,7 +124,7 @@ void HandoverPolicy::survey_links(const Network& network, const Slot& slot, Sky&
   if (network.scenario().handover.policy != Kind::kGround) return;
   GroundRoutes routes{ways_off_the_sky(network.scenario())};
   find_ground_routes(network, slot, routes);
-  sky.km_to_ground = std::move(routes.km);
+  sky.km_to_ground = routes.narrow_km();
 }
 
 size_t HandoverPolicy::prune(const Patch& patch, std::span<uint32_t> candidates) const {

@@ -49,7 +49,7 @@ void Columns::assign(const Sky& sky, Slot& slot, ThreadPool& pool) {
   std::fill_n(slot.column_of.begin(), routers, RouteTable::kUnreachable);
   size_t column = 2;
   if (only_to_ != kNoNode) {
-    const NodeId router = router_of(network_, slot, only_to_);
+    const NodeId router = last_router(network_, slot, only_to_);
     if (network_.pop_of(only_to_) != nullptr) {
       slot.ground_routes[slot.ground_routes_of[network_.terminal_of(only_to_)]].column = 1;
     } else if (router != kNoNode) {

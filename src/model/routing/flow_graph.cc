@@ -3,7 +3,7 @@
 #include <map>
 #include <queue>
 
-#include "model/routing/course.hh"
+#include "model/routing/route_spread.hh"
 #include "model/routing/sweep_graph.hh"
 
 namespace skein {
@@ -175,26 +175,14 @@ Spread FlowGraph::route(const Commodity& commodity, double share, bool minds_loa
   return spread;
 }
 
-Spread FlowGraph::follow(const Commodity& commodity, std::span<const NextHop> rows) {
-  std::map<uint32_t, double> front;
-  for (const Commodity::Source& source : commodity.sources) front[source.router] = source.bps;
+Spread FlowGraph::follow(const Commodity& commodity, const Slot& routed) {
+  std::map<NodeId, double> starts;
+  for (const Commodity::Source& source : commodity.sources) starts[NodeId{source.router}] = source.bps;
   Spread spread;
-  const auto take = [&](uint32_t arc, double bps) {
-    static_assert(kNoArc == kNoSuchLink);
-    if (arc == kNoArc) return;
-    spread.push_back({arc, bps});
-    if (is_link(arc)) front[index_of(slot_.links[arc].to)] += bps;
-  };
-  for (uint32_t hops = 0; hops < kMaxHops && !front.empty(); ++hops) {
-    for (const auto& [router, bps] : std::exchange(front, {})) {
-      const std::span<const NextHop> own =
-          rows_with_key(rows, NextHop{NodeId{router}, commodity.destination}.key());
-      if (own.empty()) take(next_[router], bps);
-      for (const NextHop& row : own)
-        take(network_.is_router(row.next) ? slot_.find_link(row.node, row.next) : links_ + router,
-             bps * row.share);
-    }
-  }
+  for (const auto& [router, link, bps] :
+       spread_over_routes(network_, routed, std::move(starts), commodity.destination))
+    spread.push_back({link == kNoSuchLink ? links_ + index_of(router) : link, std::ceil(bps)});
+  work_ += spread.size();
   return spread;
 }
 

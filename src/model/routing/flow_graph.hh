@@ -49,15 +49,15 @@ class FlowGraph {
   double rate_of_fullest() const;
   bool is_crowded(const Spread& spread) const;
 
-  // That share of each source's traffic, along its cheapest path. With `minds_load`, crowded buckets cost
+  // That share of each source's traffic, along a cheapest path. With `minds_load`, crowded buckets cost
   // more.
   Spread route(const Commodity& commodity, double share, bool minds_load);
-  // All of it, along these rows, and else along the paths that route() has just found for it.
-  Spread follow(const Commodity& commodity, std::span<const NextHop> rows);
+  // All of it, as a table of routes over the same links takes it.
+  Spread follow(const Commodity& commodity, const Slot& routed);
   // Rows for every router that the spread passes. They form no loop, and never lead to a router without one.
   std::vector<NextHop> rows_of(const Commodity& commodity, const Spread& spread) const;
 
-  // Routers that its searches have settled.
+  // Routers that it has passed, in searches and along routes.
   uint64_t work() const { return work_; }
 
  private:

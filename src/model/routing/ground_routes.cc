@@ -10,12 +10,29 @@
 namespace skein {
 namespace {
 
-uint32_t cost_of(const Fibre& fibre, RouteMeasure measure) {
-  return (measure.counts_hops ? 1 : km_of(fibre)) * measure.scale;
+uint64_t cost_of(const Fibre& fibre, RouteMeasure measure) {
+  return (measure.counts_hops ? 1 : km_of(fibre)) * uint64_t{measure.scale};
+}
+
+bool is_cut(const Network& network, const Slot& slot, NodeId server, NodeId gateway) {
+  const uint64_t epoch = network.epoch_at(slot.start);
+  return slot.version.calendar->is_down(server, gateway, epoch, epoch);
 }
 
 const GroundRoutes& routes_to(const Network& network, const Slot& slot, NodeId server) {
   return slot.ground_routes[slot.ground_routes_of[network.terminal_of(server)]];
+}
+
+// Null unless routes to a server at a PoP may end at that gateway.
+const Fibre* routed_fibre(const Network& network, const Slot& slot, NodeId server, NodeId gateway) {
+  const std::vector<Fibre>& fibres = routes_to(network, slot, server).fibres;
+  const auto fibre = std::ranges::find(fibres, index_of(gateway) - network.satellites(), &Fibre::gateway);
+  return fibre == fibres.end() ? nullptr : &*fibre;
+}
+
+// Of the shortest way that starts with a link. At least GroundRoutes::kNoWay if there is none.
+uint64_t km_by(const WeightedLinks& links, const GroundRoutes& routes, uint32_t link) {
+  return SweepGraph::widened(links.cost[link]) + routes.km[index_of(links.links[link].to)];
 }
 
 struct WayDown {
@@ -27,8 +44,8 @@ struct WayDown {
 WayDown way_from(const WeightedLinks& links, const GroundRoutes& routes, NodeId router) {
   const uint32_t at = index_of(router);
   if (routes.ports[at] >= RouteTable::kHere) return {routes.km[at], routes.last_gateway[at]};
-  const uint32_t link = links.first_link[at] + routes.ports[at], next = index_of(links.links[link].to);
-  return {uint64_t{links.cost[link]} + routes.km[next], routes.last_gateway[next]};
+  const uint32_t link = links.first_link[at] + routes.ports[at];
+  return {km_by(links, routes, link), routes.last_gateway[index_of(links.links[link].to)]};
 }
 
 // The gateway by which the far end of those fibres best reaches `router`, or kNoNode.
@@ -45,7 +62,7 @@ void add_ways_up(const Network& network, const WeightedLinks& links, GroundRoute
     if (routes.ports[gateway] != RouteTable::kHere) continue;
     uint64_t least = routes.km[gateway];
     for (uint32_t link = links.first_link[gateway]; link < links.first_link[gateway + 1]; ++link) {
-      const uint64_t km = uint64_t{links.cost[link]} + routes.km[index_of(links.links[link].to)];
+      const uint64_t km = km_by(links, routes, link);
       if (km >= least) continue;
       least = km;
       routes.ports[gateway] = static_cast<uint8_t>(link - links.first_link[gateway]);
@@ -61,9 +78,9 @@ void find_ground_routes(const Network& network, const WeightedLinks& links, Grou
   routes.km.assign(network.routers(), GroundRoutes::kNoWay);
   routes.ports.assign(network.routers(), RouteTable::kNoRoute);
   routes.last_gateway.assign(network.routers(), kNoNode);
-  using Reached = std::pair<uint32_t, uint32_t>;  // A distance and a router.
+  using Reached = std::pair<uint64_t, uint32_t>;  // A distance and a router.
   std::priority_queue<Reached, std::vector<Reached>, std::greater<>> open;
-  const auto reach = [&](uint32_t router, uint32_t km, uint8_t port, NodeId gateway) {
+  const auto reach = [&](uint32_t router, uint64_t km, uint8_t port, NodeId gateway) {
     if (km < routes.km[router]) open.emplace(routes.km[router] = km, router);
     routes.ports[router] = port;
     routes.last_gateway[router] = gateway;
@@ -82,8 +99,9 @@ void find_ground_routes(const Network& network, const WeightedLinks& links, Grou
       const NodeId neighbour = links.links[link].to;
       const uint32_t from = index_of(neighbour);
       const bool is_gateway = !network.is_satellite(neighbour), may_relay = relay_km != SweepGraph::kFar;
-      const uint32_t total = km + links.cost_back[link] + (is_gateway && may_relay ? relay_km : 0);
-      if (total > routes.km[from] || total >= SweepGraph::kFar) continue;
+      const uint64_t total =
+          km + SweepGraph::widened(links.cost_back[link]) + (is_gateway && may_relay ? relay_km : 0);
+      if (total > routes.km[from] || total >= GroundRoutes::kNoWay) continue;
       if (routes.ports[from] == RouteTable::kHere && (!may_relay || total == routes.km[from])) continue;
       const auto port = static_cast<uint8_t>(links.find(neighbour, NodeId{router}) - links.first_link[from]);
       if (total < routes.km[from] || port < routes.ports[from])
@@ -103,21 +121,38 @@ std::vector<uint8_t> equal_ports(const Network& network, const Slot& slot, const
     const NodeId next = links.links[link].to;
     const bool goes_on = network.is_satellite(next) || network.scenario().gateway.relay ||
                          routes.last_gateway[index_of(next)] == next;
-    if (goes_on && uint64_t{links.cost[link]} + routes.km[index_of(next)] == least)
+    if (goes_on && km_by(links, routes, link) == least)
       ports.push_back(static_cast<uint8_t>(link - links.first_link[router]));
   }
   return ports;
 }
 
 bool has_fibre(const Network& network, const Slot& slot, NodeId server, NodeId router) {
-  return !network.is_satellite(router) && fibre_delay(network, slot, server, router).has_value();
+  if (network.is_satellite(router)) return false;
+  // Until routes converge they still end at a gateway that is down.
+  const uint64_t epoch = network.epoch_at(slot.start);
+  if (!slot.lost_links.empty() && slot.version.calendar->is_down(router, epoch, epoch)) return false;
+  return network.is_ground_link(server) || routed_fibre(network, slot, server, router) != nullptr;
 }
 
 bool is_routed_through(const Network& network, const Slot& slot, NodeId server, NodeId gateway) {
   const Calendar& calendar = *slot.version.calendar;
   const uint64_t epoch = network.epoch_at(slot.start);
   if (!routes_to_down_endpoints(network.scenario()) && calendar.is_down(server, epoch, epoch)) return false;
-  return !is_known_down(network, slot, gateway) && !calendar.is_down(server, gateway, epoch, epoch);
+  if (is_known_down(network, slot, gateway)) return false;
+  const uint64_t heard = network.epoch_at(slot.start - network.scenario().routing.convergence);
+  for (uint64_t number = epoch; calendar.is_down(server, gateway, number, number); --number) {
+    if (number == heard) return false;
+  }
+  return true;
+}
+
+bool is_dead_fibre(const Network& network, const Slot& slot, NodeId server, NodeId gateway) {
+  if (network.scenario().routing.convergence == Nanos{0} || !network.is_server(server) ||
+      !is_cut(network, slot, server, gateway))
+    return false;
+  return network.pop_of(server) != nullptr ? routed_fibre(network, slot, server, gateway) != nullptr
+                                           : slot.column_of[index_of(server)] != RouteTable::kUnreachable;
 }
 
 // In ground_routes_of, PoPs follow the endpoints.
@@ -210,10 +245,7 @@ NodeId best_gateway(const Network& network, const Slot& slot, NodeId server, Nod
     };
     return network.gateway_node(std::ranges::min(own.fibres, {}, whole_km).gateway);
   }
-  const bool has_dish =
-      !network.is_router(to) && !network.is_server(to) && network.terminal_of(to) < network.endpoints();
-  const NodeId last = has_dish ? slot.routed_to[network.terminal_of(to)] : router_of(network, slot, to);
-  const NodeId best = gateway_towards(slot, own, last);
+  const NodeId best = gateway_towards(slot, own, last_router(network, slot, to));
   return best == kNoNode ? nearest : best;
 }
 
@@ -226,14 +258,10 @@ Nanos fibre_between(const Network& network, NodeId a, NodeId b) {
 }
 
 std::optional<Nanos> fibre_delay(const Network& network, const Slot& slot, NodeId server, NodeId gateway) {
-  // Until routes converge they still end at a gateway that is down.
-  const uint64_t epoch = network.epoch_at(slot.start);
-  if (!slot.lost_links.empty() && slot.version.calendar->is_down(gateway, epoch, epoch)) return std::nullopt;
+  if (!has_fibre(network, slot, server, gateway) || is_dead_fibre(network, slot, server, gateway))
+    return std::nullopt;
   if (network.is_ground_link(server)) return fibre_between(network, server, gateway);
-  const std::vector<Fibre>& fibres = routes_to(network, slot, server).fibres;
-  const auto fibre = std::ranges::find(fibres, index_of(gateway) - network.satellites(), &Fibre::gateway);
-  if (fibre == fibres.end()) return std::nullopt;
-  return fibre->delay;
+  return routed_fibre(network, slot, server, gateway)->delay;
 }
 
 }  // namespace skein

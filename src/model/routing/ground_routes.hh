@@ -18,11 +18,14 @@ inline void find_ground_routes(const Network& network, const Slot& slot, GroundR
 // link.
 std::vector<uint8_t> equal_ports(const Network& network, const Slot& slot, const GroundRoutes& routes,
                                  uint32_t router);
-// Whether the slot has a fibre from `router` to a server at a PoP.
+// Whether `router` is up, and has a fibre to a server at a PoP that routes may take.
 bool has_fibre(const Network& network, const Slot& slot, NodeId server, NodeId router);
 
-// Whether routes to a server may end at one of its gateways. They still do while only the server is down.
+// Whether routes to a server may end at one of its gateways. They still do while only the server is down, and
+// until they have converged.
 bool is_routed_through(const Network& network, const Slot& slot, NodeId server, NodeId gateway);
+// Whether that fibre is cut, and routes have yet to learn of it.
+bool is_dead_fibre(const Network& network, const Slot& slot, NodeId server, NodeId gateway);
 
 // Fills the slot's ground_routes and ground_routes_of, for the servers that are at PoPs. Requires its links.
 void route_to_pops(const Network& network, Slot& slot);
@@ -54,6 +57,12 @@ NodeId best_gateway(const Network& network, const Slot& slot, NodeId server, Nod
 inline NodeId first_router(const Network& network, const Slot& slot, NodeId from, NodeId to) {
   return network.pop_of(from) != nullptr ? best_gateway(network, slot, from, to)
                                          : router_of(network, slot, from);
+}
+
+// The router at which routes to `to` end, though `to` be down. For a server at a PoP, its nearest gateway.
+inline NodeId last_router(const Network& network, const Slot& slot, NodeId to) {
+  const bool has_dish = !network.is_server(to) && network.terminal_of(to) < network.endpoints();
+  return has_dish ? slot.routed_to[network.terminal_of(to)] : router_of(network, slot, to);
 }
 
 // From a server at a PoP, or a ground link, to `gateway`. Nothing if the slot has no such fibre.

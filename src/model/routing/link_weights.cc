@@ -11,9 +11,14 @@ void find_lost_links(const Network& network, const Slot* before, Slot& slot) {
   const Nanos convergence = network.scenario().routing.convergence;
   if (before == nullptr || convergence == Nanos{0}) return;
   const uint64_t epoch = network.epoch_at(slot.start);
+  const Calendar& calendar = *slot.version.calendar;
+  const auto is_kept_away = [&](NodeId a, NodeId b) {
+    return calendar.is_severed(a, b, epoch, epoch) ||
+           (network.is_satellite(std::max(a, b)) && calendar.is_setting_up(a, b, epoch));
+  };
   const auto keep = [&](const LostLink& lost) {
     if (lost.known > slot.start && slot.find_link(lost.from, lost.to) == kNoSuchLink &&
-        slot.version.calendar->is_severed(lost.from, lost.to, epoch, epoch))
+        is_kept_away(lost.from, lost.to))
       slot.lost_links.push_back(lost);
   };
   std::ranges::for_each(before->lost_links, keep);
@@ -49,25 +54,27 @@ RouteGraph with_lost_links(const Slot& slot) {
   return graph;
 }
 
-// Costs are whole numbers, and a route of 255 links must cost less than SweepGraph::kFar. Small ones are
-// solved in half the time, so there are no more decimals than the weights need.
-double scale_for(std::span<const float> weights, double dearest_on_ground) {
-  constexpr double kDearestHop = 4e6, kFinest = 1000;
-  double dearest = 0, scale = 1;
-  for (const double weight : weights) {
-    if (std::isinf(weight)) continue;
-    dearest = std::max(dearest, weight);
-    while (scale < kFinest && std::abs(weight * scale - std::rint(weight * scale)) > 1e-7 * weight * scale)
-      scale *= 10;
-  }
-  while (scale > 1 && (dearest + dearest_on_ground) * scale > kDearestHop) scale /= 10;
-  return scale;
-}
+constexpr uint32_t kFinestScale = 1000;
 
-uint32_t dearest_km_on_ground(const Scenario& scenario) {
-  uint32_t dearest = scenario.gateway.relay ? relay_km_of(scenario.gateway) : 0;
-  for (const Pop& pop : scenario.pops) dearest = std::max(dearest, km_of(pop.fibres.back()));
-  return dearest;
+// The number with the fewest decimals that reads as this weight is the one that was written.
+uint32_t in_thousandths(float weight) {
+  if (std::isinf(weight)) return SweepGraph::kFar;
+  const auto steps = [&](double scale) { return std::rint(double{weight} * scale); };
+  uint32_t scale = 1;
+  while (scale < kFinestScale && static_cast<float>(steps(scale) / scale) != weight) scale *= 10;
+  return std::max(1U, static_cast<uint32_t>(steps(scale)) * (kFinestScale / scale));
+}
+static_assert(double{LinkWeight::kMost} * kFinestScale < double{SweepGraph::kFar});
+
+// Small costs are solved sooner, so they keep no more decimals than they need. Returns the cost of a weight
+// of 1.
+uint32_t drop_idle_decimals(std::span<uint32_t> costs) {
+  uint32_t step = kFinestScale;
+  for (const uint32_t cost : costs) {
+    while (cost != SweepGraph::kFar && cost % step != 0) step /= 10;
+  }
+  for (uint32_t& cost : costs) cost /= cost == SweepGraph::kFar ? 1 : step;
+  return kFinestScale / step;
 }
 
 }  // namespace
@@ -80,18 +87,12 @@ void weigh_links(const Network& network, Slot& slot) {
 
   RouteGraph& graph = slot.route_graph.emplace(with_lost_links(slot));
   const WeightedLinks links = slot.weighted_links();
-  std::vector<float> weights(graph.links.size(), 1);
-  if (!counts_hops)
-    std::ranges::transform(graph.cost, weights.begin(), [](auto km) { return static_cast<float>(km); });
+  for (uint32_t& cost : graph.cost) cost = (counts_hops ? 1 : cost) * kFinestScale;
   for (const LinkWeight& row : slot.rules.weights()) {
-    if (const uint32_t link = links.find(row.from, row.to); link != kNoSuchLink) weights[link] = row.weight;
+    if (const uint32_t link = links.find(row.from, row.to); link != kNoSuchLink)
+      graph.cost[link] = in_thousandths(row.weight);
   }
-  const double scale = scale_for(weights, counts_hops ? 1 : dearest_km_on_ground(scenario));
-  graph.measure = {static_cast<uint32_t>(scale), counts_hops};
-  std::ranges::transform(weights, graph.cost.begin(), [&](double weight) {
-    return std::isinf(weight) ? SweepGraph::kFar
-                              : static_cast<uint32_t>(std::max(1.0, std::rint(weight * scale)));
-  });
+  graph.measure = {drop_idle_decimals(graph.cost), counts_hops};
   graph.cost_back.reserve(graph.links.size());
   for (const Link& link : graph.links) graph.cost_back.push_back(graph.cost[links.find(link.to, link.from)]);
 }

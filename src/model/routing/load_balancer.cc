@@ -1,6 +1,6 @@
 #include "model/routing/load_balancer.hh"
 
-#include <map>
+#include <set>
 
 #include "model/routing/flow_graph.hh"
 #include "model/routing/ground_routes.hh"
@@ -20,6 +20,8 @@ constexpr int kRounds = 4;
 // For finding where traffic lies, and again for moving it: about 0.1 s. It is a count, so that no answer
 // depends on a clock.
 constexpr uint64_t kMostWork = 600'000;
+// Of route tables. They take about half as long to solve.
+constexpr size_t kMostEntries = 20'000'000;
 
 std::vector<Commodity::Exit> exits_to(const Network& network, const Slot& slot, NodeId destination) {
   if (network.is_router(destination)) return {{index_of(destination)}};
@@ -27,7 +29,8 @@ std::vector<Commodity::Exit> exits_to(const Network& network, const Slot& slot, 
   std::vector<Commodity::Exit> exits;
   for (const Fibre& fibre : routes.fibres) {
     const uint32_t gateway = index_of(network.gateway_node(fibre.gateway));
-    if (routes.ports[gateway] == RouteTable::kHere)
+    if (routes.ports[gateway] == RouteTable::kHere &&
+        fibre_delay(network, slot, destination, NodeId{gateway}))
       exits.push_back({gateway, static_cast<double>(routes.km[gateway])});
   }
   return exits;
@@ -40,7 +43,7 @@ std::vector<Commodity> commodities_of(const Network& network, const NetworkView&
   for (const LinkLoad& flow : view.flows) {
     const NodeId source = first_router(network, slot, flow.from, flow.to);
     const NodeId destination =
-        network.pop_of(flow.to) != nullptr ? flow.to : router_of(network, slot, flow.to);
+        network.pop_of(flow.to) != nullptr ? flow.to : last_router(network, slot, flow.to);
     if (source != kNoNode && destination != kNoNode) pairs.push_back({destination, source, flow.tally});
   }
   add_up(pairs);
@@ -61,16 +64,24 @@ struct Spreads {
 };
 
 // Of as many of the first commodities as there is time for.
-Spreads spreads_of(FlowGraph& graph, std::span<const Commodity> commodities,
-                   std::span<const NextHop> in_force) {
-  std::map<NodeId, std::vector<NextHop>> rows_to;
-  for (const NextHop& row : in_force) rows_to[row.destination].push_back(row);
+Spreads spreads_of(FlowGraph& graph, ChosenRoutes& routes, const Slot& slot,
+                   std::span<const Commodity> commodities) {
+  std::vector<NodeId> destinations(std::min(commodities.size(), kMostEntries / slot.first_link.size()));
+  std::ranges::transform(commodities.first(destinations.size()), destinations.begin(),
+                         &Commodity::destination);
   Spreads spreads;
-  for (const Commodity& commodity : commodities) {
-    if (graph.work() > kMostWork) break;
-    const Spread& shortest = spreads.shortest.emplace_back(graph.route(commodity, 1, false));
-    const auto rows = rows_to.find(commodity.destination);
-    spreads.present.push_back(rows == rows_to.end() ? shortest : graph.follow(commodity, rows->second));
+  const Slot& shortest = routes.solve(slot, destinations, ChosenRoutes::Rows::kOnlyWeights);
+  for (size_t at = 0; at < destinations.size() && graph.work() <= kMostWork; ++at)
+    spreads.shortest.push_back(graph.follow(commodities[at], shortest));
+  spreads.present = spreads.shortest;
+
+  std::set<NodeId> steered;
+  for (const NextHop& row : slot.rules.next_hops()) steered.insert(row.destination);
+  if (steered.empty()) return spreads;
+  const Slot& present =
+      routes.solve(slot, std::vector(steered.begin(), steered.end()), ChosenRoutes::Rows::kAll);
+  for (size_t at = 0; at < spreads.present.size(); ++at) {
+    if (steered.contains(destinations[at])) spreads.present[at] = graph.follow(commodities[at], present);
   }
   return spreads;
 }
@@ -146,7 +157,7 @@ std::optional<ControllerAnswer> LoadBalancer::answer(const NetworkView& view) {
 
   FlowGraph graph{network_, view.ahead};
   std::vector<Commodity> commodities = commodities_of(network_, view);
-  const auto [shortest, present] = spreads_of(graph, commodities, in_force);
+  const auto [shortest, present] = spreads_of(graph, routes_, *view.ahead.slot, commodities);
   const uint64_t rules = view.epoch.slot->rules.digest();
   const bool has_steady_routes = std::exchange(last_rules_, rules) == rules;
   if (shortest.size() < commodities.size()) {

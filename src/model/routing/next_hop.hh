@@ -30,10 +30,4 @@ template <typename Key>
   return port >= RouteTable::kHere ? kNoNode : slot.links[slot.first_link[index_of(router)] + port].to;
 }
 
-// A synthetic flow is drawn by whoever runs its first link. So one that starts at a gateway leaves it whole.
-inline SplitKey synthetic_split_key(uint32_t flow, RunTime born, Course course, uint32_t satellites) {
-  const bool is_whole = course.hops() == 0 && index_of(course.node()) >= satellites;
-  return {flow, is_whole ? 0 : static_cast<uint64_t>(to_ns(born))};
-}
-
 }  // namespace skein

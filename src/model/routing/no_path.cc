@@ -117,7 +117,9 @@ std::string explain_no_path(const Network& network, const Epoch& epoch, NodeId f
   };
   if (first == kNoNode) return lacks_gateway(to);
   const RouteWalk walk = walk_route(network, slot, first, to);
-  if (walk.end == RouteWalk::End::kArrived)
+  if (is_dead_fibre(network, slot, from, first))
+    return fmt::format("dead next hop at {}: {}", network.name(from), why_fibre_is_dead(network, first));
+  if (walk.end == RouteWalk::End::kArrived && !is_dead_fibre(network, slot, to, walk.routers.back()))
     return slot.lost_links.empty() ? "" : explain_if_down(network, epoch, first);
   if (walk.end != RouteWalk::End::kNoRoute || !walk.links.empty() ||
       !rows_for(network, slot, first, to).empty())

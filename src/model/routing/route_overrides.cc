@@ -49,8 +49,7 @@ void remove_lost_ports(Slot& slot, ColumnRange columns) {
 // PoP.
 NodeId router_in_place_of(const Network& network, const Slot& slot, NodeId to) {
   if (network.is_router(to) || network.pop_of(to) != nullptr) return kNoNode;
-  const bool has_dish = !network.is_server(to) && network.terminal_of(to) < network.endpoints();
-  return has_dish ? slot.routed_to[network.terminal_of(to)] : router_of(network, slot, to);
+  return last_router(network, slot, to);
 }
 
 class NextHopWriter {
@@ -87,6 +86,7 @@ class NextHopWriter {
     if (rows.size() == 1 && likeliest != Forks::kDead && network_.pop_of(rows[0].destination) == nullptr)
       return;
 
+    branches_.push_back({likeliest});
     found_.push_back({router, column, static_cast<uint32_t>(branches_.size())});
     double total = 0, so_far = 0;
     for (const NextHop& row : rows) total += row.share;

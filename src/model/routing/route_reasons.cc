@@ -78,9 +78,15 @@ std::string why_no_hop(const Network& network, const Slot& slot, NodeId router, 
     causes.push_back(fmt::format("its link to {} has failed, and routes converge only at {:g} s",
                                  network.name(lost.to), to_seconds(lost.known.time_since_epoch())));
   }
+  if (is_dead_fibre(network, slot, to, router) && !is_relayed(network, slot, router, to))
+    causes.push_back(why_fibre_is_dead(network, to));
   if (causes.empty() && slot.routes.port(router, column) == RouteTable::kNoRoute)
     return fmt::format("it has no way to {}", network.name(to));
   return fmt::format("{}", fmt::join(causes, "; "));
+}
+
+std::string why_fibre_is_dead(const Network& network, NodeId other_end) {
+  return fmt::format("its link to {} has failed, and routes have yet to converge", network.name(other_end));
 }
 
 std::vector<HopReason> explain_path(const Network& network, const Epoch& epoch, NodeId from, NodeId to) {

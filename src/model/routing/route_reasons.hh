@@ -11,6 +11,8 @@ namespace skein {
 std::string why_hop(const Network& network, const Slot& slot, NodeId router, NodeId to, NodeId next);
 // Why it drops some. Empty if it drops none.
 std::string why_no_hop(const Network& network, const Slot& slot, NodeId router, NodeId to);
+// The same at one end of a fibre for which is_dead_fibre() holds.
+std::string why_fibre_is_dead(const Network& network, NodeId other_end);
 
 struct HopReason {
   NodeId node{}, next = kNoNode;  // With no `next`, the packet ends there.

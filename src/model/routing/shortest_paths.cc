@@ -1,5 +1,7 @@
 #include "model/routing/shortest_paths.hh"
 
+#include "model/routing/course.hh"
+
 namespace skein {
 
 // The seeds have room for the most there can be, since pages that are never touched cost nothing.
@@ -21,14 +23,16 @@ void ShortestPaths::start(const Slot& slot, std::span<const NodeId> destinations
   } else {
     (reversed_ ? *reversed_ : reversed_.emplace(graph_)).lay_out(links.reversed());
   }
-  if (std::exchange(scale_, links.measure.scale) != links.measure.scale) wide_ = false;
-  wide_ |= graph_.longest_step_km > UINT16_MAX / 2;
+  if (std::exchange(scale_, links.measure.scale) != links.measure.scale || bits_ == DistanceBits::k64)
+    bits_ = DistanceBits::k16;
+  if (graph_.longest_step_km > UINT16_MAX / 2) bits_ = DistanceBits::k32;
+  if (graph_.longest_step_km * kMaxHops >= SweepGraph::kFar) bits_ = DistanceBits::k64;
 }
 
 void ShortestPaths::fill(const TablePart& part) {
   if (sweep(part)) return;
   // The seeds must be as wide as the distances, so earlier parts' are found again, in this one's memory.
-  wide_ = true;
+  bits_ = DistanceBits::k32;
   const size_t end = std::min(first_seeded_, part.first_column), width = part.destinations.size();
   for (size_t first = 0; first < end; first += width)
     sweep({first, destinations_.subspan(first, std::min(width, end - first)), part.ports, part.stride,
@@ -46,9 +50,9 @@ void ShortestPaths::fill_and_keep_distances(const TablePart& part) {
 // Of equally short ways, the lowest port wins.
 uint8_t ShortestPaths::port_by(const SweepSpace& space, uint32_t router, size_t lane) const {
   uint8_t best = RouteTable::kNoRoute;
-  uint32_t least_km = SweepGraph::kFar;
+  uint64_t least_km = GroundRoutes::kNoWay;
   for (uint32_t first = graph_.first_way[router], way = first; way < graph_.first_way[router + 1]; ++way) {
-    const uint32_t km = graph_.ways[way].km + space.km(graph_.ways[way].to, lane, wide_);
+    const uint64_t km = SweepGraph::widened(graph_.ways[way].km) + space.km(graph_.ways[way].to, lane, bits_);
     if (km < least_km) best = static_cast<uint8_t>(way - first);
     least_km = std::min(least_km, km);
   }
@@ -72,7 +76,7 @@ bool ShortestPaths::sweep_blocks(const TablePart& part, size_t first, size_t end
                         part.has_row,
                         part.forks};
     SweepSpace& space = keeps_distances_ ? kept_spaces_[column / kBlockColumns] : spaces_[thread];
-    SweepJob job{own, destinations_, wide_, first_seeded_, seeds_.data()};
+    SweepJob job{own, destinations_, bits_, first_seeded_, seeds_.data()};
     if (reversed_ && column < first_seeded_) {
       SweepJob seeding = job;
       seeding.block = {column, own.destinations, own.ports, own.stride, no_rows_};

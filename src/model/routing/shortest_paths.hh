@@ -25,7 +25,8 @@ class ShortestPaths {
   void fill_and_keep_distances(const TablePart& part);
   // After that: how far a satellite is from a column's destination, or SweepGraph::kFar.
   uint32_t kept_km(uint32_t satellite, size_t column) const {
-    return kept_spaces_[column / kBlockColumns].km(satellite, column % kBlockColumns, wide_);
+    const uint64_t km = kept_spaces_[column / kBlockColumns].km(satellite, column % kBlockColumns, bits_);
+    return static_cast<uint32_t>(std::min<uint64_t>(km, SweepGraph::kFar));
   }
 
   // For a BlockReader: the port of any router but the destination, in one of the block's columns.
@@ -44,10 +45,11 @@ class ShortestPaths {
   std::vector<SweepSpace> spaces_, kept_spaces_;  // For each thread, and for each block.
   bool keeps_distances_ = false;
   size_t first_seeded_;
-  HugeArray<uint32_t> seeds_;
+  HugeArray<uint64_t> seeds_;
   std::span<const NodeId> destinations_;
   BlockReader reader_;
-  bool wide_ = false;  // Once 16 bits have failed, they are not tried again while costs keep their scale.
+  // Once 16 bits have failed, they are not tried again while costs keep their scale.
+  DistanceBits bits_ = DistanceBits::k16;
   uint32_t scale_ = 1;
 };
 

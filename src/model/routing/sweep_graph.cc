@@ -36,7 +36,8 @@ SweepGraph::SweepGraph(const Network& network)
 void SweepGraph::lay_out(const WeightedLinks& links) {
   relay_km = relay_cost(relay_length_km, links.measure);
   longest_step_km = 0;
-  for (const uint32_t km : links.cost) longest_step_km = std::max(longest_step_km, km == kFar ? 0 : km);
+  for (const uint32_t km : links.cost)
+    longest_step_km = std::max<uint64_t>(longest_step_km, km == kFar ? 0 : km);
   longest_step_km += relay_km == kFar ? 0 : relay_km;
   first_way.assign(1, 0);
   ways.clear();

@@ -12,8 +12,10 @@ namespace skein {
 // sweep first relaxes the links that enter a plane, its "pulls", and then carries the distances round the
 // ring. Its `km` are WeightedLinks' costs, which are kilometres unless a scenario has [routing].
 struct SweepGraph {
-  // Longer than any path, small enough to add twice, and all ones when cut to 16 bits.
+  // Longer than any link, small enough to add twice, and all ones when cut to 16 bits.
   static constexpr uint32_t kFar = 0x4000ffff;
+  // For sums in 64 bits, where paths may be longer than that.
+  static constexpr uint64_t widened(uint32_t km) { return km == kFar ? GroundRoutes::kNoWay : km; }
 
   // Where a plane pulls from. Gateways count as a side, and so do the planes on either hand.
   enum Side : uint8_t { kWest, kEast, kGround, kSides };
@@ -64,7 +66,7 @@ struct SweepGraph {
   static constexpr uint32_t kFewestWays = 4;
   std::vector<uint32_t> first_way;
   std::vector<Way> ways;
-  uint32_t longest_step_km = 0;  // The longest link, plus any relay.
+  uint64_t longest_step_km = 0;  // The longest link, plus any relay.
 
  private:
   void join_shells();

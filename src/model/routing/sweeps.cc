@@ -47,7 +47,7 @@ class Sweeper {
   using Tag = hn::CappedTag<Km, kBlockColumns / sizeof(Km)>;
   using Vector = hn::Vec<Tag>;
   using Way = SweepGraph::Way;
-  static constexpr auto kFar = static_cast<Km>(SweepGraph::kFar);
+  static constexpr auto kFar = static_cast<Km>(sizeof(Km) == 8 ? GroundRoutes::kNoWay : SweepGraph::kFar);
   // Beside the bits of the sides: a satellite of the plane is a destination.
   static constexpr uint8_t kHoldsDestination = 1 << SweepGraph::kSides;
 
@@ -59,7 +59,16 @@ class Sweeper {
   };
 
   static size_t lanes() { return hn::Lanes(Tag{}); }
-  static Vector all(uint32_t km) { return hn::Set(Tag{}, static_cast<Km>(km)); }
+  static uint64_t cost(uint32_t km) { return sizeof(Km) == 8 ? SweepGraph::widened(km) : km; }
+  static Vector all(uint64_t km) { return hn::Set(Tag{}, static_cast<Km>(km)); }
+  static void store_bytes(Vector numbers, uint8_t* to) {
+    const hn::Rebind<uint8_t, Tag> bytes;
+    if constexpr (sizeof(Km) == 8) {
+      hn::StoreU(hn::TruncateTo(bytes, numbers), bytes, to);
+    } else {
+      hn::StoreU(hn::DemoteTo(bytes, hn::BitCast(hn::RebindToSigned<Tag>{}, numbers)), bytes, to);
+    }
+  }
   static bool is_zero(Vector bits) { return hn::AllTrue(Tag{}, hn::Eq(bits, all(0))); }
   static Vector load(const Km* distances) { return hn::Load(Tag{}, distances); }
   static Vector plus(Vector distances, Vector km) {
@@ -72,7 +81,7 @@ class Sweeper {
 
   // Relaxes one link, for every column: `row` takes the path through `next` if that is shorter. Sets bits in
   // `changes` if that is shorter for any column.
-  static HWY_INLINE Vector relax(Km* row, const Km* next, uint32_t km, Vector changes) {
+  static HWY_INLINE Vector relax(Km* row, const Km* next, uint64_t km, Vector changes) {
     const Vector step = all(km);
     for (size_t lane = 0; lane < kBlockColumns; lane += lanes()) {
       const Vector old = load(row + lane), best = hn::Min(old, plus(load(next + lane), step));
@@ -85,7 +94,7 @@ class Sweeper {
   // The same for two vectors of a row, by way of the row before, which is still in registers: to read it back
   // would take several times as long as the step.
   static HWY_INLINE void carry(Km* row, uint32_t km, Vector& low, Vector& high) {
-    const Vector step = all(km);
+    const Vector step = all(cost(km));
     low = hn::Min(load(row), plus(low, step));
     high = hn::Min(load(row + lanes()), plus(high, step));
     hn::Store(low, Tag{}, row);
@@ -184,10 +193,10 @@ class Sweeper {
       }
     }
     for (size_t up = first, before = last; up < last; before = up++) {
-      if (is_zero(relax(rows[up], rows[before], rings[up].to_before_km, all(0)))) break;
+      if (is_zero(relax(rows[up], rows[before], cost(rings[up].to_before_km), all(0)))) break;
     }
     for (size_t down = last, after = first; down > first; after = down--) {
-      if (is_zero(relax(rows[down], rows[after], rings[down].to_after_km, all(0)))) break;
+      if (is_zero(relax(rows[down], rows[after], cost(rings[down].to_after_km), all(0)))) break;
     }
   }
 
@@ -195,7 +204,7 @@ class Sweeper {
   void relay_into(const SweepGraph::ShellPlanes& shell) {
     for (uint32_t plane = shell.first; plane < shell.end; ++plane) {
       for (const auto& [satellite, way] : graph_.planes[plane].uplinks) {
-        if (is_zero(relax(rows_[way.to], rows_[satellite], way.km + graph_.relay_km, all(0)))) continue;
+        if (is_zero(relax(rows_[way.to], rows_[satellite], cost(way.km) + graph_.relay_km, all(0)))) continue;
         for (uint32_t up = graph_.first_way[way.to]; up < graph_.first_way[way.to + 1]; ++up) {
           if (graph_.ways[up].to != way.to)
             stale_[graph_.plane_of[graph_.ways[up].to]] |= 1 << SweepGraph::kGround;
@@ -213,7 +222,7 @@ class Sweeper {
         tile[at].fill(kFar);
         // An endpoint's own column may lead to a gateway, whose distances have a relay in them already.
         if (end < graph_.routers)
-          relax(tile[at].data(), rows_[end], end < graph_.satellites ? graph_.relay_km : 0, all(0));
+          relax(tile[at].data(), rows_[end], end < graph_.satellites ? cost(graph_.relay_km) : 0, all(0));
       }
       for (size_t lane = 0; lane < kBlockColumns; ++lane) {
         if (destinations_[lane] == kNoNode) continue;
@@ -237,7 +246,6 @@ class Sweeper {
 
   // Of equally short ways, the lowest port wins.
   void choose_ports(uint32_t first, uint32_t end) {
-    const hn::Rebind<uint8_t, Tag> bytes;
     const Rows rows = rows_;
     Vector longest = all(0);  // Plus one, so that an unreachable router's all-ones wraps round to 0.
     for (uint32_t router = first; router < end; ++router) {
@@ -258,7 +266,7 @@ class Sweeper {
         for (uint32_t way = SweepGraph::kFewestWays; way < count; ++way)
           try_way(rows[ways[way].to] + lane, ways[way].km, way, best, port);
         longest = hn::Max(longest, hn::Add(best, all(1)));
-        hn::StoreU(hn::DemoteTo(bytes, hn::BitCast(hn::RebindToSigned<Tag>{}, port)), bytes, &ports[lane]);
+        store_bytes(port, &ports[lane]);
       }
       stream(ports.data(), table_row(router));
     }
@@ -270,7 +278,6 @@ class Sweeper {
   }
 
   void find_ties(uint32_t router) const {
-    const hn::Rebind<uint8_t, Tag> bytes;
     const Rows rows = rows_;
     const Way* const ways = &graph_.ways[graph_.first_way[router]];
     const size_t count = graph_.first_way[router + 1] - graph_.first_way[router];
@@ -280,19 +287,19 @@ class Sweeper {
         // Just short of kFar, which no way of a router without a route equals.
         Vector best = all(kFar - 1), bits = all(0);
         for (size_t way = 0; way < count; ++way)
-          best = hn::Min(best, plus(load(rows[ways[way].to] + lane), all(ways[way].km)));
+          best = hn::Min(best, plus(load(rows[ways[way].to] + lane), all(cost(ways[way].km))));
         for (size_t way = 8 * row; way < std::min(count, 8 * row + 8); ++way) {
-          const Vector total = plus(load(rows[ways[way].to] + lane), all(ways[way].km));
+          const Vector total = plus(load(rows[ways[way].to] + lane), all(cost(ways[way].km)));
           bits = hn::Or(bits, hn::IfThenElseZero(hn::Eq(total, best), all(1U << way % 8)));
         }
-        hn::StoreU(hn::DemoteTo(bytes, hn::BitCast(hn::RebindToSigned<Tag>{}, bits)), bytes, &found[lane]);
+        store_bytes(bits, &found[lane]);
       }
       stream(found.data(), ties(router, row));
     }
   }
 
   static HWY_INLINE void try_way(const Km* next, uint32_t km, uint32_t number, Vector& best, Vector& port) {
-    const Vector total = plus(load(next), all(km));
+    const Vector total = plus(load(next), all(cost(km)));
     port =
         hn::IfThenElse(hn::Lt(total, best), all(RouteTable::entry_for(static_cast<uint8_t>(number))), port);
     best = hn::Min(best, total);
@@ -315,8 +322,9 @@ class Sweeper {
 };
 
 bool sweep(const SweepGraph& graph, const SweepJob& job, SweepSpace& space) {
-  return job.wide ? Sweeper<uint32_t>{graph, job, space}.solve()
-                  : Sweeper<uint16_t>{graph, job, space}.solve();
+  if (job.bits == DistanceBits::k64) return Sweeper<uint64_t>{graph, job, space}.solve();
+  return job.bits == DistanceBits::k32 ? Sweeper<uint32_t>{graph, job, space}.solve()
+                                       : Sweeper<uint16_t>{graph, job, space}.solve();
 }
 
 }  // namespace skein::HWY_NAMESPACE

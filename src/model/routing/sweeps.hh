@@ -8,21 +8,26 @@
 
 namespace skein {
 
+// Distances take the fewest bits that hold them, since each doubling halves the speed.
+enum class DistanceBits : uint8_t { k16, k32, k64 };
+
 // One thread's working memory.
 struct SweepSpace {
   explicit SweepSpace(const SweepGraph& graph)
       : distances(graph.routers * kBlockColumns), stale(graph.planes.size()) {}
 
-  // A router's distance in one column of the block that was solved here last, or SweepGraph::kFar. A
+  // A router's distance in one column of the block that was solved here last, or GroundRoutes::kNoWay. A
   // gateway's includes the cost of relaying.
-  uint32_t km(uint32_t satellite, size_t lane, bool wide) const {
+  uint64_t km(uint32_t satellite, size_t lane, DistanceBits bits) const {
     const size_t at = satellite * kBlockColumns + lane;
-    if (wide) return distances[at];
+    if (bits == DistanceBits::k64) return distances[at];
+    if (bits == DistanceBits::k32)
+      return SweepGraph::widened(reinterpret_cast<const uint32_t*>(distances.data())[at]);
     const uint16_t narrow = reinterpret_cast<const uint16_t*>(distances.data())[at];
-    return narrow == UINT16_MAX ? SweepGraph::kFar : narrow;
+    return narrow == UINT16_MAX ? GroundRoutes::kNoWay : narrow;
   }
 
-  HugeArray<uint32_t> distances;
+  HugeArray<uint64_t> distances;
   std::vector<uint8_t> stale;  // For each plane, a bit for each side that has changed since it last pulled.
 };
 
@@ -34,7 +39,7 @@ struct SweepSpace {
 struct SweepJob {
   TablePart block;
   std::span<const NodeId> destinations;  // For all columns.
-  bool wide = false;                     // Distances have 32 bits, not 16.
+  DistanceBits bits = DistanceBits::k16;
   // Columns from this one on are seeded, and those before it give the seeds. They are kept block by block,
   // then gateway by gateway.
   size_t first_seeded = 0;

@@ -87,7 +87,7 @@ uint64_t timeline_bytes(const Network& network, BuildAhead epochs, SlotSize size
   for (const Endpoint& endpoint : network.scenario().endpoints) {
     if (endpoint.pop || endpoint.link.is_ground) pops_in_use.insert(endpoint.pop.value_or(UINT32_MAX));
   }
-  const uint64_t slot_bytes = network.routers() * (2 * kNumber + pops_in_use.size() * (1 + 2 * kNumber)) +
+  const uint64_t slot_bytes = network.routers() * (2 * kNumber + pops_in_use.size() * (1 + 3 * kNumber)) +
                               size.links * (sizeof(Link) + kNumber) +
                               network.terminals() * (3 * kNumber + (has_outage_ends ? sizeof(RunTime) : 0));
   const uint64_t epoch_bytes =

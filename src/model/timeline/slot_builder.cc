@@ -140,7 +140,8 @@ std::shared_ptr<const Slot> SlotBuilder::build(uint64_t epoch, std::span<const V
   slot->digest = digest_of(
       key_of(slot->number_without_moves, to_ns(slot->end), gateway.relay, gateway.delay.count()), slot->links,
       slot->length_km, slot->column_of, slot->satellite_of, slot->linked_since, slot->outage_ends);
-  for (const GroundRoutes& routes : slot->ground_routes) slot->digest = digest_of(slot->digest, routes.km);
+  for (const GroundRoutes& routes : slot->ground_routes)
+    slot->digest = digest_of(slot->digest, routes.narrow_km());
   if (slot->route_graph) slot->digest = digest_of(slot->digest, slot->route_graph->cost);
   if (slot->rules.digest() != 0) slot->digest = key_of(slot->digest, slot->rules.digest());
   if (last_ && last_->number_without_moves == slot->number_without_moves) slot->digest = last_->digest;

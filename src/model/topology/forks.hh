@@ -10,9 +10,10 @@
 
 namespace skein {
 
-// What a router splits by. Both are the same on every host, and all along a packet's way.
+// What a router splits by. It is the same on every host, and all along a packet's way.
 struct SplitKey {
   uint64_t flow = 0, packet = 0;
+  bool takes_likeliest = false;  // Then it draws nothing.
 };
 
 // The routes that one byte cannot give: those with several next hops, or with a dead one. For such a route
@@ -64,7 +65,7 @@ class Forks {
   // Forgets all forks, and makes room for the ties of so many columns. Their rows are laid out as the
   // table's.
   void reset(Settings settings, std::vector<Router> routers, size_t stride, size_t columns);
-  // `table` is where the table's entries start.
+  // Each fork's first branch follows a copy of its likeliest. `table` is where the table's entries start.
   void set_forks(std::span<const Fork> forks, std::vector<Branch> branches, const uint8_t* table);
 
   const Router& router(uint32_t number) const { return routers_[number]; }
@@ -106,7 +107,9 @@ class Forks {
   template <typename Key>
   [[gnu::always_inline]] uint32_t choose(NodeId at, uint32_t column, const Key& key) const {
     if (const Branch* branch = find(at, column)) {
-      for (const uint32_t drawn = draw(at, key()); drawn > branch->greatest_draw;) ++branch;
+      const SplitKey own = key();
+      if (own.takes_likeliest) return branch[-1].port;
+      for (const uint32_t drawn = draw(at, own); drawn > branch->greatest_draw;) ++branch;
       return branch->port;
     }
     const uint64_t count = count_ties(at, column);
@@ -141,6 +144,7 @@ class Forks {
     return ((uint64_t{at} << 18 | column) * kGoldenStep) >> place_shift_;
   }
   uint32_t draw(NodeId at, SplitKey key) const {
+    if (key.takes_likeliest) return 0;
     const uint64_t own =
         mix((settings_.seed + key.flow) * kGoldenStep + (settings_.by_packet ? key.packet : 0));
     return static_cast<uint32_t>(mix(own + index_of(at) * kGoldenStep) >> 32);

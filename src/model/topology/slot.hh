@@ -25,14 +25,23 @@ inline bool routes_to_down_endpoints(const Scenario& scenario) {
 
 // Each router's shortest way to the far end of any of some fibres.
 struct GroundRoutes {
-  static constexpr uint32_t kNoWay = UINT32_MAX;
+  static constexpr uint64_t kNoWay = UINT64_MAX / 8;  // A few may be added up.
 
   std::vector<Fibre> fibres;
   std::vector<uint8_t> ports;        // As in a column of the route table.
-  std::vector<uint32_t> km;          // A gateway's includes the cost of relaying, unless it takes its fibre.
+  std::vector<uint64_t> km;          // A gateway's includes the cost of relaying, unless it takes its fibre.
   std::vector<NodeId> last_gateway;  // kNoNode if there is no way.
   uint32_t column = RouteTable::kUnreachable;
   std::shared_ptr<const GroundRoutes> back;  // With every link reversed, unless that changes nothing.
+
+  // UINT32_MAX stands for that and more.
+  std::vector<uint32_t> narrow_km() const {
+    std::vector<uint32_t> narrow(km.size());
+    std::ranges::transform(km, narrow.begin(), [](uint64_t one) {
+      return static_cast<uint32_t>(std::min<uint64_t>(one, UINT32_MAX));
+    });
+    return narrow;
+  }
 };
 
 // The column of an endpoint that next hops name as their destination. Elsewhere it is `like` another.

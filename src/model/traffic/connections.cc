@@ -23,6 +23,7 @@ Connections::Connections(const Network& network, uint32_t first_flow)
     ground_delays_.push_back(traffic.users ? traffic.users->ground_delay : Nanos{0});
     if (traffic.users) traffic.users->along ? add_along_pair(entry) : add_between_sides(entry);
   }
+  std::ranges::sort(kept_pairs_);
   for (const UserConnection& one : all_) {
     if (one.pop != UserConnection::kNoPop) ways = std::max(ways, scenario.pops[one.pop].fibres.size());
   }
@@ -88,6 +89,10 @@ void Connections::add_along_pair(uint16_t entry) {
   one.from = end_at(users.along->front());
   one.to = end_at(users.along->back());
   all_.insert(all_.end(), users.flows, one);
+  // The balancer is there to take load off a path.
+  if (scenario.routing.splits_by_packet || scenario.control.balances) return;
+  const auto [low, high] = std::ranges::minmax(*users.along);
+  kept_pairs_.emplace_back(network_->terminal_node(low), network_->terminal_node(high));
 }
 
 // A keeper's terminals are neighbours in number, so that keepers share few cache lines.

@@ -67,6 +67,15 @@ class Connections {
                : own + network_->scenario().pops[one.pop].fibres[part.way].delay;
   }
 
+  // Where routes split by flow, a pair's packets and the load along their path all take the likeliest way.
+  bool keeps_to_path(NodeId from, NodeId to) const {
+    return std::ranges::binary_search(kept_pairs_, std::pair{std::min(from, to), std::max(from, to)});
+  }
+  bool keeps_to_path(uint32_t flow) const {
+    return !kept_pairs_.empty() && has_flow(flow) &&
+           network_->scenario().traffic[all_[part_of(flow).connection].entry].users->along;
+  }
+
   // With the cells.
   uint32_t keepers() const { return keepers_; }
   // kNoKeeper unless it is an end of some connection.
@@ -81,7 +90,8 @@ class Connections {
   const Network* network_ = nullptr;
   std::vector<UserConnection> all_;
   std::vector<uint32_t> first_of_entry_;
-  std::vector<Nanos> ground_delays_;  // For each entry.
+  std::vector<Nanos> ground_delays_;                   // For each entry.
+  std::vector<std::pair<NodeId, NodeId>> kept_pairs_;  // In order, and each with its lower node first.
   std::vector<uint16_t> keeper_of_;
   uint32_t count_ = 0, first_flow_ = 0, end_of_flows_ = 0, keepers_ = 0;
 };

@@ -1,12 +1,16 @@
 #include "model/users/shared_path.hh"
 
 #include "model/routing/path.hh"
+#include "model/routing/route_spread.hh"
 
 namespace skein {
 
 double narrowest_shared_bps(const Network& network, const Epoch& epoch, NodeId from, NodeId to) {
   std::vector<NodeId> routers = trace_path(network, epoch, from, to).nodes;
   std::erase_if(routers, [&](NodeId node) { return !network.is_router(node); });
+  const Scenario& scenario = network.scenario();
+  if (!routers.empty() && scenario.routing.splits_by_packet && !scenario.control.balances)
+    return filling_bps(network, epoch, routers.front(), to);
   double least = 0;
   const auto pass = [&](const Limiter& bucket) {
     if (least == 0 || bucket.rate_bps() < least) least = bucket.rate_bps();

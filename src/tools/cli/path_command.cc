@@ -118,15 +118,17 @@ class PathCommand final : public Command {
     if (format_ == "why") append_row(text_, "time_ns", "node", "next", "why");
     if (format_ == "path" || format_ == "rate")
       append_row(text_, "time_ns", "delay_ns", format_ == "rate" ? "rate_bps" : "path");
-    // A fleet's member is on the sender's own satellite.
-    EpochBuilder builder{network, {.only_to = fleet ? from : to, .only_from = fleet ? kNoNode : from}};
+    // A fleet's member is on the sender's own satellite, but next hops may give it routes of its own.
+    const NodeId only_to = !fleet ? to : network.scenario().routing.next_hops ? kNoNode : from;
+    EpochBuilder builder{network, {.only_to = only_to, .only_from = fleet ? kNoNode : from}};
     const RunTime end{network.scenario().duration};
     Path path;
     Epoch epoch;
+    NodeId last = to;
     const auto look_at = [&](uint64_t number) {
       builder.skip_to(number);
       builder.build_next(epoch);
-      const NodeId last = fleet ? member_for(network, *epoch.slot, to, from) : to;
+      if (fleet) last = member_for(network, *epoch.slot, to, from);
       path = last != kNoNode ? trace_path(network, epoch, from, last)
                              : Path{.why_not = fmt::format("{} has no satellite with {} on it", from_, to_)};
     };
@@ -138,7 +140,9 @@ class PathCommand final : public Command {
         if (2 * (open - number) < step && network.epoch_start(open) < end) look_at(open);
       }
       if (format_ == "why") {
-        add_reasons(network, epoch.start, explain_path(network, epoch, from, to));
+        add_reasons(network, epoch.start,
+                    last != kNoNode ? explain_path(network, epoch, from, last)
+                                    : std::vector{HopReason{from, kNoNode, path.why_not}});
       } else {
         add(network, path, epoch.start, std::min(epoch.end, end));
       }

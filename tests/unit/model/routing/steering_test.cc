@@ -4,8 +4,10 @@
 #include <queue>
 
 #include "base/errors.hh"
+#include "model/routing/chosen_routes.hh"
 #include "model/routing/ground_routes.hh"
 #include "model/routing/path.hh"
+#include "model/routing/route_reasons.hh"
 #include "model/routing/route_walk.hh"
 #include "model/timeline/timeline.hh"
 #include "support/mutated.hh"
@@ -22,13 +24,13 @@ constexpr uint64_t kEndless = UINT64_MAX / 8;
 class PlainRoutes {
  public:
   PlainRoutes(const Network& network, const Slot& slot) : network_(network), ways_(network.routers()) {
-    const uint64_t step = 1000 / slot.weighted_links().measure.scale;
     const auto add = [&](NodeId from, NodeId to, uint32_t km) {
       const auto given = rows_with_key(slot.rules.weights(), LinkWeight{from, to}.key());
-      const double weight = !given.empty() ? double{given[0].weight} : counts_hops_ ? 1.0 : km;
-      const double steps = std::max(1.0, std::rint(weight * 1000 / static_cast<double>(step)));
-      ways_[index_of(from)].emplace_back(index_of(to),
-                                         std::isinf(weight) ? kEndless : step * static_cast<uint64_t>(steps));
+      const double weight = !given.empty() ? std::stod(fmt::to_string(given[0].weight))
+                            : counts_hops_ ? 1.0
+                                           : km;
+      ways_[index_of(from)].emplace_back(
+          index_of(to), std::isinf(weight) ? kEndless : static_cast<uint64_t>(std::llround(weight * 1000)));
     };
     for (size_t link = 0; link < slot.links.size(); ++link)
       add(slot.links[link].from, slot.links[link].to, slot.length_km[link]);
@@ -196,6 +198,30 @@ TEST(Steering, AnEndpointsOwnColumnDiffersOnlyByItsRows) {
   EXPECT_GT(compared, 10U);
 }
 
+TEST(Steering, ChosenRoutesAreThoseOfTheWholeTable) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    Random random{key_of(seed, 56)};
+    const Network network{
+        with_random_routing(with_random_pops(random_scenario(seed)), random, at_ms(300), 0.01)};
+    ChosenRoutes chosen{network};
+    for (const Epoch& epoch : first_epochs(network, 3)) {
+      std::vector destinations{network.terminal_node(random.below(network.endpoints()))};
+      while (destinations.size() < 9) destinations.push_back(NodeId{random.below(network.routers())});
+      const Slot& few = chosen.solve(*epoch.slot, destinations, ChosenRoutes::Rows::kAll);
+      for (const NodeId to : destinations) {
+        for (uint32_t router = 0; router < network.routers(); ++router) {
+          const auto port_in = [&](const Slot& slot) {
+            return slot.routes.port(NodeId{router}, slot.column_of[index_of(to)],
+                                    [&] { return SplitKey{seed}; });
+          };
+          ASSERT_EQ(port_in(few), port_in(*epoch.slot))
+              << seed << ": " << router << " to " << network.name(to);
+        }
+      }
+    }
+  }
+}
+
 // Twelve satellites over the equator, that stand still. `a` is under one, and `b` and `c` three further on.
 class SteeredRing : public testing::Test {
  protected:
@@ -246,6 +272,17 @@ TEST_F(SteeredRing, AWeightHoldsOneWayFromItsEpochUntilItIsReplaced) {
     EXPECT_EQ(epoch.slot->is_planned, epoch.slot->number == 0);
 }
 
+TEST_F(SteeredRing, AThousandthDecidesBetweenWaysOfTheGreatestWeights) {
+  for (const auto& [last, satellites] : {std::pair{"7.299", 4U}, {"7.301", 10U}}) {
+    Scenario scenario = ring("routing.metric = 'hops'");
+    std::string rows = fmt::format("0,{},{},{}\n0,{},{},1.3\n", east(2), east(3), last, east(4), east(3));
+    for (const int way : {1, -1})
+      rows += fmt::format("0,{0},{1},1000000\n0,{1},{2},1000000\n", east(0), east(way), east(2 * way));
+    set_weights(scenario, rows);
+    EXPECT_THAT(satellites_passed(Network{scenario}, 1, "a", "b"), testing::ElementsAre(satellites));
+  }
+}
+
 TEST_F(SteeredRing, RowsForAnEndpointWinOverItsSatellitesAndSpareItsNeighbour) {
   Scenario scenario = ring();
   std::string rows;
@@ -283,6 +320,25 @@ TEST_F(SteeredRing, RoutesKeepAFailedLinkUntilTheyConverge) {
   EXPECT_EQ(path(network, epoch, "a", "b").why_not,
             fmt::format("dead next hop at {}: its link to {} has failed, and routes converge only at 0.3 s",
                         east(1), east(2)));
+}
+
+TEST_F(SteeredRing, ALinkThatIsSetUpAgainIsNoNewsOfItsFailure) {
+  const Network network{ring(fmt::format(R"(
+    routing.convergence = "300 ms"
+    isl.setup = "400 ms"
+    events = [{{ at = "100 ms", until = "200 ms", node = "{}", down = true }}])",
+                                         east(2)))};
+  EXPECT_THAT(satellites_passed(network, 7, "a", "b"), testing::ElementsAre(4, 0, 0, 0, 10, 10, 4));
+}
+
+TEST_F(SteeredRing, AFailedLinkIsBlamedThoughTheReceiverIsDownToo) {
+  const Network network{ring(fmt::format(R"(
+    routing.convergence = "300 ms"
+    events = [{{ at = "100 ms", node = "{}", down = true }}, {{ at = "100 ms", node = "b", down = true }}])",
+                                         east(2)))};
+  const Epoch epoch = first_epochs(network, 2, {.only_to = node(network, "b")})[1];
+  EXPECT_THAT(why_no_hop(network, *epoch.slot, node(network, east(1)), node(network, "b")),
+              HasSubstr("its link to " + east(2)));
 }
 
 TEST_F(SteeredRing, RowsThatComeDuringARunHoldFromTheirEpochAndOutlastLaterChanges) {
