@@ -2,7 +2,7 @@
 
 Each bug's account says who found it, how it showed, its cause, its fix and its test. It describes the code as it was then, and a later design may have replaced the fix.
 
-An open bug has a page of its own, named as in [its test's mark](../../tests/open_bugs/README.md). A fixed bug is a section of the page for its cause, which opens with the rule that holds today.
+Each bug has a page of its own, and an open one is named as in [its test's mark](../../tests/open_bugs/README.md). Those fixed up to 0.5.0 are sections of the page for their cause.
 
 ## Open
 
@@ -11,7 +11,7 @@ An open bug has a page of its own, named as in [its test's mark](../../tests/ope
 - [Without root, a sweep's run cannot change another user's temporary file](sweep-cannot-change-others-temporary-file.md)
 - [Programs can tell that skein has a seccomp notifier](programs-can-tell-the-notifier.md)
 
-## Fixed
+## Fixed up to 0.5.0
 
 ### The model
 

@@ -102,11 +102,14 @@ Screened screen(const ShellSpec& spec, OrbitTime time) {
   const auto& orbits = std::get<ElementOrbits>(spec.orbits);
   Duplicates duplicates{orbits, time};
   std::unordered_map<uint32_t, uint32_t> flying_with_number;
+  std::map<uint32_t, const char*> absent;  // A duplicate is not: it flies by another set.
   Screened screened;
   for (uint32_t at = 0; at < orbits.objects.size(); ++at) {
     const ElementSet& object = orbits.objects[at];
+    screened.names.push_back(fmt::format("{}/{}", spec.name, object.catalogue_number));
     const auto leave_out = [&](const char* reason) {
       screened.left_out.push_back({spec.name, object.name, object.catalogue_number, reason});
+      if (reason != std::string_view{"duplicate"}) absent.emplace(at, reason);
     };
     const Sgp4 orbit(object);
     if (!passes(orbits.filter, object, orbit.epoch_altitude_m())) {
@@ -124,6 +127,11 @@ Screened screen(const ShellSpec& spec, OrbitTime time) {
       if (const uint32_t nth = ++flying_with_number[object.catalogue_number]; nth > 1 && spec.planes == 0)
         screened.namesakes.emplace(at, nth);
     }
+  }
+  for (const auto& [at, nth] : screened.namesakes) screened.names[at] += fmt::format("-{}", nth);
+  for (const auto& [at, reason] : absent) {
+    if (flying_with_number.contains(orbits.objects[at].catalogue_number))
+      screened.names[at] += fmt::format(" ({})", reason);
   }
   return screened;
 }

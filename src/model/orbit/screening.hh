@@ -16,6 +16,8 @@ struct Screened {
   std::vector<uint32_t> chosen;
   // Objects that fly with the number of an earlier one: each is the 2nd, the 3rd... to have it.
   std::map<uint32_t, uint32_t> namesakes;
+  // Of every object, in a shell with no grid. One that is left out never has the name of another.
+  std::vector<std::string> names;
 };
 
 // Requires ElementOrbits.

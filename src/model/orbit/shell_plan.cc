@@ -64,9 +64,7 @@ ShellPlan plan_found_shell(const ShellSpec& spec, const Screened& screened, std:
   for (const Track& track : found.strays) strays.insert(track.object);
   for (const Track& track : set.tracks) {
     plan.drifters.push_back({track.inclination_deg, strays.contains(track.object)});
-    plan.names.push_back(fmt::format("{}/{}", spec.name, object_of(spec, track).catalogue_number));
-    if (const auto namesake = screened.namesakes.find(track.object); namesake != screened.namesakes.end())
-      plan.names.back() += fmt::format("-{}", namesake->second);
+    plan.names.push_back(screened.names[track.object]);
   }
   for (const OrbitPlane& plane : set.planes) {
     plan.shell.plane_sizes.push_back(plane.size);

@@ -24,8 +24,12 @@ constexpr std::string_view kSetPrefix = "--set ";
 constexpr size_t kMostKeyParts = 8;
 
 // Giving the first key in a higher layer withdraws the second from the layers below.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 26> kSupersedes{{
+constexpr std::array<std::pair<std::string_view, std::string_view>, 30> kSupersedes{{
     {"pattern", "raan_spread"},
+    {"rate", "up_rate"},
+    {"rate", "down_rate"},
+    {"jitter", "up_jitter"},
+    {"jitter", "down_jitter"},
     {"queue", "up_queue"},
     {"queue", "down_queue"},
     {"access_jitter", "up_jitter"},
@@ -84,11 +88,12 @@ void lay_over(toml::table& upper, toml::table& lower) {
   }
 }
 
-void lay_over_presets(toml::table& scenario) {
+void lay_over_presets(toml::table& scenario, const std::optional<toml::table>& variables) {
   if (!scenario.contains("presets")) return;
   toml::table request;
   request.insert("presets", std::move(*scenario.get("presets")));
   scenario.erase("presets");
+  if (variables) apply_variables(*variables, request);
   if (request["presets"].is_array() && request["presets"].as_array()->empty()) return;
   Section section{request, "", {"presets"}};
   const std::vector<std::string> names = section.texts("presets");
@@ -138,22 +143,25 @@ toml::table parse_typed(std::string_view typed, const std::string& origin) {
 }
 
 // An entry of a list is chosen by its position or its name.
-size_t position_in(const toml::array& list, std::string_view part, const std::string& origin) {
+std::optional<size_t> position_in(const toml::array& list, std::string_view part, const std::string& origin) {
   size_t position = 0;
   const auto [rest, error] = std::from_chars(part.begin(), part.end(), position);
   const bool is_position = error == std::errc{} && rest == part.end() && position < list.size();
-  Words names;
   for (size_t at = 0; at < list.size(); ++at) {
-    const auto name = toml::node_view{list[at]}["name"].value<std::string_view>();
-    if (name == part && is_position && at != position) {
-      throw InputError(fmt::format(
-          "{}: {} is both the name of one entry and the position of another; put a letter in that name",
-          origin, part));
-    }
-    if (name == part) return at;
-    if (name) names.push_back(*name);
+    if (toml::node_view{list[at]}["name"].value<std::string_view>() != part) continue;
+    if (!is_position || at == position) return at;
+    throw InputError(fmt::format(
+        "{}: {} is both the name of one entry and the position of another; put a letter in that name", origin,
+        part));
   }
-  if (is_position) return position;
+  return is_position ? std::optional{position} : std::nullopt;
+}
+
+size_t require_position(const toml::array& list, std::string_view part, const std::string& origin) {
+  if (const std::optional<size_t> position = position_in(list, part, origin)) return *position;
+  Words names;
+  for (const toml::node& entry : list)
+    if (const auto name = toml::node_view{entry}["name"].value<std::string_view>()) names.push_back(*name);
   throw InputError(fmt::format("{}: the list has {} entries, and none is {}; give a position, from 0{}",
                                origin, list.size(), excerpt(part),
                                names.empty() ? "" : ", or a name: " + suggest(part, names)));
@@ -167,77 +175,118 @@ bool is_of_layer(const toml::node& node, Layer layer) {
   return is_typed(node) && std::ranges::count(layer, origin->substr(kSetPrefix.size())) > 0;
 }
 
-// A `_max` or `_burst` adds to its key, and does not hide it, so one that was typed stays in any layer.
+// A `_max` or `_burst` adds to its key, and does not hide it.
+bool adds_to(std::string_view key, std::string_view other) {
+  return other.ends_with("_max") || (other.ends_with("_burst") && !key.ends_with("_burst"));
+}
+
+// What adds to a key stays, in any layer, if it was typed.
 bool withdraws(std::string_view key, std::string_view other, const toml::node& of_other, Layer layer) {
-  const bool adds = other.ends_with("_max") || (other.ends_with("_burst") && !key.ends_with("_burst"));
-  return adds ? !is_typed(of_other) : !is_of_layer(of_other, layer);
+  return adds_to(key, other) ? !is_typed(of_other) : !is_of_layer(of_other, layer);
 }
 
-// Whose keys a table has. The user's own names are no alternatives to each other.
-enum class Keys : uint8_t { kSkeins, kUsers };
+using KeyPath = std::vector<std::string>;
 
-Keys keys_under(std::string_view key) {
-  return key == "variables" || key == "env" ? Keys::kUsers : Keys::kSkeins;
+// Whether the table there has the user's own names, which are no alternatives to each other.
+bool has_users_keys(std::span<const std::string> path) {
+  return (path.size() == 1 && path[0] == "variables") ||
+         (path.size() == 3 && path[0] == "apps" && path[2] == "env");
 }
 
-void assign(toml::table& table, Keys keys, std::string_view key, toml::node&& value, Layer layer);
-
-// False, with nothing changed, unless both are tables.
-bool merge_into(toml::node* old, Keys keys, toml::node& value, Layer layer) {
-  if (old == nullptr || !old->is_table() || !value.is_table()) return false;
-  for (auto&& [key, inner] : *value.as_table()) assign(*old->as_table(), keys, key, std::move(inner), layer);
-  return true;
-}
-
-void assign(toml::table& table, Keys keys, std::string_view key, toml::node&& value, Layer layer) {
-  for (const auto& [given, other] : kSupersedes) {
-    if (keys == Keys::kSkeins && given == key && table.contains(other) &&
-        withdraws(key, other, *table.get(other), layer))
-      table.erase(other);
+// One KEY=VALUE. A table for a value means the same as each of its keys given by itself.
+class Assignment {
+ public:
+  Assignment(const std::string& set, Layer layer)
+      : origin_(fmt::format("{}{}", kSetPrefix, set)), layer_(layer) {
+    const size_t equals = set.find('=');
+    if (equals == std::string::npos) refuse_form();
+    path_ = extended({}, set.substr(0, equals));
+    value_ = trimmed(std::string_view{set}.substr(equals + 1));
   }
-  if (!merge_into(table.get(key), keys_under(key), value, layer))
-    table.insert_or_assign(key, std::move(value));
-}
 
-void apply_set(toml::table& scenario, const std::string& set, Layer layer) {
-  const std::string origin = fmt::format("{}{}", kSetPrefix, set);
-  const size_t equals = set.find('=');
-  std::string key = set.substr(0, equals);
-  std::erase(key, ']');  // traffic[0].rate is traffic.0.rate.
-  std::replace(key.begin(), key.end(), '[', '.');
-  const Words parts = split(key, '.');
-  if (equals == std::string::npos || parts.size() > kMostKeyParts ||
-      std::count(parts.begin(), parts.end(), "")) {
-    throw InputError(fmt::format("{}: write KEY=VALUE, like handover.policy=sticky", origin));
+  // These decide what lies below the file.
+  bool precedes_presets() const { return path_[0] == "presets" || path_[0] == "variables"; }
+
+  void apply(toml::table& scenario) const {
+    toml::table typed = parse_typed(value_, origin_);
+    // Only a variable that is text keeps its spelling: 1e3 for a number is 1000.
+    if (path_.size() == 2 && path_[0] == "variables" && scenario["variables"][path_[1]].is_number() &&
+        typed["value"].is_number()) {
+      const std::string plain = variable_text(*toml::table{typed}.get("value"));
+      typed = parse_typed(plain, fmt::format("{}variables.{}={}", kSetPrefix, path_[1], plain));
+    }
+    put(scenario, path_, *typed.get("value"));
   }
-  if (parts.size() > 1 && parts[0] == "variables" && !scenario["variables"][parts[1]])
-    throw InputError(fmt::format("{}: the scenario has no such variable; add it under [variables]", origin));
-  toml::table typed = parse_typed(trimmed(std::string_view{set}.substr(equals + 1)), origin);
-  // Only a variable that is text keeps its spelling: 1e3 for a number is 1000.
-  if (parts.size() == 2 && parts[0] == "variables" && scenario["variables"][parts[1]].is_number() &&
-      typed["value"].is_number()) {
-    const std::string plain = variable_text(*toml::table{typed}.get("value"));
-    typed = parse_typed(plain, fmt::format("{}{}={}", kSetPrefix, key, plain));
+
+ private:
+  [[noreturn]] void refuse_form() const {
+    throw InputError(fmt::format("{}: write KEY=VALUE, like handover.policy=sticky", origin_));
   }
-  toml::node* node = &scenario;
-  Keys keys = Keys::kSkeins;
-  for (const std::string_view& part : parts) {
-    const bool is_last = &part == &parts.back();
-    if (toml::array* list = node->as_array()) {
-      const size_t position = position_in(*list, part, origin);
-      if (is_last && !merge_into(list->get(position), keys, *typed.get("value"), layer))
-        list->replace(list->cbegin() + static_cast<ptrdiff_t>(position), std::move(*typed.get("value")));
-      node = list->get(position);
-    } else if (toml::table* table = node->as_table()) {
-      if (is_last) assign(*table, keys, part, std::move(*typed.get("value")), layer);
-      if (!table->contains(part)) table->insert(part, std::move(*parse_typed("{}", origin).get("value")));
-      node = table->get(part);
-      keys = keys_under(part);
+
+  KeyPath extended(KeyPath path, std::string key) const {
+    std::erase(key, ']');  // traffic[0].rate is traffic.0.rate.
+    std::ranges::replace(key, '[', '.');
+    for (const std::string_view part : split(key, '.')) path.emplace_back(part);
+    if (path.size() > kMostKeyParts || std::ranges::count(path, "") > 0) refuse_form();
+    return path;
+  }
+
+  toml::table new_table() const { return std::move(*parse_typed("{}", origin_)["value"].as_table()); }
+
+  // What `part` names in `outer`. A key that is missing becomes an empty table.
+  toml::node& enter(toml::node& outer, const std::string& part) const {
+    if (toml::array* list = outer.as_array()) return (*list)[require_position(*list, part, origin_)];
+    if (toml::table* table = outer.as_table()) return table->insert(part, new_table()).first->second;
+    throw InputError(fmt::format(
+        "{0}: nothing lies within that setting; remove .{1}, or replace it with a table like {{ {1} = ... }}",
+        origin_, part));
+  }
+
+  void replace(toml::node& outer, const std::string& part, toml::node&& value) const {
+    if (toml::array* list = outer.as_array()) {
+      const auto position = static_cast<ptrdiff_t>(require_position(*list, part, origin_));
+      list->replace(list->cbegin() + position, std::move(value));
     } else {
-      throw InputError(fmt::format("{}: nothing lies within that setting; remove .{}", origin, part));
+      outer.as_table()->insert_or_assign(part, std::move(value));
     }
   }
-}
+
+  void withdraw_alternatives(toml::table& table, std::string_view key) const {
+    for (const auto& [given, other] : kSupersedes) {
+      if (given == key && table.contains(other) && withdraws(key, other, *table.get(other), layer_))
+        table.erase(other);
+    }
+  }
+
+  // A list does if one of them names an entry.
+  bool takes_keys(const toml::node& old, const toml::table& keys) const {
+    if (!old.is_array()) return old.is_table();
+    return std::any_of(keys.begin(), keys.end(), [&](const auto& entry) {
+      return position_in(*old.as_array(), extended({}, std::string{entry.first.str()})[0], origin_)
+          .has_value();
+    });
+  }
+
+  void put(toml::table& scenario, const KeyPath& path, toml::node& value) const {
+    if (path.size() > 1 && path[0] == "variables" && !scenario["variables"][path[1]])
+      throw InputError(
+          fmt::format("{}: the scenario has no such variable; add it under [variables]", origin_));
+    const auto way = std::span{path}.first(path.size() - 1);
+    toml::node* outer = &scenario;
+    for (const std::string& part : way) outer = &enter(*outer, part);
+    if (outer->is_table() && !has_users_keys(way)) withdraw_alternatives(*outer->as_table(), path.back());
+    const toml::node& old = enter(*outer, path.back());
+    toml::table* const keys = value.as_table();
+    if (keys == nullptr) return replace(*outer, path.back(), std::move(value));
+    if (!takes_keys(old, *keys)) replace(*outer, path.back(), new_table());
+    for (auto&& [key, inner] : *keys) put(scenario, extended(path, std::string{key.str()}), inner);
+  }
+
+  std::string origin_;
+  Layer layer_;
+  KeyPath path_;
+  std::string value_;
+};
 
 }  // namespace
 
@@ -246,22 +295,32 @@ toml::table stack_layers(std::string_view text, const std::string& file_name,
                          std::string_view arm) {
   toml::table scenario = parse_toml(text, file_name);
   const std::vector<std::string> of_arm = choose_arm(scenario, arm);
-  const auto apply_layers = [&](bool of_presets) {
-    for (const Layer layer : {Layer{sets}, Layer{of_arm}, Layer{varied}}) {
-      for (const std::string& set : layer) {
-        if (set.starts_with("presets") == of_presets) apply_set(scenario, set, layer);
-      }
-    }
-  };
-  apply_layers(true);
-  lay_over_presets(scenario);
-  apply_layers(false);
-  expand_variables(scenario);
+  std::vector<Assignment> assignments;
+  for (const Layer layer : {Layer{sets}, Layer{of_arm}, Layer{varied}})
+    for (const std::string& set : layer) assignments.emplace_back(set, layer);
+
+  for (const Assignment& assignment : assignments)
+    if (assignment.precedes_presets()) assignment.apply(scenario);
+  const std::optional<toml::table> variables = take_variables(scenario);
+  lay_over_presets(scenario, variables);
+  for (const Assignment& assignment : assignments)
+    if (!assignment.precedes_presets()) assignment.apply(scenario);
+  if (variables) apply_variables(*variables, scenario);
   return scenario;
 }
 
 std::vector<std::string> arms_in(std::string_view text, const std::string& file_name) {
   return names_of_arms(parse_toml(text, file_name));
+}
+
+bool settles(const toml::table& table, std::string_view key) {
+  int directions = 0;
+  for (const auto& [given, other] : kSupersedes) {
+    if (other == key && table.contains(given)) return true;
+    const bool is_direction = other.starts_with("up_") || other.starts_with("down_");
+    if (given == key && is_direction && !adds_to(key, other) && table.contains(other)) ++directions;
+  }
+  return table.contains(key) || directions == 2;
 }
 
 bool is_typed(const toml::node& node) {
@@ -270,8 +329,9 @@ bool is_typed(const toml::node& node) {
 
 std::optional<std::string> typed_value(const toml::node& node) {
   if (!is_typed(node)) return std::nullopt;
-  const std::string_view origin = *node.source().path;
-  return std::string{trimmed(origin.substr(origin.find('=') + 1))};
+  const std::string_view origin = *node.source().path, typed = trimmed(origin.substr(origin.find('=') + 1));
+  const bool is_inner = !node.is_array() && !node.is_table() && typed.find_first_of("[{") == 0;
+  return is_inner ? std::nullopt : std::optional{std::string{typed}};
 }
 
 std::optional<std::string> bare_word(const toml::node& node) {

@@ -17,9 +17,12 @@ toml::table stack_layers(std::string_view text, const std::string& file_name,
                          std::string_view arm = {});
 std::vector<std::string> arms_in(std::string_view text, const std::string& file_name);
 
+// Whether the table has that key, one that replaces it, or both of its directions.
+bool settles(const toml::table& table, std::string_view key);
+
 // Whether --set gave this node.
 bool is_typed(const toml::node& node);
-// Its VALUE as it was typed, if so.
+// Its VALUE as it was typed, if so. Nothing for a value within a typed list or table.
 std::optional<std::string> typed_value(const toml::node& node);
 // The same for a lone number, flag or date, which stays as it was typed wherever text is wanted: 3.10 is
 // not 3.1.

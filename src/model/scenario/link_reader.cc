@@ -115,6 +115,8 @@ void LinkReader::add_later_links() {
     reading_.endpoints.add(added.name, links_[rank]->origin("name"));
   }
   if (section_.has("track")) require_one_track();
+  for (const std::string_view key : with_terminal_keys({"handover", "shells"}))
+    if (section_.has(key)) require_heir(key);
   for (size_t rank = 0; rank < links_.size(); ++rank) {
     Section& link = *links_[rank];
     Endpoint& endpoint = endpoints[positions_[rank]];
@@ -122,6 +124,23 @@ void LinkReader::add_later_links() {
     if (link.has("avoid")) read_avoided(rank);
     if (endpoint.link.is_ground) place_far_end(reading_, link, endpoint);
   }
+}
+
+// Dishes may replace a default in the file, but nothing there may undo what --set gave.
+void LinkReader::require_heir(std::string_view key) const {
+  std::string_view problem = "this is for the endpoint's dishes, and it has none; give it to a link";
+  for (size_t rank = 0; rank < links_.size(); ++rank) {
+    const Endpoint& endpoint = reading_.scenario.endpoints[positions_[rank]];
+    if (endpoint.link.is_ground) continue;
+    if (!endpoint.up_trace.delay_ns.empty() && std::ranges::count(keys_of_access_delay(), key) > 0) {
+      problem = "the dish's trace gives the delay; remove this";
+    } else if (section_.is_typed(key) && key != "handover" && links_[rank]->hides(key)) {
+      problem = "every dish has its own; set it on a link";
+    } else {
+      return;
+    }
+  }
+  reading_.reject(Flaw::kIdleSetting, section_, key, problem);
 }
 
 // Files that have no date in common may each have moved their link to another part of the track.

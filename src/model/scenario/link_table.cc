@@ -11,6 +11,7 @@
 #include "base/csv.hh"
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/orbit/screening.hh"
 #include "model/scenario/heading.hh"
 #include "model/scenario/link_settings.hh"
 
@@ -28,7 +29,7 @@ const std::array<LinkHeadings, kLinkColumns>& link_headings() {
   constexpr Range kPlanTimes{Dimension::kTime, "0 s", "365 d"};
   static const std::array<LinkHeadings, kLinkColumns> all{
       {{{"a", "satellite_a", "sat_a", "satellite1", "sat1", "source", "src", "from"}},
-       {{"b", "satellite_b", "sat_b", "satellite2", "sat2", "target", "dst", "to"}},
+       {{"b", "satellite_b", "sat_b", "satellite2", "sat2", "target", "destination", "dst", "to"}},
        {{"at", "start", "start_time", "time", "from"}, kPlanTimes},
        {{"until", "end", "end_time", "stop", "stop_time", "to"}, kPlanTimes},
        {{"rate", "bandwidth", "capacity"}, kLinkRates},
@@ -43,26 +44,55 @@ std::optional<Heading> match_link_heading(std::string_view heading, size_t colum
   return std::nullopt;
 }
 
-// `from` and `to` are times if other columns name the satellites.
-std::vector<size_t> places_of_quantity(size_t column, std::span<const std::string> headings) {
+std::vector<size_t> places_of_end(size_t end, std::span<const std::string> headings) {
+  return places_of({link_headings()[end].names}, headings);
+}
+
+// With "to (s)" and its like made blank: a satellite has no unit.
+std::vector<std::string> without_times(std::span<const std::string> headings) {
+  std::vector<std::string> rest{headings.begin(), headings.end()};
+  for (std::string& heading : rest) {
+    for (const LinkColumn column : {kLinkAt, kLinkUntil})
+      if (match_link_heading(heading, column).value_or(Heading{}).unit) heading.clear();
+  }
+  return rest;
+}
+
+std::vector<size_t> places_of_satellite(InputFile& file, size_t end, std::span<const std::string> headings) {
+  if (std::vector<size_t> places = places_of_end(end, without_times(headings)); !places.empty())
+    return places;
+  std::vector<size_t> times = places_of_end(end, headings);
+  if (!times.empty()) {
+    file.reject(Flaw::kTimeForSatellite,
+                fmt::format("{} is a time, and no other column names that satellite; head the two a and b",
+                            excerpt(headings[times.front()])));
+  }
+  return times;
+}
+
+// With no unit, `from` and `to` are times if other columns name the satellites.
+std::vector<size_t> places_of_quantity(InputFile& file, size_t column,
+                                       std::span<const std::string> headings) {
   std::vector<size_t> places;
   for (size_t place = 0; place < headings.size(); ++place) {
     if (match_link_heading(headings[place], column)) places.push_back(place);
   }
   for (const LinkColumn end : {kEndA, kEndB}) {
-    for (const size_t taken : places_of({link_headings()[end].names}, headings)) std::erase(places, taken);
+    for (const size_t taken : places_of_satellite(file, end, headings)) std::erase(places, taken);
   }
   return places;
 }
 
-std::vector<CsvColumn> link_columns(bool has_header) {
+std::vector<CsvColumn> link_columns(InputFile& file, bool has_header) {
   std::vector<CsvColumn> columns;
   for (size_t column = 0; column < kLinkColumns; ++column) {
     const bool is_end = column <= kEndB;
     CsvColumn& added = columns.emplace_back(
         CsvColumn{.headings = link_headings()[column].names, .required = is_end, .may_be_large = !is_end});
     if (is_end && !has_header) added.position = column;
-    if (!is_end) added.find = [column](auto headings) { return places_of_quantity(column, headings); };
+    added.find = [&file, column, is_end](std::span<const std::string> headings) {
+      return (is_end ? places_of_satellite : places_of_quantity)(file, column, headings);
+    };
   }
   return columns;
 }
@@ -80,8 +110,11 @@ std::string_view first_word(const InputFile& file) {
 
 class LinkTableReader {
  public:
-  LinkTableReader(InputFile& file, std::span<const ShellSpec> shells, bool has_header)
-      : file_(file), shells_(shells), has_header_(has_header), rows_(file, link_columns(has_header)) {
+  LinkTableReader(InputFile& file, std::span<const std::string> numbered, bool has_header)
+      : file_(file),
+        numbered_(numbered),
+        has_header_(has_header),
+        rows_(file, link_columns(file, has_header)) {
     for (size_t column = kLinkAt; column < kLinkColumns; ++column) {
       const Range& range = link_headings()[column].range;
       limits_[column] = {parse_quantity(range.least).value().value, parse_quantity(range.most).value().value};
@@ -132,10 +165,9 @@ class LinkTableReader {
     if (std::ranges::all_of(name, is_digit)) {
       uint64_t number = UINT64_MAX;
       std::from_chars(name.data(), name.data() + name.size(), number);
-      const std::optional<std::string> found = numbered_satellite(shells_, number);
-      if (!found)
+      if (number >= numbered_.size())
         rows_.fail(fmt::format("there is no satellite number {}; they count from 0", excerpt(name)));
-      name = *found;
+      name = numbered_[number];
     }
     const auto [entry, is_new] = place_of_.try_emplace(name, static_cast<uint32_t>(table_.names.size()));
     if (is_new) table_.names.push_back(std::move(name));
@@ -160,7 +192,7 @@ class LinkTableReader {
   }
 
   InputFile& file_;
-  std::span<const ShellSpec> shells_;
+  std::span<const std::string> numbered_;
   bool has_header_;
   CsvReader rows_;
   std::array<std::optional<Quantity>, kLinkColumns> units_;
@@ -171,28 +203,23 @@ class LinkTableReader {
 
 }  // namespace
 
-std::optional<std::string> numbered_satellite(std::span<const ShellSpec> shells, uint64_t number) {
+std::vector<std::string> numbered_satellites(std::span<const ShellSpec> shells, OrbitTime first_seen) {
+  std::vector<std::string> names;
   for (const ShellSpec& shell : shells) {
-    const auto* const elements = std::get_if<ElementOrbits>(&shell.orbits);
-    const bool is_catalogue = elements != nullptr && shell.planes == 0;
-    const uint64_t count = is_catalogue ? elements->objects.size() : uint64_t{shell.planes} * shell.per_plane;
-    if (number >= count) {
-      number -= count;
-    } else if (is_catalogue) {
-      return fmt::format("{}/{}", shell.name, elements->objects[number].catalogue_number);
-    } else {
-      return fmt::format("{}/{}/{}", shell.name, number / shell.per_plane, number % shell.per_plane);
-    }
+    if (shell.planes == 0) std::ranges::move(screen(shell, first_seen).names, std::back_inserter(names));
+    for (uint32_t number = 0; number < shell.planes * shell.per_plane; ++number)
+      names.push_back(
+          fmt::format("{}/{}/{}", shell.name, number / shell.per_plane, number % shell.per_plane));
   }
-  return std::nullopt;
+  return names;
 }
 
-LinkTable parse_link_table(InputFile& file, std::span<const ShellSpec> shells) {
+LinkTable parse_link_table(InputFile& file, std::span<const std::string> numbered) {
   const std::string_view word = first_word(file);
   if (word.empty()) return {file.name};
   const bool names_a_satellite =
       std::ranges::all_of(word, is_digit) || (word.find('/') != std::string::npos && is_digit(word.back()));
-  return LinkTableReader{file, shells, !names_a_satellite}.read();
+  return LinkTableReader{file, numbered, !names_a_satellite}.read();
 }
 
 }  // namespace skein

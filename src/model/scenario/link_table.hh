@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <span>
 
 #include "base/input_file.hh"
@@ -9,12 +8,11 @@
 
 namespace skein {
 
-// The name of the satellite that Hypatia would give this number. They count from 0 through the shells, plane
-// by plane or in the order of a shell's file.
-std::optional<std::string> numbered_satellite(std::span<const ShellSpec> shells, uint64_t number);
+// Satellites' names, by the numbers that Hypatia would give them. Those count from 0 through the shells,
+// plane by plane or in the order of a shell's file, whether or not an object flies when it is `first_seen`.
+std::vector<std::string> numbered_satellites(std::span<const ShellSpec> shells, OrbitTime first_seen);
 
-// Reads a table with a header, or bare pairs like Hypatia's isls.txt. Numbers count through `shells`. Throws
-// InputError.
-LinkTable parse_link_table(InputFile& file, std::span<const ShellSpec> shells);
+// Reads a table with a header, or bare pairs like Hypatia's isls.txt. Throws InputError.
+LinkTable parse_link_table(InputFile& file, std::span<const std::string> numbered);
 
 }  // namespace skein

@@ -85,6 +85,10 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   read_record(top.table("record", {"hops", "buckets", "loads", "pcap"}), reading.scenario);
   read_study(reading);
   warn_of_late_starts(reading);
+  top.for_unread_keys([&](const Section& section, std::string_view key) {
+    reading.reject(Flaw::kIdleSetting, section, key,
+                   "beside the other settings this has no effect; remove it");
+  });
 
   reading.scenario.reading_bytes = inputs.reading_bytes();
   LoadedScenario loaded{std::move(reading.scenario), inputs.take_copies()};

@@ -18,15 +18,18 @@ constexpr size_t kMostArms = 1000;
 std::string as_typed(const toml::node& value) {
   if (const auto* text = value.as_string()) return toml_string(text->get());
   if (value.is_number()) return variable_text(value);
+  if (value.is_table() && value.as_table()->empty()) return "{}";
   std::ostringstream text;
   text << toml::node_view{value};
   return text.str();
 }
 
+// A dotted key stays one, and a table in braces is a value, as they are for --set.
 void add_settings(const toml::table& table, const std::string& prefix, std::vector<std::string>& sets) {
   for (const auto& [key, value] : table) {
     const std::string path = prefix + std::string{key.str()};
-    if (const toml::table* inner = value.as_table()) {
+    if (const toml::table* inner = value.as_table();
+        inner != nullptr && !inner->is_inline() && !inner->empty()) {
       add_settings(*inner, path + '.', sets);
     } else {
       sets.push_back(fmt::format("{}={}", path, as_typed(value)));

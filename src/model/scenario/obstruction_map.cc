@@ -31,7 +31,7 @@ size_t side_of_map(const InputFile& file, double rows, double columns) {
 // A dish gives each direction a signal from 0 to 1, or -1 if it has used no satellite there.
 bool is_weak(double signal) { return signal >= 0 && signal < 0.5; }
 
-MapFile parse_map_png(const InputFile& file) {
+MapFile parse_map_png(InputFile& file) {
   png_image image{.version = PNG_IMAGE_VERSION};
   const std::unique_ptr<png_image, void (*)(png_image*)> owner{&image, png_image_free};
   const auto require = [&](int has_worked) {
@@ -39,7 +39,8 @@ MapFile parse_map_png(const InputFile& file) {
   };
   require(png_image_begin_read_from_memory(&image, file.bytes.data(), file.bytes.size()));
   SkyMap::Picture picture{side_of_map(file, image.height, image.width)};
-  const bool is_grey = (std::exchange(image.format, PNG_FORMAT_RGBA) & PNG_FORMAT_FLAG_COLOR) == 0;
+  const bool has_channels = (std::exchange(image.format, PNG_FORMAT_RGBA) & PNG_FORMAT_FLAG_COLOR) != 0;
+  image.flags |= PNG_IMAGE_FLAG_16BIT_sRGB;  // Or else 16-bit samples are taken for linear light.
   using Pixel = std::array<uint8_t, 4>;
   std::vector<Pixel> pixels(picture.side * picture.side);
   require(png_image_finish_read(&image, nullptr, pixels.data(), 0, nullptr));
@@ -47,8 +48,13 @@ MapFile parse_map_png(const InputFile& file) {
   // Without alpha, no data is black. A corner shows that, since it is outside the disc.
   constexpr Pixel kBlack{0, 0, 0, 255};
   const bool is_black_unseen = pixels.front() == kBlack;
-  if (is_black_unseen && is_grey)
-    refuse_map(file, "black is both an obstruction and no data here; save the map with colour or with alpha");
+  const auto is_grey = [](const Pixel& pixel) { return pixel[0] == pixel[1] && pixel[1] == pixel[2]; };
+  if (is_black_unseen && std::ranges::all_of(pixels, is_grey)) {
+    const char* const problem =
+        "black is both an obstruction and no data here; save the map with red obstructions, or with alpha";
+    if (!has_channels) refuse_map(file, problem);
+    file.reject(Flaw::kBlackForNoData, problem);
+  }
   for (const Pixel& pixel : pixels) {
     const auto [red, green, blue, alpha] = pixel;
     const bool has_data = alpha != 0 && !(is_black_unseen && pixel == kBlack);

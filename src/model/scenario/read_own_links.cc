@@ -9,12 +9,6 @@
 namespace skein {
 namespace {
 
-void read_link_table(Reading& reading, Section& section, std::string_view key,
-                     std::span<const ShellSpec> shells) {
-  reading.link_tables.push_back(
-      reading.read_file(section, key, [&](InputFile& file) { return parse_link_table(file, shells); }));
-}
-
 // Files are stored as they are, so the resolved scenario keeps what --scale does to their rates.
 double read_rate_scale(const Reading& reading, Section& isl) {
   constexpr double kMost = 1e9;
@@ -52,11 +46,15 @@ void scale_rates(LinkTable& table, double scale, Scenario& scenario) {
 
 }  // namespace
 
-bool read_shell_links(Reading& reading, Section& section, const ShellSpec& shell) {
-  if (section.text("isl", "grid").find_first_of("./") == std::string::npos)
-    return section.choice("isl", {"grid", "none"}) == 0;
-  read_link_table(reading, section, "isl", {&shell, 1});
-  return false;
+bool names_link_table(Section& shell) {
+  return shell.text("isl", "grid").find_first_of("./") != std::string::npos;
+}
+
+void read_link_table(Reading& reading, Section& section, std::string_view key,
+                     std::span<const ShellSpec> shells) {
+  const std::vector<std::string> numbered = numbered_satellites(shells, reading.scenario.time.orbit_time({}));
+  reading.link_tables.push_back(
+      reading.read_file(section, key, [&](InputFile& file) { return parse_link_table(file, numbered); }));
 }
 
 void read_own_links(Reading& reading, Section& isl) {

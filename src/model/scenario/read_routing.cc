@@ -2,6 +2,7 @@
 
 #include "model/scenario/read_control.hh"
 #include "model/scenario/reading.hh"
+#include "model/scenario/route_clock.hh"
 #include "model/scenario/route_file.hh"
 
 namespace skein {
@@ -13,12 +14,17 @@ void read_routing(Reading& reading) {
                                     "balance", "controller", "period", "lag", "timeout", "show_terminals"});
   read_control(reading, &section);
   RoutingSettings& routing = reading.scenario.routing;
-  if (section.has("weights"))
-    routing.weights = std::make_shared<RouteFile>(reading.read_file(section, "weights", read_weights_file));
+  const auto read = [&](std::string_view key, RouteFile (*parse)(InputFile&)) {
+    return reading.read_file(section, key, [&](InputFile& file) {
+      auto routes = std::make_shared<RouteFile>(parse(file));
+      set_route_clock(*routes, file, reading.scenario);
+      return routes;
+    });
+  };
+  if (section.has("weights")) routing.weights = read("weights", read_weights_file);
   if (section.has("next_hops")) {
     reading.inputs.open(section, "next_hops", join_forwarding_state);
-    routing.next_hops =
-        std::make_shared<RouteFile>(reading.read_file(section, "next_hops", read_next_hops_file));
+    routing.next_hops = read("next_hops", read_next_hops_file);
   }
   routing.metric = static_cast<RoutingSettings::Metric>(section.choice("metric", {"distance", "hops"}));
   routing.equal_cost = section.flag("equal_cost", false);

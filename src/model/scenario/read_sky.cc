@@ -149,7 +149,7 @@ ShellSpec read_shell(Reading& reading, Section& section) {
       section.forbid({"raan_spread"}, R"(a delta's planes go all the way round; add pattern = "star")");
     count_routers(reading, size_t{shell.planes} * shell.per_plane, section, "planes");
   }
-  shell.has_isl = read_shell_links(reading, section, shell);
+  shell.has_isl = !names_link_table(section) && section.choice("isl", {"grid", "none"}) == 0;
   shell.cross_plane_max_lat_deg =
       section.optional_quantity("cross_plane_max_lat", {Dimension::kAngle, "0 deg", "90 deg"});
   return shell;
@@ -199,9 +199,8 @@ void read_sky(Reading& reading) {
   const Words keys{
       "name", "raan_spread", "altitude", "inclination", "planes", "per_plane",          "phasing",
       "raan", "pattern",     "elements", "filter",      "isl",    "cross_plane_max_lat"};
-  for (Section* section : reading.top.tables("shells", keys, kMaxShells)) {
-    scenario.shells.push_back(read_shell(reading, *section));
-  }
+  const std::vector<Section*> sections = reading.top.tables("shells", keys, kMaxShells);
+  for (Section* section : sections) scenario.shells.push_back(read_shell(reading, *section));
   if (scenario.shells.empty()) {
     reading.top.refuse("shells",
                        R"(there are no satellites; add [[shells]], or presets = ["starlink-gen1"])");
@@ -214,6 +213,9 @@ void read_sky(Reading& reading) {
     if (!std::holds_alternative<ElementOrbits>(shell.orbits)) continue;
     for (std::string& warning : element_warnings(shell, first, last)) reading.warn(std::move(warning));
   }
+  for (size_t at = 0; at < sections.size(); ++at)
+    if (!scenario.shells[at].has_isl && names_link_table(*sections[at]))
+      read_link_table(reading, *sections[at], "isl", {&scenario.shells[at], 1});
 }
 
 }  // namespace skein

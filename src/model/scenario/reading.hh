@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 
 #include "model/scenario/date_time.hh"
 #include "model/scenario/inputs.hh"
@@ -58,6 +59,11 @@ struct Reading {
     for (std::string& warning : file.warnings) warn(std::move(warning));
     return parsed;
   }
+  // Refuses the key, or warns if the flaw is waived.
+  void reject(Flaw flaw, const Section& section, std::string_view key, std::string_view problem) {
+    if (!scenario.waivers.flaws.contains(flaw)) section.refuse(key, problem);
+    warn(section.about(key, problem));
+  }
   // For where the rule makes a difference.
   void warn_if_waived(Rule rule, std::string_view particulars = {}) {
     if (!scenario.waivers.follows(rule)) warn(scenario.waivers.warning(rule, particulars));
@@ -70,8 +76,10 @@ struct Reading {
 
 void read_sky(Reading& reading);
 void read_links(Reading& reading);
-// Parts of those two. The first reads a shell's `isl`, and returns whether it has its grid.
-bool read_shell_links(Reading& reading, Section& section, const ShellSpec& shell);
+// Parts of those two. A shell's `isl` may name a table, which can be read once the time is known.
+bool names_link_table(Section& shell);
+void read_link_table(Reading& reading, Section& section, std::string_view key,
+                     std::span<const ShellSpec> shells);
 void read_own_links(Reading& reading, Section& isl);
 void read_ground(Reading& reading);
 void read_pops(Reading& reading);  // A part of read_ground.

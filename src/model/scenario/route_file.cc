@@ -26,11 +26,11 @@ std::optional<Number> whole_text_as(std::string_view text) {
   return error == std::errc{} && end == text.data() + text.size() ? std::optional{number} : std::nullopt;
 }
 
-std::optional<RunTime> time_of_state(std::string_view file_name) {
+std::optional<Nanos> time_of_state(std::string_view file_name) {
   if (!file_name.starts_with(kStatePrefix) || !file_name.ends_with(kStateSuffix)) return std::nullopt;
   file_name.remove_suffix(kStateSuffix.size());
   const auto ns = whole_text_as<int64_t>(file_name.substr(kStatePrefix.size()));
-  return ns && *ns >= 0 && Nanos{*ns} < std::chrono::days{365} ? std::optional{run_time(*ns)} : std::nullopt;
+  return ns && *ns >= 0 && Nanos{*ns} < std::chrono::days{365} ? std::optional{Nanos{*ns}} : std::nullopt;
 }
 
 // Each file has only what has changed, so one that is passed over would leave wrong routes from then on.
@@ -65,7 +65,8 @@ RouteFile read_forwarding_state(const InputFile& file) {
   for (std::string_view rest = file.bytes; !rest.empty();) {
     const std::string_view line = trimmed(take_line(rest));
     ++row.line;
-    if (const std::optional<RunTime> time = time_of_state(line); time && *time >= row.time) {
+    if (const std::optional<Nanos> time = time_of_state(line); time && *time >= row.time) {
+      read.steps.push_back(*time);
       row = {.time = *time, .value = 1};
     } else if (const auto nodes = nodes_of_state(line)) {
       row.nodes = *nodes;
@@ -103,7 +104,7 @@ RouteFile read_route_table(InputFile& file, std::vector<TimedTable::Column> colu
   RouteFile read{file.name};
   std::unordered_map<std::string, uint32_t> positions;
   while (table.next()) {
-    RouteFile::Row row{RunTime{table.time()}, static_cast<uint32_t>(table.line())};
+    RouteFile::Row row{table.time(), static_cast<uint32_t>(table.line())};
     for (size_t column = 0; column < last; ++column) {
       const auto [entry, is_new] = positions.try_emplace(std::string{table.text(column)}, positions.size());
       if (is_new) read.names.push_back(entry->first);
@@ -119,16 +120,24 @@ RouteFile read_route_table(InputFile& file, std::vector<TimedTable::Column> colu
     }
     read.rows.push_back(row);
   }
+  if (const std::optional<DateSpan> dates = table.dates()) {
+    read.first_date = dates->first;
+  } else if (table.counts_from_first_row()) {
+    file.reject(Flaw::kRoutesOfAnotherTime,
+                "its times are neither dates nor within a run; count them from the run's start");
+  }
   return read;
 }
 
 }  // namespace
 
+std::string state_file_name(Nanos time) {
+  return fmt::format("{}{}{}", kStatePrefix, time.count(), kStateSuffix);
+}
+
 std::string RouteFile::origin(const Row& row) const {
-  if (!is_hypatias) return fmt::format("{}:{}", name, row.line);
-  return (std::filesystem::path{name} /
-          fmt::format("{}{}{}:{}", kStatePrefix, to_ns(row.time), kStateSuffix, row.line))
-      .string();
+  const std::filesystem::path path{name};
+  return fmt::format("{}:{}", (is_hypatias ? path / state_file_name(row.time) : path).string(), row.line);
 }
 
 float weight_from(std::string_view text) {
@@ -157,9 +166,9 @@ RouteFile read_next_hops_file(InputFile& file) {
 }
 
 std::optional<std::string> join_forwarding_state(const std::filesystem::path& path, size_t most_bytes) {
-  std::map<RunTime, std::filesystem::path> files;
+  std::map<Nanos, std::filesystem::path> files;
   const auto add = [&](const std::filesystem::path& file) {
-    const std::optional<RunTime> time = time_of_state(file.filename().string());
+    const std::optional<Nanos> time = time_of_state(file.filename().string());
     if (time && !files.emplace(*time, file).second)
       throw InputError(
           fmt::format("{} and {} have one time; remove one", files[*time].string(), file.string()));

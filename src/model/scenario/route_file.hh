@@ -17,6 +17,8 @@ RouteFile read_next_hops_file(InputFile& file);
 // follows a line that has its name.
 std::optional<std::string> join_forwarding_state(const std::filesystem::path& path, size_t most_bytes);
 
+std::string state_file_name(Nanos time);
+
 // As in LinkWeight and NextHop. An empty text gives the usual one.
 float weight_from(std::string_view text);
 float share_from(std::string_view text);

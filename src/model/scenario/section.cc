@@ -107,6 +107,7 @@ Section& Section::table(std::string_view key, const Words& keys) {
   static const toml::table empty;
   const toml::table* found = has(key) ? table_.get_as<toml::table>(key) : &empty;
   if (found == nullptr) refuse(key, fmt::format("this must be a table; start it with the line [{}]", key));
+  resolve(key, {});
   return adopt(*found, key, keys, {});
 }
 
@@ -120,6 +121,7 @@ std::vector<Section*> Section::tables(std::string_view key, const Words& keys, s
   }
   if (list->size() > most)
     refuse(key, fmt::format("{} entries pass the limit of {}; use fewer", list->size(), most));
+  resolve(key, {});
   std::vector<Section*> entries;
   for (const toml::node& entry : *list)
     entries.push_back(&adopt(*entry.as_table(), key, keys, entries.size()));
@@ -130,14 +132,22 @@ std::string Section::path_of(std::string_view key) const {
   return label_.empty() ? std::string{key} : fmt::format("{}.{}", label_, key);
 }
 
+bool Section::is_typed(std::string_view key) const { return has(key) && skein::is_typed(*table_.get(key)); }
+
+bool Section::hides(std::string_view key) const { return settles(table_, key); }
+
 std::string Section::origin(std::string_view key) const {
   std::string place = has(key) ? origin_of(*table_.get(key)) : "";
   if (place.empty()) place = origin_of(table_);
   return place.empty() ? outer_origin_ : place;
 }
 
+std::string Section::about(std::string_view key, std::string_view problem) const {
+  return fmt::format("{}: {}: {}", origin(key), path_of(key), problem);
+}
+
 void Section::refuse(std::string_view key, std::string_view problem) const {
-  throw InputError(fmt::format("{}: {}: {}", origin(key), path_of(key), problem));
+  throw InputError(about(key, problem));
 }
 
 void Section::forbid(const Words& keys, std::string_view problem) const {
@@ -285,13 +295,22 @@ std::pair<double, double> Section::two_ends(std::string_view key, const Range& r
 
 void Section::resolve(std::string_view key, std::string value) {
   std::erase_if(resolved_, [&](const auto& setting) { return setting.first == key; });
-  if (!value.empty()) resolved_.emplace_back(key, std::move(value));
+  resolved_.emplace_back(key, std::move(value));
+}
+
+void Section::for_unread_keys(const std::function<void(const Section&, std::string_view)>& visit) const {
+  for (const auto& [key, value] : table_) {
+    if (std::ranges::count(resolved_, key.str(), &std::pair<std::string, std::string>::first) == 0)
+      visit(*this, key.str());
+  }
+  for (const Section& inner : inner_) inner.for_unread_keys(visit);
 }
 
 std::string Section::resolved() const {
   std::string out;
   if (!path_.empty()) out = listed_ ? fmt::format("\n[[{}]]\n", path_) : fmt::format("\n[{}]\n", path_);
-  for (const auto& [key, value] : resolved_) out += fmt::format("{} = {}\n", key, value);
+  for (const auto& [key, value] : resolved_)
+    if (!value.empty()) out += fmt::format("{} = {}\n", key, value);
   for (const Section& inner : inner_) out += inner.resolved();
   return out;
 }

@@ -2,6 +2,7 @@
 
 #include <toml++/toml.h>
 
+#include <functional>
 #include <list>
 #include <optional>
 #include <string>
@@ -46,8 +47,14 @@ class Section {
   bool is_number(std::string_view key) const { return table_[key].is_number(); }
   bool is_list(std::string_view key) const { return table_[key].is_array(); }
   bool has_text(std::string_view key) const { return table_[key].is_string(); }
+  // Whether --set, an arm or --vary gave it.
+  bool is_typed(std::string_view key) const;
+  // Whether this leaves no effect to a `key` that it would inherit.
+  bool hides(std::string_view key) const;
   // The place of `key`, or of this table if it has no such key.
   std::string origin(std::string_view key) const;
+  // "PLACE: KEY: problem".
+  std::string about(std::string_view key, std::string_view problem) const;
   [[noreturn]] void refuse(std::string_view key, std::string_view problem) const;
   void forbid(const Words& keys, std::string_view problem) const;
 
@@ -74,6 +81,8 @@ class Section {
 
   // Changes what the resolved scenario says of `key`. `value` is TOML; an empty one leaves the key out.
   void resolve(std::string_view key, std::string value);
+  // Here and in the tables within.
+  void for_unread_keys(const std::function<void(const Section&, std::string_view key)>& visit) const;
   // Every value that was read or defaulted, here and in the tables within, as TOML.
   std::string resolved() const;
 

@@ -31,6 +31,7 @@ class TimedTable {
   bool next();
   // Never before the last row's. Dates, and so times of over a year, count from the first row's.
   Nanos time() const { return time_; }
+  bool counts_from_first_row() const { return origin_ > Nanos{0}; }
   // Of the rows so far, if they have dates or Unix times.
   std::optional<DateSpan> dates() const;
   size_t line() const { return reader_.line(); }

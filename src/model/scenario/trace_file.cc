@@ -191,8 +191,8 @@ void switch_outages_off(const Reading& reading, Section& section, OutageSettings
 }
 
 // Takes from the endpoint's settings what the trace replaces.
-void follow_trace(Reading& reading, Section& section, BothWays both, const DrawnTime& offset,
-                  Endpoint& endpoint) {
+void follow_trace(Reading& reading, const Section& place, Section& section, BothWays both,
+                  const DrawnTime& offset, Endpoint& endpoint) {
   LinkTrace &up = both.up, &down = both.down;
   const bool has_rates = !up.rate_bps.empty() || !down.rate_bps.empty();
   const bool has_delays = !up.delay_ns.empty();
@@ -212,12 +212,12 @@ void follow_trace(Reading& reading, Section& section, BothWays both, const Drawn
 
   TerminalSettings& settings = endpoint.settings;
   if (has_delays) {
-    section.forbid({"access_delay", "access_delay_max", "access_jitter", "up_jitter", "down_jitter"},
-                   "the trace gives the delay; remove this");
+    section.forbid(keys_of_access_delay(), "the trace gives the delay; remove this");
     settings.access_delay = settings.delay_spread = settings.up_noise.jitter = settings.down_noise.jitter =
         Nanos{0};
   }
-  if ((up.replaces_rate() || down.replaces_rate() || has_delays) && !section.has("handover"))
+  if ((up.replaces_rate() || down.replaces_rate() || has_delays) && !section.has("handover") &&
+      !place.has("handover"))
     switch_outages_off(reading, section, settings.outages);
   for (auto [trace, bucket, noise] : {std::tuple{&up, &settings.up, &settings.up_noise},
                                       std::tuple{&down, &settings.down, &settings.down_noise}}) {
@@ -287,7 +287,7 @@ void read_place_and_link(Reading& reading, Section& place, Section& section,
     BothWays trace = read_trace(reading, section, endpoint, shared, trace_start);
     put_in_step(reading, track_start, trace_start);
     move_on(trace_start, shared);
-    follow_trace(reading, section, std::move(trace), trace_start.offset, endpoint);
+    follow_trace(reading, place, section, std::move(trace), trace_start.offset, endpoint);
   }
   if (section.has("notice_gaps")) read_notice_gaps(section, endpoint);
   move_on(track_start, shared);
@@ -315,7 +315,7 @@ void warn_of_traced_outages(Reading& reading) {
       return trace.replaces_rate() || !trace.delay_ns.empty();
     };
     if ((replaces_link(endpoint.up_trace) || replaces_link(endpoint.down_trace)) &&
-        !endpoint.settings.outages.has_outages())
+        !endpoint.link.is_ground && !endpoint.settings.outages.has_outages())
       names.push_back(endpoint.name);
   }
   if (names.empty()) return;

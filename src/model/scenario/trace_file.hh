@@ -4,6 +4,11 @@
 
 namespace skein {
 
+// Those that a trace of delays replaces.
+inline Words keys_of_access_delay() {
+  return {"access_delay", "access_delay_max", "access_jitter", "up_jitter", "down_jitter"};
+}
+
 // Reads a terminal's place or `track` from `place`. From `section`, which may be the same, it reads the
 // link's settings and its `trace`, which replaces some of them.
 void read_place_and_link(Reading& reading, Section& place, Section& section,

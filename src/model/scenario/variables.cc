@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <string>
 #include <utility>
 
@@ -42,21 +43,40 @@ const toml::node* expand_text(const toml::table& variables, toml::value<std::str
   return nullptr;
 }
 
+using Commands = std::set<const toml::node*>;
+
+Commands commands_in(const toml::table& scenario) {
+  Commands commands{scenario["routing"]["controller"].node()};
+  if (const toml::array* apps = scenario["apps"].as_array())
+    for (const toml::node& app : *apps) commands.insert(toml::node_view{app}["command"].node());
+  return commands;
+}
+
 // Returns what should replace `node`, if anything.
-const toml::node* expand(const toml::table& variables, toml::node& node) {
+const toml::node* expand(const toml::table& variables, const Commands& commands, toml::node& node) {
+  if (commands.contains(&node)) return nullptr;
   if (auto* text = node.as_string()) return expand_text(variables, *text);
   if (toml::array* list = node.as_array()) {
     for (auto entry = list->begin(); entry != list->end(); ++entry)
-      if (const toml::node* value = expand(variables, *entry))
+      if (const toml::node* value = expand(variables, commands, *entry))
         list->replace(entry, std::move(*copy_of_value(*value).get("value")));
   } else if (toml::table* table = node.as_table()) {
-    for (auto&& [key, entry] : *table) {
-      if (key == "command") continue;
-      if (const toml::node* value = expand(variables, entry))
+    for (auto&& [key, entry] : *table)
+      if (const toml::node* value = expand(variables, commands, entry))
         table->insert_or_assign(key, std::move(*copy_of_value(*value).get("value")));
-    }
   }
   return nullptr;
+}
+
+// An empty command is no controller, and nor is one that only names an empty variable.
+void give_to_controller(const toml::table& variables, std::string& command) {
+  std::string exports;
+  for (const auto& [name, value] : variables) {
+    exports += export_command(name.str(), variable_text(value));
+    if (trimmed(command) == fmt::format("${{{}}}", name.str()) && variable_text(value).empty())
+      command.clear();
+  }
+  if (!trimmed(command).empty()) command.insert(0, exports);
 }
 
 void give_to_apps(const toml::table& variables, toml::array& apps) {
@@ -71,14 +91,14 @@ void give_to_apps(const toml::table& variables, toml::array& apps) {
 
 }  // namespace
 
-void expand_variables(toml::table& scenario) {
+std::optional<toml::table> take_variables(toml::table& scenario) {
   toml::node* const given = scenario.get("variables");
-  if (given == nullptr) return;
+  if (given == nullptr) return std::nullopt;
   if (!given->is_table() || given->as_table()->size() > kMostVariables) {
     throw InputError(fmt::format("{}: variables: write a table of at most {}, under the line [variables]",
                                  origin_of(*given), kMostVariables));
   }
-  const toml::table variables = std::move(*given->as_table());
+  toml::table variables = std::move(*given->as_table());
   scenario.erase("variables");
   size_t bytes = 0;
   for (const auto& [name, value] : variables) {
@@ -88,7 +108,13 @@ void expand_variables(toml::table& scenario) {
       throw InputError(
           fmt::format("{}: the variables pass {} bytes; shorten them", origin_of(value), kMostBytes));
   }
-  expand(variables, scenario);
+  return variables;
+}
+
+void apply_variables(const toml::table& variables, toml::table& scenario) {
+  expand(variables, commands_in(scenario), scenario);
+  if (auto* controller = scenario["routing"]["controller"].as_string())
+    give_to_controller(variables, controller->get());
   if (toml::array* apps = scenario["apps"].as_array(); apps != nullptr && !variables.empty())
     give_to_apps(variables, *apps);
 }

@@ -2,10 +2,15 @@
 
 #include <toml++/toml.h>
 
+#include <optional>
+
+// Both throw InputError.
 namespace skein {
 
-// Puts each of [variables] wherever a text names it as ${NAME}, and into every application's `env`, then
-// removes the table. Commands are left to their shell. Throws InputError.
-void expand_variables(toml::table& scenario);
+// Removes [variables] from the scenario, if it has that, and checks them.
+std::optional<toml::table> take_variables(toml::table& scenario);
+// Puts each wherever a text names it as ${NAME}. A shell's command gets them in its environment instead, so
+// that no value is run as code.
+void apply_variables(const toml::table& variables, toml::table& scenario);
 
 }  // namespace skein

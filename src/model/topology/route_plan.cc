@@ -69,8 +69,9 @@ class RowReader {
  private:
   // A catalogue's satellites are not in their file's order, and some may have been left out.
   void number_nodes() {
-    while (const auto name = numbered_satellite(network_.scenario().shells, nodes_.size()))
-      nodes_.push_back(network_.find(*name).value_or(kNoNode));
+    const Scenario& scenario = network_.scenario();
+    for (const std::string& name : numbered_satellites(scenario.shells, scenario.time.orbit_time({})))
+      nodes_.push_back(network_.find(name).value_or(kNoNode));
     for (uint32_t gateway = 0; gateway < network_.gateways(); ++gateway)
       nodes_.push_back(network_.gateway_node(gateway));
   }
@@ -147,9 +148,10 @@ std::vector<const RouteFile::Row*> plan_rows(const Network& network, const Route
   std::vector<Row> together;
   std::vector<const RouteFile::Row*> sources;
   try {
-    for (auto written = file.rows.begin(); written != file.rows.end(); read.clear()) {
-      const uint64_t epoch = first_epoch_from(written->time, network.scenario().time.epoch);
-      for (; written != file.rows.end() && written->time <= network.epoch_start(epoch); ++written)
+    for (auto written = file.rows.begin(); written != file.rows.end() && file.start_of(*written) != kNever;
+         read.clear()) {
+      const uint64_t epoch = first_epoch_from(file.start_of(*written), network.scenario().time.epoch);
+      for (; written != file.rows.end() && file.start_of(*written) <= network.epoch_start(epoch); ++written)
         reader.read(*written, read.emplace_back(Row{}, blamed = &*written).first);
       std::ranges::stable_sort(read, {}, [](const Read& one) { return one.first.key(); });
       std::vector<Row>& rows = plan[epoch].*kind;

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
+#include <cmath>
 
 #include "base/csv.hh"
 #include "base/csv_writer.hh"
@@ -17,7 +17,7 @@ namespace {
 class PacketList {
  public:
   PacketList(const Network& network, std::string_view text, const std::string& name)
-      : network_(network), reader_(text, name, columns()) {}
+      : network_(network), file_{name, text}, reader_(file_, columns()) {}
 
   uint64_t rows() const { return rows_; }
   std::optional<Entry> next() {
@@ -48,20 +48,20 @@ class PacketList {
     std::vector<CsvColumn> all;
     for (const char* const heading :
          {"sent_ns", "from", "to", "bytes", "protocol", "src_port", "dst_port", "ttl", "ecn", "dscp"})
-      all.push_back({.headings = {heading}, .required = all.size() <= kBytes});
+      all.push_back({.headings = {heading}, .required = all.size() <= kBytes, .may_be_large = true});
     return all;
   }
 
-  int64_t whole(Column column, int64_t least, int64_t most, std::optional<int64_t> if_empty = {}) const {
+  int64_t whole(Column column, int64_t least, int64_t most, std::optional<int64_t> if_empty = {}) {
     const std::string_view cell = reader_.text(column);
     if (cell.empty() && if_empty) return *if_empty;
-    int64_t value = 0;
-    const auto [end, error] = std::from_chars(cell.data(), cell.data() + cell.size(), value);
-    if (error != std::errc() || end != cell.data() + cell.size() || value < least || value > most) {
+    const double value = reader_.number(column);
+    if (value != std::floor(value) || value < static_cast<double>(least) ||
+        value > static_cast<double>(most)) {
       reader_.fail(fmt::format("{} must be a whole number from {} to {}, not \"{}\"", reader_.heading(column),
                                least, most, cell));
     }
-    return value;
+    return static_cast<int64_t>(value);
   }
 
   NodeId endpoint(Column column) const {
@@ -74,6 +74,7 @@ class PacketList {
   }
 
   const Network& network_;
+  InputFile file_;
   CsvReader reader_;
   RunTime last_sent_{};
   uint64_t rows_ = 0;

@@ -5,8 +5,11 @@
 #include "apps/sandbox/congestion_control.hh"
 #include "base/errors.hh"
 #include "base/remark.hh"
+#include "base/text.hh"
 #include "cluster/capacity/preview.hh"
 #include "cluster/run/core_affinity.hh"
+#include "model/placement/endpoint_placement.hh"
+#include "model/scenario/without_terminals.hh"
 #include "model/timeline/build_ahead.hh"
 #include "model/timeline/timeline.hh"
 #include "results/replay/packet_list.hh"
@@ -39,13 +42,6 @@ void check_congestion_controls(const Scenario& scenario) {
   }
 }
 
-void check_arms(const ScenarioFile& file, Overrides overrides) {
-  for (std::string& arm : file.arms()) {
-    overrides.arm = std::move(arm);
-    refuse_impossible_checks(file.load(overrides).scenario);
-  }
-}
-
 class CheckCommand final : public Command {
  public:
   explicit CheckCommand(CLI::App& app) : given_(app) {
@@ -58,17 +54,17 @@ class CheckCommand final : public Command {
     const ScenarioFile file(given_.scenario.file);
     auto [scenario, bundle] = file.load(given_.scenario.overrides);
     refuse_impossible_checks(scenario);
-    if (given_.scenario.overrides.arm.empty()) check_arms(file, given_.scenario.overrides);
-    if (given_.hosts.cluster.empty() && given_.hosts.count == 0) ignore_host_names(scenario);
+    if (!knows_hosts()) ignore_host_names(scenario);
     const std::vector<HostSpec> hosts = hosts_of(given_.hosts.cluster, given_.hosts.count);
+    if (given_.scenario.overrides.arm.empty())
+      for (const std::string& arm : file.arms()) check_arm(file, arm, hosts);
     const std::optional<size_t> fewer = fewer_hosts(scenario, hosts, given_.options, hosts.size());
     std::vector<HostRoom> rooms = rooms_for(scenario, hosts, given_.options);
     Preview preview{std::move(scenario), std::move(rooms), kThoroughSurvey};
-    if (!given_.packets.empty()) check_listed_entries(preview.network, given_.packets);
+    check_for_run(preview.network, hosts);
     const bool are_here = std::ranges::all_of(hosts, &HostSpec::is_loopback);
     if (are_here) {
       const CoreAffinity refuses_missing_cores{given_.options.cores};
-      if (!given_.options.offline) check_congestion_controls(preview.network.scenario());
       check_timeline_fits(preview.network, epochs_ahead(preview.network, TimelineOptions{}.ahead),
                           preview.found.largest_slot);
     }
@@ -82,6 +78,29 @@ class CheckCommand final : public Command {
   }
 
  private:
+  bool knows_hosts() const { return !given_.hosts.cluster.empty() || given_.hosts.count > 0; }
+
+  void check_for_run(const Network& network, const std::vector<HostSpec>& hosts) const {
+    if (!given_.packets.empty()) check_listed_entries(network, given_.packets);
+    if (!given_.options.offline && std::ranges::all_of(hosts, &HostSpec::is_loopback))
+      check_congestion_controls(network.scenario());
+  }
+
+  void check_arm(const ScenarioFile& file, const std::string& arm, const std::vector<HostSpec>& hosts) const {
+    Overrides overrides = given_.scenario.overrides;
+    overrides.arm = arm;
+    const Scenario scenario = file.load(overrides).scenario;
+    std::vector<std::string> names;
+    std::ranges::transform(hosts, std::back_inserter(names), &HostSpec::name);
+    try {
+      refuse_impossible_checks(scenario);
+      if (knows_hosts()) place_endpoints(scenario, names);
+      check_for_run(Network{without_terminals(scenario)}, hosts);
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("arm {}: {}", excerpt(arm), error.what()));
+    }
+  }
+
   RunArguments given_;
   bool json_ = false;
 };

@@ -16,7 +16,7 @@ using Cells = std::vector<std::vector<std::string>>;
 std::string routes_read(const RouteFile& routes) {
   std::string text = fmt::to_string(fmt::join(routes.names, "|"));
   for (const RouteFile::Row& row : routes.rows)
-    text += fmt::format("\n{} {} {}", to_ns(row.time), fmt::join(row.nodes, " "), row.value);
+    text += fmt::format("\n{} {} {}", row.time.count(), fmt::join(row.nodes, " "), row.value);
   return text;
 }
 

@@ -1,0 +1,11 @@
+# A mistyped variable in a table was taken
+
+**Found by.** A model, in an independent check of 0.5.0.
+
+**How it showed.** `--set 'variables={kbsp=500}'`, which is what Python sends for a nested dictionary, ran with the default.
+
+**Cause.** Only the walk for dotted keys checked the name.
+
+**Fix.** [Both spellings now take one walk](arm-drops-empty-table.md).
+
+**Test.** `Layers.AnUnknownVariableIsRefusedInAnySpelling`, in `tests/unit/model/scenario/layers_test.cc`.

@@ -1,0 +1,63 @@
+// What an endpoint sets reaches its links, or is refused.
+#include "model/scenario/support.hh"
+
+namespace skein {
+namespace {
+
+using testing::HasSubstr;
+
+Scenario with_links(const std::string& keys, const std::string& links,
+                    const std::vector<std::string>& sets = {}) {
+  const std::string text = fmt::format(
+      "presets = ['iridium', 'starlink']\n[[endpoints]]\nname = 'a'\nlat = 1\nlon = 2\n{}\nlinks = [{}]",
+      keys, links);
+  return load_bundle(
+      resolve_bundle({{"scenario.toml", text}, {"f", "time_s,delay_ms\n0,30\n"}}, {sets}).bundle);
+}
+
+const std::string kTracedDish = "{ name = 'dish', trace = 'f' }",
+                  kCellular = "{ name = 'lte', ground = true }";
+
+TEST(IdleSettings, AreRefusedUnlessStored) {
+  for (const auto& sample : std::vector<std::array<std::string, 3>>{
+           {"loss = '5 %'", kCellular, "it has none"},
+           {"handover.outage = '1 s'", kCellular, "it has none"},
+           {"shells = 'iridium'", kCellular, "it has none"},
+           {"access_delay = '5 ms'", kTracedDish + ',' + kCellular, "trace gives the delay"},
+           {"up_jitter = '5 ms'", kCellular + ',' + kTracedDish, "trace gives the delay"}}) {
+    EXPECT_THAT(refusal_of([&] { with_links(sample[0], sample[1]); }), HasSubstr(sample[2]));
+    EXPECT_THAT(with_links(sample[0], sample[1], {"format=7"}).warnings,
+                testing::Contains(HasSubstr(sample[2])));
+  }
+  EXPECT_THAT(refusal_of([] { with_links("", "{ name = 'dish', trace_offset = '1 s' }"); }),
+              HasSubstr("links.0.trace_offset: beside the other settings this has no effect"));
+  EXPECT_EQ(with_links("access_delay = '5 ms'", kTracedDish + ", { name = 'b' }")
+                .endpoints[1]
+                .settings.access_delay,
+            std::chrono::milliseconds{5});
+}
+
+TEST(IdleSettings, TheFilesLinksCannotUndoWhatIsSet) {
+  for (const std::string own : {"loss = 0", "up_loss = 0, down_loss = 0"}) {
+    const std::string dish = fmt::format("{{ name = 'dish', {} }}", own);
+    EXPECT_THAT(refusal_of([&] { with_links("", dish, {"endpoints.a.loss=5%"}); }), HasSubstr("has its own"));
+    EXPECT_EQ(with_links("loss = '5 %'", dish).endpoints[0].settings.up_noise.loss, 0);
+  }
+  const Scenario half = with_links("", "{ name = 'dish', up_loss = 0 }", {"endpoints.a.loss=0.5"});
+  EXPECT_EQ(half.endpoints[0].settings.down_noise.loss, 0.5);
+}
+
+TEST(IdleSettings, ATracedDishKeepsItsEndpointsOutages) {
+  EXPECT_EQ(with_links("handover.outage = '1 s'", kTracedDish).endpoints[0].settings.outages.outage,
+            std::chrono::seconds{1});
+  EXPECT_TRUE(with_links("handover = {}", kTracedDish).endpoints[0].settings.outages.has_outages());
+  EXPECT_FALSE(with_links("", kTracedDish).endpoints[0].settings.outages.has_outages());
+}
+
+TEST(IdleSettings, AGroundLinkIsNotWarnedOfHandovers) {
+  EXPECT_THAT(with_links("", "{ name = 'lte', ground = true, trace = 'f' }").warnings, testing::IsEmpty());
+  EXPECT_THAT(with_links("", kTracedDish).warnings, testing::ElementsAre(HasSubstr("handovers")));
+}
+
+}  // namespace
+}  // namespace skein
