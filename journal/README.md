@@ -237,3 +237,7 @@ describes the code as it was when the decision was made, and a later one may ove
 |---|---|
 | [Bugs, by cause](bugs/README.md) | Those that are open, and each one that was fixed |
 | [Nine leads on faults, the store and ssh](leads-on-faults-and-the-store.md) | What came of each |
+
+## Decisions behind the fixes of 0.5.1
+
+- [Scenario format 8 has refusals, and no rules](scenario-format-8.md)

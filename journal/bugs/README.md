@@ -61,3 +61,37 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 ### Tests
 
 - [A test raced with the machine](unsteady-tests.md)
+
+## Fixed in 0.5.1
+
+- [Load along a path scattered where routes split](along-scatters-over-equal-routes.md)
+- [An arm dropped an empty table, and could not set a whole one](arm-drops-empty-table.md)
+- [The balancer missed an overload on tied routes](balancer-misses-overload-on-tied-routes.md)
+- [`check` passed an arm that a run refuses](check-misses-mistakes-in-arms.md)
+- [A grid's link that a controller restored stayed up over the poles](controller-undo-lifts-polar-cutoff.md)
+- [A dated routing table was moved to start at 0 s](dated-route-table-starts-at-zero.md)
+- [An endpoint's setting could reach none of its links](endpoints-setting-reaches-no-link.md)
+- [`skein explain` gave the wrong cause while the receiver was down](explain-wrong-cause-while-receiver-down.md)
+- [A cut fibre was routed round at once](fibre-cut-skips-convergence.md)
+- [A grey obstruction map that was saved as RGB read as clear](grey-map-saved-as-rgb-is-clear.md)
+- [Varying a link's `rate` did nothing beside `up_rate`](ground-link-rate-ignored-in-sweep.md)
+- [A traced ground link was warned about handovers](ground-link-warned-of-handovers.md)
+- [A folder of forwarding state that lacked a file gave other routes](hypatia-folder-lacks-a-file.md)
+- [With dilation or an offset, Hypatia's routes applied to another sky](hypatia-state-ignores-dilation.md)
+- [One large weight rounded all the others](large-weight-rounds-others.md)
+- [A column `to (s)` was read as a satellite](link-table-takes-times-for-satellites.md)
+- [A controller's link took the rate of a row that had ended](made-link-takes-ended-rows-rate.md)
+- [Numbered links went to the wrong satellites in joined element files](numbers-miss-satellites-that-share-one.md)
+- [A table of packets refused `1000000.0`](packet-table-refuses-whole-floats.md)
+- [`skein path --format why` to a fleet crashed](path-why-to-fleet-crashes.md)
+- [A 16-bit obstruction map was partly read as clear](png-16-bit-map-misread.md)
+- [A row that gave a grid's link a rate kept it up over the poles](rate-row-undoes-polar-cutoff.md)
+- [A run that outlasted its forwarding state kept the last routes](run-outlasts-hypatia-folder.md)
+- [Satellites' traffic chose its gateway without `(routing)`](satellite-traffic-ignores-routing.md)
+- [`--set ' presets=(...)'` was ignored](set-presets-after-a-space-ignored.md)
+- [Routers learned of a failure as its `down` ended](setup-cuts-convergence-short.md)
+- [A traced dish lost its endpoint's `handover` table](traced-dish-ignores-endpoints-handover.md)
+- [A number in a typed table became the whole table's text](typed-table-becomes-text.md)
+- [A mistyped variable in a table was taken](unknown-variable-not-refused.md)
+- [A variable could not name a preset](variable-in-presets-refused.md)
+- [A variable's value was run as code in `routing.controller`](variable-runs-as-code-in-controller.md)

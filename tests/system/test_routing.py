@@ -296,6 +296,8 @@ def test_hypatias_forwarding_state_gives_its_published_paths(skein, tmp_path):
     names = {str(34 * 34 + at): name for at, name in enumerate(hypatia.STATIONS)}
     (state := tmp_path / "dynamic_state").mkdir()
     (state / "gsl_if_bandwidth_0.txt").write_text("0,4,1.0\n")
+    for step in range(2000):
+        (state / f"fstate_{step * 100 * MS}.txt").touch()
     published, hops = {}, {}
     for line in (hypatia.EXPECTED / "networkx_path_1173_to_1229.txt").read_text().split():
         time, path = line.split(",")
@@ -315,10 +317,13 @@ def test_hypatias_forwarding_state_gives_its_published_paths(skein, tmp_path):
         expected = published.get(row["time_ns"], expected)
         assert row["path"] == expected or (not expected and "drops every packet" in row["path"])
 
-    (state / "fstate_7.txt").write_text("1156,1157,0,0,0\n")
+    (state / "fstate_700000000.txt").write_text("1156,1157,0,0,0\n")
     assert "set gateway.antennas = " in skein(*command, expect=BAD_INPUT).stderr
-    (state / "fstate_7.txt").write_text("0,1158,1,0,0\n0,1159,1,0,0\n")
-    assert "dynamic_state/fstate_7.txt:2: there is no node 1159" in skein(*command, expect=BAD_INPUT).stderr
+    (state / "fstate_700000000.txt").write_text("0,1158,1,0,0\n0,1159,1,0,0\n")
+    assert (
+        "dynamic_state/fstate_700000000.txt:2: there is no node 1159"
+        in skein(*command, expect=BAD_INPUT).stderr
+    )
 
 
 def test_hypatias_numbers_follow_the_element_files_order(skein, tmp_path):
