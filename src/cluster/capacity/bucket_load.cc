@@ -14,7 +14,10 @@ struct Overflow {
 // Exact for one flow, steady or on and off: the load is either nothing or its peak.
 Overflow overflow_of_few(double rate_bps, const BucketLoad& load) {
   const double peak_bps = load.mean_bps + load.variance / load.mean_bps;
-  return peak_bps > rate_bps ? Overflow{1 - rate_bps / peak_bps, 1} : Overflow{};
+  // Behind a full bucket of the same rate, a load is that rate, to within what a solver leaves unsettled.
+  constexpr double kUnsettled = 1e-3;
+  const double lost = std::max(1 - rate_bps / peak_bps, 0.0);
+  return {lost, lost > kUnsettled ? 1.0 : 0.0};
 }
 
 // The load is normal.

@@ -1,11 +1,14 @@
 #include "cluster/capacity/flow_model.hh"
 
 #include <cmath>
+#include <map>
 #include <utility>
 
 #include "cluster/capacity/cell_load.hh"
+#include "cluster/capacity/link_gaps.hh"
 #include "cluster/capacity/phases.hh"
 #include "model/placement/load_forecast.hh"
+#include "model/topology/cells.hh"
 #include "model/topology/link_rates.hh"
 #include "model/traffic/user_forecast.hh"
 
@@ -22,6 +25,7 @@ class FlowModel::Solver {
         samples_(routes.samples),
         routes_(routes.of_sample),
         buckets_(routes.buckets),
+        gaps_(routes.gaps.value()),
         loads_(network_.satellites() + slot_.links.size()),
         passages_(loads_.size()),
         up_(model.terminal_loads(Direction::kUp)),
@@ -51,7 +55,12 @@ class FlowModel::Solver {
  private:
   // What is left of a flow, part of the way along its route.
   struct Stream {
-    double packets_per_s = 0, propagation_s = 0, wait_s = 0;
+    double packets_per_s = 0, propagation_s = 0, wait_s = 0, managed_wait_s = 0;
+
+    void wait(double seconds, const Management& management) {
+      wait_s += seconds;
+      if (management.discipline != Discipline::kTailDrop) managed_wait_s += seconds;
+    }
   };
   using Route = Routes::Route;
 
@@ -59,6 +68,11 @@ class FlowModel::Solver {
   Limiter limiter_of(uint32_t bucket) const {
     return is_link(bucket) ? epoch_.link_limiter(bucket - network_.satellites())
                            : epoch_.satellite_limiter(NodeId{bucket});
+  }
+  Management management_of(uint32_t bucket) const {
+    const Link ends =
+        is_link(bucket) ? slot_.links[bucket - network_.satellites()] : Link{NodeId{bucket}, NodeId{bucket}};
+    return router_management(network_, epoch_, ends.from, ends.to);
   }
   std::span<const uint32_t> buckets_of(const Route& route) const {
     return {buckets_.data() + route.first, route.count};
@@ -68,17 +82,33 @@ class FlowModel::Solver {
     return network_.scenario().traffic[flow.entry].users;
   }
 
-  // Load along a pair's path goes by the slowest bucket of this slot's route.
+  // Load along a pair's path goes by the bucket that it fills first, on this slot's routes.
   void follow_paths() {
+    struct Along {
+      double sent = 0, filling_bps = INFINITY;
+      std::map<uint32_t, double> passing;  // By bucket.
+    };
+    std::map<uint32_t, Along> entries;
     for (size_t sample = 0; sample < samples_.size(); ++sample) {
-      auto& [flow, packets_per_s] = samples_[sample];
-      const std::optional<UserSettings>& users = users_of(flow);
-      if (!users || !users->along || routes_[sample].count == 0) continue;
+      const SampledFlow& sampled = samples_[sample];
+      const std::optional<UserSettings>& users = users_of(sampled.flow);
+      if (!users || !users->along || sampled.flow.is_of_acks || routes_[sample].count == 0) continue;
       if (users->backs_off() && users->model != UserSettings::Model::kBulk) continue;
-      double least_bps = INFINITY;
+      Along& along = entries[sampled.flow.entry];
+      along.sent += sampled.packets_per_s;
       for (const uint32_t bucket : buckets_of(routes_[sample]))
-        least_bps = std::min(least_bps, rate_bps_of(limiter_of(bucket)));
-      packets_per_s *= least_bps / narrowest_bps(network_, {flow.from, flow.to, flow.entry});
+        along.passing[bucket] += sampled.packets_per_s;
+    }
+    for (auto& [entry, along] : entries) {
+      for (const auto& [bucket, passing] : along.passing)
+        along.filling_bps =
+            std::min(along.filling_bps, rate_bps_of(limiter_of(bucket)) * (along.sent / passing));
+    }
+    for (SampledFlow& sampled : samples_) {
+      const Flow& flow = sampled.flow;
+      if (const auto along = entries.find(flow.entry); along != entries.end())
+        sampled.packets_per_s *=
+            along->second.filling_bps / narrowest_bps(network_, {flow.from, flow.to, flow.entry});
     }
   }
 
@@ -138,7 +168,8 @@ class FlowModel::Solver {
     totals.full_at_terminals += stream.packets_per_s * (1 - passage.share);
     thin(stream, passage.share, totals.queue_full);
     totals.hops += direction == Direction::kUp ? stream.packets_per_s : 0;
-    stream.wait_s += passage.wait_s;
+    stream.wait(passage.wait_s, cell_management(network_, epoch_,
+                                                cell_of(network_, network_.terminal_node(terminal)).value()));
     return passage.share;
   }
 
@@ -160,11 +191,24 @@ class FlowModel::Solver {
     totals.long_held += stream.packets_per_s * still_out * std::min(held_s, long_part(fullest_s));
   }
 
+  // Between a router and an end that is no synthetic terminal.
+  Nanos ground_delay(const Flow& flow, NodeId end) const {
+    const std::optional<UserSettings>& users = users_of(flow);
+    if (!users) return Nanos{0};
+    if (flow.pop == Flow::kNoPop || !network_.is_router(end)) return users->ground_delay;
+    const std::vector<Fibre>& fibres = network_.scenario().pops[flow.pop].fibres;
+    return users->ground_delay +
+           std::ranges::find(fibres, index_of(end) - network_.satellites(), &Fibre::gateway)->delay;
+  }
+
   // `reaching` is the share of the terminal's load that the network lets through.
   void cross_access_link(const Flow& flow, Direction direction, double reaching, Stream& stream,
                          FlowTotals& totals) const {
     const NodeId node = direction == Direction::kUp ? flow.from : flow.to;
-    if (!is_synthetic_terminal(network_, node)) return;
+    if (!is_synthetic_terminal(network_, node)) {
+      stream.propagation_s += to_seconds(ground_delay(flow, node));
+      return;
+    }
     const uint32_t terminal = network_.terminal_of(node);
     if (slot_.satellite_of[terminal] == kNoNode) return thin(stream, 0, totals.no_link);
     const KnownNetwork known{network_, *slot_.version.calendar};
@@ -177,8 +221,7 @@ class FlowModel::Solver {
     const BucketLoad& load = (direction == Direction::kUp ? up_ : down_)[terminal];
     if (direction == Direction::kDown) reaching *= cross_cell(terminal, direction, stream, totals);
     const Passage passage = pass_through(link.limiter, load.times(reaching));
-    const Nanos outage = std::max(slot_.outage_end(terminal) - slot_.start, Nanos{0});
-    const double out_share = std::min(1.0, to_seconds(outage) / to_seconds(slot_.end - slot_.start));
+    const double out_share = gaps_.outage_share(terminal);
     thin(stream, 1 - out_share * (1 - settings.outages.held_share), totals.no_link);
     totals.full_at_terminals += stream.packets_per_s * (1 - passage.share);
     thin(stream, passage.share, totals.queue_full);
@@ -188,8 +231,14 @@ class FlowModel::Solver {
     if (holds_packets(node) && (direction == Direction::kUp || !holds_packets(flow.from)) &&
         stream.packets_per_s > 0) {
       const double room_s = std::chrono::duration<double>{link.limiter.queue}.count() - passage.wait_s;
-      hold(settings.outages, room_s * rate_bps_of(link.limiter) / (load.mean_bps * reaching), stream, totals);
+      const double busy = load.mean_bps * reaching / rate_bps_of(link.limiter);
+      hold(settings.outages, room_s / busy, stream, totals);
+      const Passage held = gaps_.pass_held_outage(terminal, busy, room_s);
+      totals.full_at_terminals += stream.packets_per_s * (1 - held.share);
+      thin(stream, held.share, totals.queue_full);
+      stream.wait_s += held.wait_s;
     }
+    thin(stream, 1 - gaps_.obstructed_share(terminal), totals.no_link);
     thin(stream, 1 - changed.loss.value_or(settings.noise(direction).loss), totals.no_link);
     totals.hops += stream.packets_per_s;
     stream.propagation_s +=
@@ -208,7 +257,8 @@ class FlowModel::Solver {
   }
 
   void follow(uint32_t sample, const Placement& placement, EpochLoad& load) const {
-    const auto& [flow, offered] = samples_[sample];
+    const Flow& flow = samples_[sample].flow;
+    const double offered = samples_[sample].packets_per_s;
     const std::span<const uint32_t> buckets = buckets_of(routes_[sample]);
     FlowTotals& totals = load.totals;
     totals.offered += offered;
@@ -231,7 +281,7 @@ class FlowModel::Solver {
         keeper = bucket;
       }
       thin(stream, passages_[bucket].share, totals.queue_full);
-      stream.wait_s += passages_[bucket].wait_s;
+      if (passages_[bucket].wait_s > 0) stream.wait(passages_[bucket].wait_s, management_of(bucket));
       const double queued = stream.packets_per_s * passages_[bucket].wait_s;
       totals.queued += queued;
       totals.queued_s += queued * passages_[bucket].wait_s;
@@ -251,6 +301,7 @@ class FlowModel::Solver {
     totals.delivered += stream.packets_per_s;
     totals.propagation_s += stream.packets_per_s * stream.propagation_s;
     totals.wait_s += stream.packets_per_s * stream.wait_s;
+    totals.managed_wait_s += stream.packets_per_s * stream.managed_wait_s;
   }
 
   const FlowModel& model_;
@@ -260,6 +311,7 @@ class FlowModel::Solver {
   std::vector<SampledFlow> samples_;
   const std::vector<Route>& routes_;
   const std::vector<uint32_t>& buckets_;
+  const LinkGaps& gaps_;
   std::vector<double> entering_;  // For each sample, the share that gets to its first router.
   std::vector<BucketLoad> loads_;
   std::vector<Passage> passages_;
@@ -271,8 +323,9 @@ void FlowTotals::add(const FlowTotals& other, double weight) {
   for (double FlowTotals::*field :
        {&FlowTotals::offered, &FlowTotals::delivered, &FlowTotals::queue_full, &FlowTotals::no_link,
         &FlowTotals::full_at_terminals, &FlowTotals::hops, &FlowTotals::propagation_s, &FlowTotals::wait_s,
-        &FlowTotals::queued, &FlowTotals::in_cells, &FlowTotals::piling_in_cells, &FlowTotals::queued_s,
-        &FlowTotals::queues, &FlowTotals::long_queued, &FlowTotals::held, &FlowTotals::long_held}) {
+        &FlowTotals::managed_wait_s, &FlowTotals::queued, &FlowTotals::in_cells, &FlowTotals::piling_in_cells,
+        &FlowTotals::queued_s, &FlowTotals::queues, &FlowTotals::long_queued, &FlowTotals::held,
+        &FlowTotals::long_held}) {
     this->*field += other.*field * weight;
   }
 }
@@ -284,6 +337,19 @@ FlowModel::FlowModel(const Network& network, const Demand& demand, RunTime momen
     packet_bits_.push_back(8 * mean_packet_bytes(traffic));
   }
   samples_ = sample_flows(demand, samples, is_running_);
+  if (network.scenario().routing.splits_by_packet) split_by_packet(samples);
+}
+
+// Each part takes one way, so a large flow needs many.
+void FlowModel::split_by_packet(uint32_t most_samples) {
+  constexpr double kMostParts = 4096;
+  double total = 0;
+  for (const SampledFlow& sample : samples_) total += sample.packets_per_s;
+  for (SampledFlow sample : std::exchange(samples_, {})) {
+    const double parts = std::clamp(std::round(sample.packets_per_s / total * most_samples), 1.0, kMostParts);
+    sample.packets_per_s /= parts;
+    for (; sample.part < parts; ++sample.part) samples_.push_back(sample);
+  }
 }
 
 std::vector<BucketLoad> FlowModel::terminal_loads(Direction direction) const {
@@ -308,7 +374,12 @@ BucketLoad FlowModel::load_of(const Flow& flow, double packets_per_s) const {
 
 void FlowModel::trace(const Slot& slot, ColumnRange columns, Routes& routes) const {
   std::vector<SampledFlow>& samples = routes.samples = samples_;
-  for (SampledFlow& sample : samples) sample.flow = with_best_gateway(network_, slot, sample.flow);
+  for (SampledFlow& sample : samples) {
+    sample.flow = with_best_gateway(network_, slot, sample.flow);
+    if (network_.scenario().traffic[sample.flow.entry].gateway_set)
+      sample.number = demand_.number_towards(sample.number, sample.flow.to);
+  }
+  if (!routes.gaps) routes.gaps.emplace(network_, slot, samples);
   const auto walk_buckets = [&](auto&& visit) {
     const auto take_step = [&](const FlowStep& step) {
       Routes::Route& route = routes.of_sample[step.sample];

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "cluster/capacity/bucket_load.hh"
+#include "cluster/capacity/link_gaps.hh"
 #include "model/placement/flow_walk.hh"
 #include "model/placement/placement.hh"
 #include "model/topology/epoch.hh"
@@ -16,8 +17,9 @@ struct FlowTotals {
   double hops = 0;
   // Sums over a second's delivered packets. Propagation includes fixed delays.
   double propagation_s = 0, wait_s = 0;
-  double queued = 0;       // Packets in queues at any moment, with those that will be dropped further on.
-  double long_queued = 0;  // The part of `queued` that terminals' LongQueues have.
+  double managed_wait_s = 0;  // The part of `wait_s` that is in managed queues, were they tail drop.
+  double queued = 0;          // Packets in queues at any moment, with those that will be dropped further on.
+  double long_queued = 0;     // The part of `queued` that terminals' LongQueues have.
   double held = 0, long_held = 0;  // The same two for the most that outages hold, which are not in `queued`.
   double in_cells = 0;             // The most packets that cells hold, which are not in `queued`.
   double piling_in_cells = 0;      // How many more they hold each second, at first.
@@ -54,6 +56,7 @@ class FlowModel {
     std::vector<SampledFlow> samples;  // Each with this slot's gateway.
     std::vector<Route> of_sample;
     std::vector<uint32_t> buckets;
+    std::optional<LinkGaps> gaps;
   };
   // Adds the flows that are bound for `columns`.
   void trace(const Slot& slot, ColumnRange columns, Routes& routes) const;
@@ -64,6 +67,7 @@ class FlowModel {
  private:
   class Solver;
 
+  void split_by_packet(uint32_t most_samples);
   // The load of `packets_per_s` in flows like this one.
   BucketLoad load_of(const Flow& flow, double packets_per_s) const;
   // A terminal's link carries too few flows for a sample to tell its load, so this counts every flow.

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cluster/capacity/phases.hh"
+#include "model/routing/load_balancer.hh"
 #include "model/topology/cells.hh"
 #include "results/merge/describe.hh"
 
@@ -66,26 +67,56 @@ Json missing_routes_json(const Network& network, std::span<const MissingRoute> r
   return list;
 }
 
-Json traffic_json(const Survey& found) {
+// Leaves out the figures that rest on what the flow model lacks, and names that.
+void withhold_unforeseen(const Scenario& scenario, const Survey& found, Json& traffic) {
+  const auto withhold = [&](std::string_view cause, std::initializer_list<const char*> figures) {
+    traffic["unforeseen"].push_back(cause);
+    for (const char* const figure : figures) traffic[figure] = nullptr;
+  };
+  const auto backs_off = [](const Traffic& entry) {
+    return entry.users && entry.users->backs_off() && entry.users->flows > 0;
+  };
+  const auto is_full = [](const std::vector<HotSpot>& spots) {
+    return !spots.empty() && spots.front().load() > LoadBalancer::kFull;
+  };
+  const FlowTotals& flows = found.peak().flows;
+  if (flows.offered == 0) return;
+  if (!scenario.control.command.empty())
+    withhold("the controller's answers",
+             {"mean_delay_ns", "queue_full", "queue_full_at_terminals", "no_link"});
+  if (scenario.control.balances && (is_full(found.links) || is_full(found.satellites)))
+    withhold("balancing by load", {"mean_delay_ns", "queue_full", "queue_full_at_terminals"});
+  if (std::ranges::any_of(scenario.traffic, backs_off))
+    withhold("users that back off", {"mean_delay_ns", "queue_full", "queue_full_at_terminals"});
+  constexpr double kNegligible = 0.02;
+  if (flows.managed_wait_s > kNegligible * (flows.propagation_s + flows.wait_s))
+    withhold("a full managed queue", {"mean_delay_ns"});
+}
+
+Json traffic_json(const Scenario& scenario, const Survey& found) {
   const FlowTotals& flows = found.peak().flows;
   const auto worst = [&](double FlowTotals::*lost) {
     return *std::ranges::max_element(
         found.phases, {}, [&](const Phase& phase) { return ratio(phase.flows.*lost, phase.flows.offered); });
   };
   const Phase full = worst(&FlowTotals::queue_full), unlinked = worst(&FlowTotals::no_link);
-  return {{"at_ns", to_ns(found.peak().start)},
-          {"packets_per_s", flows.offered},
-          {"hops_per_s", flows.hops},
-          {"hops_per_packet", ratio(flows.hops, flows.offered)},
-          {"propagation_ns", std::llround(1e9 * ratio(flows.propagation_s, flows.delivered))},
-          {"mean_delay_ns", std::llround(1e9 * ratio(flows.propagation_s + flows.wait_s, flows.delivered))},
-          {"queue_full", ratio(full.flows.queue_full, full.flows.offered)},
-          {"queue_full_at_terminals", ratio(full.flows.full_at_terminals, full.flows.offered)},
-          {"queue_full_from_ns", to_ns(full.start)},
-          {"no_link", ratio(unlinked.flows.no_link, unlinked.flows.offered)},
-          {"no_link_from_ns", to_ns(unlinked.start)},
-          {"phases", found.phases.size() + found.phases_left_out},
-          {"phases_left_out", found.phases_left_out}};
+  Json traffic{
+      {"at_ns", to_ns(found.peak().start)},
+      {"packets_per_s", flows.offered},
+      {"hops_per_s", flows.hops},
+      {"hops_per_packet", ratio(flows.hops, flows.offered)},
+      {"propagation_ns", std::llround(1e9 * ratio(flows.propagation_s, flows.delivered))},
+      {"mean_delay_ns", std::llround(1e9 * ratio(flows.propagation_s + flows.wait_s, flows.delivered))},
+      {"queue_full", ratio(full.flows.queue_full, full.flows.offered)},
+      {"queue_full_at_terminals", ratio(full.flows.full_at_terminals, full.flows.offered)},
+      {"queue_full_from_ns", to_ns(full.start)},
+      {"no_link", ratio(unlinked.flows.no_link, unlinked.flows.offered)},
+      {"no_link_from_ns", to_ns(unlinked.start)},
+      {"phases", found.phases.size() + found.phases_left_out},
+      {"phases_left_out", found.phases_left_out},
+      {"unforeseen", Json::array()}};
+  withhold_unforeseen(scenario, found, traffic);
+  return traffic;
 }
 
 Json hot_spots_json(const Network& network, std::span<const HotSpot> spots) {
@@ -265,7 +296,7 @@ Json preview_json(const Preview& preview, double scale) {
         {"terminals", shares_json(scenario.terminal_groups, found.coverage.group_outages)},
         {"endpoints", shares_json(scenario.endpoints, found.coverage.endpoint_outages)}}},
       {"missing_routes", missing_routes_json(network, found.missing_routes)},
-      {"traffic", traffic_json(found)},
+      {"traffic", traffic_json(scenario, found)},
       {"cells", cells},
       {"paths", pairs_json(network, found.pairs)},
       {"busiest_links", hot_spots_json(network, found.links)},

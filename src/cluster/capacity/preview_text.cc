@@ -114,12 +114,23 @@ Lines traffic(const Json& flows) {
   };
   Lines lines{fmt::format("{} packets/s and {} hops/s{}", amount(flows["packets_per_s"]),
                           amount(flows["hops_per_s"]), when),
-              fmt::format("a packet takes {:.1f} hops and {:.1f} ms, of which {:.1f} ms is propagation",
-                          flows["hops_per_packet"].get<double>(), 1e3 * seconds_of(flows["mean_delay_ns"]),
-                          1e3 * seconds_of(flows["propagation_ns"])),
-              fmt::format("{} lost to full queues ({} at terminals){}, {} for want of a link{}",
-                          percent(flows["queue_full"]), percent(flows["queue_full_at_terminals"]),
-                          phase_of("queue_full"), percent(flows["no_link"]), phase_of("no_link"))};
+              fmt::format("a packet takes {:.1f} hops", flows["hops_per_packet"].get<double>())};
+  if (!flows["mean_delay_ns"].is_null())
+    lines.back() +=
+        fmt::format(" and {:.1f} ms, of which {:.1f} ms is propagation",
+                    1e3 * seconds_of(flows["mean_delay_ns"]), 1e3 * seconds_of(flows["propagation_ns"]));
+  const auto unlinked = [&] { return fmt::format("for want of a link{}", phase_of("no_link")); };
+  if (!flows["queue_full"].is_null()) {
+    lines.push_back(fmt::format("{} lost to full queues ({} at terminals){}, {} {}",
+                                percent(flows["queue_full"]), percent(flows["queue_full_at_terminals"]),
+                                phase_of("queue_full"), percent(flows["no_link"]), unlinked()));
+  } else if (!flows["no_link"].is_null()) {
+    lines.push_back(fmt::format("{} lost {}", percent(flows["no_link"]), unlinked()));
+  }
+  if (const Lines causes = flows["unforeseen"]; !causes.empty())
+    lines.push_back(fmt::format("only a run can give its delay{}, because of {}",
+                                flows["queue_full"].is_null() ? " and loss" : "",
+                                fmt::join(causes, " and ")));
   if (const size_t unseen = flows["phases_left_out"]; unseen > 0)
     lines.push_back(fmt::format("the lightest {} of its {} phases are not previewed", unseen,
                                 flows["phases"].get<size_t>()));

@@ -7,6 +7,7 @@
 #include "base/thread_pool.hh"
 #include "cluster/capacity/fades.hh"
 #include "cluster/capacity/phases.hh"
+#include "cluster/capacity/steady_spans.hh"
 #include "model/routing/path.hh"
 #include "model/timeline/epoch_builder.hh"
 
@@ -114,17 +115,28 @@ class PhaseModels {
     constexpr size_t kStepsForRouter = 100, kStepsForSample = 1000;
     constexpr size_t kFewestSamples = 500;
     const std::vector<RunTime> starts = phase_starts(network.scenario(), demand);
-    const size_t steps =
-        demand.flows().size() + 2 * demand.connections().all().size() + kStepsForRouter * network.routers();
+    const size_t flows = demand.flows().size() + 2 * demand.connections().all().size();
+    const size_t steps = flows + kStepsForRouter * network.routers();
     budget_ = std::max<size_t>(kStepsForSample * effort.samples / steps, 1);
     const size_t others = std::min(starts.size() - 1, budget_);
     found.phases_left_out = starts.size() - 1 - others;
     for (const RunTime start : std::span{starts}.first(1 + others)) {
       const size_t samples =
           parts_.empty() ? effort.samples : std::max(effort.samples / others, kFewestSamples);
-      parts_.push_back({FlowModel{network, demand, start, static_cast<uint32_t>(samples)}});
+      RunTime end = kNever;
+      for (const Traffic& traffic : network.scenario().traffic) {
+        if (is_running(traffic, start)) end = std::min(end, traffic.stop);
+      }
+      parts_.push_back({FlowModel{network, demand, start, static_cast<uint32_t>(samples)}, end});
       found.phases.push_back({start});
     }
+    // A further span of a slot walks no routes. Together they take a few seconds.
+    constexpr size_t kStepsForRoute = 100;
+    const size_t routes = network.scenario().routing.splits_by_packet
+                              ? effort.samples
+                              : std::min<size_t>(flows, effort.samples);
+    spans_left_ = kStepsForSample * effort.samples / (steps + kStepsForRoute * routes) / parts_.size();
+    if (effort.slots > 1 && !demand.empty()) changes_ = times_of_change(network);
   }
 
   const FlowModel& of_peak() const { return parts_.front().model; }
@@ -133,33 +145,67 @@ class PhaseModels {
     for (Part& part : parts_) part.model.trace(slot, columns, part.routes);
   }
 
-  // Once every column has been traced. The slot lasts for `seconds` of the run.
-  void add_slot(const Epoch& epoch, const Placement& placement, double seconds) {
-    seconds_ += seconds;
-    for (size_t at = 0; at < parts_.size(); ++at) {
-      EpochLoad load = parts_[at].model.load(epoch, std::exchange(parts_[at].routes, {}), placement);
-      parts_[at].sums.add(load.totals, seconds);
-      found_.phases[at].flows = {};
-      found_.phases[at].flows.add(parts_[at].sums, 1 / seconds_);
-      note_hot_spots(epoch, load, found_);
-      note_pair_loads(epoch, load, found_.pairs);
-      if (at == 0) found_.workloads.push_back(std::move(load.workloads));
+  // Once every column has been traced. `epoch_at` gives the slot's epochs, in order. Returns `end`, or how
+  // far the budget has lasted.
+  RunTime add_slot(RunTime start, RunTime end, const Placement& placement,
+                   const std::function<const Epoch&(RunTime)>& epoch_at) {
+    RunTime from = start;
+    while (from < end && (from == start || spans_left_ > 0)) {
+      const auto change = changes_.upper_bound(from);
+      const RunTime until = change == changes_.end() ? end : std::min(*change, end);
+      spans_left_ -= from == start ? 0 : 1;
+      // A ramp may be under way.
+      const bool takes_middle = !changes_.empty() && from >= *changes_.begin();
+      add_span(epoch_at(takes_middle ? from + (until - from) / 2 : from), from, until, placement);
+      from = until;
     }
+    for (Part& part : parts_) part.routes = {};
     budget_ -= parts_.size() - 1;
     while (parts_.size() > 1 + budget_) parts_.pop_back();
+    return from;
   }
 
  private:
+  struct Sums {
+    FlowTotals flows{};
+    double seconds = 0;
+
+    void add(const FlowTotals& more, Nanos span) {
+      flows.add(more, to_seconds(span));
+      seconds += to_seconds(span);
+    }
+  };
   struct Part {
     FlowModel model;
+    RunTime end{};
     FlowModel::Routes routes{};
-    FlowTotals sums{};
+    Sums while_running{}, always{};  // The second stands in for a phase that the survey does not reach.
   };
+
+  void add_span(const Epoch& epoch, RunTime from, RunTime until, const Placement& placement) {
+    const bool is_first = from == epoch.slot->start;
+    for (size_t at = 0; at < parts_.size(); ++at) {
+      Part& part = parts_[at];
+      Phase& phase = found_.phases[at];
+      const Nanos running = std::min(until, part.end) - std::max(from, phase.start);
+      if (!is_first && running <= Nanos{0}) continue;
+      EpochLoad load = part.model.load(epoch, part.routes, placement);
+      part.always.add(load.totals, until - from);
+      if (running > Nanos{0}) part.while_running.add(load.totals, running);
+      const Sums& sums = part.while_running.seconds > 0 ? part.while_running : part.always;
+      phase.flows = {};
+      phase.flows.add(sums.flows, 1 / sums.seconds);
+      note_hot_spots(epoch, load, found_);
+      note_pair_loads(epoch, load, found_.pairs);
+      if (at == 0 && is_first) found_.workloads.push_back(std::move(load.workloads));
+    }
+  }
 
   Survey& found_;
   std::vector<Part> parts_;
   size_t budget_ = 0;  // How many more times a phase other than the peak may be modelled in a slot.
-  double seconds_ = 0;
+  std::set<RunTime> changes_;
+  size_t spans_left_ = 0;  // Besides each slot's first.
 };
 
 // Turns sums over seconds into means. A run's first slot starts with no outage, so it is left out of theirs.
@@ -193,6 +239,12 @@ Survey survey(const Network& network, const Demand& demand, const Placement& pla
     return process_cpu_s() - before;
   };
   const auto build = [&] { builder.build_next(epoch); };
+  const auto epoch_at = [&](RunTime time) -> const Epoch& {
+    if (time < epoch.end) return epoch;
+    builder.skip_to(network.epoch_at(time));
+    epoch_cpu_s = std::min(epoch_cpu_s, timed(build));
+    return epoch;
+  };
 
   RunTime first_slot_end = kNever;
   for (bool more = true; more;) {
@@ -212,17 +264,16 @@ Survey survey(const Network& network, const Demand& demand, const Placement& pla
     });
     slot_cpu_s = std::min(slot_cpu_s, cpu_s - reading_s);
 
-    found.end = std::min(epoch.slot->end, run_end);
-    const double seconds = to_seconds(found.end - epoch.start);
-    models.add_slot(epoch, placement, seconds);
-    add_coverage(network, *epoch.slot, seconds, found.coverage);
+    const RunTime start = epoch.start, end = std::min(epoch.slot->end, run_end);
+    found.end = models.add_slot(start, end, placement, epoch_at);
+    add_coverage(network, *epoch.slot, to_seconds(found.end - start), found.coverage);
     add_outages(network, *epoch.slot, found.end, found.coverage);
     first_slot_end = std::min(first_slot_end, found.end);
     if (size.stride >= found.largest_slot.stride) found.largest_slot = size;
 
     const double routers = network.routers();
     const int64_t epochs = found.end.time_since_epoch() / epoch_length;
-    more = ++found.slots < effort.slots && found.end < run_end &&
+    more = ++found.slots < effort.slots && found.end == end && end < run_end &&
            routers * static_cast<double>(epochs) < kMostRouterEpochs &&
            routers * static_cast<double>(found.largest_slot.stride * found.slots) < kMostRoutes;
   }

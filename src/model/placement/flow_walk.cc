@@ -19,7 +19,13 @@ std::vector<SampledFlow> sample_flows(const Demand& demand, uint32_t count, cons
       owed += packets_per_s(flow);
       if (owed < step) continue;
       const double shares = static_cast<double>(static_cast<int64_t>(owed / step)) * step;
-      samples.push_back({flow, shares});
+      SampledFlow& sample =
+          samples.emplace_back(SampledFlow{flow, shares, static_cast<uint32_t>(&flow - flows.data())});
+      if (flows.data() != demand.flows().data()) {
+        const Connections& connections = demand.connections();
+        sample.keeps_to_path =
+            connections.keeps_to_path(connections.number_of({connections.first_of_entry(flow.entry)}));
+      }
       owed -= shares;
     }
   }

@@ -13,6 +13,13 @@ namespace skein {
 struct SampledFlow {
   Flow flow;
   double packets_per_s = 0;  // Of all that it stands for.
+  // What routers split it by. A flow that is split by packet may be sampled in several parts.
+  uint32_t number = 0;
+  uint16_t part = 0;
+  bool keeps_to_path = false;
+
+  // Only from a gateway does it start whole.
+  SplitKey key(bool is_whole) const { return {number, is_whole ? 0U : part, keeps_to_path}; }
 };
 
 // At most `count` flows, drawn systematically, so that they stand for equal shares of the packets. Only the
@@ -54,7 +61,9 @@ void walk_flows(const Network& network, const Slot& slot, std::span<const Sample
       const uint8_t port =
           slot.routes.forks == nullptr
               ? slot.routes.port_anywhere(walker.at, walker.column)
-              : slot.routes.port(walker.at, walker.column, [&] { return SplitKey{walker.sample}; });
+              : slot.routes.port(walker.at, walker.column, [&] {
+                  return samples[walker.sample].key(hop == 0 && !network.is_satellite(walker.at));
+                });
       const uint32_t link =
           port >= RouteTable::kHere ? kNoSuchLink : slot.first_link[index_of(walker.at)] + port;
       visit(FlowStep{walker.sample, hop, walker.at, link});

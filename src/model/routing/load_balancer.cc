@@ -8,9 +8,9 @@
 namespace skein {
 namespace {
 
-// It acts on buckets that are given more than the first share of their rates. It goes back to shortest paths
-// once those would have stayed under the second for some periods.
-constexpr double kFull = 0.9, kCalm = 0.7;
+// It goes back to shortest paths once those would have kept buckets under this share of their rates for some
+// periods.
+constexpr double kCalm = 0.7;
 constexpr int kCalmPeriods = 4;
 // Traffic moves in slices of about this share of the fullest bucket's rate, and no smaller gain is worth a
 // change.

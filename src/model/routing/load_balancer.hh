@@ -11,6 +11,9 @@ namespace skein {
 // shortest paths again as soon as one of its rows is dead.
 class LoadBalancer final : public Controller {
  public:
+  // It acts on buckets that are given more than this share of their rates.
+  static constexpr double kFull = 0.9;
+
   explicit LoadBalancer(const Network& network) : network_(network) {}
 
   std::optional<ControllerAnswer> answer(const NetworkView& view) override;
