@@ -182,9 +182,8 @@ void Access::drop(const Waiting& waiting, RunTime time, Fate fate, Detail detail
   context_.accounts.drop(*waiting.packet, fate, detail);
 }
 
-// The engine hands over a server's packets as they leave their satellites, not in order of arrival at the
-// gateway, so they are not forced into order here. A constant delay reorders nothing. Only a server's own
-// packets, whose timestamps can be equal, are moved apart. An answer to itself has no place in their order.
+// A server's own packets, whose timestamps can be equal, are moved apart. An answer to itself has no place in
+// their order.
 void Access::cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway) {
   const bool is_up = direction_ == Direction::kUp;
   const Network& network = context_.network;
@@ -204,6 +203,7 @@ void Access::cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway)
   RunTime arrival = packet->time + fixed_delay(epoch);
   if (is_up && entry.from != entry.to)
     arrival = last_ground_arrival_ = std::max(arrival, last_ground_arrival_ + 1ns);
+  if (!is_up) arrival = to_server_.book_arrival(packet->reached, arrival);
   if (epoch.endpoints[endpoint_].loss) {
     const double loss = event_loss(network, *epoch.slot, endpoint_, packet->reached).share.value_or(0);
     // One server may send to another, and then each end draws for itself.
@@ -308,6 +308,7 @@ Nanos Access::backlog(const Epoch& epoch) {
 RunTime Access::forget_before(RunTime time) {
   pass_epochs_until(std::min(time, next_turn()));
   backlogs_.erase(backlogs_.begin(), backlogs_.lower_bound(time));
+  to_server_.forget_before(time);
   return std::min(time, next_turn());
 }
 

@@ -5,6 +5,7 @@
 
 #include "dataplane/access/accounts.hh"
 #include "dataplane/access/departures.hh"
+#include "dataplane/access/wire_order.hh"
 #include "dataplane/queue/access_queue.hh"
 #include "dataplane/queue/endpoint_hop.hh"
 #include "dataplane/queue/queue_watch.hh"
@@ -32,6 +33,12 @@ class Access final : private LinkObserver {
   // The packet joins the queue at packet->time, and takes its link from the epoch of packet->reached. Packets
   // come in order of that.
   void offer(RealHandle packet);
+  // These two are for the way to a server, whose packets may otherwise come in any order. It must be shown
+  // each epoch before that one's packets.
+  void foresee(const Epoch& epoch) {
+    if (spec_.is_server()) to_server_.note_delay(epoch.start, fixed_delay(epoch));
+  }
+  RunTime needs_order_from(RunTime time) const { return to_server_.next_spell(time); }
   // Sends each waiting packet whose turn comes by `now`. All that have reached the link by then must have
   // been offered.
   void advance(RunTime now);
@@ -93,6 +100,7 @@ class Access final : private LinkObserver {
   std::vector<RealHandle>& crossed_;
   EndpointHop hop_;
   RunTime last_ground_arrival_{};
+  WireOrder to_server_;
   bool is_abandoned_ = false;
 
   // One queue serves all the endpoint's links in turn, so a handover adds nothing to its rate.

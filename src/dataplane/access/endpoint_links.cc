@@ -157,9 +157,7 @@ void EndpointLinks::take_arrival(RealHandle packet) {
   const size_t place = place_of(packet->entry.to);
   const Network& network = setup_.network;
   if (const NodeId to = packet->entry.to;
-      network.is_wired(to) && !network.meet_on_ground(packet->entry.from, to)) {
-    // A server's link has no queue, so its packets need no order.
-    if (network.is_server(to)) return attachments_[place].down.offer(std::move(packet));
+      network.is_ground_link(to) && !network.meet_on_ground(packet->entry.from, to)) {
     const Nanos fibre = fibre_between(network, packet->node, to);
     packet->propagation += fibre;
     packet->reached = packet->time += fibre;
@@ -197,14 +195,16 @@ bool EndpointLinks::serve_downlink(size_t place, RunTime everywhere) {
   return !downlink.waiting.empty() || access.next_turn() != kNever;
 }
 
-// Any host may send to a ground link, so its queue waits for them all. A server's packets wait only for their
-// epoch.
+// Any host may send to a ground link, so its queue waits for them all. A server's packets come a whole link
+// early, and wait until others have settled their epoch. They need order only just after its delay has
+// fallen.
 bool EndpointLinks::serve_wired(size_t place, RunTime everywhere) {
   const Network& network = setup_.network;
   Access& access = attachments_[place].down;
   const bool has_queue = network.is_ground_link(network.endpoint_node(attachments_[place].endpoint));
-  const RunTime until =
-      has_queue ? trailing(network, std::min(everywhere, measured_until_)) : measured_until_;
+  if (!has_queue) measure_until(cursor_.settled_until());
+  const RunTime complete = trailing(network, std::min(everywhere, measured_until_));
+  const RunTime until = has_queue ? complete : std::min(measured_until_, access.needs_order_from(complete));
   offer_down_before(place, until);
   access.advance(until - Nanos{1});
   return !downlinks_[place].waiting.empty() || access.next_turn() != kNever;
@@ -270,8 +270,9 @@ bool EndpointLinks::measure_until(RunTime time) {
 }
 
 void EndpointLinks::measure(const Epoch& epoch) {
-  for (const Attachment& attachment : attachments_) {
+  for (Attachment& attachment : attachments_) {
     if (epoch.endpoints[index_of(attachment.endpoint)].propagation == Nanos{0}) continue;
+    attachment.down.foresee(epoch);
     const bool has_gateway = setup_.network.is_wired(setup_.network.endpoint_node(attachment.endpoint));
     Nanos& least = has_gateway ? to_gateways_ : to_satellites_;
     least = std::min(least, attachment.up.fixed_delay(epoch));
