@@ -10,12 +10,10 @@ static_assert(kSettleAhead < LongQueue::kSkip && LongQueue::kSkip < kChangeReach
 
 // The new link's bucket starts with no tokens. Otherwise each handover would allow a burst.
 void QueueMemory::start_link(RunTime start, Direction direction, bool uplink_keeps_queue) {
-  if (direction == Direction::kDown) {
-    end_link(start);
-    queue.busy_until = std::max<TickTime>(queue.busy_until, start);
-  } else if (!uplink_keeps_queue) {
-    *this = {{start, RunTime{}}};
-  }
+  if (direction == Direction::kUp && uplink_keeps_queue) return;
+  end_link(start);
+  queue.busy_until = std::max<TickTime>(queue.busy_until, start);
+  if (direction == Direction::kUp && queue.busy_until == start) *this = {{start, RunTime{}}};
 }
 
 void QueueMemory::end_link(RunTime start) {
@@ -49,13 +47,10 @@ void LongQueue::add(EpochCursor& cursor, const Entry& entry, const QueueMemory& 
 
 void LongQueue::advance(EpochCursor& cursor, const Epoch& epoch, std::vector<Entry>& let_go) {
   if (known_until_ >= epoch.end) return;
-  const uint64_t known_epoch = cursor.calendar().last_change_of_area();
-  if (const RunTime known = cursor.network().epoch_start(known_epoch); known >= known_until_) {
-    if (known > known_until_) {
-      time_again(cursor, known_epoch);
-      move_on(cursor, known, let_go);
-    }
-    time_again(cursor, known_epoch);
+  for (const uint64_t known_epoch : cursor.calendar().retimings()) {
+    const RunTime known = cursor.network().epoch_start(known_epoch);
+    if (known > known_until_) move_on(cursor, known, let_go);
+    if (known == known_until_) time_again(cursor);
   }
   move_on(cursor, epoch.end, let_go);
 }
@@ -92,10 +87,9 @@ void LongQueue::send_first(EpochCursor& cursor, RunTime since) {
   AccessLink{cursor, terminal_, direction_, since}.skip_stages(first.turn, first_left_, now());
 }
 
-void LongQueue::time_again(EpochCursor& cursor, uint64_t known_epoch) {
+void LongQueue::time_again(EpochCursor& cursor) {
   if (empty()) return;
   const Network& network = cursor.network();
-  const RunTime slot_end = network.epoch_start(cursor.calendar().slot_end(known_epoch));
   auto& [queue, cut] = after_last_;
   queue = {entries_.front().turn, entries_.front().arrival_before};
   cut.from = entries_.front().cut_before;
@@ -106,7 +100,7 @@ void LongQueue::time_again(EpochCursor& cursor, uint64_t known_epoch) {
 
   for (Entry& entry : entries_) {
     const bool is_first = &entry == &entries_.front();
-    entry.route.slot_end = std::min(entry.route.slot_end, slot_end);
+    entry.route.slot_end = std::min(entry.route.slot_end, known_until_);
     follow_link(network, entry.linked_since);
     AccessLink link{cursor, terminal_, direction_, entry.route, now(), {.until = Limiter::kIdle}};
     const double left = is_first ? first_left_ : entry.bytes;

@@ -10,8 +10,8 @@ namespace skein {
 
 // What a terminal's tail-drop queue remembers of the packets that it has taken.
 struct QueueMemory {
-  // For a link that starts then. A downlink keeps its queue but not its tokens, and an uplink both or
-  // neither.
+  // For a link that starts then. It is busy until the old one has sent each packet that was not cut, such as
+  // those that were timed before the handover was known. It has no tokens, unless it keeps its whole queue.
   void start_link(RunTime start, Direction direction, bool uplink_keeps_queue);
   // What a downlink leaves to the one that starts then.
   void end_link(RunTime start);
@@ -33,8 +33,8 @@ struct Passenger {
 
 // The packets of one synthetic terminal's queue that leave so late that a change may still come before them.
 // Each is timed as it joins, as any other is, but is let go only kChangeReach before the epoch in which it
-// leaves. They are timed again when a change to a group or a region becomes known, as if that had been
-// planned.
+// leaves. They are timed again when a change becomes known, as if that had been planned: see
+// Calendar::retimings().
 class LongQueue {
  public:
   struct Entry {
@@ -107,7 +107,7 @@ class LongQueue {
   bool is_sure(RunTime time) const { return time < known_until_ + kChangeReach; }
   void keep_room(Entry& entry, AccessLink& link, double left);
   void send_first(EpochCursor& cursor, RunTime since);
-  void time_again(EpochCursor& cursor, uint64_t known_epoch);
+  void time_again(EpochCursor& cursor);
   void follow_link(const Network& network, uint32_t linked_since);
   // No rate before this matters any more.
   RunTime now() const { return known_until_ + kSkip; }

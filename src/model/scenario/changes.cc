@@ -51,8 +51,8 @@ struct Entry {
   // Once its time is fixed.
   void note_reach(const Waivers& waivers) {
     for (Event& event : events)
-      event.times_again =
-          event.area && waivers.follows(Rule::kGroupsTimedAgain) && event.at >= event.known + kChangeReach;
+      event.times_again = waivers.follows(Rule::kGroupsTimedAgain) &&
+                          (event.is_for_lost_host || event.at >= event.known + kChangeReach);
   }
 
   void put_off(RunTime time) {
@@ -272,6 +272,8 @@ Change ChangeReader::read(const ChangeRequest& request, RunTime known, SeenQueue
 } catch (const InputError& error) {
   throw InputError(as_for_request(error.what()));
 }
+
+RunTime ChangeReader::first_handover(RunTime known) const { return context_->horizon.first_handover(known); }
 
 void ChangeReader::note(const Change& made) {
   for (const Event& event : made.events) context_->horizon.add(event, made.is_put_off);

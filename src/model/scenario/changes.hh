@@ -50,6 +50,8 @@ class ChangeReader {
 
   // Throws InputError.
   Change read(const ChangeRequest& request, RunTime known, SeenQueues seen = {}) const;
+  // See QueueHorizon.
+  RunTime first_handover(RunTime known) const;
   // Later changes wait for the queues that this one leaves.
   void note(const Change& made);
 

@@ -24,10 +24,14 @@ Nanos shortest_slot(const Scenario& scenario) {
   return std::max(time.epoch, at_least(std::min(slot_s, 1e6)) - time.epoch);
 }
 
-bool sets_buckets(const Event& event) {
-  return event.alters_rate(Direction::kUp) || event.alters_rate(Direction::kDown) || event.queue ||
-         event.burst_bytes;
+bool sets_rates(const Event& event) {
+  return event.alters_rate(Direction::kUp) || event.alters_rate(Direction::kDown);
 }
+
+bool sets_buckets(const Event& event) { return sets_rates(event) || event.queue || event.burst_bytes; }
+
+// It concerns the same queues as handovers do.
+Event every_terminal_down(RunTime known) { return {.area = Area{}, .down = true, .known = known}; }
 
 bool sets_links(const Event& event) { return event.down || !event.handover_to.empty(); }
 
@@ -64,6 +68,7 @@ QueueHorizon::QueueHorizon(const Scenario& scenario)
       packet_bytes_(largest_packet_bytes(scenario)),
       chooses_by_ground_(scenario.handover.policy == HandoverSettings::Policy::kGround ||
                          scenario.handover.policy == HandoverSettings::Policy::kCapacity),
+      chooses_by_capacity_(scenario.handover.policy == HandoverSettings::Policy::kCapacity),
       counts_every_slot_(!scenario.waivers.follows(Rule::kOutagesOfHandovers)),
       waits_for_groups_(!scenario.waivers.follows(Rule::kGroupsTimedAgain)) {
   for (const Gateway& gateway : scenario.gateways) gateways_.insert(gateway.name);
@@ -171,6 +176,8 @@ RunTime QueueHorizon::first_chance(const Event& change, SeenQueues seen) {
   return horizon > known ? std::max(first, next_epoch(horizon + 1ns)) : first;
 }
 
+RunTime QueueHorizon::first_handover(RunTime known) { return first_chance(every_terminal_down(known)); }
+
 // A packet has the loss and the delay of the epoch in which it comes, and an endpoint's queues hold theirs.
 RunTime QueueHorizon::concerned(const Event& change, const Query& query) {
   RunTime horizon = query.known;
@@ -189,15 +196,15 @@ RunTime QueueHorizon::concerned(const Event& change, const Query& query) {
       include(at_terminals(change, query));
     return horizon;
   }
-  if (change.area && !waits_for_groups_) {
-    // Packets that leave later are timed again, but whether one finds room is settled as it reaches its
-    // satellite.
-    const RunTime reach = std::max(query.known + kChangeReach - 1ns, at_satellites({}, query));
-    return std::min(at_terminals(change, {query.known, query.seen, reach}), reach);
-  }
-  if (change.area || ends_satellite || (change.down && chooses_by_ground_))
-    include(at_terminals(change, query));
-  if (gateway != change.names.end()) include(at_antennas(*gateway, query));
+  // Under `capacity`, whatever alters the room on a satellite or an antenna may move any terminal.
+  if (chooses_by_capacity_ &&
+      (change.area ? change.down : sets_rates(change) && satellites < 2 && !change.cell))
+    include(until_timed_again(every_terminal_down(query.known), query));
+  if (change.area) return std::max(horizon, until_timed_again(change, query));
+  if (ends_satellite || (change.down && chooses_by_ground_)) include(at_terminals(change, query));
+  // Gateways then also choose by the room that the others leave.
+  if (gateway != change.names.end())
+    include(at_antennas(chooses_by_capacity_ && change.down ? "" : *gateway, query));
   if (ends_satellite && !gateways_.empty()) include(at_antennas("", query));
   if (satellites == 2 || ends_satellite) include(at_laser_links(name, query));
   if (satellites == 1 && change.names.size() == 1) include(at_satellites(name, query));
@@ -256,6 +263,14 @@ RunTime QueueHorizon::at_antennas(const std::string& gateway, const Query& query
     if (gateway.empty() || own == gateway) latest = std::max(latest, of(name, own));
   }
   return latest;
+}
+
+// Packets that leave later are timed again, but whether one finds room is settled as it reaches its
+// satellite.
+RunTime QueueHorizon::until_timed_again(const Event& change, const Query& query) {
+  if (waits_for_groups_) return at_terminals(change, query);
+  const RunTime reach = std::max(query.known + kChangeReach - 1ns, at_satellites({}, query));
+  return std::min(at_terminals(change, {query.known, query.seen, reach}), reach);
 }
 
 RunTime QueueHorizon::at_terminals(const Event& change, const Query& query) {

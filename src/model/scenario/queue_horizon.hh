@@ -29,6 +29,8 @@ class QueueHorizon {
 
   // The start of the first epoch from which this change can hold. Changes to one subject keep their order.
   RunTime first_chance(const Event& change, SeenQueues seen = {});
+  // The same for anything else that becomes known then, and may hand any synthetic terminal over.
+  RunTime first_handover(RunTime known);
   void add(const Event& event, bool was_put_off);
 
  private:
@@ -95,6 +97,7 @@ class QueueHorizon {
   RunTime at_laser_links(const Name& ends, const Query& query);
   RunTime at_antennas(const std::string& gateway, const Query& query);
   RunTime at_terminals(const Event& change, const Query& query);
+  RunTime until_timed_again(const Event& change, const Query& query);
   RunTime horizon(const Buckets& buckets, RunTime joined_before, const Query& query);
   RunTime drained(const Buckets& buckets, RunTime full_until) const;
 
@@ -102,7 +105,7 @@ class QueueHorizon {
   BucketSpec satellite_, isl_;
   GatewaySettings gateway_;
   double packet_bytes_;
-  bool chooses_by_ground_;
+  bool chooses_by_ground_, chooses_by_capacity_;
   bool counts_every_slot_;  // Also an extra one that can bring no outage.
   bool waits_for_groups_;
   std::set<std::string> gateways_, endpoints_;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/errors.hh"
+#include "model/scenario/limits.hh"
 #include "model/topology/event_epochs.hh"
 #include "model/topology/network.hh"
 
@@ -57,10 +58,10 @@ Calendar::Calendar(const Network& network, const Calendar& before, size_t kept,
       areas_(Areas::extend(before.areas_, network, events)),
       link_plan_(&network.link_plan()),
       orders_(before.orders_),
-      last_change_of_area_(before.last_change_of_area_) {
+      retimings_(before.retimings_),
+      epochs_of_reach_(network.epoch_at(RunTime{kChangeReach})) {
   for (const PlannedEvent& planned : events) {
-    if (planned.event->times_again)
-      last_change_of_area_ = std::max(last_change_of_area_, planned.known_epoch);
+    if (planned.event->times_again) add_retiming(planned.known_epoch);
   }
   routing_rows_ = network.route_plan().epochs();
   epochs_to_converge_ = network.epoch_at(RunTime{network.scenario().routing.convergence});
@@ -75,7 +76,14 @@ Calendar::Calendar(const Network& network, const Calendar& before, size_t kept,
 Calendar Calendar::with_orders(uint64_t epoch, const SkyOrders& orders) const {
   Calendar copy = *this;
   copy.orders_ = orders_.after(orders, epoch, link_plan_->setup_epochs());
+  copy.add_retiming(epoch);
   return copy;
+}
+
+void Calendar::add_retiming(uint64_t epoch) {
+  if (!retimings_.empty() && retimings_.back() >= epoch) return;
+  std::erase_if(retimings_, [&](uint64_t old) { return old + epochs_of_reach_ < epoch; });
+  retimings_.push_back(epoch);
 }
 
 Calendar Calendar::with_phase(const Network& network, Nanos phase) {

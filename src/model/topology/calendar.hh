@@ -98,8 +98,9 @@ class Calendar {
   const StandingOrders& orders() const { return orders_; }
 
   const Areas& areas() const { return *areas_; }
-  // The epoch in which the latest change with Event::times_again became known, or 0.
-  uint64_t last_change_of_area() const { return last_change_of_area_; }
+  // The epochs in which changes became known that have not waited for synthetic terminals' long queues, which
+  // are timed again then. They are in order, and go back kChangeReach from the latest.
+  std::span<const uint64_t> retimings() const { return retimings_; }
 
   // Whether an event takes the node down in any of the epochs from `first` to `last`.
   bool is_down(NodeId node, uint64_t first, uint64_t last) const {
@@ -141,6 +142,7 @@ class Calendar {
     std::vector<uint64_t> setup_ends;  // All of those, in order.
   };
 
+  void add_retiming(uint64_t epoch);
   uint64_t next_cut(uint64_t epoch) const;
   uint64_t into_regular_slot(uint64_t epoch) const {
     return (epoch + epochs_before_run_) % epochs_per_regular_slot_;
@@ -158,7 +160,8 @@ class Calendar {
   const LinkPlan* link_plan_ = nullptr;
   StandingOrders orders_;
   bool has_tails_ = false;
-  uint64_t last_change_of_area_ = 0;
+  std::vector<uint64_t> retimings_;
+  uint64_t epochs_of_reach_ = 0;
 };
 
 // The calendar as a run knows it between two changes.

@@ -46,14 +46,19 @@ std::optional<AccessLinks::Memory> AccessLinks::release(const Slot& slot, uint32
   CutPackets cut = take_cut(terminal);
   std::string long_queue = hand_on_long_queue(terminal);
   const State link = std::exchange(own(terminal), {});
-  if (keeps_queue_[terminal] == 0 && link.epoch_after <= slot.linked_since[terminal]) return std::nullopt;
+  if (const uint32_t since = slot.linked_since[terminal];
+      keeps_queue_[terminal] == 0 && link.epoch_after <= since && long_queue.empty()) {
+    QueueMemory left{link.queue, cut};
+    left.end_link(network_.epoch_start(since));
+    if (left.queue.busy_until <= network_.epoch_start(since)) return std::nullopt;
+  }
   return Memory{link.queue, std::move(cut), false, std::move(long_queue)};
 }
 
 void AccessLinks::merge(const Slot& slot, uint32_t terminal, uint32_t since, const Memory& memory) {
   State& link = own(terminal);
   const uint32_t linked_since = slot.linked_since[terminal];
-  if (keeps_queue_[terminal] == 0 && since <= linked_since) return;
+  if (keeps_queue_[terminal] == 0 && since < linked_since) return;
   if (linked_since >= link.epoch_after) start_link(terminal, linked_since);
   link.epoch_after = std::max(link.epoch_after, since);
   link.queue.busy_until = std::max(link.queue.busy_until, memory.queue.busy_until);

@@ -57,7 +57,7 @@ class AccessLinks {
   // About how much memory both directions take on such a host.
   static double bytes_for(const Network& network, unsigned hosts);
 
-  // For an uplink whose queue is to carry on through handovers. Any other starts each link empty.
+  // For an uplink whose queue is to carry on through handovers. Any other has its queue cut by each.
   void keep_queue(uint32_t terminal) { keeps_queue_[terminal] = 1; }
 
   // In two stages, of which the first may be left out.

@@ -590,19 +590,40 @@ class Model {
     const Nanos delay = link.propagation + link.added_delay;
     if (is_lost_at_server(event, reached, delay)) return;
     event.propagation += delay;
-    if (!is_going_up(event)) return reach(event, event.packet.to, event.time + delay);
+    if (!is_going_up(event)) return reach(event, event.packet.to, come_to_server(event, reached, delay));
     if (stays_on_ground(event)) return go_on_by_fibre(event, event.time + delay);
     arrive(event, queue_of(event).bucket, network_.gateway_of_server(event.node), event.time + delay);
   }
 
+  // Packets to a server are moved apart only just after its delay has fallen.
+  RunTime due_on_wire(const Event& event, RunTime reached, Nanos delay) {
+    const auto added_at = [&](RunTime time) {
+      return sky_->at(time).endpoints[endpoint_of(event)].added_delay;
+    };
+    bool keeps_order = is_going_up(event);
+    for (RunTime start = sky_->at(reached).start; start > RunTime{};
+         start -= network_.scenario().time.epoch) {
+      const Nanos fall = added_at(start - Nanos{1}) - added_at(start);
+      keeps_order |= fall > Nanos{0} && reached < start + fall + kWindow;
+    }
+    const RunTime due = event.time + delay;
+    return keeps_order ? std::max(due, queue_of(event).bucket.last_arrival + Nanos{1}) : due;
+  }
+
+  RunTime come_to_server(const Event& event, RunTime reached, Nanos delay) {
+    const RunTime due = due_on_wire(event, reached, delay);
+    RunTime& last = queue_of(event).bucket.last_arrival;
+    last = std::max(last, due);
+    return due;
+  }
+
   bool is_lost_at_server(const Event& event, RunTime reached, Nanos delay) {
     RunTime& last = queue_of(event).bucket.last_arrival;
-    const RunTime due =
-        is_going_up(event) ? std::max(event.time + delay, last + Nanos{1}) : event.time + delay;
+    const RunTime due = due_on_wire(event, reached, delay);
     const uint64_t key = key_of(network_.scenario().seed, direction_of(event), Purpose::kLoss,
                                 event.entry->from, event.entry->to, to_ns(due));
     if (Random{key}.uniform() >= sky_->loss_by_event(endpoint_of(event), reached).value_or(0)) return false;
-    last = due;
+    last = std::max(last, due);
     end(event, Fate::kNoLink, Detail::kLoss);
     return true;
   }
@@ -621,7 +642,8 @@ class Model {
     const Nanos ground = epoch.endpoints[endpoint].propagation + epoch.endpoints[endpoint].added_delay;
     if (is_lost_at_server(event, event.time, ground)) return;
     event.propagation += ground + fibre;
-    const RunTime at_pop = up ? queue_of(event).bucket.in_order(event.time + ground) : event.time + ground;
+    const RunTime at_pop =
+        up ? queue_of(event).bucket.in_order(event.time + ground) : come_to_server(event, event.time, ground);
     reach(event, up ? gateway : server, at_pop + fibre);
   }
 
@@ -963,8 +985,12 @@ class Model {
     Bucket& bucket = terminals_[{terminal, Direction::kUp}];
     const uint32_t since = slot.linked_since[terminal];
     if (std::exchange(bucket.linked_since, since) == since) return bucket;
-    const TickTime start = network_.epoch_start(since);
-    if (!lasts) bucket = {.busy_until = start, .linked_since = since};
+    if (lasts) return bucket;
+    // Only a handover that was not foreseen leaves it packets to send.
+    const RunTime start = network_.epoch_start(since);
+    bucket.busy_until = from_ticks(bucket.busy_until);
+    if (bucket.busy_until <= start || bucket.cut_at.value_or(kNever) <= start)
+      bucket = {.busy_until = start, .linked_since = since};
     return bucket;
   }
 
