@@ -11,12 +11,11 @@
 #include "apps/launcher/controller_lines.hh"
 #include "apps/sandbox/channel.hh"
 #include "apps/sandbox/outsider.hh"
+#include "base/waking_timer.hh"
 #include "model/topology/order_room.hh"
 
 namespace skein {
 namespace {
-
-using Steady = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds kBetweenLooks{10};
 constexpr size_t kLongestAnswer = 64'000'000;
@@ -114,7 +113,7 @@ std::optional<ControllerAnswer> ControllerProgram::answer(const NetworkView& vie
 // It reads while it writes, since a program may answer before it has read all of the question.
 std::optional<std::string> ControllerProgram::exchange(std::string_view question) {
   const Nanos timeout = setup_.network.scenario().control.timeout;
-  const Steady::time_point deadline = Steady::now() + timeout;
+  WakingTimer timer{timeout};
   for (size_t searched = 0; !stop_.stop_requested();) {
     searched = std::min(received_.find('\n', searched), received_.size());
     const bool has_line = searched < received_.size();
@@ -127,7 +126,7 @@ std::optional<std::string> ControllerProgram::exchange(std::string_view question
       return received_.empty() ? std::nullopt : std::optional{std::exchange(received_, {})};
     if (searched > kLongestAnswer)
       throw InputError(fmt::format("wrote a line of over {} MB", kLongestAnswer / 1'000'000));
-    if (Steady::now() > deadline) {
+    if (timer.has_run_out()) {
       throw InputError(
           fmt::format("did not read and answer a view within {:g} s; it must end and flush each line, or "
                       "needs a longer routing.timeout",
@@ -176,10 +175,9 @@ AppExit ControllerProgram::end() {
   input_ = {};
   const Nanos grace = setup_.network.scenario().grace;
   // One that has closed its output is about to exit, and its status matters.
-  const Steady::time_point deadline =
-      Steady::now() + (was_told ? grace : std::max<Nanos>(grace, std::chrono::seconds{2}));
+  WakingTimer timer{was_told ? grace : std::max<Nanos>(grace, std::chrono::seconds{2})};
   bool has_extra = false;
-  while (!has_exited() && Steady::now() < deadline) {
+  while (!has_exited() && !timer.has_run_out()) {
     if (!output_ || !receive_some()) std::this_thread::sleep_for(kBetweenLooks);
     has_extra |= drop_received();
   }

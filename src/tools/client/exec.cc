@@ -14,6 +14,7 @@
 #include <semaphore>
 #include <thread>
 
+#include "base/host_timeout.hh"
 #include "base/process.hh"
 #include "cluster/host/signals.hh"
 
@@ -138,11 +139,13 @@ bool ignores_hang_up() {
 }
 
 // If a signal cannot be sent, because the host has stalled, a second one hangs up, which kills the command.
-void send_signals(const std::stop_token& stop, ControlChannel& host, SignalQueue& signals) {
+void send_signals(const std::stop_token& stop, ControlChannel& host, SignalQueue& signals,
+                  std::atomic<bool>& is_impatient) {
   std::future<void> sending;
   while (!stop.stop_requested()) {
     const std::optional<int> number = signals.wait(kLookUp);
     if (!number || (*number == SIGHUP && ignores_hang_up())) continue;
+    if (*number != SIGWINCH) is_impatient = true;
     if (sending.valid() && sending.wait_for(kLookUp) != std::future_status::ready) {
       if (*number != SIGWINCH) host.shut_down();
       continue;
@@ -152,14 +155,18 @@ void send_signals(const std::stop_token& stop, ControlChannel& host, SignalQueue
   }
 }
 
-int receive_output(const HostDirectory& directory, ControlChannel& host, std::counting_semaphore<>& room,
-                   HeldOutput& output) {
+// It rides out whatever the run would, unless the user has sent a signal that nothing has come of.
+int receive_output(const HostDirectory& directory, ControlChannel& host, HostTimeout timeout,
+                   std::counting_semaphore<>& room, HeldOutput& output, std::atomic<bool>& is_impatient) {
   const std::shared_ptr<void> end(nullptr, [&](void* /*none*/) {
     host.shut_down();
     output.push(std::nullopt);
   });
   while (true) {
-    ControlMessage message = directory.receive_while_alive(host);
+    ControlMessage message = directory.receive_while(host, [&](const Reply& reply, Nanos silence) {
+      return !is_impatient && reply.is_unseen() && (reply.is_stalled || silence < timeout.lost_after());
+    });
+    is_impatient = false;
     if (std::holds_alternative<InputPassed>(message)) {
       room.release();
       continue;
@@ -205,6 +212,7 @@ int exec_on_endpoint(const HostDirectory& directory, size_t host, const std::str
                      const std::string& endpoint, const std::vector<std::string>& command) {
   AskExec request = request_for(endpoint, command);
   request.run = run;
+  const HostTimeout timeout{directory.ask(host).status.value_or(Status{}).host_timeout};
   const std::unique_ptr<ControlChannel> channel = start_command(directory, host, request);
   SignalQueue signals{SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGWINCH};
   std::optional<RawTerminal> raw;
@@ -218,10 +226,13 @@ int exec_on_endpoint(const HostDirectory& directory, size_t host, const std::str
       // The receiving side meets the same failure, and reports it.
     }
   });
-  const std::jthread relay([&](const std::stop_token& stop) { send_signals(stop, *channel, signals); });
+  std::atomic<bool> is_impatient = false;
+  const std::jthread relay(
+      [&](const std::stop_token& stop) { send_signals(stop, *channel, signals, is_impatient); });
   HeldOutput output;
-  std::future<int> status =
-      std::async(std::launch::async, [&] { return receive_output(directory, *channel, room, output); });
+  std::future<int> status = std::async(std::launch::async, [&] {
+    return receive_output(directory, *channel, timeout, room, output, is_impatient);
+  });
   // Frees the threads above if they are waiting for the host.
   const std::shared_ptr<void> hang_up(nullptr, [&](void* /*none*/) { channel->shut_down(); });
   write_output(output, *channel);

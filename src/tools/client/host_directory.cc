@@ -72,10 +72,18 @@ std::string HostDirectory::names_of(const std::vector<size_t>& hosts) const {
 }
 
 ControlMessage HostDirectory::receive_while_alive(ControlChannel& host, OnStall on_stall) const {
-  while (true) {
+  return receive_while(host, [&](const Reply& reply, Nanos /*silence*/) {
+    return reply.is_stalled && on_stall == OnStall::kWait;
+  });
+}
+
+ControlMessage HostDirectory::receive_while(
+    ControlChannel& host, const std::function<bool(const Reply&, Nanos silence)>& is_worth_waiting) const {
+  for (Deadline silent_since = Deadline::max();;) {
     if (std::optional<ControlMessage> message = host.try_receive(kHostSilence)) return std::move(*message);
     const Reply reply = ask(index_of(cluster_.find(host.peer())), 2 * kAnswerWithin);
-    if (!reply.status && !(reply.is_stalled && on_stall == OnStall::kWait)) throw WireError(reply.trouble);
+    silent_since = reply.status ? Deadline::max() : std::min(silent_since, reply.time);
+    if (!reply.status && !is_worth_waiting(reply, reply.time - silent_since)) throw WireError(reply.trouble);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -54,6 +55,9 @@ class HostDirectory {
   // A host that is working on an answer, such as the merge of a long run, still answers other questions.
   // These wait for as long as it does, or with kWait for as long as its machine takes calls for it.
   ControlMessage receive_while_alive(ControlChannel& host, OnStall on_stall = OnStall::kGiveUp) const;
+  // Or for as long as `is_worth_waiting` says so of each failure to answer.
+  ControlMessage receive_while(
+      ControlChannel& host, const std::function<bool(const Reply&, Nanos silence)>& is_worth_waiting) const;
   template <typename Answer>
   Answer ask_patiently(ControlChannel& host, const ControlMessage& request,
                        OnStall on_stall = OnStall::kGiveUp) const {

@@ -1,0 +1,35 @@
+"""Time limits of a run's helpers, which a stall must not use up."""
+
+import time
+
+from support.program import LATE
+from support.ring import ring
+from support.scenario import scenario
+from support.waiting import wait_until
+
+
+def test_exec_outlasts_a_stall_that_the_run_rides_out(skein, local_cluster):
+    cluster = local_cluster(1)
+    run = skein.start_run(scenario(duration="10 min"), *cluster.options)
+    skein.wait_for_run_time(run, 0.2, *cluster.options)
+    script = "echo first; until [ -e woken ]; do sleep 0.05; done; echo last; exit 42"
+    command = skein.start("exec", *cluster.options, "london", "--", "sh", "-c", script)
+    wait_until(lambda: "first" in command.stdout, "the command")
+    with cluster.paused("h0"):
+        time.sleep(9)
+    (skein.folder / "woken").touch()
+    assert command.wait(42).stdout.split() == ["first", "last"]
+    skein("stop", *cluster.options)
+    run.wait(LATE)
+
+
+def test_a_hosts_stall_does_not_count_against_its_controller(skein, local_cluster):
+    cluster = local_cluster(1)
+    script = "read -r _; touch asked; until [ -e woken ]; do sleep 0.05; done; sleep 0.2; echo '{}'"
+    routing = {"controller": script, "timeout": "5 s"}
+    run = skein.start_run(ring(routing=routing), *cluster.options, "--offline")
+    wait_until((skein.folder / "asked").exists, "the first view")
+    with cluster.paused("h0"):
+        time.sleep(5.5)
+    (skein.folder / "woken").touch()
+    assert not run.result().summary["apps"][0]["failed"]
