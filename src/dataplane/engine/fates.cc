@@ -17,11 +17,6 @@ void Fates::drop_on_ground(Packet packet, RunTime time, Fate fate) {
   buffers_.give_back(std::move(packet));
 }
 
-void Fates::drop_at_border(Packet packet, RunTime time, HostId host) {
-  exchange_.is_lost(host) ? drop(std::move(packet), time, Fate::kHostLost, Detail::kNone)
-                          : drop(std::move(packet), time, Fate::kQueueFull, Detail::kEmulator);
-}
-
 const Totals& Fates::count_in_flight() {
   totals.in_flight = buffers_.held() - entries_ + (has_more_to_record || awaits_births ? 1 : 0);
   return totals;

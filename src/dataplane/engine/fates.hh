@@ -89,8 +89,8 @@ class Fates {
 
   [[gnu::always_inline]] void hand_to_host(Packet&& packet, RunTime time, uint32_t entry_point, HostId host,
                                            HostOutbox& outbox) {
-    if (exchange_.is_lost(host) || exchange_.is_choked(host)) [[unlikely]]
-      return drop_at_border(std::move(packet), time, host);
+    if (exchange_.is_lost(host)) [[unlikely]]
+      return drop(std::move(packet), time, Fate::kHostLost, Detail::kNone);
     const Identity& identity = pool_[packet.buffer()];
     outbox.add(time, identity.born, identity.flow, entry_point, static_cast<uint8_t>(packet.course.hops()),
                identity.word);
@@ -108,8 +108,6 @@ class Fates {
   bool awaits_births = false;
 
  private:
-  void drop_at_border(Packet packet, RunTime time, HostId host);
-
   const Demand& demand_;
   BufferPool& pool_;
   const Exchange& exchange_;

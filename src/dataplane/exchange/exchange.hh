@@ -68,7 +68,7 @@ class Exchange {
   void take_down(HostId host, RunTime time);
   bool is_going_down(HostId host) const { return has(down_, host); }
   HostId keeper_of(uint32_t cell, RunTime time) const;
-  // In loose order, these peers have not taken their frames for so long that no more packets can wait.
+  // In loose order, these peers have not taken their frames for so long that many packets wait.
   void set_choked(HostSet peers) { choked_.store(peers, std::memory_order_relaxed); }
   bool is_choked(HostId peer) const { return has(choked_, peer); }
 

@@ -1,5 +1,6 @@
 #include "dataplane/peers/peer_intake.hh"
 
+#include "base/host_timeout.hh"
 #include "dataplane/frame/entry_point.hh"
 #include "dataplane/peers/peer_lookahead.hh"
 #include "dataplane/scheduler/uplink_trail.hh"
@@ -181,10 +182,18 @@ void PeerIntake::let_in(HostId from) {
   is_least_stale_ = true;
 }
 
+// A choked peer is waited for again, unless it is so little behind that the default timeout would keep it.
+// Its backlog would otherwise fill the memory, and then swamp it.
 void PeerIntake::caught_up(RunTime time) {
+  constexpr Nanos kLeadOverChoked = HostTimeout{}.reported_within();
   if (exchange_.sync == Sync::kLoose) {
     const RunTime limit = std::min(time - kPatience, watermarks_.progress.least() + kGivingUpStride);
-    for (Peer& peer : peers_) peer.slip.give_up_until(limit, peer.marks.watermark);
+    for (size_t host = 0; host < peers_.size(); ++host) {
+      const RunTime watermark = peers_[host].marks.watermark;
+      const bool is_awaited =
+          exchange_.is_choked(static_cast<HostId>(host)) && watermark < limit - kLeadOverChoked;
+      if (!is_awaited) peers_[host].slip.give_up_until(limit, watermark);
+    }
     is_least_stale_ = true;
   }
   publish();

@@ -93,10 +93,10 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
   seal_frame(peer.sent, frame);
 }
 
-// In exact order a host stops to wait for a peer that takes nothing. In loose order its packets pile up.
+// In exact order a host stops to wait for a peer that takes nothing. In loose order its packets pile up,
+// until it is choked: see PeerIntake::caught_up().
 void PeerOutput::keep_up() {
-  // 400 MB: more than a host sends to a peer in the 2 s before that peer counts as lost.
-  constexpr size_t kLongestBacklog = 1 << 24;
+  constexpr size_t kLongestBacklog = 1 << 20;
   const RunTime progress = watermarks_.posted.least();
   lookahead_.move_to(progress);
   if (exchange_.sync != Sync::kLoose || progress < next_audit_) return;
