@@ -1,6 +1,6 @@
 # Why a lost host's last packets may have no row
 
-**Problem.** Every real packet should have a row. What a dying host's endpoints sent last may have none, and neither may the last second before every host loses power.
+**Problem.** Every real packet should have a row. What a dying machine's endpoints sent last may have none, and neither may the last second before every host loses power.
 
 **No fix is possible** for unmodified applications. An application's `send` returns once its own kernel has the packet, before skein can read it. Take two histories of a host.
 
@@ -19,3 +19,6 @@ Every disk and every other host is the same in both. So the result is the same, 
 
 **What holds.** The gap is never silent. The run is `degraded` or `incomplete`, and `unrecorded_after_ns` in `summary.json` gives the time up to which each lost endpoint's rows are complete. The promises' checker tests every probe's datagrams against that time.
 A packet whose end a surviving host recorded has a row, whenever it was sent. A host that was only cut off keeps its records, and `fetch --revision latest` has them once it is back.
+So it has [for a host whose process alone has died](bugs/killed-host-last-packets-have-no-row.md).
+
+**If the disk goes too,** a packet that reached an application on a surviving host has a row, and so has one that a survivor dropped. One that went only between the dead machine's own endpoints, or was on its way back to that machine, may have none. To give it one, its entry would have to reach a mirror before it is released, and a stalled mirror would then hold every packet up.

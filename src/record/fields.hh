@@ -69,11 +69,12 @@ inline auto fields(RunHeader& r) {
 inline auto fields(UserEntry& r) {
   return std::tie(r.entry, r.model, r.from, r.to, r.flows, r.start, r.stop);
 }
+inline auto fields(Playback& r) { return std::tie(r.connection, r.runs_dry_ms); }
 inline auto fields(UserSecond& r) {
   UserTally& t = r.tally;
   return std::tie(r.second, r.entry, t.sent, t.received, t.marked, t.found_lost, t.confirmed_bytes,
                   t.timeouts, t.round_trips, t.round_trips_us, t.objects_begun, t.objects, t.objects_us,
-                  t.video_kbps, t.stalls, t.stalls_ms, t.first_bin, t.bins);
+                  t.video_kbps, t.stalls, t.stalls_ms, t.first_bin, t.bins, r.playbacks);
 }
 inline auto fields(NodeTable& r) { return std::tie(r.nodes); }
 inline auto fields(PeerLoss& r) { return std::tie(r.peer, r.time, r.cause, r.terminals_served); }
@@ -88,7 +89,9 @@ inline auto fields(Platform& r) {
 }
 inline auto fields(PathSample& r) { return std::tie(r.time, r.nodes, r.places); }
 inline auto fields(AppliedChange& r) { return std::tie(r.epoch, r.text); }
-inline auto fields(LoggedAnswer& r) { return std::tie(r.holds_from, r.is_late, r.is_last, r.rows); }
+inline auto fields(LoggedAnswer& r) {
+  return std::tie(r.holds_from, r.is_late, r.is_last, r.rows, r.known, r.put_off_until);
+}
 inline auto fields(LinkLoad& r) {
   LinkTally& t = r.tally;
   return std::tie(r.from, r.to, r.rate_bps, t.packets, t.bytes, t.drops, t.dropped_bytes, r.queue);

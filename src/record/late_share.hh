@@ -14,6 +14,8 @@ inline constexpr Nanos kUsableWithin = std::chrono::milliseconds{100};
 inline constexpr Nanos kNoticeLateAfter = std::chrono::milliseconds{20};
 // So does an application that begins later than this.
 inline constexpr Nanos kStartLateAfter = std::chrono::milliseconds{250};
+// An application's own timers and work may be put off by less than this on any busy machine.
+inline constexpr Nanos kStallFeltAfter = std::chrono::milliseconds{20};
 
 struct LateShare {
   uint64_t late = 0, total = 0;

@@ -89,6 +89,11 @@ struct PartWriter::State {
         std::this_thread::yield();
         continue;
       }
+      if (tag == tag_of<Entry>()) {
+        const auto entry = from_bytes<Entry>(message);
+        remember_pair({entry.from, entry.to}, entry.sent);
+        continue;
+      }
       unpack<Handover, Notice, LinkSample, AppliedEpoch, BucketSample>(tag, message, record);
       add(record);
     }
@@ -136,11 +141,15 @@ struct PartWriter::State {
   void remember(const Sheet::FirstSent& first_sent) {
     for (const auto& [key, sent] : first_sent) {
       const auto [second, from, to] = key;
-      Pairs& pairs = active_pairs[std::chrono::seconds{second}];
-      if (pairs.size() >= kMaxActivePairs) continue;
-      RunTime& first = pairs.at({from, to}, sent);
-      first = std::min(first, sent);
+      remember_pair({from, to}, sent);
     }
+  }
+
+  void remember_pair(std::pair<NodeId, NodeId> pair, RunTime sent) {
+    Pairs& pairs = active_pairs[std::chrono::floor<std::chrono::seconds>(sent.time_since_epoch())];
+    if (pairs.size() >= kMaxActivePairs) return;
+    RunTime& first = pairs.at(pair, sent);
+    first = std::min(first, sent);
   }
 
   void seal_if_full() {
@@ -210,6 +219,7 @@ void PartWriter::write(const LinkSample& record) noexcept { state_->push<LinkSam
 void PartWriter::write(const BucketSample& record) noexcept { state_->push<BucketSample>(bytes_of(record)); }
 void PartWriter::write(const AppliedEpoch& record) noexcept { state_->push<AppliedEpoch>(bytes_of(record)); }
 
+void PartWriter::note_receiver(const Entry& entry) noexcept { state_->push<Entry>(bytes_of(entry)); }
 void PartWriter::vouch_for_entries(RunTime time) noexcept { state_->vouched = time; }
 
 void PartWriter::capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept {

@@ -43,6 +43,7 @@ class PartWriter final : public Recorder {
   void write(const LinkSample& record) noexcept override;
   void write(const BucketSample& record) noexcept override;
   void write(const AppliedEpoch& record) noexcept override;
+  void note_receiver(const Entry& entry) noexcept override;
   void vouch_for_entries(RunTime time) noexcept override;
   void capture(EndpointId endpoint, RunTime time, std::string_view packet) noexcept override;
   void describe(const Platform& platform) override { append(platform); }

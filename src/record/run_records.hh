@@ -24,7 +24,7 @@ struct Place {
 enum class Sync : uint8_t { kExact, kLoose };
 
 // A result keeps the verdict that it was saved with, so new rules for verdicts need a new format.
-inline constexpr uint32_t kPartFormat = 6;
+inline constexpr uint32_t kPartFormat = 7;
 
 // Enough to read every other record without the scenario. Every host writes the same one, before run time 0.
 // describe_network() in results/merge/describe.hh fills the second half.
@@ -140,6 +140,9 @@ struct LoggedAnswer {
   std::string rows;      // From pack_answer(). Empty if it changes nothing.
   bool is_late = false;  // So it has no rows.
   bool is_last = false;  // There was none, since the controller has ended.
+  // When its orders became known, and when those that wait for synthetic terminals' queues hold. 0 means
+  // `holds_from`.
+  RunTime known{}, put_off_until{};
 };
 
 // This host's log has routed round a host, which may be this one, for the rest of the run.

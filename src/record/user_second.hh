@@ -18,6 +18,7 @@ struct UserEntry {
 struct UserSecond {
   uint32_t second = 0, entry = 0;
   UserTally tally;
+  std::vector<Playback> playbacks;  // Each viewer's are in order.
 };
 
 }  // namespace skein

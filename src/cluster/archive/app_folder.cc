@@ -9,6 +9,7 @@
 
 #include "base/long_path.hh"
 #include "base/temporary_folder.hh"
+#include "cluster/archive/last_entries_rescue.hh"
 #include "cluster/archive/revisions.hh"
 #include "cluster/store/layout.hh"
 #include "cluster/store/object_file.hh"
@@ -112,6 +113,7 @@ void rescue(Store& store, Replicator* replicator, const std::string& run, HostId
       if (replicator == nullptr || !give_rescued_files(store, *replicator, run, host, content)) throw;
     }
   }
+  if (!store.is_removed(run)) rescue_last_entries(store, run, holder);
   remove_holder(holder);
   if (waiting != nullptr) waiting->forget(holder);
 }

@@ -11,6 +11,7 @@
 #include "cluster/archive/revisions.hh"
 #include "cluster/archive/saved_revision.hh"
 #include "cluster/transport/codec.hh"
+#include "record/last_entries.hh"
 #include "record/part_stream.hh"
 #include "results/merge/part.hh"
 
@@ -38,7 +39,8 @@ std::vector<PartSource> gather_excerpts(Results& results, const std::string& run
                                         const TemporaryFolder& folder, PacketId packet) {
   std::map<std::filesystem::path, uint64_t> longest;
   for (const PartPrefix& part : revision.parts) {
-    if (!is_records_name(part.name)) continue;
+    if (!is_records_name(part.name) && !(is_last_entry(packet) && part.name.starts_with(kLastEntriesPrefix)))
+      continue;
     const std::string excerpt = results.excerpt({run, part.name}, part.bytes, packet);
     std::string_view records = excerpt;
     uint64_t intact = 0;

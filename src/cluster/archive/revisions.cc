@@ -8,6 +8,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "record/last_entries.hh"
+
 namespace skein {
 namespace {
 
@@ -179,7 +181,7 @@ std::optional<std::vector<PartPrefix>> parts_for_new_revision(std::span<const Ob
   for (const ObjectInfo& object : objects) {
     const std::string& name = object.key.name;
     if (is_records_name(name) || is_app_files_name(name) || is_output_name(name) ||
-        name.starts_with(kFault) || name == kProofObject)
+        name.starts_with(kFault) || name.starts_with(kLastEntriesPrefix) || name == kProofObject)
       note(name, object.bytes);
     if (is_whole_part(object)) whole.insert(name);
   }

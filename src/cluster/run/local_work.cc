@@ -67,6 +67,7 @@ bool LocalWork::awaits_relief() {
 bool LocalWork::record_seconds(RunTime end) {
   record_waits(end);
   record_loads(end);
+  for (const UserSecond& second : shard_->engine().take_user_seconds()) part_.writer().append(second);
   bool recorded = false;
   for (const Checkpoint& checkpoint : shard_->engine().take_checkpoints()) {
     if (plan_.offline && checkpoint.time >= end) break;

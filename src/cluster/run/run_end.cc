@@ -70,7 +70,6 @@ void LocalWork::finish(RunTime end, RunTime first_stop) {
   shard_->finish_paths(writer);
   shard_->finish();
   record_seconds(end);
-  for (const UserSecond& second : shard_->engine().take_user_seconds()) writer.append(second);
   finished_at_ = plan_.offline ? std::max(end, writer.facts().latest.time) : now();
   writer.append(Checkpoint{finished_at_, totals()});
   writer.append(NodeTable{shard_->engine().node_totals()});

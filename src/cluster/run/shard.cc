@@ -125,7 +125,8 @@ Shard::Shard(const ShardSetup& setup)
                           .own_scratch = setup.plan.own_scratch,
                           .environment = environment_,
                           .api_cores = layout_.threads.other_cores,
-                          .request_change = setup.request_change});
+                          .request_change = setup.request_change,
+                          .last_entries_folder = setup.apps_folder.parent_path()});
 }
 
 Shard::~Shard() {

@@ -26,6 +26,13 @@ IpAddress numbered(uint32_t number, IpVersion version) {
   return address;
 }
 
+uint32_t number_in(const IpAddress& address) {
+  const size_t last = last_byte(address.version);
+  uint32_t number = 0;
+  for (size_t at = last - 2; at <= last; ++at) number = number << 8 | address.bytes[at];
+  return number;
+}
+
 // Look-ups ignore letter case, so a gateway "London" would otherwise answer for the endpoint "london".
 std::string distinct_name(const Network& network, NodeId node) {
   const std::string name = host_name_for(network.name(node));
@@ -68,9 +75,7 @@ IpAddress address_of(const Network& network, NodeId node, IpVersion version) {
 }
 
 NodeId endpoint_at(const Network& network, const IpAddress& address) {
-  const size_t last = last_byte(address.version);
-  uint32_t number = 0;
-  for (size_t at = last - 2; at <= last; ++at) number = number << 8 | address.bytes[at];
+  const uint32_t number = number_in(address);
   if (const uint32_t fleet = number - kFleets - 1; fleet < network.scenario().fleets.size())
     return address == numbered(number, address.version) ? fleet_node(fleet) : kNoNode;
   if (const uint32_t router = (number - kFirstLanNumber) / kLanSize; router < network.endpoints()) {
@@ -82,6 +87,11 @@ NodeId endpoint_at(const Network& network, const IpAddress& address) {
   const uint32_t endpoint = number - (is_caller ? kCallers : 0) - kFirstEndpoint;
   if (endpoint >= network.endpoints() || address != numbered(number, address.version)) return kNoNode;
   return network.endpoint_node(EndpointId{endpoint});
+}
+
+uint32_t owner_of(const IpAddress& address) {
+  const uint32_t number = number_in(address);
+  return address == numbered(number, address.version) ? number - kFirstEndpoint : UINT32_MAX;
 }
 
 std::string host_name_for(std::string_view name) {

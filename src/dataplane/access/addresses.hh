@@ -20,6 +20,8 @@ IpAddress address_of(const Network& network, NodeId node, IpVersion version);
 // kNoNode unless the address is an endpoint's, or a fleet's: see fleet_node(). An endpoint without NAT has
 // its LAN's too.
 NodeId endpoint_at(const Network& network, const IpAddress& address);
+// The number of the endpoint whose own address this would be. If there is none, one that no endpoint has.
+uint32_t owner_of(const IpAddress& address);
 
 // A node's name as one word: "Aerzen, Germany" becomes "Aerzen-Germany".
 std::string host_name_for(std::string_view name);

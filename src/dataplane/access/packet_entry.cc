@@ -21,19 +21,23 @@ size_t path_mtu(const Network& network, NodeId from, NodeId to) {
 
 }  // namespace
 
+Entry describe_entry(const IpSummary& ip, NodeId from, NodeId to, size_t size, RunTime sent) {
+  return {.from = from,
+          .to = to,
+          .protocol = ip.protocol,
+          .src_port = ip.src_port,
+          .dst_port = ip.dst_port,
+          .bytes = static_cast<uint16_t>(std::min<size_t>(size, UINT16_MAX)),
+          .sent = sent,
+          .ttl = ip.ttl,
+          .fragment = ip.is_fragment,
+          .ecn = IPTOS_ECN(ip.traffic_class) != IPTOS_ECN_NOT_ECT,
+          .traffic_class = TrafficClass{ip.traffic_class}};
+}
+
 Entry describe_entry(const Network& network, NodeId from, std::string_view bytes, size_t size, RunTime sent) {
   const IpSummary ip = summarise(bytes).value_or(IpSummary{});
-  Entry entry{.from = from,
-              .to = endpoint_at(network, ip.destination),
-              .protocol = ip.protocol,
-              .src_port = ip.src_port,
-              .dst_port = ip.dst_port,
-              .bytes = static_cast<uint16_t>(std::min<size_t>(size, UINT16_MAX)),
-              .sent = sent,
-              .ttl = ip.ttl,
-              .fragment = ip.is_fragment,
-              .ecn = IPTOS_ECN(ip.traffic_class) != IPTOS_ECN_NOT_ECT,
-              .traffic_class = TrafficClass{ip.traffic_class}};
+  Entry entry = describe_entry(ip, from, endpoint_at(network, ip.destination), size, sent);
   entry.too_big = is_too_big(network, entry);
   return entry;
 }

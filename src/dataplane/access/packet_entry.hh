@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "dataplane/packet/ip_packet.hh"
 #include "dataplane/packet/real_packet.hh"
 #include "model/topology/network.hh"
 
@@ -15,6 +16,8 @@ namespace skein {
 
 // `size` is the packet's as it was sent. Past kMtu, `bytes` is only its start.
 Entry describe_entry(const Network& network, NodeId from, std::string_view bytes, size_t size, RunTime sent);
+// The same, as far as it follows from the packet alone.
+Entry describe_entry(const IpSummary& ip, NodeId from, NodeId to, size_t size, RunTime sent);
 
 // What Entry::too_big must be, given the other fields.
 bool is_too_big(const Network& network, const Entry& entry);

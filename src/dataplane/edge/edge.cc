@@ -124,7 +124,7 @@ struct Edge::Parts {
     Recorder* const pcap = setup.network.scenario().record_pcap ? &setup.recorder : nullptr;
     shares.emplace_back(
         Receiver::Setup{setup.network, stations, *sandbox, setup.clock, setup.fence, admission, router_names,
-                        pcap, keeping_for(setup, share)},
+                        pcap, keeping_for(setup, share), setup.host, setup.last_entries_folder},
         EndpointLinks::Setup{setup.network, setup.placement, setup.timeline, setup.pool, accounts,
                              setup.recorder, setup.open_engine_port(), edge, stations.endpoints_of(share)},
         Transmitter::Setup{setup.host, stations, *sandbox, setup.clock, setup.fence, setup.pool, accounts,
@@ -220,7 +220,7 @@ RealHandle Edge::expire(RealHandle packet, RunTime answered) noexcept {
 
 void run_sandbox_if_asked(int argc, char** argv) {
   become_helper_if_asked(argc, argv);
-  become_ring_keeper_if_asked(argc, argv);
+  become_ring_keeper_if_asked(argc, argv, &EntryLog::prepare_epilogue);
 }
 
 }  // namespace skein

@@ -43,6 +43,7 @@ struct EdgeSetup {
   // For the thread that serves SKEIN_API. Empty leaves it where the caller of start() may run.
   Cores api_cores;
   RequestChange request_change;
+  std::filesystem::path last_entries_folder;  // For an EntryLog.
 };
 
 // One host's endpoints: their namespaces and applications, their own links, and SKEIN_API.

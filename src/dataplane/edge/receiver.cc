@@ -24,7 +24,8 @@ Receiver::Receiver(const Setup& setup, StationShare share, FileDescriptor socket
                    std::deque<Transmitter>& transmitters, SendTick& tick)
     : setup_(setup),
       share_(share),
-      ring_(std::move(socket), share, setup.stations.size(), setup.keeping),
+      log_(setup.network, setup.stations, setup.host, share.remainder, setup.last_entries_folder),
+      ring_(std::move(socket), share, setup.stations.size(), setup.keeping, log_.file()),
       transmitters_(transmitters),
       tick_(tick),
       links_(std::move(links)),
@@ -71,6 +72,7 @@ RunTime Receiver::receive(RunTime now) {
 
   if (now >= next_audit_) {
     audit_ring();
+    log_.note_time(setup_.clock.now());
     next_audit_ = now + kAuditEvery;
   }
   if (reader_.watermark() - kLongestLead <= links_.least_progress()) read_ahead_ = 0;
@@ -112,6 +114,7 @@ void Receiver::enter(const RingReader::TimedFrame& timed) {
   const auto admit = [&](std::string_view bytes, size_t size) {
     Entry entry = describe_entry(setup_.network, from, bytes, size, timed.sent);
     entry.lag = timed.lag;
+    log_.add(entry, ring_.oldest_number());
     if (RealHandle packet = setup_.admission.admit(entry, bytes)) links_.enter(std::move(packet));
   };
   const std::vector<std::string> fragments =

@@ -5,6 +5,7 @@
 #include "base/task.hh"
 #include "dataplane/access/endpoint_links.hh"
 #include "dataplane/edge/admission.hh"
+#include "dataplane/edge/entry_log.hh"
 #include "dataplane/edge/router_names.hh"
 #include "dataplane/edge/transmitter.hh"
 #include "dataplane/io/ring_reader.hh"
@@ -32,6 +33,8 @@ class Receiver final : public Task {
     RouterNames& router_names;
     Recorder* pcap = nullptr;  // Null unless packets are captured.
     PacketRing::Keeping keeping;
+    HostId host{};
+    std::filesystem::path last_entries_folder;
   };
 
   // The share's stations are dealt to `transmitters` in turn.
@@ -67,6 +70,7 @@ class Receiver final : public Task {
 
   const Setup setup_;
   const StationShare share_;
+  EntryLog log_;
   PacketRing ring_;
   std::deque<Transmitter>& transmitters_;
   SendTick& tick_;

@@ -69,12 +69,21 @@ std::string_view ip_packet_in(std::string_view frame) {
 
 }  // namespace
 
-PacketRing::PacketRing(FileDescriptor socket, StationShare share, uint32_t stations, const Keeping& keeping)
+PacketRing::PacketRing(FileDescriptor socket, StationShare share, uint32_t stations, const Keeping& keeping,
+                       int epilogues_file)
     : socket_(with_ring(std::move(socket), share, stations)),
       spill_file_(make_spill_file()),
       ring_(socket_.get(), spill_file_.get()),
       tally_(*new (&ring_.tally()) SharedRing::Tally{::getpid(), keeping.most_bytes}),
-      keeper_(socket_.get(), spill_file_.get(), keeping.cores) {}
+      keeper_(std::in_place, socket_.get(), spill_file_.get(), epilogues_file, keeping.cores) {}
+
+PacketRing::PacketRing(FileDescriptor socket, FileDescriptor spill_file)
+    : socket_(std::move(socket)),
+      spill_file_(std::move(spill_file)),
+      ring_(socket_.get(), spill_file_.get()),
+      tally_(ring_.tally()),
+      next_(tally_.taken),
+      spilled_end_(tally_.spill_read) {}
 
 bool PacketRing::has_come(uint64_t number) const noexcept {
   return ring_.has_come(number) || number < tally_.freeing;
@@ -103,8 +112,10 @@ bool PacketRing::fetch() {
   return true;
 }
 
+// The file keeps a frame until a later one is fetched, in case this process dies first.
 void PacketRing::fetch_spilled() {
   for (SharedRing::Spilled frame;;) {
+    tally_.spill_read.store(spilled_end_ - (spilled_.size() - spilled_at_), std::memory_order_release);
     take_spilled(sizeof frame).copy(reinterpret_cast<char*>(&frame), sizeof frame);
     take_spilled(frame.size).copy(oldest_.bytes.data(), oldest_.bytes.size());
     if (frame.number == next_) return;
@@ -115,13 +126,13 @@ std::string_view PacketRing::take_spilled(size_t count) {
   constexpr uint64_t kBytesPerRead = 64 << 10;
   if (spilled_.size() - spilled_at_ < count) {
     spilled_.erase(0, std::exchange(spilled_at_, 0));
-    const uint64_t from = tally_.spill_read, size = std::min(tally_.spill_end - from, kBytesPerRead);
+    const uint64_t from = spilled_end_, size = std::min(tally_.spill_end - from, kBytesPerRead);
     const size_t kept = spilled_.size();
     spilled_.resize(kept + size);
     const ssize_t got = ::pread(spill_file_.get(), &spilled_[kept], size, static_cast<off_t>(from));
     ensure(std::cmp_equal(check_call(got, "read frames that waited"), size) && spilled_.size() >= count,
            "a frame that has left the ring is in the spill file");
-    tally_.spill_read = from + size;
+    spilled_end_ = from + size;
   }
   return std::string_view{spilled_}.substr(std::exchange(spilled_at_, spilled_at_ + count), count);
 }

@@ -37,7 +37,10 @@ class PacketRing {
     uint64_t most_bytes = 0;  // Of frames that wait outside the ring.
   };
 
-  PacketRing(FileDescriptor socket, StationShare share, uint32_t stations, const Keeping& keeping);
+  PacketRing(FileDescriptor socket, StationShare share, uint32_t stations, const Keeping& keeping,
+             int epilogues_file);
+  // For the keeper: goes on from where a reader that has died left off.
+  PacketRing(FileDescriptor socket, FileDescriptor spill_file);
 
   // All of these are for one thread at a time.
   bool has_frame() const noexcept;
@@ -47,6 +50,7 @@ class PacketRing {
   uint64_t most_waiting() const noexcept;
   // The oldest frame, valid until pop().
   std::optional<Frame> peek();
+  uint64_t oldest_number() const noexcept { return next_; }
   void pop() noexcept;
   // How many frames have found the ring full since the last call.
   uint32_t take_overflows() const;
@@ -60,13 +64,14 @@ class PacketRing {
   FileDescriptor socket_, spill_file_;
   SharedRing ring_;
   SharedRing::Tally& tally_;
-  RingKeeper keeper_;
+  std::optional<RingKeeper> keeper_;
   uint64_t next_ = 0;     // The oldest frame's number.
   uint64_t counted_ = 0;  // Frames before this are known to have come.
   SharedRing::Slot oldest_{};
   bool has_oldest_ = false;
   std::string spilled_;  // Read from the file, and used up to `spilled_at_`.
   size_t spilled_at_ = 0;
+  uint64_t spilled_end_ = SharedRing::kFirstSpilled;  // In the file.
 };
 
 }  // namespace skein

@@ -12,12 +12,13 @@
 #include "base/bytes.hh"
 #include "base/cgroup.hh"
 #include "base/process.hh"
+#include "dataplane/io/packet_ring.hh"
 
 namespace skein {
 namespace {
 
 constexpr std::string_view kKeeperArgument = "--keep-ring";
-constexpr int kKeepersSocket = STDIN_FILENO, kKeepersFile = STDOUT_FILENO;
+constexpr int kKeepersSocket = STDIN_FILENO, kKeepersFile = STDOUT_FILENO, kEpiloguesFile = 3;
 
 // The rest of the ring lasts 28 ms at a million packets a second.
 constexpr uint32_t kMostLeftUnread = SharedRing::kSlots / 8;
@@ -86,12 +87,14 @@ class RingKeeping {
 }  // namespace
 
 // A process starts on the cores of the thread that starts it.
-RingKeeper::RingKeeper(int socket, int spill_file, const Cores& cores)
+RingKeeper::RingKeeper(int socket, int spill_file, int epilogues_file, const Cores& cores)
     : process_(std::async(std::launch::async, [&] {
                  name_and_pin_thread("skein-ring", cores);
-                 return spawn(
-                     {"skein", std::string{kKeeperArgument}},
-                     {.in = socket, .out = spill_file, .own_session = true, .program = "/proc/self/exe"});
+                 return spawn({"skein", std::string{kKeeperArgument}}, {.in = socket,
+                                                                        .out = spill_file,
+                                                                        .own_session = true,
+                                                                        .program = "/proc/self/exe",
+                                                                        .third = epilogues_file});
                }).get()) {}
 
 RingKeeper::~RingKeeper() {
@@ -100,14 +103,17 @@ RingKeeper::~RingKeeper() {
 }
 
 // Signals for all of a service's processes are the host's to act on.
-void become_ring_keeper_if_asked(int argc, char** argv) {
+void become_ring_keeper_if_asked(int argc, char** argv, RingKeeper::Epilogue (*prepare)(int epilogues_file)) {
   if (argc != 2 || argv[1] != kKeeperArgument) return;
   for (const int signal : {SIGINT, SIGTERM, SIGXFSZ}) std::signal(signal, SIG_IGN);
   try {
     name_and_pin_thread("skein-ring", {});
     hurry_thread();
     shorten_time_slice();
+    const RingKeeper::Epilogue epilogue = prepare(kEpiloguesFile);
     RingKeeping{}.run();
+    PacketRing unread{{kKeepersSocket, "take a ring"}, {kKeepersFile, "take a ring"}};
+    if (epilogue) epilogue(unread);
   } catch (const std::exception& error) {
     fmt::print(stderr, "skein: cannot keep a packet ring: {}\n", error.what());
     ::_exit(1);

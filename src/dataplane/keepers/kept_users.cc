@@ -32,7 +32,8 @@ void KeptUsers::start_ends(RunTime time) {
     if (start_of(connection) != time) continue;
     if (keeps(connection.receivers_keeper)) users_.start_receiver(number);
     if (!keeps(connection.senders_keeper)) continue;
-    users_.start_sender(number, time);
+    const bool is_new_here = starts_[connection.senders_keeper] == time;
+    is_new_here ? users_.start_sender(number, time) : users_.reconnect_sender(number, time);
     set_alarm(number);
   }
 }
@@ -158,7 +159,7 @@ std::span<const Newborn> KeptUsers::run(RunTime start, const Epoch& epoch, RunTi
   }
   if (start == epoch.start && setup_.placement.hosts > 1) follow_keepers(start);
   if (const Millis now = millis_from(start); time_at(now) == start && start < stop) {
-    if (now / 1000 != second_) store_.hand_in(std::exchange(second_, now / 1000), users_.tallies);
+    if (now / 1000 != second_) store_.hand_in(std::exchange(second_, now / 1000), users_);
     ring(now, epoch);
   }
   hand_over_arrivals(start, epoch);

@@ -27,7 +27,7 @@ class KeptUsers {
   std::span<const Newborn> run(RunTime start, const Epoch& epoch, RunTime stop);
   void pause_until(RunTime time) { users_.pause_until(time); }
   // Hands in the tallies of the last second, once no thread runs it.
-  void finish() { store_.hand_in(second_, users_.tallies); }
+  void finish() { store_.hand_in(second_, users_); }
 
  private:
   static constexpr uint64_t kAck = uint64_t{1} << 63;

@@ -13,10 +13,12 @@ UserStore::UserStore(const Network& network, const Connections& connections)
   }
 }
 
-void UserStore::hand_in(uint32_t second, std::vector<UserTally>& tallies) {
+void UserStore::hand_in(uint32_t second, Users& users) {
   const std::lock_guard lock{mutex_};
-  for (uint32_t entry = 0; entry < tallies.size(); ++entry) {
-    if (tallies[entry] != UserTally{}) seconds_.push_back({second, entry, std::exchange(tallies[entry], {})});
+  for (uint32_t entry = 0; entry < users.tallies.size(); ++entry) {
+    if (users.tallies[entry] == UserTally{} && users.playbacks[entry].empty()) continue;
+    seconds_.push_back(
+        {second, entry, std::exchange(users.tallies[entry], {}), std::exchange(users.playbacks[entry], {})});
   }
 }
 
@@ -30,6 +32,7 @@ std::vector<UserSecond> UserStore::take_seconds() {
   for (const UserSecond& part : parts) {
     if (sums.empty() || place(sums.back()) != place(part)) sums.push_back({part.second, part.entry});
     sums.back().tally += part.tally;
+    std::ranges::copy(part.playbacks, std::back_inserter(sums.back().playbacks));
   }
   return sums;
 }

@@ -14,8 +14,8 @@ class UserStore {
  public:
   UserStore(const Network& network, const Connections& connections);
 
-  // Any thread may call these. The first leaves `tallies` empty.
-  void hand_in(uint32_t second, std::vector<UserTally>& tallies);
+  // Any thread may call these. The first takes away the tallies and playbacks of `users`.
+  void hand_in(uint32_t second, Users& users);
   std::vector<UserSecond> take_seconds();
 
   ConnectionEnds ends;

@@ -50,12 +50,15 @@ Millis UserApplication::first_time(const UserSettings& users, uint64_t key, RunT
 
 void UserApplication::begin(const UserSettings& users, uint64_t key, Millis now, tcp::TcpSender& sender,
                             UserTally& tally) {
-  const Nanos idle = time_at(now) - time_at(std::exchange(since_, now));
+  const Nanos idle = time_at(now) - time_at(since_);
+  const bool is_new = !is_fetching_, was_connected = is_connected_;
+  is_fetching_ = is_connected_ = true;
+  if (is_new) since_ = now;
   if (users.model == UserSettings::Model::kBulk) return sender.connect(tcp::TcpSender::kEndless);
-  ++tally.objects_begun;
+  if (is_new) ++tally.objects_begun;
   if (users.model == UserSettings::Model::kWeb) return sender.connect(object_packets(users, key, objects_));
   const uint32_t packets = packets_for(segment_bits(users.rates_bps[rung_]) / 8);
-  objects_ == 0 ? sender.connect(packets) : sender.resume(packets, idle);
+  was_connected ? sender.resume(packets, idle) : sender.connect(packets);
 }
 
 // A video plays from its first segment. It takes the highest rate under 80% of the last segment's speed.
@@ -64,6 +67,7 @@ Millis UserApplication::finish(const UserSettings& users, uint64_t key, RunTime 
   const Nanos took = now - time_at(std::exchange(since_, millis_from(now + Nanos{1})));
   tally.add_object(took);
   ++objects_;
+  is_fetching_ = false;
   if (users.model == UserSettings::Model::kWeb)
     return std::max(since_, millis_from(now + think_time(users, key, objects_)));
 

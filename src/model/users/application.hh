@@ -22,7 +22,7 @@ inline RunTime time_at(Millis time) { return RunTime{std::chrono::milliseconds{t
 // and the same pauses, however their networks differ.
 class UserApplication {
  public:
-  static constexpr Millis kSegment = 4'000, kBuffer = 30'000;
+  static constexpr Millis kSegment = Playback::kSegmentMs, kBuffer = 30'000;
 
   // When it first begins, if it may from `start`.
   Millis first_time(const UserSettings& users, uint64_t key, RunTime start) const;
@@ -31,12 +31,18 @@ class UserApplication {
   Millis finish(const UserSettings& users, uint64_t key, RunTime now, UserTally& tally);
   // Counts the time up to `now` for which a video has had nothing to play.
   void count_stall(Millis now, UserTally& tally);
+  // kNoDeadline unless it is a video that has begun to play.
+  Millis runs_dry() const { return runs_dry_; }
+  // The next begin() makes a new connection, and asks again for the object that was on its way, if any.
+  void lose_connection() { is_connected_ = false; }
+  bool is_fetching() const { return is_fetching_; }
 
  private:
   uint32_t objects_ = 0;  // That have come.
   Millis since_ = 0;      // When the last one began, or else ended.
   Millis runs_dry_ = kNoDeadline;
-  uint32_t rung_ = 0;  // In UserSettings::rates_bps.
+  uint32_t rung_ : 30 = 0;  // In UserSettings::rates_bps.
+  bool is_fetching_ : 1 = false, is_connected_ : 1 = false;
 };
 
 // Log-normal, with the entry's mean. At least two, since the first stands for the handshake.

@@ -40,4 +40,13 @@ struct UserTally {
   bool operator==(const UserTally&) const = default;
 };
 
+// A viewer has got a segment, and has something to play until that millisecond. So if its host is lost, the
+// records still show when it began to stall.
+struct Playback {
+  static constexpr uint32_t kClosed = UINT32_MAX;  // Its entry has stopped, and all its stalls are counted.
+  static constexpr uint32_t kSegmentMs = 4'000;
+
+  uint32_t connection = 0, runs_dry_ms = 0;
+};
+
 }  // namespace skein

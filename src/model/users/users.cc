@@ -9,6 +9,7 @@ namespace skein {
 
 Users::Users(const Network& network, const Demand& demand, ConnectionEnds& ends)
     : tallies(network.scenario().traffic.size()),
+      playbacks(tallies.size()),
       network_(network),
       demand_(demand),
       connections_(demand.connections()),
@@ -44,10 +45,19 @@ void Users::start_receiver(uint32_t connection) {
   ends_.receiving[connection] = {.connection = connections_.all()[connection]};
 }
 
+void Users::reconnect_sender(uint32_t connection, RunTime time) {
+  ConnectionEnds::Sending& end = ends_.sending[connection];
+  end.tcp = {};
+  end.application.lose_connection();
+  end.deadline = std::max(end.application.is_fetching() ? 0 : end.deadline, millis_from(time));
+}
+
 void Users::close_sender(uint32_t connection) {
   ConnectionEnds::Sending& end = ends_.sending[connection];
   end.application.count_stall(millis_from(entries_[end.connection.entry].stop),
                               tallies[end.connection.entry]);
+  if (end.application.runs_dry() != kNoDeadline)
+    playbacks[end.connection.entry].push_back({connection, Playback::kClosed});
 }
 
 // Adds a packet that lacks only its birth and its word.
@@ -168,6 +178,8 @@ void Users::take_acknowledgement(uint32_t connection, uint32_t word, RunTime now
   tally.round_trips_us += static_cast<uint64_t>(news.round_trip.count()) / 1000;
   if (!end.tcp.is_done()) return send(connection, now, *epoch.slot, false);
   end.deadline = end.application.finish(settings, key_of_user(connection, entry), now, tally);
+  if (end.application.runs_dry() != kNoDeadline)
+    playbacks[entry].push_back({connection, end.application.runs_dry()});
 }
 
 }  // namespace skein

@@ -57,6 +57,8 @@ class Users {
   // These leave an end as new. It sends nothing before `time`.
   void start_sender(uint32_t connection, RunTime time);
   void start_receiver(uint32_t connection);
+  // For a sender whose receiver is new. Its application goes on, over a new connection.
+  void reconnect_sender(uint32_t connection, RunTime time);
 
   // At the sender's deadline. The next one is later.
   void wake(uint32_t connection, const Epoch& epoch);
@@ -71,9 +73,10 @@ class Users {
   // Once that time has come, counts what a sender has left open.
   void close_sender(uint32_t connection);
 
-  // The caller takes both away.
+  // The caller takes these away. The last two are by traffic entry.
   Batch<Newborn> newborn{4096};
-  std::vector<UserTally> tallies;  // For each traffic entry.
+  std::vector<UserTally> tallies;
+  std::vector<std::vector<Playback>> playbacks;
 
  private:
   struct EntryState {

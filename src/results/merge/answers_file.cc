@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/data_folder.hh"
+#include "results/merge/change_log.hh"
 #include "results/merge/output_file.hh"
 
 namespace skein {
@@ -18,9 +19,9 @@ void write_answers(const RunHeader& header, std::span<const Part> parts, const S
     std::filesystem::remove(folder / kAnswersFile);
     return;
   }
+  const HostSet side = side_of_result(parts, summary);
   const Part& fullest = *std::ranges::max_element(parts, {}, [&](const Part& part) {
-    const size_t host = index_of(part.facts.host);
-    return std::pair{host < summary.hosts.size() && !summary.hosts[host].down, part.facts.answers};
+    return std::pair{contains(side, part.facts.host), part.facts.answers};
   });
   OutputFile file(folder / kAnswersFile);
   BlockEncoder encoder;

@@ -26,26 +26,37 @@ size_t most_agreed_log(std::span<const std::span<const AppliedChange>> logs) {
   }
 }
 
+HostSet hosts_up(const Summary& summary) {
+  HostSet up = 0;
+  for (const HostId host : hosts_in(first_hosts(summary.hosts.size()))) {
+    if (!summary.hosts[index_of(host)].down) up |= only(host);
+  }
+  return up;
+}
+
 namespace {
 
-std::span<const AppliedChange> log_of_result(std::span<const Part> parts, const Summary& summary) {
-  const auto is_up = [&](const Part& part) {
-    const size_t host = index_of(part.facts.host);
-    return host < summary.hosts.size() && !summary.hosts[host].down;
-  };
-  if (!parts.empty() && parts.front().format < 3) {
+// `parts` may not be empty.
+const Part& part_with_log(std::span<const Part> parts, const Summary& summary) {
+  const auto is_up = [up = hosts_up(summary)](const Part& part) { return contains(up, part.facts.host); };
+  if (parts.front().format < 3) {
     const auto standing = [&](const Part& part) {
       return std::tuple{is_up(part), part.facts.ended, part.changes.size()};
     };
-    return std::ranges::max_element(parts, {}, standing)->changes;
+    return *std::ranges::max_element(parts, {}, standing);
   }
   const bool is_any_up = std::ranges::any_of(parts, is_up);
   std::vector<std::span<const AppliedChange>> logs;
+  std::vector<const Part*> keepers;
   for (const Part& part : parts) {
-    if (is_up(part) == is_any_up) logs.emplace_back(part.changes);
+    if (is_up(part) == is_any_up) logs.emplace_back(keepers.emplace_back(&part)->changes);
   }
-  if (logs.empty()) return {};
-  return logs[most_agreed_log(logs)];
+  return *keepers[most_agreed_log(logs)];
+}
+
+std::span<const AppliedChange> log_of_result(std::span<const Part> parts, const Summary& summary) {
+  if (parts.empty()) return {};
+  return part_with_log(parts, summary).changes;
 }
 
 // That each side has the loss of the other is no news.
@@ -86,6 +97,13 @@ std::vector<std::string_view> unheard_side(std::span<const Part> parts, const Su
 }
 
 }  // namespace
+
+HostSet side_of_result(std::span<const Part> parts, const Summary& summary) {
+  if (const HostSet up = hosts_up(summary); up != 0 || parts.empty() || summary.part_format < 7) return up;
+  HostSet side = first_hosts(summary.hosts.size());
+  for (const TakenDown& taken : part_with_log(parts, summary).facts.taken_down) side &= ~only(taken.host);
+  return side;
+}
 
 std::string merge_changes(std::span<const Part> parts, const Summary& summary) {
   std::string text;

@@ -13,6 +13,11 @@ namespace skein {
 // hosts which outnumber the rest. Returns a position in `logs`, which may not be empty.
 size_t most_agreed_log(std::span<const std::span<const AppliedChange>> logs);
 
+HostSet hosts_up(const Summary& summary);
+// The hosts whose sky the result describes: those that are up. If none is, those that its log has not taken
+// down, or before format 7 none.
+HostSet side_of_result(std::span<const Part> parts, const Summary& summary);
+
 // It stands before them in a result's scenario.toml, in every release.
 inline constexpr std::string_view kChangesHeading =
     "\n# The changes that were made during the run. Without them, this is how it began.\n";

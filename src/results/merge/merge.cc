@@ -55,6 +55,7 @@ Summary summarize(const ResultSources& sources, const RunHeader& header, std::sp
   std::vector<HostFacts> hosts;
   for (const Part& part : parts) {
     hosts.push_back(part.facts);
+    evidence.brief_stalls[part.facts.host] = part.brief_stalls;
     // Format 1 had the files in the part itself.
     if (sources.with_files && part.format > 1) account_for_files(hosts.back(), *sources.with_files, evidence);
     for (size_t endpoint = 0; endpoint < std::min<size_t>(header.endpoints, part.last_entry.size());
@@ -62,10 +63,13 @@ Summary summarize(const ResultSources& sources, const RunHeader& header, std::sp
       evidence.last_entry[endpoint] = std::max(evidence.last_entry[endpoint], part.last_entry[endpoint]);
   }
   Summary summary = final_summary(header, hosts, evidence);
-  // Results of earlier formats keep the totals that they were saved with.
   bool is_parted = false;
-  for (size_t at = 0; at < parts.size() && header.format > 2; ++at)
-    is_parted |= count_only_until_parting(parts[at], parts, summary, hosts[at].latest.totals);
+  for (size_t at = 0; at < parts.size(); ++at) {
+    if (const SyntheticTotals* const parting = parting_of(parts[at], parts, summary)) {
+      count_only_until(*parting, hosts[at]);
+      is_parted = true;
+    }
+  }
   if (is_parted) summary = final_summary(header, hosts, evidence);
   summary.copies = sources.copies;
   std::ranges::move(warn_of_lost_output(sources, header, parts), std::back_inserter(summary.warnings));
@@ -96,8 +100,8 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
   }
 
   Summary summary = summarize(sources, header, parts, std::move(packets));
-  summary.users = merge_users(header, parts, &folder);
   restore_host_states(summary, sources.saved_summary);
+  summary.users = merge_users(header, parts, summary, &folder);
   if (selection.is_whole()) write_loads(header, parts, summary, folder);
   if (selection.has_all_packets() || selection.has_hops()) write_answers(header, parts, summary, folder);
   for (const auto& [name, bytes] : sources.scenario) {
@@ -113,7 +117,7 @@ Summary merge_summary(const ResultSources& sources) {
   const RunHeader header = header_of(sources, parts);
   Summary summary =
       summarize(sources, header, parts, tally_packets(sources, header, parts, nullptr, Selection::excerpt()));
-  summary.users = merge_users(header, parts, nullptr);
+  summary.users = merge_users(header, parts, summary, nullptr);
   return summary;
 }
 

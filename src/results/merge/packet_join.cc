@@ -1,9 +1,11 @@
 #include "results/merge/packet_join.hh"
 
 #include <bit>
+#include <map>
 #include <numeric>
 
 #include "base/prefetch.hh"
+#include "record/last_entries.hh"
 #include "results/merge/windows.hh"
 
 namespace skein {
@@ -22,6 +24,7 @@ void PacketJoin::join(std::span<const Part> parts, KeyRange window, PacketTally&
       },
       [&](const RecordBatch& batch) { std::visit([&](auto records) { add(records, window); }, batch); });
   sort();
+  drop_known_last_entries();
 
   for (auto next = sorted_.begin(); next != sorted_.end();) {
     const Sighting best = *next;
@@ -57,6 +60,25 @@ void PacketJoin::add(std::span<const Ending> packets, KeyRange window) {
         {sort_key(packet), packet.entry.id, index_of(packet.fate), static_cast<uint32_t>(endings_.size())});
     endings_.push_back(packet);
   }
+}
+
+// A last entry was noted before its packet had an id, so each packet that is known cancels one that is like
+// it. They sort after the known ones of their time.
+void PacketJoin::drop_known_last_entries() {
+  if (std::ranges::none_of(sorted_, is_last_entry, &Sighting::id)) return;
+  std::map<std::tuple<NodeId, uint8_t, uint16_t, uint16_t, uint16_t>, int64_t> known;
+  Sighting before{};
+  found_.clear();
+  for (const Sighting& each : sorted_) {
+    if (each.sent != before.sent) known.clear();
+    const Entry& entry =
+        each.rank == Sighting::kEntryRank ? entries_[each.index] : endings_[each.index].entry;
+    int64_t& alike = known[{entry.from, entry.protocol, entry.src_port, entry.dst_port, entry.bytes}];
+    if (each.id != before.id) alike += is_last_entry(each.id) ? -1 : 1;
+    if (!is_last_entry(each.id) || alike < 0) found_.push_back(each);
+    before = each;
+  }
+  sorted_.swap(found_);
 }
 
 // Into buckets of equal time, each of which then has a few to compare.

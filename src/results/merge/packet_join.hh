@@ -37,6 +37,7 @@ class PacketJoin {
   void add(std::span<const Ending> packets, KeyRange window);
   void add(std::span<const Hop> /*hops*/, KeyRange /*window*/) {}
   void sort();
+  void drop_known_last_entries();
 
   std::vector<Entry> entries_;
   std::vector<Ending> endings_;

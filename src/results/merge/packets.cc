@@ -160,6 +160,14 @@ class PacketFiles {
   Delays all_delays_;
 };
 
+// Empty if no host has any.
+std::vector<Part> with_last_entries(std::span<const Part> parts) {
+  std::vector<Part> all;
+  for (const Part& part : parts) std::ranges::copy(part.last_entries, std::back_inserter(all));
+  if (!all.empty()) std::ranges::copy(parts, std::back_inserter(all));
+  return all;
+}
+
 Nanos run_length(std::span<const Part> parts) {
   RunTime last{};
   for (const Part& part : parts) last = std::max(last, part.facts.latest.time);
@@ -175,6 +183,8 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
   const RunTime known_until = exact_until(header, parts);
   PacketTally none{.last_packet = std::vector<std::optional<PacketId>>(header.endpoints)};
   if (proof != nullptr) none.proof.emplace();
+  const std::vector<Part> completed = with_last_entries(parts);
+  if (!completed.empty()) parts = completed;
   SpareWindows spares(Flows(interval, header.format));
   const auto merge_window = [&](KeyRange keys) {
     Window window = spares.take();

@@ -4,6 +4,7 @@
 #include <bit>
 #include <map>
 
+#include "record/late_share.hh"
 #include "record/overloaded.hh"
 #include "results/merge/in_order.hh"
 #include "results/merge/stretch.hh"
@@ -33,7 +34,10 @@ SyntheticTotals synthetic_of(const Checkpoint& checkpoint) {
           totals.synthetic_hops,
           totals.synthetic_delay_ns,
           totals.synthetic_delay_ns_high,
-          totals.synthetic_digest};
+          totals.synthetic_digest,
+          totals.synthetic_looped,
+          totals.synthetic_dead_next_hop,
+          totals.synthetic_skipped};
 }
 
 void add_second(Part& part, const Checkpoint& next) {
@@ -65,6 +69,10 @@ void absorb(Part& part, const Record& record) {
                           note_fault(part, checkpoint);
                         },
                         [&](const PeerLoss&) { part.synthetic_at_loss.push_back(part.synthetic.size() - 1); },
+                        [&](const HostStall& stall) {
+                          if (stall.is_brief() && stall.length >= kStallFeltAfter)
+                            part.brief_stalls.push_back(stall);
+                        },
                         [&](const AppliedChange& change) { part.changes.push_back(change); },
                         [&](const FileOutdated& file) { part.outdated.push_back(file); },
                         [&](const FileTime& file) { part.file_times.push_back(file); },
@@ -115,6 +123,11 @@ std::vector<std::span<const Extent>> in_stretches(std::span<const Extent> extent
     extents = extents.subspan(stretches.emplace_back(extents.begin(), end).size());
   }
   return stretches;
+}
+
+bool has_entries(const Part& part) {
+  return std::ranges::any_of(part.segments,
+                             [](const Segment& each) { return !each.keys(kKinds<Entry>).empty(); });
 }
 
 // A fault does not matter if a mirror has the whole part.
@@ -200,7 +213,7 @@ std::vector<Part> read_parts(std::span<const PartSource> sources, std::vector<Pa
         const auto& [source, file, extents] = cut;
         Part part(file, extents);
         if (source->on_read) source->on_read(part);
-        if (!part.header && (part.files_offset || !part.facts.not_stored.empty()))
+        if (!part.header && (part.files_offset || !part.facts.not_stored.empty() || has_entries(part)))
           return additions.push_back(std::move(part));
         const HostId host = part.facts.host;
         const auto rival = longest.find(host);
@@ -209,6 +222,11 @@ std::vector<Part> read_parts(std::span<const PartSource> sources, std::vector<Pa
       });
   for (Part& addition : additions) {
     const auto own = longest.find(addition.facts.host);
+    if (has_entries(addition)) {
+      if (own != longest.end() && !own->second.facts.ended)
+        own->second.last_entries.push_back(std::move(addition));
+      continue;
+    }
     if (own != longest.end()) complete_facts(own->second.facts, addition);
     if (file_parts != nullptr && addition.files_offset) file_parts->push_back(std::move(addition));
   }

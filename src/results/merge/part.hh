@@ -49,7 +49,7 @@ struct SecondTotals {
 struct SyntheticTotals {
   RunTime time{};
   FateCounts fates{};
-  uint64_t hops = 0, delay_ns = 0, delay_ns_high = 0, digest = 0;
+  uint64_t hops = 0, delay_ns = 0, delay_ns_high = 0, digest = 0, looped = 0, dead_next_hop = 0, skipped = 0;
 };
 
 // The records that bear on any one packet's story: names, handovers, and what makes the log of changes.
@@ -71,6 +71,7 @@ struct Part {
   RealDrops real_drops;
   std::vector<AppliedChange> changes;
   std::vector<SecondTotals> seconds;
+  std::vector<HostStall> brief_stalls;         // Those of kStallFeltAfter or more.
   std::vector<SyntheticTotals> synthetic{{}};  // At the start, and at each checkpoint.
   std::vector<size_t> synthetic_at_loss;       // For each of facts.losses, the last of those before it.
   // For each endpoint, when its last packet recorded here was sent. No earlier one is missing.
@@ -83,6 +84,7 @@ struct Part {
   std::optional<uint64_t> files_offset;  // Of the first segment with a FilePiece.
   std::vector<FileOutdated> outdated;
   std::vector<FileTime> file_times;
+  std::vector<Part> last_entries;  // If its host died: see record/last_entries.hh.
 };
 
 // The longest part of each host that has one, in the hosts' order.

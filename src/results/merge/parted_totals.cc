@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "results/merge/change_log.hh"
+
 namespace skein {
 namespace {
 
@@ -21,34 +23,44 @@ RunTime first_difference(std::span<const TakenDown> one, std::span<const TakenDo
 
 }  // namespace
 
-bool count_only_until_parting(const Part& part, std::span<const Part> parts, const Summary& summary,
-                              Totals& totals) {
-  const auto is_up = [&](HostId host) {
-    return index_of(host) < summary.hosts.size() && !summary.hosts[index_of(host)].down;
-  };
+const SyntheticTotals* parting_of(const Part& part, std::span<const Part> parts, const Summary& summary) {
+  const auto counts = [side = side_of_result(parts, summary)](HostId host) { return contains(side, host); };
   const std::vector<PeerLoss>& losses = part.facts.losses;
-  const auto loss = std::ranges::find_if(losses, is_up, &PeerLoss::peer);
-  if (is_up(part.facts.host) || loss == losses.end()) return false;
+  const auto loss = std::ranges::find_if(losses, counts, &PeerLoss::peer);
+  // Results of earlier formats keep the totals that they were saved with.
+  if (counts(part.facts.host) || loss == losses.end() || summary.part_format < 3) return nullptr;
 
   // Format 3 does not say when a host's satellites went down.
   size_t last = part.synthetic_at_loss[loss - losses.begin()];
   if (summary.part_format > 3) {
     RunTime parting = kNever;
     for (const Part& other : parts) {
-      if (is_up(other.facts.host))
+      if (counts(other.facts.host))
         parting = std::min(parting, first_difference(part.facts.taken_down, other.facts.taken_down));
     }
-    if (parting == kNever) return false;
+    if (parting == kNever) return nullptr;
     for (last = 0; last + 1 < part.synthetic.size() && part.synthetic[last + 1].time <= parting;) ++last;
   }
-  const SyntheticTotals& then = part.synthetic[last];
-  totals.synthetic = then.fates;
-  totals.synthetic_hops = then.hops;
-  totals.synthetic_delay_ns = then.delay_ns;
-  totals.synthetic_delay_ns_high = then.delay_ns_high;
-  totals.synthetic_digest = then.digest;
+  return &part.synthetic[last];
+}
+
+void count_only_until(const SyntheticTotals& parting, HostFacts& facts) {
+  Totals& totals = facts.latest.totals;
+  totals.synthetic = parting.fates;
+  totals.synthetic_hops = parting.hops;
+  totals.synthetic_delay_ns = parting.delay_ns;
+  totals.synthetic_delay_ns_high = parting.delay_ns_high;
+  totals.synthetic_digest = parting.digest;
   totals.synthetic_skipped = 0;
-  return true;
+  if (facts.format < 7) return;
+  totals.synthetic_skipped = parting.skipped;
+  totals.synthetic_looped = parting.looped;
+  totals.synthetic_dead_next_hop = parting.dead_next_hop;
+  // Every host has these for the whole sky, so the result's side supplies them.
+  facts.handovers = facts.cross_host_handovers = facts.most_unplaced = facts.answers = facts.answers_late = 0;
+  facts.late_answers = {};
+  facts.moves.clear();
+  facts.takeovers.clear();
 }
 
 }  // namespace skein

@@ -5,12 +5,14 @@
 #include "results/merge/part.hh"
 #include "results/verdict/summary.hh"
 
+// After a partition both sides carry the traffic of the terminals that they can serve. So that none is
+// counted twice, a host counts only while it has the sky of the result's side.
 namespace skein {
 
-// After a partition both sides carry the traffic of the terminals that they can serve. So that none is
-// counted twice, a host that is down counts only while it has the sky of those that are up. Returns whether
-// that cut `totals`, which are those of `part`.
-bool count_only_until_parting(const Part& part, std::span<const Part> parts, const Summary& summary,
-                              Totals& totals);
+// The last checkpoint of `part` that counts, or null if its host never went its own way.
+const SyntheticTotals* parting_of(const Part& part, std::span<const Part> parts, const Summary& summary);
+
+// Takes out of that host's facts what came of its own sky.
+void count_only_until(const SyntheticTotals& parting, HostFacts& facts);
 
 }  // namespace skein

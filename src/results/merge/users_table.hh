@@ -5,7 +5,7 @@
 
 #include "model/scenario/scenario.hh"
 #include "results/merge/part.hh"
-#include "results/verdict/user_summary.hh"
+#include "results/verdict/summary.hh"
 
 namespace skein {
 
@@ -14,6 +14,6 @@ std::vector<UserEntry> describe_users(const Scenario& scenario);
 
 // The sums of the run's entries that have users. If there are any, and a folder, it writes users.csv there.
 std::vector<UserSummary> merge_users(const RunHeader& header, std::span<const Part> parts,
-                                     const std::filesystem::path* folder);
+                                     const Summary& summary, const std::filesystem::path* folder);
 
 }  // namespace skein

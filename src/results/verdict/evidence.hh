@@ -36,6 +36,7 @@ struct Evidence {
   std::vector<RunTime> last_entry;        // For each endpoint, in its own host's part.
   HostGroup absent;                       // Hosts that had died by the time that the result was made.
   HostGroup without_files;  // Hosts that stored their applications' files, which the result lacks.
+  std::map<HostId, std::vector<HostStall>> brief_stalls;  // Those of kStallFeltAfter or more.
 };
 
 // The summary of a run that is over.

@@ -284,7 +284,8 @@ Summary summarize(const RunHeader& header, std::span<const HostFacts> hosts, con
   summary.in_order = is_in_order(summary.totals) && (header.format > 1 || header.offline);
   summary.exact = summary.in_order && (header.format < 4 || !may_have_other_fates(summary, hosts));
   judge(summary, header, hosts, evidence);
-  if (header.format > 2 && (summary.verdict == Verdict::kUsable || summary.verdict == Verdict::kLate))
+  if (header.format > 2 && !summary.blame &&
+      (summary.verdict == Verdict::kUsable || summary.verdict == Verdict::kLate))
     summary.blame = find_blame(header, hosts);
   if (summary.verdict == Verdict::kLate && summary.answers_late > 0 && summary.reasons.size() == 1)
     summary.blame = {Blame::Cause::kApplications, "",

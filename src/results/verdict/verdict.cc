@@ -15,6 +15,7 @@ constexpr std::string_view kFilesOutOfReach = "applications' files were out of r
 constexpr std::string_view kShareLate = "were over 1 ms late", kPairLate = "% of packets from",
                            kReleaseLate = "a usable run has none over 100 ms",
                            kEpochsLate = "epochs were not ready in time", kStoodStill = "stood still for",
+                           kWasStalled = "had brief stalls of",
                            kNoticesLate = "handover notices were sent over 20 ms late",
                            kStartsLate = "applications began over 250 ms after their `start`";
 
@@ -160,6 +161,7 @@ class Judge {
     check_notices();
     check_answers();
     check_starts();
+    if (evidence != nullptr && header_.format >= 7) check_brief_stalls(*evidence);
     if (releases.is_too_large() && summary_.reasons.size() == 1) excuse_late_releases(evidence);
   }
 
@@ -186,14 +188,41 @@ class Judge {
     }
   }
 
-  // Hosts that stood still together share a reason. Once the run is over, nothing is promised of time.
+  // Once the run is over, nothing is promised of time.
+  RunTime end() const { return summary_.stop ? summary_.stop->time : RunTime{header_.duration}; }
+
+  // A machine that stalls stops its applications too, so there may be no late packet to show it.
+  void check_brief_stalls(const Evidence& evidence) {
+    if (summary_.apps.empty() && summary_.totals.real.offered == 0) return;
+    for (const auto& [host, stalls] : evidence.brief_stalls) {
+      Nanos sum{0};
+      Seconds seconds;
+      for (const HostStall& stall : stalls) {
+        if (stall.time >= end()) continue;
+        sum += std::min(stall.end(), end()) - stall.time;
+        seconds.add(stall.time);
+      }
+      if (sum <= std::max(kUsableWithin, end().time_since_epoch() / 1000) ||
+          std::ranges::count(header_.host_of_endpoint, host) == 0)
+        continue;
+      const std::string name{host_name(header_, host)};
+      if (summary_.reasons.empty()) {
+        summary_.blame = {
+            Blame::Cause::kStalls, name,
+            name + " was stalled. Stop other work on its machine; `skein doctor` finds stalls."};
+      }
+      add(Verdict::kLate, fmt::format("{} {} {:.0f} ms in all{}", name, kWasStalled, 1e3 * to_seconds(sum),
+                                      in_seconds(seconds)));
+    }
+  }
+
+  // Hosts that stood still together share a reason.
   void check_stalls() {
     constexpr size_t kMostReasons = 5;
-    const RunTime end = summary_.stop ? summary_.stop->time : RunTime{header_.duration};
     std::vector<std::pair<HostStall, HostId>> stalls;
     for (const HostFacts& host : hosts_) {
       for (const HostStall& stall : host.stalls)
-        if (stall.time < end) stalls.emplace_back(stall, host.host);
+        if (stall.time < end()) stalls.emplace_back(stall, host.host);
     }
     std::ranges::sort(stalls, {}, [](const auto& each) { return std::pair{each.first.time, each.second}; });
     auto next = stalls.begin();
@@ -351,9 +380,9 @@ bool has_files_out_of_reach(std::string_view summary) {
 }
 
 bool is_about_timing_alone(std::string_view reason) {
-  return std::ranges::any_of(
-      std::array{kShareLate, kPairLate, kReleaseLate, kEpochsLate, kStoodStill, kNoticesLate, kStartsLate},
-      [&](std::string_view words) { return reason.find(words) != reason.npos; });
+  return std::ranges::any_of(std::array{kShareLate, kPairLate, kReleaseLate, kEpochsLate, kStoodStill,
+                                        kWasStalled, kNoticesLate, kStartsLate},
+                             [&](std::string_view words) { return reason.find(words) != reason.npos; });
 }
 
 void judge(Summary& summary, const RunHeader& header, std::span<const HostFacts> hosts,

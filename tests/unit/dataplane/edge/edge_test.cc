@@ -15,6 +15,7 @@
 
 #include "apps/sandbox/steering.hh"
 #include "base/files.hh"
+#include "dataplane/edge/entry_log.hh"
 #include "dataplane/edge/send_tick.hh"
 #include "dataplane/io/packet_ring.hh"
 #include "model/timeline/timeline.hh"
@@ -32,7 +33,7 @@ using testing::Field;
 
 // GoogleTest owns main(), and glibc gives constructors the same arguments.
 __attribute__((constructor)) void serve_as_ring_keeper(int argc, char** argv) {
-  become_ring_keeper_if_asked(argc, argv);
+  become_ring_keeper_if_asked(argc, argv, &EntryLog::prepare_epilogue);
 }
 
 class ManualClock final : public RunClock {

@@ -43,6 +43,20 @@ TEST(WebUser, PausesAlikeHoweverLongItsObjectsTook) {
   EXPECT_EQ(pauses(100), pauses(3456));
 }
 
+TEST(WebUser, AnObjectThatIsAskedForAgainCountsOnceAndFromItsStart) {
+  const UserSettings users{.model = UserSettings::Model::kWeb, .object_bytes = 300e3};
+  UserApplication user;
+  UserTally tally;
+  tcp::TcpSender sender;
+  user.begin(users, 7, 1000, sender, tally);
+  user.lose_connection();
+  user.begin(users, 7, 3000, sender = {}, tally);
+  EXPECT_TRUE(sender.may_send());
+  user.finish(users, 7, time_at(3500), tally);
+  EXPECT_EQ(tally.objects_begun, 1U);
+  EXPECT_EQ(tally.objects_us, 2'500'000U);
+}
+
 struct Viewer {
   // Fetches a segment, and returns its rate.
   uint64_t fetch(Millis takes) {

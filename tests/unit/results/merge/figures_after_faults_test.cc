@@ -1,0 +1,121 @@
+#include <gmock/gmock.h>
+
+#include "record/last_entries.hh"
+#include "results/merge/answers_file.hh"
+#include "support/fake_run.hh"
+
+namespace skein {
+namespace {
+
+void with_viewers(RunHeader& header) {
+  header.duration = std::chrono::seconds{20};
+  header.has_controller = true;
+  header.user_entries = {{.model = "video", .flows = 4, .stop = at_ms(20'000)}};
+}
+
+void lose_and_take_down(FakeRun::Host& witness, HostId lost, RunTime time) {
+  witness.add(PeerLoss{lost, time - std::chrono::milliseconds{300}});
+  witness.add(TakenDown{lost, time});
+  witness.add(AppliedChange{EpochId{18}, fmt::format("# h{}\n", index_of(lost))});
+}
+
+// h0 is cut off in the second second, and each side then has all the traffic and a controller.
+TEST(FiguresAfterFaults, ComeFromOneSideOfAPartitionEvenIfAllHostsThenDie) {
+  for (const bool all_die : {false, true}) {
+    FakeRun run(3, with_viewers);
+    for (FakeRun::Host& host : run.hosts) {
+      host.add(UserSecond{0, 0, {.sent = 10}});
+      host.totals = {.synthetic = {.offered = 5, .no_link = 5}, .synthetic_dead_next_hop = 5};
+      host.checkpoint(at_ms(1000));
+    }
+    for (const HostId host : {HostId{1}, HostId{2}}) {
+      lose_and_take_down(run.hosts[0], host, at_ms(1800));
+      lose_and_take_down(run.hosts[index_of(host)], HostId{0}, at_ms(1800));
+      run.hosts[index_of(host)].add(UserSecond{1, 0, {.sent = 15}});
+      run.hosts[index_of(host)].add(LoggedAnswer{at_ms(1900), "of the majority"});
+    }
+    run.hosts[0].add(UserSecond{1, 0, {.sent = 30}});
+    run.hosts[0].add(AppliedEpoch{.epoch = EpochId{18}, .handovers = 99});
+    for (const int64_t time : {1800, 1900}) run.hosts[0].add(LoggedAnswer{at_ms(time), "of h0"});
+    run.hosts[0].totals = {.synthetic = {.offered = 70, .no_link = 70}, .synthetic_dead_next_hop = 70};
+    for (FakeRun::Host& host : run.hosts) all_die ? host.checkpoint(at_ms(2000)) : host.end();
+
+    const Summary summary = run.merge();
+    EXPECT_EQ(summary.users.at(0).tally.sent, 60U);
+    EXPECT_THAT(run.rows("users.csv"),
+                testing::ElementsAre(testing::StartsWith("0,0,30,"), testing::StartsWith("1,0,30,")));
+    EXPECT_EQ(summary.totals.synthetic.no_link, 15U);
+    EXPECT_EQ(summary.totals.synthetic_dead_next_hop, 15U);
+    EXPECT_EQ(summary.handovers, 0U);
+    EXPECT_EQ(summary.answers, 1U);
+    std::vector<std::string> answers;
+    read_answers(run.scratch / "out", [&](const LoggedAnswer& answer) { answers.push_back(answer.rows); });
+    EXPECT_THAT(answers, testing::ElementsAre("of the majority"));
+  }
+}
+
+TEST(FiguresAfterFaults, HaveTheStallsOfALostHostsViewersAndNotTheirOpenObjects) {
+  FakeRun run(2, with_viewers);
+  run.hosts[1].add(UserSecond{2, 0, {.objects_begun = 6, .objects = 3}, {{0, 6000}, {1, 6000}, {2, 30'000}}});
+  run.hosts[1].checkpoint(at_ms(3000));
+  run.hosts[0].add(UserSecond{2, 0, {.objects_begun = 1, .objects = 1}, {{3, 6000}}});
+  lose_and_take_down(run.hosts[0], HostId{1}, at_ms(5000));
+  // Viewer 0 plays again at 9 s, viewer 1 never does, and viewer 2 had enough to play.
+  run.hosts[0].add(UserSecond{9, 0, {.objects_begun = 3, .objects = 1}, {{0, 13'000}}});
+  run.hosts[0].add(UserSecond{
+      19, 0, {.stalls = 1, .stalls_ms = 14'000}, {{3, Playback::kClosed}, {0, Playback::kClosed}}});
+  run.hosts[0].end(at_ms(20'100));
+
+  const UserTally tally = run.merge().users.at(0).tally;
+  EXPECT_EQ(tally.stalls, 3U);
+  EXPECT_EQ(tally.stalls_ms, 3000U + 14'000 + 14'000);
+  EXPECT_EQ(tally.objects_begun - tally.objects, 2U);
+  EXPECT_THAT(run.rows("users.csv"),
+              testing::ElementsAre(testing::EndsWith(",0,0"), testing::EndsWith(",1,3000000000"),
+                                   testing::EndsWith(",2,28000000000")));
+}
+
+TEST(FiguresAfterFaults, HaveOneRowForEachOfADeadHostsLastEntries) {
+  FakeRun run(2);
+  const Entry recorded = run.enter(1, 0, at_ms(5));
+  run.deliver(recorded);
+  run.hosts[1].seal();
+  const Entry delivered = run.enter(1, 0, at_ms(6));
+  run.deliver(delivered);
+  run.hosts[0].end();
+
+  BlockEncoder keeper;
+  keeper.add(PartStart{.host = HostId{1}});
+  for (uint32_t count = 0; Entry entry : {recorded, delivered, delivered}) {
+    entry.id = last_entry_id(HostId{1}, 0, count++);
+    keeper.add(entry);
+  }
+  ResultSources sources = run.sources();
+  write_file(sources.parts.emplace_back(PartSource{run.scratch / "entries"}).path, keeper.seal());
+  const FateCounts real = merge_summary(sources).totals.real;
+  EXPECT_EQ(real.delivered, 2U);
+  EXPECT_EQ(real.host_lost, 1U);
+}
+
+TEST(FiguresAfterFaults, AreNotValidIfApplicationsStoodStillWithNoPacketInFlight) {
+  const auto after_stalls = [](unsigned count, int64_t each_ms, uint32_t format = kPartFormat) {
+    FakeRun run(1, {}, format);
+    run.hosts[0].add(AppExit{.name = "client"});
+    for (int64_t at = 0; at < count; ++at)
+      run.hosts[0].add(HostStall{at_ms(100 * at), std::chrono::milliseconds{each_ms}});
+    run.hosts[0].add(HostStall{at_ms(2000), std::chrono::milliseconds{900}});
+    run.end_all();
+    return run.merge();
+  };
+  const Summary stalled = after_stalls(1, 850);
+  EXPECT_EQ(stalled.verdict, Verdict::kLate);
+  EXPECT_THAT(stalled.reasons, testing::ElementsAre("h0 had brief stalls of 850 ms in all, in second 0"));
+  EXPECT_EQ(stalled.blame.value().cause, Blame::Cause::kStalls);
+  EXPECT_EQ(after_stalls(3, 40).verdict, Verdict::kLate);
+  EXPECT_EQ(after_stalls(2, 40).verdict, Verdict::kValid);
+  EXPECT_EQ(after_stalls(15, 10).verdict, Verdict::kValid);
+  EXPECT_EQ(after_stalls(1, 850, 6).verdict, Verdict::kValid);
+}
+
+}  // namespace
+}  // namespace skein
