@@ -47,6 +47,21 @@ def test_a_program_that_writes_without_blocking_and_exits_loses_nothing(any_user
     ] * 2
 
 
+def test_a_program_that_is_not_dumpable_loses_nothing_and_keeps_its_own_pipes(any_user):
+    """As one is whose file has a capability."""
+    program = f"""
+import ctypes, os
+assert ctypes.CDLL(None).prctl(4, *[ctypes.c_long(0)] * 4) == 0
+os.dup2(os.pipe()[1], 2)
+for descriptor in 1, 2:
+    os.set_blocking(descriptor, False)
+os.write(1, str(os.get_blocking(2)).encode().ljust({hasty.SIZE}))
+"""
+    result = run_until_ready(any_user, {"app": shlex.join([sys.executable, "-Sc", program]) + "; touch app"})
+    output = result.app_output("app")
+    assert (output.strip(), len(output)) == ("False", hasty.SIZE)
+
+
 # The same for 32-bit x86, by each of its three calls.
 HASTY_32 = """
 static char text[1 << 20];

@@ -13,6 +13,8 @@
 
 #include <array>
 #include <bit>
+#include <fstream>
+#include <optional>
 
 namespace skein {
 namespace {
@@ -83,14 +85,26 @@ bool asks_to_block(const seccomp_notif& call) {
   return is_on == 0;
 }
 
+// 0 if the descriptor is closed. A process that is not dumpable, as after it has gained a capability, has a
+// folder `fd` that only the machine's root may enter. From Linux 5.14, `fdinfo` is open to a namespace's too.
+std::optional<ino_t> inode_behind(uint32_t process, int descriptor) {
+  struct stat status {};
+  if (stat(fmt::format("/proc/{}/fd/{}", process, descriptor).c_str(), &status) == 0 || errno == ENOENT)
+    return status.st_ino;
+  std::ifstream facts{fmt::format("/proc/{}/fdinfo/{}", process, descriptor)};
+  for (std::string word; facts >> word;) {
+    if (ino_t inode = 0; word == "ino:" && facts >> inode) return inode;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 BlockingOutput::BlockingOutput() : listener_(intercept_requests()) {}
 
 void BlockingOutput::keep(const FileDescriptor& output) {
   struct stat status {};
-  if (fstat(output.get(), &status) == 0 && S_ISFIFO(status.st_mode))
-    pipes_.emplace(status.st_dev, status.st_ino);
+  if (fstat(output.get(), &status) == 0 && S_ISFIFO(status.st_mode)) pipes_.insert(status.st_ino);
 }
 
 void BlockingOutput::answer() const {
@@ -101,10 +115,10 @@ void BlockingOutput::answer() const {
   ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_SEND, &answer);
 }
 
+// In doubt, no output is put at risk.
 bool BlockingOutput::is_kept(const seccomp_notif& call) const {
-  struct stat status {};
-  const std::string path = fmt::format("/proc/{}/fd/{}", call.pid, static_cast<int>(call.data.args[0]));
-  return stat(path.c_str(), &status) == 0 && pipes_.contains({status.st_dev, status.st_ino});
+  const std::optional<ino_t> inode = inode_behind(call.pid, static_cast<int>(call.data.args[0]));
+  return !inode || pipes_.contains(*inode);
 }
 
 }  // namespace skein

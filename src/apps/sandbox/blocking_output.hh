@@ -30,7 +30,7 @@ class BlockingOutput {
   bool is_kept(const seccomp_notif& call) const;
 
   FileDescriptor listener_;
-  std::set<std::pair<dev_t, ino_t>> pipes_;
+  std::set<ino_t> pipes_;  // Pipes and sockets take their numbers from one counter.
 };
 
 }  // namespace skein
