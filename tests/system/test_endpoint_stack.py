@@ -138,6 +138,9 @@ def test_what_an_interface_cannot_take_is_dropped_at_once(skein, change, detail)
     assert details(result, "london") == [detail] * 8 + ["delivered" if detail == "eth0_mtu" else detail]
     assert received(result.app_output("ping")) == [0, detail == "eth0_mtu"]
     assert {row["node"] for row in result.packets if row["from"] == "london"} == {"server"}
+    skein("replay", result.folder, "--out", "again", expect=program.FINISHED)
+    refused = details(result, "london").count(detail)
+    assert (skein.folder / "again/packets.csv").read_text().count(f",{detail},") == refused
 
 
 def test_a_frame_past_1500_bytes_is_the_senders_fault(skein):

@@ -10,7 +10,10 @@ EntryFeed::EntryFeed(const std::filesystem::path& file, std::function<bool(const
     : wanted_(std::move(wanted)) {
   if (file.empty()) return;
   file_.emplace(file);
-  file_->read_again({0, file_->size()}, decoder_, Kinds{0}, [](const Record&) {});
+  file_->read_again({0, file_->size()}, decoder_, kKinds<Ending>, [this](const Record& record) {
+    const auto& refused = std::get<Ending>(record);
+    refusals_.emplace(refused.entry.id, refused.detail);
+  });
   refill();
 }
 
@@ -20,6 +23,11 @@ std::optional<Entry> EntryFeed::take_before(RunTime time) {
   ready_.pop_front();
   refill();
   return entry;
+}
+
+Detail EntryFeed::refusal_of(PacketId packet) const {
+  const auto found = refusals_.find(packet);
+  return found == refusals_.end() ? Detail::kNone : found->second;
 }
 
 void EntryFeed::refill() {

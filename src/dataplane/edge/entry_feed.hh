@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "record/part_file.hh"
@@ -17,6 +18,8 @@ class EntryFeed {
   // The next in order of time, if it was sent before `time`.
   std::optional<Entry> take_before(RunTime time);
   bool is_spent() const { return ready_.empty(); }
+  // Why the receiver did not take that packet, wherever it entered, or kNone.
+  Detail refusal_of(PacketId packet) const;
   // Gives up the rest.
   void close() { ready_.clear(); }
 
@@ -28,6 +31,7 @@ class EntryFeed {
   std::function<bool(const Entry&)> wanted_;
   uint64_t offset_ = 0;
   std::deque<Entry> ready_;
+  std::map<PacketId, Detail> refusals_;
 };
 
 }  // namespace skein

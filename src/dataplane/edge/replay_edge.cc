@@ -54,7 +54,11 @@ RunTime ReplayEdge::turn(RunTime now) {
   answers_.advance({entered_});
   for (RealHandle& due : links_.advance(entered_)) {
     const RealHandle packet = std::move(due);
-    accounts_.deliver(*packet, packet->time);
+    if (const Detail refusal = feed_.refusal_of(packet->entry.id); refusal != Detail::kNone) {
+      accounts_.drop(*packet, Fate::kNoLink, refusal);
+    } else {
+      accounts_.deliver(*packet, packet->time);
+    }
   }
   is_spent_ = record_handovers(now) && feed_.is_spent();
   return kNever;

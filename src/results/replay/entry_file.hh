@@ -22,6 +22,8 @@ class EntryFile {
     if (batch_.size() == kBatchRecords) pack();
     if (encoder_.plain().size() >= kBlockBytes) finish();
   }
+  // Of a packet that its receiver did not take.
+  void add_refusal(const Ending& packet) { encoder_.add(packet); }
   void finish() {
     if (!batch_.empty()) pack();
     if (!encoder_.plain().empty()) output_.write(encoder_.seal());

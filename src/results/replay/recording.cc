@@ -14,6 +14,7 @@
 #include "results/replay/packet_reader.hh"
 #include "results/report/report_data.hh"
 #include "results/report/result_scenario.hh"
+#include "results/verdict/agreement.hh"
 #include "results/verdict/names.hh"
 
 namespace skein {
@@ -111,6 +112,7 @@ void Recording::write_entries(const fs::path& file) const {
                                    index_of(entry.id), (folder / "packets.csv").string()));
     }
     output.add(entry);
+    if (packet->fate != Fate::kDelivered && has_arrived(*packet)) output.add_refusal(*packet);
   }
   output.finish();
   if (count != facts.real_packets) {

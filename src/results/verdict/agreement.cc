@@ -36,7 +36,9 @@ void name_pairs(const RunHeader& header, const std::map<NodePair, Agreement>& pa
 }  // namespace
 
 bool has_arrived(const Ending& packet) {
-  return packet.fate == Fate::kDelivered || packet.detail == Detail::kEth0Down ||
+  const bool found_no_lan =
+      packet.detail == Detail::kNoRoute && packet.hops > 0 && packet.node == packet.entry.to;
+  return packet.fate == Fate::kDelivered || found_no_lan || packet.detail == Detail::kEth0Down ||
          packet.detail == Detail::kEth0Mtu;
 }
 

@@ -11,7 +11,7 @@
 // loose run both use them.
 namespace skein {
 
-// The model has delivered a packet that the receiver's own interface then refuses.
+// The model has delivered a packet that the receiver's own interface then refuses, or has no LAN for.
 bool has_arrived(const Ending& packet);
 bool has_same_fate(const Ending& a, const Ending& b);
 // In all that the model decides.
