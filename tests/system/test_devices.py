@@ -1,4 +1,4 @@
-"""Devices on an endpoint's LAN, `skein attach`, and notices for a server."""
+"""Devices on an endpoint's LAN, and notices for a server."""
 
 import json
 import os
@@ -11,7 +11,7 @@ from support.waiting import wait_until
 
 PROBE = ("python3", "-S", link_probe.__file__)
 SERVE = " ".join(PROBE) + " serve"
-needs_taps = pytest.mark.skipif(not os.access("/dev/net/tun", os.W_OK), reason="needs /dev/net/tun")
+ASK = " ".join(PROBE) + " ask"
 
 
 def start(skein, endpoints, apps=(), hosts=2):
@@ -40,7 +40,8 @@ def finish(skein, run):
     return run.result()
 
 
-def test_devices_share_their_endpoints_link_with_or_without_nat(skein):
+@pytest.mark.parametrize("port", [10_000, 40_000])
+def test_devices_share_their_endpoints_link_with_or_without_nat(skein, port):
     endpoints = {
         "a": {"devices": ["phone", "tv"]},
         "b": {"devices": ["phone"], "nat": True, "links": [{"name": "x"}, {"name": "y"}]},
@@ -57,11 +58,13 @@ def test_devices_share_their_endpoints_link_with_or_without_nat(skein):
     on(skein, "v", "bash", "-c", "echo >/dev/udp/b.phone/7")
 
     # The first one's packets come to the other's NAT before that has a way in for them.
-    first = skein.start("exec", "b.phone", "--", *PROBE, "punch", "c", 40_000)
+    first = skein.start("exec", "b.phone", "--", *PROBE, "punch", "c", port)
     wait_until(lambda: first.stdout, "the first packet")
     on(skein, "b.phone", "sh", "-c", "until ping -c 1 c; do :; done")
-    second = skein.start("exec", "laptop", "--", *PROBE, "punch", "b", 40_000)
-    wait_until(lambda: "heard 10.0.0.4 40000" in first.stdout and "heard" in second.stdout, "a punched hole")
+    second = skein.start("exec", "laptop", "--", *PROBE, "punch", "b", port)
+    wait_until(
+        lambda: f"heard 10.0.0.4 {port}" in first.stdout and "heard" in second.stdout, "a punched hole"
+    )
 
     result = finish(skein, run)
     assert [row["detail"] for row in result.packets if row["dst_port"] == 7] == ["no_route"]
@@ -110,74 +113,64 @@ def test_bad_settings_are_refused(skein, own, cause):
     assert cause in skein("check", skein.write(world(own)), expect=BAD_INPUT).stderr
 
 
-@needs_taps
-def test_attach_joins_a_namespace_a_tap_and_an_interface(skein):
-    """The run and all that is attached to it are in namespaces of the test's own."""
-    holder = skein.spawn(["unshare", "-Urn", "sh", "-c", "ip link set lo up; echo; exec sleep 600"], "holder")
-    wait_until(lambda: holder.stdout, "a namespace")
-    skein.prefix = outside = ["nsenter", "-t", holder.process.pid, "-U", "-n", "--preserve-credentials"]
-
-    def shell(prefix, script):
-        return skein.spawn([*prefix, "sh", "-ec", script], "shell").wait(0).stdout.strip()
-
-    def namespace():
-        inner = skein.spawn([*outside, "unshare", "-n", "sh", "-c", "echo; exec sleep 600"], "inner")
-        wait_until(lambda: inner.stdout, "a namespace")
-        holders.append(inner)
-        return inner.process.pid, ["nsenter", "-t", inner.process.pid, "-U", "-n", "--preserve-credentials"]
-
-    def attach(*options):
-        cable = skein.start("attach", "a", *options)
-        wait_until(lambda: cable.stdout or cable.status is not None, "the cable")
-        assert cable.status is None, str(cable)
-        return cable
-
-    holders = [holder]
-    run = start(skein, {}, [{"on": "v", "command": SERVE}])
-    ask = " ".join(PROBE) + " ask"
-
-    pid, container = namespace()
-    first = attach("--netns", pid)
-    assert shell(container, f"{ask} 10.0.0.2; {ask} fd00::2").split() == ["10.16.0.100", "fd00::10:64"]
-
-    # A veth leaves checksums out and sends segments joined, as a card may receive them.
-    pid, phone = namespace()
-    shell(outside, f"ip link add spare up type veth peer wire netns {pid}")
-    second = attach("--interface", "spare")
-    assert "use 10.16.0.101/24" in second.stdout
-    shell(
-        phone,
-        "ip link set wire up; ip address add 10.16.0.101/24 dev wire; ip route add default via 10.16.0.1",
-    )
-    assert shell(phone, f"{ask} 10.0.0.2; {' '.join(PROBE)} tcp 10.0.0.2") == "10.16.0.101"
-
-    first.signal(2)
-    first.wait(0)
-    assert "skein0" not in shell(container, "ip link")
-    third = attach("--tap", "tap7")
-    shell(
-        outside,
-        "ip link set tap7 up; ip address add 10.16.0.100/24 dev tap7; ip route add default via 10.16.0.1",
-    )
-    assert shell(outside, f"{ask} 10.0.0.2") == "10.16.0.100"
-
-    for options, cause in [
-        (("--interface", "tap7"), "name a spare interface"),
-        (("--interface", "none"), "there is no interface"),
-        (("--tap", "tap7"), "--interface"),
-        (("--netns", skein.folder / "none"), "cannot enter"),
-        ((), "say what to attach"),
-    ]:
-        assert cause in skein("attach", "a", *options, expect=BAD_INPUT).stderr
-    assert "no endpoint" in skein("attach", "z", "--tap", "tap8", expect=BAD_INPUT).stderr
-
+def test_an_address_on_a_lan_that_is_not_there_is_no_route_in_the_replay_too(skein):
+    run = start(skein, {})
+    on(skein, "v", "bash", "-c", "for to in 10.16.0.2 fd00::10:2; do echo >/dev/udp/$to/7; done; ping -c 1 a")
     result = finish(skein, run)
-    for cable in (second, third):
-        cable.wait(0)
-    for each in holders:
-        each.signal(9)
-        each.wait()
-    assert sum(row["bytes"] for row in result.packets if row["from"] == "a") > 1_000_000
+    assert [row["detail"] for row in result.packets if row["dst_port"] == 7] == ["no_route"] * 2
+    assert skein("replay", result.folder, "--json", "--out", "again", expect=FINISHED).json()["identical"]
+    assert (skein.folder / "again/packets.csv").read_text().count(",no_route,") == 2
+
+
+@pytest.mark.parametrize("nat", [False, True])
+def test_a_device_and_the_lan_work_again_after_going_down_and_up(skein, nat):
+    run = start(skein, {"a": {"devices": ["tv"], "nat": nat}}, [{"on": "v", "command": SERVE}], hosts=1)
+    asks = f"for to in v fd00::2; do until {ASK} $to; do :; done; done"
+    seen = ["10.0.0.1", "fd00::1"] if nat else ["10.16.0.2", "fd00::10:2"]
+    for where, interface in ("tv", "eth0"), ("a", "lan"):
+        on(skein, where, "sh", "-c", f"ip link set {interface} down; ip link set {interface} up")
+        assert on(skein, "tv", "sh", "-c", asks).split() == seen
+    finish(skein, run)
+
+
+def test_devices_take_no_room_in_the_machines_table_of_neighbours(skein):
+    run = start(skein, {"a": {"devices": ["tv"]}}, [{"on": "v", "command": SERVE}], hosts=1)
+    on(skein, "tv", "sh", "-c", f"{ASK} v; {ASK} fd00::2")
+    for where in "a", "tv":
+        entries = [line for line in on(skein, where, "ip", "neighbour").splitlines() if "02:00:0a:10" in line]
+        assert len(entries) >= 2 and all("extern_learn" in entry for entry in entries)
+    finish(skein, run)
+
+
+def test_nat_lets_the_endpoints_own_server_be_reached_and_no_private_address_out(skein):
+    run = start(
+        skein, {"a": {"devices": ["tv"], "nat": True}}, [{"on": ["a", "v"], "command": SERVE}], hosts=1
+    )
+    assert on(skein, "v", "sh", "-c", f"{ASK} a; {ASK} fd00::1").split() == ["10.0.0.2", "fd00::2"]
+    stray_fin = """
+import socket, struct
+fin = struct.pack("!HHIIBBHHH", 7, 7, 1, 1, 0x50, 0x11, 100, 0, 0)
+socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP).sendto(fin, ("v", 0))
+"""
+    on(skein, "tv", "python3", "-Sc", stray_fin)
+    on(skein, "tv", *PROBE, "ask", "v")
+    assert not [row for row in finish(skein, run).packets if row["dst_port"] == 7]
+
+
+def test_a_lan_does_not_share_the_queue_of_the_core_that_its_endpoint_is_steered_to(skein):
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) < 4:
+        pytest.skip("needs four cores")
+    command = "cd /sys/class/net; for name in eth0 lan lan.2; do cat $name/queues/rx-0/rps_cpus; done"
+    apps = [{"on": "a", "name": "masks", "command": command}]
+    settings = world(
+        {"devices": ["tv"], "down_rate": "1 Gbit/s"}, duration="600 s", end_with="masks", apps=apps
+    )
+    masks = skein.run(settings, "--cores", f"{cores[0]},{cores[1]}").app_output("masks").split()
+    link, *lan = (int(mask.replace(",", ""), 16) for mask in masks)
+    if not link:
+        pytest.skip("this kernel steers no endpoint")
+    assert lan == [0, 0]
 
 
 def test_a_server_reads_its_terminals_notices_and_the_result_names_those_that_nobody_read(skein):

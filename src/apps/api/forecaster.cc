@@ -36,7 +36,8 @@ void Forecaster::look_at(const Epoch& epoch, std::vector<NoticePlan>& out) {
   const OutageSettings& outages = network_.terminal_settings(index_of(endpoint_)).outages;
   const LinkView before = std::exchange(link_, view_link(network_, epoch, endpoint_));
   const Nanos outage = std::max(link_.outage_end - epoch.start, Nanos{0});
-  const bool outage_begins = outage > Nanos{0} && link_.outage_end != before.outage_end;
+  // A server has no rates, and no notices of its own.
+  const bool outage_begins = link_.has_rates && outage > Nanos{0} && link_.outage_end != before.outage_end;
   const bool changes = epoch.start > RunTime{} && (link_.satellite != before.satellite ||
                                                    link_.has_rates != before.has_rates || outage_begins);
   const bool has_gaps = notices_gaps(network_, endpoint_) && link_.is_up;

@@ -9,10 +9,11 @@ namespace skein {
 LinkView view_link(const Network& network, const Epoch& epoch, EndpointId endpoint) {
   const EndpointLink& link = epoch.endpoints[index_of(endpoint)];
   const Endpoint& settings = network.scenario().endpoints[index_of(endpoint)];
-  if (settings.is_server()) return {.is_up = !link.down, .delay = link.propagation};
-  if (settings.link.is_ground ? link.down : link.satellite == kNoNode) return {};
   const RunTime tail_end =
       epoch.slot->version.calendar->tail_end(network.endpoint_node(endpoint), index_of(epoch.id));
+  if (settings.is_server())
+    return {.is_up = !link.down, .delay = link.propagation + link.added_delay, .outage_end = tail_end};
+  if (settings.link.is_ground ? link.down : link.satellite == kNoNode) return {};
   return {.satellite = link.satellite,
           .is_up = true,
           .elevation_deg = link.elevation_deg,

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "apps/sandbox/cable.hh"
 #include "apps/sandbox/steering.hh"
 #include "base/cgroup.hh"
 #include "base/thread_failures.hh"
@@ -250,7 +251,9 @@ std::unique_ptr<GuestProcess> Applications::exec(EndpointId endpoint, LaunchSpec
     if (variable.starts_with(kFolder)) spec.folder = variable.substr(kFolder.size());
   }
   place(spec, endpoint, out_name);
-  return std::make_unique<Guest>(sandbox_.launch(spec, in, out, err));
+  const bool is_cable = spec.command.size() == 2 && spec.command[1] == kLanEndArgument;
+  return std::make_unique<Guest>(
+      sandbox_.launch(spec, in, out, err, is_cable ? sandbox_.admit_cable(spec.station) : -1));
 }
 
 std::vector<AppOutcome> Applications::stop(Nanos grace) {

@@ -1,17 +1,19 @@
 #include "apps/sandbox/cable.hh"
 
 #include <arpa/inet.h>
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/if_ether.h>
-#include <linux/if_packet.h>
-#include <linux/if_tun.h>
-#include <net/if.h>
 #include <netdb.h>
-#include <sys/ioctl.h>
+#include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/utsname.h>
 
+#include <atomic>
+#include <chrono>
+#include <condition_variable>
 #include <csignal>
+#include <cstdio>
+#include <memory>
+#include <mutex>
 #include <thread>
 
 #include "apps/sandbox/lan.hh"
@@ -20,17 +22,20 @@
 namespace skein {
 namespace {
 
-constexpr uint32_t kLongestCableFrame = 1 << 17;
+// What the stream is made of.
+struct CableNote {
+  enum Kind : uint8_t {
+    kFrame,   // `count` bytes follow.
+    kLosses,  // The outer end has lost `count` more frames.
+    kLast,    // Its sender has passed on all that was waiting.
+  };
+  uint64_t kind : 8, count : 56;
+};
 
-// Both are false at the stream's end.
-bool read_exactly(int stream, void* into, size_t count) {
-  for (ssize_t got = 0; count > 0; count -= static_cast<size_t>(got), into = static_cast<char*>(into) + got) {
-    got = TEMP_FAILURE_RETRY(read(stream, into, count));
-    if (got <= 0) return false;
-  }
-  return true;
-}
+// Set by a signal too. Each end then passes on what is waiting, since that was sent while the cable held.
+std::atomic<bool> is_unplugging = false;
 
+// False at the stream's end.
 bool write_exactly(int stream, std::string_view bytes) {
   for (ssize_t put = 0; !bytes.empty(); bytes.remove_prefix(static_cast<size_t>(put))) {
     put = TEMP_FAILURE_RETRY(write(stream, bytes.data(), bytes.size()));
@@ -39,26 +44,139 @@ bool write_exactly(int stream, std::string_view bytes) {
   return true;
 }
 
-// In the stream, each frame follows its length. One that the interface does not take is lost, as on a wire.
-void carry_to_plug(int stream, const Plug& plug) {
-  std::string frame(kLongestCableFrame, '\0');
-  for (uint32_t length = 0; read_exactly(stream, &length, sizeof length) && length <= frame.size() &&
-                            read_exactly(stream, frame.data(), length);) {
-    [[maybe_unused]] const ssize_t taken = write(plug.file.get(), frame.data(), length);
+// Bytes on their way to the stream, so that a plug is emptied even while that is full.
+class CableOutbox {
+ public:
+  // Waits while too much does.
+  void add(std::string_view bytes, bool is_last = false) {
+    std::unique_lock lock{mutex_};
+    changed_.wait(lock, [this] { return waiting_.size() < kMostBytes; });
+    waiting_.append(bytes);
+    is_closed_ = is_last;
+    changed_.notify_all();
   }
-}
 
-// False if the plug fails.
-bool carry_from_plug(const Plug& plug, int stream) {
-  uint32_t length = 0;
-  std::string bytes(sizeof length + kLongestCableFrame, '\0');
-  do {
-    const ssize_t got = TEMP_FAILURE_RETRY(read(plug.file.get(), &bytes[sizeof length], kLongestCableFrame));
-    if (got < 0) return false;
-    length = static_cast<uint32_t>(got);
-    bytes.replace(0, sizeof length, bytes_of(length));
-  } while (write_exactly(stream, {bytes.data(), sizeof length + length}));
-  return true;
+  // Returns once the last bytes have gone.
+  void write_to(int stream) {
+    for (bool is_last = false; !is_last;) {
+      std::unique_lock lock{mutex_};
+      changed_.wait(lock, [this] { return !waiting_.empty(); });
+      const std::string bytes = std::exchange(waiting_, {});
+      is_last = is_closed_;
+      lock.unlock();
+      changed_.notify_all();
+      if (!write_exactly(stream, bytes)) is_unplugging = true;
+    }
+  }
+
+ private:
+  static constexpr size_t kMostBytes = size_t{32} << 20;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::string waiting_;
+  bool is_closed_ = false;
+};
+
+class CableEnd {
+ public:
+  // `counter` is the host's eventfd, or -1 at the outer end.
+  CableEnd(Plug& plug, int in, int out, int counter)
+      : plug_(plug), name_(plug.name()), in_(fdopen(in, "r")), out_(out), counter_(counter) {
+    if (in_ == nullptr) throw_system_error("read a cable");
+  }
+
+  [[noreturn]] void carry() {
+    std::thread receiver{[this] { end_on_failure(&CableEnd::carry_to_plug); }};
+    std::thread sender{[this] { outbox_.write_to(out_); }};
+    end_on_failure(&CableEnd::carry_from_plug);
+    sender.join();
+    receiver.join();
+    report_losses();
+    _exit(0);
+  }
+
+ private:
+  static constexpr std::chrono::milliseconds kCountEvery{50};
+  static constexpr size_t kBatchBytes = 1 << 16, kLongestFrame = 1 << 20;
+
+  void end_on_failure(void (CableEnd::*direction)()) try {
+    (this->*direction)();
+  } catch (const std::system_error& error) {
+    fmt::print(stderr, "skein: lost {}: {}\n", name_, error.code().message());
+    _exit(1);
+  }
+
+  // An interface that is down takes nothing, and that is its owner's choice.
+  void carry_to_plug() {
+    std::string frame;
+    for (CableNote note{}; std::fread(&note, sizeof note, 1, in_) == 1 && note.kind != CableNote::kLast;) {
+      if (note.kind == CableNote::kLosses) {
+        losses_ += note.count;
+        continue;
+      }
+      frame.resize(std::min<size_t>(note.count, kLongestFrame));
+      if (std::fread(frame.data(), 1, frame.size(), in_) != note.count) break;
+      // It may have come up since the first try.
+      if (!plug_.put(frame) && plug_.is_running() && !plug_.put(frame)) ++losses_;
+    }
+    is_unplugging = true;
+  }
+
+  void carry_from_plug() {
+    while (!is_unplugging) {
+      const auto next_count = std::chrono::steady_clock::now() + kCountEvery;
+      pollfd frames{.fd = plug_.file(), .events = POLLIN};
+      while (std::chrono::steady_clock::now() < next_count && poll(&frames, 1, kCountEvery.count()) > 0)
+        pass_on_batch();
+      losses_ += plug_.count_losses();
+      report_losses();
+    }
+    for (size_t passed = 0, more = 1; more > 0 && passed < Plug::kMostWaiting; passed += more)
+      more = pass_on_batch();
+    losses_ += plug_.count_losses();
+    report_losses();
+    outbox_.add(bytes_of(CableNote{CableNote::kLast, 0}), true);
+  }
+
+  // Returns how many times the plug gave something.
+  size_t pass_on_batch() {
+    const Plug::Sink add = [this](std::string_view frame) {
+      batch_.append(bytes_of(CableNote{CableNote::kFrame, static_cast<uint32_t>(frame.size())}))
+          .append(frame);
+    };
+    size_t taken = 0;
+    for (batch_.clear(); batch_.size() < kBatchBytes && plug_.take(add);) ++taken;
+    outbox_.add(batch_);
+    return taken;
+  }
+
+  void report_losses() {
+    const auto count = static_cast<uint32_t>(losses_.exchange(0));
+    if (count == 0) return;
+    if (counter_ < 0) return outbox_.add(bytes_of(CableNote{CableNote::kLosses, count}));
+    eventfd_write(counter_, count);
+  }
+
+  Plug& plug_;
+  const std::string name_;
+  std::FILE* const in_;
+  const int out_, counter_;
+  std::string batch_;
+  CableOutbox outbox_;
+  std::atomic<uint64_t> losses_ = 0;  // Not yet reported.
+};
+
+// The outer end may be stopped, and never answer.
+void unplug_on_signals() {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGALRM, [](int) { _exit(0); });
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+    std::signal(number, [](int) {
+      constexpr unsigned kLongestWaitSeconds = 5;
+      if (!is_unplugging.exchange(true)) alarm(kLongestWaitSeconds);
+    });
+  }
 }
 
 // An endpoint's name stands for 10.0.0.1 + n, whatever a program has made of its interfaces.
@@ -78,10 +196,10 @@ uint32_t own_endpoint() {
 }
 
 // A port's name holds its place.
-Plug take_free_place(LanPlace& place) {
+std::unique_ptr<Plug> take_free_place(LanPlace& place) {
   for (place.number = LanPlace::kFirstAttached; place.number <= LanPlace::kLastAttached; ++place.number) {
     try {
-      return plug_into_tap(fmt::format("lan.{}", place.number));
+      return std::make_unique<TapPlug>(place.port());
     } catch (const std::system_error& error) {
       if (error.code() != std::errc::device_or_resource_busy) throw;
     }
@@ -91,48 +209,20 @@ Plug take_free_place(LanPlace& place) {
 
 }  // namespace
 
-Plug plug_into_tap(const std::string& name) {
-  FileDescriptor file{open("/dev/net/tun", O_RDWR | O_CLOEXEC), "open /dev/net/tun"};
-  ifreq request{.ifr_ifru{.ifru_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR}};
-  name.copy(request.ifr_name, IFNAMSIZ - 1);
-  check_call(ioctl(file.get(), TUNSETIFF, &request), "open the tap " + name);
-  return {std::move(file), request.ifr_name};
-}
-
-Plug plug_into_interface(const std::string& name) {
-  const std::string attempt = "take the frames of " + name;
-  FileDescriptor file{socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), attempt};
-  const int on = 1, buffer_bytes = 4 << 20, interface = static_cast<int>(if_nametoindex(name.c_str()));
-  for (const int option : {PACKET_VNET_HDR, PACKET_IGNORE_OUTGOING})
-    check_call(setsockopt(file.get(), SOL_PACKET, option, &on, sizeof on), attempt);
-  if (setsockopt(file.get(), SOL_SOCKET, SO_RCVBUFFORCE, &buffer_bytes, sizeof buffer_bytes) < 0)
-    setsockopt(file.get(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof buffer_bytes);
-  const packet_mreq for_anyone{.mr_ifindex = interface, .mr_type = PACKET_MR_PROMISC};
-  check_call(setsockopt(file.get(), SOL_PACKET, PACKET_ADD_MEMBERSHIP, &for_anyone, sizeof for_anyone),
-             attempt);
-  const sockaddr_ll all{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL), .sll_ifindex = interface};
-  check_call(bind(file.get(), reinterpret_cast<const sockaddr*>(&all), sizeof all), attempt);
-  return {std::move(file), name};
-}
-
-void carry_frames(const Plug& plug, int in, int out) {
-  std::thread{[&plug, in] {
-    carry_to_plug(in, plug);
-    _exit(0);
-  }}.detach();
-  if (carry_from_plug(plug, out)) _exit(0);
-  fmt::print(stderr, "skein: lost {}: {}\n", plug.interface, std::generic_category().message(errno));
-  _exit(1);
+void carry_frames(Plug& plug, int stream) {
+  std::signal(SIGPIPE, SIG_IGN);
+  CableEnd{plug, stream, stream, -1}.carry();
 }
 
 void become_lan_end_if_asked(int argc, char** argv) try {
+  constexpr int kHostsCounter = 3;
   if (argc != 2 || std::string_view{argv[1]} != kLanEndArgument) return;
-  for (const int number : {SIGINT, SIGTERM, SIGHUP}) std::signal(number, [](int) { _exit(0); });
+  unplug_on_signals();
   LanPlace place{own_endpoint()};
-  const Plug plug = take_free_place(place);
-  Netlink{}.add_to_bridge(static_cast<int>(if_nametoindex(plug.interface.c_str())), open_lan(place.endpoint));
+  const std::unique_ptr<Plug> plug = take_free_place(place);
+  add_cable_to_lan(plug->interface(), place);
   write_exactly(STDOUT_FILENO, bytes_of(place));
-  carry_frames(plug, STDIN_FILENO, STDOUT_FILENO);
+  CableEnd{*plug, STDIN_FILENO, STDOUT_FILENO, kHostsCounter}.carry();
 } catch (const std::exception& error) {
   fmt::print(stderr, "skein: on the endpoint: {}\n", error.what());
   _exit(1);

@@ -9,6 +9,7 @@
 #include "apps/sandbox/cable.hh"
 #include "apps/sandbox/capabilities.hh"
 #include "apps/sandbox/channel.hh"
+#include "apps/sandbox/interface_counts.hh"
 #include "apps/sandbox/interface_keeper.hh"
 #include "apps/sandbox/interface_news.hh"
 #include "apps/sandbox/layers.hh"
@@ -53,21 +54,22 @@ std::vector<Station> set_up(const SandboxSpec& spec, Channel& channel, Channel& 
   if (spec.scratch.is_lent) std::ranges::for_each(lend_layers(spec.scratch), hand_over);
   for (const std::string& folder : spec.needed_folders) keep_in_sight(folder);
   to_helper.send({}, {make_socket_pair().kept.get()});
-  std::vector<Station> stations =
-      make_stations(spec.stations, [&](const Station& made, const StationSockets& sockets) {
-        std::vector<int> files{sockets.probe.get()};
-        if (sockets.listener) files.push_back(sockets.listener.get());
-        if (sockets.tap) {
-          files.push_back(sockets.tap.get());
-          to_helper.send(kPacketSocket, {sockets.tap.get()});
-        }
-        channel.send({{"interface", made.interface}, {"congestion_control", made.congestion_control}}, files);
-        std::ranges::for_each(sockets.devices_listeners, hand_over);
-        if (made.rank == 0) to_helper.send({}, {made.network.get()});
-      });
+  std::vector<Station> stations = make_stations(spec.stations, [&](const Station& made,
+                                                                   const StationSockets& sockets) {
+    std::vector<int> files{sockets.probe.get()};
+    if (sockets.listener) files.push_back(sockets.listener.get());
+    if (sockets.tap) {
+      files.push_back(sockets.tap.get());
+      to_helper.send(kPacketSocket, {sockets.tap.get()});
+    }
+    channel.send({{"interface", made.interface}, {"congestion_control", made.congestion_control}}, files);
+    if (sockets.counts) hand_over(sockets.counts);
+    for (size_t at = 0; const StationSockets& device : sockets.devices)
+      channel.send({{"interface", made.on_lan[at++].interface}}, {device.probe.get(), device.listener.get()});
+    if (made.rank == 0) to_helper.send({}, {made.network.get()});
+  });
   // These come last, since the kernel shows each new veth to every packet socket of the hub.
-  const FileDescriptor counters{open("/proc/self/net/dev", O_RDONLY | O_CLOEXEC), "open the veths' counters"};
-  hand_over(counters);
+  hand_over(open_interface_counts());
   hand_over(listen_for_link_changes());
   for (unsigned made = 0; made < spec.receiving_sockets + spec.sending_sockets; ++made) {
     const FileDescriptor packets{socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0), "open a packet socket"};

@@ -1,13 +1,20 @@
 #include "apps/sandbox/interface_keeper.hh"
 
+#include <linux/net_namespace.h>
 #include <net/if.h>
 #include <netlink/attr.h>
 #include <netlink/msg.h>
 #include <sys/socket.h>
 
+#include <cstring>
+#include <map>
+
 #include "apps/sandbox/interface_news.hh"
+#include "apps/sandbox/lan.hh"
 #include "apps/sandbox/quiet_thread.hh"
+#include "apps/sandbox/raw_netlink.hh"
 #include "apps/sandbox/segmentation.hh"
+#include "apps/sandbox/source_routes.hh"
 
 namespace skein {
 namespace {
@@ -22,24 +29,54 @@ uint32_t link_attribute(nlmsghdr* message, int type) {
 template <typename Repair>
 void mend(const Station& station, Repair repair) try {
   enter_network(station.network);
-  repair(station);
+  repair();
 } catch (const std::runtime_error&) {
   return;  // An application has changed the interface again, so another netlink event will follow.
+}
+
+// The hub hears only of namespaces that it has an id for. A device has no veth there to give it one.
+void give_id_to(const Station& device) {
+  const uint32_t any_family = AF_UNSPEC;
+  const std::string body = std::string{bytes_of(any_family)} +
+                           raw_netlink::number(NETNSA_FD, device.network.get()) +
+                           raw_netlink::number(NETNSA_NSID, device.number);
+  raw_netlink::ask(NETLINK_ROUTE, raw_netlink::request(RTM_NEWNSID, NLM_F_ACK, body),
+                   "watch a device's interface");
+}
+
+// That of the namespace which a message came from, or 0.
+uint32_t namespace_id_in(const msghdr& received) {
+  uint32_t id = 0;
+  if (const cmsghdr* const note = CMSG_FIRSTHDR(&received)) std::memcpy(&id, CMSG_DATA(note), sizeof id);
+  return id;
 }
 
 class InterfaceKeeper {
  public:
   explicit InterfaceKeeper(const std::vector<Station>& stations)
-      : stations_(stations), news_(listen_for_link_changes()), known_(stations.size()) {}
+      : stations_(stations), news_(listen_for_link_changes()) {
+    for (const Station& station : stations) {
+      kept_.emplace(station.number, Kept{station, station.rank == 0});
+      if (station.has_siblings) links_of_[station.first_link()].push_back(station.number);
+      for (const Station& device : station.on_lan) {
+        give_id_to(device);
+        kept_.emplace(device.number, Kept{device});
+      }
+    }
+  }
 
   void operator()() {
     std::vector<nlmsghdr> buffer(4096);
     while (true) {
-      const ssize_t bytes = recv(news_.get(), buffer.data(), buffer.size() * sizeof(nlmsghdr), 0);
+      iovec room{buffer.data(), buffer.size() * sizeof(nlmsghdr)};
+      alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> notes{};
+      msghdr received{
+          .msg_iov = &room, .msg_iovlen = 1, .msg_control = notes.data(), .msg_controllen = notes.size()};
+      const ssize_t bytes = recvmsg(news_.get(), &received, 0);
       if (bytes < 0 && errno == ENOBUFS) catch_up();
       auto left = static_cast<int>(bytes);
       for (nlmsghdr* next = buffer.data(); nlmsg_ok(next, left) != 0; next = nlmsg_next(next, &left))
-        hear(next);
+        hear(next, namespace_id_in(received));
     }
   }
 
@@ -47,43 +84,87 @@ class InterfaceKeeper {
   struct Known {
     bool carries_ipv4 = true, carries_ipv6 = true, uses_arp = false;
   };
+  struct Kept {
+    const Station& station;
+    bool is_leading = false;  // See kLeadingGroup.
+    Known known;
+  };
 
-  void hear(nlmsghdr* message) {
+  Kept* subject_of(nlmsghdr* message, uint32_t namespace_id) {
+    auto found = kept_.find(namespace_id);
+    if (found == kept_.end() || !found->second.station.is_device)
+      found = kept_.find(link_attribute(message, IFLA_LINK) - kFirstHubInterface);
+    return found == kept_.end() ? nullptr : &found->second;
+  }
+
+  void hear(nlmsghdr* message, uint32_t namespace_id) {
     if (message->nlmsg_type != RTM_NEWLINK) return;
     const auto& link = *static_cast<const ifinfomsg*>(nlmsg_data(message));
-    const uint32_t number = link_attribute(message, IFLA_LINK) - kFirstHubInterface;
-    if (number >= stations_.size() || link.ifi_index != stations_[number].interface) return;
-    if (link_attribute(message, IFLA_EVENT) == IFLA_EVENT_FEATURES) keep_packets_single(number);
     const bool is_up = (link.ifi_flags & IFF_UP) != 0;
+    Kept* const kept = subject_of(message, namespace_id);
+    if (kept == nullptr && is_up && (link.ifi_change & IFF_UP) != 0) restore_if_lan(message, link.ifi_index);
+    if (kept == nullptr || link.ifi_index != kept->station.interface) return;
+    if (link_attribute(message, IFLA_EVENT) == IFLA_EVENT_FEATURES) keep_packets_single(kept->station);
     const Known now{is_up, is_up && link_attribute(message, IFLA_MTU) >= kLeastIpv6Mtu,
                     (link.ifi_flags & IFF_NOARP) == 0};
-    const Known before = std::exchange(known_[number], now);
-    restore(number, {.ipv4 = now.carries_ipv4 && !before.carries_ipv4,
-                     .ipv6 = now.carries_ipv6 && !before.carries_ipv6,
-                     .neighbours = is_up && now.uses_arp});
+    const Known before = std::exchange(kept->known, now);
+    regroup_links_of(kept->station);
+    restore(kept->station, {.ipv4 = now.carries_ipv4 && !before.carries_ipv4,
+                            .ipv6 = now.carries_ipv6 && !before.carries_ipv6,
+                            .neighbours = is_up && now.uses_arp});
   }
 
   // Some netlink events were lost, so every station is configured again.
   void catch_up() {
-    for (uint32_t number = 0; number < stations_.size(); ++number) {
-      known_[number] = {false, false, false};
-      keep_packets_single(number);
-      restore(number, {.ipv4 = true, .ipv6 = true});
+    for (auto& [number, kept] : kept_) {
+      kept.known = {false, false, false};
+      keep_packets_single(kept.station);
+      regroup_links_of(kept.station);
+      restore(kept.station, {.ipv4 = true, .ipv6 = true});
     }
   }
 
-  void keep_packets_single(uint32_t number) const {
-    mend(stations_[number], [](const Station& station) { turn_off_segmentation_offload(station.interface); });
+  static void keep_packets_single(const Station& station) {
+    if (!station.is_device) mend(station, [&] { turn_off_segmentation_offload(station.interface); });
   }
 
-  void restore(uint32_t number, InterfaceParts parts) const {
-    if (!parts.ipv4 && !parts.ipv6 && !parts.neighbours) return;
-    mend(stations_[number], [&](const Station& station) { configure_interface(station, parts); });
+  static void restore(const Station& station, InterfaceParts parts) {
+    if (parts.ipv4 || parts.ipv6 || parts.neighbours)
+      mend(station, [&] { configure_interface(station, parts); });
+  }
+
+  // A bridge's hardware address says whose it is.
+  void restore_if_lan(nlmsghdr* message, int interface) const {
+    const nlattr* const name = nlmsg_find_attr(message, sizeof(ifinfomsg), IFLA_IFNAME);
+    const nlattr* const address = nlmsg_find_attr(message, sizeof(ifinfomsg), IFLA_ADDRESS);
+    if (name == nullptr || address == nullptr || nla_strcmp(name, kLanInterface) != 0) return;
+    for (const Station& station : stations_) {
+      const HardwareAddress own = LanPlace{station.endpoint}.hardware_address();
+      if (nla_memcmp(address, own.data(), own.size()) == 0)
+        mend(station, [&] { give_router_addresses(interface, station.endpoint); });
+    }
+  }
+
+  void regroup_links_of(const Station& one) {
+    if (!one.has_siblings) return;
+    mend(one, [&] {
+      Netlink netlink;
+      bool leads = true;
+      for (const uint32_t number : links_of_.at(one.first_link())) {
+        Kept& link = kept_.at(number);
+        const std::optional<InterfaceReport> report = netlink.report_on(link.station.interface);
+        if (!report) continue;
+        if (std::exchange(link.is_leading, leads) != leads)
+          netlink.set_group(link.station.interface, leads ? kLeadingGroup : 0);
+        leads = leads && !report->has_carrier;
+      }
+    });
   }
 
   const std::vector<Station>& stations_;
   FileDescriptor news_;
-  std::vector<Known> known_;
+  std::map<uint32_t, Kept> kept_;                       // Stations and devices, by their numbers.
+  std::map<uint32_t, std::vector<uint32_t>> links_of_;  // Each endpoint that has several, in order of rank.
 };
 
 }  // namespace

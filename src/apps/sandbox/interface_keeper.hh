@@ -6,9 +6,9 @@
 
 namespace skein {
 
-// Keeps each station's eth0 configured, as a network manager would. The kernel forgets routes and IPv6
-// addresses when eth0 goes down, or its MTU falls below what IPv6 needs; this puts them back when that is
-// over. It also turns segmentation offload off again, as the driver of a card without it would.
+// Keeps each station's and device's eth0 configured, as a network manager would. The kernel forgets routes
+// and IPv6 addresses when eth0 goes down, or its MTU falls below what IPv6 needs; this puts them back when
+// that is over. It also turns segmentation offload off again, as the driver of a card without it would.
 //
 // Call it in the hub. It starts a thread that takes no signals and lasts as long as the process, and so must
 // `stations`.

@@ -3,12 +3,16 @@
 #include <fmt/format.h>
 #include <net/if.h>
 
+#include <filesystem>
+
 #include "apps/sandbox/identity.hh"
 #include "apps/sandbox/stations.hh"
 #include "base/files.hh"
 
 namespace skein {
 namespace {
+
+constexpr const char* kRoutersLocalAddress = "fe80::2";  // A router asks for its neighbours from such a one.
 
 uint32_t number_of(LanPlace place) { return kFirstLanNumber + place.endpoint * kLanSize + place.number; }
 
@@ -17,10 +21,13 @@ bool takes_ipv6() {
   return kernel_has_ipv6() && read_file("/proc/sys/net/ipv6/conf/default/disable_ipv6").starts_with('0');
 }
 
-void take_place(Netlink& netlink, int interface, LanPlace place) {
-  netlink.bring_up(interface);
-  netlink.add_address(interface, place.ipv4() + "/24");
-  if (takes_ipv6()) netlink.add_address(interface, place.ipv6() + "/120");
+// br_netfilter, where it is loaded, takes a bridge's frames through the IP layer's filters. A NAT then joins
+// IPv6 fragments in the bridge, and forgets how large they were.
+void keep_bridges_plain() {
+  for (const char* const kind : {"iptables", "ip6tables", "arptables"}) {
+    const std::string option = fmt::format("/proc/sys/net/bridge/bridge-nf-call-{}", kind);
+    if (std::filesystem::exists(option)) write_file(option, "0");
+  }
 }
 
 }  // namespace
@@ -34,31 +41,68 @@ std::string LanPlace::ipv6() const {
   return fmt::format("fd00::{:x}:{:x}", number_of(*this) >> 16, number_of(*this) & 0xffff);
 }
 
+HardwareAddress LanPlace::hardware_address() const { return hardware_address_of({.ipv4 = ipv4()}); }
+
+std::string LanPlace::port() const { return fmt::format("{}.{}", kLanInterface, number); }
+
 int open_lan(uint32_t endpoint) {
-  const LanPlace router{endpoint};
+  keep_bridges_plain();
   Netlink netlink;
-  netlink.add_bridge(kLanInterface, hardware_address_of({.ipv4 = router.ipv4()}));
+  netlink.add_bridge(kLanInterface, LanPlace{endpoint}.hardware_address());
   const auto bridge = static_cast<int>(if_nametoindex(kLanInterface));
-  take_place(netlink, bridge, router);
+  netlink.bring_up(bridge);
+  give_router_addresses(bridge, endpoint);
   write_file("/proc/sys/net/ipv4/ip_forward", "1");
   if (!takes_ipv6()) return bridge;
-  netlink.add_address(bridge, "fe80::2/64");  // A router asks for its neighbours from such an address.
   write_file("/proc/sys/net/ipv6/conf/all/forwarding", "1");
   // A link that is added later would otherwise say that it has joined the group of all routers.
   write_file("/proc/sys/net/ipv6/conf/default/forwarding", "0");
   return bridge;
 }
 
-void join_lan(int interface, LanPlace place) {
+void give_router_addresses(int bridge, uint32_t endpoint) {
+  const LanPlace router{endpoint};
+  Netlink netlink;
+  netlink.add_address(bridge, router.ipv4() + "/24");
+  if (!takes_ipv6()) return;
+  netlink.add_address(bridge, router.ipv6() + "/120");
+  netlink.add_address(bridge, fmt::format("{}/64", kRoutersLocalAddress));
+}
+
+void expect_on_lan(int bridge, LanPlace device) {
+  Netlink netlink;
+  netlink.expect_neighbour(bridge, device.ipv4(), device.hardware_address());
+  if (takes_ipv6()) netlink.expect_neighbour(bridge, device.ipv6(), device.hardware_address());
+}
+
+// Another machine may have had the place before. While the router asks for this one, packets wait.
+void add_cable_to_lan(int tap, LanPlace place) {
+  constexpr uint32_t kWaitingBytes = 16 << 20;
+  const int bridge = open_lan(place.endpoint);
+  Netlink netlink;
+  for (const std::string& address : {place.ipv4(), place.ipv6()}) {
+    if (is_ipv6(address) && !takes_ipv6()) continue;
+    netlink.forget_neighbour(bridge, address);
+    hold_for_neighbours(bridge, is_ipv6(address), kWaitingBytes);
+  }
+  netlink.add_to_bridge(tap, bridge);
+}
+
+void join_lan(int interface, LanPlace place, InterfaceParts parts) {
   constexpr uint32_t kLastResort = 1'000'000;
   const LanPlace router{place.endpoint};
+  const auto rank = static_cast<uint32_t>(interface);  // Two routes to one prefix must differ in this.
   Netlink netlink;
-  take_place(netlink, interface, place);
-  netlink.add_route(interface, router.ipv4(), {"10.0.0.0/8"});
-  netlink.add_route(interface, router.ipv4(), {.rank = kLastResort});
-  if (!takes_ipv6()) return;
-  netlink.add_route(interface, router.ipv6(), {"fd00::/104"});
-  netlink.add_route(interface, router.ipv6(), {.rank = kLastResort});
+  const auto add = [&](const std::string& address, const std::string& next_hop, const char* run_prefix) {
+    netlink.add_address(interface, address);
+    netlink.expect_neighbour(interface, next_hop, router.hardware_address());
+    netlink.add_route(interface, next_hop, {.prefix = run_prefix, .rank = rank});
+    netlink.add_route(interface, next_hop, {.rank = kLastResort + rank});
+  };
+  if (parts.ipv4) add(place.ipv4() + "/24", router.ipv4(), "10.0.0.0/8");
+  if (!parts.ipv6 || !takes_ipv6()) return;
+  add(place.ipv6() + "/120", router.ipv6(), "fd00::/104");
+  netlink.expect_neighbour(interface, kRoutersLocalAddress, router.hardware_address());
 }
 
 }  // namespace skein

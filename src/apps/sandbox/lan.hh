@@ -10,7 +10,14 @@
 namespace skein {
 
 inline constexpr const char* kLanInterface = "lan";
-inline constexpr uint32_t kFirstLanNumber = 0x10'0000, kLanSize = 256;
+inline constexpr uint32_t kFirstLanNumber = 0x10'0000, kLanSize = 256, kEndOfLans = 0x40'0000;
+
+// Of an IP packet for one of a run's addresses, whose last three bytes are its number.
+inline bool is_for_lan(std::string_view packet) {
+  constexpr size_t kNumberInIpv4 = 17, kNumberInIpv6 = 37;
+  const uint32_t block = static_cast<uint8_t>(packet[packet[0] >> 4 == 4 ? kNumberInIpv4 : kNumberInIpv6]);
+  return block << 16 >= kFirstLanNumber && block << 16 < kEndOfLans;
+}
 
 // One member of a LAN.
 struct LanPlace {
@@ -20,13 +27,24 @@ struct LanPlace {
 
   std::string ipv4() const;
   std::string ipv6() const;
+  // Of an interface that skein makes for it.
+  HardwareAddress hardware_address() const;
+  // The name of the bridge's port that leads to it.
+  std::string port() const;
 };
 
 // Gives the calling thread's namespace its LAN, unless it has it. Returns the bridge's number.
 int open_lan(uint32_t endpoint);
+// These three are for that namespace too.
+void give_router_addresses(int bridge, uint32_t endpoint);
+// Tells the router a device's hardware address.
+void expect_on_lan(int bridge, LanPlace device);
+// Makes a tap the port of that place. It opens the LAN if need be.
+void add_cable_to_lan(int tap, LanPlace place);
 
 // Gives an interface of the calling thread's namespace that place's addresses, and routes through the router.
-// A default route that the namespace has already still wins, for all but a run's own addresses.
-void join_lan(int interface, LanPlace place);
+// A default route that the namespace has already still wins, for all but a run's own addresses. Those go to
+// the first of its LANs. The interface must be up.
+void join_lan(int interface, LanPlace place, InterfaceParts parts = {.ipv4 = true, .ipv6 = true});
 
 }  // namespace skein

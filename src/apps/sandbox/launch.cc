@@ -39,6 +39,13 @@ void enter_station(const Station& station, int network, int ipc, const std::stri
   mount_station_files(station, folder);
 }
 
+// Shells and containers export it, and programs take it for the machine's name.
+void correct_host_name(std::vector<std::string>& environment, const std::string& name) {
+  for (std::string& variable : environment) {
+    if (variable.starts_with("HOSTNAME=")) variable = "HOSTNAME=" + name;
+  }
+}
+
 std::vector<char*> null_terminated(std::vector<std::string>& words) {
   std::vector<char*> pointers;
   pointers.reserve(words.size() + 1);
@@ -68,6 +75,7 @@ void become_command(LaunchSpec spec, uint64_t open_files, const Station& station
     check_call(setsid(), "start a session");
     if (spec.terminal) check_call(ioctl(STDIN_FILENO, TIOCSCTTY, 0), "control the terminal");
     enter_station(station, files[0], files[1], spec.folder);
+    correct_host_name(spec.environment, station.host_name);
     if (!spec.bind_at.empty()) show_folder(spec.bind_from, spec.bind_at);
     pass_on_network_capabilities();
     if (own.size() > kGate) pass_on_gate(own[kGate]);

@@ -12,6 +12,7 @@
 #include <array>
 #include <system_error>
 
+#include "apps/sandbox/netlink.hh"
 #include "apps/sandbox/raw_netlink.hh"
 
 namespace skein {
@@ -36,10 +37,9 @@ std::string add(int kind, const std::string& attributes, int flags = 0) {
   return message(NFNL_SUBSYS_NFTABLES << 8 | kind, NLM_F_CREATE | flags, attributes);
 }
 
-// A chain is named after its type.
-std::string chain(const char* type, uint32_t hook, uint32_t priority) {
+std::string chain(const char* name, const char* type, uint32_t hook, uint32_t priority) {
   return add(NFT_MSG_NEWCHAIN,
-             text(NFTA_CHAIN_TABLE, kTable) + text(NFTA_CHAIN_NAME, type) + text(NFTA_CHAIN_TYPE, type) +
+             text(NFTA_CHAIN_TABLE, kTable) + text(NFTA_CHAIN_NAME, name) + text(NFTA_CHAIN_TYPE, type) +
                  nest(NFTA_CHAIN_HOOK, word(NFTA_HOOK_HOOKNUM, hook) + word(NFTA_HOOK_PRIORITY, priority)));
 }
 
@@ -71,44 +71,50 @@ std::string load(nft_payload_bases header, uint32_t offset, uint32_t size) {
                              word(NFTA_PAYLOAD_OFFSET, offset) + word(NFTA_PAYLOAD_LEN, size));
 }
 
-std::string is_udp_to_ephemeral_port() {
-  constexpr uint16_t kFirstEphemeralPort = 32'768;
-  return meta(NFT_META_L4PROTO, NFT_CMP_EQ, uint8_t{IPPROTO_UDP}) + load(NFT_PAYLOAD_TRANSPORT_HEADER, 2, 2) +
-         compare(NFT_CMP_GTE, uint16_t{htons(kFirstEphemeralPort)});
-}
-
-std::string is_new() {
+std::string has_state(uint32_t bit) {
   return step("ct", word(NFTA_CT_KEY, NFT_CT_STATE) + word(NFTA_CT_DREG, NFT_REG_1)) +
-         compare(NFT_CMP_EQ, uint32_t{NF_CT_STATE_BIT(IP_CT_NEW)});
+         compare(NFT_CMP_EQ, bit);
 }
 
-std::string drop() {
+// Loading anything of a packet's socket ends the rule if there is none.
+std::string has_socket() {
+  return step("socket", word(NFTA_SOCKET_KEY, NFT_SOCKET_TRANSPARENT) + word(NFTA_SOCKET_DREG, NFT_REG_1));
+}
+
+std::string verdict(uint32_t code) {
   return step("immediate",
               word(NFTA_IMMEDIATE_DREG, NFT_REG_VERDICT) +
-                  nest(NFTA_IMMEDIATE_DATA, nest(NFTA_DATA_VERDICT, word(NFTA_VERDICT_CODE, NF_DROP))));
+                  nest(NFTA_IMMEDIATE_DATA, nest(NFTA_DATA_VERDICT, word(NFTA_VERDICT_CODE, code))));
 }
 
-// iif lan oif != lan masquerade
-// iif != lan iif != lo udp dport >= 32768 ct state new drop
+// nat:      iif lan oif != lan masquerade
+// forward:  iif lan oif != lan ct state invalid drop
+// filter:   iif != lan iif != lo udp ct state new, accept if a socket wants it, or else drop
 //
-// Without the second, the kernel would remember a peer's packet that comes before a device's own, and so give
-// the device another port. No hole could then be punched.
+// The kernel translates nothing that is invalid, such as a stray FIN. And it would remember a peer's packet
+// that comes before a device's own, and so give the device another port. No hole could then be punched.
+//
+// A new rule goes before those that are there.
 std::string nat_rules(int lan) {
   constexpr uint32_t kSourceNatPriority = 100;
-  const std::string is_from_outside =
-      meta(NFT_META_IIF, NFT_CMP_NEQ, lan) + meta(NFT_META_IIF, NFT_CMP_NEQ, if_nametoindex("lo"));
+  const std::string is_leaving = meta(NFT_META_IIF, NFT_CMP_EQ, lan) + meta(NFT_META_OIF, NFT_CMP_NEQ, lan);
+  const std::string is_unasked_udp =
+      meta(NFT_META_IIF, NFT_CMP_NEQ, lan) + meta(NFT_META_IIF, NFT_CMP_NEQ, if_nametoindex("lo")) +
+      meta(NFT_META_L4PROTO, NFT_CMP_EQ, uint8_t{IPPROTO_UDP}) + has_state(NF_CT_STATE_BIT(IP_CT_NEW));
   return add(NFT_MSG_NEWTABLE, text(NFTA_TABLE_NAME, kTable)) +
-         chain("nat", NF_INET_POST_ROUTING, kSourceNatPriority) + chain("filter", NF_INET_LOCAL_IN, 0) +
-         rule("nat",
-              meta(NFT_META_IIF, NFT_CMP_EQ, lan) + meta(NFT_META_OIF, NFT_CMP_NEQ, lan) + step("masq", "")) +
-         rule("filter", is_from_outside + is_udp_to_ephemeral_port() + is_new() + drop(), NLM_F_ACK);
+         chain("nat", "nat", NF_INET_POST_ROUTING, kSourceNatPriority) +
+         chain("forward", "filter", NF_INET_FORWARD, 0) + chain("filter", "filter", NF_INET_LOCAL_IN, 0) +
+         rule("nat", is_leaving + step("masq", "")) +
+         rule("forward", is_leaving + has_state(NF_CT_STATE_INVALID_BIT) + verdict(NF_DROP)) +
+         rule("filter", is_unasked_udp + verdict(NF_DROP)) +
+         rule("filter", is_unasked_udp + has_socket() + verdict(NF_ACCEPT), NLM_F_ACK);
 }
 
 // iif lan oif link daddr PEERS snat to ADDRESS
 //
-// A new rule goes before those that are there. The prefix is of whole bytes.
+// The prefix is of whole bytes.
 std::string alias_rule(int lan, int link, const StationAlias& alias) {
-  const bool is_ipv6 = alias.address.find(':') != std::string::npos;
+  const bool is_ipv6 = skein::is_ipv6(alias.address);
   const auto value = [&](const std::string& address, size_t size) {
     std::array<char, sizeof(in6_addr)> bytes{};
     inet_pton(is_ipv6 ? AF_INET6 : AF_INET, address.c_str(), bytes.data());
@@ -139,9 +145,10 @@ void apply(const std::string& changes) try {
                    message(NFNL_MSG_BATCH_BEGIN, 0, "") + changes + message(NFNL_MSG_BATCH_END, 0, ""),
                    "set up NAT");
 } catch (const std::system_error& error) {
-  throw std::runtime_error(fmt::format(
-      "{}; `nat` needs the kernel's modules nf_tables, nft_chain_nat, nft_nat, nft_masq and nft_ct",
-      error.what()));
+  throw std::runtime_error(
+      fmt::format("{}; `nat` needs the kernel's modules nf_tables, nft_chain_nat, nft_nat, nft_masq, nft_ct "
+                  "and nft_socket",
+                  error.what()));
 }
 
 }  // namespace

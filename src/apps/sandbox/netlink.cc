@@ -7,10 +7,12 @@
 #include <netlink/route/addr.h>
 #include <netlink/route/link/veth.h>
 #include <netlink/route/neighbour.h>
+#include <netlink/route/qdisc.h>
 #include <netlink/route/route.h>
-#include <netlink/route/rule.h>
 
 #include <stdexcept>
+
+#include "apps/sandbox/raw_netlink.hh"
 
 namespace skein {
 namespace {
@@ -48,6 +50,30 @@ void describe_veth_end(rtnl_link* end, const char* name, unsigned flags) {
   name_with_one_queue(end, name);
   rtnl_link_set_flags(end, flags | IFF_NOARP);
   rtnl_link_unset_flags(end, IFF_MULTICAST);
+}
+
+auto link_numbered(int interface) {
+  auto link = own(rtnl_link_alloc(), rtnl_link_put);
+  rtnl_link_set_ifindex(link.get(), interface);
+  return link;
+}
+
+auto neighbour_at(int interface, const std::string& address) {
+  auto neighbour = own(rtnl_neigh_alloc(), rtnl_neigh_put);
+  rtnl_neigh_set_ifindex(neighbour.get(), interface);
+  check(rtnl_neigh_set_dst(neighbour.get(), parse_address(address).get()), "set the neighbour " + address);
+  return neighbour;
+}
+
+std::optional<InterfaceReport> ask_for_report(nl_sock* socket, int interface) {
+  rtnl_link* found = nullptr;
+  if (rtnl_link_get_kernel(socket, interface, nullptr, &found) < 0) return std::nullopt;
+  const auto link = own(found, rtnl_link_put);
+  InterfaceReport report{.has_carrier = rtnl_link_get_carrier(found) != 0,
+                         .mtu = rtnl_link_get_mtu(found),
+                         .dropped_out = rtnl_link_get_stat(found, RTNL_LINK_TX_DROPPED)};
+  rtnl_link_get_carrier_changes(found, &report.carrier_changes);
+  return report;
 }
 
 }  // namespace
@@ -94,18 +120,48 @@ void Netlink::add_bridge(const char* name, const HardwareAddress& address) {
 }
 
 void Netlink::add_to_bridge(int interface, int bridge) {
-  const auto link = own(rtnl_link_alloc(), rtnl_link_put);
-  rtnl_link_set_ifindex(link.get(), interface);
+  const auto link = link_numbered(interface);
   rtnl_link_set_master(link.get(), bridge);
   rtnl_link_set_flags(link.get(), IFF_UP);
   check(rtnl_link_add(socket_.get(), link.get(), 0), "add a port to a LAN");
 }
 
 void Netlink::bring_up(int interface) {
-  const auto link = own(rtnl_link_alloc(), rtnl_link_put);
-  rtnl_link_set_ifindex(link.get(), interface);
+  const auto link = link_numbered(interface);
   rtnl_link_set_flags(link.get(), IFF_UP);
   check(rtnl_link_add(socket_.get(), link.get(), 0), "bring an interface up");
+}
+
+void Netlink::set_hardware_address(int interface, const HardwareAddress& address) {
+  const auto link = link_numbered(interface);
+  rtnl_link_set_addr(link.get(), hardware_address(address).get());
+  check(rtnl_link_add(socket_.get(), link.get(), 0), "set a hardware address");
+}
+
+void Netlink::set_group(int interface, uint32_t group) {
+  const auto link = link_numbered(interface);
+  rtnl_link_set_group(link.get(), group);
+  check(rtnl_link_add(socket_.get(), link.get(), 0), "set an interface's group");
+}
+
+void Netlink::set_queue_length(int interface, uint32_t frames) {
+  const auto link = link_numbered(interface);
+  rtnl_link_set_txqlen(link.get(), frames);
+  check(rtnl_link_add(socket_.get(), link.get(), 0), "set the length of an interface's queue");
+}
+
+void Netlink::remove_queue(int interface) {
+  constexpr std::string_view kAttempt = "remove an interface's queue";
+  const auto none = own(rtnl_qdisc_alloc(), rtnl_qdisc_put);
+  auto* const settings = reinterpret_cast<rtnl_tc*>(none.get());
+  rtnl_tc_set_ifindex(settings, interface);
+  rtnl_tc_set_parent(settings, TC_H_ROOT);
+  check(rtnl_tc_set_kind(settings, "noqueue"), kAttempt);
+  check(rtnl_qdisc_add(socket_.get(), none.get(), NLM_F_CREATE | NLM_F_REPLACE), kAttempt);
+}
+
+std::optional<InterfaceReport> Netlink::report_on(int interface) {
+  return ask_for_report(socket_.get(), interface);
 }
 
 void Netlink::add_address(int interface, const std::string& address) {
@@ -114,19 +170,6 @@ void Netlink::add_address(int interface, const std::string& address) {
   rtnl_addr_set_flags(assignment.get(), IFA_F_NODAD);
   check(rtnl_addr_set_local(assignment.get(), parse_address(address).get()), "set the address " + address);
   check_added(rtnl_addr_add(socket_.get(), assignment.get(), NLM_F_EXCL), "add the address " + address);
-}
-
-void Netlink::add_route_from(const std::string& source, int interface, const std::string& next_hop,
-                             uint32_t rank) {
-  constexpr uint32_t kFirstTable = 1000, kFirstPriority = 32'000;  // A program's own rules come before.
-  add_route(interface, next_hop, {.table = kFirstTable + rank});
-  const auto rule = own(rtnl_rule_alloc(), rtnl_rule_put);
-  check(rtnl_rule_set_src(rule.get(), parse_address(source).get()), "set the source " + source);
-  rtnl_rule_set_action(rule.get(), FR_ACT_TO_TBL);
-  rtnl_rule_set_table(rule.get(), kFirstTable + rank);
-  rtnl_rule_set_prio(rule.get(), kFirstPriority + rank);
-  check_added(rtnl_rule_add(socket_.get(), rule.get(), NLM_F_EXCL),
-              "route by source address, as an endpoint with several links must");
 }
 
 void Netlink::add_route(int interface, const std::string& next_hop, const KernelRoute& spec) {
@@ -149,16 +192,39 @@ void Netlink::add_route(int interface, const std::string& next_hop, const Kernel
 }
 
 void Netlink::add_neighbour(int interface, const std::string& address) {
-  const auto neighbour = own(rtnl_neigh_alloc(), rtnl_neigh_put);
-  rtnl_neigh_set_ifindex(neighbour.get(), interface);
-  check(rtnl_neigh_set_dst(neighbour.get(), parse_address(address).get()), "set the neighbour " + address);
+  const auto neighbour = neighbour_at(interface, address);
   rtnl_neigh_set_lladdr(neighbour.get(), hardware_address(kHubHardwareAddress).get());
   rtnl_neigh_set_state(neighbour.get(), NUD_PERMANENT);
   check(rtnl_neigh_add(socket_.get(), neighbour.get(), NLM_F_CREATE | NLM_F_REPLACE),
         "add the neighbour " + address);
 }
 
-std::optional<uint64_t> frames_dropped_by(const FileDescriptor& socket, int interface) {
+void Netlink::expect_neighbour(int interface, const std::string& address, const HardwareAddress& at) {
+  const auto neighbour = neighbour_at(interface, address);
+  rtnl_neigh_set_lladdr(neighbour.get(), hardware_address(at).get());
+  rtnl_neigh_set_state(neighbour.get(), NUD_STALE);
+  rtnl_neigh_set_flags(neighbour.get(), NTF_EXT_LEARNED);
+  check(rtnl_neigh_add(socket_.get(), neighbour.get(), NLM_F_CREATE | NLM_F_REPLACE),
+        "add the neighbour " + address);
+}
+
+void Netlink::forget_neighbour(int interface, const std::string& address) {
+  const int result = rtnl_neigh_delete(socket_.get(), neighbour_at(interface, address).get(), 0);
+  check(result == -NLE_OBJ_NOTFOUND ? 0 : result, "forget the neighbour " + address);
+}
+
+// libnl knows only the older limit, in packets.
+void hold_for_neighbours(int interface, bool of_ipv6, uint32_t bytes) {
+  using raw_netlink::number;
+  const ndtmsg header{.ndtm_family = static_cast<uint8_t>(of_ipv6 ? AF_INET6 : AF_INET)};
+  const std::string body =
+      std::string{bytes_of(header)} + raw_netlink::text(NDTA_NAME, of_ipv6 ? "ndisc_cache" : "arp_cache") +
+      raw_netlink::nest(NDTA_PARMS, number(NDTPA_IFINDEX, interface) + number(NDTPA_QUEUE_LENBYTES, bytes));
+  raw_netlink::ask(NETLINK_ROUTE, raw_netlink::request(RTM_SETNEIGHTBL, NLM_F_ACK, body),
+                   "make room for packets that wait for a neighbour");
+}
+
+std::optional<InterfaceReport> report_on_interface(const FileDescriptor& socket, int interface) {
   const sockaddr_nl any_port{.nl_family = AF_NETLINK};
   FileDescriptor copy{fcntl(socket.get(), F_DUPFD_CLOEXEC, 0), "copy a netlink socket"};
   // libnl takes only a bound socket. This fails if an earlier call has bound it.
@@ -167,9 +233,7 @@ std::optional<uint64_t> frames_dropped_by(const FileDescriptor& socket, int inte
   const auto netlink = own(nl_socket_alloc(), nl_socket_free);
   check(nl_socket_set_fd(netlink.get(), NETLINK_ROUTE, copy.get()), "use a netlink socket");
   copy.release();
-  rtnl_link* found = nullptr;
-  if (rtnl_link_get_kernel(netlink.get(), interface, nullptr, &found) < 0) return std::nullopt;
-  return rtnl_link_get_stat(own(found, rtnl_link_put).get(), RTNL_LINK_TX_DROPPED);
+  return ask_for_report(netlink.get(), interface);
 }
 
 }  // namespace skein

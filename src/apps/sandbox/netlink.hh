@@ -19,6 +19,19 @@ struct KernelRoute {
   std::optional<uint32_t> table;
 };
 
+inline bool is_ipv6(const std::string& address) { return address.find(':') != std::string::npos; }
+
+struct InterfaceParts {
+  bool ipv4 = false, ipv6 = false;  // An address and its routes.
+  bool neighbours = false;          // Needed only if an application turns a station's ARP on.
+};
+
+struct InterfaceReport {
+  bool has_carrier = false;  // So it is up, and so is a veth's other end.
+  uint32_t mtu = 0, carrier_changes = 0;
+  uint64_t dropped_out = 0;  // Frames that it could not send.
+};
+
 // Configures the network namespace in which it was made. Every call throws std::runtime_error on failure.
 // What is there already is left as it is.
 class Netlink {
@@ -35,19 +48,29 @@ class Netlink {
   // And brings it up.
   void add_to_bridge(int interface, int bridge);
   void bring_up(int interface);
+  void set_hardware_address(int interface, const HardwareAddress& address);
+  void set_group(int interface, uint32_t group);
+  void set_queue_length(int interface, uint32_t frames);
+  // The machine's default queue may drop frames, or pace them, and no count of the interface's shows that.
+  void remove_queue(int interface);
+  // Nothing if it is no longer there.
+  std::optional<InterfaceReport> report_on(int interface);
   void add_address(int interface, const std::string& address);
   void add_route(int interface, const std::string& next_hop, const KernelRoute& spec);
-  // Makes `next_hop` the way to everywhere for packets from `source`, in a table for that rank.
-  void add_route_from(const std::string& source, int interface, const std::string& next_hop, uint32_t rank);
   // A permanent entry: no packet waits for it, and it takes no room in the table that all namespaces share.
   void add_neighbour(int interface, const std::string& address);
+  // The same, but ARP and neighbour discovery go on, and correct it.
+  void expect_neighbour(int interface, const std::string& address, const HardwareAddress& at);
+  void forget_neighbour(int interface, const std::string& address);
 
  private:
   std::unique_ptr<nl_sock, void (*)(nl_sock*)> socket_;
 };
 
-// How many frames an interface could not send, as a NETLINK_ROUTE socket in its namespace tells. Nothing if
-// it is no longer there.
-std::optional<uint64_t> frames_dropped_by(const FileDescriptor& socket, int interface);
+// The same as Netlink::report_on(), through a NETLINK_ROUTE socket of another namespace.
+std::optional<InterfaceReport> report_on_interface(const FileDescriptor& socket, int interface);
+
+// How much may wait for each neighbour's hardware address, on an interface of the calling thread's namespace.
+void hold_for_neighbours(int interface, bool of_ipv6, uint32_t bytes);
 
 }  // namespace skein

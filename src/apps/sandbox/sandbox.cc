@@ -6,11 +6,12 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include <charconv>
 #include <cstring>
-#include <sstream>
 
 #include "apps/sandbox/channel.hh"
 #include "apps/sandbox/congestion_control.hh"
+#include "apps/sandbox/interface_counts.hh"
 #include "apps/sandbox/mounts.hh"
 #include "apps/sandbox/netlink.hh"
 #include "apps/sandbox/stations.hh"
@@ -36,16 +37,6 @@ Channel::Message receive_step(Channel& channel) {
 
 FileDescriptor receive_file(Channel& channel) { return std::move(receive_step(channel).files.at(0)); }
 
-std::string read_from_start(const FileDescriptor& file) {
-  std::string text;
-  std::array<char, 16'384> buffer{};
-  ssize_t count = 0;
-  while ((count = pread(file.get(), buffer.data(), buffer.size(), static_cast<off_t>(text.size()))) > 0) {
-    text.append(buffer.data(), static_cast<size_t>(count));
-  }
-  return text;
-}
-
 }  // namespace
 
 SandboxProcess::SandboxProcess(std::shared_ptr<Channel> channel, std::shared_ptr<ProcessEnds> ends,
@@ -58,7 +49,8 @@ bool SandboxProcess::has_ended() const { return ends_->has_ended(number_); }
 
 ProcessEnd SandboxProcess::wait() const { return ends_->wait_for(number_); }
 
-Sandbox::Sandbox(const SandboxSpec& spec) : users_open_files_(raise_open_file_limit()) {
+Sandbox::Sandbox(const SandboxSpec& spec)
+    : users_open_files_(raise_open_file_limit()), has_lan_(spec.stations.size()) {
   SocketPair ends = make_socket_pair();
   channel_ = std::make_shared<Channel>(std::move(ends.kept));
   helper_ = spawn_helper(std::exchange(ends.given, {}));
@@ -82,11 +74,11 @@ void Sandbox::receive_sockets(const SandboxSpec& spec) {
     Channel::Message station = receive_step(*channel_);
     size_t taken = 0;
     const auto take = [&] { return std::move(station.files.at(taken++)); };
-    probes_.push_back({take(), station.body.at("interface").get<int>()});
+    const auto first_link = asked.rank == 0 ? static_cast<uint32_t>(probes_.size()) : asked.owner;
+    probes_.push_back({take(), station.body.at("interface").get<int>(), first_link});
     listeners_.push_back(asked.rank == 0 ? take() : FileDescriptor{});
     if (station.files.size() > taken) probes_.back().tap = take();
-    for (auto& listeners = devices_listeners_.emplace_back(); listeners.size() < asked.devices.size();)
-      listeners.push_back(receive_file(*channel_));
+    receive_devices(asked.devices.size());
     is_steered_ = is_steered_ || probes_.back().tap;
     const auto control = station.body.at("congestion_control").get<std::string>();
     congestion_controls_.insert(control);
@@ -102,9 +94,30 @@ void Sandbox::receive_sockets(const SandboxSpec& spec) {
   ends_ = std::make_shared<ProcessEnds>(std::move(ready.files.at(0)));
 }
 
+// Those of the last station.
+void Sandbox::receive_devices(size_t count) {
+  const auto station = static_cast<uint32_t>(devices_listeners_.size());
+  std::vector<FileDescriptor>& listeners = devices_listeners_.emplace_back();
+  if (count == 0) return;
+  has_lan_[station] = true;
+  LanLosses& lan = lans_[station] = LanLosses{receive_file(*channel_)};
+  while (listeners.size() < count) {
+    Channel::Message device = receive_step(*channel_);
+    lan.add_device(std::move(device.files.at(0)), device.body.at("interface").get<int>());
+    listeners.push_back(std::move(device.files.at(1)));
+  }
+}
+
+int Sandbox::admit_cable(uint32_t station) {
+  has_lan_[station] = true;
+  const std::lock_guard lock{asking_};
+  return lans_[station].counter_for_cables();
+}
+
 void Sandbox::end_helper() noexcept {
   sending_sockets_.clear();  // The helper must be the last to close them: see Removal.
   probes_.clear();
+  lans_.clear();
   channel_->hang_up();
   TEMP_FAILURE_RETRY(waitpid(helper_, nullptr, 0));
 }
@@ -136,34 +149,33 @@ uint32_t Sandbox::frames_taken(uint32_t station) const noexcept {
   return frames_tapped(probes_[station].tap);
 }
 
-std::vector<uint64_t> Sandbox::frames_sent() const { return hub_counts(2); }
+std::vector<uint64_t> Sandbox::frames_sent() const { return hub_counts(&InterfaceCounts::received); }
 
 // The hub also counts a frame with a VLAN tag that a ring has taken and no protocol then wants. The station
 // also counts what it drops for reasons of its own.
 std::vector<uint64_t> Sandbox::frames_refused() const {
-  std::vector<uint64_t> counts = hub_counts(4);
+  std::vector<uint64_t> counts = hub_counts(&InterfaceCounts::dropped_in);
   const std::lock_guard lock{asking_};
   for (size_t station = 0; station < counts.size(); ++station) {
     if (counts[station] == 0) continue;
     const Probe& probe = probes_[station];
-    counts[station] =
-        std::min(counts[station], frames_dropped_by(probe.socket, probe.interface).value_or(UINT64_MAX));
+    if (const std::optional<InterfaceReport> own = report_on_interface(probe.socket, probe.interface))
+      counts[station] = std::min(counts[station], own->dropped_out);
   }
+  const uint64_t version = lans_.empty() ? 0 : interfaces_version();
+  for (auto& [station, lan] : lans_) counts[station] += lan.count(version);
   return counts;
 }
 
-// The hub's /proc/net/dev has rows that read "NAME: BYTES PACKETS ERRORS DROPS ...", of what it received.
-std::vector<uint64_t> Sandbox::hub_counts(unsigned column) const {
+std::vector<uint64_t> Sandbox::hub_counts(uint64_t InterfaceCounts::*column) const {
   std::vector<uint64_t> counts(listeners_.size());
   const std::lock_guard lock{counting_};
-  std::istringstream rows{read_from_start(hub_counters_)};
-  for (std::string row; std::getline(rows, row);) {
-    if (!row.starts_with(kHubInterfacePrefix)) continue;
-    std::istringstream fields{row.substr(kHubInterfacePrefix.size())};
-    size_t station = 0;
-    char colon = 0;
-    if (!(fields >> station >> colon) || station >= counts.size()) continue;
-    for (unsigned read = 0; read < column; ++read) fields >> counts[station];
+  for (const InterfaceCounts& veth : read_interface_counts(hub_counters_)) {
+    if (!veth.name.starts_with(kHubInterfacePrefix)) continue;
+    const std::string_view number = std::string_view{veth.name}.substr(kHubInterfacePrefix.size());
+    size_t station = counts.size();
+    if (std::from_chars(number.begin(), number.end(), station).ptr == number.end() && station < counts.size())
+      counts[station] = veth.*column;
   }
   return counts;
 }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "apps/sandbox/interface_news.hh"
+#include "apps/sandbox/lan_losses.hh"
 #include "apps/sandbox/process_ends.hh"
 #include "apps/sandbox/spec.hh"
 #include "base/file_descriptor.hh"
@@ -24,6 +25,7 @@
 namespace skein {
 
 class Channel;
+struct InterfaceCounts;
 
 // A process inside the sandbox, with its process group. It may outlive the sandbox.
 class SandboxProcess {
@@ -75,7 +77,13 @@ class Sandbox {
   const FileDescriptor& layers() const { return layers_; }
   // For admit_outsider().
   std::span<const FileDescriptor> lent_layers() const { return lent_layers_; }
-  // The station's applications see the lines in /etc/hosts at once.
+  // The station of the same endpoint's first link.
+  uint32_t first_link_of(uint32_t station) const { return probes_[station].first_link; }
+  // Whether it has devices, or has had a cable.
+  bool has_lan(uint32_t station) const noexcept { return has_lan_[station]; }
+  // Call it for each cable to a station. Returns the eventfd that counts their losses.
+  int admit_cable(uint32_t station);
+  // For an endpoint's first link. Its applications see the lines in /etc/hosts at once.
   void append_to_hosts_file(uint32_t station, std::string_view lines) const noexcept;
   // Asks the kernel, which takes about a microsecond.
   InterfaceState interface_of(uint32_t station) const noexcept;
@@ -93,7 +101,8 @@ class Sandbox {
   bool has_notifier() const { return has_notifier_; }
   // How many frames each station has sent so far.
   std::vector<uint64_t> frames_sent() const;
-  // And how many more never reached the hub: the sender's core had a full backlog.
+  // And how many more never reached the hub, since the sender's core had a full backlog, or were lost on its
+  // LAN.
   std::vector<uint64_t> frames_refused() const;
   // A command that cannot start says why on `err`, and ends with 126 or 127. A `gate` becomes descriptor 3.
   SandboxProcess launch(const LaunchSpec& spec, int in, int out, int err, int gate = -1);
@@ -109,12 +118,14 @@ class Sandbox {
   struct Probe {
     FileDescriptor socket;
     int interface = 0;
+    uint32_t first_link = 0;
     FileDescriptor tap;
   };
 
   void receive_sockets(const SandboxSpec& spec);
+  void receive_devices(size_t count);
   void end_helper() noexcept;
-  std::vector<uint64_t> hub_counts(unsigned column) const;
+  std::vector<uint64_t> hub_counts(uint64_t InterfaceCounts::*column) const;
 
   // Applications get this limit back: some close every possible descriptor, or size a table by it.
   const uint64_t users_open_files_;
@@ -126,8 +137,10 @@ class Sandbox {
   std::vector<std::vector<FileDescriptor>> devices_listeners_;
   std::vector<Probe> probes_;
   mutable std::optional<InterfaceNews> interface_news_;
-  mutable std::mutex counting_;  // Two reads of the hub's counters at once could tear a row.
-  mutable std::mutex asking_;    // From a request on a probe until its answer.
+  mutable std::mutex counting_;                 // Two reads of the hub's counters at once could tear a row.
+  mutable std::mutex asking_;                   // From a request on a probe until its answer.
+  mutable std::map<uint32_t, LanLosses> lans_;  // By station. Under `asking_`.
+  std::vector<std::atomic<bool>> has_lan_;
   std::set<std::string> congestion_controls_;
   std::string stand_in_control_;
   FileDescriptor stations_folder_, layers_, hub_counters_;

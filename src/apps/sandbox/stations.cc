@@ -12,12 +12,14 @@
 
 #include "apps/sandbox/congestion_control.hh"
 #include "apps/sandbox/identity.hh"
+#include "apps/sandbox/interface_counts.hh"
 #include "apps/sandbox/lan.hh"
 #include "apps/sandbox/mounts.hh"
 #include "apps/sandbox/multipath.hh"
 #include "apps/sandbox/nat.hh"
 #include "apps/sandbox/segmentation.hh"
 #include "apps/sandbox/side_by_side.hh"
+#include "apps/sandbox/source_routes.hh"
 #include "apps/sandbox/steering.hh"
 #include "base/files.hh"
 
@@ -73,8 +75,12 @@ FileDescriptor listen_on_service_port() {
   return listener;
 }
 
+FileDescriptor open_probe() {
+  return {socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "open a socket"};
+}
+
 // Adds the next. The calling thread is in the router's network namespace before and after.
-FileDescriptor add_device(Station& router, int bridge) {
+StationSockets add_device(Station& router, int bridge) {
   constexpr uint32_t kMoreThanStations = 1 << 16;
   const auto earlier = static_cast<uint32_t>(router.on_lan.size());
   const LanPlace place{router.endpoint, LanPlace::kFirstDevice + earlier};
@@ -83,30 +89,33 @@ FileDescriptor add_device(Station& router, int bridge) {
   Station& device = router.on_lan.emplace_back(Station{{.host_name = router.devices[earlier],
                                                         .ipv4 = place.ipv4(),
                                                         .name_servers = router.name_servers,
-                                                        .owner = router.number},
+                                                        .owner = router.number,
+                                                        .endpoint = router.endpoint},
                                                        router.number + (earlier + 1) * kMoreThanStations,
                                                        own_network(),
                                                        own_ipc()});
   device.is_device = true;
+  device.place = place.number;
   set_station_options();
   choose_congestion_control(device.host_name, router.congestion_control);
-  in_router.add_lan_veth(fmt::format("lan.{}", place.number), bridge, device.interface_name.c_str(),
-                         device.network.get(), hardware_address_of(device));
+  in_router.add_lan_veth(place.port(), bridge, device.interface_name.c_str(), device.network.get(),
+                         place.hardware_address());
   device.interface = static_cast<int>(if_nametoindex(device.interface_name.c_str()));
   bring_up_interfaces(device);
   join_lan(device.interface, place);
-  FileDescriptor listener = listen_on_service_port();
+  StationSockets sockets{listen_on_service_port(), open_probe()};
   enter_network(router.network);
-  return listener;
+  expect_on_lan(bridge, place);
+  return sockets;
 }
 
-std::vector<FileDescriptor> make_devices(Station& router) {
-  std::vector<FileDescriptor> listeners;
-  if (router.devices.empty() && !router.has_nat) return listeners;
+std::vector<StationSockets> make_devices(Station& router) {
+  std::vector<StationSockets> sockets;
+  if (router.devices.empty() && !router.has_nat) return sockets;
   const int bridge = open_lan(router.endpoint);
   if (router.has_nat) translate_addresses_of(bridge);
-  while (listeners.size() < router.devices.size()) listeners.push_back(add_device(router, bridge));
-  return listeners;
+  while (sockets.size() < router.devices.size()) sockets.push_back(add_device(router, bridge));
+  return sockets;
 }
 
 // The calling thread is in `hub` before and after. `owner` is null for a station of rank 0.
@@ -125,15 +134,18 @@ std::pair<Station, StationSockets> make_station(const StationSpec& spec, uint32_
   in_hub.add_veth(fmt::format("{}{}", kHubInterfacePrefix, station.number),
                   kFirstHubInterface + static_cast<int>(station.number), spec.interface_name.c_str(),
                   station.network.get(), spec.mtu, hardware_address_of(spec));
+  if (station.is_steered) stop_steering_new_interfaces();
   station.interface = static_cast<int>(if_nametoindex(spec.interface_name.c_str()));
+  if (spec.has_siblings) add_source_rules(spec, (owner != nullptr ? *owner : station).endpoint);
+  if (spec.has_siblings && owner == nullptr) Netlink{}.set_group(station.interface, kLeadingGroup);
   turn_off_segmentation_offload(station.interface);
   bring_up_interfaces(station);
   configure_interface(station, {.ipv4 = true, .ipv6 = true});
   if (spec.expects_multipath) offer_to_multipath(spec);
-  StationSockets sockets{owner == nullptr ? listen_on_service_port() : FileDescriptor{},
-                         {socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "open a socket"}};
+  StationSockets sockets{owner == nullptr ? listen_on_service_port() : FileDescriptor{}, open_probe()};
   if (station.is_steered) sockets.tap = open_tap(station.interface);
-  sockets.devices_listeners = make_devices(station);
+  sockets.devices = make_devices(station);
+  if (!sockets.devices.empty()) sockets.counts = open_interface_counts();
   if (owner != nullptr ? owner->has_nat : station.has_nat) {
     for (const StationAlias& alias : station.aliases)
       translate_to_alias(static_cast<int>(if_nametoindex(kLanInterface)), station.interface, alias);
@@ -164,16 +176,17 @@ std::vector<Station> make_stations(const std::vector<StationSpec>& specs,
 }
 
 void configure_interface(const Station& station, InterfaceParts parts) {
+  if (station.is_device) return join_lan(station.interface, {station.endpoint, station.place}, parts);
+  const auto own_table = station.has_siblings ? std::optional{table_of_link(station.rank)} : std::nullopt;
   Netlink netlink;
   const auto add = [&](const std::string& address, const char* next_hop) {
     netlink.add_address(station.interface, address);
+    if (own_table) netlink.add_route(station.interface, next_hop, {.table = own_table});
     netlink.add_route(station.interface, next_hop, {.rank = station.rank});
-    if (station.has_siblings) netlink.add_route_from(address, station.interface, next_hop, station.rank);
-    const auto is_ipv6 = [](std::string_view text) { return text.find(':') != std::string_view::npos; };
     for (const StationAlias& alias : station.aliases) {
       if (is_ipv6(alias.address) != is_ipv6(address)) continue;
       netlink.add_address(kLoopbackInterface, alias.address);
-      netlink.add_route(station.interface, next_hop, {alias.peers, alias.address, station.rank});
+      netlink.add_route(station.interface, next_hop, {alias.peers, alias.address, station.rank, own_table});
     }
   };
   if (parts.ipv4) add(station.ipv4, kNextHop4);

@@ -19,6 +19,9 @@ struct Station : StationSpec {
   // `owner`.
   std::vector<Station> on_lan;
   bool is_device = false;
+  uint32_t place = 0;  // A device's number on its LAN.
+
+  uint32_t first_link() const { return rank == 0 ? number : owner; }
 };
 
 // What the host keeps of a station.
@@ -26,7 +29,8 @@ struct StationSockets {
   FileDescriptor listener;  // On kServicePort, if it owns its namespace.
   FileDescriptor probe;     // Of netlink, for asking about its interface.
   FileDescriptor tap;       // If it is steered.
-  std::vector<FileDescriptor> devices_listeners;
+  FileDescriptor counts;    // Of its namespace's interfaces, if it has devices.
+  std::vector<StationSockets> devices;
 };
 
 // The calling thread's network namespace becomes the hub, where every station's veth ends. It has no
@@ -35,11 +39,6 @@ struct StationSockets {
 // default.
 std::vector<Station> make_stations(const std::vector<StationSpec>& specs,
                                    const std::function<void(const Station&, const StationSockets&)>& made);
-
-struct InterfaceParts {
-  bool ipv4 = false, ipv6 = false;  // An address and a route.
-  bool neighbours = false;          // Needed only if an application turns ARP on.
-};
 
 // Adds those parts that are missing. Call it in the station's network namespace, with its interface up.
 void configure_interface(const Station& station, InterfaceParts parts);

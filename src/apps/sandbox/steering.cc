@@ -13,14 +13,21 @@
 #include "base/files.hh"
 
 namespace skein {
+namespace {
+
+constexpr const char* kDefaultSteering = "/proc/sys/net/core/rps_default_mask";
+
+}  // namespace
 
 bool steer_new_interfaces(unsigned core) try {
   if (!kernel_reports_veth_drops()) return false;
-  write_file("/proc/sys/net/core/rps_default_mask", mask_of(core));
+  write_file(kDefaultSteering, mask_of(core));
   return true;
 } catch (const std::system_error&) {
   return false;
 }
+
+void stop_steering_new_interfaces() { write_file(kDefaultSteering, "0"); }
 
 // Nobody reads it, so its least buffer is soon full. The kernel then counts a frame without copying it.
 FileDescriptor open_tap(int interface) {

@@ -11,6 +11,8 @@ namespace skein {
 // For interfaces made from now on in the calling thread's network namespace. False if the kernel does not
 // allow it, or would not report a full queue.
 bool steer_new_interfaces(unsigned core);
+// A LAN or a tunnel would otherwise share that core's one queue, and drop what does not fit.
+void stop_steering_new_interfaces();
 
 // A packet socket that only counts the frames which an interface takes in. It sees them on the steered core,
 // before any ingress queue of an application's.

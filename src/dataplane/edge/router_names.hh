@@ -8,14 +8,15 @@
 
 namespace skein {
 
-// Adds a router to a station's /etc/hosts when the station first hears from it. An application learns a
+// Adds a router to an endpoint's /etc/hosts when a link of it first hears from it. An application learns a
 // router's address only from its ICMP message, so the name is there in time. Any thread may call it.
 class RouterNames {
  public:
   void introduce(const Network& network, NodeId router, const Sandbox& sandbox, uint32_t station) {
     const std::lock_guard lock{mutex_};
-    if (known_.emplace(station, router).second)
-      sandbox.append_to_hosts_file(station, hosts_lines(network, router));
+    const uint32_t first_link = sandbox.first_link_of(station);
+    if (known_.emplace(first_link, router).second)
+      sandbox.append_to_hosts_file(first_link, hosts_lines(network, router));
   }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "apps/sandbox/lan.hh"
 #include "apps/sandbox/steering.hh"
 
 namespace skein {
@@ -131,7 +132,10 @@ bool Transmitter::release_to(size_t place, RunTime due_by) {
   Destination& destination = destinations_[place];
   std::deque<RealHandle>& ready = destination.queue.ready(due_by, SegmentRun::kMostSegments);
   SegmentRun run = first_run_of(ready, due_by - tick_.length());
-  const Detail refusal = refusal_by_interface(place, run.first().size(), due_by);
+  // Only this host knows whether anything has been attached.
+  const bool lacks_lan = is_for_lan(run.first()) && !setup_.sandbox.has_lan(share_.station_at(place));
+  const Detail refusal =
+      lacks_lan ? Detail::kNoRoute : refusal_by_interface(place, run.first().size(), due_by);
   const auto system_now = std::chrono::system_clock::now();  // First, so that any error is toward later.
   const RunTime now = setup_.clock.now();
   if (!setup_.fence.is_open(now)) return false;

@@ -148,6 +148,16 @@ IpVersion version_of(std::string_view packet) {
   return static_cast<IpVersion>(header_at<uint8_t>(packet) >> 4);
 }
 
+// A header cannot give the size of a joined packet of over 64 KiB.
+std::optional<size_t> size_without_padding(std::string_view start, size_t in_frame) {
+  if (start.size() < sizeof(iphdr)) return std::nullopt;
+  if (in_frame > UINT16_MAX) return in_frame;
+  const size_t size = version_of(start) == IpVersion::k4
+                          ? ntohs(header_at<uint16_t>(start, offsetof(iphdr, tot_len)))
+                          : sizeof(ip6_hdr) + ntohs(header_at<uint16_t>(start, offsetof(ip6_hdr, ip6_plen)));
+  return size >= sizeof(iphdr) && size <= in_frame ? std::optional{size} : std::nullopt;
+}
+
 std::optional<IpSummary> summarise(std::string_view packet) {
   if (packet.size() >= sizeof(iphdr) && version_of(packet) == IpVersion::k4) return summarise4(packet);
   if (packet.size() >= sizeof(ip6_hdr) && version_of(packet) == IpVersion::k6) return summarise6(packet);

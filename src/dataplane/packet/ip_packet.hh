@@ -42,6 +42,10 @@ Header header_at(std::string_view bytes, size_t at = 0) {
   return header;
 }
 
+// The size that its header gives, of a packet that starts the last `in_frame` bytes of a frame. Empty if that
+// cannot be its size.
+std::optional<size_t> size_without_padding(std::string_view start, size_t in_frame);
+
 // Empty if it is not an IP packet with a sound header. The other functions require that it is one.
 std::optional<IpSummary> summarise(std::string_view packet);
 

@@ -91,7 +91,7 @@ class Network {
   // Whether packets between two nodes take one hop over the ground, and pass no router.
   bool meet_on_ground(NodeId a, NodeId b) const {
     return is_wired(a) && is_wired(b) &&
-           (scenario_.fibre.between_servers || is_ground_link(a) || is_ground_link(b) ||
+           (a == b || scenario_.fibre.between_servers || is_ground_link(a) || is_ground_link(b) ||
             (pop_of(a) != nullptr && pop_of(a) == pop_of(b)));
   }
   // Nanos::max() if there is none.

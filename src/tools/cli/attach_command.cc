@@ -12,6 +12,7 @@
 #include "apps/sandbox/lan.hh"
 #include "base/process.hh"
 #include "base/text.hh"
+#include "dataplane/io/wire_plug.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/running.hh"
 #include "tools/client/exec.hh"
@@ -83,11 +84,11 @@ class AttachCommand final : public Command {
                             {"/proc/self/exe", kLanEndArgument});
   }
 
-  Plug plug_in() const try {
+  std::unique_ptr<Plug> plug_in() const try {
     if (!network_.empty()) enter_named_network(network_);
-    if (interface_.empty()) return plug_into_tap(tap_.empty() ? "skein%d" : tap_);
+    if (interface_.empty()) return std::make_unique<TapPlug>(tap_.empty() ? "skein%d" : tap_);
     require_spare(interface_);
-    return plug_into_interface(interface_);
+    return std::make_unique<WirePlug>(interface_);
   } catch (const std::system_error& error) {
     std::string_view remedy;
     if (error.code() == std::errc::operation_not_permitted)
@@ -97,19 +98,28 @@ class AttachCommand final : public Command {
     throw InputError(fmt::format("cannot {}{}", error.what(), remedy));
   }
 
+  // A tap that is made again has the hardware address that the LAN's members remember.
+  void take_place(const Plug& plug, LanPlace place) const {
+    if (const auto* const tap = dynamic_cast<const TapPlug*>(&plug); tap != nullptr && tap->is_own())
+      Netlink{}.set_hardware_address(plug.interface(), place.hardware_address());
+    if (network_.empty()) return;
+    Netlink{}.bring_up(plug.interface());
+    join_lan(plug.interface(), place);
+  }
+
   ExitStatus hold_outer_end(int stream) const {
     for (const int number : {SIGINT, SIGTERM, SIGHUP})
       std::signal(number, SIG_IGN);  // It ends with the stream.
-    const Plug plug = plug_in();
+    const std::unique_ptr<Plug> plug = plug_in();
     LanPlace place;
     if (write(stream, "", 1) != 1 || recv(stream, &place, sizeof place, MSG_WAITALL) != sizeof place)
       return ExitStatus::kOk;  // The parent says what went wrong.
-    if (!network_.empty()) join_lan(static_cast<int>(if_nametoindex(plug.interface.c_str())), place);
-    fmt::print("{} is on the LAN of {}: {} {}/24 and {}/120, with the routers {} and {}\n", plug.interface,
+    take_place(*plug, place);
+    fmt::print("{} is on the LAN of {}: {} {}/24 and {}/120, with the routers {} and {}\n", plug->name(),
                endpoint_, network_.empty() ? "use" : "it has", place.ipv4(), place.ipv6(),
                LanPlace{place.endpoint}.ipv4(), LanPlace{place.endpoint}.ipv6());
     std::fflush(stdout);
-    carry_frames(plug, stream, stream);
+    carry_frames(*plug, stream);
   }
 
   RunningRun running_;

@@ -6,6 +6,8 @@ tcp TO          has a megabyte echoed
 mptcp TO N      connects, and sends until it has had N subflows. With a file, it then sends until that exists,
                 and a megabyte more
 punch TO PORT   sends from that port to the same one at TO, and prints whom it hears
+large TO        sends 1,400 bytes from a socket with no address, until that is answered
+burst TO N SIZE sends N datagrams of that size to port 9, at once
 """
 
 import contextlib
@@ -37,6 +39,8 @@ def serve(kind="tcp"):
     threading.Thread(target=accept, args=[IPPROTO_MPTCP if kind == "mptcp" else 0], daemon=True).start()
     server = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)
     server.bind(("::", PORT))
+    discard = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)
+    discard.bind(("::", 9))
     while True:
         _, sender = server.recvfrom(100)
         server.sendto(sender[0].removeprefix("::ffff:").encode(), sender)
@@ -46,14 +50,26 @@ def family_of(address):
     return socket.AF_INET6 if ":" in address else socket.AF_INET
 
 
-def ask(to, source=""):
+def ask(to, source="", size=1):
     client = socket.socket(family_of(to), socket.SOCK_DGRAM)
     client.bind((source, 0))
     client.settimeout(0.2)
     while True:
         with contextlib.suppress(TimeoutError):
-            client.sendto(b"?", (to, PORT))
+            client.sendto(b"?" * size, (to, PORT))
             return print(client.recv(100).decode())
+
+
+def large(to):
+    ask(to, size=1400)
+
+
+def burst(to, count, size):
+    udp_segment, at_once = 103, 40
+    own = socket.socket(family_of(to), socket.SOCK_DGRAM)
+    own.setsockopt(socket.SOL_UDP, udp_segment, int(size))
+    for _ in range(int(count) // at_once):
+        own.sendto(bytes(at_once * int(size)), (to, 9))
 
 
 def connect(to, protocol):
@@ -98,4 +114,6 @@ def punch(to, port):
 
 if __name__ == "__main__":
     with contextlib.suppress(KeyboardInterrupt):
-        {"serve": serve, "ask": ask, "tcp": tcp, "mptcp": mptcp, "punch": punch}[sys.argv[1]](*sys.argv[2:])
+        {each.__name__: each for each in (serve, ask, large, burst, tcp, mptcp, punch)}[sys.argv[1]](
+            *sys.argv[2:]
+        )

@@ -1,0 +1,13 @@
+# A flood on a LAN made another device's packets vanish
+
+**Found by** a model, in an independent check of 0.5.0.
+
+**How it showed.** On a host that steered its endpoints, up to 76% of a device's packets for a server had no row while two other devices flooded each other.
+
+**Cause.** The namespace's `rps_default_mask` stayed set after the link's veth was made. The bridge and its ports inherited it, so all of the LAN's traffic shared one core's backlog. Only the hub's veths had their drops counted.
+
+**Fix.** The mask is cleared once the link has it, which also keeps it from programs' own tunnels. A device's veth can still meet a full backlog, so the audit now counts its drops in both directions. It leaves out those around a down, or under a changed MTU, which are the program's doing.
+
+**Cost.** A host has one more socket for each device, and reads one more file in each audit for each endpoint with devices.
+
+**Test.** `test_a_lan_does_not_share_the_queue_of_the_core_that_its_endpoint_is_steered_to` in `tests/system/test_devices.py`.

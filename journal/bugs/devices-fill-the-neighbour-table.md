@@ -1,0 +1,11 @@
+# Devices could fill the machine's table of neighbours
+
+**Found by** a model, as a lead in an independent check of 0.5.0.
+
+**How it showed.** Only by reading: each device took two entries for each IP version, of 1,024 that all namespaces share by default. Past that, the kernel drops packets.
+
+**Cause.** A device and its router found each other by ARP.
+
+**Fix.** Each is told the other's hardware address, in an entry that is marked as externally learned. The kernel does not count those, and ARP still corrects them. Devices that talk to each other still take entries.
+
+**Test.** `test_devices_take_no_room_in_the_machines_table_of_neighbours` in `tests/system/test_devices.py`.

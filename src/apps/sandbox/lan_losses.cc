@@ -1,0 +1,45 @@
+#include "apps/sandbox/lan_losses.hh"
+
+#include <linux/if_ether.h>
+#include <sys/eventfd.h>
+
+#include "apps/sandbox/interface_counts.hh"
+#include "apps/sandbox/lan.hh"
+
+namespace skein {
+
+void LanLosses::add_device(FileDescriptor probe, int interface) {
+  const LanPlace place{.number = LanPlace::kFirstDevice + static_cast<uint32_t>(devices_.size())};
+  const uint32_t changes = report_on_interface(probe, interface).value_or(InterfaceReport{}).carrier_changes;
+  devices_[place.port()] = {.probe = std::move(probe), .interface = interface, .carrier_changes = changes};
+}
+
+int LanLosses::counter_for_cables() {
+  if (!cables_) cables_ = {eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "count a cable's losses"};
+  return cables_.get();
+}
+
+// A port also counts what it receives for no protocol, which the device does not. Both ends count what is
+// lost because a program has taken one down or changed its MTU, and that is the program's own doing.
+uint64_t LanLosses::count(uint64_t interfaces_version) {
+  if (eventfd_t more = 0; cables_ && eventfd_read(cables_.get(), &more) == 0) count_ += more;
+  if (!counts_) return count_;
+  const bool has_news = std::exchange(version_, interfaces_version) != interfaces_version;
+  for (const InterfaceCounts& port : read_interface_counts(counts_)) {
+    const auto found = devices_.find(port.name);
+    if (found == devices_.end()) continue;
+    Device& device = found->second;
+    const uint64_t ports_drops = port.dropped_in + port.dropped_out;
+    if (std::exchange(device.ports_drops, ports_drops) == ports_drops && !has_news) continue;
+    const std::optional<InterfaceReport> far = report_on_interface(device.probe, device.interface);
+    if (!far) continue;
+    const uint64_t drops = std::min(port.dropped_in, far->dropped_out) + port.dropped_out;
+    if (far->has_carrier && far->carrier_changes == device.carrier_changes && far->mtu == ETH_DATA_LEN)
+      count_ += drops - device.veths_drops;
+    device.veths_drops = drops;
+    device.carrier_changes = far->carrier_changes;
+  }
+  return count_;
+}
+
+}  // namespace skein

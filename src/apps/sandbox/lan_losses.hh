@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "base/file_descriptor.hh"
+
+namespace skein {
+
+// The host's count of the frames that one endpoint's LAN had no room for, in either direction. A device's
+// veth drops a frame when its sender's core has a full backlog, and a cable when its plug is full. For one
+// thread at a time.
+class LanLosses {
+ public:
+  // The endpoint's, from open_interface_counts(), if it has devices.
+  explicit LanLosses(FileDescriptor counts = {}) : counts_(std::move(counts)) {}
+
+  // The next, by a netlink socket in its namespace and the number of its interface there.
+  void add_device(FileDescriptor probe, int interface);
+  // The eventfd that cables add their losses to.
+  int counter_for_cables();
+
+  // So far. `interfaces_version` is that of InterfaceNews.
+  uint64_t count(uint64_t interfaces_version);
+
+ private:
+  struct Device {
+    FileDescriptor probe;
+    int interface = 0;
+    // As of the last look.
+    uint64_t ports_drops = 0, veths_drops = 0;
+    uint32_t carrier_changes = 0;
+  };
+
+  FileDescriptor counts_, cables_;
+  std::map<std::string, Device> devices_;  // By their ports.
+  uint64_t count_ = 0, version_ = 0;
+};
+
+}  // namespace skein

@@ -1,0 +1,87 @@
+#include "apps/sandbox/plug.hh"
+
+#include <fcntl.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+
+#include <array>
+#include <climits>
+
+#include "apps/sandbox/interface_counts.hh"
+#include "apps/sandbox/netlink.hh"
+
+namespace skein {
+namespace {
+
+constexpr size_t kLongestTapFrame = 1 << 17;
+
+void make_room_for_bursts(int tap) try {
+  Netlink{}.set_queue_length(tap, Plug::kMostWaiting);
+} catch (const std::runtime_error&) {
+  return;  // A tap's owner may lack the right. More of a burst is then counted as lost.
+}
+
+}  // namespace
+
+std::string Plug::name() const {
+  std::array<char, IFNAMSIZ> name{};
+  if (if_indextoname(static_cast<unsigned>(interface_), name.data()) == nullptr)
+    throw_system_error("find an interface");
+  return name.data();
+}
+
+bool Plug::is_running() const {
+  const FileDescriptor any_socket{socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"};
+  ifreq request{};
+  name().copy(request.ifr_name, IFNAMSIZ - 1);
+  return ioctl(any_socket.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0;
+}
+
+TapPlug::TapPlug(const std::string& tap)
+    : Plug({open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "open /dev/net/tun"}),
+      counts_(open_interface_counts()),
+      frame_(kLongestTapFrame, '\0') {
+  const std::string attempt = "open the tap " + tap;
+  ifreq request{.ifr_ifru{.ifru_flags = IFF_TAP | IFF_NO_PI}};
+  tap.copy(request.ifr_name, IFNAMSIZ - 1);
+  check_call(ioctl(file(), TUNSETIFF, &request), attempt);
+  check_call(ioctl(file(), TUNGETIFF, &request), attempt);
+  is_own_ = (request.ifr_flags & IFF_PERSIST) == 0;
+  interface_ = static_cast<int>(if_nametoindex(request.ifr_name));
+
+  // A tap keeps these from its last user.
+  const int no_limit = INT_MAX;
+  const std::array<uint16_t, 2> no_filter{};  // A tun_filter's flags, and its count of addresses.
+  check_call(ioctl(file(), TUNSETOFFLOAD, 0UL), attempt);
+  check_call(ioctl(file(), TUNSETSNDBUF, &no_limit), attempt);
+  check_call(ioctl(file(), TUNSETTXFILTER, no_filter.data()), attempt);
+
+  make_room_for_bursts(interface_);
+  if (is_own_) Netlink{}.remove_queue(interface_);
+  counted_ = dropped();
+}
+
+bool TapPlug::take(const Sink& sink) {
+  const ssize_t bytes = read(file(), frame_.data(), frame_.size());
+  if (bytes < 0 && errno == EAGAIN) return false;
+  sink({frame_.data(), static_cast<size_t>(check_call(bytes, "read a tap"))});
+  return true;
+}
+
+uint64_t TapPlug::count_losses() {
+  const uint64_t before = std::exchange(counted_, dropped());
+  return counted_ - before;
+}
+
+uint64_t TapPlug::dropped() const {
+  const std::string own = name();
+  for (const InterfaceCounts& counts : read_interface_counts(counts_)) {
+    if (counts.name == own) return counts.dropped_out;
+  }
+  return counted_;  // It has just been renamed.
+}
+
+bool TapPlug::put(std::string_view frame) { return write(file(), frame.data(), frame.size()) >= 0; }
+
+}  // namespace skein

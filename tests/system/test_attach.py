@@ -1,0 +1,217 @@
+"""`skein attach`. The run and all that is attached to it are in namespaces of the test's own."""
+
+import os
+import shlex
+import signal
+
+import pytest
+from support.program import BAD_INPUT, DEGRADED
+from support.waiting import wait_until
+from test_devices import ASK, PROBE, SERVE, finish, on, start
+
+pytestmark = pytest.mark.skipif(not os.access("/dev/net/tun", os.W_OK), reason="needs /dev/net/tun")
+
+TCP, BURST = (f"{' '.join(PROBE)} {verb}" for verb in ("tcp", "burst"))
+
+
+def configure(interface, place=100):
+    return (
+        f"ip link set {interface} up; ip address add 10.16.0.{place}/24 dev {interface};"
+        "ip route add default via 10.16.0.1"
+    )
+
+
+def python(program):
+    return shlex.join(["python3", "-Sc", program])
+
+
+class Namespace:
+    def __init__(self, skein, unshare):
+        self.skein = skein
+        self.holder = skein.spawn([*unshare, "sh", "-c", "ip link set lo up; echo; exec sleep 600"], "holder")
+        wait_until(lambda: self.holder.stdout, "a namespace")
+        self.pid = self.holder.process.pid
+        self.prefix = ["nsenter", "-t", self.pid, "-U", "-n", "--preserve-credentials"]
+
+    def __call__(self, script):
+        return self.skein.spawn([*self.prefix, "sh", "-ec", script], "shell").wait(0).stdout.strip()
+
+
+class Lab:
+    def __init__(self, skein):
+        self.skein, self.cables = skein, []
+        self.machine = Namespace(skein, ["unshare", "-Urn"])
+        self.namespaces = [self.machine]
+        skein.prefix = self.machine.prefix
+        self.run = start(skein, {"a": {"queue": "1 s"}, "b": {}}, [{"on": "v", "command": SERVE}])
+
+    def container(self):
+        self.namespaces.append(Namespace(self.skein, [*self.machine.prefix, "unshare", "-n"]))
+        return self.namespaces[-1]
+
+    def attach(self, *options, to="a"):
+        cable = self.skein.start("attach", to, *options)
+        wait_until(lambda: cable.stdout or cable.status is not None, "the cable")
+        assert cable.status is None, str(cable)
+        self.cables.append(cable)
+        return cable
+
+    def wired(self, place=100):
+        """A veth leaves checksums out and sends segments joined, as a card may receive them."""
+        phone = self.container()
+        self.machine(f"ip link add spare up type veth peer wire netns {phone.pid}")
+        assert f"use 10.16.0.{place}/24" in self.attach("--interface", "spare").stdout
+        phone(configure("wire", place))
+        assert phone(f"{ASK} 10.0.0.2") == f"10.16.0.{place}"
+        return phone
+
+    def rows(self):
+        result = finish(self.skein, self.run)
+        for cable in self.cables:
+            cable.wait(0)
+        return [row for row in result.packets if row["from"] == "a"]
+
+
+def detach(cable):
+    cable.signal(signal.SIGINT)
+    cable.wait(0)
+
+
+@pytest.fixture
+def lab(skein):
+    lab = Lab(skein)
+    yield lab
+    for each in lab.namespaces:
+        each.holder.signal(signal.SIGKILL)
+        each.holder.wait()
+
+
+def test_attach_joins_a_namespace_a_tap_and_an_interface(skein, lab):
+    container = lab.container()
+    first = lab.attach("--netns", container.pid)
+    assert container(f"{ASK} 10.0.0.2; {ASK} fd00::2").split() == ["10.16.0.100", "fd00::10:64"]
+    lab.wired(101)(f"{TCP} 10.0.0.2")
+
+    detach(first)
+    assert "skein0" not in container("ip link")
+    lab.attach("--tap", "tap7")
+    assert lab.machine(f"{configure('tap7')}; {ASK} 10.0.0.2") == "10.16.0.100"
+
+    for options, cause in [
+        (("--interface", "tap7"), "name a spare interface"),
+        (("--interface", "none"), "there is no interface"),
+        (("--tap", "tap7"), "--interface"),
+        (("--netns", skein.folder / "none"), "cannot enter"),
+        ((), "say what to attach"),
+    ]:
+        assert cause in skein("attach", "a", *options, expect=BAD_INPUT).stderr
+    assert "no endpoint" in skein("attach", "z", "--tap", "tap8", expect=BAD_INPUT).stderr
+    assert sum(row["bytes"] for row in lab.rows()) > 1_000_000
+
+
+def while_paused(cable, action):
+    """The command's child has the cable's outer end."""
+    pid = cable.process.pid
+    with open(f"/proc/{pid}/task/{pid}/children") as children:
+        child = int(children.read())
+    os.kill(child, signal.SIGSTOP)
+    try:
+        action()
+    finally:
+        os.kill(child, signal.SIGCONT)
+
+
+def test_a_burst_that_the_link_can_carry_is_not_dropped(lab):
+    container = lab.container()
+    cable = lab.attach("--netns", container.pid)
+    while_paused(cable, lambda: container(f"{BURST} 10.0.0.2 8000 100"))
+    container(f"{ASK} 10.0.0.2")
+    assert [row["fate"] for row in lab.rows() if row["dst_port"] == 9] == ["delivered"] * 8000
+
+
+def test_what_the_cable_has_no_room_for_has_rows(skein, lab):
+    container = lab.container()
+    container("echo 1 >/proc/sys/net/ipv6/conf/default/disable_ipv6")
+    cable = lab.attach("--netns", container.pid)
+    container(f"{ASK} 10.0.0.2")
+    while_paused(cable, lambda: container(f"{BURST} 10.0.0.2 40000 20"))
+    wait_until(lambda: int(container("awk '/skein0/ { print $11 }' /proc/net/dev")) > 32_767, "the backlog")
+    container(f"{ASK} 10.0.0.2")
+    skein("stop", expect=None)
+    rows = [row for row in lab.run.result(DEGRADED).packets if row["from"] == "a" and row["dst_port"] != 9000]
+    assert len(rows) == pytest.approx(40_005, abs=5), "a few of the container's own frames may be lost too"
+    assert {row["detail"] for row in rows if row["fate"] != "delivered"} == {"emulator"}
+
+
+@pytest.mark.parametrize("checksums", ["udpcsum", "noudpcsum"])
+def test_large_sends_inside_a_tunnel_are_cut_as_a_card_would(skein, lab, checksums):
+    def tunnel(remote, over, number):
+        return (
+            f"ip link add vx up type vxlan id 5 remote {remote} dstport 4789 dev {over} {checksums};"
+            f"ip address add 192.168.5.{number}/24 dev vx; ip address add fd05::{number}/64 dev vx nodad"
+        )
+
+    def segments(name):
+        return (
+            f"awk '/^Tcp:/ {{ if (at) print $at; for (i = 1; i <= NF; i++) if ($i == \"{name}\") at = i }}'"
+        )
+
+    phone = lab.wired()
+    on(skein, "v", "sh", "-ec", tunnel("10.16.0.100", "eth0", 2))
+    phone(f"{tunnel('10.0.0.2', 'wire', 1)}; {TCP} 192.168.5.2; {TCP} fd05::2")
+    sent = int(phone(f"{segments('OutSegs')} /proc/net/snmp"))
+    phone(f"{ASK} 10.0.0.2")
+    assert on(skein, "v", "sh", "-c", f"{segments('InErrs')} /proc/net/snmp") == "0"
+    assert sum(row["dst_port"] == 4789 for row in lab.rows()) >= sent
+    assert int(phone(f"{segments('RetransSegs')} /proc/net/snmp")) < sent / 10
+
+
+def test_a_frame_keeps_its_vlan_tag(lab):
+    frames = """
+import socket
+own = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+own.bind(("wire", 0))
+for port, tag in ("0007", ""), ("0008", "81000007"), ("0008", "88a80007"):
+    udp = "6000000000081140" + "fd00" + "0" * 20 + "00100064" + "fd" + "0" * 29 + "2" + port * 2 + "00080000"
+    own.send(bytes.fromhex("02000a100001" + own.getsockname()[4].hex() + tag + "86dd" + udp))
+"""
+    lab.wired()(f"{python(frames)}; {ASK} 10.0.0.2")
+    assert [row["dst_port"] for row in lab.rows() if row["dst_port"] in (7, 8)] == [7]
+
+
+def test_an_interface_may_go_down_and_up_but_not_away(lab):
+    phone = lab.wired()
+    lab.machine("ip link set spare down; ip link set spare up")
+    assert phone(f"{ASK} 10.0.0.2") == "10.16.0.100"
+    lab.machine("ip link delete spare")
+    assert "lost spare" in lab.cables.pop().wait(1).stderr
+    lab.rows()
+
+
+def test_a_tap_works_whatever_its_last_user_set(lab):
+    as_a_virtual_machine = """
+import fcntl, os, struct
+tap = os.open("/dev/net/tun", os.O_RDWR)
+fcntl.ioctl(tap, 0x400454CA, struct.pack("16sH22x", b"used", 0x5002))  # TUNSETIFF, with a virtio header
+fcntl.ioctl(tap, 0x400454D8, struct.pack("i", 12))  # TUNSETVNETHDRSZ
+fcntl.ioctl(tap, 0x400454D0, 7)  # TUNSETOFFLOAD: checksums and TCP's segments
+"""
+    lab.machine(f"ip tuntap add used mode tap; {python(as_a_virtual_machine)}")
+    lab.attach("--tap", "used")
+    lab.machine(f"{configure('used')}; {TCP} 10.0.0.2")
+    assert sum(row["bytes"] for row in lab.rows()) > 1_000_000
+
+
+def test_a_container_may_come_again_and_move_to_another_endpoint(skein, lab):
+    container = lab.container()
+    addresses = set()
+    for is_last in False, True:
+        first = lab.attach("--netns", container.pid)
+        addresses.add(container("ip -brief link show skein0").split()[2])
+        on(skein, "v", "sh", "-ec", "ping -c 1 -W 60 10.16.0.100; ping -c 1 -W 60 fd00::10:64")
+        if is_last:
+            lab.attach("--netns", container.pid, to="b")
+        detach(first)
+    assert len(addresses) == 1
+    assert container(f"{ASK} 10.0.0.2; {ASK} fd00::2").split() == ["10.16.2.100", "fd00::10:264"]
+    lab.rows()
