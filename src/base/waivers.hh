@@ -32,6 +32,7 @@ enum class Flaw : uint8_t {
   kOutOfStep,
   kNotMilliseconds,
   kLongHole,
+  kLongHoleWithoutDates,
   kImpossibleSpeed,
   kStrayFix,
   kLooksLikeFeet,
@@ -45,6 +46,7 @@ enum class Flaw : uint8_t {
   kRoutesOfAnotherTime,
   kTimeForSatellite,
   kBlackForNoData,
+  kRoundedRow,
 };
 
 // The rules that give a scenario another meaning than it would have without them.

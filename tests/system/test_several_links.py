@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from support import link_probe
 from support.offline import MS, Packet, event, send, stream, world
-from support.program import DEGRADED, FINISHED
+from support.program import BAD_INPUT, DEGRADED, FINISHED
 from support.waiting import wait_until
 
 PROBE = ("python3", "-S", link_probe.__file__)
@@ -96,6 +96,15 @@ def test_a_ground_link_follows_its_trace(skein):
     settings = world({"links": [{"name": "lte", "ground": True, "trace": "lte.csv"}]})
     result = send(skein, settings, [Packet(at * MS, "a", "v") for at in (100, 600, 1100)])
     assert delays(result) == [31 * MS, 55 * MS, None]
+
+
+def test_a_ground_links_own_delay_is_no_floor_to_its_trace(skein):
+    (skein.folder / "dsl.csv").write_text("time_s,rate_mbps,delay_ms\n0,10,1.5\n")
+    link = {"name": "dsl", "ground": True, "trace": "dsl.csv"}
+    result = send(skein, world({"links": [link]}), [Packet(MS, "a", "v"), Packet(MS, "v", "a")], hosts=2)
+    assert delays(result) == [2_500_000] * 2
+    both = skein.write(world({"links": [link | {"delay": "40 ms"}]}))
+    assert "the trace gives the delay" in skein("check", both, expect=BAD_INPUT).stderr
 
 
 def test_ground_links_reach_dishes_and_each_other_alike_on_any_hosts(skein):

@@ -7,7 +7,9 @@
 #include <map>
 #include <optional>
 
+#include "base/errors.hh"
 #include "model/scenario/reading.hh"
+#include "model/scenario/row_spans.hh"
 
 namespace skein {
 namespace {
@@ -53,7 +55,7 @@ class EpochTrial {
  public:
   // What that epoch would change, and where it was written.
   struct Misfit {
-    const Section* section = nullptr;
+    const Section* section = nullptr;  // Null for a table's row. `problem` then starts with its place.
     std::string_view key;
     std::string problem;
   };
@@ -115,6 +117,26 @@ class EpochTrial {
                               in_ms(written), is_a_over ? "end" : "start", a.where, in_ms(gap))};
   }
 
+  // Both ends of a row's span go up to an epoch.
+  bool keeps_span(RunTime from, RunTime until) const {
+    if (is_after_run(up_to_epoch(std::min(from, kLatestTime), kEpochChoices.back()))) return true;
+    const RunTime start = up_to_epoch(from, epoch_);
+    return !is_after_run(start) &&
+           (is_after_run(until) || is_near(up_to_epoch(until, epoch_) - start, until - from));
+  }
+
+  Verdict of_rows(const RowSpans& spans) const {
+    for (const auto& [ends, name] : spans) {
+      const auto [from, until] = ends;
+      if (keeps_span(from, until)) continue;
+      const RunTime start = up_to_epoch(from, epoch_);
+      if (is_after_run(start)) return Misfit{.problem = name + " would start only once the run is over"};
+      return Misfit{.problem = fmt::format("{} is for {}, but would last {}", name, in_ms(until - from),
+                                           in_ms(up_to_epoch(until, epoch_) - start))};
+    }
+    return {};
+  }
+
  private:
   bool is_after_run(RunTime time) const { return time >= RunTime{scenario_.duration}; }
 
@@ -157,8 +179,24 @@ std::optional<Nanos> longest_epoch_that_fits(const Judge& misfit_at) {
 }
 
 [[noreturn]] void refuse_misfit(const EpochTrial::Misfit& misfit, Nanos epoch, std::string_view remedy) {
-  misfit.section->refuse(misfit.key,
-                         fmt::format("{}, as time.epoch is {}; {}", misfit.problem, in_ms(epoch), remedy));
+  const std::string problem =
+      fmt::format("{}, as time.epoch is {}; {}", misfit.problem, in_ms(epoch), remedy);
+  if (misfit.section == nullptr) throw InputError(problem);
+  misfit.section->refuse(misfit.key, problem);
+}
+
+// Those that some epoch would change. If that flaw is waived, it warns and gives none.
+RowSpans rows_to_keep(Reading& reading) {
+  const Scenario& scenario = reading.scenario;
+  const EpochTrial present{scenario, scenario.time.epoch};
+  RowSpans spans = spans_of_rows(scenario, [&](RunTime from, RunTime until) {
+    const auto keeps = [&](Nanos epoch) { return EpochTrial{scenario, epoch}.keeps_span(from, until); };
+    return !present.keeps_span(from, until) || !std::ranges::all_of(kEpochChoices, keeps);
+  });
+  if (!scenario.waivers.flaws.contains(Flaw::kRoundedRow)) return spans;
+  if (const EpochTrial::Verdict misfit = present.of_rows(spans))
+    reading.warn(fmt::format("{}, as time.epoch is {}", misfit->problem, in_ms(scenario.time.epoch)));
+  return {};
 }
 
 constexpr std::string_view kNoEpochFits = "no epoch is shorter than 1 ms, so make it a whole number of those";
@@ -209,6 +247,7 @@ void hold_times(Reading& reading, std::span<const WrittenEvent> events) {
   Scenario& scenario = reading.scenario;
   Nanos& epoch = scenario.time.epoch;
   const std::vector<EventPair> pairs = successions(events);
+  const RowSpans rows = rows_to_keep(reading);
   const auto misfit_at = [&](Nanos length) -> EpochTrial::Verdict {
     const EpochTrial trial{scenario, length};
     EpochTrial::Verdict misfit = trial.of_slot(*reading.handover);
@@ -218,7 +257,7 @@ void hold_times(Reading& reading, std::span<const WrittenEvent> events) {
     }
     for (auto pair = pairs.begin(); pair != pairs.end() && !misfit; ++pair)
       misfit = trial.of_pair(*pair->first, *pair->second);
-    return misfit;
+    return misfit ? misfit : trial.of_rows(rows);
   };
   const EpochTrial::Verdict misfit = misfit_at(epoch);
 

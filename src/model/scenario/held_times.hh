@@ -6,7 +6,8 @@
 #include "model/scenario/section.hh"
 
 // Time is as written or is refused. An event starts with an epoch. An endpoint's outage then
-// lasts as long as was written. Other events, and slots, last whole epochs, which may change a length by 5%.
+// lasts as long as was written. Other events, slots and the rows of tables last whole epochs, which may
+// change a length by 5%.
 namespace skein {
 
 struct Reading;

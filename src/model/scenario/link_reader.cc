@@ -100,9 +100,15 @@ Endpoint LinkReader::read_link(Section& link) {
     return endpoint;
   }
   link.forbid(keys_only_of_dish(), "only a dish has this; a ground link has rate, delay and jitter");
-  endpoint.ground_delay = link.time("delay", kDelays, "2 ms");
   read_place_and_link(reading_, section_, link, read_both_ways(link), start_, endpoint);
-  if (!endpoint.up_trace.delay_ns.empty()) link.forbid({"jitter"}, "the trace gives the delay; remove this");
+  if (endpoint.up_trace.delay_ns.empty()) {
+    endpoint.ground_delay = link.time("delay", kDelays, "2 ms");
+    return endpoint;
+  }
+  constexpr std::string_view kTraced = "the trace gives the delay; remove this";
+  link.forbid({"jitter"}, kTraced);
+  if (link.has("delay") && link.time("delay", kDelays) > Nanos{0})
+    reading_.reject(Flaw::kIdleSetting, link, "delay", kTraced);
   return endpoint;
 }
 

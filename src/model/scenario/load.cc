@@ -79,8 +79,9 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
   reading.scenario.waivers = waivers_of(reading.scenario.format);
   migrate_defaults(table, reading.scenario.format);
   read_run(top, reading.scenario, file);
-  for (const auto step : {read_sky, read_links, read_ground, migrate_endpoints, read_cells, read_apps,
-                          read_traffic, size_least_queues, read_events, read_changes, read_routing})
+  for (const auto step :
+       {read_sky, read_links, read_ground, migrate_endpoints, read_cells, read_apps, read_traffic,
+        size_least_queues, read_events, read_route_tables, read_changes, read_routing})
     step(reading);
   read_record(top.table("record", {"hops", "buckets", "loads", "pcap"}), reading.scenario);
   read_study(reading);

@@ -108,7 +108,9 @@ std::vector<FormatStep> format_steps(int own) {
          fmt::format("changes: one to a group or a region waits for its terminals' whole queues, as in every "
                      "scenario of format {}; set format = {} for it to hold sooner",
                      own, kScenarioFormat)}}},
-      {8, {kIdleSetting, kMissingStep, kRoutesOfAnotherTime, kTimeForSatellite, kBlackForNoData}},
+      {8,
+       {kIdleSetting, kMissingStep, kRoutesOfAnotherTime, kTimeForSatellite, kBlackForNoData, kRoundedRow,
+        kLongHoleWithoutDates}},
   };
 }
 

@@ -7,12 +7,12 @@
 
 namespace skein {
 
-void read_routing(Reading& reading) {
-  if (!reading.top.has("routing")) return read_control(reading, nullptr);
+void read_route_tables(Reading& reading) {
+  if (!reading.top.has("routing")) return;
   Section& section =
       reading.top.table("routing", {"weights", "next_hops", "metric", "equal_cost", "split", "convergence",
                                     "balance", "controller", "period", "lag", "timeout", "show_terminals"});
-  read_control(reading, &section);
+  reading.routing = &section;
   RoutingSettings& routing = reading.scenario.routing;
   const auto read = [&](std::string_view key, RouteFile (*parse)(InputFile&)) {
     return reading.read_file(section, key, [&](InputFile& file) {
@@ -26,6 +26,13 @@ void read_routing(Reading& reading) {
     reading.inputs.open(section, "next_hops", join_forwarding_state);
     routing.next_hops = read("next_hops", read_next_hops_file);
   }
+}
+
+void read_routing(Reading& reading) {
+  read_control(reading, reading.routing);
+  if (reading.routing == nullptr) return;
+  Section& section = *reading.routing;
+  RoutingSettings& routing = reading.scenario.routing;
   routing.metric = static_cast<RoutingSettings::Metric>(section.choice("metric", {"distance", "hops"}));
   routing.equal_cost = section.flag("equal_cost", false);
   routing.splits_by_packet = section.choice("split", {"flow", "packet"}) == 1;

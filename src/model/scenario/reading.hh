@@ -38,7 +38,7 @@ struct Reading {
   double scale = 1;
   Scenario scenario;
   // Their times are settled once all events are read.
-  Section *time = nullptr, *handover = nullptr;
+  Section *time = nullptr, *handover = nullptr, *routing = nullptr;
   std::vector<Section*> events;
   TerminalSettings terminal;  // What groups and endpoints inherit.
   Names shells{"shell"}, gateways{"gateway"}, pops{"PoP"}, groups{"group of terminals"},
@@ -92,8 +92,9 @@ void read_apps(Reading& reading);
 void read_traffic(Reading& reading);
 void size_least_queues(Reading& reading);
 void read_events(Reading& reading);
+void read_route_tables(Reading& reading);
 void read_changes(Reading& reading);  // Also settles the epoch, and the times of events and slots.
-void read_routing(Reading& reading);
+void read_routing(Reading& reading);  // The rest of it.
 
 Words event_keys();
 // The same for all events on one node, link or area.

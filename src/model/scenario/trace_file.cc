@@ -121,8 +121,8 @@ BothWays read_table_trace(Reading& reading, Section& section, const TerminalSett
       run_end, [&](InputFile& file) { return parse_csv_trace(file, up, down, has_outages); });
 }
 
-// Only the user knows whether the link or the logger was down. A table without dates may be made up, with a
-// row for each change. A range of offsets is judged whole, so that no seed of a sweep is refused alone.
+// Only the user knows whether the link or the logger was down. A range of offsets is judged whole, so that no
+// seed of a sweep is refused alone.
 void check_holes(Reading& reading, const BothWays& trace, const DrawnTime& offset, bool is_drawn) {
   const Nanos from = is_drawn ? Nanos{0} : offset.time, to = offset.most + reading.scenario.duration;
   const Hole* longest = nullptr;
@@ -140,8 +140,8 @@ void check_holes(Reading& reading, const BothWays& trace, const DrawnTime& offse
       to_seconds(longest->usual_step),
       count == 1 ? "a hole" : fmt::format("{} holes, with the longest", count),
       to_seconds(longest->end - longest->start), longest->line);
-  if (trace.dates && longest->is_long()) {
-    file.reject(Flaw::kLongHole, problem);
+  if (longest->is_long()) {
+    file.reject(trace.dates ? Flaw::kLongHole : Flaw::kLongHoleWithoutDates, problem);
   } else {
     file.warn(problem);
   }

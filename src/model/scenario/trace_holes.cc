@@ -23,6 +23,9 @@ std::vector<Hole> HoleFinder::holes(bool is_dated) const {
   const bool is_steady = steps.size() > 2 && 3 * near_median >= 2 * std::ssize(steps);
   if (!is_steady && !is_dated) return {};
   const Nanos usual = is_steady ? median : percentile(90);
+  // A short table without dates may have been typed, with a row for each change.
+  constexpr size_t kMostTypedRows = 20;
+  const bool is_log = is_steady && (is_dated || rows_.size() > kMostTypedRows);
   // In a steady log one row is missing, though its neighbours may be a little off their times.
   const double least_s = to_seconds(usual) * (is_steady ? 1.75 : 10);
 
@@ -31,13 +34,13 @@ std::vector<Hole> HoleFinder::holes(bool is_dated) const {
   for (const Entry& row : rows_) {
     if (row.kind == Row::kEmpty) continue;
     if (last == nullptr && &row != &rows_.front())
-      found.push_back({rows_.front().time, row.time, usual, rows_.front().line, false, is_steady});
+      found.push_back({rows_.front().time, row.time, usual, rows_.front().line, false, is_log});
     if (last != nullptr && last->kind == Row::kWorking && to_seconds(row.time - last->time) > least_s)
-      found.push_back({last->time + usual, row.time, usual, last->line, false, is_steady});
+      found.push_back({last->time + usual, row.time, usual, last->line, false, is_log});
     last = &row;
   }
   if (last != nullptr && last != &rows_.back() && last->kind == Row::kWorking)
-    found.push_back({last->time + usual, rows_.back().time + usual, usual, last->line, true, is_steady});
+    found.push_back({last->time + usual, rows_.back().time + usual, usual, last->line, true, is_log});
   return found;
 }
 

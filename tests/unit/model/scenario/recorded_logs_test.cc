@@ -81,6 +81,13 @@ TEST(RecordedTrace, AHoleIsAnOutageOrHoldsAsTheScenarioSays) {
   EXPECT_THAT(scenario_with(kTraced, pings("no row", 0)).warnings, ElementsAre(HasSubstr("a hole")));
 }
 
+TEST(RecordedTrace, ALongLogWithoutDatesMustSayWhatItsHoleMeans) {
+  std::string text = pings("no row", 0);
+  for (int second = 12; second < 60; ++second) text += fmt::format("{},40\n", second);
+  EXPECT_THAT(refusal_of([&] { traced(text); }), HasSubstr("a hole, of 5 s after line 4"));
+  EXPECT_THAT(scenario_with(kTraced, text, {{"format=7"}}).warnings, ElementsAre(HasSubstr("a hole")));
+}
+
 TEST(RecordedTrace, AnOutageKeepsTheLossAroundIt) {
   const StepSeries loss = endpoint_with(kTraced + "trace_holes = 'outage'\ntrace_offset = '11 s'",
                                         "time_s,loss\n0,0.1\n1,0.2\n2,0.3\n9,0.4\n10,0.5\n11,0.5\n")

@@ -80,7 +80,7 @@ TEST(OwnLinks, BadRowsAreRefusedWithTheirLines) {
            {"2,0,1 s,,,", "linked then already, by l.csv:2"},
            {"3,5,2 s,1 s,,", "no later than it starts"},
            {"3,5,2,,,", "needs a unit"},
-           {"3,5,110 ms,190 ms,,", "no epoch starts"},
+           {"3,5,110.1 ms,110.9 ms,,", "no epoch is shorter"},
            {"3,5,,,0 bit/s,", "is not from"},
            {"3,5,,,,5", "is not from"},
            {"3,5,,,2 kbit/s,", "over 30 s"}}) {
@@ -124,7 +124,7 @@ TEST(OwnLinks, AnyTableIsReadOrRefused) {
 }
 
 TEST(OwnLinks, RowsHoldForTheirTimesAndOneThatFollowsOnNeedsNoSetup) {
-  const std::string table = "a,b,at_ms,until_ms\n0,2,0,200\n2,0,350,800\n0,2,800,1000\n0,2,1100,1200\n";
+  const std::string table = "a,b,at_ms,until_ms\n0,2,0,200\n2,0,395,800\n0,2,800,1000\n0,2,1100,1200\n";
   EXPECT_EQ(life_of(Network{with_table(table)}, 14, "s/0/0", "s/0/2"), "##..######.#..");
   const Network slow{with_table(table, "isl.setup = '200 ms'")};
   EXPECT_EQ(life_of(slow, 14, "s/0/0", "s/0/2"), "##....####....");
