@@ -3,7 +3,7 @@
 **Problem.** An independent check run by a model had Node.js print 20,000 rows and call `process.exit()`. The result had 65,536 bytes of them, and was `valid`. `skein exec` did the same.
 Node makes a pipe non-blocking, queues what does not fit, and drops that queue as it exits. It writes to a file at once. Standard output became a pipe because [opening `/dev/stderr` emptied the file](bugs/unlike-a-plain-process.md#a-write-to-devstderr-erased-what-had-been-printed).
 
-Only the last option was built.
+Only the last option is in skein. Two others were [tried later](#a-file-in-place-of-the-pipe).
 
 | considered | |
 |---|---|
@@ -25,6 +25,25 @@ Before Linux 5.7, or under a container manager that already listens through secc
 
 **Tests.** In `tests/system/test_standard_streams.py` and `test_exec_output.py`, a program writes 5 MB to each stream with one non-blocking call.
 The first filter knew only the 64-bit numbers of these calls, so a 32-bit program still lost output. It now has those of 32-bit x86 and ARM, of which only x86 was run.
+
+## A file in place of the pipe
+
+The notifier has [two](bugs/output-dropped-past-the-notifier.md) [bugs](bugs/programs-can-tell-the-notifier.md) left, and a file would need no notifier. So two kinds were built outside skein, in Python, and given to the same programs.
+One was a plain file, followed by a process that had a core to itself. The other was a FUSE file that ignores truncation and offsets.
+
+| program | pipe, no notifier | plain file | FUSE file |
+|---|---|---|---|
+| 5 MB through a non-blocking copy of descriptor 1 | 65,536 bytes | Whole | Whole |
+| `echo $i > /dev/stdout`, 1,000 times | Whole | 3,881 of 3,893 bytes | Whole |
+| `seq 20000 \| tee /dev/stdout` | Whole | Half | Whole |
+| asyncio's `connect_write_pipe` | Whole | Fails | Fails |
+| Node.js, `new net.Socket({fd: 3})` | Whole | Fails | Fails |
+| The median write of 64 bytes | 9 µs | 7 µs | 53 µs |
+
+A plain file loses output in silence, from ordinary shell scripts. No follower can prevent that: a second opening has an offset of its own, and writes over what the first appends.
+A FUSE file loses none, but the only two real programs that showed the bug refuse it, and they work today unless they exit with a write unfinished. It would not remove the notifier either, since containers often lack `/dev/fuse`, and some machines keep it for root.
+
+So the pipes stay. Linux has nothing that passes for a pipe, may be opened again by name, and takes a non-blocking write of any size: a socket fails the second, and an ordinary user's pipe holds 1 MiB at most.
 
 ## Two leads about `skein exec`
 

@@ -18,6 +18,6 @@ These lost nothing: Node.js with `2>&1`, `>/dev/stdout` and `>/dev/stderr`, with
 | Pipes of 1 MiB as well | A user's pipes share `fs.pipe-user-pages-soft`. At 49,152 pages, 192 such pipes used it up, and that user's later pipes had 8 KiB. At the usual 16,384 pages, 32 applications would do that to every program of the user |
 | The relay looks at the flag, and warns | A program may put the flag back as it exits, so the look can come too late |
 
-A FUSE file that only grows would be right for every program, where there is a `/dev/fuse`.
+A plain file and a FUSE file were [both tried](../output-that-does-not-block.md#a-file-in-place-of-the-pipe), and each broke more than it cured.
 
 **Test.** The first in `tests/open_bugs/test_output_notifier.py`.

@@ -7,6 +7,6 @@
 **Cause.** [Such a request waits for init](../output-that-does-not-block.md), and a signal can end that wait, as it did for [a choice of congestion control](congestion-control-on-routes.md#a-choice-of-congestion-control-can-fail-with-eintr).
 Linux allows one notifier among a process's filters. Filters without one are not affected.
 
-**Fix.** None yet. A filter that answers by itself would cure both, but cannot tell skein's pipe from a daemon's socket on descriptor 1.
+**Fix.** None yet. A filter that answers by itself would cure both, but cannot tell skein's pipe from a daemon's socket on descriptor 1. [A file in place of the pipe](../output-that-does-not-block.md#a-file-in-place-of-the-pipe) needs no filter, but loses other output or breaks other programs.
 
 **Tests.** The last two in `tests/open_bugs/test_output_notifier.py`.
