@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from support.offline import MS, event, world
+from support.offline import MS, Packet, event, send, world
 from test_devices import ASK, PROBE, SERVE, finish, on, start
 
 LINKS = [{"name": "x"}, {"name": "y"}, {"name": "z", "ground": True}]
@@ -122,3 +122,28 @@ def test_an_exported_host_name_is_the_endpoints_or_the_devices(skein):
     apps = [{"on": name, "name": name, "command": "printenv HOSTNAME"} for name in ("a", "tv")]
     result = skein.run(world({"devices": ["tv"]}, duration="600 s", end_with=["a", "tv"], apps=apps))
     assert [result.app_output(name) for name in ("a", "tv")] == ["a\n", "a.tv\n"]
+
+
+@pytest.mark.parametrize("ends", [("a.z", "v"), ("v", "a.z")])
+def test_a_ground_path_has_no_router_to_look_at_the_ttl_before_the_size(skein, ends):
+    settings = world({"links": [{"name": "z", "ground": True, "mtu": 1300}]})
+    result = send(skein, settings, [Packet(MS, *ends, size, ttl=1) for size in (1301, 1300)])
+    assert [row["detail"] or row["fate"] for row in result.packets] == ["too_big", "delivered"]
+
+
+def test_what_follows_a_packet_in_its_frame_is_no_part_of_it(skein):
+    program = """
+import socket
+own = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+own.bind(("eth0", 0))
+udp = "03e807d0000c000064617461"
+ipv4 = "0800" "4500002000010000401166ca0a0000010a000002"
+ipv6 = "86dd" "60000000000c1140" + "".join("fd" + "0" * 29 + last for last in "12")
+for header in ipv4, ipv6:
+    for padding in 14, 1400:
+        own.send(bytes.fromhex("020000000002" * 2 + header + udp) + bytes(padding))
+"""
+    run = start(skein, {"v": {"mtu": 1300}}, hosts=1)
+    on(skein, "a", "python3", "-Sc", program)
+    rows = [(row["bytes"], row["fate"]) for row in finish(skein, run).packets if row["from"] == "a"]
+    assert rows == [(size, "delivered") for size in (32, 32, 52, 52)]

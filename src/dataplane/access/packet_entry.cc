@@ -42,9 +42,10 @@ Entry describe_entry(const Network& network, NodeId from, std::string_view bytes
   return entry;
 }
 
-// A router looks at the TTL first, and tracepath relies on that.
+// A router looks at the TTL first, and tracepath relies on that. A path over the ground has no router.
 bool is_too_big(const Network& network, const Entry& entry) {
-  return entry.bytes > path_mtu(network, entry.from, entry.to) && entry.ttl > 1;
+  return entry.bytes > path_mtu(network, entry.from, entry.to) &&
+         (entry.ttl > 1 || network.meet_on_ground(entry.from, entry.to));
 }
 
 Detail refusal_at_entry(const Entry& entry) {

@@ -152,10 +152,13 @@ std::optional<PacketRing::Frame> PacketRing::peek() {
     finish_checksum(ethernet, offloads);
     *stored_offloads = 0;  // So that a second peek() does not finish the checksum again.
   }
+  const std::string_view packet = ip_packet_in({ethernet.data(), ethernet.size()});
+  const size_t in_frame = header.tp_len - ETH_HLEN;
+  const std::optional<size_t> bytes = size_without_padding(packet, in_frame);
   return Frame{static_cast<uint32_t>(source.sll_ifindex - kFirstHubInterface),
                std::chrono::system_clock::time_point{stamp},
-               ip_packet_in({ethernet.data(), ethernet.size()}),
-               header.tp_len - ETH_HLEN,
+               packet.substr(0, bytes.value_or(0)),
+               bytes.value_or(in_frame),
                {ethernet.data(), ethernet.size()}};
 }
 
