@@ -10,4 +10,4 @@
 
 **Cost.** A host has one more socket for each device, and reads one more file in each audit for each endpoint with devices.
 
-**Test.** `test_a_lan_does_not_share_the_queue_of_the_core_that_its_endpoint_is_steered_to` in `tests/system/test_devices.py`.
+**Test.** `test_a_lan_does_not_share_the_queue_of_the_core_that_its_endpoint_is_steered_to` and `test_what_a_devices_veth_drops_has_rows` in `tests/system/test_devices.py`.

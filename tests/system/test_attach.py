@@ -129,6 +129,24 @@ def test_a_burst_that_the_link_can_carry_is_not_dropped(lab):
     assert [row["fate"] for row in lab.rows() if row["dst_port"] == 9] == ["delivered"] * 8000
 
 
+@pytest.mark.parametrize("kind", ["netns", "interface"])
+def test_what_waits_in_the_cable_is_passed_on_as_it_is_pulled(lab, kind):
+    if kind == "netns":
+        sender = lab.container()
+        lab.attach("--netns", sender.pid)
+    else:
+        sender = lab.wired()
+    cable = lab.cables.pop()
+
+    def send_and_pull():
+        sender(f"{BURST} 10.0.0.2 800 100")
+        cable.signal(signal.SIGINT) if kind == "netns" else sender("ip link delete wire")
+
+    while_paused(cable, send_and_pull)
+    cable.wait(0 if kind == "netns" else 1)
+    assert [row["fate"] for row in lab.rows() if row["dst_port"] == 9] == ["delivered"] * 800
+
+
 def test_what_the_cable_has_no_room_for_has_rows(skein, lab):
     container = lab.container()
     container("echo 1 >/proc/sys/net/ipv6/conf/default/disable_ipv6")

@@ -6,7 +6,7 @@ import os
 import pytest
 from support import link_probe
 from support.offline import world
-from support.program import BAD_INPUT, FINISHED
+from support.program import BAD_INPUT, DEGRADED, FINISHED
 from support.waiting import wait_until
 
 PROBE = ("python3", "-S", link_probe.__file__)
@@ -155,6 +155,15 @@ socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP).sendto(fin, (
     on(skein, "tv", "python3", "-Sc", stray_fin)
     on(skein, "tv", *PROBE, "ask", "v")
     assert not [row for row in finish(skein, run).packets if row["dst_port"] == 7]
+
+
+def test_what_a_devices_veth_drops_has_rows(skein):
+    """A port with a low MTU stands in for a full backlog. A veth counts both alike."""
+    run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
+    on(skein, "a", "ip", "link", "set", "lan.2", "mtu", 1280)
+    on(skein, "tv", "bash", "-c", "for _ in {1..5}; do printf %1400s >/dev/udp/v/7; done")
+    skein("stop", expect=None)
+    assert [(row["from"], row["detail"]) for row in run.result(DEGRADED).packets] == [("a", "emulator")] * 5
 
 
 def test_a_lan_does_not_share_the_queue_of_the_core_that_its_endpoint_is_steered_to(skein):

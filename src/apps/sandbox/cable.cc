@@ -87,24 +87,28 @@ class CableEnd {
   }
 
   [[noreturn]] void carry() {
-    std::thread receiver{[this] { end_on_failure(&CableEnd::carry_to_plug); }};
+    std::thread receiver{[this] { carry_to_plug(); }};
     std::thread sender{[this] { outbox_.write_to(out_); }};
-    end_on_failure(&CableEnd::carry_from_plug);
+    carry_from_plug();
     sender.join();
     receiver.join();
     report_losses();
-    _exit(0);
+    if (failure_ == 0) _exit(0);
+    fmt::print(stderr, "skein: lost {}: {}\n", name_, std::generic_category().message(failure_));
+    _exit(1);
   }
 
  private:
   static constexpr std::chrono::milliseconds kCountEvery{50};
   static constexpr size_t kBatchBytes = 1 << 16, kLongestFrame = 1 << 20;
 
-  void end_on_failure(void (CableEnd::*direction)()) try {
-    (this->*direction)();
+  // What a plug gave before it failed is still passed on.
+  template <typename Use>
+  void use_plug(Use use) try {
+    use();
   } catch (const std::system_error& error) {
-    fmt::print(stderr, "skein: lost {}: {}\n", name_, error.code().message());
-    _exit(1);
+    failure_ = error.code().value();
+    is_unplugging = true;
   }
 
   // An interface that is down takes nothing, and that is its owner's choice.
@@ -118,7 +122,7 @@ class CableEnd {
       frame.resize(std::min<size_t>(note.count, kLongestFrame));
       if (std::fread(frame.data(), 1, frame.size(), in_) != note.count) break;
       // It may have come up since the first try.
-      if (!plug_.put(frame) && plug_.is_running() && !plug_.put(frame)) ++losses_;
+      if (!plug_.put(frame)) use_plug([&] { losses_ += plug_.is_running() && !plug_.put(frame) ? 1 : 0; });
     }
     is_unplugging = true;
   }
@@ -127,15 +131,14 @@ class CableEnd {
     while (!is_unplugging) {
       const auto next_count = std::chrono::steady_clock::now() + kCountEvery;
       pollfd frames{.fd = plug_.file(), .events = POLLIN};
-      while (std::chrono::steady_clock::now() < next_count && poll(&frames, 1, kCountEvery.count()) > 0)
+      while (failure_ == 0 && std::chrono::steady_clock::now() < next_count &&
+             poll(&frames, 1, kCountEvery.count()) > 0)
         pass_on_batch();
-      losses_ += plug_.count_losses();
-      report_losses();
+      look_at_plug();
     }
     for (size_t passed = 0, more = 1; more > 0 && passed < Plug::kMostWaiting; passed += more)
       more = pass_on_batch();
-    losses_ += plug_.count_losses();
-    report_losses();
+    look_at_plug();
     outbox_.add(bytes_of(CableNote{CableNote::kLast, 0}), true);
   }
 
@@ -146,9 +149,21 @@ class CableEnd {
           .append(frame);
     };
     size_t taken = 0;
-    for (batch_.clear(); batch_.size() < kBatchBytes && plug_.take(add);) ++taken;
+    batch_.clear();
+    use_plug([&] {
+      while (batch_.size() < kBatchBytes && plug_.take(add)) ++taken;
+    });
     outbox_.add(batch_);
     return taken;
+  }
+
+  // No read of a packet socket says that its interface has gone, but asking for the name does.
+  void look_at_plug() {
+    use_plug([this] {
+      losses_ += plug_.count_losses();
+      name_ = plug_.name();
+    });
+    report_losses();
   }
 
   void report_losses() {
@@ -159,12 +174,13 @@ class CableEnd {
   }
 
   Plug& plug_;
-  const std::string name_;
+  std::string name_;
   std::FILE* const in_;
   const int out_, counter_;
   std::string batch_;
   CableOutbox outbox_;
   std::atomic<uint64_t> losses_ = 0;  // Not yet reported.
+  std::atomic<int> failure_ = 0;      // The plug's errno.
 };
 
 // The outer end may be stopped, and never answer.

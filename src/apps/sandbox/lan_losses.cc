@@ -20,7 +20,7 @@ int LanLosses::counter_for_cables() {
 }
 
 // A port also counts what it receives for no protocol, which the device does not. Both ends count what is
-// lost because a program has taken one down or changed its MTU, and that is the program's own doing.
+// lost because a program has taken one down or changed the device's MTU, and that is the program's own doing.
 uint64_t LanLosses::count(uint64_t interfaces_version) {
   if (eventfd_t more = 0; cables_ && eventfd_read(cables_.get(), &more) == 0) count_ += more;
   if (!counts_) return count_;

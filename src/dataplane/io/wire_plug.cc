@@ -71,9 +71,8 @@ bool WirePlug::take(const Sink& sink) {
 uint64_t WirePlug::count_losses() {
   tpacket_stats counts{};
   socklen_t size = sizeof counts;
-  // No read says that an interface has gone, but asking for its name does.
   check_call(getsockopt(file(), SOL_PACKET, PACKET_STATISTICS, &counts, &size),
-             "count the frames of " + name());
+             "count an interface's frames");
   return counts.tp_drops + std::exchange(unusable_, 0);
 }
 
