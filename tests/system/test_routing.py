@@ -64,6 +64,12 @@ class Ring:
         self.settings["terminals"] = [{"name": "town", "count": 400, "lat": 0, "lon": 0, "radius": "1 km"}]
         self.settings["traffic"] = [{"from": "town", "to": "gateway", "rate": "8 Mbit/s", "size": "100 B"}]
 
+    def add_pop(self):
+        """With a server `v`, and fibres to `g` and to a further gateway `h`."""
+        self.settings["gateways"].append({"name": "h", "lat": 0, "lon": 93})
+        self.settings["pops"] = [{"name": "P", "lat": 0, "lon": 90}]
+        self.settings["endpoints"].append({"name": "v", "pop": "P"})
+
     def send(self, packets, hosts=1):
         return send(self.skein, self.settings, packets, hosts=hosts)
 
@@ -183,16 +189,14 @@ def test_a_failure_is_a_black_hole_until_routes_converge(ring, table, key):
 
 @pytest.mark.parametrize("table, key", [("events", "at"), ("changes", "known")])
 def test_a_cut_fibre_is_a_black_hole_both_ways_until_routes_converge(ring, table, key):
-    ring.settings["gateways"].append({"name": "h", "lat": 0, "lon": 93})
-    ring.settings["pops"] = [{"name": "P", "lat": 0, "lon": 90}]
-    ring.settings["endpoints"].append({"name": "v", "pop": "P"})
+    ring.add_pop()
     ring.settings[table] = [{key: "20 ms", "at": "100 ms", "link": ["g", "v"], "down": True}]
     ring.route(convergence="160 ms")
     result = ring.send(stream("a", "v", MS, 400 * MS) + stream("v", "a", MS, 400 * MS), hosts=2)
-    lost = [row for row in result.packets if row["fate"] == "no_link"]
+    lost = [row for row in result.packets if row["detail"] == "dead_next_hop"]
     assert [row["sent_ns"] // MS for row in lost if row["from"] == "v"] == list(range(100, 260))
-    # Those that were on their way down as routes changed are lost too.
-    assert 160 <= sum(row["from"] == "a" for row in lost) <= 168
+    assert [row["due_ns"] // MS for row in lost if row["from"] == "a"] == list(range(100, 260))
+    assert "g: its link to v has failed" in ring.skein("explain", result.folder, lost[0]["id"]).stdout
     for ends in ["av", "va"]:
         paths = [row["path"] for row in ring.path(*ends)]
         assert ">g>" in paths[4] and ">h>" in paths[13]
@@ -238,6 +242,41 @@ def test_load_along_a_path_fills_it_where_routes_split(ring, fork, split):
     met = sum(row["fate"] == "queue_full" or row["wait_ns"] > 15 * MS for row in result.packets)
     # Only the fuller of two unequal ways is that busy.
     assert 45 < met < 75 if (fork, split) == ("shares", "packet") else met == 100
+
+
+@pytest.mark.parametrize("ends", ["av", "va"])
+def test_load_along_a_path_leaves_a_cut_fibre_with_its_pair(ring, ends):
+    ring.settings["gateway"] |= {"rate": "10 Mbit/s", "queue": "20 ms"}
+    ring.add_pop()
+    ring.settings["events"] = [{"at": "100 ms", "link": ["g", "v"], "down": True}]
+    ring.settings["traffic"] = [{"along": list(ends), "busy": "150 %", "size": "100 B"}]
+    result = ring.send(stream(*ends, MS, 340 * MS, start=240 * MS, bytes=100))
+    assert all(row["fate"] == "queue_full" or row["wait_ns"] > 15 * MS for row in result.packets)
+
+
+def test_load_along_a_path_is_lost_with_its_last_satellites_queue(ring):
+    ring.settings["satellite"] = {"rate": "1 Mbit/s", "queue": "1 s"}
+    ring.settings["endpoints"].append({"name": "v", "gateway": "g"})
+    ring.settings["events"] = [{"at": "200 ms", "node": ring[3], "down": True}]
+    ring.settings["traffic"] = [{"along": ["v", "b"], "busy": "300 %", "size": "125 B", "stop": "180 ms"}]
+    assert (
+        150
+        < ring.skein.run(ring.settings, "--offline", expect=VALID).summary["synthetic"]["delivered"]
+        <= 200
+    )
+
+
+def test_explain_takes_no_stranger_for_a_fleets_member_or_an_endpoints_link(ring):
+    ring.settings["endpoints"][0]["links"] = [{"name": "dish"}]
+    ring.settings["endpoints"] += [
+        {"name": "cache", "satellite": "r/*"},
+        {"name": "cache-origin", "gateway": "g"},
+        {"name": "a-office", "gateway": "g"},
+    ]
+    result = ring.send([Packet(0, "a", "cache"), Packet(0, "a-office", "cache-origin")])
+    for option in [("--to", "cache"), ("--from", "a")]:
+        told = ring.skein("explain", result.folder, *option).stdout
+        assert "a.dish > cache-r-0-" in told and "cache-origin" not in told
 
 
 @pytest.mark.parametrize("equal_cost", [False, True])

@@ -27,7 +27,8 @@ Access::Access(const AccessContext& context, EndpointId endpoint, Direction dire
 void Access::offer(RealHandle packet) {
   const Epoch& epoch = context_.cursor.at(packet->reached);
   const NodeId router = router_in(epoch, packet->entry, packet->reached);
-  if (router == kNoNode) return context_.accounts.drop(*packet, Fate::kNoLink, Detail::kNoRoute);
+  if (router == kNoNode)
+    return context_.accounts.drop(*packet, Fate::kNoLink, why_no_link(*packet, *epoch.slot));
   if (spec_.is_server()) return cross_ground(std::move(packet), epoch, router);
 
   const Slot& slot = *epoch.slot;
@@ -50,6 +51,16 @@ void Access::offer(RealHandle packet) {
   admit_until(enters);
   admit(std::move(offer));
   departures_.release();
+}
+
+Detail Access::why_no_link(const RealPacket& packet, const Slot& slot) const {
+  const Network& network = context_.network;
+  const Entry& entry = packet.entry;
+  if (!spec_.is_server() || network.meet_on_ground(entry.from, entry.to)) return Detail::kNoRoute;
+  const NodeId server = network.terminal_node(endpoint_);
+  const NodeId gateway =
+      direction_ == Direction::kUp ? first_router(network, slot, server, entry.to) : packet.node;
+  return is_dead_fibre(network, slot, server, gateway) ? Detail::kDeadNextHop : Detail::kNoRoute;
 }
 
 void Access::admit_until(RunTime time) {
@@ -198,7 +209,7 @@ void Access::cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway)
               : meets ? nearest_gateway(network, *epoch.slot, server)
                       : best_gateway(network, *epoch.slot, server, entry.to);
     fibre = fibre_delay(network, *epoch.slot, server, gateway);
-    if (!fibre) return context_.accounts.drop(*packet, Fate::kNoLink, Detail::kNoRoute);
+    if (!fibre) return context_.accounts.drop(*packet, Fate::kNoLink, why_no_link(*packet, *epoch.slot));
   }
   RunTime arrival = packet->time + fixed_delay(epoch);
   if (is_up && entry.from != entry.to)

@@ -80,6 +80,7 @@ class Access final : private LinkObserver {
   void stand_at(RunTime now);
   void pass_epochs_until(RunTime time);
   void note_backlog(const Epoch& epoch);
+  Detail why_no_link(const RealPacket& packet, const Slot& slot) const;
   void admit_until(RunTime time);
   void admit(Offer offer);
   bool finds_no_link(Waiting& waiting, RunTime now);

@@ -39,7 +39,7 @@ CellKeeper::Kept& CellKeeper::cell_with(NodeId member) { return cell(cell_of(net
 
 std::span<TimedPacket> CellKeeper::send_down(std::span<TimedPacket> packets, EpochCursor& cursor,
                                              const Slot& slot, RunTime window_start) {
-  if (my_.users != nullptr) packets = my_.users->end_beside_endpoints(packets);
+  if (my_.users != nullptr) packets = my_.users->end_beside_endpoints(packets, slot, window_start);
   if (by_number_.empty()) return packets;
   const uint8_t* const has_members = has_members_.data();
   size_t others = 0;

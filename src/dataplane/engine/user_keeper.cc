@@ -3,6 +3,7 @@
 #include "base/errors.hh"
 #include "base/prefetch.hh"
 #include "dataplane/peers/handoff.hh"
+#include "model/link/link_outlook.hh"
 #include "model/topology/cells.hh"
 
 namespace skein {
@@ -21,12 +22,21 @@ UserKeeper::UserKeeper(Parts parts)
   my_.deliveries.divert_to(landings_);
 }
 
-std::span<TimedPacket> UserKeeper::end_beside_endpoints(std::span<TimedPacket> packets) {
+std::span<TimedPacket> UserKeeper::end_beside_endpoints(std::span<TimedPacket> packets, const Slot& slot,
+                                                        RunTime window_start) {
   if (!follows_pairs_) return packets;
   size_t others = 0;
   for (TimedPacket& one : packets) {
-    const bool goes_down = is_synthetic_terminal(network_, one.packet.to());
-    (goes_down ? packets[others++] : landings_.append()) = std::move(one);
+    const RunTime reached = window_start + Nanos{one.packet.course.offset_ns()};
+    if (is_synthetic_terminal(network_, one.packet.to())) {
+      packets[others++] = std::move(one);
+    } else if (one.time >= slot.end &&
+               LinkOutlook{my_.cursor, one.packet.course.node(), kNoNode, reached}.time_of_down(slot.end,
+                                                                                                one.time)) {
+      my_.fates.drop(std::move(one.packet), reached, Fate::kNoLink, Detail::kNoRoute);
+    } else {
+      landings_.append() = std::move(one);
+    }
   }
   return packets.first(others);
 }

@@ -33,7 +33,8 @@ class UserKeeper {
   // An open-loop packet from a terminal whose uplink it keeps.
   void take_birth(Packet packet, RunTime born) { unborn_.add(std::move(packet), born); }
   // Of packets as Exit::kDown holds them, ends those that follow an endpoint's path. Returns the others.
-  std::span<TimedPacket> end_beside_endpoints(std::span<TimedPacket> packets);
+  std::span<TimedPacket> end_beside_endpoints(std::span<TimedPacket> packets, const Slot& slot,
+                                              RunTime window_start);
 
   // Once for each window, before its cells run. Senders stop and pause with the open-loop births.
   void run(const Epoch& epoch, const BirthSupply& births);

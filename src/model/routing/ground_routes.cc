@@ -189,20 +189,18 @@ void route_to_pops(const Network& network, Slot& slot) {
 std::vector<uint32_t> pops_of_users(const Scenario& scenario) {
   std::set<uint32_t> pops;
   for (const Traffic& traffic : scenario.traffic) {
-    if (!traffic.users) continue;
-    pops.insert(traffic.users->pops.begin(), traffic.users->pops.end());
-    if (!traffic.users->along) continue;
-    for (const uint32_t endpoint : *traffic.users->along) {
-      if (const std::optional<uint32_t> pop = scenario.endpoints[endpoint].pop) pops.insert(*pop);
-    }
+    if (traffic.users) pops.insert(traffic.users->pops.begin(), traffic.users->pops.end());
   }
   return {pops.begin(), pops.end()};
 }
 
-uint32_t best_fibre(const Network& network, const Slot& slot, uint32_t pop, NodeId satellite,
-                    bool is_from_pop) {
+uint32_t best_fibre(const Network& network, const Slot& slot, const UserSettings& users, uint32_t pop,
+                    NodeId satellite, bool is_from_pop) {
   if (satellite == kNoNode) return 0;
-  const GroundRoutes& routes = slot.ground_routes[slot.ground_routes_of[network.endpoints() + pop]];
+  const auto is_at_pop = [&](uint32_t endpoint) { return network.scenario().endpoints[endpoint].pop == pop; };
+  const uint32_t server =
+      users.along ? *std::ranges::find_if(*users.along, is_at_pop) : network.endpoints() + pop;
+  const GroundRoutes& routes = slot.ground_routes[slot.ground_routes_of[server]];
   const NodeId gateway = is_from_pop ? gateway_towards(slot, routes, satellite)
                                      : way_from(slot.weighted_links(), routes, satellite).last_gateway;
   if (gateway == kNoNode) return 0;

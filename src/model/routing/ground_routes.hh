@@ -30,12 +30,13 @@ bool is_dead_fibre(const Network& network, const Slot& slot, NodeId server, Node
 // Fills the slot's ground_routes and ground_routes_of, for the servers that are at PoPs. Requires its links.
 void route_to_pops(const Network& network, Slot& slot);
 
-// The PoPs at which synthetic users have servers, in ascending order. They have ground routes too.
+// The PoPs at which synthetic users have servers of their own, in ascending order. They have ground routes
+// too.
 std::vector<uint32_t> pops_of_users(const Scenario& scenario);
-// For one of those, the position in Pop::fibres of the shortest whole path to a satellite, or from it. 0 if
-// there is none.
-uint32_t best_fibre(const Network& network, const Slot& slot, uint32_t pop, NodeId satellite,
-                    bool is_from_pop);
+// For those users' packets, the position in Pop::fibres of the shortest whole path to a satellite, or from
+// it. 0 if there is none. Load along a pair's path has the routes of that pair's server.
+uint32_t best_fibre(const Network& network, const Slot& slot, const UserSettings& users, uint32_t pop,
+                    NodeId satellite, bool is_from_pop);
 
 // The fibres of every PoP; or, if there is none, one of no length at each gateway.
 std::vector<Fibre> ways_off_the_sky(const Scenario& scenario);

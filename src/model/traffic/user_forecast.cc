@@ -145,10 +145,9 @@ Flow with_best_gateway(const Network& network, const Slot& slot, Flow flow) {
   if (flow.pop == Flow::kNoPop) return flow;
   const Scenario& scenario = network.scenario();
   const bool is_from_pop = network.is_router(flow.from);
-  const uint32_t way = best_fibre(
-      network, slot, flow.pop,
-      satellite_of_end(network, slot, *scenario.traffic[flow.entry].users, is_from_pop ? flow.to : flow.from),
-      is_from_pop);
+  const UserSettings& users = *scenario.traffic[flow.entry].users;
+  const NodeId satellite = satellite_of_end(network, slot, users, is_from_pop ? flow.to : flow.from);
+  const uint32_t way = best_fibre(network, slot, users, flow.pop, satellite, is_from_pop);
   (is_from_pop ? flow.from : flow.to) = network.gateway_node(scenario.pops[flow.pop].fibres[way].gateway);
   return flow;
 }

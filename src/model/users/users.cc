@@ -73,7 +73,7 @@ void Users::close_sender(uint32_t connection) {
   uint32_t way = 0;
   if (ends.pop != UserConnection::kNoPop) {
     const bool is_from_pop = network_.is_router(packet.from);
-    way = best_fibre(network_, slot, ends.pop, satellite_of(is_from_pop ? packet.to : packet.from),
+    way = best_fibre(network_, slot, settings, ends.pop, satellite_of(is_from_pop ? packet.to : packet.from),
                      is_from_pop);
     const Fibre& fibre = network_.scenario().pops[ends.pop].fibres[way];
     (is_from_pop ? packet.from : packet.to) = network_.gateway_node(fibre.gateway);

@@ -13,6 +13,7 @@
 #include "model/scenario/suggest.hh"
 #include "results/report/loss_bursts.hh"
 #include "results/report/report_data.hh"
+#include "results/report/result_scenario.hh"
 #include "results/report/result_table.hh"
 #include "results/report/scenario_events.hh"
 #include "results/report/table_pieces.hh"
@@ -101,13 +102,21 @@ std::set<std::string> endpoints_of(const fs::path& folder) {
   return names;
 }
 
-// An endpoint with links stands for them all, and so does a fleet for its endpoints. Each is named after it.
-std::set<std::string> chosen_by(const std::string& name, const std::set<std::string>& endpoints) {
+// An endpoint with links stands for them all, and so does a fleet for its endpoints.
+std::set<std::string> chosen_by(const fs::path& folder, const std::string& name,
+                                const std::set<std::string>& endpoints) {
   if (name.empty()) return endpoints;
   if (endpoints.contains(name)) return {name};
   std::set<std::string> chosen;
-  for (const std::string& each : endpoints)
-    if (each.starts_with(name + '.') || each.starts_with(name + '-')) chosen.insert(each);
+  const Scenario scenario = load_bundle(bundle_of_result(folder));
+  for (const Endpoint& each : scenario.endpoints) {
+    if (each.name == name + '.' + each.link.name) chosen.insert(each.name);
+  }
+  if (const auto fleet = std::ranges::find(scenario.fleets, name, &Fleet::name);
+      fleet != scenario.fleets.end()) {
+    for (const Endpoint& each : std::span{scenario.endpoints}.subspan(fleet->first, fleet->count))
+      chosen.insert(each.name);
+  }
   if (!chosen.empty()) return chosen;
   throw InputError(
       fmt::format("this run has no endpoint {}; {}", excerpt(name),
@@ -116,8 +125,8 @@ std::set<std::string> chosen_by(const std::string& name, const std::set<std::str
 
 std::map<Ends, Flow> read_flows(const fs::path& folder, const FlowQuery& query) {
   const std::set<std::string> endpoints = endpoints_of(folder);
-  const std::set<std::string> senders = chosen_by(query.from, endpoints),
-                              receivers = chosen_by(query.to, endpoints);
+  const std::set<std::string> senders = chosen_by(folder, query.from, endpoints),
+                              receivers = chosen_by(folder, query.to, endpoints);
   const ResultTable table(folder / "packets.csv",
                           {"id", "from", "to", "sent_ns", "due_ns", "released_ns", "fate", "detail", "node",
                            "propagation_ns", "wait_ns"},
