@@ -164,3 +164,20 @@ def test_path_gives_the_rate_that_bursts_get_in_a_cell(skein):
     assert {row.split(",")[-1] for row in rows[2:]} == {"4800000"}
     lines = skein("path", "bursts.toml", "a", "v", "--format", "mahimahi").stdout.split()
     assert sum(100 < int(line) <= 1100 for line in lines) == pytest.approx(400, abs=1)
+
+
+@pytest.mark.parametrize("epoch_ms", [1, 5])
+@pytest.mark.parametrize("burst", ["0 B", "8 kB"])
+@pytest.mark.parametrize("name", ["a busy cell", "steps", "gaps"])
+def test_epochs_of_a_packet_or_less_add_up_to_what_the_link_carries(skein, name, burst, epoch_ms):
+    write, rows, mbps = TRACES[name]
+    settings = world(
+        {"trace": write(skein, rows), "queue": "5000 packets", "burst": burst},
+        time={"dilation": 0, "epoch": f"{epoch_ms} ms"},
+        cells=cell_of("a", mbps, queue="20 s"),
+    )
+    result = send(skein, settings, stream("a", "v", every=MS // 2, until=1400 * MS, bytes=1500))
+    left = [hop["left_ns"] for hop in result.table("hops") if hop["from"] == "a"]
+    stated = [row["up_bps"] for row in result.table("links") if row["endpoint"] == "a"]
+    packets = statistics.mean(stated[400 // epoch_ms : 1400 // epoch_ms]) / 12_000
+    assert packets == pytest.approx(sum(400 * MS < time <= 1400 * MS for time in left), rel=0.01)

@@ -23,15 +23,13 @@ class LoneMember {
     cell_free_ = since_start(start) - kPacketsToSettle * turn_length();
     link_free_ = last_left_ = left_before_ = cell_free_;
     tokens_ = tokens_at(start);
-    while (take_turn()) skip_steady_turns();
+    while (last_left_ < end_) {
+      take_turn();
+      skip_steady_turns();
+    }
   }
 
-  // `own_bps` is the trace's mean. Two packets that had their turns before may add to what the cell sends.
-  double rate_bps(double own_bps) const {
-    const double sent_bps = std::max(own_bps - unused_bits_ * 1e9 / end_, 0.0);
-    if (has_cell_idled_) return sent_bps;
-    return std::min(has_spent_tokens_ ? sent_bps : own_bps, cell_bps_);
-  }
+  double rate_bps() const { return sent_bits_ * 1e9 / end_; }
 
  private:
   static constexpr double kPacketsToSettle = 8;
@@ -42,6 +40,7 @@ class LoneMember {
   };
 
   double turn_length() const { return kFullPacketBits * 1e9 / cell_bps_; }
+  double horizon() const { return end_ + static_cast<double>(kLongestQueueWait.count()); }
   double since_start(RunTime time) const {
     return static_cast<double>(to_ns(std::min(time, from_ + std::chrono::days{1})) - to_ns(from_));
   }
@@ -70,11 +69,11 @@ class LoneMember {
     return std::clamp(earned, least, most);
   }
 
-  double capacity(double time, double until) {
+  double capacity(double time, double until, double most_bps = HUGE_VAL) {
     double bits = 0;
     for (; time < until; time = step_.end) {
       const Step step = step_at(time);
-      bits += step.bits_per_ns * (std::min(step.end, until) - time);
+      bits += std::min(step.bits_per_ns, most_bps / 1e9) * (std::min(step.end, until) - time);
     }
     return bits;
   }
@@ -86,16 +85,12 @@ class LoneMember {
         step_at(turn).bits_per_ns == 0 ? 0 : std::min(tokens_ + capacity(link_free_, turn), burst_bits_);
     const double spent = std::min(tokens_, kFullPacketBits);
     tokens_ -= spent;
-    if (turn >= 0) {
-      unused_bits_ -= spent;
-      has_spent_tokens_ |= spent > 0;
-    }
     return spent;
   }
 
   double sent_by(double time, double bits) {
     constexpr double kRounding = 1e-3;  // A packet that uses up a step must not wait for the next.
-    for (; time < end_; time = step_.end) {
+    for (; time < horizon(); time = step_.end) {
       const Step step = step_at(time);
       const double room = step.bits_per_ns * (step.end - time);
       if (bits <= room + kRounding) return std::min(time + bits / step.bits_per_ns, step.end);
@@ -104,44 +99,47 @@ class LoneMember {
     return time;
   }
 
-  // False once the end has come.
-  bool take_turn() {
+  // An epoch may hold less than one packet. So each counts over all the time since the one before left, in
+  // step with the lesser of the two rates. Epochs of any length then add up to the same.
+  void count(double since, double left, double bits) {
+    if (left < 0) return;
+    const double whole = capacity(since, left, cell_bps_);
+    if (whole > 0) {
+      sent_bits_ += bits * capacity(std::max(since, 0.0), std::min(left, end_), cell_bps_) / whole;
+    } else if (left < end_) {
+      sent_bits_ += bits;
+    }
+  }
+
+  void take_turn() {
     const double turn = std::max(cell_free_, left_before_);
-    has_cell_idled_ |= std::min(turn, end_) > std::max(cell_free_, 0.0);
-    unused_bits_ += capacity(std::max(link_free_, 0.0), std::min(turn, end_));
-    if (turn >= end_) return false;
     cell_free_ = turn + turn_length();
     const double unpaid = kFullPacketBits - spend_tokens(turn);
     link_free_ = sent_by(std::max(link_free_, turn), unpaid);
     double leaves = std::max({link_free_, cell_free_, last_left_});
-    while (leaves < end_ && step_at(leaves).bits_per_ns == 0 && step_at(leaves - 1).bits_per_ns == 0)
+    while (leaves < horizon() && step_at(leaves).bits_per_ns == 0 && step_at(leaves - 1).bits_per_ns == 0)
       leaves = step_at(leaves).end;
+    count(last_left_, std::min(leaves, horizon()), kFullPacketBits);
     left_before_ = std::exchange(last_left_, leaves);
-    return true;
   }
 
   // Well inside a step, each packet is like the one before.
   void skip_steady_turns() {
     const Step step = step_at(left_before_);
     if (step.bits_per_ns == 0) return;
-    const bool is_counted = left_before_ >= 0;
     const double period =
         tokens_ > 0 ? turn_length() : std::max(turn_length(), kFullPacketBits / step.bits_per_ns);
     const double spare_bits = step.bits_per_ns * turn_length() - kFullPacketBits;  // In each turn.
-    const double until = std::min(step.end, is_counted ? end_ : 0);
+    const double until = std::min(step.end, end_);
     double packets = (until - last_left_) / period;
     if (tokens_ > 0 && spare_bits < 0) packets = std::min(packets, tokens_ / -spare_bits);
     packets = std::floor(packets) - kPacketsToSettle;
-    steady_turns_ = std::exchange(steady_until_, until) == until ? steady_turns_ + 1 : 0;
+    const bool keeps_pace = std::fabs(last_left_ - left_before_ - period) < 1;
+    steady_turns_ = std::exchange(steady_until_, until) == until && keeps_pace ? steady_turns_ + 1 : 0;
     if (packets <= 0 || steady_turns_ < kPacketsToSettle) return;
+    count(last_left_, last_left_ + packets * period, packets * kFullPacketBits);
     for (double* time : {&cell_free_, &link_free_, &last_left_, &left_before_}) *time += packets * period;
     if (period == turn_length()) tokens_ = std::clamp(tokens_ + packets * spare_bits, 0.0, burst_bits_);
-    if (!is_counted) return;
-    if (period > turn_length()) {
-      has_cell_idled_ = true;
-    } else {
-      unused_bits_ += packets * spare_bits;
-    }
   }
 
   const TracedRates rates_;
@@ -151,10 +149,9 @@ class LoneMember {
   Step step_;  // The last that was looked up.
   double cell_free_ = 0, link_free_ = 0;
   double last_left_ = 0, left_before_ = 0;  // Only two packets can have had their turns and not left.
-  double unused_bits_ = 0;                  // That the link could have sent while it waited for a turn.
+  double sent_bits_ = 0;                    // Between the start and the end.
   double tokens_ = 0;                       // In bits, as of `link_free_`.
-  bool has_cell_idled_ = false, has_spent_tokens_ = false;
-  double steady_until_ = 0;  // The last so many turns were in the step that ends then.
+  double steady_until_ = 0;                 // The last so many turns were in the step that ends then.
   int steady_turns_ = 0;
 };
 
@@ -170,9 +167,9 @@ double rate_within_cell(const Network& network, uint32_t terminal, Direction dir
   if (!traced || own_bps == 0 || traced->measured_from() >= end) return std::min(own_bps, cell_bps);
   const RunTime from = std::max(time, traced->measured_from());
   const LoneMember member{*traced, cell_bps, 8 * static_cast<double>(settings.bucket.burst_bytes), from, end};
-  if (from == time) return member.rate_bps(own_bps);
+  if (from == time) return member.rate_bps();
   const double share = to_seconds(end - from) / to_seconds(end - time), traced_bps = traced->mean(from, end);
-  return std::min(own_bps - share * traced_bps, (1 - share) * cell_bps) + share * member.rate_bps(traced_bps);
+  return std::min(own_bps - share * traced_bps, (1 - share) * cell_bps) + share * member.rate_bps();
 }
 
 double rate_within_cell(const Network& network, const Epoch& epoch, uint32_t endpoint, Direction direction) {
