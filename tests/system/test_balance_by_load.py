@@ -56,3 +56,13 @@ def test_the_hot_spot_study_comes_near_its_linear_program(skein):
     optimum, balanced, shortest = (float(row[name]) for name in ("optimum", "balanced", "shortest paths"))
     assert 1.5 * shortest < 0.95 * optimum < balanced < 1.01 * optimum
     assert (skein.folder / "study/figure.png").stat().st_size > 0
+
+
+@pytest.mark.parametrize("what", [{"rate": "30 Mbit/s"}, {"down": True}])
+def test_a_live_event_has_the_answer_of_a_planned_one(skein, what):
+    def counts(**events):
+        settings = ring(120, duration="5 s", routing={"balance": True}, **events)
+        return skein.run(settings, "--offline").summary["synthetic"]
+
+    event = {"at": "2300 ms", "until": "3200 ms", "link": list(SHORT), **what}
+    assert counts(changes=[{"known": "2100 ms", **event}]) == counts(events=[event])

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "cluster/protocol/protocol.hh"
+#include "model/scenario/changes.hh"
 #include "model/timeline/timeline.hh"
 #include "record/part_file.hh"
 
@@ -14,7 +15,8 @@ inline bool starts_controller(const RunPlan& plan, const Scenario& scenario) {
 }
 
 // Gives the timeline the controller's answers: those of the agreed log, or in a replay those of its run. Each
-// has a fixed time. Offline the packets wait there until it has come. For the run's thread.
+// has a fixed time. Offline the packets wait where it is to become known, until it has come. For the run's
+// thread.
 class AnswerGate {
  public:
   // From which the timeline must be held as it is made, if at all.
@@ -30,21 +32,23 @@ class AnswerGate {
   const StandingOrders& ordered() const { return ordered_; }
 
   // During a hold, for a decision whose changes hold from `epoch`. Returns what the log is to have.
-  std::optional<LoggedAnswer> take(LoggedAnswer answer, uint64_t epoch);
+  std::optional<LoggedAnswer> take(LoggedAnswer answer, uint64_t epoch, const ChangeReader& changes);
   // In a replay, takes the next answer if the run has come near it, and returns it.
   std::optional<LoggedAnswer> take_recorded(RunTime progress);
   // From now on it awaits none.
   void open() { await(kNever); }
 
  private:
-  void await(RunTime time);
+  void await(RunTime time) { await(time, time - lead_); }
+  void await(RunTime time, RunTime known);
   void await_recorded();
   void steer(const LoggedAnswer& answer);
 
   const Network& network_;
   Timeline& timeline_;
   const bool is_offline_;
-  RunTime awaited_ = kNever;
+  const Nanos lead_;
+  RunTime awaited_ = kNever, known_from_ = kNever;
   std::vector<RunTime> late_;
   StandingOrders ordered_;
 

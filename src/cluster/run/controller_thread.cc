@@ -4,6 +4,7 @@
 
 #include "base/thread_failures.hh"
 #include "model/routing/load_balancer.hh"
+#include "model/timeline/expected_epoch.hh"
 #include "record/packed_answer.hh"
 
 namespace skein {
@@ -61,6 +62,7 @@ void ControllerThread::serve(Controller& controller, const std::stop_token& stop
     lock.unlock();
     if (!view) return;
     add_up(view->loads);
+    if (view->ahead.slot) view->ahead = expected_epoch(setup_.network, view->epoch, std::move(view->ahead));
     const std::optional<ControllerAnswer> answer = controller.answer(*view);
     if (!answer) return;
     std::string rows = pack_answer(*answer);

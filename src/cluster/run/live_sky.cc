@@ -156,7 +156,7 @@ void LiveSky::move(const std::vector<HostId>& placement, uint64_t epoch) {
 }
 
 void LiveSky::steer(const LoggedAnswer& answer, uint64_t epoch) {
-  if (std::optional<LoggedAnswer> entry = answers_.take(answer, epoch))
+  if (std::optional<LoggedAnswer> entry = answers_.take(answer, epoch, reader_))
     records_.emplace_back(std::move(*entry));
 }
 

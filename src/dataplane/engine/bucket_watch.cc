@@ -19,7 +19,7 @@ void BucketWatch::adopt(const Epoch& epoch) {
   if (epoch.start == epoch.slot->start) watched_.clear();
   for (auto at = watched_.begin(); at != watched_.end();) {
     const auto [node, bucket_to] = at->first;
-    at->second.begin_epoch(epoch.start, limiter_of(epoch, node, bucket_to).rate_bps());
+    at->second.begin_epoch(epoch.start, buckets_.limiter_between(node, bucket_to).rate_bps());
     if (!at->second.has_users()) {
       at = watched_.erase(at);
       continue;
@@ -53,14 +53,19 @@ Buckets::Outcome BucketWatch::pass_link(uint32_t link, RunTime reached, TickTime
   return outcome;
 }
 
-void BucketWatch::note_drop(NodeId router, NodeId bucket_to, RunTime now, uint32_t bytes, const Entry* real,
-                            Nanos waited) {
-  note({router, bucket_to, real, now, bytes, waited, limiter_of(*epoch_, router, bucket_to), true});
+Buckets::Outcome BucketWatch::pass_ended_link(const Link& link, LinkQueue& queue, RunTime reached,
+                                              TickTime enters, uint32_t bytes, const Entry* real,
+                                              Nanos waited) {
+  const Nanos backlog = waited + backlog_at(queue.busy_until, enters);
+  const Buckets::Outcome outcome = buckets_.pass_ended_link(link, queue, enters, bytes);
+  note({link.from, link.to, real, reached, bytes, backlog, buckets_.limiter_between(link.from, link.to),
+        outcome.fate == Fate::kQueueFull});
+  return outcome;
 }
 
-Limiter BucketWatch::limiter_of(const Epoch& epoch, NodeId router, NodeId bucket_to) {
-  const uint32_t link = epoch.slot->find_link(router, bucket_to);
-  return link == kNoSuchLink ? epoch.satellite_limiter(router) : epoch.link_limiter(link);
+void BucketWatch::note_drop(NodeId router, NodeId bucket_to, RunTime now, uint32_t bytes, const Entry* real,
+                            Nanos waited) {
+  note({router, bucket_to, real, now, bytes, waited, buckets_.limiter_between(router, bucket_to), true});
 }
 
 void BucketWatch::note(const Arrival& arrival) {

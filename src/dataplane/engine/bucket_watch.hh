@@ -22,6 +22,8 @@ class BucketWatch {
                                       Nanos waited);
   Buckets::Outcome pass_link(uint32_t link, RunTime reached, TickTime enters, uint32_t bytes,
                              const Entry* real, Nanos waited);
+  Buckets::Outcome pass_ended_link(const Link& link, LinkQueue& queue, RunTime reached, TickTime enters,
+                                   uint32_t bytes, const Entry* real, Nanos waited);
   // For one that such a queue drops.
   void note_drop(NodeId router, NodeId bucket_to, RunTime now, uint32_t bytes, const Entry* real,
                  Nanos waited);
@@ -39,7 +41,6 @@ class BucketWatch {
     bool is_dropped = false;
   };
 
-  static Limiter limiter_of(const Epoch& epoch, NodeId router, NodeId bucket_to);
   void note(const Arrival& arrival);
 
   const Network& network_;

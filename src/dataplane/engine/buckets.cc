@@ -5,6 +5,7 @@
 
 #include "base/errors.hh"
 #include "model/link/antenna.hh"
+#include "model/link/link_end.hh"
 #include "model/scenario/limits.hh"
 #include "model/topology/link_rates.hh"
 
@@ -66,6 +67,7 @@ Buckets::Buckets(const Network& network, HostId host, unsigned worker, BucketSto
 void Buckets::adopt(const Epoch& epoch) {
   ensure(index_of(epoch.id) == epochs_++, "epochs apply in order");
   epoch_ = &epoch;
+  cut_by_order_ = next_cut_by_order(network_, epoch.start);
   if (epoch.start == epoch.slot->start) take_over(epoch);
   refresh_busy_routers();
   lookahead_ = next_lookahead_ ? *next_lookahead_ : least_delay(border_, epoch);
@@ -186,6 +188,13 @@ Limiter Buckets::limiter_of(NodeId router) const {
   return network_.is_satellite(router) ? epoch_->satellite_limiter(router) : Limiter{};
 }
 
+Limiter Buckets::limiter_between(NodeId from, NodeId to) const {
+  if (from == to) return limiter_of(from);
+  const uint32_t link = epoch_->slot->find_link(from, to);
+  return link != kNoSuchLink ? epoch_->link_limiter(link)
+                             : isl_limiter({network_, cursor_.calendar()}, index_of(epoch_->id), from, to);
+}
+
 Limiter Buckets::plain_satellite() const {
   Limiter plain = usual_satellite_;
   plain.queue = std::min(plain.queue, longest_pass(network_.scenario().satellite.management, plain));
@@ -224,7 +233,7 @@ void Buckets::refresh(NodeId router) {
     state.burst = limiter.burst;
     state.until = suits_plain_hops(limiter) && (has_bursts_ || limiter.burst == Ticks{0}) &&
                           !has_older_tokens(cursor_, epoch_->start, router, slot.links[link].to, limiter)
-                      ? std::min<TickTime>(limiter.until, slot.end - Nanos{1})
+                      ? std::min<TickTime>(limiter.until, std::min(slot.end, cut_by_order_) - Nanos{1})
                       : LinkState::kNoPlainHops;
     state.far_end.delay_ns = epoch_->delay_ns[link];
   }
@@ -251,6 +260,8 @@ std::optional<TickTime> Buckets::pass_router(NodeId router, RunTime reached, uin
 
 Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, uint32_t bytes) {
   LinkState& state = links_[link];
+  const Way way{epoch_->slot->links[link], state.queue, Nanos{state.far_end.delay_ns},
+                epoch_->link_loss(link)};
   if (TickTime busy_until = state.queue.busy_until; enters >= epoch_->start && enters <= state.until &&
                                                     bytes <= Packet::kMaxPlainBytes &&
                                                     busy_until - enters <= state.longest_wait) {
@@ -258,34 +269,50 @@ Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, uint32_t byt
     if (const TickTime leaves = plain.charge(busy_until, enters, bytes); leaves <= state.until) {
       state.queue.busy_until = busy_until;
       cursor_.note_departure(leaves);
-      return send_over(link, from_ticks(leaves));
+      return send_over(way, from_ticks(leaves));
     }
   }
-  const Slot& slot = *epoch_->slot;
-  LinkOutlook outlook{cursor_, slot.links[link].from, slot.links[link].to, from_ticks(enters),
-                      epoch_->link_limiter(link)};
-  const RunTime turn = from_ticks(std::max(enters, state.queue.busy_until));
-  const std::optional<TickTime> leaves = outlook.pass(state.queue.busy_until, enters, bytes);
-  if (!leaves) return {{Fate::kQueueFull}};
-  if (const Link& ends = slot.links[link]; !network_.is_satellite(std::max(ends.from, ends.to))) {
-    if (const auto again = misses_antenna(cursor_, slot, ends, from_ticks(enters), turn, from_ticks(*leaves)))
-      return {{Fate::kDelivered, *again}, true};
-  }
-  if (outlook.is_cut(slot.end, from_ticks(*leaves)))
-    return {{Fate::kNoLink, outlook.time_of_cut(slot.end, from_ticks(*leaves)),
-             outlook.why_lost(slot.end, from_ticks(*leaves))}};
-  return send_over(link, from_ticks(*leaves));
+  return pass_with_care(way, epoch_->link_limiter(link), enters, bytes);
 }
 
-Buckets::Outcome Buckets::send_over(uint32_t link, RunTime leaves) {
-  LinkState& state = links_[link];
-  const RunTime arrival = state.queue.book_arrival(leaves + Nanos{state.far_end.delay_ns});
-  if (const double loss = epoch_->link_loss(link); loss > 0) [[unlikely]] {
-    const Link& ends = epoch_->slot->links[link];
-    if (link_loses(network_.scenario().seed, ends.from, ends.to, arrival, loss))
-      return {{Fate::kNoLink, leaves, Detail::kLoss}};
+Buckets::Outcome Buckets::pass_ended_link(const Link& link, LinkQueue& queue, TickTime enters,
+                                          uint32_t bytes) {
+  const KnownNetwork known{network_, cursor_.calendar()};
+  const uint64_t epoch = index_of(epoch_->id);
+  const BucketChanges::Settings settings = isl_settings(known, epoch, link.from, link.to);
+  const Vec3 span = epoch_->positions[index_of(link.from)] - epoch_->positions[index_of(link.to)];
+  const Nanos delay = link_delay(std::sqrt(dot(span, span))) + settings.added_delay;
+  return pass_with_care({link, queue, delay, settings.loss.value_or(0)},
+                        isl_limiter(known, epoch, link.from, link.to), enters, bytes);
+}
+
+Buckets::Outcome Buckets::pass_with_care(const Way& way, const Limiter& limiter, TickTime enters,
+                                         uint32_t bytes) {
+  const Slot& slot = *epoch_->slot;
+  LinkOutlook outlook{cursor_, way.link.from, way.link.to, from_ticks(enters), limiter};
+  const RunTime turn = from_ticks(std::max(enters, way.queue.busy_until));
+  const std::optional<TickTime> sent = outlook.pass(way.queue.busy_until, enters, bytes);
+  if (!sent) return {{Fate::kQueueFull}};
+  const RunTime leaves = from_ticks(*sent);
+  if (!network_.is_satellite(std::max(way.link.from, way.link.to))) {
+    if (const auto again = misses_antenna(cursor_, slot, way.link, from_ticks(enters), turn, leaves))
+      return {{Fate::kDelivered, *again}, true};
+  } else if (leaves >= cut_by_order_) {
+    Outcome outcome = send_over(way, leaves);
+    outcome.is_unsure = true;
+    return outcome;
   }
-  return {{Fate::kDelivered, arrival}};
+  if (outlook.is_cut(slot.end, leaves))
+    return {{Fate::kNoLink, outlook.time_of_cut(slot.end, leaves), outlook.why_lost(slot.end, leaves)}};
+  return send_over(way, leaves);
+}
+
+Buckets::Outcome Buckets::send_over(const Way& way, RunTime leaves) const {
+  const RunTime arrival = way.queue.book_arrival(leaves + way.delay);
+  if (way.loss > 0 && link_loses(network_.scenario().seed, way.link.from, way.link.to, arrival, way.loss))
+      [[unlikely]]
+    return {{Fate::kNoLink, leaves, Detail::kLoss}, false, leaves};
+  return {{Fate::kDelivered, arrival}, false, leaves, way.delay};
 }
 
 void Buckets::count(uint32_t router) {

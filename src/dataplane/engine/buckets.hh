@@ -122,6 +122,9 @@ class Buckets {
   bool runs(const Slot& slot, NodeId satellite) const;
   // The bucket of every satellite that takes plain hops in this epoch, with their longest wait as its queue.
   Limiter plain_satellite() const;
+  // In this epoch, of a link that it has or that has ended, or with `from` as `to` of a satellite's own
+  // bucket.
+  Limiter limiter_between(NodeId from, NodeId to) const;
   // Whether links usually have a burst. If not, one that an event gives a burst takes no plain hops.
   bool has_bursts() const { return has_bursts_; }
   // Sends the router's packets the careful way until it is next brought up to date.
@@ -136,10 +139,21 @@ class Buckets {
   // With Fate::kNoLink, `arrival` is when the link's end takes it.
   struct Outcome : Booking {
     bool stays = false;  // It is not sent, but looks up its route again at `arrival`.
+    RunTime leaves{};
+    Nanos delay{0};
+    bool is_unsure =
+        false;  // It holds only if the link lasts until `leaves`, which orders have yet to decide.
   };
   // Takes it on through one of that router's links.
   Outcome pass_link(uint32_t link, TickTime enters, uint32_t bytes);
 
+  // The same for a link between satellites that has ended, and is sending the rest of its `queue`.
+  Outcome pass_ended_link(const Link& link, LinkQueue& queue, TickTime enters, uint32_t bytes);
+
+  // As a slot starts: how the slot before left one of its links.
+  LinkQueue queue_left_by(uint32_t link) const {
+    return store_.links[(epoch_->slot->number + 1) % 2][link].queue;
+  }
   TickTime link_busy_until(uint32_t link) const { return links_[link].queue.busy_until; }
 
   // For a packet that leaves the sky at this gateway, and so never passes it as a router.
@@ -158,12 +172,21 @@ class Buckets {
   LoadStore& loads() { return store_.loads; }
 
  private:
+  // A link, as a packet meets it in this epoch.
+  struct Way {
+    const Link& link;
+    LinkQueue& queue;
+    Nanos delay;
+    double loss;
+  };
+
   Limiter limiter_of(NodeId router) const;
   void prepare_link(const Epoch& first, uint32_t number);
   void take_over(const Epoch& first);
   void refresh_busy_routers();
   void refresh(NodeId router);
-  Outcome send_over(uint32_t link, RunTime leaves);
+  Outcome pass_with_care(const Way& way, const Limiter& limiter, TickTime enters, uint32_t bytes);
+  Outcome send_over(const Way& way, RunTime leaves) const;
   bool is_usual(NodeId satellite) const;
   void count(uint32_t router);
 
@@ -193,6 +216,7 @@ class Buckets {
   std::vector<BorderLink> border_;
   Coming coming_;
   const Epoch* epoch_ = nullptr;
+  RunTime cut_by_order_ = kNever;  // The next that there may be.
   uint32_t epochs_ = 0;
   uint64_t uncounted_hops_ = 0;
   Limiter usual_satellite_;

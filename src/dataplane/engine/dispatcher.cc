@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dataplane/peers/peer_lookahead.hh"
+#include "model/link/link_end.hh"
 
 namespace skein {
 namespace {
@@ -51,7 +52,7 @@ void Dispatcher::send_within(std::span<TimedPacket> packets, const Slot& slot, R
 // Every packet in flight crosses into the next slot within a few milliseconds, so that has a path of its own.
 template <typename Owner>
 void Dispatcher::send_all(std::span<TimedPacket> packets, const Slot& present, Owner&& owner) {
-  if (coming_ == nullptr || setup_.network.scenario().handover.drop_in_flight)
+  if (coming_ == nullptr || any_end_loses_queue(setup_.network))
     return send_within(packets, present, present_until_, owner);
 
   const Slot& next = *coming_->slot;
@@ -94,7 +95,7 @@ void Dispatcher::aim(Waiting& waiting) {
   Packet& packet = waiting.packet;
   const NodeId to = packet.to();
   packet.course.aim_at(waiting.slot->column_of[index_of(to)]);
-  if (!network.scenario().handover.drop_in_flight || network.is_router(to)) return;
+  if (!is_bound_to_satellite(network, to)) return;
 
   const uint32_t terminal = network.terminal_of(to);
   NodeId before = waiting.aimed_in == nullptr ? waiting.bound_for : waiting.aimed_in->satellite_of[terminal];
@@ -104,12 +105,9 @@ void Dispatcher::aim(Waiting& waiting) {
 }
 
 void Dispatcher::hold(Waiting& waiting) {
-  const Network& network = setup_.network;
-  const NodeId to = waiting.packet.to();
-  const bool is_bound =
-      network.scenario().handover.drop_in_flight && waiting.aimed_in != nullptr && !network.is_router(to);
-  held_.add({std::move(waiting.packet), waiting.time,
-             is_bound ? waiting.aimed_in->satellite_of[network.terminal_of(to)] : waiting.bound_for});
+  if (waiting.aimed_in != nullptr)
+    waiting.bound_for = bound_satellite(setup_.network, *waiting.aimed_in, waiting.packet.to());
+  held_.add({std::move(waiting.packet), waiting.time, waiting.bound_for});
 }
 
 // A packet that is held is covered by no watermark for other hosts, so the worker waits for any epoch that is

@@ -38,6 +38,9 @@ class Dispatcher {
   // The present slot is certain to last until then. If that is within a few windows, it ends there.
   RunTime present_until() const { return present_until_; }
 
+  // The epochs before this are settled and built.
+  RunTime in_sight_until() const { return in_sight_until_; }
+
   // For a packet that has just made a hop in the present slot.
   [[gnu::always_inline]] void send(Packet packet, RunTime time, const Slot& present) {
     if (time >= present_until_) [[unlikely]]

@@ -62,6 +62,7 @@ void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers rou
     for (TimedPacket& one : going_down_) leavers_[Exit::kDown].append() = std::move(one);
     going_down_.clear();
   }
+  unsure_.let_go(my_.dispatcher.in_sight_until(), [this](TimedHop hop) { cross(std::move(hop)); });
   send_leavers(window_start);
   if (meter_ && window_start + kWindow == epoch_->end && routers != Routers::kGateways)
     meter_->finish(*epoch_);
@@ -179,6 +180,19 @@ void Forwarder::into_link(Packet packet, uint32_t link, RunTime reached, TickTim
   take_link(std::move(packet), link, reached, now, waited);
 }
 
+void Forwarder::into_ended_link(Packet packet, NodeId to, LinkQueue& queue, RunTime reached, TickTime now,
+                                Nanos waited) {
+  const Link link{packet.course.node(), to};
+  const uint32_t bytes = my_.fates.bytes_of(packet);
+  const Buckets::Outcome booking =
+      watch_ ? watch_->pass_ended_link(link, queue, reached, now, bytes, entry_of(packet), waited)
+             : my_.buckets.pass_ended_link(link, queue, now, bytes);
+  TimedHop hop{std::move(packet), to, epoch_->id, reached, from_ticks(now), booking};
+  if (booking.fate == Fate::kQueueFull) return turn_away(std::move(hop), why_refused(queue.busy_until, now));
+  if (meter_) meter_->between(*slot_, link.from, to).pass(bytes);
+  hold_or_cross(std::move(hop));
+}
+
 void Forwarder::refuse(Packet packet, RunTime now, Nanos waited, NodeId bucket_to, DropRule rule) {
   if (watch_)
     watch_->note_drop(packet.course.node(), bucket_to, now, my_.fates.bytes_of(packet), entry_of(packet),
@@ -203,30 +217,33 @@ void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTim
   const Buckets::Outcome booking =
       watch_ ? watch_->pass_link(link, reached, enters, bytes, entry_of(packet), waited.value_or(Nanos{0}))
              : my_.buckets.pass_link(link, enters, bytes);
-  // Only the digest has a synthetic packet's end, and there it is the start of its last hop.
-  if (booking.fate == Fate::kQueueFull) {
-    const RunTime refused_at = packet.is_real() ? from_ticks(enters) : reached;
-    return overflow(std::move(packet), refused_at, slot_->links[link].to,
-                    why_refused(my_.buckets.link_busy_until(link), enters));
+  TimedHop hop{std::move(packet), slot_->links[link].to, epoch_->id, reached, from_ticks(enters), booking};
+  if (booking.fate == Fate::kQueueFull)
+    return turn_away(std::move(hop), why_refused(my_.buckets.link_busy_until(link), enters));
+  if (!booking.stays) {
+    if (meter_) meter_->links()[link].pass(bytes);
+    return hold_or_cross(std::move(hop));
   }
-  if (meter_ && !booking.stays) meter_->links()[link].pass(bytes);
-  if (booking.fate != Fate::kDelivered) {
-    const RunTime lost_at = packet.is_real() ? booking.arrival : reached;
-    return drop(std::move(packet), lost_at, booking.fate, booking.detail);
-  }
-  if (!booking.stays) return cross(std::move(packet), link, reached, booking.arrival);
   static_assert(kLeastAntennaChange >= PeerLookahead::kLongest);
   // It is released here twice for one hop, or for none if it was born here.
-  if (packet.course.hops() != 0 && !waited) my_.lateness.leave_out(reached);
-  my_.dispatcher.add(std::move(packet), booking.arrival, slot_);
+  if (hop.packet.course.hops() != 0 && !waited) my_.lateness.leave_out(reached);
+  my_.dispatcher.add(std::move(hop.packet), booking.arrival, slot_);
+}
+
+// Only the digest has a synthetic packet's end, and there it is the start of its last hop.
+void Forwarder::turn_away(TimedHop hop, DropRule rule) {
+  const RunTime refused_at = hop.packet.is_real() ? hop.enters : hop.reached;
+  overflow(std::move(hop.packet), refused_at, hop.to, rule);
+}
+
+void Forwarder::hold_or_cross(TimedHop hop) {
+  if (!hop.booking.is_unsure) return cross(std::move(hop));
+  hop.bound_for = bound_satellite(my_.setup.network, *slot_, hop.packet.to());
+  unsure_.add(std::move(hop), *epoch_);
 }
 
 void Forwarder::overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule) {
-  if (const NodeId node = packet.course.node(); meter_) {
-    (node == bucket_to ? meter_->satellites()[index_of(node)]
-                       : meter_->links()[slot_->find_link(node, bucket_to)])
-        .drop(my_.fates.bytes_of(packet));
-  }
+  if (meter_) meter_->between(*slot_, packet.course.node(), bucket_to).drop(my_.fates.bytes_of(packet));
   if (packet.is_real()) {
     RealPacket& real = my_.pools.real[packet.buffer()];
     real.bucket_to = bucket_to;
@@ -235,14 +252,21 @@ void Forwarder::overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule
   drop(std::move(packet), time, Fate::kQueueFull, Detail::kNone);
 }
 
-void Forwarder::cross(Packet packet, uint32_t link, RunTime reached, RunTime arrival) {
-  if (packet.is_real()) note_real_hop(packet, link, reached, arrival);
-  const NodeId to = slot_->links[link].to;
+void Forwarder::cross(TimedHop hop) {
+  Packet& packet = hop.packet;
+  const NodeId to = hop.to;
+  const RunTime arrival = hop.booking.arrival;
+  if (hop.booking.fate != Fate::kDelivered) {
+    const RunTime lost_at = packet.is_real() ? arrival : hop.reached;
+    return drop(std::move(packet), lost_at, hop.booking.fate, hop.booking.detail);
+  }
+  if (packet.is_real()) note_real_hop(hop);
   packet.course.take(Course::step(packet.course.node(), to));
   const bool to_satellite = my_.setup.network.is_satellite(to);
   const bool relays = !to_satellite && is_relayed(my_.setup.network, *slot_, to, packet.to());
   if (packet.is_real() && packet.course.hops() >= my_.pools.real[packet.buffer()].entry.hop_limit())
     return expire(std::move(packet), arrival, relays);
+  if (hop.booking.is_unsure) return my_.dispatcher.add_bound_for(hop.bound_for, std::move(packet), arrival);
   if (to_satellite) return my_.dispatcher.send(std::move(packet), arrival, *slot_);
   if (!packet.is_real() || relays) return reach_gateway(std::move(packet), arrival);
 
@@ -277,7 +301,7 @@ Detail Forwarder::why_spent(const Packet& packet) const {
 
 Detail Forwarder::why_no_route(const Packet& packet) const {
   const Network& network = my_.setup.network;
-  if (!packet.is_real() || !network.scenario().handover.drop_in_flight) return Detail::kNoRoute;
+  if (!packet.is_real() || !any_end_loses_queue(network)) return Detail::kNoRoute;
   const RealPacket& real = my_.pools.real[packet.buffer()];
   const uint32_t endpoint = network.terminal_of(real.entry.to);
   if (slot_->stranded_at[endpoint] > real.entry.sent) return Detail::kNoRoute;
@@ -285,16 +309,18 @@ Detail Forwarder::why_no_route(const Packet& packet) const {
   return serving != kNoNode && serving != real.bound_for ? Detail::kHandover : Detail::kNoRoute;
 }
 
-void Forwarder::note_real_hop(const Packet& packet, uint32_t link, RunTime reached, RunTime arrival) {
+void Forwarder::note_real_hop(const TimedHop& hop) {
+  const Packet& packet = hop.packet;
   RealPacket& real = my_.pools.real[packet.buffer()];
   const Network& network = my_.setup.network;
-  const NodeId to = slot_->links[link].to;
-  const Nanos delay{epoch_->delay_ns[link]};
+  const NodeId to = hop.to;
+  const Nanos delay = hop.booking.delay;
   const bool relays = is_relayed(network, *slot_, to, packet.to());
   real.propagation += delay + (relays ? network.scenario().gateway.delay : Nanos{0});
   if (!network.scenario().record_hops) return;
   my_.setup.recorder.write(Hop{real.entry.id, static_cast<uint8_t>(packet.course.hops() + 1),
-                               packet.course.node(), to, epoch_->id, reached, arrival - delay, delay});
+                               packet.course.node(), to, hop.epoch, hop.reached, hop.booking.arrival - delay,
+                               delay});
 }
 
 }  // namespace skein

@@ -10,6 +10,7 @@
 #include "dataplane/engine/load_meter.hh"
 #include "dataplane/engine/plain_hops.hh"
 #include "dataplane/engine/router_queues.hh"
+#include "dataplane/engine/unsure_hops.hh"
 #include "dataplane/packet/fork_chooser.hh"
 
 namespace skein {
@@ -47,10 +48,12 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   void forward(std::span<Packet> due, RunTime window_start, Routers routers);
   // Whether gateways have something to do in a window with no packets.
   bool is_busy_at_gateways() const { return queues_.is_busy_at_gateways(); }
+  bool holds_any() const { return !unsure_.empty(); }
 
   void add_to(Census& census) const {
     downlinks_.add_to(census);
     queues_.add_to(census);
+    unsure_.add_to(census);
   }
 
  private:
@@ -70,16 +73,20 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   std::optional<RunTime> pass_router(Packet& packet, RunTime reached, std::optional<Nanos> waited);
   void into_router(Packet packet, RunTime now, Nanos waited) override;
   void into_link(Packet packet, uint32_t link, RunTime reached, TickTime now, Nanos waited) override;
+  void into_ended_link(Packet packet, NodeId to, LinkQueue& queue, RunTime reached, TickTime now,
+                       Nanos waited) override;
   void refuse(Packet packet, RunTime now, Nanos waited, NodeId bucket_to, DropRule rule) override;
   void lose(Packet packet, RunTime now, std::optional<Detail> detail) override;
   std::optional<RunTime> time_of_down(NodeId router, RunTime reached, RunTime leaves) const;
   void take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, std::optional<Nanos> waited);
   void overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule);
-  void cross(Packet packet, uint32_t link, RunTime reached, RunTime arrival);
+  void turn_away(TimedHop hop, DropRule rule);
+  void hold_or_cross(TimedHop hop);
+  void cross(TimedHop hop);
   void expire(Packet packet, RunTime arrival, bool relays);
   void end_at_gateway(Packet packet, RunTime arrival);
   void reach_gateway(Packet packet, RunTime arrival);
-  void note_real_hop(const Packet& packet, uint32_t link, RunTime reached, RunTime arrival);
+  void note_real_hop(const TimedHop& hop);
   Detail why_no_route(const Packet& packet) const;
   const Entry* entry_of(const Packet& packet) const {
     return packet.is_real() ? &my_.pools.real[packet.buffer()].entry : nullptr;
@@ -95,6 +102,7 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   Leavers leavers_;
   PlainHops plain_hops_;
   RouterQueues queues_;
+  UnsureHops unsure_{my_.cursor};
   // From managed queues. They follow Exit::kDown's, which passed their satellites before those were barred.
   std::vector<TimedPacket> going_down_;
   Downlinks downlinks_;

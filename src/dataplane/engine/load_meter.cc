@@ -36,6 +36,12 @@ void LoadMeter::list_own(const Slot& slot) {
   }
 }
 
+LinkTally& LoadMeter::between(const Slot& slot, NodeId from, NodeId to) {
+  if (from == to) return satellites_[index_of(from)];
+  const uint32_t link = slot.find_link(from, to);
+  return link != kNoSuchLink ? links_[link] : ended_links_[{from, to}];
+}
+
 void LoadMeter::count_flows(std::span<const Packet> due, const Demand& demand, Pools& pools,
                             const Fates& fates) {
   // Each step misses the cache, so it is taken for a batch of packets at once.
@@ -74,6 +80,8 @@ void LoadMeter::finish(const Epoch& epoch) {
   period_.end = epoch.end;
   period_.links.reserve(period_.links.size() + own_.size());
   for (OwnBucket& bucket : own_) period_.links.push_back(read(bucket, epoch));
+  for (const auto& [ends, tally] : std::exchange(ended_links_, {}))
+    period_.links.push_back({ends.first, ends.second, tally});
   for (const auto& [ends, bytes] : flow_bytes_)
     period_.flows.push_back({ends.first, ends.second, {.bytes = bytes}});
   flow_bytes_.clear();

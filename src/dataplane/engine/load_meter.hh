@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/tally_map.hh"
 #include "dataplane/engine/buckets.hh"
 #include "dataplane/engine/fates.hh"
@@ -25,6 +27,8 @@ class LoadMeter {
   LinkTally* links() { return links_.data(); }
   // Only for drops, since Buckets counts what a satellite passes.
   LinkTally* satellites() { return satellites_.data(); }
+  // Of either, or of a link that has ended.
+  LinkTally& between(const Slot& slot, NodeId from, NodeId to);
 
  private:
   struct OwnBucket {
@@ -43,6 +47,7 @@ class LoadMeter {
   const RunTime end_;  // Of the run's last whole epoch.
   std::vector<LinkTally> links_, satellites_;
   std::vector<OwnBucket> own_;
+  std::map<std::pair<NodeId, NodeId>, LinkTally> ended_links_;
   LinkLoads period_;
   TallyMap<std::pair<NodeId, NodeId>, uint64_t> flow_bytes_;
 };

@@ -18,6 +18,8 @@ std::string QueueFreight::pack(RouterQueueStore::Queues& queues) {
     const Management& management = queue->waiting.management();
     append_values(bytes, queue->from, queue->to, queue->last_joined, management.discipline, management.target,
                   management.interval);
+    const RouterQueue::EndedLink ended = queue->ended.value_or(RouterQueue::EndedLink{});
+    append_values(bytes, queue->ended.has_value(), ended.queue, ended.is_spared);
     std::string memory;
     queue->waiting.backlog().save(memory);
     for (auto& [held, ticket, treatment] : queue->waiting.take_all()) {
@@ -57,8 +59,12 @@ void QueueFreight::unpack(std::string_view bytes, NodeId satellite, RouterQueueS
 bool QueueFreight::unpack_queue(std::string_view& bytes, RouterQueue& queue,
                                 std::vector<RealPacket*>& detached) {
   Management management;
-  if (!take_values(bytes, queue.last_joined, management.discipline, management.target, management.interval))
+  bool has_ended = false;
+  RouterQueue::EndedLink ended;
+  if (!take_values(bytes, queue.last_joined, management.discipline, management.target, management.interval,
+                   has_ended, ended.queue, ended.is_spared))
     return false;
+  if (has_ended) queue.ended = ended;
   queue.waiting.manage(management);
   for (Stand stand{}; take_values(bytes, stand);) {
     if (stand == Stand::kEnd) return queue.waiting.backlog().restore(bytes);

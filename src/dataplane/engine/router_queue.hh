@@ -17,8 +17,14 @@ struct HeldPacket {
   NodeId bound_for = kNoNode;  // With in_flight = drop: the satellite that its terminal had.
 };
 
-// The managed queue in front of a satellite's own bucket, or of one link's between routers.
+// The managed queue in front of a satellite's own bucket, or of one link's between routers. It also keeps
+// the bucket of any such link that has ended, for as long as that is busy.
 struct RouterQueue {
+  struct EndedLink {
+    LinkQueue queue;
+    bool is_spared = false;  // Its packets were timed before its end was known, so none is cut.
+  };
+
   RouterQueue(NodeId router, NodeId far_end) : from(router), to(far_end) {}
 
   bool is_own_bucket() const { return from == to; }
@@ -27,6 +33,7 @@ struct RouterQueue {
     return waiting.empty() ? kNever : std::max(std::chrono::floor<Nanos>(busy_until), last_joined);
   }
   RunTime next_arrival() const { return coming.empty() ? kNever : from_ticks(coming.front().enters); }
+  bool has_packets() const { return !waiting.empty() || !coming.empty(); }
   bool is_at_rest(RunTime now) const { return waiting.empty() && waiting.backlog().is_at_rest(now); }
   // Shows `takes` each packet, oldest first. Returns those for which it is true.
   template <typename Takes>
@@ -46,6 +53,7 @@ struct RouterQueue {
   RunTime last_joined{};
   ManagedQueue<HeldPacket> waiting;
   std::deque<HeldPacket> coming;  // Still in the satellite's own bucket.
+  std::optional<EndedLink> ended;
 
   // In the epoch that ends then.
   RunTime known_until{};

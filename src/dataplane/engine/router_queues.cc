@@ -4,6 +4,22 @@
 #include "model/topology/link_rates.hh"
 
 namespace skein {
+namespace {
+
+// Whether it could hold up a packet that comes then or later.
+bool matters_from(const LinkQueue& queue, RunTime time) {
+  return queue.busy_until >= time || queue.last_arrival >= time;
+}
+
+bool begins_with_lost_host(const Epoch& epoch) {
+  const uint64_t number = index_of(epoch.id);
+  return std::ranges::any_of(epoch.slot->version.calendar->events_at(number),
+                             [=](const PlannedEvent* planned) {
+                               return planned->event->is_for_lost_host && planned->first_epoch == number;
+                             });
+}
+
+}  // namespace
 
 void RouterQueues::adopt(const Epoch& epoch) {
   epoch_ = &epoch;
@@ -13,6 +29,7 @@ void RouterQueues::adopt(const Epoch& epoch) {
       if (!starts_slot) bar(*queue);
     }
   }
+  if (starts_slot) keep_ended_links();
   if (starts_slot && my_.store.is_used.load(std::memory_order_relaxed)) begin_slot();
 }
 
@@ -22,8 +39,7 @@ void RouterQueues::take(Packet packet, NodeId to, RunTime reached, TickTime ente
   advance(queue, reached);
   HeldPacket held{std::move(packet), reached, enters};
   if (queue.coming.empty() && lets_pass(queue, reached, enters)) return send(queue, std::move(held), enters);
-  if (network_.scenario().handover.drop_in_flight && !network_.is_router(held.packet.to()))
-    held.bound_for = epoch_->slot->satellite_of[network_.terminal_of(held.packet.to())];
+  held.bound_for = bound_satellite(network_, *epoch_->slot, held.packet.to());
   enters <= reached ? join(queue, std::move(held)) : queue.coming.push_back(std::move(held));
 }
 
@@ -38,6 +54,7 @@ RouterQueue& RouterQueues::queue_for(NodeId from, NodeId to) {
 void RouterQueues::bar(RouterQueue& queue) {
   if (queue.known_until != epoch_->end) meet(queue);
   queue.barred = queue.is_own_bucket() ? &my_.buckets.routers()[index_of(queue.from)].busy_until
+                 : queue.ended         ? &queue.ended->queue.busy_until
                                        : &my_.buckets.link(queue.link).queue.busy_until;
   queue.busy_until = std::exchange(*queue.barred, kBarred);
   (queue.is_own_bucket()               ? at_satellites_
@@ -51,8 +68,7 @@ void RouterQueues::meet(RouterQueue& queue) const {
   queue.known_until = epoch_->end;
   queue.link = epoch_->slot->find_link(queue.from, queue.to);
   queue.management = router_management(network_, *epoch_, queue.from, queue.to);
-  queue.limiter =
-      queue.is_own_bucket() ? epoch_->satellite_limiter(queue.from) : epoch_->link_limiter(queue.link);
+  queue.limiter = my_.buckets.limiter_between(queue.from, queue.to);
 }
 
 // A satellite's own bucket feeds its links.
@@ -128,37 +144,80 @@ void RouterQueues::give_turn(RouterQueue& queue, RunTime now) {
 
 void RouterQueues::send(RouterQueue& queue, HeldPacket held, TickTime now) {
   const Nanos waited = from_ticks(now) - from_ticks(held.enters);
+  const RunTime reached = std::max(held.reached, epoch_->start);
   *queue.barred = queue.busy_until;
   if (queue.is_own_bucket()) {
     my_.exits.into_router(std::move(held.packet), from_ticks(now), waited);
+  } else if (queue.ended) {
+    my_.exits.into_ended_link(std::move(held.packet), queue.to, queue.ended->queue, reached, now, waited);
   } else {
-    my_.exits.into_link(std::move(held.packet), queue.link, std::max(held.reached, epoch_->start), now,
-                        waited);
+    my_.exits.into_link(std::move(held.packet), queue.link, reached, now, waited);
   }
   queue.busy_until = std::exchange(*queue.barred, kBarred);
 }
 
-void RouterQueues::begin_slot() {
-  for (uint32_t satellite = 0; satellite < network_.satellites(); ++satellite) {
-    if (my_.buckets.runs(*epoch_->slot, NodeId{satellite}))
-      std::erase_if(my_.store.of_satellite[satellite],
-                    [this](const auto& queue) { return !carry_over(*queue); });
+// None can be back before this epoch has ended.
+void RouterQueues::keep_ended_links() {
+  const Slot& slot = *epoch_->slot;
+  for (const Link& link : slot.ended_links) {
+    const NodeId satellite = network_.is_satellite(link.from) ? link.from : link.to;
+    if (!my_.buckets.runs(slot, satellite)) continue;
+    const LinkQueue left = my_.buckets.queue_left_by(link.previous);
+    const auto is_its = [&](const auto& queue) { return queue->from == link.from && queue->to == link.to; };
+    if (matters_from(left, epoch_->end) ||
+        std::ranges::any_of(my_.store.of_satellite[index_of(satellite)], is_its))
+      queue_for(link.from, link.to).ended = {left, begins_with_lost_host(*epoch_)};
   }
 }
 
-bool RouterQueues::carry_over(RouterQueue& queue) {
+void RouterQueues::begin_slot() {
+  for (uint32_t satellite = 0; satellite < network_.satellites(); ++satellite) {
+    if (!my_.buckets.runs(*epoch_->slot, NodeId{satellite})) continue;
+    for (std::unique_ptr<RouterQueue>& queue : my_.store.of_satellite[satellite]) {
+      if (!carry_over(queue)) queue.reset();
+    }
+    std::erase(my_.store.of_satellite[satellite], nullptr);
+  }
+}
+
+bool RouterQueues::carry_over(std::unique_ptr<RouterQueue>& kept) {
   const Slot& slot = *epoch_->slot;
   const uint64_t epoch = index_of(epoch_->id);
-  if (queue.is_own_bucket() ? slot.version.calendar->is_down(queue.from, epoch, epoch)
-                            : slot.find_link(queue.from, queue.to) == kNoSuchLink) {
-    empty_out(queue);
+  if (const auto ended = std::exchange(kept->ended, std::nullopt); ended && !outlasts_link(kept, *ended))
+    return false;
+  RouterQueue& queue = *kept;
+  if (queue.is_own_bucket() && slot.version.calendar->is_down(queue.from, epoch, epoch)) {
+    empty_out(queue, QueueFate::kLost);
     return false;
   }
-  if (!queue.waiting.empty() || !queue.coming.empty()) {
+  if (queue.has_packets()) {
     for (HeldPacket& held : queue.take_if([this](HeldPacket& one) { return !aim_again(one); }))
       my_.exits.lose(std::move(held.packet), slot.start, std::nullopt);
   }
   if (!queue.coming.empty() || !queue.is_at_rest(slot.start - Nanos{1})) bar(queue);
+  return true;
+}
+
+// A link that is back goes on from where it has got to. Its discipline starts afresh once it has no packets.
+bool RouterQueues::outlasts_link(std::unique_ptr<RouterQueue>& kept, RouterQueue::EndedLink ended) {
+  const Slot& slot = *epoch_->slot;
+  const uint64_t epoch = index_of(epoch_->id);
+  const NodeId from = kept->from, to = kept->to;
+  const uint32_t link = slot.find_link(from, to);
+  if (link != kNoSuchLink) {
+    LinkQueue& queue = my_.buckets.link(link).queue;
+    queue.last_arrival = ended.queue.last_arrival;
+    if (ended.queue.busy_until >= slot.start) queue.busy_until = ended.queue.busy_until;
+  } else if (const QueueFate fate = fate_of_queue(network_, *slot.version.calendar, from, to, epoch, epoch);
+             fate != QueueFate::kSent) {
+    empty_out(*kept, fate);
+    if (!ended.is_spared) return false;
+  }
+  if (!kept->has_packets()) {
+    if (link != kNoSuchLink || !matters_from(ended.queue, epoch_->end)) return false;
+    kept = std::make_unique<RouterQueue>(from, to);
+  }
+  if (link == kNoSuchLink) kept->ended = ended;
   return true;
 }
 
@@ -167,7 +226,7 @@ bool RouterQueues::aim_again(HeldPacket& held) const {
   const Slot& slot = *epoch_->slot;
   const NodeId to = held.packet.to();
   held.packet.course.aim_at(slot.column_of[index_of(to)]);
-  if (!network_.scenario().handover.drop_in_flight || network_.is_router(to)) return true;
+  if (!is_bound_to_satellite(network_, to)) return true;
   const NodeId serving = slot.satellite_of[network_.terminal_of(to)];
   if (held.bound_for == kNoNode && held.packet.is_real())
     my_.pools.real[held.packet.buffer()].bound_for = serving;
@@ -176,14 +235,14 @@ bool RouterQueues::aim_again(HeldPacket& held) const {
 
 // Unless they are lost with the link, its packets look up their routes again from where they are. They go no
 // faster than a satellite and one of its links can take them.
-void RouterQueues::empty_out(RouterQueue& queue) {
+void RouterQueues::empty_out(RouterQueue& queue, QueueFate fate) {
   const Scenario& scenario = network_.scenario();
   const uint64_t epoch = index_of(epoch_->id);
   const bool is_severed = epoch_->slot->version.calendar->is_severed(queue.from, queue.to, epoch, epoch);
   const Limiter pace = Limiter::of({std::min(scenario.satellite.rate_bps, scenario.isl.rate_bps)});
   RunTime again = epoch_->start + (network_.is_satellite(queue.from) ? Nanos{0} : kLeastAntennaChange);
   for (HeldPacket& held : queue.take_if([](const HeldPacket&) { return true; })) {
-    if (is_severed || scenario.handover.drop_in_flight) {
+    if (fate == QueueFate::kLost) {
       my_.exits.lose(std::move(held.packet), epoch_->start,
                      is_severed ? Detail::kNoRoute : Detail::kHandover);
       continue;

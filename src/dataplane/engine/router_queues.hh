@@ -3,6 +3,7 @@
 #include "dataplane/engine/buckets.hh"
 #include "dataplane/engine/dispatcher.hh"
 #include "dataplane/engine/router_queue.hh"
+#include "model/link/link_end.hh"
 
 namespace skein {
 
@@ -11,6 +12,8 @@ class RouterQueueExits {
  public:
   virtual void into_router(Packet packet, RunTime now, Nanos waited) = 0;
   virtual void into_link(Packet packet, uint32_t link, RunTime reached, TickTime now, Nanos waited) = 0;
+  virtual void into_ended_link(Packet packet, NodeId to, LinkQueue& queue, RunTime reached, TickTime now,
+                               Nanos waited) = 0;
   virtual void refuse(Packet packet, RunTime now, Nanos waited, NodeId bucket_to, DropRule rule) = 0;
   // With no `detail`, its terminal has moved.
   virtual void lose(Packet packet, RunTime now, std::optional<Detail> detail) = 0;
@@ -64,10 +67,12 @@ class RouterQueues {
   void send(RouterQueue& queue, HeldPacket held, TickTime now);
 
   void begin_slot();
-  // False if its link has ended.
-  bool carry_over(RouterQueue& queue);
+  void keep_ended_links();
+  // False if nothing is left of it.
+  bool carry_over(std::unique_ptr<RouterQueue>& kept);
+  bool outlasts_link(std::unique_ptr<RouterQueue>& kept, RouterQueue::EndedLink ended);
   bool aim_again(HeldPacket& held) const;
-  void empty_out(RouterQueue& queue);
+  void empty_out(RouterQueue& queue, QueueFate fate);
 
   Parts my_;
   const Network& network_;

@@ -198,7 +198,7 @@ void Worker::note_holdings() {
   const uint32_t terminals = number_ == 0 && !setup_.demand.empty() ? setup_.network.terminals() : 0;
   while (idle_downlinks_ < terminals && !downlinks_.has_remains(idle_downlinks_, epoch_end_))
     ++idle_downlinks_;
-  if (idle_downlinks_ < terminals || dispatcher_.holds_any())
+  if (idle_downlinks_ < terminals || dispatcher_.holds_any() || forwarder_.holds_any())
     watermarks_.holding[number_].raise_to(epoch_end_ + setup_.network.scenario().time.epoch);
 }
 

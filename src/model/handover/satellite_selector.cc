@@ -103,7 +103,8 @@ void SatelliteSelector::choose(const Sky& sky, uint64_t epoch, Slot& slot, Prece
   }
   choose_for_endpoints(sky, epoch, chosen);
   if (precedent.slot != nullptr &&
-      precedent.slot->version.calendar->orders().terminals != sky.calendar->orders().terminals)
+      precedent.slot->version.calendar->orders_at(network_.epoch_at(precedent.slot->start)).terminals !=
+          sky.calendar->orders_at(epoch).terminals)
     precedent = {};
   if (precedent.before != nullptr && HandoverPolicy::needs_links(network_.scenario()) &&
       !have_same_links(slot, *precedent.slot))
@@ -224,8 +225,8 @@ void SatelliteSelector::choose_for_endpoints(const Sky& sky, uint64_t epoch, std
 std::vector<uint32_t> SatelliteSelector::obey_orders(const Sky& sky, uint64_t epoch,
                                                      std::span<NodeId> chosen) const {
   std::vector<uint32_t> held;
-  if (!sky.calendar->orders().terminals) return held;
-  for (const auto& [terminal, satellite] : *sky.calendar->orders().terminals) {
+  if (!sky.calendar->orders_at(epoch).terminals) return held;
+  for (const auto& [terminal, satellite] : *sky.calendar->orders_at(epoch).terminals) {
     if (can_use(terminal, satellite, sky, epoch)) chosen[held.emplace_back(terminal)] = satellite;
   }
   return held;

@@ -1,6 +1,7 @@
 #include "model/link/antenna.hh"
 
 #include "model/link/access_link.hh"
+#include "model/link/link_end.hh"
 
 namespace skein {
 
@@ -24,8 +25,8 @@ std::optional<RunTime> misses_antenna(EpochCursor& cursor, const Slot& slot, con
                                 : std::max(enters, time_to_pass_on(network.scenario(), time, turn));
       const uint64_t first = network.epoch_at(slot.end);
       const bool is_lost =
-          network.scenario().handover.drop_in_flight ||
-          cursor.calendar().is_severed(link.from, link.to, first, network.epoch_at(time)) ||
+          fate_of_queue(network, cursor.calendar(), link.from, link.to, first, network.epoch_at(time)) ==
+              QueueFate::kLost ||
           cursor.calendar().is_down(link.from, first, network.epoch_at(std::min(again, leaves)));
       return is_lost ? std::nullopt : std::optional{again};
     }

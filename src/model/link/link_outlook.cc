@@ -1,5 +1,6 @@
 #include "model/link/link_outlook.hh"
 
+#include "model/link/link_end.hh"
 #include "model/topology/link_rates.hh"
 
 namespace skein {
@@ -57,13 +58,12 @@ bool LinkOutlook::is_cut(RunTime slot_end, RunTime leaves) {
   if (leaves < slot_end) return false;
   if (is_cut_off(slot_end, leaves)) return true;
 
-  const HandoverSettings& handover = network_.scenario().handover;
   if (const NodeId station = std::max(from_, to_); !network_.is_router(station)) {
-    if (handover.drop_in_flight) return is_replaced(slot_end, leaves);
+    if (any_end_loses_queue(network_)) return is_replaced(slot_end, leaves);
     return network_.terminal_settings(network_.terminal_of(station)).outages.drops() &&
            meets_outage(slot_end, leaves);
   }
-  if (!handover.drop_in_flight) return false;
+  if (!any_end_loses_queue(network_)) return false;
   for (RunTime time = slot_end; time <= std::min(leaves, now_ + kLongestQueueWait);
        time = sky_at(time).slot->end) {
     if (sky_at(time).slot->find_link(from_, to_) == kNoSuchLink) return true;

@@ -72,11 +72,9 @@ void KnownEvents::add(Event event) {
   pending_[planned.known_epoch].push_back(planned);
 }
 
-void KnownEvents::add_orders(uint64_t epoch, SkyOrders orders) {
-  add_empty_change(epoch);
-  SkyOrders& all = pending_orders_[epoch];
-  std::ranges::move(orders.links, std::back_inserter(all.links));
-  std::ranges::move(orders.terminals, std::back_inserter(all.terminals));
+void KnownEvents::add_orders(uint64_t known, uint64_t epoch, SkyOrders orders) {
+  add_empty_change(known);
+  pending_orders_[known].emplace_back(epoch, std::move(orders));
 }
 
 std::optional<uint64_t> KnownEvents::next_change() const {
@@ -106,9 +104,9 @@ void KnownEvents::apply(uint64_t epoch, const std::vector<PlannedEvent>& events)
   version_ = {version_.number + 1,
               std::make_shared<Calendar>(network_, *version_.calendar, layers_.size(), top), epoch,
               !events.empty() || (epoch == version_.first_epoch && version_.has_events)};
-  if (!taken_orders_.empty()) {
+  for (const auto& [first, orders] : std::exchange(taken_orders_, {})) {
     version_.calendar =
-        std::make_shared<Calendar>(version_.calendar->with_orders(epoch, std::exchange(taken_orders_, {})));
+        std::make_shared<Calendar>(version_.calendar->with_orders(first, orders, first - epoch));
     version_.has_events = true;
   }
   layers_.push_back(std::move(top));

@@ -20,8 +20,8 @@ class KnownEvents {
   // Requires that no later change has been applied. The event must have passed check_change().
   void add(Event event);
   void add_empty_change(uint64_t epoch) { pending_.try_emplace(epoch); }
-  // They hold from that epoch, after any that it has already.
-  void add_orders(uint64_t epoch, SkyOrders orders);
+  // They become known in the first epoch and hold from the second, after any that it has already.
+  void add_orders(uint64_t known, uint64_t epoch, SkyOrders orders);
   // The epoch of the first change that is not applied yet.
   std::optional<uint64_t> next_change() const;
   // Takes that change's events out, for apply().
@@ -39,8 +39,9 @@ class KnownEvents {
   const Network& network_;
   std::deque<Event> added_;
   std::map<uint64_t, std::vector<PlannedEvent>> pending_;
-  std::map<uint64_t, SkyOrders> pending_orders_;
-  SkyOrders taken_orders_;
+  using Orders = std::vector<std::pair<uint64_t, SkyOrders>>;  // With the epochs from which they hold.
+  std::map<uint64_t, Orders> pending_orders_;
+  Orders taken_orders_;
   std::vector<std::vector<PlannedEvent>> layers_{1};  // What those of the calendar were made from.
   uint64_t events_laid_ = 0;
   SkyVersion version_;

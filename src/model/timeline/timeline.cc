@@ -326,11 +326,12 @@ void Timeline::steer_from(uint64_t epoch, FetchRouteRows rows) {
   state.events.add_empty_change(epoch);
 }
 
-void Timeline::order_from(uint64_t epoch, SkyOrders orders) {
+void Timeline::order_from(uint64_t epoch, SkyOrders orders, uint64_t epochs_early) {
   State& state = *state_;
   const std::lock_guard lock{state.mutex};
-  ensure(epoch >= state.held_from, "orders touch no settled epoch");
-  state.events.add_orders(epoch, std::move(orders));
+  const uint64_t known = epoch - epochs_early;
+  ensure(known >= state.held_from, "orders touch no settled epoch");
+  state.events.add_orders(known, epoch, std::move(orders));
 }
 
 void Timeline::release(std::vector<Event> events) {

@@ -59,9 +59,8 @@ class Timeline {
   // The same for routing rows, which hold from that epoch. Those of one epoch are applied in the order of the
   // calls. Epoch 0 can be steered only through TimelineOptions::first_rows.
   void steer_from(uint64_t epoch, FetchRouteRows rows);
-  // Likewise for a controller's orders. They wait for no queue: a packet keeps the time that it has been
-  // given.
-  void order_from(uint64_t epoch, SkyOrders orders);
+  // Likewise for a controller's orders. They become known so many epochs before they hold, in a held one.
+  void order_from(uint64_t epoch, SkyOrders orders, uint64_t epochs_early = 0);
   // Ends the hold. Epochs are built again from the one in which the events become known, which must not be
   // before that of the hold. Each must have passed check_change().
   void release(std::vector<Event> events);

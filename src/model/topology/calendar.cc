@@ -73,11 +73,37 @@ Calendar::Calendar(const Network& network, const Calendar& before, size_t kept,
   has_tails_ = std::ranges::any_of(layers_, [](const auto& layer) { return !layer->tails.empty(); });
 }
 
-Calendar Calendar::with_orders(uint64_t epoch, const SkyOrders& orders) const {
+// Earlier orders that were put off may hold later than these. Those are for other terminals.
+Calendar Calendar::with_orders(uint64_t epoch, const SkyOrders& orders, uint64_t epochs_early) const {
+  const uint64_t known = epoch - epochs_early;
   Calendar copy = *this;
-  copy.orders_ = orders_.after(orders, epoch, link_plan_->setup_epochs());
-  copy.add_retiming(epoch);
+  std::map<uint64_t, StandingOrders>& all = copy.orders_;
+  for (auto one = all.try_emplace(epoch, orders_at(epoch)).first; one != all.end(); ++one)
+    one->second = one->second.after(orders, epoch, link_plan_->setup_epochs());
+  all.erase(all.begin(), std::prev(all.upper_bound(known)));
+  copy.add_retiming(known);
   return copy;
+}
+
+const StandingOrders& Calendar::orders_at(uint64_t epoch) const {
+  return std::prev(orders_.upper_bound(std::max(epoch, orders_.begin()->first)))->second;
+}
+
+std::optional<Calendar> Calendar::without_coming_events(const Network& network, uint64_t epoch,
+                                                        uint64_t last) const {
+  const auto first_to_come = [=](const Layer& layer) {
+    return std::ranges::upper_bound(layer.events, epoch, {}, &PlannedEvent::first_epoch);
+  };
+  const auto has_one = [&](const auto& layer) {
+    const auto next = first_to_come(*layer);
+    return next != layer->events.end() && next->first_epoch <= last;
+  };
+  if (std::ranges::none_of(layers_, has_one)) return std::nullopt;
+  std::vector<PlannedEvent> begun;
+  for (const auto& layer : layers_) begun.insert(begun.end(), layer->events.begin(), first_to_come(*layer));
+  // A calendar makes its own copies of a region's events for the endpoints in it.
+  std::erase_if(begun, [](const PlannedEvent& planned) { return planned.region != kNoNode; });
+  return Calendar{network, std::move(begun)};
 }
 
 void Calendar::add_retiming(uint64_t epoch) {
@@ -178,7 +204,7 @@ uint64_t Calendar::next_cut(uint64_t epoch) const {
       next = std::min(next, *cut);
   };
   include(link_plan_->cuts());
-  include(orders_.cuts);
+  for (const auto& [from, orders] : orders_) include(orders.cuts);
   for (const auto& layer : layers_) include(layer->setup_ends);
   return next;
 }

@@ -59,8 +59,11 @@ class Calendar {
   Calendar(const Network& network, std::vector<PlannedEvent> events);
   // The same on top of the first `kept` layers of `before`.
   Calendar(const Network& network, const Calendar& before, size_t kept, std::vector<PlannedEvent> events);
-  // A copy in which a controller's orders hold too. It is right only from their epoch on.
-  Calendar with_orders(uint64_t epoch, const SkyOrders& orders) const;
+  // A copy in which a controller's orders hold too, from `epoch`. They become known so many epochs before
+  // that, and it is right only from then on.
+  Calendar with_orders(uint64_t epoch, const SkyOrders& orders, uint64_t epochs_early = 0) const;
+  // Without the events that start after `epoch`. Empty if none of those starts by `last`.
+  std::optional<Calendar> without_coming_events(const Network& network, uint64_t epoch, uint64_t last) const;
 
   // With no events, and this in place of handover.phase. Only for its regular slots and stretches.
   static Calendar with_phase(const Network& network, Nanos phase);
@@ -95,7 +98,12 @@ class Calendar {
   std::vector<const PlannedEvent*> events_at(uint64_t epoch) const;
 
   const BucketChanges& changes() const { return changes_; }
-  const StandingOrders& orders() const { return orders_; }
+  const StandingOrders& orders_at(uint64_t epoch) const;
+  // The first later epoch that has others.
+  uint64_t orders_end(uint64_t epoch) const {
+    const auto next = orders_.upper_bound(epoch);
+    return next == orders_.end() ? UINT64_MAX : next->first;
+  }
 
   const Areas& areas() const { return *areas_; }
   // The epochs in which changes became known that have not waited for synthetic terminals' long queues, which
@@ -158,7 +166,7 @@ class Calendar {
   std::span<const uint64_t> routing_rows_;  // RoutePlan::epochs().
   uint64_t epochs_to_converge_ = 0;
   const LinkPlan* link_plan_ = nullptr;
-  StandingOrders orders_;
+  std::map<uint64_t, StandingOrders> orders_{{0, {}}};  // From each epoch on.
   bool has_tails_ = false;
   std::vector<uint64_t> retimings_;
   uint64_t epochs_of_reach_ = 0;

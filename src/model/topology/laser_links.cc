@@ -31,7 +31,7 @@ const std::vector<LinkPair>& LaserLinks::find(const Sky& sky, uint64_t epoch) {
   for (const LinkPair& pair : partners_) {
     if (holds(pair, sky, epoch)) found_.push_back(pair);
   }
-  if (!network_.link_plan().pairs().empty() || sky.calendar->orders().links) add_own(sky, epoch);
+  if (!network_.link_plan().pairs().empty() || sky.calendar->orders_at(epoch).links) add_own(sky, epoch);
   return found_;
 }
 
@@ -94,7 +94,7 @@ void LaserLinks::add_own(const Sky& sky, uint64_t epoch) {
   for (const LinkPlan::Listed& listed : network_.link_plan().pairs()) {
     if (listed.is_ready(epoch)) add(listed.ends);
   }
-  const StandingOrders::Links* const orders = sky.calendar->orders().links.get();
+  const StandingOrders::Links* const orders = sky.calendar->orders_at(epoch).links.get();
   if (orders == nullptr) return;
 
   std::erase_if(found_, [&](const LinkPair& pair) {

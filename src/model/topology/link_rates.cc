@@ -59,12 +59,14 @@ Limiter satellite_limiter(KnownNetwork known, uint64_t epoch, NodeId satellite) 
 // An event wins over a table's row.
 BucketChanges::Settings isl_settings(KnownNetwork known, uint64_t epoch, NodeId a, NodeId b) {
   const LinkPlan::Settings listed =
-      known.network.link_plan().settings(std::minmax(a, b), epoch, known.calendar.orders());
+      known.network.link_plan().settings(std::minmax(a, b), epoch, known.calendar.orders_at(epoch));
   BucketSpec usual = known.network.scenario().isl;
   if (listed.rate_bps > 0) usual.rate_bps = listed.rate_bps;
   BucketChanges::Settings settings = known.calendar.changes().in(epoch, usual, std::minmax(a, b));
   settings.loss = settings.loss.value_or(listed.loss);
   settings.end_epoch = std::min(settings.end_epoch, listed.end_epoch);
+  if (listed.rate_bps > 0)
+    settings.end_epoch = std::min(settings.end_epoch, known.calendar.orders_end(epoch));
   return settings;
 }
 

@@ -13,7 +13,7 @@ inline constexpr uint32_t kNoSuchLink = UINT32_MAX;
 // One direction of a link between two routers.
 struct Link {
   NodeId from{}, to{};
-  // Its number in the slot before, or kNoSuchLink if it is new and starts empty.
+  // Its number in the slot before, or kNoSuchLink if it is new.
   uint32_t previous = kNoSuchLink;
 };
 

@@ -50,6 +50,12 @@ void RouterLinks::connect(const Sky& sky, uint64_t epoch, const Slot* before, Sl
       slot.length_km[link] = km;
     }
   }
+  slot.ended_links.clear();
+  for (uint32_t number = 0; before != nullptr && number < before->links.size(); ++number) {
+    const Link& link = before->links[number];
+    if (slot.find_link(link.from, link.to) == kNoSuchLink)
+      slot.ended_links.push_back({link.from, link.to, number});
+  }
 }
 
 void RouterLinks::add_antennas(const Sky& sky, uint64_t epoch, const Slot* before, const RouteRules& rules) {

@@ -78,6 +78,7 @@ struct Slot {
   // Router r sends on links [first_link[r], first_link[r + 1]). A satellite's links to satellites come first.
   std::vector<uint32_t> first_link;
   std::vector<Link> links;
+  std::vector<Link> ended_links;  // Those of the slot before that it lacks.
 
   // What [routing] has in force.
   RouteRules rules;

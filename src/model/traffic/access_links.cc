@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "model/link/geometry_lanes.hh"
+#include "model/link/link_end.hh"
 #include "model/topology/cells.hh"
 #include "model/topology/link_rates.hh"
 #include "model/topology/sight_line.hh"
@@ -23,8 +24,7 @@ bool is_worth_lending(const Network& network, unsigned hosts) {
 
 bool keeps_its_queue(const Network& network, NodeId sender) {
   if (network.is_router(sender) || cell_of(network, sender)) return false;
-  const OutageSettings& outages = network.terminal_settings(network.terminal_of(sender)).outages;
-  return !network.scenario().handover.drop_in_flight && !(outages.drops() && outages.overlap == Nanos{0});
+  return !handovers_lose_queue(network, network.terminal_settings(network.terminal_of(sender)).outages);
 }
 
 AccessLinks::AccessLinks(const Network& network, Direction direction, unsigned hosts)
@@ -320,8 +320,7 @@ std::optional<Booking> AccessLinks::book_with_care(EpochCursor& cursor, const Ep
     if (long_queue == nullptr) long_queue = &shelf.add({terminal, direction_, keeps_queue(terminal), epoch});
     entry.linked_since = slot.linked_since[terminal];
     entry.worker = slot.worker_of.empty() ? 0 : slot.worker_of[index_of(route.satellite)];
-    if (network_.scenario().handover.drop_in_flight && !network_.is_router(passenger.to))
-      entry.bound_for = slot.satellite_of[network_.terminal_of(passenger.to)];
+    entry.bound_for = bound_satellite(network_, slot, passenger.to);
     state.cares |= kLongQueue;
     long_queue->add(cursor, entry, memory);
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "model/link/order_times.hh"
 #include "model/routing/route_reasons.hh"
 #include "model/scenario/without_terminals.hh"
 #include "model/timeline/epoch_builder.hh"
@@ -31,7 +32,10 @@ class RouteHistory {
     if (!answer.orders.empty()) {
       if (number > 0) build(number - 1);
       const SkyVersion old = builder_.slots().version();
-      const auto calendar = std::make_shared<Calendar>(old.calendar->with_orders(number, answer.orders));
+      const SkyOrders waiting = take_orders_that_wait(network_, answer.orders);
+      const uint64_t later = network_.epoch_at(std::max(logged.holds_from, logged.put_off_until));
+      const auto calendar = std::make_shared<Calendar>(
+          old.calendar->with_orders(number, answer.orders).with_orders(later, waiting, later - number));
       builder_.resume({old.number + 1, calendar, number}, number, epoch_.slot);
     }
     builder_.skip_to(number);

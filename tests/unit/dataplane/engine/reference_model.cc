@@ -86,6 +86,12 @@ struct EndpointQueue {
   std::map<NodeId, RunTime> last_traced_arrival;  // By sender.
 };
 
+struct RouterLink {
+  Bucket bucket;
+  RunTime seen{};  // The start of the last epoch that it has been brought into.
+  bool is_spared = false;
+};
+
 class Model {
  public:
   explicit Model(const Network& network) : network_(network), demand_(network), skies_(network) {}
@@ -336,17 +342,47 @@ class Model {
     passes ? sum.pass(bytes_of(event)) : sum.drop(bytes_of(event));
   }
 
+  // A link between satellites goes on sending through a gap that does not cut its queue, and so does any that
+  // a lost host ends.
   Bucket& link_bucket(const Slot& slot, NodeId from, NodeId to) {
-    const Slot& first = first_slot_of(slot, from, to);
-    Bucket& bucket = links_[{from, to, first.number}];
-    if (!network_.is_satellite(std::max(from, to)) && first.number > 0)
-      bucket.busy_until = std::max<TickTime>(bucket.busy_until, first.start);
+    auto& [bucket, seen, is_spared] = links_[{from, to}];
+    const bool is_antenna = !network_.is_satellite(std::max(from, to));
+    const auto exists_at = [&](RunTime time) {
+      return sky_->at(time).slot->find_link(from, to) != kNoSuchLink;
+    };
+    while (seen < slot.start) {
+      const bool existed = exists_at(seen);
+      seen += network_.scenario().time.epoch;
+      const uint64_t epoch = network_.epoch_at(seen);
+      const Calendar& calendar = sky_->network().calendar();
+      const auto loses_host = [&](const PlannedEvent& one) {
+        return one.event->is_for_lost_host && one.first_epoch == epoch;
+      };
+      if (!exists_at(seen)) {
+        if (existed) is_spared = std::ranges::any_of(calendar.events(), loses_host);
+        if (!is_spared && (is_antenna || network_.scenario().handover.drop_in_flight ||
+                           calendar.is_severed(from, to, epoch, epoch)))
+          bucket = {};
+      } else if (!existed && bucket.busy_until < seen) {
+        bucket.busy_until = is_antenna ? TickTime{seen} : Limiter::kIdle;
+      }
+    }
     return bucket;
+  }
+
+  // Its delay and its loss. It may have ended.
+  std::pair<Nanos, double> link_in(const Epoch& epoch, NodeId from, NodeId to) {
+    if (const uint32_t link = epoch.slot->find_link(from, to); link != kNoSuchLink)
+      return {Nanos{epoch.delay_ns[link]}, epoch.link_loss(link)};
+    const BucketChanges::Settings settings = isl_settings(sky_->network(), index_of(epoch.id), from, to);
+    const Vec3 span = epoch.positions[index_of(from)] - epoch.positions[index_of(to)];
+    return {link_delay(std::sqrt(dot(span, span))) + settings.added_delay, settings.loss.value_or(0)};
   }
 
   void take_link(Event event, const Epoch& epoch, NodeId next, TickTime time) {
     const Slot& slot = *epoch.slot;
-    const uint32_t link = slot.find_link(event.node, next), bytes = bytes_of(event);
+    const uint32_t bytes = bytes_of(event);
+    const auto [delay, loss] = link_in(epoch, event.node, next);
     Bucket& bucket = link_bucket(slot, event.node, next);
     const bool is_antenna = !network_.is_satellite(std::max(event.node, next));
     const RunTime turn = from_ticks(std::max(time, bucket.busy_until));
@@ -360,15 +396,14 @@ class Model {
       if (event.entry != nullptr) event.time = std::max(*cut, from_ticks(time));
       return end(event, Fate::kNoLink, sky_->why_lost(slot, event.node, next, from_ticks(*leaves)));
     }
-    const RunTime due =
-        std::max(from_ticks(*leaves) + Nanos{epoch.delay_ns[link]}, bucket.last_arrival + Nanos{1});
-    if (draw_for_link(event.node, next, due) < epoch.link_loss(link)) {
+    const RunTime due = std::max(from_ticks(*leaves) + delay, bucket.last_arrival + Nanos{1});
+    if (draw_for_link(event.node, next, due) < loss) {
       bucket.last_arrival = due;
       if (event.entry != nullptr) event.time = from_ticks(*leaves);
       return end(event, Fate::kNoLink, Detail::kLoss);
     }
-    event.propagation += Nanos{epoch.delay_ns[link]};
-    arrive(event, bucket, next, from_ticks(*leaves) + Nanos{epoch.delay_ns[link]});
+    event.propagation += delay;
+    arrive(event, bucket, next, from_ticks(*leaves) + delay);
     if (is_antenna)
       by_antennas_.push_back(
           {std::min(event.node, next), from_ticks(time), from_ticks(*leaves), bucket.last_arrival});
@@ -402,7 +437,10 @@ class Model {
     };
     const auto limiter = [=, this](RunTime now) {
       const Epoch& epoch = sky_->at(now);
-      return from == to ? epoch.satellite_limiter(from) : epoch.link_limiter(epoch.slot->find_link(from, to));
+      if (from == to) return epoch.satellite_limiter(from);
+      const uint32_t link = epoch.slot->find_link(from, to);
+      return link != kNoSuchLink ? epoch.link_limiter(link)
+                                 : isl_limiter(sky_->network(), index_of(epoch.id), from, to);
     };
     const auto management = [=, this](RunTime now) {
       return router_management(network_, sky_->at(now), from, to);
@@ -441,7 +479,12 @@ class Model {
     const Scenario& scenario = network_.scenario();
     const uint64_t now = index_of(epoch.id);
     const bool is_down = epoch.slot->version.calendar->is_severed(from, to, now, now);
-    const bool lasts = from == to ? !is_down : epoch.slot->find_link(from, to) != kNoSuchLink;
+    const auto exists_at = [&](RunTime time) {
+      return ends.first == ends.second ||
+             sky_->at(time).slot->find_link(ends.first, ends.second) != kNoSuchLink;
+    };
+    const bool drains = network_.is_satellite(std::max(from, to)) && !scenario.handover.drop_in_flight;
+    const bool lasts = !is_down && (drains || exists_at(epoch.start));
     const auto goes = [&](const Event& one) {
       return !lasts || (scenario.handover.drop_in_flight && one.bound_for != kNoNode &&
                         one.bound_for != epoch.slot->satellite_of[network_.terminal_of(one.packet.to)]);
@@ -462,7 +505,7 @@ class Model {
         events_.push(one);
       }
     }
-    return lasts;
+    return lasts && (!queue.empty() || (exists_at(epoch.start) && exists_at(epoch.start - Nanos{1})));
   }
 
   // What it held as it went down takes no turn.
@@ -1050,17 +1093,6 @@ class Model {
     send(answers_.emplace_back(stand_in_answer(*event.entry, next, handled)));
   }
 
-  // A link keeps its queue for as long as each slot has it.
-  const Slot& first_slot_of(const Slot& slot, NodeId from, NodeId to) {
-    const Slot* first = &slot;
-    while (first->number > 0) {
-      const Slot* const before = sky_->at(first->start - Nanos{1}).slot.get();
-      if (before->find_link(from, to) == kNoSuchLink) break;
-      first = before;
-    }
-    return *first;
-  }
-
   const Network& network_;
   Nanos handoff_time_ = handoff_time(network_);
   Demand demand_;
@@ -1080,7 +1112,7 @@ class Model {
   std::priority_queue<Event> events_;
   std::map<NodeId, Bucket> nodes_;
   std::map<NodeId, uint64_t> last_used_;  // The epoch of a satellite's last packet.
-  std::map<std::tuple<NodeId, NodeId, uint32_t>, Bucket> links_;
+  std::map<Ends, RouterLink> links_;
   std::map<std::pair<uint32_t, Direction>, Bucket> terminals_;
   std::map<std::pair<uint32_t, Direction>, EndpointQueue> endpoints_;
   std::deque<Entry> answers_;

@@ -39,6 +39,8 @@ class RouterQueue {
     }
   }
 
+  bool empty() const { return waiting_.packets() == 0 && coming_.empty(); }
+
   // Oldest first.
   std::vector<Item> take_if(const std::function<bool(const Item&)>& takes) {
     std::vector<Item> taken = waiting_.all();

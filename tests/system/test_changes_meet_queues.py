@@ -1,0 +1,250 @@
+"""Each cause of a change, against each kind of link with a full queue. No clock is read.
+
+A seed draws the queue's length and discipline, the outages, `in_flight` and the hosts. Every link carries a
+packet in each SPACING, and is offered twice that.
+"""
+
+import itertools
+import json
+import random
+import sys
+
+import pytest
+from support.offline import MS, satellites_of, send, stream
+from support.scenario import scenario
+
+RATE, SPACING = "2 Mbit/s", 5 * MS
+DURATION = 4000 * MS
+DISCIPLINES = ["tail_drop", "tail_drop", "head_drop", "codel", "fq_codel", "dualpi2", "priority"]
+OUTAGES = [{}, {"outage": "50 ms"}, {"outage": "80 ms", "during_outage": "hold"}]
+OUTAGES += [{"outage": "60 ms", "overlap": "20 ms"}, {"outage": "50 ms", "during_outage": "50 %"}]
+SEEDS = range(6)
+
+
+def still_ring(**settings):
+    """40 satellites. `s/0/0` is over 0 E, where `s/0/1` is the next best, and `s/0/5` is over `g`."""
+    shell = {"name": "s", "altitude": "2000 km", "inclination": 0, "planes": 1, "per_plane": 40}
+    sky = {
+        "duration": f"{DURATION} ns",
+        "time": {"dilation": 0, "epoch": "100 ms"},
+        "shells": [shell],
+        "gateways": [{"name": "g", "lat": 0, "lon": 46}],
+        "gateway": {"antennas": 1},
+        "endpoints": [{"name": "a", "lat": 0, "lon": 1}, {"name": "v", "gateway": "g"}],
+        "record": {"hops": True},
+    }
+    return scenario(**{**sky, **settings})
+
+
+def controller(skein, answers, lag_ms):
+    """The `routing` table for a program that gives each answer so that it holds from its key, in ms."""
+    path = skein.folder / f"{skein.new_name('orders')}.py"
+    path.write_text(
+        f"import json, sys\nANSWERS = {({ms * MS: json.dumps(one) for ms, one in answers.items()})}\n"
+        "for line in sys.stdin: print(ANSWERS.get(json.loads(line)['holds_from_ns'], '{}'), flush=True)\n"
+    )
+    return {"controller": f"{sys.executable} {path}", "period": "100 ms", "lag": f"{lag_ms} ms"}
+
+
+def lost_host(satellite, start_ms=2000, end_ms=2100):
+    times = {"known": f"{start_ms} ms", "until": f"{end_ms} ms"}
+    return {**times, "by": "the loss of h9", "satellites": [satellite]}
+
+
+def as_planned(settings, result):
+    """With the result's changes as events, at the times from which they held."""
+    events = []
+    for change in result.scenario["changes"]:
+        events.append({key: value for key, value in change.items() if key not in ("known", "by", "settled")})
+        events[-1].setdefault("at", change["known"])
+    return {**settings, "changes": [], "events": events}
+
+
+def fates(result):
+    return [(row["fate"], row["detail"], row["node"], row["due_ns"]) for row in result.packets]
+
+
+def assert_one_serial_link(result, is_its):
+    """Of the hops for whose two ends `is_its` holds. One flow's packets keep their order in any queue."""
+    hops = [hop for hop in result.table("hops") if is_its(hop["from"], hop["to"])]
+    left = sorted(hop["left_ns"] for hop in hops)
+    assert len(left) > 200
+    # A packet that would overtake another is recorded as leaving later.
+    assert all(later - earlier >= 9 * SPACING for earlier, later in zip(left, left[10:]))
+    for ends in {(hop["from"], hop["to"]) for hop in hops}:
+        own = sorted((hop["arrived_ns"], hop["left_ns"]) for hop in hops if (hop["from"], hop["to"]) == ends)
+        assert all(earlier[1] < later[1] for earlier, later in itertools.pairwise(own))
+
+
+class Case:
+    def __init__(self, skein, *seed):
+        self.skein, self.draw = skein, random.Random(str(seed))
+        self.queue_ms = self.draw.choice([30, 300, 700, 1500])
+        self.discipline = self.draw.choice(DISCIPLINES)
+        self.handover = {
+            **self.draw.choice(OUTAGES),
+            "in_flight": ["forward", "drop", "forward"][seed[0] % 3],
+        }
+        self.lag_ms = self.draw.choice([100, 300, 1000])
+        self.hosts = self.draw.choice([2, 3, 5])
+        self.bucket = {"rate": RATE, "queue": f"{self.queue_ms} ms", "discipline": self.discipline}
+
+    def flood(self, settings, sender="a", to="v", hosts=1):
+        packets = stream(sender, to, every=SPACING // 2, until=DURATION)
+        return send(self.skein, {"handover": self.handover, **settings}, packets, hosts)
+
+    def check_failure_of(self, satellite, settings, is_its, *pair):
+        """By a live change, and by the loss of its host."""
+        change = {"known": "1000 ms", "until": "1100 ms", "node": satellite, "down": True}
+        live = self.flood({**settings, "changes": [change]}, *pair, hosts=self.hosts)
+        assert_one_serial_link(live, is_its)
+        assert fates(live) == fates(self.flood(as_planned(settings, live), *pair))
+        lost = {**settings, "changes": [lost_host(satellite)]}
+        result = self.flood(lost, *pair, hosts=self.hosts)
+        # An antenna's queues end with their satellite's host, which a run without that fault cannot show.
+        assert_one_serial_link(result, lambda *ends: is_its(*ends) and ("g" not in ends or satellite in ends))
+        assert fates(result) == fates(self.flood(lost, *pair))
+
+
+def laser_link(case, rows):
+    path = case.skein.folder / f"{case.skein.new_name('links')}.csv"
+    path.write_text("a,b,at_s,until_s\n" + "".join(f"s/0/0,s/0/2,{row}\n" for row in rows))
+    endpoints = [{"name": "a", "satellite": "s/0/0"}, {"name": "v", "satellite": "s/0/2"}]
+    return still_ring(endpoints=endpoints, isl={**case.bucket, "grid": False, "links": str(path)})
+
+
+def is_laser_link(*ends):
+    return ends == ("s/0/0", "s/0/2")
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_link_between_satellites_has_a_gap_by_a_table_or_a_controller(skein, seed):
+    case = Case(skein, seed, "gap")
+    back_ms = case.draw.choice([2100, 2100, 2500])
+    planned = case.flood(laser_link(case, ["0,2", f"{back_ms / 1000},"]))
+    assert_one_serial_link(planned, is_laser_link)
+    cut = [row for row in planned.packets if row["fate"] == "no_link" and row["sent_ns"] < 1990 * MS]
+    assert bool(cut) == (case.handover["in_flight"] == "drop")
+
+    orders = {ms: {"links": [{"a": "s/0/0", "b": "s/0/2", "up": ms > 2000}]} for ms in (2000, back_ms)}
+    settings = {**laser_link(case, ["0,"]), "routing": controller(skein, orders, case.lag_ms)}
+    assert fates(case.flood(settings, hosts=case.hosts)) == fates(planned)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_link_between_satellites_loses_an_end(skein, seed):
+    case = Case(skein, seed, "end")
+    case.check_failure_of(["s/0/0", "s/0/2"][seed % 2], laser_link(case, ["0,"]), is_laser_link)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("pair", ["av", "va"])
+def test_an_antenna_loses_its_satellite(skein, pair, seed):
+    case = Case(skein, seed, "antenna", pair)
+    settings = still_ring(gateway={**case.bucket, "antennas": 1})
+    case.check_failure_of("s/0/5", settings, lambda *ends: "g" in ends and "v" not in ends, *pair)
+
+
+def slow_terminal(case):
+    return {"up_rate": RATE, "down_rate": RATE, "queue": f"{case.queue_ms} ms"}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("pair", ["av", "va"])
+def test_an_endpoint_is_handed_over(skein, pair, seed):
+    case = Case(skein, seed, "endpoint", pair)
+    settings = still_ring()
+    settings["endpoints"][0].update(slow_terminal(case), discipline=case.discipline)
+    case.check_failure_of("s/0/0", settings, lambda *ends: "a" in ends, *pair)
+
+    planned = case.flood({**settings, "events": [{"at": "2 s", "node": "a", "handover_to": "s/0/1"}]}, *pair)
+    routing = controller(skein, {2000: {"terminals": [{"terminal": "a", "satellite": "s/0/1"}]}}, case.lag_ms)
+    assert fates(case.flood({**settings, "routing": routing}, *pair, hosts=case.hosts)) == fates(planned)
+
+
+class Crowd(Case):
+    """One synthetic terminal, with a full link in one direction."""
+
+    def __init__(self, skein, seed, direction, kind):
+        super().__init__(skein, seed, direction, kind)
+        ends = {"from": "x", "to": "gateway"} if direction == "up" else {"from": "gateway", "to": "x"}
+        self.settings = still_ring(
+            terminals=[{"name": "x", "count": 1, "lat": 0, "lon": 1, "radius": "1 km"}],
+            terminal=slow_terminal(self),
+            traffic=[{**ends, "rate": "4 Mbit/s", "size": "1250 B"}],
+            handover=self.handover,
+        )
+
+    def run(self, hosts=1, **settings):
+        result = self.skein.run({**self.settings, **settings}, "--offline", "--hosts", hosts)
+        assert (
+            500 < result.summary["synthetic"]["delivered"] <= (DURATION + self.queue_ms * MS) // SPACING + 2
+        )
+        return result
+
+    def counts(self, hosts=1, **settings):
+        return counts_of(self.run(hosts, **settings))
+
+
+def counts_of(result):
+    return {key: result.summary["synthetic"][key] for key in ("delivered", "queue_full", "no_link", "digest")}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("direction", ["up", "down"])
+def test_a_controller_hands_a_synthetic_terminal_over(skein, direction, seed):
+    """No queue can tell an order that is known 1.9 s ahead from a planned one."""
+    case = Crowd(skein, seed, direction, "order")
+
+    def ordered(first_ms, lag_ms, hosts=1):
+        moves = {first_ms: "s/0/1", first_ms + 200: "s/0/0", first_ms + 1000: "s/0/39"}
+        orders = {ms: {"terminals": [{"terminal": "x/0", "satellite": to}]} for ms, to in moves.items()}
+        return case.run(hosts, routing=controller(skein, orders, lag_ms))
+
+    planned = counts_of(ordered(2000, 2000))
+    assert counts_of(ordered(2000, 500, case.hosts)) == planned
+    prompt = ordered(2000, 100, case.hosts)
+    put_off = (counts_of(ordered(ms, 2000)) for ms in range(2400, 2000, -100))
+    assert counts_of(prompt) == planned or counts_of(prompt) in put_off
+    assert skein("replay", prompt.folder, "--json").json()["identical"]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("direction", ["up", "down"])
+def test_a_synthetic_terminal_loses_its_satellite(skein, direction, seed):
+    case = Crowd(skein, seed, direction, "failure")
+    live = case.run(case.hosts, changes=[{"known": "1 s", "until": "1100 ms", "node": "s/0/0", "down": True}])
+    assert counts_of(live) == case.counts(**as_planned(case.settings, live))
+    lost = [
+        lost_host("s/0/0"),
+        lost_host("s/0/0", 2300, 3000),
+        {"known": "2500 ms", "group": "x", "rate": "90 %"},
+    ]
+    assert case.counts(case.hosts, changes=lost) == case.counts(changes=lost)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("direction", ["up", "down"])
+def test_a_live_rate_moves_a_synthetic_terminal_under_capacity(skein, direction, seed):
+    case = Crowd(skein, seed, direction, "capacity")
+    case.settings.update(
+        time={"dilation": 1, "epoch": "100 ms"},
+        handover={**case.handover, "policy": "capacity", "slot": "2 s"},
+        gateways=[{"name": "g", "lat": 0, "lon": 2}],
+        gateway={"antennas": 8},
+    )
+    first_choices = [f"s/0/{number}" for number in range(36, 40)]
+    subjects = [{"node": name} if seed % 2 else {"link": [name, "g"]} for name in first_choices]
+    change = {"known": case.draw.choice(["1400 ms", "1500 ms", "1800 ms"]), "rate": "3 Mbit/s"}
+    live = case.run(case.hosts, changes=[{**change, **subject} for subject in subjects])
+    assert counts_of(live) == case.counts(**as_planned(case.settings, live))
+    assert live.summary["handovers"]["total"] == 1 or change["known"] == "1800 ms"
+
+
+@pytest.mark.parametrize("lag_ms, lead_ms", [(3000, 1000), (500, 400)])
+def test_a_handover_that_a_controller_orders_is_announced_once_it_is_known(skein, lag_ms, lead_ms):
+    routing = controller(skein, {3000: {"terminals": [{"terminal": "a", "satellite": "s/0/1"}]}}, lag_ms)
+    result = skein.run(still_ring(routing=routing, notices={"lead": "1 s"}), "--offline")
+    assert satellites_of(result)[29:31] == ["s/0/0", "s/0/1"]
+    (notice,) = (row for row in result.table("notices") if row["kind"] == "planned")
+    assert notice["at_ns"] - notice["sent_ns"] == lead_ms * MS
