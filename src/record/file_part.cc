@@ -1,12 +1,14 @@
 #include "record/file_part.hh"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 
 #include "base/file_descriptor.hh"
 #include "base/long_path.hh"
 #include "record/block.hh"
+#include "record/mirror_index.hh"
 
 namespace skein {
 namespace {
@@ -19,6 +21,13 @@ void allow_owner(const fs::path& path, fs::file_status status, fs::perms needed)
   std::error_code not_the_owner;
   if ((status.permissions() & needed) != needed)
     fs::permissions(ShortPath(path).get(), needed, fs::perm_options::add, not_the_owner);
+}
+
+// The start of the first piece from `offset` on that may not be a hole, or of the file's last.
+uint64_t past_holes(const FileDescriptor& file, uint64_t offset, uint64_t size) {
+  const off_t data = ::lseek(file.get(), static_cast<off_t>(offset), SEEK_DATA);
+  if (data < 0 && errno != ENXIO) return offset;
+  return std::min(data < 0 ? size : static_cast<uint64_t>(data), size - 1) / kPieceBytes * kPieceBytes;
 }
 
 }  // namespace
@@ -42,18 +51,29 @@ std::vector<fs::path> regular_files_under(const fs::path& folder) {
   return files;
 }
 
+void read_pieces(const FileDescriptor& file, const std::string& attempt, bool skips_zeros,
+                 const std::function<void(uint64_t, std::string_view)>& visit) {
+  const auto size = static_cast<uint64_t>(check_call(::lseek(file.get(), 0, SEEK_END), attempt));
+  std::string buffer(std::min<uint64_t>(kPieceBytes, size + 1), '\0');
+  for (uint64_t offset = 0;;) {
+    const std::string_view bytes(
+        buffer.data(),
+        check_call(::pread(file.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset)), attempt));
+    const uint64_t end = offset + bytes.size();
+    const bool is_gap = skips_zeros && end < size && bytes.find_first_not_of('\0') == std::string_view::npos;
+    if (offset == 0 || (!bytes.empty() && !is_gap)) visit(offset, bytes);
+    if (bytes.empty()) return;
+    offset = is_gap ? std::max(end, past_holes(file, end, size)) : end;
+  }
+}
+
 void read_file_pieces(const fs::path& folder, const std::function<void(const FilePiece&)>& visit) {
-  std::string buffer(kPieceBytes, '\0');
   for (const fs::path& path : regular_files_under(folder)) {
-    const std::string attempt = "read " + path.string();
+    const std::string attempt = "read " + path.string(), name = path.lexically_relative(folder);
     const FileDescriptor file{::open(ShortPath(path).c_str(), O_RDONLY | O_CLOEXEC), attempt};
-    FilePiece piece{.path = path.lexically_relative(folder)};
-    do {
-      const ssize_t count = check_call(::read(file.get(), buffer.data(), buffer.size()), attempt);
-      piece.bytes.assign(buffer, 0, static_cast<size_t>(count));
-      if (count > 0 || piece.offset == 0) visit(piece);
-      piece.offset += piece.bytes.size();
-    } while (!piece.bytes.empty());
+    read_pieces(file, attempt, !is_log_path(name), [&](uint64_t offset, std::string_view bytes) {
+      visit({name, offset, std::string(bytes)});
+    });
   }
 }
 

@@ -1,14 +1,10 @@
 #include "record/file_tail.hh"
 
-#include <fcntl.h>
-#include <unistd.h>
-#include <xxhash.h>
-
 #include <algorithm>
 #include <cmath>
 
 #include "base/file_descriptor.hh"
-#include "base/long_path.hh"
+#include "record/file_pages.hh"
 #include "record/mirror_index.hh"
 
 namespace skein {
@@ -16,11 +12,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kPageBytes = 4 << 10;
-// A file of up to this size is checked whole, and sent again whole if any of it has changed.
-constexpr uint64_t kCheapToResend = 1 << 20;
-// A larger one is patched. Headers and trailers change most, so the pages at its ends are compared at each
-// change, and the others in turn.
+// Headers and trailers change most, so the pages at a long file's ends are compared at each change, and the
+// others in turn.
 constexpr size_t kEdgePages = 16, kPagesCheckedPerTurn = 512;
 // Of all files' bytes, in memory.
 constexpr uint64_t kMostHeld = 128 << 20;
@@ -32,21 +25,6 @@ constexpr Nanos kLongestSilence = std::chrono::seconds{1};
 
 // Of paths, in one turn. Further files are sent anew.
 constexpr size_t kMostRenamed = 4 << 20;
-
-// Empty if it cannot be opened.
-FileDescriptor open_to_follow(const fs::path& path) {
-  const int opened = ::open(ShortPath(path).c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK);
-  return opened < 0 ? FileDescriptor{} : FileDescriptor{opened, "open " + path.string()};
-}
-
-// Fewer bytes, or none, if the file will not give them.
-std::string read_stretch(const FileDescriptor& file, uint64_t offset, size_t size) {
-  std::string bytes(size, '\0');
-  bytes.resize(std::max<ssize_t>(0, ::pread(file.get(), bytes.data(), size, static_cast<off_t>(offset))));
-  return bytes;
-}
-
-uint64_t digest_of_page(std::string_view page) { return XXH3_64bits(page.data(), page.size()); }
 
 }  // namespace
 
@@ -61,7 +39,7 @@ bool FileTail::Followed::is_rewritten(const FileDescriptor& file, const FileVers
   const size_t pages = digests.size();
   const auto has_changed = [&](size_t page) { return changed_page(file, page).has_value(); };
   if (now.size > kCheapToResend)
-    return has_changed(pages / 4) && has_changed(pages / 2) && has_changed(pages - 1);
+    return !is_journalled && has_changed(pages / 4) && has_changed(pages / 2) && has_changed(pages - 1);
   for (size_t page = 0; page < pages; ++page) {
     if (has_changed(page)) return true;
   }
@@ -69,7 +47,7 @@ bool FileTail::Followed::is_rewritten(const FileDescriptor& file, const FileVers
 }
 
 FileState::Copy FileTail::Followed::state(const FileVersion& now) const {
-  if (is_to_resend || version != now || sent < now.size) return FileState::Copy::kBehind;
+  if (is_to_resend || is_mixed || version != now || sent < now.size) return FileState::Copy::kBehind;
   return unchecked > 0 ? FileState::Copy::kUnchecked : FileState::Copy::kWhole;
 }
 
@@ -135,7 +113,10 @@ uint64_t FileTail::move(const Renames& renames) {
 uint64_t FileTail::remove_missing(const FolderLook& look, const Renames& renames, uint64_t most) {
   uint64_t taken = 0;
   for (auto file = files_.begin(); file != files_.end() && taken < most;) {
-    if (look.files.contains(file->first) || renames.contains(file->first)) {
+    const bool stays = look.files.contains(file->first) || renames.contains(file->first);
+    const std::string owner = journals_owner(file->first, look);
+    if (!stays && owner != file->first) files_[owner].is_mixed = files_[owner].is_journalled = true;
+    if (stays || owner != file->first) {
       ++file;
       continue;
     }
@@ -148,6 +129,9 @@ uint64_t FileTail::remove_missing(const FolderLook& look, const Renames& renames
 
 std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
   pages_to_check_ = kPagesCheckedPerTurn;
+  turns_most_ = most;
+  read_at_once_.clear();
+  sent_at_once_.clear();
   const Renames renames = find_renames(look);
   uint64_t taken = remove_missing(look, renames, most);
   // Not before all removals, since a file may be in the place of a new path's folder.
@@ -166,22 +150,28 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
   }
   const uint64_t for_names = taken;
   for (const auto& [rank, path] : lacking) {
+    if (sent_at_once_.contains(path)) continue;
     Followed& known = files_[path];
     const FileVersion& seen = look.files.at(path);
+    const std::string owner = journals_owner(path, look);
+    if (owner != path) known.is_journalled = files_[owner].is_journalled = true;
     uint64_t bytes = 0;
     if (taken < most && !known.held.empty()) {
       bytes = send_held(path, most - taken);
       tell(path, known.version);
       if (known.version != seen) tell(path, seen);
+    } else if (taken < most && needs_one_instant(path)) {
+      bytes = follow_by_instants(owner, look, most - taken, taken == for_names);
     } else if (taken < most) {
       bytes = follow(path, seen, most - taken, taken == for_names);
       if (bytes > 0) tell(path, known.version);  // Which may be later than the look's.
     }
-    known.turns_waited = bytes > 0 ? 0 : known.turns_waited + 1;
+    if (!sent_at_once_.contains(path)) known.turns_waited = bytes > 0 ? 0 : known.turns_waited + 1;
     taken += bytes;
   }
   uint64_t told = 0, untold = 0;
   for (const auto& [rank, path] : lacking) {
+    if (sent_at_once_.contains(path)) continue;
     const Followed& known = files_[path];
     const FileVersion& version = look.files.at(path);
     if (known.turns_waited == 0 || known.told == std::pair{version.size, known.state(version)}) continue;
@@ -239,13 +229,13 @@ void FileTail::sweep(const FolderLook& look) {
 
 uint64_t FileTail::follow(const std::string& path, const FileVersion& seen, uint64_t most, bool is_first) {
   const FileDescriptor file = open_to_follow(folder_ / path);
-  struct stat facts {};
-  if (!file || ::fstat(file.get(), &facts) < 0 || !S_ISREG(facts.st_mode)) return 0;
+  const std::optional<FileVersion> now = version_now(file);
+  if (!now) return 0;
+  const FileVersion& version = *now;
   Followed& known = files_[path];
   // The file that was sent may have been renamed since the look, and only the next look can tell.
-  const bool is_replaced = facts.st_ino != seen.inode;
+  const bool is_replaced = version.inode != seen.inode;
   if (is_replaced && known.sent > 0 && known.version.inode == seen.inode) return 0;
-  const FileVersion version = version_of(facts);
   const bool has_changed = known.is_to_resend || known.version != version;
   known.was_rewritten = has_changed && known.is_rewritten(file, version);
   if (known.was_rewritten) {
@@ -256,22 +246,22 @@ uint64_t FileTail::follow(const std::string& path, const FileVersion& seen, uint
     }
     known = {.restless_page = known.restless_page,
              .was_rewritten = true,
-             .outruns_copy = known.outruns_copy || known.sent < known.version.size};
+             .outruns_copy = known.outruns_copy || known.sent < known.version.size,
+             .changes_in_place = known.changes_in_place,
+             .is_journalled = known.is_journalled};
   }
+  known.is_mixed |= known.is_journalled || (known.changes_in_place && has_changed && known.sent > 0);
   known.version = version;
-  const bool is_patched = version.size > kCheapToResend && !is_log_path(path);
-  const uint64_t patched = is_patched ? patch(path, file, has_changed, most / 2) : 0;
-  if (!is_patched) known.unchecked = 0;
+  if (known.sent == 0) known.unchecked = 0;
 
-  const uint64_t wanted =
-      std::min(most - std::min(most, patched), version.size - std::min(version.size, known.sent));
-  if (wanted == 0 && version.size > 0) return patched;
+  const uint64_t wanted = std::min(most, version.size - std::min(version.size, known.sent));
+  if (wanted == 0 && version.size > 0) return 0;
   const FilePiece piece{path, known.sent, read_stretch(file, known.sent, wanted)};
   encoder_.add(piece);
   known.extend(piece.bytes);
   // One that has changed in place since the look is still being written.
-  if (known.outruns_copy && (is_replaced || version == seen)) hold_rest(known, file);
-  return patched + path.size() + piece.bytes.size();
+  if (known.outruns_copy && !known.is_mixed && (is_replaced || version == seen)) hold_rest(known, file);
+  return path.size() + piece.bytes.size();
 }
 
 void FileTail::hold_rest(Followed& known, const FileDescriptor& file) const {
@@ -281,9 +271,7 @@ void FileTail::hold_rest(Followed& known, const FileDescriptor& file) const {
   for (const auto& [path, other] : files_) all += other.held.size();
   if (all > kMostHeld) return;
   std::string bytes = read_stretch(file, known.sent, rest);
-  struct stat facts {};
-  if (bytes.size() == rest && ::fstat(file.get(), &facts) == 0 && version_of(facts) == known.version)
-    known.held = std::move(bytes);
+  if (bytes.size() == rest && version_now(file) == known.version) known.held = std::move(bytes);
 }
 
 uint64_t FileTail::send_held(const std::string& path, uint64_t most) {
@@ -296,35 +284,41 @@ uint64_t FileTail::send_held(const std::string& path, uint64_t most) {
   return path.size() + piece.bytes.size();
 }
 
-uint64_t FileTail::patch(const std::string& path, const FileDescriptor& file, bool has_changed,
-                         uint64_t most) {
+void FileTail::look_for_change_in_place(const std::string& path, const FileDescriptor& file,
+                                        const FileVersion& now) {
   Followed& known = files_[path];
   const size_t pages = known.digests.size();
-  uint64_t taken = 0;
   const auto check = [&](size_t page) {
-    const std::optional<std::string> bytes = known.changed_page(file, page);
-    // A short read means that the file has shrunk, which the next look finds.
-    if (!bytes || bytes->size() < std::min(kPageBytes, known.sent - page * kPageBytes)) return;
-    known.digests[page] = digest_of_page(*bytes);
-    if (bytes->size() < kPageBytes) known.short_page = *bytes;
-    encoder_.add(FilePatch{path, page * kPageBytes, *bytes});
-    taken += path.size() + bytes->size();
+    known.changes_in_place = known.changes_in_place || known.changed_page(file, page);
   };
-  if (has_changed) {
-    known.unchecked = pages;
-    for (size_t at = 0; at < std::min(pages, kEdgePages); ++at) {
+  if (known.version != now) {
+    const bool is_short = now.size <= kCheapToResend;
+    known.unchecked = is_short ? 0 : pages;
+    for (size_t at = 0; 2 * at < pages && (is_short || at < kEdgePages); ++at) {
       check(at);
       check(pages - 1 - at);
     }
   }
   // Half of what is left, so that one file that keeps changing leaves the others a share.
-  for (size_t share = pages_to_check_ / 2; share > 0 && known.unchecked > 0 && taken < most; --share) {
+  for (size_t share = pages_to_check_ / 2; share > 0 && known.unchecked > 0; --share) {
     known.next_to_check %= pages;
     check(known.next_to_check++);
     --known.unchecked;
     --pages_to_check_;
   }
-  return taken;
+  known.is_mixed |= known.changes_in_place;
+}
+
+// A long file that is written anew is sent as its next version, however many turns that takes.
+bool FileTail::needs_one_instant(const std::string& path) {
+  Followed& known = files_[path];
+  if (known.is_journalled) return true;
+  if ((known.sent == 0 && !known.changes_in_place) || is_log_path(path)) return false;
+  const FileDescriptor file = open_to_follow(folder_ / path);
+  const std::optional<FileVersion> now = version_now(file);
+  if (!now || now->inode != known.version.inode) return known.changes_in_place = false;
+  if (!known.changes_in_place) look_for_change_in_place(path, file, *now);
+  return known.changes_in_place && (now->size <= kCheapToResend || !known.is_rewritten(file, *now));
 }
 
 }  // namespace skein

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,16 +17,30 @@ namespace skein {
 
 // Follows the regular files under a folder while they are written, as a part with no header. What cannot be
 // read is passed over. A MirrorIndex reads such a part.
+//
+// A file that grows is sent piece by piece. One that changes in place, such as a database, is read over until
+// two readings agree, with its journal and if possible its whole folder. What differs then goes in one block,
+// so the mirror has them as a crash at that instant would have left them.
 class FileTail {
  public:
   FileTail(HostId host, std::filesystem::path folder);
 
   // Returns the block of what has changed, if anything has or a second has passed: about `most` bytes at
-  // most, or one rewritten file of up to 1 MiB, whole. The files that lack least go first, and one that is
+  // most, or more for what must go in one block. The files that lack least go first, and one that is
   // left out moves up.
   std::string catch_up(const FolderLook& look, uint64_t most);
 
  private:
+  // How a file differs from what was sent.
+  struct Change {
+    FileVersion version;
+    bool is_anew = false, is_compared = false;
+    std::map<size_t, std::string> pages;
+    std::string rest;
+
+    bool operator==(const Change&) const = default;
+  };
+
   struct Followed {
     FileVersion version;
     uint64_t sent = 0;
@@ -42,13 +57,28 @@ class FileTail {
     bool is_to_resend = false;
     std::optional<std::pair<uint64_t, FileState::Copy>> told;
     int turns_waited = 0;
+    bool changes_in_place = false;
+    bool is_journalled = false;  // It has had a journal, or is one.
+    bool is_mixed = false;       // What was sent may be of several instants.
 
     // The page as the file has it now, if that is not what was sent.
     std::optional<std::string> changed_page(const FileDescriptor& file, size_t page) const;
     bool is_rewritten(const FileDescriptor& file, const FileVersion& now) const;
     FileState::Copy state(const FileVersion& now) const;
     void extend(std::string_view bytes);
+    // All but its `rest`.
+    Change change_to(const FileDescriptor& file, const FileVersion& now, uint64_t most) const;
+    void compare(const FileDescriptor& file, Change& change, uint64_t most) const;
   };
+
+  struct Reading {
+    std::map<std::string, Change> files;
+    bool is_whole = true;
+    // If there was too much: the file with most, and whether that is mostly what it has grown by.
+    std::string largest;
+    bool has_grown = false;
+  };
+  using Paths = std::vector<std::string>;
 
   // New paths, by old ones.
   using Renames = std::map<std::string, std::string>;
@@ -64,12 +94,30 @@ class FileTail {
   // These return how many bytes they took: none if the file has to wait.
   uint64_t follow(const std::string& path, const FileVersion& seen, uint64_t most, bool is_first);
   uint64_t send_held(const std::string& path, uint64_t most);
-  uint64_t patch(const std::string& path, const FileDescriptor& file, bool has_changed, uint64_t most);
+  void look_for_change_in_place(const std::string& path, const FileDescriptor& file, const FileVersion& now);
+  bool needs_one_instant(const std::string& path);
+
+  // file_tail_instants.cc
+  // The file whose journal this is, if the look has it, or else the path itself.
+  static std::string journals_owner(const std::string& path, const FolderLook& look);
+  uint64_t follow_by_instants(const std::string& owner, const FolderLook& look, uint64_t most, bool is_first);
+  std::optional<uint64_t> send_folder(const std::string& folder, uint64_t most);
+  Reading read_one_instant(const std::function<Paths()>& list, uint64_t most) const;
+  Reading read_changes(const Paths& paths, uint64_t most) const;
+  // Those of `known_paths` that the reading lacks are removed.
+  uint64_t send(const Reading& reading, const Paths& known_paths, bool is_whole_folder);
+  uint64_t send(const std::string& path, const Change& change);
+  Paths known_under(const std::string& folder) const;
 
   const std::filesystem::path folder_;
   BlockEncoder encoder_;
   std::map<std::string, Followed> files_;
-  size_t pages_to_check_ = 0;  // In this turn.
+  // Of this turn.
+  size_t pages_to_check_ = 0;
+  uint64_t turns_most_ = 0;
+  std::set<std::string> read_at_once_;  // The folders and files that have been tried.
+  std::set<std::string> sent_at_once_;
+
   std::string last_swept_;
   std::optional<RunTime> last_block_;
 };

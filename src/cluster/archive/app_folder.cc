@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <charconv>
 #include <thread>
@@ -98,13 +99,18 @@ void rescue(Store& store, Replicator* replicator, const std::string& run, HostId
   free_reserve(holder);
   if (!store.is_removed(run) && !store.verify({run, app_files_name(host)})) {
     const std::vector<fs::path> files = regular_files_under(apps);
-    uintmax_t bytes = 0;
-    for (const fs::path& file : files) bytes += fs::file_size(ShortPath(file).get());
+    uintmax_t bytes = 0, without_holes = 0;
+    for (const fs::path& file : files) {
+      struct stat facts {};
+      check_call(::stat(ShortPath(file).c_str(), &facts), "look at " + file.string());
+      bytes += facts.st_size;
+      without_holes += std::min<uintmax_t>(facts.st_size, facts.st_blocks * S_BLKSIZE);
+    }
     const LogEnds::Pieces log_ends = waiting != nullptr ? waiting->find(holder) : nullptr;
     const ContentSource content = content_of(host, apps, log_ends ? *log_ends : std::span<const FilePiece>{});
     try {
       // If the copy cannot fit, trying would fill the disk for every other program too.
-      if (bytes > fs::space(holder).available)
+      if (without_holes > fs::space(holder).available)
         throw std::system_error(std::make_error_code(std::errc::no_space_on_device));
       // A run that never started leaves only empty files.
       if (bytes > 0 || (!files.empty() && store.find({run, part_name(host)})))

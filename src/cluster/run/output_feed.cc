@@ -83,8 +83,8 @@ void OutputFeed::send_evenly(HostId holder, std::string_view bytes, OutputPace& 
                              const std::stop_token& stop) {
   const auto began = std::chrono::steady_clock::now();
   for (size_t sent = 0; sent < bytes.size();) {
-    const Nanos due =
-        kOutputInterval * static_cast<int64_t>(sent) / std::max(std::ssize(bytes), kLeastSpread);
+    const Nanos due = kOutputInterval * static_cast<int64_t>(sent) /
+                      std::clamp<std::ptrdiff_t>(std::ssize(bytes), kLeastSpread, OutputPace::kGreatestTurn);
     rest_for(began + due - std::chrono::steady_clock::now(), stop);
     const std::string_view slice = bytes.substr(sent, stop.stop_requested() ? bytes.size() : pace.slice());
     sent += slice.size();

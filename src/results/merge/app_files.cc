@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "record/mirror_index.hh"
 #include "results/merge/output_file.hh"
 
 namespace skein {
@@ -23,16 +24,18 @@ void write_piece(const fs::path& folder, const FilePiece& piece) {
 // comes last, since it has the ends of the logs that its disk refused.
 void write_app_files(std::span<const Part> file_parts, std::span<const Part> parts, const fs::path& folder) {
   std::map<std::string, uint64_t> sizes;
-  const auto write = [&](const Record& record) {
-    const auto& piece = std::get<FilePiece>(record);
-    uint64_t& size = sizes[piece.path];
-    if (piece.offset != size) return;
-    size += piece.bytes.size();
-    write_piece(folder, piece);
-  };
   BlockDecoder decoder;
-  for (const std::span<const Part> some : {file_parts, parts}) {
-    for (const Part& part : some) {
+  for (const bool is_of_files : {true, false}) {
+    const auto write = [&](const Record& record) {
+      const auto& piece = std::get<FilePiece>(record);
+      uint64_t& size = sizes[piece.path];
+      const bool may_follow_zeros = is_of_files && !is_log_path(piece.path);
+      if (piece.offset < size || (piece.offset > size && !may_follow_zeros)) return;
+      size = piece.offset + piece.bytes.size();
+      OutputFile(inside(folder, piece.path), piece.offset == 0 ? O_TRUNC : 0)
+          .extend_at(piece.offset, piece.bytes);
+    };
+    for (const Part& part : is_of_files ? file_parts : parts) {
       if (part.files_offset)
         part.file.read_again({*part.files_offset, part.intact_bytes}, decoder, kKinds<FilePiece>, write);
     }

@@ -103,7 +103,7 @@ class MirrorMerge {
     };
     mirror.index.visit_latest(read, [&](const Record& record) {
       if (const auto* const piece = std::get_if<FilePiece>(&record))
-        OutputFile(inside(folder, piece->path), 0).write_at(piece->offset, piece->bytes);
+        OutputFile(inside(folder, piece->path), 0).extend_at(piece->offset, piece->bytes);
       if (const auto* const patch = std::get_if<FilePatch>(&record))
         OutputFile(inside(folder, patch->path), 0).write_at(patch->offset, patch->bytes);
     });

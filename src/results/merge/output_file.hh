@@ -37,6 +37,21 @@ class OutputFile {
     check_call(::lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET), "seek in " + name_);
     write(bytes);
   }
+  // As write_at, at or past the file's end. Pages of zeros become holes.
+  void extend_at(uint64_t offset, std::string_view bytes) {
+    constexpr size_t kPage = 4 << 10;
+    const auto is_hole = [&](size_t at) {
+      return bytes.substr(at, kPage).find_first_not_of('\0') == std::string_view::npos;
+    };
+    bool ends_in_hole = false;
+    for (size_t at = 0, end = 0; at < bytes.size(); at = end) {
+      ends_in_hole = is_hole(at);
+      while (end < bytes.size() && is_hole(end) == ends_in_hole) end += kPage;
+      if (!ends_in_hole) write_at(offset + at, bytes.substr(at, end - at));
+    }
+    if (ends_in_hole)
+      check_call(::ftruncate(file_.get(), static_cast<off_t>(offset + bytes.size())), "lengthen " + name_);
+  }
 
  private:
   static constexpr uint64_t kWriteBackEvery = 32 << 20;

@@ -12,6 +12,7 @@
 #include "base/long_path.hh"
 #include "base/mapped_file.hh"
 #include "base/temporary_folder.hh"
+#include "record/file_part.hh"
 #include "results/report/report.hh"
 
 namespace skein {
@@ -26,15 +27,25 @@ constexpr std::string_view kSeparator = "  ";
 // The digest of what is neither a regular file nor a folder.
 constexpr const char* kOther = "other";
 constexpr size_t kLongestList = size_t{1} << 30;
+// Of a longer stretch of zeros, only where it ends goes into a digest.
+constexpr uint64_t kLongestHashedGap = uint64_t{1} << 30;
 
 std::string digest_of_bytes(const fs::path& path) {
   const std::string attempt = "read " + path.string();
   const FileDescriptor file = open_data_file(ShortPath(path.parent_path()).get(), path.filename());
   const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state{XXH3_createState(), &XXH3_freeState};
   XXH3_128bits_reset(state.get());
-  std::vector<char> buffer(size_t{64} << 10);
-  while (const ssize_t count = check_call(::read(file.get(), buffer.data(), buffer.size()), attempt))
-    XXH3_128bits_update(state.get(), buffer.data(), static_cast<size_t>(count));
+  const auto add = [&](std::string_view bytes) {
+    XXH3_128bits_update(state.get(), bytes.data(), bytes.size());
+  };
+  static const std::string kZeros(64 << 10, '\0');
+  uint64_t end = 0;
+  read_pieces(file, attempt, true, [&](uint64_t offset, std::string_view bytes) {
+    if (offset - end > kLongestHashedGap) add(std::to_string(end = offset));
+    for (; end < offset; end += kZeros.size()) add(std::string_view(kZeros).substr(0, offset - end));
+    add(bytes);
+    end = offset + bytes.size();
+  });
   const XXH128_hash_t digest = XXH3_128bits_digest(state.get());
   return fmt::format("{:016x}{:016x}", digest.high64, digest.low64);
 }

@@ -123,6 +123,35 @@ TEST_F(FileTailTest, AChangeInTheMiddleOfALongFileIsFound) {
   EXPECT_TRUE(is_mirrored("table"));
 }
 
+TEST_F(FileTailTest, FilesThatChangeInPlaceAreSentAsOfOneInstant) {
+  std::filesystem::create_directories(files_ / "w");
+  for (const char* const name : {"w/rows", "w/index"}) append(name, std::string(3 * kTurn, '.'));
+  for (int count = 0; count < 20; ++count) turn();
+  for (int count = 0; count < 5; ++count) {
+    for (const char* const name : {"w/rows", "w/index"}) {
+      for (uint64_t at = 0; at < 3 * kTurn; at += 100'000) write(name, at, std::to_string(count));
+    }
+    turn();
+    EXPECT_TRUE(is_mirrored("w/rows") && is_mirrored("w/index")) << count;
+  }
+}
+
+TEST_F(FileTailTest, AJournalWaitsForItsDatabase) {
+  append("db", std::string(2 * kTurn, '.'));
+  append("db-wal", "first");
+  for (int count = 0; count < 5; ++count) turn();
+  const auto before = written_;
+  write("db", 0, std::string(kTurn / 2, 'n'));
+  write("db-wal", 0, "second");
+  append("log", "line\n");
+  for (int count = 0; count < 40; ++count) {
+    turn(kSmallTurn);
+    const auto& instant = is_mirrored("db") ? written_ : before;
+    EXPECT_TRUE(mirrored_["db"] == instant.at("db") && mirrored_["db-wal"] == instant.at("db-wal")) << count;
+  }
+  EXPECT_TRUE(is_mirrored("db"));
+}
+
 TEST_F(FileTailTest, ALongFileThatIsWrittenAnewIsNoMixture) {
   append("table", std::string(3 * kTurn, 'a'));
   for (int count = 0; count < 3; ++count) turn();
