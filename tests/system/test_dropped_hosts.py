@@ -2,9 +2,11 @@
 
 import shutil
 
+import pytest
 from promises.result import file_digests
+from support.processes import kill
 from support.program import INCOMPLETE
-from support.scenario import scenario
+from support.scenario import endpoint, scenario
 
 
 def save_a_run(skein, cluster):
@@ -79,3 +81,55 @@ def test_a_file_that_is_split_gives_two_clusters_that_leave_each_other_alone(ske
     assert list(map(cluster.pid, cluster.names)) == pids
     for result in results:
         skein("fetch", result.summary["run"], "--out", "fetched", "--cluster", first)
+
+
+@pytest.mark.parametrize("heir", ["down", "started by hand", "damaged"])
+def test_results_are_taken_over_whatever_the_state_of_the_host_that_stays(skein, local_cluster, heir):
+    cluster = local_cluster(2)
+    result = save_a_run(skein, cluster)
+    if heir == "started by hand":
+        cluster.down()
+        for name in cluster.names:
+            skein("cluster", "up", cluster.file, "--here", name)
+    cluster.up()
+    part = folder_of(cluster, "h0", result) / "part-0"
+    content = bytearray(part.read_bytes())
+    content[len(content) // 2] ^= 1
+    part.write_bytes(content)
+    if heir == "down":
+        kill(cluster.pid("h0"))
+    leaving = cluster.pid("h1")
+    file_with(cluster, "h0").rename(cluster.file)
+    if heir == "started by hand":
+        assert "restart it" in skein("cluster", "up", cluster.file, expect=INCOMPLETE).stderr
+        kill(cluster.pid("h0"))
+    cluster.up()
+    assert leaving not in skein.processes()
+    skein("fetch", "last", "--out", "fetched", *cluster.options)
+    assert file_digests(skein.folder / "fetched") == file_digests(result.folder)
+
+
+def test_a_result_that_a_host_has_taken_with_it_is_named(skein, local_cluster):
+    cluster = local_cluster(2)
+    result = save_a_run(skein, cluster)
+    cluster.down()
+    (folder_of(cluster, "h0", result) / "part-0").unlink()
+    assert result.summary["run"] in skein("cluster", "up", file_with(cluster, "h0"), expect=INCOMPLETE).stderr
+
+
+def test_a_host_goes_on_while_it_has_the_only_copy_of_some_output(skein, machines):
+    cluster = machines(2)
+    for name in cluster.names:
+        cluster.use_small_disk(name)
+    cluster.network.shell(f"head -c 16M /dev/zero > {cluster.disks['h0'].folder}/.ballast")
+    cluster.start()
+    app = {"name": "w", "on": "london", "command": "trap '' INT; head -c 20M /dev/urandom > $SKEIN_OUT/data"}
+    settings = scenario(duration="1 s", grace="60 s", endpoints=[endpoint("london", host="h1")], apps=[app])
+    skein.start_run(settings, "--hosts", 2, *cluster.options).wait()
+    alone = file_with(cluster, "h0")
+    assert "only h1 has some output" in skein("cluster", "up", alone, expect=INCOMPLETE).stderr
+    assert cluster.is_running("h1")
+    cluster.free_disk("h0")
+    assert "h1 is no longer" in skein("cluster", "up", alone, expect=INCOMPLETE).stderr
+    skein("fetch", "last", "--revision", "latest", "--out", "fetched", "--cluster", alone, expect=None)
+    assert (skein.folder / "fetched/apps/w/data").stat().st_size == 20 << 20

@@ -173,3 +173,14 @@ def test_removing_a_run_frees_the_output_that_did_not_fit(skein):
         skein.run(scenario(duration="2 s", apps=[writer]), expect=DEGRADED)
         skein("rm", "last")
         assert not list(data.rglob("apps"))
+
+
+def test_a_disk_that_has_turned_read_only_still_gives_its_results(skein):
+    subprocess.run(["mkfs.ext4", "-q", skein.folder / "disk", "32m"], check=True)
+    with mounted(skein.folder / "disk", skein.folder / "data", "-o", "loop,errors=remount-ro") as data:
+        saved = skein.run(scenario(duration="100 ms"), "--offline")
+        subprocess.run(["mount", "-o", "remount,abort", data], check=False)
+        with pytest.raises(OSError):
+            (data / "probe").touch()
+        skein("fetch", "last", "--out", "again")
+    assert file_digests(skein.folder / "again") == file_digests(saved.folder)

@@ -6,6 +6,7 @@ import signal
 from pathlib import Path
 
 from promises.result import file_digests
+from support.mirrors import sealed_mirrors
 from support.processes import kill
 from support.program import BAD_INPUT, FINISHED, PROGRAM
 from support.scenario import scenario
@@ -36,6 +37,11 @@ def test_rm_last_spares_the_run_before_one_whose_host_was_replaced(skein, local_
     run.signal(signal.SIGKILL)
     kill(cluster.pid("h0"))
     shutil.rmtree(cluster.folder / "h0")
+    mirrors = sealed_mirrors([cluster.folder / "h1", cluster.folder / "h2"])
+    for name in "h1", "h2":
+        kill(cluster.pid(name))
+    for path in mirrors:
+        path.unlink()
     cluster.up()
     assert_rm_last_spares(skein, earlier, *cluster.options)
     skein("fetch", "last", "--out", "nothing", *cluster.options, expect=BAD_INPUT)

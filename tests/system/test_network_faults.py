@@ -4,7 +4,7 @@ import time
 
 import pytest
 from support.network import needs_delay_line
-from support.program import DEGRADED, LATE
+from support.program import DEGRADED, INCOMPLETE, LATE
 from support.trial import Trial, assert_fresh_run_works
 
 pytestmark = pytest.mark.faults
@@ -29,7 +29,15 @@ def test_a_partition_degrades_the_run(machines, near, far):
     trial.machines.network.cut(["client"], far)
     trial.cut(far, near)
     assert trial.ask_status_at_deadline() == set(far)
-    check_after_mending(trial, trial.finish(DEGRADED))
+    if len(near) > len(far):
+        check_after_mending(trial, trial.finish(DEGRADED))
+        return
+    draft = trial.finish(INCOMPLETE)
+    assert draft.summary["verdict"] == "degraded" and "\nnot saved: " in trial.run.stdout
+    assert draft.summary["real"]["host_lost"] > 0
+    trial.check(draft)
+    assert_fresh_run_works(trial.machines)
+    assert trial.fetch().lost_hosts == set(near)
 
 
 def test_a_partition_that_heals_is_not_silently_continued(machines):

@@ -42,22 +42,21 @@ class Lab:
 
 
 @pytest.mark.parametrize(
-    "file, machines, port, is_home_shared",
-    [
-        ("elsewhere/new.toml", ["m0", "m1", "m2"], 7420, False),
-        ("lab/new.toml", ["m2", "m1", "m0"], 7420, False),
-        ("lab/new.toml", ["m2", "m0", "m1"], 7420, True),
-    ],
-    ids=["another-folder", "other-names", "shared-home"],
+    "machines, is_home_shared",
+    [(["m0", "m1", "m2"], False), (["m2", "m1", "m0"], False), (["m2", "m0", "m1"], True)],
+    ids=["same-names", "other-names", "shared-home"],
 )
-def test_over_ssh_results_carry_over_to_a_new_file_and_back(skein, file, machines, port, is_home_shared):
-    lab = Lab(skein, is_home_shared)
+def test_over_ssh_results_carry_over_to_new_keys_and_back(skein, machines, is_home_shared):
+    lab, folder = Lab(skein, is_home_shared), skein.folder / "lab"
     lab.start("lab/old.toml", ["m0", "m1"])
     result = lab.save_a_run("lab/old.toml")
     skein("cluster", "down", "lab/old.toml")
-    assert lab.start(file, machines, port).stderr.count("carries over") == 2
-    lab.assert_has(file, result)
-    skein("cluster", "down", file)
+    old = folder.rename(skein.folder / "old")
+    assert lab.start("lab/new.toml", machines).stderr.count("carries over") == 2
+    lab.assert_has("lab/new.toml", result)
+    skein("cluster", "down", "lab/new.toml")
+    shutil.rmtree(folder)
+    old.rename(folder)
     lab.up("lab/old.toml")
     lab.assert_has("lab/old.toml", result)
 
@@ -74,17 +73,19 @@ def test_over_ssh_results_follow_other_ports_once_the_old_keys_are_gone(skein):
 
 
 @pytest.mark.parametrize("second", ["first/second.toml", "second/lab.toml"])
-@pytest.mark.parametrize("is_first_down", [True, False])
-def test_over_ssh_a_second_cluster_on_the_same_machines_keeps_to_itself(skein, second, is_first_down):
+@pytest.mark.parametrize("is_first_down, port", [(True, 7420), (True, 7500), (False, 7500)])
+def test_over_ssh_a_second_cluster_on_the_same_machines_keeps_to_itself(skein, second, is_first_down, port):
     lab = Lab(skein, False)
     lab.start("first/lab.toml", ["m0"])
     result = lab.save_a_run("first/lab.toml")
     if is_first_down:
         skein("cluster", "down", "first/lab.toml")
-    assert "starts empty" in lab.start(second, ["m0"], 7500).stderr
+    assert "starts empty" in lab.start(second, ["m0"], port).stderr
+    assert skein("runs", "--json", "--cluster", second).json() == []
+    if port == 7420:
+        skein("cluster", "down", second)
     lab.up("first/lab.toml")
     lab.assert_has("first/lab.toml", result)
-    assert skein("runs", "--json", "--cluster", second).json() == []
 
 
 def remove_file_and_keys(skein, file):

@@ -5,6 +5,7 @@ import signal
 
 import pytest
 from promises.result import file_digests
+from support.mirrors import sealed_mirrors
 from support.program import BAD_INPUT, DEGRADED, INCOMPLETE
 from support.scenario import scenario
 from support.waiting import wait_until
@@ -146,6 +147,10 @@ def test_a_run_that_lost_its_only_host_keeps_its_place(skein, machines):
     client.signal(signal.SIGKILL)
     cluster.kill(["h0"])
     cluster.disks["h0"].wipe()
+    mirrors = sealed_mirrors([cluster.disks[name].folder for name in ("h1", "h2")])
+    cluster.kill(["h1", "h2"])
+    for path in mirrors:
+        path.unlink()
     cluster.start()
     assert list(states(skein, *cluster.options)) == [earlier, run]
     skein("rm", "last", *cluster.options, expect=BAD_INPUT)

@@ -211,6 +211,29 @@ def test_a_client_at_one_end_of_a_broken_link_gets_the_result_that_the_hosts_agr
 
 
 @pytest.mark.alone
+@pytest.mark.parametrize("majority_dies", [False, True], ids=["unseen", "off"])
+def test_a_client_with_two_hosts_of_five_leaves_the_result_to_the_others(skein, machines, majority_dies):
+    cluster, few, most = machines(5), ["h3", "h4"], ["h0", "h1", "h2"]
+    client, run = start_long_run(cluster, 5)
+    cluster.network.cut([*few, "client"], most)
+    wait_until(lambda: hosts_down(cluster, "h1") == set(few), "the three to lose the two")
+    ask_from("h1", cluster, "event", "node=london", "down=true")
+    if majority_dies:
+        wait_until(lambda: hosts_down(cluster) == set(most), "the two to lose the three")
+        ask_from("h1", cluster, "stop", expect=None)
+        cluster.kill(most)
+        cluster.network.heal()
+    client.signal(signal.SIGINT)
+    assert client.result(INCOMPLETE).lost_hosts == set(most) and "this is a draft" in client.stdout
+
+    cluster.network.heal()
+    cluster.start() if majority_dies else skein("stop", *cluster.options)
+    skein("fetch", run, "--out", "fetched", *cluster.options)
+    result = Result(skein.folder / "fetched")
+    assert result.lost_hosts == set(few)
+    assert "skein event" in [change["by"] for change in result.scenario["changes"]]
+
+
 def test_a_client_at_one_end_of_a_broken_link_never_has_the_other_end_down(skein, machines):
     cluster = machines(3)
     client, _ = start_long_run(cluster, 3)

@@ -60,14 +60,15 @@ def test_hosts_without_a_copy_name_those_that_they_need(machines):
 
 
 def test_the_far_side_of_a_partition_makes_no_result_of_its_own(machines):
-    cluster = machines(5)
-    near, far = ["h0", "h1"], ["h2", "h3", "h4"]
+    """It has hosts enough for three copies."""
+    cluster = machines(6)
+    near, far = ["h0", "h1", "h2"], ["h3", "h4", "h5"]
     trial = Trial(cluster, 4).wait_for_traffic()
     cluster.network.cut([*near, "client"], far)
     told = trial.finish(DEGRADED)
     run = told.summary["run"]
 
-    cluster.skein.prefix = cluster.network.on("h2")
+    cluster.skein.prefix = cluster.network.on(far[0])
     wait_until(lambda: states(cluster) == {run: "unknown"}, "the far side to end")
     cluster.network.heal()
     assert fetch(cluster, run) == file_digests(told.folder)

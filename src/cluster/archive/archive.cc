@@ -21,13 +21,25 @@ std::optional<Standing> standing_of(const RunView& view, const std::vector<Revis
   return claims == 1 ? Standing::kFixed : Standing::kDisputed;
 }
 
-uint32_t fewest_copies(const RunView& view, const std::vector<PartPrefix>& objects) {
-  size_t copies = kWantedCopies;
+// Each figure is that of the object for which it is least.
+SaveReport safety_of(const RunView& view, const std::vector<PartPrefix>& objects, const StoreSites& sites,
+                     size_t hosts) {
+  SaveReport report{.saved = true, .copies = kWantedCopies, .disks = kWantedCopies};
   for (const PartPrefix& object : objects) {
     const Holding* const holding = view.find(object);
-    copies = std::min<size_t>(copies, holding != nullptr ? holding->holders.size() : 0);
+    if (holding == nullptr) return {};
+    report.copies = std::min(report.copies, static_cast<unsigned>(holding->holders.size()));
+    report.disks = std::min(report.disks, sites.disks(holding->holders));
+    report.saved = report.saved && !sites.are_huddled(holding->holders);
   }
-  return static_cast<uint32_t>(copies);
+  report.saved = report.saved && is_saved(report.copies, hosts - view.unreachable.size(), hosts);
+  return report;
+}
+
+void note_safety(StoredRun& stored, const SaveReport& report) {
+  stored.saved = report.saved;
+  stored.copies = report.copies;
+  stored.disks = report.disks;
 }
 
 [[noreturn]] void refuse_unknown(const RunView& view) {
@@ -129,19 +141,24 @@ StoredRun Archive::describe(RunView view, std::vector<std::string>& notes) {
         notes.push_back(fmt::format("run {} cannot be backed up yet: {}", view.run, error.what()));
       }
     }
-    return {view.run, {first}, is_whole, 1, Standing::kDraft};
+    return {.run = view.run,
+            .revisions = {first},
+            .saved = is_whole,
+            .copies = 1,
+            .standing = Standing::kDraft,
+            .disks = 1};
   }
 
   std::vector<PartPrefix> needed = sources_of(stored.usual());
   needed.push_back({revision_name(stored.usual())});
-  stored.copies = fewest_copies(view, needed);
+  note_safety(stored, safety_of(view, needed,
+                                is_replicated() ? replicator_->sites() : StoreSites({StoreSite{}}), hosts()));
   for (const PartPrefix& object : needed) {
     if (view.find(object) != nullptr) continue;
     stored.standing = doubt;
     notes.push_back(
         fmt::format("run {} cannot be fetched: no sound copy of {} is within reach", view.run, object.name));
   }
-  stored.saved = is_saved(stored.copies, hosts() - view.unreachable.size(), hosts());
   return stored;
 }
 
@@ -173,8 +190,7 @@ Listing Archive::keep_revision(const std::string& run, const std::string& revisi
   std::vector<ObjectKey> keys = bring_sources(run, wanted);
   keys.push_back({run, revision_name(wanted)});
   SaveReport report = save(keys);
-  stored.saved = report.saved;
-  stored.copies = report.copies;
+  note_safety(stored, report);
   return {{std::move(stored)}, std::move(report.problems)};
 }
 
@@ -239,8 +255,7 @@ Listing Archive::keep(StoredRun stored, std::vector<std::string> notes) {
   for (const ObjectKey& key : keys) {
     if (is_replicated() && is_revision_name(key.name)) replicator_->announce(key);
   }
-  stored.saved = report.saved;
-  stored.copies = report.copies;
+  note_safety(stored, report);
   notes.insert(notes.end(), report.problems.begin(), report.problems.end());
   return {{std::move(stored)}, std::move(notes)};
 }
@@ -346,7 +361,7 @@ void Archive::remove(const std::string& run) {
 }
 
 SaveReport Archive::save(const std::vector<ObjectKey>& keys) {
-  return is_replicated() ? replicator_->save(keys) : SaveReport{.saved = true, .copies = 1};
+  return is_replicated() ? replicator_->save(keys) : SaveReport{.saved = true, .copies = 1, .disks = 1};
 }
 
 // A run may begin or end while the store is being listed, so both moments count.

@@ -122,7 +122,8 @@ Listing Archive::draft(const std::string& run, size_t least_hosts) {
   // Hosts out of reach may have a better account.
   if (!view.has_every_host() && (is_incomplete(revision) || !has_every_host(revision)))
     throw NotSaved(fmt::format("cannot tell how run {} ended: {}", run, silence_of(view.unreachable)));
-  return {{{run, {revision}, false, revision.copies, Standing::kDraft}}};
+  return {.runs = {{run, {revision}, false, revision.copies, Standing::kDraft}},
+          .sight = {.unreachable = view.unreachable}};
 }
 
 Listing Archive::commit(const std::string& run, const Revision& draft) {

@@ -45,14 +45,6 @@ void discard_soon(std::map<HostId, Stream>& spools, HostId from, std::vector<std
 
 }  // namespace
 
-std::vector<HostId> mirror_holders(HostId host, size_t hosts) {
-  std::vector<HostId> holders;
-  for (size_t step = 1; step < std::min<size_t>(kWantedCopies, hosts); ++step) {
-    holders.push_back(static_cast<HostId>((index_of(host) + step) % hosts));
-  }
-  return holders;
-}
-
 void Mirrors::append(HostId from, std::string_view bytes) {
   const ObjectKey key{run_, mirror_name(from, self_)};
   spools_.try_emplace(from, archive_.store(), key, kMirrorLimits).first->second.append(bytes);

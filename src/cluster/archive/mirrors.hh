@@ -10,9 +10,6 @@
 
 namespace skein {
 
-// The hosts that `host` streams its part to: the next two, so that it outlives any two losses.
-std::vector<HostId> mirror_holders(HostId host, size_t hosts);
-
 // The copies that this host keeps of other hosts' parts and applications' output while they are written. For
 // one thread at a time.
 class Mirrors {

@@ -53,6 +53,7 @@ struct StoredRun {
   uint64_t order = 0;              // As in RunStart. Only in listings.
   bool has_records = false;        // A run that never began has none. Only in listings.
   std::vector<std::string> notes;  // Why it cannot be fetched, if so. Only in listings.
+  uint32_t disks = 0;              // That the copies are on.
 
   // The saved result: what plain `fetch` gives. Throws NotSaved if it is disputed.
   const Revision& usual() const;
@@ -75,7 +76,7 @@ struct Listing {
   std::vector<StoredRun> runs;
   std::vector<std::string> notes;
   std::vector<std::string> removed;  // The runs that have a tombstone. Only from list().
-  StoreSight sight;                  // Only from list() and settle().
+  StoreSight sight;                  // From list() and settle(). A draft has `unreachable`.
 };
 
 // All the trouble that the user should hear of.

@@ -6,8 +6,10 @@
 
 #include <thread>
 
+#include "base/files.hh"
 #include "base/spare_pages.hh"
 #include "cluster/host/result_requests.hh"
+#include "cluster/run/outside_mirror.hh"
 #include "cluster/transport/lookout.hh"
 #include "cluster/transport/relay.hh"
 
@@ -29,6 +31,7 @@ Host::Host(HostOptions options)
     : cluster_(std::move(options.cluster)),
       spec_(cluster_[cluster_.find(options.name)]),
       is_by_cluster_up_(options.is_by_cluster_up),
+      process_(read_file("/proc/sys/kernel/random/uuid")),
       credentials_(cluster_.credentials, spec_.name),
       claim_(claim_data_folder(spec_.data)),
       store_(options.shared_store.empty() ? spec_.data / "store" : options.shared_store),
@@ -118,10 +121,7 @@ void Host::hear_of_disk(bool is_stalled) {
 }
 
 void Host::answer(ControlChannel& client, const AskSetup& /*request*/) {
-  Setup setup = setup_of(cluster_);
-  setup.data = spec_.data;
-  setup.is_by_cluster_up = is_by_cluster_up_;
-  client.send(setup);
+  client.send(Setup{cluster_.hosts, cluster_.file.filename(), spec_.data, is_by_cluster_up_, process_});
 }
 
 void Host::serve(Caller& caller) {
@@ -134,8 +134,11 @@ void Host::serve(Caller& caller) {
       return serve_client(client);
     }
     case Service::kStore:
+    case Service::kMirror:
       if (store_.is_stalled()) return caller.refuse(describe_stall());
-      return replicator_ ? replicator_->serve(caller) : caller.refuse("this host keeps no copies");
+      if (!replicator_) return caller.refuse("this host keeps no copies");
+      return caller.greeting().service == Service::kStore ? replicator_->serve(caller)
+                                                          : keep_mirror(caller, archive_);
     case Service::kMesh: {
       if (!caller.greeting().onward.empty()) return relay_call(caller, cluster_);
       const std::shared_lock lock(mutex_);

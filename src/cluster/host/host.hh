@@ -58,6 +58,7 @@ class Host {
   void answer(ControlChannel& client, const AskChange& request);
   void answer(ControlChannel& client, const AskExec& request);
   void answer(ControlChannel& client, const AskRepair& request);
+  void answer(ControlChannel& client, const AskTakeOver& request);
   void answer(ControlChannel& client, const AskShutDown& request);
   void answer(ControlChannel& client, const AskHoldings& request);
   void answer(ControlChannel& client, const Hold& request);
@@ -79,6 +80,7 @@ class Host {
   const Cluster cluster_;
   const HostSpec spec_;
   const bool is_by_cluster_up_;
+  const std::string process_;  // As in Setup.
   const Credentials credentials_;
   FileDescriptor claim_;
   Store store_;

@@ -209,6 +209,13 @@ void Host::answer(ControlChannel& client, const AskRepair& /*request*/) {
   client.send(Done{std::move(trouble)});
 }
 
+void Host::answer(ControlChannel& client, const AskTakeOver& request) {
+  wait_until_restored();
+  Cluster both{cluster_.file, cluster_.credentials, request.staying};
+  both.hosts.insert(both.hosts.end(), request.leaving.begin(), request.leaving.end());
+  client.send(Done{Replicator(store_, std::move(both), credentials_).take_over(request.staying.size())});
+}
+
 void Host::answer(ControlChannel& client, const AskShutDown& /*request*/) {
   {
     const std::shared_lock lock(mutex_);
@@ -250,7 +257,7 @@ void Host::answer_from_archive(ControlChannel& client, const ControlMessage& req
 }
 
 void Host::answer(ControlChannel& client, const AskHoldings& request) {
-  client.send(Holdings{store_.list(request.run)});
+  client.send(Holdings{store_.list(request.run), store_.unsaved_files()});
 }
 
 }  // namespace skein

@@ -41,6 +41,18 @@ bool may_be_units(const HostSpec& host, Presence store, const UnitPaths& unit) {
   }
 }
 
+[[noreturn]] void refuse_to_start_without(const HostSpec& host, const fs::path& other, Presence store,
+                                          bool is_noted) {
+  const std::string otherwise = !is_noted ? "make the folder " + (host.data / "store").string()
+                                          : fmt::format("remove {}.data from the cluster's keys", host.name);
+  throw InputError(fmt::format(
+      "{0} {1} its runs in {2}, and `cluster up` would start it in {3} without them. Start it as before, by "
+      "the "
+      "same user or with `systemctl start skein-host@{0}`, or move its store. To start it there anyway, {4}",
+      host.name, store == Presence::kPresent ? "has" : "may have", other.string(), host.data.string(),
+      otherwise));
+}
+
 }  // namespace
 
 void note_whereabouts(const Cluster& cluster, const std::string& host, const fs::path& data) {
@@ -65,15 +77,13 @@ void refuse_twin(const HostSpec& host, const fs::path& noted, const UnitPaths& u
   std::error_code unknown;
   if (store == Presence::kAbsent || fs::equivalent(other, host.data, unknown)) return;
   if (noted.empty() && !may_be_units(host, store, unit)) return;
-  const std::string otherwise = noted.empty()
-                                    ? "make the folder " + (host.data / "store").string()
-                                    : fmt::format("remove {}.data from the cluster's keys", host.name);
-  throw InputError(fmt::format(
-      "{0} {1} its runs in {2}, and `cluster up` would start it in {3} without them. Start it as before, by "
-      "the "
-      "same user or with `systemctl start skein-host@{0}`, or move its store. To start it there anyway, {4}",
-      host.name, store == Presence::kPresent ? "has" : "may have", other.string(), host.data.string(),
-      otherwise));
+  refuse_to_start_without(host, other, store, !noted.empty());
+}
+
+void refuse_first_start(const HostSpec& host, const fs::path& other) {
+  if (!other.empty() && !fs::exists(host.data / "store") &&
+      presence_of(other / "store") == Presence::kPresent)
+    refuse_to_start_without(host, other, Presence::kPresent, false);
 }
 
 }  // namespace skein

@@ -22,5 +22,7 @@ struct UnitPaths {
 // Throws InputError if the host has, or may have, a store on this machine that is not in `host.data`: in
 // `noted`, or without that where the systemd unit has it.
 void refuse_twin(const HostSpec& host, const std::filesystem::path& noted, const UnitPaths& unit = {});
+// The same for a host that has no store yet, if `other` has one.
+void refuse_first_start(const HostSpec& host, const std::filesystem::path& other);
 
 }  // namespace skein

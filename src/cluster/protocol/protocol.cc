@@ -1,7 +1,5 @@
 #include "cluster/protocol/protocol.hh"
 
-#include <algorithm>
-
 #include "base/thread_failures.hh"
 #include "cluster/protocol/tagged.hh"
 
@@ -50,7 +48,9 @@ inline auto fields(ChangeMade& m) { return std::tie(m.at, m.at_unix_ns); }
 inline auto fields(AskRepair& /*m*/) { return std::tie(); }
 inline auto fields(AskShutDown& /*m*/) { return std::tie(); }
 inline auto fields(AskSetup& /*m*/) { return std::tie(); }
-inline auto fields(Setup& m) { return std::tie(m.names, m.places, m.data, m.is_by_cluster_up); }
+inline auto fields(HostSpec& m) { return std::tie(m.name, m.address, m.port, m.listen, m.data_in_file); }
+inline auto fields(Setup& m) { return std::tie(m.hosts, m.file, m.data, m.is_by_cluster_up, m.process); }
+inline auto fields(AskTakeOver& m) { return std::tie(m.staying, m.leaving); }
 inline auto fields(Hold& m) { return std::tie(m.run, m.bars_runs); }
 inline auto fields(AskList& m) { return std::tie(m.running); }
 inline auto fields(AskSettle& m) { return std::tie(m.run, m.least_hosts, m.or_draft); }
@@ -65,7 +65,8 @@ inline auto fields(Revision& m) {
   return std::tie(m.id, m.number, m.parts, m.copies, m.summary, m.saved_id, m.absent, m.author);
 }
 inline auto fields(StoredRun& m) {
-  return std::tie(m.run, m.revisions, m.saved, m.copies, m.standing, m.order, m.has_records, m.notes);
+  return std::tie(m.run, m.revisions, m.saved, m.copies, m.standing, m.order, m.has_records, m.notes,
+                  m.disks);
 }
 inline auto fields(StoreSight& m) {
   return std::tie(m.hosts, m.unreached, m.unreachable, m.has_every_run, m.has_every_removal);
@@ -78,7 +79,8 @@ inline auto fields(WorkDone& m) { return std::tie(m.stage, m.percent); }
 inline auto fields(AskRemove& m) { return std::tie(m.run); }
 inline auto fields(AskHoldings& m) { return std::tie(m.run); }
 inline auto fields(ObjectInfo& m) { return std::tie(m.key.run, m.key.name, m.bytes, m.digest, m.torn); }
-inline auto fields(Holdings& m) { return std::tie(m.objects); }
+inline auto fields(ObjectKey& m) { return std::tie(m.run, m.name); }
+inline auto fields(Holdings& m) { return std::tie(m.objects, m.unsaved); }
 inline auto fields(Piece& m) { return std::tie(m.stream, m.bytes); }
 inline auto fields(WindowSize& m) { return std::tie(m.rows, m.columns); }
 inline auto fields(AskExec& m) {
@@ -100,17 +102,6 @@ inline auto fields(EndRehearsal& /*m*/) { return std::tie(); }
 inline auto fields(Rehearsed& m) {
   return std::tie(m.effort, m.machine, m.cores, m.cpu, m.others_cpu, m.stolen, m.peak_rss_bytes, m.workers,
                   m.is_light);
-}
-
-Setup setup_of(const Cluster& cluster) {
-  std::vector<HostSpec> hosts = cluster.hosts;
-  std::ranges::sort(hosts, {}, &HostSpec::name);
-  Setup setup;
-  for (const HostSpec& host : hosts) {
-    setup.names.push_back(host.name);
-    setup.places.push_back(host.address + ' ' + std::to_string(host.port));
-  }
-  return setup;
 }
 
 std::string encode_message(const ControlMessage& message) { return encode_tagged(message); }

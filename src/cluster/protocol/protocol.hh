@@ -147,9 +147,16 @@ struct AskShutDown {};
 // Answer: Setup.
 struct AskSetup {};
 struct Setup {
-  std::vector<std::string> names, places;  // Of the hosts in the cluster file that it was started with.
-  std::string data;                        // Its data folder.
+  std::vector<HostSpec> hosts;  // Of the cluster file that it was started with. They have no `data`.
+  std::string file;             // That file's name.
+  std::string data;             // Its data folder.
   bool is_by_cluster_up = false;
+  std::string process;  // The same only for one process, at whichever address it is asked.
+};
+// The host copies its share of what `staying` would lack without `leaving`, whatever file it goes by.
+// Answer: Done, with the trouble.
+struct AskTakeOver {
+  std::vector<HostSpec> staying, leaving;
 };
 // In force until the connection closes, or until the client fails to repeat it there. Answer: Done.
 struct Hold {
@@ -216,6 +223,7 @@ struct AskHoldings {
 };
 struct Holdings {
   std::vector<ObjectInfo> objects;
+  std::vector<ObjectKey> unsaved;  // Applications' files that are not yet objects, of any run.
 };
 
 // Bytes of an object, or of a command's standard stream. An empty piece ends a command's input.
@@ -307,10 +315,8 @@ using ControlMessage =
                  AskExec, Elsewhere, Signal, Exited, AskCheckup, AskPeerCheckup, AskEcho, Echo, AskHoldings,
                  Holdings, AskDraft, AskCommit, AskLast, AskChange, ChangeMade, AskRehearsal, Rehearsed, Hold,
                  HostReserved, AskSetup, Setup, AskLeaveToHosts, AskKeepRevision, AskEffort, AskListOne,
-                 AskExcerpt, WorkDone, LastRun, InputPassed, OutputWritten, CheckupReport, EndRehearsal>;
-
-// With no `data`.
-Setup setup_of(const Cluster& cluster);
+                 AskExcerpt, WorkDone, LastRun, InputPassed, OutputWritten, CheckupReport, EndRehearsal,
+                 AskTakeOver>;
 
 std::string encode_message(const ControlMessage& message);
 // Throws WireError.

@@ -14,12 +14,44 @@ constexpr size_t kMirrorPiece = 256 << 10;
 
 }  // namespace
 
+void MirrorFeed::add_outsider(const Credentials& credentials, const HostSpec& holder,
+                              const MirrorTerms& terms) {
+  outsiders_.at(index_of(terms.holder)) = std::make_unique<OutsideMirror>(
+      credentials, holder, terms, [this, id = terms.holder] { hear_output_taken(id); });
+}
+
+void MirrorFeed::part_with_outsiders() {
+  for (const std::unique_ptr<OutsideMirror>& outsider : outsiders_) {
+    if (outsider) outsider->close();
+  }
+}
+
+void MirrorFeed::pass_on(HostId holder, std::string message) {
+  const auto& outsider = outsiders_[index_of(holder)];
+  outsider ? outsider->post(std::move(message)) : mesh_.send_records(holder, std::move(message));
+}
+
+size_t MirrorFeed::backlog(HostId holder) const {
+  const auto& outsider = outsiders_[index_of(holder)];
+  return outsider ? outsider->backlog() : mesh_.records_waiting(holder);
+}
+
+void MirrorFeed::drop_backlog(HostId holder) {
+  const auto& outsider = outsiders_[index_of(holder)];
+  outsider ? outsider->drop_backlog() : mesh_.drop_records(holder);
+}
+
+bool MirrorFeed::is_lost(HostId holder) const {
+  const auto& outsider = outsiders_[index_of(holder)];
+  return outsider ? outsider->is_lost() : mesh_.is_lost(holder);
+}
+
 void MirrorFeed::send(HostId holder, std::string_view bytes) {
   holders_ |= only(holder);
   for (size_t at = 0; at < bytes.size(); at += kMirrorPiece) {
     if (may_wait_) {
       wait_for(holder, limits_.most_behind / 8);
-    } else if (mesh_.records_waiting(holder) > limits_.most_behind) {
+    } else if (backlog(holder) > limits_.most_behind) {
       give_up(holder, "it is too far behind");
     }
     if (!post(holder, encode_peer_message(PartBytes{std::string(bytes.substr(at, kMirrorPiece))}))) return;
@@ -29,13 +61,12 @@ void MirrorFeed::send(HostId holder, std::string_view bytes) {
 bool MirrorFeed::post(HostId holder, std::string message) {
   const std::lock_guard lock(posting_);
   if (contains(given_up_, holder)) return false;
-  mesh_.send_records(holder, std::move(message));
+  pass_on(holder, std::move(message));
   return true;
 }
 
 bool MirrorFeed::is_keeping_up(HostId holder) const {
-  return !contains(given_up_, holder) && !mesh_.is_lost(holder) &&
-         mesh_.records_waiting(holder) < kMirrorPiece;
+  return !contains(given_up_, holder) && !is_lost(holder) && backlog(holder) < kMirrorPiece;
 }
 
 std::optional<Nanos> MirrorFeed::send_output(HostId holder, std::string_view bytes,
@@ -46,7 +77,7 @@ std::optional<Nanos> MirrorFeed::send_output(HostId holder, std::string_view byt
   std::unique_lock lock(taking_);
   const auto& taken_at = taken_at_[index_of(holder)];
   while (!taken_.wait_for(lock, stop, kLookForLoss, [&] { return taken_at >= sent_at; })) {
-    if (stop.stop_requested() || contains(given_up_, holder) || mesh_.is_lost(holder)) return std::nullopt;
+    if (stop.stop_requested() || contains(given_up_, holder) || is_lost(holder)) return std::nullopt;
   }
   return taken_at - sent_at;
 }
@@ -61,8 +92,7 @@ void MirrorFeed::hear_output_taken(HostId holder) {
 }
 
 void MirrorFeed::dismiss_output() {
-  for (const HostId holder : hosts_in(holders_))
-    mesh_.send_records(holder, encode_peer_message(OutputSaved{}));
+  for (const HostId holder : hosts_in(holders_)) pass_on(holder, encode_peer_message(OutputSaved{}));
 }
 
 void MirrorFeed::catch_up() {
@@ -72,17 +102,17 @@ void MirrorFeed::catch_up() {
 
 void MirrorFeed::dismiss() {
   for (const HostId holder : hosts_in(holders_)) {
-    mesh_.drop_records(holder);
-    mesh_.send_records(holder, encode_peer_message(PartSaved{}));
+    drop_backlog(holder);
+    pass_on(holder, encode_peer_message(PartSaved{}));
   }
 }
 
 void MirrorFeed::wait_for(HostId holder, size_t most_behind) {
   Deadline deadline = after(limits_.patience);
-  for (size_t behind = mesh_.records_waiting(holder); behind > most_behind && !mesh_.is_lost(holder);) {
+  for (size_t behind = backlog(holder); behind > most_behind && !is_lost(holder);) {
     if (std::chrono::steady_clock::now() > deadline) return give_up(holder, "it takes nothing");
     std::this_thread::sleep_for(std::chrono::milliseconds{1});
-    const size_t before = std::exchange(behind, mesh_.records_waiting(holder));
+    const size_t before = std::exchange(behind, backlog(holder));
     if (behind < before) deadline = after(limits_.patience);
   }
 }
@@ -91,7 +121,7 @@ void MirrorFeed::give_up(HostId holder, std::string_view why) {
   spdlog::warn("host {} of the run mirrors no more of this host's records: {}", index_of(holder), why);
   const std::lock_guard lock(posting_);
   given_up_ |= only(holder);
-  mesh_.drop_records(holder);
+  drop_backlog(holder);
 }
 
 }  // namespace skein

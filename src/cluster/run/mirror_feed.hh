@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "cluster/mesh/mesh.hh"
+#include "cluster/run/outside_mirror.hh"
 
 namespace skein {
 
@@ -27,6 +28,11 @@ class MirrorFeed {
   MirrorFeed(Mesh& mesh, bool may_wait, MirrorLimits limits = {})
       : mesh_(mesh), limits_(limits), may_wait_(may_wait) {}
 
+  // For a holder that is not in the run, before anything is sent to it.
+  void add_outsider(const Credentials& credentials, const HostSpec& holder, const MirrorTerms& terms);
+  // What is sent to them afterwards is dropped.
+  void part_with_outsiders();
+
   void send(HostId holder, std::string_view bytes);
   // Applications' output may be sent only while the holder is keeping up.
   bool is_keeping_up(HostId holder) const;
@@ -43,6 +49,12 @@ class MirrorFeed {
   void dismiss();
 
  private:
+  // These four go through the mesh, or to an outsider.
+  void pass_on(HostId holder, std::string message);
+  size_t backlog(HostId holder) const;
+  void drop_backlog(HostId holder);
+  bool is_lost(HostId holder) const;
+
   // False if the holder has been given up.
   bool post(HostId holder, std::string message);
   void wait_for(HostId holder, size_t most_behind);
@@ -57,6 +69,8 @@ class MirrorFeed {
   std::mutex taking_;
   std::condition_variable_any taken_;
   std::array<std::chrono::steady_clock::time_point, kMaxHosts> taken_at_{};  // Guarded by taking_.
+
+  std::array<std::unique_ptr<OutsideMirror>, kMaxHosts> outsiders_;
 };
 
 }  // namespace skein

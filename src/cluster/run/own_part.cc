@@ -23,10 +23,7 @@ OwnPart::OwnPart(const RunPlan& plan, HostId host, Archive& archive, Peers& peer
       key_{plan.run, part_name(host)},
       archive_(archive),
       peers_(peers),
-      // Hosts that share one store gain nothing from mirrors: what the kernel has outlives a process.
-      mirror_holders_(archive.is_replicated() ? mirror_holders(host, plan.hosts.size())
-                                              : std::vector<HostId>{}),
-      spool_limits_(limits_of_spool(!mirror_holders_.empty(), plan.offline)),
+      spool_limits_(limits_of_spool(archive.is_replicated() && hosts_ > 1, plan.offline)),
       writer_({.host = host,
                .sink = [this](std::string_view bytes) { sink(bytes); },
                .observe = [this](const Record& record) { live_.observe(record); },
@@ -41,9 +38,28 @@ std::filesystem::path OwnPart::app_folder() {
   return apps_->path();
 }
 
-void OwnPart::open(const RunHeader& header) {
+void OwnPart::choose_mirrors(const RunHeader& header, const Cluster& cluster,
+                             const Credentials& credentials) {
+  std::vector<HostId> next;
+  for (size_t step = 1; step < hosts_; ++step)
+    next.push_back(cluster.find(header.hosts[(index_of(host_) + step) % hosts_]));
+  size_t numbered = hosts_;
+  for (const HostId holder : archive_.replicator()->mirror_holders(key_.run, next)) {
+    const size_t in_run = std::ranges::find(header.hosts, cluster[holder].name) - header.hosts.begin();
+    const HostId id =
+        mirror_holders_.emplace_back(static_cast<HostId>(in_run < hosts_ ? in_run : numbered++));
+    if (in_run < hosts_) continue;
+    peers_.mirror_feed().add_outsider(
+        credentials, cluster[holder],
+        {key_.run, host_, id, HostTimeout{header.host_timeout}.longest_blockage()});
+  }
+}
+
+void OwnPart::open(const RunHeader& header, const Cluster& cluster, const Credentials& credentials) {
   {
     const std::lock_guard lock(opening_);
+    // Hosts that share one store gain nothing from mirrors: what the kernel has outlives a process.
+    if (archive_.is_replicated()) choose_mirrors(header, cluster, credentials);
     spool_.emplace(archive_.store(), key_, spool_limits_);
   }
   append_durably(header);

@@ -24,7 +24,7 @@ class OwnPart {
   std::filesystem::path app_folder();
 
   // Until now nothing was stored, so that a run that fails to start leaves no part.
-  void open(const RunHeader& header);
+  void open(const RunHeader& header, const Cluster& cluster, const Credentials& credentials);
   // For what must outlive a power cut: it is synced at once, not within the second. Returns a ticket.
   uint64_t append_durably(std::span<const Record> records);
   void append_durably(const Record& record) { append_durably({&record, 1}); }
@@ -39,6 +39,7 @@ class OwnPart {
   bool close(RunTime time);
 
  private:
+  void choose_mirrors(const RunHeader& header, const Cluster& cluster, const Credentials& credentials);
   void sink(std::string_view bytes);
   void record_fault(const std::string& cause);
 

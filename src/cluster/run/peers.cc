@@ -3,7 +3,7 @@
 namespace skein {
 
 Peers::Peers(const Credentials& credentials, const MeshSettings& settings, Archive& archive)
-    : mirrors_(archive, settings.run, settings.self), self_(settings.self), powers_(settings.hosts.size()) {
+    : intake_(archive, settings.run, settings.self), self_(settings.self), powers_(settings.hosts.size()) {
   MeshEvents& events = *this;
   mesh_.emplace(credentials, settings, events);
   feed_.emplace(*mesh_, settings.offline);
@@ -62,20 +62,7 @@ void Peers::message(HostId from, std::string_view message) {
 
 void Peers::records(HostId from, std::string_view message) {
   try {
-    const PeerMessage body = decode_peer_message(message);
-    if (std::holds_alternative<PartSaved>(body)) return mirrors_.discard(from);
-    if (std::holds_alternative<OutputSaved>(body)) return mirrors_.discard_output(from);
-    if (const auto* const output = std::get_if<OutputBytes>(&body)) {
-      mirrors_.append_output(from, output->bytes);
-      unacknowledged_ |= only(from);
-    } else {
-      mirrors_.append(from, std::get<PartBytes>(body).bytes);
-    }
-    // A host that has to wait still sends records, and so is thought of again.
-    if (contains(unacknowledged_, from) && mirrors_.takes_output(from)) {
-      unacknowledged_ &= ~only(from);
-      feed_->acknowledge_output(from);
-    }
+    if (intake_.take(from, message)) feed_->acknowledge_output(from);
   } catch (const std::exception& error) {
     mesh_->cut(from, error.what());
   }

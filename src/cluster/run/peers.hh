@@ -5,10 +5,10 @@
 #include <mutex>
 #include <optional>
 
-#include "cluster/archive/mirrors.hh"
 #include "cluster/mesh/mesh.hh"
 #include "cluster/protocol/protocol.hh"
 #include "cluster/run/mirror_feed.hh"
+#include "cluster/run/mirror_intake.hh"
 #include "cluster/run/run_ports.hh"
 
 namespace skein {
@@ -22,8 +22,11 @@ class Peers final : public RunTransport, private MeshEvents {
   Mesh& mesh() { return *mesh_; }
   const Mesh& mesh() const { return *mesh_; }
   // Ends every connection at once. Afterwards only save_mirrors may be called.
-  void disconnect() { mesh_.reset(); }
-  void save_mirrors() { mirrors_.save(); }
+  void disconnect() {
+    mesh_.reset();
+    feed_->part_with_outsiders();
+  }
+  void save_mirrors() { intake_.mirrors().save(); }
 
   void broadcast(const PeerMessage& message) override;
   void cut(HostId peer, std::string_view why) override { mesh_->cut(peer, why); }
@@ -53,13 +56,12 @@ class Peers final : public RunTransport, private MeshEvents {
   void left(HostId /*peer*/) override {}
   void paused() override {}
   void records(HostId from, std::string_view message) override;
-  void records_ended(HostId /*peer*/) override { mirrors_.sync_soon(); }
+  void records_ended(HostId /*peer*/) override { intake_.mirrors().sync_soon(); }
 
   void take(HostId from, PeerMessage message);
   void wake();
 
-  Mirrors mirrors_;             // Used by the mesh's thread for records until disconnect().
-  HostSet unacknowledged_ = 0;  // Likewise. The hosts that wait to send more output.
+  MirrorIntake intake_;  // Used by the mesh's thread for records until disconnect().
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -158,7 +158,7 @@ void LocalWork::begin(const AgreedStart& start) {
   meter_.mark_start(start.zero - mesh.shared_time());
   header_.start_unix_ns = start.unix_ns;
   header_.sync = start.sync;
-  part_.open(header_);
+  part_.open(header_, host_.cluster, host_.credentials);
   if (layout_->end < RunTime{header_.duration}) record(Stop{Stop::Reason::kAsked, layout_->end});
   record_usage();
   const bool has_peers = plan_.hosts.size() > 1;

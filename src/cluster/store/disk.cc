@@ -238,7 +238,7 @@ void make_private_folder(const fs::path& folder) {
   // A new folder survives a power cut only if the one above it is synced, and any of them may be new.
   for (fs::path each = fs::canonical(folder); ::access(each.c_str(), R_OK | W_OK) == 0;
        each = each.parent_path()) {
-    sync_path(each);
+    unless_read_only([&] { sync_path(each); });
     if (!each.has_relative_path()) return;
   }
 }

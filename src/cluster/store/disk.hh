@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <system_error>
 #include <vector>
 
 // The folder that a store lives in. Paths are relative to it, and "" is the folder itself. Every failure is a
@@ -85,5 +86,16 @@ class Disk {
 std::unique_ptr<Disk> open_disk(const std::filesystem::path& folder);
 // Creates the folder if need be, so that it outlives a power cut and only its owner can enter it.
 void make_private_folder(const std::filesystem::path& folder);
+
+// For upkeep that reading can do without. A disk that has turned read-only after an error still has its
+// objects.
+template <typename Step>
+void unless_read_only(const Step& step) {
+  try {
+    step();
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::read_only_file_system) throw;
+  }
+}
 
 }  // namespace skein

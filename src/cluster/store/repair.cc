@@ -56,9 +56,10 @@ RepairReport Replicator::try_repair() {
   report.unreachable = all.unreachable;
   // Whatever is saved is on two hosts at least, and this one may have lost its copy.
   report.complete = peers_.count() == 0 || all.unreachable.size() < std::min<size_t>(2, peers_.count());
+  const StoreSites known = sites();
   bool is_behind = false;
   for (const Holding& holding : all.objects) {
-    if (mend(holding, all.reachable, report) < std::min<size_t>(2, hosts())) is_behind = true;
+    if (mend(holding, all.reachable, known, report) < std::min<size_t>(2, hosts())) is_behind = true;
     if (holding.info.key.name == kTombstone && !store_.is_removed(holding.info.key.run)) is_behind = true;
   }
   if (all.has_every_host() && !is_behind) attendance_.mark_caught_up();
@@ -71,48 +72,80 @@ RepairReport Replicator::try_repair() {
   return report;
 }
 
-size_t Replicator::mend(const Holding& holding, const std::vector<HostId>& reachable, RepairReport& report) {
+size_t Replicator::mend(const Holding& holding, const std::vector<HostId>& reachable, const StoreSites& known,
+                        RepairReport& report) {
   const ObjectKey& key = holding.info.key;
   const bool is_tombstone = key.name == kTombstone;
   const size_t needed = is_tombstone ? hosts() : std::min<size_t>(kWantedCopies, hosts());
   // With a revision on every host, any one disk that is up to date shows that the run has a result.
   const size_t wanted = key.name.starts_with(kRevisionPrefix) ? hosts() : needed;
-  size_t copies = holding.holders.size();
-  if (!holding.rivals.empty()) return copies;  // It may be the wrong one.
+  std::vector<HostId> holders = holding.holders;
+  if (!holding.rivals.empty()) return holders.size();  // It may be the wrong one.
 
   // Since the survey. It would cost a wait for each object, and the next round will try it again.
   const auto has_fallen_silent = [&](HostId peer) { return peers_.was_down(peer); };
-  if (!holding.is_held_by(peers_.self())) {
-    const std::optional<ObjectInfo> held = store_.find(key);
-    const bool is_extra = copies >= needed && !held && !store_.has_damaged(key);
-    if (is_extra && copies >= wanted) return copies;
+  std::vector<HostId> untried = peers_.in_order_for(key.run);
+  std::erase_if(untried, [&](HostId peer) {
+    return std::ranges::count(reachable, peer) == 0 || has_fallen_silent(peer);
+  });
+  untried.insert(untried.begin(), self());
+  const auto lacking = [&] { return known.further_holders(holders, untried, wanted); };
+
+  if (!holding.is_held_by(self())) {
+    const bool had_one = store_.find(key) || store_.has_damaged(key);
+    const bool is_extra = holders.size() >= needed && !had_one;
+    if (is_extra && std::ranges::count(lacking(), self()) == 0) return holders.size();
     Holding in_reach = holding;
     std::erase_if(in_reach.holders, has_fallen_silent);
     if (!fetch(in_reach)) {
       amiss_ = true;
-      if (is_extra) return copies;
+      if (is_extra) return holders.size();
       report.problems.push_back(describe_unrestored(store_, holding.info));
       report.complete = false;
-      return copies;
+      return holders.size();
     }
     ++report.restored;
-    ++copies;
+    holders.push_back(self());
   }
 
   const auto give = [&](HostId, Transfer& transfer) { transfer.give(holding.info); };
-  for (const HostId peer : peers_.in_order_for(key.run)) {
-    if (copies >= wanted) break;
-    if (holding.is_held_by(peer) || std::ranges::count(reachable, peer) == 0 || has_fallen_silent(peer))
-      continue;
-    if (const Visit visit = peers_.visit(peer, give); visit.succeeded()) {
+  for (std::vector<HostId> next = lacking(); !next.empty(); next = lacking()) {
+    std::erase(untried, next.front());
+    if (const Visit visit = peers_.visit(next.front(), give); visit.succeeded()) {
       ++report.spread;
-      ++copies;
-    } else if (copies < needed) {
+      holders.push_back(visit.peer);
+    } else if (holders.size() < needed) {
       report.problems.push_back(visit.problem);
     }
   }
-  if (copies < wanted) amiss_ = true;
-  return copies;
+  if (!known.further_holders(holders, peers_.in_order_for(key.run), wanted).empty()) amiss_ = true;
+  return holders.size();
+}
+
+// Every host that stays does this at once, and all come to the same holders. Tombstones are left to repair.
+std::vector<std::string> Replicator::take_over(size_t staying) {
+  const Catalog all = catalog();
+  if (!all.has_every_host()) return {fmt::format("cannot reach {}", fmt::join(all.unreachable, ", "))};
+  const StoreSites known = sites();
+  const auto those_that_stay = [&](std::vector<HostId> hosts) {
+    std::erase_if(hosts, [&](HostId host) { return index_of(host) >= staying; });
+    return hosts;
+  };
+  std::vector<std::string> problems;
+  for (const Holding& holding : all.objects) {
+    const ObjectKey& key = holding.info.key;
+    if (key.name == kTombstone) continue;
+    const std::vector<HostId> heirs = known.further_holders(
+        those_that_stay(holding.holders), those_that_stay(peers_.in_order_for(key.run, true)));
+    const auto would_go = [&](const Holding& each) { return those_that_stay(each.holders).empty(); };
+    if (holding.rivals.empty()) {
+      if (std::ranges::count(heirs, self()) > 0 && !fetch(holding))
+        problems.push_back(describe_unrestored(store_, holding.info));
+    } else if (would_go(holding) || std::ranges::any_of(holding.rivals, would_go)) {
+      problems.push_back(fmt::format("the hosts' copies of {} differ", key.text()));
+    }
+  }
+  return problems;
 }
 
 }  // namespace skein

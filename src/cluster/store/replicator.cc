@@ -9,7 +9,8 @@
 namespace skein {
 
 Replicator::Replicator(Store& store, Cluster cluster, Credentials credentials)
-    : Replicator(store, std::make_unique<TlsNetwork>(std::move(cluster), std::move(credentials)),
+    : Replicator(store,
+                 std::make_unique<TlsNetwork>(std::move(cluster), std::move(credentials), store.folder()),
                  system_scheduler()) {}
 
 Replicator::Replicator(Store& store, std::unique_ptr<StoreNetwork> network, Scheduler& scheduler)
@@ -23,7 +24,9 @@ Replicator::Replicator(Store& store, std::unique_ptr<StoreNetwork> network, Sche
 
 void Replicator::serve(Caller& caller) {
   try {
+    const std::string name = caller.name();
     TlsChannel channel{caller.accept()};
+    peers_.network().welcome(name, channel);
     serve(channel);
   } catch (const WireError&) {
     return;  // It has hung up already.
@@ -48,14 +51,15 @@ SaveReport Replicator::save(const std::vector<ObjectKey>& keys, uint64_t spare) 
   } catch (const std::runtime_error& error) {
     return {.problems = {peers_.name_of(peers_.self()) + ": " + error.what()}};
   }
-  return spread(keys.empty() ? "" : keys.front().run, 1, kWantedCopies, [&](HostId, Transfer& transfer) {
-    for (const ObjectInfo& info : objects) transfer.give(info, spare);
-  });
+  return spread(keys.empty() ? "" : keys.front().run, {self()}, kWantedCopies,
+                [&](HostId, Transfer& transfer) {
+                  for (const ObjectInfo& info : objects) transfer.give(info, spare);
+                });
 }
 
 SaveReport Replicator::save_elsewhere(const ObjectKey& key, const ContentSource& content, uint64_t spare) {
   const ObjectInfo info = describe_content(key, content);
-  return spread(key.run, 0, kWantedCopies,
+  return spread(key.run, {}, kWantedCopies,
                 [&](HostId, Transfer& transfer) { transfer.give(info, content, spare); });
 }
 
@@ -70,7 +74,7 @@ void Replicator::announce(const ObjectKey& key) {
 
 SaveReport Replicator::remove(const std::string& run) {
   store_.remove(run);
-  SaveReport report = spread(run, 1, hosts(), [&](HostId, Transfer& transfer) {
+  SaveReport report = spread(run, {self()}, hosts(), [&](HostId, Transfer& transfer) {
     transfer.give({{run, kTombstone}});
   });
   report.saved = report.copies == hosts();
@@ -80,29 +84,37 @@ SaveReport Replicator::remove(const std::string& run) {
 // Gives to only as many peers at a time as there are copies still to make. Before turning to one that was
 // silent, or after meeting one, it calls all the rest at once: a partition costs one or two waits, not one
 // for each peer.
-SaveReport Replicator::spread(const std::string& run, unsigned held, size_t wanted,
+SaveReport Replicator::spread(const std::string& run, std::vector<HostId> holders, size_t wanted,
                               const StorePeers::Work& give) {
-  SaveReport report{.copies = held};
+  SaveReport report;
   size_t up = 1;
   bool met_silence = false;
   std::vector<HostId> untried = peers_.in_order_for(run);
-  const auto wave = [&] { return std::min(untried.size(), wanted - report.copies); };
-  while (!untried.empty() && report.copies < wanted) {
-    if (std::exchange(met_silence, false) || peers_.was_down(untried[wave() - 1])) {
+  const auto wave = [&] { return sites().further_holders(holders, untried, wanted); };
+  const auto was_down = [&](HostId peer) { return peers_.was_down(peer); };
+  while (!wave().empty()) {
+    if (std::exchange(met_silence, false) || std::ranges::any_of(wave(), was_down))
       untried = peers_.those_up(untried, report.problems);
-    }
-    const auto end = untried.begin() + static_cast<ptrdiff_t>(wave());
-    for (const Visit& visit : peers_.visit_together({untried.begin(), end}, give)) {
+    for (const Visit& visit : peers_.visit_together(wave(), give)) {
       met_silence = met_silence || !visit.up;
       up += visit.up ? 1 : 0;
-      report.copies += visit.succeeded() ? 1 : 0;
-      if (!visit.succeeded()) report.problems.push_back(visit.problem);
+      visit.succeeded() ? holders.push_back(visit.peer) : report.problems.push_back(visit.problem);
+      std::erase(untried, visit.peer);
     }
-    untried.erase(untried.begin(), end);
   }
-  report.saved = is_saved(report.copies, up, peers_.count() + 1);
-  if (report.copies < std::min(wanted, peers_.count() + 1)) amiss_ = true;
+  const StoreSites known = sites();
+  report.copies = static_cast<unsigned>(std::min(holders.size(), wanted));
+  report.disks = std::min(known.disks(holders), report.copies);
+  report.saved = is_saved(holders.size(), up, hosts()) && !known.are_huddled(holders);
+  if (!known.further_holders(holders, peers_.in_order_for(run, true), wanted).empty()) amiss_ = true;
   return report;
+}
+
+std::vector<HostId> Replicator::mirror_holders(const std::string& run, std::vector<HostId> others) const {
+  for (const HostId peer : peers_.in_order_for(run)) {
+    if (!peers_.was_down(peer) && std::ranges::count(others, peer) == 0) others.push_back(peer);
+  }
+  return sites().further_holders({self()}, std::move(others));
 }
 
 Catalog Replicator::catalog(std::string_view run) { return survey(run, StoreMessage::Kind::kList); }

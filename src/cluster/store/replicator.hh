@@ -14,8 +14,6 @@
 
 namespace skein {
 
-inline constexpr unsigned kWantedCopies = 3;
-
 // Synced on three hosts, or on all that are up if fewer; and on a cluster of several, on at least two.
 constexpr bool is_saved(size_t copies, size_t hosts_up, size_t hosts) {
   return copies >= std::clamp<size_t>(hosts_up, hosts > 1 ? 2 : 1, kWantedCopies);
@@ -25,6 +23,7 @@ struct SaveReport {
   bool saved = false;
   unsigned copies = 0;                // Of the object that has fewest.
   std::vector<std::string> problems;  // Such as "h2: No space left on device".
+  unsigned disks = 0;                 // That those copies are on.
 };
 
 struct RepairReport {
@@ -48,6 +47,7 @@ class Replicator {
 
   HostId self() const { return peers_.self(); }
   size_t hosts() const { return peers_.count() + 1; }
+  StoreSites sites() const { return peers_.network().sites(); }
   Attendance& attendance() { return attendance_; }
 
   // Give it each Service::kStore caller. Returns when the caller hangs up.
@@ -79,15 +79,22 @@ class Replicator {
   // seconds: it surveys the peers only if this host knows of something amiss, or has not for some minutes.
   // Until the first call, peers are told that runs with output in unsaved/ have not ended: store that first.
   RepairReport repair(bool scrub);
+  // The hosts after the first `staying` are about to leave. Fetches each object that this host is to hold
+  // without them, and returns what went wrong.
+  std::vector<std::string> take_over(size_t staying);
+  // Who should mirror this host in a run. Of hosts that are as far apart from it, the run's `others` come
+  // first, in their order.
+  std::vector<HostId> mirror_holders(const std::string& run, std::vector<HostId> others) const;
   // Makes the next repair survey the peers.
   void survey_soon() { amiss_ = true; }
 
  private:
-  // `held` is the number of copies that are here.
-  SaveReport spread(const std::string& run, unsigned held, size_t wanted, const StorePeers::Work& give);
+  SaveReport spread(const std::string& run, std::vector<HostId> holders, size_t wanted,
+                    const StorePeers::Work& give);
   RepairReport try_repair();
   // Returns how many copies there then are.
-  size_t mend(const Holding& holding, const std::vector<HostId>& reachable, RepairReport& report);
+  size_t mend(const Holding& holding, const std::vector<HostId>& reachable, const StoreSites& known,
+              RepairReport& report);
   Catalog survey(std::string_view run, StoreMessage::Kind request);
   bool has_sound_copy(const ObjectInfo& info);
 

@@ -144,8 +144,10 @@ Store::Store(const std::filesystem::path& folder) : Store(private_disk(folder)) 
 Store::Store(std::unique_ptr<Disk> disk) : disk_(std::move(disk)) {
   adopt_old_tombstones();
   for (const char* const name : {kRunsFolder, kOpenFolder, kDamagedFolder}) disk_->make_folder(name);
-  disk_->sync_folder("");
-  finish_removals();
+  unless_read_only([&] {
+    disk_->sync_folder("");
+    finish_removals();
+  });
   recover();
 }
 
@@ -214,7 +216,7 @@ bool Store::verify(const ObjectKey& key) {
     if (!reader) return false;
     while (!reader->next().empty()) {
     }
-    sync_folders(key.run);  // Its writer may have died just after the rename.
+    unless_read_only([&] { sync_folders(key.run); });  // Its writer may have died just after the rename.
     drop_set_aside(reader->info());
     return true;
   } catch (const Damaged&) {

@@ -122,7 +122,8 @@ class Store {
   // Whether some object of the run is still being written, or is waiting for room to be sealed.
   bool has_unfinished(const std::string& run) const;
   void make_unsaved_folder();
-  // The runs whose applications' output is not yet an object.
+  // The applications' output that is not yet an object, and its runs.
+  std::vector<ObjectKey> unsaved_files() const;
   std::vector<std::string> unsaved_runs() const;
   // For a check and a write that must not be parted by another thread's or process's.
   std::unique_ptr<DiskLock> lock_revisions();

@@ -7,6 +7,7 @@
 
 #include "base/ids.hh"
 #include "base/time.hh"
+#include "cluster/store/site.hh"
 
 // How a store reaches the others. Every failure is a WireError.
 namespace skein {
@@ -30,6 +31,10 @@ class StoreNetwork {
   virtual HostId self() const = 0;
   // Throws Refused if the host is there but says no.
   virtual std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) = 0;
+  // As each host last told. One that has not is taken to share a disk with those at its address.
+  virtual StoreSites sites() const = 0;
+  // To be called first on a channel that `caller` has dialled.
+  virtual void welcome(const std::string& /*caller*/, MessageChannel& /*channel*/) {}
 };
 
 }  // namespace skein

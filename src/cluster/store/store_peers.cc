@@ -17,11 +17,11 @@ StorePeers::StorePeers(Store& store, std::unique_ptr<StoreNetwork> network, Sche
       self_(network_->self()),
       was_down_(network_->hosts().size()) {}
 
-std::vector<HostId> StorePeers::in_order_for(std::string_view run) const {
+std::vector<HostId> StorePeers::in_order_for(std::string_view run, bool with_self) const {
   const uint64_t run_key = XXH3_64bits(run.data(), run.size());
   std::vector<std::tuple<bool, uint64_t, HostId>> ranked;
   for (size_t host = 0; host < was_down_.size(); ++host) {
-    if (host != index_of(self_))
+    if (with_self || host != index_of(self_))
       ranked.emplace_back(was_down_[host], key_of(run_key, host), static_cast<HostId>(host));
   }
   std::sort(ranked.begin(), ranked.end());

@@ -29,10 +29,11 @@ class StorePeers {
   HostId self() const { return self_; }
   size_t count() const { return was_down_.size() - 1; }
   const std::string& name_of(HostId host) const { return network_->hosts()[index_of(host)]; }
+  StoreNetwork& network() const { return *network_; }
 
   // All of them. Every host puts them in the same order for one run, so that its objects gather in the same
   // places; except that those that did not answer last time come last.
-  std::vector<HostId> in_order_for(std::string_view run) const;
+  std::vector<HostId> in_order_for(std::string_view run, bool with_self = false) const;
 
   // The work is done again if the connection breaks, which shows whether the peer is still up.
   Visit visit(HostId peer, const Work& work);

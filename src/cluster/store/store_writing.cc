@@ -230,22 +230,28 @@ bool Store::has_unfinished(const std::string& run) const {
 
 void Store::make_unsaved_folder() { disk_->make_folder(kUnsavedFolder); }
 
-std::vector<std::string> Store::unsaved_runs() const {
-  std::vector<std::string> runs;
+std::vector<ObjectKey> Store::unsaved_files() const {
+  std::vector<ObjectKey> keys;
   for (const std::string& name : disk_->names_in(kUnsavedFolder)) {
     const size_t dot = name.find_last_not_of("0123456789");
     if (dot != std::string::npos && name[dot] == '.' && is_run_name(name.substr(0, dot)))
-      runs.push_back(name.substr(0, dot));
+      keys.push_back({name.substr(0, dot), std::string(kAppFilesPrefix) + name.substr(dot + 1)});
   }
+  return keys;
+}
+
+std::vector<std::string> Store::unsaved_runs() const {
+  std::vector<std::string> runs;
+  for (const ObjectKey& key : unsaved_files()) runs.push_back(key.run);
   return runs;
 }
 
 void Store::recover() {
   std::vector<std::string> leftovers;
-  {
+  unless_read_only([&] {
     const std::unique_ptr<DiskLock> exclusive = disk_->lock("");
     leftovers = disk_->names_in(kOpenFolder);
-  }
+  });
   for (const std::string& leftover : leftovers) recover_file(path_in(kOpenFolder, leftover));
 }
 

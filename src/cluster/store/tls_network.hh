@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <mutex>
+
 #include "cluster/store/store_network.hh"
 #include "cluster/transport/dialer.hh"
 
@@ -18,25 +21,27 @@ class TlsChannel final : public MessageChannel {
   std::shared_ptr<Connection> connection_;
 };
 
-// The stores of a real cluster. credentials.name() says which host this is.
+// The stores of a real cluster. credentials.name() says which host this is. Each end of a connection begins
+// with its site, and a host that starts calls every other, so all hear of a move or a reboot.
 class TlsNetwork final : public StoreNetwork {
  public:
-  TlsNetwork(Cluster cluster, Credentials credentials)
-      : cluster_(std::move(cluster)), dialer_(std::move(credentials)) {
-    for (const HostSpec& host : cluster_.hosts) names_.push_back(host.name);
-  }
+  TlsNetwork(Cluster cluster, Credentials credentials, const std::filesystem::path& store_folder);
 
   const std::vector<std::string>& hosts() const override { return names_; }
   HostId self() const override { return cluster_.find(dialer_.credentials().name()); }
-
-  std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) override {
-    return std::make_unique<TlsChannel>(dialer_.dial(cluster_[host], {Service::kStore}, after(patience)));
-  }
+  std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) override;
+  StoreSites sites() const override;
+  void welcome(const std::string& caller, MessageChannel& channel) override;
 
  private:
+  void exchange_sites(size_t host, MessageChannel& channel);
+
   const Cluster cluster_;
   Dialer dialer_;
-  std::vector<std::string> names_;
+  std::vector<std::string> names_, addresses_;
+  std::string own_site_;  // As it is sent.
+  mutable std::mutex mutex_;
+  std::map<size_t, StoreSite> told_;  // Guarded by mutex_.
 };
 
 }  // namespace skein

@@ -66,7 +66,9 @@ HostSpec read_host(const toml::table& table, const fs::path& folder) {
     host.port = port->value_or(uint16_t{0});
     if (!port->is_integer() || host.port == 0) refuse(*port, "`port` must be a number from 1 to 65535");
   }
-  host.data = folder / (table.contains("data") ? text_at(table, "data") : host.name);
+  const fs::path data = table.contains("data") ? text_at(table, "data") : host.name;
+  host.data = folder / data;
+  host.data_in_file = (data / "").lexically_normal();
   if (table.contains("listen")) host.listen = text_at(table, "listen");
   return host;
 }

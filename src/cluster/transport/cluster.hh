@@ -20,9 +20,19 @@ struct HostSpec {
   std::filesystem::path data;  // In the file it may be relative to the file; load_cluster makes it absolute.
   // The address to bind. If empty: `address` when that is loopback, and otherwise every interface.
   std::string listen;
+  std::string data_in_file;  // As it is written there, and so the same in every machine's copy.
 
   bool is_loopback() const;
+  // Whether the name, address and port are the same.
+  bool is_at(const HostSpec& other) const {
+    return name == other.name && address == other.address && port == other.port;
+  }
 };
+
+// Its address, with one spelling for all of loopback's.
+inline std::string machine_of(const HostSpec& host) {
+  return host.is_loopback() ? "localhost" : host.address;
+}
 
 struct Cluster {
   std::filesystem::path file;

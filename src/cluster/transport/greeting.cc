@@ -74,7 +74,7 @@ Greeting decode_greeting(std::string_view message) {
   while (!fields.rest().empty() && greeting.silent.size() < kMaxHosts)
     greeting.silent.emplace_back(fields.text());
   fields.expect_end();
-  if (greeting.service > Service::kMesh || greeting.call > MeshCall::kRenewal)
+  if (greeting.service > Service::kMirror || greeting.call > MeshCall::kRenewal)
     throw WireError("a greeting asks for an unknown service");
   return greeting;
 }

@@ -14,10 +14,10 @@
 namespace skein {
 
 // Raise it whenever any message between processes changes.
-inline constexpr uint32_t kProtocol = 9;
+inline constexpr uint32_t kProtocol = 10;
 
 // Which part of a host a connection is for.
-enum class Service : uint8_t { kControl, kStore, kMesh };
+enum class Service : uint8_t { kControl, kStore, kMesh, kMirror };
 
 // What a call to a mesh is for.
 enum class MeshCall : uint8_t {

@@ -8,6 +8,7 @@
 #include "tools/client/cluster_down.hh"
 #include "tools/client/cluster_up.hh"
 #include "tools/client/host_process.hh"
+#include "tools/client/known_hosts.hh"
 #include "tools/client/places.hh"
 
 namespace skein {
@@ -38,6 +39,7 @@ class ClusterCommand final : public Command {
     // For the command that `cluster up` runs over ssh.
     up_->add_flag("--carry-over", carries_over_)->group("");
     up_->add_option("--was-in", was_in_)->group("");
+    up_->add_option("--accounted", accounted_)->group("");
     up_->add_option("--ssh", shell_.ssh, "How to reach other machines")
         ->type_name("COMMAND")
         ->capture_default_str();
@@ -54,6 +56,9 @@ class ClusterCommand final : public Command {
     for (const std::string& machine : machines_) hosts.push_back(parse_host(machine, hosts.size()));
     const Cluster cluster = create_cluster(file_, hosts);
     inherit_whereabouts(cluster);
+    KnownHosts known;
+    for (const HostSpec& host : cluster.hosts) known.hosts.push_back({host});
+    write_known_hosts(cluster, known);
     fmt::print("wrote {0}, and credentials in {1}; start the hosts with `skein cluster up {0}`\n",
                file_.string(), cluster.credentials.string());
     return ExitStatus::kOk;
@@ -62,22 +67,26 @@ class ClusterCommand final : public Command {
   ExitStatus up() const {
     if (file_.empty() && hosts_ == 0) throw InputError("give a cluster file, or --hosts N --dir DIR");
     const Cluster cluster = file_.empty() ? local_cluster() : load_cluster(file_);
-    if (!here_.empty()) {
-      const HostSpec& host = cluster[cluster.find(here_)];
-      if (carries_over_) {
-        carry_data_over(cluster, host);
-        refuse_anothers_machine(cluster, host);
-      }
-      refuse_twin(host, was_in_.empty() ? noted_whereabouts(cluster, here_) : was_in_);
-      start_host_here(cluster, host, carries_over_);
-      return ExitStatus::kOk;
-    }
-    const std::vector<std::string> trouble = bring_up(HostDirectory(cluster), shell_);
+    if (!here_.empty()) return up_here(cluster, cluster[cluster.find(here_)]);
+    const auto [hosts_up, trouble] = bring_up(HostDirectory(cluster), shell_);
     warn(trouble);
     fmt::print("{} up; use --cluster {}\n",
-               cluster.hosts.size() == 1 ? "1 host is" : fmt::format("{} hosts are", cluster.hosts.size()),
-               cluster.file.string());
+               hosts_up == 1 ? "1 host is" : fmt::format("{} hosts are", hosts_up), cluster.file.string());
     return trouble.empty() ? ExitStatus::kOk : ExitStatus::kIncomplete;
+  }
+
+  ExitStatus up_here(const Cluster& cluster, const HostSpec& host) const {
+    std::filesystem::path was_in = was_in_.empty() ? noted_whereabouts(cluster, here_) : was_in_;
+    if (carries_over_) {
+      carry_data_over(cluster, host);
+      refuse_anothers_machine(cluster, host, accounted_);
+      if (is_other_clusters(was_in, cluster)) was_in.clear();
+      const std::filesystem::path by_hand = remembered_place(host);
+      if (was_in.empty() && !is_other_clusters(by_hand, cluster)) refuse_first_start(host, by_hand);
+    }
+    refuse_twin(host, was_in);
+    const bool is_started = start_host_here(cluster, host, carries_over_);
+    return is_started || !carries_over_ ? ExitStatus::kOk : static_cast<ExitStatus>(kFolderTakenStatus);
   }
 
   Cluster local_cluster() const {
@@ -97,7 +106,7 @@ class ClusterCommand final : public Command {
 
   CLI::App *init_, *up_, *down_;
   std::filesystem::path file_, folder_, was_in_;
-  std::vector<std::string> machines_;
+  std::vector<std::string> machines_, accounted_;
   unsigned hosts_ = 0;
   std::string here_;
   bool carries_over_ = false;

@@ -12,8 +12,11 @@ void announce(const StoredRun& run, const Revision& revision) {
   const char* const outlook = run.standing == Standing::kDraft
                                   ? "; this is a draft, and the result may differ"
                                   : "; hosts copy it once they can";
-  fmt::print("{}: run {}, revision {}, {} {}{}\n", run.saved ? "saved" : "not saved", run.run, revision.id,
-             run.copies, run.copies == 1 ? "copy" : "copies", run.saved ? "" : outlook);
+  const bool share_disks = run.disks > 0 && run.disks < run.copies;
+  const std::string disks =
+      share_disks ? fmt::format(" on {} disk{}", run.disks, run.disks == 1 ? "" : "s") : "";
+  fmt::print("{}: run {}, revision {}, {} {}{}{}\n", run.saved ? "saved" : "not saved", run.run, revision.id,
+             run.copies, run.copies == 1 ? "copy" : "copies", disks, run.saved ? "" : outlook);
   std::fflush(stdout);
 }
 

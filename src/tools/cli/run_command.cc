@@ -115,6 +115,7 @@ class RunCommand final : public Command {
     auto json = nlohmann::ordered_json::parse(stored.usual().summary);
     json.update({{"saved", stored.saved},
                  {"copies", stored.copies},
+                 {"disks", stored.disks},
                  {"revision", stored.usual().id},
                  {"folder", nullptr}});
     if (!given_.out.empty()) json["folder"] = std::filesystem::absolute(given_.out).string();

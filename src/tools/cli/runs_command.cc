@@ -15,9 +15,13 @@ using Json = nlohmann::ordered_json;
 
 Json row_of(const std::string& run, const char* state, const std::string& summary_text) {
   const Json summary = summary_text.empty() ? Json::object() : Json::parse(summary_text);
-  return {{"run", run},     {"name", summary.value("name", "")},
-          {"state", state}, {"verdict", summary.value("verdict", "")},
-          {"copies", 0},    {"revisions", Json::array()}};
+  return {{"run", run},
+          {"name", summary.value("name", "")},
+          {"state", state},
+          {"verdict", summary.value("verdict", "")},
+          {"copies", 0},
+          {"disks", 0},
+          {"revisions", Json::array()}};
 }
 
 const char* state_of(const StoredRun& stored) {
@@ -30,17 +34,18 @@ Json row_of(const StoredRun& stored) {
   const bool has_result = !stored.revisions.empty() && stored.standing != Standing::kDisputed;
   Json row = row_of(stored.run, state_of(stored), has_result ? stored.usual().summary : "");
   row["copies"] = stored.copies;
+  row["disks"] = stored.disks;
   for (const Revision& revision : stored.revisions) row["revisions"].push_back(revision.id);
   return row;
 }
 
 void print_table(const Json& rows) {
-  constexpr std::string_view kRow = "{:<30}  {:<9}  {:<10}  {:>6}  {:>9}  {}\n";
-  fmt::print(kRow, "RUN", "STATE", "VERDICT", "COPIES", "REVISIONS", "NAME");
+  constexpr std::string_view kRow = "{:<30}  {:<9}  {:<10}  {:>6}  {:>5}  {:>9}  {}\n";
+  fmt::print(kRow, "RUN", "STATE", "VERDICT", "COPIES", "DISKS", "REVISIONS", "NAME");
   for (const Json& row : rows) {
     fmt::print(kRow, row["run"].get<std::string>(), row["state"].get<std::string>(),
-               row["verdict"].get<std::string>(), row["copies"].get<unsigned>(), row["revisions"].size(),
-               printable(row["name"]));
+               row["verdict"].get<std::string>(), row["copies"].get<unsigned>(), row["disks"].get<unsigned>(),
+               row["revisions"].size(), printable(row["name"]));
   }
 }
 

@@ -1,6 +1,7 @@
 #include "tools/client/carry_over.hh"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -9,6 +10,7 @@
 #include "base/remark.hh"
 #include "cluster/archive/folders.hh"
 #include "cluster/store/layout.hh"
+#include "tools/client/cluster_origin.hh"
 #include "tools/client/host_process.hh"
 
 namespace skein {
@@ -26,17 +28,14 @@ bool has_data_within(const Cluster& cluster, const HostSpec& host) {
   return !data.empty() && *data.begin() != ".." && data != ".";
 }
 
-// Empty for a file that release 0.3.0 sent.
-std::string origin_of_file(const Cluster& cluster) {
-  const fs::path origin = cluster.file.parent_path() / kOriginFile;
-  return fs::exists(origin) ? read_file(origin) : "";
+bool replaces(const Cluster& cluster, const Cluster& earlier) {
+  const fs::path own = cluster.file.parent_path(), other = earlier.file.parent_path();
+  return takes_place_of(read_origin(own / kOriginFile), read_origin(other / kOriginFile), other.filename());
 }
 
-// A file whose keys the user still has beside the new one may be a second cluster.
-bool takes_place_of(const Cluster& cluster, const Cluster& earlier) {
-  const std::string now = origin_of_file(cluster), then = origin_of_file(earlier);
-  return now.substr(0, now.find('\n')) == then.substr(0, then.find('\n')) &&
-         now.find('\n' + earlier.file.parent_path().filename().string()) == std::string::npos;
+bool has_runs(const fs::path& data) {
+  const fs::path runs = data / "store" / kRunsFolder;
+  return fs::exists(runs) && !fs::is_empty(runs);
 }
 
 // The latest sent comes first.
@@ -125,7 +124,7 @@ std::vector<EarlierFolder> earlier_folders(const Cluster& cluster, const HostSpe
       if (!kin || std::ranges::count(folders, path, &EarlierFolder::path) > 0) continue;
       const bool is_sure = kin == Kinship::kAddressAndPort;
       folders.push_back({path, *kin, !is_sure && earlier.file.filename() != cluster.file.filename(),
-                         !is_sure && !takes_place_of(cluster, earlier)});
+                         !replaces(cluster, earlier)});
     }
   }
   std::ranges::stable_sort(folders, {}, &EarlierFolder::rank);
@@ -161,13 +160,12 @@ void carry_data_over(const Cluster& cluster, const HostSpec& host) {
 }
 
 // A host's log stays if its folder is emptied, so one with no log has not run in this home.
-void refuse_anothers_machine(const Cluster& cluster, const HostSpec& host) {
+void refuse_anothers_machine(const Cluster& cluster, const HostSpec& host,
+                             const std::vector<std::string>& accounted) {
   if (!has_data_within(cluster, host) || fs::exists(host.data) || fs::exists(log_of(host))) return;
   for (const HostSpec& other : cluster.hosts) {
-    const fs::path runs = other.data / "store" / kRunsFolder;
-    if (other.address == host.address || !fs::exists(log_of(other)) || !fs::exists(runs) ||
-        fs::is_empty(runs))
-      continue;
+    if (other.address == host.address || !fs::exists(log_of(other)) || !has_runs(other.data)) continue;
+    if (std::ranges::count(accounted, other.name) > 0) continue;
     // If its machine shares this home, it is being started there.
     if (poll_until(std::chrono::seconds{5}, [&] { return data_folder_owner(other.data).has_value(); }))
       continue;
@@ -175,6 +173,32 @@ void refuse_anothers_machine(const Cluster& cluster, const HostSpec& host) {
         "{0} would start empty on a machine that has the runs of {1}, in {2}. If machines have "
         "traded addresses, give each name its own machine's. To start {0} there anyway, make the folder {3}",
         host.name, other.name, other.data.string(), host.data.string()));
+  }
+}
+
+bool is_other_clusters(const fs::path& data, const Cluster& cluster) {
+  const fs::path own = cluster.file.parent_path(), within = data.lexically_relative(own.parent_path());
+  return !within.empty() && *within.begin() != ".." && *within.begin() != own.filename();
+}
+
+// The mark is the cluster's origin, and then the name for its keys.
+void mark_data_folder(const Cluster& cluster, const HostSpec& host) {
+  const fs::path mark = beside_data(host, ".cluster");
+  const std::string keys = name_for_keys(cluster.credentials);
+  ClusterOrigin origin = read_origin(cluster.file.parent_path() / kOriginFile);
+  if (origin.empty()) origin = origin_here(cluster);
+  const ClusterOrigin owner = read_origin(mark);
+  if (!owner.empty() && owner.back() != keys && !takes_place_of(origin, owner, owner.back()) &&
+      has_runs(host.data)) {
+    throw InputError(
+        fmt::format("{} has the runs of another cluster, whose file was in {}. Give {} another `data`, or "
+                    "remove {} to take them over",
+                    host.data.string(), owner.front(), host.name, mark.string()));
+  }
+  try {
+    replace_file(mark, fmt::format("{}\n{}\n", fmt::join(origin, "\n"), keys));
+  } catch (const std::system_error& error) {
+    spdlog::debug("{}'s data folder is not marked: {}", host.name, error.what());
   }
 }
 

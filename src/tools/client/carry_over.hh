@@ -4,17 +4,21 @@
 
 namespace skein {
 
-// Beside a cluster file that was sent over ssh: the folder that it was sent from, and then a line with the
-// name of the folder here for each cluster whose keys were in that one.
-inline constexpr const char* kOriginFile = ".origin";
-
 // Over ssh each cluster file gets a folder of its own, and all those folders lie side by side. If the host
-// has no data folder yet, this moves in the one that it had under an earlier file. Throws if that one is in
-// use, or if two are as likely.
+// has no data folder yet, this moves in the one that it had under a file whose keys this one's have replaced.
+// Throws if that one is in use, or if two are as likely.
 void carry_data_over(const Cluster& cluster, const HostSpec& host);
 
 // Throws InputError if an edit of the file has sent the host to the machine of another, whose runs would be
-// left there unused.
-void refuse_anothers_machine(const Cluster& cluster, const HostSpec& host);
+// left there unused. Those of the hosts in `accounted` are known to be elsewhere.
+void refuse_anothers_machine(const Cluster& cluster, const HostSpec& host,
+                             const std::vector<std::string>& accounted);
+
+// Whether a data folder lies in that of another cluster file which was sent here.
+bool is_other_clusters(const std::filesystem::path& data, const Cluster& cluster);
+
+// Notes beside the host's data folder which cluster it is of. Throws InputError if it has the runs of
+// another, whose keys this one's have not replaced.
+void mark_data_folder(const Cluster& cluster, const HostSpec& host);
 
 }  // namespace skein

@@ -137,21 +137,24 @@ void Client::keep_revision(StoredRun& run, const std::string& revision) {
   const StoredRun kept = only_run_of(results().keep_revision(run.run, revision));
   run.saved = kept.saved;
   run.copies = kept.copies;
+  run.disks = kept.disks;
 }
 
-// One copy would not be saved anyway, so nothing is gained by fixing what may be the wrong side's account.
-bool Client::is_better_left_a_draft(const StoredRun& run) const {
-  const auto has_answered = [](const Reply& reply) { return reply.status.has_value(); };
-  if (run.standing != Standing::kDraft || std::ranges::count_if(replies_, has_answered) > 1) return false;
+// The side that is up may have confirmed events, which the result must have.
+bool Client::is_better_left_a_draft(const Listing& draft) const {
+  const StoredRun& run = draft.runs.front();
+  if (run.standing != Standing::kDraft || draft.sight.unreachable.empty()) return false;
   const UnseenSide unseen =
       unseen_side_of(run.run, run.revisions.at(0).summary, directory_->cluster(), replies_);
-  if (unseen.may_be_up) {
-    remark(
-        "skein: this is one host's account. The run may be going on with {}, and gets its result once they "
-        "answer\n",
-        directory_->names_of(unseen.hosts));
-  }
-  return unseen.may_be_up;
+  // One copy is never called saved, so a single host need not wait for hosts that are off.
+  const auto has_answered = [](const Reply& reply) { return reply.status.has_value(); };
+  if (!(std::ranges::count_if(replies_, has_answered) > 1 ? unseen.may_have_been_up : unseen.may_be_up))
+    return false;
+  remark(
+      "skein: this is one side's account. The run may have gone on with {}, and gets its result once they "
+      "answer\n",
+      fmt::format("{}", fmt::join(draft.sight.unreachable, ", ")));
+  return true;
 }
 
 // Hosts that this client cannot see may be in reach of one that it can, which then says that the run goes on.
@@ -161,7 +164,7 @@ StoredRun Client::conclude(const std::string& run, bool shows_progress) {
   for (std::vector<size_t> named;; std::this_thread::sleep_for(ClusterResults::kAskAgainAfter)) {
     cluster_results_.reset();
     if (Listing listing = cluster_results().draft_of_up_side(run); !listing.runs.empty()) {
-      if (!is_better_left_a_draft(listing.runs[0]))
+      if (!is_better_left_a_draft(listing))
         return only_run_of(cluster_results().commit(run, std::move(listing)));
       cluster_results().leave_to_hosts(run);
       return only_run_of(std::move(listing));

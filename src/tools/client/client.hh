@@ -65,7 +65,7 @@ class Client {
   const std::vector<Reply>& replies();
   ClusterResults& cluster_results();
   // Says why, if so.
-  bool is_better_left_a_draft(const StoredRun& run) const;
+  bool is_better_left_a_draft(const Listing& draft) const;
   std::vector<std::string> running_ids();
   std::string resolve(const std::string& run, bool to_remove);
 

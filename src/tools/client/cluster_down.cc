@@ -9,6 +9,7 @@
 
 #include "cluster/archive/revisions.hh"
 #include "cluster/host/whereabouts.hh"
+#include "tools/client/census.hh"
 #include "tools/client/client.hh"
 #include "tools/client/cluster_control.hh"
 #include "tools/client/host_hold.hh"
@@ -16,6 +17,7 @@
 #include "tools/client/in_parallel.hh"
 #include "tools/client/other_version.hh"
 #include "tools/client/places.hh"
+#include "tools/client/store_audit.hh"
 
 namespace skein {
 namespace {
@@ -28,7 +30,6 @@ std::map<std::string, bool> end_runs(const HostDirectory& directory, bool is_fir
   for (;; is_first_look = false, std::this_thread::sleep_for(100ms)) {
     std::set<std::string> under_way, awaited;
     for (const Reply& reply : directory.call_roll()) {
-      if (reply.refused && !is_of_other_version(reply.trouble)) throw Refused(reply.trouble);
       if (!reply.status) continue;
       if (!reply.status->is_idle()) under_way.insert(reply.status->run);
       if (!reply.status->word_on.empty()) ended.emplace(reply.status->word_on, false);
@@ -60,19 +61,53 @@ std::set<std::string> runs_of_stalled_hosts(const HostDirectory& directory) {
 }
 
 // Hosts remember only their last run. An earlier one may be waiting for a host that is away, or for room.
-std::set<std::string> runs_that_wait(const HostDirectory& directory) {
+std::set<std::string> runs_that_wait(const Listing& listing) {
   std::set<std::string> waiting;
-  try {
-    Client client(directory.cluster());
-    for (const StoredRun& stored : client.results().list({}).runs) {
-      const bool lacks_result = (stored.standing == Standing::kDraft && stored.has_records) ||
-                                (stored.standing == Standing::kUnknown && stored.revisions.empty());
-      if (lacks_result || (stored.standing == Standing::kFixed && !stored.saved)) waiting.insert(stored.run);
-    }
-  } catch (const std::runtime_error&) {
-    return waiting;  // The hosts that did not answer are dealt with one by one.
+  for (const StoredRun& stored : listing.runs) {
+    const bool lacks_result = (stored.standing == Standing::kDraft && stored.has_records) ||
+                              (stored.standing == Standing::kUnknown && stored.revisions.empty());
+    if (lacks_result || (stored.standing == Standing::kFixed && !stored.saved)) waiting.insert(stored.run);
   }
   return waiting;
+}
+
+// If no host answers, each is dealt with by itself.
+Listing list_stored_runs(const HostDirectory& directory, std::vector<std::string>& trouble) try {
+  return Client(directory.cluster()).results().list({});
+} catch (const std::runtime_error& error) {
+  if (std::ranges::any_of(directory.survey(), [](const Reply& reply) { return reply.status.has_value(); }))
+    trouble.push_back(fmt::format("cannot tell whether every run is saved: {}", error.what()));
+  return {};
+}
+
+// The hosts of the file, and those that it has had which may still be running. One that has only moved takes
+// its namesake's position.
+Cluster all_that_may_run(Cluster cluster, const Census& census) {
+  const std::vector<HostSpec> present = cluster.hosts;
+  for (const FormerHost& former : census.former()) {
+    const size_t namesake = std::ranges::find(present, former.spec.name, &HostSpec::name) - present.begin();
+    const bool was_named =
+        namesake < present.size() || std::ranges::any_of(census.known().hosts, [&](const KnownHost& each) {
+          return each.spec.is_at(former.spec);
+        });
+    const bool may_run =
+        former.reply.refused
+            ? is_of_other_version(former.reply.trouble)
+            : former.reply.status || (former.reply.is_unseen() && former.state == KnownHost::State::kMet);
+    if (!was_named || !may_run || former.has_moved_on) continue;
+    const bool has_moved = former.setup && namesake < present.size() && !census.setup(namesake) &&
+                           cluster.hosts[namesake].is_at(present[namesake]);
+    (has_moved ? cluster.hosts[namesake] : cluster.hosts.emplace_back()) = former.spec;
+  }
+  return cluster;
+}
+
+// With the wrong keys, nothing can be done at all.
+void require_access(const std::vector<Reply>& replies) {
+  const auto shuts_out = [](const Reply& reply) {
+    return reply.refused && !is_of_other_version(reply.trouble);
+  };
+  if (std::ranges::all_of(replies, shuts_out)) throw Refused(replies.front().trouble);
 }
 
 // Gives the trouble, or nothing. The run's client may have died, or left.
@@ -135,7 +170,9 @@ Setup learn_setup(const HostDirectory& directory, size_t position) {
   // Over ssh the folder depends on the user. Here it is beside the file, and goes wherever that is copied.
   note_whereabouts(directory.cluster(), host.name,
                    setup.is_by_cluster_up && host.is_loopback() ? "" : setup.data);
-  if (!host.is_loopback()) remember_place(host, setup.data);
+  const bool is_by_default =
+      host.is_loopback() && setup.data == directory.cluster().file.parent_path() / host.name;
+  remember_place(host, is_by_default ? "" : setup.data);
   return setup;
 }
 
@@ -150,7 +187,7 @@ std::string why_unfit(const HostDirectory& directory, size_t position) {
   return {};
 }
 
-std::string end_host(const HostDirectory& directory, size_t position) {
+std::string end_host(const HostDirectory& directory, size_t position) try {
   const HostSpec& host = directory.cluster().hosts[position];
   const std::string unfit = why_unfit(directory, position);
   Answer answer = Answer::kAgreed;
@@ -176,12 +213,18 @@ std::string end_host(const HostDirectory& directory, size_t position) {
   if (!unfit.empty()) return fmt::format("{} may still be running: {}", host.name, unfit);
   if (answer == Answer::kAgreed && !poll_until(30s, is_silent)) return host.name + " did not stop";
   return host.is_loopback() ? see_off_here(directory.cluster(), host, answer) : "";
+} catch (const std::runtime_error& error) {
+  return fmt::format("{} may still be running: {}", directory.cluster().hosts[position].name, error.what());
 }
 
-std::vector<std::string> bring_down(const HostDirectory& directory) {
-  const auto roll = std::async(std::launch::async, [&] { directory.call_roll(); });
-  HostHold no_new_runs(directory, {.bars_runs = true});
+std::vector<std::string> bring_down(const HostDirectory& present) {
+  auto roll = std::async(std::launch::async, [&] { return present.call_roll(); });
+  const Census census(present);
   roll.wait();
+  const HostDirectory directory(all_that_may_run(present.cluster(), census));
+  roll = std::async(std::launch::async, [&] { return directory.call_roll(); });
+  HostHold no_new_runs(directory, {.bars_runs = true});
+  require_access(roll.get());
   no_new_runs.wait_for_every_host();
   std::vector<std::string> trouble;
   std::map<std::string, bool> ended;
@@ -194,7 +237,12 @@ std::vector<std::string> bring_down(const HostDirectory& directory) {
       trouble.push_back(save_run(directory, run, has_just_ended));
     finish_repairs(directory);
   }
-  std::set<std::string> unsettled = runs_that_wait(directory);
+  const Listing listing = list_stored_runs(directory, trouble);
+  KnownHosts known = census.with_those_met();
+  known.saved_runs.merge(saved_runs_in(listing));
+  for (const std::string& run : listing.removed) known.saved_runs.erase(run);
+  write_known_hosts(present.cluster(), known);
+  std::set<std::string> unsettled = runs_that_wait(listing);
   unsettled.merge(runs_of_stalled_hosts(directory));
   for (const std::string& run : unsettled) {
     if (!ended.contains(run)) trouble.push_back(save_run(directory, run, false));

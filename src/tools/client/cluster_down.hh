@@ -7,9 +7,10 @@
 
 namespace skein {
 
-// Stops every run, waits until each is saved and its client has its files, and then ends every host. Returns
-// a line for each run that is not saved, and for each host that may still be running.
-std::vector<std::string> bring_down(const HostDirectory& directory);
+// Stops every run, waits until each is saved and its client has its files, and then ends every host, also
+// those that have left the file. Returns a line for each run that is not saved, and for each host that may
+// still be running.
+std::vector<std::string> bring_down(const HostDirectory& present);
 
 // Ends one host, whatever its version. Returns the trouble, or an empty text.
 std::string end_host(const HostDirectory& directory, size_t position);

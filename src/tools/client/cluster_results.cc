@@ -43,7 +43,7 @@ std::vector<size_t> those_that_answered(const std::vector<Reply>& replies) {
 // Of two answers about one run, the one that is worth more.
 bool is_better(const StoredRun& a, const StoredRun& b) {
   const auto worth = [](const StoredRun& run) {
-    return std::tuple{run.saved, run.standing == Standing::kFixed, run.copies};
+    return std::tuple{run.saved, run.standing == Standing::kFixed, run.disks, run.copies};
   };
   return worth(a) > worth(b);
 }
@@ -63,6 +63,7 @@ void improve(Listing& listing, const Listing& other) {
                         theirs->standing == Standing::kFixed && run.usual().id == theirs->usual().id;
     if (add_up) {
       run.copies = std::min<uint32_t>(run.copies + theirs->copies, kWantedCopies);
+      run.disks = std::max(run.disks, theirs->disks);  // The sides may share a file server.
       run.saved |= is_saved(run.copies, std::popcount(reach_of(listing)), listing.sight.hosts);
     } else if (is_better(*theirs, run)) {
       run = *theirs;

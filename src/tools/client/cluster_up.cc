@@ -1,143 +1,111 @@
 #include "tools/client/cluster_up.hh"
 
 #include <fmt/format.h>
-#include <unistd.h>
-#include <xxhash.h>
 
 #include <regex>
 
 #include "base/decimal.hh"
-#include "base/files.hh"
-#include "base/process.hh"
-#include "cluster/host/whereabouts.hh"
-#include "tools/client/carry_over.hh"
-#include "tools/client/cluster_down.hh"
+#include "base/remark.hh"
+#include "base/text.hh"
+#include "tools/client/cluster_results.hh"
 #include "tools/client/dropped_hosts.hh"
-#include "tools/client/host_process.hh"
+#include "tools/client/host_start.hh"
 #include "tools/client/in_parallel.hh"
-#include "tools/client/other_version.hh"
+#include "tools/client/store_audit.hh"
 
 namespace skein {
 namespace {
 
-namespace fs = std::filesystem;
-using namespace std::chrono_literals;
-
-// For any login shell: csh expands `!` within quotes, and fish a backslash.
-std::string shell_word(const std::string& word) {
-  std::string quoted = "'";
-  for (const char letter : word) {
-    const bool is_special = std::string_view{"'!\\"}.find(letter) != std::string_view::npos;
-    quoted += is_special ? fmt::format("'\\{}'", letter) : std::string{letter};
-  }
-  return quoted + '\'';
-}
-
-std::string name_for_keys(const fs::path& credentials) {
-  const std::string authority = read_file(credentials / "authority.pem");
-  return fmt::format("{:016x}", XXH3_64bits(authority.data(), authority.size()));
-}
-
-// The lines of kOriginFile, each as a word of its own, since csh allows no newline in quotes.
-std::string origin_in(const fs::path& folder) {
-  std::string origin = shell_word(fs::canonical(folder));
-  for (const fs::path& entry : fs::directory_iterator(folder)) {
-    if (::access((entry / "authority.pem").c_str(), R_OK) == 0) origin += ' ' + name_for_keys(entry);
-  }
-  return origin;
-}
-
-// The machine gets the cluster file and only its own key, in a folder of the ssh user's.
-void start_host_there(const Cluster& cluster, const HostSpec& host, const RemoteShell& shell) {
-  const fs::path folder = cluster.file.parent_path();
-  const fs::path keys = cluster.credentials.lexically_relative(folder);
-  if (keys.empty() || *keys.begin() == "..") {
-    throw InputError(fmt::format("to start {} over ssh, keep the credentials in a folder beside {}",
-                                 host.name, cluster.file.string()));
-  }
-  const std::string there = ".local/share/skein/clusters/" + name_for_keys(cluster.credentials);
-  const std::string file = shell_word(cluster.file.filename());
-  const fs::path was_in = noted_whereabouts(cluster, host.name);
-  // Machines may share the home folder, so no file is written where another host may be reading it.
-  const std::string remote = fmt::format(
-      "mkdir -p {new} {there}/{keys} && tar -x --no-same-owner -C {new} && "
-      "printf '%s\\n' {origin} >{new}/{origin_file} && mv -f {new}/{keys}/*.pem {there}/{keys} && "
-      "mv -f {new}/{origin_file} {new}/{file} {there} && rm -r {new} && "
-      "{skein} cluster up {there}/{file} --here {name} --carry-over{was_in}",
-      fmt::arg("was_in", was_in.empty() ? "" : " --was-in " + shell_word(was_in)),
-      fmt::arg("origin", origin_in(folder)), fmt::arg("origin_file", kOriginFile),
-      fmt::arg("new", there + shell_word("/.new-" + host.name)), fmt::arg("there", there),
-      fmt::arg("keys", shell_word(keys)), fmt::arg("file", file), fmt::arg("skein", shell.program),
-      fmt::arg("name", shell_word(host.name)));
-  const std::string command =
-      fmt::format("tar -c --dereference -C {} -- {} {} {} | {} {} {}", shell_word(folder), file,
-                  shell_word(keys / "authority.pem"), shell_word(keys / (host.name + ".pem")), shell.ssh,
-                  shell_word(host.address), shell_word(remote));
-  if (const int status = wait_for_child(spawn({"sh", "-c", command}, {}))) {
-    throw std::runtime_error(fmt::format("could not start {} on {}: {} exited with status {}", host.name,
-                                         host.address, shell.ssh, status));
-  }
-}
-
-// A host reads the cluster file only as it starts. Returns the trouble, or an empty text.
-std::string end_if_outdated(const HostDirectory& directory, size_t position) {
-  const Setup own = setup_of(directory.cluster()), theirs = learn_setup(directory, position);
-  const bool can_restart = theirs.is_by_cluster_up;
-  // A file that someone else has given it may rightly have other addresses.
-  if (theirs.names == own.names && (theirs.places == own.places || !can_restart)) return {};
-  const std::string outdated =
-      fmt::format("{} goes by another cluster file, with the hosts {}",
-                  directory.cluster().hosts[position].name, fmt::join(theirs.names, ", "));
-  if (!can_restart) return outdated + "; give it this one, and restart it";
-
-  const std::unique_ptr<ControlChannel> no_new_runs = directory.connect(position);
-  no_new_runs->ask<Done>(Hold{.bars_runs = true});
-  const std::optional<Status> status = directory.ask(position).status;
-  if (!status || !status->is_idle() || !status->awaited.empty())
-    return outdated + "; repeat this command once its run has ended";
-  return end_host(directory, position);
-}
-
-bool nobody_listens(const HostDirectory& directory, size_t position) {
-  try {
-    directory.connect(position);
-    return false;
-  } catch (const WireError& error) {
-    return dynamic_cast<const NobodyListens*>(&error) != nullptr;
-  }
-}
-
-// Returns the trouble, or an empty text.
-std::string bring_up_host(const HostDirectory& directory, size_t position, const RemoteShell& shell,
-                          bool may_restart) {
-  const Cluster& cluster = directory.cluster();
-  const HostSpec& host = cluster.hosts[position];
-  Reply reply = directory.ask(position);
-  if (reply.refused) {
-    if (!is_of_other_version(reply.trouble)) throw Refused(reply.trouble);
-    throw Refused(fmt::format("{}. `skein cluster down {}` stops hosts of any version", reply.trouble,
-                              cluster.file.string()));
-  }
-  if (reply.status) {
-    if (!may_restart) return {};
-    std::string trouble = end_if_outdated(directory, position);
-    if (!trouble.empty() || !nobody_listens(directory, position)) return trouble;
-  } else if (const std::string why = why_unfit(directory, position); !why.empty()) {
-    throw NotSaved(why);
-  }
-  // One that has just been stopped may keep its data folder for a while, and is then taken for running.
-  for (int tries = 0; tries == 0 || (tries < 3 && nobody_listens(directory, position)); ++tries) {
-    if (host.is_loopback()) {
-      refuse_twin(host, noted_whereabouts(cluster, host.name));
-      start_host_here(cluster, host, true);
-    } else {
-      start_host_there(cluster, host, shell);
+// Returns a line for each host whose step has failed. If any was refused, it prints the others and throws
+// that.
+std::vector<std::string> step_each_host(size_t hosts, const std::function<void(size_t)>& step) {
+  std::vector<std::exception_ptr> refusals(hosts);
+  std::vector<std::string> trouble = in_parallel(hosts, [&](size_t host) -> std::string {
+    try {
+      step(host);
+      return {};
+    } catch (const std::runtime_error& error) {
+      if (dynamic_cast<const InputError*>(&error) != nullptr ||
+          dynamic_cast<const Refused*>(&error) != nullptr ||
+          dynamic_cast<const StartRefused*>(&error) != nullptr)
+        refusals[host] = std::current_exception();
+      return error.what();
     }
-    if (!poll_until(10s, [&] { return (reply = directory.ask(position)).status.has_value(); })) continue;
-    learn_setup(directory, position);
-    return {};
+  });
+  const auto refusal = std::ranges::find_if(refusals, [](const auto& each) { return each != nullptr; });
+  if (refusal != refusals.end()) trouble[refusal - refusals.begin()].clear();
+  std::erase(trouble, "");
+  if (refusal == refusals.end()) return trouble;
+  for (const std::string& line : trouble) remark("skein: {}\n", line);
+  std::rethrow_exception(*refusal);
+}
+
+// Before anything is stopped, since the hosts that know of those that are leaving will be restarted.
+void note_hosts(const Cluster& cluster, const Census& census) {
+  KnownHosts known = census.with_those_met();
+  for (const HostSpec& host : cluster.hosts) known.at(host).spec = host;
+  for (const FormerHost& host : census.leaving()) known.at(host.spec).state = KnownHost::State::kMet;
+  write_known_hosts(cluster, known);
+}
+
+// A silent host may yet turn up, and must then be stopped.
+void forget_former_hosts(const Cluster& cluster, const Census& census, const Listing& listing) {
+  KnownHosts known{.saved_runs = saved_runs_in(listing)};
+  for (const HostSpec& host : cluster.hosts) known.hosts.push_back({host, KnownHost::State::kMet});
+  for (const FormerHost& host : census.former()) {
+    if (host.reply.is_unseen() && host.state != KnownHost::State::kNamed)
+      known.hosts.push_back({host.spec, KnownHost::State::kGivenUp});
   }
-  throw std::runtime_error(fmt::format("{} is running, but does not answer: {}", host.name, reply.trouble));
+  write_known_hosts(cluster, known);
+}
+
+// Hosts that have left the file while they were down may have had runs of which the others know nothing.
+std::vector<std::string> runs_left_behind(const Cluster& cluster, const Census& census,
+                                          const Listing& listing) {
+  std::vector<std::string> away, missing(census.known().saved_runs.begin(), census.known().saved_runs.end());
+  for (const FormerHost& host : census.former()) {
+    if (!host.setup && host.state == KnownHost::State::kMet)
+      away.push_back(fmt::format("{} ({} port {})", host.spec.name, host.spec.address, host.spec.port));
+  }
+  if (away.empty()) return {};
+  std::erase_if(missing, [&](const std::string& run) {
+    return std::ranges::count(listing.runs, run, &StoredRun::run) + std::ranges::count(listing.removed, run) >
+           0;
+  });
+  const std::string remedy = fmt::format(
+      "{} did not hand over: bring the cluster up with its former file, and then again with this one",
+      fmt::join(away, ", "));
+  if (missing.empty())
+    return broken_results(listing).empty() ? std::vector<std::string>{} : std::vector{remedy};
+  return {fmt::format("no host has the saved runs {}; to do without them, remove {}", first_few(missing),
+                      known_hosts_note(cluster).string()),
+          remedy};
+}
+
+// No host is stopped for a restart while one that has left the file still has something to hand over.
+std::vector<std::string> follow_the_file(const HostDirectory& directory, const Census& census,
+                                         const RemoteShell& shell) {
+  std::vector<std::string> trouble = step_each_host(
+      directory.size(), [&](size_t host) { start_host_if_off(directory, host, census, shell); });
+  std::vector<FormerHost> leaving = census.leaving();
+  // Some have only moved.
+  std::erase_if(leaving, [&](const FormerHost& host) {
+    return directory_of(directory.cluster(), {host}).ask(0).is_off;
+  });
+  if (!leaving.empty()) {
+    if (trouble.empty()) trouble = retire_hosts(directory, leaving);
+    if (!trouble.empty()) {
+      trouble.push_back(fmt::format(
+          "the hosts keep their former cluster file for now, since {} must first hand over and stop",
+          fmt::join(host_names(directory_of(directory.cluster(), leaving).cluster().hosts), ", ")));
+      return trouble;
+    }
+  }
+  const auto restart = [&](size_t host) {
+    if (census.setup(host) || trouble.empty()) restart_host_if_outdated(directory, host, census, shell);
+  };
+  std::ranges::move(step_each_host(directory.size(), restart), std::back_inserter(trouble));
+  return trouble;
 }
 
 }  // namespace
@@ -158,21 +126,29 @@ HostSpec parse_host(const std::string& text, size_t position) {
           .data = name};
 }
 
-std::vector<std::string> bring_up(const HostDirectory& directory, const RemoteShell& shell) {
-  std::vector<std::string> trouble = retire_dropped_hosts(directory);
-  const bool may_restart = trouble.empty();
-  const auto start = [&](size_t host) { return bring_up_host(directory, host, shell, may_restart); };
-  std::ranges::move(in_parallel(directory.size(), start), std::back_inserter(trouble));
-  std::erase(trouble, "");
-  const auto repair = [&](size_t host) {
-    return directory.ask_patiently<Done>(*directory.connect(host), AskRepair{});
+UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell) {
+  const Cluster& cluster = directory.cluster();
+  const Census census(directory);
+  for (size_t host = 0; host < directory.size(); ++host) refuse_moved_data(cluster, host, census);
+  note_hosts(cluster, census);
+  std::vector<std::string> trouble = follow_the_file(directory, census, shell);
+  const auto add = [&](std::vector<std::string> lines) {
+    std::ranges::move(lines, std::back_inserter(trouble));
   };
-  const std::vector<Done> answers = in_parallel(directory.size(), repair);
-  for (size_t host = 0; host < answers.size(); ++host) {
-    for (const std::string& note : answers[host].notes)
-      trouble.push_back(directory.cluster().hosts[host].name + ": " + note);
+  add(trouble_from_each(directory, AskRepair{}));
+
+  const std::vector<Reply> replies = directory.survey();
+  try {
+    const Listing listing = ClusterResults(directory, replies).list({});
+    add(broken_results(listing));
+    if (listing.sight.unreached == 0) add(runs_left_behind(cluster, census, listing));
+    if (trouble.empty() && listing.sight.unreached != 0) add({silence_of(listing.sight.unreachable)});
+    if (trouble.empty()) forget_former_hosts(cluster, census, listing);
+  } catch (const std::runtime_error& error) {
+    if (trouble.empty()) add({fmt::format("cannot tell whether the results are whole: {}", error.what())});
   }
-  return trouble;
+  const auto answers = [](const Reply& reply) { return reply.status.has_value(); };
+  return {static_cast<size_t>(std::ranges::count_if(replies, answers)), std::move(trouble)};
 }
 
 }  // namespace skein

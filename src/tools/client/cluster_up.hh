@@ -4,20 +4,21 @@
 #include <vector>
 
 #include "tools/client/host_directory.hh"
+#include "tools/client/remote_shell.hh"
 
 namespace skein {
-
-// How to start a host on another machine.
-struct RemoteShell {
-  std::string ssh = "ssh";        // A shell command, given the address and then what to run there.
-  std::string program = "skein";  // As that machine's shell finds it.
-};
 
 // Reads NAME=ADDRESS:PORT, where the name and the port may be left out. Throws InputError.
 HostSpec parse_host(const std::string& text, size_t position);
 
-// Starts the hosts that are not running, restarts those that go by an earlier file, and waits until each has
-// restored its copies. Returns what is still wrong. Throws if a host cannot be started.
-std::vector<std::string> bring_up(const HostDirectory& directory, const RemoteShell& shell);
+struct UpReport {
+  size_t hosts_up = 0;
+  std::vector<std::string> trouble;  // Empty only if every saved result is whole on the file's hosts.
+};
+
+// Starts the hosts that are not running, retires those that have left the file, restarts those that go by an
+// earlier one, and waits until each has restored its copies. Throws if a start is refused, after telling the
+// other trouble.
+UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell);
 
 }  // namespace skein

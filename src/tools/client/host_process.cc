@@ -10,16 +10,13 @@
 #include "base/remark.hh"
 #include "base/text.hh"
 #include "cluster/archive/folders.hh"
+#include "tools/client/carry_over.hh"
 
 namespace skein {
 namespace {
 
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
-
-fs::path beside_data(const HostSpec& host, const char* suffix) {
-  return (host.data / "").parent_path() += suffix;
-}
 
 // Empty if the process has gone, or was not given the option.
 std::string option_of(const fs::path& process, const std::string& option) {
@@ -33,13 +30,18 @@ std::string option_of(const fs::path& process, const std::string& option) {
 
 }  // namespace
 
+fs::path beside_data(const HostSpec& host, const char* suffix) {
+  return (host.data / "").parent_path() += suffix;
+}
+
 fs::path log_of(const HostSpec& host) { return beside_data(host, ".log"); }
 
-void start_host_here(const Cluster& cluster, const HostSpec& host, bool is_by_cluster_up) {
+bool start_host_here(const Cluster& cluster, const HostSpec& host, bool is_by_cluster_up) {
   // One that was stopped a moment ago may still be exiting.
-  if (!poll_until(2s, [&] { return !living_owner(host.data); })) return;
+  if (!poll_until(2s, [&] { return !living_owner(host.data); })) return false;
   const fs::path log = log_of(host);
   fs::create_directories(log.parent_path());
+  mark_data_folder(cluster, host);
   const FileDescriptor nothing{::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"};
   const FileDescriptor output{::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666),
                               "open " + log.string()};
@@ -54,7 +56,7 @@ void start_host_here(const Cluster& cluster, const HostSpec& host, bool is_by_cl
   const auto said = [&] { return read_file(log).substr(earlier); };
   // Another command may be starting the same host. The one that gets the data folder is the host.
   poll_until(patience, [&] { return has_exited() || data_folder_owner(host.data) == process; });
-  if (exited && data_folder_owner(host.data)) return;
+  if (exited && data_folder_owner(host.data)) return false;
   try {
     if (!exited) write_file(beside_data(host, ".pid"), fmt::format("{}\n", process));
   } catch (const std::system_error& error) {
@@ -64,6 +66,7 @@ void start_host_here(const Cluster& cluster, const HostSpec& host, bool is_by_cl
 
   poll_until(patience, [&] { return has_exited() || said().find("listening") != std::string::npos; });
   if (exited) throw std::runtime_error(fmt::format("{} did not start: {}", host.name, trimmed(said())));
+  return true;
 }
 
 bool is_process_of(pid_t process, const Cluster& cluster, const HostSpec& host) {

@@ -64,19 +64,25 @@ std::vector<size_t> unseen_among(const std::vector<Reply>& replies) {
 UnseenSide unseen_side_of(const std::string& run, const std::string& summary, const Cluster& cluster,
                           const std::vector<Reply>& replies) {
   const nlohmann::json hosts = nlohmann::json::parse(summary).at("hosts");
-  HostSet side = 0, parted = first_hosts(hosts.size()), outvoted = 0;
+  HostSet side = 0, parted = first_hosts(hosts.size()), outvoted = 0, fell_silent = 0;
   for (const size_t host : up_side_of(run, replies)) {
     const Progress& word = replies[host].status->word;
     side |= only(word.facts.host);
     parted &= word.lost;
     outvoted |= word.facts.outvoted;
+    for (const PeerLoss& loss : word.facts.losses)
+      fell_silent |= loss.cause.starts_with("silent") ? only(loss.peer) : 0;
   }
   UnseenSide unseen;
   for (const HostId host : hosts_in(parted)) {
     const size_t position = position_of(hosts[index_of(host)], cluster);
-    if (!replies[position].is_unseen()) continue;
+    const Reply& reply = replies[position];
+    const bool is_rival = !contains(outvoted, host) && !outnumbers(side, parted & ~outvoted);
+    unseen.may_have_been_up |=
+        is_rival && (reply.is_unseen() || (reply.is_off && contains(fell_silent, host)));
+    if (!reply.is_unseen()) continue;
     unseen.hosts.push_back(position);
-    unseen.may_be_up |= !contains(outvoted, host) && !outnumbers(side, parted & ~outvoted);
+    unseen.may_be_up |= is_rival;
   }
   return unseen;
 }

@@ -18,8 +18,9 @@ std::vector<size_t> up_side_of(const std::string& run, const std::vector<Reply>&
 std::vector<size_t> unseen_among(const std::vector<Reply>& replies);
 // The hosts of a run that did not answer, and may be going on with it across a partition.
 struct UnseenSide {
-  std::vector<size_t> hosts;  // Their positions.
-  bool may_be_up = false;     // It may be they, and not those that answered, whose account is the run's.
+  std::vector<size_t> hosts;      // Their positions.
+  bool may_be_up = false;         // It may be they, and not those that answered, whose account is the run's.
+  bool may_have_been_up = false;  // Likewise, with the hosts that fell silent and are off by now.
 };
 // `summary` is any of the run's.
 UnseenSide unseen_side_of(const std::string& run, const std::string& summary, const Cluster& cluster,

@@ -18,20 +18,22 @@ std::filesystem::path note_of_place(const HostSpec& host) {
 
 void remember_place(const HostSpec& host, const std::filesystem::path& data) try {
   const std::filesystem::path note = note_of_place(host);
+  if (remembered_place(host) == data) return;
   std::filesystem::create_directories(note.parent_path());
-  if (!std::filesystem::exists(note) || read_file(note) != data) replace_file(note, data.string());
+  replace_file(note, data.string());
 } catch (const std::runtime_error& error) {
   spdlog::debug("{}'s data folder is not remembered: {}", host.name, error.what());
 }
 
+std::filesystem::path remembered_place(const HostSpec& host) try {
+  return read_file(note_of_place(host));
+} catch (const std::runtime_error& error) {
+  spdlog::debug("{} takes no known host's place: {}", host.name, error.what());
+  return {};
+}
+
 void inherit_whereabouts(const Cluster& cluster) {
-  for (const HostSpec& host : cluster.hosts) {
-    try {
-      note_whereabouts(cluster, host.name, read_file(note_of_place(host)));
-    } catch (const std::runtime_error& error) {
-      spdlog::debug("{} takes no known host's place: {}", host.name, error.what());
-    }
-  }
+  for (const HostSpec& host : cluster.hosts) note_whereabouts(cluster, host.name, remembered_place(host));
 }
 
 }  // namespace skein

@@ -3,10 +3,12 @@
 #include "cluster/transport/cluster.hh"
 
 // The data folder of the host that this user last met at each address and port. It outlasts a cluster's keys,
-// and with them their notes of whereabouts. Neither call fails for want of a home that can be written to.
+// and with them their notes of whereabouts. No call fails for want of a home that can be written to.
 namespace skein {
 
 void remember_place(const HostSpec& host, const std::filesystem::path& data);
+// Empty if there is none.
+std::filesystem::path remembered_place(const HostSpec& host);
 // For a new cluster: each host gets the note of the one whose place it takes.
 void inherit_whereabouts(const Cluster& cluster);
 

@@ -74,8 +74,6 @@ std::vector<HostRoom> rooms_of_chosen(const ChosenHosts& chosen, const RunOption
 
 std::filesystem::path hardware_notes_file() { return data_home() / "hardware.json"; }
 
-std::string machine_of(const HostSpec& host) { return host.is_loopback() ? kThisMachine : host.address; }
-
 bool share_one_machine(const std::vector<HostSpec>& hosts) {
   return std::ranges::count(hosts, machine_of(hosts.front()), machine_of) == std::ssize(hosts);
 }

@@ -9,9 +9,8 @@
 // The resources of the hosts that a run would use, for the cost model.
 namespace skein {
 
+// Its keys are from machine_of().
 std::filesystem::path hardware_notes_file();
-// The key of a host's machine in those notes.
-std::string machine_of(const HostSpec& host);
 bool share_one_machine(const std::vector<HostSpec>& hosts);
 
 // A machine that `skein doctor` has not seen is taken to be like this one.

@@ -16,6 +16,12 @@ class LabNetwork final : public StoreNetwork {
   std::unique_ptr<MessageChannel> dial(HostId host, Nanos patience) override {
     return lab_.network.dial(process_, self_, index_of(host), "store", patience);
   }
+  StoreSites sites() const override {
+    std::vector<StoreSite> apart;
+    apart.reserve(lab_.names.size());
+    for (const std::string& name : lab_.names) apart.push_back({name, name, name});
+    return StoreSites(std::move(apart));
+  }
 
  private:
   Lab& lab_;

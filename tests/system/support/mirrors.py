@@ -2,6 +2,8 @@
 
 import struct
 
+from .waiting import wait_until
+
 CONTENT, BLOCK_HEADER = 2, 20
 
 
@@ -34,3 +36,13 @@ def has_mirrored(data_folder, host, written):
 def mirrors_with(cluster, written):
     """How many mirrors of h1's output have them."""
     return sum(has_mirrored(cluster.folder / name, 1, written) for name in cluster.names)
+
+
+def sealed_mirrors(holders):
+    """Both mirrors of a dead host's part in its two holders' data folders, once each has both."""
+
+    def sealed():
+        return [path for folder in holders for path in folder.glob("store/runs/*/mirror-*")]
+
+    wait_until(lambda: len(sealed()) == 4, "the mirrors")
+    return sealed()

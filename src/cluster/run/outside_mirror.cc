@@ -1,0 +1,133 @@
+#include "cluster/run/outside_mirror.hh"
+
+#include <spdlog/spdlog.h>
+
+#include "base/cores.hh"
+#include "cluster/protocol/control_channel.hh"
+#include "cluster/protocol/tagged.hh"
+#include "cluster/run/mirror_intake.hh"
+#include "cluster/store/object_file.hh"
+
+namespace skein {
+namespace {
+
+// No PeerMessage begins with either.
+constexpr std::string_view kSignOfLife = "\xfe", kMirrorGoodbye = "\xff";
+constexpr std::chrono::seconds kBetweenSignsOfLife{1};
+
+}  // namespace
+
+inline auto fields(MirrorTerms& m) { return std::tie(m.run, m.from, m.holder, m.patience); }
+
+OutsideMirror::OutsideMirror(Credentials credentials, HostSpec holder, MirrorTerms terms,
+                             std::function<void()> hear_output_taken)
+    : dialer_(std::move(credentials)),
+      terms_(std::move(terms)),
+      hear_output_taken_(std::move(hear_output_taken)),
+      thread_([this, holder = std::move(holder)] { send_all(holder); }) {}
+
+void OutsideMirror::close() {
+  std::unique_lock lock(mutex_);
+  is_closing_ = true;
+  changed_.notify_all();
+  changed_.wait_for(lock, kHostSilence, [&] { return has_ended_; });
+  lock.unlock();
+  end();
+}
+
+void OutsideMirror::post(std::string message) {
+  const std::lock_guard lock(mutex_);
+  if (has_ended_) return;
+  bytes_waiting_ += message.size();
+  waiting_.push_back(std::move(message));
+  changed_.notify_all();
+}
+
+size_t OutsideMirror::backlog() const {
+  const std::lock_guard lock(mutex_);
+  return bytes_waiting_;
+}
+
+void OutsideMirror::drop_backlog() {
+  const std::lock_guard lock(mutex_);
+  waiting_.clear();
+  bytes_waiting_ = 0;
+}
+
+bool OutsideMirror::is_lost() const {
+  const std::lock_guard lock(mutex_);
+  return has_ended_;
+}
+
+void OutsideMirror::end() {
+  {
+    const std::lock_guard lock(mutex_);
+    has_ended_ = true;
+    if (connection_) connection_->shut_down();
+    changed_.notify_all();
+  }
+  drop_backlog();
+}
+
+std::optional<std::string> OutsideMirror::next_message() {
+  std::unique_lock lock(mutex_);
+  if (!changed_.wait_for(lock, kBetweenSignsOfLife,
+                         [&] { return has_ended_ || is_closing_ || !waiting_.empty(); }))
+    return std::string(kSignOfLife);
+  if (waiting_.empty()) return std::nullopt;
+  std::string message = std::move(waiting_.front());
+  waiting_.pop_front();
+  bytes_waiting_ -= message.size();
+  return message;
+}
+
+void OutsideMirror::send_all(const HostSpec& holder) {
+  std::jthread receiving;
+  try {
+    name_and_pin_thread("skein-mirror", {});
+    const auto connection = dialer_.dial(holder, {Service::kMirror}, after(kHostSilence));
+    {
+      const std::lock_guard lock(mutex_);
+      if (has_ended_) return;
+      connection_ = connection;
+    }
+    receiving = std::jthread([this, connection] { receive_all(*connection); });
+    connection->send(encode_fields(terms_), after(terms_.patience));
+    while (const std::optional<std::string> message = next_message())
+      connection->send(*message, after(terms_.patience));
+    connection->send(kMirrorGoodbye, after(terms_.patience));
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("{} mirrors no more of this host's records: {}", holder.name, error.what());
+    end();
+  }
+}
+
+void OutsideMirror::receive_all(Connection& connection) try {
+  for (;;) {
+    connection.receive(after(kNoHurry));
+    hear_output_taken_();
+  }
+} catch (const WireError&) {
+  end();  // The holder hangs up once it has read the goodbye.
+}
+
+void keep_mirror(Caller& caller, Archive& archive) {
+  const std::shared_ptr<Connection> connection = caller.accept();
+  const auto terms = decode_fields<MirrorTerms>(connection->receive(after(kNoHurry)));
+  if (!is_valid({terms.run, kScenarioObject}) || index_of(terms.from) >= kMaxHosts)
+    throw WireError("a mirror is asked for an impossible run");
+  MirrorIntake intake(archive, terms.run, terms.holder);
+  try {
+    for (std::string message; (message = connection->receive(after(terms.patience))) != kMirrorGoodbye;) {
+      if (message != kSignOfLife && intake.take(terms.from, message))
+        connection->send(encode_peer_message(OutputTaken{}), after(terms.patience));
+    }
+  } catch (const std::exception& error) {
+    spdlog::warn("run {}: the mirror of {} ends here: {}", terms.run, connection->peer(), error.what());
+    archive.replicator()->survey_soon();
+  }
+  connection->shut_down();
+  intake.mirrors().save();
+}
+
+}  // namespace skein

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "cluster/archive/archive.hh"
+#include "cluster/transport/dialer.hh"
+
+// A mirror on a host of the cluster that is not in the run, and so not in its mesh.
+namespace skein {
+
+// The first message to such a host.
+struct MirrorTerms {
+  std::string run;
+  HostId from{};
+  HostId holder{};   // Its number follows those of the run's hosts.
+  Nanos patience{};  // Either end gives up a connection that passes nothing for so long.
+};
+
+// Carries a MirrorFeed's messages there. Every call is thread-safe.
+class OutsideMirror {
+ public:
+  OutsideMirror(Credentials credentials, HostSpec holder, MirrorTerms terms,
+                std::function<void()> hear_output_taken);
+  ~OutsideMirror() { close(); }
+
+  // Gives what has been posted a moment to arrive. No other call waits.
+  void close();
+  void post(std::string message);
+  size_t backlog() const;
+  void drop_backlog();
+  bool is_lost() const;
+
+ private:
+  void send_all(const HostSpec& holder);
+  void receive_all(Connection& connection);
+  // A sign of life, if none comes in time. Nothing once there will be no more.
+  std::optional<std::string> next_message();
+  void end();
+
+  Dialer dialer_;
+  const MirrorTerms terms_;
+  const std::function<void()> hear_output_taken_;
+
+  mutable std::mutex mutex_;  // Guards those below.
+  std::condition_variable changed_;
+  std::deque<std::string> waiting_;
+  size_t bytes_waiting_ = 0;
+  bool is_closing_ = false, has_ended_ = false;
+  std::shared_ptr<Connection> connection_;
+
+  std::jthread thread_;
+};
+
+// The holder's end. Returns once the caller has gone, and what it did not dismiss is saved.
+void keep_mirror(Caller& caller, Archive& archive);
+
+}  // namespace skein

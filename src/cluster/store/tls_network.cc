@@ -1,0 +1,53 @@
+#include "cluster/store/tls_network.hh"
+
+#include <algorithm>
+
+#include "cluster/transport/codec.hh"
+
+namespace skein {
+
+TlsNetwork::TlsNetwork(Cluster cluster, Credentials credentials, const std::filesystem::path& store_folder)
+    : cluster_(std::move(cluster)), dialer_(std::move(credentials)) {
+  for (const HostSpec& host : cluster_.hosts) {
+    names_.push_back(host.name);
+    addresses_.push_back(machine_of(host));
+  }
+  const size_t own = index_of(cluster_.find(dialer_.credentials().name()));
+  const StoreSite& site = told_[own] = site_of_folder(store_folder, addresses_[own]);
+  own_site_ = FieldWriter().text(site.disk).text(site.machine).take();
+}
+
+std::unique_ptr<MessageChannel> TlsNetwork::dial(HostId host, Nanos patience) {
+  auto channel =
+      std::make_unique<TlsChannel>(dialer_.dial(cluster_[host], {Service::kStore}, after(patience)));
+  exchange_sites(index_of(host), *channel);
+  return channel;
+}
+
+void TlsNetwork::welcome(const std::string& caller, MessageChannel& channel) {
+  exchange_sites(std::ranges::find(names_, caller) - names_.begin(), channel);
+}
+
+void TlsNetwork::exchange_sites(size_t host, MessageChannel& channel) {
+  constexpr std::chrono::seconds kPatience{10};
+  channel.send(own_site_, kPatience);
+  const std::string theirs = channel.receive(kPatience);
+  FieldReader fields(theirs);
+  if (host >= names_.size() || host == index_of(self())) return;  // It goes by another cluster file.
+  const std::lock_guard lock(mutex_);
+  told_[host] = {std::string(fields.text()), std::string(fields.text()), addresses_[host]};
+}
+
+StoreSites TlsNetwork::sites() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<StoreSite> sites;
+  for (const std::string& address : addresses_) {
+    auto found = told_.find(sites.size());
+    if (found == told_.end())
+      found = std::ranges::find_if(told_, [&](const auto& each) { return each.second.address == address; });
+    sites.push_back(found == told_.end() ? StoreSite{address, address, address} : found->second);
+  }
+  return StoreSites(std::move(sites));
+}
+
+}  // namespace skein

@@ -1,0 +1,107 @@
+#include "tools/client/census.hh"
+
+#include <algorithm>
+
+#include "tools/client/in_parallel.hh"
+
+namespace skein {
+namespace {
+
+std::optional<Setup> setup_if_it_answers(const HostDirectory& directory, size_t host) try {
+  return directory.ask_patiently<Setup>(*directory.connect(host), AskSetup{});
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+Census::Census(const HostDirectory& directory)
+    : cluster_(directory.cluster()),
+      known_(read_known_hosts(cluster_)),
+      setups_(
+          in_parallel(directory.size(), [&](size_t host) { return setup_if_it_answers(directory, host); })) {
+  KnownHosts all = known_;
+  for (const std::optional<Setup>& setup : setups_) {
+    for (const HostSpec& spec : setup ? setup->hosts : std::vector<HostSpec>{}) all.at(spec);
+  }
+  for (const HostSpec& present : cluster_.hosts)
+    std::erase_if(all.hosts, [&](const KnownHost& each) { return each.spec.is_at(present); });
+  ask_after(all.hosts);
+}
+
+void Census::ask_after(const std::vector<KnownHost>& hosts) {
+  // Most that were given up are gone for good, and would hold up every command.
+  constexpr Nanos kGlimpse = std::chrono::milliseconds{500};
+  for (const KnownHost& host : hosts) {
+    former_.push_back({host});
+    former_.back().spec.data = cluster_.file.parent_path() / host.spec.data_in_file;
+  }
+  const HostDirectory directory = directory_of(cluster_, former_);
+  const std::vector<std::string> own = host_names(cluster_.hosts);
+  in_parallel(former_.size(), [&](size_t at) {
+    FormerHost& host = former_[at];
+    host.reply =
+        directory.ask(at, host.state == KnownHost::State::kGivenUp ? kGlimpse : HostDirectory::kAnswerWithin);
+    if (host.reply.status) host.setup = setup_if_it_answers(directory, at);
+    if (!host.setup) return false;
+    const std::vector<std::string> theirs = host_names(host.setup->hosts);
+    host.has_moved_on = host.setup->file != cluster_.file.filename() &&
+                        std::ranges::find_first_of(theirs, own) == theirs.end();
+    return true;
+  });
+  // A host may be reached at several addresses.
+  for (const std::optional<Setup>& present : setups_) {
+    std::erase_if(former_, [&](const FormerHost& host) {
+      return present && host.setup && host.setup->process == present->process;
+    });
+  }
+}
+
+std::vector<FormerHost> Census::leaving() const {
+  std::vector<FormerHost> hosts;
+  for (const FormerHost& host : former_) {
+    if (!host.setup || (host.has_moved_on && host.state != KnownHost::State::kMet)) continue;
+    const auto is_same = [&](const FormerHost& other) { return other.setup->process == host.setup->process; };
+    if (std::ranges::none_of(hosts, is_same)) hosts.push_back(host);
+  }
+  return hosts;
+}
+
+std::vector<std::string> Census::accounted() const {
+  std::vector<std::string> names;
+  KnownHosts known = with_those_met();
+  const bool has_met_any = std::ranges::count(known.hosts, KnownHost::State::kMet, &KnownHost::state) > 0;
+  for (const HostSpec& host : cluster_.hosts) {
+    const auto is_away = [&](const FormerHost& former) {
+      return former.spec.name == host.name && !former.setup;
+    };
+    if (known.at(host).state == KnownHost::State::kMet ||
+        (has_met_any && std::ranges::none_of(former_, is_away)))
+      names.push_back(host.name);
+  }
+  return names;
+}
+
+KnownHosts Census::with_those_met() const {
+  KnownHosts known = known_;
+  for (size_t host = 0; host < setups_.size(); ++host) {
+    if (setups_[host]) known.at(cluster_.hosts[host]).state = KnownHost::State::kMet;
+  }
+  return known;
+}
+
+HostDirectory directory_of(const Cluster& cluster, const std::vector<FormerHost>& hosts) {
+  Cluster other{cluster.file, cluster.credentials};
+  for (const FormerHost& host : hosts) other.hosts.push_back(host.spec);
+  return HostDirectory(std::move(other));
+}
+
+std::vector<std::string> host_names(const std::vector<HostSpec>& hosts) {
+  std::vector<std::string> names;
+  names.reserve(hosts.size());
+  for (const HostSpec& host : hosts) names.push_back(host.name);
+  std::ranges::sort(names);
+  return names;
+}
+
+}  // namespace skein

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/transport/cluster.hh"
+
+// Tells a cluster whose keys were made anew from a second one on the same machines.
+namespace skein {
+
+// Beside a cluster file that was sent over ssh: its origin, a line for each entry.
+inline constexpr const char* kOriginFile = ".origin";
+
+// The user's folder that has the file, then "on " and that machine's name, and the name_for_keys of each
+// cluster whose keys are in that folder. Releases up to 0.5.0 gave no machine, and 0.3.0 nothing.
+using ClusterOrigin = std::vector<std::string>;
+
+std::string name_for_keys(const std::filesystem::path& credentials);
+// Of a file that is the user's own.
+ClusterOrigin origin_here(const Cluster& cluster);
+// Empty if there is no such file.
+ClusterOrigin read_origin(const std::filesystem::path& file);
+
+// Whether the earlier cluster's keys have made way for the later one's, in the same folder.
+bool takes_place_of(const ClusterOrigin& later, const ClusterOrigin& earlier,
+                    const std::string& earlier_keys);
+
+}  // namespace skein

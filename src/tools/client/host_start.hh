@@ -1,0 +1,21 @@
+#pragma once
+
+#include "tools/client/census.hh"
+#include "tools/client/remote_shell.hh"
+
+// Brings one host into line with the cluster file, which a host reads only as it starts. Each call throws why
+// it could not.
+namespace skein {
+
+// Throws InputError if an edit of `data` would leave the host's runs behind.
+void refuse_moved_data(const Cluster& cluster, size_t position, const Census& census);
+
+// If the host runs at an address or port that the file no longer has, it is stopped there first.
+void start_host_if_off(const HostDirectory& directory, size_t position, const Census& census,
+                       const RemoteShell& shell);
+
+// `census` is from before any former host was stopped.
+void restart_host_if_outdated(const HostDirectory& directory, size_t position, const Census& census,
+                              const RemoteShell& shell);
+
+}  // namespace skein

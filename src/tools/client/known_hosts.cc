@@ -1,0 +1,61 @@
+#include "tools/client/known_hosts.hh"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/files.hh"
+
+namespace skein {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(KnownHost::State, {{KnownHost::State::kNamed, "named"},
+                                                {KnownHost::State::kMet, "met"},
+                                                {KnownHost::State::kGivenUp, "given up"}})
+
+KnownHost& KnownHosts::at(const HostSpec& spec) {
+  const auto found =
+      std::ranges::find_if(hosts, [&](const KnownHost& each) { return each.spec.is_at(spec); });
+  return found != hosts.end() ? *found : hosts.emplace_back(KnownHost{spec});
+}
+
+std::filesystem::path known_hosts_note(const Cluster& cluster) {
+  return cluster.credentials / (cluster.file.filename() += ".hosts");
+}
+
+KnownHosts read_known_hosts(const Cluster& cluster) try {
+  const nlohmann::json note = nlohmann::json::parse(read_file(known_hosts_note(cluster)));
+  const std::filesystem::path file = note.at("file").get<std::string>();
+  std::error_code hidden;
+  if (std::filesystem::exists(file, hidden) && !std::filesystem::equivalent(file, cluster.file)) return {};
+  KnownHosts known{.saved_runs = note.at("saved_runs")};
+  for (const nlohmann::json& host : note.at("hosts")) {
+    known.hosts.push_back({{.name = host.at("name"),
+                            .address = host.at("address"),
+                            .port = host.at("port"),
+                            .data_in_file = host.at("data")},
+                           host.at("state")});
+  }
+  return known;
+} catch (const std::exception& error) {
+  spdlog::debug("only the hosts that answer can tell of earlier ones: {}", error.what());
+  return {};
+}
+
+void write_known_hosts(const Cluster& cluster, const KnownHosts& known) try {
+  nlohmann::json hosts = nlohmann::json::array();
+  for (const auto& [spec, state] : known.hosts) {
+    hosts.push_back({{"name", spec.name},
+                     {"address", spec.address},
+                     {"port", spec.port},
+                     {"data", spec.data_in_file},
+                     {"state", state}});
+  }
+  const nlohmann::json note{
+      {"file", cluster.file.string()}, {"hosts", hosts}, {"saved_runs", known.saved_runs}};
+  replace_file(known_hosts_note(cluster), note.dump(1, ' ', false, nlohmann::json::error_handler_t::replace));
+} catch (const std::runtime_error& error) {
+  spdlog::debug("the cluster's hosts are not noted: {}", error.what());
+}
+
+}  // namespace skein

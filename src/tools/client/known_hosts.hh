@@ -1,0 +1,38 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/transport/cluster.hh"
+
+// A note among the keys of what a cluster file has named, so that no edit makes a host or its runs drop out
+// of sight.
+namespace skein {
+
+struct KnownHost {
+  enum class State : uint8_t {
+    kNamed,    // No command has met it, but it may have been started by hand.
+    kMet,      // It has been running, and has not handed over.
+    kGivenUp,  // It was silent when it left the file, and the others had every result.
+  };
+
+  HostSpec spec;
+  State state = State::kNamed;
+};
+
+struct KnownHosts {
+  std::vector<KnownHost> hosts;
+  std::set<std::string> saved_runs;  // As of the last `up` or `down`.
+
+  // It is added if need be.
+  KnownHost& at(const HostSpec& spec);
+};
+
+// Empty if there is no note, or if it has been copied from that of a file which is still there.
+KnownHosts read_known_hosts(const Cluster& cluster);
+// Does nothing if the note cannot be written.
+void write_known_hosts(const Cluster& cluster, const KnownHosts& known);
+std::filesystem::path known_hosts_note(const Cluster& cluster);
+
+}  // namespace skein

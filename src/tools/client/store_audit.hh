@@ -1,0 +1,18 @@
+#pragma once
+
+#include <set>
+
+#include "tools/client/host_directory.hh"
+
+namespace skein {
+
+// Sends every host a request that is answered with Done. Returns their notes and failures, each with its
+// host.
+std::vector<std::string> trouble_from_each(const HostDirectory& directory, const ControlMessage& request);
+
+// A line for each result that cannot be fetched.
+std::vector<std::string> broken_results(const Listing& listing);
+
+std::set<std::string> saved_runs_in(const Listing& listing);
+
+}  // namespace skein

@@ -1,0 +1,65 @@
+"""Copies and mirrors go to different machines, however many hosts each has."""
+
+import os
+
+import pytest
+from support.estate import Estate, Place
+from support.mirrors import has_mirrored
+from support.program import INCOMPLETE
+from support.scenario import endpoint, scenario
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.faults
+
+FIVE_AND_ONE = {name: Place("m1" if name == "f" else "m0", 7400 + at) for at, name in enumerate(Estate.NAMES)}
+
+
+def listed(skein, options):
+    return {(row["state"], row["copies"], row["disks"]) for row in skein("runs", "--json", *options).json()}
+
+
+def test_results_outlast_the_disk_of_a_machine_with_most_of_the_hosts(skein):
+    estate = Estate(skein, 2).edit(**FIVE_AND_ONE)
+    estate.up()
+    for _ in range(6):
+        estate.save_a_run()
+    for machine in "m0", "m1", "m0":  # After m1's loss, repair finds three copies on one disk.
+        estate.lose_disk(machine)
+        estate.up()
+    estate.assert_nothing_is_lost()
+    assert listed(skein, estate.options) == {("saved", 3, 2)}
+
+
+def test_copies_on_one_machine_of_several_are_not_saved(skein):
+    estate = Estate(skein, 2).edit(**FIVE_AND_ONE)
+    estate.up()
+    estate.crash("m1")
+    skein.start_run(scenario(), "--offline", *estate.options).wait(INCOMPLETE)
+
+
+def test_hosts_that_all_share_a_disk_say_so(skein, local_cluster):
+    cluster = local_cluster(3)
+    run = skein.start_run(scenario(duration="100 ms"), "--offline", *cluster.options).wait(0)
+    assert "3 copies on 1 disk\n" in run.stdout
+    assert listed(skein, cluster.options) == {("saved", 3, 1)}
+
+
+@pytest.mark.parametrize("hosts", [1, 3, 6])
+def test_a_mirror_is_on_another_machine_whichever_hosts_the_run_has(skein, hosts):
+    estate = Estate(skein, 2).edit(**FIVE_AND_ONE)
+    estate.up()
+    written = os.urandom(1000)
+    (skein.folder / "answer").write_bytes(written)
+    app = {"name": "w", "on": "london", "command": f"cp {skein.folder}/answer $SKEIN_OUT; sleep 600"}
+    settings = scenario(
+        duration="600 s", on_host_loss="stop", endpoints=[endpoint("london", host="a")], apps=[app]
+    )
+    client = skein.start_run(settings, "--hosts", hosts, "--sync", "loose", *estate.options)
+    run = skein.wait_for_run_time(client, 0, *estate.options)["run"]
+    (data,) = estate.files_on("m1", "f")
+    wait_until(lambda: has_mirrored(data, 0, written), "a mirror on the other machine")
+    estate.lose_disk("m0")
+    client.wait()
+    estate.up()
+    skein("fetch", run, "--revision", "latest", "--out", "after", *estate.options, expect=None)
+    assert (skein.folder / "after/apps/w/answer").read_bytes() == written

@@ -1,0 +1,130 @@
+"""An edit of the cluster file takes effect or is refused, and leaves no host or result behind."""
+
+import shutil
+
+import pytest
+from support.cluster import claim_port
+from support.estate import Estate, Place
+from support.processes import kill
+from support.program import BAD_INPUT, INCOMPLETE, PROGRAM
+from support.scenario import scenario
+
+
+def with_a_saved_run(skein, machines, **places):
+    estate = Estate(skein, machines).edit(**places)
+    estate.up()
+    estate.save_a_run()
+    return estate
+
+
+@pytest.mark.parametrize(
+    "place",
+    [Place("m1"), Place("m0", 7500), Place("m0", listens_there_only=True)],
+    ids=["address", "port", "listen"],
+)
+def test_a_host_goes_where_the_file_says_with_its_results(skein, place):
+    estate = with_a_saved_run(skein, 2, a=Place("m0"))
+    estate.edit(a=place).up()
+    assert estate.listening() == {place}
+    estate.assert_nothing_is_lost()
+
+
+def test_down_stops_hosts_at_places_that_the_file_no_longer_has(skein):
+    estate = with_a_saved_run(skein, 2, a=Place("m0"), b=Place("m1"))
+    estate.edit(a=Place("m0", 7500)).down()
+    assert not estate.listening()
+
+
+def test_a_machine_that_is_replaced_while_it_is_down_is_missed(skein):
+    estate = with_a_saved_run(skein, 2, a=Place("m0"))
+    estate.down()
+    for _ in range(2):
+        assert estate.saved[0].summary["run"] in estate.edit(a=Place("m1")).up(INCOMPLETE).stderr
+    for machine in "m0", "m1":
+        estate.edit(a=Place(machine)).up()
+    estate.assert_nothing_is_lost()
+
+
+def test_hosts_that_ssh_does_not_reach_are_all_named_and_left_running(skein):
+    hosts = {"a": Place("m0"), "b": Place("m1")}
+    estate = with_a_saved_run(skein, 3, **hosts)
+    for machine in "m0", "m1":
+        (skein.folder / machine / "ssh-down").touch()
+    told = estate.edit(**hosts, c=Place("m2")).up(INCOMPLETE).stderr
+    assert "could not start a" in told and "could not start b" in told
+    assert len(estate.listening()) == 3
+
+
+def test_a_login_that_is_dropped_is_tried_again(skein):
+    estate = Estate(skein, 1).edit(a=Place("m0"))
+    (skein.folder / "m0/ssh-down").touch()
+    estate.ssh.write_text(estate.ssh.read_text().replace("exit 255", "{ rm m0/ssh-down; exit 255; }"))
+    estate.up()
+
+
+def test_a_login_that_hangs_is_given_up(skein):
+    estate = Estate(skein, 1).edit(a=Place("m0"))
+    estate.ssh.write_text("#!/bin/sh\nexec sleep infinity\n")
+    assert "could not start a" in estate.up(INCOMPLETE).stderr
+
+
+def test_a_host_starts_over_ssh_on_a_full_disk(skein):
+    estate = Estate(skein, 1).edit(a=Place("m0"))
+    estate.network.shell("mkdir m0/.local; mount -t tmpfs -o size=16m small m0/.local")
+    estate.up()
+    estate.save_a_run()
+    estate.down()
+    estate.network.shell("cat /dev/zero > m0/.local/ballast", 1)
+    estate.up()
+    skein("rm", "last", *estate.options)
+
+
+def test_a_host_that_was_only_ever_started_by_hand_gets_no_empty_twin(skein):
+    estate = Estate(skein, 1).edit(a=Place("m0"))
+    shutil.copytree(estate.file.parent, skein.folder / "copy")
+    by_hand = [*estate.network.on("m0"), PROGRAM, "cluster", "up", "copy/cluster.toml", "--here", "a"]
+    skein.spawn(by_hand, "up").wait(0)
+    kill(int((skein.folder / "copy/a.pid").read_text()))
+    assert "a has its runs in" in estate.up(1).stderr
+
+
+@pytest.mark.parametrize("is_down", [False, True], ids=["up", "down"])
+def test_an_edit_of_data_is_refused_until_the_folder_has_moved(skein, local_cluster, is_down):
+    cluster = local_cluster(1)
+    skein.run(scenario(duration="100 ms"), "--offline", *cluster.options)
+    if is_down:
+        cluster.down()
+    cluster.file.write_text(cluster.file.read_text().replace('data = "h0"', 'data = "larger"'))
+    assert "h0 has its runs in" in skein("cluster", "up", cluster.file, expect=BAD_INPUT).stderr
+    cluster.down()
+    (cluster.folder / "h0").rename(cluster.folder / "larger")
+    cluster.up()
+    skein("fetch", "last", "--out", "fetched", *cluster.options)
+
+    cluster.down()
+    cluster.file.unlink()
+    shutil.rmtree(cluster.folder / "cluster.keys")
+    skein("cluster", "init", cluster.file, f"127.0.0.1:{cluster.ports['h0']}")
+    assert "h0 has its runs in" in skein("cluster", "up", cluster.file, expect=BAD_INPUT).stderr
+
+
+def test_a_second_cluster_in_one_folder_does_not_get_the_first_ones_runs(skein, local_cluster):
+    cluster = local_cluster(1)
+    skein.run(scenario(duration="100 ms"), "--offline", *cluster.options)
+    cluster.down()
+    second = cluster.folder / "second.toml"
+    skein("cluster", "init", second, f"127.0.0.1:{claim_port()}")
+    assert "another cluster" in skein("cluster", "up", second, expect=BAD_INPUT).stderr
+    shutil.rmtree(cluster.folder / "cluster.keys")
+    skein("cluster", "up", second)
+    skein("fetch", "last", "--out", "fetched", "--cluster", second)
+
+
+def test_down_stops_the_other_hosts_though_one_has_other_keys(skein, local_cluster):
+    cluster = local_cluster(2)
+    first = cluster.pid("h0")
+    kill(cluster.pid("h1"))
+    skein("cluster", "init", "other/lab.toml", f"h1=127.0.0.1:{cluster.ports['h1']}")
+    skein("cluster", "up", "other/lab.toml")
+    assert "h1 may still be running" in skein("cluster", "down", cluster.file, expect=INCOMPLETE).stderr
+    assert first not in skein.processes()
