@@ -121,8 +121,13 @@ std::span<RealHandle> EndpointLinks::advance(RunTime entered) {
   entered_ = std::max(entered_, entered);
   at_endpoints_.clear();
   for (; !before_their_epochs_.empty() && measure_until(before_their_epochs_.front()->time + Nanos{1});
-       before_their_epochs_.pop_front())
+       before_their_epochs_.pop_front()) {
+    if (Entry entry = before_their_epochs_.front()->entry; is_fleet(entry.to)) {
+      entry.to = receiver_of(entry);
+      setup_.recorder.note_receiver(entry);
+    }
     offer_up(std::move(before_their_epochs_.front()));
+  }
   // The links' time stands still where the epochs end.
   if (before_their_epochs_.empty()) measure_until(entered_);
   entered = std::min(entered_, measured_until_);

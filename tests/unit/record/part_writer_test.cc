@@ -243,6 +243,13 @@ TEST(PartWriter, AppendReturnsOnceTheSinkHasEverything) {
   EXPECT_TRUE(writer.take_active_pairs(RunTime{std::chrono::seconds{1}}).empty());
 }
 
+TEST(PartWriter, APairIsActiveThoughItsReceiverWasFoundOnlyAfterItsEntry) {
+  PartWriter writer({.sink = [](std::string_view) {}});
+  writer.write(Entry{.from = NodeId{1}});
+  writer.note_receiver({.from = NodeId{1}, .to = NodeId{2}});
+  EXPECT_EQ(writer.take_active_pairs(run_time(1)).front(), std::pair(NodeId{1}, NodeId{2}));
+}
+
 TEST(PartWriter, CloseReportsAFailedSink) {
   int calls = 0;
   PartWriter writer({.sink = [&](std::string_view) {

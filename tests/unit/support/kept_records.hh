@@ -19,6 +19,7 @@ class KeptRecords final : public Recorder {
   void write(const Handover& /*record*/) noexcept override {}
   void write(const Notice& /*record*/) noexcept override {}
   void write(const AppliedEpoch& record) noexcept override { keep(epochs, record); }
+  void note_receiver(const Entry& entry) noexcept override { keep(late_receivers, entry.to); }
   void vouch_for_entries(RunTime time) noexcept override {
     const std::lock_guard lock{mutex_};
     entries_when_vouched.try_emplace(time, entries.size());
@@ -33,6 +34,7 @@ class KeptRecords final : public Recorder {
   }
 
   std::vector<Entry> entries;
+  std::vector<NodeId> late_receivers;
   std::vector<Ending> endings;
   std::vector<Hop> hops;
   std::vector<LinkSample> samples;

@@ -87,6 +87,7 @@ TEST(EndpointLinks, APacketForAFleetHasItsOneEntryBeforeItsEpochIsBuilt) {
     const NodeId member = records.entries.front().to;
     EXPECT_NE(network.carrier_of(member), kNoNode);
     EXPECT_EQ(engine.destinations, std::vector(is_abandoned ? 1 : 2, member));
+    EXPECT_EQ(records.late_receivers, std::vector(is_abandoned ? 0 : 1, member));
     ASSERT_EQ(records.endings.size(), is_abandoned ? 1 : 0);
     for (const Ending& lost : records.endings) EXPECT_EQ(lost.entry.to, kNoNode);
   }
