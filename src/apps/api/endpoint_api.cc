@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <set>
 #include <thread>
@@ -53,9 +54,10 @@ class EndpointApi::Service {
         clock_(setup.clock),
         cores_(setup.cores),
         steering_(setup),
-        board_(with_audience(setup), links_heard_at(scenario_, listeners),
+        links_(links_heard_at(scenario_, listeners)),
+        board_(with_audience(setup), links_,
                [this](EndpointId link, std::string_view line) { post(link, line); }) {
-    for (const EndpointId link : links_heard_at(scenario_, listeners)) {
+    for (const EndpointId link : links_) {
       if (are_notices_awaited(scenario_, link)) awaited_.insert(link);
     }
     for (ApiListener& listener : listeners) {
@@ -88,6 +90,11 @@ class EndpointApi::Service {
         loop_.run();
       });
     });
+  }
+
+  void lose(EndpointId link) {
+    if (std::ranges::binary_search(links_, link))
+      boost::asio::post(loop_, [this, link] { board_.lose(link); });
   }
 
  private:
@@ -223,6 +230,7 @@ class EndpointApi::Service {
   std::multimap<EndpointId, ApiPort> ports_;
   std::map<EndpointId, std::vector<std::shared_ptr<ApiConnection>>> readers_;  // Of each link's notices.
   std::set<EndpointId> awaited_;
+  const std::vector<EndpointId> links_;
   NoticePublisher board_;
   std::thread thread_;
 };
@@ -243,6 +251,10 @@ EndpointApi::~EndpointApi() = default;
 
 void EndpointApi::start(int64_t start_unix_ns) {
   for (const auto& service : services_) service->start(start_unix_ns);
+}
+
+void EndpointApi::lose(EndpointId endpoint) {
+  for (const auto& service : services_) service->lose(endpoint);
 }
 
 void EndpointApi::stop() { services_.clear(); }

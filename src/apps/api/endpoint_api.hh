@@ -41,6 +41,8 @@ class EndpointApi {
 
   // `start_unix_ns` is run time 0.
   void start(int64_t start_unix_ns);
+  // Another host has been lost with that endpoint. Those with its notices are told.
+  void lose(EndpointId endpoint);
   // Records what is due by now, ends the streams and joins the threads. The destructor calls it too.
   void stop();
 

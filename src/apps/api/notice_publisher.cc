@@ -74,6 +74,20 @@ RunTime NoticePublisher::advance() {
   return due <= now || read_until_ < reread_until_ ? now + 1ms : std::min(next, due);
 }
 
+void NoticePublisher::lose(EndpointId endpoint) {
+  if (!lost_.insert(endpoint).second) return;
+  const auto is_its = [&](const ItemPointer& item) { return item->forecast.change.endpoint == endpoint; };
+  std::erase_if(agenda_, [&](const auto& entry) { return is_its(entry.second.second); });
+  std::erase_if(in_doubt_, is_its);
+  const RunTime now = std::max(setup_.clock.now(), RunTime{});
+  for (const ItemPointer& item : std::exchange(open_[index_of(endpoint)], {})) cancel(item, now);
+  LinkChange change{.endpoint = endpoint, .at = now};
+  if (const Epoch* const epoch = read(passed_))
+    change.from = view_link(setup_.network, *epoch, endpoint).satellite;
+  announce({change, now, now}, Notice::Kind::kDone,
+           notice_message(setup_.network, start_unix_ns_, Notice::Kind::kDone, change));
+}
+
 const Epoch* NoticePublisher::read(RunTime time) {
   return pace_ == Pace::kStepped ? &cursor_.links_at(time) : cursor_.peek(time);
 }
@@ -157,6 +171,7 @@ bool NoticePublisher::read_next_epoch(RunTime now) {
 
 void NoticePublisher::schedule(const NoticePlan& forecast) {
   const LinkChange& change = forecast.change;
+  if (lost_.contains(change.endpoint)) return;
   LinkChange told = change;
   told.outage = forecast.told_outage;
   const auto item = std::make_shared<Item>(

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "apps/api/endpoint_api.hh"
 #include "apps/api/forecaster.hh"
@@ -33,6 +34,9 @@ class NoticePublisher {
   // if its epoch cannot be settled yet.
   RunTime advance();
 
+  // For another host's endpoint, once that host is lost. Its last notice is that it has no link.
+  void lose(EndpointId endpoint);
+
   // Nothing if the present epoch is not built yet.
   std::optional<std::string> present_link(EndpointId endpoint);
   // The `planned` notices that are neither done nor cancelled yet, for a reader that has just come.
@@ -57,7 +61,9 @@ class NoticePublisher {
   };
 
   Notice::Audience audience_of(EndpointId endpoint) const {
-    return setup_.audience ? setup_.audience(endpoint) : Notice::Audience{};
+    Notice::Audience audience = setup_.audience ? setup_.audience(endpoint) : Notice::Audience{};
+    audience.is_copy &= !lost_.contains(endpoint);
+    return audience;
   }
   const Epoch* read(RunTime time);
   void follow_changes(uint32_t newest, RunTime settled);
@@ -86,6 +92,7 @@ class NoticePublisher {
   RunTime reread_until_{};  // How far it had read before the last change.
   std::vector<Forecaster> forecasters_;
   std::deque<Unsettled> unsettled_;
+  std::set<EndpointId> lost_;
   uint32_t version_ = 0;  // Of the sky that was last read.
   // Plans from before a change, logged or with their warning still on the agenda. Each is cancelled or
   // withdrawn unless it comes up again.

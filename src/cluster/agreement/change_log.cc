@@ -144,7 +144,8 @@ void ChangeLog::propose(Nanos now, Openness openness) {
   proposed_at_ = now;
   proposed_overdue_ = overdue_at(now);
   is_holding_ = is_open;
-  Proposal proposal{.epoch = is_open ? target_.hold(last_epoch_) : Proposal::kTooLate,
+  const uint64_t not_before = std::max(last_epoch_, asked_.empty() ? 0 : target_.first_for_requests());
+  Proposal proposal{.epoch = is_open ? target_.hold(not_before) : Proposal::kTooLate,
                     .cut_off = all_ & ~kept_,
                     .overdue = proposed_overdue_,
                     .placement = std::exchange(placement_, {}),

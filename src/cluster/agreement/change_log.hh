@@ -21,7 +21,9 @@ class ChangeTarget {
 
   // Settles no epoch from the one returned, which is `not_before` or later, until release().
   virtual uint64_t hold(uint64_t not_before) = 0;
-  // The same for births. On a host that is behind the clock, that epoch may be much earlier.
+  // Applications keep time even while the packets stand still, so what is asked for now holds no sooner.
+  virtual uint64_t first_for_requests() const { return 0; }
+  // The same as hold(), for births. On a host that is behind the clock, that epoch may be much earlier.
   virtual uint64_t hold_births() = 0;
   // Whether a change can begin in that epoch. The answer is the same on every host.
   virtual bool is_in_run(uint64_t epoch) const = 0;

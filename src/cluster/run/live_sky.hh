@@ -16,6 +16,11 @@ class LiveSky final : public ChangeTarget {
           OwnPart& part);
 
   uint64_t hold(uint64_t not_before) override;
+  uint64_t first_for_requests() const override {
+    return plan_.offline || network_.endpoints() == 0
+               ? 0
+               : network_.epoch_at(std::max(clock_.now(), RunTime{})) + 1;
+  }
   uint64_t hold_births() override;
   bool is_in_run(uint64_t epoch) const override { return network_.epoch_start(epoch) < layout_.end; }
   bool is_before_grace_ends(uint64_t epoch) const override;

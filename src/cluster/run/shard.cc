@@ -184,6 +184,7 @@ void Shard::stop_traffic(RunTime time) {
 void Shard::lose(HostId peer) {
   paths_.lose(peer);
   engine_.lose(peer);
+  if (edge_) edge_->lose(peer);
 }
 
 // Offline, a packet ends as soon as its last hop is booked, which may be long before that hop's epoch.

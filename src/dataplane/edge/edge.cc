@@ -189,6 +189,13 @@ std::error_code Edge::keep_scratch() const {
   return parts_->scratch->keep(parts_->sandbox->layers(), parts_->setup.host);
 }
 
+void Edge::lose(HostId peer) {
+  const std::vector<HostId>& host_of = parts_->setup.placement.host_of_endpoint;
+  for (uint32_t endpoint = 0; parts_->api && endpoint < host_of.size(); ++endpoint) {
+    if (host_of[endpoint] == peer) parts_->api->lose(EndpointId{endpoint});
+  }
+}
+
 void Edge::close_entry() {
   for (EdgeShare& share : parts_->shares) share.close_entry();
   if (parts_->audit) parts_->audit->close();

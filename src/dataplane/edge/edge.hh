@@ -54,6 +54,9 @@ class Edge final : public EdgePort {
   explicit Edge(const EdgeSetup& setup);
   ~Edge() override;
 
+  // Tells the applications that get the notices of that host's endpoints.
+  void lose(HostId peer);
+
   // Some thread must run these from start() on.
   std::vector<Task*> tasks();
 
