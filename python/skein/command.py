@@ -65,6 +65,7 @@ class Command:
         self._last_lines: collections.deque[str] = collections.deque(maxlen=_LINES_KEPT)
         self._listener = threading.Thread(target=self._listen, args=(progress, hear), daemon=True)
         self._listener.start()
+        self._is_interrupted = False
         self.stdout = ""
 
     def _listen(self, progress: bool, hear: Callable[[str], None]) -> None:
@@ -80,7 +81,10 @@ class Command:
             hear("")
 
     def interrupt(self) -> None:
-        self._process.send_signal(signal.SIGTERM)
+        """Only the first call signals it, since a second SIGTERM would end it unsaved."""
+        if not self._is_interrupted:
+            self._is_interrupted = True
+            self._process.send_signal(signal.SIGTERM)
 
     def wait(self) -> int:
         """Returns its exit status. A KeyboardInterrupt first lets it save what it has."""

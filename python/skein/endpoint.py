@@ -11,6 +11,9 @@ from typing import Literal, TypedDict
 
 from .command import Json, SkeinError
 
+# A proxy would ask its own endpoint's API.
+_DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
 _Notice = TypedDict(
     "_Notice",
     {
@@ -77,7 +80,7 @@ class Endpoint:
     def _open(self, path: str, body: Json | None = None) -> http.client.HTTPResponse:
         data = None if body is None else json.dumps(body).encode()
         try:
-            response: http.client.HTTPResponse = urllib.request.urlopen(self._address + path, data)
+            response: http.client.HTTPResponse = _DIRECT.open(self._address + path, data)
         except urllib.error.HTTPError as refusal:
             raise ApiError(json.load(refusal)["error"], refusal.code) from None
         return response

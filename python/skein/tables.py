@@ -15,10 +15,11 @@ _TEXT_COLUMNS = """arm bucket bucket_to detail digest drop_rule endpoint exact_f
     version""".split()
 
 
-def read_table(path: Path, more_text: Sequence[str] = (), **reading: Any) -> pandas.DataFrame:
+def read_table(path: Path, more_text: Sequence[str] = (), **reading: Any) -> Any:
+    """A frame, or with `chunksize` or `iterator` a reader of frames."""
     import pandas  # Only here, so that an application or a controller starts quickly, and needs none.
 
-    frame = pandas.read_csv(
+    table = pandas.read_csv(
         path,
         **{
             "dtype": dict.fromkeys([*_TEXT_COLUMNS, *more_text], str),
@@ -28,6 +29,14 @@ def read_table(path: Path, more_text: Sequence[str] = (), **reading: Any) -> pan
             **reading,
         },
     )
+    if isinstance(table, pandas.DataFrame):
+        return _without_marks(table)
+    read = table.read  # Each way of taking a chunk calls this.
+    table.read = lambda nrows=None: _without_marks(read(nrows))
+    return table
+
+
+def _without_marks(frame: pandas.DataFrame) -> pandas.DataFrame:
     for column in frame.select_dtypes(exclude=["number", "bool"]):
         # A leading apostrophe is only there for spreadsheets.
         marked = [text for text in frame[column].unique() if isinstance(text, str) and text.startswith("'")]

@@ -108,6 +108,14 @@ std::vector<std::string> CsvReader::cells_of(std::string_view line, char separat
   return std::move(reader.fields_);
 }
 
+void CsvReader::for_rows(std::string_view text, char separator,
+                         const std::function<void(std::span<const std::string>, std::string_view)>& take) {
+  CsvReader reader{""};
+  for (reader.rewind(text, separator); reader.read_row(); text = reader.rest_)
+    take(std::span{reader.fields_}.first(reader.field_count_),
+         text.substr(0, text.size() - reader.rest_.size()));
+}
+
 void CsvReader::open(std::string_view text, std::span<const CsvColumn> columns,
                      std::string_view other_remedy) {
   text = plain_text(text, file_name_);

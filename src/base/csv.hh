@@ -55,6 +55,9 @@ class CsvReader {
 
   // The cells of one line, for a caller that must find the header itself.
   static std::vector<std::string> cells_of(std::string_view line, char separator, std::string_view file_name);
+  // The same for every row, with its text and line ending. It passes over none, and refuses none.
+  static void for_rows(std::string_view text, char separator,
+                       const std::function<void(std::span<const std::string>, std::string_view)>& take);
 
   char separator() const { return separator_; }
   // Moves to the next row that holds anything. False at the end.

@@ -1,11 +1,14 @@
 """The Python package, as its users install and call it."""
 
+import http.server
 import importlib
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
+import threading
 
 import nbformat
 import numpy
@@ -15,6 +18,7 @@ from support import program
 from support.offline import world
 from support.program import REPOSITORY
 from support.scenario import background_load, endpoint, scenario
+from support.waiting import wait_until
 
 PACKAGE = REPOSITORY / "python"
 # The package warns of a late run. pytest-xdist's own process cannot import that warning's class, and would
@@ -239,3 +243,47 @@ def test_the_notebook_runs(skein, package, monkeypatch):
     outputs = [output for cell in notebook.cells for output in cell.get("outputs", [])]
     assert sum("image/png" in output.get("data", {}) for output in outputs) == 2
     assert list(package.Sweep(folder / "out/study").table("checks").passed) == [1]
+
+
+def test_a_table_can_be_read_in_chunks(skein, package):
+    (skein.folder / "t.csv").write_text("to,n\n'=a,1\n007,2\n'-c,3\n")
+    with package.tables.read_table(skein.folder / "t.csv", chunksize=2) as chunks:
+        assert [list(chunk["to"]) for chunk in chunks] == [["=a", "007"], ["-c"]]
+    result = package.run(skein.write(world()), "out", offline=True)
+    assert len(result.table("links", iterator=True).get_chunk(3)) == 3
+
+
+def test_one_ctrl_c_saves_the_result_however_slowly_the_script_leaves(skein, package):
+    slow = "trap 'sleep 4; exit' INT; touch began; while :; do sleep 0.1; done"
+    file = skein.write(scenario(duration="5 min", grace="9 s", apps=[{"on": "london", "command": slow}]))
+    script = f"""import signal, time, skein
+signal.signal(signal.SIGINT, signal.default_int_handler)
+with skein.start({str(file)!r}, "out"):
+    try:
+        print(flush=True)
+        time.sleep(300)
+    finally:
+        time.sleep(1.5)"""
+    with subprocess.Popen(
+        [sys.executable, "-c", script], stdout=subprocess.PIPE, start_new_session=True
+    ) as study:
+        study.stdout.readline()
+        wait_until((skein.folder / "began").exists, "the application")
+        os.killpg(study.pid, signal.SIGINT)
+    assert (skein.folder / "out/summary.json").exists()
+
+
+def test_an_endpoint_asks_its_own_api_whatever_the_proxy(package, monkeypatch):
+    class Echo(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + json.dumps({"path": self.path}).encode())
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Echo) as server:
+        for name in ("SKEIN_API", "http_proxy"):
+            monkeypatch.setenv(name, f"http://127.0.0.1:{server.server_port}")
+        for name in ("no_proxy", "NO_PROXY"):
+            monkeypatch.delenv(name, raising=False)
+        monkeypatch.setenv("SKEIN_ENDPOINT", "a")
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        ask = [sys.executable, "-c", "import skein; print(skein.Endpoint().link()['path'])"]
+        assert subprocess.check_output(ask, text=True) == "/link\n"

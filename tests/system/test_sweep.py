@@ -346,15 +346,14 @@ def test_with_several_runs_on_a_cluster_no_command_guesses_and_down_stops_all(sk
 
 
 @pytest.mark.parametrize("stated", ["", "format = 2\n", "format = 3\n"])
-def test_a_sweep_of_release_0_2_0_keeps_its_runs(skein, stated):
+def test_a_sweep_of_release_0_2_0_is_done_again_beside_its_runs(skein, stated):
     shutil.copytree(REPOSITORY / "tests/data/sweep-0.2.0", skein.folder, dirs_exist_ok=True)
     (skein.folder / "study.toml").write_text(stated + (skein.folder / "study.toml").read_text())
     old = {json.loads(file.read_text())["run"] for file in skein.folder.glob("study/runs/*/summary.json")}
     options = ("--offline", "--scale", 0.5, "--vary", "terminals.users.file=places.csv,weighed.csv")
     resumed = sweep(skein, "study.toml", *options, "--seeds", "1-2")
-    assert "2 of 4 runs to do" in resumed.stderr
-    assert [run in old for run in column(skein, "run")] == [True, True, False, False]
-    assert column(skein, "version")[0] == "0.2.0"
+    assert "4 of 4 runs to do" in resumed.stderr and not old & set(column(skein, "run"))
+    assert len(list(skein.folder.glob("study/runs/attempts/*/summary.json"))) == len(old)
 
 
 @pytest.mark.parametrize("least_bytes", [0, 40e6], ids=["before-they-answer", "building-the-sky"])
@@ -415,17 +414,17 @@ def test_a_results_scenario_finds_its_applications_files_again(skein):
     assert skein.run(second.folder / "scenario.toml").app_output("a") == "moved\n"
 
 
-def test_redo_repeats_the_runs_of_another_release(skein):
+def test_the_runs_of_another_release_are_done_again(skein):
     file = skein.write(loaded())
-    sweep(skein, file, "--offline")
+    version = skein("--version").stdout.split()[-1].encode()
+    (other := skein.folder / "other-release").write_bytes(
+        Path(PROGRAM).read_bytes().replace(version, b"0.0.9")
+    )
+    other.chmod(0o755)
+    skein.spawn([other, "sweep", file, "--offline", "--out", "study"], "other").wait(VALID)
     (first,) = table(skein)
-    folder = (skein.folder / "study" / first["folder"]).rename(skein.folder / "study/runs/seed1-0")
-    changed = json.loads((folder / "summary.json").read_text()) | {"version": "0.0.9"}
-    (folder / "summary.json").write_text(json.dumps(changed))
     assert "another release made 1" in sweep(skein, file, "--offline").stderr
-    assert column(skein, "run") == [first["run"]]
-    sweep(skein, file, "--offline", "--redo")
-    assert column(skein, "run") != [first["run"]] and column(skein, "version") == [first["version"]]
+    assert column(skein, "run") != [first["run"]] and column(skein, "version") == [version.decode()]
 
 
 def test_a_group_that_is_down_leaves_its_runs_to_the_others(skein, local_cluster):

@@ -5,9 +5,10 @@ import os
 import shutil
 import signal
 
+import pytest
 from support import program
 from support.processes import ending
-from support.program import BAD_INPUT, FINISHED
+from support.program import BAD_INPUT, FINISHED, INCOMPLETE, REPOSITORY
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
 
@@ -84,12 +85,42 @@ def test_a_run_that_a_shutdown_ends_is_done_again(skein, local_cluster):
     assert "will try again" in running.stderr and table(skein, "sweep")[0]["verdict"] in ("valid", "late")
 
 
-def test_a_run_with_live_changes_is_kept_under_another_releases_name(skein):
+@pytest.mark.parametrize("command", [("event", "node=london", "loss=1%"), ("exec", "london", "--", "true")])
+def test_a_run_that_was_changed_by_hand_does_not_count(skein, command):
     file = skein.write(scenario(duration="8 s"))
     started = skein.start("sweep", file, "--out", "study")
-    wait_until(lambda: skein("event", "node=london", "loss=1%", expect=None).status == 0, "a change")
-    started.wait(FINISHED)
-    (run,) = (skein.folder / "study/runs").iterdir()
-    assert "[[changes]]" in (run / "scenario.toml").read_text()
-    run.rename(run.with_name("seed1-000000000000"))
-    assert "0 of 1 runs to do" in skein("sweep", file, "--out", "study", expect=FINISHED).stderr
+    wait_until(lambda: skein(*command, expect=None).status == 0, "a change")
+    started.wait(INCOMPLETE)
+    (row,) = table(skein, "sweep")
+    assert row["counts"] == "0" and f"`skein {command[0]}` changed" in row["reasons"]
+    assert "1 of 1 runs to do" in skein("sweep", file, "--out", "study", expect=FINISHED).stderr
+
+
+def test_a_run_that_failed_with_other_files_is_done_again(skein):
+    file = with_command(skein, "sh probe.sh")
+    (skein.folder / "probe.sh").write_text("exit 3")
+    assert "exited with status 3" in sweep(skein, file, 1, expect=None).stderr
+    assert "0 of 1 runs to do" in sweep(skein, file, 1, expect=None).stderr
+    (skein.folder / "probe.sh").write_text("true")
+    assert "1 of 1 runs to do" in sweep(skein, file, 1).stderr
+
+
+def test_no_two_values_of_a_setting_share_a_run(skein):
+    file = skein.write(scenario(duration="100 ms"))
+    skein("sweep", file, "--offline", "--out", "study", "--vary", "isl.queue=20 ms,20 ms or 1 packet")
+    assert len({row["run"] for row in table(skein, "sweep")}) == 2
+
+
+def test_arms_keep_the_scenarios_order(skein):
+    arms = [{"name": name, "set": {"grace": f"{at} ms"}} for at, name in enumerate(["old", "other", "new"])]
+    file = skein.write(scenario(duration="100 ms", arms=arms))
+    skein("sweep", file, "--offline", "--out", "study", "--arm", "new", "--arm", "old")
+    assert [row["arm"] for row in table(skein, "sweep")] == ["old", "new"]
+
+
+def test_the_manual_gives_a_pairs_subject_as_the_tables_do(skein):
+    checks = [{"subject": "london -> new-york", "measure": "packets lost", "max": 0}]
+    file = skein.write(scenario(duration="100 ms", checks=checks))
+    skein("sweep", file, "--offline", "--out", "study", expect=None)
+    subject = table(skein, "sweep-checks")[0]["subject"].replace("london", "FROM").replace("new-york", "TO")
+    assert f"| `{subject}`" in (REPOSITORY / "docs/sweep.md").read_text()

@@ -27,8 +27,7 @@ class SweepCommand final : public Command {
     app.add_option("--out", out_, "The sweep's folder. Runs that it has already are not done again")
         ->required()
         ->type_name("DIR");
-    app.add_flag("--redo", options_.redo,
-                 "Also repeat finished runs that do not count, had other files, or are another release's");
+    app.add_flag("--redo", options_.redo, "Also repeat finished runs that do not count, or had other files");
     app.add_option("--until-counted", options_.until_counted,
                    "Try each run up to N times, until it counts. Every attempt is kept")
         ->type_name("N")

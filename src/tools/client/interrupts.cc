@@ -10,11 +10,12 @@
 namespace skein {
 namespace {
 
-std::atomic<int64_t> first_at_ns = 0;
+std::atomic<int64_t> interrupted_at_ns = 0, terminated_at_ns = 0;
 std::atomic<bool> is_noticed = false;
 std::atomic<int> forced_exit_status = 0;
 
-void on_interrupt(int /*number*/) {
+void on_interrupt(int number) {
+  std::atomic<int64_t>& first_at_ns = number == SIGINT ? interrupted_at_ns : terminated_at_ns;
   const int64_t now = Nanos{std::chrono::steady_clock::now().time_since_epoch()}.count();
   int64_t first = 0;
   if (!first_at_ns.compare_exchange_strong(first, now) && now - first > std::nano::den)
@@ -29,7 +30,7 @@ void catch_interrupts(int status) {
   std::signal(SIGTERM, on_interrupt);
 }
 
-bool was_interrupted() { return first_at_ns != 0; }
+bool was_interrupted() { return interrupted_at_ns != 0 || terminated_at_ns != 0; }
 
 bool is_newly_interrupted() { return was_interrupted() && !is_noticed.exchange(true); }
 

@@ -6,11 +6,11 @@
 #include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
-#include <sstream>
 #include <utility>
 
 #include "base/text.hh"
 #include "tools/sweep/json_pointer.hh"
+#include "tools/sweep/json_values.hh"
 
 namespace skein {
 namespace {
@@ -48,7 +48,7 @@ class JsonSurvey {
  public:
   explicit JsonSurvey(FileMeans& means) : means_(means) {}
 
-  void add(const nlohmann::json& value) { add(value, top_, 0); }
+  void add(const nlohmann::json& value) { add(value, top_); }
 
   void end() {
     const JsonPlace& rows = top_.visits == 1 && top_.entries ? *top_.entries : top_;
@@ -70,17 +70,15 @@ class JsonSurvey {
 
  private:
   static constexpr size_t kMostPlaces = 20 * kMostMeasuresInFile;
-  static constexpr int kDeepest = 64;
 
-  void add(const nlohmann::json& value, JsonPlace& place, int depth) {
-    if (depth > kDeepest) means_.refuse("it is nested too deeply");
+  void add(const nlohmann::json& value, JsonPlace& place) {
     if (place.visits++ == 0) ++places_;
     if (value.is_array()) {
       if (place.lists++ == 0) place.entries = std::make_unique<JsonPlace>();
-      for (const nlohmann::json& entry : value) add(entry, *place.entries, depth + 1);
+      for (const nlohmann::json& entry : value) add(entry, *place.entries);
     } else if (value.is_object()) {
       for (const auto& [key, entry] : value.get_ref<const nlohmann::json::object_t&>())
-        add(entry, places_ > kMostPlaces ? overflow_ : place.members[key], depth + 1);
+        add(entry, places_ > kMostPlaces ? overflow_ : place.members[key]);
     } else {
       add_value(&value, place.series);
     }
@@ -114,78 +112,28 @@ class JsonSurvey {
   bool is_table_ = false;
 };
 
-// Python's own JSON has NaN and Infinity. They become null and text, which a series knows.
-std::string as_strict_json(std::string_view text) {
-  std::string strict;
-  size_t copied = 0;
-  bool is_in_string = false;
-  for (size_t at = 0; at < text.size(); ++at) {
-    if (text[at] == '\\') {
-      ++at;
-    } else if (text[at] == '"') {
-      is_in_string = !is_in_string;
-    } else if (!is_in_string && (text[at] == 'N' || text[at] == 'I' || text[at] == '-')) {
-      for (const auto& [word, instead] : {std::pair<std::string_view, std::string_view>{"NaN", "null"},
-                                          {"Infinity", R"("inf")"},
-                                          {"-Infinity", R"("-inf")"}}) {
-        if (at < copied || !text.substr(at).starts_with(word)) continue;
-        strict.append(text.substr(copied, at - copied)).append(instead);
-        copied = at + word.size();
-      }
-    }
-  }
-  return strict.append(text.substr(copied));
-}
-
-void report_failure(std::string_view key, const nlohmann::json& value, FileMeans& means) {
-  if (means.failure.empty() && is_set_value(value))
-    means.fail(key, value.is_string() ? value.get<std::string>() : value.dump());
-}
-
-void look_for_key(const nlohmann::json& value, const std::string& key, FileMeans& means) {
-  if (!value.is_structured()) return;
-  if (const auto member = value.find(key); member != value.end()) report_failure(key, *member, means);
-  for (const nlohmann::json& inner : value) look_for_key(inner, key, means);
-}
-
-// `failure` is a pointer, or a key at any depth.
-void look_for_failure(const nlohmann::json& value, const std::string& failure, FileMeans& means) {
-  if (!failure.starts_with('/')) return look_for_key(value, failure, means);
-  RowPointer{failure}.follow(value, {}, [&](const nlohmann::json* found) {
-    if (found != nullptr) report_failure(failure.substr(1), *found, means);
-  });
-}
-
-std::set<std::string> failures_to_look_for(const FileMeans& means) {
-  std::set<std::string> failures;
-  for (const FileMeans::Asked& asked : means.asked) {
-    if (asked.entry->failure) failures.insert(*asked.entry->failure);
-  }
-  if (failures.erase("") == 0) failures.insert("/error");
-  return failures;
-}
-
 }  // namespace
 
 void read_app_json(std::string_view text, FileMeans& means) {
-  const std::set<std::string> failures = failures_to_look_for(means);
   std::vector<RowPointer> pointers;
   for (FileMeans::Asked& asked : means.asked) asked.name = pointers.emplace_back(asked.entry->name).name();
-  std::istringstream stream{as_strict_json(text)};
   JsonSurvey survey{means};
-  try {
-    for (nlohmann::json value; !(stream >> std::ws).eof() && stream >> value;) {
-      survey.add(value);  // First, since it bounds the depth.
-      for (const std::string& failure : failures) look_for_failure(value, failure, means);
-      for (size_t at = 0; at < pointers.size(); ++at) {
-        FileMeans::Asked& asked = means.asked[at];
-        pointers[at].follow(value, asked.entry->skip,
-                            [&](const nlohmann::json* found) { add_value(found, asked.series); });
-      }
+  const auto refuse = [&](JsonPath /*path*/, std::string_view problem) { means.refuse(problem); };
+  size_t values = 0;
+  if (std::ranges::any_of(means.asked,
+                          [](const FileMeans::Asked& asked) { return !asked.entry->skip.empty(); }))
+    read_json_values(text,
+                     {[&](JsonPath path, const nlohmann::json&) { values += path.empty() ? 1 : 0; }, refuse});
+  const auto add = [&](JsonPath path, const nlohmann::json& value) {
+    if (!path.empty()) return;
+    survey.add(value);
+    for (size_t at = 0; at < pointers.size(); ++at) {
+      FileMeans::Asked& asked = means.asked[at];
+      pointers[at].follow(value, values > 1, asked.entry->skip,
+                          [&](const nlohmann::json* found) { add_value(found, asked.series); });
     }
-  } catch (const nlohmann::json::exception&) {
-    means.refuse("it is not JSON, or was cut short");
-  }
+  };
+  read_json_values(text, {add, refuse});
   survey.end();
 }
 

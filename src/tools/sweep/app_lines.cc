@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cctype>
 #include <map>
 #include <set>
 
@@ -162,6 +163,17 @@ void survey_lines(std::string_view text, FileMeans& means) {
   if (names.empty() && means.asked.empty()) means.note("no line is a name, one number and at most a unit");
 }
 
+// Whether no word but `name` comes before its numeral, as in "rtt > 5000 ms".
+bool may_be_sample(std::string_view line, std::string_view name) {
+  const auto is_of_word = [](unsigned char letter) { return std::isalpha(letter) != 0 || letter == '_'; };
+  const size_t at = line.find(name);
+  if (at == std::string_view::npos || std::ranges::any_of(line.substr(0, at), is_of_word)) return false;
+  line.remove_prefix(at + name.size());
+  const size_t digit = line.find_first_of("0123456789");
+  return digit != std::string_view::npos && (digit > 0 || name.empty()) &&
+         std::ranges::none_of(line.substr(0, digit), is_of_word);
+}
+
 // Every line is a row of each measure, but for the lines of the others.
 void read_asked_lines(std::string_view text, FileMeans& means) {
   LineNames names;
@@ -176,12 +188,15 @@ void read_asked_lines(std::string_view text, FileMeans& means) {
     };
     const std::optional<Field> field = field_in(line, names);
     for (FileMeans::Asked& asked : means.asked) {
-      if (asked.entry->failure && is_in_line(*asked.entry->failure)) means.fail("a failure", line);
       if (std::ranges::any_of(asked.entry->skip, is_in_line)) continue;
       if (field && field->name == asked.name) {
         field->add_to(asked.series);
       } else if (!field || !names.contains(field->name)) {
-        asked.series.add_gap();
+        if (may_be_sample(line, asked.name)) {
+          asked.series.add_word(line);
+        } else {
+          asked.series.add_gap();
+        }
       }
     }
   });

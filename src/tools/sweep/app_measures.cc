@@ -13,6 +13,7 @@
 #include "base/long_path.hh"
 #include "base/text.hh"
 #include "base/utf8.hh"
+#include "tools/sweep/app_failures.hh"
 #include "tools/sweep/app_json.hh"
 #include "tools/sweep/app_lines.hh"
 #include "tools/sweep/app_tables.hh"
@@ -32,8 +33,13 @@ std::string_view whole_lines(std::string_view text, FileMeans& means) {
   return text.substr(0, end);
 }
 
+struct Unpacked {
+  std::string bytes;
+  bool is_whole = true;
+};
+
 // At most a little over the limit.
-std::string unpacked(FileDescriptor file, size_t limit, const FileMeans& means) {
+Unpacked unpacked(FileDescriptor file, size_t limit, const FileMeans& means) {
   const std::unique_ptr<gzFile_s, int (*)(gzFile)> packed(gzdopen(file.get(), "rb"), gzclose);
   if (!packed) throw std::system_error(errno, std::generic_category(), "read " + means.file);
   file.release();
@@ -43,8 +49,7 @@ std::string unpacked(FileDescriptor file, size_t limit, const FileMeans& means) 
     bytes.append(piece, 0, static_cast<size_t>(count));
   int error = Z_OK;
   gzerror(packed.get(), &error);
-  if (error != Z_OK) means.refuse("it is damaged, or was cut short");
-  return bytes;
+  return {std::move(bytes), error == Z_OK};
 }
 
 using Form = NamedMeasure::Form;
@@ -74,18 +79,31 @@ void measure_file(const fs::path& result, FileMeans& means, AppMeasurements& fou
   const Form form = form_of((is_packed ? kind.stem() : kind).extension(), means);
   if (form == Form::kNone) return found.other_files.push_back(means.file);
   const size_t limit = means.asked.empty() ? kLargestMeasuredFile : kLargestNamedFile;
-  const auto check_size = [&](size_t size) {
-    if (size == 0) means.refuse("it is empty");
-    if (size > limit) {
-      means.refuse(fmt::format("it is over {} MiB{}", limit >> 20,
-                               means.asked.empty() ? ", and `measures` does not name it" : ""));
+  const bool is_searched = !signs_of_failure(means, form).empty();
+  const size_t most_read = is_searched ? kLargestSearchedFile : limit;
+  const auto check_size = [&](size_t size, size_t most) {
+    if (size <= most) return;
+    if (most == kLargestSearchedFile) {
+      means.is_needed = true;
+      means.refuse(fmt::format(
+          R"(it is over {} MiB, which is too much to search for a failure; give it failure = "" in `measures`)",
+          most >> 20));
     }
+    means.refuse(fmt::format("it is over {} MiB{}", most >> 20,
+                             means.asked.empty() ? ", and `measures` does not name it" : ""));
   };
-  check_size(fs::file_size(ShortPath(result / file).get()));
-  const std::string bytes =
-      is_packed ? unpacked(open_data_file(result, file), limit, means) : read_data_file(result, file, limit);
-  check_size(bytes.size());
+  check_size(fs::file_size(ShortPath(result / file).get()), most_read);
+  const auto [bytes, is_whole] = is_packed ? unpacked(open_data_file(result, file), most_read, means)
+                                           : Unpacked{read_data_file(result, file, most_read)};
+  check_size(bytes.size(), most_read);
   const std::string_view text = plain_text(bytes, means.file);
+  look_for_failure(text, form, means);
+  if (!is_whole) means.refuse("it is damaged, or was cut short");
+
+  means.is_needed =
+      std::ranges::any_of(means.asked, [](const auto& asked) { return asked.entry->form != Form::kNone; });
+  if (bytes.empty()) means.refuse("it is empty");
+  check_size(bytes.size(), limit);
   if (form == Form::kPointer) {
     read_app_json(text, means);
   } else {
@@ -93,6 +111,10 @@ void measure_file(const fs::path& result, FileMeans& means, AppMeasurements& fou
   }
   if (!is_utf8(means.file)) means.refuse("its name is not UTF-8");
   means.give_to(found);
+}
+
+bool needs_file(const NamedMeasure& entry) {
+  return entry.form != Form::kNone || !entry.failure.value_or("").empty();
 }
 
 std::vector<FileMeans::Asked> asked_of(const fs::path& file, const NamedMeasures& named) {
@@ -146,19 +168,27 @@ AppMeasurements measure_apps(const fs::path& result, const NamedMeasures& named)
   std::set<std::string> notes;
   for (const fs::path& file : files_of_apps(result)) {
     FileMeans means{.file = file, .asked = asked_of(file, named)};
-    for (const FileMeans::Asked& asked : means.asked) met.insert(asked.entry);
+    for (const FileMeans::Asked& asked : means.asked) {
+      met.insert(asked.entry);
+      means.is_needed |= needs_file(*asked.entry);
+    }
     try {
       measure_file(result, means, found);
     } catch (const InputError& error) {
       means.notes = {error.what()};
+      if (means.is_needed && means.failure.empty()) means.failure = error.what();
     }
+    for (const FileMeans::Asked& asked : means.asked)
+      if (means.failure.empty()) means.failure = asked.problem;
     notes.insert(means.notes.begin(), means.notes.end());
     if (!means.failure.empty()) found.failures.push_back(means.failure);
   }
   for (const auto& [app, entries] : named) {
     for (const NamedMeasure& entry : entries) {
-      if (!met.contains(&entry) && entry.form != Form::kNone)
-        notes.insert(fmt::format("{}/{}: `measures` names it, but there is no such file", app, entry.file));
+      if (met.contains(&entry) || !needs_file(entry)) continue;
+      const auto [note, is_new] =
+          notes.insert(fmt::format("{}/{}: `measures` names it, but there is no such file", app, entry.file));
+      if (is_new) found.failures.push_back(*note);
     }
   }
   found.unread.assign(notes.begin(), notes.end());

@@ -10,6 +10,8 @@ namespace skein {
 inline constexpr size_t kLargestMeasuredFile = 32 << 20, kMostMeasuresInFile = 500;
 // For a file that `measures` names.
 inline constexpr size_t kLargestNamedFile = 128 << 20;
+// For one that may report a failure.
+inline constexpr size_t kLargestSearchedFile = 512 << 20;
 
 // Each application's `measures`, by its name.
 using NamedMeasures = std::map<std::string, std::vector<NamedMeasure>>;
@@ -21,7 +23,7 @@ struct AppMeasurements {
   Measurements words;               // Names with no number, which another run may have. Each value is 0.
   std::vector<std::string> other_files;  // Of kinds that are not read.
   std::vector<UnsureNumber> unsure;
-  std::vector<std::string> failures;  // That files report, quoted.
+  std::vector<std::string> failures;  // That files report, and named files that cannot be read.
 };
 
 // The means in the files that a result's applications wrote to $SKEIN_OUT: those that are `named`, and those

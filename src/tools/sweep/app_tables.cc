@@ -7,93 +7,10 @@
 #include "base/csv.hh"
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "tools/sweep/table_header.hh"
 
 namespace skein {
 namespace {
-
-using RowCells = std::vector<std::string>;
-
-std::vector<std::string_view> first_lines(std::string_view text) {
-  constexpr size_t kMostLines = 50;
-  std::vector<std::string_view> lines;
-  for (size_t taken = 0; !text.empty() && taken < kMostLines; ++taken) {
-    if (const std::string_view line = take_line(text); !trimmed(line).empty()) lines.push_back(line);
-  }
-  return lines;
-}
-
-// The one that parts the most lines alike. A comma is the likeliest to be within a cell, so it loses a tie.
-char separator_of(std::span<const std::string_view> lines, const std::string& file) {
-  char best = ',';
-  size_t most = 0;
-  for (const char separator : {'\t', ';', '|', ','}) {
-    std::map<size_t, size_t> lines_of_width;
-    for (const std::string_view line : lines) {
-      const size_t width = CsvReader::cells_of(line, separator, file).size();
-      if (width < 2 || ++lines_of_width[width] <= most) continue;
-      most = lines_of_width[width];
-      best = separator;
-    }
-  }
-  return best;
-}
-
-// A cell such as 50% is a heading if a bare number is `below` it.
-bool has_sample(const RowCells& row, const RowCells& below = {}) {
-  const auto with_point = [](std::string cell) {
-    std::ranges::replace(cell, ',', '.');
-    return cell;
-  };
-  for (size_t place = 0; place < row.size(); ++place) {
-    const std::string cell = with_point(row[place]);
-    const bool is_over_number = place < below.size() && parse_number(with_point(below[place]));
-    if (parse_number(cell) || (is_measurement(cell) && !is_over_number)) return true;
-  }
-  return false;
-}
-
-// The first row with a column that `measures` names, or else that is neither a comment nor a title. If that
-// holds numbers, a comment above may name them.
-RowCells header_of(std::string_view text, const FileMeans& means) {
-  const std::vector<std::string_view> lines = first_lines(text);
-  const char separator = separator_of(lines, means.file);
-  const auto cells = [&](size_t at) {
-    return at < lines.size() ? CsvReader::cells_of(lines[at], separator, means.file) : RowCells{};
-  };
-  for (size_t at = 0; at < lines.size() && !means.asked.empty(); ++at) {
-    RowCells row = cells(at);
-    const auto is_in_row = [&](const FileMeans::Asked& asked) {
-      return !asked.entry->name.empty() && std::ranges::count(row, asked.entry->name) > 0;
-    };
-    if (std::ranges::any_of(means.asked, is_in_row)) return row;
-  }
-  const auto is_comment = [&](size_t at) { return trimmed(lines[at]).starts_with('#'); };
-  const auto filled = [](const RowCells& row) { return std::ssize(row) - std::ranges::count(row, ""); };
-  for (size_t at = 0; at < lines.size(); ++at) {
-    RowCells row = cells(at);
-    const RowCells next = cells(at + 1);
-    const bool is_title =
-        filled(row) == 1 && !row.front().empty() && filled(next) > 1 && !has_sample(next, cells(at + 2));
-    if (is_comment(at) || filled(row) == 0 || is_title) continue;
-    if (!has_sample(row, next)) return row;
-    RowCells above = at > 0 && is_comment(at - 1) ? cells(at - 1) : RowCells{};
-    if (row.size() > 1 && above.size() == row.size() && !has_sample(above, row)) return above;
-    break;
-  }
-  means.refuse("its first row does not name its columns with words");
-}
-
-// Columns that share a heading keep apart.
-RowCells names_of(RowCells header) {
-  if (header.front().starts_with('#')) header.front() = std::string{trimmed(header.front().substr(1))};
-  RowCells names = header;
-  for (size_t place = 0; place < header.size(); ++place) {
-    if (std::ranges::count(header, header[place]) > 1)
-      names[place] =
-          fmt::format("{} (column {})", header[place].empty() ? "value" : header[place], place + 1);
-  }
-  return names;
-}
 
 std::vector<CsvColumn> every_column(const RowCells& header) {
   std::vector<CsvColumn> columns;
@@ -142,7 +59,9 @@ class TableRows {
         std::ranges::count(cell, '.') > 1 || (rows_.separator() != ';' && may_group_thousands(cell)))
       return std::nullopt;
     try {
-      return rows_.number_in(cell, column);
+      const double read = rows_.number_in(cell, column);
+      // A comma elsewhere may be a list's, so it cannot show that this point groups thousands.
+      return parse_number(cell).value_or(read) == read ? std::optional{read} : std::nullopt;
     } catch (const InputError&) {
       has_failed_[column] = true;
       return std::nullopt;
@@ -160,7 +79,7 @@ class TableRows {
 // TableRows passes over some rows that may each stand for a sample: those with no cell filled, and
 // whole rows that start with #. Blank lines may end a table of several columns.
 bool has_rows_passed_over(std::string_view text, const RowCells& header, const std::string& file) {
-  const char separator = separator_of(first_lines(text), file);
+  const char separator = separator_of(text, file);
   const auto cells = [&](std::string_view line) { return CsvReader::cells_of(line, separator, file); };
   while (!text.empty() && cells(take_line(text)) != header) continue;
   const bool is_wide = header.size() > 1;
@@ -222,17 +141,11 @@ void survey_table(std::string_view text, const RowCells& header, bool has_passed
 
 std::string without_skipped_rows(std::string_view text, const RowCells& header, const NamedMeasure& entry,
                                  const std::string& file) {
-  const char separator = separator_of(first_lines(text), file);
+  const auto is_skipped = [&](const std::string& cell) { return !cell.empty() && skips(entry, cell); };
   std::string kept;
-  for (std::string_view rest = text; !rest.empty();) {
-    const std::string_view before = rest, line = take_line(rest);
-    const auto has_cell = [&](const std::string& cell) {
-      if (cell.empty() || line.find(cell) == std::string_view::npos) return false;
-      const RowCells row = CsvReader::cells_of(line, separator, file);
-      return row != header && std::ranges::count(row, cell) > 0;
-    };
-    kept += std::ranges::any_of(entry.skip, has_cell) ? "\n" : before.substr(0, before.size() - rest.size());
-  }
+  CsvReader::for_rows(text, separator_of(text, file), [&](auto cells, std::string_view written) {
+    kept += std::ranges::any_of(cells, is_skipped) && !std::ranges::equal(cells, header) ? "\n" : written;
+  });
   return kept;
 }
 
@@ -240,22 +153,17 @@ void read_asked_column(std::string_view text, const RowCells& header, FileMeans:
                        FileMeans& means) {
   const NamedMeasure& entry = *asked.entry;
   const RowCells names = names_of(header);
-  const auto place_of = [&](const std::string& name) {
-    return static_cast<size_t>(std::ranges::find(names, name) - names.begin());
-  };
-  const size_t column = entry.form == NamedMeasure::Form::kNone ? names.size() : place_of(entry.name);
-  const std::string failure = entry.failure.value_or("");
-  const size_t failures = failure.empty() ? names.size() : place_of(failure);
-  if (!failure.empty() && failures == names.size())
-    means.note(fmt::format("it has no column {}, which `failure` names", excerpt(failure)));
-  const std::string kept = without_skipped_rows(text, header, entry, means.file);
-  for (TableRows rows{kept, header, means}; rows.next();) {
-    if (failures < names.size() && is_set_field(rows.text(failures)))
-      means.fail(failure, rows.text(failures));
-    if (column < names.size()) rows.add_to(asked.series, column);
-  }
-  if (entry.form != NamedMeasure::Form::kNone && column == names.size())
+  const auto column = static_cast<size_t>(std::ranges::find(names, entry.name) - names.begin());
+  if (column == names.size())
     means.refuse(fmt::format("it has no column {}, only {}", excerpt(entry.name), listed_excerpts(names)));
+  const std::string kept = without_skipped_rows(text, header, entry, means.file);
+  const char separator = separator_of(text, means.file);
+  for (std::string_view rest = kept; !rest.empty();) {
+    const RowCells row = CsvReader::cells_of(take_line(rest), separator, means.file);
+    if (row == header) break;
+    if (row.size() == header.size() && is_measurement(row[column])) asked.series.add_word("above the header");
+  }
+  for (TableRows rows{kept, header, means}; rows.next();) rows.add_to(asked.series, column);
 }
 
 }  // namespace
@@ -266,6 +174,7 @@ void read_app_table(std::string_view text, FileMeans& means) {
     means.refuse(fmt::format("it has over {} columns", kMostMeasuresInFile));
   const bool has_passed_rows = has_rows_passed_over(text, header, means.file);
   for (FileMeans::Asked& asked : means.asked) {
+    if (asked.entry->form == NamedMeasure::Form::kNone) continue;
     try {
       asked.name = asked.entry->name;
       if (has_passed_rows) asked.series.add_gap();

@@ -87,6 +87,8 @@ class FileLister {
     list_.ignored = request.ignored;
     list_.begun_ns = std::chrono::nanoseconds{std::chrono::system_clock::now().time_since_epoch()}.count();
     for (const std::string& path : request.own) set_aside(path);
+    for (const fs::path& path : {request.out, request.out / "runs"})
+      if (struct stat status{}; ::stat(path.c_str(), &status) == 0) written_.insert(id_of(status));
     // Their files change by themselves.
     for (const char* const path : {"/proc", "/sys", "/dev"}) set_aside(path);
   }
@@ -127,6 +129,11 @@ class FileLister {
     if (struct stat status{}; ::stat(path.c_str(), &status) == 0) aside_.insert(id_of(status));
   }
 
+  bool is_within_input(const std::string& path) const {
+    return std::ranges::any_of(request_.inputs,
+                               [&](const std::string& top) { return lies_within(path, top); });
+  }
+
   // Links come last, so that a folder is listed under its own name.
   void walk(const std::string& top, bool is_input) {
     std::set<FileId> seen;
@@ -157,12 +164,13 @@ class FileLister {
     if (std::ranges::binary_search(names, SweepFolder::kWatch)) {
       for (const std::string& log : SweepFolder::logs_of(place.get())) set_aside(log);
     }
-    const std::set<std::string> own = own_entries_of(place.get(), names, is_top);
+    std::set<std::string> own = entries_of_hosts(place.get(), names, is_top);
+    if (!is_input || written_.contains(folder.id)) own.merge(entries_of_results(place.get(), names));
     const std::string prefix = folder.path == "." ? "" : folder.path == "/" ? "/" : folder.path + "/";
     for (const std::string& name : names) {
       const std::string path = prefix + name;
       if (own.contains(name)) {
-        list_.own.insert(path);
+        if (is_input || !is_within_input(path)) list_.own.insert(path);
       } else if (is_input || !matches_any(request_.ignored, path)) {
         add(::dirfd(opened.get()), name.c_str(), path, folder.depth + 1);
       }
@@ -232,6 +240,7 @@ class FileLister {
   const ListRequest& request_;
   FileList list_;
   std::set<FileId> aside_;
+  std::set<FileId> written_;  // The folders that get this sweep's results, which are none of its inputs.
   std::deque<Folder> folders_, linked_;
   std::vector<Entry> entries_;
   size_t count_ = 0;

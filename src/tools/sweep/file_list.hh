@@ -41,6 +41,7 @@ struct ListRequest {
   std::filesystem::path folder;
   std::set<std::string> inputs, ignored;
   std::set<std::string> own;  // Files and folders to leave out, besides those that are found to be skein's.
+  std::filesystem::path out;  // The sweep's own folder.
 };
 
 // It follows links. It reads the smallest files that are nearest the top, up to a budget, but for those that

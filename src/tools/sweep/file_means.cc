@@ -71,7 +71,8 @@ std::set<std::string> give_asked(FileMeans& means, AppMeasurements& all) {
     if (!asked.problem.empty()) continue;
     // To name what has a mean already takes nothing from it.
     const auto sure = std::ranges::find_if(means.found, [&](const FileMeans::Found& found) {
-      return found.doubt.empty() && found.entry.name == asked.entry->name && asked.entry->skip.empty();
+      return found.doubt.empty() && found.entry.name == asked.entry->name && asked.entry->skip.empty() &&
+             asked.series.words() == 0;
     });
     give_mean(means, {means.file, Measure::Kind::kNamed, name},
               sure == means.found.end() ? asked.series : sure->series, skips(*asked.entry, ""), all);

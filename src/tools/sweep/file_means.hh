@@ -30,6 +30,7 @@ struct FileMeans {
   std::vector<Asked> asked;
   std::string failure;  // The file's first report of one, as it is shown.
   std::vector<std::string> notes;
+  bool is_needed = false;  // Its run does not count if it is refused now.
 
   [[noreturn]] void refuse(std::string_view problem) const;
   void note(std::string_view problem);

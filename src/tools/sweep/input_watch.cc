@@ -78,7 +78,9 @@ std::string why_left_out(const ChangedFiles& changed) {
 InputWatch::InputWatch(const SweepPlan& plan, const SweepFolder& folder,
                        const std::vector<std::string>& ignored)
     : folder_(folder),
-      request_{.folder = plan.working_folder(), .ignored = {kAlwaysIgnored.begin(), kAlwaysIgnored.end()}} {
+      request_{.folder = plan.working_folder(),
+               .ignored = {kAlwaysIgnored.begin(), kAlwaysIgnored.end()},
+               .out = folder.path()} {
   if (std::ranges::all_of(plan.runs(), [](const PlannedRun& run) { return run.apps == nullptr; })) return;
   for (const PlannedRun& run : plan.runs()) {
     if (run.apps != nullptr) request_.inputs.insert(run.apps->inputs.begin(), run.apps->inputs.end());
@@ -166,78 +168,22 @@ ChangedFiles InputWatch::changed_since(const PlannedRun& run, const FileNotes& n
   return changed;
 }
 
-std::set<std::string> InputWatch::outdated(std::span<const Result> results, bool is_complete, bool redo) {
-  std::map<std::string, std::optional<FileNotes>> notes;
-  EarlierNotes earlier{request_.folder};
-  std::set<std::string> of_earlier_release;
-  for (const auto& [run, name] : results) {
-    if (run->apps == nullptr) continue;
-    const std::string text = folder_.files_of_result(name);
-    if ((notes[name] = FileNotes::from_text(text))) continue;
-    of_earlier_release.insert(name);
-    earlier.add(name, text);
-    notes[name] = FileNotes::from_text(folder_.watched(name));
-  }
+std::set<std::string> InputWatch::outdated(std::span<const Result> results, bool redo) {
   std::set<std::string> outdated;
-  std::vector<std::string> unwatched;
   ChangedFiles refused;
   size_t counted = 0;
-  for (const auto& [run, name] : results) {
+  for (const auto& [run, has_failed] : results) {
     if (run->apps == nullptr) continue;
-    const std::optional<FileNotes>& its_notes = notes.at(name);
-    ChangedFiles changed = its_notes ? changed_since(*run, *its_notes) : ChangedFiles{};
-    if (of_earlier_release.contains(name)) {
-      changed.merge(earlier.changed_since(name));
-      std::erase_if(changed, [&](const std::string& path) {
-        return first_->find(path) == nullptr && first_->ignores(path);
-      });
-    }
-    const bool was_left_out = of_earlier_release.contains(name)
-                                  ? earlier.is_spoiled(name)
-                                  : !changed.empty() && !departures(*run, *its_notes).empty();
-    if (was_left_out || !changed.empty()) {
-      outdated.insert(name);
-    } else if (!its_notes) {
-      unwatched.push_back(name);
-    }
-    if (was_left_out || changed.empty()) continue;
+    const std::optional<FileNotes> notes = FileNotes::from_text(folder_.files_of_result(run->name));
+    ChangedFiles changed = notes ? changed_since(*run, *notes) : ChangedFiles{kWholeFolder};
+    if (changed.empty()) continue;
+    outdated.insert(run->name);
+    if (has_failed || !notes || !departures(*run, *notes).empty()) continue;
     ++counted;
     refused.merge(changed);
   }
-  const ChangedFiles newer = written_since(unwatched, earlier);
-  if (!newer.empty() && is_complete && unwatched.size() == results.size()) {
-    // No run is about to join them, and those files may be what they wrote.
-    remark("an earlier release made the runs, and did not watch {}, written since; --redo repeats them\n",
-           quoted_files(newer));
-    if (!redo) return outdated;
-  }
-  if (!newer.empty()) {
-    outdated.insert(unwatched.begin(), unwatched.end());
-    counted += unwatched.size();
-    refused.insert(newer.begin(), newer.end());
-  } else if (!unwatched.empty()) {  // From now on they are taken to have had today's files.
-    const std::string of_today = notes_of(*first_).text();
-    for (const std::string& name : unwatched) folder_.note_watched(name, of_today);
-  }
   if (counted > 0) refuse_or_redo(refused, counted, redo);
   return outdated;
-}
-
-// Of the files that an earlier release did not note, only times can tell. A copy may keep mtime, but not
-// ctime.
-ChangedFiles InputWatch::written_since(std::span<const std::string> results,
-                                       const EarlierNotes& noted) const {
-  if (results.empty()) return {};
-  auto first_end = fs::file_time_type::max();
-  for (const std::string& name : results)
-    first_end = std::min(first_end, fs::last_write_time(folder_.result(name) / "summary.json"));
-  ChangedFiles newer;
-  for (const ListedFile& file : first_->files) {
-    std::error_code dangling;
-    if (fs::last_write_time(request_.folder / file.path, dangling) > first_end) newer.insert(file.path);
-  }
-  for (const std::string& name : noted.names()) newer.erase(listed_path(request_.folder, name));
-  return newer;
 }
 
 void InputWatch::note_start(const PlannedRun& run) {

@@ -4,7 +4,6 @@
 #include <mutex>
 #include <span>
 
-#include "tools/sweep/earlier_notes.hh"
 #include "tools/sweep/file_notes.hh"
 #include "tools/sweep/sweep_folder.hh"
 #include "tools/sweep/sweep_plan.hh"
@@ -22,11 +21,11 @@ class InputWatch {
 
   struct Result {
     const PlannedRun* run = nullptr;
-    std::string name;  // Under which it is kept.
+    bool has_failed = false;  // Then it says nothing of what the files must hold, so they can be mended.
   };
   // The names of those that must be done again, since they had other files. Throws InputError for one that
-  // its own sweep counted, unless `redo`. `is_complete` says that no run of the plan is left to do.
-  std::set<std::string> outdated(std::span<const Result> results, bool is_complete, bool redo);
+  // its own sweep counted, unless `redo`.
+  std::set<std::string> outdated(std::span<const Result> results, bool redo);
 
   void note_start(const PlannedRun& run);
   // Whether a try that an earlier sweep began has had today's files throughout.
@@ -48,7 +47,6 @@ class InputWatch {
   bool concerns(const PlannedRun& run, const std::string& path) const;
   ChangedFiles departures(const PlannedRun& run, const FileNotes& notes) const;
   ChangedFiles changed_since(const PlannedRun& run, const FileNotes& notes);
-  ChangedFiles written_since(std::span<const std::string> results, const EarlierNotes& noted) const;
 
   const SweepFolder& folder_;
   ListRequest request_;

@@ -13,13 +13,15 @@ bool is_listed_text(std::string_view text, std::span<const std::string> texts) {
   return !text.empty() && std::ranges::count(texts, text) > 0;
 }
 
-bool holds_any(const nlohmann::json& row, std::span<const std::string> texts) {
+// Anywhere but in `inner`, whose entries are rows of their own.
+bool holds_any(const nlohmann::json& row, const nlohmann::json* inner, std::span<const std::string> texts) {
   if (row.is_string()) return is_listed_text(row.get_ref<const std::string&>(), texts);
-  if (texts.empty() || !row.is_object()) return false;
-  return std::ranges::any_of(row.get_ref<const nlohmann::json::object_t&>(), [&](const auto& member) {
-    return (is_listed_text(member.first, texts) && is_set_value(member.second)) ||
-           holds_any(member.second, texts);
-  });
+  if (texts.empty() || !row.is_structured() || &row == inner) return false;
+  for (auto entry = row.begin(); entry != row.end(); ++entry) {
+    if (row.is_object() && is_listed_text(entry.key(), texts) && is_set_value(*entry)) return true;
+    if (holds_any(*entry, inner, texts)) return true;
+  }
+  return false;
 }
 
 const nlohmann::json* value_at(const nlohmann::json& value, const std::string& step) {
@@ -33,20 +35,19 @@ const nlohmann::json* value_at(const nlohmann::json& value, const std::string& s
   return value.is_array() && is_index && index < value.size() ? &value[index] : nullptr;
 }
 
-void follow_steps(const nlohmann::json& row, std::span<const std::string> steps,
+void follow_steps(const nlohmann::json& start, bool is_row, std::span<const std::string> steps,
                   std::span<const std::string> skip, const RowPointer::Take& take) {
-  const nlohmann::json* value = &row;
-  for (; value != nullptr && !steps.empty(); steps = steps.subspan(1)) {
-    if (steps.front() == "*" && value->is_structured() && !value->contains("*")) {
-      for (auto entry = value->begin(); entry != value->end(); ++entry) {
-        if (holds_any(*entry, skip) || (value->is_object() && is_listed_text(entry.key(), skip))) continue;
-        follow_steps(*entry, steps.subspan(1), skip, take);
-      }
-      return;
-    }
+  const nlohmann::json *value = &start, *rows = nullptr;
+  for (; value != nullptr && rows == nullptr && !steps.empty(); steps = steps.subspan(1)) {
+    if (steps.front() == "*" && value->is_structured() && !value->contains("*")) rows = value;
     value = value_at(*value, steps.front());
   }
-  take(value);
+  if (is_row && holds_any(start, rows, skip)) return;
+  if (rows == nullptr) return take(value);
+  for (auto entry = rows->begin(); entry != rows->end(); ++entry) {
+    if (!rows->is_object() || !is_listed_text(entry.key(), skip))
+      follow_steps(*entry, true, steps, skip, take);
+  }
 }
 
 }  // namespace
@@ -83,11 +84,15 @@ std::string RowPointer::name() const {
   return name;
 }
 
-void RowPointer::follow(const nlohmann::json& start, std::span<const std::string> skip,
+bool RowPointer::leads_to(std::span<const std::string> path) const {
+  return std::ranges::equal(steps_, path, [](const std::string& step, const std::string& taken) {
+    return step == taken || step == "*";
+  });
+}
+
+void RowPointer::follow(const nlohmann::json& start, bool is_line, std::span<const std::string> skip,
                         const Take& take) const {
-  // With a *, the rows are further in, and the start may hold a key such as "total" beside them.
-  const bool is_row = std::ranges::count(steps_, "*") == 0;
-  if (!is_row || !holds_any(start, skip)) follow_steps(start, steps_, skip, take);
+  follow_steps(start, is_line || std::ranges::count(steps_, "*") == 0, steps_, skip, take);
 }
 
 }  // namespace skein

@@ -22,8 +22,11 @@ class RowPointer {
 
   // Its steps but for *, between dots.
   std::string name() const;
-  // Passes over each row that has one of `skip` as a text or as a key that is set, outside its lists.
-  void follow(const nlohmann::json& start, std::span<const std::string> skip, const Take& take) const;
+  bool leads_to(std::span<const std::string> path) const;
+  // Passes over each row that has one of `skip` as a text or as a key that is set, outside the rows within
+  // it. A line of JSON Lines is a row too.
+  void follow(const nlohmann::json& start, bool is_line, std::span<const std::string> skip,
+              const Take& take) const;
 
  private:
   std::vector<std::string> steps_;

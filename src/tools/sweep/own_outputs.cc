@@ -6,23 +6,21 @@
 #include <map>
 
 #include "base/long_path.hh"
+#include "cluster/transport/cluster.hh"
 #include "tools/client/own_files.hh"
+#include "tools/sweep/sweep_folder.hh"
 
 namespace skein {
 namespace {
 
 namespace fs = std::filesystem;
 
-// Each host has a key there, and keeps its log and process id beside the cluster's file.
-void add_cluster_entries(const fs::path& keys, std::set<std::string>& own) {
-  std::error_code none;
-  if (!fs::exists(keys / "authority.pem", none)) return;
-  own.insert({keys.filename(), keys.stem().concat(".toml")});
-  for (const fs::path& key : paths_in(keys, none)) {
-    const std::string host = key.stem();
-    if (host == "authority" || host == "client") continue;
-    own.insert({host + ".log", host + ".pid"});
-  }
+// Each host keeps its log and process id beside the cluster's file.
+void add_cluster_entries(const fs::path& keys, std::set<std::string>& own) try {
+  const fs::path file = fs::path{keys}.replace_extension(".toml");
+  for (const HostSpec& host : load_cluster(file).hosts) own.insert({host.name + ".log", host.name + ".pid"});
+  own.insert({keys.filename(), file.filename()});
+} catch (const std::exception&) {  // They are another program's.
 }
 
 // As "pipe:[123]", or a path.
@@ -46,22 +44,27 @@ std::multimap<std::string, fs::path> processes_by_input() {
 
 }  // namespace
 
-std::set<std::string> own_entries_of(const fs::path& folder, std::span<const std::string> names,
-                                     bool is_top) {
-  std::set<std::string> own;
-  const auto has = [&](std::string_view name) { return std::ranges::count(names, name) > 0; };
+std::set<std::string> entries_of_hosts(const fs::path& folder, std::span<const std::string> names,
+                                       bool is_top) {
   std::error_code none;
-  if (!is_top && has("store") && fs::exists(folder / "store/layout-2", none))
+  if (!is_top && std::ranges::count(names, "store") > 0 && fs::exists(folder / "store/layout-2", none))
     return {names.begin(), names.end()};
-  if (has(".pending") && has("runs")) own = {".pending", "runs"};
-  if (has(OwnFiles::kListFile)) try {
+  std::set<std::string> own;
+  for (const std::string& name : names) {
+    if (name.ends_with(".skein-lock")) own.insert(name);
+    if (name.ends_with(".keys")) add_cluster_entries(folder / name, own);
+  }
+  return own;
+}
+
+std::set<std::string> entries_of_results(const fs::path& folder, std::span<const std::string> names) {
+  std::set<std::string> own = SweepFolder::written_in(folder, names);
+  for (const std::string& name : names)
+    if (name == OwnFiles::kListFile || name.starts_with(".skein-unfinished-")) own.insert(name);
+  if (own.contains(OwnFiles::kListFile)) try {
       own.merge(OwnFiles(folder).entries());
     } catch (const std::exception&) {  // A list that cannot be read sets nothing aside.
     }
-  for (const std::string& name : names) {
-    if (name.starts_with(".skein") || name.ends_with(".skein-lock")) own.insert(name);
-    if (name.ends_with(".keys")) add_cluster_entries(folder / name, own);
-  }
   return own;
 }
 

@@ -7,8 +7,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/csv.hh"
+#include "base/long_path.hh"
 #include "base/mapped_file.hh"
 #include "base/text.hh"
+#include "results/merge/change_log.hh"
 #include "results/report/report_data.hh"
 #include "results/verdict/summary.hh"
 #include "tools/sweep/app_measures.hh"
@@ -62,6 +64,22 @@ std::vector<std::string> killed_in(const Json& summary) {
   return lines;
 }
 
+// One that was given while the run was under way, or null.
+const char* command_by_hand(const std::filesystem::path& result, const Json& summary) {
+  const MappedFile scenario(result / "scenario.toml");
+  const std::string_view text = scenario.bytes();
+  if (text.find("\nby = \"skein event\"", text.find(kChangesHeading)) != std::string_view::npos)
+    return "skein event";
+  std::error_code no_apps;
+  for (const std::filesystem::path& folder : paths_in(result / "apps", no_apps)) {
+    const std::string name = folder.filename();
+    if (name.starts_with(kGuestPrefix) && is_directory(folder) &&
+        std::ranges::none_of(summary.at("apps"), [&](const Json& app) { return app.at("name") == name; }))
+      return "skein exec";
+  }
+  return nullptr;
+}
+
 std::string reasons_of(const Json& summary, std::span<const std::string> failures, const RunErrors* errors) {
   std::vector<std::string> reasons = summary.at("reasons");
   if (errors != nullptr) reasons.push_back(errors->text());
@@ -98,6 +116,7 @@ std::string RunFigures::cell(std::string_view column) const {
 }
 
 std::string RunFigures::outcome() const {
+  if (was_changed) return verdict + ", changed by hand";
   if (has_hidden_stalls) return verdict + ", stalled";
   return verdict + (exit_status == 6 ? ", app failed" : is_tolerated ? ", within tolerance" : "");
 }
@@ -151,7 +170,8 @@ RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures
   figures.cells["hosts"] = std::to_string(summary.at("hosts").size());
   figures.cells["version"] = summary.at("version");
   figures.cells["run"] = summary.at("run");
-  auto [measurements, unread, words, other_files, unsure, failures] = measure_apps(result, named);
+  auto [measurements, unread, words, other_files, unsure, failures] =
+      measure_apps(result, summary.at("offline") == true ? NamedMeasures{} : named);
   figures.cells["reasons"] = reasons_of(summary, failures, deciding);
   figures.warnings = killed_in(summary);
   for (const Json& warning : summary.value("warnings", Json::array()))
@@ -162,6 +182,13 @@ RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures
     return app.at("failed") == true;
   });
   if (figures.has_failed_app && figures.exit_status == 0) figures.exit_status = 6;
+  if (const char* const command = command_by_hand(result, summary)) {
+    std::string& reasons = figures.cells["reasons"];
+    reasons = fmt::format("`{}` changed this run, so it is not its arm's{}{}", command,
+                          reasons.empty() ? "" : "; ", reasons);
+    figures.exit_status = 5;
+    figures.was_changed = true;
+  }
 
   measurements.merge(measure_users(summary));
   measurements.merge(measure_pairs(result, expired_left_out(summary) > 0));

@@ -52,6 +52,7 @@ struct RunFigures {
   std::vector<std::string> warnings;                   // The run's own, and applications that were killed.
   bool was_cut_short = false, has_failed_app = false;  // By its status, or by a report in its files.
   bool has_lost_host = false;
+  bool was_changed = false;         // By a command, while it ran.
   bool had_other_files = false;     // It has a result, but no figures.
   std::optional<RunErrors> errors;  // If the scenario has a tolerance.
   bool is_tolerated = false;        // It is late, but within that.
@@ -59,6 +60,8 @@ struct RunFigures {
 
   // Whether it goes into the comparison of arms.
   bool counts() const { return exit_status == 0; }
+  // Whether it ran as planned. If not, it is done again when its sweep resumes.
+  bool is_whole() const { return !was_cut_short && !has_lost_host && !was_changed; }
   bool has_result() const { return cells.contains("folder") || had_other_files; }
   // The verdict, and whether an application failed or the tolerance was needed.
   std::string outcome() const;

@@ -16,7 +16,6 @@
 #include "tools/client/interrupts.hh"
 #include "tools/client/progress.hh"
 #include "tools/client/working_folder.hh"
-#include "tools/sweep/earlier_runs.hh"
 #include "tools/sweep/measure_notes.hh"
 #include "tools/sweep/sweep_report.hh"
 #include "tools/sweep/sweep_table.hh"
@@ -45,10 +44,11 @@ bool is_running(Client client, const std::string& id) {
 
 // A noted id is only a name, which release 0.3.0 could give to two runs.
 bool is_run_of(Client& client, const StoredRun& stored, const PlannedRun& planned) {
-  const bool offline = nlohmann::json::parse(stored.usual().summary).at("offline");
+  const nlohmann::json summary = nlohmann::json::parse(stored.usual().summary);
   ScenarioBundle bundle = read_bundle(client.results(), stored.run);
   bundle.erase(kWorkingFolderFile);
-  return run_name(resolve_bundle(bundle), offline) == planned.name;
+  return summary.at("version") == SKEIN_VERSION &&
+         run_name(resolve_bundle(bundle), summary.at("offline")) == planned.name;
 }
 
 // A run that stopped by itself, because it fell behind, is finished: its verdict says so.
@@ -91,20 +91,17 @@ RunFigures failure(const std::exception& error, int exit_status) {
   return {.verdict = "failed", .exit_status = exit_status, .cells = {{"reasons", error.what()}}};
 }
 
-// Each finished run's folder, by the name that the plan would give that run.
-std::map<std::string, std::string> results_by_present_name(const SweepPlan& plan, const SweepFolder& folder) {
-  std::map<std::string, std::string> results;
-  for (const PlannedRun& run : plan.runs()) {
-    if (folder.is_finished(run.name)) results[run.name] = run.name;
-  }
+// A change of model must not pass for an arm's effect.
+void set_aside_other_releases(const SweepFolder& folder) {
+  size_t count = 0;
   for (const std::string& name : folder.finished()) {
-    if (results.contains(name)) continue;
-    const std::vector<std::string> names = present_names_of(folder.result(name));
-    const auto planned =
-        std::ranges::find_if(names, [&](const std::string& each) { return plan.has_run(each); });
-    results.emplace(planned == names.end() ? name : *planned, name);
+    if (read_summary(folder.result(name)).at("version") == SKEIN_VERSION) continue;
+    folder.note_attempts(name, "");
+    folder.set_aside(name, false);
+    ++count;
   }
-  return results;
+  if (count > 0)
+    remark("another release made {} of the runs: they move to runs/attempts/, and count no more\n", count);
 }
 
 }  // namespace
@@ -117,52 +114,35 @@ Sweep::Sweep(const SweepPlan& plan, const SweepFolder& folder, const SweepOption
       watch_(plan, folder, options.ignored),
       figures_(plan.runs().size()),
       attempts_(plan.runs().size()) {
-  const std::map<std::string, std::string> results = results_by_present_name(plan, folder);
-  // A run that failed says nothing of what the files must hold, so its program can be mended.
-  std::vector<InputWatch::Result> succeeded;
-  size_t whole = 0;
+  set_aside_other_releases(folder);
+  std::vector<InputWatch::Result> whole;
+  size_t finished = 0;
   for (size_t at = 0; at < figures_.size(); ++at) {
     const PlannedRun& run = plan.runs()[at];
-    if (!results.contains(run.name)) continue;
-    figures_[at] = figures_in(run, results.at(run.name));
-    if (figures_[at].was_cut_short || figures_[at].has_lost_host) continue;
-    ++whole;
-    if (!figures_[at].has_failed_app) succeeded.push_back({&run, results.at(run.name)});
+    if (!folder.is_finished(run.name)) continue;
+    ++finished;
+    figures_[at] = figures_in(run);
+    if (figures_[at].is_whole()) whole.push_back({&run, figures_[at].has_failed_app});
   }
-  const std::set<std::string> outdated = watch_.outdated(succeeded, whole == figures_.size(), options.redo);
-  size_t finished = 0, of_other_releases = 0;
+  const std::set<std::string> spoiled = watch_.outdated(whole, options.redo);
   for (size_t at = 0; at < figures_.size(); ++at) {
-    const auto result = results.find(plan.runs()[at].name);
-    finished += result != results.end() ? 1 : 0;
     recall_attempts(at);
-    const bool is_outdated = result != results.end() && outdated.contains(result->second);
-    if (options.redo || is_outdated) most_results_[at] += attempts_[at].results();
-    if (result == results.end() || is_outdated) {
-      figures_[at] = {};
+    RunFigures& figures = figures_[at];
+    const bool is_spoiled = spoiled.contains(plan.runs()[at].name);
+    if (options.redo || is_spoiled) most_results_[at] += attempts_[at].results();
+    if (is_spoiled) figures = {};
+    if (!figures.has_result() || !figures.is_whole() || wants_another_attempt(at, figures) ||
+        (options.redo && !figures.counts()))
       to_do_.push_back(at);
-      continue;
-    }
-    const bool is_of_other_release = figures_[at].cells.at("version") != SKEIN_VERSION;
-    if (figures_[at].was_cut_short || figures_[at].has_lost_host || wants_another_attempt(at, figures_[at]) ||
-        (options.redo && (!figures_[at].counts() || is_of_other_release))) {
-      to_do_.push_back(at);
-    } else if (is_of_other_release) {
-      ++of_other_releases;
-    }
   }
   for (const size_t run : to_do_) folder.check_replaceable(plan.runs()[run].name);
   for (const size_t run : to_do_) {
     if (!attempts_[run].all().empty()) folder.note_attempts(plan.runs()[run].name, attempts_[run].stored());
   }
   ended_ = figures_.size() - to_do_.size();
-  if (const size_t strangers = results.size() - finished; strangers > 0) {
-    remark("the scenario or grid has changed: {} of the folder's runs stay out of the table\n", strangers);
-  }
-  if (of_other_releases > 0) {
-    remark(
-        "another release made {} of the runs, and its model may differ: the table's `version` shows "
-        "which, and --redo repeats them\n",
-        of_other_releases);
+  if (const size_t strangers = folder.finished().size() - finished; strangers > 0) {
+    remark("the scenario, grid or release has changed: {} of the folder's runs stay out of the table\n",
+           strangers);
   }
 }
 
@@ -334,16 +314,16 @@ RunFigures Sweep::collect(const PlannedRun& run, Client& client, const StoredRun
     if (is_degraded || options_.until_counted > 0) folder_.set_aside(run.name, is_degraded);
   }
   folder_.keep(run.name);
-  if (changed.empty()) return figures_in(run, run.name);
+  if (changed.empty()) return figures_in(run);
   return {.verdict = "failed",
           .cells = {{"run", stored.run}, {"reasons", why_left_out(changed)}},
           .had_other_files = true};
 }
 
-RunFigures Sweep::figures_in(const PlannedRun& run, const std::string& name) const {
-  RunFigures figures = read_figures(folder_.result(name), run.apps ? run.apps->measures : NamedMeasures{},
+RunFigures Sweep::figures_in(const PlannedRun& run) const {
+  RunFigures figures = read_figures(folder_.result(run.name), run.apps ? run.apps->measures : NamedMeasures{},
                                     {options_.strict, run.study->tolerance}, measures_);
-  figures.cells["folder"] = SweepFolder::relative_result(name);
+  figures.cells["folder"] = SweepFolder::relative_result(run.name);
   return figures;
 }
 

@@ -16,7 +16,7 @@
 namespace skein {
 
 struct SweepOptions {
-  bool redo = false;         // Finished runs are done again, unless they count and this release made them.
+  bool redo = false;         // Finished runs are done again, unless they count.
   bool strict = false;       // Only a valid run counts.
   size_t until_counted = 0;  // A run that does not count is done again until it has had so many results.
   std::vector<std::string> ignored;  // Patterns for what is not watched in the scenario's folder.
@@ -53,7 +53,7 @@ class Sweep {
   std::optional<RunFigures> recover(const PlannedRun& run, const Allocation& allocation) const;
   RunFigures collect(const PlannedRun& run, Client& client, const StoredRun& stored,
                      const Release& release) const;
-  RunFigures figures_in(const PlannedRun& run, const std::string& name) const;
+  RunFigures figures_in(const PlannedRun& run) const;
   void count_hosts(size_t job, size_t answering);
   void give_back(size_t job, size_t run, const Unreachable& why);
   void record(size_t job, size_t run, RunFigures figures, RunQueue::Failure if_failed);

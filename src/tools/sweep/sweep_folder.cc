@@ -9,6 +9,7 @@
 #include "base/files.hh"
 #include "base/temporary_folder.hh"
 #include "tools/client/own_files.hh"
+#include "tools/sweep/sweep_plan.hh"
 
 namespace skein {
 namespace {
@@ -52,8 +53,7 @@ SweepFolder::SweepFolder(const fs::path& path) : path_(prepared(path)), lock_(pa
   if (!lock_.is_held())
     throw InputError(fmt::format("another sweep is using {}; wait for it to end", path_.string()));
   OwnFiles(path_).check(table_entries(), kTableRemedy);
-  const bool is_alone =
-      !has_data_folder(path_, kWatch) && (entries_in(path_).empty() || has_data_folder(path_, "runs"));
+  const bool is_alone = entries_in(path_).empty() && !has_data_folder(path_, kWatch);
   for (const char* const entry : {kWatch, kPending, kAttemptNotes, "runs"}) {
     if (!has_data_folder(path_, entry)) fs::create_directory(path_ / entry);
   }
@@ -94,11 +94,7 @@ std::string SweepFolder::files_of_try(const std::string& name) const {
 }
 
 std::string SweepFolder::files_of_result(const std::string& name) const {
-  std::string notes = notes_in(path_, relative_result(name) / kResultNotes);
-  if (!notes.empty()) return notes;
-  // Release 0.3.1 kept them as a try's, so a later try wrote over them.
-  const std::string of_try = files_of_try(name);
-  return !of_try.starts_with('\n') ? "" : started_as(name) ? "lost\n" : of_try;
+  return notes_in(path_, relative_result(name) / kResultNotes);
 }
 
 void SweepFolder::put_notes_into(const fs::path& result, std::string_view text) const {
@@ -125,6 +121,17 @@ std::string SweepFolder::watched(const std::string& name) const {
 }
 
 bool SweepFolder::has_folder_to_itself() const { return fs::exists(path_ / kWatch / kAlone); }
+
+std::set<std::string> SweepFolder::written_in(const fs::path& folder, std::span<const std::string> names) {
+  if (std::ranges::count(names, kWatch) > 0) return {kPending, kWatch, kAttemptNotes};
+  std::error_code none;
+  if (!fs::exists(folder / ".." / kWatch, none) || !fs::equivalent(folder, folder / "../runs", none))
+    return {};
+  std::set<std::string> written{kDegradedShelf, kAttemptShelf};
+  for (const std::string& name : names)
+    if (is_planned_name(name)) written.insert(name);
+  return written;
+}
 
 std::set<std::string> SweepFolder::logs_of(const fs::path& path) try {
   std::set<std::string> logs;

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -23,10 +24,9 @@ struct SweepTables {
 //   runs/attempts/NAME.N/   the result of any other earlier try that is kept
 //   .skein.attempts/NAME    the Attempts at a run
 //   .pending/NAME.id        the id under which a try was started, written before it starts
-//   .pending/NAME.files     the FileNotes of that try. Release 0.3.1 left a result's notes here too
+//   .pending/NAME.files     the FileNotes of that try
 //   .pending/NAME/          a result that is being written
 //   .skein.watch/ID         a FileList
-//   .skein.watch/NAME       FileNotes for an earlier release's result, from when this one first met it
 //   .skein.watch/logs       the paths of the files that have had the command's own output
 //   .skein.watch/alone      says that the folder held nothing before the sweep
 //   sweep.csv, sweep-values.csv, sweep-means.csv, sweep-attempts.csv, sweep-checks.csv, sweep.html
@@ -36,7 +36,9 @@ class SweepFolder {
   explicit SweepFolder(const std::filesystem::path& path);
 
   static constexpr const char* kWatch = ".skein.watch";
-  // It takes any folder, and does not throw.
+  // These take any folder, and do not throw. The first leaves the tables to OwnFiles.
+  static std::set<std::string> written_in(const std::filesystem::path& folder,
+                                          std::span<const std::string> names);
   static std::set<std::string> logs_of(const std::filesystem::path& path);
 
   const std::filesystem::path& path() const { return path_; }

@@ -1,6 +1,7 @@
 #include "tools/sweep/sweep_plan.hh"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 #include <toml++/toml.h>
 #include <xxhash.h>
 
@@ -8,7 +9,6 @@
 
 #include "base/errors.hh"
 #include "base/text.hh"
-#include "model/scenario/queue_horizon.hh"
 #include "model/topology/sky_check.hh"
 #include "tools/client/working_folder.hh"
 #include "tools/sweep/file_list.hh"
@@ -17,44 +17,10 @@
 namespace skein {
 namespace {
 
-// Whether some link may be so slow that a default queue is a packet, and not its time.
-bool has_slow_link(const Scenario& scenario) {
-  double least_bps =
-      std::min({scenario.satellite.rate_bps, scenario.isl.rate_bps, scenario.gateway.bucket.rate_bps});
-  double least_share = scenario.gateway.reach.rate_at_min_elevation;
-  const auto include = [&](const TerminalSettings& settings) {
-    least_bps = std::min({least_bps, settings.up.rate_bps, settings.down.rate_bps});
-    least_share = std::min(least_share, settings.reach.rate_at_min_elevation);
-  };
-  for (const Endpoint& endpoint : scenario.endpoints) include(endpoint.settings);
-  for (const TerminalGroup& group : scenario.terminal_groups) include(group.settings);
-  for (const Cell& cell : scenario.cells)
-    least_bps = std::min({least_bps, cell.up.least_bps, cell.down.least_bps});
-  for (const Event& event : scenario.events) {
-    if (event.rain_mm_h) return true;
-    for (const auto direction : {skein::Direction::kUp, skein::Direction::kDown})
-      least_bps = std::min(least_bps, event.rate_for(direction).value_or(RateChange{}).of(least_bps));
-  }
-  constexpr double kShortestDefaultS = 0.02;
-  return least_bps * least_share * kShortestDefaultS < 8 * largest_packet_bytes(scenario);
-}
-
-// Without what changes no run: comments, how it is judged, what applications tell the sweep, and a default
-// queue's least size where it is never reached. So runs of earlier releases, whose queues had none, still
-// count.
-std::string what_runs(std::string_view resolved, const Scenario& scenario) {
+// Without what changes no run: comments, how it is judged, and what applications tell the sweep.
+std::string what_runs(std::string_view resolved) {
   toml::table table = toml::parse(resolved);
   for (const char* key : {"tolerance", "checks"}) table.erase(key);
-  const auto plain_queue = [](toml::node& node) {
-    toml::table* const link = node.as_table();
-    for (const std::string time : {"20 ms", "50 ms"}) {
-      if (link != nullptr && (*link)["queue"] == time + " or 1 packet") link->insert_or_assign("queue", time);
-    }
-  };
-  if (!has_slow_link(scenario)) {
-    for (auto&& [key, node] : table) plain_queue(node);
-    if (toml::array* cells = table["cells"].as_array()) std::ranges::for_each(*cells, plain_queue);
-  }
   if (toml::array* apps = table["apps"].as_array()) {
     for (toml::node& app : *apps) {
       for (const char* key : {"inputs", "measures"}) app.as_table()->erase(key);
@@ -97,9 +63,14 @@ std::string run_name(const LoadedScenario& loaded, bool offline) {
   };
   for (const auto& [path, text] : loaded.bundle) {
     fold(path);
-    fold(path == "scenario.toml" ? what_runs(text, loaded.scenario) : text);
+    fold(path == "scenario.toml" ? what_runs(text) : text);
   }
   return fmt::format("seed{}-{:012x}", loaded.scenario.seed, digest >> 16);
+}
+
+bool is_planned_name(const std::string& name) {
+  return name.rfind('-') + 13 == name.size() &&
+         ::fnmatch("seed+([0-9])-+([0-9a-f])", name.c_str(), FNM_EXTMATCH) == 0;
 }
 
 ScenarioBundle PlannedRun::bundle() const {
@@ -119,7 +90,10 @@ SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& ove
   if (overrides.scale != 1) origin_ += fmt::format(" --scale {}", overrides.scale);
   if (offline) origin_ += " --offline";
   const ScenarioFile source(scenario);
-  if (arms.empty()) arms = source.arms();
+  // Differences are from the first arm, so the scenario's order holds.
+  const std::vector<std::string> listed = source.arms();
+  if (arms.empty()) arms = listed;
+  std::ranges::stable_sort(arms, {}, [&](const std::string& arm) { return std::ranges::find(listed, arm); });
   const bool has_arms = !arms.empty();
   if (has_arms) axes_.insert(axes_.begin(), {"arm", std::move(arms)});
   const size_t rounds = std::max<size_t>(seeds.size(), 1);
@@ -135,7 +109,8 @@ SweepPlan::SweepPlan(const std::filesystem::path& scenario, const Overrides& ove
       if (!seeds.empty()) own.varied.push_back(fmt::format("seed={}", seeds[round]));
       const LoadedScenario loaded = source.load(own);
       const bool is_new_sky = offsets.insert(loaded.scenario.time.offset).second;
-      if (is_new_sky || !loaded.scenario.events.empty()) check_sky_of(loaded.scenario, round > 0);
+      if (round == 0 || is_new_sky || !loaded.scenario.events.empty())
+        check_sky_of(loaded.scenario, round > 0);
       add(loaded, values, offline);
       epochs.insert(loaded.scenario.time.epoch);
     }

@@ -14,6 +14,7 @@ namespace skein {
 // Such as seed3-5f2c81d09a4e. It follows from the resolved scenario, the files that it names and --offline,
 // so a result under this name is a result of this very run.
 std::string run_name(const LoadedScenario& loaded, bool offline);
+bool is_planned_name(const std::string& name);
 
 // What a run's applications tell the sweep.
 struct PlannedApps {

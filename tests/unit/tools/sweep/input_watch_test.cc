@@ -36,9 +36,9 @@ class WatchedSweep : public testing::Test {
     size_t outdated(bool redo = false) {
       std::vector<InputWatch::Result> results;
       for (const PlannedRun& run : plan.runs()) {
-        if (folder.is_finished(run.name)) results.push_back({&run, run.name});
+        if (folder.is_finished(run.name)) results.push_back({&run});
       }
-      return watch.outdated(results, results.size() == plan.runs().size(), redo).size();
+      return watch.outdated(results, redo).size();
     }
 
     SweepPlan plan;
@@ -82,15 +82,6 @@ class WatchedSweep : public testing::Test {
     } catch (const InputError& error) {
       return error.what();
     }
-  }
-
-  void write_earlier_result(size_t at, char use, std::string_view bytes, std::string_view name = "conf") {
-    const Command command = sweep();
-    const fs::path result = command.folder.result(command.plan.runs()[at].name);
-    put(result / "summary.json", "{}");
-    put(result / ".skein.files",
-        fmt::format("ended\n{:016x}{:016x}{}{}\n", XXH3_64bits(bytes.data(), bytes.size()), bytes.size(), use,
-                    name));
   }
 
   ScratchFolder scratch_;
@@ -141,6 +132,7 @@ TEST_F(WatchedSweep, SkeinsOwnOutputsAreAsideButNoFileBesideThem) {
   for (const char* name : {"study/figure.png", "lab/c.toml", "lab/c.keys/authority.pem", "lab/c.keys/h0.pem",
                            "lab/h0.log", "lab/h0/store/layout-2", ".git/index"})
     put(name, "a");
+  put("lab/c.toml", "credentials = 'c.keys'\nhosts = [{ name = 'h0', address = '127.0.0.1' }]");
   write_scenario("# A comment.");
   EXPECT_EQ(refusal(), "");
   for (const char* name : {"shared/app", "result/app", "lab/app"}) put(name, "b");
@@ -288,44 +280,41 @@ TEST_F(WatchedSweep, AFileTooLargeToReadIsKnownByItsTimes) {
   EXPECT_NE(refusal(), "");
 }
 
-TEST_F(WatchedSweep, AnEarlierReleasesRunsKeepTheirNotesAndAreWatchedFromNowOn) {
-  fs::rename(work_ / "conf", work_ / "../linked");
-  fs::create_symlink("../linked", work_ / "conf");
-  write_earlier_result(0, '=', "a");
-  write_earlier_result(1, '~', "a");
-  put("conf", "b");
-  EXPECT_THAT(refusal(), testing::HasSubstr("conf"));
-  put("conf", "a");
+TEST_F(WatchedSweep, ARunWhoseFilesAreUnknownIsDoneAgain) {
+  sweep().run(0);
+  fs::remove(fs::directory_iterator(out_ / "runs")->path() / ".skein.files");
   EXPECT_EQ(sweep().outdated(), 1);
-  put("unnamed", "a");
-  EXPECT_THAT(refusal(), testing::HasSubstr("unnamed"));
 }
 
-TEST_F(WatchedSweep, NoRunJoinsAnEarlierReleasesIfAFileThatItDidNotNoteIsNewer) {
-  write_earlier_result(0, '=', "a");
-  let_file_clock_tick();
-  for (const char* name : {"conf", "unnamed"}) put(name, "a");
-  EXPECT_THAT(refusal(), testing::StartsWith(R"("unnamed", which)"));
-  EXPECT_EQ(sweep().outdated(true), 1);
-  write_earlier_result(1, '=', "a");
-  EXPECT_EQ(refusal(), "") << "a finished sweep still opens";
-  fs::remove_all(out_ / "runs" / sweep().plan.runs()[1].name);
-  EXPECT_NE(refusal(), "");
-  EXPECT_EQ(refusal({"unnamed"}), "");
+TEST_F(WatchedSweep, AWholeResultIsWatchedIfItIsAnInput) {
+  const auto write_result = [&](const char* name) {
+    write_result_folder(work_ / "result", [&](const fs::path& draft) {
+      write_file(draft / "summary.json", "{}");
+      fs::create_directory(draft / "apps");
+      write_file(draft / "apps" / name, "a");
+    });
+  };
+  write_result("first");
+  write_scenario("inputs = 'result'");
+  sweep().run(0);
+  write_result("second");
+  EXPECT_THAT(refusal(), testing::HasSubstr(R"("result/apps/first", "result/apps/second")"));
+}
+
+TEST_F(WatchedSweep, ItsOwnResultsAreNoInputs) {
+  put(out_ / "notes", "a");
+  write_scenario("inputs = '.'");
+  for (const size_t run : {0, 1}) EXPECT_THAT(sweep().run(run), testing::IsEmpty());
   EXPECT_EQ(refusal(), "");
 }
 
-TEST_F(WatchedSweep, AProgramThatAnEarlierReleaseFoundOnThePathIsStillChecked) {
-  write_earlier_result(0, '=', "another shell", "sh on PATH");
-  EXPECT_THAT(refusal(), testing::HasSubstr("sh on PATH"));
-  write_earlier_result(0, '=', read_file("/bin/sh"), "sh on PATH");
-  EXPECT_EQ(refusal(), "");
-}
-
-TEST_F(WatchedSweep, WhatAnEarlierReleasesRunsWroteIsNoInput) {
-  write_earlier_result(0, '+', "x");
-  write_earlier_result(1, '~', "y");
-  EXPECT_EQ(refusal(), "");
+TEST_F(WatchedSweep, NoFileIsSkeinsByItsNameAlone) {
+  const std::vector<std::string> names{".skeinrc", "study/probe", "study/runs/probe",
+                                       "tls.keys/authority.pem", "tls.toml"};
+  for (const std::string& name : names) put(name, "gain = 1");
+  sweep().run(0);
+  for (const std::string& name : names) put(name, "gain = 2");
+  EXPECT_THAT(refusal(), testing::StartsWith(fmt::format("\"{}\"", fmt::join(names, "\", \""))));
 }
 
 }  // namespace

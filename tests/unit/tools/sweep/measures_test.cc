@@ -225,6 +225,91 @@ TEST_F(Measures, AnyOtherFailureCanBeNamed) {
   }
 }
 
+TEST_F(Measures, AFailureIsSeenInWhatTheNumbersLeaveOut) {
+  std::string rows = "n,ms,error\n", lines;
+  for (int row = 0; row < 200; ++row) {
+    rows += "1,2,\n";
+    lines += "rtt: 2\n";
+  }
+  const std::string in_table = "column = 'ms', skip = 'Total', failure = 'error'";
+  for (const char* last : {"3,0,gone, for good\n", "Total,30,gone\n", "3,0,gone", "#3,0,gone\n",
+                           "\"a\nb\",0,gone\n", "a, b,0,gone\n"})
+    EXPECT_THAT(told("t.csv", rows + last, in_table).failures, ElementsAre(HasSubstr("gone"))) << last;
+  EXPECT_THAT(told("t.csv", rows + "\"a\nb,c,d\",2,\n" + rows, in_table).failures, testing::IsEmpty());
+  for (const char* last : {"# gone\n", "gone"})
+    EXPECT_THAT(told("t.log", lines + last, "line = 'rtt', failure = 'gone'").failures,
+                ElementsAre(HasSubstr("gone")));
+  const std::string error = R"({"error": "gone"})";
+  for (const std::string& text :
+       {"warning: \"odd\n" + error, "[warn] " + error, "{\"ms\": \n" + error, "{\"ms\": \"a\n" + error,
+        std::string(kLargestMeasuredFile, ' ') + error, std::string{R"({"error": "gone", "ms": [1, )"},
+        std::string{R"({"error": "gone", "error": null})"}})
+    EXPECT_THAT(of_file("t.json", text).failures, ElementsAre(HasSubstr("gone"))) << text.substr(0, 50);
+  EXPECT_THAT(of_file("t.json", "{\"error\": \"\xe9\"}").failures, testing::SizeIs(1));
+  for (const char* text : {R"({"in": {"error": "x"}, "ms": )", R"({"error": null)"})
+    EXPECT_THAT(of_file("t.json", text).failures, testing::IsEmpty()) << text;
+}
+
+TEST_F(Measures, ANamedFileThatCannotBeReadFailsItsRun) {
+  for (const std::string keys : {"failure = 'gone'", "line = 'rtt'"}) {
+    EXPECT_THAT(of_file("t.txt", "1\n", "measures = [{ file = 'other.txt', " + keys + " }]").failures,
+                ElementsAre(HasSubstr("no such file")));
+  }
+  for (const auto& [name, bytes, keys] :
+       std::vector<std::array<std::string, 3>>{{"t.csv", "ms\n1\n", "failure = 'error'"},
+                                               {"t.csv", "ms\n1\n", "column = 'rtt'"},
+                                               {"t.json", R"({"ms": )", "pointer = '/ms'"},
+                                               {"t.txt", "", "line = 'rtt'"}})
+    EXPECT_THAT(told(name, bytes, keys).failures, testing::SizeIs(1)) << keys;
+  for (const char* bytes : {"", "when,error\n"})
+    EXPECT_THAT(told("errors.csv", bytes, "failure = 'error'").failures, testing::IsEmpty());
+  EXPECT_THAT(of_file("t.txt", "1\n", "measures = [{ file = 'a.json', failure = '' }]").failures,
+              testing::IsEmpty());
+}
+
+TEST_F(Measures, SkipSeesAllOfAJsonRowButTheRowsWithinIt) {
+  for (const auto& [text, pointer] : std::vector<std::array<std::string, 2>>{
+           {R"({"f":[{"n":1}]} {"f":[{"n":3},{"n":9,"of":"total"}]} {"of":"total","f":[{"n":4}]})", "/f/*/n"},
+           {R"({"total":4,"f":[{"n":1},{"n":3},{"n":4,"tags":["total"]}]})", "/f/*/n"},
+           {R"([["a",1],["b",3],["total",4]])", "/*/1"}}) {
+    const Measurements found =
+        told("t.json", text, "skip = 'total', pointer = '" + pointer + "'").measurements;
+    ASSERT_FALSE(found.empty()) << text;
+    EXPECT_EQ(found.begin()->second, 2) << text;
+  }
+  EXPECT_EQ(mean_of(told("t.csv", "of,n\na,2\n\"5\"\" total\",9\n", "column = 'n', skip = '5\" total'"), "n"),
+            2);
+}
+
+TEST_F(Measures, WhatMayBeASampleIsNoGap) {
+  for (const std::string odd : {"1,234", ">5000", "> 5000", "1 234", "~50 ms"}) {
+    EXPECT_FALSE(mean_of(told("t.txt", "800\n" + odd + "\n", "line = '', skip = ''"), "value")) << odd;
+    EXPECT_FALSE(mean_of(told("t.txt", "rtt 800\nrtt " + odd + "\n", "line = 'rtt', skip = ''"), "rtt"))
+        << odd;
+  }
+  EXPECT_EQ(mean_of(told("t.txt", "rtt 8\nrtt2 1\nmin rtt 1\nrtt max 9\nrtt -\n", "line = 'rtt', skip = ''"),
+                    "rtt"),
+            8);
+}
+
+TEST_F(Measures, ASampleAboveTheHeaderIsNoTitle) {
+  EXPECT_FALSE(mean_of(told("t.csv", "1,900\nseq,rtt\n2,10\n", "column = 'rtt'"), "rtt"));
+  EXPECT_EQ(mean_of(told("t.csv", "version,3\nseq,rtt\n2,10\n", "column = 'rtt', skip = 'version'"), "rtt"),
+            10);
+}
+
+TEST_F(Measures, AKeyThatComesTwiceHasNoMean) {
+  EXPECT_EQ(numbers_in("t.json", R"({"mbps": 10, "mbps": 200, "n": 1})"), (Numbers{{"a/t.json|n|", 1}}));
+}
+
+TEST_F(Measures, ACommaInAnotherColumnMakesNoThousands) {
+  for (const char* text :
+       {"mbps,paths\n31.250,\"0,1\"\n32.750,\"0,1\"\n", "mbps\tpaths\n31.250\t0,1\n32.750\t0,1\n"}) {
+    EXPECT_EQ(mean_of(of_file("t.csv", text), "mbps").value_or(32), 32);
+    EXPECT_EQ(mean_of(told("t.csv", text, "column = 'mbps'"), "mbps"), 32);
+  }
+}
+
 TEST_F(Measures, ATableThatIsAllNumbersGivesTheMeanOfEachColumn) {
   const Numbers expected{{"a/t.csv|ms|", 2}, {"a/t.csv|size (B)|", 10}};
   for (const char* text :

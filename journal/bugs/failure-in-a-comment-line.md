@@ -1,0 +1,11 @@
+# A failure in a `#` line was missed
+
+**Found by.** A model, in an independent check of 0.5.0.
+
+**How it showed.** The run counted.
+
+**Cause.** Comments were dropped before the search.
+
+**Fix.** [Failures are looked for first](failure-column-not-seen.md), in the whole file.
+
+**Test.** `Measures.AFailureIsSeenInWhatTheNumbersLeaveOut`, in `tests/unit/tools/sweep/measures_test.cc`.

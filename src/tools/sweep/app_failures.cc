@@ -1,0 +1,81 @@
+#include "tools/sweep/app_failures.hh"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/csv.hh"
+#include "base/text.hh"
+#include "tools/sweep/json_pointer.hh"
+#include "tools/sweep/json_values.hh"
+#include "tools/sweep/table_header.hh"
+
+namespace skein {
+namespace {
+
+void look_in_lines(std::string_view text, const std::string& part, FileMeans& means) {
+  const size_t found = text.find(part);
+  if (found == std::string_view::npos) return;
+  text.remove_prefix(text.substr(0, found).find_last_of("\r\n") + 1);
+  means.fail("a failure", trimmed(take_line(text)));
+}
+
+// In a row with too many cells, any that the column's may have been pushed to counts.
+void look_in_column(std::string_view text, const std::string& column, FileMeans& means) {
+  const RowCells header = header_of(text, means), names = names_of(header);
+  const auto place = static_cast<size_t>(std::ranges::find(names, column) - names.begin());
+  if (place == names.size())
+    means.refuse(fmt::format("it has no column {}, which `failure` names", excerpt(column)));
+  bool is_below_header = false;
+  CsvReader::for_rows(text, separator_of(text, means.file), [&](auto cells, std::string_view /*written*/) {
+    if (std::ranges::equal(cells, header)) {
+      is_below_header = true;
+    } else if (is_below_header ? place < cells.size() : cells.size() == header.size()) {
+      const size_t extra = cells.size() - std::min(cells.size(), header.size());
+      for (const std::string& cell : cells.subspan(place, 1 + extra))
+        if (is_set_field(cell)) means.fail(column, cell);
+    }
+  });
+  if (!is_below_header) means.refuse("a quote hides its header");
+}
+
+// `sign` is a pointer, or a key at any depth.
+void look_in_json(std::string_view text, const std::string& sign, FileMeans& means) {
+  const bool is_pointer = sign.starts_with('/');
+  const RowPointer pointer{sign};
+  const std::string key = sign.substr(is_pointer ? 1 : 0);
+  const auto is_sign = [&](JsonPath path) {
+    return means.failure.empty() &&
+           (is_pointer ? pointer.leads_to(path) : !path.empty() && path.back() == sign);
+  };
+  const auto on_value = [&](JsonPath path, const nlohmann::json& value) {
+    if (is_sign(path) && is_set_value(value))
+      means.fail(key, value.is_string() ? value.get<std::string>() : value.dump());
+  };
+  const auto on_damage = [&](JsonPath path, std::string_view /*problem*/) {
+    for (; !path.empty(); path = path.first(path.size() - 1))
+      if (is_sign(path)) means.fail(key, "something that cannot be read");
+  };
+  read_json_values(text, {on_value, on_damage});
+}
+
+}  // namespace
+
+std::set<std::string> signs_of_failure(const FileMeans& means, NamedMeasure::Form form) {
+  std::set<std::string> signs;
+  for (const FileMeans::Asked& asked : means.asked) {
+    if (asked.entry->failure) signs.insert(*asked.entry->failure);
+  }
+  if (signs.erase("") == 0 && form == NamedMeasure::Form::kPointer) signs.insert("/error");
+  return signs;
+}
+
+void look_for_failure(std::string_view text, NamedMeasure::Form form, FileMeans& means) {
+  using enum NamedMeasure::Form;
+  if (text.empty()) return;
+  for (const std::string& sign : signs_of_failure(means, form))
+    (form == kPointer ? look_in_json : form == kColumn ? look_in_column : look_in_lines)(text, sign, means);
+}
+
+}  // namespace skein
