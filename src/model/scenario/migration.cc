@@ -168,6 +168,4 @@ void migrate_endpoints(Reading& reading) {
                as_in_format(reading.scenario.format));
 }
 
-bool warns_of_each_difference(int format) { return format >= 2; }
-
 }  // namespace skein

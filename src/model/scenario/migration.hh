@@ -18,7 +18,4 @@ void migrate_defaults(toml::table& table, int format);
 // Sets what no key can, once they have been read.
 void migrate_endpoints(Reading& reading);
 
-// Whether equal warnings show that a later format reads a scenario's files as this one does.
-bool warns_of_each_difference(int format);
-
 }  // namespace skein
