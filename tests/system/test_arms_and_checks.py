@@ -73,7 +73,7 @@ def test_arms_are_paired_by_seed_and_judged_again_without_a_run(skein):
     assert [row["run"] for row in table(skein, "sweep")] == [
         row["run"] for row in runs if row["arm"] != names[1]
     ]
-    unjudged = sweep(skein, file, "--arm", "slow", "--arm", "plain", expect=CHECK_FAILED)
+    unjudged = sweep(skein, file, "--arm", "slow", expect=CHECK_FAILED)
     assert "difference is not judged" in unjudged.stderr and "has no earlier arm" in unjudged.stdout
 
 

@@ -416,15 +416,12 @@ def test_a_results_scenario_finds_its_applications_files_again(skein):
 
 def test_the_runs_of_another_release_are_done_again(skein):
     file = skein.write(loaded())
-    version = skein("--version").stdout.split()[-1].encode()
-    (other := skein.folder / "other-release").write_bytes(
-        Path(PROGRAM).read_bytes().replace(version, b"0.0.9")
-    )
-    other.chmod(0o755)
-    skein.spawn([other, "sweep", file, "--offline", "--out", "study"], "other").wait(VALID)
+    sweep(skein, file, "--offline")
     (first,) = table(skein)
+    summary = skein.folder / "study" / first["folder"] / "summary.json"
+    summary.write_text(json.dumps(json.loads(summary.read_text()) | {"version": "0.0.9"}))
     assert "another release made 1" in sweep(skein, file, "--offline").stderr
-    assert column(skein, "run") != [first["run"]] and column(skein, "version") == [version.decode()]
+    assert column(skein, "run") != [first["run"]] and column(skein, "version") == [first["version"]]
 
 
 def test_a_group_that_is_down_leaves_its_runs_to_the_others(skein, local_cluster):
@@ -453,9 +450,9 @@ def test_a_failed_application_is_shown_and_only_redo_tries_it_again(skein):
     (failed,) = table(skein)
     assert "a exited with status 1" in failed["reasons"]
     (skein.folder / "mended").touch()
-    sweep(skein, file, expect=(APP_FAILED, LATE))
+    sweep(skein, file, "--ignore", "mended", expect=(APP_FAILED, LATE))
     assert table(skein) == [failed]
-    sweep(skein, file, "--redo")
+    sweep(skein, file, "--ignore", "mended", "--redo")
     assert column(skein, "run") != [failed["run"]] and "exited" not in column(skein, "reasons")[0]
 
 

@@ -71,7 +71,7 @@ def test_a_failing_program_may_be_mended_and_is_then_watched(skein):
     sweep = sweep_of(skein, "sh app.sh")
     skein(*sweep, expect=(APP_FAILED, LATE))
     (skein.folder / "app.sh").write_text("true")
-    assert "1 of 2 runs to do" in skein(*sweep, "--seeds", "1-2", expect=(APP_FAILED, LATE)).stderr
+    assert "2 of 2 runs to do" in skein(*sweep, "--seeds", "1-2", expect=FINISHED).stderr
     (skein.folder / "app.sh").write_text("echo new")
     skein(*sweep, "--seeds", "1-3", expect=BAD_INPUT)
 
