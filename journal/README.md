@@ -240,4 +240,8 @@ describes the code as it was when the decision was made, and a later one may ove
 
 ## Decisions behind the fixes of 0.5.1
 
+- [A change meets a queue](a-change-meets-a-queue.md)
+- [Copies by disk](copies-by-disk.md)
+- [Following the cluster file](following-the-cluster-file.md)
+- [Mirrors of one instant](mirrors-of-one-instant.md)
 - [Scenario format 8 has refusals, and no rules](scenario-format-8.md)

@@ -64,34 +64,140 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Fixed in 0.5.1
 
+- [Load along a path outlived its satellite](along-outlives-its-satellite.md)
 - [Load along a path scattered where routes split](along-scatters-over-equal-routes.md)
+- [Load along a path stayed on a cut fibre](along-stays-on-cut-fibre.md)
+- [The log and `answers.bin` came from different sides](answers-and-log-from-different-sides.md)
 - [An arm dropped an empty table, and could not set a whole one](arm-drops-empty-table.md)
+- [The order of `--arm` turned a difference round](arm-order-flips-difference-check.md)
+- [A tap that a virtual machine had used carried nothing](attach-dead-on-a-used-tap.md)
+- [An attached container's bursts vanished](attach-drops-packets-unrecorded.md)
+- [`attach --interface` ended when its interface went down](attach-ends-when-interface-goes-down.md)
+- [Tunnelled TCP from an attached interface vanished](attach-loses-tunnelled-tcp.md)
+- [An attached interface lost its frames' VLAN tags](attach-strips-vlan-tags.md)
+- [Under `routing.balance`, a live event differed from a planned one](balancer-foresees-planned-events.md)
 - [The balancer missed an overload on tied routes](balancer-misses-overload-on-tied-routes.md)
+- [A changed `isl.queue` reused the old run](changed-queue-reuses-run.md)
+- [`skein check` gave figures that it could not foresee](check-ignores-managed-queues.md)
+- [`skein check` ignored obstructions](check-ignores-obstructions.md)
+- [`skein check` left out some delays, and guessed at splits](check-leaves-out-delays-and-splits.md)
+- [`skein check` missed events within a slot](check-misses-events-within-a-slot.md)
 - [`check` passed an arm that a run refuses](check-misses-mistakes-in-arms.md)
+- [A link that a controller ended kept its queue under `in_flight = "drop"`](controller-ended-link-keeps-queue-under-drop.md)
+- [A controller's handover was announced with no lead](controller-handover-has-no-lead.md)
+- [A controller's handover sent the old queue beside the new one](controller-handover-keeps-synthetic-queue.md)
+- [A controller's handover made the host abort](controller-handover-kills-run.md)
 - [A grid's link that a controller restored stayed up over the poles](controller-undo-lifts-polar-cutoff.md)
+- [A damaged copy counted in a takeover](damaged-copy-passes-takeover.md)
 - [A dated routing table was moved to start at 0 s](dated-route-table-starts-at-zero.md)
+- [Packets for a LAN that did not exist were `delivered`](delivered-to-a-lan-that-does-not-exist.md)
+- [A device could not reach an endpoint with several links](device-cannot-reach-own-endpoint.md)
+- [A device's routes did not return with its `eth0`](device-loses-routes-after-down-up.md)
+- [A flood on a LAN made another device's packets vanish](device-packets-vanish-on-lan.md)
+- [Devices could fill the machine's table of neighbours](devices-fill-the-neighbour-table.md)
+- [One host with other keys kept `cluster down` from stopping any](down-gives-up-at-one-wrong-key.md)
+- [Packets from a link that was down left by another](down-link-sends-by-another.md)
+- [A dropped host was stopped with the only copy of some output](dropped-host-keeps-unsaved-output.md)
+- [An edit of `listen` had no effect](edited-listen-is-ignored.md)
+- [An edit of `port` left the host running out of reach](edited-port-strands-the-host.md)
+- [A link that ended lost its managed queue](ended-link-loses-managed-queue.md)
 - [An endpoint's setting could reach none of its links](endpoints-setting-reaches-no-link.md)
+- [Every endpoint had the machine's `$HOSTNAME`](endpoints-share-one-identity.md)
+- [An `error` after a warning was missed](error-after-a-line-that-is-no-json.md)
+- [A run that `skein event` changed counted in its sweep](event-by-hand-counts-in-sweep.md)
+- [`skein explain` took strangers for a fleet's members](explain-name-takes-strangers.md)
 - [`skein explain` gave the wrong cause while the receiver was down](explain-wrong-cause-while-receiver-down.md)
+- [A failure was missed in a skipped row, or beside an unquoted comma](failure-column-not-seen.md)
+- [A `failure` entry whose file was missing was silently off](failure-file-missing.md)
+- [A failure in a `#` line was missed](failure-in-a-comment-line.md)
+- [A failure in an unended last line was missed](failure-in-an-unended-last-line.md)
 - [A cut fibre was routed round at once](fibre-cut-skips-convergence.md)
+- [A frame's padding counted as part of its packet](frame-padding-becomes-payload.md)
+- [A host with a full disk could not be started over ssh](full-disk-host-cannot-be-started.md)
+- [A gateway's queue made prompt answers late](gateway-queue-drops-prompt-answers.md)
 - [A grey obstruction map that was saved as RGB read as clear](grey-map-saved-as-rgb-is-clear.md)
 - [Varying a link's `rate` did nothing beside `up_rate`](ground-link-rate-ignored-in-sweep.md)
 - [A traced ground link was warned about handovers](ground-link-warned-of-handovers.md)
+- [A hole in a log without dates hid an outage](hole-in-undated-log-hides-outage.md)
+- [The loss of a host made the others abort](host-loss-crashes-survivors-long-uplink.md)
+- [A lost host's viewers lost their stalls](host-loss-forgets-video-stalls.md)
+- [A host's loss left more unfinished objects than users](host-loss-inflates-unfinished-objects.md)
 - [A folder of forwarding state that lacked a file gave other routes](hypatia-folder-lacks-a-file.md)
 - [With dilation or an offset, Hypatia's routes applied to another sky](hypatia-state-ignores-dilation.md)
+- [A result's folder in `inputs` was not watched](input-that-is-a-result-unwatched.md)
+- [A killed host's last packets had no row](killed-host-last-packets-have-no-row.md)
 - [One large weight rounded all the others](large-weight-rounds-others.md)
 - [A column `to (s)` was read as a satellite](link-table-takes-times-for-satellites.md)
+- [A cell `0,1` multiplied another column by 1,000](list-cell-multiplies-by-1000.md)
+- [A live change of rate under `capacity` made the host abort](live-rate-under-capacity-kills-run.md)
+- [Hosts on loopback started without their runs](local-hosts-start-without-their-runs.md)
+- [A queue on the way to a server put off unrelated changes](long-queue-to-server-puts-off-changes.md)
+- [A lost host took all its users' counts with it](lost-host-loses-all-user-counts.md)
 - [A controller's link took the rate of a row that had ended](made-link-takes-ended-rows-rate.md)
+- [The smaller side of a partition saved a result without a confirmed event](minority-result-lacks-confirmed-event.md)
+- [A mirror's copy of a busy database was corrupt](mirror-of-busy-database-is-corrupt.md)
+- [Both of a host's mirrors could be on its own machine](mirrors-on-the-same-machine.md)
+- [A disk that had turned read-only gave no result](no-fetch-from-disk-gone-read-only.md)
+- [Hole punching failed below port 32768](no-hole-punching-below-32768.md)
+- [Behind `nat`, IPv6 fragments were joined again](no-ipv6-path-mtu-behind-nat.md)
+- [With several links, a socket with no address never learned a path's MTU](no-path-mtu-with-several-links.md)
+- [Nothing was taken over from hosts that were started by hand](no-takeover-for-hosts-started-by-hand.md)
+- [Nothing was taken over if the host that stayed was down](no-takeover-if-staying-host-was-down.md)
 - [Numbered links went to the wrong satellites in joined element files](numbers-miss-satellites-that-share-one.md)
+- [An offline run with a controller hung behind a gateway's queue](offline-controller-hangs-behind-gateway-queue.md)
+- [A run on one host of a cluster had no mirror](one-host-run-has-no-mirrors.md)
+- [An `--out` with the user's own `runs/` was not watched](out-with-runs-folder-unwatched.md)
+- [Without root, a program with a capability lost output](output-cut-if-program-has-capability.md)
+- [An oversized packet with a TTL of 1 was blamed on `eth0`](oversize-ttl-1-blames-eth0.md)
 - [A table of packets refused `1000000.0`](packet-table-refuses-whole-floats.md)
+- [The manual gave a pair's subject with another arrow than the tables](pair-subject-differs-from-manual.md)
+- [`dead_next_hop` was greater than `no_link` after a partition](partition-counts-dead-next-hops-twice.md)
+- [Both sides of a partition counted the same users](partition-counts-users-twice.md)
 - [`skein path --format why` to a fleet crashed](path-why-to-fleet-crashes.md)
 - [A 16-bit obstruction map was partly read as clear](png-16-bit-map-misread.md)
+- [`Endpoint()` asked through the application's proxy](python-endpoint-asks-through-proxy.md)
+- [One Ctrl-C in Python could leave `out` empty](python-one-ctrl-c-counts-as-two.md)
+- [`table(name, chunksize=5)` raised AttributeError](python-table-chunksize.md)
 - [A row that gave a grid's link a rate kept it up over the poles](rate-row-undoes-polar-cutoff.md)
+- [A container that was attached again could not be reached](reattached-container-unreachable.md)
+- [A repeated JSON key gave its last value](repeated-json-key-takes-last.md)
+- [Replacing machines under their old names lost results](replaced-machine-loses-results.md)
+- [A replay delivered what the receiver had refused](replay-delivers-what-eth0-refused.md)
+- [Runs that an edit had broken were not done again](resume-keeps-runs-of-broken-file.md)
+- [A resumed sweep compared arms of two releases](resumed-sweep-mixes-releases.md)
+- [A link that came back had twice its rate](returning-link-doubles-its-rate.md)
+- [Routers had names only over an endpoint's first link](routers-unnamed-on-later-links.md)
+- [Samples above a table's header were dropped as titles](rows-above-named-header-dropped.md)
 - [A run that outlasted its forwarding state kept the last routes](run-outlasts-hypatia-folder.md)
 - [Satellites' traffic chose its gateway without `(routing)`](satellite-traffic-ignores-routing.md)
+- [A container's second attachment had no routes](second-attach-gives-no-routes.md)
+- [A second cluster took the first one's data folders](second-cluster-takes-first-ones-folders.md)
+- [A server's `/link` left out an event's `delay`](server-link-omits-event-delay.md)
+- [Packets to a server overtook others when a delay ended](server-link-reorders.md)
+- [A server's `/link` said `up` in the last epoch of a `down`](server-link-says-up-while-down.md)
 - [`--set ' presets=(...)'` was ignored](set-presets-after-a-space-ignored.md)
 - [Routers learned of a failure as its `down` ended](setup-cuts-convergence-short.md)
+- [Rounding to epochs changed the rows of tables](short-gap-between-contacts-vanishes.md)
+- [`skip = ""` dropped `1,234` and `>5000`](skip-gaps-drops-largest-samples.md)
+- [In JSON Lines, `skip` kept a total if the pointer had `*`](skip-keeps-total-line.md)
+- [`skip` never saw strings in JSON lists](skip-misses-strings-in-lists.md)
+- [After a crash, one sparse file kept all output out of the result](sparse-file-keeps-output-from-result.md)
+- [A result with a sparse file could not be fetched](sparse-file-result-cannot-be-fetched.md)
+- [A machine's stall failed the controller](stall-fails-the-controller.md)
+- [A stall with nothing in flight left a run `valid`](stall-with-nothing-in-flight-is-valid.md)
+- [A stall that the run rode out ended `exec` and `attach`](stall-within-timeout-ends-exec.md)
+- [A stray FIN passed `nat` with its private address](stray-fin-leaves-with-private-address.md)
+- [All three copies of a result could be on one disk](three-copies-on-one-disk.md)
+- [A server whose gateway was down lost its ICMP answers](too-big-answer-lost-when-gateway-down.md)
 - [A traced dish lost its endpoint's `handover` table](traced-dish-ignores-endpoints-handover.md)
+- [A ground link's own delay was a floor to its trace](traced-ground-link-keeps-its-delay.md)
+- [A traced link's rate in a cell was wrong in short epochs](traced-rate-in-short-epochs.md)
 - [A number in a typed table became the whole table's text](typed-table-becomes-text.md)
 - [A mistyped variable in a table was taken](unknown-variable-not-refused.md)
+- [32 logins at once were too many for a jump host](up-fails-through-a-jump-host.md)
+- [Hosts that were only ever started by hand got empty twins](up-forgets-hosts-started-here.md)
+- [`cluster up` waited for ever for a hung machine](up-hangs-on-a-hung-machine.md)
+- [`cluster up` stopped hosts that it could not start again](up-names-one-unreachable-host.md)
+- [A user's file was taken for skein's by its name](users-file-taken-for-skeins-unwatched.md)
 - [A variable could not name a preset](variable-in-presets-refused.md)
 - [A variable's value was run as code in `routing.controller`](variable-runs-as-code-in-controller.md)
