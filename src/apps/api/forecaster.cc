@@ -14,8 +14,9 @@ namespace {
 
 enum class Draw : uint8_t { kFalseAlarm, kWarning };
 
-Random draws(const Scenario& scenario, Draw draw, EndpointId endpoint, RunTime time) {
-  return Random(key_of(scenario.seed, Purpose::kNotice, draw, endpoint, to_ns(time)));
+Random draws(const Network& network, Draw draw, EndpointId endpoint, RunTime time) {
+  return Random(key_of(network.scenario().seed, Purpose::kNotice, draw, network.draw_key(index_of(endpoint)),
+                       to_ns(time)));
 }
 
 // A measurement has its handovers in it, so the sky's mean nothing to an application.
@@ -118,7 +119,7 @@ void Forecaster::draw_false_alarm(uint64_t first_epoch, bool starts_with_change)
   const Scenario& scenario = network_.scenario();
   const RunTime start = network_.epoch_start(first_epoch);
   const RunTime end = network_.epoch_start(network_.grid_of(index_of(endpoint_)).stretch_end(first_epoch));
-  Random random = draws(scenario, Draw::kFalseAlarm, endpoint_, start);
+  Random random = draws(network_, Draw::kFalseAlarm, endpoint_, start);
   false_alarm_at_ = kNever;
   if (start >= RunTime{scenario.duration} || random.uniform() >= scenario.notices.false_alarm) return;
   const Nanos length = std::min(end, RunTime{scenario.duration}) - start;
@@ -147,7 +148,7 @@ LinkView Forecaster::likely_successor(const Epoch& epoch) const {
 
 NoticePlan Forecaster::forecast(const LinkChange& change) const {
   const NoticeSettings& settings = network_.scenario().notices;
-  Random random = draws(network_.scenario(), Draw::kWarning, endpoint_, change.at);
+  Random random = draws(network_, Draw::kWarning, endpoint_, change.at);
   const Nanos jitter = part_of(settings.jitter, 2 * random.uniform() - 1);
   const bool missed = !change.false_alarm && random.uniform() < settings.miss;
   return {.change = change,

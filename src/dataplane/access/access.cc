@@ -218,7 +218,8 @@ void Access::cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway)
   if (epoch.endpoints[endpoint_].loss) {
     const double loss = event_loss(network, *epoch.slot, endpoint_, packet->reached).share.value_or(0);
     // One server may send to another, and then each end draws for itself.
-    if (link_loses(key_of(network.scenario().seed, direction_), entry.from, entry.to, arrival, loss))
+    const uint64_t seed = key_of(network.scenario().seed, direction_);
+    if (link_loses(seed, network.draw_key(entry.from), network.draw_key(entry.to), arrival, loss))
       return context_.accounts.drop(*packet, Fate::kNoLink, Detail::kLoss);
   }
   if (!passes_gateway) return cross_between_endpoints(std::move(packet), fixed_delay(epoch), arrival);

@@ -10,8 +10,9 @@ namespace skein {
 // A datagram's fragments stay together.
 [[gnu::noinline]] inline SplitKey split_key_of(const Connections& connections, const Entry& entry) {
   const uint32_t ports = entry.fragment ? 0 : uint32_t{entry.src_port} << 16 | entry.dst_port;
-  return {key_of(index_of(entry.from), index_of(entry.to), entry.protocol, ports), index_of(entry.id),
-          connections.keeps_to_path(entry.from, entry.to)};
+  const Network& network = connections.network();
+  return {key_of(network.draw_key(entry.from), network.draw_key(entry.to), entry.protocol, ports),
+          index_of(entry.id), connections.keeps_to_path(entry.from, entry.to)};
 }
 
 // A synthetic flow is drawn by whoever runs its first link. So one that starts at a gateway leaves it whole.

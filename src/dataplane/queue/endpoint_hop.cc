@@ -10,7 +10,7 @@
 namespace skein {
 
 uint64_t EndpointHop::key_for(const Entry& entry) {
-  const uint64_t key = key_of(index_of(entry.from), index_of(entry.to), to_ns(entry.sent));
+  const uint64_t key = key_of(network_.draw_key(entry.from), network_.draw_key(entry.to), to_ns(entry.sent));
   repeats_ = std::exchange(last_key_, key) == key ? repeats_ + 1 : 0;
   return key_of(key, repeats_);
 }

@@ -62,7 +62,11 @@ NodeId best_of(std::span<const uint32_t> candidates, const Sky& sky, const Site&
 
 HandoverPolicy::HandoverPolicy(const Network& network, const Sky& sky, const Horizon& horizon, uint64_t epoch,
                                const Calendar* grid)
-    : kind_(kind_of(network.scenario())), earth_(network.scenario().earth), sky_(sky), horizon_(horizon) {
+    : network_(network),
+      kind_(kind_of(network.scenario())),
+      earth_(network.scenario().earth),
+      sky_(sky),
+      horizon_(horizon) {
   const Calendar& calendar = grid != nullptr ? *grid : network.calendar();
   is_loyal_ = is_loyal(network, calendar, epoch);
   spread_key_ = key_of(network.scenario().seed, Purpose::kSpread, calendar.regular_slot(epoch));
@@ -228,7 +232,7 @@ NodeId HandoverPolicy::longest(const Site& site, std::span<const uint32_t> candi
 // Most candidates are in reach, so one of the first few nearly always is.
 NodeId HandoverPolicy::any(uint32_t terminal, const Site& site, std::span<const uint32_t> candidates) const {
   constexpr size_t kTries = 6;
-  const uint64_t key = key_of(spread_key_, terminal);
+  const uint64_t key = key_of(spread_key_, network_.draw_key(terminal));
   if (candidates.size() > kTries && candidates.size() <= SpreadDraws::kMost) {
     SpreadDraws draws{key, candidates};
     for (size_t tries = 0; tries < kTries; ++tries, draws.drop_top()) {

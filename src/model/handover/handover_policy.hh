@@ -41,6 +41,7 @@ class HandoverPolicy {
   NodeId longest(const Site& site, std::span<const uint32_t> candidates) const;
   NodeId any(uint32_t terminal, const Site& site, std::span<const uint32_t> candidates) const;
 
+  const Network& network_;
   HandoverSettings::Policy kind_;
   bool is_loyal_;
   EarthModel earth_;

@@ -112,7 +112,7 @@ double AccessLink::loss_at(RunTime time) {
 }
 
 double AccessLink::draw_loss(RunTime leaves, uint64_t packet_key) const {
-  const NoiseDraws draws{seed_, direction_, terminal_};
+  const NoiseDraws draws{seed_, direction_, network_.draw_key(terminal_)};
   const Nanos burst = settings_.noise(direction_).loss_burst;
   if (burst == Nanos{0} || route_.loss || has_traced_loss(leaves)) return draws.for_packet(packet_key);
   return draws.for_burst(real_of(burst.count()), real_of(to_ns(leaves)));
@@ -144,7 +144,7 @@ Booking AccessLink::cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key)
     return {Fate::kNoLink, {}, Detail::kObstructed};
   if (const double loss = loss_at(leaves); loss > 0 && draw_loss(leaves, packet_key) < loss)
     return {Fate::kNoLink, {}, Detail::kLoss};
-  jitter_ = jitter_at(NoiseDraws{seed_, direction_, terminal_}.jitter_key(),
+  jitter_ = jitter_at(NoiseDraws{seed_, direction_, network_.draw_key(terminal_)}.jitter_key(),
                       settings_.noise(direction_).jitter, leaves);
   return {Fate::kDelivered, queue.book_arrival(leaves + route_.delay + jitter_)};
 }

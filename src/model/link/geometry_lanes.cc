@@ -21,6 +21,7 @@ HWY_FLATTEN void work_out_links(GeometryLanes& lanes, const Network& network, co
   // Whole vectors are quicker than a few lanes alone, so the last terminal fills those left over.
   constexpr size_t kWidth = std::min<size_t>(HWY_LANES(double), 8);
   const size_t count = (terminals.size() + kWidth - 1) / kWidth * kWidth, last = terminals.size() - 1;
+  const uint32_t group = network.group_of(terminals[0]);
   const NodeId* const satellite_of = epoch.slot->satellite_of.data();
   alignas(64) std::array<std::array<double, GeometryLanes::kCount>, 3> up, satellite;
   const auto put = [](auto& lanes_of, size_t at, const Vec3& vector) {
@@ -30,7 +31,7 @@ HWY_FLATTEN void work_out_links(GeometryLanes& lanes, const Network& network, co
   };
   for (size_t at = 0; at < count; ++at) {
     const uint32_t number = terminals[std::min(at, last)];
-    terminal[at] = number;
+    terminal[at] = network.draw_key(number, group);
     put(up, at, network.terminal_up(number));
     put(satellite, at, epoch.positions[index_of(satellite_of[number])]);
   }

@@ -14,7 +14,7 @@ namespace skein {
 struct NoiseDraws {
   uint64_t seed = 0;
   Direction direction{};
-  uint64_t terminal = 0;
+  uint64_t terminal = 0;  // Its Network::draw_key().
 
   // See jitter_at().
   //

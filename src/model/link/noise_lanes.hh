@@ -30,8 +30,8 @@ class NoiseLanes {
     std::vector<Settings> groups;
   };
 
-  void set(size_t lane, uint32_t its_terminal, const Settings& settings, RunTime its_leaving) {
-    terminal[lane] = its_terminal;
+  void set(size_t lane, uint64_t draw_key, const Settings& settings, RunTime its_leaving) {
+    terminal[lane] = draw_key;
     leaves[lane] = to_ns(its_leaving);
     jitter_ns[lane] = settings.jitter_ns;
     burst_ns[lane] = settings.burst_ns;

@@ -1,5 +1,5 @@
 find_package(PNG REQUIRED)
-skein_library(scenario skein_orbit PkgConfig::toml PNG::PNG)
+skein_library(scenario skein_orbit PkgConfig::toml PkgConfig::xxhash PNG::PNG)
 skein_embed(skein_scenario preset_files "${PROJECT_SOURCE_DIR}/presets")
 skein_embed(skein_scenario starter_files "${PROJECT_SOURCE_DIR}/examples/starter")
 

@@ -28,7 +28,7 @@ FileStart read_file_start(const Scenario& scenario, Section& section, std::strin
                           const SharedStart& shared) {
   if (!section.has(key)) return {};
   return {read_drawn_time(section, key, {Dimension::kTime, "0 s", "365 d"},
-                          key_of(scenario.seed, Purpose::kFileOffset, shared.endpoint)),
+                          key_of(scenario.seed, Purpose::kFileOffset, shared.key)),
           true};
 }
 

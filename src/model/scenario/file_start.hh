@@ -14,7 +14,7 @@ struct FileStart {
 
 // What the files of all an endpoint's links have in common.
 struct SharedStart {
-  size_t endpoint = 0;            // Its position, which keys the draw of an offset.
+  uint64_t key = 0;               // For the draw of an offset.
   std::optional<OrbitTime> date;  // Where the run starts in those that have dates, offsets included.
 };
 

@@ -72,7 +72,7 @@ void place_far_end(const Reading& reading, Section& link, Endpoint& endpoint) {
 LinkReader::LinkReader(Reading& reading, Section& section, Names& host_names, Endpoint& endpoint)
     : reading_(reading), section_(section), host_names_(host_names), common_(endpoint) {
   section.forbid({"trace", "notice_gaps"}, "this is for one link; move it into its entry of links");
-  common_.settings = read_endpoint_settings(section, reading.terminal, phase_key(reading.scenario));
+  common_.settings = read_endpoint_settings(section, reading.terminal, phase_key(reading.scenario, common_));
   read_obstructions(reading, section, common_.settings);
   links_ = section.tables(
       "links", joined(joined(keys_of_any_link(), keys_only_of_dish()), keys_only_of_ground()), kMostLinks);
@@ -87,6 +87,7 @@ Endpoint LinkReader::read_link(Section& link) {
   Endpoint endpoint = common_;
   positions_.push_back(static_cast<uint32_t>(reading_.scenario.endpoints.size()));
   endpoint.link = {.name = read_interface_name(link), .is_ground = link.flag("ground", false)};
+  if (positions_.size() > 1) endpoint.link.first = positions_.front();
   endpoint.name += '.' + endpoint.link.name;
   names_.add(endpoint.link.name, link.origin("name"));
   host_names_.add(lower_case(endpoint.name), link.origin("name"));
@@ -116,8 +117,7 @@ void LinkReader::add_later_links() {
   std::vector<Endpoint>& endpoints = reading_.scenario.endpoints;
   common_.stack = endpoints[positions_.front()].stack;
   for (size_t rank = 1; rank < links_.size(); ++rank) {
-    Endpoint& added = endpoints.emplace_back(read_link(*links_[rank]));
-    added.link.first = positions_.front();
+    const Endpoint& added = endpoints.emplace_back(read_link(*links_[rank]));
     reading_.endpoints.add(added.name, links_[rank]->origin("name"));
   }
   if (section_.has("track")) require_one_track();

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/random.hh"
+#include "model/scenario/draw_keys.hh"
 #include "model/scenario/drawn_time.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/read_obstructions.hh"
@@ -309,8 +310,8 @@ Words with_terminal_keys(Words own) {
   return with_management_keys(std::move(own));
 }
 
-uint64_t phase_key(const Scenario& scenario) {
-  return key_of(scenario.seed, Purpose::kPhase, scenario.endpoints.size());
+uint64_t phase_key(const Scenario& scenario, const Endpoint& endpoint) {
+  return key_of(scenario.seed, Purpose::kPhase, key_of_endpoint(scenario, endpoint));
 }
 
 TerminalSettings read_endpoint_settings(Section& section, TerminalSettings settings, uint64_t phase_key) {

@@ -30,7 +30,6 @@ Words with_terminal_keys(Words own);
 TerminalSettings read_endpoint_settings(Section& section, TerminalSettings settings, uint64_t phase_key);
 TerminalSettings read_group_settings(Section& section, TerminalSettings settings);
 
-// For the endpoint that is to be the scenario's next.
-uint64_t phase_key(const Scenario& scenario);
+uint64_t phase_key(const Scenario& scenario, const Endpoint& endpoint);
 
 }  // namespace skein

@@ -2,6 +2,7 @@
 
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/scenario/draw_keys.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/link_reader.hh"
 #include "model/scenario/link_settings.hh"
@@ -167,7 +168,7 @@ Endpoint read_endpoint(Reading& reading, Section& section, Names& host_names) {
     section.forbid({"ground_delay"}, "only a server has this; add gateway or pop, or use access_delay");
     read_dish_shells(section, endpoint.dish);
     if (!section.has("links"))
-      read_place_and_link(reading, section, section, reading.terminal, {reading.scenario.endpoints.size()},
+      read_place_and_link(reading, section, section, reading.terminal, {key_of_name(endpoint.name)},
                           endpoint);
   }
   if (section.has("host")) endpoint.host = read_name(section, "host", NameUse::kLabel);

@@ -6,6 +6,7 @@
 
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/scenario/draw_keys.hh"
 #include "model/scenario/endpoint_track.hh"
 #include "model/scenario/file_start.hh"
 #include "model/scenario/limits.hh"
@@ -281,7 +282,7 @@ void read_place_and_link(Reading& reading, Section& place, Section& section,
   } else {
     endpoint.place = read_place(place);
   }
-  endpoint.settings = read_endpoint_settings(section, inherited, phase_key(reading.scenario));
+  endpoint.settings = read_endpoint_settings(section, inherited, phase_key(reading.scenario, endpoint));
   read_obstructions(reading, section, endpoint.settings);
   if (section.has("trace")) {
     BothWays trace = read_trace(reading, section, endpoint, shared, trace_start);
@@ -297,7 +298,7 @@ void read_place_and_link(Reading& reading, Section& place, Section& section,
 
 SharedStart find_shared_start(Reading& reading, Section& place, const std::vector<Section*>& links,
                               const Endpoint& endpoint) {
-  SharedStart shared{reading.scenario.endpoints.size()};
+  SharedStart shared{key_of_name(endpoint.name)};
   std::vector<FileStart> starts;
   if (place.has("track")) read_track(reading, place, shared, starts.emplace_back());
   for (Section* link : links)

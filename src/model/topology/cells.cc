@@ -1,6 +1,7 @@
 #include "model/topology/cells.hh"
 
 #include "base/random.hh"
+#include "model/scenario/draw_keys.hh"
 
 namespace skein {
 
@@ -29,7 +30,8 @@ Limiter cell_limiter(const Network& network, uint32_t cell, Direction direction,
   const Cell::Rate& rate = spec.rate(direction);
   const uint64_t slot = network.calendar().regular_slot(network.epoch_at(time));
   const double share =
-      Random{key_of(network.scenario().seed, Purpose::kCellRate, cell, direction, slot)}.uniform();
+      Random{key_of(network.scenario().seed, Purpose::kCellRate, key_of_name(spec.name), direction, slot)}
+          .uniform();
   Limiter limiter = Limiter::of({rate.least_bps + share * (rate.most_bps - rate.least_bps), spec.queue});
   const uint64_t end = network.calendar().regular_slot_end(network.epoch_at(time));
   if (end <= static_cast<uint64_t>(Ticks::max() / network.scenario().time.epoch))

@@ -20,7 +20,9 @@ inline Nanos link_delay(double length_m) {
 }
 
 // Whether a link that is no terminal's loses a packet. No two of its packets would arrive at one time.
-inline bool link_loses(uint64_t seed, NodeId from, NodeId to, RunTime arrival, double loss) {
+// Its ends are routers, or else each is given by its Network::draw_key().
+template <typename End>
+bool link_loses(uint64_t seed, End from, End to, RunTime arrival, double loss) {
   return loss > 0 && Random{key_of(seed, Purpose::kLoss, from, to, to_ns(arrival))}.uniform() < loss;
 }
 

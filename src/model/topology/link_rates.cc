@@ -21,7 +21,7 @@ BucketChanges::Settings ground_settings(KnownNetwork known, uint64_t epoch, cons
 // Adds the link's drawn delay for the regular slot, and returns what the slot adds to its own rate.
 double vary_by_slot(KnownNetwork known, uint64_t epoch, uint32_t terminal, Direction direction,
                     double spread_bps, BucketChanges::Settings& settings) {
-  const SlotDraws draws{known.network.scenario().seed, terminal,
+  const SlotDraws draws{known.network.scenario().seed, known.network.draw_key(terminal),
                         known.network.grid_of(terminal).regular_slot(epoch)};
   settings.added_delay += drawn_delay(known.network, epoch, terminal);
   if (spread_bps == 0 || settings.new_rate_bps) return 0;
@@ -170,7 +170,8 @@ EventLoss event_loss(const Network& network, const Slot& slot, uint32_t terminal
 }
 
 Nanos drawn_delay(const Network& network, uint64_t epoch, uint32_t terminal) {
-  const SlotDraws draws{network.scenario().seed, terminal, network.grid_of(terminal).regular_slot(epoch)};
+  const SlotDraws draws{network.scenario().seed, network.draw_key(terminal),
+                        network.grid_of(terminal).regular_slot(epoch)};
   return Nanos{draws.added_delay_ns(real_of(network.terminal_settings(terminal).delay_spread.count()))};
 }
 

@@ -5,7 +5,9 @@
 #include <numeric>
 
 #include "base/huge_array.hh"
+#include "base/random.hh"
 #include "base/text.hh"
+#include "model/scenario/draw_keys.hh"
 #include "model/scenario/endpoint_track.hh"
 #include "model/scenario/suggest.hh"
 #include "model/topology/terminal_placement.hh"
@@ -64,6 +66,7 @@ void Network::place_nodes(ThreadPool& pool) {
   for (const Endpoint& endpoint : scenario_.endpoints) {
     terminal_ups_[placed++] = site_at(scenario_.earth, endpoint.place).up;
     horizons_.emplace_back(endpoint.settings.reach);
+    endpoint_keys_.push_back(key_of_endpoint(scenario_, endpoint));
     if (endpoint.link.is_ground)
       shortest_ground_link_ = std::min(shortest_ground_link_, endpoint.ground_delay);
   }
@@ -73,6 +76,8 @@ void Network::place_nodes(ThreadPool& pool) {
   for (const TerminalGroup& group : groups) {
     group_starts_.push_back(std::exchange(placed, placed + group.count));
     horizons_.emplace_back(group.settings.reach);
+    // It is mixed again, since an endpoint may have the same name.
+    group_keys_.push_back(mix(key_of_name(group.name)) - group_starts_.back());
     group_of_block_.resize((placed + kTerminalsInBlock - 1) / kTerminalsInBlock,
                            static_cast<uint32_t>(group_starts_.size() - 1));
   }

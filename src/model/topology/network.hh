@@ -154,6 +154,14 @@ class Network {
   const Horizon& terminal_horizon(uint32_t terminal) const {
     return horizons_[terminal < endpoints() ? terminal : endpoints() + group_of(terminal)];
   }
+  // What stands for a terminal in its random draws. Unlike its index, it stays when others come or go.
+  uint64_t draw_key(uint32_t terminal) const {
+    return terminal < endpoints() ? endpoint_keys_[terminal] : draw_key(terminal, group_of(terminal));
+  }
+  uint64_t draw_key(uint32_t terminal, uint32_t its_group) const { return group_keys_[its_group] + terminal; }
+  uint64_t draw_key(NodeId node) const {
+    return is_router(node) || node == kNoNode ? index_of(node) : draw_key(terminal_of(node));
+  }
   // Requires a synthetic terminal.
   uint32_t group_of(uint32_t terminal) const {
     const uint32_t* const first = &group_of_block_[terminal / kTerminalsInBlock];
@@ -196,6 +204,8 @@ class Network {
   HugeArray<Vec3>
       terminal_ups_;  // Every host has all, so their positions are worked out when they are needed.
   std::vector<uint32_t> group_starts_;
+  std::vector<uint64_t> endpoint_keys_;
+  std::vector<uint64_t> group_keys_;  // Each less the index of its first terminal.
   // The group of each block's first terminal, and of one more block's. Few blocks need a search.
   static constexpr uint32_t kTerminalsInBlock = 64;
   std::vector<uint32_t> group_of_block_;

@@ -1,7 +1,5 @@
 #include "model/topology/terminal_placement.hh"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <numeric>
 
@@ -9,6 +7,7 @@
 #include "base/huge_array.hh"
 #include "base/random.hh"
 #include "model/orbit/trig.hh"
+#include "model/scenario/draw_keys.hh"
 #include "model/topology/site_tree.hh"
 
 namespace skein {
@@ -96,8 +95,7 @@ std::vector<Vec3> draw_directions(const TerminalGroup& group, uint64_t key, Thre
 std::vector<double> place_group(const Scenario& scenario, const TerminalGroup& group, std::span<Vec3> ups) {
   constexpr size_t kForEachThread = 100'000;
   ThreadPool pool{1, setup_threads(group.count / kForEachThread)};
-  const uint64_t key =
-      key_of(scenario.seed, Purpose::kPlacement, XXH3_64bits(group.name.data(), group.name.size()));
+  const uint64_t key = key_of(scenario.seed, Purpose::kPlacement, key_of_name(group.name));
   const std::vector<Vec3> directions = draw_directions(group, key, pool);
   ensure(directions.size() == ups.size(), "every terminal of a group has a place");
   std::vector<uint32_t> order(directions.size());

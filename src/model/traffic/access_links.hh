@@ -237,7 +237,7 @@ class AccessLinks {
         put_off |= uint64_t{1} << lane;
         passed = {};
       }
-      lanes.set(lane, packet.terminal, groups[link.group], from_ticks(passed));
+      lanes.set(lane, network_.draw_key(packet.terminal, link.group), groups[link.group], from_ticks(passed));
     }
     if (noise_.loses_packets) {
       for (size_t lane = 0; lane < count; ++lane)

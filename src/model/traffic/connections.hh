@@ -41,6 +41,7 @@ class Connections {
   // Their flows are numbered from `first_flow`. Throws InputError if there are not numbers enough.
   Connections(const Network& network, uint32_t first_flow);
 
+  const Network& network() const { return *network_; }
   std::span<const UserConnection> all() const { return all_; }
   bool empty() const { return all_.empty(); }
   // An entry's connections are together.

@@ -7,8 +7,8 @@
 
 namespace skein::reference {
 
-inline uint64_t flow_of(const Entry& entry) {
-  return key_of(index_of(entry.from), index_of(entry.to), entry.protocol,
+inline uint64_t flow_of(const Network& network, const Entry& entry) {
+  return key_of(network.draw_key(entry.from), network.draw_key(entry.to), entry.protocol,
                 entry.fragment ? 0 : 65536U * entry.src_port + entry.dst_port);
 }
 

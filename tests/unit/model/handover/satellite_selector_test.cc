@@ -250,7 +250,7 @@ TEST(Choice, SpreadTakesTheHighestDrawInReach) {
     const std::vector<NodeId> options =
         sky.in_view(network.terminal_site(terminal), network.terminal_settings(terminal).reach);
     const auto draw = [&](NodeId satellite) {
-      return Random{key_of(key, terminal, index_of(satellite))}.uniform();
+      return Random{key_of(key, network.draw_key(terminal), index_of(satellite))}.uniform();
     };
     ASSERT_EQ(epochs[0].slot->satellite_of[terminal],
               options.empty() ? kNoNode : std::ranges::max(options, {}, draw))

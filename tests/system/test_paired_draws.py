@@ -1,0 +1,63 @@
+"""One seed draws alike for all that two scenarios have in common, whichever other endpoints they list."""
+
+import pytest
+from support.offline import MS, event, send, stream, world
+
+NOISY = {
+    "access_delay": "1 ms",
+    "access_delay_max": "9 ms",
+    "access_jitter": "3 ms",
+    "up_rate": "10 Mbit/s",
+    "up_rate_max": "30 Mbit/s",
+    "up_loss": "10 %",
+    "down_loss": "10 %",
+    "down_loss_burst": "20 ms",
+}
+PLACE = {"lat": 47, "lon": 7}
+HOME = {"name": "a", **PLACE, "handover": {"phase": ["0 ms", "300 ms"]}}
+TRACED = {"name": "t", **PLACE, "trace": "rates.csv", "trace_offset": ["0 s", "5 s"]}
+SERVER = {"name": "v", "gateway": "g"}
+LINKS = [{"name": "lte", "ground": True}, {"name": "dish"}]
+ARMS = {
+    "a server first": [{"name": "idle", "gateway": "g"}, HOME, TRACED, SERVER],
+    "a terminal last": [HOME, TRACED, SERVER, {"name": "idle", **PLACE}],
+    "reversed": [SERVER, TRACED, HOME],
+}
+
+
+def town(endpoints):
+    return world(
+        endpoints=endpoints,
+        time={"dilation": 20, "epoch": "20 ms"},
+        terminal=NOISY,
+        handover={"policy": "spread", "slot": "8 s", "outage": "5 ms", "outage_max": "40 ms"},
+        terminals=[{"name": "homes", "count": 5, **PLACE}],
+        traffic=[
+            {"from": "homes", "to": "gateway", "rate": "1 Mbit/s"},
+            {"from": "gateway", "to": "homes", "model": "web", "think": "100 ms"},
+        ],
+        events=[event(0, 1600 * MS, node="v", loss="10 %")],
+    )
+
+
+@pytest.mark.parametrize("arm", ARMS)
+def test_no_fate_depends_on_the_list_of_endpoints(skein, arm):
+    (skein.folder / "rates.csv").write_text(
+        "time_s,up_mbps,down_mbps\n" + "".join(f"{at / 10},{1 + at},{1 + at}\n" for at in range(80))
+    )
+    packets = [each for ends in ("av", "va", "tv") for each in stream(*ends, 7 * MS, 1500 * MS)]
+
+    def outcome(endpoints):
+        result = send(skein, town(endpoints), packets)
+        fates = sorted((row["from"], row["sent_ns"], row["fate"], row["due_ns"]) for row in result.packets)
+        return fates, result.summary["synthetic"], result.summary["users"]
+
+    assert outcome(ARMS[arm]) == outcome([HOME, TRACED, SERVER])
+
+
+def test_a_dish_keeps_its_draws_when_its_endpoint_gains_a_link(skein):
+    def outages(home, name):
+        rows = skein.run(town([home, SERVER]), "--offline").table("handovers")
+        return [row | {"endpoint": ""} for row in rows if row["endpoint"] == name]
+
+    assert outages(HOME | {"links": LINKS}, "a.dish") == outages(HOME, "a") != []
