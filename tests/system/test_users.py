@@ -77,6 +77,30 @@ def test_an_object_takes_a_handshake_and_the_rounds_of_slow_start(skein, delay, 
     assert users["object_p50_ns"] == pytest.approx(3 * users["mean_round_trip_ns"], rel=0.03)
 
 
+@pytest.mark.parametrize("size, packets", [(1000, 1), (1448, 1), (2000, 2)])
+def test_an_object_counts_its_own_bytes_and_takes_a_syn_besides_its_packets(skein, size, packets):
+    entry = DOWN | {"model": "web", "object": f"{size} B", "object_spread": 0, "think": "1 s"}
+    result = skein.run(town(entry, terminal={"down_rate": "200 kbit/s", "queue": "1 s"}), "--offline")
+    (users,) = result.summary["users"]
+    whole, begun = users["objects"], users["objects"] + users["objects_unfinished"]
+    assert (
+        20 * size < whole * size <= sum(row["goodput_bytes"] for row in result.table("users")) <= begun * size
+    )
+    assert whole * (1 + packets) <= users["sent"] <= begun * (1 + packets)
+    assert users["object_p50_ns"] // (60 * MS) == packets  # A full one takes that long on the link.
+
+
+def test_a_user_fills_a_path_that_reorders_its_packets(skein):
+    ends = [{"name": city, "count": 1, "city": city, "radius": "1 km"} for city in ("Madrid", "Dubai")]
+    settings = town(
+        {"from": "Madrid", "to": "Dubai", "model": "bulk", "congestion_control": "reno"},
+        terminals=ends,
+        terminal={"up_rate": "10 Mbit/s", "queue": "100 ms"},
+        routing={"metric": "hops", "equal_cost": True, "split": "packet"},
+    )
+    assert users_of(skein, settings)[0]["goodput_bps"] > 7e6
+
+
 def test_a_sender_learns_the_round_trip_of_a_link_that_has_faded(skein):
     fade = {"at": "2 s", "group": "homes", "down_rate": "20 kbit/s"}
     link = {"down_rate": "1 Mbit/s", "queue": "15 kB"}

@@ -141,7 +141,7 @@ double trace_and_track_bytes(const Scenario& scenario) {
 
 // Each connection's ends, description, forecast and alarms, and a second set of uplinks.
 double user_bytes(const Network& network, const Demand& demand) {
-  constexpr double kConnectionBytes = 250, kUplinkBytes = 70;
+  constexpr double kConnectionBytes = 282, kUplinkBytes = 70;
   const auto connections = static_cast<double>(demand.connections().all().size());
   return connections == 0 ? 0 : kConnectionBytes * connections + kUplinkBytes * network.terminals();
 }

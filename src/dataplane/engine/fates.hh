@@ -53,8 +53,7 @@ class Fates {
   uint32_t bytes_of(const Packet& packet) const {
     if (packet.plain_bytes() != 0 || packet.is_real()) [[likely]]
       return packet.plain_bytes();
-    const Identity& identity = pool_[packet.buffer()];
-    return demand_.packet_bytes(identity.flow, identity.born);
+    return demand_.packet_bytes(pool_[packet.buffer()]);
   }
 
   // What some delivered packets add to the totals.

@@ -151,7 +151,7 @@ void Intake::file_unpacked() {
   for (const Unpacked& one : all) {
     Course course = one.course;
     course.aim_at(one.facts.column());
-    const uint32_t bytes = demand.packet_bytes(one.identity.flow, one.identity.born, one.facts.sizing());
+    const uint32_t bytes = demand.packet_bytes(one.identity, one.facts.sizing());
     std::optional<Packet> packet = fates_.admit(one.identity, one.facts.to(), bytes, course);
     if (!packet) [[unlikely]]
       continue;

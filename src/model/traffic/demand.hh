@@ -8,6 +8,7 @@
 #include "model/topology/slot.hh"
 #include "model/topology/traffic_draws.hh"
 #include "model/traffic/connections.hh"
+#include "model/traffic/identity.hh"
 
 namespace skein {
 
@@ -55,10 +56,8 @@ class Demand {
   bool has_mixed_sizes() const { return has_mixed_sizes_; }
   // The size of all a flow's packets, or 0 if they differ.
   uint16_t only_size(const Flow& flow) const { return only_sizes_[flow.entry]; }
-  // The size of a flow's packet. It follows from these alone, so it need not travel between hosts.
-  uint32_t packet_bytes(uint32_t flow, RunTime born) const {
-    return packet_bytes(flow, born, sizing_of(flow));
-  }
+  // A packet's size follows from its identity, so it need not travel between hosts.
+  uint32_t packet_bytes(const Identity& packet) const { return packet_bytes(packet, sizing_of(packet.flow)); }
   // All that it needs of the flow's record, in kSizingBits: the only size, or else the entry above the mark.
   static constexpr uint32_t kSizingBits = 17, kSizesDiffer = 1 << (kSizingBits - 1);
   uint32_t sizing_of(uint32_t flow) const {
@@ -66,8 +65,10 @@ class Demand {
     const uint32_t entry = entry_of(flow), bytes = only_sizes_[entry];
     return bytes != 0 ? bytes : kSizesDiffer + entry;
   }
-  uint32_t packet_bytes(uint32_t flow, RunTime born, uint32_t sizing) const {
-    return sizing < kSizesDiffer ? sizing : size_from(sizing - kSizesDiffer, size_bits(flow, born));
+  uint32_t packet_bytes(const Identity& packet, uint32_t sizing) const {
+    if (packet.is_headers_only()) return kAckBytes;
+    return sizing < kSizesDiffer ? sizing
+                                 : size_from(sizing - kSizesDiffer, size_bits(packet.flow, packet.born));
   }
   // Its two steps: the packet's 64 random bits, and the size that they stand for in its flow's entry.
   uint64_t size_bits(uint64_t flow, RunTime born) const {

@@ -37,7 +37,7 @@ double wanted_bps(const UserSettings& users, double path_bps) {
     case UserSettings::Model::kWeb:
       break;
   }
-  const double bits = 8 * std::max(users.object_bytes * kWireOverPayload, 2.0 * kDataPacketBytes);
+  const double bits = 8 * std::max(users.object_bytes * kWireOverPayload, double{kDataPacketBytes});
   const auto first_windows = static_cast<uint64_t>(users.object_bytes / (10 * kPayloadBytes));
   const auto rounds = static_cast<double>(1 + std::bit_width(first_windows + 1));
   return bits / (to_seconds(users.think) + rounds * (kUsualSkyS + 2 * to_seconds(users.ground_delay)) +

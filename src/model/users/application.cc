@@ -20,19 +20,23 @@ double normal(Random& random) {
   }
 }
 
-uint32_t packets_for(double bytes) {
-  return static_cast<uint32_t>(std::clamp<double>(std::ceil(bytes / kPayloadBytes), 2, INT32_MAX));
+uint64_t whole_bytes(double bytes) {
+  return static_cast<uint64_t>(std::clamp(std::ceil(bytes), 1.0, double{INT32_MAX} * kPayloadBytes));
+}
+
+uint32_t packets_for(uint64_t bytes) {
+  return static_cast<uint32_t>((bytes + kPayloadBytes - 1) / kPayloadBytes);
 }
 
 double segment_bits(double rate_bps) { return rate_bps * UserApplication::kSegment / 1e3; }
 
 }  // namespace
 
-uint32_t object_packets(const UserSettings& users, uint64_t key, uint32_t object) {
+uint64_t object_bytes(const UserSettings& users, uint64_t key, uint32_t object) {
   Random random{key_of(key, Drawn::kObject, object)};
   const double power = users.object_spread * (normal(random) - users.object_spread / 2);
   const double decay = portable_decay(std::abs(power));
-  return packets_for(power < 0 ? users.object_bytes * decay : users.object_bytes / decay);
+  return whole_bytes(power < 0 ? users.object_bytes * decay : users.object_bytes / decay);
 }
 
 Nanos think_time(const UserSettings& users, uint64_t key, uint32_t object) {
@@ -56,9 +60,18 @@ void UserApplication::begin(const UserSettings& users, uint64_t key, Millis now,
   if (is_new) since_ = now;
   if (users.model == UserSettings::Model::kBulk) return sender.connect(tcp::TcpSender::kEndless);
   if (is_new) ++tally.objects_begun;
-  if (users.model == UserSettings::Model::kWeb) return sender.connect(object_packets(users, key, objects_));
-  const uint32_t packets = packets_for(segment_bits(users.rates_bps[rung_]) / 8);
-  was_connected ? sender.resume(packets, idle) : sender.connect(packets);
+  const uint32_t packets = packets_for(bytes(users, key));
+  was_connected&& users.model == UserSettings::Model::kVideo ? sender.resume(packets, idle)
+                                                             : sender.connect(packets);
+}
+
+uint64_t UserApplication::bytes(const UserSettings& users, uint64_t key) const {
+  return users.model == UserSettings::Model::kWeb ? object_bytes(users, key, objects_)
+                                                  : whole_bytes(segment_bits(users.rates_bps[rung_]) / 8);
+}
+
+uint64_t UserApplication::padding(const UserSettings& users, uint64_t key) const {
+  return kPayloadBytes - 1 - (bytes(users, key) - 1) % kPayloadBytes;
 }
 
 // A video plays from its first segment. It takes the highest rate under 80% of the last segment's speed.

@@ -27,6 +27,8 @@ class UserApplication {
   // When it first begins, if it may from `start`.
   Millis first_time(const UserSettings& users, uint64_t key, RunTime start) const;
   void begin(const UserSettings& users, uint64_t key, Millis now, tcp::TcpSender& sender, UserTally& tally);
+  // What the object that is on its way leaves empty of its last packet.
+  uint64_t padding(const UserSettings& users, uint64_t key) const;
   // Once all has come. Returns when it begins again.
   Millis finish(const UserSettings& users, uint64_t key, RunTime now, UserTally& tally);
   // Counts the time up to `now` for which a video has had nothing to play.
@@ -38,6 +40,8 @@ class UserApplication {
   bool is_fetching() const { return is_fetching_; }
 
  private:
+  uint64_t bytes(const UserSettings& users, uint64_t key) const;
+
   uint32_t objects_ = 0;  // That have come.
   Millis since_ = 0;      // When the last one began, or else ended.
   Millis runs_dry_ = kNoDeadline;
@@ -45,8 +49,8 @@ class UserApplication {
   bool is_fetching_ : 1 = false, is_connected_ : 1 = false;
 };
 
-// Log-normal, with the entry's mean. At least two, since the first stands for the handshake.
-uint32_t object_packets(const UserSettings& users, uint64_t key, uint32_t object);
+// Log-normal, with the entry's mean.
+uint64_t object_bytes(const UserSettings& users, uint64_t key, uint32_t object);
 // Exponential. It comes before that object.
 Nanos think_time(const UserSettings& users, uint64_t key, uint32_t object);
 

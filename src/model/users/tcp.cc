@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace skein::tcp {
 namespace {
@@ -21,13 +22,21 @@ Nanos time_to_rise(double packets) {
   return std::chrono::milliseconds{ms};
 }
 
+// The least that a total must grow by to have that digit.
+uint32_t rise_to_digit(uint32_t total, uint32_t place, uint8_t digit) {
+  const uint32_t unit = 1U << (kDigitBits * place), steps = static_cast<uint8_t>(digit - total / unit);
+  return steps == 0 ? 0 : steps * unit - total % unit;
+}
+
 }  // namespace
 
 // The numbers carry on, so the receiver need not know.
 void TcpSender::connect(uint32_t packets) {
   TcpSender fresh;
-  fresh.next_ = fresh.settled_ = next_;
-  fresh.count_heard_ = count_heard_;
+  fresh.next_ = fresh.first_after_reduction_ = next_;
+  fresh.settled_ = settled_;
+  fresh.lost_ = lost_;
+  fresh.late_ = late_;
   fresh.window_ = 1;
   fresh.threshold_ = kLargestWindow;
   fresh.unconfirmed_ = packets;
@@ -58,41 +67,74 @@ void TcpSender::expire(Control control) {
     if (!has_reduced_) reduce(control);
     window_ = 1;
     is_recovering_ = may_undo_ = false;
+    first_after_reduction_ = next_ + 1;
   }
-  first_after_reduction_ = next_ + 1;
-  expiries_ += expiries_ < kMostDoublings ? 1 : 0;
+  if (expiries_ < kMostDoublings) ++expiries_;
   is_timing_ = false;
 }
 
-TcpSender::News TcpSender::take(uint32_t acknowledgement, RunTime now, Control control) {
-  const uint32_t covered = ((acknowledgement >> kNumberAt) - settled_) % kNumbers;
-  const uint32_t counted = ((acknowledgement >> kCountAt) - count_heard_ - 1) % kCounts + 1;
-  if (covered > in_flight() || (covered == 0 && counted > kCounts / 2)) return {};  // It was overtaken.
-  const uint32_t came = std::min(counted, covered + missing_);
-  const auto lost = static_cast<int32_t>(covered - came);  // Below 0 if some that were given up have come.
-  settled_ += covered;
-  count_heard_ += counted;
+// As in RFC 8985, the window grows by quarters of the least round trip, up to the present round trip.
+uint32_t TcpSender::reordering_code() const {
+  const double window_us = std::min<double>(least_round_trip_us_ / 4.0 * (1 + widenings_), round_trip_us_);
+  return std::min(static_cast<uint32_t>(std::ceil(std::sqrt(window_us / kReorderingUnitUs))),
+                  kReorderingCodes - 1);
+}
 
-  News news{std::min(came, unconfirmed_), static_cast<uint32_t>(std::max(lost, 0))};
-  if (unconfirmed_ != kEndless) unconfirmed_ -= news.confirmed;
-  if (round_trip_us_ == 0) {
-    if (covered == 0) return news;  // It is the last connection's.
-    // This may answer an earlier try than the one that is timed. Each left a timeout before the next.
-    for (uint32_t later = std::min<uint32_t>(in_flight(), expiries_); later > 0; --later) {
-      --expiries_;
-      timed_at_ -= patience();
-    }
-    is_timing_ = false;
-    measure(news.round_trip = now - timed_at_, control);
-    return news;
+uint32_t TcpSender::send(RunTime now) {
+  if (!is_timing_) {
+    is_timing_ = true;
+    timed_ = next_;
+    timed_at_ = now;
   }
+  const uint32_t word =
+      next_++ << kNumberAt | (round_trip_us_ == 0 ? kSyn : 0) | (must_say_reduced_ ? kWindowReduced : 0);
+  must_say_reduced_ = false;
+  if (data_in_flight() < unconfirmed_ && window_ >= kLeastWindowForPairs)
+    return word | reordering_code() << kReorderingAt;
+  return word | kAnswerNow | (in_flight() >> kDigitBits != 0 ? kAnswerInFull : 0);
+}
+
+TcpSender::News TcpSender::take(uint32_t acknowledgement, RunTime now, Control control) {
+  const uint32_t came = ((acknowledgement >> kNumberAt) - (settled_ - lost_)) % kNumbers;
+  if (came > in_flight()) return {};  // It was overtaken.
+  const uint32_t place = (acknowledgement >> kWhichAt) % 4;
+  const auto digit = static_cast<uint8_t>(acknowledgement >> kDigitAt);
+  uint32_t lost = 0, late = 0;
+  if (static_cast<Digit>(place) != Digit::kLate) {
+    lost = rise_to_digit(lost_, place, digit);
+  } else if (came != 0 || static_cast<int8_t>(digit - late_) > 0) {
+    late = rise_to_digit(std::exchange(late_, digit), 0, digit);
+  }
+  const uint32_t earlier = in_flight() - data_in_flight();
+  settled_ += came + lost;
+  lost_ += lost;
+  if (is_done() || came + lost + late == 0) return {};
+  if (round_trip_us_ == 0) return end_handshake({.lost = lost}, now, control);
+
+  const uint32_t arrived = came - std::min(came, earlier) + std::min(late, missing_);
+  News news{true, std::min(arrived, unconfirmed_), lost};
+  if (unconfirmed_ != kEndless) unconfirmed_ -= news.confirmed;
   if (is_timing_ && is_past(timed_)) {
     is_timing_ = false;
-    if (lost <= 0 || settled_ == timed_ + 1) measure(news.round_trip = now - timed_at_, control);
+    if (lost == 0 || settled_ == timed_ + 1) measure(news.round_trip = now - timed_at_, control);
   }
   const bool is_marked = (acknowledgement & kEcho) != 0;
-  if (lost != 0 || is_marked || has_reduced_) answer_congestion(lost, is_marked, control);
-  if (!is_recovering_ && in_flight() < unconfirmed_) grow(came, now, control);
+  if (lost != 0 || late != 0 || is_marked || has_reduced_) answer_congestion(lost, late, is_marked, control);
+  if (!is_recovering_ && data_in_flight() < unconfirmed_) grow(arrived, now, control);
+  return news;
+}
+
+TcpSender::News TcpSender::end_handshake(News news, RunTime now, Control control) {
+  if (!is_past(first_after_reduction_)) return {};  // It is the last connection's.
+  // This may answer an earlier try than the one that is timed. Each left a timeout before the next.
+  for (uint32_t later = std::min<uint32_t>(in_flight(), expiries_); later > 0; --later) {
+    --expiries_;
+    timed_at_ -= patience();
+  }
+  first_after_reduction_ = next_;
+  is_timing_ = false;
+  news.is_progress = true;
+  measure(news.round_trip = now - timed_at_, control);
   return news;
 }
 
@@ -103,6 +145,12 @@ void TcpSender::measure(Nanos round_trip, Control control) {
     window_ = kFirstWindow;
   }
   expiries_ = 0;
+  if (must_widen_) {
+    constexpr uint8_t kMostWidenings = 15;
+    if (widenings_ < kMostWidenings) ++widenings_;
+    reductions_ = 0;
+    must_widen_ = false;
+  }
   round_trip_us_ = (round_trip_us_ + sample) / 2;
   least_round_trip_us_ = std::min(least_round_trip_us_, sample);
 
@@ -114,32 +162,44 @@ void TcpSender::measure(Nanos round_trip, Control control) {
 }
 
 // The window is reduced once for all that befalls one window of packets.
-void TcpSender::answer_congestion(int32_t lost, bool is_marked, Control control) {
-  // The last packet of that window shows to be missing only as the next one comes.
-  if (is_past(first_after_reduction_ + 1)) has_reduced_ = false;
+void TcpSender::answer_congestion(uint32_t lost, uint32_t late, bool is_marked, Control control) {
+  // The last packet of that window shows to be missing only as the next ones come.
+  if (is_past(first_after_reduction_ + (window_ < kLeastWindowForPairs ? 1 : kDuplicates)))
+    has_reduced_ = false;
   if (is_past(first_after_reduction_ - 1)) is_recovering_ = false;
   if ((lost > 0 || is_marked) && !has_reduced_) reduce(control);
-  missing_ += lost;
+  missing_ += lost - std::min(late, missing_);
+  must_widen_ = must_widen_ || late != 0;
   may_undo_ = may_undo_ && is_recovering_ && !is_marked;
   if (!may_undo_ || missing_ != 0) return;
   window_ = std::max(window_, reno_window_);
-  threshold_ = static_cast<float>(window_);
-  is_recovering_ = has_reduced_ = false;
+  threshold_ = std::max(threshold_, threshold_before_);
+  is_recovering_ = has_reduced_ = may_undo_ = false;
+  first_after_reduction_ = settled_;
 }
 
 void TcpSender::reduce(Control control) {
   const double whole = std::floor(window_);
   reno_window_ = whole;
+  threshold_before_ = threshold_;
+  if (++reductions_ == 0) widenings_ = 0;  // At the 16th, as in RFC 8985.
   peak_ = static_cast<float>(whole < peak_ ? whole * (1 + kCubicBeta) / 2 : whole);
   window_ = std::max(2.0, std::floor(whole * (control == Control::kCubic ? kCubicBeta : 0.5)));
   threshold_ = static_cast<float>(window_);
   first_after_reduction_ = next_;
-  missing_ = 0;
+  missing_ = singles_ = 0;
   has_curve_ = false;
   has_reduced_ = is_recovering_ = may_undo_ = must_say_reduced_ = true;
 }
 
 void TcpSender::grow(uint32_t packets, RunTime now, Control control) {
+  // These may be duplicate acknowledgements, on which no window grows.
+  if (packets == 1 && window_ >= kLeastWindowForPairs && singles_ + 1U < kDuplicates) {
+    ++singles_;
+    return;
+  }
+  packets += singles_;
+  singles_ = 0;
   if (window_ < threshold_) {
     window_ = std::min<double>(threshold_, window_ + packets);
     return;
@@ -153,11 +213,11 @@ void TcpSender::grow(uint32_t packets, RunTime now, Control control) {
     has_curve_ = true;
     reno_window_ = window_;
     peak_ = std::max(peak_, static_cast<float>(window_));
-    plateau_at_ = now + time_to_rise(peak_ - window_);
+    plateau_ms_ = static_cast<uint32_t>(to_ns(now + time_to_rise(peak_ - window_)) / 1'000'000);
   }
   reno_window_ += kRenoGain * rounds;
-  const double target =
-      peak_ + cubic_rise(to_seconds(now + microseconds{least_round_trip_us_} - plateau_at_));
+  const double target = peak_ + cubic_rise(to_seconds(now + microseconds{least_round_trip_us_} -
+                                                      RunTime{std::chrono::milliseconds{plateau_ms_}}));
   const double on_curve = window_ + std::clamp(target - window_, 0.0, window_ / 2) * rounds;
   window_ = std::min<double>(std::max(on_curve, reno_window_), kLargestWindow);
 }

@@ -94,11 +94,15 @@ void Users::send(uint32_t connection, RunTime now, const Slot& slot, bool must_s
     return;
   }
   Random random{key_of_user(connection, end.connection.entry) + static_cast<uint64_t>(to_ns(now))};
+  // They leave back to back, as Linux's do. Spread out, they would meet a full queue less often than real
+  // ones.
+  const RunTime leaves = now + Nanos{random.below(kLongestReaction.count())};
   do {
-    end.last_birth = std::max(now + Nanos{random.below(kLongestReaction.count())}, end.last_birth + Nanos{1});
+    end.last_birth = std::max(leaves, end.last_birth + Nanos{1});
     Newborn& packet = address(connection, end.connection, false, slot);
     packet.identity.born = end.last_birth;
     packet.identity.word = end.tcp.send(now);
+    if (packet.identity.is_headers_only()) packet.bytes = kAckBytes;
     ++tallies[end.connection.entry].sent;
   } while (end.tcp.may_send());
 }
@@ -145,7 +149,7 @@ void Users::offer_load(uint32_t connection, const Epoch& epoch) {
     Newborn& packet = address(connection, end.connection, false, *epoch.slot);
     packet.identity.word = 0;
     packet.identity.born = end.last_birth;
-    packet.bytes = demand_.packet_bytes(packet.identity.flow, end.last_birth);
+    packet.bytes = demand_.packet_bytes(packet.identity);
     ++tallies[number].sent;
     since_ns += gap_ns();
   }
@@ -157,11 +161,13 @@ void Users::take_data(uint32_t connection, uint32_t word, RunTime now, const Epo
   UserTally& tally = tallies[end.connection.entry];
   ++tally.received;
   tally.marked += word & Identity::kMarked;
-  if (!end.tcp.take(word) || now >= entry.stop || !entry.settings->backs_off()) return;
-  end.last_birth = std::max(now, end.last_birth + Nanos{1});
-  Newborn& packet = address(connection, end.connection, true, *epoch.slot);
-  packet.identity.born = end.last_birth;
-  packet.identity.word = end.tcp.acknowledgement();
+  if (now >= entry.stop || !entry.settings->backs_off()) return;
+  for (int answers = end.tcp.take(word, now); answers > 0; --answers) {
+    end.last_birth = std::max(now, end.last_birth + Nanos{1});
+    Newborn& packet = address(connection, end.connection, true, *epoch.slot);
+    packet.identity.born = end.last_birth;
+    packet.identity.word = end.tcp.acknowledge();
+  }
 }
 
 void Users::take_acknowledgement(uint32_t connection, uint32_t word, RunTime now, const Epoch& epoch) {
@@ -170,14 +176,16 @@ void Users::take_acknowledgement(uint32_t connection, uint32_t word, RunTime now
   const UserSettings& settings = *entries_[entry].settings;
   if (now >= entries_[entry].stop) return;
   const tcp::TcpSender::News news = end.tcp.take(word, now, settings.control);
-  if (news.confirmed == 0) return;
+  if (!news.is_progress) return;
   UserTally& tally = tallies[entry];
   tally.confirmed_bytes += uint64_t{news.confirmed} * kPayloadBytes;
   tally.found_lost += news.lost;
   tally.round_trips += news.round_trip > Nanos{0} ? 1 : 0;
   tally.round_trips_us += static_cast<uint64_t>(news.round_trip.count()) / 1000;
   if (!end.tcp.is_done()) return send(connection, now, *epoch.slot, false);
-  end.deadline = end.application.finish(settings, key_of_user(connection, entry), now, tally);
+  const uint64_t key = key_of_user(connection, entry);
+  tally.confirmed_bytes -= end.application.padding(settings, key);
+  end.deadline = end.application.finish(settings, key, now, tally);
   if (end.application.runs_dry() != kNoDeadline)
     playbacks[entry].push_back({connection, end.application.runs_dry()});
 }

@@ -7,6 +7,7 @@
 #include "model/topology/epoch.hh"
 #include "model/traffic/demand.hh"
 #include "model/users/application.hh"
+#include "model/users/tcp_receiver.hh"
 
 namespace skein {
 
@@ -21,12 +22,12 @@ struct ConnectionEnds {
     Millis deadline = kNoDeadline;  // For Users::wake().
     Millis alarm = kNoDeadline;     // Its keeper's to use.
   };
-  struct alignas(32) Receiving {
+  struct alignas(64) Receiving {
     tcp::TcpReceiver tcp;
     UserConnection connection;
     RunTime last_birth{};
   };
-  static_assert(sizeof(Sending) == 128 && sizeof(Receiving) == 32);
+  static_assert(sizeof(Sending) == 128 && sizeof(Receiving) == 64);
 
   explicit ConnectionEnds(const Connections& connections)
       : sending(connections.all().size()), receiving(connections.all().size()) {}

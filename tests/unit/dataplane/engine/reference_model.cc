@@ -221,8 +221,7 @@ class Model {
 
   reference::Header header_of(const Identity& packet) const {
     const int traffic_class = demand_.traffic_class(packet.flow);
-    return {1024 + packet.flow, demand_.packet_bytes(packet.flow, packet.born), traffic_class / 4,
-            traffic_class % 4};
+    return {1024 + packet.flow, demand_.packet_bytes(packet), traffic_class / 4, traffic_class % 4};
   }
 
   static reference::Header header_of(const Entry& entry) {
@@ -289,7 +288,8 @@ class Model {
 
   reference::Router router_for(const Event& event, const Slot& slot) const {
     if (event.entry != nullptr)
-      return {network_, slot, event.packet.to, reference::flow_of(*event.entry), index_of(event.entry->id)};
+      return {network_, slot, event.packet.to, reference::flow_of(network_, *event.entry),
+              index_of(event.entry->id)};
     const bool starts_at_gateway = event.hops == 0 && !network_.is_satellite(event.node);
     return {network_, slot, event.packet.to, event.packet.flow,
             starts_at_gateway ? 0 : static_cast<uint64_t>(to_ns(event.packet.born))};
@@ -663,8 +663,9 @@ class Model {
   bool is_lost_at_server(const Event& event, RunTime reached, Nanos delay) {
     RunTime& last = queue_of(event).bucket.last_arrival;
     const RunTime due = due_on_wire(event, reached, delay);
-    const uint64_t key = key_of(network_.scenario().seed, direction_of(event), Purpose::kLoss,
-                                event.entry->from, event.entry->to, to_ns(due));
+    const uint64_t key =
+        key_of(network_.scenario().seed, direction_of(event), Purpose::kLoss,
+               network_.draw_key(event.entry->from), network_.draw_key(event.entry->to), to_ns(due));
     if (Random{key}.uniform() >= sky_->loss_by_event(endpoint_of(event), reached).value_or(0)) return false;
     last = std::max(last, due);
     end(event, Fate::kNoLink, Detail::kLoss);
@@ -817,7 +818,7 @@ class Model {
   }
 
   uint32_t bytes_of(const Event& event) const {
-    return event.entry ? event.entry->bytes : demand_.packet_bytes(event.packet.flow, event.packet.born);
+    return event.entry ? event.entry->bytes : demand_.packet_bytes(event.packet);
   }
 
   // Draws its chances, and ends it if it finds no link.
@@ -825,8 +826,8 @@ class Model {
     event.key = key_of(event.packet.flow, to_ns(event.packet.born));
     if (event.entry != nullptr) {
       EndpointQueue& queue = queue_of(event);
-      const uint64_t key =
-          key_of(index_of(event.entry->from), index_of(event.entry->to), to_ns(event.entry->sent));
+      const uint64_t key = key_of(network_.draw_key(event.entry->from), network_.draw_key(event.entry->to),
+                                  to_ns(event.entry->sent));
       queue.repeats = std::exchange(queue.last_key, key) == key ? queue.repeats + 1 : 0;
       event.key = key_of(key, queue.repeats);
     }
@@ -1008,16 +1009,17 @@ class Model {
     const std::optional<double> by_event = sky_->loss_by_event(terminal, reached);
     const int64_t burst_ns = network_.terminal_settings(terminal).noise(direction).loss_burst.count();
     const uint64_t seed = network_.scenario().seed;
-    const uint64_t key =
-        by_event || is_traced || burst_ns == 0
-            ? key_of(seed, Purpose::kLoss, direction, packet_key)
-            : key_of(seed, Purpose::kLossBurst, terminal, direction, to_ns(leaves) / burst_ns);
+    const uint64_t key = by_event || is_traced || burst_ns == 0
+                             ? key_of(seed, Purpose::kLoss, direction, packet_key)
+                             : key_of(seed, Purpose::kLossBurst, network_.draw_key(terminal), direction,
+                                      to_ns(leaves) / burst_ns);
     return Random{key}.uniform() < by_event.value_or(loss);
   }
 
   Nanos jitter(uint32_t terminal, Direction direction, RunTime leaves) const {
-    return jitter_at(key_of(network_.scenario().seed, Purpose::kJitter, terminal, direction),
-                     network_.terminal_settings(terminal).noise(direction).jitter, leaves);
+    return jitter_at(
+        key_of(network_.scenario().seed, Purpose::kJitter, network_.draw_key(terminal), direction),
+        network_.terminal_settings(terminal).noise(direction).jitter, leaves);
   }
 
   // An uplink's queue lasts through handovers. If every one cuts it, each link starts with no tokens.

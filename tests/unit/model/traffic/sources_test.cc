@@ -174,7 +174,7 @@ TEST(Sources, OfferTheRateAndTheSizesAskedFor) {
   std::map<uint32_t, double> packets_of_size;
   for (uint32_t flow = 0; flow < demand.flows().size(); ++flow) {
     for (const RunTime born : births_of(sources, demand, flow))
-      ++packets_of_size[demand.packet_bytes(flow, born)];
+      ++packets_of_size[demand.packet_bytes({born, flow})];
   }
   EXPECT_NEAR((packets_of_size[100] * 100 + packets_of_size[1300] * 1300) * 8 / 20, 100e6, 1e6);
   EXPECT_NEAR(packets_of_size[100] / packets_of_size[1300], 3, 0.04);

@@ -15,7 +15,7 @@ TEST(WebUser, ObjectsAndPausesHaveTheMeansThatWereAskedFor) {
       .model = UserSettings::Model::kWeb, .object_bytes = 300e3, .object_spread = 1, .think = 10s};
   double bytes = 0, think_s = 0, under_median = 0;
   for (uint32_t object = 0; object < kDraws; ++object) {
-    const double size = object_packets(users, 7, object) * double{kPayloadBytes};
+    const auto size = static_cast<double>(object_bytes(users, 7, object));
     bytes += size;
     under_median += size < 300e3 * std::exp(-0.5) ? 1 : 0;
     think_s += to_seconds(think_time(users, 7, object));
@@ -24,7 +24,7 @@ TEST(WebUser, ObjectsAndPausesHaveTheMeansThatWereAskedFor) {
   EXPECT_NEAR(under_median / kDraws, 0.5, 0.01);
   EXPECT_NEAR(think_s / kDraws, 10, 0.2);
   users.object_spread = 0;
-  EXPECT_EQ(object_packets(users, 7, 3), 208U);
+  EXPECT_EQ(object_bytes(users, 7, 3), 300'000U);
 }
 
 TEST(WebUser, PausesAlikeHoweverLongItsObjectsTook) {

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "base/random.hh"
+#include "model/users/tcp_receiver.hh"
 
 namespace skein {
 namespace {
@@ -34,10 +35,13 @@ struct Lockstep {
     on_the_way(data);
     now += 100ms;
     for (const uint32_t word : data) {
-      if (!receiver.take(word)) continue;
-      const tcp::TcpSender::News news = sender.take(receiver.acknowledgement(), now, control);
-      confirmed += news.confirmed;
-      lost += news.lost;
+      for (int answers = receiver.take(word, now); answers > 0; --answers) {
+        const uint32_t answer = receiver.acknowledge();
+        if (loses_answer()) continue;
+        const tcp::TcpSender::News news = sender.take(answer, now, control);
+        confirmed += news.confirmed;
+        lost += news.lost;
+      }
     }
     return sent;
   }
@@ -48,6 +52,7 @@ struct Lockstep {
   Control control;
   tcp::TcpSender sender;
   tcp::TcpReceiver receiver;
+  std::function<bool()> loses_answer = [] { return false; };
   RunTime now{};
   uint64_t confirmed = 0, lost = 0;
 };
@@ -83,6 +88,54 @@ TEST(Tcp, APacketThatWasOnlyOvertakenUndoesTheReduction) {
   path.grow_to(80);
   path.round([](Lockstep::Words& data) { std::rotate(data.begin(), data.begin() + 3, data.begin() + 9); });
   EXPECT_GE(path.sender.window(), 80);
+}
+
+void reverse_eights(Lockstep::Words& data) {
+  for (auto first = data.begin(); data.end() - first > 8; first += 8) std::reverse(first, first + 8);
+}
+
+TEST(Tcp, SteadyReorderingIsNoLossAndHidesNone) {
+  Lockstep path{Control::kReno};
+  path.round();
+  path.round(reverse_eights);
+  const uint64_t at_first = path.lost;
+  for (int round = 0; round < 5; ++round) path.round(reverse_eights);
+  EXPECT_EQ(path.lost, at_first);
+  const double window = path.sender.window();
+  EXPECT_GE(window, 320) << "slow start goes on";
+
+  path.round([](Lockstep::Words& data) {
+    reverse_eights(data);
+    data.erase(data.begin() + 20);
+  });
+  const double before = path.sender.window();
+  path.round(reverse_eights);
+  EXPECT_EQ(path.lost, at_first + 1);
+  EXPECT_NEAR(path.sender.window(), before / 2, 2);
+}
+
+TEST(Tcp, LaterAcknowledgementsMakeUpForAnyThatAreLost) {
+  for (const int unheard : {0, 500, 600, 3000}) {
+    for (const int dropped : {0, 1, 256, 1024, 1500}) {
+      Lockstep path{Control::kReno, 100'000};
+      path.grow_to(10'240);
+      path.loses_answer = [left = unheard]() mutable { return left-- > 0; };
+      path.round([&](Lockstep::Words& data) { data.erase(data.begin(), data.begin() + dropped); });
+      EXPECT_EQ(path.lost, static_cast<uint64_t>(dropped)) << unheard;
+      EXPECT_EQ(path.sender.window() < 10'240, dropped > 0) << unheard;
+    }
+  }
+}
+
+TEST(Tcp, OneTimeoutSettlesAWindowThatLostBothWays) {
+  Lockstep path{Control::kReno};
+  path.grow_to(5120);
+  path.loses_answer = [] { return true; };
+  path.round([](Lockstep::Words& data) { data.resize(data.size() - 3000); });
+  path.loses_answer = [] { return false; };
+  EXPECT_EQ(path.round(), 1U);
+  EXPECT_EQ(path.lost, 3000U);
+  EXPECT_EQ(path.sender.in_flight(), 0U);
 }
 
 TEST(Tcp, CubicIsBackAtItsPeakWhenTheRfcSays) {
@@ -148,8 +201,8 @@ TEST(Tcp, AHandshakeEndsWithTheFirstAnswerToAnyOfItsTries) {
     }
     const auto [word, sent] = tries[answered];
     path.now += 200ms;
-    ASSERT_TRUE(path.receiver.take(word));
-    EXPECT_EQ(path.sender.take(path.receiver.acknowledgement(), path.now, path.control).round_trip,
+    ASSERT_TRUE(path.receiver.take(word, path.now));
+    EXPECT_EQ(path.sender.take(path.receiver.acknowledge(), path.now, path.control).round_trip,
               path.now - sent);
     EXPECT_EQ(path.sender.window(), 10);
   }
@@ -159,8 +212,8 @@ TEST(Tcp, ADoubledTimeoutStandsUntilARoundTripIsMeasured) {
   Lockstep path{Control::kReno};
   path.round();
   const auto answer = [&](uint32_t word, Nanos later) {
-    path.receiver.take(word);
-    path.sender.take(path.receiver.acknowledgement(), path.now += later, path.control);
+    path.receiver.take(word, path.now);
+    path.sender.take(path.receiver.acknowledge(), path.now += later, path.control);
   };
   const uint32_t delayed = path.sender.send(path.now);
   path.sender.expire(path.control);
