@@ -15,7 +15,7 @@ std::optional<Setup> setup_if_it_answers(const HostDirectory& directory, size_t 
 
 }  // namespace
 
-Census::Census(const HostDirectory& directory)
+HostCensus::HostCensus(const HostDirectory& directory)
     : cluster_(directory.cluster()),
       known_(read_known_hosts(cluster_)),
       setups_(
@@ -29,7 +29,7 @@ Census::Census(const HostDirectory& directory)
   ask_after(all.hosts);
 }
 
-void Census::ask_after(const std::vector<KnownHost>& hosts) {
+void HostCensus::ask_after(const std::vector<KnownHost>& hosts) {
   // Most that were given up are gone for good, and would hold up every command.
   constexpr Nanos kGlimpse = std::chrono::milliseconds{500};
   for (const KnownHost& host : hosts) {
@@ -57,7 +57,7 @@ void Census::ask_after(const std::vector<KnownHost>& hosts) {
   }
 }
 
-std::vector<FormerHost> Census::leaving() const {
+std::vector<FormerHost> HostCensus::leaving() const {
   std::vector<FormerHost> hosts;
   for (const FormerHost& host : former_) {
     if (!host.setup || (host.has_moved_on && host.state != KnownHost::State::kMet)) continue;
@@ -67,7 +67,7 @@ std::vector<FormerHost> Census::leaving() const {
   return hosts;
 }
 
-std::vector<std::string> Census::accounted() const {
+std::vector<std::string> HostCensus::accounted() const {
   std::vector<std::string> names;
   KnownHosts known = with_those_met();
   const bool has_met_any = std::ranges::count(known.hosts, KnownHost::State::kMet, &KnownHost::state) > 0;
@@ -82,7 +82,7 @@ std::vector<std::string> Census::accounted() const {
   return names;
 }
 
-KnownHosts Census::with_those_met() const {
+KnownHosts HostCensus::with_those_met() const {
   KnownHosts known = known_;
   for (size_t host = 0; host < setups_.size(); ++host) {
     if (setups_[host]) known.at(cluster_.hosts[host]).state = KnownHost::State::kMet;

@@ -13,9 +13,9 @@ struct FormerHost : KnownHost {
 };
 
 // Who is running: the hosts of the cluster file, and those that its note or any of them still has.
-class Census {
+class HostCensus {
  public:
-  explicit Census(const HostDirectory& directory);
+  explicit HostCensus(const HostDirectory& directory);
 
   // Nothing for a host that does not answer.
   const std::optional<Setup>& setup(size_t position) const { return setups_[position]; }

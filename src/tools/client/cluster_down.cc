@@ -82,7 +82,7 @@ Listing list_stored_runs(const HostDirectory& directory, std::vector<std::string
 
 // The hosts of the file, and those that it has had which may still be running. One that has only moved takes
 // its namesake's position.
-Cluster all_that_may_run(Cluster cluster, const Census& census) {
+Cluster all_that_may_run(Cluster cluster, const HostCensus& census) {
   const std::vector<HostSpec> present = cluster.hosts;
   for (const FormerHost& former : census.former()) {
     const size_t namesake = std::ranges::find(present, former.spec.name, &HostSpec::name) - present.begin();
@@ -219,7 +219,7 @@ std::string end_host(const HostDirectory& directory, size_t position) try {
 
 std::vector<std::string> bring_down(const HostDirectory& present) {
   auto roll = std::async(std::launch::async, [&] { return present.call_roll(); });
-  const Census census(present);
+  const HostCensus census(present);
   roll.wait();
   const HostDirectory directory(all_that_may_run(present.cluster(), census));
   roll = std::async(std::launch::async, [&] { return directory.call_roll(); });

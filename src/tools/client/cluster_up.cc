@@ -41,7 +41,7 @@ std::vector<std::string> step_each_host(size_t hosts, const std::function<void(s
 }
 
 // Before anything is stopped, since the hosts that know of those that are leaving will be restarted.
-void note_hosts(const Cluster& cluster, const Census& census) {
+void note_hosts(const Cluster& cluster, const HostCensus& census) {
   KnownHosts known = census.with_those_met();
   for (const HostSpec& host : cluster.hosts) known.at(host).spec = host;
   for (const FormerHost& host : census.leaving()) known.at(host.spec).state = KnownHost::State::kMet;
@@ -49,7 +49,7 @@ void note_hosts(const Cluster& cluster, const Census& census) {
 }
 
 // A silent host may yet turn up, and must then be stopped.
-void forget_former_hosts(const Cluster& cluster, const Census& census, const Listing& listing) {
+void forget_former_hosts(const Cluster& cluster, const HostCensus& census, const Listing& listing) {
   KnownHosts known{.saved_runs = saved_runs_in(listing)};
   for (const HostSpec& host : cluster.hosts) known.hosts.push_back({host, KnownHost::State::kMet});
   for (const FormerHost& host : census.former()) {
@@ -60,7 +60,7 @@ void forget_former_hosts(const Cluster& cluster, const Census& census, const Lis
 }
 
 // Hosts that have left the file while they were down may have had runs of which the others know nothing.
-std::vector<std::string> runs_left_behind(const Cluster& cluster, const Census& census,
+std::vector<std::string> runs_left_behind(const Cluster& cluster, const HostCensus& census,
                                           const Listing& listing) {
   std::vector<std::string> away, missing(census.known().saved_runs.begin(), census.known().saved_runs.end());
   for (const FormerHost& host : census.former()) {
@@ -83,7 +83,7 @@ std::vector<std::string> runs_left_behind(const Cluster& cluster, const Census& 
 }
 
 // No host is stopped for a restart while one that has left the file still has something to hand over.
-std::vector<std::string> follow_the_file(const HostDirectory& directory, const Census& census,
+std::vector<std::string> follow_the_file(const HostDirectory& directory, const HostCensus& census,
                                          const RemoteShell& shell) {
   std::vector<std::string> trouble = step_each_host(
       directory.size(), [&](size_t host) { start_host_if_off(directory, host, census, shell); });
@@ -128,7 +128,7 @@ HostSpec parse_host(const std::string& text, size_t position) {
 
 UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell) {
   const Cluster& cluster = directory.cluster();
-  const Census census(directory);
+  const HostCensus census(directory);
   for (size_t host = 0; host < directory.size(); ++host) refuse_moved_data(cluster, host, census);
   note_hosts(cluster, census);
   std::vector<std::string> trouble = follow_the_file(directory, census, shell);

@@ -21,7 +21,8 @@ const HostSpec& own_entry(const Setup& setup, const HostSpec& host) {
   return *found;
 }
 
-bool is_outdated(const Setup& theirs, const Cluster& cluster, const HostSpec& host, const Census& census) {
+bool is_outdated(const Setup& theirs, const Cluster& cluster, const HostSpec& host,
+                 const HostCensus& census) {
   const bool listens_so = own_entry(theirs, host).listen == host.listen;
   if (theirs.is_by_cluster_up)
     return !listens_so || !std::ranges::equal(theirs.hosts, cluster.hosts, &HostSpec::is_at);
@@ -58,7 +59,7 @@ void end_for_restart(const HostDirectory& directory, size_t position, const Setu
     throw std::runtime_error(trouble);
 }
 
-bool start_process(const Cluster& cluster, const HostSpec& host, const Census& census,
+bool start_process(const Cluster& cluster, const HostSpec& host, const HostCensus& census,
                    const RemoteShell& shell) {
   if (!host.is_loopback()) return start_host_there(cluster, host, shell, census.accounted());
   refuse_twin(host, noted_whereabouts(cluster, host.name));
@@ -67,7 +68,7 @@ bool start_process(const Cluster& cluster, const HostSpec& host, const Census& c
 
 // One that has just been stopped may keep its data folder for a while. If that is taken, `free_folder` is
 // called once, and says whether it has stopped anything.
-void start_and_wait(const HostDirectory& directory, size_t position, const Census& census,
+void start_and_wait(const HostDirectory& directory, size_t position, const HostCensus& census,
                     const RemoteShell& shell, const std::function<bool()>& free_folder) {
   const HostSpec& host = directory.cluster().hosts[position];
   Reply reply;
@@ -84,7 +85,7 @@ void start_and_wait(const HostDirectory& directory, size_t position, const Censu
 }  // namespace
 
 // On another machine, refuse_twin sees to a host that is down.
-void refuse_moved_data(const Cluster& cluster, size_t position, const Census& census) {
+void refuse_moved_data(const Cluster& cluster, size_t position, const HostCensus& census) {
   const HostSpec& host = cluster.hosts[position];
   const std::optional<Setup>& setup = census.setup(position);
   std::vector<std::string> earlier;
@@ -106,7 +107,7 @@ void refuse_moved_data(const Cluster& cluster, size_t position, const Census& ce
   }
 }
 
-void start_host_if_off(const HostDirectory& directory, size_t position, const Census& census,
+void start_host_if_off(const HostDirectory& directory, size_t position, const HostCensus& census,
                        const RemoteShell& shell) {
   const Cluster& cluster = directory.cluster();
   const Reply reply = directory.ask(position);
@@ -129,7 +130,7 @@ void start_host_if_off(const HostDirectory& directory, size_t position, const Ce
   });
 }
 
-void restart_host_if_outdated(const HostDirectory& directory, size_t position, const Census& census,
+void restart_host_if_outdated(const HostDirectory& directory, size_t position, const HostCensus& census,
                               const RemoteShell& shell) {
   const Cluster& cluster = directory.cluster();
   const HostSpec& host = cluster.hosts[position];

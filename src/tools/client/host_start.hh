@@ -8,14 +8,14 @@
 namespace skein {
 
 // Throws InputError if an edit of `data` would leave the host's runs behind.
-void refuse_moved_data(const Cluster& cluster, size_t position, const Census& census);
+void refuse_moved_data(const Cluster& cluster, size_t position, const HostCensus& census);
 
 // If the host runs at an address or port that the file no longer has, it is stopped there first.
-void start_host_if_off(const HostDirectory& directory, size_t position, const Census& census,
+void start_host_if_off(const HostDirectory& directory, size_t position, const HostCensus& census,
                        const RemoteShell& shell);
 
 // `census` is from before any former host was stopped.
-void restart_host_if_outdated(const HostDirectory& directory, size_t position, const Census& census,
+void restart_host_if_outdated(const HostDirectory& directory, size_t position, const HostCensus& census,
                               const RemoteShell& shell);
 
 }  // namespace skein
