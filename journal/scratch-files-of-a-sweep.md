@@ -19,7 +19,7 @@ The two arms now give 53.9 and 373.9 ms side by side, as they do one at a time.
 So the files that a run leaves in the scenario's folder move to its result, as `apps/scratch@HOST/`.
 Those in the temporary folders were at first discarded. A second check by a model wrote `/tmp/result-$SKEIN_SEED`, as 0.4.0 allowed, and the sweep lost it and said `valid`.
 They now go to `apps/scratch@HOST+tmp/`. We weighed a limit on their size with a list of the rest, but any limit loses somebody's capture. The price is that a download left in `/tmp` is stored with every run.
-A file whose size and time are still its original's is not kept, since opening a database for writing copies it whole.
+A file whose bytes and time are still its original's is not kept, since opening a database for writing copies it whole.
 
 ## What an overlay does not do by itself
 

@@ -1,1 +1,1 @@
-skein_library(sandbox CONTROL skein_base PkgConfig::netlink)
+skein_library(sandbox CONTROL skein_base PkgConfig::netlink PkgConfig::xxhash)

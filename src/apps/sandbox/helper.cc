@@ -46,11 +46,20 @@ void report(Channel& channel, const std::exception& error) {
   channel.send({{"error", fmt::format("cannot set up endpoints: {}{}", error.what(), remedy)}});
 }
 
+// Each station covers /dev/shm with its own, so as a temporary folder it needs more than an overlay.
+FileDescriptor make_layers(const ScratchSpec& spec) {
+  FileDescriptor layers = cover_with_layers(spec);
+  std::error_code absent;
+  const std::string memory = std::filesystem::canonical(kSharedMemory, absent);
+  if (std::ranges::count(spec.temporary(), memory) > 0) put_own_memory_in(add_bare_layer(layers, memory));
+  return layers;
+}
+
 std::vector<Station> set_up(const SandboxSpec& spec, Channel& channel, Channel& to_helper) {
   const auto hand_over = [&](const FileDescriptor& file) { channel.send({}, {file.get()}); };
   name_and_pin_thread("skein-sandbox", spec.cores);
   hand_over(mount_common_files(spec.hosts_file));
-  if (!spec.scratch.folders.empty()) hand_over(cover_with_layers(spec.scratch));
+  if (!spec.scratch.folders.empty()) hand_over(make_layers(spec.scratch));
   if (spec.scratch.is_lent) std::ranges::for_each(lend_layers(spec.scratch), hand_over);
   for (const std::string& folder : spec.needed_folders) keep_in_sight(folder);
   to_helper.send({}, {make_socket_pair().kept.get()});

@@ -27,6 +27,9 @@ fs::path LayerStore::new_folder() {
   return folder;
 }
 
+// Most is left for the runs' own files.
+uintmax_t LayerStore::spare_room() const { return fs::space(path_of_held(folder_)).available / 8; }
+
 // Without `volatile`, the end of every run would wait for all that anyone has written to the layer's disk.
 // Only the machine's root may set trusted attributes, which let a folder that was there be renamed.
 bool LayerStore::mount_overlay(const fs::path& original, const fs::path& lower, const fs::path& place,

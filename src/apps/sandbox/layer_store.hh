@@ -18,6 +18,8 @@ class LayerStore {
   explicit LayerStore(const std::filesystem::path& folder);
 
   std::filesystem::path new_folder();
+  // How many bytes some copies may take that the run might never need.
+  uintmax_t spare_room() const;
   // Shows `lower` at `place`, with the mode and owner of `original`. If false, see refusal().
   bool mount_overlay(const std::filesystem::path& original, const std::filesystem::path& lower,
                      const std::filesystem::path& place, const Fill& fill = {});

@@ -7,6 +7,8 @@
 #include <map>
 #include <set>
 
+#include "apps/sandbox/early_copies.hh"
+#include "apps/sandbox/layer_changes.hh"
 #include "apps/sandbox/layer_store.hh"
 #include "apps/sandbox/mount_calls.hh"
 #include "apps/sandbox/temporary_layers.hh"
@@ -40,7 +42,10 @@ bool is_worth_a_copy(const fs::path& file) {
 class WorkingCover {
  public:
   WorkingCover(const ScratchSpec& spec, const std::vector<fs::path>& mounts, LayerStore& store)
-      : spec_(spec), mounts_(mounts), store_(store) {}
+      : spec_(spec),
+        mounts_(mounts),
+        store_(store),
+        early_(spec, EarlyCopies::Of::kAllFiles, store.spare_room()) {}
 
   void cover(const FileDescriptor& original) {
     if (!add_layer(path_of_held(original), spec_.working())) {
@@ -70,8 +75,10 @@ class WorkingCover {
       has_mounts = true;
       plan_below(held, place, mount.lexically_relative(place));
     }
-    return mount_overlay(held, held, place) ||
-           (has_mounts && mount_overlay(held, copy_top_level(held, place), place));
+    const bool is_covered = mount_overlay(held, held, place) ||
+                            (has_mounts && mount_overlay(held, copy_top_level(held, place), place));
+    if (is_covered) early_.make(hold_place(held), place);
+    return is_covered;
   }
 
   // By now the name may lead into an overlay, so the original is found from its parent's.
@@ -138,11 +145,22 @@ class WorkingCover {
   const ScratchSpec& spec_;
   const std::vector<fs::path>& mounts_;
   LayerStore& store_;
+  EarlyCopies early_;
   std::map<fs::path, FileDescriptor> planned_;  // A folder comes before what is in it.
   std::set<fs::path> copied_;                   // A file is copied again if its first mount is refused.
   uintmax_t copied_bytes_ = 0;
   std::pair<uintmax_t, fs::path> largest_;
 };
+
+// An overlay answers ELOOP for its own layer, and those of other runs are not this one's to see. So a program
+// that walks a folder with the store in it finds only its own output there.
+void hide_layers(const ScratchSpec& spec) {
+  const fs::path runs = folder_of_runs(spec);
+  const auto is_needed = [&](const std::string& folder) { return is_at_or_below(folder, runs); };
+  mount_new("tmpfs", std::ranges::any_of(spec.folders, is_needed) ? fs::path{spec.layers} : runs, 0,
+            "mode=755");
+  fs::create_directories(spec.output());
+}
 
 }  // namespace
 
@@ -172,8 +190,24 @@ FileDescriptor cover_with_layers(const ScratchSpec& spec) {
         show_read_only(path_of_held(original) / socket.lexically_relative(place), socket);
     }
   }
-  if (is_shared_covered) bind_tree(path_of_held(shared), spec.output());
-  return std::move(store).release();
+  if (is_shared_covered) {
+    hide_layers(spec);
+    bind_tree(path_of_held(shared), spec.output());
+  }
+  FileDescriptor layers = std::move(store).release();
+  std::ranges::for_each(layers_in(path_of_held(layers)), note_copies);
+  return layers;
+}
+
+fs::path folder_of_runs(const ScratchSpec& spec) {
+  return fs::path{spec.output()}.parent_path().parent_path();
+}
+
+fs::path add_bare_layer(const FileDescriptor& layers, const fs::path& place) {
+  const fs::path layer = path_of_held(layers) / "bare";
+  fs::create_directories(layer / "written");
+  write_file(layer / "place", place.native());
+  return layer / "written";
 }
 
 std::vector<Layer> layers_in(const fs::path& layers) {

@@ -23,8 +23,7 @@ namespace fs = std::filesystem;
 constexpr const char* kStationsFolder = "/sys";
 constexpr const char* kKeptMounts = "/sys/below";
 constexpr const char* kOwnMemory = "/sys/shm";  // Has each station's /dev/shm.
-constexpr const char* kNeededMemory = "/sys/shm/needed";
-constexpr const char* kSharedMemory = "/dev/shm";
+constexpr const char* kNeededMemory = "/sys/needed";
 constexpr const char* kNameSwitch = "/etc/nsswitch.conf";
 constexpr unsigned long kInert = MS_NOSUID | MS_NODEV | MS_NOEXEC;
 
@@ -160,8 +159,8 @@ void mount_own_identity(const StationSpec& station, uint32_t number) {
 }
 
 // All stations' folders are in one file system, so that together they can fill no more than one /dev/shm.
-FileDescriptor hold_own_memory(uint32_t number) {
-  const fs::path own = fs::path{kOwnMemory} / std::to_string(number);
+FileDescriptor hold_own_memory(const std::string& host_name) {
+  const fs::path own = fs::path{kOwnMemory} / host_name;
   fs::create_directory(own);
   fs::permissions(own, fs::perms::all | fs::perms::sticky_bit);
   return hold_place(own);
@@ -205,6 +204,8 @@ void keep_in_sight(const fs::path& folder) {
   if (fs::create_directory(kNeededMemory / name)) bind_tree(memory / name, kNeededMemory / name);
 }
 
+void put_own_memory_in(const fs::path& folder) { bind_tree(folder, kOwnMemory); }
+
 void mount_station_files(const Station& station, const fs::path& start) {
   const uint32_t number = station.number;
   check_call(unshare(CLONE_NEWNS), "make a mount namespace");
@@ -213,7 +214,8 @@ void mount_station_files(const Station& station, const fs::path& start) {
   cover_with_own("/etc/resolv.conf", fmt::format("resolv.conf-{}", number),
                  [&] { return resolver_file(station.name_servers); });
   mount_own_identity(station, number);
-  const FileDescriptor own_memory = hold_own_memory(number), needed_memory = hold_place(kNeededMemory);
+  const FileDescriptor own_memory = hold_own_memory(station.host_name),
+                       needed_memory = hold_place(kNeededMemory);
   mount_own_sys();
   std::error_code absent;
   fs::current_path(start, absent);  // First, since it may be the machine's /dev/shm.

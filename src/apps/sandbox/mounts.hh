@@ -10,12 +10,17 @@
 
 namespace skein {
 
+inline constexpr const char* kSharedMemory = "/dev/shm";
+
 // In a new mount and PID namespace: mounts its own /proc, and an /etc in which the files that say how names
 // are looked up are its own. Returns the folder where stations keep theirs, which start from `hosts_file`.
 FileDescriptor mount_common_files(std::string_view hosts_file);
 
 // If the folder is in the machine's /dev/shm, every station's /dev/shm gets the entry that holds it.
 void keep_in_sight(const std::filesystem::path& folder);
+
+// Puts each station's /dev/shm in this folder, under its host name.
+void put_own_memory_in(const std::filesystem::path& folder);
 
 // Gives the calling process a mount namespace with its station's own /etc/hosts, /etc/resolv.conf, identity
 // and /dev/shm, which the station's first process makes. /sys and /dev/mqueue show the network and IPC

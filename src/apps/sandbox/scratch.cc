@@ -1,13 +1,10 @@
 #include "apps/sandbox/scratch.hh"
 
-#include <sys/stat.h>
-
 #include "apps/sandbox/capabilities.hh"
-#include "apps/sandbox/layers.hh"
+#include "apps/sandbox/layer_changes.hh"
 #include "apps/sandbox/mount_calls.hh"
 #include "apps/sandbox/scratch_survey.hh"
 #include "base/errors.hh"
-#include "base/long_path.hh"
 
 namespace skein {
 namespace {
@@ -17,31 +14,6 @@ namespace fs = std::filesystem;
 fs::path made_folder(const fs::path& folder) {
   fs::create_directories(folder);
   return fs::canonical(folder);
-}
-
-// A layer also has the files that were copied in case of a change, or were only opened for one.
-bool is_unchanged(const fs::path& file, const fs::path& original) {
-  struct stat now {
-  }, before{};
-  return lstat(file.c_str(), &now) == 0 && lstat(original.c_str(), &before) == 0 &&
-         now.st_size == before.st_size && now.st_mtim.tv_sec == before.st_mtim.tv_sec &&
-         now.st_mtim.tv_nsec == before.st_mtim.tv_nsec;
-}
-
-void move_written(const fs::path& from, const fs::path& original, const fs::path& to,
-                  std::error_code& first_error) {
-  std::error_code error;
-  const fs::file_status kind = fs::symlink_status(from, error);
-  if (fs::is_directory(kind)) {
-    unprotect_folder(from);
-    for (const fs::path& entry : paths_in(from, error))
-      move_written(entry, original / entry.filename(), to / entry.filename(), first_error);
-  } else if ((fs::is_regular_file(kind) || fs::is_symlink(kind)) && !is_unchanged(from, original)) {
-    fs::create_directories(to.parent_path(), error);
-    if (!error) fs::rename(from, to, error);
-    if (error == std::errc::cross_device_link) fs::copy(from, to, fs::copy_options::copy_symlinks, error);
-  }
-  if (!first_error) first_error = error;
 }
 
 }  // namespace
@@ -81,7 +53,8 @@ std::error_code Scratch::keep(const FileDescriptor& layers, HostId host) const t
     const fs::path to = is_at_or_below(layer.place, working_folder_)
                             ? place / layer.place.lexically_relative(working_folder_)
                             : fs::path{place}.concat("+tmp") / layer.place.relative_path();
-    move_written(layer.written, layer.place, to.lexically_normal(), first_error);
+    const std::error_code error = move_changes(layer, to.lexically_normal(), folder_of_runs(spec_));
+    if (!first_error) first_error = error;
   }
   return first_error;
 } catch (const std::system_error& error) {

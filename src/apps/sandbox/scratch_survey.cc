@@ -15,8 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMostLooks = 10'000;
-
 // As fs::canonical, but empty if the way leads through one of `avoided`.
 fs::path real_path_avoiding(const fs::path& path, const std::set<fs::path>& avoided) {
   constexpr int kMostLinks = 40;
@@ -38,12 +36,6 @@ fs::path real_path_avoiding(const fs::path& path, const std::set<fs::path>& avoi
     }
   }
   return real;
-}
-
-// Such as a result or a sweep, which grows with every run.
-bool is_output_of_skein(const std::vector<fs::path>& entries) {
-  return std::ranges::any_of(
-      entries, [](const fs::path& entry) { return entry.filename().native().starts_with(".skein."); });
 }
 
 bool is_foreign(const struct stat& status) {
@@ -69,7 +61,7 @@ void list_foreign_in_working(const fs::path& top, std::set<std::string>& foreign
   }
 }
 
-// Lists only the way to the user's own entries, and to folders that the user may write in.
+// Lists only what the user may write, and the way there.
 void list_foreign_in_temporary(const fs::path& top, std::set<std::string>& foreign) {
   const FileDescriptor folder = hold_place(top);
   std::vector<std::pair<fs::path, bool>> names = {{".", false}};  // With whether its folder is foreign.
@@ -79,8 +71,8 @@ void list_foreign_in_temporary(const fs::path& top, std::set<std::string>& forei
     struct stat status {};
     if (!entry || fstat(entry.get(), &status) < 0) continue;
     const bool is_folder = S_ISDIR(status.st_mode);
-    if ((is_folder || (S_ISREG(status.st_mode) && status.st_uid == geteuid())) &&
-        access(path_of_held(entry).c_str(), W_OK) == 0 && at > 0 && (is_foreign(status) || is_in_foreign))
+    if ((is_folder || S_ISREG(status.st_mode)) && access(path_of_held(entry).c_str(), W_OK) == 0 && at > 0 &&
+        (is_foreign(status) || is_in_foreign))
       foreign.insert((top / (is_foreign(status) ? name : name.parent_path())).lexically_normal());
     if (!is_folder) continue;
     std::error_code hidden;
@@ -91,6 +83,11 @@ void list_foreign_in_temporary(const fs::path& top, std::set<std::string>& forei
 }
 
 }  // namespace
+
+bool is_output_of_skein(const std::vector<fs::path>& entries) {
+  return std::ranges::any_of(
+      entries, [](const fs::path& entry) { return entry.filename().native().starts_with(".skein."); });
+}
 
 std::vector<std::string> sockets_in(const ScratchSpec& spec) {
   const std::vector<fs::path> folders(spec.folders.begin(), spec.folders.end());

@@ -9,6 +9,7 @@
 #include <array>
 #include <tuple>
 
+#include "apps/sandbox/early_copies.hh"
 #include "apps/sandbox/mount_calls.hh"
 #include "base/files.hh"
 #include "base/long_path.hh"
@@ -21,7 +22,11 @@ namespace fs = std::filesystem;
 class TemporaryCover {
  public:
   TemporaryCover(const ScratchSpec& spec, const std::vector<fs::path>& mounts, LayerStore& store)
-      : spec_(spec), mounts_(mounts), store_(store) {}
+      : spec_(spec),
+        mounts_(mounts),
+        store_(store),
+        early_(spec, EarlyCopies::Of::kLinkedFiles, store.spare_room()),
+        room_for_any_(static_cast<off_t>(std::min(kRoomForAny, store.spare_room()))) {}
 
   void cover(const FileDescriptor& original, const fs::path& place) {
     if (!add_layer(original, place) && !cover_each_entry(original, place) &&
@@ -31,13 +36,16 @@ class TemporaryCover {
 
  private:
   static constexpr size_t kMostMounts = 256;
-  static constexpr off_t kLargestCopy = 4 << 20, kAllCopies = 32 << 20;
+  // Small files have room of their own, which somebody's large one cannot take.
+  static constexpr off_t kSmallCopy = 4 << 20, kRoomForSmall = 32 << 20;
+  static constexpr uintmax_t kRoomForAny = 1 << 30;
 
   // An overlay shows no mount below its folder. One that has gone meanwhile is not missed.
   bool add_layer(const FileDescriptor& original, const fs::path& place) {
     const fs::path held = path_of_held(original);
     const auto fill = [&](const fs::path& written) { copy_foreign(original, place, written); };
     if (!store_.mount_overlay(held, held, place, fill)) return false;
+    early_.make(original, place);
     const fs::path* outer = nullptr;
     for (const fs::path& mount : mounts_) {
       if (mount == place || !is_at_or_below(mount, place)) continue;
@@ -56,22 +64,24 @@ class TemporaryCover {
     const fs::path view = ".skein-read-only";
     const std::vector<fs::path> entries = most_wanted_first(original, place);
     std::vector<fs::path> to_mount;
-    for (size_t at = 0; at < entries.size(); ++at) {
-      const fs::path& name = entries[at];
-      if (name == view) continue;
-      if (at >= kMostMounts) {
-        std::error_code full;
-        fs::create_symlink(view / name, names / name, full);
-      } else if (!copy_if_small(hold_on_same_mount(original, name), names / name)) {
-        make_mount_point(held / name, names / name);
-        to_mount.push_back(name);
+    const auto fill = [&](const fs::path& written) {
+      for (size_t at = 0; at < entries.size(); ++at) {
+        const fs::path& name = entries[at];
+        if (name == view) continue;
+        if (at >= kMostMounts) {
+          std::error_code full;
+          fs::create_symlink(view / name, names / name, full);
+        } else if (!copy_if_it_fits(hold_on_same_mount(original, name), written / name)) {
+          make_mount_point(held / name, names / name);
+          to_mount.push_back(name);
+        }
       }
-    }
+    };
     const bool has_links = entries.size() > kMostMounts;
     if (has_links) fs::create_directory(names / view);
     // Taken first, or it would have the overlay on top.
     const FileDescriptor whole = has_links ? read_only_view(held) : FileDescriptor{};
-    if (!store_.mount_overlay(held, names, place)) return false;
+    if (!store_.mount_overlay(held, names, place, fill)) return false;
     if (whole) attach_view(whole, place / view);
     for (const fs::path& name : to_mount) {
       const FileDescriptor entry = hold_on_same_mount(original, name);
@@ -81,6 +91,7 @@ class TemporaryCover {
         continue;
       if (!show_read_only(held / name, place / name)) fs::remove(place / name, gone);
     }
+    early_.make(original, place);
     return true;
   }
 
@@ -127,12 +138,12 @@ class TemporaryCover {
       std::error_code gone;
       const bool is_folder = fs::is_directory(path_of_held(entry), gone);
       copy_folders(path_of_held(original), written, is_folder ? name : name.parent_path());
-      if (!is_folder) copy_if_small(entry, written / name);
+      if (!is_folder) copy_if_it_fits(entry, written / name);
     }
   }
 
   // A link, or a file that the user may write, such as the notes that `skein run` left.
-  bool copy_if_small(const FileDescriptor& entry, const fs::path& copy) {
+  bool copy_if_it_fits(const FileDescriptor& entry, const fs::path& copy) {
     struct stat status {};
     if (!entry || fstat(entry.get(), &status) < 0) return false;
     if (S_ISLNK(status.st_mode)) {
@@ -140,10 +151,11 @@ class TemporaryCover {
       return readlinkat(entry.get(), "", target.data(), PATH_MAX) > 0 &&
              symlink(target.data(), copy.c_str()) == 0;
     }
-    if (!S_ISREG(status.st_mode) || status.st_size > std::min(kLargestCopy, bytes_left_) ||
+    off_t& room = status.st_size <= std::min(kSmallCopy, room_for_small_) ? room_for_small_ : room_for_any_;
+    if (!S_ISREG(status.st_mode) || status.st_size > room ||
         access(path_of_held(entry).c_str(), R_OK | W_OK) < 0)
       return false;
-    bytes_left_ -= status.st_size;
+    room -= status.st_size;
     try {
       // Without O_NONBLOCK, another program's lease would hold this up.
       const FileDescriptor from{open(path_of_held(entry).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC), "open"},
@@ -163,7 +175,8 @@ class TemporaryCover {
   const ScratchSpec& spec_;
   const std::vector<fs::path>& mounts_;
   LayerStore& store_;
-  off_t bytes_left_ = kAllCopies;
+  EarlyCopies early_;
+  off_t room_for_small_ = kRoomForSmall, room_for_any_;
 };
 
 }  // namespace

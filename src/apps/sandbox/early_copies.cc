@@ -1,0 +1,91 @@
+#include "apps/sandbox/early_copies.hh"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "apps/sandbox/layers.hh"
+#include "apps/sandbox/mount_calls.hh"
+#include "apps/sandbox/scratch_survey.hh"
+
+namespace skein {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uintmax_t kMostCopiedEarly = 256 << 20;
+
+// Without O_NONBLOCK, another program's lease would hold this up.
+bool opens_for(int use, const FileDescriptor& folder, const fs::path& name) {
+  const FileDescriptor file = hold_on_same_mount(folder, name);
+  const int opened = file ? open(path_of_held(file).c_str(), use | O_NONBLOCK | O_CLOEXEC) : -1;
+  return opened >= 0 && close(opened) == 0;
+}
+
+// Others may write in the original, so no step follows a symbolic link out of the overlay.
+void link_again(const FileDescriptor& overlay, const fs::path& copied, const fs::path& name) {
+  constexpr const char* kDraft = ".skein-link";
+  const FileDescriptor from = hold_on_same_mount(overlay, copied.parent_path()),
+                       to = hold_on_same_mount(overlay, name.parent_path());
+  struct stat folder {};
+  if (!from || !to || fstat(to.get(), &folder) < 0 ||
+      linkat(from.get(), copied.filename().c_str(), to.get(), kDraft, 0) < 0)
+    return;
+  if (renameat(to.get(), kDraft, to.get(), name.filename().c_str()) < 0) unlinkat(to.get(), kDraft, 0);
+  utimensat(to.get(), ".", std::array{folder.st_atim, folder.st_mtim}.data(), 0);
+}
+
+}  // namespace
+
+EarlyCopies::EarlyCopies(const ScratchSpec& spec, Of which, uintmax_t room)
+    : spec_(spec), which_(which), bytes_left_(std::min(room, kMostCopiedEarly)), looks_left_(kMostLooks) {}
+
+void EarlyCopies::make(const FileDescriptor& original, const fs::path& place) {
+  std::vector<File> files = writable_files(original, place);
+  std::ranges::sort(files, {}, [](const File& file) {
+    return std::pair{file.names.size() == 1, file.bytes};
+  });
+  const FileDescriptor overlay = hold_place(place);
+  for (const auto& [bytes, names] : files) {
+    if (bytes > bytes_left_ || (names.size() == 1 && which_ == Of::kLinkedFiles)) continue;
+    if (!opens_for(O_RDONLY, original, names.front()) || !opens_for(O_WRONLY, overlay, names.front()))
+      continue;
+    bytes_left_ -= bytes;
+    for (const fs::path& name : std::span{names}.subspan(1)) link_again(overlay, names.front(), name);
+  }
+}
+
+// Of the shallowest entries.
+std::vector<EarlyCopies::File> EarlyCopies::writable_files(const FileDescriptor& original,
+                                                           const fs::path& place) {
+  std::vector<File> files;
+  std::map<std::pair<dev_t, ino_t>, size_t> positions;
+  std::vector<fs::path> names = {"."};
+  for (size_t at = 0; at < names.size(); ++at) {
+    const fs::path name = names[at], whole = (place / name).lexically_normal();
+    if (at > 0 && (whole == spec_.working() || whole == folder_of_runs(spec_))) continue;
+    const FileDescriptor entry = hold_on_same_mount(original, name);
+    struct stat status {};
+    if (!entry || fstat(entry.get(), &status) < 0) continue;
+    if (S_ISDIR(status.st_mode)) {
+      std::vector<fs::path> inside;
+      std::error_code hidden;
+      for (fs::directory_iterator next{path_of_held(entry), hidden}, end;
+           !hidden && next != end && inside.size() < looks_left_; next.increment(hidden))
+        inside.push_back(name / next->path().filename());
+      if (at > 0 && is_output_of_skein(inside)) continue;
+      looks_left_ -= inside.size();
+      std::ranges::move(inside, std::back_inserter(names));
+    } else if (S_ISREG(status.st_mode) && (status.st_mode & (S_IWUSR | S_IWGRP | S_IWOTH)) != 0) {
+      const auto [known, is_new] = positions.try_emplace({status.st_dev, status.st_ino}, files.size());
+      if (is_new) files.push_back({.bytes = static_cast<uintmax_t>(status.st_size)});
+      files[known->second].names.push_back(name);
+    }
+  }
+  return files;
+}
+
+}  // namespace skein

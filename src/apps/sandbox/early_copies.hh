@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "apps/sandbox/spec.hh"
+#include "base/file_descriptor.hh"
+
+namespace skein {
+
+// An overlay copies a file when it is first opened for writing. Its other names, and mappings made until
+// then, stay with the original and miss the change. So this has files copied before any program runs.
+class EarlyCopies {
+ public:
+  enum class Of : uint8_t { kAllFiles, kLinkedFiles };
+
+  EarlyCopies(const ScratchSpec& spec, Of which, uintmax_t room);
+
+  // `place` has just had an overlay mounted on it. Each call spends from the same bounds.
+  void make(const FileDescriptor& original, const std::filesystem::path& place);
+
+ private:
+  struct File {
+    uintmax_t bytes = 0;
+    std::vector<std::filesystem::path> names;
+  };
+
+  std::vector<File> writable_files(const FileDescriptor& original, const std::filesystem::path& place);
+
+  const ScratchSpec& spec_;
+  Of which_;
+  uintmax_t bytes_left_;
+  size_t looks_left_;
+};
+
+}  // namespace skein
