@@ -7,6 +7,7 @@
 #include "results/merge/app_files.hh"
 #include "results/merge/change_log.hh"
 #include "results/merge/format_4_mirrors.hh"
+#include "results/merge/handover_totals.hh"
 #include "results/merge/loads_table.hh"
 #include "results/merge/mirrored_files.hh"
 #include "results/merge/output_file.hh"
@@ -63,14 +64,19 @@ Summary summarize(const ResultSources& sources, const RunHeader& header, std::sp
       evidence.last_entry[endpoint] = std::max(evidence.last_entry[endpoint], part.last_entry[endpoint]);
   }
   Summary summary = final_summary(header, hosts, evidence);
-  bool is_parted = false;
+  bool is_recounted = false;
   for (size_t at = 0; at < parts.size(); ++at) {
     if (const SyntheticTotals* const parting = parting_of(parts[at], parts, summary)) {
       count_only_until(*parting, hosts[at]);
-      is_parted = true;
+      is_recounted = true;
+    }
+    // Results of earlier formats keep the totals that they were saved with.
+    if (summary.stop && summary.part_format >= 7) {
+      count_handovers_until(summary.stop->time, parts[at], hosts[at]);
+      is_recounted = true;
     }
   }
-  if (is_parted) summary = final_summary(header, hosts, evidence);
+  if (is_recounted) summary = final_summary(header, hosts, evidence);
   summary.copies = sources.copies;
   std::ranges::move(warn_of_lost_output(sources, header, parts), std::back_inserter(summary.warnings));
   std::ranges::move(warn_of_other_sides(parts, summary), std::back_inserter(summary.warnings));

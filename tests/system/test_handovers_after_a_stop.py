@@ -1,0 +1,16 @@
+"""A run's count of handovers ends where the run does, however long its applications take to exit."""
+
+from support.scenario import scenario
+
+
+def test_handovers_in_the_grace_are_not_counted(skein):
+    apps = [
+        {"on": "london", "name": "call", "command": "until [ -e ready ]; do sleep 0.1; done; sleep 1"},
+        {"on": "new-york", "command": "trap 'sleep 1.5' INT; touch ready; sleep 600"},
+    ]
+    time = {"dilation": 150, "epoch": "100 ms"}
+    settings = scenario(duration="60 s", grace="30 s", time=time, handover={"policy": "spread"})
+    result = skein.run({**settings, "end_with": "call", "apps": apps})
+    times = [row["time_ns"] for row in result.table("handovers") if row["from"] != row["to"]]
+    before = sum(time < result.summary["stopped"]["time_ns"] for time in times)
+    assert 0 < before < len(times) and result.summary["handovers"]["total"] == before
