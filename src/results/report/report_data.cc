@@ -139,15 +139,21 @@ Json backlogs(const fs::path& folder, const std::map<Ends, size_t>& chosen, int6
   return listed;
 }
 
-Json events(const fs::path& folder) {
+// The plots mark all of them, and a table lists the first.
+void add_events(const fs::path& folder, Json& data) {
+  const std::vector<DescribedEvent> events = events_of_result(folder);
   Json listed = Json::array();
-  for (const DescribedEvent& event : events_of_result(folder)) {
-    if (listed.size() == kMaxEvents) break;
+  std::set<int64_t> edges;
+  for (const DescribedEvent& event : events) {
+    edges.insert(to_ns(event.at));
+    if (event.until != kNever) edges.insert(to_ns(event.until));
+    if (listed.size() == kMaxEvents) continue;
     listed.push_back({{"at_ns", to_ns(event.at)},
                       {"until_ns", event.until == kNever ? Json() : Json(to_ns(event.until))},
                       {"text", event.text}});
   }
-  return listed;
+  data.update(
+      {{"events", listed}, {"events_left_out", events.size() - listed.size()}, {"event_edges", edges}});
 }
 
 void add_paths(const fs::path& folder, const std::map<Ends, size_t>& chosen, int64_t run_ns, Json& pairs) {
@@ -252,21 +258,24 @@ Json report_data(const fs::path& folder) {
                {"pairs", Json::array()},
                {"handovers", handovers(folder, false)},
                {"outages", handovers(folder, true)},
-               {"events", events(folder)},
                {"expired_left_out", expired_left_out(summary)},
                {"step_s", step_s},
                {"seconds", host_seconds(folder, summary.at("hosts"), step_s)},
                {"busiest", busiest_nodes(folder, summary.at("nodes").at("satellites"))},
                {"places", places(folder)}};
+  add_events(folder, data);
   const std::map<Ends, size_t> chosen = choose_pairs(folder, data);
   if (!chosen.empty()) {
     const int64_t interval_ns = std::max<int64_t>(1, data["interval_ns"]);
+    const int64_t epoch_ns = epoch_of_result(folder).count();
+    const int64_t queue_interval_ns = (1 + (interval_ns - 1) / epoch_ns) * epoch_ns;
+    data["queue_interval_ns"] = queue_interval_ns;
     std::array<Json, 3> more_of_pairs;
     const auto aside = [](auto read) { return std::async(std::launch::async, read); };
     std::array readers{aside([&] { add_flows(folder, chosen, more_of_pairs[0]); }),
                        aside([&] { add_delays(folder, chosen, more_of_pairs[1]); }),
                        aside([&] { add_paths(folder, chosen, run_ns, more_of_pairs[2]); })};
-    std::future<Json> queues = aside([&] { return backlogs(folder, chosen, interval_ns); });
+    std::future<Json> queues = aside([&] { return backlogs(folder, chosen, queue_interval_ns); });
     add_bursts(folder, summary.at("real"), chosen, data["pairs"]);
     for (size_t reader = 0; reader < readers.size(); ++reader) {
       readers[reader].get();
@@ -275,7 +284,7 @@ Json report_data(const fs::path& folder) {
           data["pairs"][pair][item.key()] = std::move(item.value());
       }
     }
-    add_path_buckets(folder, chosen, interval_ns, data["pairs"]);
+    add_path_buckets(folder, chosen, queue_interval_ns, data["pairs"]);
     data["backlogs"] = queues.get();
   }
   data["busiest_links"] = links.get();

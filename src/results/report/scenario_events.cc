@@ -62,35 +62,43 @@ DescribedEvent describe(const toml::table& event, Nanos epoch) {
           fmt::to_string(fmt::join(settings, ", "))};
 }
 
-}  // namespace
-
 // Loading the scenario would read its files and place a million terminals.
-std::vector<DescribedEvent> events_of_result(const std::filesystem::path& folder) {
+toml::table settings_of_result(const std::filesystem::path& folder) {
   const std::filesystem::path path = folder / "scenario.toml";
   if (!std::filesystem::exists(path)) return {};
   const std::string text = scenario_text_of_result(folder);
   refuse_overlong_keys(text, path.string());
-  std::vector<DescribedEvent> events;
-  std::map<std::string, std::multimap<RunTime, size_t>> steered;  // Each endpoint's requests with no end.
   try {
-    const toml::table scenario = toml::parse(text);
-    const toml::table* const time = scenario["time"].as_table();
-    // From format 6 a result has the times that held.
-    const bool is_rounded = time != nullptr && scenario["format"].value_or(1) < 6;
-    const Nanos epoch =
-        std::max(Nanos{1}, is_rounded ? time_in(*time, "epoch", {}).time_since_epoch() : Nanos{0});
-    for (const toml::array* list : {scenario["events"].as_array(), scenario["changes"].as_array()}) {
-      if (list == nullptr) continue;
-      for (const toml::node& entry : *list) {
-        const toml::table* const event = entry.as_table();
-        if (event == nullptr) continue;
-        events.push_back(describe(*event, epoch));
-        if (event->contains("handover_to") && events.back().until == kNever)
-          steered[(*event)["node"].value_or(std::string{})].emplace(events.back().at, events.size() - 1);
-      }
-    }
+    return toml::parse(text);
   } catch (const toml::parse_error& error) {
     throw InputError(fmt::format("{} is damaged ({}); fetch the result again", path.string(), error.what()));
+  }
+}
+
+Nanos epoch_in(const toml::table& scenario) {
+  const toml::table* const time = scenario["time"].as_table();
+  return std::max(Nanos{1}, time == nullptr ? Nanos{0} : time_in(*time, "epoch", {}).time_since_epoch());
+}
+
+}  // namespace
+
+Nanos epoch_of_result(const std::filesystem::path& folder) { return epoch_in(settings_of_result(folder)); }
+
+std::vector<DescribedEvent> events_of_result(const std::filesystem::path& folder) {
+  std::vector<DescribedEvent> events;
+  std::map<std::string, std::multimap<RunTime, size_t>> steered;  // Each endpoint's requests with no end.
+  const toml::table scenario = settings_of_result(folder);
+  // From format 6 a result has the times that held.
+  const Nanos epoch = scenario["format"].value_or(1) < 6 ? epoch_in(scenario) : Nanos{1};
+  for (const toml::array* list : {scenario["events"].as_array(), scenario["changes"].as_array()}) {
+    if (list == nullptr) continue;
+    for (const toml::node& entry : *list) {
+      const toml::table* const event = entry.as_table();
+      if (event == nullptr) continue;
+      events.push_back(describe(*event, epoch));
+      if (event->contains("handover_to") && events.back().until == kNever)
+        steered[(*event)["node"].value_or(std::string{})].emplace(events.back().at, events.size() - 1);
+    }
   }
   for (const auto& [endpoint, requests] : steered) {
     for (auto request = requests.begin(); std::next(request) != requests.end(); ++request)

@@ -17,4 +17,7 @@ struct DescribedEvent {
 // scenario.
 std::vector<DescribedEvent> events_of_result(const std::filesystem::path& folder);
 
+// Its scenario's time.epoch, or 1 ns if it has none.
+Nanos epoch_of_result(const std::filesystem::path& folder);
+
 }  // namespace skein

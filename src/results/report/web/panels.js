@@ -107,7 +107,9 @@ export function userTable(entries) {
   const rows = entries.map((entry) => {
     const cells =
         columns.map(([, key, show]) => typeof entry[key] === 'number' ? show(entry[key], entry) : '–');
-    return [`${entry.from} → ${entry.to}`, entry.model, scaled(entry.flows), ...cells];
+    return [
+      `traffic.${entry.entry}: ${entry.from} → ${entry.to}`, entry.model, scaled(entry.flows), ...cells
+    ];
   });
   return table(['traffic', 'model', 'flows', ...columns.map(([heading]) => heading)], rows);
 }

@@ -4,7 +4,8 @@ import {span, sum} from 'format';
 // From Okabe and Ito's palette, which colour-blind readers can tell apart.
 const BLUE = '#0072b2', ORANGE = '#e69f00', GREEN = '#009e73', PURPLE = '#cc79a7', RED = '#d55e00';
 const PALE_BLUE = '#bfe0f5', GREY = '#8c959f', DARK = '#333333', BROWN = '#8a5a00', PALE_GREEN = '#a6dfcd';
-const HOST_COLOURS = [BLUE, ORANGE, GREEN, PURPLE, '#56b4e9', RED, GREY, '#333333'];
+const SKY_BLUE = '#56b4e9';
+const HOST_COLOURS = [BLUE, ORANGE, GREEN, PURPLE, SKY_BLUE, RED, GREY, '#333333'];
 
 // A delay is held this long for the next packet, so that a flow as sparse as ping's reads as one curve.
 const DELAY_HOLD_S = 2;
@@ -62,6 +63,18 @@ function busyIntervals({summary, since_ns = 0}, width) {
   return intervals(since_ns, width, Math.max(1, Math.floor((end - since_ns / 1e9) / width + 1e-9)));
 }
 
+/**
+ * Queues are measured once an epoch, so their intervals may be longer than a pair's. The last may be cut
+ * short.
+ * @param {ReportData} data
+ */
+function queueIntervals(data) {
+  const busy_ns = busyIntervals(data, data.interval_ns / 1e9).length * data.interval_ns;
+  const width = data.queue_interval_ns / 1e9;
+  const times = intervals(0, width, Math.ceil(busy_ns / data.queue_interval_ns));
+  return {width, times, lengths: times.map((start) => Math.min(width, busy_ns / 1e9 - start))};
+}
+
 /** @type {(label: string, colour: string, values: Values) => Series} */
 const area = (label, colour, values) => ({label, colour, values, stacked: true});
 
@@ -77,7 +90,7 @@ const nameOf = (/** @type {Flow} */ pair) => `${pair.from} → ${pair.to}`;
  * @param {Flow} pair
  * @returns {Marks[]}
  */
-function pairMarks({handovers, outages, events = []}, pair) {
+function pairMarks({handovers, outages, event_edges = []}, pair) {
   const atEnds = [pair.from, pair.to].flatMap((name, end) => {
     const of = (/** @type {[string, number[]][]} */ lists) => inSeconds(new Map(lists).get(name) ?? []);
     /** @type {Pick<Marks, 'colour'|'half'>} */
@@ -87,8 +100,7 @@ function pairMarks({handovers, outages, events = []}, pair) {
       {...look, label: `${name} outage`, times: of(outages), style: 'dotted'},
     ]);
   });
-  const edges = events.flatMap(({at_ns, until_ns}) => until_ns === null ? [at_ns] : [at_ns, until_ns]);
-  return [...atEnds, {label: 'event', colour: BROWN, times: inSeconds(edges), style: 'solid'}];
+  return [...atEnds, {label: 'event', colour: BROWN, times: inSeconds(event_edges), style: 'solid'}];
 }
 
 /**
@@ -170,7 +182,7 @@ export function pairSpecs(data, pair) {
  * @param {Flow} pair
  */
 export function backlogSpec(data, pair) {
-  const width = data.interval_ns / 1e9, times = busyIntervals(data, width);
+  const {width, times} = queueIntervals(data);
   /** @type {(name: string, column: number) => Values} */
   const backlog = (name, column) => {
     const byInterval = new Map(new Map(data.backlogs).get(name)?.map((row) => [row[0], row[column] / 1e6]));
@@ -199,18 +211,18 @@ export function backlogSpec(data, pair) {
  */
 export function skySpecs(data, pair) {
   if (!data.pairs.some((each) => each.buckets)) return [];
-  const width = data.interval_ns / 1e9, times = busyIntervals(data, width);
+  const {width, times, lengths} = queueIntervals(data);
   const kinds = [
     ['gateway_uplink', 'gateway uplink', BLUE], ['satellite', 'satellite', GREEN],
     ['isl', 'between satellites', PURPLE], ['gateway_downlink', 'gateway downlink', ORANGE],
     ...[['cell_uplink', 'cell uplink', RED], ['cell_downlink', 'cell downlink', GREY],
-        ['uplink', 'own uplink', DARK], ['downlink', 'own downlink', BROWN]]
+        ['uplink', 'own uplink', DARK], ['downlink', 'own downlink', SKY_BLUE]]
         .filter(([kind]) => data.pairs.some((each) => each.buckets?.[kind]))
   ];
-  /** @type {(quantity: string, unit: string, column: number, scale: number) => PlotSpec} */
-  const plot = (quantity, unit, column, scale) => {
+  /** @type {(quantity: string, unit: string, value: (row: number[]) => number) => PlotSpec} */
+  const plot = (quantity, unit, value) => {
     const series = kinds.map(([kind, label, colour]) => {
-      const byInterval = new Map(pair.buckets?.[kind]?.map((row) => [row[0], row[column] * scale]));
+      const byInterval = new Map(pair.buckets?.[kind]?.map((row) => [row[0], value(row)]));
       return {label, colour, values: times.map((_time, index) => byInterval.get(index) ?? null)};
     });
     const title = `${quantity} in the sky`, marks = pairMarks(data, pair);
@@ -218,7 +230,8 @@ export function skySpecs(data, pair) {
         data, width, {title, subject: nameOf(pair), quantity, unit, times, series, marks, least: 1});
   };
   return [
-    plot('Load', '%', 1, 100), plot('Backlog', 'ms', 2, 1e-6), plot('Drops', 'packets/s', 3, 1 / width)
+    plot('Load', '%', (row) => 100 * row[1]), plot('Backlog', 'ms', (row) => row[2] / 1e6),
+    plot('Drops', 'packets/s', (row) => row[3] / lengths[row[0]])
   ];
 }
 
@@ -252,6 +265,7 @@ export function distributionSpec(pairs, pair) {
     times: steps.flatMap((delay) => [delay / 1e6, delay / 1e6]),
     series: [curve(pair, BLUE), curve(back, ORANGE)],
     marks: [],
+    least: 108,
   };
 }
 

@@ -1,5 +1,5 @@
 // Draws a plot again as vectors, for papers.
-import {svg} from 'dom';
+import {html, svg} from 'dom';
 
 /**
  * @param {Layout} layout
@@ -82,16 +82,35 @@ function axes(layout, [across, up]) {
   ];
 }
 
+const LINE_HEIGHT = 15;
+
+/**
+ * Cuts a text into lines that fit even in bold. SVG does not wrap text.
+ * @type {(text: string, width: number) => string[]}
+ */
+function wrapped(text, width) {
+  const ruler = /** @type {CanvasRenderingContext2D} */ (html('canvas').getContext('2d'));
+  ruler.font = 'bold 12px sans-serif';
+  const lines = [''];
+  for (const letter of text) {
+    if (ruler.measureText(lines[lines.length - 1] + letter).width > width) lines.push('');
+    lines[lines.length - 1] += letter;
+  }
+  return lines;
+}
+
 /**
  * @param {(Series|Marks)[]} entries
  * @param {Layout} layout
  */
 function legend(entries, {left, top, width, height}) {
-  let x = left, y = top + height + 56;
+  let x = left, y = top + height + 56, lowest = y;
   const items = entries.flatMap((entry) => {
     const {label, colour} = entry;
     const needed = 30 + 7 * label.length;
-    if (x > left && x + needed > left + width) [x, y] = [left, y + 18];
+    if (x > left && x + needed > left + width) [x, y] = [left, lowest + 18];
+    const lines = wrapped(label, width);
+    lowest = Math.max(lowest, y + (lines.length - 1) * LINE_HEIGHT);
     x += needed;
     return [
       'times' in entry ? svg('path', {
@@ -100,7 +119,7 @@ function legend(entries, {left, top, width, height}) {
         'stroke-dasharray': DASHES[entry.style ?? 'dashed'].join(' ')
       }) :
                          svg('rect', {x: x - needed, y: y - 9, width: 10, height: 10, fill: colour}),
-      svg('text', {x: x - needed + 14, y}, label),
+      ...lines.map((line, number) => svg('text', {x: x - needed + 14, y: y + number * LINE_HEIGHT}, line)),
     ];
   });
   return {items, bottom: y + 10};
@@ -125,17 +144,23 @@ export function plotSvg(spec, drawn, layout, ticks) {
   const {series, marks} = keyOf(spec);
   const {items, bottom} = legend([...series, ...marks], layout);
   const across = spec.across ?? {title: 'Run time', unit: 's'};
+  const heading = wrapped([spec.title, spec.subject].filter(Boolean).join(', '), width);
+  const above = 5 + heading.length * LINE_HEIGHT;
   const titles = [
-    svg('text', {x: left, y: -4, 'font-weight': 'bold'},
-        [spec.title, spec.subject].filter(Boolean).join(', ')),
+    ...heading.map(
+        (line, number) =>
+            svg('text', {x: left, y: 16 - above + number * LINE_HEIGHT, 'font-weight': 'bold'}, line)),
     svg('text', {x: left + width / 2, y: top + height + 34, 'text-anchor': 'middle'},
         `${across.title} (${across.unit})`),
     svg('text', {transform: `translate(14,${top + height / 2}) rotate(-90)`, 'text-anchor': 'middle'},
         `${spec.quantity ?? spec.title} (${spec.unit})`),
   ];
   return svg(
-      'svg',
-      {viewBox: `0 -20 ${left + width + 28} ${bottom + 20}`, 'font-family': 'sans-serif', 'font-size': 12},
+      'svg', {
+        viewBox: `0 ${- above} ${left + width + 28} ${bottom + above}`,
+        'font-family': 'sans-serif',
+        'font-size': 12
+      },
       ...titles, ...axes(layout, ticks),
       svg('clipPath', {id: 'area'}, svg('rect', {x: left, y: top, width, height})),
       svg('g', {'clip-path': 'url(#area)'}, ...curves, ...lines), ...items);

@@ -1,5 +1,5 @@
 import {choice, choose, chosenPair, filtered, followFilter} from 'choices';
-import {byId, embedded, refresh} from 'dom';
+import {byId, embedded, html, refresh} from 'dom';
 import {span} from 'format';
 import {PathMap} from 'map';
 import {about, burstTable, busiestTables, eventTable, flowColumns, headline, hostTable, pairTable, reasons, userTable} from 'panels';
@@ -71,6 +71,10 @@ if (data.expired_left_out > 0) {
 byId('host-plots').append(...hostSpecs(data).map((spec) => new Plot(spec).element));
 addEventListener('hashchange', () => zoomAll(choice('zoom')));
 if (data.events.length > 0) byId('events').append(eventTable(data.events));
+if (data.events_left_out > 0) {
+  byId('events').after(
+      html('p', {class: 'note'}, `and ${data.events_left_out} later events, in scenario.toml`));
+}
 if (data.summary.users) {
   byId('users').hidden = false;
   byId('user-table').append(userTable(data.summary.users));

@@ -111,7 +111,8 @@ interface PairContext extends Extent {
   handovers: [string, number[]][];
   /** The same for outages on a satellite that it kept. */
   outages: [string, number[]][];
-  events?: ScenarioEvent[];
+  /** When events start and end, in ns. */
+  event_edges?: number[];
 }
 
 interface ScenarioEvent {
@@ -164,6 +165,9 @@ interface ReportData extends PairContext {
   /** Packets whose TTL ran out, if the result's flows.csv lacks them. */
   expired_left_out: number;
   events: ScenarioEvent[];
+  events_left_out: number;
+  /** The length of the intervals of `backlogs` and `buckets`: a whole number of epochs. */
+  queue_interval_ns: number;
   /** Each endpoint's name, and rows of an interval's number and the greatest backlogs up and down, in ns. */
   backlogs?: [string, number[][]][];
   step_s: number;

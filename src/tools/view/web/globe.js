@@ -18,6 +18,9 @@ const LOADS = [
 ];
 // How near to an endpoint a click must be.
 const REACH_PIXELS = 12;
+const LABEL_HEIGHT = 13, MOST_LABELS_OF_A_DOT = 4;
+// More endpoints on satellites than this, as in a fleet, get small dots and no names.
+const FEW_CARRIED = 20;
 
 /** @type {(colour: string, text: string) => HTMLElement} */
 const sign = (colour, text) => html('div', {}, html('i', {style: `color:${colour}`}), text);
@@ -27,7 +30,7 @@ export class Globe {
    * @param {HTMLCanvasElement} canvas
    * @param {object} land GeoJSON.
    * @param {Scene} scene
-   * @param {(endpoint: number) => void} clicked
+   * @param {(endpoints: number[]) => void} clicked
    */
   constructor(canvas, land, scene, clicked) {
     this.canvas = canvas;
@@ -35,15 +38,19 @@ export class Globe {
     this.backdrop = new Backdrop(land);
     canvas.before(this.backdrop.canvas);
     this.camera = new Camera(canvas, (event) => {
-      const node = this.endpointAt(event);
-      if (node !== undefined) clicked(node);
+      const nodes = this.endpointsAt(event);
+      if (nodes) clicked(nodes);
     });
-    canvas.onmousemove = (event) => canvas.style.cursor =
-        this.endpointAt(event) === undefined ? '' : 'pointer';
+    canvas.onmousemove = (event) => canvas.style.cursor = this.endpointsAt(event) ? 'pointer' : '';
     const first = scene.satellites + scene.gateways;
     const carriers = new Map(scene.carried);
-    /** Those on the ground. The others are drawn as their satellites. */
-    this.endpoints = [...scene.names.keys()].filter((node) => node >= first && !carriers.has(node));
+    const endpoints = [...scene.names.keys()].slice(first);
+    const placeOf = (/** @type {number} */ node) =>
+        carriers.get(node) ?? scene.places[node - scene.satellites].join();
+    /** @type {number[][]} The endpoints at one place share a dot, as do an endpoint's links. */
+    const dots = [...d3.group(endpoints, placeOf).values()];
+    this.groundDots = dots.filter(([node]) => !carriers.has(node));
+    this.carriedDots = dots.filter(([node]) => carriers.has(node));
     /** @type {number[][]} Each one's left, right, baseline and node. */
     this.labels = [];
     this.positions = new Positions(scene);
@@ -77,19 +84,21 @@ export class Globe {
   }
 
   /**
-   * The one whose dot is nearest, or failing that whose name is under the pointer.
+   * Those of the nearest dot on the ground, or the one whose name is under the pointer, or those on the
+   * nearest satellite.
    * @param {MouseEvent} event
-   * @returns {number|undefined}
+   * @returns {number[]|undefined}
    */
-  endpointAt({offsetX, offsetY}) {
+  endpointsAt({offsetX, offsetY}) {
     const {screen, canvas} = this;
     const x = offsetX - canvas.clientWidth / 2, y = offsetY - canvas.clientHeight / 2;
-    const distance = (/** @type {number} */ node) =>
+    const distance = (/** @type {number[]} */[node]) =>
         Math.hypot(screen[3 * node] - x, screen[3 * node + 1] - y);
-    const near = this.endpoints.filter((node) => screen[3 * node + 2] && distance(node) <= REACH_PIXELS);
+    const nearest = (/** @type {number[][]} */ dots) =>
+        d3.least(dots.filter((dot) => screen[3 * dot[0] + 2] && distance(dot) <= REACH_PIXELS), distance);
     const label =
         this.labels.find(([left, right, base]) => x >= left && x <= right && y >= base - 12 && y <= base + 3);
-    return d3.least(near, distance) ?? label?.[3];
+    return nearest(this.groundDots) ?? (label ? [label[3]] : nearest(this.carriedDots));
   }
 
   /** @param {ListedPair} pair */
@@ -131,12 +140,13 @@ export class Globe {
     draw(0, scene.satellites, true);
   }
 
-  /** @type {(node: number, radius: number, colour: string) => void} */
-  dot(node, radius, colour) {
+  /** @type {(node: number, radius: number, colour: string, share?: number) => void} */
+  dot(node, radius, colour, share = 1) {
     if (!this.screen[3 * node + 2]) return;
     this.context.fillStyle = colour;
     this.context.beginPath();
-    this.context.arc(this.screen[3 * node], this.screen[3 * node + 1], radius, 0, 2 * Math.PI);
+    this.context.moveTo(this.screen[3 * node], this.screen[3 * node + 1]);
+    this.context.arc(this.screen[3 * node], this.screen[3 * node + 1], radius, 0, 2 * Math.PI * share);
     this.context.fill();
   }
 
@@ -182,28 +192,52 @@ export class Globe {
   }
 
   drawGround() {
-    const {satellites, gateways, names} = this.scene, {endpoints} = this;
+    const {satellites, gateways} = this.scene, {groundDots, carriedDots} = this;
     for (let node = satellites; node < satellites + gateways; ++node) this.dot(node, 1.7, GATEWAY);
-    for (const node of endpoints)
-      this.dot(node, 2.8, this.lost.has(names[node]) || this.down.has(names[node]) ? LOST : ENDPOINT);
-    this.drawLabels([...new Set([...this.chosen?.ends ?? [], ...endpoints])]);
+    const areFew = carriedDots.length <= FEW_CARRIED;
+    for (const nodes of carriedDots) this.drawEndpoints(nodes, areFew ? 2.8 : 1.5);
+    for (const nodes of groundDots) this.drawEndpoints(nodes, nodes.length > 1 ? 4 : 2.8);
+    const chosen =
+        [...groundDots, ...carriedDots].filter((nodes) => nodes.some((node) => this.isChosen(node)));
+    this.labels = [];
+    for (const nodes of new Set([...chosen, ...groundDots, ...areFew ? carriedDots : []]))
+      this.drawLabels(nodes);
   }
 
-  /** @param {number[]} nodes A label is left out if an earlier one is in its way. */
+  /** @param {number} node */
+  isChosen(node) { return this.chosen?.ends.includes(node) ?? false; }
+
+  /** @param {number} node */
+  isOut(node) { return this.lost.has(this.scene.names[node]) || this.down.has(this.scene.names[node]); }
+
+  /**
+   * One dot, with a red slice for those that are lost or down.
+   * @type {(nodes: number[], radius: number) => void}
+   */
+  drawEndpoints(nodes, radius) {
+    const out = nodes.filter((node) => this.isOut(node)).length / nodes.length;
+    if (out < 1) this.dot(nodes[0], radius, ENDPOINT);
+    if (out > 0) this.dot(nodes[0], radius, LOST, Math.max(out, 0.25));
+  }
+
+  /** @param {number[]} nodes Of one dot. A label is left out if an earlier one is in its way. */
   drawLabels(nodes) {
-    const {context, screen} = this;
+    const {context} = this, edge = this.canvas.clientWidth / 2;
+    const [dotX, dotY, isInSight] = this.screen.subarray(3 * nodes[0], 3 * nodes[0] + 3);
+    if (!isInSight || dotX >= edge) return;
     Object.assign(context, {font: '600 12px system-ui, sans-serif', lineWidth: 3, strokeStyle: SPACE});
-    this.labels = [];
-    const edge = this.canvas.clientWidth / 2;
-    for (const node of nodes.filter((each) => screen[3 * each + 2] && screen[3 * each] < edge)) {
-      const name = this.scene.names[node], width = context.measureText(name).width;
-      const x = Math.min(screen[3 * node] + 6, edge - width - 4), y = screen[3 * node + 1] + 12;
+    const weight = (/** @type {number} */ node) => 2 * Number(this.isChosen(node)) + Number(this.isOut(node));
+    const named = [...nodes].sort((a, b) => weight(b) - weight(a)).slice(0, MOST_LABELS_OF_A_DOT);
+    named.sort((a, b) => a - b).forEach((node, line) => {
+      const name = this.scene.names[node], width = Math.min(context.measureText(name).width, 2 * edge - 8);
+      const x = Math.min(dotX + 6, edge - width - 4), y = Math.round(dotY) + 12 + line * LABEL_HEIGHT;
       const right = x + width;
-      if (this.labels.some((box) => x < box[1] && box[0] < right && Math.abs(y - box[2]) < 13)) continue;
+      if (this.labels.some((box) => x < box[1] && box[0] < right && Math.abs(y - box[2]) < LABEL_HEIGHT))
+        return;
       this.labels.push([x, right, y, node]);
-      context.fillStyle = this.chosen?.ends.includes(node) ? CHOSEN : ENDPOINT;
-      context.strokeText(name, x, y);
-      context.fillText(name, x, y);
-    }
+      context.fillStyle = this.isOut(node) ? LOST : this.isChosen(node) ? CHOSEN : ENDPOINT;
+      context.strokeText(name, x, y, width);
+      context.fillText(name, x, y, width);
+    });
   }
 }

@@ -23,8 +23,8 @@ let globe;
 let list;
 /** @type {number|null} */
 let loadedReel = null;
-/** @type {number|undefined} The endpoint last clicked on the globe, unless the table was used since. */
-let clicked;
+/** @type {number[]} The endpoints last clicked on the globe, unless the table was used since. */
+let clicked = [];
 /** @type {PairDetail[]|undefined} Fetched at the end, after which the server may be gone. */
 let lastDetails;
 /** @type {Record<string, Plot[]>} */
@@ -128,10 +128,10 @@ function pick(shown, {from, to}) {
   showPairs(shown);
 }
 
-/** @type {(shown: Globe, node: number) => void} */
-function pickEndpoint(shown, node) {
-  const pair = list.next(node, clicked, shown.chosen);
-  clicked = node;
+/** @type {(shown: Globe, nodes: number[]) => void} */
+function pickEndpoints(shown, nodes) {
+  const pair = list.next(nodes, clicked, shown.chosen);
+  clicked = nodes;
   pair ? pick(shown, pair) : showPairs(shown);
 }
 
@@ -140,8 +140,10 @@ function pairNote({traffic, scene}) {
   const {all} = list;
   if (traffic.pairs_left_out)
     return `Only ${traffic.pairs.length} pairs are shown here. The result will have all.`;
-  if (clicked !== undefined && !all.some(({ends}) => ends.includes(Number(clicked))))
-    return `${scene.names[clicked]} has no real packets to show.`;
+  if (clicked.length > 0 && !all.some(({ends}) => ends.some((node) => clicked.includes(node)))) {
+    const others = clicked.length > 1 ? `and ${clicked.length - 1} more there have` : 'has';
+    return `${scene.names[clicked[0]]} ${others} no real packets to show.`;
+  }
   return all.length === 0 ? 'No real packet has gone from one endpoint to another in the last minute.' : '';
 }
 
@@ -152,7 +154,7 @@ async function showPairs(shown) {
       (before && list.named(before.from, before.to)) ?? list.all[0];
   if (pair && !before && !shown.camera.wasKept) shown.face(pair);
   const pickRow = (/** @type {ListedPair} */ row) => {
-    clicked = undefined;
+    clicked = [];
     shown.face(row);
     pick(shown, row);
   };
@@ -182,7 +184,7 @@ async function followTraffic() {
   if (!globe) {
     const scene = await get('scene.json'), canvas = /** @type {HTMLCanvasElement} */ (byId('globe'));
     list = new PairList(scene);
-    globe = new Globe(canvas, embedded('land'), scene, (node) => globe && pickEndpoint(globe, node));
+    globe = new Globe(canvas, embedded('land'), scene, (nodes) => globe && pickEndpoints(globe, nodes));
     byId('shells').append(...globe.shellSigns());
     animate(globe);
   }

@@ -37,12 +37,13 @@ export class PairList {
   }
 
   /**
-   * What a click on an endpoint chooses: its pair with the one clicked before, or each of its pairs in turn.
-   * @type {(node: number, before: number|undefined, shown: ListedPair|undefined) => ListedPair|undefined}
+   * What a click on some endpoints chooses: their pair with those clicked before, or each of their pairs in
+   * turn.
+   * @type {(nodes: number[], before: number[], shown: ListedPair|undefined) => ListedPair|undefined}
    */
-  next(node, before, shown) {
-    const own = [0, 1].flatMap((end) => this.all.filter(({ends}) => ends[end] === node));
-    if (before !== node) return own.find(({ends}) => ends[0] === before) ?? own[0];
+  next(nodes, before, shown) {
+    const own = [...new Set([0, 1].flatMap((end) => this.all.filter(({ends}) => nodes.includes(ends[end]))))];
+    if (before.join() !== nodes.join()) return own.find(({ends}) => before.includes(ends[0])) ?? own[0];
     return own[(own.findIndex((pair) => shown && keyOf(pair) === keyOf(shown)) + 1) % own.length];
   }
 }

@@ -1,0 +1,74 @@
+"""Figures and keys stay in sight, with the longest names and on a phone."""
+
+import pytest
+from support.offline import MS, send, stream, world
+from support.scenario import endpoint
+from support.waiting import wait_until
+from test_live_page import listed, watch
+from test_report import open_report
+
+LONG = "a" * 63, "b" * 63
+ENDS = [{**endpoint(place), "name": name} for place, name in zip(("london", "rome"), LONG)]
+PHONE = 360
+
+# The texts of those that pass their own box, the screen, or a box that they are in.
+CUT_OFF = """
+const all = [...document.querySelectorAll(arguments[0])];
+const isCut = (each) => {
+  const {right} = each.getBoundingClientRect();
+  for (let box = each; box; box = box.parentElement)
+    if (right > box.getBoundingClientRect().right + 1) return true;
+  return each instanceof HTMLElement && each.scrollWidth > each.clientWidth + 1;
+};
+return all.length > 0 ? all.filter(isCut).map((each) => each.textContent) : null;
+"""
+
+
+def set_width(browser, width):
+    """A window cannot be as narrow as a phone."""
+    metrics = {"width": width, "height": 1800, "deviceScaleFactor": 1, "mobile": width == PHONE}
+    browser.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+
+
+def cut_off(browser, selector):
+    return browser.driver.execute_script(CUT_OFF, selector)
+
+
+@pytest.mark.parametrize("width", [1400, PHONE])
+def test_a_report_and_its_figures(skein, browser, width):
+    result = send(skein, world(endpoints=ENDS), stream(*LONG, 100 * MS, 1000 * MS))
+    set_width(browser, width)
+    open_report(browser, result)
+    assert cut_off(browser, "#pairs td, h2, .key > span") == []
+    figure = browser.export("Distribution of delay")
+    browser.driver.execute_script("document.body.innerHTML = arguments[0]", figure)
+    assert cut_off(browser, "text") == []
+
+
+def test_the_live_view_on_a_phone(skein, browser):
+    apps = [{"on": LONG[0], "name": "ping", "command": f"ping -q -i 0.2 {LONG[1]}"}]
+    watch(skein, browser, name=LONG[0], endpoints=ENDS, apps=apps)
+    set_width(browser, PHONE)
+    wait_until(lambda: listed(browser), "pairs")
+    assert cut_off(browser, "#clock, #pairs td") == []
+    [globe], signs = browser.all("#globe"), browser.all("#signs div, #shells div")
+    assert max(sign.rect["y"] + sign.rect["height"] for sign in signs) <= globe.rect["y"]
+
+
+def test_a_sweeps_means_on_a_phone(skein, browser):
+    terminals = [{"name": "u", "count": 2, "lat": 47, "lon": 7}]
+    settings = world(terminals=terminals, traffic=[{"from": "u", "to": "gateway", "rate": "1 Mbit/s"}])
+    skein(
+        "sweep",
+        skein.write(settings),
+        "--offline",
+        "--vary",
+        "traffic.0.rate=1Mbit/s,2Mbit/s",
+        "--seeds",
+        "1-2",
+        "--out",
+        "study",
+    )
+    set_width(browser, PHONE)
+    browser.open((skein.folder / "study/sweep.html").as_uri())
+    assert cut_off(browser, "details[open] td, details[open] circle") == []
