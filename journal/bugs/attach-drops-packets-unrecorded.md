@@ -12,7 +12,7 @@
 |---|---|---|
 | A tap, at either end | 32,767 frames | The interface's count |
 | The queueing discipline of a tap that skein makes | There is none | |
-| The packet socket of `--interface` | 128 MiB, or without root what `net.core.rmem_max` allows | The socket's count |
+| The packet socket of `--interface` | 128 MiB, or without root what `net.core.rmem_max` allows | The socket's count, in which a joined frame is one |
 | The cable's memory, each way | 32 MiB | It holds the plug back |
 | The stream | | It holds the cable back |
 | A write to a plug | | Counted, unless the interface is down |

@@ -166,6 +166,15 @@ def test_what_a_devices_veth_drops_has_rows(skein):
     assert [(row["from"], row["detail"]) for row in run.result(DEGRADED).packets] == [("a", "emulator")] * 5
 
 
+def test_what_a_lan_drops_while_a_device_is_not_up_is_no_loss_of_skeins(skein):
+    """A bridge floods multicast to a port as soon as it is made, and until it has heard of a down."""
+    run = start(skein, {"a": {"devices": [f"d{number}" for number in range(40)]}}, hosts=1)
+    flood = skein.start("exec", "a", "--", "ping", "-i", 0.002, "d0")
+    wait_until(lambda: flood.stdout, "the pings")
+    on(skein, "d0", "sh", "-c", "for _ in $(seq 30); do ip link set eth0 down; ip link set eth0 up; done")
+    assert not finish(skein, run).packets
+
+
 def test_a_lan_does_not_share_the_queue_of_the_core_that_its_endpoint_is_steered_to(skein):
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) < 4:

@@ -30,6 +30,16 @@ def test_a_socket_with_no_address_learns_the_paths_mtu(skein, nat):
     finish(skein, run)
 
 
+def test_a_call_to_a_fleet_learns_the_paths_mtu_over_each_dish(skein):
+    serving = skein("sky", skein.write(world()), "a", "--json").json()["satellites"][0]["satellite"]
+    endpoints = {"a": {"links": LINKS}, "cache": {"satellite": [serving], "mtu": 1300}}
+    run = start(skein, endpoints, [{"on": "cache", "command": SERVE}])
+    for change, number in ("x up", 1), ("x down", 4):
+        seen = shell(skein, "a", f"ip link set {change}; {LARGE} 10.96.0.1; {LARGE} fd00::60:1")
+        assert seen == [f"10.64.0.{number}", f"fd00::40:{number}"]
+    finish(skein, run)
+
+
 def test_a_programs_own_default_route_holds_for_sockets_with_no_address(skein):
     run = start(skein, {"a": {"links": LINKS}}, [{"on": "v", "command": SERVE}], hosts=1)
     asks = f"{ASK} v; {ASK} v a.x"

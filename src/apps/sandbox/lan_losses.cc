@@ -10,21 +10,26 @@ namespace skein {
 
 void LanLosses::add_device(FileDescriptor probe, int interface) {
   const LanPlace place{.number = LanPlace::kFirstDevice + static_cast<uint32_t>(devices_.size())};
-  const uint32_t changes = report_on_interface(probe, interface).value_or(InterfaceReport{}).carrier_changes;
-  devices_[place.port()] = {.probe = std::move(probe), .interface = interface, .carrier_changes = changes};
+  devices_[place.port()] = {.probe = std::move(probe), .interface = interface};
 }
+
+void LanLosses::begin() { look_at_devices(true); }
 
 int LanLosses::counter_for_cables() {
   if (!cables_) cables_ = {eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "count a cable's losses"};
   return cables_.get();
 }
 
-// A port also counts what it receives for no protocol, which the device does not. Both ends count what is
-// lost because a program has taken one down or changed the device's MTU, and that is the program's own doing.
 uint64_t LanLosses::count(uint64_t interfaces_version) {
   if (eventfd_t more = 0; cables_ && eventfd_read(cables_.get(), &more) == 0) count_ += more;
-  if (!counts_) return count_;
-  const bool has_news = std::exchange(version_, interfaces_version) != interfaces_version;
+  if (counts_) count_ += look_at_devices(std::exchange(version_, interfaces_version) != interfaces_version);
+  return count_;
+}
+
+// A port also counts what it receives for no protocol, which the device does not. Both ends count what is
+// lost because a program has taken one down or changed the device's MTU, and that is the program's own doing.
+uint64_t LanLosses::look_at_devices(bool has_news) {
+  uint64_t lost = 0;
   for (const InterfaceCounts& port : read_interface_counts(counts_)) {
     const auto found = devices_.find(port.name);
     if (found == devices_.end()) continue;
@@ -35,11 +40,11 @@ uint64_t LanLosses::count(uint64_t interfaces_version) {
     if (!far) continue;
     const uint64_t drops = std::min(port.dropped_in, far->dropped_out) + port.dropped_out;
     if (far->has_carrier && far->carrier_changes == device.carrier_changes && far->mtu == ETH_DATA_LEN)
-      count_ += drops - device.veths_drops;
+      lost += drops - device.veths_drops;
     device.veths_drops = drops;
     device.carrier_changes = far->carrier_changes;
   }
-  return count_;
+  return lost;
 }
 
 }  // namespace skein

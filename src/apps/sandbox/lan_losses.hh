@@ -18,6 +18,8 @@ class LanLosses {
 
   // The next, by a netlink socket in its namespace and the number of its interface there.
   void add_device(FileDescriptor probe, int interface);
+  // Call it after the last. A port drops the bridge's multicast until its device is up, and that is no loss.
+  void begin();
   // The eventfd that cables add their losses to.
   int counter_for_cables();
 
@@ -32,6 +34,9 @@ class LanLosses {
     uint64_t ports_drops = 0, veths_drops = 0;
     uint32_t carrier_changes = 0;
   };
+
+  // Returns what their veths have lost since the last look.
+  uint64_t look_at_devices(bool has_news);
 
   FileDescriptor counts_, cables_;
   std::map<std::string, Device> devices_;  // By their ports.

@@ -106,6 +106,7 @@ void Sandbox::receive_devices(size_t count) {
     lan.add_device(std::move(device.files.at(0)), device.body.at("interface").get<int>());
     listeners.push_back(std::move(device.files.at(1)));
   }
+  lan.begin();
 }
 
 int Sandbox::admit_cable(uint32_t station) {
