@@ -279,6 +279,21 @@ def test_explain_takes_no_stranger_for_a_fleets_member_or_an_endpoints_link(ring
         assert "a.dish > cache-r-0-" in told and "cache-origin" not in told
 
 
+@pytest.mark.parametrize("place", [{"gateway": "g"}, {"pop": "P"}])
+def test_an_events_delay_at_a_server_adds_to_its_peers_trace_and_reorders_nothing(ring, place):
+    (ring.skein.folder / "trace.csv").write_text("time_s,delay_ms\n0,60\n")
+    ring.add_pop()
+    ring.settings["endpoints"][1]["trace"] = "trace.csv"
+    ring.settings["endpoints"][-1] = {"name": "v", **place}
+    ring.settings["events"] = [{"at": "100 ms", "until": "200 ms", "node": "v", "delay": "30 ms"}]
+    for ends in ["bv", "vb"]:
+        one, three = (ring.send(stream(*ends, MS, 300 * MS, bytes=100), hosts).packets for hosts in (1, 3))
+        due = [row["due_ns"] for row in one]
+        assert due == sorted(due) == [row["due_ns"] for row in three]
+        assert [due[sent] // MS - sent for sent in (50, 150, 250)] == [60, 90, 60]
+        assert int(ring.path(*ends)[7]["delay_ns"]) == 90 * MS
+
+
 @pytest.mark.parametrize("equal_cost", [False, True])
 @pytest.mark.parametrize("way", [1, -1])
 def test_the_balancer_sees_the_load_where_ties_put_it(ring, way, equal_cost):

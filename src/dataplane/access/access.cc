@@ -222,6 +222,10 @@ void Access::cross_ground(RealHandle packet, const Epoch& epoch, NodeId gateway)
     if (link_loses(seed, network.draw_key(entry.from), network.draw_key(entry.to), arrival, loss))
       return context_.accounts.drop(*packet, Fate::kNoLink, Detail::kLoss);
   }
+  if (hop_.is_traced(*packet)) {
+    hop_.add_traced_delay(*packet, 0ns, epoch.endpoints[endpoint_].added_delay,
+                          is_up || needs_order_from(packet->reached) == packet->reached);
+  }
   if (!passes_gateway) return cross_between_endpoints(std::move(packet), fixed_delay(epoch), arrival);
   cross(std::move(packet), epoch.id, gateway, fixed_delay(epoch) + *fibre, arrival + *fibre);
 }

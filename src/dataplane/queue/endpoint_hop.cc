@@ -17,7 +17,9 @@ uint64_t EndpointHop::key_for(const Entry& entry) {
 
 void EndpointHop::note_leaving(Waiting& waiting, RunTime leaves, Nanos jitter) {
   waiting.packet->jitter += jitter;
-  add_traced_delay(waiting, leaves);
+  if (!is_traced(*waiting.packet)) return;
+  add_traced_delay(*waiting.packet, leaves - waiting.packet->time,
+                   waiting.added_delay - drawn_delay(network_, index_of(waiting.epoch), endpoint_));
 }
 
 void EndpointHop::leave(Waiting& waiting, RunTime leaves, Nanos jitter, RunTime arrival) {
@@ -25,30 +27,31 @@ void EndpointHop::leave(Waiting& waiting, RunTime leaves, Nanos jitter, RunTime 
   cross(*waiting.packet, waiting.epoch, waiting.route.satellite, waiting.route.delay, arrival);
 }
 
+bool EndpointHop::is_traced(const RealPacket& packet) const {
+  const auto has_delays = [&](NodeId node, Direction direction) {
+    const LinkTrace* const trace =
+        network_.is_router(node) ? nullptr : network_.trace(network_.terminal_of(node), direction);
+    return trace != nullptr && !trace->delay_ns.empty();
+  };
+  return packet.traced_arrival > RunTime{} || has_delays(network_.terminal_node(endpoint_), direction_) ||
+         has_delays(packet.entry.to, Direction::kDown);
+}
+
 // A trace's delay is the whole path's, besides the time in this queue. What events add at either end comes on
 // top, and so does another traced endpoint's delay. Each sender's packets keep their order, but wait for no
 // other's.
-void EndpointHop::add_traced_delay(const Waiting& waiting, RunTime leaves) {
-  RealPacket& packet = *waiting.packet;
+void EndpointHop::add_traced_delay(RealPacket& packet, Nanos in_queue, Nanos by_event, bool is_in_order) {
   const StepSeries& delays = network_.scenario().endpoints[endpoint_].trace(direction_).delay_ns;
-  const LinkTrace* const receivers =
-      network_.is_router(packet.entry.to)
-          ? nullptr
-          : network_.trace(network_.terminal_of(packet.entry.to), Direction::kDown);
-  const bool is_peer_traced =
-      packet.traced_arrival > RunTime{} || (receivers != nullptr && !receivers->delay_ns.empty());
-  if (delays.empty() && !is_peer_traced) return;
-
-  const Nanos by_event = waiting.added_delay - drawn_delay(network_, index_of(waiting.epoch), endpoint_);
   RunTime arrival = std::max(packet.traced_arrival, packet.entry.sent);
   RunTime& last = last_traced_arrival_[packet.entry.from];
   if (!delays.empty()) {
-    arrival += leaves - packet.time;
+    arrival += in_queue;
     arrival += Nanos{std::llround(delays.at(arrival).value)};
   } else if (by_event == Nanos{0} && arrival >= last) {
     return;
   }
-  packet.traced_arrival = last = std::max(arrival + by_event, last + Nanos{1});
+  packet.traced_arrival = std::max(arrival + by_event, is_in_order ? last + Nanos{1} : RunTime{});
+  last = std::max(last, packet.traced_arrival);
 }
 
 // Jitter, and waiting so as not to overtake, count as time before leaving: a hop's delay is then its fixed

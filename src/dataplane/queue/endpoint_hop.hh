@@ -19,6 +19,11 @@ class EndpointHop {
   void leave(Waiting& waiting, RunTime leaves, Nanos jitter, RunTime arrival);
   // The same without cross().
   void note_leaving(Waiting& waiting, RunTime leaves, Nanos jitter);
+  // Whether a trace gives its delay.
+  bool is_traced(const RealPacket& packet) const;
+  // For such a packet, the part of note_leaving() that a server's link needs. It can keep only those packets
+  // in order that it is given in order.
+  void add_traced_delay(RealPacket& packet, Nanos in_queue, Nanos by_event, bool is_in_order = true);
   // Afterwards the packet is at packet.node at packet.time.
   void cross(RealPacket& packet, EpochId epoch, NodeId router, Nanos delay, RunTime arrival) const;
   double rate_bps(const Epoch& epoch) const {
@@ -30,8 +35,6 @@ class EndpointHop {
   }
 
  private:
-  void add_traced_delay(const Waiting& waiting, RunTime leaves);
-
   const Network& network_;
   Recorder& recorder_;
   uint32_t endpoint_;

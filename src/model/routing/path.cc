@@ -54,7 +54,7 @@ Nanos add_access(const Network& network, const Epoch& epoch, NodeId node, Direct
     const EndpointLink& link = epoch.endpoints[terminal];
     path.delay += link.propagation + link.added_delay;
     if (link.loss) add_loss(network, epoch, terminal, direction, link.loss, path);
-    return Nanos{0};
+    return link.added_delay;
   }
   const KnownNetwork known{network, *epoch.slot->version.calendar};
   const BucketChanges::Settings changed =

@@ -632,6 +632,7 @@ class Model {
       return cross_fibre(event, epoch, server);
     const Nanos delay = link.propagation + link.added_delay;
     if (is_lost_at_server(event, reached, delay)) return;
+    follow_traces(event, Nanos{0}, link.added_delay, wire_keeps_order(event, reached));
     event.propagation += delay;
     if (!is_going_up(event)) return reach(event, event.packet.to, come_to_server(event, reached, delay));
     if (stays_on_ground(event)) return go_on_by_fibre(event, event.time + delay);
@@ -639,7 +640,7 @@ class Model {
   }
 
   // Packets to a server are moved apart only just after its delay has fallen.
-  RunTime due_on_wire(const Event& event, RunTime reached, Nanos delay) {
+  bool wire_keeps_order(const Event& event, RunTime reached) {
     const auto added_at = [&](RunTime time) {
       return sky_->at(time).endpoints[endpoint_of(event)].added_delay;
     };
@@ -649,8 +650,13 @@ class Model {
       const Nanos fall = added_at(start - Nanos{1}) - added_at(start);
       keeps_order |= fall > Nanos{0} && reached < start + fall + kWindow;
     }
+    return keeps_order;
+  }
+
+  RunTime due_on_wire(const Event& event, RunTime reached, Nanos delay) {
     const RunTime due = event.time + delay;
-    return keeps_order ? std::max(due, queue_of(event).bucket.last_arrival + Nanos{1}) : due;
+    return wire_keeps_order(event, reached) ? std::max(due, queue_of(event).bucket.last_arrival + Nanos{1})
+                                            : due;
   }
 
   RunTime come_to_server(const Event& event, RunTime reached, Nanos delay) {
@@ -685,6 +691,8 @@ class Model {
     }
     const Nanos ground = epoch.endpoints[endpoint].propagation + epoch.endpoints[endpoint].added_delay;
     if (is_lost_at_server(event, event.time, ground)) return;
+    follow_traces(event, Nanos{0}, epoch.endpoints[endpoint].added_delay,
+                  wire_keeps_order(event, event.time));
     event.propagation += ground + fibre;
     const RunTime at_pop =
         up ? queue_of(event).bucket.in_order(event.time + ground) : come_to_server(event, event.time, ground);
@@ -969,7 +977,7 @@ class Model {
     return trace != nullptr && !trace->delay_ns.empty() ? &trace->delay_ns : nullptr;
   }
 
-  void follow_traces(Event& event, Nanos in_queue, Nanos by_event) {
+  void follow_traces(Event& event, Nanos in_queue, Nanos by_event, bool keeps_order = true) {
     const Entry& entry = *event.entry;
     const StepSeries *const up = traced_delays(entry.from, Direction::kUp), *const down = traced_delays(
                                                                                 entry.to, Direction::kDown);
@@ -980,7 +988,8 @@ class Model {
       event.traced_arrival = last =
           std::max(begins + Nanos{std::llround(own->at(begins).value)} + by_event, last + Nanos{1});
     } else if ((up != nullptr || down != nullptr) && (by_event > Nanos{0} || so_far < last)) {
-      event.traced_arrival = last = std::max(so_far + by_event, last + Nanos{1});
+      event.traced_arrival = keeps_order ? std::max(so_far + by_event, last + Nanos{1}) : so_far + by_event;
+      last = std::max(last, event.traced_arrival);
     }
   }
 
