@@ -254,6 +254,23 @@ def test_load_along_a_path_leaves_a_cut_fibre_with_its_pair(ring, ends):
     assert all(row["fate"] == "queue_full" or row["wait_ns"] > 15 * MS for row in result.packets)
 
 
+@pytest.mark.parametrize("place", [{"gateway": "g"}, {"pop": "P"}])
+@pytest.mark.parametrize("discipline", ["tail_drop", "head_drop"])
+def test_load_along_a_path_follows_the_next_hops_for_its_server(ring, place, discipline):
+    ring.add_pop()
+    ring.settings["endpoints"][-1] = {"name": "v", **place}
+    ring.settings["isl"] = {"rate": "10 Mbit/s", "queue": "20 ms"}
+    ring.settings["gateway"] |= {"rate": "10 Mbit/s", "discipline": discipline}
+    ring.settings["traffic"] = [{"along": ["a", "v"], "busy": "150 %", "size": "100 B"}]
+    ring.route(next_hops=[(0, ring[0], "v", ring[-1], 1), *ring.westwards("v")])
+    result, shared = (ring.send([Packet(300 * MS, "a", "v")], hosts) for hosts in (1, 3))
+    synthetic = result.summary["synthetic"]
+    assert synthetic == shared.summary["synthetic"]
+    assert synthetic["no_link"] == 0 and synthetic["delivered"] > 5000
+    passed = {row["node"]: row["packets"] for row in result.table("nodes")}
+    assert passed[ring[-4]] > 5000 and not passed.get(ring[1])
+
+
 def test_load_along_a_path_is_lost_with_its_last_satellites_queue(ring):
     ring.settings["satellite"] = {"rate": "1 Mbit/s", "queue": "1 s"}
     ring.settings["endpoints"].append({"name": "v", "gateway": "g"})

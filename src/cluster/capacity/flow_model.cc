@@ -250,7 +250,7 @@ class FlowModel::Solver {
   void cross_link(const Flow& flow, uint32_t link, Stream& stream, FlowTotals& totals) const {
     if (const double loss = epoch_.link_loss(link); loss > 0) thin(stream, 1 - loss, totals.no_link);
     const NodeId to = slot_.links[link].to;
-    const bool relays = !network_.is_satellite(to) && to != flow.to;
+    const bool relays = !network_.is_satellite(to) && to != router_of(network_, slot_, flow.to);
     stream.propagation_s +=
         to_seconds(Nanos{epoch_.delay_ns[link]} + (relays ? network_.scenario().gateway.delay : Nanos{0}));
     stream.wait_s += model_.packet_bits_[flow.entry] / rate_bps_of(epoch_.link_limiter(link));

@@ -4,6 +4,7 @@
 #include "model/link/antenna.hh"
 #include "model/routing/ground_routes.hh"
 #include "model/routing/route_walk.hh"
+#include "model/traffic/user_ends.hh"
 
 namespace skein {
 namespace {
@@ -70,17 +71,35 @@ void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers rou
 }
 
 [[gnu::always_inline]] inline void Forwarder::end_at_gateway(Packet packet, RunTime arrival) {
-  my_.buckets.count_landing(packet.to(), my_.fates.bytes_of(packet));
+  my_.buckets.count_landing(packet.course.node(), my_.fates.bytes_of(packet));
   my_.deliveries.add(std::move(packet), arrival);
 }
 
+// Load along a pair's path may be addressed to their server. It ends where it leaves the sky.
+bool Forwarder::ends_beside_server(const Packet& packet) const {
+  const Network& network = my_.setup.network;
+  return !packet.is_real() && network.is_server(packet.to()) &&
+         !is_relayed(network, *slot_, packet.course.node(), packet.to());
+}
+
+std::span<TimedPacket> Forwarder::end_beside_servers(std::span<TimedPacket> landed) {
+  if (!addresses_load_to_servers(my_.setup.network.scenario())) return landed;
+  size_t others = 0;
+  for (TimedPacket& one : landed)
+    (ends_beside_server(one.packet) ? leavers_[Exit::kDestination].append() : landed[others++]) =
+        std::move(one);
+  return landed.first(others);
+}
+
 [[gnu::always_inline]] inline void Forwarder::reach_gateway(Packet packet, RunTime arrival) {
-  if (packet.to() == packet.course.node()) return end_at_gateway(std::move(packet), arrival);
+  if (packet.to() == packet.course.node() || ends_beside_server(packet))
+    return end_at_gateway(std::move(packet), arrival);
   my_.dispatcher.send(std::move(packet), arrival + my_.setup.network.scenario().gateway.delay, *slot_);
 }
 
 void Forwarder::send_leavers(RunTime window_start) {
-  const std::span<TimedPacket> relayed = leavers_[Exit::kGateway], going_down = leavers_[Exit::kDown];
+  const std::span<TimedPacket> relayed = end_beside_servers(leavers_[Exit::kGateway]),
+                               going_down = leavers_[Exit::kDown];
   const Nanos relay_delay = my_.setup.network.scenario().gateway.delay;
   for (TimedPacket& one : relayed) {
     prefetch_port(*slot_, one.packet.course.node(), one.packet.course.column());

@@ -85,6 +85,9 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   void cross(TimedHop hop);
   void expire(Packet packet, RunTime arrival, bool relays);
   void end_at_gateway(Packet packet, RunTime arrival);
+  bool ends_beside_server(const Packet& packet) const;
+  // Returns the others.
+  std::span<TimedPacket> end_beside_servers(std::span<TimedPacket> landed);
   void reach_gateway(Packet packet, RunTime arrival);
   void note_real_hop(const TimedHop& hop);
   Detail why_no_route(const Packet& packet) const;

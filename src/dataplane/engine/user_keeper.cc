@@ -73,7 +73,8 @@ void UserKeeper::deliver_arrivals() {
 
 [[gnu::always_inline]] inline void UserKeeper::bear(const Newborn& newborn, const Slot& slot,
                                                     RunTime window_end) {
-  const auto& [identity, from, to, bytes, ground_delay] = newborn;
+  const auto& [identity, from, end, bytes, ground_delay] = newborn;
+  const NodeId to = follows_pairs_ ? connections_.flow(connections_.part_of(identity.flow)).to : end;
   if (from == kNoNode) return my_.fates.count_end(identity, Fate::kNoLink, identity.born, 0);
   const bool is_at_router = network_.is_router(from);
   const uint32_t column = slot.column_of[index_of(to)];

@@ -8,6 +8,7 @@
 #include "base/huge_array.hh"
 #include "model/topology/cells.hh"
 #include "model/traffic/demand.hh"
+#include "model/traffic/user_ends.hh"
 
 namespace skein {
 
@@ -143,6 +144,10 @@ Flow Connections::flow(Part part) const {
     (network_->is_router(flow.from) ? flow.from : flow.to) = network_->gateway_node(fibre.gateway);
   }
   if (part.is_ack) std::swap(flow.from, flow.to);
+  const Scenario& scenario = network_->scenario();
+  if (!addresses_load_to_servers(scenario)) return flow;
+  if (const auto& pair = scenario.traffic[one.entry].users->along)
+    flow.to = network_->terminal_node(part.is_ack ? pair->front() : pair->back());
   return flow;
 }
 
