@@ -157,6 +157,7 @@ struct Setup {
 // Answer: Done, with the trouble.
 struct AskTakeOver {
   std::vector<HostSpec> staying, leaving;
+  bool with_removals = true;  // Not if they may be those of another cluster.
 };
 // In force until the connection closes, or until the client fails to repeat it there. Answer: Done.
 struct Hold {
