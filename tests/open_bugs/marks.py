@@ -1,6 +1,6 @@
 import pytest
 
 
-def open_bug(name):
-    """Marks a test that shows the bug of that name. A bug that needs a race may pass by luck."""
-    return pytest.mark.xfail(reason=f"the open bug {name}", strict=False)
+def open_bug(name, is_steady=True):
+    """Marks a test that shows the bug of that name by a failed assertion. An unsteady one may pass by luck."""
+    return pytest.mark.xfail(reason=f"the open bug {name}", strict=is_steady, raises=AssertionError)

@@ -46,7 +46,7 @@ def test_a_program_that_writes_through_a_copy_of_its_output_loses_nothing(skein)
     assert len(output_of(skein, python(THROUGH_A_COPY))) == hasty.SIZE
 
 
-@open_bug("programs-can-tell-the-notifier")
+@open_bug("programs-can-tell-the-notifier", is_steady=False)
 def test_a_request_not_to_block_is_never_interrupted(skein):
     assert output_of(skein, python(UNDER_A_TIMER)) == "never failed\n"
 

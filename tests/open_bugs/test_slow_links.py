@@ -9,7 +9,7 @@ from support.scenario import scenario
 CORES = sorted(os.sched_getaffinity(0))
 
 
-@open_bug("slow-links-share-one-thread")
+@open_bug("slow-links-share-one-thread", is_steady=False)
 @pytest.mark.skipif(len(CORES) < 12, reason="no core would be idle")
 def test_many_slow_downloads_keep_time(skein):
     flows = range(64)

@@ -10,7 +10,7 @@ OPEN_BUGS = REPOSITORY / "tests/open_bugs"
 def marked():
     names = set()
     for file in OPEN_BUGS.glob("test_*.py"):
-        names.update(re.findall(r'@open_bug\("([\w-]+)"\)', file.read_text()))
+        names.update(re.findall(r'@open_bug\("([\w-]+)"', file.read_text()))
     return names
 
 

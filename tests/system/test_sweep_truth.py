@@ -87,7 +87,7 @@ def test_a_run_that_a_shutdown_ends_is_done_again(skein, local_cluster):
 
 @pytest.mark.parametrize("command", [("event", "node=london", "loss=1%"), ("exec", "london", "--", "true")])
 def test_a_run_that_was_changed_by_hand_does_not_count(skein, command):
-    file = skein.write(scenario(duration="8 s", apps=[{"on": "london", "command": "true"}]))
+    file = skein.write(scenario(duration="8 s"))
     started = skein.start("sweep", file, "--out", "study")
     wait_until(lambda: skein(*command, expect=None).status == 0, "a change")
     started.wait(INCOMPLETE)

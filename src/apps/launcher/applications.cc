@@ -246,8 +246,8 @@ std::unique_ptr<GuestProcess> Applications::exec(EndpointId endpoint, LaunchSpec
   const std::string out_name = fmt::format(
       "{}{}", kGuestPrefix, name_of(setup_.network.scenario(), {index_of(endpoint), spec.device}));
   make_out_folder(out_name);
-  // Only a sweep's run has layers. The sweep must learn of guests, and a result keeps no empty folder.
-  if (sandbox_.layers()) write_file(folder_ / out_name / ".guest", "");
+  // A sweep must learn of its run's guests, and a result keeps no empty folder.
+  if (setup_.is_of_sweep) write_file(folder_ / out_name / ".guest", "");
   spec.folder = setup_.working_folder;
   for (const std::string& variable : spec.environment) {
     constexpr std::string_view kFolder = "PWD=";

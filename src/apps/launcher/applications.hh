@@ -24,6 +24,7 @@ struct AppSetup {
   std::filesystem::path apps_folder;     // For NAME.out, NAME.err, and NAME/ as SKEIN_OUT.
   std::filesystem::path working_folder;  // Where applications start, if it exists on this host.
   std::vector<std::string> environment;  // KEY=VALUE, besides SKEIN_*.
+  bool is_of_sweep = false;
 };
 
 struct AppOutcome {

@@ -106,7 +106,8 @@ struct Edge::Parts {
     sandbox = std::make_unique<Sandbox>(describe_sandbox(setup, stations, share_count, scratch));
     applications.emplace(
         AppSetup{setup.network, setup.placement, setup.host, setup.clock, setup.recorder, setup.apps_folder,
-                 scratch ? scratch->working_folder() : setup.working_folder, setup.environment},
+                 scratch ? scratch->working_folder() : setup.working_folder, setup.environment,
+                 setup.own_scratch},
         *sandbox, stations.by_endpoint());
     std::vector<ApiListener> listeners;
     for (uint32_t station = 0; station < stations.size(); ++station) {

@@ -14,8 +14,6 @@
 namespace skein {
 namespace {
 
-namespace fs = std::filesystem;
-
 // Stands for the files of a list that is missing.
 constexpr const char* kWholeFolder = ".";
 // Git, editors and Python write these while the user only looks. An edit itself shows in the file that was
