@@ -8,6 +8,9 @@ namespace {
 constexpr Nanos kRound = HostTimeout::kProbeInterval;
 // A way that has brought an answer this lately is taken to be open.
 constexpr Nanos kLately = 3 * kRound;
+// A handshake takes milliseconds of a core. A host that is mending many links has none to spare for a way
+// that has just answered.
+constexpr Nanos kRestAfterAnswer = 3 * kRound / 2;
 // Between looks at whether a broken link is back.
 constexpr Nanos kSlowRound = std::chrono::seconds{1};
 
@@ -25,7 +28,7 @@ void LinkMender::hear_renewal(HostId way, Nanos now) {
   is_relayed_ = way != peer_;
 }
 
-LinkMender::Calls LinkMender::tick(Nanos now, Nanos heartbeat, HostSet in_touch) {
+LinkMender::Calls LinkMender::tick(Nanos now, Nanos heartbeat, HostSet relays) {
   Calls calls;
   if (is_dialer_) calls.renewal = way_to_renew(now, heartbeat);
 
@@ -36,9 +39,9 @@ LinkMender::Calls LinkMender::tick(Nanos now, Nanos heartbeat, HostSet in_touch)
   // The direct way has a round's start, so that the end of a stall is not taken for a broken link.
   const bool has_failed = now - probed_ < kLately && now - answered_ >= kLately;
   probed_ = now;
-  calls.probe = peer_;
-  if (is_dialer_ && is_urgent && has_failed)
-    calls.relayed_probe = now - answered_by_relay_ < kLately ? relay_ : next_relay(in_touch);
+  if (now - answered_ >= kRestAfterAnswer) calls.probe = peer_;
+  if (is_dialer_ && is_urgent && has_failed && now - answered_by_relay_ >= kRestAfterAnswer)
+    calls.relayed_probe = now - answered_by_relay_ < kLately ? relay_ : next_relay(relays);
   return calls;
 }
 
@@ -57,11 +60,10 @@ std::optional<HostId> LinkMender::way_to_renew(Nanos now, Nanos heartbeat) {
   return is_link_up ? peer_ : relay_;
 }
 
-std::optional<HostId> LinkMender::next_relay(HostSet in_touch) {
-  in_touch &= ~only(peer_);
-  if (in_touch == 0) return std::nullopt;
-  const HostSet later = in_touch & ~first_hosts(size_t{index_of(tried_)} + 1);
-  return tried_ = lowest_of(later != 0 ? later : in_touch);
+std::optional<HostId> LinkMender::next_relay(HostSet relays) {
+  if (relays == 0) return std::nullopt;
+  const HostSet later = relays & ~first_hosts(size_t{index_of(tried_)} + 1);
+  return tried_ = lowest_of(later != 0 ? later : relays);
 }
 
 }  // namespace skein

@@ -31,8 +31,8 @@ class LinkMender {
   // The host that passed on one of the streams has dropped it.
   void hear_of_stranded_stream() { needs_renewal_ = true; }
 
-  // `heartbeat` is when the latest round trip began. `in_touch` are the peers whose own are not overdue.
-  Calls tick(Nanos now, Nanos heartbeat, HostSet in_touch);
+  // `heartbeat` is when the latest round trip began. `relays` are in touch with both ends.
+  Calls tick(Nanos now, Nanos heartbeat, HostSet relays);
 
   // Whether some stream may be going through a third host. Only the dialer knows.
   bool is_relayed() const { return is_relayed_; }
@@ -41,7 +41,7 @@ class LinkMender {
   static constexpr Nanos kLongAgo = Nanos::min() / 2;
 
   std::optional<HostId> way_to_renew(Nanos now, Nanos heartbeat);
-  std::optional<HostId> next_relay(HostSet in_touch);
+  std::optional<HostId> next_relay(HostSet relays);
 
   const HostId peer_;
   const bool is_dialer_;

@@ -17,7 +17,7 @@ void Membership::hear_heartbeat(HostId peer, const Heartbeat& beat, Nanos now) {
     if (doubt_ && beat.echo->sent >= doubt_->asked) doubt_->kept_by |= only(peer);
   }
   if (!contains(heard_, peer)) known.heartbeat = now;
-  known.alive = std::max(known.alive, known.heartbeat);
+  note_life(peer, known.heartbeat, now);
   known.has_warned = beat.is_last_warning;
   known.in_touch = beat.in_touch;
   heard_ |= only(peer);
@@ -29,9 +29,20 @@ void Membership::fill_in(Heartbeat& beat, HostId to) const {
 }
 
 void Membership::hear_probe(PeerCall call, Nanos answered) {
-  Peer& known = peers_[index_of(call.peer)];
-  known.alive = std::max(known.alive, answered);
-  known.link.hear_probe(call.way, answered);
+  note_life(call.peer, answered, answered);
+  link_to(call.peer).hear_probe(call.way, answered);
+}
+
+// A peer whose time ran out since the last tick is not saved by a sign that comes before the next.
+void Membership::note_life(HostId peer, Nanos time, Nanos now) {
+  Nanos& alive = peers_[index_of(peer)].alive;
+  const bool is_too_late = contains(present_at_tick_, peer) && !has_stalled(now) &&
+                           stalls_.awake(alive, now) >= timeout_.lost_after();
+  if (!is_too_late) alive = std::max(alive, time);
+}
+
+bool Membership::has_stalled(Nanos now) const {
+  return now - last_tick_.value_or(now) > 2 * kLongestHeartbeatPeriod;
 }
 
 void Membership::hear_goodbye(HostId peer) {
@@ -70,8 +81,8 @@ Membership::Actions Membership::tick(Nanos now) {
 // read. From then on each heartbeat that is sent also gives its receiver a round trip.
 void Membership::note_gap(Nanos now) {
   const Nanos last = last_tick_.value_or(now);
+  if (has_stalled(now)) stalls_.add(last + kLongestHeartbeatPeriod / 2, now);
   last_tick_ = now;
-  if (now - last > 2 * kLongestHeartbeatPeriod) stalls_.add(last + kLongestHeartbeatPeriod / 2, now);
   if (doubt_) doubt_->asked = std::min(doubt_->asked, now);
   const HostSet peers = doubt_ ? doubt_->peers : present_at_tick_;
   if (now - last >= lease_length() && peers != 0) doubt_ = Doubt{peers};
@@ -104,7 +115,10 @@ void Membership::mend_links(Nanos now, Actions& actions) {
   }
   for (const HostId peer : peers) {
     Peer& known = peers_[index_of(peer)];
-    const LinkMender::Calls calls = known.link.tick(now, known.heartbeat, in_touch_);
+    HostSet relays = 0;
+    for (const HostId other : peers)
+      relays |= contains(peers_[index_of(other)].in_touch, peer) ? only(other) : 0;
+    const LinkMender::Calls calls = known.link.tick(now, known.heartbeat, relays & in_touch_);
     for (const std::optional<HostId> way : {calls.probe, calls.relayed_probe})
       if (way) actions.probes.push_back({peer, *way});
     if (calls.renewal) actions.renewals.push_back({peer, *calls.renewal});

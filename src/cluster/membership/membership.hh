@@ -72,6 +72,8 @@ class Membership {
 
   // It runs from the tick before a stall, and still ends before any peer's patience.
   Nanos lease_length() const { return timeout_.length + kLongestHeartbeatPeriod; }
+  void note_life(HostId peer, Nanos time, Nanos now);
+  bool has_stalled(Nanos now) const;  // Since the last tick.
   void note_gap(Nanos now);
   void settle_doubt(HostSet silent);
   HostSet silent_for(Nanos length, Nanos now) const;

@@ -25,6 +25,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Nanos kRedialAfter = 20ms;
+constexpr Nanos kHandshakeWithin = 250ms;
+// A relay is in touch with both ends, so one that is slow is busy. Calls that were given up and made again
+// would then take all its time, and none would be answered.
+constexpr Nanos kRelayedWithin = 2s;
 
 // Until `done` or the deadline; returns `done`'s last answer.
 template <typename Done>
@@ -110,18 +114,37 @@ class Mesh::State {
     }
   }
 
-  std::shared_ptr<Connection> make(PeerCall call, MeshCall purpose, Deadline deadline,
-                                   Stream stream = {}) const {
+  std::shared_ptr<Connection> make(PeerCall call, MeshCall purpose, Deadline deadline, Stream stream = {},
+                                   const std::function<void()>& on_open = {}) const {
     const Greeting greeting{Service::kMesh, settings.run, index_of(stream), purpose};
     return call.is_relayed()
                ? dial_through(credentials, spec_of(call.way), spec_of(call.peer), greeting, deadline)
-               : dial(credentials, spec_of(call.peer), greeting, deadline);
+               : dial(credentials, spec_of(call.peer), greeting, deadline, on_open);
   }
 
+  // As a host's cable comes back, several probes connect at once at each end of all its links. There may be
+  // time for only one handshake a link, so the end that moves the streams goes first, and the rest give way.
   void probe(PeerCall call, Deadline deadline) {
-    if (call.is_relayed() && !may_renew(call.peer)) return;
-    make(call, MeshCall::kProbe, deadline);
+    if (call.is_relayed()) return probe_by_relay(call);
+    make(call, MeshCall::kProbe, deadline, {}, [&] {
+      if (call.peer > settings.self) std::this_thread::sleep_for(kHandshakeWithin / 2);
+      std::atomic<Deadline>& latest = probed_at[index_of(call.peer)];
+      if (Deadline last = latest;
+          last > after(-kHandshakeWithin) || !latest.compare_exchange_strong(last, after(0s)))
+        throw WireError("another probe has just connected");
+    });
     heartbeats.hear_probe(call);
+  }
+
+  void probe_by_relay(PeerCall call) {
+    const std::unique_lock turn{turn_for(call), std::try_to_lock};
+    if (!turn || !may_renew(call.peer)) return;
+    make(call, MeshCall::kProbe, after(kRelayedWithin));
+    heartbeats.hear_probe(call);
+  }
+
+  std::mutex& turn_for(PeerCall call) {
+    return calling[index_of(call.peer) * roster.size() + index_of(call.way)];
   }
 
   // The answering end need not know which host passed the call on.
@@ -129,6 +152,7 @@ class Mesh::State {
     const bool is_relayed = caller.greeting().is_relayed;
     if (roster.is_lost(peer) || roster.was_paused() || (is_relayed && !may_renew(peer)))
       return caller.refuse("the two hosts have parted");
+    if (!is_relayed) probed_at[index_of(peer)] = after(0s);
     heartbeats.hear_probe({peer, is_relayed ? settings.self : peer});
     caller.accept();
   }
@@ -142,10 +166,12 @@ class Mesh::State {
     const HostId peer = call.peer;
     const std::unique_lock lock{renewing[index_of(peer)], std::try_to_lock};
     if (!lock) return;
-    const Nanos patience = deadline - std::chrono::steady_clock::now();
+    const std::lock_guard turn{turn_for(call)};
+    const Nanos patience = call.is_relayed() ? kRelayedWithin : deadline - std::chrono::steady_clock::now();
     for (const Stream stream : {Stream::kFrames, Stream::kMessages, Stream::kHeartbeats, Stream::kRecords}) {
       if (!may_renew(peer)) return;
       const auto fresh = make(call, MeshCall::kRenewal, after(patience), stream);
+      heartbeats.hear_probe(call);
       move(peer, stream, *fresh, {ByteStream::Role::kDialer, call.is_relayed()});
     }
     heartbeats.hear_renewal(call);
@@ -159,6 +185,7 @@ class Mesh::State {
     const std::lock_guard lock{renewing[index_of(peer)]};
     if (peer < settings.self || !has_all(peer) || !may_renew(peer))
       return caller.refuse("that stream cannot move");
+    heartbeats.hear_probe({peer, caller.greeting().is_relayed ? settings.self : peer});
     move(peer, stream, *caller.accept(), {ByteStream::Role::kAnswerer, caller.greeting().is_relayed});
   }
 
@@ -221,6 +248,8 @@ class Mesh::State {
   Nanos join_patience{};
   SharedClock clock;
   HeartbeatHandler heartbeats{roster, clock, prober, renewer, settings.timeout, on_loopback()};
+  std::array<std::atomic<Deadline>, kMaxHosts> probed_at{};        // When a direct probe last connected.
+  std::vector<std::mutex> calling{roster.size() * roster.size()};  // For each peer and way.
   Prober prober{[this](PeerCall call, Deadline deadline) {
     probe(call, deadline);
   }};  // Stops before `heartbeats` goes.

@@ -190,6 +190,7 @@ void SchedulerThread::rest(const Sight& sight) {
   if (now < RunTime{-2 * kBeforeTheStart}) return sleep_for(kBeforeTheStart);
   const Nanos nap = setup_.plan.nap;
   if (nap == 0ns && sight.tasks.empty()) return leave_core_to_sibling();
+  if (nap > 0ns && is_at_standstill(sight)) return sleep_for(2ms);
   if (nap == 0ns || own_due_ <= now) return wait_for_others();
 
   RunTime wake = now + nap - (now.time_since_epoch() % nap + nap) % nap;
@@ -197,6 +198,13 @@ void SchedulerThread::rest(const Sight& sight) {
     if (task->owner() == setup_.number) wake = std::min(wake, std::max(task->due(), now) - kWakeAhead);
   }
   wake <= now ? hwy::Pause() : sleep_for(wake - now);
+}
+
+// As when a peer is silent. The threads that are looking for a way to that peer then need the cores.
+bool SchedulerThread::is_at_standstill(const Sight& sight) {
+  constexpr Nanos kStandstill = 200ms;
+  if (std::exchange(horizon_at_rest_, sight.horizon) != sight.horizon) held_since_ = sight.now;
+  return sight.now - held_since_ > kStandstill;
 }
 
 void SchedulerThread::wait_for_others() {

@@ -63,6 +63,7 @@ class SchedulerThread {
   bool work(const Sight& sight);
   bool run_window(size_t slab, RunTime horizon);
   void rest(const Sight& sight);
+  bool is_at_standstill(const Sight& sight);
   void wait_for_others();
   void sleep_for(Nanos span);
 
@@ -80,6 +81,7 @@ class SchedulerThread {
   RunTime own_due_{}, low_watermark_{}, last_window_{};
   RunTime tasks_done_at_ = RunTime::min();  // As last read or written.
   std::optional<size_t> last_slab_;
+  RunTime horizon_at_rest_ = kNever, held_since_{};
   unsigned fruitless_tries_ = 0;
   bool is_in_lull_ = false;
   RunTime rested_at_{};  // Offline, when it last gave every task a turn.

@@ -63,6 +63,9 @@ class Trial:
         """Follow it with resume()."""
         self.machines.signal(hosts, signal.SIGSTOP)
         self.note("pause", hosts, seconds=seconds)
+        for host in hosts:
+            # Its other threads run on until the one that takes the signal has had a core.
+            os.waitid(os.P_PID, self.machines.hosts[host].process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         self._paused = hosts, time.monotonic() + seconds
 
     def resume(self):

@@ -25,7 +25,10 @@ class LastHost {
   // The peer sent a heartbeat at `sent`, which echoed this host's of `echoed`.
   void hear(HostId peer, Nanos echoed, Nanos sent) {
     const Trip echo{kHeard + echoed, kPeersClock + echoed};
-    membership.hear_heartbeat(peer, {.sent = kPeersClock + sent, .echo = echo}, kHeard + now);
+    membership.hear_heartbeat(
+        peer,
+        {.sent = kPeersClock + sent, .echo = echo, .in_touch = contains(bridges, peer) ? ~only(peer) : 0},
+        kHeard + now);
   }
   Membership::Actions tick(Nanos later = kPeriod) {
     now += later;
@@ -59,6 +62,7 @@ class LastHost {
   Membership membership;
   Lease lease;
   Nanos now{};
+  HostSet bridges = 0;  // Those that say that they are in touch with all the rest.
   HostSet in_touch = 0,
           open_ways = 0;  // Those whose heartbeats come, and those by which probes are answered.
 };
@@ -171,7 +175,7 @@ TEST(Membership, AfterAnOutageTheDialerRenewsItsStreamsUntilThatSucceeds) {
 
 TEST(Membership, ABrokenLinksStreamsGoByARelayThenByAnotherAndThenBack) {
   LastHost host{4};
-  host.in_touch = only(kSecond) | only(kThird);
+  host.bridges = host.in_touch = only(kSecond) | only(kThird);
   host.open_ways = only(kThird);
   EXPECT_EQ(host.time_of_renewal(kThird), 510ms);
 
@@ -184,6 +188,23 @@ TEST(Membership, ABrokenLinksStreamsGoByARelayThenByAnotherAndThenBack) {
   EXPECT_LT(host.time_of_renewal(kFirst), 31'100ms);
   while (host.now < 40s) ASSERT_THAT(host.tick().probes, IsEmpty());
   EXPECT_EQ(host.membership.present(), first_hosts(3));
+}
+
+TEST(Membership, OfTwelveHostsOnlyOneThatReachesThePeerIsAskedToRelay) {
+  constexpr HostId kBridge{9};
+  LastHost host{12};
+  host.in_touch = first_hosts(11) & ~only(kFirst);
+  host.bridges = 0;
+  while (host.now < 1s) ASSERT_THAT(host.tick().probes, testing::Each(kDirect));
+  host.bridges = host.open_ways = only(kBridge);
+  EXPECT_EQ(host.time_of_renewal(kBridge), 1110ms);
+}
+
+TEST(Membership, APeerThatWakesBetweenItsDeadlineAndTheNextTickIsLost) {
+  LastHost host{2};
+  host.time_of([&](const auto&) { return host.now == 2290ms; });
+  host.in_touch = only(kFirst);
+  EXPECT_EQ(host.tick(25ms).silent, only(kFirst));
 }
 
 TEST(Membership, WaitsForAPeerThatIsStillConnecting) {
