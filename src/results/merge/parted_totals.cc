@@ -44,6 +44,15 @@ const SyntheticTotals* parting_of(const Part& part, std::span<const Part> parts,
   return &part.synthetic[last];
 }
 
+RunTime handed_on_at(HostId host, std::span<const Part> parts, const Summary& summary) {
+  const HostSet side = summary.part_format < 7 ? 0 : side_of_result(parts, summary);
+  for (const Part& part : parts) {
+    const auto taken = std::ranges::find(part.facts.taken_down, host, &TakenDown::host);
+    if (contains(side, part.facts.host) && taken != part.facts.taken_down.end()) return taken->time;
+  }
+  return kNever;
+}
+
 void count_only_until(const SyntheticTotals& parting, HostFacts& facts) {
   Totals& totals = facts.latest.totals;
   totals.synthetic = parting.fates;

@@ -12,6 +12,9 @@ namespace skein {
 // The last checkpoint of `part` that counts, or null if its host never went its own way.
 const SyntheticTotals* parting_of(const Part& part, std::span<const Part> parts, const Summary& summary);
 
+// From when the result's log gives that host's work to others, if ever. Before format 7, never.
+RunTime handed_on_at(HostId host, std::span<const Part> parts, const Summary& summary);
+
 // Takes out of that host's facts what came of its own sky.
 void count_only_until(const SyntheticTotals& parting, HostFacts& facts);
 

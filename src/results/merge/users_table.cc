@@ -34,13 +34,11 @@ using Keepings = std::array<Keeping, kMaxHosts>;
 
 Keepings keepings_of(std::span<const Part> parts, const Summary& summary) {
   Keepings hosts;
-  const HostSet side = side_of_result(parts, summary);
   for (const Part& part : parts) {
-    if (part.format < 7) continue;
-    if (const SyntheticTotals* const parting = parting_of(part, parts, summary))
-      hosts[index_of(part.facts.host)].parted = parting->time;
-    if (!contains(side, part.facts.host)) continue;
-    for (const TakenDown& taken : part.facts.taken_down) hosts[index_of(taken.host)].handed_on = taken.time;
+    Keeping& host = hosts[index_of(part.facts.host)];
+    const SyntheticTotals* const parting = parting_of(part, parts, summary);
+    if (parting != nullptr && part.format >= 7) host.parted = parting->time;
+    host.handed_on = handed_on_at(part.facts.host, parts, summary);
   }
   return hosts;
 }

@@ -54,6 +54,20 @@ TEST(FiguresAfterFaults, ComeFromOneSideOfAPartitionEvenIfAllHostsThenDie) {
   }
 }
 
+TEST(FiguresAfterFaults, HaveALinkThatWasTakenOverOnce) {
+  FakeRun run(2, [](RunHeader& header) { header.record_loads = true; });
+  for (const uint8_t host : {0, 1}) {
+    const auto other = static_cast<HostId>(1 - host);
+    run.hosts[host].add(PeerLoss{other, at_ms(1900)});
+    run.hosts[host].add(TakenDown{other, at_ms(200)});
+    run.hosts[host].add(
+        LinkLoads{at_ms(500), at_ms(1000), {{.from = NodeId{1}, .to = NodeId{0}, .rate_bps = 100}}});
+  }
+  run.end_all();
+  run.merge();
+  EXPECT_THAT(run.rows("loads.csv"), testing::ElementsAre(testing::HasSubstr("s/0/1,s/0/0,100,")));
+}
+
 TEST(FiguresAfterFaults, HaveTheStallsOfALostHostsViewersAndNotTheirOpenObjects) {
   FakeRun run(2, with_viewers);
   run.hosts[1].add(UserSecond{2, 0, {.objects_begun = 6, .objects = 3}, {{0, 6000}, {1, 6000}, {2, 30'000}}});
