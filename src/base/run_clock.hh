@@ -18,6 +18,9 @@ class RunClock {
   virtual Nanos lead_over(HostId) const noexcept { return error_bound(); }
   // How far it is certainly behind that host's. What that host timed is late by this much more than it seems.
   virtual Nanos lag_behind(HostId) const noexcept { return Nanos{0}; }
+  // Whether it has begun to skip ahead, to end a long drain. No application is left by then, and as in an
+  // offline run, nothing is late.
+  virtual bool is_skipping() const noexcept { return false; }
 };
 
 // A run clock for a host that has no other to agree with.

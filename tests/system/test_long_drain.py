@@ -1,6 +1,9 @@
 """A drain of a minute, with few packets. tests/unit/dataplane/engine/lull_test.cc bounds its work."""
 
-from support.scenario import scenario
+import time
+
+import pytest
+from support.scenario import endpoint, scenario
 
 
 def test_a_long_drain_of_few_packets_has_one_answer_on_five_hosts(skein):
@@ -20,3 +23,29 @@ def test_a_long_drain_of_few_packets_has_one_answer_on_five_hosts(skein):
     shared = skein.run(settings, "--offline", "--hosts", "5", "--workers", "2").summary["synthetic"]
     assert alone["delivered"] > 0
     assert shared == alone
+
+
+@pytest.mark.parametrize(
+    "options", [(), ("--hosts", 2, "--sync", "exact"), ("--hosts", 2, "--sync", "loose")]
+)
+def test_a_long_drain_does_not_take_real_time(skein, options):
+    send = "bash -c 'for _ in $(seq 100); do printf %1222s; done > /dev/udp/10.0.0.2/9; touch sent'"
+    sink = (
+        "import socket, signal; (s := socket.socket(2, 2)).bind(('', 9)); open('bound', 'w'); signal.pause()"
+    )
+    settings = scenario(
+        duration="10 min",
+        end_with=["sender"],
+        time={"dilation": 0},
+        endpoints=[endpoint("london", up_rate="10 kbit/s", queue="30 s"), endpoint("new-york")],
+        apps=[
+            {"on": "london", "name": "sender", "command": f"until [ -e bound ]; do sleep 0.05; done; {send}"},
+            {"on": "new-york", "command": f'python3 -c "{sink}"'},
+        ],
+    )
+    result = skein.run(settings, *options)
+    rows = [row for row in result.packets if row["dst_port"] == 9]
+    delivered = [row for row in rows if row["fate"] == "delivered"]
+    assert len(rows) == 100 and len(delivered) >= 30
+    assert delivered[-1]["released_ns"] == delivered[-1]["due_ns"] > 30e9
+    assert time.time_ns() - result.summary["start_unix_ns"] < delivered[-1]["due_ns"]

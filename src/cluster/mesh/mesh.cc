@@ -310,6 +310,7 @@ void Mesh::connect(Deadline deadline) {
 
 Nanos Mesh::shared_time() const noexcept { return state_->clock.shared_time(); }
 void Mesh::set_zero(Nanos shared_time) noexcept { state_->clock.set_zero(shared_time); }
+void Mesh::skip_to(RunTime time) noexcept { state_->clock.skip_to(time); }
 const RunClock& Mesh::clock() const noexcept { return state_->clock; }
 
 bool Mesh::is_one_machine() const noexcept { return !state_->heartbeats.is_apart(); }

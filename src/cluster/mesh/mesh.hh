@@ -70,6 +70,8 @@ class Mesh {
   Nanos shared_time() const noexcept;
   // Sets run time 0. One host picks it, say shared_time() + 300 ms, and tells the others.
   void set_zero(Nanos shared_time) noexcept;
+  // Moves only this host's run clock, and never back.
+  void skip_to(RunTime time) noexcept;
   // Lives as long as the Mesh; reads far below 0 until set_zero.
   const RunClock& clock() const noexcept;
 

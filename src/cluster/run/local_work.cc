@@ -35,6 +35,7 @@ bool LocalWork::keep_records(RunTime end) {
   failures_.check();
   sky_->record_moves(progress());  // Even after a stop, since packets still drain through the moved planes.
   sky_->note_pace();
+  hurry_long_drain();
   while (const std::optional<LoggedAnswer> answer = sky_->answers().take_recorded(progress()))
     part_.writer().append(*answer);
   const bool recorded = record_seconds(end);

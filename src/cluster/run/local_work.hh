@@ -91,6 +91,7 @@ class LocalWork final : public RunWork {
   void save_scenario();
   void stand_by_to_stop_applications();
   void give_grace(Nanos grace);
+  void hurry_long_drain();
   bool record_seconds(RunTime end);
   void record_waits(RunTime end);
   void record_loads(RunTime end);
@@ -119,7 +120,7 @@ class LocalWork final : public RunWork {
   std::optional<std::promise<Nanos>> grace_;  // What apps_ending_ waits for, until it is given.
   std::future<std::vector<AppOutcome>> apps_ending_;
   std::future<void> entry_closing_;
-  RunTime finished_at_{};
+  RunTime entry_closed_at_ = kNever, finished_at_{};
 };
 
 }  // namespace skein

@@ -27,11 +27,19 @@ bool LocalWork::applications_have_ended() const {
 
 // Not on this thread: a packet that enters may wait for an epoch that this thread is holding.
 void LocalWork::close_entry() {
+  entry_closed_at_ = now();
   entry_closing_ = std::async(std::launch::async, [this] { shard_->close_entry(); });
 }
 
 bool LocalWork::is_entry_closed() const {
   return entry_closing_.wait_for(0s) == std::future_status::ready && !shard_->has_packets_to_replay();
+}
+
+// Long queues can take minutes to drain, and nobody is left to see them do so in real time.
+void LocalWork::hurry_long_drain() {
+  constexpr Nanos kInRealTime = 5s, kStride = 200ms;
+  if (!plan_.offline && progress() - kInRealTime > entry_closed_at_ && is_entry_closed())
+    peers_.mesh().skip_to(progress() + kStride);
 }
 
 void LocalWork::fence() {
@@ -41,6 +49,7 @@ void LocalWork::fence() {
 
 std::vector<HostStall> LocalWork::record_stalls() {
   std::vector<HostStall> stalls = shard_->take_stalls();
+  if (peers_.mesh().clock().is_skipping()) return {};
   for (const HostStall& stall : stalls) part_.writer().append(stall);
   return stalls;
 }

@@ -249,11 +249,11 @@ void Transmitter::record_releases(Destination& destination, size_t sends) {
     const Send& send = destination.untaken.front();
     for (size_t left = send.packets; left > 0; --left, destination.unrecorded.pop_front()) {
       const RealPacket& packet = *destination.unrecorded.front();
-      setup_.accounts.deliver(packet, send.released,
-                              static_cast<uint8_t>(send.packets > 1 ? send.packets : 0));
+      const RunTime released = setup_.clock.is_skipping() ? packet.time : send.released;
+      setup_.accounts.deliver(packet, released, static_cast<uint8_t>(send.packets > 1 ? send.packets : 0));
       if (setup_.pcap == nullptr) continue;
       const EndpointId endpoint = setup_.stations.endpoint_at(setup_.stations.station_of(packet.entry.to));
-      setup_.pcap->capture(endpoint, send.released, packet.bytes());
+      setup_.pcap->capture(endpoint, released, packet.bytes());
     }
   }
 }

@@ -108,8 +108,9 @@ RunTime Worker::turn(RunTime horizon) {
 // False once the host has been paused.
 bool Worker::read_clock() {
   if (setup_.is_offline()) return true;
-  now_ = setup_.clock->now();
-  return setup_.fence.is_open(*now_);
+  const RunTime now = setup_.clock->now();
+  now_ = setup_.clock->is_skipping() ? std::nullopt : std::optional{now};
+  return setup_.fence.is_open(now);
 }
 
 bool Worker::is_ready() {
@@ -165,8 +166,9 @@ void Worker::adopt_epoch(RunTime start) {
   const bool waited = std::exchange(epoch_waits_, waits) != waits;
   const bool is_after_end = start >= RunTime{setup_.network.scenario().duration};
   if (is_after_end && !setup_.network.scenario().record_hops) return;
-  const bool offline = setup_.is_offline();
-  ledger_.apply(number_, *epoch_, offline ? start : setup_.clock->now(), waited && !offline, is_after_end);
+  const bool keeps_time = !setup_.is_offline() && !setup_.clock->is_skipping();
+  ledger_.apply(number_, *epoch_, keeps_time ? setup_.clock->now() : start, waited && keeps_time,
+                is_after_end);
 }
 
 void Worker::receive() {

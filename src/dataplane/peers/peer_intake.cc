@@ -186,7 +186,7 @@ void PeerIntake::let_in(HostId from) {
 // Its backlog would otherwise fill the memory, and then swamp it.
 void PeerIntake::caught_up(RunTime time) {
   constexpr Nanos kLeadOverChoked = HostTimeout{}.reported_within();
-  if (exchange_.sync == Sync::kLoose) {
+  if (exchange_.sync == Sync::kLoose && (setup_.is_offline() || !setup_.clock->is_skipping())) {
     const RunTime limit = std::min(time - kPatience, watermarks_.progress.least() + kGivingUpStride);
     for (size_t host = 0; host < peers_.size(); ++host) {
       const RunTime watermark = peers_[host].marks.watermark;
