@@ -8,7 +8,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 - [Output can still be dropped past the notifier](output-dropped-past-the-notifier.md)
 - [Slow links share one thread](slow-links-share-one-thread.md)
-- [Without root, a sweep's run cannot change another user's temporary file](sweep-cannot-change-others-temporary-file.md)
 - [Programs can tell that skein has a seccomp notifier](programs-can-tell-the-notifier.md)
 
 ## Fixed up to 0.5.0
@@ -64,6 +63,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 
 ## Fixed in 0.5.1
 
+- [Load along a path ignored the next hops for its server](along-ignores-its-servers-next-hops.md)
 - [Load along a path outlived its satellite](along-outlives-its-satellite.md)
 - [Load along a path scattered where routes split](along-scatters-over-equal-routes.md)
 - [Load along a path stayed on a cut fibre](along-stays-on-cut-fibre.md)
@@ -95,11 +95,13 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A device's routes did not return with its `eth0`](device-loses-routes-after-down-up.md)
 - [A flood on a LAN made another device's packets vanish](device-packets-vanish-on-lan.md)
 - [Devices could fill the machine's table of neighbours](devices-fill-the-neighbour-table.md)
+- [The plot of a delay's distribution could end at 3%](distribution-cut-short.md)
 - [One host with other keys kept `cluster down` from stopping any](down-gives-up-at-one-wrong-key.md)
 - [Packets from a link that was down left by another](down-link-sends-by-another.md)
 - [A dropped host was stopped with the only copy of some output](dropped-host-keeps-unsaved-output.md)
 - [An edit of `listen` had no effect](edited-listen-is-ignored.md)
 - [An edit of `port` left the host running out of reach](edited-port-strands-the-host.md)
+- [A stopped run counted handovers through its grace](end-with-counts-handovers-in-grace.md)
 - [A link that ended lost its managed queue](ended-link-loses-managed-queue.md)
 - [An endpoint's setting could reach none of its links](endpoints-setting-reaches-no-link.md)
 - [Every endpoint had the machine's `$HOSTNAME`](endpoints-share-one-identity.md)
@@ -112,18 +114,25 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A failure in a `#` line was missed](failure-in-a-comment-line.md)
 - [A failure in an unended last line was missed](failure-in-an-unended-last-line.md)
 - [A cut fibre was routed round at once](fibre-cut-skips-convergence.md)
+- [`paths.csv` lacked pairs with a fleet after a pause](fleet-samples-missing-after-pause.md)
 - [A frame's padding counted as part of its packet](frame-padding-becomes-payload.md)
 - [A host with a full disk could not be started over ssh](full-disk-host-cannot-be-started.md)
 - [A gateway's queue made prompt answers late](gateway-queue-drops-prompt-answers.md)
+- [A click on the globe reached only an endpoint's first link](globe-click-misses-later-links.md)
+- [The globe had no mark for an endpoint on a satellite](globe-hides-endpoints-on-satellites.md)
+- [The globe showed the wrong link as down](globe-reddens-the-wrong-link.md)
 - [A grey obstruction map that was saved as RGB read as clear](grey-map-saved-as-rgb-is-clear.md)
 - [Varying a link's `rate` did nothing beside `up_rate`](ground-link-rate-ignored-in-sweep.md)
 - [A traced ground link was warned about handovers](ground-link-warned-of-handovers.md)
+- [A change that was asked for in a stall held in the past](handover-in-stall-holds-in-the-past.md)
 - [A hole in a log without dates hid an outage](hole-in-undated-log-hides-outage.md)
 - [The loss of a host made the others abort](host-loss-crashes-survivors-long-uplink.md)
 - [A lost host's viewers lost their stalls](host-loss-forgets-video-stalls.md)
 - [A host's loss left more unfinished objects than users](host-loss-inflates-unfinished-objects.md)
+- [A host was lost though a relay reached it](host-lost-though-a-relay-reaches-it.md)
 - [A folder of forwarding state that lacked a file gave other routes](hypatia-folder-lacks-a-file.md)
 - [With dilation or an offset, Hypatia's routes applied to another sky](hypatia-state-ignores-dilation.md)
+- [An idle server unpaired a sweep's arms](idle-server-unpairs-the-arms.md)
 - [A result's folder in `inputs` was not watched](input-that-is-a-result-unwatched.md)
 - [A killed host's last packets had no row](killed-host-last-packets-have-no-row.md)
 - [One large weight rounded all the others](large-weight-rounds-others.md)
@@ -131,7 +140,10 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A cell `0,1` multiplied another column by 1,000](list-cell-multiplies-by-1000.md)
 - [A live change of rate under `capacity` made the host abort](live-rate-under-capacity-kills-run.md)
 - [Hosts on loopback started without their runs](local-hosts-start-without-their-runs.md)
+- [A long cut in loose order stopped the run as it healed](long-cut-in-loose-order-stops-the-run.md)
+- [A long pause in loose order made skein drop packets](long-pause-in-loose-order-drops-packets.md)
 - [A queue on the way to a server put off unrelated changes](long-queue-to-server-puts-off-changes.md)
+- [Lost acknowledgements counted as lost data](lost-acks-count-as-lost-data.md)
 - [A lost host took all its users' counts with it](lost-host-loses-all-user-counts.md)
 - [A controller's link took the rate of a row that had ended](made-link-takes-ended-rows-rate.md)
 - [The smaller side of a partition saved a result without a confirmed event](minority-result-lacks-confirmed-event.md)
@@ -143,6 +155,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [With several links, a socket with no address never learned a path's MTU](no-path-mtu-with-several-links.md)
 - [Nothing was taken over from hosts that were started by hand](no-takeover-for-hosts-started-by-hand.md)
 - [Nothing was taken over if the host that stayed was down](no-takeover-if-staying-host-was-down.md)
+- [A lost endpoint's notices went on](notices-of-a-lost-endpoint-go-on.md)
 - [Numbered links went to the wrong satellites in joined element files](numbers-miss-satellites-that-share-one.md)
 - [An offline run with a controller hung behind a gateway's queue](offline-controller-hangs-behind-gateway-queue.md)
 - [A run on one host of a cluster had no mirror](one-host-run-has-no-mirrors.md)
@@ -150,10 +163,15 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Without root, a program with a capability lost output](output-cut-if-program-has-capability.md)
 - [An oversized packet with a TTL of 1 was blamed on `eth0`](oversize-ttl-1-blames-eth0.md)
 - [A table of packets refused `1000000.0`](packet-table-refuses-whole-floats.md)
+- [Long names and narrow screens cut off the pages' figures](pages-cut-off-figures.md)
+- [Two of the pages' keys could not be read](pages-keys-unreadable.md)
 - [The manual gave a pair's subject with another arrow than the tables](pair-subject-differs-from-manual.md)
 - [`dead_next_hop` was greater than `no_link` after a partition](partition-counts-dead-next-hops-twice.md)
 - [Both sides of a partition counted the same users](partition-counts-users-twice.md)
+- [A cut-off host's links had twice their rate](partition-doubles-link-loads.md)
+- [The summary had a cut-off host's handovers](partition-summary-has-other-sides-handovers.md)
 - [`skein path --format why` to a fleet crashed](path-why-to-fleet-crashes.md)
+- [A pause of 2.3 s was once only `late`](pause-at-the-deadline-is-only-late.md)
 - [A 16-bit obstruction map was partly read as clear](png-16-bit-map-misread.md)
 - [`Endpoint()` asked through the application's proxy](python-endpoint-asks-through-proxy.md)
 - [One Ctrl-C in Python could leave `out` empty](python-one-ctrl-c-counts-as-two.md)
@@ -163,6 +181,9 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A repeated JSON key gave its last value](repeated-json-key-takes-last.md)
 - [Replacing machines under their old names lost results](replaced-machine-loses-results.md)
 - [A replay delivered what the receiver had refused](replay-delivers-what-eth0-refused.md)
+- [The report left out events after the 1,000th](report-drops-later-events.md)
+- [The report said that users' goodput was over the whole run](report-misnames-users-figures.md)
+- [The report's queues were wrong with long epochs](report-plots-wrong-with-long-epochs.md)
 - [Runs that an edit had broken were not done again](resume-keeps-runs-of-broken-file.md)
 - [A resumed sweep compared arms of two releases](resumed-sweep-mixes-releases.md)
 - [A link that came back had twice its rate](returning-link-doubles-its-rate.md)
@@ -175,18 +196,27 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A server's `/link` left out an event's `delay`](server-link-omits-event-delay.md)
 - [Packets to a server overtook others when a delay ended](server-link-reorders.md)
 - [A server's `/link` said `up` in the last epoch of a `down`](server-link-says-up-while-down.md)
+- [An event's delay at a server vanished behind a trace](servers-delay-vanishes-behind-a-trace.md)
 - [`--set ' presets=(...)'` was ignored](set-presets-after-a-space-ignored.md)
 - [Routers learned of a failure as its `down` ended](setup-cuts-convergence-short.md)
+- [A short cut lost one of eight hosts](short-cut-loses-a-host-of-eight.md)
 - [Rounding to epochs changed the rows of tables](short-gap-between-contacts-vanishes.md)
 - [`skip = ""` dropped `1,234` and `>5000`](skip-gaps-drops-largest-samples.md)
 - [In JSON Lines, `skip` kept a total if the pointer had `*`](skip-keeps-total-line.md)
 - [`skip` never saw strings in JSON lists](skip-misses-strings-in-lists.md)
+- [Small objects overstated goodput](small-objects-overstate-goodput.md)
 - [After a crash, one sparse file kept all output out of the result](sparse-file-keeps-output-from-result.md)
 - [A result with a sparse file could not be fetched](sparse-file-result-cannot-be-fetched.md)
 - [A machine's stall failed the controller](stall-fails-the-controller.md)
 - [A stall with nothing in flight left a run `valid`](stall-with-nothing-in-flight-is-valid.md)
 - [A stall that the run rode out ended `exec` and `attach`](stall-within-timeout-ends-exec.md)
+- [Nothing ended a long drain](stop-waits-for-long-queues.md)
 - [A stray FIN passed `nat` with its private address](stray-fin-leaves-with-private-address.md)
+- [Without root, a sweep's run could not change another user's temporary file](sweep-cannot-change-others-temporary-file.md)
+- [A sweep's result lacked some changed scratch files](sweep-drops-changed-file.md)
+- [A sweep's run could not walk a folder with the store in it](sweep-folder-loops-at-the-store.md)
+- [A sweep lost the files in `$TMPDIR` if that was `/dev/shm`](sweep-loses-files-in-tmpdir-dev-shm.md)
+- [A sweep's run missed its own change through a mapping or a hard link](sweep-reads-stale-mapping.md)
 - [All three copies of a result could be on one disk](three-copies-on-one-disk.md)
 - [A server whose gateway was down lost its ICMP answers](too-big-answer-lost-when-gateway-down.md)
 - [A traced dish lost its endpoint's `handover` table](traced-dish-ignores-endpoints-handover.md)
@@ -198,6 +228,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Hosts that were only ever started by hand got empty twins](up-forgets-hosts-started-here.md)
 - [`cluster up` waited for ever for a hung machine](up-hangs-on-a-hung-machine.md)
 - [`cluster up` stopped hosts that it could not start again](up-names-one-unreachable-host.md)
+- [Background users collapsed when their packets were reordered](users-collapse-when-reordered.md)
 - [A user's file was taken for skein's by its name](users-file-taken-for-skeins-unwatched.md)
 - [A variable could not name a preset](variable-in-presets-refused.md)
 - [A variable's value was run as code in `routing.controller`](variable-runs-as-code-in-controller.md)
