@@ -6,6 +6,6 @@
 
 **Cause.** They gave a silent host a fixed time.
 
-**Fix.** They wait for as long as the host's machine takes calls, as `skein run` does, and otherwise for the run's `host_timeout`. After a signal from the user that nothing has come of, they give up as before, so Ctrl-C still ends them.
+**Fix.** They wait for as long as the host's machine takes calls, as `skein run` does, and otherwise for the run's `host_timeout`. They stop waiting [once the run has lost that host](exec-outlives-a-hung-hosts-run.md). After a signal from the user that nothing has come of, they give up as before, so Ctrl-C still ends them.
 
 **Test.** `test_exec_outlasts_a_stall_that_the_run_rides_out`.

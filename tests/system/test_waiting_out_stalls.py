@@ -3,9 +3,9 @@
 import time
 
 import pytest
-from support.program import LATE
+from support.program import DEGRADED, LATE
 from support.ring import ring
-from support.scenario import background_load, scenario
+from support.scenario import background_load, endpoint, scenario
 from support.waiting import wait_until
 
 
@@ -22,6 +22,21 @@ def test_exec_outlasts_a_stall_that_the_run_rides_out(skein, local_cluster):
     assert command.wait(42).stdout.split() == ["first", "last"]
     skein("stop", *cluster.options)
     run.wait(LATE)
+
+
+@pytest.mark.faults
+def test_exec_ends_once_the_run_has_lost_its_hung_host(skein, local_cluster):
+    cluster = local_cluster(3)
+    run = skein.start_run(
+        scenario(duration="10 min", endpoints=[endpoint("london", host="h2")]), *cluster.options
+    )
+    skein.wait_for_run_time(run, 0.2, *cluster.options)
+    command = skein.start("exec", *cluster.options, "london", "--", "sh", "-c", "echo first; sleep 600")
+    wait_until(lambda: "first" in command.stdout, "the command")
+    with cluster.paused("h2"):
+        assert "h2" in command.wait(1).stderr
+    skein("stop", *cluster.options)
+    run.wait(DEGRADED)
 
 
 def test_a_hosts_stall_does_not_count_against_its_controller(skein, local_cluster):

@@ -11,10 +11,10 @@
 #include <deque>
 #include <future>
 #include <mutex>
+#include <nlohmann/json.hpp>
 #include <semaphore>
 #include <thread>
 
-#include "base/host_timeout.hh"
 #include "base/process.hh"
 #include "cluster/host/signals.hh"
 
@@ -155,8 +155,26 @@ void send_signals(const std::stop_token& stop, ControlChannel& host, SignalQueue
   }
 }
 
+// Whether another of the run's hosts has that one down, or is done with the run.
+bool goes_on_without(const HostDirectory& directory, const Status& run, const std::string& name) {
+  const auto hosts_of = [](const Status& status) {
+    return nlohmann::json::parse(status.summary).at("hosts");
+  };
+  if (!run.is_running()) return true;
+  const std::vector<Reply> replies = directory.survey();
+  return std::ranges::any_of(hosts_of(run), [&](const nlohmann::json& other) {
+    const std::optional<Status>& status =
+        replies[index_of(directory.cluster().find(other.at("name").get<std::string>()))].status;
+    if (!status || other.at("name") == name) return false;
+    return status->run != run.run || !status->is_running() ||
+           std::ranges::any_of(hosts_of(*status), [&](const nlohmann::json& host) {
+             return host.at("name") == name && host.at("state") == "down";
+           });
+  });
+}
+
 // It rides out whatever the run would, unless the user has sent a signal that nothing has come of.
-int receive_output(const HostDirectory& directory, ControlChannel& host, HostTimeout timeout,
+int receive_output(const HostDirectory& directory, ControlChannel& host, const Status& run,
                    std::counting_semaphore<>& room, HeldOutput& output, std::atomic<bool>& is_impatient) {
   const std::shared_ptr<void> end(nullptr, [&](void* /*none*/) {
     host.shut_down();
@@ -164,7 +182,8 @@ int receive_output(const HostDirectory& directory, ControlChannel& host, HostTim
   });
   while (true) {
     ControlMessage message = directory.receive_while(host, [&](const Reply& reply, Nanos silence) {
-      return !is_impatient && reply.is_unseen() && (reply.is_stalled || silence < timeout.lost_after());
+      return !is_impatient && reply.is_unseen() && (reply.is_stalled || silence < run.host_timeout) &&
+             !goes_on_without(directory, run, host.peer());
     });
     is_impatient = false;
     if (std::holds_alternative<InputPassed>(message)) {
@@ -212,7 +231,7 @@ int exec_on_endpoint(const HostDirectory& directory, size_t host, const std::str
                      const std::string& endpoint, const std::vector<std::string>& command) {
   AskExec request = request_for(endpoint, command);
   request.run = run;
-  const HostTimeout timeout{directory.ask(host).status.value_or(Status{}).host_timeout};
+  const Status at_start = directory.ask(host).status.value_or(Status{});
   const std::unique_ptr<ControlChannel> channel = start_command(directory, host, request);
   SignalQueue signals{SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGWINCH};
   std::optional<RawTerminal> raw;
@@ -231,7 +250,7 @@ int exec_on_endpoint(const HostDirectory& directory, size_t host, const std::str
       [&](const std::stop_token& stop) { send_signals(stop, *channel, signals, is_impatient); });
   HeldOutput output;
   std::future<int> status = std::async(std::launch::async, [&] {
-    return receive_output(directory, *channel, timeout, room, output, is_impatient);
+    return receive_output(directory, *channel, at_start, room, output, is_impatient);
   });
   // Frees the threads above if they are waiting for the host.
   const std::shared_ptr<void> hang_up(nullptr, [&](void* /*none*/) { channel->shut_down(); });
