@@ -21,7 +21,7 @@
 
 The outer end sends its count down the cable, and the LAN's end adds both to an eventfd that its host reads. Each loss becomes a row `queue_full`, `emulator`. When the command ends, both ends first pass on what waits.
 
-**What failed.** A tap of 131,072 frames stayed at 1,000, since newer kernels refuse more than 32,767. `SIOCSIFTXQLEN` then failed in a user namespace, where netlink works. Both showed as counted drops.
+**What failed.** A tap of 131,072 frames stayed at 1,000, since newer kernels refuse more than 32,767. `SIOCSIFTXQLEN` then failed in a user namespace, where netlink works. Both showed as counted drops. A failed write was first judged by `IFF_RUNNING`, which lags the carrier, so a wire that was unplugged under traffic counted against skein.
 
 **Cost.** The cable's stream changed, and with it the protocol. A tap of the user's keeps the longer queue. A packet that is lost on its way to the attached machine already has a row `delivered`, for its endpoint took it, so the loss is a second row.
 

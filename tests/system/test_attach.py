@@ -206,6 +206,22 @@ def test_an_interface_may_go_down_and_up_but_not_away(lab):
     lab.rows()
 
 
+def test_what_is_sent_as_a_wire_is_unplugged_is_no_loss_of_skeins(skein, lab):
+    broadcasts = """
+import socket, time
+own = socket.socket(type=socket.SOCK_DGRAM)
+own.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+while own.sendto(b"?", ("10.16.0.255", 9)):
+    time.sleep(0.0002)
+"""
+    phone = lab.wired()
+    flood = skein.start("exec", "a", "--", "python3", "-Sc", broadcasts)
+    wait_until(lambda: int(phone("awk '/wire/ { print $3 }' /proc/net/dev")) > 100, "the pings")
+    phone("for _ in $(seq 30); do ip link set wire down; sleep 0.01; ip link set wire up; sleep 0.01; done")
+    assert flood.status is None
+    assert {row["fate"] for row in lab.rows()} == {"delivered"}
+
+
 def test_a_tap_works_whatever_its_last_user_set(lab):
     as_a_virtual_machine = """
 import fcntl, os, struct

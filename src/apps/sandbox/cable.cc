@@ -121,8 +121,8 @@ class CableEnd {
       }
       frame.resize(std::min<size_t>(note.count, kLongestFrame));
       if (std::fread(frame.data(), 1, frame.size(), in_) != note.count) break;
-      // It may have come up since the first try.
-      if (!plug_.put(frame)) use_plug([&] { losses_ += plug_.is_running() && !plug_.put(frame) ? 1 : 0; });
+      // It may have come up since the first try, or gone down before the second.
+      if (!plug_.put(frame) && plug_.is_running() && !plug_.put(frame) && plug_.is_running()) ++losses_;
     }
     is_unplugging = true;
   }
@@ -180,7 +180,7 @@ class CableEnd {
   std::string batch_;
   CableOutbox outbox_;
   std::atomic<uint64_t> losses_ = 0;  // Not yet reported.
-  std::atomic<int> failure_ = 0;      // The plug's errno.
+  int failure_ = 0;                   // The plug's errno.
 };
 
 // The outer end may be stopped, and never answer.

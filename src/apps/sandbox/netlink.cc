@@ -69,9 +69,10 @@ std::optional<InterfaceReport> ask_for_report(nl_sock* socket, int interface) {
   rtnl_link* found = nullptr;
   if (rtnl_link_get_kernel(socket, interface, nullptr, &found) < 0) return std::nullopt;
   const auto link = own(found, rtnl_link_put);
-  InterfaceReport report{.has_carrier = rtnl_link_get_carrier(found) != 0,
-                         .mtu = rtnl_link_get_mtu(found),
-                         .dropped_out = rtnl_link_get_stat(found, RTNL_LINK_TX_DROPPED)};
+  InterfaceReport report{
+      .has_carrier = (rtnl_link_get_flags(found) & IFF_UP) != 0 && rtnl_link_get_carrier(found) != 0,
+      .mtu = rtnl_link_get_mtu(found),
+      .dropped_out = rtnl_link_get_stat(found, RTNL_LINK_TX_DROPPED)};
   rtnl_link_get_carrier_changes(found, &report.carrier_changes);
   return report;
 }

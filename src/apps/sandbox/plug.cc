@@ -31,11 +31,9 @@ std::string Plug::name() const {
   return name.data();
 }
 
+// IFF_RUNNING follows the carrier only after a moment.
 bool Plug::is_running() const {
-  const FileDescriptor any_socket{socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"};
-  ifreq request{};
-  name().copy(request.ifr_name, IFNAMSIZ - 1);
-  return ioctl(any_socket.get(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0;
+  return Netlink{}.report_on(interface_).value_or(InterfaceReport{}).has_carrier;
 }
 
 TapPlug::TapPlug(const std::string& tap)

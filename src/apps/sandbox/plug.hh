@@ -29,7 +29,7 @@ class Plug {
   // Readable when take() has work.
   int file() const { return file_.get(); }
   int interface() const { return interface_; }
-  // Both throw if the interface has gone.
+  // Throws if the interface has gone.
   std::string name() const;
   bool is_running() const;
 
