@@ -248,3 +248,38 @@ def test_a_handover_that_a_controller_orders_is_announced_once_it_is_known(skein
     assert satellites_of(result)[29:31] == ["s/0/0", "s/0/1"]
     (notice,) = (row for row in result.table("notices") if row["kind"] == "planned")
     assert notice["at_ns"] - notice["sent_ns"] == lead_ms * MS
+
+
+def pausing_each_slot(during_outage):
+    """Every terminal has an outage of 300 ms at 2 s."""
+    handover = {"slot": "2 s", "outage": "300 ms", "outage_every_slot": True, "during_outage": during_outage}
+    return still_ring(time={"dilation": 1, "epoch": "100 ms"}, handover=handover)
+
+
+@pytest.mark.parametrize("discipline", ["fq_codel", "priority"])
+def test_packets_that_a_new_discipline_holds_are_lost_at_the_cut_with_those_ahead(skein, discipline):
+    settings = pausing_each_slot("drop")
+    settings["endpoints"][0].update(up_rate=RATE, queue="1 s")
+    settings["events"] = [{"at": "1500 ms", "node": "a", "discipline": discipline}]
+    result = send(skein, settings, stream("a", "v", every=SPACING // 2, until=2500 * MS))
+    held = [row for row in result.packets if 1500 * MS <= row["sent_ns"] < 2000 * MS]
+    assert {row["due_ns"] for row in held if row["fate"] != "queue_full"} == {2000 * MS}
+
+
+def test_an_extra_slot_alters_nothing_as_a_cell_gets_a_discipline_and_an_outage_ends(skein):
+    settings = pausing_each_slot("hold")
+    settings["cells"] = [{"name": "c", "members": "a", "up_rate": RATE, "down_rate": RATE, "sharing": "fifo"}]
+    settings["events"] = [{"at": "2300 ms", "cell": "c", "discipline": "codel"}]
+    packets = stream("a", "v", every=2 * SPACING, until=3500 * MS)
+    changed = {**settings, "changes": [{"known": "2300 ms", "node": "v", "loss": 0}]}
+    assert fates(send(skein, changed, packets)) == fates(send(skein, settings, packets))
+
+
+def test_a_logged_change_meets_the_queue_that_a_later_run_has_lengthened(skein):
+    """The second entry is as `skein event` adds it to the log that the run began with."""
+    longer = {"known": "500 ms", "at": "600 ms", "settled": True, "node": "g", "queue": "1 s"}
+    changes = [{"known": "3 s", "node": "g", "down": True}, longer]
+    settings = still_ring(gateway={"rate": RATE, "antennas": 1}, changes=changes)
+    packets = stream("v", "a", every=SPACING // 2, until=DURATION)
+    live = send(skein, settings, packets)
+    assert fates(live) == fates(send(skein, as_planned(settings, live), packets))

@@ -20,11 +20,11 @@ Departures::Departures(EpochCursor& cursor, uint32_t endpoint, Direction directi
       depart_(std::move(depart)) {}
 
 void Departures::make_way(const Waiting& waiting, RunTime now) {
-  if (!cut_.empty()) {
+  if (!queue_.cut.empty()) {
     AccessLink link{cursor_, endpoint_, direction_, waiting.route, now, {}};
-    cut_.make_way(link, queue_.link, now);
+    queue_.cut.make_way(link, queue_.link, now);
   }
-  queue_.taken = cut_.room_at(now);
+  queue_.taken = queue_.cut.room_at(now);
 }
 
 void Departures::add(Waiting waiting, AccessLink& link, RunTime leaves) {
@@ -42,14 +42,14 @@ void Departures::add(Waiting waiting, AccessLink& link, RunTime leaves) {
 void Departures::book(Held& held, AccessLink& link, RunTime leaves) {
   held.sent = queue_.link.busy_until;
   held.arrival_before = queue_.link.last_arrival;
-  held.cut_before = cut_.from;
+  held.cut_before = queue_.cut.from;
   held.booking = link.cross(queue_.link, leaves, held.waiting.key);
   held.time = held.booking.fate == Fate::kDelivered ? leaves : link.lost_at();
   held.takes_link_until = link.was_cut() ? link.cut_time() : leaves;
   held.jitter = link.jitter();
   if (!link.was_cut()) return;
   if (held.was_timed_ahead) {
-    cut_.add(link, held.from, held.sent, held.left);
+    queue_.cut.add(link, held.from, held.sent, held.left);
   } else {
     // The other packets have not had their turns yet.
     queue_.link.busy_until = link.cut_time();
@@ -106,7 +106,7 @@ void Departures::send_until(RunTime time) {
 void Departures::time_again(RunTime now) {
   LinkQueue& queue = queue_.link;
   queue = {held_.front().from, held_.front().arrival_before};
-  cut_ = {.from = held_.front().cut_before};
+  queue_.cut = {.from = held_.front().cut_before};
   std::deque<TickTime> turns;
   for (Held& held : std::exchange(held_, {})) {
     shorten_slot(held.waiting);

@@ -39,7 +39,7 @@ class Departures {
   RunTime next_turn() const { return held_.empty() ? kNever : sure_until_; }
   // The one that was timed last, or null if that has been let go.
   Departure* last() { return held_.empty() ? nullptr : &held_.back(); }
-  const CutPackets& cut() const { return cut_; }
+  const CutPackets& cut() const { return queue_.cut; }
 
   // The end of the epoch in which packets are being timed.
   RunTime epoch_end() const { return epoch_end_; }
@@ -60,7 +60,7 @@ class Departures {
     TickTime deadline{};
     bool was_timed_ahead = false;  // As it joined the queue, and not at its turn.
     RunTime takes_link_until{};
-    RunTime arrival_before{}, cut_before{};  // What it found of the link's last arrival, and of `cut_.from`.
+    RunTime arrival_before{}, cut_before{};  // What it found of the link's last arrival, and of `cut().from`.
   };
 
   AccessLink link_at(const Waiting& waiting, RunTime now) const;
@@ -77,7 +77,6 @@ class Departures {
   AccessQueue& queue_;
   const Depart depart_;
   std::deque<Held> held_;
-  CutPackets cut_;
   RunTime epoch_end_{};
   RunTime sure_until_{};  // No change that they have yet to meet becomes known before this.
   uint32_t version_ = 0;  // Of the sky that they are timed by.

@@ -194,7 +194,9 @@ void Beam::begin_slot() {
     for (const CellPacket& packet : lost) member.sending_bytes -= packet.bytes;
     member.queue.sift(is_lost, lost);
     for (CellPacket& packet : lost) end_with_slot(member, std::move(packet));
-    send(number);
+    // An outage that ends now does so by its alarm, under this epoch's discipline, as it would within a slot.
+    const bool ends_outage = member.was_out && now_ >= member.route.outage_end;
+    ends_outage ? enrol(number) : send(number);
   }
   if (!shared_) return;
   const auto ends = [&](CellPacket& packet, const Ticket&) {

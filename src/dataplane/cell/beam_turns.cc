@@ -177,7 +177,7 @@ void Beam::enrol(uint32_t number) {
     ready_load_.add(member.load, -1);
     if (const int64_t rank = rank_of(number); std::exchange(member.rank, rank) != rank)
       ready_.emplace(rank, number);
-  } else if (!queue.empty() && member.needs_turn() && now_ >= member.route.outage_end) {
+  } else if (!queue.empty() && member.needs_turn() && now_ >= member.route.outage_end && !member.was_out) {
     member.is_ready = true;
     member.ready_since = now_;
     member.rank = rank_of(number);

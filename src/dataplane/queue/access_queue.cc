@@ -49,6 +49,7 @@ void AccessQueue::make_room(const Waiting& newcomer, int64_t own_bytes) {
 
 void AccessQueue::advance(RunTime now) {
   for (RunTime turn = next_turn(); turn <= now; turn = next_turn()) {
+    if (cut.from != kNoCut && turn >= cut.from) cut.free_link(link);
     auto [next, ticket, treatment] = held_.pop(turn);
     if (treatment == Treatment::kDrop) {
       next.packet->drop_rule = held_.drop_rule();
@@ -67,7 +68,9 @@ void AccessQueue::advance(RunTime now) {
 }
 
 RunTime AccessQueue::next_turn() const {
-  return held_.empty() ? kNever : std::max(from_ticks(link.busy_until), last_arrival_);
+  if (held_.empty()) return kNever;
+  const RunTime free_at = std::min(from_ticks(link.busy_until), cut.from == kNoCut ? kNever : cut.from);
+  return std::max(free_at, last_arrival_);
 }
 
 bool AccessQueue::send(Waiting waiting, RateSchedule& rates, RunTime now) {

@@ -49,6 +49,7 @@ class AccessQueue {
   }
 
   LinkQueue link;
+  CutPackets cut;  // Those that are held wait behind these only until the cut.
   // Tail drop: what the next packet finds in the queue, besides those that `link` is busy with.
   CutPackets::Room taken;
 

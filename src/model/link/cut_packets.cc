@@ -5,10 +5,11 @@ namespace skein {
 // The packet waits behind them only if it is cut with them.
 void CutPackets::make_way(AccessLink& link, LinkQueue& queue, RunTime now) {
   forget_until(now);
-  if (from != kNoCut) {
-    if (queue.busy_until > from && link.is_cut_by(from)) return;
-    queue.busy_until = std::min<TickTime>(queue.busy_until, std::exchange(from, kNoCut));
-  }
+  if (from == kNoCut || queue.busy_until <= from || !link.is_cut_by(from)) free_link(queue);
+}
+
+void CutPackets::free_link(LinkQueue& queue) {
+  if (from != kNoCut) queue.busy_until = std::min<TickTime>(queue.busy_until, std::exchange(from, kNoCut));
   for (Batch& batch : batches) batch.is_passed = true;
 }
 

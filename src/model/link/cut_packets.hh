@@ -24,6 +24,8 @@ struct CutPackets {
 
   // For a packet that is about to join the queue, and meets the link so.
   void make_way(AccessLink& link, LinkQueue& queue, RunTime now);
+  // The link is no longer busy with them.
+  void free_link(LinkQueue& queue);
   // For a packet that `link` has just cut, and that it was to send from `turn` until `sent`.
   void add(AccessLink& link, TickTime turn, TickTime sent, double bytes);
   // The same, if no packet can pass it before it is lost. It then needs no batch.

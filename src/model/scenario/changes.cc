@@ -161,6 +161,20 @@ void put_off_entries(Reading& reading, std::vector<Entry>& entries) {
   if (may_hold_sooner && !keeps_times) reading.warn_if_waived(Rule::kGroupsTimedAgain);
 }
 
+// One run's entries are in the order in which they became known.
+void number_generations(std::vector<Entry>& entries) {
+  uint32_t generation = 0;
+  RunTime latest{};
+  for (Entry& entry : entries) {
+    if (entry.is_settled && entry.known() < latest) {
+      ++generation;
+      latest = {};
+    }
+    latest = std::max(latest, entry.known());
+    for (Event& event : entry.events) event.generation = entry.is_settled ? generation : 0;
+  }
+}
+
 // With --set the last one wins, but whoever names two nodes means both.
 void refuse_repeated_keys(const ChangeRequest& request) {
   std::set<std::string_view> seen;
@@ -198,6 +212,7 @@ void read_changes(Reading& reading) {
   }
   hold_times(reading, written);
   if (!entries.empty()) put_off_entries(reading, entries);
+  number_generations(entries);
   for (Entry& entry : entries) std::ranges::move(entry.events, std::back_inserter(events));
   std::ranges::stable_sort(events, {}, &Event::known);
 }
@@ -211,13 +226,15 @@ struct ChangeReader::Context {
   Inputs inputs{no_files};
   Reading reading{top, inputs};
   QueueHorizon horizon;
+  std::map<std::vector<std::string>, std::vector<Event>> written;  // By subject.
 };
 
 ChangeReader::ChangeReader(const Scenario& scenario) : context_(std::make_unique<Context>(scenario)) {
   Reading& reading = context_->reading;
   reading.scenario = scenario;
   reading.scenario.terminal_groups = {};
-  reading.scenario.events = {};
+  for (Event& event : std::exchange(reading.scenario.events, {}))
+    context_->written[subject_of(event)].push_back(std::move(event));
   for (const Gateway& gateway : scenario.gateways) reading.gateways.add(gateway.name, "");
   for (uint32_t number = 0; number < scenario.endpoints.size(); ++number) {
     const Endpoint& endpoint = scenario.endpoints[number];
@@ -250,6 +267,7 @@ Change ChangeReader::read(const ChangeRequest& request, RunTime known, SeenQueue
   Entry entry = read_change(context_->reading, section);
   const bool has_length = section.has("for") || section.has("at");
   entry.keeps_length &= has_length;
+  Event written = entry.events.front();
   for (Event& event : entry.events)
     hold_times_in_run(context_->reading.scenario, {&section, &event}, has_length);
   Change change;
@@ -262,6 +280,15 @@ Change ChangeReader::read(const ChangeRequest& request, RunTime known, SeenQueue
                                           seconds_of(time)));
     }
     if (change.is_put_off) entry.put_off(time);
+    // One that is to start as soon as it can has no time of its own to keep.
+    if (change.is_put_off || !section.has("at")) {
+      written = entry.events.front();
+    } else if (const auto others = context_->written.find(subject_of(written));
+               others != context_->written.end()) {
+      check_beside(context_->reading.scenario, {&section, &written}, others->second);
+    }
+    written.where = fmt::format("{:g} s", seconds_of(written.at));
+    change.written = std::move(written);
     section.resolve("settled", "true");
   }
   entry.note_reach(context_->reading.scenario.waivers);
@@ -276,6 +303,13 @@ Change ChangeReader::read(const ChangeRequest& request, RunTime known, SeenQueue
 RunTime ChangeReader::first_handover(RunTime known) const { return context_->horizon.first_handover(known); }
 
 void ChangeReader::note(const Change& made) {
+  if (made.written) {
+    std::vector<Event>& others = context_->written[subject_of(*made.written)];
+    const RunTime past = made.written->known - rounding_reach(context_->reading.scenario.time.epoch);
+    std::erase_if(others,
+                  [=](const Event& one) { return (one.until == kNever ? one.at : one.until) < past; });
+    others.push_back(*made.written);
+  }
   for (const Event& event : made.events) context_->horizon.add(event, made.is_put_off);
 }
 

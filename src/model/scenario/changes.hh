@@ -39,7 +39,8 @@ ChangeOutcome wait_for_outcome(std::future<ChangeOutcome>& outcome);
 struct Change {
   std::string text;  // A [[changes]] table, which gives the same events when it is added to the scenario.
   std::vector<Event> events;
-  bool is_put_off = false;  // Until queues have sent what they took before it was known.
+  bool is_put_off = false;       // Until queues have sent what they took before it was known.
+  std::optional<Event> written;  // With its times before they were rounded.
 };
 
 // Reads requests as a scenario's own [[changes]] are read.

@@ -105,7 +105,8 @@ class EpochTrial {
 
   // Two events that set one thing on one subject keep their order, and still touch or are still apart. The
   // second gives the first its length if it replaces that for good.
-  Verdict of_pair(const WrittenEvent& first, const WrittenEvent& second) const {
+  Verdict of_pair(const WrittenEvent& first, const WrittenEvent& second, std::string_view first_name,
+                  std::string_view second_name) const {
     const Event &a = *first.event, &b = *second.event;
     const bool is_a_over = a.until <= b.at;
     const Nanos written = b.at - (is_a_over ? a.until : a.at);
@@ -113,8 +114,8 @@ class EpochTrial {
     const bool is_length = a.until == kNever && b.until == kNever && !a.down;
     if (is_after_run(b.at) || (is_length || written == 0ns ? is_near(gap, written) : gap > 0ns)) return {};
     return Misfit{second.section, "at",
-                  fmt::format("this comes {} after the {} of the event at {}, but would come {} after it",
-                              in_ms(written), is_a_over ? "end" : "start", a.where, in_ms(gap))};
+                  fmt::format("{} comes {} after the {} of {}, but would come {} after it", second_name,
+                              in_ms(written), is_a_over ? "end" : "start", first_name, in_ms(gap))};
   }
 
   // Both ends of a row's span go up to an epoch.
@@ -199,6 +200,15 @@ RowSpans rows_to_keep(Reading& reading) {
   return {};
 }
 
+template <typename Judge>
+[[noreturn]] void refuse_in_run(const EpochTrial::Misfit& misfit, Nanos epoch, const Judge& misfit_at) {
+  const std::optional<Nanos> fitting = longest_epoch_that_fits(misfit_at);
+  refuse_misfit(misfit, epoch,
+                fitting ? fmt::format("give a multiple of that, or start the run with time.epoch = \"{}\"",
+                                      in_ms(*fitting))
+                        : "give a multiple of that");
+}
+
 constexpr std::string_view kNoEpochFits = "no epoch is shorter than 1 ms, so make it a whole number of those";
 
 void hold_event(const EpochTrial& trial, Nanos epoch, const WrittenEvent& written) {
@@ -256,7 +266,8 @@ void hold_times(Reading& reading, std::span<const WrittenEvent> events) {
       if (!misfit && !one->is_settled) misfit = trial.of_start(*one);
     }
     for (auto pair = pairs.begin(); pair != pairs.end() && !misfit; ++pair)
-      misfit = trial.of_pair(*pair->first, *pair->second);
+      misfit =
+          trial.of_pair(*pair->first, *pair->second, "the event at " + pair->first->event->where, "this");
     return misfit ? misfit : trial.of_rows(rows);
   };
   const EpochTrial::Verdict misfit = misfit_at(epoch);
@@ -290,6 +301,36 @@ void hold_times(Reading& reading, std::span<const WrittenEvent> events) {
   hold_slots(trial, reading);
 }
 
+Nanos rounding_reach(Nanos epoch) { return std::chrono::ceil<Nanos>(epoch / kMostChange); }
+
+void check_beside(const Scenario& scenario, const WrittenEvent& change, std::vector<Event>& others) {
+  if (!scenario.waivers.follows(Rule::kTimesAsWritten)) return;
+  const Event& event = *change.event;
+  const Nanos epoch = scenario.time.epoch;
+  const auto is_nearby = [&](RunTime time) {
+    const Nanos distance = std::min(std::chrono::abs(time - event.at), std::chrono::abs(time - event.until));
+    return time != kNever && distance <= rounding_reach(epoch);
+  };
+  std::vector<WrittenEvent> events;
+  for (Event& other : others) {
+    if (is_nearby(other.at) || is_nearby(other.until)) events.push_back({change.section, &other});
+  }
+  events.push_back(change);
+  const std::vector<EventPair> pairs = successions(events);
+  const auto misfit_at = [&](Nanos length) -> EpochTrial::Verdict {
+    for (const auto& [first, second] : pairs) {
+      if (first->event != &event && second->event != &event) continue;
+      const bool is_first = first->event == &event;
+      const std::string other = "the event at " + (is_first ? second : first)->event->where;
+      if (auto misfit = EpochTrial{scenario, length}.of_pair(*first, *second, is_first ? "this" : other,
+                                                             is_first ? other : "this"))
+        return misfit;
+    }
+    return {};
+  };
+  if (const EpochTrial::Verdict misfit = misfit_at(epoch)) refuse_in_run(*misfit, epoch, misfit_at);
+}
+
 void hold_times_in_run(const Scenario& scenario, const WrittenEvent& change, bool has_length) {
   Event& event = *change.event;
   const Nanos epoch = scenario.time.epoch;
@@ -302,13 +343,7 @@ void hold_times_in_run(const Scenario& scenario, const WrittenEvent& change, boo
     return;
   }
   const auto misfit_at = [&](Nanos length) { return EpochTrial{scenario, length}.of_length(change); };
-  if (const EpochTrial::Verdict misfit = misfit_at(epoch)) {
-    const std::optional<Nanos> fitting = longest_epoch_that_fits(misfit_at);
-    refuse_misfit(*misfit, epoch,
-                  fitting ? fmt::format("give a multiple of that, or start the run with time.epoch = \"{}\"",
-                                        in_ms(*fitting))
-                          : "give a multiple of that");
-  }
+  if (const EpochTrial::Verdict misfit = misfit_at(epoch)) refuse_in_run(*misfit, epoch, misfit_at);
   hold_event(EpochTrial{scenario, epoch}, epoch, change);
 }
 

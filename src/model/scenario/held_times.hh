@@ -27,6 +27,12 @@ void hold_times(Reading& reading, std::span<const WrittenEvent> events);
 // The same for a change to a run, whose epoch is fixed. Without `has_length`, only its end was given.
 void hold_times_in_run(const Scenario& scenario, const WrittenEvent& change, bool has_length);
 
+// Rounding cannot matter to events that begin and end further apart than this.
+Nanos rounding_reach(Nanos epoch);
+// Refuses a change that rounding would merge with one of the `others` on its subject, or part from it. All
+// have their times as written.
+void check_beside(const Scenario& scenario, const WrittenEvent& change, std::vector<Event>& others);
+
 // Gives an event these times, in the resolved scenario too.
 void move_event(const WrittenEvent& written, RunTime at, RunTime until);
 

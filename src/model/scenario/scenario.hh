@@ -358,6 +358,8 @@ struct Event {
   std::optional<double> share, up_share, down_share;  // Of the link's own rate, in place of a new one.
   std::optional<double> rain_mm_h;
   Nanos ramp{0};  // How long its rates, rain, loss and delay take to come.
+  // For a change that a run has made: the more runs had added to the log before that one, the greater.
+  uint32_t generation = 0;
 
   // Which of a bucket's settings it gives.
   static constexpr size_t kBucketSettings = 8;

@@ -57,10 +57,13 @@ bool has_link_bursts(const Scenario& scenario) {
 
 KnownEvents::KnownEvents(const Network& network, const SkyOrders& first_orders)
     : network_(network), version_(whole_sky(network)), may_have_tokens_(has_link_bursts(network.scenario())) {
+  std::multimap<uint32_t, PlannedEvent> by_generation;
   for (const Event& event : network.scenario().events) {
     const PlannedEvent planned = plan_event(network, event);
     (event.is_change() ? pending_[planned.known_epoch] : layers_.front()).push_back(planned);
+    if (event.is_change() && event.generation > 0) by_generation.emplace(event.generation, planned);
   }
+  for (const auto& [generation, planned] : by_generation) foresee_older_changes(planned, generation);
   note_what_looks_back(layers_.front());
   if (!pending_.empty()) version_.calendar = std::make_shared<Calendar>(network, layers_.front());
   if (!first_orders.empty())
@@ -70,6 +73,24 @@ KnownEvents::KnownEvents(const Network& network, const SkyOrders& first_orders)
 void KnownEvents::add(Event event) {
   const PlannedEvent planned = plan_event(network_, added_.emplace_back(std::move(event)));
   pending_[planned.known_epoch].push_back(planned);
+  foresee_older_changes(planned, UINT32_MAX);
+}
+
+// The changes that a run begins with wait for the queues that it was to have. One that it makes may lengthen
+// those. So they become known with it, and keep their times.
+void KnownEvents::foresee_older_changes(const PlannedEvent& change, uint32_t generation) {
+  const auto waits = [](const PlannedEvent& one) { return one.first_epoch > one.known_epoch; };
+  if (!waits(change) || std::exchange(foreseen_by_, generation) == generation) return;
+  std::vector<PlannedEvent> foreseen;
+  for (auto later = pending_.upper_bound(change.known_epoch); later != pending_.end(); ++later) {
+    std::erase_if(later->second, [&](const PlannedEvent& one) {
+      if (!waits(one) || one.event->generation >= generation) return false;
+      foreseen.emplace_back(one).known_epoch = change.known_epoch;
+      return true;
+    });
+  }
+  std::vector<PlannedEvent>& known = pending_[change.known_epoch];
+  known.insert(known.begin(), foreseen.begin(), foreseen.end());
 }
 
 void KnownEvents::add_orders(uint64_t known, uint64_t epoch, SkyOrders orders) {

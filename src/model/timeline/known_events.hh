@@ -33,6 +33,7 @@ class KnownEvents {
   uint64_t events_laid() const { return events_laid_; }
 
  private:
+  void foresee_older_changes(const PlannedEvent& change, uint32_t generation);
   void note_what_looks_back(const std::vector<PlannedEvent>& events);
   void forget_spent(uint64_t epoch, std::vector<PlannedEvent>& events) const;
 
@@ -43,6 +44,7 @@ class KnownEvents {
   std::map<uint64_t, Orders> pending_orders_;
   Orders taken_orders_;
   std::vector<std::vector<PlannedEvent>> layers_{1};  // What those of the calendar were made from.
+  uint32_t foreseen_by_ = 0;  // The last generation for which older changes were made known sooner.
   uint64_t events_laid_ = 0;
   SkyVersion version_;
   std::set<std::pair<uint64_t, uint64_t>, std::greater<>> ramps_;  // The last epoch of each, and its first.

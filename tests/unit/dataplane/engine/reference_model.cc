@@ -886,7 +886,7 @@ class Model {
     if (queue.waiting.packets() == 1) {
       Event turn = event;
       turn.kind = Event::Kind::kTurn;
-      turn.time = from_ticks(queue.bucket.busy_until);
+      turn.time = std::min(from_ticks(queue.bucket.busy_until), queue.bucket.cut_at.value_or(kNever));
       events_.push(turn);
     }
     if (queue.waiting.packets() > most_packets) return overflow(queue.waiting.evict(), event.time);
@@ -905,6 +905,10 @@ class Model {
   }
 
   void give_turns(EndpointQueue& queue, RunTime now) {
+    if (const RunTime cut = queue.bucket.cut_at.value_or(kNever); queue.waiting.packets() > 0 && cut <= now) {
+      queue.bucket.busy_until = std::min<TickTime>(queue.bucket.busy_until, cut);
+      queue.bucket.cut_at.reset();
+    }
     while (queue.waiting.packets() > 0 && queue.bucket.busy_until <= now) {
       const RunTime turn = std::max(from_ticks(queue.bucket.busy_until), queue.last_joined);
       const auto next = queue.waiting.pop(turn, [&](const Event& dropped) { overflow(dropped, turn); });

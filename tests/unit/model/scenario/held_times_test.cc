@@ -138,6 +138,26 @@ TEST(HeldTimes, ALiveChangeHoldsAsWrittenOrIsRefusedAndItsLogSaysWhen) {
               AllOf(HasSubstr("of 20 ms would last 100 ms"), HasSubstr(R"(time.epoch = "20 ms")")));
 }
 
+TEST(HeldTimes, RoundingMergesALiveChangeWithNoOtherOnItsSubject) {
+  ChangeReader reader{timed_world(one_event("node = 'a'\ndown = true", 5000, 6000)).scenario};
+  const auto make = [&](std::vector<std::string> keys) {
+    reader.note(reader.read({"a test", std::move(keys)}, RunTime{1s}));
+  };
+  make({"node=a", "rate=1Mbit/s", "at=3010ms"});
+  EXPECT_THAT(refusal_of([&] {
+                make({"node=a", "rate=2Mbit/s", "at=3060ms"});
+              }),
+              HasSubstr("this comes 50 ms after the start of the event at 3.01 s, but would come 0 ms"));
+  EXPECT_THAT(refusal_of([&] {
+                make({"node=a", "down=true", "at=4860ms", "for=100ms"});
+              }),
+              HasSubstr("comes 40 ms after the end of this, but would come 0 ms"));
+  make({"node=a", "loss=1", "at=3060ms"});
+  make({"node=a", "down=true", "at=4900ms", "for=100ms"});
+  make({"node=a", "rate=3Mbit/s"});
+  make({"node=a", "rate=4Mbit/s"});
+}
+
 TEST(HeldTimes, AnEarlierFormatKeepsItsMeaningAndWarns) {
   const Scenario stored =
       timed_world("format = 5\ntime.dilation = 40\n" + one_event("node = 'a'\ndown = true", 3010, 3050))
