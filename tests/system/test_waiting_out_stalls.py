@@ -63,3 +63,15 @@ def test_in_loose_order_a_host_waits_for_a_peer_once_much_has_piled_up_for_it(sk
     assert result.summary["stopped"] is None
     lags = [row["applied_ns"] - row["due_ns"] for row in result.table("epochs") if row["host"] == "h0"]
     assert max(lags) > 3e9
+
+
+def test_the_client_waits_for_one_host_of_two_that_stalls_in_the_set_up(skein, local_cluster):
+    cluster = local_cluster(2)
+    script = "read -r _; touch asked; until [ -e woken ]; do sleep 0.05; done; echo '{}'"
+    settings = ring(duration="5 s", routing={"controller": script}, endpoints=[], host_timeout="60 s")
+    run = skein.start_run(settings, *cluster.options, "--hosts", 2)
+    wait_until((skein.folder / "asked").exists, "the controller, for which the start waits")
+    with cluster.paused("h0"):
+        time.sleep(9)
+    (skein.folder / "woken").touch()
+    assert not run.result().lost_hosts

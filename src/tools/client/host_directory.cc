@@ -81,8 +81,9 @@ ControlMessage HostDirectory::receive_while(
     ControlChannel& host, const std::function<bool(const Reply&, Nanos silence)>& is_worth_waiting) const {
   for (Deadline silent_since = Deadline::max();;) {
     if (std::optional<ControlMessage> message = host.try_receive(kHostSilence)) return std::move(*message);
+    const Deadline asked = after(Nanos{0});
     const Reply reply = ask(index_of(cluster_.find(host.peer())), 2 * kAnswerWithin);
-    silent_since = reply.status ? Deadline::max() : std::min(silent_since, reply.time);
+    silent_since = reply.status ? Deadline::max() : std::min(silent_since, asked);
     if (!reply.status && !is_worth_waiting(reply, reply.time - silent_since)) throw WireError(reply.trouble);
   }
 }

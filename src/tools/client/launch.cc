@@ -95,11 +95,15 @@ struct NoStart {
 };
 
 // Nothing if the host has started.
-// Of several hosts, the others give up on one that stands still.
+// Of several hosts, the others give up on one that stands still for `host_timeout`.
 std::optional<NoStart> start_host(const HostDirectory& directory, ControlChannel& host, const RunPlan& plan,
                                   OnStall on_stall) {
   try {
-    directory.ask_patiently<Done>(host, plan, plan.hosts.size() == 1 ? on_stall : OnStall::kGiveUp);
+    const bool waits_for_good = plan.hosts.size() == 1 && on_stall == OnStall::kWait;
+    host.send(plan);
+    ControlChannel::expect<Done>(directory.receive_while(host, [&](const Reply& reply, Nanos silence) {
+      return (reply.is_stalled && waits_for_good) || (reply.is_unseen() && silence < plan.host_timeout);
+    }));
     return std::nullopt;
   } catch (const std::exception& error) {
     Failure failure = failure_of(error);
