@@ -6,6 +6,6 @@
 
 **Cause.** The rescue added up the files' lengths to see whether they would fit.
 
-**Fix.** It counts the blocks that they take.
+**Fix.** It counts the blocks that they take. If those are too many, it finds out what they come to when stored, which also covers a file that was filled with zeros.
 
 **Test.** `tests/system/test_sparse_output.py`.

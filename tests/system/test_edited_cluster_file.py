@@ -128,3 +128,26 @@ def test_down_stops_the_other_hosts_though_one_has_other_keys(skein, local_clust
     skein("cluster", "up", "other/lab.toml")
     assert "h1 may still be running" in skein("cluster", "down", cluster.file, expect=INCOMPLETE).stderr
     assert first not in skein.processes()
+
+
+def test_two_commands_may_send_the_file_at_once(skein):
+    """Each `tar -x` waits until the other has ended too."""
+    estate = Estate(skein, 1).edit(a=Place("m0"))
+    tar = skein.folder / "tar"
+    tar.write_text(
+        f'#!/bin/sh -e\n{shutil.which("tar")} "$@"\n[ $1 = -x ] || exit 0\n'
+        "touch unpacked.$$; until [ $(ls unpacked.* | wc -l) -ge 2 ]; do sleep 0.05; done\n"
+    )
+    tar.chmod(0o755)
+    skein.environment["PATH"] = f"{skein.folder}:{skein.environment['PATH']}"
+    up = ("cluster", "up", estate.file, "--ssh", estate.ssh, "--skein", PROGRAM)
+    for command in [skein.start(*up) for _ in range(2)]:
+        command.wait(0)
+
+
+def test_a_removed_run_stays_removed_when_its_host_moves_back(skein):
+    estate = with_a_saved_run(skein, 2, a=Place("m0"))
+    estate.edit(a=Place("m1")).up()
+    skein("rm", "last", *estate.options)
+    estate.edit(a=Place("m0")).up()
+    assert skein("runs", "--json", *estate.options).json() == []

@@ -6,8 +6,9 @@ import subprocess
 
 import pytest
 from promises.result import file_digests
-from support.program import DEGRADED, FINISHED, INCOMPLETE
-from support.scenario import scenario
+from support.processes import kill
+from support.program import BAD_INPUT, DEGRADED, FINISHED, INCOMPLETE
+from support.scenario import endpoint, scenario
 from support.trial import Trial
 from support.waiting import wait_until
 
@@ -184,3 +185,39 @@ def test_a_disk_that_has_turned_read_only_still_gives_its_results(skein):
             (data / "probe").touch()
         skein("fetch", "last", "--out", "again")
     assert file_digests(skein.folder / "again") == file_digests(saved.folder)
+
+
+def test_rm_last_takes_no_second_run_while_a_disk_refuses_the_first_removal(skein, local_cluster):
+    cluster = local_cluster(3)
+    earlier, _ = (skein.run(scenario(duration="100 ms"), "--offline", *cluster.options) for _ in range(2))
+    with mounted("none", cluster.folder / "h2/store/removed", "-t", "tmpfs", "-o", "ro"):
+        skein("rm", "last", *cluster.options, expect=INCOMPLETE)
+        skein("rm", "last", *cluster.options, expect=BAD_INPUT)
+    assert earlier.summary["run"] in skein("runs", *cluster.options).stdout
+
+
+def test_what_is_printed_on_a_full_disk_leaves_room_for_the_last_records(skein):
+    command = f"trap '' INT; cp /dev/zero {skein.folder}/data/ballast; echo first; head -c 12M /dev/urandom"
+    settings = scenario(
+        duration="500 ms", grace="60 s", apps=[{"name": "w", "on": "london", "command": command}]
+    )
+    with small_disk(skein.folder / "data", "100m"):
+        result = skein.run(settings, expect=DEGRADED)
+    assert not result.lost_hosts
+    assert (result.folder / "apps/w.out").read_bytes().startswith(b"first\n")
+
+
+def test_a_restore_that_lacks_a_later_revisions_files_says_so(skein, local_cluster):
+    cluster, done = local_cluster(3), skein.folder / "done"
+    app = {"on": "london", "command": f"echo 42 > $SKEIN_OUT/answer; touch {done}; sleep 600"}
+    settings = scenario(
+        duration="600 s", on_host_loss="stop", endpoints=[endpoint("london", host="h2")], apps=[app]
+    )
+    run = skein.start_run(settings, *cluster.options)
+    wait_until(done.exists, "the output")
+    kill(cluster.pid("h2"))
+    run.wait(DEGRADED)
+    cluster.up()
+    for path in cluster.folder.glob("h*/store/runs/*/files-2-*"):
+        path.unlink()
+    assert "the latest revision of run" in skein("runs", *cluster.options).stderr

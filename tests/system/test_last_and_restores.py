@@ -81,3 +81,11 @@ def test_a_half_restored_run_gets_no_other_result(skein):
     os.truncate(stored / "files-0", (stored / "files-0").stat().st_size // 2)
     if skein("fetch", run, "--out", "fetched", expect=None, timeout=30).status in FINISHED:
         assert file_digests(skein.folder / "fetched") == file_digests(result.folder)
+
+
+def test_a_removed_run_in_a_backups_folder_is_named(skein):
+    run, runs = save_a_run(skein), skein.folder / "data/skein/store/runs"
+    backup = shutil.copytree(runs, skein.folder / "backup")
+    skein("rm", run)
+    backup.rename(runs / "backup")
+    assert f"run {run} was removed" in skein("runs").stderr

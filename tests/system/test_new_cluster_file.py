@@ -208,3 +208,14 @@ def test_over_ssh_the_file_and_the_keys_may_be_links(skein):
         path.symlink_to(path.rename(path.with_name(f"real-{path.name}")).name)
     lab.up("lab/cluster.toml")
     lab.assert_has("lab/cluster.toml", lab.save_a_run("lab/cluster.toml"))
+
+
+def test_over_ssh_a_machines_only_folder_follows_a_new_name_and_port(skein):
+    lab = Lab(skein, False)
+    lab.start("lab/cluster.toml", ["m0"])
+    result = lab.save_a_run("lab/cluster.toml")
+    skein("cluster", "down", "lab/cluster.toml")
+    remove_file_and_keys(skein, "lab/cluster.toml")
+    skein("cluster", "init", "lab/cluster.toml", f"other={lab.network.address('m0')}:7500")
+    lab.up("lab/cluster.toml")
+    lab.assert_has("lab/cluster.toml", result)

@@ -29,3 +29,21 @@ def test_a_file_longer_than_the_disk_is_saved_and_fetched_with_the_rest(skein, l
         assert facts.st_size == LENGTH and facts.st_blocks < 1000
         assert os.pread(image.fileno(), 6, 0) == b"head\n\0"
         assert os.pread(image.fileno(), 9, LENGTH // 2 - 1) == b"\0middle\n\0"
+
+
+def test_a_file_of_zeros_that_takes_most_of_the_disk_is_saved_after_a_crash(skein, machines):
+    cluster, done = machines(1), skein.folder / "done"
+    cluster.use_small_disk("h0")
+    cluster.start()
+    app = {
+        "name": "w",
+        "on": "london",
+        "command": f"fallocate -l 20M $SKEIN_OUT/image; touch {done}; sleep 600",
+    }
+    run = skein.start_run(scenario(duration="600 s", apps=[app]), *cluster.options)
+    wait_until(done.exists, "the file")
+    cluster.kill(["h0"])
+    run.wait()
+    cluster.start()
+    skein("fetch", "last", "--out", "fetched", *cluster.options)
+    assert (skein.folder / "fetched/apps/w/image").stat().st_size == 20 << 20

@@ -22,7 +22,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char *kAppsFolder = "apps", *kReserveFile = "reserve";
+constexpr const char *kAppsFolder = "apps", *kReserveFile = "reserve", *kNeedNote = "needs";
 constexpr uintmax_t kReserveBytes = 8 << 20;
 constexpr std::chrono::milliseconds kLockInterval{20}, kLockPatience{30'000}, kFreeingPatience{250};
 
@@ -92,6 +92,27 @@ std::unique_ptr<FolderLock> lock_if_deserted(Store& store, const ObjectKey& part
   }
 }
 
+// Files may shrink a great deal when they are stored. Finding out reads them, so what is found is noted in a
+// link, which needs no room.
+bool would_fit(const ContentSource& content, uintmax_t plain_bytes, const fs::path& holder) {
+  const uintmax_t room = fs::space(holder).available;
+  const fs::path note = holder / kNeedNote;
+  std::error_code ignored;
+  if (plain_bytes <= room) return true;
+  if (std::strtoull(fs::read_symlink(note, ignored).c_str(), nullptr, 10) > room) return false;
+  uintmax_t needed = 0;
+  try {
+    content([&](std::string_view block) {
+      if ((needed += block.size()) > 2 * room) throw std::length_error("that is enough to know");
+    });
+  } catch (const std::length_error&) {
+    spdlog::debug("{} needs over {} bytes", holder.string(), needed);
+  }
+  fs::remove(note, ignored);
+  fs::create_symlink(std::to_string(needed), note, ignored);
+  return needed <= room;
+}
+
 // Its caller has the holder's lock. If it throws, the files stay.
 void rescue(Store& store, Replicator* replicator, const std::string& run, HostId host, const fs::path& holder,
             LogEnds* waiting) {
@@ -110,7 +131,7 @@ void rescue(Store& store, Replicator* replicator, const std::string& run, HostId
     const ContentSource content = content_of(host, apps, log_ends ? *log_ends : std::span<const FilePiece>{});
     try {
       // If the copy cannot fit, trying would fill the disk for every other program too.
-      if (without_holes > fs::space(holder).available)
+      if (!would_fit(content, without_holes, holder))
         throw std::system_error(std::make_error_code(std::errc::no_space_on_device));
       // A run that never started leaves only empty files.
       if (bytes > 0 || (!files.empty() && store.find({run, part_name(host)})))

@@ -159,6 +159,12 @@ StoredRun Archive::describe(RunView view, std::vector<std::string>& notes) {
     notes.push_back(
         fmt::format("run {} cannot be fetched: no sound copy of {} is within reach", view.run, object.name));
   }
+  for (const PartPrefix& object : stored.revisions.back().parts) {
+    if (stored.standing != Standing::kFixed || view.find(object) != nullptr) continue;
+    notes.push_back(
+        fmt::format("the latest revision of run {} cannot be fetched: no sound copy of {} is within reach",
+                    view.run, object.name));
+  }
   return stored;
 }
 

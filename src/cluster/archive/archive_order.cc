@@ -142,6 +142,10 @@ std::string Archive::last(const std::vector<std::string>& running, bool to_remov
     return last->run;
   }
 
+  for (const Holding& holding : all.objects) {
+    if (holding.info.key.name == kTombstone && holding.holders.size() < hosts())
+      refuse_to_choose(last->run, holding.info.key.run);
+  }
   if (!starting.empty()) refuse_to_choose(last->run, starting);
   for (auto other = views.rbegin(); other != views.rend(); ++other) {
     // Where ids and order disagree some clock was wrong, and it need not be the client's.

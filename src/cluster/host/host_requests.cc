@@ -213,7 +213,8 @@ void Host::answer(ControlChannel& client, const AskTakeOver& request) {
   wait_until_restored();
   Cluster both{cluster_.file, cluster_.credentials, request.staying};
   both.hosts.insert(both.hosts.end(), request.leaving.begin(), request.leaving.end());
-  client.send(Done{Replicator(store_, std::move(both), credentials_).take_over(request.staying.size())});
+  client.send(Done{Replicator(store_, std::move(both), credentials_)
+                       .take_over(request.staying.size(), request.with_removals)});
 }
 
 void Host::answer(ControlChannel& client, const AskShutDown& /*request*/) {

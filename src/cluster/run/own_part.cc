@@ -15,6 +15,24 @@ Spool::Limits limits_of_spool(bool has_mirrors, bool offline) {
   return {has_mirrors ? Spool::WhenFull::kGiveUp : Spool::WhenFull::kWait, 4 * Spool::kMaxWaiting};
 }
 
+// The shortest go first. Returns whether all did.
+bool append_what_fits(PartWriter& writer, std::vector<FilePiece> ends, uint64_t room) {
+  constexpr size_t kStep = 64 << 10;
+  std::ranges::stable_sort(ends, {}, [](const FilePiece& end) { return end.bytes.size(); });
+  BlockEncoder scales;
+  for (const FilePiece& end : ends) {
+    for (size_t at = 0; at < end.bytes.size(); at += kStep) {
+      const FilePiece piece{end.path, end.offset + at, end.bytes.substr(at, kStep)};
+      scales.add(piece);
+      const size_t stored = scales.seal().size();
+      if (stored > room) return false;
+      room -= stored;
+      writer.append(piece);
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 OwnPart::OwnPart(const RunPlan& plan, HostId host, Archive& archive, Peers& peers)
@@ -45,6 +63,8 @@ void OwnPart::choose_mirrors(const RunHeader& header, const Cluster& cluster,
     next.push_back(cluster.find(header.hosts[(index_of(host_) + step) % hosts_]));
   size_t numbered = hosts_;
   for (const HostId holder : archive_.replicator()->mirror_holders(key_.run, next)) {
+    is_mirrored_apart_ |=
+        archive_.replicator()->sites().disks(std::array{archive_.replicator()->self(), holder}) > 1;
     const size_t in_run = std::ranges::find(header.hosts, cluster[holder].name) - header.hosts.begin();
     const HostId id =
         mirror_holders_.emplace_back(static_cast<HostId>(in_run < hosts_ ? in_run : numbered++));
@@ -74,15 +94,20 @@ uint64_t OwnPart::append_durably(std::span<const Record> records) {
 
 void OwnPart::save_app_files(const std::vector<FilePiece>& log_ends) {
   stop_following_output();
+  bool are_stored = true;
   try {
     if (apps_->keep(archive_.replicator(), room_for_result(hosts_, part_bytes_), log_ends))
       return peers_.mirror_feed().dismiss_output();
   } catch (const std::exception& error) {
     append_durably(NotStored{error.what(), apps_->path()});
+    are_stored = false;
   }
   // The records may find room where the files did not. From here on a slow mirror is waited for.
   peers_.mirror_feed().catch_up();
-  for (const FilePiece& piece : log_ends) writer_.append(piece);
+  // Every host's part and mirrors may be on this disk, and half of its room stays for their last records.
+  const uint64_t room = archive_.store().room() / (2 * hosts_ * (1 + mirror_holders_.size()));
+  if (!append_what_fits(writer_, log_ends, is_mirrored_apart_ ? UINT64_MAX : room) && !are_stored)
+    writer_.append(NotStored{"the end of what applications printed is missing: the disk is full"});
 }
 
 bool OwnPart::close(RunTime time) {

@@ -49,6 +49,7 @@ class OwnPart {
   Archive& archive_;
   Peers& peers_;
   std::vector<HostId> mirror_holders_;
+  bool is_mirrored_apart_ = false;  // One of them has another disk.
 
   Spool::Limits spool_limits_;
 

@@ -10,6 +10,8 @@ namespace {
 
 // A host that is gone for good tells nobody, so even a quiet cluster counts its copies now and then.
 constexpr Nanos kSurveyInterval = std::chrono::minutes{5};
+// As after a power cut. No copy is ever taken back, so making up for each late host would fill the disks.
+constexpr Nanos kPeersStartWithin = std::chrono::minutes{5};
 
 std::string describe_unrestored(Store& store, const ObjectInfo& info) {
   std::string problem = info.key.text() + " could not be restored";
@@ -57,6 +59,9 @@ RepairReport Replicator::try_repair() {
   // Whatever is saved is on two hosts at least, and this one may have lost its copy.
   report.complete = peers_.count() == 0 || all.unreachable.size() < std::min<size_t>(2, peers_.count());
   const StoreSites known = sites();
+  if (!first_survey_) first_survey_ = scheduler_.now();
+  awaits_peers_ =
+      awaits_peers_ && !all.has_every_host() && scheduler_.now() < *first_survey_ + kPeersStartWithin;
   bool is_behind = false;
   for (const Holding& holding : all.objects) {
     if (mend(holding, all.reachable, known, report) < std::min<size_t>(2, hosts())) is_behind = true;
@@ -84,17 +89,18 @@ size_t Replicator::mend(const Holding& holding, const std::vector<HostId>& reach
 
   // Since the survey. It would cost a wait for each object, and the next round will try it again.
   const auto has_fallen_silent = [&](HostId peer) { return peers_.was_down(peer); };
-  std::vector<HostId> untried = peers_.in_order_for(key.run);
-  std::erase_if(untried, [&](HostId peer) {
-    return std::ranges::count(reachable, peer) == 0 || has_fallen_silent(peer);
+  std::vector<HostId> untried = peers_.ranking_for(key.run);
+  // Hosts that have yet to start may have the other copies. A save gives one to the first two as a rule.
+  if (awaits_peers_ && wanted < hosts()) untried.resize(kWantedCopies - 1);
+  std::erase_if(untried, [&](HostId host) {
+    return std::ranges::count(reachable, host) == 0 || has_fallen_silent(host);
   });
-  untried.insert(untried.begin(), self());
   const auto lacking = [&] { return known.further_holders(holders, untried, wanted); };
 
   if (!holding.is_held_by(self())) {
     const bool had_one = store_.find(key) || store_.has_damaged(key);
     const bool is_extra = holders.size() >= needed && !had_one;
-    if (is_extra && std::ranges::count(lacking(), self()) == 0) return holders.size();
+    if (!had_one && std::ranges::count(lacking(), self()) == 0) return holders.size();
     Holding in_reach = holding;
     std::erase_if(in_reach.holders, has_fallen_silent);
     if (!fetch(in_reach)) {
@@ -122,8 +128,8 @@ size_t Replicator::mend(const Holding& holding, const std::vector<HostId>& reach
   return holders.size();
 }
 
-// Every host that stays does this at once, and all come to the same holders. Tombstones are left to repair.
-std::vector<std::string> Replicator::take_over(size_t staying) {
+// Every host that stays does this at once, and all come to the same holders.
+std::vector<std::string> Replicator::take_over(size_t staying, bool with_removals) {
   const Catalog all = catalog();
   if (!all.has_every_host()) return {fmt::format("cannot reach {}", fmt::join(all.unreachable, ", "))};
   const StoreSites known = sites();
@@ -134,9 +140,9 @@ std::vector<std::string> Replicator::take_over(size_t staying) {
   std::vector<std::string> problems;
   for (const Holding& holding : all.objects) {
     const ObjectKey& key = holding.info.key;
-    if (key.name == kTombstone) continue;
-    const std::vector<HostId> heirs = known.further_holders(
-        those_that_stay(holding.holders), those_that_stay(peers_.in_order_for(key.run, true)));
+    if (key.name == kTombstone && !with_removals) continue;
+    const std::vector<HostId> heirs =
+        known.further_holders(those_that_stay(holding.holders), those_that_stay(peers_.ranking_for(key.run)));
     const auto would_go = [&](const Holding& each) { return those_that_stay(each.holders).empty(); };
     if (holding.rivals.empty()) {
       if (std::ranges::count(heirs, self()) > 0 && !fetch(holding))

@@ -81,7 +81,7 @@ class Replicator {
   RepairReport repair(bool scrub);
   // The hosts after the first `staying` are about to leave. Fetches each object that this host is to hold
   // without them, and returns what went wrong.
-  std::vector<std::string> take_over(size_t staying);
+  std::vector<std::string> take_over(size_t staying, bool with_removals);
   // Who should mirror this host in a run. Of hosts that are as far apart from it, the run's `others` come
   // first, in their order.
   std::vector<HostId> mirror_holders(const std::string& run, std::vector<HostId> others) const;
@@ -103,10 +103,12 @@ class Replicator {
   StorePeers peers_;
   Attendance attendance_;
   std::atomic<bool> amiss_{true};     // Something is known to have too few copies.
-  std::unique_ptr<Mutex> repairing_;  // Guards the three below.
+  std::unique_ptr<Mutex> repairing_;  // Guards those below.
   bool is_scrub_due_ = false;
   unsigned damage_seen_ = 0;
   Nanos next_survey_{};
+  std::optional<Nanos> first_survey_;
+  bool awaits_peers_ = true;
 };
 
 }  // namespace skein

@@ -84,7 +84,12 @@ void Store::copy_in(const ObjectKey& key, const DiskFile& file) {
 std::vector<ObjectKey> Store::take_in_nested(std::string_view run, const WillRead& will_read) {
   std::vector<ObjectKey> failed;
   for (const auto& [key, path] : nested_objects(*disk_, run)) {
-    if (!may_be_object(key) || is_removed(key.run)) continue;
+    if (!may_be_object(key)) continue;
+    if (is_removed(key.run)) {
+      if (note_doubt(path_in(kRemovedFolder, key.run), {}))
+        spdlog::warn("run {} was removed from this store for good, so it is not restored", key.run);
+      continue;
+    }
     try {
       const std::unique_ptr<DiskFile> file = open_object_file(*disk_, path);
       if (!file) continue;

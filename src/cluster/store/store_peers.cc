@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <tuple>
 
 #include "base/random.hh"
 #include "cluster/transport/errors.hh"
@@ -17,18 +16,20 @@ StorePeers::StorePeers(Store& store, std::unique_ptr<StoreNetwork> network, Sche
       self_(network_->self()),
       was_down_(network_->hosts().size()) {}
 
-std::vector<HostId> StorePeers::in_order_for(std::string_view run, bool with_self) const {
+std::vector<HostId> StorePeers::ranking_for(std::string_view run) const {
   const uint64_t run_key = XXH3_64bits(run.data(), run.size());
-  std::vector<std::tuple<bool, uint64_t, HostId>> ranked;
-  for (size_t host = 0; host < was_down_.size(); ++host) {
-    if (with_self || host != index_of(self_))
-      ranked.emplace_back(was_down_[host], key_of(run_key, host), static_cast<HostId>(host));
-  }
-  std::sort(ranked.begin(), ranked.end());
-  std::vector<HostId> order;
-  order.reserve(ranked.size());
-  for (const auto& entry : ranked) order.push_back(std::get<HostId>(entry));
-  return order;
+  std::vector<HostId> hosts;
+  hosts.reserve(was_down_.size());
+  for (size_t host = 0; host < was_down_.size(); ++host) hosts.push_back(static_cast<HostId>(host));
+  std::ranges::sort(hosts, {}, [&](HostId host) { return key_of(run_key, index_of(host)); });
+  return hosts;
+}
+
+std::vector<HostId> StorePeers::in_order_for(std::string_view run) const {
+  std::vector<HostId> peers = ranking_for(run);
+  std::erase(peers, self_);
+  std::stable_partition(peers.begin(), peers.end(), [this](HostId peer) { return !was_down(peer); });
+  return peers;
 }
 
 Visit StorePeers::visit(HostId peer, const Work& work) {

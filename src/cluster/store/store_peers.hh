@@ -31,9 +31,11 @@ class StorePeers {
   const std::string& name_of(HostId host) const { return network_->hosts()[index_of(host)]; }
   StoreNetwork& network() const { return *network_; }
 
-  // All of them. Every host puts them in the same order for one run, so that its objects gather in the same
-  // places; except that those that did not answer last time come last.
-  std::vector<HostId> in_order_for(std::string_view run, bool with_self = false) const;
+  // Every host, this one too. All put them in the same order for one run, so that its objects gather in the
+  // same places.
+  std::vector<HostId> ranking_for(std::string_view run) const;
+  // The peers in that order, except that those that did not answer last time come last.
+  std::vector<HostId> in_order_for(std::string_view run) const;
 
   // The work is done again if the connection breaks, which shows whether the peer is still up.
   Visit visit(HostId peer, const Work& work);

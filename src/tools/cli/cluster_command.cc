@@ -81,7 +81,7 @@ class ClusterCommand final : public Command {
       carry_data_over(cluster, host);
       refuse_anothers_machine(cluster, host, accounted_);
       if (is_other_clusters(was_in, cluster)) was_in.clear();
-      const std::filesystem::path by_hand = remembered_place(host);
+      const std::filesystem::path by_hand = remembered_place(cluster, host);
       if (was_in.empty() && !is_other_clusters(by_hand, cluster)) refuse_first_start(host, by_hand);
     }
     refuse_twin(host, was_in);

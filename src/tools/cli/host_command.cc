@@ -42,7 +42,7 @@ class HostCommand final : public Command {
   void serve_cluster(const HostSpec& spec, SignalQueue& signals) const {
     Host host(options_);
     if (!data_.empty()) note_whereabouts(options_.cluster, spec.name, spec.data);
-    if (!options_.is_by_cluster_up && !spec.is_loopback()) remember_place(spec, spec.data);
+    if (!options_.is_by_cluster_up && !spec.is_loopback()) remember_place(options_.cluster, spec, spec.data);
     spdlog::info("{} is listening at {}:{}", spec.name, spec.address, spec.port);
     for (const std::string& trouble : host.restore()) spdlog::warn("{}", trouble);
     fmt::print("ready: {} at {}:{}, with its data in {}\n", spec.name, spec.address, spec.port,

@@ -68,7 +68,7 @@ bool had_home_to_itself(const HostSpec& old, const Cluster& earlier) {
 }
 
 // Why a folder may be a host's, the best first.
-enum class Kinship : uint8_t { kAddressAndPort, kMachineAndPort, kName };
+enum class Kinship : uint8_t { kAddressAndPort, kMachineAndPort, kName, kMachine };
 
 // Two hosts at one port of a machine cannot run side by side, so they are one host whatever their names. A
 // home that no other machine shares is this machine's, whatever address it had. Null if none has that port.
@@ -100,6 +100,12 @@ std::optional<Kinship> kinship(const HostSpec& host, const Cluster& cluster, con
   const HostSpec* const heir = heir_of(old, earlier, cluster, host.address);
   if (heir != nullptr && heir->name == host.name) return Kinship::kMachineAndPort;
   if (namesake_left_for(host, cluster, earlier) == &old) return Kinship::kName;
+  const auto takes_it = [&](const HostSpec& other) {
+    return namesake_left_for(other, cluster, earlier) == &old;
+  };
+  if (old.address == host.address && heir == nullptr && replaces(cluster, earlier) && has_runs(old.data) &&
+      std::ranges::none_of(cluster.hosts, takes_it))
+    return Kinship::kMachine;
   return std::nullopt;
 }
 

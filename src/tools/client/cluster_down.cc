@@ -172,7 +172,7 @@ Setup learn_setup(const HostDirectory& directory, size_t position) {
                    setup.is_by_cluster_up && host.is_loopback() ? "" : setup.data);
   const bool is_by_default =
       host.is_loopback() && setup.data == directory.cluster().file.parent_path() / host.name;
-  remember_place(host, is_by_default ? "" : setup.data);
+  remember_place(directory.cluster(), host, is_by_default ? "" : setup.data);
   return setup;
 }
 

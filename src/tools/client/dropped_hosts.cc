@@ -49,13 +49,14 @@ std::vector<std::string> output_left_behind(const HostDirectory& staying, const 
 
 // A repair reads every object, so no damaged copy counts afterwards, and it stores what output it can. Its
 // trouble says nothing yet, since the hosts go by different files.
-std::vector<std::string> hand_over(const HostDirectory& staying, const HostDirectory& leaving) {
+std::vector<std::string> hand_over(const HostDirectory& staying, const HostDirectory& leaving,
+                                   bool with_removals) {
   for (const HostDirectory* const hosts : {&leaving, &staying}) {
     in_parallel(hosts->size(),
                 [&](size_t host) { return hosts->ask_patiently<Done>(*hosts->connect(host), AskRepair{}); });
   }
-  std::vector<std::string> trouble =
-      trouble_from_each(staying, AskTakeOver{staying.cluster().hosts, leaving.cluster().hosts});
+  std::vector<std::string> trouble = trouble_from_each(
+      staying, AskTakeOver{staying.cluster().hosts, leaving.cluster().hosts, with_removals});
   if (trouble.empty()) trouble = output_left_behind(staying, leaving);
   if (trouble.empty()) trouble = broken_results(ClusterResults(staying, staying.survey()).list({}));
   return trouble;
@@ -74,7 +75,8 @@ std::vector<std::string> retire_hosts(const HostDirectory& directory,
   if (is_in_use(directory) || is_in_use(dropped))
     return {"the cluster is in use; repeat this command once its run has ended"};
 
-  std::vector<std::string> trouble = hand_over(directory, dropped);
+  std::vector<std::string> trouble =
+      hand_over(directory, dropped, std::ranges::none_of(leaving, &FormerHost::has_moved_on));
   if (!trouble.empty()) return trouble;
   trouble = in_parallel(dropped.size(), [&](size_t host) -> std::string {
     if (leaving[host].has_moved_on) return {};

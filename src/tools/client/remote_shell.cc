@@ -91,11 +91,13 @@ bool send_and_run(const Cluster& cluster, const HostSpec& host, const RemoteShel
   const std::string script = fmt::format(
       "if [ \"$( (cd {there} && {checksum}) 2>/dev/null)\" = \"$0\" ]; then cat >/dev/null; else "
       "mkdir -p {new} {there}/{keys} && tar -x --no-same-owner -C {new} && "
-      "mv -f {new}/{keys}/*.pem {there}/{keys} && mv -f {new}/{file} {there} && rm -r {new} || exit 1; fi; "
-      "(printf '%s\\n' {origin} >{new}.origin && mv -f {new}.origin {there}/{origin_file}) 2>/dev/null; "
+      "mv -f {new}/{keys}/*.pem {there}/{keys} && mv -f {new}/{file} {there} && rm -r {new} || {{ rm -rf "
+      "{new}; exit 1; }}; fi; "
+      "(printf '%s\\n' {origin} >{new}.origin && mv -f {new}.origin {there}/{origin_file} || rm -f "
+      "{new}.origin) 2>/dev/null; "
       "{then}",
       fmt::arg("checksum", checksum), fmt::arg("origin", fmt::format("{}", fmt::join(origin, " "))),
-      fmt::arg("origin_file", kOriginFile), fmt::arg("new", there + shell_word("/.new-" + host.name)),
+      fmt::arg("origin_file", kOriginFile), fmt::arg("new", there + shell_word("/.new-" + host.name) + ".$$"),
       fmt::arg("there", there), fmt::arg("keys", shell_word(keys)), fmt::arg("file", file),
       fmt::arg("then", then));
   const std::optional<int> ended =

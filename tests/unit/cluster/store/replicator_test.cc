@@ -27,6 +27,7 @@ class Stores {
       hosts_[host].listener = lab_.listen(host, [&own = hosts_[host]](Caller& caller) {
         if (own.calls_before_break-- <= 0 && own.calls_to_break-- > 0) return;
         if (own.calls_to_ignore-- > 0) return std::this_thread::sleep_for(kHostSilence * 5 / 4);
+        if (own.refuses) return caller.refuse("it has not started");
         const std::shared_lock lock{own.mutex};
         if (own.replicator) own.replicator->serve(caller);
       });
@@ -43,6 +44,8 @@ class Stores {
     const std::lock_guard lock{hosts_[host].mutex};
     hosts_[host].replicator.reset();
   }
+  // Unlike a host that hangs up, it is not waited for.
+  void refuse_calls(size_t host, bool refuses) { hosts_[host].refuses = refuses; }
   // As if their packets were lost.
   void ignore_calls(size_t host, int count) { hosts_[host].calls_to_ignore = count; }
   // As if the network had no way there.
@@ -75,6 +78,7 @@ class Stores {
 
  private:
   struct Host {
+    std::atomic<bool> refuses = false;
     std::atomic<int> calls_to_ignore = 0, calls_before_break = 0, calls_to_break = 0;
     std::shared_mutex mutex;
     std::optional<Store> store;
@@ -298,6 +302,18 @@ TEST(Replicator, ALoneCopySpreadsWhenPeersReturn) {
   stores.start(2);
   EXPECT_EQ(stores[0].repair(false).spread, 2);
   EXPECT_EQ(stores.copies(), 3);
+}
+
+TEST(Replicator, HostsThatStartOneByOneDoNotMultiplyTheCopies) {
+  constexpr size_t kHosts = 7;
+  Stores stores(kHosts);
+  ASSERT_TRUE(stores.save(0).saved);
+  for (size_t host = 0; host < kHosts; ++host) stores.refuse_calls(host, true);
+  for (size_t host = 0; host < kHosts; ++host) {
+    stores.refuse_calls(host, false);
+    stores.restart(host, [](const fs::path& /*disk*/) {});
+  }
+  EXPECT_LE(stores.copies(), 4);
 }
 
 }  // namespace
