@@ -8,4 +8,6 @@
 
 **Fix.** Each is told the other's hardware address, in an entry that is marked as externally learned. The kernel does not count those, and ARP still corrects them. Devices that talk to each other still take entries.
 
+**What failed.** On a busy machine the router's entries were sometimes gone, since the kernel drops a bridge's neighbours when it finds it without a carrier. From Linux 5.16 that is turned off for `lan`.
+
 **Test.** `test_devices_take_no_room_in_the_machines_table_of_neighbours` in `tests/system/test_devices.py`.

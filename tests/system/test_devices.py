@@ -135,7 +135,17 @@ def test_a_device_and_the_lan_work_again_after_going_down_and_up(skein, nat):
 
 def test_devices_take_no_room_in_the_machines_table_of_neighbours(skein):
     run = start(skein, {"a": {"devices": ["tv"]}}, [{"on": "v", "command": SERVE}], hosts=1)
-    on(skein, "tv", "sh", "-c", f"{ASK} v; {ASK} fd00::2")
+    on(skein, "tv", "ip", "link", "set", "eth0", "down")
+    wait_until(
+        lambda: "NO-CARRIER" in on(skein, "a", "ip", "link", "show", "lan"), "the bridge to hear of it"
+    )
+    on(
+        skein,
+        "tv",
+        "sh",
+        "-c",
+        f"ip link set eth0 up; for to in v fd00::2; do until {ASK} $to; do :; done; done",
+    )
     for where in "a", "tv":
         entries = [line for line in on(skein, where, "ip", "neighbour").splitlines() if "02:00:0a:10" in line]
         assert len(entries) >= 2 and all("extern_learn" in entry for entry in entries)

@@ -21,13 +21,22 @@ bool takes_ipv6() {
   return kernel_has_ipv6() && read_file("/proc/sys/net/ipv6/conf/default/disable_ipv6").starts_with('0');
 }
 
+void turn_off_if_present(std::string_view option) {
+  const std::string file = fmt::format("/proc/sys/net/{}", option);
+  if (std::filesystem::exists(file)) write_file(file, "0");
+}
+
 // br_netfilter, where it is loaded, takes a bridge's frames through the IP layer's filters. A NAT then joins
 // IPv6 fragments in the bridge, and forgets how large they were.
 void keep_bridges_plain() {
-  for (const char* const kind : {"iptables", "ip6tables", "arptables"}) {
-    const std::string option = fmt::format("/proc/sys/net/bridge/bridge-nf-call-{}", kind);
-    if (std::filesystem::exists(option)) write_file(option, "0");
-  }
+  for (const char* const kind : {"iptables", "ip6tables", "arptables"})
+    turn_off_if_present(fmt::format("bridge/bridge-nf-call-{}", kind));
+}
+
+// A bridge has no carrier while all its devices are down, and until a moment after the first is up.
+void keep_neighbours_without_carrier() {
+  turn_off_if_present(fmt::format("ipv4/conf/{}/arp_evict_nocarrier", kLanInterface));
+  turn_off_if_present(fmt::format("ipv6/conf/{}/ndisc_evict_nocarrier", kLanInterface));
 }
 
 }  // namespace
@@ -50,6 +59,7 @@ int open_lan(uint32_t endpoint) {
   Netlink netlink;
   netlink.add_bridge(kLanInterface, LanPlace{endpoint}.hardware_address());
   const auto bridge = static_cast<int>(if_nametoindex(kLanInterface));
+  keep_neighbours_without_carrier();
   netlink.bring_up(bridge);
   give_router_addresses(bridge, endpoint);
   write_file("/proc/sys/net/ipv4/ip_forward", "1");
