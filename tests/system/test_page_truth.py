@@ -37,6 +37,17 @@ def test_an_endpoint_that_is_down_says_so(skein, browser):
     wait_for_text(browser, "#pair-news", r"london: gained s/\d+/\d+ [\d.]+ s ago")
 
 
+def test_a_terminal_that_never_had_a_satellite_says_so(skein, browser):
+    watch(
+        skein,
+        browser,
+        endpoints=[endpoint("london"), {"name": "pole", "lat": 85, "lon": 0}],
+        apps=[ping("pole")],
+    )
+    wait_for_text(browser, "#pair-news", "pole: has no satellite")
+    assert "london: has no" not in browser.text("#pair-news")
+
+
 def test_a_view_that_opens_after_a_loss_shows_no_loss_before_it(skein, local_cluster):
     cluster = local_cluster(3)
     endpoints = [{**APART[0], "loss": "20 %"}, APART[1]]

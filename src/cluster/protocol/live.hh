@@ -50,7 +50,7 @@ struct Live {
   bool is_last = false;           // The host is done with the run, and this is all that was left.
   // The endpoints that an event had taken down, or a server's gateways, when `paths` were sampled.
   RunTime paths_time{};
-  std::vector<NodeId> endpoints_down;
+  std::vector<NodeId> endpoints_down, without_satellite;
   std::vector<LiveLink> links;  // They come with `nodes`.
 };
 

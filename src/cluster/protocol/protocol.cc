@@ -38,7 +38,7 @@ inline auto fields(LiveLink& m) { return std::tie(m.from, m.to, m.millionths, m.
 inline auto fields(AskLive& m) { return std::tie(m.run, m.bookmark); }
 inline auto fields(Live& m) {
   return std::tie(m.bookmark, m.flows, m.handovers, m.seconds, m.paths, m.nodes_time, m.nodes, m.notices,
-                  m.is_last, m.paths_time, m.endpoints_down, m.links);
+                  m.is_last, m.paths_time, m.endpoints_down, m.without_satellite, m.links);
 }
 inline auto fields(AskScene& m) { return std::tie(m.run); }
 inline auto fields(Scene& m) { return std::tie(m.header, m.machine, m.critical_cores); }

@@ -80,6 +80,7 @@ void LiveFeed::sample(RunTime now, const Probes& probes) {
     next_paths_ = now + kPathsInterval;
     paths_time_ = now;
     endpoints_down_ = probes.endpoints_down();
+    without_satellite_ = probes.without_satellite();
     paths_.clear();
     std::erase_if(last_packet_, [&](const auto& each) { return now - each.second > kPathOutlivesPackets; });
     for (const auto& [ends, heard] : last_packet_) {
@@ -123,7 +124,8 @@ Live LiveFeed::read(LiveBookmark bookmark) {
             .nodes_time = nodes_time_,
             .notices = notices_.since(bookmark.notices),
             .paths_time = paths_time_,
-            .endpoints_down = endpoints_down_};
+            .endpoints_down = endpoints_down_,
+            .without_satellite = without_satellite_};
   if (std::exchange(bookmark.node_samples, node_samples_) != node_samples_) {
     live.nodes = nodes_;
     live.links = links_;

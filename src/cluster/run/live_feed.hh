@@ -39,7 +39,7 @@ class LiveFeed {
   struct Probes {
     std::function<std::vector<NodeTotals>()> nodes;
     std::function<std::vector<NodeId>(NodeId from, NodeId to)> path;  // Empty if there is none.
-    std::function<std::vector<NodeId>()> endpoints_down;
+    std::function<std::vector<NodeId>()> endpoints_down, without_satellite;
   };
 
   // For PartOptions. Between them they take every record of the host's part.
@@ -68,7 +68,7 @@ class LiveFeed {
   bool paths_wanted_ = false, nodes_wanted_ = false, links_wanted_ = false;
   RunTime now_{}, next_paths_{}, next_nodes_{}, paths_time_{}, nodes_time_{};
   std::vector<PathSample> paths_;
-  std::vector<NodeId> endpoints_down_;
+  std::vector<NodeId> endpoints_down_, without_satellite_;
   uint32_t routers_ = 0;
   RealDrops real_drops_;
   std::vector<NodeTotals> nodes_;

@@ -235,15 +235,19 @@ void Shard::sample_live(LiveFeed& feed) {
   if (epoch == nullptr) return;
   const Network& network = layout_.network;
   const auto path = [&](NodeId from, NodeId to) { return paths_.open_route(*epoch, from, to); };
-  const auto endpoints_down = [&] {
-    std::vector<NodeId> down;
-    for (uint32_t endpoint = 0; endpoint < network.endpoints(); ++endpoint)
-      if (epoch->endpoints[endpoint].down) down.push_back(network.terminal_node(endpoint));
-    return down;
+  const auto endpoints_where = [&](bool (*holds)(const EndpointLink&)) {
+    return [&network, epoch, holds] {
+      std::vector<NodeId> found;
+      for (uint32_t endpoint = 0; endpoint < network.endpoints(); ++endpoint)
+        if (holds(epoch->endpoints[endpoint])) found.push_back(network.terminal_node(endpoint));
+      return found;
+    };
   };
-  feed.sample(
-      now(),
-      {.nodes = [&] { return engine_.node_totals(); }, .path = path, .endpoints_down = endpoints_down});
+  feed.sample(now(), {.nodes = [&] { return engine_.node_totals(); },
+                      .path = path,
+                      .endpoints_down = endpoints_where([](const EndpointLink& link) { return link.down; }),
+                      .without_satellite = endpoints_where(
+                          [](const EndpointLink& link) { return link.satellite == kNoNode; })});
 }
 
 uint64_t Shard::terminals_served_by(HostId host) {

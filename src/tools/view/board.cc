@@ -148,6 +148,7 @@ Json Board::state() const {
           {"summary", summary_},
           {"awaited", stage_ == Stage::kSaving ? Json(awaited_) : Json::array()},
           {"down", history_ ? Json(history_->endpoints_down()) : Json::array()},
+          {"without_satellite", history_ ? Json(history_->without_satellite()) : Json::array()},
           {"next_slot_ns", present ? Json(to_ns(sky_->next_slot(time_of(summary_)))) : Json()},
           {"next_own_slots_ns", present ? Json(sky_->next_own_slots_ns(time_of(summary_))) : Json()},
           {"reel", present ? Json(*present) : Json()}};

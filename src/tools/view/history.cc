@@ -43,6 +43,7 @@ void LiveHistory::add(HostId host, Live live) {
     history.paths_time = live.paths_time;
     history.paths = std::move(live.paths);
     history.endpoints_down = std::move(live.endpoints_down);
+    history.without_satellite = std::move(live.without_satellite);
   }
   if (live.nodes_time > history.nodes_time && live.nodes_time <= end_) {
     add_nodes(history, live.nodes_time, live.nodes);
@@ -145,13 +146,13 @@ void LiveHistory::move_to(RunTime now, RunTime complete) {
   std::erase_if(handovers_, [&](const Handover& handover) { return handover.time < since_; });
 }
 
-std::vector<std::string> LiveHistory::endpoints_down() const {
+std::vector<std::string> LiveHistory::latest_names(std::vector<NodeId> HostHistory::*list) const {
   const HostHistory* latest = nullptr;
   for (const HostHistory& host : hosts_)
     if (!is_lost(host) && (latest == nullptr || host.paths_time > latest->paths_time)) latest = &host;
   std::vector<std::string> names;
   if (latest == nullptr) return names;
-  for (const NodeId endpoint : latest->endpoints_down) names.emplace_back(node_name(header_, endpoint));
+  for (const NodeId endpoint : latest->*list) names.emplace_back(node_name(header_, endpoint));
   return names;
 }
 

@@ -40,7 +40,9 @@ class LiveHistory {
   std::vector<NodeRates> busiest_nodes(size_t count) const;
   std::vector<LiveLink> fullest_links() const;
   // By events, and not with their host.
-  std::vector<std::string> endpoints_down() const;
+  std::vector<std::string> endpoints_down() const { return latest_names(&HostHistory::endpoints_down); }
+  // Servers and ground links too.
+  std::vector<std::string> without_satellite() const { return latest_names(&HostHistory::without_satellite); }
 
   // Traffic, PairDetail and a list of every PairDetail, in web/live.d.ts.
   nlohmann::json traffic() const;
@@ -58,7 +60,7 @@ class LiveHistory {
     uint64_t flows_read = 0;
     RunTime paths_time{};
     std::vector<PathSample> paths;
-    std::vector<NodeId> endpoints_down;
+    std::vector<NodeId> endpoints_down, without_satellite;
     RunTime nodes_time{};
     Nanos nodes_interval{0};  // Between its last two samples.
     std::vector<NodeTotals> nodes;
@@ -69,6 +71,7 @@ class LiveHistory {
   void add_notice(const Notice& notice);
   void add_link_change(const Handover& change);
   bool is_lost(const HostHistory& host) const { return host.down_at <= std::min(now_, end_); }
+  std::vector<std::string> latest_names(std::vector<NodeId> HostHistory::*list) const;
   bool has_fresh_rates(const HostHistory& host) const;
   RunTime known_from(Ends ends) const;
   void count_known_rows();

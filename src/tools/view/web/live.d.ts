@@ -12,6 +12,7 @@ interface State {
   awaited: string[];
   /** The endpoints that an event has taken down, or left with no gateway. */
   down: string[];
+  without_satellite?: string[];
   /** Set by the page, when the server does not answer. */
   disconnected?: boolean;
 }

@@ -7,8 +7,10 @@ import {endpointsDown, flowColumns} from 'panels';
 /** @param {number} nanoseconds */
 const seconds = (nanoseconds) => `${(Math.max(0, nanoseconds) / 1e9).toFixed(1)} s`;
 
-/** @type {(last: LinkNews['last'], state: State) => string} */
-function lastChange(last, state) {
+/** @type {(last: LinkNews['last'], state: State, name: string) => string} */
+function lastChange(last, state, name) {
+  if (!last && state.without_satellite?.includes(name))
+    return `${isLive(state) ? 'has' : 'had'} no satellite`;
   if (!last) return isLive(state) ? 'no handover so far' : 'no handover';
   const outage = last.outage_ns > 0 ? `, with an outage of ${span(last.outage_ns)}` : '';
   const when =
@@ -86,7 +88,7 @@ export function pairNews({from, to, minute}, state, {servers, ground_links, carr
     if (servers.includes(name)) return line('a server, with no satellite.');
     if (!minute) return [];
     const {last, next} = minute.news[end];
-    return line(`${lastChange(last, state)}. ${isLive(state) ? nextChange(next, state, name) : ''}`);
+    return line(`${lastChange(last, state, name)}. ${isLive(state) ? nextChange(next, state, name) : ''}`);
   });
   const when = isLive(state) ? '' : `At ${seconds(timeShown(state.summary))}: `;
   return [html('li', {}, when, ...flowNews(minute, state, areAllFollowed)), ...ends];

@@ -54,7 +54,8 @@ TEST(LiveFeed, SamplesAtOnePaceForAnyNumberOfReadersAndNotForNone) {
     int samples = 0;
     const LiveFeed::Probes probes{
         .nodes = [&] { return std::vector<NodeTotals>(static_cast<size_t>(++samples)); },
-        .endpoints_down = [] { return std::vector<NodeId>{}; }};
+        .endpoints_down = [] { return std::vector<NodeId>{}; },
+        .without_satellite = [] { return std::vector<NodeId>{}; }};
     for (RunTime now{}; now < RunTime{10s}; now += 10ms) {
       for (int reader = 0; reader < readers; ++reader) feed.read({});
       feed.sample(now, probes);
