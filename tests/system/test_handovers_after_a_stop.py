@@ -1,5 +1,7 @@
 """A run's count of handovers ends where the run does, however long its applications take to exit."""
 
+import pandas
+from support.program import FINISHED, Result
 from support.scenario import scenario
 
 
@@ -14,3 +16,22 @@ def test_handovers_in_the_grace_are_not_counted(skein):
     times = [row["time_ns"] for row in result.table("handovers") if row["from"] != row["to"]]
     before = sum(time < result.summary["stopped"]["time_ns"] for time in times)
     assert 0 < before < len(times) and result.summary["handovers"]["total"] == before
+
+
+def test_a_sweeps_digest_leaves_them_out_too(skein):
+    apps = [
+        {"on": "london", "name": "call", "command": "until [ -e ready ]; do sleep 0.1; done"},
+        {"on": "new-york", "command": "trap 'sleep 4' INT; touch ready; sleep 600"},
+    ]
+    settings = scenario(duration="60 s", grace="30 s", time={"dilation": 5}, handover={"policy": "spread"})
+    skein(
+        "sweep",
+        skein.write({**settings, "end_with": "call", "apps": apps}),
+        "--out",
+        "study",
+        expect=FINISHED,
+    )
+    [result] = map(Result, skein.folder.glob("study/runs/*/"))
+    times = [row["time_ns"] for row in result.table("handovers")]
+    [has_digest] = pandas.read_csv(skein.folder / "study/sweep.csv").handovers_digest.notna()
+    assert has_digest == (min(times) < result.summary["stopped"]["time_ns"])

@@ -42,13 +42,12 @@ std::string real_mean_delay(const std::filesystem::path& flows) {
 
 // It leaves out notices and hosts, which may differ between paired runs, and the drain after the run's end,
 // whose length does.
-std::string handovers_digest(const std::filesystem::path& handovers, double duration_ns) {
+std::string handovers_digest(const std::filesystem::path& handovers, double end_ns) {
   const std::array<CsvColumn, 5> columns{
       {{{"time_ns"}}, {{"endpoint"}}, {{"from"}}, {{"to"}}, {{"outage_ns"}}}};
   const MappedFile file(handovers);
   std::string cells;
-  for (CsvReader rows(file.bytes(), handovers.string(), columns);
-       rows.next() && rows.number(0) < duration_ns;) {
+  for (CsvReader rows(file.bytes(), handovers.string(), columns); rows.next() && rows.number(0) < end_ns;) {
     for (size_t column = 0; column < columns.size(); ++column) cells.append(rows.text(column)) += '\n';
   }
   return cells.empty() ? "" : fmt::format("{:016x}", XXH3_64bits(cells.data(), cells.size()));
@@ -166,7 +165,9 @@ RunFigures read_figures(const std::filesystem::path& result, const NamedMeasures
           cell_of(summary.at(column.substr(0, dot)).value(column.substr(dot + 1), Json{}));
   }
   figures.cells["real_mean_delay_ns"] = real_mean_delay(result / "flows.csv");
-  figures.cells["handovers_digest"] = handovers_digest(result / "handovers.csv", summary.at("duration_ns"));
+  const Json& stop = summary.at("stopped");
+  figures.cells["handovers_digest"] = handovers_digest(
+      result / "handovers.csv", stop.is_null() ? summary.at("duration_ns") : stop.at("time_ns"));
   figures.cells["hosts"] = std::to_string(summary.at("hosts").size());
   figures.cells["version"] = summary.at("version");
   figures.cells["run"] = summary.at("run");

@@ -59,9 +59,10 @@ std::string picture(const ArmSample& sample, const Arm& arm, const Scale& scale)
   }
   const Estimate estimate(sample.values);
   const double margin = estimate.margin.value_or(0);
-  return fmt::format(
-      R"(<svg width="400" height="20">{}<path d="M{:.1f},6v8m0,-4H{:.1f}m0,-4v8M{:.1f},2v16"/></svg>)", dots,
-      scale.x(estimate.mean - margin), scale.x(estimate.mean + margin), scale.x(estimate.mean));
+  return fmt::format(R"(<svg width="400" height="20" viewBox="0 0 400 20">{})"
+                     R"(<path d="M{:.1f},6v8m0,-4H{:.1f}m0,-4v8M{:.1f},2v16"/></svg>)",
+                     dots, scale.x(estimate.mean - margin), scale.x(estimate.mean + margin),
+                     scale.x(estimate.mean));
 }
 
 bool is_constant(const ComparedMeasure& compared, std::span<const Arm> arms) {
