@@ -34,7 +34,7 @@ constexpr std::optional<uint8_t> ecn_of(TrafficClass field) {
 struct Entry {
   PacketId id{};
   NodeId from = kNoNode;  // An endpoint, or the router that sent an ICMP message.
-  NodeId to = kNoNode;    // kNoNode if the address is nobody's.
+  NodeId to = kNoNode;    // kNoNode if the address is nobody's. A fleet, if it found no member.
   uint8_t protocol = 0;   // The IP protocol number.
   uint16_t src_port = 0, dst_port = 0;
   uint16_t bytes = 0;

@@ -52,6 +52,7 @@ struct RunHeader {
   Nanos host_timeout = kHostSilence;
   std::vector<UserEntry> user_entries;
   bool record_loads = false, has_controller = false;
+  std::vector<std::string> fleets;  // Their names. Parts before format 7 have none.
 
   uint32_t format = kPartFormat;  // Not stored here: a reader copies it from the part's PartStart.
 };

@@ -52,9 +52,11 @@ def test_a_fleets_name_follows_the_handovers_on_any_hosts(skein):
     serving = satellites_of(result)
     expected = [f"cache-{name}".replace("/", "-") if name[-1] < "8" else None for name in serving]
     assert len(set(expected)) > 3
-    assert [row["to"] or None for row in result.packets] == [*expected, None]
-    assert {(row["fate"], row["hops"]) for row in result.packets if row["to"]} == {("delivered", 2)}
-    assert {row["detail"] for row in result.packets if not row["to"]} == {"no_route"}
+    assert [row["to"] for row in result.packets] == [name or "cache" for name in (*expected, None)]
+    assert {(row["fate"], row["hops"]) for row in result.packets if row["to"] != "cache"} == {
+        ("delivered", 2)
+    }
+    assert {row["detail"] for row in result.packets if row["to"] == "cache"} == {"no_route"}
     for pin in ({}, {"host": "h1"}):
         assert endings(send(skein, with_endpoints(fleet | pin, **STORM), packets, hosts=3)) == endings(result)
     assert_replays(skein, result, "--hosts", 2)
@@ -62,13 +64,28 @@ def test_a_fleets_name_follows_the_handovers_on_any_hosts(skein):
     assert [line.split(">")[-1] if ">" in line else None for line in paths] == expected
 
 
+def test_packets_that_find_no_member_count_as_lost(skein):
+    settings = with_endpoints(
+        {"name": "cache", "satellite": "s/*"}, events=[event(400 * MS, 1200 * MS, node="a", down=True)]
+    )
+    result = send(skein, settings, stream("a", "cache", 100 * MS, 1600 * MS, start=MS))
+    assert sum(row["no_link"] for row in result.table("flows") if row["to"] == "cache") == 8
+    whole = skein("explain", result.folder, "--to", "cache").stdout.split("together")[1]
+    assert re.search(r"lost +50.00 %", whole)
+    assert "8 lost" in skein("explain", result.folder, "--from", "a").stdout
+    settings["checks"] = [{"subject": "all pairs", "measure": "packets lost", "max": 0}]
+    [table] = skein.folder.glob("*packets.csv")
+    checked = skein("run", skein.write(settings), "--offline", "--packets", table, expect=8)
+    assert "packets lost is 50 %" in checked.output
+
+
 def test_a_satellite_without_a_member_takes_nothing_for_the_fleet(skein):
     settings = with_endpoints(
         {"name": "cache", "satellite": ["s/0/0"]}, {"name": "sat", "satellite": "s/0/0"}
     )
     result = send(skein, settings, [Packet(MS, "a", "cache"), Packet(2 * MS, "sat", "cache")])
-    assert [(row["to"] or None, row["fate"]) for row in result.packets] == [
-        (None, "no_link"),
+    assert [(row["to"], row["fate"]) for row in result.packets] == [
+        ("cache", "no_link"),
         ("cache-s-0-0", "delivered"),
     ]
 

@@ -28,8 +28,8 @@ RealHandle Accounts::admit(RealPool& pool, Entry entry) noexcept {
 }
 
 void Accounts::turn_away(Entry entry) noexcept {
-  if (is_fleet(entry.to)) entry.to = kNoNode;
   enter(entry);
+  if (is_fleet(entry.to)) enter_for_fleet(entry, entry.to);
   close({.entry = entry,
          .fate = Fate::kQueueFull,
          .detail = Detail::kEmulator,

@@ -15,8 +15,8 @@ class Accounts {
 
   // Numbers the packet, unless a replay has brought it with its number, and writes its Entry.
   void enter(Entry& entry) noexcept;
-  // The Entry of a packet for a fleet is written only by this, which must follow at once. `member` is kNoNode
-  // if there is none, or it is not yet known.
+  // The Entry of a packet for a fleet is written only by this, which must follow at once. `member` is the
+  // fleet if there is none, or it is not yet known.
   void enter_for_fleet(Entry entry, NodeId member) noexcept;
   // Enters it and gives it a buffer. Null if there is none, and it has been turned away.
   RealHandle admit(RealPool& pool, Entry entry) noexcept;

@@ -45,20 +45,16 @@ void EndpointLinks::enter(RealHandle packet) {
   const bool has_epoch =
       !is_abandoned_ && before_their_epochs_.empty() && measure_until(packet->time + Nanos{1});
   if (is_fleet(packet->entry.to))
-    setup_.accounts.enter_for_fleet(packet->entry, has_epoch ? receiver_of(packet->entry) : kNoNode);
-  if (is_abandoned_) return lose(*packet);
+    setup_.accounts.enter_for_fleet(packet->entry, has_epoch ? receiver_of(packet->entry) : packet->entry.to);
+  if (is_abandoned_) return setup_.accounts.drop(*packet, Fate::kHostLost);
   if (has_epoch) return offer_up(std::move(packet));
   before_their_epochs_.push_back(std::move(packet));
 }
 
 NodeId EndpointLinks::receiver_of(const Entry& entry) {
   if (!is_fleet(entry.to)) return entry.to;
-  return member_for(setup_.network, *cursor_.at(entry.sent).slot, entry.to, entry.from);
-}
-
-void EndpointLinks::lose(RealPacket& packet) const {
-  if (is_fleet(packet.entry.to)) packet.entry.to = kNoNode;
-  setup_.accounts.drop(packet, Fate::kHostLost);
+  const NodeId member = member_for(setup_.network, *cursor_.at(entry.sent).slot, entry.to, entry.from);
+  return member == kNoNode ? entry.to : member;
 }
 
 void EndpointLinks::offer_up(RealHandle packet) {
@@ -321,7 +317,7 @@ void EndpointLinks::narrow(EdgeMarks& marks, RunTime entered) {
 
 void EndpointLinks::abandon() {
   if (std::exchange(is_abandoned_, true)) return;
-  const auto drop = [this](RealHandle packet) { lose(*packet); };
+  const auto drop = [this](RealHandle packet) { setup_.accounts.drop(*packet, Fate::kHostLost); };
   arrivals_.close(drop);
   for (RealHandle& packet : std::exchange(before_their_epochs_, {})) drop(std::move(packet));
   for (size_t place = 0; place < attachments_.size(); ++place) {

@@ -64,7 +64,6 @@ class EndpointLinks {
 
   size_t place_of(NodeId endpoint) const { return places_.at(endpoint); }
   NodeId receiver_of(const Entry& entry);
-  void lose(RealPacket& packet) const;
   void offer_up(RealHandle packet);
   bool is_up_without_gateway(const Epoch& epoch, NodeId server) const;
   void answer_without_router(RealHandle packet);

@@ -49,7 +49,7 @@ bool is_too_big(const Network& network, const Entry& entry) {
 }
 
 Detail refusal_at_entry(const Entry& entry) {
-  if (entry.to == kNoNode) return Detail::kNoRoute;
+  if (entry.to == kNoNode || is_fleet(entry.to)) return Detail::kNoRoute;
   return entry.bytes > kMtu ? Detail::kTooBig : Detail::kNone;
 }
 

@@ -12,6 +12,7 @@
 #include "base/polling.hh"
 #include "dataplane/access/addresses.hh"
 #include "dataplane/access/packet_entry.hh"
+#include "model/topology/fleets.hh"
 #include "record/block.hh"
 #include "record/last_entries.hh"
 
@@ -64,7 +65,8 @@ struct EntryLog::Shared {
     uint32_t written = 0;
     visit_last(ring, [&](Entry entry) {
       entry.id = last_entry_id(host, ring_number, written++);
-      if (index_of(entry.to) - index_of(first_endpoint) >= endpoints) entry.to = kNoNode;
+      if (index_of(entry.to) - index_of(first_endpoint) >= endpoints && !is_fleet(entry.to))
+        entry.to = kNoNode;
       if (encoder.plain().size() >= kBlockBytes) write_all(part, encoder.seal(), attempt);
       encoder.add(entry);
     });

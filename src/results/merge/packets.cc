@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/csv_writer.hh"
+#include "model/topology/fleets.hh"
 #include "results/merge/delays.hh"
 #include "results/merge/error_histogram.hh"
 #include "results/merge/exact_endings.hh"
@@ -195,7 +196,9 @@ PacketTally merge_packets(const RunHeader& header, std::span<const Part> parts, 
       count(window, header, packet, exact);
       if (folder == nullptr) return;
       if (selection.has(packet.entry.id)) append_packet(window.rows, header, cells, packet, exact);
-      if (!is_endpoint(header, packet.entry.from) || !is_endpoint(header, packet.entry.to)) return;
+      if (!is_endpoint(header, packet.entry.from) ||
+          !(is_endpoint(header, packet.entry.to) || is_fleet(packet.entry.to)))
+        return;
       window.flows.add(packet);
       window.delays.add(packet);
     });

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "model/topology/fleets.hh"
 #include "record/fields.hh"
 #include "results/merge/in_order.hh"
 #include "results/verdict/names.hh"
@@ -48,6 +49,8 @@ PacketReader::PacketReader(const std::filesystem::path& folder, const RunHeader&
              {"dscp"}) {
   for (uint32_t node = 0; node < header.node_names.size(); ++node)
     nodes_[header.node_names[node]] = NodeId{node};
+  for (size_t fleet = 0; fleet < header.fleets.size(); ++fleet)
+    nodes_.emplace(header.fleets[fleet], fleet_node(fleet));
 }
 
 void PacketReader::read_ahead() {
@@ -117,7 +120,9 @@ Entry PacketReader::Rows::entry() const {
       .ecn = ecn != 0,
       .traffic_class = table_.has("dscp") ? traffic_class_of(dscp, ecn) : TrafficClass::kUnknown};
   if (entry.from == kNoNode) table_.fail("a packet is from nowhere");
-  if (entry.to != kNoNode && !is_endpoint(header_, entry.to)) table_.fail("a packet is not for an endpoint");
+  const bool is_for_fleet = is_fleet(entry.to) && is_endpoint(header_, entry.from);
+  if (entry.to != kNoNode && !is_endpoint(header_, entry.to) && !is_for_fleet)
+    table_.fail("a packet is not for an endpoint");
   return entry;
 }
 
@@ -125,7 +130,8 @@ NodeId PacketReader::Rows::node(std::string_view heading) const {
   const std::string name = table_.untrimmed_text(heading);
   if (name.empty()) return kNoNode;
   const auto found = nodes_.find(name);
-  if (found == nodes_.end()) table_.fail(fmt::format("the result's scenario.toml has no node \"{}\"", name));
+  if (found == nodes_.end() || (is_fleet(found->second) && heading != "to"))
+    table_.fail(fmt::format("the result's scenario.toml has no node \"{}\"", name));
   return found->second;
 }
 

@@ -114,6 +114,7 @@ std::set<std::string> chosen_by(const fs::path& folder, const std::string& name,
   }
   if (const auto fleet = std::ranges::find(scenario.fleets, name, &Fleet::name);
       fleet != scenario.fleets.end()) {
+    chosen.insert(name);  // Packets that found no member have it.
     for (const Endpoint& each : std::span{scenario.endpoints}.subspan(fleet->first, fleet->count))
       chosen.insert(each.name);
   }
@@ -135,7 +136,8 @@ std::map<Ends, Flow> read_flows(const fs::path& folder, const FlowQuery& query) 
     std::map<Ends, Flow> flows;
     while (packet.next()) {
       const Ends ends(packet.text("from"), packet.text("to"));
-      if (!senders.contains(ends.first) || !receivers.contains(ends.second)) continue;
+      const bool is_to_chosen = query.to.empty() ? !ends.second.empty() : receivers.contains(ends.second);
+      if (!senders.contains(ends.first) || !is_to_chosen) continue;
       Flow& flow = flows[ends];
       const RunTime sent = run_time(packet.integer("sent_ns"));
       const bool is_inside = sent >= query.start && sent < query.end;
@@ -291,6 +293,12 @@ std::string explain_flows(const fs::path& folder, const FlowQuery& query) {
     const Flow& flow = flows.at(ends);
     parts.push_back(fmt::format("{} > {}, sent {}:\n{}\n{}{}", ends.first, ends.second, when,
                                 side_by_side(flow), losses(flow), happenings(folder, ends, query, events)));
+  }
+  const auto is_to_a_part = [&](const auto& each) { return each.first.second != query.to; };
+  if (flows.size() > 1 && !query.to.empty() && std::ranges::any_of(flows, is_to_a_part)) {
+    Flow all;
+    for (const auto& [ends, flow] : flows) add_later(all, flow);
+    parts.push_back(fmt::format("All {} pairs together:\n{}", flows.size(), side_by_side(all)));
   }
   if (verdict != "valid") parts.push_back(fmt::format("The run's verdict is {}.\n", verdict));
   return fmt::to_string(fmt::join(parts, "\n"));

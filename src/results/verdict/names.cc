@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/csv_writer.hh"
+#include "model/topology/fleets.hh"
 
 namespace skein {
 namespace {
@@ -38,6 +39,7 @@ std::string_view name_of(Stop::Reason reason) {
 }
 
 std::string_view node_name(const RunHeader& header, NodeId node) {
+  if (is_fleet(node)) return listed(header.fleets, index_of(node) - kFirstFleet);
   return listed(header.node_names, index_of(node));
 }
 
@@ -58,6 +60,7 @@ std::string_view bucket_of(const RunHeader& header, const Ending& packet) {
 
 Cells::Cells(RunHeader header) : escaped_(std::move(header)) {
   for (std::string& name : escaped_.node_names) name = csv_cell(name);
+  for (std::string& name : escaped_.fleets) name = csv_cell(name);
   for (std::string& name : escaped_.hosts) name = csv_cell(name);
 }
 

@@ -85,11 +85,11 @@ TEST(EndpointLinks, APacketForAFleetHasItsOneEntryBeforeItsEpochIsBuilt) {
     EXPECT_TRUE(links.advance(at_ms(200)).empty());
     EXPECT_EQ(records.entries.size(), 2);
     const NodeId member = records.entries.front().to;
-    EXPECT_NE(network.carrier_of(member), kNoNode);
+    EXPECT_NE(network.carrier_of(member), fleet_node(0));
     EXPECT_EQ(engine.destinations, std::vector(is_abandoned ? 1 : 2, member));
     EXPECT_EQ(records.late_receivers, std::vector(is_abandoned ? 0 : 1, member));
     ASSERT_EQ(records.endings.size(), is_abandoned ? 1 : 0);
-    for (const Ending& lost : records.endings) EXPECT_EQ(lost.entry.to, kNoNode);
+    for (const Ending& lost : records.endings) EXPECT_EQ(lost.entry.to, fleet_node(0));
   }
 }
 
