@@ -109,11 +109,15 @@ def test_attach_joins_a_namespace_a_tap_and_an_interface(skein, lab):
     assert sum(row["bytes"] for row in lab.rows()) > 1_000_000
 
 
-def while_paused(cable, action):
+def outer_end_of(cable):
     """The command's child has the cable's outer end."""
     pid = cable.process.pid
     with open(f"/proc/{pid}/task/{pid}/children") as children:
-        child = int(children.read())
+        return int(children.read())
+
+
+def while_paused(cable, action):
+    child = outer_end_of(cable)
     os.kill(child, signal.SIGSTOP)
     try:
         action()
