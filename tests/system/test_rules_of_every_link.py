@@ -49,6 +49,32 @@ def test_a_programs_own_default_route_holds_for_sockets_with_no_address(skein):
     finish(skein, run)
 
 
+def test_a_program_may_spread_flows_over_links_or_have_no_default_route(skein):
+    script = """
+send() { for port in $(seq $1 $2); do echo >/dev/udp/10.0.0.2/$port || :; done; }
+while ip route delete default; do :; done
+send 1 10
+echo 1 >/proc/sys/net/ipv4/fib_multipath_hash_policy
+ip route add default nexthop via 10.255.255.254 dev x onlink nexthop via 10.255.255.254 dev z onlink
+send 101 200
+"""
+    run = start(skein, {"a": {"links": LINKS}}, hosts=1)
+    on(skein, "a", "bash", "-ec", script)
+    rows = [row for row in finish(skein, run).packets if row["to"] == "v"]
+    assert {row["dst_port"] for row in rows} == set(range(101, 201))
+    assert {row["from"] for row in rows} == {"a.x", "a.z"}
+
+
+@pytest.mark.parametrize("source", ["", "-I z", "-I a.y"])
+def test_ping_learns_the_paths_mtu_however_it_picks_its_link(skein, source):
+    run = start(skein, {"a": {"links": LINKS}, "v": {"mtu": 1300}}, hosts=1)
+    for to, second_link in ("10.0.0.2", "10.0.0.3"), ("fd00::2", "fd00::3"):
+        shell(
+            skein, "a", f"until ping -c 1 -W 60 -s 1400 {source.replace('a.y', second_link)} {to}; do :; done"
+        )
+    assert [row["detail"] for row in finish(skein, run).packets if row["detail"]] == ["too_big"] * 2
+
+
 def test_nothing_from_the_address_of_a_link_that_is_down_leaves_by_another(skein):
     program = """
 import errno, os, socket

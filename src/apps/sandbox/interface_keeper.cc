@@ -14,7 +14,6 @@
 #include "apps/sandbox/quiet_thread.hh"
 #include "apps/sandbox/raw_netlink.hh"
 #include "apps/sandbox/segmentation.hh"
-#include "apps/sandbox/source_routes.hh"
 
 namespace skein {
 namespace {
@@ -56,8 +55,7 @@ class InterfaceKeeper {
   explicit InterfaceKeeper(const std::vector<Station>& stations)
       : stations_(stations), news_(listen_for_link_changes()) {
     for (const Station& station : stations) {
-      kept_.emplace(station.number, Kept{station, station.rank == 0});
-      if (station.has_siblings) links_of_[station.first_link()].push_back(station.number);
+      kept_.emplace(station.number, Kept{station});
       for (const Station& device : station.on_lan) {
         give_id_to(device);
         kept_.emplace(device.number, Kept{device});
@@ -86,7 +84,6 @@ class InterfaceKeeper {
   };
   struct Kept {
     const Station& station;
-    bool is_leading = false;  // See kLeadingGroup.
     Known known;
   };
 
@@ -108,7 +105,6 @@ class InterfaceKeeper {
     const Known now{is_up, is_up && link_attribute(message, IFLA_MTU) >= kLeastIpv6Mtu,
                     (link.ifi_flags & IFF_NOARP) == 0};
     const Known before = std::exchange(kept->known, now);
-    regroup_links_of(kept->station);
     restore(kept->station, {.ipv4 = now.carries_ipv4 && !before.carries_ipv4,
                             .ipv6 = now.carries_ipv6 && !before.carries_ipv6,
                             .neighbours = is_up && now.uses_arp});
@@ -119,7 +115,6 @@ class InterfaceKeeper {
     for (auto& [number, kept] : kept_) {
       kept.known = {false, false, false};
       keep_packets_single(kept.station);
-      regroup_links_of(kept.station);
       restore(kept.station, {.ipv4 = true, .ipv6 = true});
     }
   }
@@ -145,26 +140,9 @@ class InterfaceKeeper {
     }
   }
 
-  void regroup_links_of(const Station& one) {
-    if (!one.has_siblings) return;
-    mend(one, [&] {
-      Netlink netlink;
-      bool leads = true;
-      for (const uint32_t number : links_of_.at(one.first_link())) {
-        Kept& link = kept_.at(number);
-        const std::optional<InterfaceReport> report = netlink.report_on(link.station.interface);
-        if (!report) continue;
-        if (std::exchange(link.is_leading, leads) != leads)
-          netlink.set_group(link.station.interface, leads ? kLeadingGroup : 0);
-        leads = leads && !report->has_carrier;
-      }
-    });
-  }
-
   const std::vector<Station>& stations_;
   FileDescriptor news_;
-  std::map<uint32_t, Kept> kept_;                       // Stations and devices, by their numbers.
-  std::map<uint32_t, std::vector<uint32_t>> links_of_;  // Each endpoint that has several, in order of rank.
+  std::map<uint32_t, Kept> kept_;  // Stations and devices, by their numbers.
 };
 
 }  // namespace

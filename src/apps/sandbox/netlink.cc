@@ -139,12 +139,6 @@ void Netlink::set_hardware_address(int interface, const HardwareAddress& address
   check(rtnl_link_add(socket_.get(), link.get(), 0), "set a hardware address");
 }
 
-void Netlink::set_group(int interface, uint32_t group) {
-  const auto link = link_numbered(interface);
-  rtnl_link_set_group(link.get(), group);
-  check(rtnl_link_add(socket_.get(), link.get(), 0), "set an interface's group");
-}
-
 void Netlink::set_queue_length(int interface, uint32_t frames) {
   const auto link = link_numbered(interface);
   rtnl_link_set_txqlen(link.get(), frames);

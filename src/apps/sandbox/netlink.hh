@@ -49,7 +49,6 @@ class Netlink {
   void add_to_bridge(int interface, int bridge);
   void bring_up(int interface);
   void set_hardware_address(int interface, const HardwareAddress& address);
-  void set_group(int interface, uint32_t group);
   void set_queue_length(int interface, uint32_t frames);
   // The machine's default queue may drop frames, or pace them, and no count of the interface's shows that.
   void remove_queue(int interface);

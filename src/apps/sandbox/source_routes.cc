@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <linux/fib_rules.h>
+#include <linux/filter.h>
 
 #include <array>
 
@@ -11,6 +12,8 @@
 
 namespace skein {
 namespace {
+
+constexpr uint32_t kListenersMark = 0x736b'6e00;
 
 struct RoutingRule {
   std::string from, to;  // Prefixes or addresses. Empty for any.
@@ -50,21 +53,33 @@ void add_rules_of_family(uint8_t family, const StationSpec& link, const std::str
     add_routing_rule(family, kFirstPriority + kStep * step + link.rank, rule);
   };
   const auto tie_to_link = [&](const std::string& source) {
-    add(0, {.from = source, .to = lan});
-    add(1, {.from = source, .table = table});
-    add(2, {.from = source, .table = RT_TABLE_UNSPEC, .action = FR_ACT_UNREACHABLE});
+    add(1, {.from = source, .to = lan});
+    add(2, {.from = source, .table = table});
+    add(3, {.from = source, .table = RT_TABLE_UNSPEC, .action = FR_ACT_UNREACHABLE});
   };
   tie_to_link(address);
   for (const StationAlias& alias : link.aliases) {
-    if (is_ipv6(alias.address) != is_ipv6(address)) continue;
-    tie_to_link(alias.address);
-    add(3, {.to = alias.peers, .table = table});
+    if (is_ipv6(alias.address) == is_ipv6(address)) tie_to_link(alias.address);
   }
   add(5, {.table = table, .attributes = raw_netlink::text(FRA_OIFNAME, link.interface_name)});
-  add(7, {.table = table});
   if (link.rank > 0) return;
+  add(0, {.attributes = raw_netlink::number(FRA_FWMARK, kListenersMark)});
   add(4, {.attributes = raw_netlink::number(FRA_SUPPRESS_PREFIXLEN, uint32_t{0})});
-  add(6, {.attributes = raw_netlink::number(FRA_SUPPRESS_IFGROUP, kLeadingGroup)});
+}
+
+// It keeps no packet. In IPv6 it must ask for errors, of which its least buffer holds one or two.
+FileDescriptor open_mtu_listener(int family, int protocol) {
+  constexpr std::string_view kAttempt = "listen for paths' MTUs";
+  FileDescriptor listener{socket(family, SOCK_RAW | SOCK_CLOEXEC, protocol), kAttempt};
+  const auto set = [&](int level, int option, const auto& value) {
+    check_call(setsockopt(listener.get(), level, option, &value, sizeof value), kAttempt);
+  };
+  sock_filter keep_nothing = BPF_STMT(BPF_RET | BPF_K, 0);
+  set(SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &keep_nothing});
+  set(SOL_SOCKET, SO_RCVBUF, 0);
+  set(SOL_SOCKET, SO_MARK, kListenersMark);
+  if (family == AF_INET6) set(IPPROTO_IPV6, IPV6_RECVERR, 1);
+  return listener;
 }
 
 }  // namespace
@@ -73,6 +88,16 @@ void add_source_rules(const StationSpec& link, uint32_t endpoint) {
   const LanPlace lan{endpoint, 0};
   add_rules_of_family(AF_INET, link, link.ipv4, lan.ipv4() + "/24");
   if (kernel_has_ipv6()) add_rules_of_family(AF_INET6, link, link.ipv6, lan.ipv6() + "/120");
+}
+
+std::vector<FileDescriptor> listen_for_path_mtus() {
+  std::vector<FileDescriptor> listeners;
+  listeners.push_back(open_mtu_listener(AF_INET, IPPROTO_UDP));
+  listeners.push_back(open_mtu_listener(AF_INET, IPPROTO_ICMP));
+  if (!kernel_has_ipv6()) return listeners;
+  listeners.push_back(open_mtu_listener(AF_INET6, IPPROTO_UDP));
+  listeners.push_back(open_mtu_listener(AF_INET6, IPPROTO_ICMPV6));
+  return listeners;
 }
 
 }  // namespace skein

@@ -1,32 +1,32 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "apps/sandbox/spec.hh"
+#include "base/file_descriptor.hh"
 
 // The routing rules of an endpoint with several links. Each link has a table of its own, and a default route
 // in the main one, which programs may read and change. In order:
 //
+//   fwmark LISTENER lookup main          See listen_for_path_mtus().
 //   from ADDRESS to LAN lookup main
 //   from ADDRESS lookup LINK
 //   from ADDRESS unreachable             The link is down, so its table is empty.
-//   to PEERS lookup LINK                 For each alias.
 //   lookup main suppress_prefixlength 0
 //   oif INTERFACE lookup LINK
-//   lookup main suppress_ifgroup LEADING
-//   lookup LINK                          For each link in turn.
-//
-// Linux notes a path's MTU on the route that the packet's source address leads to. The last four rules give
-// that same route to a socket with no address yet, in place of its twin in the main table.
 namespace skein {
-
-// The group of each link before which none is up.
-inline constexpr uint32_t kLeadingGroup = 1000;
 
 constexpr uint32_t table_of_link(uint32_t rank) { return 1000 + rank; }
 
 // Adds one link's, in the calling thread's namespace. Unlike routes, they outlast its going down. Throws
 // std::system_error.
 void add_source_rules(const StationSpec& link, uint32_t endpoint);
+
+// Linux notes a path's MTU on the route that the packet's source address leads to, which is in a link's
+// table. But a socket with no address takes the main table's. Each raw socket of the packet's protocol has
+// the MTU noted on its own route too, so these do that for the main table, for as long as they are open. TCP
+// needs none.
+std::vector<FileDescriptor> listen_for_path_mtus();
 
 }  // namespace skein

@@ -137,7 +137,7 @@ std::pair<Station, StationSockets> make_station(const StationSpec& spec, uint32_
   if (station.is_steered) stop_steering_new_interfaces();
   station.interface = static_cast<int>(if_nametoindex(spec.interface_name.c_str()));
   if (spec.has_siblings) add_source_rules(spec, (owner != nullptr ? *owner : station).endpoint);
-  if (spec.has_siblings && owner == nullptr) Netlink{}.set_group(station.interface, kLeadingGroup);
+  if (spec.has_siblings && owner == nullptr) station.mtu_listeners = listen_for_path_mtus();
   turn_off_segmentation_offload(station.interface);
   bring_up_interfaces(station);
   configure_interface(station, {.ipv4 = true, .ipv6 = true});
@@ -177,16 +177,16 @@ std::vector<Station> make_stations(const std::vector<StationSpec>& specs,
 
 void configure_interface(const Station& station, InterfaceParts parts) {
   if (station.is_device) return join_lan(station.interface, {station.endpoint, station.place}, parts);
-  const auto own_table = station.has_siblings ? std::optional{table_of_link(station.rank)} : std::nullopt;
   Netlink netlink;
   const auto add = [&](const std::string& address, const char* next_hop) {
     netlink.add_address(station.interface, address);
-    if (own_table) netlink.add_route(station.interface, next_hop, {.table = own_table});
+    if (station.has_siblings)
+      netlink.add_route(station.interface, next_hop, {.table = table_of_link(station.rank)});
     netlink.add_route(station.interface, next_hop, {.rank = station.rank});
     for (const StationAlias& alias : station.aliases) {
       if (is_ipv6(alias.address) != is_ipv6(address)) continue;
       netlink.add_address(kLoopbackInterface, alias.address);
-      netlink.add_route(station.interface, next_hop, {alias.peers, alias.address, station.rank, own_table});
+      netlink.add_route(station.interface, next_hop, {alias.peers, alias.address, station.rank});
     }
   };
   if (parts.ipv4) add(station.ipv4, kNextHop4);

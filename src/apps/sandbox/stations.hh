@@ -15,13 +15,12 @@ struct Station : StationSpec {
   FileDescriptor network, ipc;  // Its namespaces.
   int interface = 0;            // Its number.
   bool is_steered = false;
+  std::vector<FileDescriptor> mtu_listeners;  // Of the first of several links.
   // Its `devices`. They have no veth in the hub, their numbers follow all other stations', and it is their
   // `owner`.
   std::vector<Station> on_lan;
   bool is_device = false;
   uint32_t place = 0;  // A device's number on its LAN.
-
-  uint32_t first_link() const { return rank == 0 ? number : owner; }
 };
 
 // What the host keeps of a station.
