@@ -1,11 +1,12 @@
 """Copies and mirrors go to different machines, however many hosts each has."""
 
 import os
+import signal
 
 import pytest
 from support.estate import Estate, Place
 from support.mirrors import has_mirrored
-from support.program import INCOMPLETE
+from support.program import DEGRADED, INCOMPLETE
 from support.scenario import endpoint, scenario
 from support.waiting import wait_until
 
@@ -44,22 +45,35 @@ def test_hosts_that_all_share_a_disk_say_so(skein, local_cluster):
     assert listed(skein, cluster.options) == {("saved", 3, 1)}
 
 
-@pytest.mark.parametrize("hosts", [1, 3, 6])
-def test_a_mirror_is_on_another_machine_whichever_hosts_the_run_has(skein, hosts):
-    estate = Estate(skein, 2).edit(**FIVE_AND_ONE)
-    estate.up()
-    written = os.urandom(1000)
+def start_a_mirrored_run(estate, hosts, holder, position=0):
+    """Returns the client, the run and what an application on `a` has written, once m1 has that."""
+    skein, written = estate.skein, os.urandom(1000)
     (skein.folder / "answer").write_bytes(written)
     app = {"name": "w", "on": "london", "command": f"cp {skein.folder}/answer $SKEIN_OUT; sleep 600"}
     settings = scenario(
         duration="600 s", on_host_loss="stop", endpoints=[endpoint("london", host="a")], apps=[app]
     )
+    estate.up()
     client = skein.start_run(settings, "--hosts", hosts, "--sync", "loose", *estate.options)
     run = skein.wait_for_run_time(client, 0, *estate.options)["run"]
-    (data,) = estate.files_on("m1", "f")
-    wait_until(lambda: has_mirrored(data, 0, written), "a mirror on the other machine")
+    (data,) = estate.files_on("m1", holder)
+    wait_until(lambda: has_mirrored(data, position, written), "a mirror on the other machine")
+    return client, run, written
+
+
+@pytest.mark.parametrize("hosts", [1, 3, 6])
+def test_a_mirror_is_on_another_machine_whichever_hosts_the_run_has(skein, hosts):
+    estate = Estate(skein, 2).edit(**FIVE_AND_ONE)
+    client, run, written = start_a_mirrored_run(estate, hosts, "f")
     estate.lose_disk("m0")
     client.wait()
     estate.up()
     skein("fetch", run, "--revision", "latest", "--out", "after", *estate.options, expect=None)
     assert (skein.folder / "after/apps/w/answer").read_bytes() == written
+
+
+def test_the_result_has_a_hung_hosts_mirrors_from_outside_the_run(skein):
+    estate = Estate(skein, 3).edit(b=Place("m0", 7500), a=Place("m0"), c=Place("m1"), d=Place("m2"))
+    client, _, written = start_a_mirrored_run(estate, 2, "c", position=1)
+    os.kill(int(estate.files_on("m0", "a.pid")[0].read_text()), signal.SIGSTOP)
+    assert (client.result(DEGRADED).folder / "apps/w/answer").read_bytes() == written

@@ -219,3 +219,14 @@ def test_over_ssh_a_machines_only_folder_follows_a_new_name_and_port(skein):
     skein("cluster", "init", "lab/cluster.toml", f"other={lab.network.address('m0')}:7500")
     lab.up("lab/cluster.toml")
     lab.assert_has("lab/cluster.toml", result)
+
+
+def test_over_ssh_results_carry_over_to_new_keys_in_a_folder_that_was_renamed(skein):
+    lab = Lab(skein, False)
+    lab.start("lab/cluster.toml", ["m0"])
+    result = lab.save_a_run("lab/cluster.toml")
+    skein("cluster", "down", "lab/cluster.toml")
+    (skein.folder / "lab").rename(skein.folder / "study")
+    remove_file_and_keys(skein, "study/cluster.toml")
+    lab.start("study/cluster.toml", ["m0"])
+    lab.assert_has("study/cluster.toml", result)

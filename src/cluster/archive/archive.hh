@@ -118,6 +118,8 @@ class Archive final : public Results {
   std::string summarize(const std::string& run, const Revision& revision);
   Revision compose(const RunView& view, Revision revision);
   Revision compose_first(const RunView& view, Author author);
+  // Before a first revision is made of `view`.
+  void add_open_mirrors(RunView& view);
   bool put_first(const std::string& run, const Revision& revision);
   // Throws RecordsMissing unless `first` accounts for every host of the run and for its files, and `view`
   // shows that the run cannot have been saved before.

@@ -13,8 +13,7 @@ void seal_as_torn(Spool& spool) { spool.seal(true); }
 void seal_as_torn(OutputMirror& mirror) { mirror.seal(); }
 
 template <typename Stream>
-void save_torn(Archive& archive, std::map<HostId, Stream>& spools) {
-  std::vector<ObjectKey> keys;
+void seal_all(Archive& archive, std::map<HostId, Stream>& spools, std::vector<ObjectKey>& keys) {
   for (auto& [from, spool] : spools) {
     try {
       seal_as_torn(spool);
@@ -24,7 +23,6 @@ void save_torn(Archive& archive, std::map<HostId, Stream>& spools) {
     if (archive.store().find(spool.key())) keys.push_back(spool.key());
   }
   spools.clear();
-  if (!keys.empty()) archive.save(keys);
 }
 
 // The caller's thread also sends this host's own records, so it must not wait for a disk that does not
@@ -68,12 +66,20 @@ void Mirrors::discard(HostId from) { discard_soon(spools_, from, discarding_); }
 
 void Mirrors::discard_output(HostId from) { discard_soon(outputs_, from, discarding_); }
 
-// Apart, so that a host with no room for the output still takes the records.
-void Mirrors::save() {
+void Mirrors::seal() {
   for (const std::future<void>& each : discarding_) each.wait();
   discarding_.clear();
-  save_torn(archive_, spools_);
-  save_torn(archive_, outputs_);
+  seal_all(archive_, spools_, sealed_parts_);
+  seal_all(archive_, outputs_, sealed_outputs_);
+}
+
+// Apart, so that a host with no room for the output still takes the records.
+void Mirrors::save() {
+  seal();
+  for (std::vector<ObjectKey>* const keys : {&sealed_parts_, &sealed_outputs_}) {
+    if (!keys->empty()) archive_.save(*keys);
+    keys->clear();
+  }
 }
 
 }  // namespace skein

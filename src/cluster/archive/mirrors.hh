@@ -24,7 +24,9 @@ class Mirrors {
   void sync_soon();
   void discard(HostId from);
   void discard_output(HostId from);
-  // Seals and saves those that were not discarded: they may be all that is left of their hosts.
+  // Seals those that were not discarded: they may be all that is left of their hosts.
+  void seal();
+  // The same, and then copies them to other hosts.
   void save();
 
  private:
@@ -34,6 +36,7 @@ class Mirrors {
   std::map<HostId, Spool> spools_;
   std::map<HostId, OutputMirror> outputs_;
   std::vector<std::future<void>> discarding_;
+  std::vector<ObjectKey> sealed_parts_, sealed_outputs_;
 };
 
 }  // namespace skein

@@ -117,6 +117,8 @@ void keep_mirror(Caller& caller, Archive& archive) {
   if (!is_valid({terms.run, kScenarioObject}) || index_of(terms.from) >= kMaxHosts)
     throw WireError("a mirror is asked for an impossible run");
   MirrorIntake intake(archive, terms.run, terms.holder);
+  std::shared_ptr<void> open =
+      archive.replicator()->attendance().open_mirrors().add(terms.run, [&] { connection->shut_down(); });
   try {
     for (std::string message; (message = connection->receive(after(terms.patience))) != kMirrorGoodbye;) {
       if (message != kSignOfLife && intake.take(terms.from, message))
@@ -127,6 +129,8 @@ void keep_mirror(Caller& caller, Archive& archive) {
     archive.replicator()->survey_soon();
   }
   connection->shut_down();
+  intake.mirrors().seal();
+  open.reset();
   intake.mirrors().save();
 }
 

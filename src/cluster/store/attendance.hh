@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/scheduler.hh"
+#include "cluster/store/open_mirrors.hh"
 
 namespace skein {
 
@@ -48,7 +49,10 @@ class Attendance {
   bool is_caught_up() const { return caught_up_; }
   void mark_caught_up() { caught_up_ = true; }
 
+  OpenMirrors& open_mirrors() { return open_mirrors_; }
+
  private:
+  OpenMirrors open_mirrors_;
   std::unique_ptr<Mutex> writing_;
   std::map<std::string, Author> rights_;  // Guarded by `writing_`.
   mutable std::mutex mutex_;              // Guards the four below.

@@ -117,6 +117,13 @@ std::vector<HostId> Replicator::mirror_holders(const std::string& run, std::vect
   return sites().further_holders({self()}, std::move(others));
 }
 
+void Replicator::close_mirrors(const std::string& run) {
+  attendance_.open_mirrors().close(run);
+  std::vector<HostId> peers = peers_.in_order_for(run);
+  std::erase_if(peers, [&](HostId peer) { return peers_.was_down(peer); });
+  peers_.visit_together(peers, [&](HostId, Transfer& transfer) { transfer.close_mirrors(run); });
+}
+
 Catalog Replicator::catalog(std::string_view run) { return survey(run, StoreMessage::Kind::kList); }
 
 // Of two hosts that do this at once, each claims before it makes the other yield. So either one has lost its

@@ -35,7 +35,7 @@ std::string encode(const StoreMessage& message) {
 StoreMessage decode_store_message(std::string_view bytes) {
   FieldReader fields{bytes};
   StoreMessage message{.kind = fields.number<Kind>()};
-  if (message.kind > Kind::kBusy) throw WireError("an unknown kind of store message");
+  if (message.kind > Kind::kCloseMirrors) throw WireError("an unknown kind of store message");
   if (ObjectInfo& info = message.info; has_info(message.kind)) {
     info.key.run = fields.text();
     info.key.name = fields.text();
@@ -167,6 +167,11 @@ ObjectInfo Transfer::download(const ObjectKey& key, const std::function<void(std
   return announced;
 }
 
+void Transfer::close_mirrors(std::string_view run) {
+  send({.kind = Kind::kCloseMirrors, .text = run});
+  receive(Kind::kDone, Kind::kDone);
+}
+
 void Transfer::take(const ObjectKey& key) {
   const std::unique_ptr<ObjectWriter> writer = store_.create(key);
   const ObjectInfo info = download(key, [&](std::string_view block) {
@@ -205,6 +210,7 @@ void Transfer::accept(const ObjectInfo& offered, uint64_t spare) {
 
 void Transfer::answer(const StoreMessage& request, Attendance& attendance) {
   if (request.kind == Kind::kGet) return send_object(request.info.key);
+  if (request.kind == Kind::kCloseMirrors) return attendance.open_mirrors().close(std::string(request.text));
   if (request.kind == Kind::kOffer) return accept(request.info, request.spare);
   if (request.kind != Kind::kList && request.kind != Kind::kYield && request.kind != Kind::kYieldToAttendee)
     throw WireError("a store message is out of turn");

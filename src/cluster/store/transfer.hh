@@ -28,7 +28,8 @@ struct StoreMessage {
     kAttended,
     kWitness,
     kYieldToAttendee,  // As kYield, from a host that has attended the run.
-    kBusy,  // Before an Inventory's items: the host will first read a file of a backup, of that size.
+    kBusy,          // Before an Inventory's items: the host will first read a file of a backup, of that size.
+    kCloseMirrors,  // `text` is a run. Answered with kDone after OpenMirrors::close.
   };
 
   Kind kind = Kind::kDone;
@@ -70,6 +71,7 @@ class Transfer {
   void give(const ObjectInfo& info, uint64_t spare = 0);
   // The same for an object that is not in this store.
   void give(const ObjectInfo& info, const ContentSource& content, uint64_t spare);
+  void close_mirrors(std::string_view run);
   void take(const ObjectKey& key);
   std::string read(const ObjectKey& key);
 

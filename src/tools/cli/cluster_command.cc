@@ -6,6 +6,7 @@
 #include "tools/cli/whole_number.hh"
 #include "tools/client/carry_over.hh"
 #include "tools/client/cluster_down.hh"
+#include "tools/client/cluster_origin.hh"
 #include "tools/client/cluster_up.hh"
 #include "tools/client/host_process.hh"
 #include "tools/client/known_hosts.hh"
@@ -68,6 +69,7 @@ class ClusterCommand final : public Command {
     if (file_.empty() && hosts_ == 0) throw InputError("give a cluster file, or --hosts N --dir DIR");
     const Cluster cluster = file_.empty() ? local_cluster() : load_cluster(file_);
     if (!here_.empty()) return up_here(cluster, cluster[cluster.find(here_)]);
+    note_keys(cluster);
     const auto [hosts_up, trouble] = bring_up(HostDirectory(cluster), shell_);
     warn(trouble);
     fmt::print("{} up; use --cluster {}\n",
@@ -99,7 +101,9 @@ class ClusterCommand final : public Command {
   }
 
   ExitStatus down() const {
-    const std::vector<std::string> trouble = bring_down(HostDirectory(load_cluster(file_)));
+    const Cluster cluster = load_cluster(file_);
+    note_keys(cluster);
+    const std::vector<std::string> trouble = bring_down(HostDirectory(cluster));
     warn(trouble);
     return trouble.empty() ? ExitStatus::kOk : ExitStatus::kIncomplete;
   }

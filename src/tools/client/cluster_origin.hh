@@ -11,11 +11,14 @@ namespace skein {
 // Beside a cluster file that was sent over ssh: its origin, a line for each entry.
 inline constexpr const char* kOriginFile = ".origin";
 
-// The user's folder that has the file, then "on " and that machine's name, and the name_for_keys of each
-// cluster whose keys are in that folder. Releases up to 0.5.0 gave no machine, and 0.3.0 nothing.
+// The user's folder that has the file, then "on " and that machine's name, the name_for_keys of each cluster
+// whose keys are in that folder, and "replaces " and that of each whose keys have been removed from it.
+// Releases up to 0.5.0 gave only the first and third, and 0.3.0 nothing.
 using ClusterOrigin = std::vector<std::string>;
 
 std::string name_for_keys(const std::filesystem::path& credentials);
+// Leaves a note beside the file, by which origin_here knows of these keys once they are gone. It never fails.
+void note_keys(const Cluster& cluster);
 // Of a file that is the user's own.
 ClusterOrigin origin_here(const Cluster& cluster);
 // Empty if there is no such file.
