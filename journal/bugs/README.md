@@ -77,12 +77,14 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [An attached interface lost its frames' VLAN tags](attach-strips-vlan-tags.md)
 - [Under `routing.balance`, a live event differed from a planned one](balancer-foresees-planned-events.md)
 - [The balancer missed an overload on tied routes](balancer-misses-overload-on-tied-routes.md)
+- [`buckets.csv` lacks an epoch that the run ends within](buckets-lack-last-epoch.md)
 - [A changed `isl.queue` reused the old run](changed-queue-reuses-run.md)
 - [`skein check` gave figures that it could not foresee](check-ignores-managed-queues.md)
 - [`skein check` ignored obstructions](check-ignores-obstructions.md)
 - [`skein check` left out some delays, and guessed at splits](check-leaves-out-delays-and-splits.md)
 - [`skein check` missed events within a slot](check-misses-events-within-a-slot.md)
 - [`check` passed an arm that a run refuses](check-misses-mistakes-in-arms.md)
+- [A table's comment with commas was read as a failure](comment-with-commas-fails-every-run.md)
 - [A link that a controller ended kept its queue under `in_flight = "drop"`](controller-ended-link-keeps-queue-under-drop.md)
 - [A controller's handover was announced with no lead](controller-handover-has-no-lead.md)
 - [A controller's handover sent the old queue beside the new one](controller-handover-keeps-synthetic-queue.md)
@@ -95,6 +97,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A device's routes did not return with its `eth0`](device-loses-routes-after-down-up.md)
 - [A flood on a LAN made another device's packets vanish](device-packets-vanish-on-lan.md)
 - [Devices could fill the machine's table of neighbours](devices-fill-the-neighbour-table.md)
+- [A new discipline shortly before an outage made the host abort](discipline-event-before-outage-kills-run.md)
 - [The plot of a delay's distribution could end at 3%](distribution-cut-short.md)
 - [One host with other keys kept `cluster down` from stopping any](down-gives-up-at-one-wrong-key.md)
 - [Packets from a link that was down left by another](down-link-sends-by-another.md)
@@ -107,13 +110,17 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Every endpoint had the machine's `$HOSTNAME`](endpoints-share-one-identity.md)
 - [An `error` after a warning was missed](error-after-a-line-that-is-no-json.md)
 - [A run that `skein event` changed counted in its sweep](event-by-hand-counts-in-sweep.md)
+- [`exec` outlived the run of a host that hung](exec-outlives-a-hung-hosts-run.md)
 - [`skein explain` took strangers for a fleet's members](explain-name-takes-strangers.md)
 - [`skein explain` gave the wrong cause while the receiver was down](explain-wrong-cause-while-receiver-down.md)
+- [An `error` after a damaged value in its own object was missed](failure-after-damage-in-json-missed.md)
 - [A failure was missed in a skipped row, or beside an unquoted comma](failure-column-not-seen.md)
 - [A `failure` entry whose file was missing was silently off](failure-file-missing.md)
 - [A failure in a `#` line was missed](failure-in-a-comment-line.md)
 - [A failure in an unended last line was missed](failure-in-an-unended-last-line.md)
 - [A cut fibre was routed round at once](fibre-cut-skips-convergence.md)
+- [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
+- [Packets that found no endpoint of a fleet were in no measure](fleet-losses-hidden-from-explain-and-checks.md)
 - [`paths.csv` lacked pairs with a fleet after a pause](fleet-samples-missing-after-pause.md)
 - [A frame's padding counted as part of its packet](frame-padding-becomes-payload.md)
 - [A host with a full disk could not be started over ssh](full-disk-host-cannot-be-started.md)
@@ -134,11 +141,15 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [With dilation or an offset, Hypatia's routes applied to another sky](hypatia-state-ignores-dilation.md)
 - [An idle server unpaired a sweep's arms](idle-server-unpairs-the-arms.md)
 - [A result's folder in `inputs` was not watched](input-that-is-a-result-unwatched.md)
+- [Frames that wait in a killed `skein attach` have no row](killed-attach-loses-waiting-frames.md)
 - [A killed host's last packets had no row](killed-host-last-packets-have-no-row.md)
 - [One large weight rounded all the others](large-weight-rounds-others.md)
 - [A column `to (s)` was read as a satellite](link-table-takes-times-for-satellites.md)
 - [A cell `0,1` multiplied another column by 1,000](list-cell-multiplies-by-1000.md)
+- [Rounding could merge a live change with another](live-change-rounded-into-another.md)
+- [A logged change missed a queue that a live one had lengthened](live-queue-outlasts-logged-change.md)
 - [A live change of rate under `capacity` made the host abort](live-rate-under-capacity-kills-run.md)
+- [The live view showed a terminal with no satellite as healthy](live-view-hides-no-satellite.md)
 - [Hosts on loopback started without their runs](local-hosts-start-without-their-runs.md)
 - [A long cut in loose order stopped the run as it healed](long-cut-in-loose-order-stops-the-run.md)
 - [A long pause in loose order made skein drop packets](long-pause-in-loose-order-drops-packets.md)
@@ -149,6 +160,8 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [The smaller side of a partition saved a result without a confirmed event](minority-result-lacks-confirmed-event.md)
 - [A mirror's copy of a busy database was corrupt](mirror-of-busy-database-is-corrupt.md)
 - [Both of a host's mirrors could be on its own machine](mirrors-on-the-same-machine.md)
+- [New keys from a renamed machine or folder started every host empty](new-keys-from-renamed-client-start-empty.md)
+- [With new keys, names and ports, every host started empty](new-names-and-ports-start-empty.md)
 - [A disk that had turned read-only gave no result](no-fetch-from-disk-gone-read-only.md)
 - [Hole punching failed below port 32768](no-hole-punching-below-32768.md)
 - [Behind `nat`, IPv6 fragments were joined again](no-ipv6-path-mtu-behind-nat.md)
@@ -158,6 +171,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A lost endpoint's notices went on](notices-of-a-lost-endpoint-go-on.md)
 - [Numbered links went to the wrong satellites in joined element files](numbers-miss-satellites-that-share-one.md)
 - [An offline run with a controller hung behind a gateway's queue](offline-controller-hangs-behind-gateway-queue.md)
+- [A drawn `time.offset` had forwarding state refused](offset-refuses-hypatia-seeds.md)
 - [A run on one host of a cluster had no mirror](one-host-run-has-no-mirrors.md)
 - [An `--out` with the user's own `runs/` was not watched](out-with-runs-folder-unwatched.md)
 - [Without root, a program with a capability lost output](output-cut-if-program-has-capability.md)
@@ -173,19 +187,25 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [`skein path --format why` to a fleet crashed](path-why-to-fleet-crashes.md)
 - [A pause of 2.3 s was once only `late`](pause-at-the-deadline-is-only-late.md)
 - [A 16-bit obstruction map was partly read as clear](png-16-bit-map-misread.md)
+- [Printed output took the room of the last records](printed-output-takes-the-reserve.md)
 - [`Endpoint()` asked through the application's proxy](python-endpoint-asks-through-proxy.md)
 - [One Ctrl-C in Python could leave `out` empty](python-one-ctrl-c-counts-as-two.md)
 - [`table(name, chunksize=5)` raised AttributeError](python-table-chunksize.md)
 - [A row that gave a grid's link a rate kept it up over the poles](rate-row-undoes-polar-cutoff.md)
 - [A container that was attached again could not be reached](reattached-container-unreachable.md)
+- [A removed run in a backup was skipped with no word](removed-run-in-backup-gets-no-warning.md)
 - [A repeated JSON key gave its last value](repeated-json-key-takes-last.md)
 - [Replacing machines under their old names lost results](replaced-machine-loses-results.md)
 - [A replay delivered what the receiver had refused](replay-delivers-what-eth0-refused.md)
 - [The report left out events after the 1,000th](report-drops-later-events.md)
 - [The report said that users' goodput was over the whole run](report-misnames-users-figures.md)
 - [The report's queues were wrong with long epochs](report-plots-wrong-with-long-epochs.md)
+- [Each restart of a cluster added copies](restart-fills-disks-with-copies.md)
+- [A restore lost a later revision's files with no word](restore-drops-a-revision-in-silence.md)
+- [A result was saved without a hung host's mirrors](result-saved-while-outside-mirrors-open.md)
 - [Runs that an edit had broken were not done again](resume-keeps-runs-of-broken-file.md)
 - [A resumed sweep compared arms of two releases](resumed-sweep-mixes-releases.md)
+- [Each retry of a failed `rm last` removed one more run](retried-rm-last-removes-earlier-runs.md)
 - [A link that came back had twice its rate](returning-link-doubles-its-rate.md)
 - [Routers had names only over an endpoint's first link](routers-unnamed-on-later-links.md)
 - [Samples above a table's header were dropped as titles](rows-above-named-header-dropped.md)
@@ -201,6 +221,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Routers learned of a failure as its `down` ended](setup-cuts-convergence-short.md)
 - [A short cut lost one of eight hosts](short-cut-loses-a-host-of-eight.md)
 - [Rounding to epochs changed the rows of tables](short-gap-between-contacts-vanishes.md)
+- [`skip` dropped a JSON line for a total that it only held](skip-drops-whole-json-lines.md)
 - [`skip = ""` dropped `1,234` and `>5000`](skip-gaps-drops-largest-samples.md)
 - [In JSON Lines, `skip` kept a total if the pointer had `*`](skip-keeps-total-line.md)
 - [`skip` never saw strings in JSON lists](skip-misses-strings-in-lists.md)
@@ -208,27 +229,35 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [After a crash, one sparse file kept all output out of the result](sparse-file-keeps-output-from-result.md)
 - [A result with a sparse file could not be fetched](sparse-file-result-cannot-be-fetched.md)
 - [A machine's stall failed the controller](stall-fails-the-controller.md)
+- [A stall in the set-up ended a run of several hosts](stall-in-set-up-ends-the-run.md)
 - [A stall with nothing in flight left a run `valid`](stall-with-nothing-in-flight-is-valid.md)
 - [A stall that the run rode out ended `exec` and `attach`](stall-within-timeout-ends-exec.md)
 - [Nothing ended a long drain](stop-waits-for-long-queues.md)
+- [A stored scenario's dated routes moved with no warning](stored-routes-move-without-warning.md)
 - [A stray FIN passed `nat` with its private address](stray-fin-leaves-with-private-address.md)
+- [Without root, a sweep's run cannot change another user's huge temporary file](sweep-cannot-change-huge-temporary-file.md)
 - [Without root, a sweep's run could not change another user's temporary file](sweep-cannot-change-others-temporary-file.md)
 - [A sweep's result lacked some changed scratch files](sweep-drops-changed-file.md)
 - [A sweep's run could not walk a folder with the store in it](sweep-folder-loops-at-the-store.md)
 - [A sweep lost the files in `$TMPDIR` if that was `/dev/shm`](sweep-loses-files-in-tmpdir-dev-shm.md)
+- [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
 - [A sweep's run missed its own change through a mapping or a hard link](sweep-reads-stale-mapping.md)
 - [All three copies of a result could be on one disk](three-copies-on-one-disk.md)
 - [A server whose gateway was down lost its ICMP answers](too-big-answer-lost-when-gateway-down.md)
 - [A traced dish lost its endpoint's `handover` table](traced-dish-ignores-endpoints-handover.md)
 - [A ground link's own delay was a floor to its trace](traced-ground-link-keeps-its-delay.md)
 - [A traced link's rate in a cell was wrong in short epochs](traced-rate-in-short-epochs.md)
+- [Of two `cluster up` at once over ssh, one failed](two-ups-over-ssh-collide.md)
 - [A number in a typed table became the whole table's text](typed-table-becomes-text.md)
 - [A mistyped variable in a table was taken](unknown-variable-not-refused.md)
+- [An unrelated change altered a cell's packets](unrelated-change-alters-a-cell.md)
 - [32 logins at once were too many for a jump host](up-fails-through-a-jump-host.md)
 - [Hosts that were only ever started by hand got empty twins](up-forgets-hosts-started-here.md)
 - [`cluster up` waited for ever for a hung machine](up-hangs-on-a-hung-machine.md)
+- [`cluster up` exited 0 with saved results missing](up-is-content-with-results-missing.md)
 - [`cluster up` stopped hosts that it could not start again](up-names-one-unreachable-host.md)
 - [Background users collapsed when their packets were reordered](users-collapse-when-reordered.md)
 - [A user's file was taken for skein's by its name](users-file-taken-for-skeins-unwatched.md)
 - [A variable could not name a preset](variable-in-presets-refused.md)
 - [A variable's value was run as code in `routing.controller`](variable-runs-as-code-in-controller.md)
+- [Varying an endpoint's `handover.outage` did nothing beside its dish's own](varied-handover-reaches-no-dish.md)

@@ -9,3 +9,5 @@
 **Fix.** [Both spellings now take one walk](arm-drops-empty-table.md).
 
 **Test.** `Layers.AnUnknownVariableIsRefusedInAnySpelling`, in `tests/unit/model/scenario/layers_test.cc`.
+
+That first refused the shipped failover study, which gives values from Python to variables that only its commands name. A variable that the scenario's text uses is no slip, so it needs no default: `Layers.AVariableThatACommandNamesNeedsNoDefault`.

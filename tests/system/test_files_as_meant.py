@@ -46,6 +46,12 @@ def test_forwarding_state_follows_the_orbits(skein, state):
     assert linked(skein, state, "time.offset=35s") == [5, 6, 7]
     assert linked(skein, state, "time.offset=10s", "time.dilation=5") == [0, 1, 6, 7]
     assert linked(skein, state, "time.offset=39s", "time.dilation=0") == []
+    assert "release 0.5.0" in look(skein, state, "time.offset=35s", STORED).stderr
+
+
+def test_what_the_run_cuts_off_a_row_asks_for_no_shorter_epoch(skein, state):
+    assert linked(skein, state, "time.offset=39.9997s", "time.epoch=100ms") == list(range(1, 8))
+    assert len(linked(skein, state, "time.offset=12.0003s", "time.epoch=100ms")) == 8
 
 
 @pytest.mark.parametrize("second", [0, 10, 40])

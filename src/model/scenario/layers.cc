@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 #include <charconv>
 #include <span>
 
@@ -193,11 +194,23 @@ bool has_users_keys(std::span<const std::string> path) {
          (path.size() == 3 && path[0] == "apps" && path[2] == "env");
 }
 
+// As $NAME or ${NAME}. It is then no slip, though the scenario gives it no value.
+bool names_variable(std::string_view text, const std::string& name) {
+  for (const std::string& use : {"$" + name, "${" + name}) {
+    for (size_t at = 0; (at = text.find(use, at)) != std::string_view::npos;) {
+      at += use.size();
+      if (at == text.size() || (std::isalnum(static_cast<unsigned char>(text[at])) == 0 && text[at] != '_'))
+        return true;
+    }
+  }
+  return false;
+}
+
 // One KEY=VALUE. A table for a value means the same as each of its keys given by itself.
 class Assignment {
  public:
-  Assignment(const std::string& set, Layer layer)
-      : origin_(fmt::format("{}{}", kSetPrefix, set)), layer_(layer) {
+  Assignment(const std::string& set, Layer layer, std::string_view file)
+      : origin_(fmt::format("{}{}", kSetPrefix, set)), layer_(layer), file_(file) {
     const size_t equals = set.find('=');
     if (equals == std::string::npos) refuse_form();
     path_ = extended({}, set.substr(0, equals));
@@ -268,7 +281,8 @@ class Assignment {
   }
 
   void put(toml::table& scenario, const KeyPath& path, toml::node& value) const {
-    if (path.size() > 1 && path[0] == "variables" && !scenario["variables"][path[1]])
+    if (path.size() > 1 && path[0] == "variables" && !scenario["variables"][path[1]] &&
+        !names_variable(file_, path[1]))
       throw InputError(
           fmt::format("{}: the scenario has no such variable; add it under [variables]", origin_));
     const auto way = std::span{path}.first(path.size() - 1);
@@ -284,6 +298,7 @@ class Assignment {
 
   std::string origin_;
   Layer layer_;
+  std::string_view file_;  // The scenario's text.
   KeyPath path_;
   std::string value_;
 };
@@ -297,7 +312,7 @@ toml::table stack_layers(std::string_view text, const std::string& file_name,
   const std::vector<std::string> of_arm = choose_arm(scenario, arm);
   std::vector<Assignment> assignments;
   for (const Layer layer : {Layer{sets}, Layer{of_arm}, Layer{varied}})
-    for (const std::string& set : layer) assignments.emplace_back(set, layer);
+    for (const std::string& set : layer) assignments.emplace_back(set, layer, text);
 
   for (const Assignment& assignment : assignments)
     if (assignment.precedes_presets()) assignment.apply(scenario);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/text.hh"
+#include "model/scenario/layers.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/link_settings.hh"
 #include "model/scenario/read_obstructions.hh"
@@ -123,6 +124,7 @@ void LinkReader::add_later_links() {
   if (section_.has("track")) require_one_track();
   for (const std::string_view key : with_terminal_keys({"handover", "shells"}))
     if (section_.has(key)) require_heir(key);
+  require_heirs_of_handover();
   for (size_t rank = 0; rank < links_.size(); ++rank) {
     Section& link = *links_[rank];
     Endpoint& endpoint = endpoints[positions_[rank]];
@@ -147,6 +149,22 @@ void LinkReader::require_heir(std::string_view key) const {
     }
   }
   reading_.reject(Flaw::kIdleSetting, section_, key, problem);
+}
+
+void LinkReader::require_heirs_of_handover() const {
+  const toml::table* const common = section_.free_table("handover");
+  if (common == nullptr) return;
+  for (const auto& [key, value] : *common) {
+    bool has_heir = !is_typed(value);
+    for (size_t rank = 0; rank < links_.size(); ++rank) {
+      const toml::table* const own = links_[rank]->free_table("handover");
+      has_heir |= !reading_.scenario.endpoints[positions_[rank]].link.is_ground &&
+                  (own == nullptr || !settles(*own, key.str()));
+    }
+    if (has_heir) continue;
+    reading_.reject(Flaw::kIdleSetting, section_, "handover",
+                    fmt::format("every dish has its own {}; set it on a link", key.str()));
+  }
 }
 
 // Files that have no date in common may each have moved their link to another part of the track.

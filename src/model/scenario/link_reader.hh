@@ -16,6 +16,7 @@ class LinkReader {
  private:
   Endpoint read_link(Section& link);
   void require_heir(std::string_view key) const;
+  void require_heirs_of_handover() const;
   void require_one_track() const;
   void read_avoided(size_t rank);
 

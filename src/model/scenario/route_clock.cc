@@ -89,6 +89,9 @@ RunTime RouteFile::start_of(const Row& row) const {
 void set_route_clock(RouteFile& routes, InputFile& file, const Scenario& scenario) {
   if (routes.is_hypatias) set_clock_by_steps(routes, file, scenario);
   if (routes.first_date) set_clock_by_dates(routes, *routes.first_date, file, scenario);
+  if (file.waivers.flaws.contains(Flaw::kRoutesOfAnotherTime) &&
+      (routes.clock_start != Nanos{0} || routes.clock_pace != 1))
+    file.warn("its times follow the orbits, but a run of release 0.5.0 counted them from its own start");
 }
 
 }  // namespace skein

@@ -39,15 +39,18 @@ void each_link_span(const OwnLinks& links, const Add& add) {
   }
 }
 
-// A row holds until the next for its link, or for its node and destination.
+// A row holds until the next for its link, or for its node and destination. Where the run starts part of the
+// way through the file, nobody wrote what its two ends leave of a row.
 template <typename Add>
-void each_route_span(const RouteFile& file, const Add& add) {
+void each_route_span(const RouteFile& file, RunTime run_end, const Add& add) {
   std::unordered_map<uint64_t, RunTime> replaced_at;
-  for (auto row = file.rows.rbegin(); row != file.rows.rend(); ++row) {
+  for (auto row = file.rows.rbegin(); row != file.rows.rend() && row->time >= file.clock_start; ++row) {
     RunTime& next =
         replaced_at.try_emplace(uint64_t{row->nodes[0]} << 32 | row->nodes[1], kNever).first->second;
     const RunTime start = file.start_of(*row);
-    add(start, std::exchange(next, start), [&] { return file.origin(*row) + ": this row"; });
+    const RunTime end = std::exchange(next, start);
+    if (file.clock_start == Nanos{0} || end <= run_end)
+      add(start, end, [&] { return file.origin(*row) + ": this row"; });
   }
 }
 
@@ -61,7 +64,7 @@ RowSpans spans_of_rows(const Scenario& scenario, const std::function<bool(RunTim
   };
   each_link_span(scenario.own_links, add);
   for (const auto& file : {scenario.routing.weights, scenario.routing.next_hops}) {
-    if (file) each_route_span(*file, add);
+    if (file) each_route_span(*file, RunTime{scenario.duration}, add);
   }
   return spans;
 }

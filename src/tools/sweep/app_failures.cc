@@ -29,13 +29,17 @@ void look_in_column(std::string_view text, const std::string& column, FileMeans&
     means.refuse(fmt::format("it has no column {}, which `failure` names", excerpt(column)));
   bool is_below_header = false;
   CsvReader::for_rows(text, separator_of(text, means.file), [&](auto cells, std::string_view /*written*/) {
-    if (std::ranges::equal(cells, header)) {
-      is_below_header = true;
-    } else if (is_below_header ? place < cells.size() : cells.size() == header.size()) {
-      const size_t extra = cells.size() - std::min(cells.size(), header.size());
-      for (const std::string& cell : cells.subspan(place, 1 + extra))
-        if (is_set_field(cell)) means.fail(column, cell);
-    }
+    const bool is_header = std::ranges::equal(cells, header);
+    is_below_header |= is_header;
+    if (is_header || place >= cells.size()) return;
+    // A title or a comment may have commas. It is a row only if it has every column, and a number.
+    if ((!is_below_header || cells.front().starts_with('#')) &&
+        (cells.size() != header.size() ||
+         std::ranges::count_if(cells, is_measurement) == (is_measurement(cells[place]) ? 1 : 0)))
+      return;
+    const size_t extra = cells.size() - std::min(cells.size(), header.size());
+    for (const std::string& cell : cells.subspan(place, 1 + extra))
+      if (is_set_field(cell)) means.fail(column, cell);
   });
   if (!is_below_header) means.refuse("a quote hides its header");
 }
@@ -53,11 +57,9 @@ void look_in_json(std::string_view text, const std::string& sign, FileMeans& mea
     if (is_sign(path) && is_set_value(value))
       means.fail(key, value.is_string() ? value.get<std::string>() : value.dump());
   };
-  const auto on_damage = [&](JsonPath path, std::string_view /*problem*/) {
-    for (; !path.empty(); path = path.first(path.size() - 1))
-      if (is_sign(path)) means.fail(key, "something that cannot be read");
-  };
-  read_json_values(text, {on_value, on_damage});
+  std::string_view damage;
+  read_json_values(text, {on_value, [&](std::string_view problem) { damage = problem; }});
+  if (means.is_needed && !damage.empty()) means.refuse(damage);
 }
 
 }  // namespace

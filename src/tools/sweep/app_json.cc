@@ -118,7 +118,7 @@ void read_app_json(std::string_view text, FileMeans& means) {
   std::vector<RowPointer> pointers;
   for (FileMeans::Asked& asked : means.asked) asked.name = pointers.emplace_back(asked.entry->name).name();
   JsonSurvey survey{means};
-  const auto refuse = [&](JsonPath /*path*/, std::string_view problem) { means.refuse(problem); };
+  const auto refuse = [&](std::string_view problem) { means.refuse(problem); };
   size_t values = 0;
   if (std::ranges::any_of(means.asked,
                           [](const FileMeans::Asked& asked) { return !asked.entry->skip.empty(); }))

@@ -149,6 +149,19 @@ std::string without_skipped_rows(std::string_view text, const RowCells& header, 
   return kept;
 }
 
+// One that has numbers in just the columns where the first row below the header has them is no title.
+bool has_row_above(std::string_view text, const RowCells& header, const std::string& file) {
+  const char separator = separator_of(text, file);
+  const auto next_row = [&] { return CsvReader::cells_of(take_line(text), separator, file); };
+  std::vector<RowCells> above;
+  for (RowCells row; !text.empty() && (row = next_row()) != header;)
+    if (std::ranges::any_of(row, is_measurement) && !row.front().starts_with('#')) above.push_back(row);
+  const RowCells first = next_row();
+  return std::ranges::any_of(above, [&](const RowCells& row) {
+    return std::ranges::equal(row, first, {}, is_measurement, is_measurement);
+  });
+}
+
 void read_asked_column(std::string_view text, const RowCells& header, FileMeans::Asked& asked,
                        FileMeans& means) {
   const NamedMeasure& entry = *asked.entry;
@@ -157,12 +170,7 @@ void read_asked_column(std::string_view text, const RowCells& header, FileMeans:
   if (column == names.size())
     means.refuse(fmt::format("it has no column {}, only {}", excerpt(entry.name), listed_excerpts(names)));
   const std::string kept = without_skipped_rows(text, header, entry, means.file);
-  const char separator = separator_of(text, means.file);
-  for (std::string_view rest = kept; !rest.empty();) {
-    const RowCells row = CsvReader::cells_of(take_line(rest), separator, means.file);
-    if (row == header) break;
-    if (row.size() == header.size() && is_measurement(row[column])) asked.series.add_word("above the header");
-  }
+  if (has_row_above(kept, header, means.file)) asked.series.add_word("above the header");
   for (TableRows rows{kept, header, means}; rows.next();) rows.add_to(asked.series, column);
 }
 

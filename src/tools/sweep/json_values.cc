@@ -51,7 +51,7 @@ class ValueBuilder final : public nlohmann::json::json_sax_t {
   }
   bool parse_error(size_t /*at*/, const std::string& /*token*/,
                    const nlohmann::json::exception& /*why*/) override {
-    listener_.on_damage(path_, "it is not JSON, or was cut short");
+    listener_.on_damage("it is not JSON, or was cut short");
     return false;
   }
 
@@ -59,7 +59,7 @@ class ValueBuilder final : public nlohmann::json::json_sax_t {
   bool open(nlohmann::json empty, const char* step) {
     constexpr size_t kDeepest = 64;
     if (open_.size() == kDeepest) {
-      listener_.on_damage(path_, "it is nested too deeply");
+      listener_.on_damage("it is nested too deeply");
       return false;
     }
     open_.push_back(std::move(empty));
@@ -95,6 +95,45 @@ class ValueBuilder final : public nlohmann::json::json_sax_t {
   std::vector<std::string> path_;
 };
 
+// A bracket, a comma or a colon; a text in either kind of quotes; or any other word. None passes a line's
+// end.
+std::string_view first_token(std::string_view text) {
+  constexpr std::string_view kMarks = "{}[],:\n \t\r";
+  if (text[0] != '"' && text[0] != '\'')
+    return text.substr(0, std::max<size_t>(text.find_first_of(kMarks), 1));
+  size_t end = 1;
+  while (end < text.size() && text[end] != text[0] && text[end] != '\n') end += text[end] == '\\' ? 2 : 1;
+  return text.substr(0, end < text.size() && text[end] == '\n' ? end : end + 1);
+}
+
+// Goes by brackets alone, until they close or a line starts another object. Returns how much it took.
+size_t read_damaged(std::string_view text, const JsonListener& listener) {
+  if (text[0] != '{' && text[0] != '[') return 1;
+  std::vector<std::string> path;
+  std::string_view before, word;
+  size_t taken = 0;
+  do {
+    const std::string_view token = first_token(text.substr(taken));
+    taken += token.size();
+    if (token.find_first_not_of("\n \t\r") == std::string_view::npos) continue;
+    if (before == "[" && token != "]") listener.on_value(std::span{path}.first(path.size() - 1), "[...]");
+    if (token == "{") listener.on_value(path, "{...}");
+    if (token == "{" || token == "[") {
+      path.emplace_back();
+    } else if (token == "}" || token == "]") {
+      path.pop_back();
+    } else if (token == ":") {
+      path.back() = word;
+    } else if (token != ",") {
+      word = token.substr(std::min(token.find_first_not_of("\"'"), token.size()));
+      word = word.substr(0, word.find_last_not_of("\"'") + 1);
+      if (before == ":") listener.on_value(path, word);
+    }
+    before = token;
+  } while (!path.empty() && taken < text.size() && !text.substr(taken).starts_with("\n{"));
+  return taken;
+}
+
 }  // namespace
 
 void read_json_values(std::string_view text, const JsonListener& listener) {
@@ -107,9 +146,7 @@ void read_json_values(std::string_view text, const JsonListener& listener) {
     size_t next = position();
     ValueBuilder builder{listener};
     if (nlohmann::json::sax_parse(stream, &builder, nlohmann::json::input_format_t::json, false)) continue;
-    // A line that was cut short takes those after it for its own values.
-    do next = strict.find('{', next + 1);
-    while (next < position() - 1 && strict[next - 1] != '\n');
+    next = strict.find('{', next + read_damaged(strict.substr(next), listener));
     if (next == std::string_view::npos) return;
     stream.clear();
     stream.seekg(static_cast<std::streamoff>(next));

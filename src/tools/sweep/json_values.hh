@@ -15,8 +15,9 @@ struct JsonListener {
   // For every value as it ends, at any depth. One whose key came before in its object comes here too, and
   // that object then has a word in place of both.
   std::function<void(JsonPath, const nlohmann::json&)> on_value;
-  // For where a value could not be read. Unless this throws, reading goes on with the next object.
-  std::function<void(JsonPath, std::string_view problem)> on_damage;
+  // Unless this throws, on_value gets what can be made out of the damaged value's members, and reading goes
+  // on.
+  std::function<void(std::string_view problem)> on_damage;
 };
 
 // Reads one JSON value, or several in a row. Python's NaN is null, and its infinities are text.

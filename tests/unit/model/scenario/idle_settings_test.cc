@@ -43,6 +43,12 @@ TEST(IdleSettings, TheFilesLinksCannotUndoWhatIsSet) {
     EXPECT_THAT(refusal_of([&] { with_links("", dish, {"endpoints.a.loss=5%"}); }), HasSubstr("has its own"));
     EXPECT_EQ(with_links("loss = '5 %'", dish).endpoints[0].settings.up_noise.loss, 0);
   }
+  const std::string own_outage = "{ name = 'dish', handover.outage = '1 s' }";
+  EXPECT_THAT(refusal_of([&] { with_links("", own_outage, {"endpoints.a.handover.outage=2s"}); }),
+              HasSubstr("its own outage"));
+  EXPECT_EQ(
+      with_links("", own_outage, {"endpoints.a.handover.overlap=1s"}).endpoints[0].settings.outages.overlap,
+      std::chrono::seconds{1});
   const Scenario half = with_links("", "{ name = 'dish', up_loss = 0 }", {"endpoints.a.loss=0.5"});
   EXPECT_EQ(half.endpoints[0].settings.down_noise.loss, 0.5);
 }

@@ -121,6 +121,14 @@ TEST(Layers, AnUnknownVariableIsRefusedInAnySpelling) {
   }
 }
 
+TEST(Layers, AVariableThatACommandNamesNeedsNoDefault) {
+  const char* const file = "apps = [{ command = 'exec $python3 ${script}' }]";
+  const toml::table set = stack_layers(file, "f", {"variables={python3='a'}", "variables.script=b"});
+  EXPECT_EQ(set.at_path("apps[0].env.python3"), "a");
+  EXPECT_THAT(refusal_of([&] { stack_layers(file, "f", {"variables.python=a"}); }),
+              HasSubstr("no such variable"));
+}
+
 TEST(Layers, AVariableMayNameAPreset) {
   expect_to_win({}, "presets = ['${sky}']\nvariables.sky = 'oneweb'", "presets = ['iridium']",
                 {"variables", "sky"}, "'iridium'");

@@ -250,6 +250,32 @@ TEST_F(Measures, AFailureIsSeenInWhatTheNumbersLeaveOut) {
     EXPECT_THAT(of_file("t.json", text).failures, testing::IsEmpty()) << text;
 }
 
+TEST_F(Measures, AFailureIsSeenInADamagedObjectAtItsOwnDepth) {
+  for (const char* text : {R"({"ms": -nan, "error": "gone"})",
+                           R"({"ms": , "in": {"a": [1]}, "error": "gone"})", "{'ms': None, 'error': 'gone'}"})
+    EXPECT_THAT(of_file("t.json", text).failures, ElementsAre(HasSubstr("gone"))) << text;
+  for (const char* text :
+       {R"({"ms": nan, "fit": {"error": 0.02}})", R"({"ms": nan, "error": []})", "{'error': None}"})
+    EXPECT_THAT(of_file("t.json", text).failures, testing::IsEmpty()) << text;
+  EXPECT_THAT(told("t.json", "Traceback\n", "failure = 'failed'").failures,
+              ElementsAre(HasSubstr("not JSON")));
+}
+
+TEST_F(Measures, ATablesCommentsAndSettingsAreNoRows) {
+  const AppMeasurements found =
+      told("t.csv", "# probe 1.2, to a, udp\nt,ms,err\n1,10,\n# 1 sent, 1 came, 0% loss, done\n",
+           "column = 'ms', failure = 'err'");
+  EXPECT_THAT(found.failures, testing::IsEmpty());
+  EXPECT_EQ(mean_of(found, "ms"), 10);
+  EXPECT_EQ(mean_of(told("t.csv", "# size,1200\nseed,1\nt,ms\n1,10\n", "column = 'ms'"), "ms"), 10);
+}
+
+TEST_F(Measures, ALineIsNotSkippedForTheTotalsThatItHolds) {
+  const char* const text = R"({"n": {"a": 1, "total": 1}, "lost": {"total": 1}, "up": [{"id": "total"}]}
+      {"n": {"a": 3, "total": 3}, "lost": {"total": 0}} {"n": {"a": 4}, "total": true})";
+  EXPECT_EQ(mean_of(told("t.json", text, "pointer = '/n/*', skip = 'total'"), "n"), 2);
+}
+
 TEST_F(Measures, ANamedFileThatCannotBeReadFailsItsRun) {
   for (const std::string keys : {"failure = 'gone'", "line = 'rtt'"}) {
     EXPECT_THAT(of_file("t.txt", "1\n", "measures = [{ file = 'other.txt', " + keys + " }]").failures,
