@@ -18,6 +18,11 @@ namespace fs = std::filesystem;
 
 constexpr uintmax_t kMostCopiedEarly = 256 << 20;
 
+// An overlay holds the original of each copy, so a host that removed one to make room would gain none.
+bool is_a_store(const std::vector<fs::path>& entries) {
+  return std::ranges::any_of(entries, [](const fs::path& entry) { return entry.filename() == "store.lock"; });
+}
+
 // Without O_NONBLOCK, another program's lease would hold this up.
 bool opens_for(int use, const FileDescriptor& folder, const fs::path& name) {
   const FileDescriptor file = hold_on_same_mount(folder, name);
@@ -76,7 +81,7 @@ std::vector<EarlyCopies::File> EarlyCopies::writable_files(const FileDescriptor&
       for (fs::directory_iterator next{path_of_held(entry), hidden}, end;
            !hidden && next != end && inside.size() < looks_left_; next.increment(hidden))
         inside.push_back(name / next->path().filename());
-      if (at > 0 && is_output_of_skein(inside)) continue;
+      if (at > 0 && (is_output_of_skein(inside) || is_a_store(inside))) continue;
       looks_left_ -= inside.size();
       std::ranges::move(inside, std::back_inserter(names));
     } else if (S_ISREG(status.st_mode) && (status.st_mode & (S_IWUSR | S_IWGRP | S_IWOTH)) != 0) {
