@@ -190,7 +190,8 @@ void SchedulerThread::rest(const Sight& sight) {
   if (now < RunTime{-2 * kBeforeTheStart}) return sleep_for(kBeforeTheStart);
   const Nanos nap = setup_.plan.nap;
   if (nap == 0ns && sight.tasks.empty()) return leave_core_to_sibling();
-  if (nap > 0ns && is_at_standstill(sight)) return sleep_for(2ms);
+  // A WaitMeter would take a much longer sleep for a stall of this host.
+  if (nap > 0ns && is_at_standstill(sight)) return sleep_for(kLateAfter / 2);
   if (nap == 0ns || own_due_ <= now) return wait_for_others();
 
   RunTime wake = now + nap - (now.time_since_epoch() % nap + nap) % nap;
