@@ -44,7 +44,7 @@ TEST(Verdict, ValidUpToTheLimits) {
   const Summary summary = run_with([](FakeRun& run) {
     run.hosts[0].totals.releases.late = 10;
     run.deliver(run.enter(0, 1, at_ms(1500)), kLateAfter + Nanos{1});
-    run.hosts[0].add(Stop{Stop::Reason::kAsked});
+    run.hosts[0].add(Stop{Stop::Reason::kAsked, at_ms(1900)});
   });
   EXPECT_EQ(exit_status(summary), 0);
   EXPECT_THAT(summary.reasons, ElementsAre());
