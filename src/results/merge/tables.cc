@@ -63,12 +63,40 @@ class Tables {
         });
   }
 
+  // A lost endpoint's last notices are recorded by every host that had a reader of them, on any side.
+  std::map<EndpointId, HostId> stand_ins_for_notices() const {
+    std::vector<HostFacts> facts;
+    facts.reserve(parts_.size());
+    for (const Part& part : parts_) facts.push_back(part.facts);
+    std::map<EndpointId, HostId> hosts;
+    if (std::ranges::all_of(facts, [](const HostFacts& host) { return host.losses.empty(); })) return hosts;
+    const HostGroup up = find_sides(facts, {}).largest_partition;
+    const auto take = [&](const std::vector<Written<Notice>>& notices) {
+      for (const auto& [host, notice] : notices) {
+        if (!is_host_of(notice.endpoint, host) && (up.none() || up[index_of(host)]))
+          hosts.emplace(notice.endpoint, host);
+      }
+    };
+    merge_table<Notice>(
+        parts_, [](const Notice& notice) { return notice.due; }, [](auto notices) { return notices; }, take,
+        [](const Notice& notice) { return !notice.audience.is_copy; });
+    return hosts;
+  }
+
+  bool is_host_of(EndpointId endpoint, HostId host) const {
+    const std::vector<HostId>& hosts = header_.host_of_endpoint;
+    return index_of(endpoint) >= hosts.size() || hosts[index_of(endpoint)] == host;
+  }
+
   void notices() const {
+    const std::map<EndpointId, HostId> stand_ins = stand_ins_for_notices();
     write<Notice>(
         "notices.csv", "due_ns,sent_ns,endpoint,kind,at_ns,from,to,missed,false_alarm\n",
         [](const Notice& notice) { return std::tuple(notice.due, notice.endpoint); },
-        [&](std::string& rows, HostId /*host*/, const Notice& notice) {
-          if (notice.audience.is_copy) return;
+        [&](std::string& rows, HostId host, const Notice& notice) {
+          const auto stand_in = stand_ins.find(notice.endpoint);
+          const bool stands_in = stand_in != stand_ins.end() && stand_in->second == host;
+          if (notice.audience.is_copy || !(stands_in || is_host_of(notice.endpoint, host))) return;
           append_row(rows, notice.due, notice.missed ? kNever : notice.sent, cells_(notice.endpoint),
                      name_of(notice.kind), notice.at, cells_(notice.from), cells_(notice.to), notice.missed,
                      notice.false_alarm);

@@ -68,6 +68,19 @@ TEST(FiguresAfterFaults, HaveALinkThatWasTakenOverOnce) {
   EXPECT_THAT(run.rows("loads.csv"), testing::ElementsAre(testing::HasSubstr("s/0/1,s/0/0,100,")));
 }
 
+TEST(FiguresAfterFaults, HaveOneNoticeOfALostEndpointAndNoneFromItsSide) {
+  FakeRun run(3);
+  for (const uint8_t host : {0, 1}) {
+    lose_and_take_down(run.hosts[host], HostId{2}, at_ms(900));
+    lose_and_take_down(run.hosts[2], HostId{host}, at_ms(900));
+    run.hosts[host].add(Notice{.endpoint = EndpointId{2}, .kind = Notice::Kind::kDone});
+    run.hosts[2].add(Notice{.endpoint = EndpointId{host}, .kind = Notice::Kind::kDone});
+  }
+  run.end_all();
+  run.merge();
+  EXPECT_THAT(run.rows("notices.csv"), testing::ElementsAre(testing::HasSubstr(",e2,done,")));
+}
+
 TEST(FiguresAfterFaults, HaveTheStallsOfALostHostsViewersAndNotTheirOpenObjects) {
   FakeRun run(2, with_viewers);
   run.hosts[1].add(UserSecond{2, 0, {.objects_begun = 6, .objects = 3}, {{0, 6000}, {1, 6000}, {2, 30'000}}});
