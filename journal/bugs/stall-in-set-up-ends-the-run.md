@@ -2,10 +2,10 @@
 
 **Who found it.** A run of the tests under load.
 
-**How it showed.** A host that was silent for 7 s while a run was being set up made the client give up, whatever `host_timeout` was.
+**How it showed.** If all of a run's hosts were silent for 7 s while it was being set up, the client gave up, whatever `host_timeout` was.
 
 **Cause.** Unless the run had only one host, the client gave each a fixed time.
 
-**Fix.** It waits for the scenario's `host_timeout`, as the other hosts do.
+**Fix.** It waits for the scenario's `host_timeout`, as the hosts do for each other.
 
-**Test.** `test_the_client_waits_for_one_host_of_two_that_stalls_in_the_set_up`.
+**Test.** `test_the_client_waits_for_two_hosts_that_stall_in_the_set_up`. The first version paused only one host, and passed without the fix: the client goes on once any host has started.

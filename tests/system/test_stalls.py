@@ -55,8 +55,8 @@ def test_the_client_waits_for_hosts_that_all_get_no_core(skein, local_cluster):
     assert result.summary["stopped"] is None and not result.lost_hosts
 
 
-def test_the_client_waits_for_the_only_host_while_it_sets_a_run_up(skein, local_cluster):
-    cluster = local_cluster(1)
+def stall_in_the_set_up(skein, local_cluster, hosts, **settings):
+    cluster = local_cluster(hosts)
     children = Path(f"/proc/{cluster.pid('h0')}/task")
 
     def child_count():
@@ -65,11 +65,23 @@ def test_the_client_waits_for_the_only_host_while_it_sets_a_run_up(skein, local_
 
     at_rest = wait_until(lambda: (count := child_count()) is not None and [count], "its children")[0]
     places = [{"name": f"e{at}", "lat": 50, "lon": at / 10} for at in range(60)]
-    run = skein.start_run(scenario(duration="2 s", endpoints=places), *cluster.options)
+    run = skein.start_run(
+        scenario(duration="2 s", endpoints=places, **settings), *cluster.options, "--hosts", hosts
+    )
     wait_until(lambda: (child_count() or 0) > at_rest or run.status is not None, "the set-up")
-    with cluster.paused("h0"):
+    with contextlib.ExitStack() as pauses:
+        for host in range(hosts):
+            pauses.enter_context(cluster.paused(f"h{host}"))
         time.sleep(9)  # Past its patience with a host that is out of reach.
-    assert run.result().summary["stopped"] is None
+    return run.result()
+
+
+def test_the_client_waits_for_the_only_host_while_it_sets_a_run_up(skein, local_cluster):
+    assert stall_in_the_set_up(skein, local_cluster, 1).summary["stopped"] is None
+
+
+def test_the_client_waits_for_two_hosts_that_stall_in_the_set_up(skein, local_cluster):
+    assert not stall_in_the_set_up(skein, local_cluster, 2, host_timeout="60 s").lost_hosts
 
 
 def test_a_death_in_a_stall_of_every_host_costs_only_that_host(machines):
