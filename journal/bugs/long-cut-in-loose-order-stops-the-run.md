@@ -2,10 +2,14 @@
 
 **Who found it.** A model, in an independent check of 0.5.0.
 
-**How it showed.** After a cut of 25 s within the timeout, both hosts grew to over 3 GB, and the run stopped as 5 s behind.
+**How it showed.** After a cut of 25 s within the timeout, the run stopped as 5 s behind.
 
-**Cause.** The whole backlog entered at sixteen times its rate, which was more than the hosts could carry.
+**Cause.** A host shows a peer no progress until it has sent all that has piled up for it, and the peer then has to carry that. Only the silence itself was excused.
 
-**Fix.** [The backlog is now bounded](long-pause-in-loose-order-drops-packets.md), and the rest of the cut is made up as in exact order. The same run reaches its end, in under 0.8 GB.
+**Fix.** A backlog is excused for as long again as it took to pile up.
 
-**Test.** `test_in_loose_order_a_host_waits_for_a_peer_once_much_has_piled_up_for_it`.
+**What failed.** Excusing only until the peer's progress first moves: frames from before the cut move it at once. And a limit of a million packets, which kept the hosts under 0.8 GB, but [broke loose order's promise](loose-pause-holds-other-hosts.md).
+
+**Cost.** The hosts still grow to between 3 and 5 GB as the backlog enters.
+
+**Test.** `FirstHost.ABacklogGetsAsLongToClearAsItTookToPileUp`.

@@ -6,8 +6,8 @@
 
 **Cause.** A host kept up to 2^24 packets for a peer, which was enough when the timeout was always 2 s.
 
-**Fix.** Once a million packets wait for a peer, a host runs no more than 2.7 s past that peer's watermark, and then waits as it would in exact order. No packet is dropped, and with the default timeout nothing changes.
+**Fix.** At that limit a host drops nothing. If it is also 2.7 s past that peer's watermark, it waits as it would in exact order.
 
 **Cost.** Past that point a stall holds up the other hosts' real packets too.
 
-**Test.** `test_in_loose_order_a_host_waits_for_a_peer_once_much_has_piled_up_for_it`.
+**Test.** `ChokedPeer.IsWaitedForInLooseOrderOnceItIsFarBehind`.

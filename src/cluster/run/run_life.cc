@@ -154,13 +154,16 @@ void RunLife::check_own_health() {
   // Endpoints keep time, so a move cannot hold from before the clock's reading, however far the run trails.
   if (work_.awaits_relief() && awake - work_.progress() < kLongestWaitForRelief)
     lag_limit_.excuse(awake - last_awake_);
-  last_awake_ = awake;
+  const Nanos since_last_look = awake - std::exchange(last_awake_, awake);
   note_stalls();
   if (asked_ == Stop::Reason::kFailed) throw std::runtime_error("it was told to shut down");
   if (is_stopped()) return;
 
   const RunTime progress = work_.progress();
   const RunTime peers_progress = rules_.offline ? kNever : transport_.peers_progress();
+  // In loose order a backlog piles up for a silent peer. It gets as long again to be sent and to enter.
+  if (now_ == waited_until_ && peers_progress < progress) backlog_until_ = now_ + (progress - peers_progress);
+  if (waited_until_ < now_ && now_ < backlog_until_) lag_limit_.excuse(since_last_look);
   const Nanos limit = lag_limit_.given(awake - std::min(progress, peers_progress));
   if (progress < end_ && awake - progress > limit) {
     stops_.push_back(

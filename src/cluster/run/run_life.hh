@@ -106,6 +106,7 @@ class RunLife {
   std::vector<Nanos> last_in_reach_;
   std::vector<Progress> hosts_;
   Nanos waited_until_{};  // For a silent peer, as far as `lag_limit_` has been told.
+  Nanos backlog_until_{};
   LagLimit lag_limit_;
   DigestCheck digests_;
   ChangeLog changes_;

@@ -96,7 +96,7 @@ void PeerOutput::collect(HostId to, std::string& frame, std::unique_lock<BriefMu
 // In exact order a host stops to wait for a peer that takes nothing. In loose order its packets pile up,
 // until it is choked: see PeerIntake::caught_up().
 void PeerOutput::keep_up() {
-  constexpr size_t kLongestBacklog = 1 << 20;
+  constexpr size_t kLongestBacklog = 1 << 24;  // 400 MB.
   const RunTime progress = watermarks_.posted.least();
   lookahead_.move_to(progress);
   if (exchange_.sync != Sync::kLoose || progress < next_audit_) return;

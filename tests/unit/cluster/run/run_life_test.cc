@@ -200,6 +200,17 @@ TEST_F(FirstHost, WaitingForASilentPeerIsNotFallingBehind) {
   EXPECT_EQ(step(200ms), RunState::kListening);
 }
 
+TEST_F(FirstHost, ABacklogGetsAsLongToClearAsItTookToPileUp) {
+  step(1s);
+  peers_stuck_at_ = RunTime{1s};
+  step(1s);
+  out_of_reach_ = only(kPeer);
+  for (int second = 0; second < 10; ++second) ASSERT_EQ(step(1s), RunState::kRunning);
+  out_of_reach_ = 0;
+  for (int tenth = 0; tenth < 158; ++tenth) ASSERT_EQ(step(100ms), RunState::kRunning);
+  EXPECT_EQ(step(300ms), RunState::kListening);
+}
+
 TEST_F(FirstHost, PeersPacketsThatTrailByFiveSecondsStopTheRunThoughItKeepsTime) {
   step();
   peers_stuck_at_ = RunTime{1s};
