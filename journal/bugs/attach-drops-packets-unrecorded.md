@@ -16,7 +16,7 @@
 | The cable's memory, each way | 32 MiB | It holds the plug back |
 | The stream | | It holds the cable back |
 | A write to a plug | | Counted, unless the interface is down |
-| Packets that wait for ARP | None at a container or a device, which are told their router. 16 MiB at the router | The kernel's own, as on any router |
+| Packets that wait for ARP | 16 MiB, at a container and at the router | The kernel's own, as on any router |
 | A device's veth | [Its core's backlog](device-packets-vanish-on-lan.md) | The veth's count |
 
 The outer end sends its count down the cable, and the LAN's end adds both to an eventfd that its host reads. Each loss becomes a row `queue_full`, `emulator`. When the command ends, both ends first pass on what waits.

@@ -6,8 +6,9 @@
 
 **Cause.** A device and its router found each other by ARP.
 
-**Fix.** Each is told the other's hardware address, in an entry that is marked as externally learned. The kernel does not count those, and ARP still corrects them. Devices that talk to each other still take entries.
+**Fix.** Each has an empty entry for the other, which is marked as externally learned. The kernel does not count those, and ARP fills them in. Devices that talk to each other still take entries.
 
-**What failed.** On a busy machine the router's entries were sometimes gone, since the kernel drops a bridge's neighbours when it finds it without a carrier. From Linux 5.16 that is turned off for `lan`.
+**What failed.** The entries first held the hardware addresses. An independent check by a model changed one, and lost 8 s of packets to the stale entry.
+On a busy machine the router's entries were sometimes gone, since the kernel drops a bridge's neighbours when it finds it without a carrier. From Linux 5.16 that is turned off for `lan`.
 
 **Test.** `test_devices_take_no_room_in_the_machines_table_of_neighbours` in `tests/system/test_devices.py`.

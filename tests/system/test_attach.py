@@ -128,9 +128,10 @@ def while_paused(cable, action):
 def test_a_burst_that_the_link_can_carry_is_not_dropped(lab):
     container = lab.container()
     cable = lab.attach("--netns", container.pid)
+    container(f"{BURST} 10.0.0.2 2000 100; {ASK} 10.0.0.2")  # This one waits for ARP.
     while_paused(cable, lambda: container(f"{BURST} 10.0.0.2 8000 100"))
     container(f"{ASK} 10.0.0.2")
-    assert [row["fate"] for row in lab.rows() if row["dst_port"] == 9] == ["delivered"] * 8000
+    assert [row["fate"] for row in lab.rows() if row["dst_port"] == 9] == ["delivered"] * 10_000
 
 
 @pytest.mark.parametrize("kind", ["netns", "interface"])
@@ -138,6 +139,7 @@ def test_what_waits_in_the_cable_is_passed_on_as_it_is_pulled(lab, kind):
     if kind == "netns":
         sender = lab.container()
         lab.attach("--netns", sender.pid)
+        sender(f"{ASK} 10.0.0.2")
     else:
         sender = lab.wired()
     cable = lab.cables.pop()

@@ -168,12 +168,24 @@ socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP).sendto(fin, (
 
 
 def test_what_a_devices_veth_drops_has_rows(skein):
-    """A port with a low MTU stands in for a full backlog. A veth counts both alike."""
+    """Frames that tc forces on it, though too long, stand in for a full backlog. A veth counts both alike."""
     run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
-    on(skein, "a", "ip", "link", "set", "lan.2", "mtu", 1280)
-    on(skein, "tv", "bash", "-c", "for _ in {1..5}; do printf %1400s >/dev/udp/v/7; done")
+    script = """
+tc qdisc add dev lo clsact
+tc filter add dev lo egress u32 match u32 0 0 action mirred egress redirect dev eth0
+for _ in {1..5}; do printf %2000s >/dev/udp/127.0.0.1/7; done
+"""
+    on(skein, "tv", "bash", "-ec", script)
     skein("stop", expect=None)
     assert [(row["from"], row["detail"]) for row in run.result(DEGRADED).packets] == [("a", "emulator")] * 5
+
+
+@pytest.mark.parametrize("where, interface", [("tv", "eth0"), ("a", "lan")])
+def test_a_new_hardware_address_on_the_lan_loses_nothing(skein, where, interface):
+    run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
+    on(skein, where, "ip", "link", "set", interface, "address", "02:11:22:33:44:55")
+    on(skein, "v", "sh", "-ec", "ping -4 -c 1 -W 30 tv; ping -6 -c 1 -W 30 tv")
+    finish(skein, run)
 
 
 def test_what_a_lan_drops_while_a_device_is_not_up_is_no_loss_of_skeins(skein):

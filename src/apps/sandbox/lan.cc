@@ -14,6 +14,9 @@ namespace {
 
 constexpr const char* kRoutersLocalAddress = "fe80::2";  // A router asks for its neighbours from such a one.
 
+// An answer to ARP may have to cross a cable, and a first burst waits for it.
+constexpr uint32_t kBytesAwaitingNeighbour = 16 << 20;
+
 uint32_t number_of(LanPlace place) { return kFirstLanNumber + place.endpoint * kLanSize + place.number; }
 
 // A container may have IPv6 switched off.
@@ -81,19 +84,18 @@ void give_router_addresses(int bridge, uint32_t endpoint) {
 
 void expect_on_lan(int bridge, LanPlace device) {
   Netlink netlink;
-  netlink.expect_neighbour(bridge, device.ipv4(), device.hardware_address());
-  if (takes_ipv6()) netlink.expect_neighbour(bridge, device.ipv6(), device.hardware_address());
+  netlink.expect_neighbour(bridge, device.ipv4());
+  if (takes_ipv6()) netlink.expect_neighbour(bridge, device.ipv6());
 }
 
-// Another machine may have had the place before. While the router asks for this one, packets wait.
+// Another machine may have had the place before.
 void add_cable_to_lan(int tap, LanPlace place) {
-  constexpr uint32_t kWaitingBytes = 16 << 20;
   const int bridge = open_lan(place.endpoint);
   Netlink netlink;
   for (const std::string& address : {place.ipv4(), place.ipv6()}) {
     if (is_ipv6(address) && !takes_ipv6()) continue;
     netlink.forget_neighbour(bridge, address);
-    hold_for_neighbours(bridge, is_ipv6(address), kWaitingBytes);
+    hold_for_neighbours(bridge, is_ipv6(address), kBytesAwaitingNeighbour);
   }
   netlink.add_to_bridge(tap, bridge);
 }
@@ -105,14 +107,15 @@ void join_lan(int interface, LanPlace place, InterfaceParts parts) {
   Netlink netlink;
   const auto add = [&](const std::string& address, const std::string& next_hop, const char* run_prefix) {
     netlink.add_address(interface, address);
-    netlink.expect_neighbour(interface, next_hop, router.hardware_address());
+    netlink.expect_neighbour(interface, next_hop);
+    hold_for_neighbours(interface, is_ipv6(address), kBytesAwaitingNeighbour);
     netlink.add_route(interface, next_hop, {.prefix = run_prefix, .rank = rank});
     netlink.add_route(interface, next_hop, {.rank = kLastResort + rank});
   };
   if (parts.ipv4) add(place.ipv4() + "/24", router.ipv4(), "10.0.0.0/8");
   if (!parts.ipv6 || !takes_ipv6()) return;
   add(place.ipv6() + "/120", router.ipv6(), "fd00::/104");
-  netlink.expect_neighbour(interface, kRoutersLocalAddress, router.hardware_address());
+  netlink.expect_neighbour(interface, kRoutersLocalAddress);
 }
 
 }  // namespace skein

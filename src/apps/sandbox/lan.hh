@@ -37,7 +37,7 @@ struct LanPlace {
 int open_lan(uint32_t endpoint);
 // These three are for that namespace too.
 void give_router_addresses(int bridge, uint32_t endpoint);
-// Tells the router a device's hardware address.
+// See Netlink::expect_neighbour().
 void expect_on_lan(int bridge, LanPlace device);
 // Makes a tap the port of that place. It opens the LAN if need be.
 void add_cable_to_lan(int tap, LanPlace place);

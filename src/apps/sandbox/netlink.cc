@@ -194,13 +194,12 @@ void Netlink::add_neighbour(int interface, const std::string& address) {
         "add the neighbour " + address);
 }
 
-void Netlink::expect_neighbour(int interface, const std::string& address, const HardwareAddress& at) {
+void Netlink::expect_neighbour(int interface, const std::string& address) {
   const auto neighbour = neighbour_at(interface, address);
-  rtnl_neigh_set_lladdr(neighbour.get(), hardware_address(at).get());
-  rtnl_neigh_set_state(neighbour.get(), NUD_STALE);
+  rtnl_neigh_set_state(neighbour.get(), NUD_NONE);
   rtnl_neigh_set_flags(neighbour.get(), NTF_EXT_LEARNED);
-  check(rtnl_neigh_add(socket_.get(), neighbour.get(), NLM_F_CREATE | NLM_F_REPLACE),
-        "add the neighbour " + address);
+  check_added(rtnl_neigh_add(socket_.get(), neighbour.get(), NLM_F_CREATE | NLM_F_EXCL),
+              "add the neighbour " + address);
 }
 
 void Netlink::forget_neighbour(int interface, const std::string& address) {

@@ -58,8 +58,8 @@ class Netlink {
   void add_route(int interface, const std::string& next_hop, const KernelRoute& spec);
   // A permanent entry: no packet waits for it, and it takes no room in the table that all namespaces share.
   void add_neighbour(int interface, const std::string& address);
-  // The same, but ARP and neighbour discovery go on, and correct it.
-  void expect_neighbour(int interface, const std::string& address, const HardwareAddress& at);
+  // An empty entry that takes no room there either. ARP or neighbour discovery fills it in.
+  void expect_neighbour(int interface, const std::string& address);
   void forget_neighbour(int interface, const std::string& address);
 
  private:
