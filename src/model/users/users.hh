@@ -51,7 +51,8 @@ struct Newborn {
 class Users {
  public:
   // A sender takes up to this long to act, by a draw. Without it, flows fall into step and lock others out.
-  static constexpr Nanos kLongestReaction = std::chrono::milliseconds{1};
+  // More favours users over real flows, and less the reverse: journal/bugs/real-reno-loses-to-users.md.
+  static constexpr Nanos kLongestReaction = std::chrono::microseconds{500};
 
   Users(const Network& network, const Demand& demand, ConnectionEnds& ends);
 
