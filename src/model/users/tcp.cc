@@ -80,12 +80,6 @@ uint32_t TcpSender::reordering_code() const {
                   kReorderingCodes - 1);
 }
 
-// Proportional rate reduction (RFC 6937): the new window is sent as the old one drains, with no pause.
-bool TcpSender::is_owed_packet() const {
-  const double drained = reno_window_ - (first_after_reduction_ - settled_) - missing_;
-  return (next_ - first_after_reduction_ + 1) * reno_window_ <= drained * window_;
-}
-
 uint32_t TcpSender::send(RunTime now) {
   if (!is_timing_) {
     is_timing_ = true;
@@ -95,9 +89,8 @@ uint32_t TcpSender::send(RunTime now) {
   const uint32_t word =
       next_++ << kNumberAt | (round_trip_us_ == 0 ? kSyn : 0) | (must_say_reduced_ ? kWindowReduced : 0);
   must_say_reduced_ = false;
-  // Linux's receiver answers each packet for the round trip that a repair takes.
   if (data_in_flight() < unconfirmed_ && window_ >= kLeastWindowForPairs)
-    return word | (is_recovering_ ? kAnswerNow : 0) | reordering_code() << kReorderingAt;
+    return word | reordering_code() << kReorderingAt;
   return word | kAnswerNow | (in_flight() >> kDigitBits != 0 ? kAnswerInFull : 0);
 }
 

@@ -28,10 +28,7 @@ class TcpSender {
   void resume(uint32_t packets, Nanos idle);
 
   bool is_done() const { return unconfirmed_ == 0; }
-  bool may_send() const {
-    return data_in_flight() < unconfirmed_ &&
-           (data_in_flight() + 1 <= window_ || (is_recovering_ && is_owed_packet()));
-  }
+  bool may_send() const { return data_in_flight() < unconfirmed_ && data_in_flight() + 1 <= window_; }
   // Returns the packet's word.
   uint32_t send(RunTime now);
   News take(uint32_t acknowledgement, RunTime now, Control control);
@@ -52,7 +49,6 @@ class TcpSender {
   uint32_t data_in_flight() const {
     return has_reduced_ ? in_flight() : std::min(in_flight(), next_ - first_after_reduction_);
   }
-  bool is_owed_packet() const;
   uint32_t reordering_code() const;
   News end_handshake(News news, RunTime now, Control control);
   void measure(Nanos round_trip, Control control);

@@ -14,12 +14,6 @@ constexpr std::array kTurns{Digit::kHigh, Digit::kMiddle, Digit::kLow, Digit::kL
 
 bool is_before(uint32_t number, uint32_t other) { return static_cast<int32_t>(other - number) > 0; }
 
-// 0 if no packet may follow this one.
-uint32_t reordering_us(uint32_t word) {
-  const uint32_t code = (word >> kReorderingAt) % kReorderingCodes;
-  return code * code * kReorderingUnitUs;
-}
-
 }  // namespace
 
 int TcpReceiver::take(uint32_t word, RunTime now) {
@@ -44,7 +38,7 @@ int TcpReceiver::take(uint32_t word, RunTime now) {
     tell_next(Digit::kHigh);
     return 3;
   }
-  if (reordering_us(word) == 0 && gap <= kFurthestAhead) tell_next(Digit::kLow);
+  if ((word & kAnswerNow) != 0 && gap <= kFurthestAhead) tell_next(Digit::kLow);
   return owes_answer_ ? 0 : 1;
 }
 
@@ -69,8 +63,8 @@ void TcpReceiver::take_overtaken(uint32_t number) {
 }
 
 void TcpReceiver::give_up_overdue(uint32_t word, uint32_t now_us) {
-  const uint32_t before = lost_;
-  while (older_.count != 0 && (now_us - older_.since_us >= reordering_us(word) ||
+  const uint32_t code = (word >> kReorderingAt) % kReorderingCodes, before = lost_;
+  while (older_.count != 0 && (now_us - older_.since_us >= code * code * kReorderingUnitUs ||
                                (!has_seen_reordering_ && next_ - older_.end >= kDuplicates))) {
     lost_ += older_.count;
     given_up_before_ = older_.end;

@@ -51,8 +51,7 @@ struct Newborn {
 class Users {
  public:
   // A sender takes up to this long to act, by a draw. Without it, flows fall into step and lock others out.
-  // More favours users over real flows, and less the reverse: journal/bugs/real-reno-loses-to-users.md.
-  static constexpr Nanos kLongestReaction = std::chrono::microseconds{500};
+  static constexpr Nanos kLongestReaction = std::chrono::milliseconds{1};
 
   Users(const Network& network, const Demand& demand, ConnectionEnds& ends);
 

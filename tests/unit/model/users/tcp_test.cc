@@ -74,20 +74,6 @@ TEST(Tcp, AllLossesOfOneWindowReduceItOnce) {
   }
 }
 
-TEST(Tcp, AHalvedWindowIsSentAsTheOldOneDrainsAndEachOfItsPacketsIsAnswered) {
-  Lockstep path{Control::kReno};
-  path.grow_to(80);
-  Lockstep::Words old, fresh;
-  while (path.sender.may_send()) old.push_back(path.sender.send(path.now));
-  for (size_t at = 1; at < old.size(); ++at) {
-    if (path.receiver.take(old[at], path.now) == 0) continue;
-    path.sender.take(path.receiver.acknowledge(), path.now + 100ms, path.control);
-    while (at >= 3 && path.sender.may_send()) fresh.push_back(path.sender.send(path.now));
-    EXPECT_NEAR(static_cast<double>(fresh.size()), static_cast<double>(at) / 2, 1);
-  }
-  for (const uint32_t word : fresh) EXPECT_EQ(path.receiver.take(word, path.now), 1);
-}
-
 TEST(Tcp, AMarkReducesTheWindowOnceAndNothingIsSentAgain) {
   Lockstep path{Control::kReno};
   path.grow_to(80);
