@@ -2,6 +2,7 @@
 
 import platform
 import subprocess
+import tomllib
 
 import pytest
 from support.program import BAD_INPUT, FINISHED
@@ -119,6 +120,15 @@ def test_the_default_is_cubic_or_the_result_says_why_not(any_user):
     (host,) = result.summary["hosts"]
     assert (host["kernel"], host["congestion_control"]) == (platform.release(), [DEFAULT])
     assert [f"TCP was {DEFAULT}" in each for each in warnings_of_tcp(result)] == [True] * (DEFAULT != "cubic")
+
+
+def test_a_results_scenario_names_the_default_that_its_hosts_were_given(skein):
+    file = skein.write(scenario(duration="200 ms"))
+    skein("run", file, "--hosts", 2, "--out", "one", expect=FINISHED)
+    skein("sweep", file, "--out", "many", expect=FINISHED)
+    results = [skein.folder / "one/scenario.toml", *skein.folder.glob("many/runs/*/scenario.toml")]
+    named = [tomllib.loads(path.read_text())["endpoint"]["congestion_control"] for path in results]
+    assert named == [DEFAULT] * 2
 
 
 @needs_a_barred_one

@@ -32,22 +32,26 @@ std::string not_allowed(std::string_view endpoint, const std::string& named) {
 
 }  // namespace
 
+std::string default_congestion_control() {
+  const std::vector<std::string> in_use = algorithms_in(kInUse);
+  return in_use.empty() || std::ranges::count(algorithms_in(kAllowed), "cubic") > 0 ? "cubic"
+                                                                                    : in_use.front();
+}
+
 // A namespace starts with the machine's default, and may change to an algorithm that the machine allows to
 // everyone. A route could name any other, but would overrule programs.
 std::string choose_congestion_control(std::string_view endpoint, const std::string& named) {
-  std::string wanted = named.empty() ? std::string{kDefaultCongestionControl} : named;
-  std::string inherited = algorithms_in(kInUse).at(0);
+  std::string wanted = named.empty() ? default_congestion_control() : named;
   try {
-    if (inherited != wanted) write_file(kInUse, wanted);
+    if (algorithms_in(kInUse).at(0) != wanted) write_file(kInUse, wanted);
     return wanted;
   } catch (const std::system_error& error) {
-    if (named.empty()) return inherited;
     if (error.code() == std::errc::operation_not_permitted)
-      throw std::runtime_error(not_allowed(endpoint, named));
+      throw std::runtime_error(not_allowed(endpoint, wanted));
     throw std::runtime_error(
         fmt::format(R"({0} asks for congestion_control "{1}", which this kernel has not loaded; )"
                     "choose another, or run `modprobe tcp_{1}` as root",
-                    endpoint, named));
+                    endpoint, wanted));
   }
 }
 

@@ -7,8 +7,8 @@
 // Which of TCP's algorithms this machine lets an endpoint have: see journal/congestion-control.md.
 namespace skein {
 
-// For a station that names none, if the machine allows it. Otherwise that station has the machine's own.
-inline constexpr std::string_view kDefaultCongestionControl = "cubic";
+// For an endpoint that names none: CUBIC if this machine allows it, and otherwise the machine's own.
+std::string default_congestion_control();
 
 // Gives the calling thread's network namespace the algorithm `named`, or with none the default, and returns
 // the one that it then has. Throws, with the remedy, if the kernel refuses one that is named.

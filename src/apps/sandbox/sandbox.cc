@@ -10,7 +10,6 @@
 #include <cstring>
 
 #include "apps/sandbox/channel.hh"
-#include "apps/sandbox/congestion_control.hh"
 #include "apps/sandbox/interface_counts.hh"
 #include "apps/sandbox/mounts.hh"
 #include "apps/sandbox/netlink.hh"
@@ -82,7 +81,7 @@ void Sandbox::receive_sockets(const SandboxSpec& spec) {
     is_steered_ = is_steered_ || probes_.back().tap;
     const auto control = station.body.at("congestion_control").get<std::string>();
     congestion_controls_.insert(control);
-    if (asked.congestion_control.empty() && control != kDefaultCongestionControl) stand_in_control_ = control;
+    if (asked.is_stand_in) stand_in_control_ = control;
   }
   hub_counters_ = receive_file(*channel_);
   interface_news_.emplace(receive_file(*channel_));

@@ -27,6 +27,7 @@ struct StationSpec {
   Cores receiving_core;
   uint32_t mtu = 1500;
   std::string congestion_control;         // Empty for the default.
+  bool is_stand_in = false;               // It has that only because the machine does not allow CUBIC.
   std::vector<std::string> name_servers;  // Addresses.
   std::string interface_name = "eth0";
   // An endpoint's first link has rank 0, and owns the namespace. Stations of other ranks come after all of

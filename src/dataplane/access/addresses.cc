@@ -143,6 +143,7 @@ StationSpec describe_station(const Network& network, EndpointId endpoint, Cores 
                    .receiving_core = std::move(receiving_core),
                    .mtu = stack.mtu,
                    .congestion_control = stack.congestion_control,
+                   .is_stand_in = stack.is_stand_in,
                    .aliases = aliases_of(network.scenario(), index_of(endpoint))};
   if (!own.link.name.empty()) spec.interface_name = own.link.name;
   spec.endpoint = index_of(endpoint);

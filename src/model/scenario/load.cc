@@ -73,7 +73,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
                           "gateways", "terminals", "endpoints",    "apps",     "traffic", "handover",
                           "notices",  "events",    "record",       "endpoint", "changes", "cells",
                           "pops",     "fibre",     "host_timeout", "routing"}};
-  Reading reading{top, inputs, overrides.scale};
+  Reading reading{top, inputs, overrides.scale, overrides.congestion_control};
   reading.scenario.format =
       static_cast<int>(top.integer("format", 1, kScenarioFormat, implied_format(table)));
   reading.scenario.waivers = waivers_of(reading.scenario.format);

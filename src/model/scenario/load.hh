@@ -19,6 +19,8 @@ struct Overrides {
   double scale = 1;
   std::vector<std::string> varied;  // Those of a sweep's --vary, which lie over `sets`.
   std::string arm;                  // One of [[arms]], whose settings lie between those two.
+  // For endpoints that name none. It is written into the scenario, so all hosts and runs of it have the same.
+  std::string congestion_control;
 };
 
 struct LoadedScenario {

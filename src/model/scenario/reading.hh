@@ -36,6 +36,7 @@ struct Reading {
   Section& top;
   Inputs& inputs;
   double scale = 1;
+  std::string congestion_control;  // See Overrides.
   Scenario scenario;
   // Their times are settled once all events are read.
   Section *time = nullptr, *handover = nullptr, *routing = nullptr;

@@ -172,6 +172,7 @@ struct TerminalGroup {
 struct StackSettings {
   uint32_t mtu = 1500;
   std::string congestion_control;      // Empty for the default.
+  bool is_stand_in = false;            // It has that only because the machine does not allow CUBIC.
   std::vector<uint32_t> name_servers;  // Positions in Scenario::endpoints.
 };
 

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "apps/sandbox/congestion_control.hh"
 #include "base/remark.hh"
 #include "base/temporary_folder.hh"
 #include "model/topology/sky_check.hh"
@@ -38,6 +39,7 @@ class RunCommand final : public Command {
   }
 
   ExitStatus run() override {
+    if (!given_.options.offline) given_.scenario.overrides.congestion_control = default_congestion_control();
     auto [scenario, bundle] = given_.scenario.load_and_warn();
     RunJudgement judgement(scenario, given_.strict);
     if (!scenario.events.empty()) check_against_sky(scenario);

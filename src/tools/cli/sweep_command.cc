@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "apps/sandbox/congestion_control.hh"
 #include "base/remark.hh"
 #include "tools/cli/command.hh"
 #include "tools/cli/engine_options.hh"
@@ -51,6 +52,7 @@ class SweepCommand final : public Command {
   ExitStatus run() override {
     request_.options.working_folder = working_folder_of(scenario_.file);
     request_.options.own_scratch = true;
+    if (!request_.options.offline) scenario_.overrides.congestion_control = default_congestion_control();
     const SweepPlan plan(scenario_.file, scenario_.overrides, parse_axes(varied_),
                          seeds_ ? parse_seeds(*seeds_) : std::vector<uint64_t>{}, request_.options.offline,
                          arms_);
