@@ -101,6 +101,12 @@ def test_a_user_fills_a_path_that_reorders_its_packets(skein):
     assert users_of(skein, settings)[0]["goodput_bps"] > 7e6
 
 
+def test_cubic_leaves_slow_start_once_its_packets_fill_the_path(skein):
+    entry = {"model": "web", "object": "1 MB", "object_spread": 0, "think": "200 ms", "ground_delay": "20 ms"}
+    (users,) = users_of(skein, town(DOWN | entry, terminal={"down_rate": "15 Mbit/s", "queue": "60 ms"}))
+    assert users["objects"] > 15 and users["lost"] == 0
+
+
 def test_a_sender_learns_the_round_trip_of_a_link_that_has_faded(skein):
     fade = {"at": "2 s", "group": "homes", "down_rate": "20 kbit/s"}
     link = {"down_rate": "1 Mbit/s", "queue": "15 kB"}

@@ -11,6 +11,7 @@ using std::chrono::microseconds;
 
 constexpr double kCubicC = 0.4, kCubicBeta = 717.0 / 1024;
 constexpr double kRenoGain = 3 * (1 - kCubicBeta) / (1 + kCubicBeta);
+constexpr double kLeastForHyStart = 16;
 
 double cubic_rise(double seconds) { return kCubicC * seconds * seconds * seconds; }
 
@@ -21,6 +22,8 @@ Nanos time_to_rise(double packets) {
     ms += cubic_rise(static_cast<double>(ms + bit) * 1e-3) <= packets ? bit : 0;
   return std::chrono::milliseconds{ms};
 }
+
+uint32_t whole_ms(RunTime time) { return static_cast<uint32_t>(to_ns(time) / 1'000'000); }
 
 // The least that a total must grow by to have that digit.
 uint32_t rise_to_digit(uint32_t total, uint32_t place, uint8_t digit) {
@@ -155,9 +158,9 @@ void TcpSender::measure(Nanos round_trip, Control control) {
   least_round_trip_us_ = std::min(least_round_trip_us_, sample);
 
   // HyStart ends slow start once a queue shows. Linux first hears eight more acknowledgements.
-  constexpr double kLeastWindow = 16, kHeardMeanwhile = 16;
+  constexpr double kHeardMeanwhile = 16;
   const uint32_t rise_us = std::clamp(least_round_trip_us_ / 8, 4'000U, 16'000U);
-  if (control == Control::kCubic && window_ >= kLeastWindow && sample > least_round_trip_us_ + rise_us)
+  if (control == Control::kCubic && window_ >= kLeastForHyStart && sample > least_round_trip_us_ + rise_us)
     threshold_ = std::min(threshold_, static_cast<float>(window_ + kHeardMeanwhile));
 }
 
@@ -192,6 +195,16 @@ void TcpSender::reduce(Control control) {
   has_reduced_ = is_recovering_ = may_undo_ = must_say_reduced_ = true;
 }
 
+// HyStart also ends slow start once a round's acknowledgements have come with no pause for half a round trip.
+void TcpSender::follow_train(RunTime now) {
+  constexpr uint32_t kLongestGapMs = 2;
+  if (!is_timing_ || has_curve_ || whole_ms(now) - std::max(plateau_ms_, whole_ms(timed_at_)) > kLongestGapMs)
+    return;
+  plateau_ms_ = whole_ms(now);
+  if (window_ >= kLeastForHyStart && now - timed_at_ > microseconds{least_round_trip_us_ / 2})
+    threshold_ = static_cast<float>(std::floor(window_));
+}
+
 void TcpSender::grow(uint32_t packets, RunTime now, Control control) {
   // These may be duplicate acknowledgements, on which no window grows.
   if (packets == 1 && window_ >= kLeastWindowForPairs && singles_ + 1U < kDuplicates) {
@@ -200,6 +213,7 @@ void TcpSender::grow(uint32_t packets, RunTime now, Control control) {
   }
   packets += singles_;
   singles_ = 0;
+  if (control == Control::kCubic && window_ < threshold_) follow_train(now);
   if (window_ < threshold_) {
     window_ = std::min<double>(threshold_, window_ + packets);
     return;
@@ -213,7 +227,7 @@ void TcpSender::grow(uint32_t packets, RunTime now, Control control) {
     has_curve_ = true;
     reno_window_ = window_;
     peak_ = std::max(peak_, static_cast<float>(window_));
-    plateau_ms_ = static_cast<uint32_t>(to_ns(now + time_to_rise(peak_ - window_)) / 1'000'000);
+    plateau_ms_ = whole_ms(now + time_to_rise(peak_ - window_));
   }
   reno_window_ += kRenoGain * rounds;
   const double target = peak_ + cubic_rise(to_seconds(now + microseconds{least_round_trip_us_} -

@@ -54,12 +54,14 @@ class TcpSender {
   void measure(Nanos round_trip, Control control);
   void answer_congestion(uint32_t lost, uint32_t late, bool is_marked, Control control);
   void reduce(Control control);
+  void follow_train(RunTime now);
   void grow(uint32_t packets, RunTime now, Control control);
 
   double window_ = 0;
   double reno_window_ = 0;  // What Reno would have. In recovery, the window before it.
   RunTime timed_at_{};
-  uint32_t plateau_ms_ = 0;  // When the cubic curve is back at `peak_`.
+  // When the cubic curve is back at `peak_`. Until there is one, when a train of acknowledgements last grew.
+  uint32_t plateau_ms_ = 0;
   float threshold_ = 0, threshold_before_ = 0, peak_ = 0;
   uint32_t round_trip_us_ = 0, least_round_trip_us_ = 0;  // 0 until the handshake is over.
   uint32_t unconfirmed_ = 0;
