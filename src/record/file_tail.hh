@@ -58,8 +58,9 @@ class FileTail {
     std::optional<std::pair<uint64_t, FileState::Copy>> told;
     int turns_waited = 0;
     bool changes_in_place = false;
-    bool is_journalled = false;  // It has had a journal, or is one.
-    bool is_mixed = false;       // What was sent may be of several instants.
+    bool changes_within = false;  // Not only in its first and last pages.
+    bool is_journalled = false;   // It has had a journal, or is one.
+    bool is_mixed = false;        // What was sent may be of several instants.
 
     // The page as the file has it now, if that is not what was sent.
     std::optional<std::string> changed_page(const FileDescriptor& file, size_t page) const;

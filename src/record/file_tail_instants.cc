@@ -13,7 +13,7 @@ constexpr std::array<std::string_view, 3> kJournalEndings{"-journal", "-wal", ".
 // One block may take this many turns' bytes.
 constexpr uint64_t kTurnsAtOnce = 16;
 constexpr std::chrono::milliseconds kLongestSearch{20};
-// A longer file is compared only if its time has changed, and its growth is sent even if it is never still.
+// A longer file is compared only if its time has changed.
 constexpr uint64_t kCheapToCompare = 16 << 20;
 constexpr size_t kPagesAtOnce = 64;
 
@@ -56,8 +56,19 @@ uint64_t FileTail::follow_by_instants(const std::string& owner, const FolderLook
   for (const std::string_view ending : kJournalEndings) paths.push_back(owner + std::string(ending));
   const Reading reading = read_one_instant([&] { return paths; }, most_at_once);
   if (reading.is_whole) return send(reading, paths, folder.empty());
-  if (reading.largest.empty())
-    return !known.is_journalled && known.sent > kCheapToCompare ? send_a_piece(owner) : 0;
+  if (reading.largest.empty()) {
+    // A recording that never rests is followed as it grows, with its header. It is then of no one instant.
+    const uint64_t size = look.files.at(owner).size;
+    if (known.is_journalled || size <= std::max(known.sent, kCheapToResend)) return 0;
+    const uint64_t bytes = send_a_piece(owner);
+    if (bytes == 0 || known.changes_within || known.sent < kPageBytes) return bytes;
+    const std::optional<std::string> header = known.changed_page(open_to_follow(folder_ / owner), 0);
+    if (known.is_mixed && header && header->size() == kPageBytes) {
+      encoder_.add(FilePatch{owner, 0, *header});
+      files_[owner].digests[0] = digest_of_page(*header);
+    }
+    return bytes;
+  }
   if (!reading.has_grown && !is_first) return 0;
   files_[reading.largest].is_to_resend = !reading.has_grown;
   return send_a_piece(reading.largest);
@@ -177,6 +188,7 @@ uint64_t FileTail::send(const std::string& path, const Change& change) {
     known = {.changes_in_place = known.changes_in_place, .is_journalled = known.is_journalled};
   for (const auto& [page, bytes] : change.pages) {
     encoder_.add(FilePatch{path, page * kPageBytes, bytes});
+    known.changes_within |= page > 0 && page + 1 < known.digests.size();
     known.digests[page] = digest_of_page(bytes);
     if (bytes.size() < kPageBytes) known.short_page = bytes;
   }

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 from support.estate import Estate, Place
@@ -77,3 +78,15 @@ def test_the_result_has_a_hung_hosts_mirrors_from_outside_the_run(skein):
     client, _, written = start_a_mirrored_run(estate, 2, "c", position=1)
     os.kill(int(estate.files_on("m0", "a.pid")[0].read_text()), signal.SIGSTOP)
     assert (client.result(DEGRADED).folder / "apps/w/answer").read_bytes() == written
+
+
+def test_a_runs_only_host_keeps_its_mirrors_through_a_long_stall(skein, local_cluster):
+    cluster, written = local_cluster(2), os.urandom(1000)
+    app = {"name": "w", "on": "london", "command": "touch $SKEIN_OUT/answer; sleep 600"}
+    skein.start_run(scenario(duration="600 s", apps=[app]), "--hosts", 1, *cluster.options)
+    (answer,) = wait_until(lambda: list(cluster.folder.glob("h0/store/unsaved/*/apps/w/answer")), "the file")
+    wait_until(lambda: list(cluster.folder.glob("h1/store/open/*.mirror-*")), "the mirror")
+    with cluster.paused("h0"):
+        time.sleep(11)
+    answer.write_bytes(written)
+    wait_until(lambda: has_mirrored(cluster.folder / "h1", 0, written), "the later output", timeout=30)

@@ -151,3 +151,16 @@ def test_a_removed_run_stays_removed_when_its_host_moves_back(skein):
     skein("rm", "last", *estate.options)
     estate.edit(a=Place("m0")).up()
     assert skein("runs", "--json", *estate.options).json() == []
+
+
+def test_hosts_trade_ports_only_by_way_of_down(skein):
+    estate = with_a_saved_run(skein, 1, a=Place("m0", 7401), b=Place("m0", 7402))
+    before = estate.listening()
+    assert (
+        "`skein cluster down` first"
+        in estate.edit(a=Place("m0", 7402), b=Place("m0", 7403)).up(BAD_INPUT).stderr
+    )
+    assert estate.listening() == before
+    estate.down()
+    estate.up()
+    estate.assert_nothing_is_lost()

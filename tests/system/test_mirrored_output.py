@@ -173,3 +173,20 @@ def test_a_renamed_file_keeps_its_mirror(skein, local_cluster):
     assert (files / "log.1").stat().st_size == 8_000_005
     assert (files / "log.1").read_bytes() == log.read_bytes() + b"more\n"
     assert [(files / name).read_text() for name in ("log", "logs/log.2")] == ["new\n", "old\n"]
+
+
+def test_a_recording_that_never_rests_is_mirrored_as_it_grows(skein, local_cluster):
+    cluster = local_cluster(3)
+    last, program, sound = skein.folder / "last", skein.folder / "record.py", os.urandom(9_000_000)
+    last.write_bytes(sound)
+    recorder = RECORDER.replace("100_000", "500").replace("10_000", "1").replace("0.02", "0.0001")
+    program.write_text(recorder.format(last=str(last)))
+    app = {"name": "w", "on": "london", "command": f"python3 {program}"}
+    settings = scenario(
+        duration="600 s", on_host_loss="stop", endpoints=[endpoint("london", host="h1")], apps=[app]
+    )
+    run = skein.start_run(settings, *cluster.options)
+    wait_until(lambda: mirrors_with(cluster, sound) == 2, "the sound to be mirrored")
+    os.kill(cluster.pid("h1"), signal.SIGKILL)
+    with wave.open(str(run.result(DEGRADED).folder / "apps/w/sound.wav")) as mirrored:
+        assert mirrored.readframes(8_900_000) == sound[:8_900_000]

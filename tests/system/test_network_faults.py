@@ -3,7 +3,9 @@
 import time
 
 import pytest
+from promises.record import Record, read_record
 from support.network import needs_delay_line
+from support.probes import assert_promises_kept
 from support.program import DEGRADED, INCOMPLETE, LATE
 from support.trial import Trial, assert_fresh_run_works
 
@@ -37,7 +39,9 @@ def test_a_partition_degrades_the_run(machines, near, far):
     assert draft.summary["real"]["host_lost"] > 0
     trial.check(draft)
     assert_fresh_run_works(trial.machines)
-    assert trial.fetch().lost_hosts == set(near)
+    saved = trial.fetch()
+    assert saved.lost_hosts == set(near)
+    assert_promises_kept(saved, trial.logs, Record(faults=read_record(trial.record).faults))
 
 
 def test_a_partition_that_heals_is_not_silently_continued(machines):

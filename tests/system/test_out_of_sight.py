@@ -210,7 +210,6 @@ def test_a_client_at_one_end_of_a_broken_link_gets_the_result_that_the_hosts_agr
     assert client.result(DEGRADED).lost_hosts == {"h1"}
 
 
-@pytest.mark.alone
 @pytest.mark.parametrize("majority_dies", [False, True], ids=["unseen", "off"])
 def test_a_client_with_two_hosts_of_five_leaves_the_result_to_the_others(skein, machines, majority_dies):
     cluster, few, most = machines(5), ["h3", "h4"], ["h0", "h1", "h2"]
@@ -234,6 +233,7 @@ def test_a_client_with_two_hosts_of_five_leaves_the_result_to_the_others(skein, 
     assert "skein event" in [change["by"] for change in result.scenario["changes"]]
 
 
+@pytest.mark.alone
 def test_a_client_at_one_end_of_a_broken_link_never_has_the_other_end_down(skein, machines):
     cluster = machines(3)
     client, _ = start_long_run(cluster, 3)

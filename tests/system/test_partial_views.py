@@ -74,6 +74,21 @@ def test_the_far_side_of_a_partition_makes_no_result_of_its_own(machines):
     assert fetch(cluster, run) == file_digests(told.folder)
 
 
+def test_a_majority_without_the_client_makes_no_result_until_the_sides_meet(machines):
+    cluster = machines(5)
+    near, far = ["h0", "h1"], ["h2", "h3", "h4"]
+    trial = Trial(cluster, 4).wait_for_traffic()
+    cluster.network.cut([*near, "client"], far)
+    run = trial.finish(INCOMPLETE).summary["run"]
+
+    cluster.skein.prefix = cluster.network.on(far[0])
+    wait_until(lambda: states(cluster) == {run: "unknown"}, "the far side to end")
+    cluster.network.heal()
+    from_afar = fetch(cluster, run)
+    cluster.skein.prefix = cluster.network.on("client")
+    assert fetch(cluster, run) == from_afar
+
+
 def test_last_is_not_guessed(machines):
     cluster = machines(4)
     cluster.start()

@@ -211,7 +211,7 @@ Listing Archive::settle(RunView view, bool or_draft) {
     const Revision reading = compose_first(view, Author::kHost);
     return {{{view.run, {reading}, false, reading.copies, Standing::kDraft}}, {why}};
   };
-  if (sees_every_author(view)) add_open_mirrors(view);
+  if (or_draft || sees_every_author(view)) add_open_mirrors(view);
   std::vector<Revision> revisions = read_revisions(view);
   if (revisions.empty() && sees_every_author(view) && !view.running) {
     try {

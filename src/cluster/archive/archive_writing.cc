@@ -116,8 +116,7 @@ bool Archive::put_first(const std::string& run, const Revision& revision) {
 
 void Archive::add_open_mirrors(RunView& view) {
   if (!is_replicated() || view.running || view.has_revision()) return;
-  // With no records in sight, the run may be going on among the hosts that did not answer.
-  if (view.has_every_host() ? view.unfinished_hosts() == 0 : !view.has_records()) return;
+  if (view.has_every_host() && view.unfinished_hosts() == 0) return;
   if (view.start().value_or(RunStart{}).hosts >= hosts()) return;
   replicator_->close_mirrors(view.run);
   view = look_up(view.run, 0);
@@ -125,7 +124,8 @@ void Archive::add_open_mirrors(RunView& view) {
 
 Listing Archive::draft(const std::string& run, size_t least_hosts) {
   RunView view = look_up(run, least_hosts);
-  add_open_mirrors(view);
+  // With no records in sight, the run may be going on among the hosts that did not answer.
+  if (view.has_every_host() || view.has_records()) add_open_mirrors(view);
   if (view.has_revision()) return settle(std::move(view), false);
   if (view.running) return {};
   const Revision revision = compose_first(view, Author::kClient);

@@ -14,6 +14,8 @@ namespace {
 // No PeerMessage begins with either.
 constexpr std::string_view kSignOfLife = "\xfe", kMirrorGoodbye = "\xff";
 constexpr std::chrono::seconds kBetweenSignsOfLife{1};
+// A run's only host may stall for any time. Whoever needs the mirror sooner has it closed.
+constexpr std::chrono::hours kLongestStall{24};
 
 }  // namespace
 
@@ -120,7 +122,7 @@ void keep_mirror(Caller& caller, Archive& archive) {
   std::shared_ptr<void> open =
       archive.replicator()->attendance().open_mirrors().add(terms.run, [&] { connection->shut_down(); });
   try {
-    for (std::string message; (message = connection->receive(after(terms.patience))) != kMirrorGoodbye;) {
+    for (std::string message; (message = connection->receive(after(kLongestStall))) != kMirrorGoodbye;) {
       if (message != kSignOfLife && intake.take(terms.from, message))
         connection->send(encode_peer_message(OutputTaken{}), after(terms.patience));
     }

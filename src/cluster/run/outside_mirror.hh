@@ -16,7 +16,7 @@ struct MirrorTerms {
   std::string run;
   HostId from{};
   HostId holder{};   // Its number follows those of the run's hosts.
-  Nanos patience{};  // Either end gives up a connection that passes nothing for so long.
+  Nanos patience{};  // The sender gives up a connection that passes nothing for so long.
 };
 
 // Carries a MirrorFeed's messages there. Every call is thread-safe.

@@ -130,6 +130,7 @@ UpReport bring_up(const HostDirectory& directory, const RemoteShell& shell) {
   const Cluster& cluster = directory.cluster();
   const HostCensus census(directory);
   for (size_t host = 0; host < directory.size(); ++host) refuse_moved_data(cluster, host, census);
+  for (const HostSpec& host : cluster.hosts) refuse_taken_port(host, census);
   note_hosts(cluster, census);
   std::vector<std::string> trouble = follow_the_file(directory, census, shell);
   const auto add = [&](std::vector<std::string> lines) {

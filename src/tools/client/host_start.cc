@@ -107,6 +107,15 @@ void refuse_moved_data(const Cluster& cluster, size_t position, const HostCensus
   }
 }
 
+void refuse_taken_port(const HostSpec& host, const HostCensus& census) {
+  for (const FormerHost& former : census.former()) {
+    if (!former.setup || former.spec.address != host.address || former.spec.port != host.port) continue;
+    throw InputError(
+        fmt::format("{} is to have port {}, at which {} is still running; give `skein cluster down` first",
+                    host.name, host.port, former.spec.name));
+  }
+}
+
 void start_host_if_off(const HostDirectory& directory, size_t position, const HostCensus& census,
                        const RemoteShell& shell) {
   const Cluster& cluster = directory.cluster();

@@ -10,6 +10,9 @@ namespace skein {
 // Throws InputError if an edit of `data` would leave the host's runs behind.
 void refuse_moved_data(const Cluster& cluster, size_t position, const HostCensus& census);
 
+// Likewise if another of the cluster's hosts is still running at its address and port.
+void refuse_taken_port(const HostSpec& host, const HostCensus& census);
+
 // If the host runs at an address or port that the file no longer has, it is stopped there first.
 void start_host_if_off(const HostDirectory& directory, size_t position, const HostCensus& census,
                        const RemoteShell& shell);
