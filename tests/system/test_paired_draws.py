@@ -61,3 +61,11 @@ def test_a_dish_keeps_its_draws_when_its_endpoint_gains_a_link(skein):
         return [row | {"endpoint": ""} for row in rows if row["endpoint"] == name]
 
     assert outages(HOME | {"links": LINKS}, "a.dish") == outages(HOME, "a") != []
+
+
+def test_outages_do_not_depend_on_the_length_of_an_epoch(skein):
+    def outages(epoch):
+        settings = town([{"name": "a", **PLACE}, SERVER]) | {"time": {"dilation": 20, "epoch": epoch}}
+        return [row["outage_ns"] for row in skein.run(settings, "--offline").table("handovers")]
+
+    assert outages("10 ms") == outages("20 ms") != []

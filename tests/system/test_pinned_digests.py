@@ -16,8 +16,8 @@ pytestmark = pytest.mark.busy
 PINNED = {
     "halyard": ("54b80e697bfe85f4", "6e8768eaed6f0017"),
     "close-planes": ("19bc4cefee77efbd", "4c7501c33697953e"),
-    "varying-link": ("b406a9a5f9621811", "cc987bb8765d6b4c"),
-    "busy-cells": ("7b2be0fadf073bfa", "9d4a88e045f2b079"),
+    "varying-link": ("a65f780a0d865c8f", "4a1b511b398b92dc"),
+    "busy-cells": ("be115d5e6d91dc33", "27ad92a7ffe646bf"),
 }
 # A slot starts every 1.5 s.
 FULL = ("--set", "duration=2 s")

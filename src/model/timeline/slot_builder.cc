@@ -311,11 +311,12 @@ uint64_t SlotBuilder::start_links(uint64_t epoch, uint32_t first, uint32_t end, 
 RunTime SlotBuilder::draw_outage_end(uint32_t terminal, uint64_t epoch) const {
   const OutageSettings& settings = network_.terminal_settings(terminal).outages;
   const Nanos spread = std::max(settings.outage_max - settings.outage, Nanos{0});
+  const RunTime start = network_.epoch_start(epoch);
   const double share =
-      Random{key_of(network_.scenario().seed, Purpose::kOutage, epoch, network_.draw_key(terminal))}
+      Random{key_of(network_.scenario().seed, Purpose::kOutage, to_ns(start), network_.draw_key(terminal))}
           .uniform();
   const Nanos length = settings.outage + std::chrono::duration_cast<Nanos>(spread * share) - settings.overlap;
-  return length > Nanos{0} ? network_.epoch_start(epoch) + length : RunTime{};
+  return length > Nanos{0} ? start + length : RunTime{};
 }
 
 }  // namespace skein
