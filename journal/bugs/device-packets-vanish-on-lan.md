@@ -8,7 +8,7 @@
 
 **Fix.** The mask is cleared once the link has it, which also keeps it from programs' own tunnels. A device's veth can still meet a full backlog, so the audit now counts its drops in both directions. It leaves out those around a down, or under a changed MTU, which are the program's doing.
 
-**What failed.** The count first began at 0. But a new port drops the bridge's multicast until its device is up, so on a busy machine a run with devices was often `degraded` from its start. It now begins once the LAN is made, and `test_what_a_lan_drops_while_a_device_is_not_up_is_no_loss_of_skeins` checks that.
+**What failed.** The count first began at 0. But a new port drops the bridge's multicast until its device is up, so on a busy machine a run with devices was often `degraded` from its start. It now begins once the LAN is made, and `test_what_a_lan_drops_while_a_device_is_not_up_is_no_loss_of_skeins` checks that. It also looked only at the device's MTU, until an independent check by a model lowered the port's.
 
 **Cost.** A host has one more socket for each device, and reads one more file in each audit for each endpoint with devices.
 

@@ -180,6 +180,13 @@ for _ in {1..5}; do printf %2000s >/dev/udp/127.0.0.1/7; done
     assert [(row["from"], row["detail"]) for row in run.result(DEGRADED).packets] == [("a", "emulator")] * 5
 
 
+def test_a_port_whose_mtu_a_program_has_lowered_drops_nothing_of_skeins(skein):
+    run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
+    on(skein, "a", "ip", "link", "set", "lan.2", "mtu", 1280)
+    on(skein, "tv", "bash", "-c", "printf %1400s >/dev/udp/v/7")
+    assert not finish(skein, run).packets
+
+
 @pytest.mark.parametrize("where, interface", [("tv", "eth0"), ("a", "lan")])
 def test_a_new_hardware_address_on_the_lan_loses_nothing(skein, where, interface):
     run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)

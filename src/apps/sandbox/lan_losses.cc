@@ -1,12 +1,23 @@
 #include "apps/sandbox/lan_losses.hh"
 
 #include <linux/if_ether.h>
+#include <net/if.h>
 #include <sys/eventfd.h>
+#include <sys/ioctl.h>
 
 #include "apps/sandbox/interface_counts.hh"
 #include "apps/sandbox/lan.hh"
 
 namespace skein {
+namespace {
+
+bool has_usual_mtu(int socket, const std::string& interface) {
+  ifreq request{};
+  interface.copy(request.ifr_name, IFNAMSIZ - 1);
+  return ioctl(socket, SIOCGIFMTU, &request) == 0 && request.ifr_mtu == ETH_DATA_LEN;
+}
+
+}  // namespace
 
 void LanLosses::add_device(FileDescriptor probe, int interface) {
   const LanPlace place{.number = LanPlace::kFirstDevice + static_cast<uint32_t>(devices_.size())};
@@ -27,7 +38,7 @@ uint64_t LanLosses::count(uint64_t interfaces_version) {
 }
 
 // A port also counts what it receives for no protocol, which the device does not. Both ends count what is
-// lost because a program has taken one down or changed the device's MTU, and that is the program's own doing.
+// lost because a program has taken one down or changed its MTU, and that is the program's own doing.
 uint64_t LanLosses::look_at_devices(bool has_news) {
   uint64_t lost = 0;
   for (const InterfaceCounts& port : read_interface_counts(counts_)) {
@@ -39,7 +50,8 @@ uint64_t LanLosses::look_at_devices(bool has_news) {
     const std::optional<InterfaceReport> far = report_on_interface(device.probe, device.interface);
     if (!far) continue;
     const uint64_t drops = std::min(port.dropped_in, far->dropped_out) + port.dropped_out;
-    if (far->has_carrier && far->carrier_changes == device.carrier_changes && far->mtu == ETH_DATA_LEN)
+    if (far->has_carrier && far->carrier_changes == device.carrier_changes && far->mtu == ETH_DATA_LEN &&
+        has_usual_mtu(routers_socket_, port.name))
       lost += drops - device.veths_drops;
     device.veths_drops = drops;
     device.carrier_changes = far->carrier_changes;

@@ -13,8 +13,9 @@ namespace skein {
 // thread at a time.
 class LanLosses {
  public:
-  // The endpoint's, from open_interface_counts(), if it has devices.
-  explicit LanLosses(FileDescriptor counts = {}) : counts_(std::move(counts)) {}
+  LanLosses() = default;
+  // For one with devices: its open_interface_counts(), and a socket of its namespace that outlasts this.
+  LanLosses(FileDescriptor counts, int socket) : counts_(std::move(counts)), routers_socket_(socket) {}
 
   // The next, by a netlink socket in its namespace and the number of its interface there.
   void add_device(FileDescriptor probe, int interface);
@@ -39,6 +40,7 @@ class LanLosses {
   uint64_t look_at_devices(bool has_news);
 
   FileDescriptor counts_, cables_;
+  int routers_socket_ = -1;
   std::map<std::string, Device> devices_;  // By their ports.
   uint64_t count_ = 0, version_ = 0;
 };

@@ -99,7 +99,7 @@ void Sandbox::receive_devices(size_t count) {
   std::vector<FileDescriptor>& listeners = devices_listeners_.emplace_back();
   if (count == 0) return;
   has_lan_[station] = true;
-  LanLosses& lan = lans_[station] = LanLosses{receive_file(*channel_)};
+  LanLosses& lan = lans_[station] = LanLosses{receive_file(*channel_), probes_.back().socket.get()};
   while (listeners.size() < count) {
     Channel::Message device = receive_step(*channel_);
     lan.add_device(std::move(device.files.at(0)), device.body.at("interface").get<int>());
