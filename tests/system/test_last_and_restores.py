@@ -5,6 +5,7 @@ import shutil
 import signal
 from pathlib import Path
 
+import pytest
 from promises.result import file_digests
 from support.mirrors import sealed_mirrors
 from support.processes import kill
@@ -29,7 +30,8 @@ def assert_rm_last_spares(skein, run, *options):
     assert run in skein("runs", *options).stdout, "the earlier run was removed"
 
 
-def test_rm_last_spares_the_run_before_one_whose_host_was_replaced(skein, local_cluster):
+@pytest.mark.parametrize("loses_mirrors", [False, True], ids=["mirrored", "no records"])
+def test_rm_last_spares_the_run_before_one_whose_host_was_replaced(skein, local_cluster, loses_mirrors):
     cluster = local_cluster(3)
     earlier = save_a_run(skein, *cluster.options)
     run = skein.start_run(scenario(duration="60 s"), "--hosts", 1, *cluster.options)
@@ -40,11 +42,18 @@ def test_rm_last_spares_the_run_before_one_whose_host_was_replaced(skein, local_
     mirrors = sealed_mirrors([cluster.folder / "h1", cluster.folder / "h2"])
     for name in "h1", "h2":
         kill(cluster.pid(name))
-    for path in mirrors:
+    for path in mirrors if loses_mirrors else []:
         path.unlink()
     cluster.up()
     assert_rm_last_spares(skein, earlier, *cluster.options)
-    skein("fetch", "last", "--out", "nothing", *cluster.options, expect=BAD_INPUT)
+    skein(
+        "fetch",
+        "last",
+        "--out",
+        "nothing",
+        *cluster.options,
+        expect=BAD_INPUT if loses_mirrors else 0,
+    )
 
 
 def test_rm_last_spares_the_run_before_one_of_an_older_release(skein):
