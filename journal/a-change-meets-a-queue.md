@@ -22,7 +22,7 @@ A link between satellites needs no new times, only a fate, so [its packets are h
 
 After the loss of a host, a synthetic terminal still sends up to 400 ms of queue that a foreseen handover would have lost. So may one under the policy `ground`, if an order for a link moves it with less warning than that. No link passes its rate.
 
-A rerun of such a result loses no host, so it still has the packets that were queued on the lost satellites' antennas. They are sent beside those of the antenna's next link.
+A rerun of such a result loses no host, so it [cuts the lost satellites' queues itself](bugs/rerun-keeps-a-lost-hosts-queues.md).
 
 ## Checking it
 

@@ -6,7 +6,7 @@
 
 **Cause.** Packets reach the edge in the order in which their satellites time them, not that in which they reach the gateway. So the wire kept no last arrival, as other links do.
 
-**Fix.** `WireOrder` notes each fall in the delay. For as long as the delay fell by, packets wait until every host has passed their time, and then cross in order, each at least 1 ns after the last.
+**Fix.** `WireOrder` notes each fall in the delay. Until all from before it can have arrived, packets wait until every host has passed their time, and then cross in order, each at least 1 ns after the last.
 
 Two others were considered. To order all packets would make every server wait for the hindmost host, behind a delay of as little as 131 µs. To hold each until the old delay has run out needs no order, but delays a packet that has none ahead of it.
 

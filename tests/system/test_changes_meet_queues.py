@@ -79,12 +79,11 @@ def assert_one_serial_link(result, is_its):
 class Case:
     def __init__(self, skein, *seed):
         self.skein, self.draw = skein, random.Random(str(seed))
-        self.queue_ms = self.draw.choice([30, 300, 700, 1500])
+        # The first seeds have the longest queue, and each way of losing it.
+        self.queue_ms = [1500, 1500, 700, 300, 30][seed[0] % 5]
         self.discipline = self.draw.choice(DISCIPLINES)
-        self.handover = {
-            **self.draw.choice(OUTAGES),
-            "in_flight": ["forward", "drop", "forward"][seed[0] % 3],
-        }
+        outage = self.draw.choice(OUTAGES) if seed[0] else OUTAGES[1]
+        self.handover = {**outage, "in_flight": ["forward", "drop", "forward"][seed[0] % 3]}
         self.lag_ms = self.draw.choice([100, 300, 1000])
         self.hosts = self.draw.choice([2, 3, 5])
         self.bucket = {"rate": RATE, "queue": f"{self.queue_ms} ms", "discipline": self.discipline}
@@ -101,8 +100,7 @@ class Case:
         assert fates(live) == fates(self.flood(as_planned(settings, live), *pair))
         lost = {**settings, "changes": [lost_host(satellite)]}
         result = self.flood(lost, *pair, hosts=self.hosts)
-        # An antenna's queues end with their satellite's host, which a run without that fault cannot show.
-        assert_one_serial_link(result, lambda *ends: is_its(*ends) and ("g" not in ends or satellite in ends))
+        assert_one_serial_link(result, is_its)
         assert fates(result) == fates(self.flood(lost, *pair))
 
 
@@ -220,7 +218,8 @@ def test_a_synthetic_terminal_loses_its_satellite(skein, direction, seed):
         lost_host("s/0/0", 2300, 3000),
         {"known": "2500 ms", "group": "x", "rate": "90 %"},
     ]
-    assert case.counts(case.hosts, changes=lost) == case.counts(changes=lost)
+    for changes in (lost[:1], lost):
+        assert case.counts(case.hosts, changes=changes) == case.counts(changes=changes)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -283,3 +282,12 @@ def test_a_logged_change_meets_the_queue_that_a_later_run_has_lengthened(skein):
     packets = stream("v", "a", every=SPACING // 2, until=DURATION)
     live = send(skein, settings, packets)
     assert fates(live) == fates(send(skein, as_planned(settings, live), packets))
+
+
+def test_a_contact_that_has_ended_sends_its_managed_queue_with_its_rows_loss(skein):
+    (skein.folder / "links.csv").write_text("a,b,until_s,loss\ns/0/0,s/0/2,1,0.5\n")
+    endpoints = [{"name": "a", "satellite": "s/0/0"}, {"name": "v", "satellite": "s/0/2"}]
+    isl = {"rate": RATE, "queue": "3 s", "discipline": "head_drop", "grid": False, "links": "links.csv"}
+    packets = stream("a", "v", every=MS // 10, start=900 * MS, until=940 * MS)
+    result = send(skein, still_ring(endpoints=endpoints, isl=isl), packets)
+    assert 160 < sum(row["detail"] == "loss" for row in result.packets) < 240

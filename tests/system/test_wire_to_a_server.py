@@ -24,7 +24,9 @@ def test_no_packet_overtakes_another_when_its_delay_falls(skein, server, hosts):
         packets = stream("a", "v", every=5 * MS, until=1200 * MS, bytes=200)
         return [row["due_ns"] for row in send(skein, settings, packets, hosts).packets]
 
-    plain, delayed = dues([]), dues([event(400 * MS, 800 * MS, node="v", delay="80 ms")])
+    steps = [(400, 800, "80 ms"), (800, 820, "30 ms")]
+    events = [event(start * MS, end * MS, node="v", delay=delay) for start, end, delay in steps]
+    plain, delayed = dues([]), dues(events)
     last_late = max(at for at, due in enumerate(delayed) if due == plain[at] + 80 * MS)
     for at in range(last_late + 1, len(plain)):
         assert delayed[at] == max(plain[at], delayed[at - 1] + 1)

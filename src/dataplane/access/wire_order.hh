@@ -9,15 +9,16 @@
 namespace skein {
 
 // Keeps packets in order on a wire that has no queue, and so takes them in any order. Only a fall in its
-// delay could let one overtake another, and only for as long as the delay fell by. Those that enter during
-// such a spell must be given in order, after all earlier ones and before any later.
+// delay could let one overtake another, and only until all from before it have arrived. Those that enter
+// during such a spell must be given in order, after all earlier ones and before any later.
 class WireOrder {
  public:
   // For each epoch in turn, before any of its packets.
   void note_delay(RunTime from, Nanos delay) {
-    const Nanos fall = std::exchange(delay_, delay) - delay;
-    if (fall <= Nanos{0}) return;
-    const RunTime end = from + fall + kWindow;  // Those that were kept back arrive 1 ns apart.
+    const Nanos before = std::exchange(delay_, delay);
+    if (before <= delay) return;
+    clear_at_ = std::max(clear_at_, from + before);
+    const RunTime end = clear_at_ - delay + kWindow;  // Those that were kept back arrive 1 ns apart.
     if (spells_.empty() || spells_.back().end < from) spells_.push_back({from});
     spells_.back().end = std::max(spells_.back().end, end);
   }
@@ -45,6 +46,7 @@ class WireOrder {
 
   std::vector<Spell> spells_;
   Nanos delay_{0};
+  RunTime clear_at_{};  // Every packet that entered before the last fall has arrived by then.
   RunTime last_arrival_{};
 };
 

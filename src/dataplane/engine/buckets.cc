@@ -68,6 +68,7 @@ void Buckets::adopt(const Epoch& epoch) {
   ensure(index_of(epoch.id) == epochs_++, "epochs apply in order");
   epoch_ = &epoch;
   cut_by_order_ = next_cut_by_order(network_, epoch.start);
+  cut_by_loss_ = logged_losses_.next_after(epoch.start);
   if (epoch.start == epoch.slot->start) take_over(epoch);
   refresh_busy_routers();
   lookahead_ = next_lookahead_ ? *next_lookahead_ : least_delay(border_, epoch);
@@ -231,10 +232,11 @@ void Buckets::refresh(NodeId router) {
         longest_pass(router_management(network_, *epoch_, router, slot.links[link].to), limiter);
     state.longest_wait = std::min(limiter.queue, state.longest_pass);
     state.burst = limiter.burst;
-    state.until = suits_plain_hops(limiter) && (has_bursts_ || limiter.burst == Ticks{0}) &&
-                          !has_older_tokens(cursor_, epoch_->start, router, slot.links[link].to, limiter)
-                      ? std::min<TickTime>(limiter.until, std::min(slot.end, cut_by_order_) - Nanos{1})
-                      : LinkState::kNoPlainHops;
+    state.until =
+        suits_plain_hops(limiter) && (has_bursts_ || limiter.burst == Ticks{0}) &&
+                !has_older_tokens(cursor_, epoch_->start, router, slot.links[link].to, limiter)
+            ? std::min<TickTime>(limiter.until, std::min({slot.end, cut_by_order_, cut_by_loss_}) - Nanos{1})
+            : LinkState::kNoPlainHops;
     state.far_end.delay_ns = epoch_->delay_ns[link];
   }
 }
@@ -294,16 +296,19 @@ Buckets::Outcome Buckets::pass_with_care(const Way& way, const Limiter& limiter,
   const std::optional<TickTime> sent = outlook.pass(way.queue.busy_until, enters, bytes);
   if (!sent) return {{Fate::kQueueFull}};
   const RunTime leaves = from_ticks(*sent);
+  const std::optional<RunTime> lost =
+      logged_losses_.cut_of(way.link.from, way.link.to, epoch_->start, leaves);
   if (!network_.is_satellite(std::max(way.link.from, way.link.to))) {
     if (const auto again = misses_antenna(cursor_, slot, way.link, from_ticks(enters), turn, leaves))
       return {{Fate::kDelivered, *again}, true};
-  } else if (leaves >= cut_by_order_) {
+  } else if (leaves >= cut_by_order_ && !lost) {
     Outcome outcome = send_over(way, leaves);
     outcome.is_unsure = true;
     return outcome;
   }
-  if (outlook.is_cut(slot.end, leaves))
+  if (const RunTime last = lost.value_or(leaves); outlook.is_cut(slot.end, last))
     return {{Fate::kNoLink, outlook.time_of_cut(slot.end, leaves), outlook.why_lost(slot.end, leaves)}};
+  if (lost) return {{Fate::kNoLink, std::max(*lost, from_ticks(enters)), Detail::kNoRoute}};
   return send_over(way, leaves);
 }
 

@@ -8,6 +8,7 @@
 #include "dataplane/engine/router_counts.hh"
 #include "dataplane/packet/packet.hh"
 #include "model/link/access_link.hh"
+#include "model/link/logged_losses.hh"
 #include "model/placement/placement.hh"
 #include "model/traffic/access_links.hh"
 
@@ -150,6 +151,7 @@ class Buckets {
   // The same for a link between satellites that has ended, and is sending the rest of its `queue`.
   Outcome pass_ended_link(const Link& link, LinkQueue& queue, TickTime enters, uint32_t bytes);
 
+  const LoggedLosses& logged_losses() const { return logged_losses_; }
   // As a slot starts: how the slot before left one of its links.
   LinkQueue queue_left_by(uint32_t link) const {
     return store_.links[(epoch_->slot->number + 1) % 2][link].queue;
@@ -216,7 +218,8 @@ class Buckets {
   std::vector<BorderLink> border_;
   Coming coming_;
   const Epoch* epoch_ = nullptr;
-  RunTime cut_by_order_ = kNever;  // The next that there may be.
+  LoggedLosses logged_losses_{network_};
+  RunTime cut_by_order_ = kNever, cut_by_loss_ = kNever;  // The next that there may be.
   uint32_t epochs_ = 0;
   uint64_t uncounted_hops_ = 0;
   Limiter usual_satellite_;

@@ -6,6 +6,7 @@
 #include "dataplane/packet/packet.hh"
 #include "dataplane/queue/managed_queue.hh"
 #include "model/bucket/limiter.hh"
+#include "model/link/access_link.hh"
 #include "model/topology/slot.hh"
 
 namespace skein {

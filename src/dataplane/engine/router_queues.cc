@@ -163,10 +163,12 @@ void RouterQueues::keep_ended_links() {
     const NodeId satellite = network_.is_satellite(link.from) ? link.from : link.to;
     if (!my_.buckets.runs(slot, satellite)) continue;
     const LinkQueue left = my_.buckets.queue_left_by(link.previous);
+    const bool is_cut =
+        my_.buckets.logged_losses().cut_of(link.from, link.to, slot.start - Nanos{1}, slot.start).has_value();
     const auto is_its = [&](const auto& queue) { return queue->from == link.from && queue->to == link.to; };
     if (matters_from(left, epoch_->end) ||
         std::ranges::any_of(my_.store.of_satellite[index_of(satellite)], is_its))
-      queue_for(link.from, link.to).ended = {left, begins_with_lost_host(*epoch_)};
+      queue_for(link.from, link.to).ended = {left, !is_cut && begins_with_lost_host(*epoch_)};
   }
 }
 

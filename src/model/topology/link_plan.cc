@@ -154,8 +154,8 @@ const LinkPlan::Listed* LinkPlan::find(SatellitePair ends) const {
   return found != pairs_.end() && found->ends == ends ? &*found : nullptr;
 }
 
-// A link that has ended sends what it still holds at the rate that it had. One that the grid or a controller
-// gives after its row has the usual rate.
+// A link that has ended sends what it still holds at the rate and loss that it had. One that the grid or a
+// controller gives after its row has the usual rate.
 LinkPlan::Settings LinkPlan::settings(SatellitePair ends, uint64_t epoch,
                                       const StandingOrders& orders) const {
   const Listed* const listed = unusual_pairs_.empty() ? nullptr : find(ends);
@@ -168,7 +168,7 @@ LinkPlan::Settings LinkPlan::settings(SatellitePair ends, uint64_t epoch,
   if (spell == nullptr || listed->is_in_grid ||
       (order != nullptr && (order->is_ready(epoch) || order->last_ended > spell->end_epoch)))
     return {.end_epoch = next_epoch};
-  return {spell->rate_bps, 0,
+  return {spell->rate_bps, spell->loss,
           order != nullptr && order->is_on ? std::min(next_epoch, order->ready_epoch) : next_epoch};
 }
 

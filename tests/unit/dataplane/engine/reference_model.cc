@@ -359,7 +359,9 @@ class Model {
         return one.event->is_for_lost_host && one.first_epoch == epoch;
       };
       if (!exists_at(seen)) {
-        if (existed) is_spared = std::ranges::any_of(calendar.events(), loses_host);
+        if (existed)
+          is_spared = std::ranges::any_of(calendar.events(), loses_host) &&
+                      lost_with_host(from, to, seen - Nanos{1}) != seen;
         if (!is_spared && (is_antenna || network_.scenario().handover.drop_in_flight ||
                            calendar.is_severed(from, to, epoch, epoch)))
           bucket = {};
@@ -368,6 +370,18 @@ class Model {
       }
     }
     return bucket;
+  }
+
+  // When the link's queue next goes with a host, or kNever.
+  RunTime lost_with_host(NodeId from, NodeId to, RunTime after) const {
+    RunTime first = kNever;
+    for (const PlannedEvent& one : network_.calendar().events()) {
+      if (one.event->is_for_lost_host && one.event->times_again && one.event->at > after &&
+          network_.calendar().is_down(network_.is_satellite(from) ? from : to, one.first_epoch,
+                                      one.first_epoch))
+        first = std::min(first, one.event->at);
+    }
+    return first;
   }
 
   // Its delay and its loss. It may have ended.
@@ -392,6 +406,11 @@ class Model {
     if (!leaves) return end(event, Fate::kQueueFull, Detail::kNone, next);
     if (is_antenna && stays_behind(event, slot, next, from_ticks(time), turn, from_ticks(*leaves))) return;
     tally(event, next, true);
+    if (const RunTime lost = lost_with_host(event.node, next, epoch.start);
+        lost <= from_ticks(*leaves) && !sky_->is_cut(slot, event.node, next, lost)) {
+      if (event.entry != nullptr) event.time = std::max(lost, from_ticks(time));
+      return end(event, Fate::kNoLink, Detail::kNoRoute);
+    }
     if (const auto cut = sky_->cut_time(slot, event.node, next, from_ticks(*leaves))) {
       if (event.entry != nullptr) event.time = std::max(*cut, from_ticks(time));
       return end(event, Fate::kNoLink, sky_->why_lost(slot, event.node, next, from_ticks(*leaves)));
@@ -645,10 +664,12 @@ class Model {
       return sky_->at(time).endpoints[endpoint_of(event)].added_delay;
     };
     bool keeps_order = is_going_up(event);
-    for (RunTime start = sky_->at(reached).start; start > RunTime{};
-         start -= network_.scenario().time.epoch) {
-      const Nanos fall = added_at(start - Nanos{1}) - added_at(start);
-      keeps_order |= fall > Nanos{0} && reached < start + fall + kWindow;
+    const Nanos epoch = network_.scenario().time.epoch;
+    RunTime clear_at{};
+    for (RunTime start{epoch}; start <= reached; start += epoch) {
+      if (added_at(start - epoch) <= added_at(start)) continue;
+      clear_at = std::max(clear_at, start + added_at(start - epoch));
+      keeps_order |= reached + added_at(start) < clear_at + kWindow;
     }
     return keeps_order;
   }
