@@ -7,6 +7,17 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 ## Open
 
 - [Output can still be dropped past the notifier](output-dropped-past-the-notifier.md)
+- [Frames that wait in a killed `skein attach` have no row](killed-attach-loses-waiting-frames.md)
+- [A real flow's share beside users turns on its phase](share-turns-on-phase.md)
+- [A mirror whose holder restarts is not made again](outside-mirrors-never-come-back.md)
+- [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
+- [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
+- [A reset loses a host despite a relay](reset-loses-a-host-despite-a-relay.md)
+- [A traced delay absorbs an event's delay on a gateway or between satellites](trace-absorbs-a-routers-delay.md)
+- [A sweep's run misses what an outside program writes to an old file](sweep-run-misses-outside-writes.md)
+- [`buckets.csv` lacks an epoch that the run ends within](buckets-lack-last-epoch.md)
+- [A cut of nearly the timeout can lose a host on crowded cores](short-cut-loses-a-host-on-crowded-cores.md)
+- [Without root, a sweep's run cannot change another user's huge temporary file](sweep-cannot-change-huge-temporary-file.md)
 - [Slow links share one thread](slow-links-share-one-thread.md)
 - [Programs can tell that skein has a seccomp notifier](programs-can-tell-the-notifier.md)
 
@@ -77,7 +88,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [An attached interface lost its frames' VLAN tags](attach-strips-vlan-tags.md)
 - [Under `routing.balance`, a live event differed from a planned one](balancer-foresees-planned-events.md)
 - [The balancer missed an overload on tied routes](balancer-misses-overload-on-tied-routes.md)
-- [`buckets.csv` lacks an epoch that the run ends within](buckets-lack-last-epoch.md)
 - [A changed `isl.queue` reused the old run](changed-queue-reuses-run.md)
 - [`skein check` gave figures that it could not foresee](check-ignores-managed-queues.md)
 - [`skein check` ignored obstructions](check-ignores-obstructions.md)
@@ -90,6 +100,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A controller's handover sent the old queue beside the new one](controller-handover-keeps-synthetic-queue.md)
 - [A controller's handover made the host abort](controller-handover-kills-run.md)
 - [A grid's link that a controller restored stayed up over the poles](controller-undo-lifts-polar-cutoff.md)
+- [CUBIC users overshot in slow start](cubic-users-overshoot-slow-start.md)
 - [A damaged copy counted in a takeover](damaged-copy-passes-takeover.md)
 - [A dated routing table was moved to start at 0 s](dated-route-table-starts-at-zero.md)
 - [Packets for a LAN that did not exist were `delivered`](delivered-to-a-lan-that-does-not-exist.md)
@@ -105,6 +116,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [An edit of `listen` had no effect](edited-listen-is-ignored.md)
 - [An edit of `port` left the host running out of reach](edited-port-strands-the-host.md)
 - [A stopped run counted handovers through its grace](end-with-counts-handovers-in-grace.md)
+- [A managed queue escaped its contact's loss once that had ended](ended-contact-spares-managed-queue-its-loss.md)
 - [A link that ended lost its managed queue](ended-link-loses-managed-queue.md)
 - [An endpoint's setting could reach none of its links](endpoints-setting-reaches-no-link.md)
 - [Every endpoint had the machine's `$HOSTNAME`](endpoints-share-one-identity.md)
@@ -119,7 +131,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A failure in a `#` line was missed](failure-in-a-comment-line.md)
 - [A failure in an unended last line was missed](failure-in-an-unended-last-line.md)
 - [A cut fibre was routed round at once](fibre-cut-skips-convergence.md)
-- [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
 - [Packets that found no endpoint of a fleet were in no measure](fleet-losses-hidden-from-explain-and-checks.md)
 - [`paths.csv` lacked pairs with a fleet after a pause](fleet-samples-missing-after-pause.md)
 - [A frame's padding counted as part of its packet](frame-padding-becomes-payload.md)
@@ -137,11 +148,11 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A lost host's viewers lost their stalls](host-loss-forgets-video-stalls.md)
 - [A host's loss left more unfinished objects than users](host-loss-inflates-unfinished-objects.md)
 - [A host was lost though a relay reached it](host-lost-though-a-relay-reaches-it.md)
+- [Each host chose its own default congestion control](hosts-choose-their-own-congestion-control.md)
 - [A folder of forwarding state that lacked a file gave other routes](hypatia-folder-lacks-a-file.md)
 - [With dilation or an offset, Hypatia's routes applied to another sky](hypatia-state-ignores-dilation.md)
 - [An idle server unpaired a sweep's arms](idle-server-unpairs-the-arms.md)
 - [A result's folder in `inputs` was not watched](input-that-is-a-result-unwatched.md)
-- [Frames that wait in a killed `skein attach` have no row](killed-attach-loses-waiting-frames.md)
 - [A killed host's last packets had no row](killed-host-last-packets-have-no-row.md)
 - [One large weight rounded all the others](large-weight-rounds-others.md)
 - [A column `to (s)` was read as a satellite](link-table-takes-times-for-satellites.md)
@@ -154,11 +165,14 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A long cut in loose order stopped the run as it healed](long-cut-in-loose-order-stops-the-run.md)
 - [A long pause in loose order made skein drop packets](long-pause-in-loose-order-drops-packets.md)
 - [A queue on the way to a server put off unrelated changes](long-queue-to-server-puts-off-changes.md)
+- [A pause in loose order held up the other hosts](loose-pause-holds-other-hosts.md)
 - [Lost acknowledgements counted as lost data](lost-acks-count-as-lost-data.md)
+- [A lost endpoint's last notice had several rows](lost-endpoint-notice-has-extra-rows.md)
 - [A lost host took all its users' counts with it](lost-host-loses-all-user-counts.md)
 - [A controller's link took the rate of a row that had ended](made-link-takes-ended-rows-rate.md)
 - [The smaller side of a partition saved a result without a confirmed event](minority-result-lacks-confirmed-event.md)
 - [A mirror's copy of a busy database was corrupt](mirror-of-busy-database-is-corrupt.md)
+- [The mirror of a recording stopped at a few MB](mirror-of-growing-file-freezes.md)
 - [Both of a host's mirrors could be on its own machine](mirrors-on-the-same-machine.md)
 - [New keys from a renamed machine or folder started every host empty](new-keys-from-renamed-client-start-empty.md)
 - [With new keys, names and ports, every host started empty](new-names-and-ports-start-empty.md)
@@ -192,6 +206,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [One Ctrl-C in Python could leave `out` empty](python-one-ctrl-c-counts-as-two.md)
 - [`table(name, chunksize=5)` raised AttributeError](python-table-chunksize.md)
 - [A row that gave a grid's link a rate kept it up over the poles](rate-row-undoes-polar-cutoff.md)
+- [A real Reno flow lost to background users](real-reno-loses-to-users.md)
 - [A container that was attached again could not be reached](reattached-container-unreachable.md)
 - [A removed run in a backup was skipped with no word](removed-run-in-backup-gets-no-warning.md)
 - [A repeated JSON key gave its last value](repeated-json-key-takes-last.md)
@@ -200,6 +215,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [The report left out events after the 1,000th](report-drops-later-events.md)
 - [The report said that users' goodput was over the whole run](report-misnames-users-figures.md)
 - [The report's queues were wrong with long epochs](report-plots-wrong-with-long-epochs.md)
+- [A rerun sent the queues that a lost host had taken with it](rerun-keeps-a-lost-hosts-queues.md)
 - [Each restart of a cluster added copies](restart-fills-disks-with-copies.md)
 - [A restore lost a later revision's files with no word](restore-drops-a-revision-in-silence.md)
 - [A result was saved without a hung host's mirrors](result-saved-while-outside-mirrors-open.md)
@@ -214,6 +230,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A container's second attachment had no routes](second-attach-gives-no-routes.md)
 - [A second cluster took the first one's data folders](second-cluster-takes-first-ones-folders.md)
 - [A server's `/link` left out an event's `delay`](server-link-omits-event-delay.md)
+- [Packets to a server still overtook others if its delay fell twice](server-link-reorders-after-two-falls.md)
 - [Packets to a server overtook others when a delay ended](server-link-reorders.md)
 - [A server's `/link` said `up` in the last epoch of a `down`](server-link-says-up-while-down.md)
 - [An event's delay at a server vanished behind a trace](servers-delay-vanishes-behind-a-trace.md)
@@ -235,12 +252,10 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Nothing ended a long drain](stop-waits-for-long-queues.md)
 - [A stored scenario's dated routes moved with no warning](stored-routes-move-without-warning.md)
 - [A stray FIN passed `nat` with its private address](stray-fin-leaves-with-private-address.md)
-- [Without root, a sweep's run cannot change another user's huge temporary file](sweep-cannot-change-huge-temporary-file.md)
 - [Without root, a sweep's run could not change another user's temporary file](sweep-cannot-change-others-temporary-file.md)
 - [A sweep's result lacked some changed scratch files](sweep-drops-changed-file.md)
 - [A sweep's run could not walk a folder with the store in it](sweep-folder-loops-at-the-store.md)
 - [A sweep lost the files in `$TMPDIR` if that was `/dev/shm`](sweep-loses-files-in-tmpdir-dev-shm.md)
-- [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
 - [A sweep's run missed its own change through a mapping or a hard link](sweep-reads-stale-mapping.md)
 - [All three copies of a result could be on one disk](three-copies-on-one-disk.md)
 - [A server whose gateway was down lost its ICMP answers](too-big-answer-lost-when-gateway-down.md)
@@ -252,6 +267,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A mistyped variable in a table was taken](unknown-variable-not-refused.md)
 - [An unrelated change altered a cell's packets](unrelated-change-alters-a-cell.md)
 - [32 logins at once were too many for a jump host](up-fails-through-a-jump-host.md)
+- [`cluster up` stopped halfway when hosts traded ports](up-fails-when-hosts-trade-ports.md)
 - [Hosts that were only ever started by hand got empty twins](up-forgets-hosts-started-here.md)
 - [`cluster up` waited for ever for a hung machine](up-hangs-on-a-hung-machine.md)
 - [`cluster up` exited 0 with saved results missing](up-is-content-with-results-missing.md)

@@ -9,3 +9,5 @@
 **Fix.** They are in the scenario's order.
 
 **Test.** `test_arms_keep_the_scenarios_order`, in `tests/system/test_sweep_truth.py`.
+
+`test_arms_are_paired_by_seed_and_judged_again_without_a_run` used the flags' order to leave an arm with no earlier one. It now names that arm alone.

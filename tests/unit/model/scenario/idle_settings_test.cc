@@ -23,8 +23,8 @@ TEST(IdleSettings, AreRefusedUnlessStored) {
            {"loss = '5 %'", kCellular, "it has none"},
            {"handover.outage = '1 s'", kCellular, "it has none"},
            {"shells = 'iridium'", kCellular, "it has none"},
-           {"access_delay = '5 ms'", kTracedDish + ',' + kCellular, "trace gives the delay"},
-           {"up_jitter = '5 ms'", kCellular + ',' + kTracedDish, "trace gives the delay"}}) {
+           {"access_delay = '5 ms'", fmt::format("{},{}", kTracedDish, kCellular), "trace gives the delay"},
+           {"up_jitter = '5 ms'", fmt::format("{},{}", kCellular, kTracedDish), "trace gives the delay"}}) {
     EXPECT_THAT(refusal_of([&] { with_links(sample[0], sample[1]); }), HasSubstr(sample[2]));
     EXPECT_THAT(with_links(sample[0], sample[1], {"format=7"}).warnings,
                 testing::Contains(HasSubstr(sample[2])));

@@ -1,0 +1,19 @@
+# What the fixes of 0.5.1 cost
+
+Several fixes touch a packet's path: a store to shared memory for each real packet, a heap for packets to a server, a key by name for noisy links, and a user's receiver of 64 B in place of 32. They were timed together, not one by one.
+
+f127570a (0.5.0) and d71610fc ran in turns, three times each, on 16 of the 32 cores of an otherwise idle EPYC guest. Each figure is the median and range of a whole command's seconds, with `--offline --cores 0-15`.
+
+| load | 0.5.0 | with the fixes |
+|---|---|---|
+| Halyard at scale 2.5, for 6 s | 6.99 (6.78 to 7.15) | 7.05 (6.93 to 7.17) |
+| At 0.5 for 4 s, with `fq_codel` on gateways and between satellites | 2.52 (2.45 to 2.79) | 2.52 (2.50 to 2.60) |
+| The same with `equal_cost` under `hops` instead | 2.42 (2.27 to 2.42) | 2.34 (2.33 to 2.42) |
+| The same with `balance` instead | 5.13 (4.84 to 5.37) | 4.94 (4.74 to 5.36) |
+| 400,000 web users, for 8 s | 4.15 (4.04 to 4.15) | 4.11 (4.02 to 4.14) |
+
+No difference passes the spread.
+
+Real packets were tried with `bench/run real-load --cores 0-15 --scenario tcp-64 --scale 3 --duration 5 --seeds 1`. Both carried 378,000 to 387,000 packets a second. All six runs were `late`, with 0.7 to 8.4% of packets before and 0.3 to 8.4% after, so this shows only that no cost is large.
+
+Not timed: several hosts, `attach`, the mirrors that a one-host run now has, a balancer under overload, and routes that are solved in 64 bits. A sweep's run starts up to 1.1 s later, timed once, since it first copies the scenario's folder.
