@@ -14,6 +14,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
 - [A reset loses a host despite a relay](reset-loses-a-host-despite-a-relay.md)
 - [A traced delay absorbs an event's delay on a gateway or between satellites](trace-absorbs-a-routers-delay.md)
+- [Rounding can merge a live event with a planned one](live-event-merges-with-planned-one.md)
 - [A sweep's run misses what an outside program writes to an old file](sweep-run-misses-outside-writes.md)
 - [`buckets.csv` lacks an epoch that the run ends within](buckets-lack-last-epoch.md)
 - [A cut of nearly the timeout can lose a host on crowded cores](short-cut-loses-a-host-on-crowded-cores.md)
@@ -121,6 +122,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [An endpoint's setting could reach none of its links](endpoints-setting-reaches-no-link.md)
 - [Every endpoint had the machine's `$HOSTNAME`](endpoints-share-one-identity.md)
 - [An `error` after a warning was missed](error-after-a-line-that-is-no-json.md)
+- [An `error` that was appended to a cut line was missed](error-after-unclosed-bracket-missed.md)
 - [A run that `skein event` changed counted in its sweep](event-by-hand-counts-in-sweep.md)
 - [`exec` outlived the run of a host that hung](exec-outlives-a-hung-hosts-run.md)
 - [`skein explain` took strangers for a fleet's members](explain-name-takes-strangers.md)
@@ -240,6 +242,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Rounding to epochs changed the rows of tables](short-gap-between-contacts-vanishes.md)
 - [`skip` dropped a JSON line for a total that it only held](skip-drops-whole-json-lines.md)
 - [`skip = ""` dropped `1,234` and `>5000`](skip-gaps-drops-largest-samples.md)
+- [`skip` ignored an outer row's own key](skip-ignores-key-of-outer-row.md)
 - [In JSON Lines, `skip` kept a total if the pointer had `*`](skip-keeps-total-line.md)
 - [`skip` never saw strings in JSON lists](skip-misses-strings-in-lists.md)
 - [Small objects overstated goodput](small-objects-overstate-goodput.md)
@@ -274,6 +277,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [`cluster up` stopped hosts that it could not start again](up-names-one-unreachable-host.md)
 - [Background users collapsed when their packets were reordered](users-collapse-when-reordered.md)
 - [A user's file was taken for skein's by its name](users-file-taken-for-skeins-unwatched.md)
+- [A variable that only a comment named could be varied](variable-in-a-comment-can-be-varied.md)
 - [A variable could not name a preset](variable-in-presets-refused.md)
 - [A variable's value was run as code in `routing.controller`](variable-runs-as-code-in-controller.md)
 - [Varying an endpoint's `handover.outage` did nothing beside its dish's own](varied-handover-reaches-no-dish.md)

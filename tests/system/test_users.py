@@ -263,3 +263,4 @@ def test_the_users_of_a_lost_host_start_anew_on_the_others(machines, order):
     objects = {row["second"]: row["objects"] for row in result.table("users")}
     # In loose order a stall puts some of one second's objects off to the next.
     assert statistics.median(objects[second] for second in range(7, 12)) > 0.6 * 200 / 0.8
+    assert objects[10] + objects[11] > 2 * 0.6 * 200 / 0.8

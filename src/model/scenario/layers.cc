@@ -7,6 +7,7 @@
 #include <cctype>
 #include <charconv>
 #include <span>
+#include <sstream>
 
 #include "base/errors.hh"
 #include "base/text.hh"
@@ -195,7 +196,8 @@ bool has_users_keys(std::span<const std::string> path) {
 }
 
 // As $NAME or ${NAME}. It is then no slip, though the scenario gives it no value.
-bool names_variable(std::string_view text, const std::string& name) {
+bool names_variable(const toml::table& scenario, const std::string& name) {
+  const std::string text = (std::ostringstream{} << scenario).str();
   for (const std::string& use : {"$" + name, "${" + name}) {
     for (size_t at = 0; (at = text.find(use, at)) != std::string_view::npos;) {
       at += use.size();
@@ -209,8 +211,8 @@ bool names_variable(std::string_view text, const std::string& name) {
 // One KEY=VALUE. A table for a value means the same as each of its keys given by itself.
 class Assignment {
  public:
-  Assignment(const std::string& set, Layer layer, std::string_view file)
-      : origin_(fmt::format("{}{}", kSetPrefix, set)), layer_(layer), file_(file) {
+  Assignment(const std::string& set, Layer layer)
+      : origin_(fmt::format("{}{}", kSetPrefix, set)), layer_(layer) {
     const size_t equals = set.find('=');
     if (equals == std::string::npos) refuse_form();
     path_ = extended({}, set.substr(0, equals));
@@ -282,7 +284,7 @@ class Assignment {
 
   void put(toml::table& scenario, const KeyPath& path, toml::node& value) const {
     if (path.size() > 1 && path[0] == "variables" && !scenario["variables"][path[1]] &&
-        !names_variable(file_, path[1]))
+        !names_variable(scenario, path[1]))
       throw InputError(
           fmt::format("{}: the scenario has no such variable; add it under [variables]", origin_));
     const auto way = std::span{path}.first(path.size() - 1);
@@ -298,7 +300,6 @@ class Assignment {
 
   std::string origin_;
   Layer layer_;
-  std::string_view file_;  // The scenario's text.
   KeyPath path_;
   std::string value_;
 };
@@ -312,7 +313,7 @@ toml::table stack_layers(std::string_view text, const std::string& file_name,
   const std::vector<std::string> of_arm = choose_arm(scenario, arm);
   std::vector<Assignment> assignments;
   for (const Layer layer : {Layer{sets}, Layer{of_arm}, Layer{varied}})
-    for (const std::string& set : layer) assignments.emplace_back(set, layer, text);
+    for (const std::string& set : layer) assignments.emplace_back(set, layer);
 
   for (const Assignment& assignment : assignments)
     if (assignment.precedes_presets()) assignment.apply(scenario);

@@ -13,17 +13,18 @@ bool is_listed_text(std::string_view text, std::span<const std::string> texts) {
   return !text.empty() && std::ranges::count(texts, text) > 0;
 }
 
-// A row that has the rows `inner` may have their totals too, and other such rows. So only its labels count:
-// texts, and keys that are true.
-bool holds_any(const nlohmann::json& row, const nlohmann::json* inner, std::span<const std::string> texts) {
+// A row that has the rows `inner` may have other such rows, with their totals. So below its own keys only
+// labels count: texts, and keys that are true.
+bool holds_any(const nlohmann::json& row, const nlohmann::json* inner, std::span<const std::string> texts,
+               bool only_labels = false) {
   if (row.is_string()) return is_listed_text(row.get_ref<const std::string&>(), texts);
   if (texts.empty() || !row.is_structured() || &row == inner) return false;
   for (auto entry = row.begin(); entry != row.end(); ++entry) {
-    if (inner != nullptr && row.is_array() && entry->is_structured()) continue;
+    if (only_labels && row.is_array() && entry->is_structured()) continue;
     if (row.is_object() && is_listed_text(entry.key(), texts) &&
-        (inner != nullptr ? *entry == true : is_set_value(*entry)))
+        (only_labels ? *entry == true : is_set_value(*entry)))
       return true;
-    if (holds_any(*entry, inner, texts)) return true;
+    if (holds_any(*entry, inner, texts, inner != nullptr)) return true;
   }
   return false;
 }

@@ -106,22 +106,30 @@ std::string_view first_token(std::string_view text) {
   return text.substr(0, end < text.size() && text[end] == '\n' ? end : end + 1);
 }
 
-// Goes by brackets alone, until they close or a line starts another object. Returns how much it took.
+// Goes by brackets alone, until they close or another object has been added to what was cut short: one that
+// starts a line or a text's end, or after which the outer value does not go on. Returns how much it took.
 size_t read_damaged(std::string_view text, const JsonListener& listener) {
   if (text[0] != '{' && text[0] != '[') return 1;
   std::vector<std::string> path;
+  std::vector<size_t> starts;
   std::string_view before, word;
   size_t taken = 0;
   do {
     const std::string_view token = first_token(text.substr(taken));
     taken += token.size();
     if (token.find_first_not_of("\n \t\r") == std::string_view::npos) continue;
+    if (token.ends_with("{\"")) return taken - 2;
     if (before == "[" && token != "]") listener.on_value(std::span{path}.first(path.size() - 1), "[...]");
     if (token == "{") listener.on_value(path, "{...}");
     if (token == "{" || token == "[") {
       path.emplace_back();
+      starts.push_back(taken - 1);
     } else if (token == "}" || token == "]") {
+      const size_t next = text.find_first_not_of("\n \t\r", taken);
+      const bool is_member = next != std::string_view::npos && text.substr(next, 1).find_first_of(",]}") == 0;
+      if (path.size() > 1 && token == "}" && !is_member) return starts.back();
       path.pop_back();
+      starts.pop_back();
     } else if (token == ":") {
       path.back() = word;
     } else if (token != ",") {

@@ -122,7 +122,7 @@ TEST(Layers, AnUnknownVariableIsRefusedInAnySpelling) {
 }
 
 TEST(Layers, AVariableThatACommandNamesNeedsNoDefault) {
-  const char* const file = "apps = [{ command = 'exec $python3 ${script}' }]";
+  const char* const file = "apps = [{ command = 'exec $python3 ${script}' }]  # Not $python.";
   const toml::table set = stack_layers(file, "f", {"variables={python3='a'}", "variables.script=b"});
   EXPECT_EQ(set.at_path("apps[0].env.python3"), "a");
   EXPECT_THAT(refusal_of([&] { stack_layers(file, "f", {"variables.python=a"}); }),

@@ -261,6 +261,18 @@ TEST_F(Measures, AFailureIsSeenInADamagedObjectAtItsOwnDepth) {
               ElementsAre(HasSubstr("not JSON")));
 }
 
+TEST_F(Measures, AFailureIsSeenWhereverItFollowsACut) {
+  for (const char* cut : {R"({"ms": )", R"({"ms": 1)", R"({"to": "a)", "  {\"ms\": [1,\n  "})
+    EXPECT_THAT(of_file("t.json", fmt::format(R"({}{{"error": "gone"}})", cut)).failures,
+                ElementsAre(HasSubstr("gone")))
+        << cut;
+}
+
+TEST_F(Measures, AnOuterRowIsSkippedByItsOwnKey) {
+  const char* const text = R"([{"n": [2]}, {"n": [9], "aborted": "timeout"}, {"n": [9], "aborted": 1}])";
+  EXPECT_EQ(mean_of(told("t.json", text, "pointer = '/*/n/*', skip = 'aborted'"), "n"), 2);
+}
+
 TEST_F(Measures, ATablesCommentsAndSettingsAreNoRows) {
   const AppMeasurements found =
       told("t.csv", "# probe 1.2, to a, udp\nt,ms,err\n1,10,\n# 1 sent, 1 came, 0% loss, done\n",
