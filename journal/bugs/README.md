@@ -176,6 +176,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A mirror's copy of a busy database was corrupt](mirror-of-busy-database-is-corrupt.md)
 - [The mirror of a recording stopped at a few MB](mirror-of-growing-file-freezes.md)
 - [Both of a host's mirrors could be on its own machine](mirrors-on-the-same-machine.md)
+- [A new hardware address on a LAN lost packets](new-hardware-address-on-lan-loses-packets.md)
 - [New keys from a renamed machine or folder started every host empty](new-keys-from-renamed-client-start-empty.md)
 - [With new keys, names and ports, every host started empty](new-names-and-ports-start-empty.md)
 - [A disk that had turned read-only gave no result](no-fetch-from-disk-gone-read-only.md)
@@ -192,6 +193,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [An `--out` with the user's own `runs/` was not watched](out-with-runs-folder-unwatched.md)
 - [Without root, a program with a capability lost output](output-cut-if-program-has-capability.md)
 - [An oversized packet with a TTL of 1 was blamed on `eth0`](oversize-ttl-1-blames-eth0.md)
+- [With two links, a program's own default route was ignored](own-default-route-ignored-with-links.md)
 - [A table of packets refused `1000000.0`](packet-table-refuses-whole-floats.md)
 - [Long names and narrow screens cut off the pages' figures](pages-cut-off-figures.md)
 - [Two of the pages' keys could not be read](pages-keys-unreadable.md)
@@ -203,6 +205,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [`skein path --format why` to a fleet crashed](path-why-to-fleet-crashes.md)
 - [A pause of 2.3 s was once only `late`](pause-at-the-deadline-is-only-late.md)
 - [A 16-bit obstruction map was partly read as clear](png-16-bit-map-misread.md)
+- [A LAN port's lower MTU made a run `degraded`](ports-mtu-blamed-on-emulator.md)
 - [Printed output took the room of the last records](printed-output-takes-the-reserve.md)
 - [`Endpoint()` asked through the application's proxy](python-endpoint-asks-through-proxy.md)
 - [One Ctrl-C in Python could leave `out` empty](python-one-ctrl-c-counts-as-two.md)
@@ -226,6 +229,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Each retry of a failed `rm last` removed one more run](retried-rm-last-removes-earlier-runs.md)
 - [A link that came back had twice its rate](returning-link-doubles-its-rate.md)
 - [Routers had names only over an endpoint's first link](routers-unnamed-on-later-links.md)
+- [A short row in one arm changed its outages](row-in-one-arm-unpairs-outages.md)
 - [Samples above a table's header were dropped as titles](rows-above-named-header-dropped.md)
 - [A run that outlasted its forwarding state kept the last routes](run-outlasts-hypatia-folder.md)
 - [Satellites' traffic chose its gateway without `(routing)`](satellite-traffic-ignores-routing.md)
