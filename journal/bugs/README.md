@@ -155,6 +155,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [With dilation or an offset, Hypatia's routes applied to another sky](hypatia-state-ignores-dilation.md)
 - [An idle server unpaired a sweep's arms](idle-server-unpairs-the-arms.md)
 - [A result's folder in `inputs` was not watched](input-that-is-a-result-unwatched.md)
+- [A killed host's keeper could outlive `skein run`](keeper-outlives-its-run.md)
 - [A killed host's last packets had no row](killed-host-last-packets-have-no-row.md)
 - [One large weight rounded all the others](large-weight-rounds-others.md)
 - [A column `to (s)` was read as a satellite](link-table-takes-times-for-satellites.md)

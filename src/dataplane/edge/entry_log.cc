@@ -118,8 +118,8 @@ void EntryLog::note_time(RunTime now) noexcept {
         std::chrono::system_clock::now().time_since_epoch() - now.time_since_epoch();
 }
 
-// The lock makes whoever rescues the host's files wait for this one. A disk that takes no file is no reason
-// to leave the ring unkept.
+// The lock makes whoever rescues the host's files wait for this one, and for its process to end. A disk that
+// takes no file is no reason to leave the ring unkept.
 RingKeeper::Epilogue EntryLog::prepare_epilogue(int file) {
   if (::lseek(file, 0, SEEK_END) != sizeof(Shared)) return {};
   const std::shared_ptr<const Shared> shared = Shared::map(file);
@@ -128,7 +128,6 @@ RingKeeper::Epilogue EntryLog::prepare_epilogue(int file) {
   ::flock(part, LOCK_EX);
   return [shared, part](PacketRing& ring) {
     if (shared->start_by_system_clock.load() != Nanos{0}) shared->write_last(ring, part);
-    ::close(part);
   };
 }
 
