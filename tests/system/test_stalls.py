@@ -7,7 +7,8 @@ from pathlib import Path
 
 import pytest
 from support.program import DEGRADED, LATE
-from support.scenario import scenario
+from support.scenario import endpoint, scenario
+from support.threads import threads_of
 from support.trial import Trial
 from support.waiting import wait_until
 
@@ -82,6 +83,36 @@ def test_the_client_waits_for_the_only_host_while_it_sets_a_run_up(skein, local_
 
 def test_the_client_waits_for_two_hosts_that_stall_in_the_set_up(skein, local_cluster):
     assert not stall_in_the_set_up(skein, local_cluster, 2, host_timeout="60 s").lost_hosts
+
+
+def test_a_stall_of_every_host_in_the_set_up_may_outlast_the_timeout(skein, local_cluster):
+    assert not stall_in_the_set_up(skein, local_cluster, 2).lost_hosts
+
+
+def start_to_rehearse(skein, cluster, **settings):
+    cluster.start()
+    run = skein.start_run(scenario(duration="1 s", **settings), *cluster.options, "--hosts", 2)
+    pid = cluster.hosts["h1"].process.pid
+    wait_until(lambda: any(thread.name == "skein-worker" for thread in threads_of(pid)), "the rehearsal")
+    return run
+
+
+def test_the_client_waits_for_hosts_that_all_stall_in_the_rehearsal(skein, machines):
+    cluster = machines(2)
+    run = start_to_rehearse(skein, cluster)
+    cluster.signal(cluster.names, signal.SIGSTOP)
+    time.sleep(11)  # Past its patience with the rehearsal, and then with a call of the roll.
+    cluster.signal(cluster.names, signal.SIGCONT)
+    assert [host["state"] for host in run.result().summary["hosts"]] == ["up", "up"]
+
+
+def test_the_death_of_a_named_host_in_the_rehearsal_is_not_bad_input(skein, machines):
+    cluster = machines(2)
+    run = start_to_rehearse(skein, cluster, endpoints=[endpoint("london", host="h1")])
+    run.signal(signal.SIGSTOP)
+    cluster.kill(["h1"])
+    run.signal(signal.SIGCONT)
+    assert "h1" in run.wait(1).stderr.splitlines()[-1]
 
 
 def test_a_death_in_a_stall_of_every_host_costs_only_that_host(machines):

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <future>
 #include <random>
+#include <thread>
 
 #include "base/mapped_file.hh"
 #include "base/process.hh"
@@ -22,6 +23,8 @@
 
 namespace skein {
 namespace {
+
+constexpr Nanos kWakeWithin = std::chrono::milliseconds{500};
 
 struct Reserved {
   std::vector<HostSpec> hosts;
@@ -46,6 +49,27 @@ std::vector<HostSpec> hosts_that_answer(const HostDirectory& directory) {
   return hosts;
 }
 
+// Whether none of these hosts answers, and some only stand still. The set-up waits for that, as a run does.
+bool all_stand_still(const HostDirectory& directory, const std::vector<HostSpec>& hosts) {
+  const std::vector<Reply> replies = in_parallel(hosts.size(), [&](size_t host) {
+    return directory.ask(index_of(directory.cluster().find(hosts[host].name)));
+  });
+  return std::ranges::any_of(replies, &Reply::is_stalled) &&
+         std::ranges::none_of(replies, [](const Reply& reply) { return reply.status.has_value(); });
+}
+
+// A host that is silent while others of `hosts` are not has `patience`.
+ControlMessage await_answer(const HostDirectory& directory, ControlChannel& host,
+                            const std::vector<HostSpec>& hosts, OnStall on_stall, Nanos patience) {
+  return directory.receive_while(host, [&](const Reply& reply, Nanos silence) {
+    if (reply.is_unseen() && silence < patience) return true;
+    if (!reply.is_stalled || on_stall != OnStall::kWait) return false;
+    // It may have woken with the others.
+    return all_stand_still(directory, hosts) ||
+           directory.ask(index_of(directory.cluster().find(host.peer())), kWakeWithin).status.has_value();
+  });
+}
+
 Lineup lineup_for(const HostDirectory& directory, const ScenarioBundle& bundle, const RunOptions& options) {
   constexpr Nanos kRehearsal = std::chrono::seconds{1};
   std::vector<HostSpec> hosts = hosts_that_answer(directory);
@@ -58,18 +82,22 @@ Lineup lineup_for(const HostDirectory& directory, const ScenarioBundle& bundle, 
     return {std::move(hosts)};  // They will refuse the run likewise.
   } catch (const std::runtime_error& error) {
     remark("skein: the hosts' rehearsal failed: {}\n", error.what());
+    while (options.on_stall == OnStall::kWait && !was_interrupted() && all_stand_still(directory, hosts))
+      std::this_thread::sleep_for(kWakeWithin);
     return {hosts_that_answer(directory)};
   }
 }
 
 // In the file's order, so that of two clients one gets every host.
 Reserved reserve_hosts(const HostDirectory& directory, const std::vector<HostSpec>& hosts,
-                       const std::string& run) {
+                       const std::string& run, OnStall on_stall) {
   Reserved reserved;
   for (const HostSpec& spec : hosts) {
     reserved.channels.push_back(directory.connect(index_of(directory.cluster().find(spec.name))));
     auto answer = std::async(std::launch::async, [&] {
-      return directory.ask_patiently<HostReserved>(*reserved.channels.back(), Reserve{run});
+      ControlChannel& host = *reserved.channels.back();
+      host.send(Reserve{run});
+      return ControlChannel::expect<HostReserved>(await_answer(directory, host, hosts, on_stall, Nanos{0}));
     });
     if (answer.wait_for(std::chrono::seconds{2}) == std::future_status::timeout)
       remark("skein: waiting for {}, which is repairing its store or ending a run\n", spec.name);
@@ -97,13 +125,10 @@ struct NoStart {
 // Nothing if the host has started.
 // Of several hosts, the others give up on one that stands still for `host_timeout`.
 std::optional<NoStart> start_host(const HostDirectory& directory, ControlChannel& host, const RunPlan& plan,
-                                  OnStall on_stall) {
+                                  const std::vector<HostSpec>& hosts, OnStall on_stall) {
   try {
-    const bool waits_for_good = plan.hosts.size() == 1 && on_stall == OnStall::kWait;
     host.send(plan);
-    ControlChannel::expect<Done>(directory.receive_while(host, [&](const Reply& reply, Nanos silence) {
-      return (reply.is_stalled && waits_for_good) || (reply.is_unseen() && silence < plan.host_timeout);
-    }));
+    ControlChannel::expect<Done>(await_answer(directory, host, hosts, on_stall, plan.host_timeout));
     return std::nullopt;
   } catch (const std::exception& error) {
     Failure failure = failure_of(error);
@@ -121,6 +146,21 @@ void remove_refused(const HostDirectory& directory, const HostSpec& first, const
         .remove(run);
   } catch (const std::runtime_error& error) {
     spdlog::debug("run {} was not removed: {}", run, error.what());
+  }
+}
+
+// The hosts take that for a mistake in the scenario.
+void require_named_hosts(const Cluster& cluster, const std::vector<HostSpec>& present,
+                         const ScenarioBundle& bundle) {
+  if (present.size() == cluster.hosts.size()) return;
+  const Scenario scenario = load_bundle(bundle);
+  for (const Endpoint& endpoint : scenario.endpoints) {
+    if (std::ranges::count(cluster.hosts, endpoint.host, &HostSpec::name) >
+        std::ranges::count(present, endpoint.host, &HostSpec::name)) {
+      throw Unreachable(
+          fmt::format("endpoint \"{}\" needs {}, which does not answer; start it with `skein cluster up {}`",
+                      endpoint.name, endpoint.host, cluster.file.string()));
+    }
   }
 }
 
@@ -164,7 +204,7 @@ std::vector<RunPlan> split_cores(const std::vector<HostSpec>& hosts, const Cores
 void launch(const HostDirectory& directory, const std::string& run, const ScenarioBundle& bundle,
             const RunOptions& options) {
   const Lineup lineup = lineup_for(directory, bundle, options);
-  const Reserved reserved = reserve_hosts(directory, lineup.hosts, run);
+  const Reserved reserved = reserve_hosts(directory, lineup.hosts, run, options.on_stall);
   if (options.on_chosen) options.on_chosen({reserved.hosts, reserved.reports, lineup.forms});
   if (options.replay) send_to_all(reserved, options.replay->entries);
   const std::vector<RunPlan> shares = split_cores(reserved.hosts, options.cores);
@@ -191,7 +231,7 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
     plan.hosts_sharing_cores = shares[host].hosts_sharing_cores;
     // This user's environment may hold secrets, and means little on another machine.
     if (reserved.hosts[host].is_loopback()) plan.environment = own_environment();
-    return start_host(directory, *reserved.channels[host], plan, options.on_stall);
+    return start_host(directory, *reserved.channels[host], plan, reserved.hosts, options.on_stall);
   };
   auto starts = std::async(std::launch::async, [&] { return in_parallel(reserved.hosts.size(), start); });
   // Hosts that wait for the wall clock start at once if they are to stop.
@@ -205,6 +245,8 @@ void launch(const HostDirectory& directory, const std::string& run, const Scenar
   const auto most_telling =
       std::ranges::min_element(failures, {}, [](const auto& each) { return each->failure.kind; });
   if (!(*most_telling)->is_certain) throw WireError((*most_telling)->failure.message);
+  if ((*most_telling)->failure.kind == Failure::Kind::kInput)
+    require_named_hosts(directory.cluster(), reserved.hosts, bundle);
   throw_failure((*most_telling)->failure);
 }
 
