@@ -8,4 +8,4 @@
 
 **Fix.** It begins at 2^24, where packets used to be dropped.
 
-**Test.** None of its own: it takes millions of packets, and cores that keep time. The run that showed it was repeated.
+**Test.** `ChokedPeer.IsOneWithOverSixteenMillionPacketsToComeAndGetsThemAll`, which needs no clock. The run that showed it was also repeated.
