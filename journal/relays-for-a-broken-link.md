@@ -16,7 +16,7 @@ Three hosts with clocks apart, at 10,000 packets a second, had one link cut for 
 **The trap.** A stream forgets what the other kernel has acknowledged. Through a relay that is the relay's kernel, so the relay's death would leave a hole, and lose a second host.
 Receipts from end to end would mend that at a cost to every stream. Instead the relay's buffers are bounded, and a relayed stream keeps 3 MiB more. The reader already skips what it has.
 
-**Limits.** A connection that is reset still loses a host at once, since that is how a killed process is noticed. So does a firewall that drops one stream's connection and lets heartbeats pass.
+**Limits.** At first a host was still lost by [a reset](bugs/reset-loses-a-host-despite-a-relay.md), or by [a firewall that dropped one stream](bugs/firewalled-stream-loses-a-host.md).
 A relay is one hop. A peer that wakes from a stall can answer a relayed probe first; the streams then go round for up to a second. That happened 14 times in 500 seeds of the world `stalls`.
 
 **Tests.** `tests/system/test_broken_link.py`, and the simulator's world `links`. The older tests of a lost link now also keep new calls from reaching the other hosts, and assert what they did before.

@@ -14,16 +14,6 @@ def start_run(skein, cluster):
     return run
 
 
-@open_bug("reset-loses-a-host-despite-a-relay")
-def test_a_link_that_is_reset_goes_by_a_relay(skein, machines):
-    cluster = machines(3)
-    run = start_run(skein, cluster)
-    ends = ", ".join(map(cluster.network.address, ["h1", "h2"]))
-    between = f"ip saddr {{ {ends} }} ip daddr {{ {ends} }} ip protocol tcp"
-    cluster.network.shell(f"nft 'add rule ip faults between {between} reject with tcp reset'")
-    assert not run.result().lost_hosts
-
-
 @open_bug("short-cut-loses-a-host-on-crowded-cores", is_steady=False)
 def test_a_cut_of_nearly_the_timeout_loses_none_of_twelve_hosts_on_two_cores(skein, machines):
     cluster = machines(12)

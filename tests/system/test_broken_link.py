@@ -36,6 +36,45 @@ def test_a_link_that_breaks_for_good_loses_no_host_and_holds_up_no_change(machin
     assert_whole(trial)
 
 
+def test_a_link_that_is_reset_goes_by_a_relay(machines):
+    cluster = machines(3)
+    trial = Trial(cluster, 600, "--sync", "exact").wait_for_traffic()
+    cluster.network.reset(["h1"], ["h2"])
+    trial.note("cut", ["h1"], others=["h2"])
+    assert trial.ask_status_at_deadline() == set()
+    trial.ask("stop")
+    assert_whole(trial)
+    assert ways_to(cluster, "h2", "h1") == ["h0"]
+
+
+def test_a_host_that_is_reset_by_all_is_lost_without_the_timeout(machines):
+    """So is a killed one, all of whose sockets had unread bytes."""
+    cluster = machines(3)
+    trial = Trial(cluster, 600, "--sync", "exact", host_timeout="60 s").wait_for_traffic()
+    cluster.network.reset(["h2"], ["h0", "h1"])
+    trial.kill(["h2"])
+    wait_until(lambda: "h2 down" in trial.run.stderr, "the loss", timeout=20)
+    trial.ask("stop")
+    assert trial.finish(DEGRADED).lost_hosts == {"h2"}
+
+
+@pytest.mark.parametrize(
+    "stream, verdict, may_call",
+    [(1, "drop", True), (2, "drop", False), (3, "reject with tcp reset", True)],
+    ids=["dropped", "dropped-with-new-calls", "reset"],
+)
+def test_one_firewalled_stream_loses_no_host(machines, stream, verdict, may_call):
+    cluster = machines(3)
+    trial = Trial(cluster, 600, "--sync", "exact").wait_for_traffic()
+    port = cluster.streams("h1", "h0")[stream]
+    if not may_call:
+        cluster.network.bar_calls(["h0", "h1"], ["h0", "h1"], 600)
+    cluster.network.bar_ports([port], verdict)
+    run_on(trial, 4)
+    trial.ask("stop")
+    assert_whole(trial)
+
+
 def test_streams_go_by_another_host_when_their_relay_dies_and_back_when_the_link_mends(machines):
     cluster = machines(4)
     trial = Trial(cluster, 600, "--sync", "exact").wait_for_traffic()

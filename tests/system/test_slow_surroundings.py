@@ -76,34 +76,17 @@ def name_the_hosts(lab):
     return delay
 
 
-def ports_of_streams(lab):
-    """h1's ends of its connections to h0, in the order of dialling, since Linux counts ports up."""
-    listing = [*lab.network.on("h1"), "ss", "-tnH", "state", "established", "dst", lab.network.address("h0")]
-    rows = lab.skein.spawn(listing, "ss").wait(0).stdout
-    return sorted(int(port) for port in re.findall(r":(\d+) +\S+:\d+", rows))
-
-
-def four_streams(lab):
-    return wait_until(lambda: len(ports := ports_of_streams(lab)) == 4 and ports, "four streams")
-
-
-def drop_ports(lab, ports):
-    listed = ", ".join(map(str, ports))
-    rules = (f"add rule ip faults between tcp {end} {{ {listed} }} drop" for end in ("sport", "dport"))
-    lab.network.shell(f"nft '{'; '.join(rules)}'")
-
-
 def test_a_slow_name_server_loses_no_host_and_hides_no_run(machines):
     lab = machines(2)
     delay = name_the_hosts(lab)
     trial = Trial(lab, 600, "--sync", "exact").wait_for_traffic()
-    old = four_streams(lab)
+    old = lab.streams("h1", "h0")
     delay.write_text("4")
     time.sleep(1)  # No answer is fresh any more.
     # Only new connections can keep the hosts together, and they have 2.3 s in which to do so.
     lab.network.cut_for(["h0"], ["h1"], 0.8)
-    drop_ports(lab, old)
-    wait_until(lambda: len(set(ports_of_streams(lab)) - set(old)) >= 4, "new connections")
+    lab.network.bar_ports(old)
+    wait_until(lambda: len(set(lab.network.ports_between("h1", "h0")) - set(old)) >= 4, "new connections")
     assert [host["state"] for host in trial.ask("status", "--json", expect=0).json()["hosts"]] == ["up", "up"]
     trial.run.signal(signal.SIGINT)
     trial.check(trial.finish())
@@ -112,7 +95,8 @@ def test_a_slow_name_server_loses_no_host_and_hides_no_run(machines):
 def test_a_run_ends_though_the_connection_for_records_passes_nothing(machines):
     lab = machines(2)
     trial = Trial(lab, 5, "--sync", "exact").wait_for_traffic()
-    drop_ports(lab, four_streams(lab)[3:])
+    lab.network.bar_calls(["h1"], ["h0"], 12)  # Or a new connection would take its place.
+    lab.network.bar_ports(lab.streams("h1", "h0")[3:])
     wait_until(lambda: trial.run.status is not None, "the run's end", timeout=30)
 
 

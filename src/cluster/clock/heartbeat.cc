@@ -23,7 +23,7 @@ std::string encode(const Heartbeat& beat) {
   fields.flag(beat.settled).number(beat.correction.count()).number(beat.ahead_of_leader.count());
   fields.number(beat.error_bound.count()).number(beat.bounded).number(beat.leader);
   fields.number(beat.slew.total.count()).number(beat.slew.ppm).flag(beat.is_last_warning);
-  fields.number(beat.in_touch);
+  fields.number(beat.in_touch).flag(beat.has_stuck_stream);
   return fields.take();
 }
 
@@ -44,6 +44,7 @@ Heartbeat decode_heartbeat(std::string_view message) {
     throw WireError("a heartbeat has an impossible slew");
   beat.is_last_warning = fields.flag();
   beat.in_touch = fields.number<HostSet>();
+  beat.has_stuck_stream = fields.flag();
   fields.expect_end();
   return beat;
 }

@@ -26,6 +26,7 @@ struct Heartbeat {
   Slew slew{};
   bool is_last_warning = false;  // The sender is about to give the receiver up.
   HostSet in_touch = 0;          // The hosts whose heartbeats reach the sender directly, and are not overdue.
+  bool has_stuck_stream = false;  // One of the sender's streams to the receiver needs a new socket.
 
   bool operator==(const Heartbeat&) const = default;
 };

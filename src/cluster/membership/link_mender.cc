@@ -28,12 +28,23 @@ void LinkMender::hear_renewal(HostId way, Nanos now) {
   is_relayed_ = way != peer_;
 }
 
+// For a while after a renewal, the news may be of the old sockets.
+void LinkMender::hear_of_stuck_stream(Nanos now) {
+  needs_renewal_ |= is_dialer_ && now - renewed_ >= kSlowRound;
+}
+
+bool LinkMender::is_renewal_overdue(Nanos now) const {
+  return needs_renewal_ && now - renewable_since_ >= kSlowRound;
+}
+
 LinkMender::Calls LinkMender::tick(Nanos now, Nanos heartbeat, HostSet relays) {
   Calls calls;
   if (is_dialer_) calls.renewal = way_to_renew(now, heartbeat);
 
   const Nanos overdue = now - heartbeat - timeout_.probe_after();
-  const bool is_urgent = overdue >= Nanos{0} || (is_relayed_ && needs_renewal_);
+  if (!needs_renewal_ || overdue >= Nanos{0}) renewable_since_ = now;
+  const bool is_urgent =
+      overdue >= Nanos{0} || reset_ == now || (is_relayed_ && needs_renewal_) || is_renewal_overdue(now);
   const Nanos round = is_urgent ? kRound : kSlowRound;
   if ((!is_urgent && !is_relayed_) || now / round == probed_ / round) return calls;
   // The direct way has a round's start, so that the end of a stall is not taken for a broken link.
@@ -46,11 +57,11 @@ LinkMender::Calls LinkMender::tick(Nanos now, Nanos heartbeat, HostSet relays) {
 }
 
 // Heartbeats that come back by themselves say nothing of the other streams, whose retransmissions may have
-// fallen in the outage.
+// fallen in the outage. Nor do they prove that new connections can be made.
 std::optional<HostId> LinkMender::way_to_renew(Nanos now, Nanos heartbeat) {
   const Nanos blocked = now - std::max(heartbeat, renewed_);
-  const bool is_link_up =
-      now - answered_ < kLately || (!is_relayed_ && now - heartbeat < timeout_.probe_after());
+  const bool is_link_up = now - answered_ < kLately || (!is_relayed_ && !is_renewal_overdue(now) &&
+                                                        now - heartbeat < timeout_.probe_after());
   const bool has_relay = now - answered_by_relay_ < kLately;
   needs_renewal_ |= blocked >= timeout_.suspect_after() ||
                     (is_link_up ? is_relayed_ : has_relay && blocked >= timeout_.probe_after());

@@ -30,6 +30,10 @@ class LinkMender {
   void hear_renewal(HostId way, Nanos now);
   // The host that passed on one of the streams has dropped it.
   void hear_of_stranded_stream() { needs_renewal_ = true; }
+  // Call these at each tick while they hold. A stream passes nothing, by either end's account.
+  void hear_of_stuck_stream(Nanos now);
+  // A stream was reset at this end, so the peer may have died.
+  void hear_of_reset(Nanos now) { reset_ = now; }
 
   // `heartbeat` is when the latest round trip began. `relays` are in touch with both ends.
   Calls tick(Nanos now, Nanos heartbeat, HostSet relays);
@@ -40,6 +44,7 @@ class LinkMender {
  private:
   static constexpr Nanos kLongAgo = Nanos::min() / 2;
 
+  bool is_renewal_overdue(Nanos now) const;
   std::optional<HostId> way_to_renew(Nanos now, Nanos heartbeat);
   std::optional<HostId> next_relay(HostSet relays);
 
@@ -49,6 +54,8 @@ class LinkMender {
   HostId relay_, tried_;  // The last that brought an answer, and the last that was asked.
   Nanos answered_ = kLongAgo, answered_by_relay_ = kLongAgo, renewed_ = kLongAgo;
   Nanos probed_ = kLongAgo, next_renewal_{};
+  Nanos reset_ = kLongAgo;
+  Nanos renewable_since_{};  // A renewal has been needed, and heartbeats have passed.
   bool needs_renewal_ = false, is_relayed_ = false;
 };
 

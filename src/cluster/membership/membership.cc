@@ -30,7 +30,7 @@ void Membership::fill_in(Heartbeat& beat, HostId to) const {
 
 void Membership::hear_probe(PeerCall call, Nanos answered) {
   note_life(call.peer, answered, answered);
-  link_to(call.peer).hear_probe(call.way, answered);
+  if (contains(present_, call.way)) link_to(call.peer).hear_probe(call.way, answered);
 }
 
 // A peer whose time ran out since the last tick is not saved by a sign that comes before the next.

@@ -28,9 +28,13 @@ BlockageWatch::BlockageWatch(PeerRoster& roster, HostTimeout timeout, bool offli
 void BlockageWatch::tick(Nanos now) {
   if (now < next_look_) return;
   next_look_ = now + kBetweenLooks;
+  HostSet unanswered = 0;
   for (Watched& watched : streams_) {
-    if (!roster_.is_lost(watched.peer) && !roster_.is_closed(watched.peer, watched.stream)) look_at(watched);
+    if (roster_.is_lost(watched.peer) || roster_.is_closed(watched.peer, watched.stream)) continue;
+    look_at(watched);
+    if (watched.unanswered > Nanos{0}) unanswered |= only(watched.peer);
   }
+  roster_.set_unanswered(unanswered);
 }
 
 void BlockageWatch::look_at(Watched& watched) {

@@ -8,8 +8,8 @@
 
 namespace skein {
 
-// Cuts a peer that takes nothing on one stream, as when a firewall drops that connection alone. The kernel's
-// own limit would also count a stall of both hosts. For one thread.
+// Finds a peer that takes nothing on one stream, as when a firewall drops that connection alone, and cuts it
+// if no new socket mends that. The kernel's own limit would also count a stall of both hosts. For one thread.
 class BlockageWatch {
  public:
   BlockageWatch(PeerRoster& roster, HostTimeout timeout, bool offline);

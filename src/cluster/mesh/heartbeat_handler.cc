@@ -56,6 +56,7 @@ bool HeartbeatHandler::fill(HostId to, Connection& connection, Occasion occasion
   note_slew();
   Heartbeat beat = sync_.heartbeat_for(to, now, clock_.course(), membership_.present());
   membership_.fill_in(beat, to);
+  beat.has_stuck_stream = peer.has_stuck_stream;
   connection.queue(encode(beat));
   return false;
 }
@@ -64,6 +65,7 @@ void HeartbeatHandler::handle(HostId from, std::string_view message) {
   const Nanos now = own_time();
   const Heartbeat beat = decode_heartbeat(message);
   membership_.hear_heartbeat(from, beat, now);
+  if (beat.has_stuck_stream) note_stuck_stream(from, now);
   note_slew();
   sync_.hear(from, beat, now);
   heard_ |= only(from);
@@ -71,6 +73,7 @@ void HeartbeatHandler::handle(HostId from, std::string_view message) {
 
 void HeartbeatHandler::tick(Nanos now) {
   pass_on_news();
+  watch_streams(now);
   watch_peers(now);
   keep_time(now);
   membership_.keep(roster_.lease());
@@ -88,10 +91,22 @@ void HeartbeatHandler::pass_on_news() {
   lock.unlock();
   for (const auto& [call, time, is_renewal] : answers)
     is_renewal ? membership_.hear_renewal(call, time) : membership_.hear_probe(call, time);
+}
+
+void HeartbeatHandler::watch_streams(Nanos now) {
   for (const HostId peer : hosts_in(membership_.present())) {
+    const bool is_stuck = peers_[index_of(peer)].has_stuck_stream = roster_.has_stuck_stream(peer);
+    if (!is_stuck) continue;
+    note_stuck_stream(peer, now);
     LinkMender& link = membership_.link_to(peer);
     if (link.is_relayed() && roster_.has_stranded_stream(peer)) link.hear_of_stranded_stream();
+    if (roster_.has_reset_stream(peer)) link.hear_of_reset(now);
   }
+}
+
+void HeartbeatHandler::note_stuck_stream(HostId peer, Nanos now) {
+  membership_.link_to(peer).hear_of_stuck_stream(now);
+  lossless_ &= ~only(peer);
 }
 
 void HeartbeatHandler::watch_peers(Nanos now) {

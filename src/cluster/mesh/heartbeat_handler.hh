@@ -39,6 +39,7 @@ class HeartbeatHandler final : public MessageHandler {
  private:
   struct Peer {
     Nanos next_beat{};
+    bool has_stuck_stream = false;
   };
   struct Answer {
     PeerCall call;
@@ -48,6 +49,8 @@ class HeartbeatHandler final : public MessageHandler {
 
   void note(Answer answer);
   void pass_on_news();
+  void watch_streams(Nanos now);
+  void note_stuck_stream(HostId peer, Nanos now);
   void watch_peers(Nanos now);
   bool is_worth_calling(HostId peer);
   void note_slew();

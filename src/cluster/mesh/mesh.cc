@@ -122,10 +122,39 @@ class Mesh::State {
                : dial(credentials, spec_of(call.peer), greeting, deadline, on_open);
   }
 
-  // As a host's cable comes back, several probes connect at once at each end of all its links. There may be
-  // time for only one handshake a link, so the end that moves the streams goes first, and the rest give way.
+  // A firewall's reset looks like a killed process's, and so does its answer to a new call. So a peer whose
+  // stream was reset is cut once it refuses a probe, or its port is closed to every other host too.
   void probe(PeerCall call, Deadline deadline) {
     if (call.is_relayed()) return probe_by_relay(call);
+    const HostId peer = call.peer;
+    const bool is_reset = roster.has_reset_stream(peer);
+    try {
+      if (!is_reset || may_renew(peer)) return probe_directly(call, deadline);
+    } catch (const Refused&) {
+      if (!is_reset) return;
+    } catch (const NobodyListens&) {
+      const auto fails_too = [&](HostId way) { return way == peer || is_closed_way({peer, way}); };
+      if (!is_reset || !std::ranges::all_of(peers, fails_too)) return;
+    }
+    roster.cut(peer, "the connection was reset");
+  }
+
+  // Throws if there is no telling.
+  bool is_closed_way(PeerCall call) {
+    if (roster.is_lost(call.way)) return true;
+    try {
+      probe_by_relay(call);
+      return false;
+    } catch (const Refused&) {
+      return true;
+    } catch (const NobodyListens&) {
+      return true;
+    }
+  }
+
+  // As a host's cable comes back, several probes connect at once at each end of all its links. There may be
+  // time for only one handshake a link, so the end that moves the streams goes first, and the rest give way.
+  void probe_directly(PeerCall call, Deadline deadline) {
     make(call, MeshCall::kProbe, deadline, {}, [&] {
       if (call.peer > settings.self) std::this_thread::sleep_for(kHandshakeWithin / 2);
       std::atomic<Deadline>& latest = probed_at[index_of(call.peer)];
@@ -220,8 +249,11 @@ class Mesh::State {
 
   void start_threads() {
     for (const HostId peer : peers) {
-      for (const Stream stream : {Stream::kHeartbeats, Stream::kMessages, Stream::kFrames, Stream::kRecords})
+      for (const Stream stream :
+           {Stream::kHeartbeats, Stream::kMessages, Stream::kFrames, Stream::kRecords}) {
         tune(stream, roster.connection(peer, stream)->descriptor());
+        roster.connection(peer, stream)->outlive_resets();
+      }
     }
     if (settings.detours.value_or(heartbeats.is_apart() && peers.size() > 1 && !settings.offline))
       frames.enable_detours();

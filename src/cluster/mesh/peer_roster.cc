@@ -20,10 +20,11 @@ Connection* PeerRoster::connection(HostId peer, Stream stream) const {
   return hosts_[index_of(peer)].connections[index_of(stream)].get();
 }
 
-bool PeerRoster::has_stranded_stream(HostId peer) const {
+bool PeerRoster::has_stream(HostId peer, bool (Connection::*holds)() const) const {
   const std::lock_guard lock{mutex_};
-  return std::ranges::any_of(hosts_[index_of(peer)].connections,
-                             [](const auto& connection) { return connection && connection->is_stranded(); });
+  return std::ranges::any_of(hosts_[index_of(peer)].connections, [&](const auto& connection) {
+    return connection && std::invoke(holds, connection);
+  });
 }
 
 void PeerRoster::cut(HostSet peers, std::string_view why) {

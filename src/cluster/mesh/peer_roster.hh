@@ -18,7 +18,7 @@ namespace skein {
 enum class Stream : uint8_t { kHeartbeats, kMessages, kFrames, kRecords };
 inline constexpr unsigned kStreamCount = 4;
 
-// Who is still in the run, as this host sees it. All the mesh's threads share it. Every set only grows.
+// Who is still in the run, as this host sees it. All the mesh's threads share it. Nobody comes back.
 class PeerRoster {
  public:
   PeerRoster(HostId self, size_t host_count) : self_(self), hosts_(host_count) {}
@@ -33,7 +33,13 @@ class PeerRoster {
   Connection* connection(HostId peer, Stream stream) const;
 
   // As in Connection.
-  bool has_stranded_stream(HostId peer) const;
+  bool has_stranded_stream(HostId peer) const { return has_stream(peer, &Connection::is_stranded); }
+  bool has_reset_stream(HostId peer) const { return has_stream(peer, &Connection::is_reset); }
+  // The peers whose kernels, for now, leave one of the streams unanswered.
+  void set_unanswered(HostSet peers) { unanswered_ = peers; }
+  bool has_stuck_stream(HostId peer) const {
+    return contains(unanswered_, peer) || has_stranded_stream(peer);
+  }
 
   void cut(HostSet peers, std::string_view why);
   void cut(HostId peer, std::string_view why) { cut(only(peer), why); }
@@ -59,11 +65,14 @@ class PeerRoster {
     std::string why_lost;
   };
 
+  bool has_stream(HostId peer, bool (Connection::*holds)() const) const;
+
   const HostId self_;
   mutable std::mutex mutex_;  // Guards connections and why_lost.
   std::vector<Host> hosts_;
   std::atomic<HostSet> lost_{0};
   std::atomic<HostSet> parting_{0};
+  std::atomic<HostSet> unanswered_{0};
   std::array<std::atomic<HostSet>, kStreamCount> closed_{};
   Lease lease_;
 };

@@ -35,11 +35,8 @@ bool ByteStream::flush() {
     const bool ends = in_segment_ + size >= kLongestSegment / 2;
     const ssize_t count = ::send(descriptor_, &outgoing_[sent_], size, MSG_NOSIGNAL | (ends ? MSG_EOR : 0));
     if (count < 0 && errno == EAGAIN) break;
-    if (count < 0 && (!is_relayed_ || is_shut_down_)) throw_ended(count);
-    if (count < 0) {
-      is_stranded_ = true;
-      break;
-    }
+    if (count < 0 && outlive_end(*place_of(descriptor_), count)) break;
+    if (count < 0) throw_ended(count);
     const auto taken = static_cast<size_t>(count);
     sent_ += taken;
     in_segment_ = ends && taken == size ? 0 : in_segment_ + taken;
@@ -48,6 +45,19 @@ bool ByteStream::flush() {
   if (sent_ < outgoing_.size()) return false;
   if (is_moving_ && sockets_.size() == 1) is_moving_ = false;
   return true;
+}
+
+// `count` is from the recv or send that has just failed. The kernel tells of a reset only once.
+bool ByteStream::outlive_end(Socket& socket, ssize_t count) {
+  socket.was_reset |= outlives_resets_ && count < 0 && (errno == ECONNRESET || errno == ECONNABORTED);
+  if (is_shut_down_ || (!socket.is_relayed && !socket.was_reset)) return false;
+  if (socket.descriptor.get() == descriptor_)
+    stranded_ = socket.is_relayed ? Stranded::kByRelay : Stranded::kByReset;
+  return true;
+}
+
+std::deque<ByteStream::Socket>::iterator ByteStream::place_of(int descriptor) {
+  return std::ranges::find(sockets_, descriptor, [](const Socket& each) { return each.descriptor.get(); });
 }
 
 // What stays is moved, so the next time is as far off as that is long.
@@ -72,10 +82,8 @@ size_t ByteStream::receive(std::span<char> into) {
     if (count < 0 && errno == EAGAIN) return 0;
     if (count <= 0) {
       const auto may_go_on = [](const Socket& newer) { return !newer.offset && !newer.has_ended; };
-      if (std::ranges::any_of(sockets_, may_go_on)) return 0;
-      if (!socket.is_relayed || is_shut_down_) throw_ended(count);
-      if (socket.descriptor.get() == descriptor_) is_stranded_ = true;
-      return 0;
+      if (outlive_end(socket, count) || std::ranges::any_of(sockets_, may_go_on)) return 0;
+      throw_ended(count);
     }
     *socket.offset += static_cast<uint64_t>(count);
     if (repeated > 0) continue;
@@ -105,29 +113,27 @@ void ByteStream::read_offset(Socket& socket) {
       ::recv(socket.descriptor.get(), bytes.data(), bytes.size() - socket.first_bytes.size(), 0);
   if (count <= 0) {
     socket.has_ended = count == 0 || errno != EAGAIN;
-    if (socket.has_ended && is_relayed_ && !is_shut_down_ && socket.descriptor.get() == descriptor_)
-      is_stranded_ = true;
+    if (socket.has_ended) outlive_end(socket, count);
     return;
   }
   socket.first_bytes.append(bytes.data(), static_cast<size_t>(count));
   if (socket.first_bytes.size() < bytes.size()) return;
   socket.offset = FieldReader(socket.first_bytes).number<uint64_t>();
-  const auto place_of = [this](int descriptor) {
-    return std::ranges::find(sockets_, descriptor, [](const Socket& each) { return each.descriptor.get(); });
-  };
   if (place_of(socket.descriptor.get()) > place_of(descriptor_)) write_to(socket);
 }
 
 // An unused socket has room for the offset. If it has failed, the next flush finds that out.
-void ByteStream::write_to(const Socket& socket) {
+void ByteStream::write_to(Socket& socket) {
   forget_acknowledged();
   const std::string offset = FieldWriter().number<uint64_t>(forgotten_).take();
   descriptor_ = socket.descriptor.get();
   is_relayed_ = socket.is_relayed;
-  is_stranded_ = false;
+  stranded_ = Stranded::kNo;
   sent_ = in_segment_ = 0;
-  if (::send(descriptor_, offset.data(), offset.size(), MSG_NOSIGNAL) != std::ssize(offset))
-    ::shutdown(descriptor_, SHUT_RDWR);
+  const ssize_t count = ::send(descriptor_, offset.data(), offset.size(), MSG_NOSIGNAL);
+  if (count == std::ssize(offset)) return;
+  outlive_end(socket, count);
+  ::shutdown(descriptor_, SHUT_RDWR);
 }
 
 void ByteStream::move_to(ByteStream& fresh, Move how) {
@@ -140,7 +146,7 @@ void ByteStream::move_to(ByteStream& fresh, Move how) {
 
 void ByteStream::shut_down() noexcept {
   is_shut_down_ = true;
-  is_stranded_ = false;
+  stranded_ = Stranded::kNo;
   for (const Socket& socket : sockets_) ::shutdown(socket.descriptor.get(), SHUT_RDWR);
 }
 

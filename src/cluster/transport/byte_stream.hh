@@ -22,6 +22,7 @@ namespace skein {
 //
 // A socket may lead through a relay, which acknowledges bytes that it has yet to pass on. So the writer keeps
 // as many more as a relay can hold. The end of such a socket only strands the stream, until it moves again.
+// After outlive_resets(), so does the reset of any socket: the kernel keeps what it had acknowledged.
 //
 // For one thread at a time, except where noted. Failures are WireErrors.
 class ByteStream {
@@ -52,31 +53,39 @@ class ByteStream {
 
   // Takes the socket of a stream that has nothing under way. Both ends must add sockets in the same order.
   void move_to(ByteStream& fresh, Move how);
+  void outlive_resets() { outlives_resets_ = true; }
   // Any thread. While it is, descriptor() does not tell when to call receive() and flush().
   bool is_moving() const { return is_moving_; }
   // Any thread. While it is, nothing passes, and descriptor() may always be ready.
-  bool is_stranded() const { return is_stranded_; }
+  bool is_stranded() const { return stranded_ != Stranded::kNo; }
+  // Any thread. Whether it is stranded on a socket that led straight to the other end, which may have died.
+  bool is_reset() const { return stranded_ == Stranded::kByReset; }
 
  private:
+  enum class Stranded : uint8_t { kNo, kByRelay, kByReset };
   struct Socket {
     FileDescriptor descriptor;
     std::optional<uint64_t> offset;  // In the stream, of the next byte that it gives.
     std::string first_bytes;         // Of the offset, until that is whole.
     bool has_ended = false;          // Before its offset came.
     bool is_relayed = false;
+    bool was_reset = false;
   };
 
+  bool outlive_end(Socket& socket, ssize_t count);
+  std::deque<Socket>::iterator place_of(int descriptor);
   void read_offsets();
   void read_offset(Socket& socket);
-  void write_to(const Socket& socket);
+  void write_to(Socket& socket);
   void forget_acknowledged();
 
   std::deque<Socket> sockets_;  // Oldest first. The first is being read.
   FileDescriptor retired_;      // Closing it at once could make a proxy drop what it still holds.
   std::atomic<int> descriptor_;
   std::atomic<bool> is_moving_{false};
-  std::atomic<bool> is_stranded_{false};
+  std::atomic<Stranded> stranded_{Stranded::kNo};
   bool is_relayed_ = false;  // Of the socket that is being written.
+  bool outlives_resets_ = false;
   bool is_shut_down_ = false;
   uint64_t received_ = 0;
 

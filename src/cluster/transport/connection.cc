@@ -29,6 +29,12 @@ const std::string& Connection::peer() const { return stream_->peer(); }
 int Connection::descriptor() const { return stream_->records().descriptor(); }
 bool Connection::is_moving() const { return stream_->records().is_moving(); }
 bool Connection::is_stranded() const { return stream_->records().is_stranded(); }
+bool Connection::is_reset() const { return stream_->records().is_reset(); }
+
+void Connection::outlive_resets() {
+  const std::lock_guard lock{mutex_};
+  stream_->records().outlive_resets();
+}
 
 void Connection::shut_down() noexcept {
   const std::lock_guard lock{mutex_};

@@ -53,8 +53,11 @@ class Connection {
   void move_to(Connection& fresh, ByteStream::Move how);
   // Meanwhile, call next() and flush() every few milliseconds, whatever descriptor() says.
   bool is_moving() const;
-  // Its relay has dropped it. Until it moves, do not wait for descriptor().
+  // Its socket has ended. Until it moves, do not wait for descriptor().
   bool is_stranded() const;
+  // As in ByteStream.
+  void outlive_resets();
+  bool is_reset() const;
 
  private:
   std::optional<std::string_view> take_buffered();

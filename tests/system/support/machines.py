@@ -79,6 +79,11 @@ class Machines:
     def is_running(self, name):
         return name in self.hosts and self.hosts[name].status is None
 
+    def streams(self, dialer, answerer):
+        """The dialer's ports of a run's four streams."""
+        between = self.network.ports_between
+        return wait_until(lambda: len(ports := between(dialer, answerer)) == 4 and ports, "four streams")
+
     def signal(self, names, number):
         """Only the host's own process: its applications go on as long as they can."""
         for name in names:

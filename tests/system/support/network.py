@@ -1,6 +1,7 @@
 """Machines as network namespaces around one router, which can cut, drop and delay. It needs no root."""
 
 import os
+import re
 import sys
 from pathlib import Path
 
@@ -75,6 +76,24 @@ class Network:
         self.shell(
             f"echo 0 > /proc/sys/net/ipv4/icmp_ratemask; nft '{self._between(senders, receivers)} reject'"
         )
+
+    def reset(self, senders, receivers):
+        """As a firewall that answers each TCP segment with a reset, both ways."""
+        for each in (senders, receivers), (receivers, senders):
+            self.shell(f"nft '{self._between(*each)} ip protocol tcp reject with tcp reset'")
+
+    def ports_between(self, dialer, answerer):
+        """The dialer's ends of their connections, in the order of dialling, since Linux counts ports up."""
+        listing = [*self.on(dialer), "ss", "-tnH", "state", "established", "dst", self.address(answerer)]
+        rows = self._skein.spawn(listing, "ss").wait(0).stdout
+        return sorted(int(port) for port in re.findall(r":(\d+) +\S+:\d+", rows))
+
+    def bar_ports(self, ports, verdict="drop"):
+        listed = ", ".join(map(str, ports))
+        rules = (
+            f"add rule ip faults between tcp {end} {{ {listed} }} {verdict}" for end in ("sport", "dport")
+        )
+        self.shell(f"nft '{'; '.join(rules)}'")
 
     def cut_for(self, senders, receivers, seconds, both_ways=True):
         """The kernel ends the cut, so a busy machine cannot make it longer. Returns at once."""

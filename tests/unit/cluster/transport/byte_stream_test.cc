@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <functional>
 
 #include "base/random.hh"
 #include "cluster/transport/socket.hh"
@@ -48,6 +49,16 @@ class MovingStream : public testing::Test {
     if (!dialer_gives_up) dialer_.stream.move_to(dialed, {ByteStream::Role::kDialer});
   }
 
+  bool comes_to(const std::function<bool()>& holds) {
+    return eventually([&] {
+      for (End* const end : {&dialer_, &answerer_}) {
+        end->read(1 << 16);
+        end->stream.flush();
+      }
+      return holds();
+    });
+  }
+
   const FileDescriptor listener_ = listen_on("127.0.0.1", 0);
   End dialer_{dial()}, answerer_{answer()};
 };
@@ -88,16 +99,6 @@ TEST_F(MovingStream, LosesAndRepeatsNoByte) {
 
 // The relay's kernel acknowledges bytes that it then takes to its grave.
 TEST_F(MovingStream, LosesNoByteWhenItsRelayDies) {
-  const std::array ends{&dialer_, &answerer_};
-  const auto comes_to = [&](const auto& holds) {
-    return eventually([&] {
-      for (End* const end : ends) {
-        end->read(1 << 16);
-        end->stream.flush();
-      }
-      return holds();
-    });
-  };
   {
     ByteStream dialed(dial()), relays_near_end(answer()), relays_far_end(dial()), answered(answer());
     answerer_.stream.move_to(answered, {ByteStream::Role::kAnswerer, /*is_relayed=*/true});
@@ -111,6 +112,20 @@ TEST_F(MovingStream, LosesNoByteWhenItsRelayDies) {
   move(false);
   EXPECT_TRUE(comes_to([&] { return answerer_.received == dialer_.written; }));
   EXPECT_FALSE(dialer_.stream.is_stranded());
+}
+
+// The reader's kernel has acknowledged bytes that nobody has read, and the writer's holds unsent ones.
+TEST_F(MovingStream, LosesNoByteWhenItsSocketIsReset) {
+  for (End* const end : {&dialer_, &answerer_}) end->stream.outlive_resets();
+  answerer_.write(1'000'000);
+  answerer_.stream.flush();
+  ASSERT_TRUE(wait_for(dialer_.stream.descriptor(), POLLIN, patiently()));
+  const sockaddr nobody{.sa_family = AF_UNSPEC};
+  ASSERT_EQ(::connect(answerer_.stream.descriptor(), &nobody, sizeof nobody), 0);
+  ASSERT_TRUE(comes_to([&] { return dialer_.stream.is_reset() && answerer_.stream.is_reset(); }));
+  move(false);
+  EXPECT_TRUE(comes_to([&] { return dialer_.received == answerer_.written; }));
+  EXPECT_FALSE(dialer_.stream.is_stranded() || answerer_.stream.is_stranded());
 }
 
 TEST_F(MovingStream, AnEndIsNoticedInMidMove) {
