@@ -44,6 +44,25 @@ def test_a_paused_host_is_named_and_not_those_that_waited_for_it(skein, local_cl
         assert all(row["peers_ns"] == sum(row[f"peer_{name}_ns"] for name in cluster.names) for row in rows)
 
 
+@pytest.mark.faults
+def test_a_paused_host_with_only_satellites_is_named(skein, local_cluster):
+    """It has one long pause, since it may be relieved of its satellites once it has woken."""
+    cluster = local_cluster(3)
+    settings = scenario(duration="1 h", host_timeout="30 s", endpoints=[], **background_load(2000))
+    run = skein.start_run(settings, *cluster.options, "--sync", "exact", "--hosts", 3)
+    skein.wait_for_run_time(run, 0.1, *cluster.options)
+    with cluster.paused("h2"):
+        time.sleep(2.5)
+    reached_s = skein.wait_for_run_time(run, 0, *cluster.options)["time_ns"] / 1e9
+    skein.wait_for_run_time(run, max(reached_s, 2.6) + 1.5, *cluster.options)
+    skein("stop", *cluster.options)
+    result = run.result(LATE)
+
+    assert result.summary["blame"]["host"] == "h2"
+    for name in ("h0", "h1"):
+        assert sum(row["peers_ns"] for row in result.table("waits") if row["host"] == name) > 2e9
+
+
 def test_applications_that_crowd_the_engine_out_are_named(skein):
     skein.prefix = [*skein.prefix, "taskset", "--cpu-list", str(min(os.sched_getaffinity(0)))]
     spinners = [{"on": "london", "name": f"spin{n}", "command": "while :; do :; done"} for n in range(40)]

@@ -74,12 +74,7 @@ void relay_call(Caller& caller, const Cluster& cluster) {
   const auto onward = std::ranges::find(cluster.hosts, caller.greeting().onward, &HostSpec::name);
   if (onward == cluster.hosts.end() || std::ranges::count(cluster.hosts, caller.name(), &HostSpec::name) == 0)
     return caller.refuse("calls are passed on only between hosts of this cluster");
-  FileDescriptor far;
-  try {
-    far = connect_to(onward->address, onward->port, after(kConnectOnwardWithin));
-  } catch (const NobodyListens&) {
-    return caller.refuse("that host's port is closed");
-  }
+  const FileDescriptor far = connect_to(onward->address, onward->port, after(kConnectOnwardWithin));
   const std::shared_ptr<Connection> near = caller.accept();
   for (const int socket : {near->descriptor(), far.get()}) limit_buffers(socket, kInOneSocket);
   pass_on(near->descriptor(), far.get());
