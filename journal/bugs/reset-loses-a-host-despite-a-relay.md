@@ -6,10 +6,10 @@
 
 **Cause.** A reset is one way in which a killed process is noticed, so it cut the peer at once.
 
-**Fix.** A reset stream waits for a new socket, as one whose relay died does. The kernel keeps the bytes that it had acknowledged, so none is lost. The host probes the peer at once. If the port reads as closed, it asks each other host to pass a probe on, and a relay now says when it finds the port closed too. The peer is cut only if all say so, or if it refuses the probe. An orderly close still cuts it at once.
+**Fix.** A reset stream waits for a new socket, as one whose relay died does. The kernel keeps the bytes that it had acknowledged, so none is lost. The host probes the peer at once, and cuts it if it refuses. Otherwise the link is treated as any silent one. An orderly close still cuts the peer at once.
 
-Waiting out `host_timeout` after every reset would have been simpler. But a host that is killed with unread bytes in all four sockets would then hold the run up for all that time.
+**Failed try.** The first fix also cut a peer whose port read as closed to every host, which relays reported. It noticed every kill at once. But a firewall that reset all of a host's links for a second still lost that host, and so did any such firewall between two hosts.
 
-**Cost.** Such a kill is noticed one handshake later for each other host, or after the timeout if one of those is silent. With two hosts, a firewall that also resets new calls cannot be told from a kill. Nor can a stream move during the goodbye.
+**Cost.** A host that is killed with unread bytes in all four sockets, as after a stall, is lost only once it has been silent for `host_timeout`. A stream that is reset while the hosts first connect, or say goodbye, still cuts its peer.
 
-**Test.** `test_a_link_that_is_reset_goes_by_a_relay` and `MovingStream.LosesNoByteWhenItsSocketIsReset`. `test_a_host_that_is_reset_by_all_is_lost_without_the_timeout` guards the quick notice of a kill.
+**Test.** `test_a_link_that_is_reset_goes_by_a_relay`, `test_resets_for_less_than_the_timeout_need_no_relay` and `MovingStream.LosesNoByteWhenItsSocketIsReset`.

@@ -1,6 +1,7 @@
 """Two hosts cannot reach each other, and others can reach both."""
 
 import re
+import time
 
 import pytest
 from support.program import DEGRADED, FINISHED
@@ -47,15 +48,15 @@ def test_a_link_that_is_reset_goes_by_a_relay(machines):
     assert ways_to(cluster, "h2", "h1") == ["h0"]
 
 
-def test_a_host_that_is_reset_by_all_is_lost_without_the_timeout(machines):
-    """So is a killed one, all of whose sockets had unread bytes."""
-    cluster = machines(3)
-    trial = Trial(cluster, 600, "--sync", "exact", host_timeout="60 s").wait_for_traffic()
-    cluster.network.reset(["h2"], ["h0", "h1"])
-    trial.kill(["h2"])
-    wait_until(lambda: "h2 down" in trial.run.stderr, "the loss", timeout=20)
+def test_resets_for_less_than_the_timeout_need_no_relay(machines):
+    cluster = machines(2)
+    trial = Trial(cluster, 600, "--sync", "exact", host_timeout="30 s").wait_for_traffic()
+    cluster.network.reset(["h0"], ["h1"])
+    time.sleep(1)
+    cluster.network.heal()
+    run_on(trial, 1)
     trial.ask("stop")
-    assert trial.finish(DEGRADED).lost_hosts == {"h2"}
+    assert_whole(trial)
 
 
 @pytest.mark.parametrize(

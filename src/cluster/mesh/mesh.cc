@@ -123,33 +123,16 @@ class Mesh::State {
   }
 
   // A firewall's reset looks like a killed process's, and so does its answer to a new call. So a peer whose
-  // stream was reset is cut once it refuses a probe, or its port is closed to every other host too.
+  // stream was reset has the whole timeout, unless that stream is sure never to move.
   void probe(PeerCall call, Deadline deadline) {
     if (call.is_relayed()) return probe_by_relay(call);
-    const HostId peer = call.peer;
-    const bool is_reset = roster.has_reset_stream(peer);
+    const bool is_reset = roster.has_reset_stream(call.peer);
     try {
-      if (!is_reset || may_renew(peer)) return probe_directly(call, deadline);
+      if (!is_reset || may_renew(call.peer)) return probe_directly(call, deadline);
     } catch (const Refused&) {
       if (!is_reset) return;
-    } catch (const NobodyListens&) {
-      const auto fails_too = [&](HostId way) { return way == peer || is_closed_way({peer, way}); };
-      if (!is_reset || !std::ranges::all_of(peers, fails_too)) return;
     }
-    roster.cut(peer, "the connection was reset");
-  }
-
-  // Throws if there is no telling.
-  bool is_closed_way(PeerCall call) {
-    if (roster.is_lost(call.way)) return true;
-    try {
-      probe_by_relay(call);
-      return false;
-    } catch (const Refused&) {
-      return true;
-    } catch (const NobodyListens&) {
-      return true;
-    }
+    roster.cut(call.peer, "the connection was reset");
   }
 
   // As a host's cable comes back, several probes connect at once at each end of all its links. There may be
