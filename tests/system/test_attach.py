@@ -38,12 +38,12 @@ class Namespace:
 
 
 class Lab:
-    def __init__(self, skein):
+    def __init__(self, skein, **settings):
         self.skein, self.cables = skein, []
         self.machine = Namespace(skein, ["unshare", "-Urn"])
         self.namespaces = [self.machine]
         skein.prefix = self.machine.prefix
-        self.run = start(skein, {"a": {"queue": "1 s"}, "b": {}}, [{"on": "v", "command": SERVE}])
+        self.run = start(skein, {"a": {"queue": "1 s"}, "b": {}}, [{"on": "v", "command": SERVE}], **settings)
 
     def container(self):
         self.namespaces.append(Namespace(self.skein, [*self.machine.prefix, "unshare", "-n"]))
@@ -78,8 +78,8 @@ def detach(cable):
 
 
 @pytest.fixture
-def lab(skein):
-    lab = Lab(skein)
+def lab(skein, request):
+    lab = Lab(skein, **getattr(request, "param", {}))
     yield lab
     for each in lab.namespaces:
         each.holder.signal(signal.SIGKILL)
@@ -151,6 +151,58 @@ def test_what_waits_in_the_cable_is_passed_on_as_it_is_pulled(lab, kind):
     while_paused(cable, send_and_pull)
     cable.wait(0 if kind == "netns" else 1)
     assert [row["fate"] for row in lab.rows() if row["dst_port"] == 9] == ["delivered"] * 800
+
+
+def test_what_waits_in_the_cable_outlasts_a_kill_of_the_command(lab):
+    container = lab.container()
+    lab.attach("--netns", container.pid)
+    container(f"{ASK} 10.0.0.2")
+    cable = lab.cables.pop()
+
+    def send_and_kill():
+        container(f"{BURST} 10.0.0.2 800 100")
+        os.killpg(cable.process.pid, signal.SIGKILL)
+        cable.wait()
+
+    while_paused(cable, send_and_kill)
+    wait_until(lambda: "skein0" not in container("ip link"), "the cable's end")
+    assert [row["fate"] for row in lab.rows() if row["dst_port"] == 9] == ["delivered"] * 800
+
+
+def test_frames_flow_while_the_command_is_stopped(lab):
+    container = lab.container()
+    lab.attach("--netns", container.pid)
+    container(f"{ASK} 10.0.0.2")
+    cable = lab.cables.pop()
+    os.killpg(cable.process.pid, signal.SIGSTOP)
+    container(f"{BURST} 10.0.0.2 800 100")
+    rows = lab.rows()
+    os.killpg(cable.process.pid, signal.SIGCONT)
+    assert sum(row["dst_port"] == 9 for row in rows) == 800
+    cable.wait(0)
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_cable_that_cannot_pass_on_what_waits_makes_the_run_degraded(skein, lab, number):
+    container = lab.container()
+    cable = lab.attach("--netns", container.pid)
+    container(f"{ASK} 10.0.0.2")
+    outer_end = outer_end_of(cable)
+    os.kill(outer_end, number)
+    try:
+        skein("stop", expect=None)
+        reasons = lab.run.result(DEGRADED).summary["reasons"]
+    finally:
+        if number == signal.SIGSTOP:
+            os.kill(outer_end, signal.SIGCONT)
+    assert any("`skein attach a` was cut off" in reason for reason in reasons)
+    cable.wait()
+
+
+@pytest.mark.parametrize("lab", [{"grace": "0 s"}], indirect=True)
+def test_a_cable_is_emptied_even_with_no_grace(lab):
+    lab.wired()(f"{BURST} 10.0.0.2 800 100")
+    assert sum(row["dst_port"] == 9 for row in lab.rows()) == 800
 
 
 def test_what_the_cable_has_no_room_for_has_rows(skein, lab):

@@ -14,9 +14,10 @@ SERVE = " ".join(PROBE) + " serve"
 ASK = " ".join(PROBE) + " ask"
 
 
-def start(skein, endpoints, apps=(), hosts=2):
+def start(skein, endpoints, apps=(), hosts=2, **more):
     """`a` is endpoint 0, and the server `v` is endpoint 1."""
     settings = world(duration="600 s", time={"dilation": 0}, record={}, host_timeout="60 s", apps=list(apps))
+    settings |= more
     settings["endpoints"] = [
         {
             "name": name,

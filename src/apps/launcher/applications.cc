@@ -255,8 +255,8 @@ std::unique_ptr<GuestProcess> Applications::exec(EndpointId endpoint, LaunchSpec
   }
   place(spec, endpoint, out_name);
   const bool is_cable = spec.command.size() == 2 && spec.command[1] == kLanEndArgument;
-  return std::make_unique<Guest>(
-      sandbox_.launch(spec, in, out, err, is_cable ? sandbox_.admit_cable(spec.station) : -1));
+  return std::make_unique<Guest>(is_cable ? sandbox_.launch_cable(spec, in, out, err)
+                                          : sandbox_.launch(spec, in, out, err));
 }
 
 std::vector<AppOutcome> Applications::stop(Nanos grace) {

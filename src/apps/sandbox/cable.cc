@@ -28,6 +28,7 @@ struct CableNote {
     kFrame,   // `count` bytes follow.
     kLosses,  // The outer end has lost `count` more frames.
     kLast,    // Its sender has passed on all that was waiting.
+    kFirst,   // The outer end has taken its place.
   };
   uint64_t kind : 8, count : 56;
 };
@@ -93,6 +94,7 @@ class CableEnd {
     sender.join();
     receiver.join();
     report_losses();
+    if (has_heard_last_ && counter_ >= 0) eventfd_write(counter_, kCableEmptied);
     if (failure_ == 0) _exit(0);
     fmt::print(stderr, "skein: lost {}: {}\n", name_, std::generic_category().message(failure_));
     _exit(1);
@@ -114,11 +116,11 @@ class CableEnd {
   // An interface that is down takes nothing, and that is its owner's choice.
   void carry_to_plug() {
     std::string frame;
-    for (CableNote note{}; std::fread(&note, sizeof note, 1, in_) == 1 && note.kind != CableNote::kLast;) {
-      if (note.kind == CableNote::kLosses) {
-        losses_ += note.count;
-        continue;
-      }
+    for (CableNote note{}; !has_heard_last_ && std::fread(&note, sizeof note, 1, in_) == 1;) {
+      has_heard_last_ = note.kind == CableNote::kLast;
+      if (note.kind == CableNote::kFirst) eventfd_write(counter_, kCableLaid);
+      if (note.kind == CableNote::kLosses) losses_ += note.count;
+      if (note.kind != CableNote::kFrame) continue;
       frame.resize(std::min<size_t>(note.count, kLongestFrame));
       if (std::fread(frame.data(), 1, frame.size(), in_) != note.count) break;
       // It may have come up since the first try, or gone down before the second.
@@ -181,13 +183,14 @@ class CableEnd {
   CableOutbox outbox_;
   std::atomic<uint64_t> losses_ = 0;  // Not yet reported.
   int failure_ = 0;                   // The plug's errno.
+  bool has_heard_last_ = false;
 };
 
 // The outer end may be stopped, and never answer.
 void unplug_on_signals() {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGALRM, [](int) { _exit(0); });
-  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGQUIT}) {
     std::signal(number, [](int) {
       constexpr unsigned kLongestWaitSeconds = 5;
       if (!is_unplugging.exchange(true)) alarm(kLongestWaitSeconds);
@@ -227,6 +230,7 @@ std::unique_ptr<Plug> take_free_place(LanPlace& place) {
 
 void carry_frames(Plug& plug, int stream) {
   std::signal(SIGPIPE, SIG_IGN);
+  write_exactly(stream, bytes_of(CableNote{CableNote::kFirst, 0}));
   CableEnd{plug, stream, stream, -1}.carry();
 }
 

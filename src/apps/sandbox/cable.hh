@@ -11,6 +11,9 @@
 namespace skein {
 
 inline constexpr const char* kLanEndArgument = "--internal-lan-end";
+// The LAN's end also adds these to the eventfd: as frames begin to flow, and once the last has been passed
+// on.
+inline constexpr uint64_t kCableLaid = uint64_t{1} << 40, kCableEmptied = uint64_t{1} << 52;
 
 // The outer end. It ends the process once the other has ended, or with status 1 once the plug fails.
 [[noreturn]] void carry_frames(Plug& plug, int stream);

@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 
+#include "apps/sandbox/cable.hh"
 #include "apps/sandbox/interface_counts.hh"
 #include "apps/sandbox/lan.hh"
 
@@ -31,8 +32,21 @@ int LanLosses::counter_for_cables() {
   return cables_.get();
 }
 
+void LanLosses::hear_cables() {
+  eventfd_t news = 0;
+  if (!cables_ || eventfd_read(cables_.get(), &news) < 0) return;
+  count_ += news % kCableLaid;
+  unemptied_cables_ += news % kCableEmptied / kCableLaid;
+  unemptied_cables_ -= news / kCableEmptied;
+}
+
+bool LanLosses::has_unemptied_cable() {
+  hear_cables();
+  return unemptied_cables_ > 0;
+}
+
 uint64_t LanLosses::count(uint64_t interfaces_version) {
-  if (eventfd_t more = 0; cables_ && eventfd_read(cables_.get(), &more) == 0) count_ += more;
+  hear_cables();
   if (counts_) count_ += look_at_devices(std::exchange(version_, interfaces_version) != interfaces_version);
   return count_;
 }

@@ -26,6 +26,8 @@ class LanLosses {
 
   // So far. `interfaces_version` is that of InterfaceNews.
   uint64_t count(uint64_t interfaces_version);
+  // Whether some cable has not said that it has passed on its last frame.
+  bool has_unemptied_cable();
 
  private:
   struct Device {
@@ -36,13 +38,14 @@ class LanLosses {
     uint32_t carrier_changes = 0;
   };
 
+  void hear_cables();
   // Returns what their veths have lost since the last look.
   uint64_t look_at_devices(bool has_news);
 
   FileDescriptor counts_, cables_;
   int routers_socket_ = -1;
   std::map<std::string, Device> devices_;  // By their ports.
-  uint64_t count_ = 0, version_ = 0;
+  uint64_t count_ = 0, version_ = 0, unemptied_cables_ = 0;
 };
 
 }  // namespace skein

@@ -5,7 +5,7 @@
 
 namespace skein {
 
-// Starts a thread that lasts as long as init, and takes none of its signals.
+// Starts a thread that lasts as long as its process, and takes none of its signals.
 template <typename Work>
 void start_quiet_thread(Work work) {
   sigset_t all, before;

@@ -15,6 +15,7 @@
 #include "apps/sandbox/netlink.hh"
 #include "apps/sandbox/stations.hh"
 #include "apps/sandbox/steering.hh"
+#include "base/polling.hh"
 #include "base/process.hh"
 
 namespace skein {
@@ -108,10 +109,31 @@ void Sandbox::receive_devices(size_t count) {
   lan.begin();
 }
 
-int Sandbox::admit_cable(uint32_t station) {
-  has_lan_[station] = true;
+SandboxProcess Sandbox::launch_cable(const LaunchSpec& spec, int in, int out, int err) {
+  has_lan_[spec.station] = true;
+  std::unique_lock lock{asking_};
+  const int counter = lans_[spec.station].counter_for_cables();
+  lock.unlock();
+  SandboxProcess cable = launch(spec, in, out, err, counter);
+  lock.lock();
+  return cables_.emplace_back(std::move(cable));
+}
+
+std::vector<uint32_t> Sandbox::stations_with_unemptied_cables() const {
+  std::vector<uint32_t> stations;
   const std::lock_guard lock{asking_};
-  return lans_[station].counter_for_cables();
+  for (auto& [station, lan] : lans_) {
+    if (lan.has_unemptied_cable()) stations.push_back(station);
+  }
+  return stations;
+}
+
+void Sandbox::empty_cables(Nanos longest) {
+  std::unique_lock lock{asking_};
+  const std::vector<SandboxProcess> cables = std::exchange(cables_, {});
+  lock.unlock();
+  for (const SandboxProcess& cable : cables) cable.signal(SIGINT);
+  poll_until(longest, [this] { return stations_with_unemptied_cables().empty(); });
 }
 
 void Sandbox::end_helper() noexcept {
@@ -192,6 +214,8 @@ SandboxProcess Sandbox::launch(const LaunchSpec& spec, int in, int out, int err,
 void Sandbox::keep_mounts() { channel_->send({{"keep_mounts", true}}); }
 
 Harms Sandbox::stop(Nanos grace) {
+  constexpr Nanos kLeastGraceOfCables = std::chrono::seconds{2};
+  if (grace < kLeastGraceOfCables) empty_cables(kLeastGraceOfCables - grace);
   SocketPair gone = make_socket_pair();
   channel_->send({{"stop_within_ns", grace.count()}}, {gone.given.get()});
   gone.given = {};

@@ -81,8 +81,11 @@ class Sandbox {
   uint32_t first_link_of(uint32_t station) const { return probes_[station].first_link; }
   // Whether it has devices, or has had a cable.
   bool has_lan(uint32_t station) const noexcept { return has_lan_[station]; }
-  // Call it for each cable to a station. Returns the eventfd that counts their losses.
-  int admit_cable(uint32_t station);
+  // As launch(), for the LAN's end of a cable.
+  SandboxProcess launch_cable(const LaunchSpec& spec, int in, int out, int err);
+  // Those with a cable in which frames may wait. After stop(), such frames are lost, and nobody has their
+  // count.
+  std::vector<uint32_t> stations_with_unemptied_cables() const;
   // For an endpoint's first link. Its applications see the lines in /etc/hosts at once.
   void append_to_hosts_file(uint32_t station, std::string_view lines) const noexcept;
   // Asks the kernel, which takes about a microsecond.
@@ -124,6 +127,7 @@ class Sandbox {
 
   void receive_sockets(const SandboxSpec& spec);
   void receive_devices(size_t count);
+  void empty_cables(Nanos longest);
   void end_helper() noexcept;
   std::vector<uint64_t> hub_counts(uint64_t InterfaceCounts::*column) const;
 
@@ -140,6 +144,7 @@ class Sandbox {
   mutable std::mutex counting_;                 // Two reads of the hub's counters at once could tear a row.
   mutable std::mutex asking_;                   // From a request on a probe until its answer.
   mutable std::map<uint32_t, LanLosses> lans_;  // By station. Under `asking_`.
+  std::vector<SandboxProcess> cables_;          // Under `asking_`.
   std::vector<std::atomic<bool>> has_lan_;
   std::set<std::string> congestion_controls_;
   std::string stand_in_control_;

@@ -181,6 +181,15 @@ std::vector<AppOutcome> Edge::stop_apps(Nanos grace) {
   return parts_->applications->stop(grace);
 }
 
+std::vector<std::string> Edge::cut_cables() const {
+  if (!parts_->sandbox) return {};
+  const Network& network = parts_->setup.network;
+  std::vector<std::string> names;
+  for (const uint32_t station : parts_->sandbox->stations_with_unemptied_cables())
+    names.emplace_back(network.name(network.endpoint_node(parts_->stations.endpoint_at(station))));
+  return names;
+}
+
 LentScratch Edge::lend_scratch() const {
   return parts_->scratch ? LentScratch{&*parts_->scratch, parts_->sandbox->lent_layers()} : LentScratch{};
 }

@@ -69,6 +69,8 @@ class Edge final : public EdgePort {
                                      uint32_t device = 0);
   // Sends SIGINT, kills what is left after `grace`, and returns when all have gone. Packets still flow.
   std::vector<AppOutcome> stop_apps(Nanos grace);
+  // After that: the names of the endpoints whose cable ended before it had passed on all that waited in it.
+  std::vector<std::string> cut_cables() const;
   // The applications' scratch files, for the controller.
   LentScratch lend_scratch() const;
   // As Scratch::keep(), once they and the controller have gone.

@@ -4,12 +4,14 @@
 #include <net/if.h>
 #include <sched.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 
 #include <csignal>
 
 #include "apps/sandbox/cable.hh"
 #include "apps/sandbox/channel.hh"
 #include "apps/sandbox/lan.hh"
+#include "apps/sandbox/quiet_thread.hh"
 #include "base/process.hh"
 #include "base/text.hh"
 #include "dataplane/io/wire_plug.hh"
@@ -47,6 +49,28 @@ void require_spare(const std::string& name) {
     throw InputError(fmt::format("{} has an address, so this machine uses it; name a spare interface", name));
 }
 
+// Each goes down the lifeline as one byte.
+void pass_signals_to(FileDescriptor lifeline) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGQUIT}) sigaddset(&signals, number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  start_quiet_thread([signals, lifeline = std::move(lifeline)] {
+    for (int number = 0; sigwait(&signals, &number) == 0;) {
+      const auto byte = static_cast<uint8_t>(number);
+      if (write(lifeline.get(), &byte, 1) != 1) return;
+    }
+  });
+}
+
+// The lifeline's end counts as SIGTERM.
+void take_signals_from(FileDescriptor lifeline) {
+  start_quiet_thread([lifeline = std::move(lifeline)] {
+    for (uint8_t number = 0; read(lifeline.get(), &number, 1) == 1;) kill(getpid(), number);
+    kill(getpid(), SIGTERM);
+  });
+}
+
 class AttachCommand final : public Command {
  public:
   explicit AttachCommand(CLI::App& app) : running_(app) {
@@ -57,24 +81,37 @@ class AttachCommand final : public Command {
     app.footer("Example: skein attach home --netns $(podman inspect --format '{{.State.Pid}}' phone)");
   }
 
-  // A child has the outer end of the cable, so that this process keeps its own network for reaching the host.
+  // Frames wait in the cable, so its processes have a session of their own, which outlasts a kill of this one
+  // and goes on while it is stopped.
   ExitStatus run() override {
     if (std::ranges::count(std::array{network_, tap_, interface_}, "") != 2)
       throw InputError("say what to attach, with one of --netns, --tap and --interface");
     if (std::max(tap_.size(), interface_.size()) >= IFNAMSIZ)
       throw InputError(fmt::format("an interface's name has at most {} characters", IFNAMSIZ - 1));
-    SocketPair ends = make_socket_pair();
+    PipeEnds lifeline = make_pipe();
+    check_call(prctl(PR_SET_CHILD_SUBREAPER, 1), "wait for a cable's processes");
     const pid_t child = check_call(fork(), "start a process");
-    (child == 0 ? ends.kept : ends.given) = {};
-    if (child == 0) return hold_outer_end(ends.given.get());
-    char is_plugged = 0;
-    const int status = read(ends.kept.get(), &is_plugged, 1) == 1 ? reach_lan(ends.kept.get()) : 0;
-    shutdown(ends.kept.get(), SHUT_RDWR);
-    const int childs = wait_for_child(child);
-    return status != 0 ? ExitStatus::kOther : static_cast<ExitStatus>(childs);
+    (child == 0 ? lifeline.write : lifeline.read) = {};
+    if (child == 0) return lay_cable(std::move(lifeline.read));
+    pass_signals_to(std::move(lifeline.write));
+    const int of_outer_end = wait_for_child(child), of_caller = wait_for_child(-child);
+    return static_cast<ExitStatus>(of_caller != 0 ? of_caller : of_outer_end);
   }
 
  private:
+  // A child calls the host, since the outer end may enter another network.
+  ExitStatus lay_cable(FileDescriptor lifeline) {
+    check_call(setsid(), "start a session");
+    SocketPair ends = make_socket_pair();
+    const pid_t caller = check_call(fork(), "start a process");
+    (caller == 0 ? ends.kept : ends.given) = {};
+    if (caller != 0) return hold_outer_end(ends.kept.get());
+    take_signals_from(std::move(lifeline));
+    char is_plugged = 0;
+    const bool has_failed = read(ends.given.get(), &is_plugged, 1) == 1 && reach_lan(ends.given.get()) != 0;
+    return has_failed ? ExitStatus::kOther : ExitStatus::kOk;
+  }
+
   int reach_lan(int stream) {
     const std::string run = running_.require_started().run;
     for (const int standard : {STDIN_FILENO, STDOUT_FILENO})
@@ -113,7 +150,7 @@ class AttachCommand final : public Command {
     const std::unique_ptr<Plug> plug = plug_in();
     LanPlace place;
     if (write(stream, "", 1) != 1 || recv(stream, &place, sizeof place, MSG_WAITALL) != sizeof place)
-      return ExitStatus::kOk;  // The parent says what went wrong.
+      return ExitStatus::kOk;  // The child says what went wrong.
     take_place(*plug, place);
     fmt::print("{} is on the LAN of {}: {} {}/24 and {}/120, with the routers {} and {}\n", plug->name(),
                endpoint_, network_.empty() ? "use" : "it has", place.ipv4(), place.ipv6(),
