@@ -117,3 +117,30 @@ def test_shared_memory_is_kept_if_it_is_the_temporary_folder(any_user):
     any_user("sweep", file, "--out", "study", expect=FINISHED)
     [apps] = any_user.folder.glob("study/runs/*/apps")
     assert kept(apps) == {f"scratch@0+tmp/dev/shm/{name}/log": f"{name}\n" for name in names}
+
+
+def test_a_run_sees_what_another_program_appends_to_an_ignored_file(skein):
+    feed = give(skein, "feed", "old\n")
+    command = "touch $SKEIN_OUT/here; while [ -e $SKEIN_OUT/here ]; do sleep 0.05; done; cat feed"
+    app = {"name": "app", "on": "london", "command": command}
+    file = skein.write(scenario(duration="2 min", end_with="app", apps=[app]))
+    running = skein.start("sweep", file, "--ignore", "feed", "--out", "study")
+    [here] = wait_until(
+        lambda: list(skein.folder.glob("data/skein/store/unsaved/*/apps/app/here")), "the run"
+    )
+    with feed.open("a") as end:
+        end.write("new\n")
+    here.unlink()
+    running.wait()
+    [printed] = skein.folder.glob("study/runs/*/apps/app.out")
+    assert printed.read_text() == "old\nnew\n"
+
+
+def test_a_change_to_an_input_shows_through_a_mapping_whatever_is_ignored(skein):
+    give(skein, "deep/state", "old")
+    give(skein, "map.py", MAP_THEN_WRITE)
+    app = {"name": "app", "on": "london", "command": "/usr/bin/python3 -S map.py", "inputs": ["deep"]}
+    file = skein.write(scenario(duration="2 min", end_with="app", apps=[app]))
+    skein("sweep", file, "--ignore", "*", "--out", "study", expect=FINISHED)
+    [printed] = skein.folder.glob("study/runs/*/apps/app.out")
+    assert printed.read_text() == "new\n"

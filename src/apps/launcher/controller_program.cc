@@ -57,8 +57,8 @@ ControllerProgram::ControllerProgram(ControllerSetup setup, std::stop_token stop
                               "create " + log};
   const Scratch* scratch = setup_.of_applications.scratch;
   if (setup_.own_scratch && scratch == nullptr)
-    scratch =
-        &scratch_.emplace(setup_.working_folder, setup_.apps_folder, temporary_folder_in(setup_.environment));
+    scratch = &scratch_.emplace(setup_.working_folder, setup_.apps_folder,
+                                temporary_folder_in(setup_.environment), *setup_.own_scratch);
   const std::string folder = scratch != nullptr ? scratch->working_folder().string() : setup_.working_folder;
   std::vector<std::string> command{"/bin/sh", "-c", kStartScript, "sh", folder};
   command.push_back(setup_.network.scenario().control.command);

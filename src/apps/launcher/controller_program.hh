@@ -17,7 +17,7 @@ struct ControllerSetup {
   std::string working_folder;
   std::vector<std::string> environment;
   HostId host{};
-  bool own_scratch = false;  // As in RunPlan.
+  std::optional<Unwatched> own_scratch;  // As in RunPlan.
   LentScratch of_applications{};
 };
 

@@ -55,12 +55,17 @@ void EarlyCopies::make(const FileDescriptor& original, const fs::path& place) {
   });
   const FileDescriptor overlay = hold_place(place);
   for (const auto& [bytes, names] : files) {
-    if (bytes > bytes_left_ || (names.size() == 1 && which_ == Of::kLinkedFiles)) continue;
+    if (bytes > bytes_left_ || (names.size() == 1 && may_change_outside(place / names.front()))) continue;
     if (!opens_for(O_RDONLY, original, names.front()) || !opens_for(O_WRONLY, overlay, names.front()))
       continue;
     bytes_left_ -= bytes;
     for (const fs::path& name : std::span{names}.subspan(1)) link_again(overlay, names.front(), name);
   }
+}
+
+bool EarlyCopies::may_change_outside(const fs::path& file) const {
+  return which_ == Of::kLinkedFiles ||
+         spec_.unwatched.contains(file.lexically_normal().lexically_relative(spec_.working()));
 }
 
 // Of the shallowest entries.

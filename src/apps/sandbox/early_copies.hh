@@ -10,9 +10,11 @@ namespace skein {
 
 // An overlay copies a file when it is first opened for writing. Its other names, and mappings made until
 // then, stay with the original and miss the change. So this has files copied before any program runs.
+// A copy misses what programs outside the run write, so a file that is open to those is copied only if it has
+// several names.
 class EarlyCopies {
  public:
-  enum class Of : uint8_t { kAllFiles, kLinkedFiles };
+  enum class Of : uint8_t { kWatchedOrLinkedFiles, kLinkedFiles };
 
   EarlyCopies(const ScratchSpec& spec, Of which, uintmax_t room);
 
@@ -25,6 +27,7 @@ class EarlyCopies {
     std::vector<std::filesystem::path> names;
   };
 
+  bool may_change_outside(const std::filesystem::path& file) const;
   std::vector<File> writable_files(const FileDescriptor& original, const std::filesystem::path& place);
 
   const ScratchSpec& spec_;

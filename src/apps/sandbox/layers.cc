@@ -45,7 +45,7 @@ class WorkingCover {
       : spec_(spec),
         mounts_(mounts),
         store_(store),
-        early_(spec, EarlyCopies::Of::kAllFiles, store.spare_room()) {}
+        early_(spec, EarlyCopies::Of::kWatchedOrLinkedFiles, store.spare_room()) {}
 
   void cover(const FileDescriptor& original) {
     if (!add_layer(path_of_held(original), spec_.working())) {

@@ -27,14 +27,17 @@ std::string temporary_folder_in(const std::vector<std::string>& environment) {
 }
 
 Scratch::Scratch(const fs::path& working_folder, const fs::path& out_folder, const fs::path& temporary,
-                 bool is_lent)
+                 const Unwatched& unwatched, bool is_lent)
     : room_(made_folder(out_folder).parent_path()) {
   std::error_code absent;
   working_folder_ = fs::is_directory(working_folder, absent) ? fs::canonical(working_folder)
                                                              : made_folder(room_.path() / "empty");
   if (working_folder_ == working_folder_.root_path())
     throw InputError("a sweep cannot give each run its own copy of /; move the scenario into a folder");
-  spec_ = {.folders = {working_folder_}, .layers = made_folder(room_.path() / "layers"), .is_lent = is_lent};
+  spec_ = {.folders = {working_folder_},
+           .layers = made_folder(room_.path() / "layers"),
+           .is_lent = is_lent,
+           .unwatched = unwatched};
   for (const fs::path& folder : {fs::path{"/tmp"}, fs::path{"/var/tmp"}, temporary}) {
     if (folder.is_absolute() && folder.has_relative_path() && fs::is_directory(folder, absent))
       spec_.folders.push_back(fs::canonical(folder));

@@ -18,7 +18,7 @@ class Scratch {
  public:
   // The layers go beside `out_folder`, which stays the machine's. `temporary` is the applications' TMPDIR.
   Scratch(const std::filesystem::path& working_folder, const std::filesystem::path& out_folder,
-          const std::filesystem::path& temporary, bool is_lent = false);
+          const std::filesystem::path& temporary, const Unwatched& unwatched, bool is_lent = false);
 
   const ScratchSpec& spec() const { return spec_; }
   // The one that was asked for, or an empty one if this machine lacks that.

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "apps/sandbox/unwatched.hh"
 #include "base/cores.hh"
 
 // What a host asks of its sandbox. The host and the sandbox's init both use these types.
@@ -52,6 +53,7 @@ struct ScratchSpec {
   std::vector<std::string> foreign;
   std::string layers;    // An empty folder, to hold the changes.
   bool is_lent = false;  // The sandbox shares them with an outsider.
+  Unwatched unwatched;
 
   const std::string& working() const { return folders.front(); }
   std::span<const std::string> temporary() const { return std::span{folders}.subspan(1); }

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "apps/sandbox/unwatched.hh"
 #include "base/cores.hh"
 #include "base/work_watch.hh"
 #include "cluster/archive/results.hh"
@@ -78,8 +79,8 @@ struct RunPlan {
   Sync sync = Sync::kExact;
   std::optional<ReplayPlan> replay;  // Only with `offline`.
   uint64_t order = 0;                // As in RunStart.
-  // What applications change in the working folder and the temporary folders, no other run sees.
-  bool own_scratch = false;
+  // If present, no other run sees what applications change in the working folder and the temporary folders.
+  std::optional<Unwatched> own_scratch;
   Nanos host_timeout = kHostSilence;  // The scenario's. Hosts connect before they read that.
   std::vector<HostForm> forms;        // For each host, if they have rehearsed.
 };

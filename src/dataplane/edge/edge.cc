@@ -102,12 +102,12 @@ struct Edge::Parts {
     std::filesystem::create_directories(setup.apps_folder);
     if (setup.own_scratch && !setup.network.scenario().apps.empty())
       scratch.emplace(setup.working_folder, setup.apps_folder, temporary_folder_in(setup.environment),
-                      !setup.network.scenario().control.command.empty());
+                      *setup.own_scratch, !setup.network.scenario().control.command.empty());
     sandbox = std::make_unique<Sandbox>(describe_sandbox(setup, stations, share_count, scratch));
     applications.emplace(
         AppSetup{setup.network, setup.placement, setup.host, setup.clock, setup.recorder, setup.apps_folder,
                  scratch ? scratch->working_folder() : setup.working_folder, setup.environment,
-                 setup.own_scratch},
+                 setup.own_scratch.has_value()},
         *sandbox, stations.by_endpoint());
     std::vector<ApiListener> listeners;
     for (uint32_t station = 0; station < stations.size(); ++station) {

@@ -38,7 +38,7 @@ struct EdgeSetup {
   // Becomes the result's apps/: NAME.out, NAME.err, and NAME/ as SKEIN_OUT.
   std::filesystem::path apps_folder;
   std::filesystem::path working_folder;  // Where applications start, if it exists on this host.
-  bool own_scratch = false;              // As in RunPlan.
+  std::optional<Unwatched> own_scratch;  // As in RunPlan.
   std::vector<std::string> environment;  // KEY=VALUE for applications, besides SKEIN_*.
   // For the thread that serves SKEIN_API. Empty leaves it where the caller of start() may run.
   Cores api_cores;

@@ -51,12 +51,12 @@ class SweepCommand final : public Command {
 
   ExitStatus run() override {
     request_.options.working_folder = working_folder_of(scenario_.file);
-    request_.options.own_scratch = true;
     if (!request_.options.offline) scenario_.overrides.congestion_control = default_congestion_control();
     const SweepPlan plan(scenario_.file, scenario_.overrides, parse_axes(varied_),
                          seeds_ ? parse_seeds(*seeds_) : std::vector<uint64_t>{}, request_.options.offline,
                          arms_);
     print_warnings({plan.warnings().begin(), plan.warnings().end()});
+    request_.options.own_scratch = unwatched_in(plan, options_.ignored);
     request_.options.keeps_hosts = request_.hosts > 0;
     request_.rooms =
         rooms_of(hosts_of(request_.cluster, request_.cluster.empty() ? request_.hosts : 0), request_.options);

@@ -3,7 +3,6 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <fnmatch.h>
 #include <sys/stat.h>
 #include <xxhash.h>
 
@@ -14,6 +13,7 @@
 #include <map>
 #include <memory>
 
+#include "apps/sandbox/unwatched.hh"
 #include "base/errors.hh"
 #include "base/long_path.hh"
 #include "base/text.hh"
@@ -43,12 +43,8 @@ uint64_t never_zero(uint64_t digest) { return std::max<uint64_t>(digest, 1); }
 bool is_in_folder(std::string_view path) { return !path.starts_with('/') && !lies_within(path, ".."); }
 
 bool matches_any(const std::set<std::string>& patterns, const std::string& path) {
-  const char* const name = path.c_str() + (path.rfind('/') + 1);
-  return std::ranges::any_of(patterns, [&](const std::string& pattern) {
-    const char* const wanted = pattern.c_str() + (pattern.starts_with("./") ? 2 : 0);
-    const char* const found = pattern.find('/') == std::string::npos ? name : path.c_str();
-    return wanted == path || ::fnmatch(wanted, found, FNM_PATHNAME) == 0;
-  });
+  return std::ranges::any_of(patterns,
+                             [&](const std::string& pattern) { return matches_pattern(pattern, path); });
 }
 
 // Of the path, and of each folder on the way to it.

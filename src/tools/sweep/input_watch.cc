@@ -73,20 +73,26 @@ std::string why_left_out(const ChangedFiles& changed) {
       quoted_files(changed), advice_to_ignore(changed));
 }
 
-InputWatch::InputWatch(const SweepPlan& plan, const SweepFolder& folder,
-                       const std::vector<std::string>& ignored)
-    : folder_(folder),
-      request_{.folder = plan.working_folder(),
-               .ignored = {kAlwaysIgnored.begin(), kAlwaysIgnored.end()},
-               .out = folder.path()} {
-  if (std::ranges::all_of(plan.runs(), [](const PlannedRun& run) { return run.apps == nullptr; })) return;
+Unwatched unwatched_in(const SweepPlan& plan, const std::vector<std::string>& ignored) {
+  std::set<std::string> inputs;
   for (const PlannedRun& run : plan.runs()) {
-    if (run.apps != nullptr) request_.inputs.insert(run.apps->inputs.begin(), run.apps->inputs.end());
+    if (run.apps != nullptr) inputs.insert(run.apps->inputs.begin(), run.apps->inputs.end());
   }
+  Unwatched unwatched{{kAlwaysIgnored.begin(), kAlwaysIgnored.end()}, {inputs.begin(), inputs.end()}};
   for (const std::string& pattern : ignored) {
     const bool is_path = pattern.find('/') < pattern.size() - 1;
-    request_.ignored.insert((is_path ? "./" : "") + listed_path(request_.folder, pattern));
+    unwatched.patterns.push_back((is_path ? "./" : "") + listed_path(plan.working_folder(), pattern));
   }
+  return unwatched;
+}
+
+InputWatch::InputWatch(const SweepPlan& plan, const SweepFolder& folder,
+                       const std::vector<std::string>& ignored)
+    : folder_(folder), request_{.folder = plan.working_folder(), .out = folder.path()} {
+  if (std::ranges::all_of(plan.runs(), [](const PlannedRun& run) { return run.apps == nullptr; })) return;
+  const auto [patterns, inputs] = unwatched_in(plan, ignored);
+  request_.ignored = {patterns.begin(), patterns.end()};
+  request_.inputs = {inputs.begin(), inputs.end()};
   // An edit to the scenario gives its runs other names, if it changes them.
   request_.own = SweepFolder::logs_of(folder.path());
   request_.own.insert({plan.file(), data_home()});

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <span>
 
+#include "apps/sandbox/unwatched.hh"
 #include "tools/sweep/file_notes.hh"
 #include "tools/sweep/sweep_folder.hh"
 #include "tools/sweep/sweep_plan.hh"
@@ -11,6 +12,9 @@
 namespace skein {
 
 using ChangedFiles = std::set<std::string>;
+
+// `ignored` is what --ignore gave.
+Unwatched unwatched_in(const SweepPlan& plan, const std::vector<std::string>& ignored);
 
 // Keeps a sweep from mixing runs that had different files. A run counts only if, from its start to its end,
 // the scenario's folder and its `inputs` were as they were when this command began. Thread-safe.
