@@ -24,6 +24,19 @@ def test_exec_outlasts_a_stall_that_the_run_rides_out(skein, local_cluster):
     run.wait(LATE)
 
 
+def test_exec_waits_for_a_host_that_is_slow_to_answer_its_call(skein, local_cluster):
+    cluster = local_cluster(1)
+    run = skein.start_run(scenario(duration="10 min"), *cluster.options)
+    skein.wait_for_run_time(run, 0.2, *cluster.options)
+    with cluster.paused("h0"):
+        command = skein.start("exec", *cluster.options, "london", "--", "sh", "-c", "echo ran >>times")
+        time.sleep(7)
+    command.wait(0)
+    assert (skein.folder / "times").read_text() == "ran\n"
+    skein("stop", *cluster.options)
+    run.wait(LATE)
+
+
 @pytest.mark.faults
 def test_exec_ends_once_the_run_has_lost_its_hung_host(skein, local_cluster):
     cluster = local_cluster(3)

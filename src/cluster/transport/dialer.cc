@@ -44,8 +44,19 @@ std::shared_ptr<Connection> Dialer::dial(const HostSpec& host, const Greeting& g
   const HandshakeTurns::Turn turn{turns_, host};
   deadline = after(patience);
 
+  const bool was_busy = is_busy(host);
   const auto race = std::make_shared<DialRace>();
   std::future<std::shared_ptr<Connection>> outcome = race->outcome();
+  const auto conclude = [&] {
+    try {
+      std::shared_ptr<Connection> connection = outcome.get();
+      note_busy(host, false);
+      return connection;
+    } catch (const Unanswered&) {
+      note_busy(host, true);
+      throw;
+    }
+  };
   for (bool is_last = false; !is_last;) {
     is_last = after(kDialAgainAfter) >= deadline;
     run_aside([this, host, greeting, deadline, race, is_last] {
@@ -60,10 +71,21 @@ std::shared_ptr<Connection> Dialer::dial(const HostSpec& host, const Greeting& g
       }
     });
     do {
-      if (outcome.wait_for(kDialAgainAfter) == std::future_status::ready) return outcome.get();
-    } while (turns_.is_crowded() && !race->wants_another() && after(kDialAgainAfter) < deadline);
+      if (outcome.wait_for(kDialAgainAfter) == std::future_status::ready) return conclude();
+    } while ((was_busy || turns_.is_crowded()) && !race->wants_another() &&
+             after(kDialAgainAfter) < deadline);
   }
-  return outcome.get();
+  return conclude();
+}
+
+bool Dialer::is_busy(const HostSpec& host) {
+  const std::lock_guard lock(mutex_);
+  return busy_.contains(host.name);
+}
+
+void Dialer::note_busy(const HostSpec& host, bool is_so) {
+  const std::lock_guard lock(mutex_);
+  is_so ? void(busy_.insert(host.name)) : void(busy_.erase(host.name));
 }
 
 void Dialer::run_aside(std::function<void()> attempt) {

@@ -4,6 +4,7 @@
 #include <future>
 #include <list>
 #include <mutex>
+#include <set>
 
 #include "cluster/transport/greeting.hh"
 #include "cluster/transport/handshake_turns.hh"
@@ -24,11 +25,14 @@ class Dialer {
   std::shared_ptr<Connection> dial(const HostSpec& host, const Greeting& greeting, Deadline deadline);
 
  private:
+  bool is_busy(const HostSpec& host);
+  void note_busy(const HostSpec& host, bool is_so);
   void run_aside(std::function<void()> attempt);
 
   const Credentials self_;
   HandshakeTurns turns_;
-  std::mutex mutex_;                       // Guards `attempts_`.
+  std::mutex mutex_;            // Guards the rest.
+  std::set<std::string> busy_;  // The hosts whose machine took the last call, which they did not answer.
   std::list<std::future<void>> attempts_;  // One that has lost its race may wait on until its deadline.
 };
 

@@ -113,7 +113,7 @@ class AttachCommand final : public Command {
   }
 
   int reach_lan(int stream) {
-    const std::string run = running_.require_started().run;
+    const std::string run = running_.require_started(ControlChannel::kPatience).run;
     for (const int standard : {STDIN_FILENO, STDOUT_FILENO})
       check_call(dup2(stream, standard), "pass frames on");
     const Watcher& watcher = running_.watcher();

@@ -20,7 +20,7 @@ class ExecCommand final : public Command {
 
   ExitStatus run() override {
     command_.insert(command_.end(), verbatim_.begin(), verbatim_.end());
-    const std::string run = running_.require_started().run;
+    const std::string run = running_.require_started(ControlChannel::kPatience).run;
     const Watcher& watcher = running_.watcher();
     return static_cast<ExitStatus>(
         exec_on_endpoint(watcher.directory(), watcher.host(), run, endpoint_, command_));

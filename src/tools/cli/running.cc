@@ -32,10 +32,18 @@ std::string RunningRun::doubt() {
                      run_.empty() ? "a scenario" : "run " + run_, watcher_->directory().names_of(unseen));
 }
 
-Status RunningRun::require_started() {
-  for (std::optional<Status> status; (status = poll());
-       std::this_thread::sleep_for(std::chrono::milliseconds{50})) {
-    if (status->is_running()) return *status;
+Status RunningRun::require_started(Nanos patience) {
+  const auto may_answer_later = [this, end = after(patience)] {
+    return watcher_ && std::ranges::any_of(watcher_->replies(), &Reply::is_stalled) && after(Nanos{0}) < end;
+  };
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds{50})) {
+    try {
+      const std::optional<Status> status = poll();
+      if (status && status->is_running()) return *status;
+      if (!status && !may_answer_later()) break;
+    } catch (const Unreachable&) {
+      if (!may_answer_later()) throw;
+    }
   }
   if (const std::string unseen = doubt(); !unseen.empty()) throw std::runtime_error(unseen);
   if (!run_.empty())

@@ -16,8 +16,9 @@ class RunningRun {
 
   // Nothing if no scenario is running.
   std::optional<Status> poll();
-  // Waits while the run is starting. Throws if no scenario is running, or none can be seen.
-  Status require_started();
+  // Waits while the run is starting, and up to `patience` for a host whose machine takes the call. Throws if
+  // no scenario is running, or none can be seen.
+  Status require_started(Nanos patience = Nanos{0});
   // After a poll that found nothing: why that may be wrong, or "".
   std::string doubt();
 

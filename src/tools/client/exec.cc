@@ -99,11 +99,22 @@ std::vector<std::string> environment_to_send(const HostSpec& host) {
   return environment;
 }
 
+// Earlier commands may be keeping all of the host's cores busy.
+std::unique_ptr<ControlChannel> connect_when_free(const HostDirectory& directory, size_t host) {
+  for (const Deadline end = after(ControlChannel::kPatience);; std::this_thread::sleep_for(kLookUp)) {
+    try {
+      return directory.connect(host);
+    } catch (const Unanswered&) {
+      if (after(Nanos{0}) >= end) throw;
+    }
+  }
+}
+
 std::unique_ptr<ControlChannel> start_command(const HostDirectory& directory, size_t host, AskExec request) {
   std::unique_ptr<ControlChannel> channel;
   const auto ask = [&](size_t at) {
     request.environment = environment_to_send(directory.cluster().hosts[at]);
-    channel = directory.connect(at);
+    channel = connect_when_free(directory, at);
     channel->send(request);
     return channel->receive();
   };
@@ -231,7 +242,7 @@ int exec_on_endpoint(const HostDirectory& directory, size_t host, const std::str
                      const std::string& endpoint, const std::vector<std::string>& command) {
   AskExec request = request_for(endpoint, command);
   request.run = run;
-  const Status at_start = directory.ask(host).status.value_or(Status{});
+  const Status at_start = connect_when_free(directory, host)->ask<Status>(AskStatus{});
   const std::unique_ptr<ControlChannel> channel = start_command(directory, host, request);
   SignalQueue signals{SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGWINCH};
   std::optional<RawTerminal> raw;
