@@ -12,9 +12,20 @@ These lost nothing: Node.js with `2>&1`, `>/dev/stdout` and `>/dev/stderr`, with
 
 **Fix.** None yet. Redirecting to a file in `$SKEIN_OUT` avoids it.
 
+Reporting every descriptor was built, and taken out again. It kept all of 5 MB that was written through a copy. But the filter cannot tell a pipe from a socket, so each `settimeout` of Python's then waited for init:
+
+| a Python loop of `settimeout`, `sendto` and `recv`, one run of 5 s each | descriptors 1 and 2 | every descriptor |
+|---|---|---|
+| The median `settimeout`, timed alone | 0.45 µs | 18 µs |
+| Turns of the loop | 823,115 | 180,040 |
+| [`InterruptedError`](programs-can-tell-the-notifier.md), under a timer of 10 Hz | 0 | 6, of 50 signals |
+
+The time could be paid, but not the errors. Linux never gives one there, so correct programs would die of a timer, or of the SIGINT at a run's end before they had printed their figures. The programs that it rescues lose the same output before `| cat`.
+
 | weighed, and not built | |
 |---|---|
-| Report every descriptor | Most programs make every socket non-blocking. Each would wait for init, and [could get `EINTR`](programs-can-tell-the-notifier.md) |
+| Mark the pipe with a flag, which `F_SETFL` then shows to the filter | Python and Node.js use `FIONBIO`, which shows no flags |
+| Report `dup`, and give a socket with a huge buffer as the copy | It moves `EINTR` to every shell's redirection, `/dev/fd/3` cannot be opened, and the two streams lose their order |
 | Pipes of 1 MiB as well | A user's pipes share `fs.pipe-user-pages-soft`. At 49,152 pages, 192 such pipes used it up, and that user's later pipes had 8 KiB. At the usual 16,384 pages, 32 applications would do that to every program of the user |
 | The relay looks at the flag, and warns | A program may put the flag back as it exits, so the look can come too late |
 

@@ -6,6 +6,8 @@
 
 **Cause.** The run reads the copy that was made as it started.
 
-**Fix.** None yet. Hosts could be told the patterns of `--ignore`, and copy none of those files. We kept the copies, since a run that misses its own writes is the worse fault.
+**Fix.** Hosts are told which files the sweep does not watch, and treat those as they do a temporary folder's: only one with several hard links is copied. An outside write to a watched file already keeps the run from counting.
 
-**Tests.** `tests/open_bugs/test_scratch_past_its_copies.py`.
+**Cost.** A run's plan has the patterns, so the protocol changed. A [read-only mapping can be stale](sweep-maps-stale-temporary-file.md) for an ignored file, as in 0.5.0. Listing it in `inputs` avoids that.
+
+**Tests.** The last two in `tests/system/test_sweep_scratch_as_files.py`.
