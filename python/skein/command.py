@@ -30,7 +30,7 @@ class BadInput(SkeinError):
 
 
 class SkeinWarning(UserWarning):
-    """A run or a sweep has its result, but its exit status was not 0."""
+    """A run, a sweep or a replay has its result, but its exit status was not 0."""
 
 
 def failure(message: str, exit_status: int) -> SkeinError:

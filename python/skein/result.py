@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import json
+import warnings
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from . import arguments
-from .command import Command, Json
+from .command import Command, Json, SkeinWarning
 from .tables import read_table
 
 if TYPE_CHECKING:
@@ -49,4 +50,8 @@ class Result:
 
     def replay(self, **options: object) -> Json:
         """What `skein replay --json` prints."""
-        return Command(["replay", str(self.folder), "--json", *arguments.options(options)]).answer()
+        command = Command(["replay", str(self.folder), "--json", *arguments.options(options)])
+        answer = command.answer()
+        if status := command.wait():
+            warnings.warn(f"the replay's exit status is {status}", SkeinWarning, stacklevel=2)
+        return answer

@@ -32,13 +32,14 @@ class Run:
     def __init__(self, scenario: PathLike, options: Settings, progress: bool) -> None:
         self.id = ""
         self._cluster = options.get("cluster")
+        self._has_told = False  # How the run ended.
         self._has_news = threading.Event()
         words = ["run", os.path.abspath(scenario), "--json", *arguments.options(options)]
         self._command = Command(words, progress, self._hear)
         try:
             self._has_news.wait()
         except KeyboardInterrupt:
-            self.__exit__()
+            self.__exit__(KeyboardInterrupt)
             raise
         if not self.id:  # It failed, or was over before it was seen to run.
             self.id = self._command.answer()["run"]
@@ -52,9 +53,11 @@ class Run:
     def __enter__(self) -> Run:
         return self
 
-    def __exit__(self, *exception: object) -> None:
+    def __exit__(self, raised: type[BaseException] | None, *rest: object) -> None:
         self._command.interrupt()
         self._command.wait()
+        if raised is None and not self._has_told:
+            self._result()
 
     def _words(self, command: str, *more: str) -> list[str]:
         return [command, *arguments.options({"run": self.id, "cluster": self._cluster}), *more]
@@ -103,6 +106,7 @@ class Run:
         return self._result()
 
     def _result(self) -> Result:
+        self._has_told = True
         summary = self._command.answer()
         if "verdict" not in summary:
             raise self._command.failure()

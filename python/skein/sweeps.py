@@ -36,11 +36,10 @@ class Sweep:
         runs = self.folder / "sweep.csv"
         headings = list(read_table(runs, nrows=0))
         varied = [key for key in headings[1 : headings.index("verdict")] if key != "arm"]
-        frame = read_table(runs if name == "runs" else self.folder / f"sweep-{name}.csv", varied, **reading)
-        for key, texts in read_table(runs, varied, usecols=varied).items():
-            if key in frame and "dtype" not in reading:
-                frame[key] = frame[key].map(arguments.untyped(texts.dropna()))
-        return frame
+        given = () if "dtype" in reading else read_table(runs, varied, usecols=varied).items()
+        meanings = {key: arguments.untyped(texts.dropna()) for key, texts in given}
+        file = runs if name == "runs" else self.folder / f"sweep-{name}.csv"
+        return read_table(file, varied, meanings, **reading)
 
     def results(self) -> Iterator[tuple[dict[str, Any], Result]]:
         """Each run that counts: its row of the table "runs", and its result."""

@@ -287,3 +287,27 @@ def test_an_endpoint_asks_its_own_api_whatever_the_proxy(package, monkeypatch):
         threading.Thread(target=server.handle_request, daemon=True).start()
         ask = [sys.executable, "-c", "import skein; print(skein.Endpoint().link()['path'])"]
         assert subprocess.check_output(ask, text=True) == "/link\n"
+
+
+def test_a_sweeps_table_is_the_same_in_chunks_and_with_an_index(skein, package):
+    file = skein.write(scenario(duration="100 ms"))
+    study = package.sweep(file, "study", vary={"name": ["=a"], "time.dilation": [1, 2]}, offline=True)
+    with study.table("runs", chunksize=1) as chunks:
+        assert [chunk["time.dilation"].item() for chunk in chunks] == [1, 2]
+    assert list(study.table("runs", index_col=["name", "time.dilation"]).index) == [("=a", 1), ("=a", 2)]
+
+
+def test_leaving_the_block_tells_of_a_bad_end(skein, package):
+    apps = [{"on": "london", "command": "exit 3"}]
+    file = skein.write(scenario(duration="1 h", endpoints=[endpoint("london")], apps=apps))
+    with pytest.warns(package.SkeinWarning, match="failed"), package.start(file, "out") as run:
+        wait_until(lambda: any(app["failed"] for app in run.status()["apps"]), "the application's failure")
+
+
+def test_a_replay_that_differs_warns(skein, package):
+    file = skein.write(scenario(duration="100 ms", **background_load(5000, 50)))
+    result = package.run(file, "out", offline=True)
+    stored = result.folder / "scenario.toml"
+    stored.write_text(stored.read_text().replace("seed = 1", "seed = 2"))
+    with pytest.warns(package.SkeinWarning, match="exit status is 7"):
+        assert not result.replay()["identical"]
