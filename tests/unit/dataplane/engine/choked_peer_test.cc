@@ -16,7 +16,7 @@ class ChokedPeer : public testing::Test {
       R"(shells = [{name = "s", altitude = "1000 km", inclination = 53, planes = 12, per_plane = 12}])")};
   const Demand demand{network};
   const Placement placement = place(network, demand, std::vector<std::string>(2, "h"));
-  const SteppedClock clock;
+  SteppedClock clock;
   KeptRecords records;
   Fence fence;
   const EngineSetup setup{.network = network,
