@@ -134,6 +134,18 @@ def test_a_device_and_the_lan_work_again_after_going_down_and_up(skein, nat):
     finish(skein, run)
 
 
+@pytest.mark.parametrize(
+    "changes",
+    [("lan down", "lan address 02:11:22:33:44:55 name br0", "br0 up"), ("lan mtu 1200", "lan mtu 1500")],
+)
+def test_the_lan_gets_its_ipv6_back_after_any_change(skein, changes):
+    run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
+    on(skein, "a", "sh", "-ec", ";".join(f"ip link set {change}" for change in changes))
+    wait_until(lambda: "fd00::10:1/" in on(skein, "a", "ip", "address"), "the router's address")
+    on(skein, "tv", "sh", "-c", "until ping -c 1 -W 5 fd00::2; do :; done")
+    finish(skein, run)
+
+
 def test_devices_take_no_room_in_the_machines_table_of_neighbours(skein):
     run = start(skein, {"a": {"devices": ["tv"]}}, [{"on": "v", "command": SERVE}], hosts=1)
     on(skein, "tv", "ip", "link", "set", "eth0", "down")

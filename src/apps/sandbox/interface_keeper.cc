@@ -33,14 +33,39 @@ void mend(const Station& station, Repair repair) try {
   return;  // An application has changed the interface again, so another netlink event will follow.
 }
 
+std::string request_about(const Station& station) {
+  const uint32_t any_family = AF_UNSPEC;
+  return std::string{bytes_of(any_family)} + raw_netlink::number(NETNSA_FD, station.network.get());
+}
+
 // The hub hears only of namespaces that it has an id for. A device has no veth there to give it one.
 void give_id_to(const Station& device) {
-  const uint32_t any_family = AF_UNSPEC;
-  const std::string body = std::string{bytes_of(any_family)} +
-                           raw_netlink::number(NETNSA_FD, device.network.get()) +
-                           raw_netlink::number(NETNSA_NSID, device.number);
+  const std::string body = request_about(device) + raw_netlink::number(NETNSA_NSID, device.number);
   raw_netlink::ask(NETLINK_ROUTE, raw_netlink::request(RTM_NEWNSID, NLM_F_ACK, body),
                    "watch a device's interface");
+}
+
+// As the calling thread's namespace knows it.
+uint32_t namespace_id_of(const Station& station) {
+  const std::string answer = raw_netlink::ask(
+      NETLINK_ROUTE, raw_netlink::request(RTM_GETNSID, 0, request_about(station)), "watch a LAN");
+  uint32_t id = 0;
+  raw_netlink::find(std::string_view{answer}.substr(sizeof(uint32_t)), NETNSA_NSID)
+      .copy(reinterpret_cast<char*>(&id), sizeof id);
+  return id;
+}
+
+// A cable makes a LAN where there is none, and its hardware address then says whose it is. Null for any other
+// interface.
+const Station* router_of_new_lan(nlmsghdr* message, const std::vector<Station>& stations) {
+  const nlattr* const name = nlmsg_find_attr(message, sizeof(ifinfomsg), IFLA_IFNAME);
+  const nlattr* const address = nlmsg_find_attr(message, sizeof(ifinfomsg), IFLA_ADDRESS);
+  if (name == nullptr || address == nullptr || nla_strcmp(name, kLanInterface) != 0) return nullptr;
+  for (const Station& station : stations) {
+    const HardwareAddress own = LanPlace{station.endpoint}.hardware_address();
+    if (nla_memcmp(address, own.data(), own.size()) == 0) return &station;
+  }
+  return nullptr;
 }
 
 // That of the namespace which a message came from, or 0.
@@ -56,6 +81,7 @@ class InterfaceKeeper {
       : stations_(stations), news_(listen_for_link_changes()) {
     for (const Station& station : stations) {
       kept_.emplace(station.number, Kept{station});
+      if (station.lan != 0) lans_.emplace(std::pair{namespace_id_of(station), station.lan}, Kept{station});
       for (const Station& device : station.on_lan) {
         give_id_to(device);
         kept_.emplace(device.number, Kept{device});
@@ -80,7 +106,18 @@ class InterfaceKeeper {
 
  private:
   struct Known {
-    bool carries_ipv4 = true, carries_ipv6 = true, uses_arp = false;
+    bool carries_ipv4 = true, carries_ipv6 = true;
+
+    // Returns what the interface has lost, and can now have again.
+    InterfaceParts update(nlmsghdr* message) {
+      const unsigned flags = static_cast<const ifinfomsg*>(nlmsg_data(message))->ifi_flags;
+      const bool is_up = (flags & IFF_UP) != 0;
+      const Known before =
+          std::exchange(*this, {is_up, is_up && link_attribute(message, IFLA_MTU) >= kLeastIpv6Mtu});
+      return {.ipv4 = carries_ipv4 && !before.carries_ipv4,
+              .ipv6 = carries_ipv6 && !before.carries_ipv6,
+              .neighbours = is_up && (flags & IFF_NOARP) == 0};
+    }
   };
   struct Kept {
     const Station& station;
@@ -97,25 +134,23 @@ class InterfaceKeeper {
   void hear(nlmsghdr* message, uint32_t namespace_id) {
     if (message->nlmsg_type != RTM_NEWLINK) return;
     const auto& link = *static_cast<const ifinfomsg*>(nlmsg_data(message));
-    const bool is_up = (link.ifi_flags & IFF_UP) != 0;
+    hear_of_lan(message, {namespace_id, link.ifi_index});
     Kept* const kept = subject_of(message, namespace_id);
-    if (kept == nullptr && is_up && (link.ifi_change & IFF_UP) != 0) restore_if_lan(message, link.ifi_index);
     if (kept == nullptr || link.ifi_index != kept->station.interface) return;
     if (link_attribute(message, IFLA_EVENT) == IFLA_EVENT_FEATURES) keep_packets_single(kept->station);
-    const Known now{is_up, is_up && link_attribute(message, IFLA_MTU) >= kLeastIpv6Mtu,
-                    (link.ifi_flags & IFF_NOARP) == 0};
-    const Known before = std::exchange(kept->known, now);
-    restore(kept->station, {.ipv4 = now.carries_ipv4 && !before.carries_ipv4,
-                            .ipv6 = now.carries_ipv6 && !before.carries_ipv6,
-                            .neighbours = is_up && now.uses_arp});
+    restore(kept->station, kept->known.update(message));
   }
 
   // Some netlink events were lost, so every station is configured again.
   void catch_up() {
     for (auto& [number, kept] : kept_) {
-      kept.known = {false, false, false};
+      kept.known = {false, false};
       keep_packets_single(kept.station);
       restore(kept.station, {.ipv4 = true, .ipv6 = true});
+    }
+    for (auto& [place, lan] : lans_) {
+      lan.known = {false, false};
+      restore_lan(lan.station, place.second);
     }
   }
 
@@ -128,21 +163,26 @@ class InterfaceKeeper {
       mend(station, [&] { configure_interface(station, parts); });
   }
 
-  // A bridge's hardware address says whose it is.
-  void restore_if_lan(nlmsghdr* message, int interface) const {
-    const nlattr* const name = nlmsg_find_attr(message, sizeof(ifinfomsg), IFLA_IFNAME);
-    const nlattr* const address = nlmsg_find_attr(message, sizeof(ifinfomsg), IFLA_ADDRESS);
-    if (name == nullptr || address == nullptr || nla_strcmp(name, kLanInterface) != 0) return;
-    for (const Station& station : stations_) {
-      const HardwareAddress own = LanPlace{station.endpoint}.hardware_address();
-      if (nla_memcmp(address, own.data(), own.size()) == 0)
-        mend(station, [&] { give_router_addresses(interface, station.endpoint); });
+  static void restore_lan(const Station& router, int bridge) {
+    mend(router, [&] { give_router_addresses(bridge, router.endpoint); });
+  }
+
+  // It may be of any other interface.
+  void hear_of_lan(nlmsghdr* message, std::pair<uint32_t, int> place) {
+    if (!lans_.contains(place)) {
+      const Station* const router = router_of_new_lan(message, stations_);
+      if (router == nullptr) return;
+      lans_.emplace(place, Kept{*router});
     }
+    Kept& lan = lans_.at(place);
+    if (const InterfaceParts lost = lan.known.update(message); lost.ipv4 || lost.ipv6)
+      restore_lan(lan.station, place.second);
   }
 
   const std::vector<Station>& stations_;
   FileDescriptor news_;
-  std::map<uint32_t, Kept> kept_;  // Stations and devices, by their numbers.
+  std::map<uint32_t, Kept> kept_;                  // Stations and devices, by their numbers.
+  std::map<std::pair<uint32_t, int>, Kept> lans_;  // By their namespace's id, and their number there.
 };
 
 }  // namespace

@@ -112,9 +112,9 @@ StationSockets add_device(Station& router, int bridge) {
 std::vector<StationSockets> make_devices(Station& router) {
   std::vector<StationSockets> sockets;
   if (router.devices.empty() && !router.has_nat) return sockets;
-  const int bridge = open_lan(router.endpoint);
-  if (router.has_nat) translate_addresses_of(bridge);
-  while (sockets.size() < router.devices.size()) sockets.push_back(add_device(router, bridge));
+  router.lan = open_lan(router.endpoint);
+  if (router.has_nat) translate_addresses_of(router.lan);
+  while (sockets.size() < router.devices.size()) sockets.push_back(add_device(router, router.lan));
   return sockets;
 }
 

@@ -21,6 +21,7 @@ struct Station : StationSpec {
   std::vector<Station> on_lan;
   bool is_device = false;
   uint32_t place = 0;  // A device's number on its LAN.
+  int lan = 0;         // The number of its bridge, if it starts with one.
 };
 
 // What the host keeps of a station.
