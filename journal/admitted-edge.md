@@ -9,3 +9,9 @@ Each was found by a model, reading the project's documents.
 | `Transmitter::count_taken` takes a steered send as done after 500 ms | Only read, and not reproduced: it needs a core that takes no packet for half a second. The kernel has accepted the packet by then, so its fate is right, and the run is `late`. Its `released_ns` would be the last time that it was seen waiting, so lateness past 500 ms would be understated |
 | A joined frame that `attach --interface` has no room for gets one row | Cannot be counted. The packet socket's only count is of frames, and the kernel frees a dropped one unread. A filter that added up segments would need eBPF, and so root. The run is `degraded` |
 | Of 80 `exec`s at once, some had no answer in time | [Fixed](bugs/many-execs-have-no-answer.md) |
+
+One more came from a model's independent check of 0.5.0's fixes.
+
+| lead | outcome |
+|---|---|
+| Packets for a device whose `eth0` is down, or has a lower MTU, are `delivered` | No bug. A row's receiver is the endpoint, and its kernel took them. Refusing them sooner would hide them from its captures and from a proxy that intercepts them, and under `nat` no packet names its device. The manual now says this |
