@@ -4,8 +4,8 @@
 
 **How it showed.** An offline run of 10 s with epochs of 3 s had no rows for its last second, though packets were dropped then. The report's plots of the sky are blank there.
 
-**Cause.** Not traced. The network drained before that epoch's end, so its rows were probably never written.
+**Cause.** A row was written only when the next epoch began, and only if that was no later than the run's end.
 
-**Fix.** None yet.
+**Fix.** The last epoch's rows end with the run, and count nothing that comes later, so they do not depend on how long the drain takes. Routers, cells and endpoints' links write their open rows when the engine finishes, which also covers a stopped run.
 
-**Tests.** `tests/open_bugs/test_last_epochs_buckets.py`.
+**Tests.** `test_the_epoch_that_a_run_ends_within_has_rows` in `tests/system/test_path_buckets.py`.

@@ -89,3 +89,22 @@ def test_an_endpoints_own_links_have_rows(skein, discipline, in_cell):
         longest = 30e6 if discipline == "tail_drop" else 30e6 / load
         assert all(row["backlog_ns"] == pytest.approx(longest, abs=3e6) for row in rows[5:45])
     assert send(skein, settings, packets, hosts=3).table("buckets") == result.table("buckets")
+
+
+@pytest.mark.parametrize("in_cell", [False, True])
+def test_the_epoch_that_a_run_ends_within_has_rows(skein, in_cell):
+    cell = {"members": "a", "neighbours": 0, "up_rate": "1 Gbit/s", "down_rate": "1 Gbit/s"}
+    settings = world(
+        {"up_rate": "1 Mbit/s", "queue": "200 ms"},
+        duration="10 s",
+        time={"dilation": 0, "epoch": "3 s"},
+        record={"buckets": True},
+        cells=[cell] * in_cell,
+    )
+    packets = stream("a", "v", 5 * MS, 10_000 * MS)
+    result = send(skein, settings, packets)
+    rows = result.table("buckets")
+    assert sum(row["queue_full"] for row in rows) == result.summary["real"]["queue_full"]
+    last = {(row["bucket"], row["span_ns"]) for row in rows if row["time_ns"] >= 9000 * MS}
+    assert last == {(row["bucket"], 1000 * MS) for row in rows}
+    assert send(skein, settings, packets, hosts=3).table("buckets") == rows

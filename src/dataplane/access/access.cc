@@ -332,10 +332,7 @@ void Access::abandon() {
   is_abandoned_ = true;
   departures_.end_all(Fate::kHostLost);
   while (next_turn() != kNever) advance(next_turn());
-  // The run may finish just before this learns that its last whole epoch has ended.
-  const RunTime end = departures_.epoch_end();
-  const Scenario& scenario = context_.network.scenario();
-  if (watch_ && end + scenario.time.epoch > RunTime{scenario.duration}) watch_->begin_epoch(end, 0);
+  if (watch_) watch_->finish(departures_.epoch_end());
 }
 
 Nanos Access::fixed_delay(const Epoch& epoch) const {

@@ -161,6 +161,13 @@ void Beam::begin_rows() {
   }
 }
 
+void Beam::finish() {
+  if (watch_) watch_->finish(epoch_end_);
+  for (const Member& member : members_) {
+    if (member.watch) member.watch->finish(epoch_end_);
+  }
+}
+
 void Beam::sample_links() {
   for (const Member& member : members_) {
     if (!member.samples) return;

@@ -64,6 +64,8 @@ class Beam {
 
   // Shows each synthetic packet.
   void show_all(const std::function<void(const Packet&)>& look) const;
+  // Records the present epoch, when no other will follow.
+  void finish();
 
  private:
   // With one more than is on its link, a slow member's link never waits for a turn among packets of its size.

@@ -9,14 +9,16 @@ Nanos backlog_at(TickTime busy_until, TickTime arrival) {
 
 }  // namespace
 
+void BucketWatch::record() const {
+  for (const auto& [ends, watched] : watched_) watched.record(recorder_, std::min(epoch_end_, run_end_));
+}
+
 void BucketWatch::adopt(const Epoch& epoch) {
-  if (epoch_end_ <= RunTime{network_.scenario().duration}) {
-    for (auto& [ends, watched] : watched_) watched.record(recorder_, epoch_end_);
-  }
+  record();
   epoch_ = &epoch;
   epoch_end_ = epoch.end;
-  // The buckets may be another worker's now.
-  if (epoch.start == epoch.slot->start) watched_.clear();
+  // In a new slot the buckets may be another worker's.
+  if (epoch.start == epoch.slot->start || epoch.start >= run_end_) watched_.clear();
   for (auto at = watched_.begin(); at != watched_.end();) {
     const auto [node, bucket_to] = at->first;
     at->second.begin_epoch(epoch.start, buckets_.limiter_between(node, bucket_to).rate_bps());
@@ -69,6 +71,7 @@ void BucketWatch::note_drop(NodeId router, NodeId bucket_to, RunTime now, uint32
 }
 
 void BucketWatch::note(const Arrival& arrival) {
+  if (arrival.reached >= run_end_) return;
   const Ends ends{arrival.node, arrival.bucket_to};
   auto found = watched_.find(ends);
   // A router's own answers belong to no pair of endpoints.

@@ -13,10 +13,12 @@ namespace skein {
 class BucketWatch {
  public:
   BucketWatch(const Network& network, Recorder& recorder, Buckets& buckets)
-      : network_(network), recorder_(recorder), buckets_(buckets) {}
+      : network_(network), recorder_(recorder), buckets_(buckets), run_end_(network.scenario().duration) {}
 
   // Records the epoch that has ended. Call it after Buckets::adopt().
   void adopt(const Epoch& epoch);
+  // Records the present epoch. Call it when no other will follow.
+  void record() const;
   // As those of Buckets. A packet that has `waited` in a managed queue counts as it leaves that.
   std::optional<TickTime> pass_router(NodeId router, RunTime reached, uint32_t bytes, const Entry* real,
                                       Nanos waited);
@@ -46,6 +48,7 @@ class BucketWatch {
   const Network& network_;
   Recorder& recorder_;
   Buckets& buckets_;
+  RunTime run_end_;
   const Epoch* epoch_ = nullptr;
   RunTime epoch_end_{};  // Kept apart, since an epoch may be recycled before the next is adopted.
   std::map<Ends, WatchedBucket> watched_;

@@ -173,6 +173,13 @@ void CellKeeper::sample(Direction direction, const LinkSample& link, Nanos backl
   half_samples_.erase(half);
 }
 
+void CellKeeper::finish() {
+  for (Kept& kept : cells_) {
+    kept.up.finish();
+    kept.down.finish();
+  }
+}
+
 void CellKeeper::add_to(Census& census) const {
   for (const Kept& kept : cells_) {
     for (const Beam* beam : {&kept.up, &kept.down})

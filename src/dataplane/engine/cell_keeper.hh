@@ -47,6 +47,7 @@ class CellKeeper final : BeamObserver {
   // Whether it has yet to run all that happens up to that time.
   bool is_short_of(RunTime time) const { return done_until_ <= time; }
 
+  void finish();
   void add_to(Census& census) const;
 
  private:

@@ -50,6 +50,9 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   bool is_busy_at_gateways() const { return queues_.is_busy_at_gateways(); }
   bool holds_any() const { return !unsure_.empty(); }
 
+  void finish() const {
+    if (watch_) watch_->record();
+  }
   void add_to(Census& census) const {
     downlinks_.add_to(census);
     queues_.add_to(census);

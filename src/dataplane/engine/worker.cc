@@ -130,6 +130,8 @@ bool Worker::has_moved_in(RunTime start) {
 
 void Worker::finish() {
   buckets_.count_all();
+  forwarder_.finish();
+  if (cells_) cells_->finish();
   if (users_) users_->finish();
   fates_.awaits_births = long_waits_.has_births();
   if (!setup_.fence.is_closed()) ledger_.publish(number_, fates_.count_in_flight());
