@@ -17,12 +17,18 @@ void absorb_checkpoint(HostFacts& facts, const Checkpoint& next) {
   facts.latest = next;
 }
 
+bool has_stopped_by(const HostFacts& facts, RunTime time) {
+  return std::ranges::any_of(facts.stops, [&](const Stop& stop) { return stop.time <= time; });
+}
+
 void absorb_epoch(HostFacts& facts, const AppliedEpoch& epoch) {
   if (epoch.is_after_end) return;
   ++facts.epochs_applied;
-  facts.handovers += epoch.handovers;
-  facts.most_unplaced = std::max(facts.most_unplaced, epoch.unplaced);
-  facts.cross_host_handovers += epoch.cross_host_handovers;
+  if (facts.format < 7 || !has_stopped_by(facts, epoch.due)) {
+    facts.handovers += epoch.handovers;
+    facts.most_unplaced = std::max(facts.most_unplaced, epoch.unplaced);
+    facts.cross_host_handovers += epoch.cross_host_handovers;
+  }
   if (!epoch.late) return;
   ++facts.epochs_late;
   facts.late_epochs.add(epoch.due);
@@ -30,8 +36,7 @@ void absorb_epoch(HostFacts& facts, const AppliedEpoch& epoch) {
 
 // Once the run is over, applications are being stopped, and nothing is promised of time.
 bool is_due_after_end(const HostFacts& facts, const Notice& notice) {
-  const auto came_before = [&](const Stop& stop) { return stop.time <= notice.due; };
-  return notice.due >= facts.planned_end || std::ranges::any_of(facts.stops, came_before);
+  return notice.due >= facts.planned_end || has_stopped_by(facts, notice.due);
 }
 
 void absorb_notice(HostFacts& facts, const Notice& notice) {

@@ -15,9 +15,11 @@ PHONE = 360
 CUT_OFF = """
 const all = [...document.querySelectorAll(arguments[0])];
 const isCut = (each) => {
-  const {right} = each.getBoundingClientRect();
-  for (let box = each; box; box = box.parentElement)
-    if (right > box.getBoundingClientRect().right + 1) return true;
+  const {left, right} = each.getBoundingClientRect();
+  for (let box = each; box; box = box.parentElement) {
+    const edges = box.getBoundingClientRect();
+    if (right > edges.right + 1 || (left < right && left < edges.left - 1)) return true;
+  }
   return each instanceof HTMLElement && each.scrollWidth > each.clientWidth + 1;
 };
 return all.length > 0 ? all.filter(isCut).map((each) => each.textContent) : null;
@@ -40,9 +42,10 @@ def test_a_report_and_its_figures(skein, browser, width):
     set_width(browser, width)
     open_report(browser, result)
     assert cut_off(browser, "#pairs td, h2, .key > span") == []
-    figure = browser.export("Distribution of delay")
-    browser.driver.execute_script("document.body.innerHTML = arguments[0]", figure)
-    assert cut_off(browser, "text") == []
+    for figure in [browser.export("Distribution of delay"), browser.export("Paths")]:
+        browser.driver.execute_script("document.body.innerHTML = arguments[0]", figure)
+        assert cut_off(browser, "text") == []
+        assert all(name in "".join(text.text for text in browser.all("text")) for name in LONG)
 
 
 def test_the_live_view_on_a_phone(skein, browser):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/topology/fleets.hh"
 #include "results/verdict/names.hh"
 
 namespace skein {
@@ -70,9 +71,10 @@ void LiveHistory::add_link_change(const Handover& change) {
 }
 
 // Only the receiver's host knows of a pair's deliveries. Without its rows, the others' would read as total
-// loss.
+// loss. A packet that finds no endpoint of its fleet ends on its sender's host.
 RunTime LiveHistory::known_from(Ends ends) const {
-  const HostId home = header_.host_of_endpoint.at(endpoint_index(header_, ends.second));
+  const NodeId end = is_fleet(ends.second) ? ends.first : ends.second;
+  const HostId home = header_.host_of_endpoint.at(endpoint_index(header_, end));
   const HostHistory& host = hosts_.at(index_of(home));
   return std::min(host.flows_from, host.down_at);
 }
@@ -96,7 +98,9 @@ void LiveHistory::note_down(HostId host, RunTime time) {
 }
 
 void LiveHistory::add_flow(const FlowRow& row) {
-  if (row.time < since_ || !is_endpoint(header_, row.from) || !is_endpoint(header_, row.to)) return;
+  if (row.time < since_ || !is_endpoint(header_, row.from) ||
+      !(is_endpoint(header_, row.to) || is_fleet(row.to)))
+    return;
   if (pairs_.size() == kMaxLivePairs && !pairs_.contains({row.from, row.to})) {
     last_left_out_ = row.time;
     return;

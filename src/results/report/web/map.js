@@ -1,7 +1,8 @@
 // The endpoints' paths over the world.
 import {figure, html, svg} from 'dom';
+import {LINE_HEIGHT, wrapped} from 'plot_svg';
 
-const WIDTH = 640, HEIGHT = 320, TITLE_HEIGHT = 22;
+const WIDTH = 640, HEIGHT = 320;
 const FONT = {
   'font-family': 'sans-serif',
   'font-size': 12
@@ -20,6 +21,12 @@ const pathAt = (pair, time) => pair.paths.filter((path) => path.time_ns <= time)
 const secondOf = (/** @type {Path} */ path) => `${(path.time_ns / 1e9).toFixed(1)} s`;
 
 const line = (/** @type {Path|undefined} */ path) => path?.nodes.map(([lon, lat]) => [lon, lat]) ?? [];
+
+/** @type {(text: string, width: number, y: number, style: import('dom').Attributes) => SVGElement[]} */
+function textLines(text, width, y, style) {
+  const lines = wrapped(text, width), first = Math.min(y, HEIGHT - 4 - (lines.length - 1) * LINE_HEIGHT);
+  return lines.map((part, number) => svg('text', {y: first + number * LINE_HEIGHT, ...style}, part));
+}
 
 export class PathMap {
   /**
@@ -50,10 +57,11 @@ export class PathMap {
   titled() {
     const {chosen, shown} = this;
     const title = ['Paths', chosen && `${chosen.from} → ${chosen.to}`, shown && `at ${secondOf(shown)}`];
+    const lines = textLines(title.filter(Boolean).join(', '), WIDTH - 4, 14, {x: 2, 'font-weight': 'bold'});
+    const above = 7 + lines.length * LINE_HEIGHT;
     return svg(
-        'svg', {viewBox: `0 0 ${WIDTH} ${TITLE_HEIGHT + HEIGHT}`, ...FONT},
-        svg('text', {x: 2, y: 14, 'font-weight': 'bold'}, title.filter(Boolean).join(', ')),
-        svg('svg', {y: TITLE_HEIGHT, width: WIDTH, height: HEIGHT}, this.base.cloneNode(true),
+        'svg', {viewBox: `0 0 ${WIDTH} ${above + HEIGHT}`, ...FONT}, ...lines,
+        svg('svg', {y: above, width: WIDTH, height: HEIGHT}, this.base.cloneNode(true),
             this.routes.cloneNode(true)));
   }
 
@@ -125,12 +133,12 @@ export class PathMap {
           'circle', {cx, cy, r: 2.6, fill: '#ffffff', stroke: '#d55e00', 'stroke-width': 1.4},
           svg('title', {}, name));
     });
-    const labels = this.places.filter((place) => this.isChosenEnd(place)).map(({lon, lat, node}) => {
+    const labels = this.places.filter((place) => this.isChosenEnd(place)).flatMap(({lon, lat, node}) => {
       const [x, y] = this.projection([lon, lat]);
       const west = x < WIDTH / 2;
-      return svg(
-          'text', {x: x + (west ? -6 : 6), y: y + 13, fill: '#1f2328', 'text-anchor': west ? 'end' : 'start'},
-          node);
+      return textLines(
+          node, (west ? x : WIDTH - x) - 8, y + 13,
+          {x: x + (west ? -6 : 6), fill: '#1f2328', 'text-anchor': west ? 'end' : 'start'});
     });
     this.routes.replaceChildren(
         this.shape(

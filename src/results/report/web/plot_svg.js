@@ -82,13 +82,13 @@ function axes(layout, [across, up]) {
   ];
 }
 
-const LINE_HEIGHT = 15;
+export const LINE_HEIGHT = 15;
 
 /**
  * Cuts a text into lines that fit even in bold. SVG does not wrap text.
  * @type {(text: string, width: number) => string[]}
  */
-function wrapped(text, width) {
+export function wrapped(text, width) {
   const ruler = /** @type {CanvasRenderingContext2D} */ (html('canvas').getContext('2d'));
   ruler.font = 'bold 12px sans-serif';
   const lines = [''];

@@ -102,7 +102,11 @@ export class Globe {
   }
 
   /** @param {ListedPair} pair */
-  face(pair) { this.camera.face(pair.ends.map((node) => this.positions.placeBelow(node))); }
+  face({ends}) {
+    // A fleet has no place.
+    const nodes = ends.filter((end) => end < this.scene.names.length);
+    this.camera.face(nodes.map((node) => this.positions.placeBelow(node)));
+  }
 
   /** @param {number} time_ns */
   draw(time_ns) {

@@ -29,10 +29,12 @@ export class PairList {
    * @type {(from: string, to: string) => ListedPair|undefined}
    */
   named(from, to) {
+    const listed = this.all.find((pair) => pair.from === from && pair.to === to);
+    if (listed) return listed;
     const {names, satellites, gateways} = this.scene;
     const ends = [from, to].map((name) => names.indexOf(name, satellites + gateways));
     if (ends.includes(-1)) return undefined;
-    if (!this.byEnds.has(keyOf({ends}))) this.byEnds.set(keyOf({ends}), {from, to, ends, route: []});
+    this.byEnds.set(keyOf({ends}), {from, to, ends, route: []});
     return this.byEnds.get(keyOf({ends}));
   }
 

@@ -75,6 +75,7 @@ export function pairNews({from, to, minute}, state, {servers, ground_links, carr
   const {hosts} = state.summary;
   const ends = [from, to].flatMap((name, end) => {
     const line = (/** @type {Node|string} */ words) => [html('li', {}, `${name}: `, words)];
+    if (!names.includes(name)) return line('a fleet. These packets found none of its endpoints.');
     const lost = hosts.find((/** @type {any} */ host) => endpointsDown(host).includes(name));
     if (lost)
       return line(html('b', {class: 'bad'}, `lost with ${lost.name} at ${seconds(lost.down_at_ns)}.`));
