@@ -18,6 +18,7 @@ enum class Flaw : uint8_t {
   kLastRowIsTotal,
   kTotalAmongRows,
   kShortRow,
+  kShiftedRow,
 
   kCoordinateUnit,
   kUnclearCoordinates,
@@ -33,6 +34,7 @@ enum class Flaw : uint8_t {
   kNotMilliseconds,
   kLongHole,
   kLongHoleWithoutDates,
+  kShortHole,
   kImpossibleSpeed,
   kStrayFix,
   kLooksLikeFeet,
@@ -41,6 +43,7 @@ enum class Flaw : uint8_t {
   kWrongGrid,
   kReservedName,
   kIdleSetting,
+  kUndoneSetting,
 
   kMissingStep,
   kRoutesOfAnotherTime,
@@ -70,6 +73,7 @@ enum class Rule : uint8_t {
   kPressureAltitude,  // It stands in where a row lacks the other.
   kStaleFixes,        // A row that repeats the last fix is left out.
   kDatesInStep,       // Of an endpoint's track and trace.
+  kPaceOfLossyLogs,   // A log keeps its pace however many of its rows are missing.
 
   kSharedNumbers,  // Objects in different places all fly, though they have one number.
   kTagsInFilter,   // [DTC] is that text, if a name holds it.

@@ -111,6 +111,9 @@ std::vector<FormatStep> format_steps(int own) {
       {8,
        {kIdleSetting, kMissingStep, kRoutesOfAnotherTime, kTimeForSatellite, kBlackForNoData, kRoundedRow,
         kLongHoleWithoutDates}},
+      {9,
+       {kShiftedRow, kShortHole, kUndoneSetting},
+       {{kPaceOfLossyLogs, "so many rows are missing that they make no holes" + kept}}},
   };
 }
 

@@ -407,7 +407,7 @@ struct TimeSettings {
   }
 };
 
-inline constexpr int kScenarioFormat = 8;  // The latest.
+inline constexpr int kScenarioFormat = 9;  // The latest.
 
 struct Scenario {
   int format = kScenarioFormat;
