@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include "cluster/mesh/stalling_proxy.hh"
 #include "cluster/mesh/test_run.hh"
@@ -155,23 +157,44 @@ TEST(Mesh, AControlConnectionThatPassesNothingIsCutThoughHeartbeatsPass) {
   run.hosts[1].jammed.notify_all();
 }
 
+int option_of(int socket, int level, int name) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  return ::getsockopt(socket, level, name, &value, &size) == 0 ? value : 0;
+}
+
+std::vector<int> connected_sockets() {
+  std::vector<int> sockets;
+  for (const auto& entry : std::filesystem::directory_iterator{"/proc/self/fd"}) {
+    const int socket = std::stoi(entry.path().filename());
+    if (option_of(socket, IPPROTO_TCP, TCP_NODELAY) != 0) sockets.push_back(socket);
+  }
+  return sockets;
+}
+
 // The kernel would count a stall of both hosts, and knows nothing of host_timeout.
 TEST(Mesh, TheKernelGivesUpNoStream) {
   TestRun run{2};
   run.connect();
-  int streams = 0;
-  for (const auto& entry : std::filesystem::directory_iterator{"/proc/self/fd"}) {
-    const auto option = [socket = std::stoi(entry.path().filename())](int level, int name) {
-      int value = 0;
-      socklen_t size = sizeof value;
-      return ::getsockopt(socket, level, name, &value, &size) == 0 ? value : 0;
-    };
-    if (option(IPPROTO_TCP, TCP_NODELAY) == 0) continue;
-    ++streams;
-    EXPECT_EQ(option(IPPROTO_TCP, TCP_USER_TIMEOUT), 0);
-    EXPECT_EQ(option(SOL_SOCKET, SO_KEEPALIVE), 0);
+  const std::vector<int> streams = connected_sockets();
+  for (const int socket : streams) {
+    EXPECT_EQ(option_of(socket, IPPROTO_TCP, TCP_USER_TIMEOUT), 0);
+    EXPECT_EQ(option_of(socket, SOL_SOCKET, SO_KEEPALIVE), 0);
   }
-  EXPECT_GE(streams, 8);
+  EXPECT_GE(streams.size(), 8);
+}
+
+TEST(Mesh, StreamsThatAreResetOnLoopbackGetNewSockets) {
+  TestRun run{2, {.timeout = {1h}}};
+  run.connect();
+  const sockaddr nobody{.sa_family = AF_UNSPEC};
+  // ThreadSanitizer takes libc's connect() for the making of a new descriptor.
+  const auto reset = [&](int socket) { return ::syscall(SYS_connect, socket, &nobody, sizeof nobody) == 0; };
+  ASSERT_GE(std::ranges::count_if(connected_sockets(), reset), 8);
+  run.meshes[0]->send(kSecond, "well");
+  run.meshes[1]->send_records(kFirst, "too");
+  EXPECT_TRUE(run.hosts[1].comes_to_see("message", 0));
+  EXPECT_TRUE(run.hosts[0].comes_to_see("records", 1));
 }
 
 TEST(Mesh, AHostPassesCallsOnOnlyBetweenHostsOfItsCluster) {
