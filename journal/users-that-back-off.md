@@ -6,7 +6,7 @@ Open-loop load is wrong wherever a link is full. In one cell, BBR got 20 Mbit/s 
 Real programs as background would give the truth, but a host carries about half a million of their packets a second.
 
 [The manual](../docs/users.md) has what was built, and [the keepers' page](../src/dataplane/keepers/README.md) its rules. All checks here were run by models.
-The [count of arrivals](bugs/lost-acks-count-as-lost-data.md), [the handshake](bugs/small-objects-overstate-goodput.md) and [the finding of losses](bugs/users-collapse-when-reordered.md) have since been replaced.
+The [count of arrivals](bugs/lost-acks-count-as-lost-data.md), [the handshake](bugs/small-objects-overstate-goodput.md) and [the finding of losses](bugs/users-collapse-when-reordered.md) have since been replaced, and [PRR and the reaction time](bugs/share-turns-on-phase.md) were judged wrongly below.
 
 ## How much of TCP
 

@@ -6,7 +6,7 @@
 
 **Cause.** Users had only HyStart's test of delay. Linux also leaves slow start when a train of acknowledgements has lasted half a round trip.
 
-**Fix.** Users have that test too. From 15 to 100 Mbit/s both now lose nothing, and objects' times agree within 1%, or 6% with jitter. At 7 Mbit/s a user still loses 5.3%, against 1.7%.
+**Fix.** Users have that test too. From 15 to 100 Mbit/s both now lose nothing, and objects' times agree within 1%, or 6% with jitter. [Slower links](cubic-users-overshoot-on-slow-links.md) needed another fix.
 
 RFC 9438 raises the gain of CUBIC's Reno estimate to 1 past the old peak. Linux's `bictcp_update` does not, so neither do users.
 

@@ -1,21 +1,33 @@
-# A real flow's share beside users turns on its phase
+# A real flow's share beside users turned on its phase
 
 **Found by** a model, while checking [another fix](real-reno-loses-to-users.md) at 5 to 50 Mbit/s, with 4 to 20 flows.
 
-**How it shows.** In a full FIFO queue a real Reno flow gets from 25% under its fair share to over 30% above it. A tenth of a millisecond of delay can change the sign. At 5 Mbit/s it was always above.
+**How it showed.** In a full FIFO queue a real Reno flow got from 25% under its fair share to over 30% above it. A tenth of a millisecond of delay could change the sign. At 5 Mbit/s it was always above.
 
-**Cause.** Partly known. A real sender reacts within about 0.1 ms, so its packets meet the queue at nearly a fixed point between two departures. Users draw their reaction from up to 1 ms.
+**Cause.** `tcpdump` at a real sender, on Linux 7.3, showed what each acknowledgement released. Users differed in several ways, which cancelled at some rates.
 
-**Fix.** None yet. These were tried, in runs of 40 s on a busy machine:
+| Linux | users |
+|---|---|
+| Pushes the second packet of each pair, and the receiver answers that at once. So two packets leave the queue, and two come | Answered any second packet. After a lone one, each pair was answered at its first, and two came for one that left. This was the largest cause |
+| Spreads a reduction over a round trip (PRR), and answers each packet meanwhile | Fell silent for half a round trip |
+| Reduces once for a window and its repairs | Reduced again for a lost repair |
+| Grows by one for each whole window | Divided by a window with its fraction, and grew 5% slower at ten packets |
+| Takes 0.06 to 0.6 ms at its two ends together, with a median of 0.15 | Took up to 1 ms, evenly. A later packet finds more room, so this favoured users on fast links |
 
-| users | runs | mean error | root mean square |
-|---|---|---|---|
-| As they are | 18 | +5% | 17% |
-| A reaction of up to 0.15 ms, as measured of Linux | 12 | +28% | 29% |
-| With PRR, and each packet of a recovery answered; 0.15 ms | 12 | +25% | 35% |
-| The same; 0.5 ms | 36 | +11% | 18% |
-| The same; 1 ms | 18 | +3% | 19% |
+**Fix.** Users do all five as Linux does. Their reaction is drawn evenly from the four octaves between 0.04 and 0.64 ms, which is from real packets' times and not from shares.
 
-A timer for delayed acknowledgements was a wrong guess: in a small simulation it moved the share the other way.
+The error of the real flows' share, in runs of 50 s at 5, 10 and 28 Mbit/s with eleven round trips:
 
-**Test.** `tests/open_bugs/test_share_beside_users.py`.
+| rivals | runs | mean | root mean square | worst |
+|---|---|---|---|---|
+| Users now | 11 | -4% | 5% | 8% |
+| Other real flows | 11 | +2% | 4% | 7% |
+
+Phase still matters, as it does in any real tail-drop queue. Two real flows with 0.6 ms less of a round trip than two others got up to 33% under their share. And a run that is late has slow real flows: with 3 to 48% of packets late, the error was up to 23%.
+
+**What failed.** A short reaction alone gave a mean error of +28%, and with PRR +25%: it took away the fault that had hidden the pairs. PRR alone lost its first repairs in the queue that slow start had filled, and halved the window twice.
+A small simulation, with a switch for each difference, ranked them. In it, timers at the receiver were worth up to 5%. They were not built.
+
+**Cost.** A few more acknowledgements: at most one for each lone packet, and one for each two packets of a recovery.
+
+**Tests.** `tests/system/test_share_beside_users.py`, and those of pairs, recoveries and repairs in `tcp_test.cc`. The first now adds up eight cells, with the same limit, because one cell's share scatters by 4% even among real flows.

@@ -101,9 +101,11 @@ def test_a_user_fills_a_path_that_reorders_its_packets(skein):
     assert users_of(skein, settings)[0]["goodput_bps"] > 7e6
 
 
-def test_cubic_leaves_slow_start_once_its_packets_fill_the_path(skein):
+@pytest.mark.parametrize("mbps", [8, 10, 15])
+def test_cubic_leaves_slow_start_once_its_packets_fill_the_path(skein, mbps):
     entry = {"model": "web", "object": "1 MB", "object_spread": 0, "think": "200 ms", "ground_delay": "20 ms"}
-    (users,) = users_of(skein, town(DOWN | entry, terminal={"down_rate": "15 Mbit/s", "queue": "60 ms"}))
+    link = {"down_rate": f"{mbps} Mbit/s", "queue": "60 ms"}
+    (users,) = users_of(skein, town(DOWN | entry, terminal=link, duration=f"{120 // mbps} s"))
     assert users["objects"] > 15 and users["lost"] == 0
 
 

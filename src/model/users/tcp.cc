@@ -50,6 +50,7 @@ void TcpSender::connect(uint32_t packets) {
 // As RFC 2861 has it, the window halves for each timeout of idleness.
 void TcpSender::resume(uint32_t packets, Nanos idle) {
   unconfirmed_ = packets;
+  is_recovering_ = false;
   if (idle <= patience()) return;
   threshold_ = std::max(threshold_, static_cast<float>(0.75 * window_));
   const auto halvings = static_cast<int>(std::min<int64_t>(idle / patience(), 30));
@@ -70,6 +71,7 @@ void TcpSender::expire(Control control) {
     if (!has_reduced_) reduce(control);
     window_ = 1;
     is_recovering_ = may_undo_ = false;
+    if (is_past(first_after_reduction_)) missing_ -= std::min(missing_, settled_ - first_after_reduction_);
     first_after_reduction_ = next_ + 1;
   }
   if (expiries_ < kMostDoublings) ++expiries_;
@@ -83,6 +85,16 @@ uint32_t TcpSender::reordering_code() const {
                   kReorderingCodes - 1);
 }
 
+// RFC 6937 spreads a reduction over a round trip, by sending in proportion to the packets that arrive. Below
+// the new window it sends one for each, and more once repairs arrive. The old window is taken to have been
+// full.
+bool TcpSender::may_send_in_recovery() const {
+  const uint32_t sent = next_ - first_after_reduction_;
+  const double arrived = reno_window_ - static_cast<int32_t>(first_after_reduction_ - settled_) - missing_;
+  return sent == 0 ||
+         (has_room() ? sent < arrived || released_ > 0 : sent < arrived * window_ / reno_window_);
+}
+
 uint32_t TcpSender::send(RunTime now) {
   if (!is_timing_) {
     is_timing_ = true;
@@ -92,12 +104,18 @@ uint32_t TcpSender::send(RunTime now) {
   const uint32_t word =
       next_++ << kNumberAt | (round_trip_us_ == 0 ? kSyn : 0) | (must_say_reduced_ ? kWindowReduced : 0);
   must_say_reduced_ = false;
-  if (data_in_flight() < unconfirmed_ && window_ >= kLeastWindowForPairs)
-    return word | reordering_code() << kReorderingAt;
+  // Linux pushes every second packet of a burst, and answers a push at once. So a pair's acknowledgement
+  // comes when both have left the queue, and the next pair takes their room.
+  is_amid_pair_ = !is_amid_pair_;
+  if (released_ > 0) --released_;
+  const double flight = is_recovering_ ? std::min<double>(window_, in_flight()) : window_;
+  if (data_in_flight() < unconfirmed_ && flight >= kLeastWindowForPairs)
+    return word | reordering_code() << kReorderingAt | (is_amid_pair_ ? 0 : kAnswerNow);
   return word | kAnswerNow | (in_flight() >> kDigitBits != 0 ? kAnswerInFull : 0);
 }
 
 TcpSender::News TcpSender::take(uint32_t acknowledgement, RunTime now, Control control) {
+  is_amid_pair_ = false;
   const uint32_t came = ((acknowledgement >> kNumberAt) - (settled_ - lost_)) % kNumbers;
   if (came > in_flight()) return {};  // It was overtaken.
   const uint32_t place = (acknowledgement >> kWhichAt) % 4;
@@ -123,6 +141,7 @@ TcpSender::News TcpSender::take(uint32_t acknowledgement, RunTime now, Control c
   }
   const bool is_marked = (acknowledgement & kEcho) != 0;
   if (lost != 0 || late != 0 || is_marked || has_reduced_) answer_congestion(lost, late, is_marked, control);
+  released_ = std::clamp(came + (lost == 0 && is_past(first_after_reduction_) ? 1 : 0), 1U, 3U);
   if (!is_recovering_ && data_in_flight() < unconfirmed_) grow(arrived, now, control);
   return news;
 }
@@ -164,14 +183,15 @@ void TcpSender::measure(Nanos round_trip, Control control) {
     threshold_ = std::min(threshold_, static_cast<float>(window_ + kHeardMeanwhile));
 }
 
-// The window is reduced once for all that befalls one window of packets.
+// The window is reduced once for all that befalls one window of packets, and their repairs.
 void TcpSender::answer_congestion(uint32_t lost, uint32_t late, bool is_marked, Control control) {
-  // The last packet of that window shows to be missing only as the next ones come.
-  if (is_past(first_after_reduction_ + (window_ < kLeastWindowForPairs ? 1 : kDuplicates)))
-    has_reduced_ = false;
-  if (is_past(first_after_reduction_ - 1)) is_recovering_ = false;
+  const uint32_t after_repairs = first_after_reduction_ + missing_;
+  // The last of them shows to be missing only as the next ones come.
+  if (is_past(after_repairs + (window_ < kLeastWindowForPairs ? 1 : kDuplicates))) has_reduced_ = false;
+  if (is_past(after_repairs - 1)) is_recovering_ = false;
   if ((lost > 0 || is_marked) && !has_reduced_) reduce(control);
   missing_ += lost - std::min(late, missing_);
+  must_say_reduced_ = must_say_reduced_ || lost != 0;
   must_widen_ = must_widen_ || late != 0;
   may_undo_ = may_undo_ && is_recovering_ && !is_marked;
   if (!may_undo_ || missing_ != 0) return;
@@ -196,10 +216,11 @@ void TcpSender::reduce(Control control) {
 }
 
 // HyStart also ends slow start once a round's acknowledgements have come with no pause for half a round trip.
-void TcpSender::follow_train(RunTime now) {
+// Linux answers nearly every packet of a slow start, so the pause is that for each packet.
+void TcpSender::follow_train(uint32_t packets, RunTime now) {
   constexpr uint32_t kLongestGapMs = 2;
-  if (!is_timing_ || has_curve_ || whole_ms(now) - std::max(plateau_ms_, whole_ms(timed_at_)) > kLongestGapMs)
-    return;
+  const uint32_t gap_ms = whole_ms(now) - std::max(plateau_ms_, whole_ms(timed_at_));
+  if (!is_timing_ || has_curve_ || gap_ms > packets * kLongestGapMs) return;
   plateau_ms_ = whole_ms(now);
   if (window_ >= kLeastForHyStart && now - timed_at_ > microseconds{least_round_trip_us_ / 2})
     threshold_ = static_cast<float>(std::floor(window_));
@@ -213,12 +234,12 @@ void TcpSender::grow(uint32_t packets, RunTime now, Control control) {
   }
   packets += singles_;
   singles_ = 0;
-  if (control == Control::kCubic && window_ < threshold_) follow_train(now);
+  if (control == Control::kCubic && window_ < threshold_) follow_train(packets, now);
   if (window_ < threshold_) {
     window_ = std::min<double>(threshold_, window_ + packets);
     return;
   }
-  const double rounds = packets / window_;
+  const double rounds = packets / std::floor(window_);
   if (control == Control::kReno) {
     window_ = std::min<double>(window_ + rounds, kLargestWindow);
     return;

@@ -28,7 +28,9 @@ class TcpSender {
   void resume(uint32_t packets, Nanos idle);
 
   bool is_done() const { return unconfirmed_ == 0; }
-  bool may_send() const { return data_in_flight() < unconfirmed_ && data_in_flight() + 1 <= window_; }
+  bool may_send() const {
+    return data_in_flight() < unconfirmed_ && (is_recovering_ ? may_send_in_recovery() : has_room());
+  }
   // Returns the packet's word.
   uint32_t send(RunTime now);
   News take(uint32_t acknowledgement, RunTime now, Control control);
@@ -49,12 +51,14 @@ class TcpSender {
   uint32_t data_in_flight() const {
     return has_reduced_ ? in_flight() : std::min(in_flight(), next_ - first_after_reduction_);
   }
+  bool has_room() const { return data_in_flight() + 1 <= window_; }
+  bool may_send_in_recovery() const;
   uint32_t reordering_code() const;
   News end_handshake(News news, RunTime now, Control control);
   void measure(Nanos round_trip, Control control);
   void answer_congestion(uint32_t lost, uint32_t late, bool is_marked, Control control);
   void reduce(Control control);
-  void follow_train(RunTime now);
+  void follow_train(uint32_t packets, RunTime now);
   void grow(uint32_t packets, RunTime now, Control control);
 
   double window_ = 0;
@@ -75,7 +79,9 @@ class TcpSender {
   uint8_t widenings_ : 4 = 0;   // Of the reordering window.
   uint8_t reductions_ : 4 = 0;  // Since the last of those.
   uint8_t singles_ : 2 = 0;     // Packets that were acknowledged alone, and have not yet grown the window.
+  uint8_t released_ : 2 = 0;    // What the last acknowledgement lets a recovery send, if the window has room.
   bool must_widen_ : 1 = false;
+  bool is_amid_pair_ : 1 = false;  // An odd number of packets have left since the last acknowledgement.
   bool is_timing_ : 1 = false, has_curve_ : 1 = false, must_say_reduced_ : 1 = false;
   bool has_reduced_ : 1 = false;    // For the packets that are still in flight.
   bool is_recovering_ : 1 = false;  // The window stands still meanwhile, unless the timer reduced it.

@@ -14,6 +14,11 @@ constexpr std::array kTurns{Digit::kHigh, Digit::kMiddle, Digit::kLow, Digit::kL
 
 bool is_before(uint32_t number, uint32_t other) { return static_cast<int32_t>(other - number) > 0; }
 
+uint32_t reordering_window_us(uint32_t word) {
+  const uint32_t code = (word >> kReorderingAt) % kReorderingCodes;
+  return code * code * kReorderingUnitUs;
+}
+
 }  // namespace
 
 int TcpReceiver::take(uint32_t word, RunTime now) {
@@ -21,6 +26,8 @@ int TcpReceiver::take(uint32_t word, RunTime now) {
   constexpr uint32_t kFurthestAhead = (kLargestWindow + kNumbers) / 2;
   const uint32_t gap = ((word >> kNumberAt) - next_) % kNumbers;
   const bool is_in_order = gap == 0 && older_.count == 0;
+  const bool may_wait = is_in_order && !awaits_repair_ && (word & (kAnswerNow | Identity::kMarked)) == 0;
+  if ((word & kWindowReduced) != 0) awaits_repair_ = false;
   if (is_in_order) {
     given_up_before_ = ++next_;
   } else if (gap > kFurthestAhead) {
@@ -33,12 +40,12 @@ int TcpReceiver::take(uint32_t word, RunTime now) {
     give_up_overdue(word, now_us);
   }
   echoes_ = (word & Identity::kMarked) != 0 || (echoes_ && (word & kWindowReduced) == 0);
-  owes_answer_ = !owes_answer_ && is_in_order && (word & (kAnswerNow | Identity::kMarked)) == 0;
+  owes_answer_ = !owes_answer_ && may_wait;
   if ((word & kAnswerInFull) != 0) {
     tell_next(Digit::kHigh);
     return 3;
   }
-  if ((word & kAnswerNow) != 0 && gap <= kFurthestAhead) tell_next(Digit::kLow);
+  if (reordering_window_us(word) == 0 && gap <= kFurthestAhead) tell_next(Digit::kLow);
   return owes_answer_ ? 0 : 1;
 }
 
@@ -63,14 +70,15 @@ void TcpReceiver::take_overtaken(uint32_t number) {
 }
 
 void TcpReceiver::give_up_overdue(uint32_t word, uint32_t now_us) {
-  const uint32_t code = (word >> kReorderingAt) % kReorderingCodes, before = lost_;
-  while (older_.count != 0 && (now_us - older_.since_us >= code * code * kReorderingUnitUs ||
+  const uint32_t before = lost_;
+  while (older_.count != 0 && (now_us - older_.since_us >= reordering_window_us(word) ||
                                (!has_seen_reordering_ && next_ - older_.end >= kDuplicates))) {
     lost_ += older_.count;
     given_up_before_ = older_.end;
     older_ = std::exchange(newer_, {});
   }
   if (lost_ == before) return;
+  awaits_repair_ = true;
   const int highest_changed = (31 - std::countl_zero(lost_ ^ before)) / kDigitBits;
   tell_next(std::min(static_cast<Digit>(highest_changed), Digit::kHigh));
 }

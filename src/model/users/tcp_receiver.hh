@@ -32,6 +32,7 @@ class TcpReceiver {
   uint8_t late_ = 0;
   uint8_t turn_ = 0;  // Of the digits.
   bool owes_answer_ : 1 = false, echoes_ : 1 = false, has_seen_reordering_ : 1 = false;
+  bool awaits_repair_ : 1 = false;  // Of a loss. Each packet is answered until then, as RFC 5681 asks.
 };
 
 }  // namespace skein::tcp

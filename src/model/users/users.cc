@@ -6,6 +6,16 @@
 #include "model/users/shared_path.hh"
 
 namespace skein {
+namespace {
+
+// Each of the four octaves below the longest is as likely.
+Nanos draw_reaction(Random& random) {
+  constexpr uint32_t kOctaves = 4, kHalfNs = Users::kLongestReaction.count() / 2;
+  const uint32_t drawn = random.below(kOctaves * kHalfNs);
+  return Nanos{(kHalfNs + drawn / kOctaves) >> (drawn % kOctaves)};
+}
+
+}  // namespace
 
 Users::Users(const Network& network, const Demand& demand, ConnectionEnds& ends)
     : tallies(network.scenario().traffic.size()),
@@ -96,7 +106,7 @@ void Users::send(uint32_t connection, RunTime now, const Slot& slot, bool must_s
   Random random{key_of_user(connection, end.connection.entry) + static_cast<uint64_t>(to_ns(now))};
   // They leave back to back, as Linux's do. Spread out, they would meet a full queue less often than real
   // ones.
-  const RunTime leaves = now + Nanos{random.below(kLongestReaction.count())};
+  const RunTime leaves = now + draw_reaction(random);
   do {
     end.last_birth = std::max(leaves, end.last_birth + Nanos{1});
     Newborn& packet = address(connection, end.connection, false, slot);

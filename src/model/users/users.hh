@@ -50,8 +50,9 @@ struct Newborn {
 // order of each end's own events matters: by time, a deadline first, and then by flow and birth.
 class Users {
  public:
-  // A sender takes up to this long to act, by a draw. Without it, flows fall into step and lock others out.
-  static constexpr Nanos kLongestReaction = std::chrono::milliseconds{1};
+  // A sender takes up to this long to act, by a draw, as a real flow's two ends do together. A slower one
+  // would find more room in a full queue than they do, and with no draw flows would lock each other out.
+  static constexpr Nanos kLongestReaction = std::chrono::microseconds{640};
 
   Users(const Network& network, const Demand& demand, ConnectionEnds& ends);
 

@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <functional>
+#include <utility>
 
 #include "base/random.hh"
 #include "model/users/tcp_receiver.hh"
@@ -88,6 +89,58 @@ TEST(Tcp, APacketThatWasOnlyOvertakenUndoesTheReduction) {
   path.grow_to(80);
   path.round([](Lockstep::Words& data) { std::rotate(data.begin(), data.begin() + 3, data.begin() + 9); });
   EXPECT_GE(path.sender.window(), 80);
+}
+
+Lockstep::Words burst_of(tcp::TcpSender& sender) {
+  Lockstep::Words data;
+  while (sender.may_send()) data.push_back(sender.send({}));
+  return data;
+}
+
+// For each packet: '-' if it gets no answer, or else how many packets its answer adds to `released`.
+std::string clock_out(Lockstep& path, const Lockstep::Words& data, Lockstep::Words& released) {
+  std::string pattern;
+  for (const uint32_t word : data) {
+    if (path.receiver.take(word, path.now) == 0) {
+      pattern += '-';
+      continue;
+    }
+    path.sender.take(path.receiver.acknowledge(), path.now, path.control);
+    const Lockstep::Words burst = burst_of(path.sender);
+    released.insert(released.end(), burst.begin(), burst.end());
+    pattern += std::to_string(burst.size());
+  }
+  return pattern;
+}
+
+TEST(Tcp, APairIsAnsweredAtItsEndEvenAfterALonePacket) {
+  Lockstep path{Control::kReno};
+  path.round();
+  const uint32_t lone = path.sender.send(path.now);
+  path.sender.take(path.receiver.acknowledge(), path.now, path.control);
+  EXPECT_EQ(path.receiver.take(lone, path.now), 0);
+  for (const int answers : {1, 1, 0, 1})
+    EXPECT_EQ(path.receiver.take(path.sender.send(path.now), path.now), answers);
+}
+
+TEST(Tcp, ARecoverySendsOnePacketForEveryTwoThatArrive) {
+  Lockstep path{Control::kReno};
+  path.grow_to(20);
+  Lockstep::Words data = burst_of(path.sender), released;
+  data.erase(data.begin());
+  EXPECT_EQ(clock_out(path, data, released), "1110101010101010101");
+}
+
+TEST(Tcp, ALostRepairDoesNotReduceTheWindowAgain) {
+  Lockstep path{Control::kReno};
+  path.grow_to(40);
+  Lockstep::Words data = burst_of(path.sender);
+  // Two packets leave before the loss shows.
+  for (const int lost : {0, 2}) {
+    data.erase(data.begin() + lost);
+    clock_out(path, std::exchange(data, {}), data);
+  }
+  EXPECT_NEAR(path.sender.window(), 20, 1);
 }
 
 void reverse_eights(Lockstep::Words& data) {
