@@ -117,7 +117,6 @@ bool Archive::put_first(const std::string& run, const Revision& revision) {
 void Archive::add_open_mirrors(RunView& view) {
   if (!is_replicated() || view.running || view.has_revision()) return;
   if (view.has_every_host() && view.unfinished_hosts() == 0) return;
-  if (view.start().value_or(RunStart{}).hosts >= hosts()) return;
   replicator_->close_mirrors(view.run);
   view = look_up(view.run, 0);
 }

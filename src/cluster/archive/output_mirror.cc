@@ -166,7 +166,10 @@ void OutputMirror::renew() {
     };
     const auto read_old = [&](const RecordVisitor& visit) {
       PartStream old;
-      edition_.writer->read_back([&](std::string_view bytes) { old.take(bytes, visit); });
+      edition_.writer->read_back([&](std::string_view bytes) {
+        old.take(bytes, visit);
+        return true;
+      });
     };
     edition_.index.visit_latest(read_old, [&](const Record& record) {
       if (next.encoder.plain().size() >= kRenewedBlock) write_block();

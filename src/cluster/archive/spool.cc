@@ -60,6 +60,17 @@ uint64_t Spool::sync_soon() {
   return ++last_ticket_;
 }
 
+std::optional<std::string> Spool::rest_from(uint64_t offset) {
+  const std::lock_guard lock(mutex_);
+  if (closed_ || offset < written_) return std::nullopt;
+  return (writing_ + waiting_).substr(offset - written_);
+}
+
+void Spool::read_back(const std::function<bool(std::string_view)>& take) {
+  if (const std::lock_guard lock(mutex_); written_ == 0) return;
+  writer_->read_back(take);
+}
+
 void Spool::seal(bool torn) {
   close(torn ? Nanos{} : kPatienceAtEnd);
   if (error_) {
@@ -80,14 +91,15 @@ void Spool::write_until_closed() {
     std::unique_lock lock(mutex_);
     changed_.wait_until(lock, next_sync,
                         [&] { return closed_ || synced_ < last_ticket_ || !waiting_.empty(); });
-    const std::string bytes = std::exchange(waiting_, {});
+    written_ += writing_.size();
+    writing_ = std::exchange(waiting_, {});
     const uint64_t ticket = is_overrun_ ? synced_.load() : last_ticket_;
     const bool sync = synced_ < ticket || std::chrono::steady_clock::now() >= next_sync;
     last = closed_;
     lock.unlock();
     changed_.notify_all();
 
-    write(bytes);
+    write(writing_);
     if (!sync) continue;
     writer_->sync();
     synced_ = ticket;

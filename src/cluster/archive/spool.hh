@@ -42,6 +42,11 @@ class Spool {
   // Whether the disk refused the last write, or does not answer.
   bool is_refused() const { return is_refused_ || is_overrun_ || store_.is_stalled(); }
 
+  // All that was appended from `offset` on, if that is still in memory and the spool takes more.
+  std::optional<std::string> rest_from(uint64_t offset);
+  // What is no longer in memory, and perhaps more, as ObjectWriter::read_back gives it.
+  void read_back(const std::function<bool(std::string_view)>& take);
+
   // Call at most one of these. seal throws the disk's error, if there was one.
   void seal(bool torn);
   void discard();
@@ -62,7 +67,8 @@ class Spool {
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::string waiting_;
+  uint64_t written_ = 0;  // Before `writing_`.
+  std::string writing_, waiting_;
   uint64_t last_ticket_ = 0;
   bool closed_ = false;
   std::chrono::steady_clock::time_point give_up_at_;  // On a full disk, once it is closed.

@@ -11,43 +11,59 @@ namespace {
 
 // Small, so that even a thin network is seen to take some within the patience.
 constexpr size_t kMirrorPiece = 256 << 10;
+constexpr Nanos kLookForLoss = std::chrono::milliseconds{100};
+// Looks are counted, and not the time, so that a pause of this host is not blamed on a holder.
+constexpr int kLooksUntilSilent = 100;
 
 }  // namespace
 
+MirrorFeed::Holder& MirrorFeed::about(HostId holder) const {
+  const std::lock_guard lock(listing_);
+  return holders_[holder];
+}
+
+std::vector<HostId> MirrorFeed::holders() const {
+  const std::lock_guard lock(listing_);
+  std::vector<HostId> all;
+  all.reserve(holders_.size());
+  for (const auto& [holder, known] : holders_) all.push_back(holder);
+  return all;
+}
+
 void MirrorFeed::add_outsider(const Credentials& credentials, const HostSpec& holder,
-                              const MirrorTerms& terms) {
-  outsiders_.at(index_of(terms.holder)) = std::make_unique<OutsideMirror>(
-      credentials, holder, terms, [this, id = terms.holder] { hear_output_taken(id); });
+                              const MirrorTerms& terms, std::shared_ptr<Connection> connection) {
+  about(terms.holder).outsider =
+      std::make_unique<OutsideMirror>(credentials, holder, terms, std::move(connection),
+                                      [this, id = terms.holder] { hear_output_taken(id); });
 }
 
 void MirrorFeed::part_with_outsiders() {
-  for (const std::unique_ptr<OutsideMirror>& outsider : outsiders_) {
-    if (outsider) outsider->close();
+  for (const HostId holder : holders()) {
+    if (const auto& outsider = about(holder).outsider) outsider->close();
   }
 }
 
 void MirrorFeed::pass_on(HostId holder, std::string message) {
-  const auto& outsider = outsiders_[index_of(holder)];
+  const auto& outsider = about(holder).outsider;
   outsider ? outsider->post(std::move(message)) : mesh_.send_records(holder, std::move(message));
 }
 
 size_t MirrorFeed::backlog(HostId holder) const {
-  const auto& outsider = outsiders_[index_of(holder)];
+  const auto& outsider = about(holder).outsider;
   return outsider ? outsider->backlog() : mesh_.records_waiting(holder);
 }
 
 void MirrorFeed::drop_backlog(HostId holder) {
-  const auto& outsider = outsiders_[index_of(holder)];
+  const auto& outsider = about(holder).outsider;
   outsider ? outsider->drop_backlog() : mesh_.drop_records(holder);
 }
 
 bool MirrorFeed::is_lost(HostId holder) const {
-  const auto& outsider = outsiders_[index_of(holder)];
+  const auto& outsider = about(holder).outsider;
   return outsider ? outsider->is_lost() : mesh_.is_lost(holder);
 }
 
 void MirrorFeed::send(HostId holder, std::string_view bytes) {
-  holders_ |= only(holder);
   for (size_t at = 0; at < bytes.size(); at += kMirrorPiece) {
     if (may_wait_) {
       wait_for(holder, limits_.most_behind / 8);
@@ -60,26 +76,31 @@ void MirrorFeed::send(HostId holder, std::string_view bytes) {
 
 bool MirrorFeed::post(HostId holder, std::string message) {
   const std::lock_guard lock(posting_);
-  if (contains(given_up_, holder)) return false;
+  if (about(holder).is_given_up) return false;
   pass_on(holder, std::move(message));
   return true;
 }
 
+bool MirrorFeed::has_ended(HostId holder) const { return about(holder).is_given_up || is_lost(holder); }
+
+bool MirrorFeed::is_silent(HostId holder) const { return about(holder).looks_in_vain >= kLooksUntilSilent; }
+
 bool MirrorFeed::is_keeping_up(HostId holder) const {
-  return !contains(given_up_, holder) && !is_lost(holder) && backlog(holder) < kMirrorPiece;
+  return !has_ended(holder) && backlog(holder) < kMirrorPiece;
 }
 
 std::optional<Nanos> MirrorFeed::send_output(HostId holder, std::string_view bytes,
                                              const std::stop_token& stop) {
-  constexpr Nanos kLookForLoss = std::chrono::milliseconds{100};
   const auto sent_at = std::chrono::steady_clock::now();
   if (!post(holder, encode_peer_message(OutputBytes{std::string(bytes)}))) return std::nullopt;
   std::unique_lock lock(taking_);
-  const auto& taken_at = taken_at_[index_of(holder)];
-  while (!taken_.wait_for(lock, stop, kLookForLoss, [&] { return taken_at >= sent_at; })) {
-    if (stop.stop_requested() || contains(given_up_, holder) || is_lost(holder)) return std::nullopt;
+  Holder& known = about(holder);
+  while (!taken_.wait_for(lock, stop, kLookForLoss, [&] { return known.taken_at >= sent_at; })) {
+    if (stop.stop_requested() || has_ended(holder)) return std::nullopt;
+    ++known.looks_in_vain;
   }
-  return taken_at - sent_at;
+  known.looks_in_vain = 0;
+  return known.taken_at - sent_at;
 }
 
 // Not as a record, which could wait behind this host's own, or be dropped with them.
@@ -87,21 +108,21 @@ void MirrorFeed::acknowledge_output(HostId sender) { mesh_.send(sender, encode_p
 
 void MirrorFeed::hear_output_taken(HostId holder) {
   const std::lock_guard lock(taking_);
-  taken_at_[index_of(holder)] = std::chrono::steady_clock::now();
+  about(holder).taken_at = std::chrono::steady_clock::now();
   taken_.notify_all();
 }
 
 void MirrorFeed::dismiss_output() {
-  for (const HostId holder : hosts_in(holders_)) pass_on(holder, encode_peer_message(OutputSaved{}));
+  for (const HostId holder : holders()) pass_on(holder, encode_peer_message(OutputSaved{}));
 }
 
 void MirrorFeed::catch_up() {
   may_wait_ = true;
-  for (const HostId holder : hosts_in(holders_)) wait_for(holder, 0);
+  for (const HostId holder : holders()) wait_for(holder, 0);
 }
 
 void MirrorFeed::dismiss() {
-  for (const HostId holder : hosts_in(holders_)) {
+  for (const HostId holder : holders()) {
     drop_backlog(holder);
     pass_on(holder, encode_peer_message(PartSaved{}));
   }
@@ -120,7 +141,7 @@ void MirrorFeed::wait_for(HostId holder, size_t most_behind) {
 void MirrorFeed::give_up(HostId holder, std::string_view why) {
   spdlog::warn("host {} of the run mirrors no more of this host's records: {}", index_of(holder), why);
   const std::lock_guard lock(posting_);
-  given_up_ |= only(holder);
+  about(holder).is_given_up = true;
   drop_backlog(holder);
 }
 

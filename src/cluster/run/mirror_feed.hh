@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <condition_variable>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <stop_token>
@@ -28,14 +28,19 @@ class MirrorFeed {
   MirrorFeed(Mesh& mesh, bool may_wait, MirrorLimits limits = {})
       : mesh_(mesh), limits_(limits), may_wait_(may_wait) {}
 
-  // For a holder that is not in the run, before anything is sent to it.
-  void add_outsider(const Credentials& credentials, const HostSpec& holder, const MirrorTerms& terms);
+  // For a holder that is not reached through the mesh, before anything is sent to it.
+  void add_outsider(const Credentials& credentials, const HostSpec& holder, const MirrorTerms& terms,
+                    std::shared_ptr<Connection> connection);
   // What is sent to them afterwards is dropped.
   void part_with_outsiders();
 
   void send(HostId holder, std::string_view bytes);
   // Applications' output may be sent only while the holder is keeping up.
   bool is_keeping_up(HostId holder) const;
+  // It is lost, or has been given up.
+  bool has_ended(HostId holder) const;
+  // It has taken no output for some seconds, though that is sent every second.
+  bool is_silent(HostId holder) const;
   // For one thread a holder. Waits until the holder has the bytes, and returns how long that took; or
   // nothing, if it gets no more or the wait is stopped.
   std::optional<Nanos> send_output(HostId holder, std::string_view bytes, const std::stop_token& stop);
@@ -49,6 +54,17 @@ class MirrorFeed {
   void dismiss();
 
  private:
+  struct Holder {
+    std::unique_ptr<OutsideMirror> outsider;
+    std::atomic<bool> is_given_up = false;
+    std::atomic<int> looks_in_vain = 0;              // For its answer to the output that was sent last.
+    std::chrono::steady_clock::time_point taken_at;  // Guarded by taking_.
+  };
+
+  // The first call for a holder adds it.
+  Holder& about(HostId holder) const;
+  std::vector<HostId> holders() const;
+
   // These four go through the mesh, or to an outsider.
   void pass_on(HostId holder, std::string message);
   size_t backlog(HostId holder) const;
@@ -63,14 +79,13 @@ class MirrorFeed {
   Mesh& mesh_;
   const MirrorLimits limits_;
   std::atomic<bool> may_wait_;
-  std::atomic<HostSet> holders_ = 0, given_up_ = 0;
   std::mutex posting_;  // So that nothing follows what give_up() has dropped.
 
   std::mutex taking_;
   std::condition_variable_any taken_;
-  std::array<std::chrono::steady_clock::time_point, kMaxHosts> taken_at_{};  // Guarded by taking_.
 
-  std::array<std::unique_ptr<OutsideMirror>, kMaxHosts> outsiders_;
+  mutable std::mutex listing_;
+  mutable std::map<HostId, Holder> holders_;  // Guarded by listing_. None is ever removed.
 };
 
 }  // namespace skein

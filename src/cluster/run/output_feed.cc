@@ -1,6 +1,7 @@
 #include "cluster/run/output_feed.hh"
 
 #include "base/cores.hh"
+#include "base/rest.hh"
 #include "base/thread_failures.hh"
 
 namespace skein {
@@ -12,32 +13,30 @@ constexpr std::ptrdiff_t kLeastSpread = 128 << 10;
 // However many files there are, it rests this many times as long as it works.
 constexpr int kRestPerWork = 4;
 
-void rest_for(Nanos span, const std::stop_token& stop) {
-  if (span <= Nanos{0}) return;
-  std::mutex mutex;
-  std::condition_variable_any stopped;
-  std::unique_lock lock(mutex);
-  stopped.wait_for(lock, stop, span, [] { return false; });
+template <typename Work>
+std::jthread output_thread(Work work) {
+  return std::jthread([work](const std::stop_token& stop) {
+    guarded([&] {
+      name_and_pin_thread("skein-output", {});
+      work(stop);
+    });
+  });
 }
 
 }  // namespace
 
-OutputFeed::OutputFeed(HostId host, const std::filesystem::path& folder, const std::vector<HostId>& holders,
-                       MirrorFeed& mirrors, const RunClock& clock)
-    : mirrors_(mirrors), clock_(clock), watch_(folder) {
-  const auto thread_for = [](auto work) {
-    return std::jthread([work](const std::stop_token& stop) {
-      guarded([&] {
-        name_and_pin_thread("skein-output", {});
-        work(stop);
-      });
-    });
-  };
-  for (const HostId holder : holders) {
-    feeders_.push_back(
-        thread_for([=, this](const std::stop_token& stop) { feed(holder, FileTail(host, folder), stop); }));
-  }
-  watcher_ = thread_for([this](const std::stop_token& stop) { watch(stop); });
+OutputFeed::OutputFeed(HostId host, const std::filesystem::path& folder, MirrorFeed& mirrors,
+                       const RunClock& clock)
+    : host_(host),
+      folder_(folder),
+      mirrors_(mirrors),
+      clock_(clock),
+      watch_(folder),
+      watcher_(output_thread([this](const std::stop_token& stop) { watch(stop); })) {}
+
+void OutputFeed::add(HostId holder) {
+  feeders_.push_back(output_thread(
+      [this, holder](const std::stop_token& stop) { feed(holder, FileTail(host_, folder_), stop); }));
 }
 
 // The watcher ends first, so that the last turn has its last look.
@@ -62,7 +61,7 @@ void OutputFeed::watch(const std::stop_token& stop) {
 void OutputFeed::feed(HostId holder, FileTail tail, const std::stop_token& stop) {
   OutputPace pace;
   uint64_t turns = 0;
-  for (bool is_last = false; !is_last;) {
+  for (bool is_last = false; !is_last && !mirrors_.has_ended(holder);) {
     std::unique_lock lock(mutex_);
     looked_.wait(lock, stop, [&] { return turns_ > turns; });
     is_last = stop.stop_requested();

@@ -17,10 +17,12 @@ namespace skein {
 // it is destroyed. It sends a holder 10 MiB a second at most, and yields to records and frames.
 class OutputFeed {
  public:
-  OutputFeed(HostId host, const std::filesystem::path& folder, const std::vector<HostId>& holders,
-             MirrorFeed& mirrors, const RunClock& clock);
+  OutputFeed(HostId host, const std::filesystem::path& folder, MirrorFeed& mirrors, const RunClock& clock);
   // Sends each holder one more turn, at once.
   ~OutputFeed();
+
+  // It is sent every file from its start. For one thread at a time.
+  void add(HostId holder);
 
  private:
   void watch(const std::stop_token& stop);
@@ -28,6 +30,8 @@ class OutputFeed {
   // Over one turn, or as much longer as the network needs, unless it is stopped.
   void send_evenly(HostId holder, std::string_view bytes, OutputPace& pace, const std::stop_token& stop);
 
+  const HostId host_;
+  const std::filesystem::path folder_;
   MirrorFeed& mirrors_;
   const RunClock& clock_;
   FolderWatch watch_;

@@ -22,11 +22,13 @@ constexpr std::chrono::hours kLongestStall{24};
 inline auto fields(MirrorTerms& m) { return std::tie(m.run, m.from, m.holder, m.patience); }
 
 OutsideMirror::OutsideMirror(Credentials credentials, HostSpec holder, MirrorTerms terms,
-                             std::function<void()> hear_output_taken)
+                             std::shared_ptr<Connection> connection, std::function<void()> hear_output_taken)
     : dialer_(std::move(credentials)),
       terms_(std::move(terms)),
       hear_output_taken_(std::move(hear_output_taken)),
-      thread_([this, holder = std::move(holder)] { send_all(holder); }) {}
+      thread_([this, holder = std::move(holder), connection = std::move(connection)]() mutable {
+        send_all(holder, std::move(connection));
+      }) {}
 
 void OutsideMirror::close() {
   std::unique_lock lock(mutex_);
@@ -65,7 +67,7 @@ void OutsideMirror::end() {
   {
     const std::lock_guard lock(mutex_);
     has_ended_ = true;
-    if (connection_) connection_->shut_down();
+    if (connection_) std::exchange(connection_, nullptr)->shut_down();
     changed_.notify_all();
   }
   drop_backlog();
@@ -83,11 +85,11 @@ std::optional<std::string> OutsideMirror::next_message() {
   return message;
 }
 
-void OutsideMirror::send_all(const HostSpec& holder) {
+void OutsideMirror::send_all(const HostSpec& holder, std::shared_ptr<Connection> connection) {
   std::jthread receiving;
   try {
     name_and_pin_thread("skein-mirror", {});
-    const auto connection = dialer_.dial(holder, {Service::kMirror}, after(kHostSilence));
+    if (!connection) connection = dialer_.dial(holder, {Service::kMirror}, after(kHostSilence));
     {
       const std::lock_guard lock(mutex_);
       if (has_ended_) return;

@@ -8,22 +8,23 @@
 #include "cluster/archive/archive.hh"
 #include "cluster/transport/dialer.hh"
 
-// A mirror on a host of the cluster that is not in the run, and so not in its mesh.
+// A mirror that does not go through the run's mesh: its holder is not in the run, or it was made meanwhile.
 namespace skein {
 
 // The first message to such a host.
 struct MirrorTerms {
   std::string run;
   HostId from{};
-  HostId holder{};   // Its number follows those of the run's hosts.
+  HostId holder{};   // The mirror's number, which follows those of the run's hosts.
   Nanos patience{};  // The sender gives up a connection that passes nothing for so long.
 };
 
 // Carries a MirrorFeed's messages there. Every call is thread-safe.
 class OutsideMirror {
  public:
+  // With no connection, it calls the holder.
   OutsideMirror(Credentials credentials, HostSpec holder, MirrorTerms terms,
-                std::function<void()> hear_output_taken);
+                std::shared_ptr<Connection> connection, std::function<void()> hear_output_taken);
   ~OutsideMirror() { close(); }
 
   // Gives what has been posted a moment to arrive. No other call waits.
@@ -34,7 +35,7 @@ class OutsideMirror {
   bool is_lost() const;
 
  private:
-  void send_all(const HostSpec& holder);
+  void send_all(const HostSpec& holder, std::shared_ptr<Connection> connection);
   void receive_all(Connection& connection);
   // A sign of life, if none comes in time. Nothing once there will be no more.
   std::optional<std::string> next_message();

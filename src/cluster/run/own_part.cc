@@ -56,35 +56,16 @@ std::filesystem::path OwnPart::app_folder() {
   return apps_->path();
 }
 
-void OwnPart::choose_mirrors(const RunHeader& header, const Cluster& cluster,
-                             const Credentials& credentials) {
-  std::vector<HostId> next;
-  for (size_t step = 1; step < hosts_; ++step)
-    next.push_back(cluster.find(header.hosts[(index_of(host_) + step) % hosts_]));
-  size_t numbered = hosts_;
-  for (const HostId holder : archive_.replicator()->mirror_holders(key_.run, next)) {
-    is_mirrored_apart_ |=
-        archive_.replicator()->sites().disks(std::array{archive_.replicator()->self(), holder}) > 1;
-    const size_t in_run = std::ranges::find(header.hosts, cluster[holder].name) - header.hosts.begin();
-    const HostId id =
-        mirror_holders_.emplace_back(static_cast<HostId>(in_run < hosts_ ? in_run : numbered++));
-    if (in_run < hosts_) continue;
-    peers_.mirror_feed().add_outsider(
-        credentials, cluster[holder],
-        {key_.run, host_, id, HostTimeout{header.host_timeout}.longest_blockage()});
-  }
-}
-
 void OwnPart::open(const RunHeader& header, const Cluster& cluster, const Credentials& credentials) {
   {
     const std::lock_guard lock(opening_);
-    // Hosts that share one store gain nothing from mirrors: what the kernel has outlives a process.
-    if (archive_.is_replicated()) choose_mirrors(header, cluster, credentials);
     spool_.emplace(archive_.store(), key_, spool_limits_);
+    // Hosts that share one store gain nothing from mirrors: what the kernel has outlives a process.
+    if (archive_.is_replicated() && cluster.hosts.size() > 1)
+      mirrors_.emplace(header, host_, cluster, credentials, *archive_.replicator(), peers_, *spool_);
   }
   append_durably(header);
-  if (!mirror_holders_.empty())
-    output_.emplace(host_, app_folder(), mirror_holders_, peers_.mirror_feed(), peers_.mesh().clock());
+  if (mirrors_) mirrors_->start(app_folder());
 }
 
 uint64_t OwnPart::append_durably(std::span<const Record> records) {
@@ -105,8 +86,10 @@ void OwnPart::save_app_files(const std::vector<FilePiece>& log_ends) {
   // The records may find room where the files did not. From here on a slow mirror is waited for.
   peers_.mirror_feed().catch_up();
   // Every host's part and mirrors may be on this disk, and half of its room stays for their last records.
-  const uint64_t room = archive_.store().room() / (2 * hosts_ * (1 + mirror_holders_.size()));
-  if (!append_what_fits(writer_, log_ends, is_mirrored_apart_ ? UINT64_MAX : room) && !are_stored)
+  const size_t copies = 1 + (mirrors_ ? mirrors_->count() : 0);
+  const bool is_mirrored_apart = mirrors_ && mirrors_->has_another_disk();
+  const uint64_t room = archive_.store().room() / (2 * hosts_ * copies);
+  if (!append_what_fits(writer_, log_ends, is_mirrored_apart ? UINT64_MAX : room) && !are_stored)
     writer_.append(NotStored{"the end of what applications printed is missing: the disk is full"});
 }
 
@@ -140,8 +123,7 @@ void OwnPart::sink(std::string_view bytes) {
   held_ += bytes;
   part_bytes_ += bytes.size();
   if (!spool_) return;
-  for (const HostId holder : mirror_holders_) peers_.send_to_mirror(holder, held_);
-  spool_->append(held_);
+  mirrors_ ? mirrors_->append(held_) : spool_->append(held_);
   held_.clear();
 }
 

@@ -6,7 +6,7 @@
 
 #include "cluster/archive/app_folder.hh"
 #include "cluster/run/live_feed.hh"
-#include "cluster/run/output_feed.hh"
+#include "cluster/run/own_mirrors.hh"
 #include "cluster/run/peers.hh"
 #include "record/part_writer.hh"
 
@@ -31,7 +31,9 @@ class OwnPart {
   bool is_synced(uint64_t ticket) const { return spool_->is_synced(ticket); }
   bool can_store() const { return !spool_->is_refused(); }
   // Before the peers are disconnected.
-  void stop_following_output() { output_.reset(); }
+  void stop_following_output() {
+    if (mirrors_) mirrors_->stop();
+  }
   // Saves the applications' files, or records why not. Call it once they have all ended.
   // `log_ends` are what the disk refused of their standard output and error.
   void save_app_files(const std::vector<FilePiece>& log_ends);
@@ -39,7 +41,6 @@ class OwnPart {
   bool close(RunTime time);
 
  private:
-  void choose_mirrors(const RunHeader& header, const Cluster& cluster, const Credentials& credentials);
   void sink(std::string_view bytes);
   void record_fault(const std::string& cause);
 
@@ -48,8 +49,6 @@ class OwnPart {
   ObjectKey key_;
   Archive& archive_;
   Peers& peers_;
-  std::vector<HostId> mirror_holders_;
-  bool is_mirrored_apart_ = false;  // One of them has another disk.
 
   Spool::Limits spool_limits_;
 
@@ -58,9 +57,9 @@ class OwnPart {
   std::string held_;
   std::atomic<uint64_t> part_bytes_ = 0;
   std::optional<Spool> spool_;
+  std::optional<OwnMirrors> mirrors_;
   LiveFeed live_;
   PartWriter writer_;
-  std::optional<OutputFeed> output_;
 };
 
 }  // namespace skein

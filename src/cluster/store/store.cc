@@ -227,7 +227,8 @@ bool Store::verify(const ObjectKey& key) {
   }
 }
 
-StoreContents Store::contents(std::string_view run) {
+StoreContents Store::contents(std::string_view run, const WillRead& will_read) {
+  constexpr size_t kRunsPerSignOfLife = 8;
   // A store that was moved or unmounted is not an empty one.
   if (!disk_->exists(""))
     throw StoreError(fmt::format("the store {} has gone; restart its host", disk_->describe("")));
@@ -237,8 +238,9 @@ StoreContents Store::contents(std::string_view run) {
     for (std::string& each : disk_->names_in(kRemovedFolder)) runs.insert(std::move(each));
   }
   StoreContents all;
-  for (const std::string& each : runs) {
+  for (size_t count = 0; const std::string& each : runs) {
     if (!is_run_name(each) || is_nest(*disk_, each)) continue;
+    if (will_read && ++count % kRunsPerSignOfLife == 0) will_read({each, kTombstone}, 0);
     StoreContents found;
     if (!is_removed(each)) add_contents(each, found);
     // Checked after the listing too. Otherwise a run that is being removed could pass for one with fewer

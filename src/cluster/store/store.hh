@@ -27,8 +27,9 @@ class ObjectWriter {
   virtual void append(std::string_view bytes) = 0;
   // Makes what was appended outlive a power cut.
   virtual void sync() = 0;
-  // Gives `take` all that was appended, in blocks. Throws Damaged.
-  virtual void read_back(const std::function<void(std::string_view)>& take) = 0;
+  // Gives `take` what has been appended, in blocks, until it returns false. Throws Damaged. Another thread
+  // may call it, and then gets that for a block that is just being written.
+  virtual void read_back(const std::function<bool(std::string_view)>& take) = 0;
   // Syncs the object and makes it visible. Throws StoreError if its key now holds other bytes.
   virtual ObjectInfo seal(bool torn = false) = 0;
   // In place of seal: deletes what was written.
@@ -97,8 +98,8 @@ class Store {
   // All of a small one. Nothing if it is missing or damaged.
   std::optional<std::string> read(const ObjectKey& key);
   std::optional<ObjectInfo> find(const ObjectKey& key);
-  // With no run: of all runs.
-  StoreContents contents(std::string_view run = {});
+  // With no run: of all runs. `will_read` is told of every few of them, as a sign of life.
+  StoreContents contents(std::string_view run = {}, const WillRead& will_read = {});
   std::vector<ObjectInfo> list(std::string_view run = {}) { return contents(run).objects; }
   std::vector<ObjectKey> list_damaged(std::string_view run = {});
   // Reads the whole object, and makes sure that it is synced. False if it is missing or damaged.

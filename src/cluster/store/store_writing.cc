@@ -87,11 +87,12 @@ class Store::Writer final : public ObjectWriter {
     guarded([&] { file_->sync(); });
   }
 
-  void read_back(const std::function<void(std::string_view)>& take) override {
+  void read_back(const std::function<bool(std::string_view)>& take) override {
     const std::unique_ptr<DiskFile> file = store_.disk_->open(path_);
     if (!file) throw StoreError("another program has removed " + store_.disk_->describe(path_));
-    const uint64_t end = file_->size();
-    for (ObjectFileReader reader{*file}; reader.sound_length() < end;) take(reader.next());
+    for (ObjectFileReader reader{*file}; reader.sound_length() < file->size();) {
+      if (!take(reader.next())) return;
+    }
   }
 
   ObjectInfo seal(bool torn) override {

@@ -51,7 +51,7 @@ StoreMessage decode_store_message(std::string_view bytes) {
 
 void Inventory::add(Store& store, std::string_view run, const Store::WillRead& will_read) {
   damaged = store.take_in_nested(run, will_read);
-  StoreContents contents = store.contents(run);
+  StoreContents contents = store.contents(run, will_read);
   witness = attended || store.was_enrolled(std::string{run});
   objects = std::move(contents.objects);
   for (const auto& [key, why] : contents.damaged) damaged.push_back(key);

@@ -1,0 +1,88 @@
+"""A mirror that ends during the run is made again, from its first byte."""
+
+import os
+import shutil
+import signal
+
+import pytest
+from promises.result import Result
+from support.mirrors import has_mirrored, whole_blocks
+from support.processes import kill
+from support.scenario import endpoint, scenario
+from support.waiting import wait_until
+
+pytestmark = pytest.mark.faults
+
+
+class MirroredRun:
+    """h0 has both endpoints, and pings from one to the other."""
+
+    def __init__(self, skein, cluster, hosts):
+        self.skein, self.cluster = skein, cluster
+        app = {"name": "w", "on": "london", "command": "touch $SKEIN_OUT/answer; ping -i 0.2 new-york"}
+        endpoints = [endpoint(name, host="h0") for name in ("london", "new-york")]
+        settings = scenario(duration="600 s", endpoints=endpoints, apps=[app])
+        self.client = skein.start_run(settings, "--hosts", hosts, *cluster.options)
+        self.id = skein.wait_for_run_time(self.client, 1, *cluster.options)["run"]
+        (self.answer,) = wait_until(lambda: self.files("h0", "unsaved/*/apps/w/answer"), "the file")
+        self.written = b""
+
+    def files(self, host, pattern):
+        return list((self.cluster.folder / host / "store").glob(pattern))
+
+    def holders(self):
+        return [name for name in self.cluster.names if self.files(name, "open/*.mirror-0-*")]
+
+    def wait_for_mirror_on(self, holder):
+        self.written = os.urandom(1000)
+        self.answer.write_bytes(self.written)
+        part = whole_blocks(self.files("h0", "open/*.part-0.*")[0])
+
+        def has_more():
+            mirrors = map(whole_blocks, self.files(holder, "open/*.mirror-0-*"))
+            return any(mirror.startswith(part) and mirror != part for mirror in mirrors)
+
+        wait_until(has_more, "the records", timeout=40)
+        wait_until(lambda: has_mirrored(self.cluster.folder / holder, 0, self.written), "the output")
+
+
+@pytest.mark.parametrize("hosts", [1, 2], ids=["outside the run", "in the run"])
+def test_a_holder_that_has_restarted_mirrors_again(skein, local_cluster, hosts):
+    cluster = local_cluster(2)
+    run = MirroredRun(skein, cluster, hosts)
+    for _ in range(2):
+        kill(cluster.pid("h1"))
+        skein("cluster", "up", cluster.file, "--here", "h1")
+        restarted_ns = skein.wait_for_run_time(run.client, 0, *cluster.options)["time_ns"]
+        run.wait_for_mirror_on("h1")
+    kill(cluster.pid("h0"))
+    shutil.rmtree(cluster.folder / "h0/store")
+    run.client.wait()
+    skein("cluster", "up", cluster.file, expect=None)
+    skein("fetch", run.id, "--revision", "latest", "--out", "after", *cluster.options, expect=None)
+    assert (skein.folder / "after/apps/w/answer").read_bytes() == run.written
+    assert max(int(row["sent_ns"]) for row in Result(skein.folder / "after").packets) > restarted_ns - 1e9
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "silent"])
+@pytest.mark.parametrize("hosts", [1, 4], ids=["outside the run", "in the run"])
+def test_another_host_takes_the_place_of_a_lost_holder(skein, local_cluster, hosts, fault):
+    cluster = local_cluster(4)
+    run = MirroredRun(skein, cluster, hosts)
+    wait_until(lambda: len(run.holders()) == 2, "two mirrors")
+    (spare,) = set(cluster.names[1:]) - set(run.holders())
+    os.kill(cluster.pid(run.holders()[0]), fault)
+    run.wait_for_mirror_on(spare)
+
+
+def test_a_new_mirror_goes_once_the_part_is_saved(skein, local_cluster):
+    cluster = local_cluster(2)
+    run = MirroredRun(skein, cluster, 1)
+    kill(cluster.pid("h1"))
+    shutil.rmtree(cluster.folder / "h1/store")
+    cluster.up()
+    run.wait_for_mirror_on("h1")
+    skein("stop", *cluster.options, expect=None)
+    assert "\nsaved: " in run.client.wait().stdout
+    wait_until(lambda: not run.holders(), "the mirror's end")
+    assert not run.files("h1", "runs/*/*-on-*")
