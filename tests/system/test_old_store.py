@@ -78,10 +78,37 @@ def test_every_file_has_the_values_that_it_had(skein, release):
     assert_keeps_every_file(skein.folder / "result", stored / "told", at_least=17)
 
 
+def unpack(skein, name):
+    archive = REPOSITORY / f"tests/data/{name}.tar.gz"
+    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive], cwd=skein.folder, check=True)
+
+
+@pytest.mark.parametrize("hosts", [0, 3], ids=["local", "cluster"])
+def test_a_store_of_0_5_0_opens_whole(skein, local_cluster, hosts):
+    unpack(skein, "store-0.5.0")
+    cluster = local_cluster(hosts) if hosts else None
+    where = cluster.options if cluster else ()
+    if cluster:
+        cluster.down()
+        shutil.rmtree(cluster.folder / "h1/store")
+        shutil.copytree(skein.folder / "store", cluster.folder / "h1/store")
+        cluster.up()
+    else:
+        shutil.copytree(skein.folder / "store", skein.folder / "data/skein/store")
+
+    listed = json.loads((skein.folder / "runs.json").read_text())
+    for row in listed:
+        for revision in row["revisions"]:
+            skein("fetch", row["run"], "--revision", revision, "--out", revision, *where)
+            assert_keeps_every_file(skein.folder / revision, skein.folder / "told" / revision, at_least=25)
+    assert_keeps(skein("runs", "--json", *where).json(), [{**row, "copies": hosts or 1} for row in listed])
+    (removed,) = (skein.folder / "store/removed").iterdir()
+    skein("rm", removed.name, *where)  # Without its tombstone it would be an unknown run.
+
+
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.3.1"])
 def test_partitioned_runs_have_the_values_that_they_had(skein, release):
-    archive = REPOSITORY / f"tests/data/partitions-{release}.tar.gz"
-    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive], cwd=skein.folder, check=True)
+    unpack(skein, f"partitions-{release}")
     shutil.copytree(skein.folder / "runs", skein.folder / "data/skein/store/runs")
     runs = sorted((skein.folder / "told").iterdir())
     assert len(runs) == 4
