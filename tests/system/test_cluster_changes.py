@@ -9,6 +9,7 @@ import pytest
 from support import program
 from support.cluster import claim_port
 from support.old_host import OldHost
+from support.processes import kill
 from support.program import BAD_INPUT, INCOMPLETE, PROGRAM
 from support.scenario import scenario
 from support.waiting import wait_until
@@ -161,3 +162,12 @@ def test_several_commands_may_bring_a_cluster_up_at_once(skein, local_cluster):
             command.wait(0)
         for name in cluster.names:
             assert name in Path(f"/proc/{cluster.pid(name)}/cmdline").read_text().split("\0")
+
+
+def test_a_saved_result_stays_saved_beside_a_host_of_another_version(skein, local_cluster):
+    cluster = local_cluster(3)
+    run = save_a_run(skein, cluster)
+    kill(cluster.pid("h2"))
+    skein.spawn([another_version(skein), "cluster", "up", cluster.file, "--here", "h2"], "up").wait(0)
+    assert [row["state"] for row in skein("runs", "--json", *cluster.options).json()] == ["saved"]
+    assert "\nsaved: " in skein("fetch", run, "--out", "fetched", *cluster.options).stdout

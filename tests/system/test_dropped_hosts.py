@@ -133,3 +133,20 @@ def test_a_host_goes_on_while_it_has_the_only_copy_of_some_output(skein, machine
     assert "h1 is no longer" in skein("cluster", "up", alone, expect=INCOMPLETE).stderr
     skein("fetch", "last", "--revision", "latest", "--out", "fetched", "--cluster", alone, expect=None)
     assert (skein.folder / "fetched/apps/w/data").stat().st_size == 20 << 20
+
+
+def test_a_removal_is_taken_over_though_another_host_has_moved_on(skein, local_cluster):
+    cluster = local_cluster(3)
+    run = save_a_run(skein, cluster).summary["run"]
+    for name in "h0", "h2":
+        kill(cluster.pid(name))
+    skein("rm", run, *cluster.options, expect=INCOMPLETE)
+    kill(cluster.pid("h1"))
+    skein("cluster", "up", file_with(cluster, "h2"), "--here", "h2")
+    # h1 keeps the file's name, but has no peer to which a repair would give the tombstone.
+    leaving, staying = (file_with(cluster, name).read_text() for name in ("h1", "h0"))
+    cluster.file.write_text(leaving)
+    skein("cluster", "up", cluster.file, "--here", "h1")
+    cluster.file.write_text(staying)
+    cluster.up()
+    assert skein("runs", "--json", *cluster.options).json() == []

@@ -1,5 +1,7 @@
 """A removed run is not served by a host that has missed its removal, or only with a word of doubt."""
 
+import shutil
+
 import pytest
 from promises.result import file_digests
 from support.program import BAD_INPUT, INCOMPLETE
@@ -68,3 +70,33 @@ def test_an_rm_that_one_side_refuses_and_another_carries_out_says_so(skein, mach
     told = skein("rm", run, *cluster.options, expect=INCOMPLETE).stderr
     assert skein("runs", "--json", *cluster.options).json() == []
     assert "not yet removed from every host" in told
+
+
+def save_runs_here(skein, count):
+    return [skein.run(scenario(duration="100 ms"), "--offline").summary["run"] for _ in range(count)]
+
+
+def test_rm_goes_on_past_an_id_that_is_unknown(skein):
+    first, second = save_runs_here(skein, 2)
+    assert "no run" in skein("rm", first, "20200101-000000-abcdef", second, expect=BAD_INPUT).stderr
+    assert skein("runs", "--json").json() == []
+
+
+def test_last_is_the_run_that_was_last_when_rm_began(skein):
+    first, second = save_runs_here(skein, 2)
+    skein("rm", second, "last")
+    assert [row["run"] for row in skein("runs", "--json").json()] == [first]
+
+
+def test_a_tombstone_that_cannot_be_read_still_counts_and_blocks_nothing(skein):
+    (removed,) = save_runs_here(skein, 1)
+    store = skein.folder / "data/skein/store"
+    shutil.copytree(store / "runs", skein.folder / "backup")
+    skein("rm", removed)
+    tombstone = store / "removed" / removed
+    tombstone.unlink()
+    tombstone.symlink_to(removed)  # As with a damaged inode, it has a name, and every call on it fails.
+    shutil.copytree(skein.folder / "backup", store / "runs", dirs_exist_ok=True)
+    kept = save_runs_here(skein, 1)
+    assert [row["run"] for row in skein("runs", "--json").json()] == kept
+    skein("rm", removed)

@@ -89,12 +89,24 @@ size_t Replicator::mend(const Holding& holding, const std::vector<HostId>& reach
 
   // Since the survey. It would cost a wait for each object, and the next round will try it again.
   const auto has_fallen_silent = [&](HostId peer) { return peers_.was_down(peer); };
-  std::vector<HostId> untried = peers_.ranking_for(key.run);
+  const auto those_in_reach = [&](size_t first) {
+    std::vector<HostId> ranked = peers_.ranking_for(key.run);
+    ranked.resize(first);
+    std::erase_if(ranked, [&](HostId host) {
+      return std::ranges::count(reachable, host) == 0 || has_fallen_silent(host);
+    });
+    return ranked;
+  };
+  std::vector<HostId> untried = those_in_reach(hosts());
   // Hosts that have yet to start may have the other copies. A save gives one to the first two as a rule.
-  if (awaits_peers_ && wanted < hosts()) untried.resize(kWantedCopies - 1);
-  std::erase_if(untried, [&](HostId host) {
-    return std::ranges::count(reachable, host) == 0 || has_fallen_silent(host);
-  });
+  // The last two hosts may as well be dead, though, so a lone copy does not wait for them.
+  if (awaits_peers_ && wanted < hosts()) {
+    std::vector<HostId> second = known.further_holders(holders, untried);
+    second.resize(!second.empty() && holders.size() == 1 && hosts() - reachable.size() < kWantedCopies ? 1
+                                                                                                       : 0);
+    untried = known.further_holders(holders, those_in_reach(kWantedCopies - 1));
+    if (untried.empty()) untried = second;
+  }
   const auto lacking = [&] { return known.further_holders(holders, untried, wanted); };
 
   if (!holding.is_held_by(self())) {

@@ -6,6 +6,7 @@
 
 #include "base/random.hh"
 #include "cluster/transport/errors.hh"
+#include "cluster/transport/version_refusal.hh"
 
 namespace skein {
 
@@ -42,7 +43,8 @@ Visit StorePeers::visit(HostId peer, const Work& work) {
       result.up = true;
       work(peer, transfer);
     } catch (const Refused& refusal) {
-      result = {peer, true, refusal.what()};
+      // No run starts beside a host of another version, and its copies of earlier ones are only out of sight.
+      result = {peer, !is_of_other_version(refusal.what()), refusal.what()};
     } catch (const WireError& error) {
       result.problem = result.up ? name_of(peer) + ": " + error.what() : error.what();
       if (result.up) continue;

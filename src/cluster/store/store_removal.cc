@@ -4,6 +4,7 @@
 
 #include "base/files.hh"
 #include "cluster/store/layout.hh"
+#include "cluster/store/object_file.hh"
 #include "cluster/store/store.hh"
 
 // Tombstones are empty files, so that they need no room. They lie outside runs/, so that no backup has any.
@@ -80,9 +81,14 @@ void Store::remove(const std::string& run) {
   if (!is_run_name(run)) throw StoreError(run + " cannot name a run");
   {
     const std::unique_ptr<DiskLock> exclusive = disk_->lock("");
+    const bool was_removed = is_removed(run);
     const auto leave_tombstone = [&] {
       disk_->make_folder(kRemovedFolder);
-      disk_->touch(path_in(kRemovedFolder, run));
+      try {
+        disk_->touch(path_in(kRemovedFolder, run));
+      } catch (const std::system_error&) {
+        if (!was_removed) throw;
+      }
     };
     try {
       leave_tombstone();
@@ -101,8 +107,12 @@ void Store::remove(const std::string& run) {
   recover();  // A stream that a full disk left unsealed takes room too.
 }
 
-bool Store::is_removed(const std::string& run) {
+// A tombstone is only a name, so it counts even if the system cannot read its file.
+bool Store::is_removed(const std::string& run) try {
   return is_run_name(run) && disk_->exists(path_in(kRemovedFolder, run));
+} catch (const std::system_error& error) {
+  if (!is_unreadable(error)) throw;
+  return std::ranges::count(disk_->names_in(kRemovedFolder), run) > 0;
 }
 
 void Store::finish_removals() {

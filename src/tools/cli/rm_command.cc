@@ -18,12 +18,20 @@ class RemoveCommand final : public Command {
   ExitStatus run() override {
     Client client(cluster_);
     ExitStatus status = ExitStatus::kOk;
+    // Otherwise `rm ID last` would take the run before, if that id is the last.
+    if (std::erase(runs_, "last") > 0) runs_.insert(runs_.begin(), "last");
     for (const std::string& run : runs_) {
       try {
         fmt::print("removed run {}\n", client.remove(run));
+      } catch (const Unreachable&) {
+        throw;
       } catch (const NotSaved& error) {  // The hosts that do answer can still free the other runs' room.
         remark("skein: {}\n", error.what());
         status = ExitStatus::kIncomplete;
+      } catch (const std::runtime_error& error) {
+        remark("skein: {}\n", error.what());
+        const bool is_input = dynamic_cast<const InputError*>(&error) != nullptr;
+        status = std::max(status, is_input ? ExitStatus::kBadInput : ExitStatus::kOther);
       }
     }
     return status;

@@ -49,14 +49,21 @@ std::vector<std::string> output_left_behind(const HostDirectory& staying, const 
 
 // A repair reads every object, so no damaged copy counts afterwards, and it stores what output it can. Its
 // trouble says nothing yet, since the hosts go by different files.
-std::vector<std::string> hand_over(const HostDirectory& staying, const HostDirectory& leaving,
-                                   bool with_removals) {
+std::vector<std::string> hand_over(const HostDirectory& staying, std::vector<FormerHost> former) {
+  const HostDirectory leaving = directory_of(staying.cluster(), former);
   for (const HostDirectory* const hosts : {&leaving, &staying}) {
     in_parallel(hosts->size(),
                 [&](size_t host) { return hosts->ask_patiently<Done>(*hosts->connect(host), AskRepair{}); });
   }
-  std::vector<std::string> trouble = trouble_from_each(
-      staying, AskTakeOver{staying.cluster().hosts, leaving.cluster().hosts, with_removals});
+  const auto take_over = [&](const HostDirectory& from, bool with_removals) {
+    return trouble_from_each(staying,
+                             AskTakeOver{staying.cluster().hosts, from.cluster().hosts, with_removals});
+  };
+  // What a host has removed since it moved on was removed from another cluster.
+  const bool have_some_moved_on = std::erase_if(former, std::mem_fn(&FormerHost::has_moved_on)) > 0;
+  std::vector<std::string> trouble;
+  if (!former.empty()) trouble = take_over(directory_of(staying.cluster(), former), true);
+  if (trouble.empty() && have_some_moved_on) trouble = take_over(leaving, false);
   if (trouble.empty()) trouble = output_left_behind(staying, leaving);
   if (trouble.empty()) trouble = broken_results(ClusterResults(staying, staying.survey()).list({}));
   return trouble;
@@ -75,8 +82,7 @@ std::vector<std::string> retire_hosts(const HostDirectory& directory,
   if (is_in_use(directory) || is_in_use(dropped))
     return {"the cluster is in use; repeat this command once its run has ended"};
 
-  std::vector<std::string> trouble =
-      hand_over(directory, dropped, std::ranges::none_of(leaving, &FormerHost::has_moved_on));
+  std::vector<std::string> trouble = hand_over(directory, leaving);
   if (!trouble.empty()) return trouble;
   trouble = in_parallel(dropped.size(), [&](size_t host) -> std::string {
     if (leaving[host].has_moved_on) return {};

@@ -2,25 +2,16 @@
 
 #include <fmt/format.h>
 
-#include <regex>
-
 #include "cluster/protocol/tagged.hh"
 #include "cluster/transport/greeting.hh"
 
-// Every version has the same words for refusing another, and the same Failure, Reserve and AskShutDown.
+// Every version has the same Failure, Reserve and AskShutDown.
 namespace skein {
 namespace {
 
 static_assert(std::is_same_v<std::variant_alternative_t<1, ControlMessage>, Failure> &&
               std::is_same_v<std::variant_alternative_t<2, ControlMessage>, Reserve> &&
               std::is_same_v<std::variant_alternative_t<12, ControlMessage>, AskShutDown>);
-
-std::optional<Greeting> greeting_wanted_by(const std::string& refusal) {
-  static const std::regex kVersion(R"(the host runs skein (\S{1,32}) \(protocol ([0-9]{1,9})\))");
-  std::smatch found;
-  if (!std::regex_search(refusal, found, kVersion)) return std::nullopt;
-  return Greeting{.protocol = static_cast<uint32_t>(std::stoul(found[2])), .version = found[1]};
-}
 
 // Hosts of release 0.3.1 do not decline to stop while they are awaited, but their status tells. It starts
 // with these fields, and they take today's AskStatus.
@@ -45,8 +36,6 @@ void refuse_if_awaited(ControlChannel host) {
 }
 
 }  // namespace
-
-bool is_of_other_version(const std::string& refusal) { return greeting_wanted_by(refusal).has_value(); }
 
 // Only an idle host can be reserved, and it then takes no run.
 std::string ask_other_version_to_end(const Cluster& cluster, const HostSpec& host,

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "cluster/transport/version_refusal.hh"
 #include "tools/client/host_directory.hh"
 
 namespace skein {
@@ -10,7 +11,5 @@ namespace skein {
 // is what it said to this version. Returns the trouble, or an empty text if the host has agreed.
 std::string ask_other_version_to_end(const Cluster& cluster, const HostSpec& host,
                                      const std::string& refusal);
-
-bool is_of_other_version(const std::string& refusal);
 
 }  // namespace skein

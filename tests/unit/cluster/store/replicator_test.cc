@@ -286,6 +286,16 @@ TEST(Replicator, AHostThatTakesInABackupKeepsItsCallerWaitingForEachFile) {
   EXPECT_EQ(decode_store_message(host.sent.at(1)).kind, StoreMessage::Kind::kBusy);
 }
 
+TEST(Replicator, AHostWithManyRunsKeepsItsCallerWaitingWhileItListsThem) {
+  Stores stores{2};
+  for (int run = 0; run < 32; ++run) stores.store(1).put({"run-" + std::to_string(run), "part"}, "c");
+  ScriptedChannel host;
+  host.script = {encode({.kind = StoreMessage::Kind::kList})};
+  stores[1].serve(host);
+  for (size_t at = 0; at < 4; ++at)
+    EXPECT_EQ(decode_store_message(host.sent.at(at)).kind, StoreMessage::Kind::kBusy);
+}
+
 TEST(Replicator, ACallThatFailsAtOnceDoesNotMakeAHostDown) {
   Stores stores{3};
   stores.break_calls(2, 1);
@@ -314,6 +324,21 @@ TEST(Replicator, HostsThatStartOneByOneDoNotMultiplyTheCopies) {
     stores.restart(host, [](const fs::path& /*disk*/) {});
   }
   EXPECT_LE(stores.copies(), 4);
+}
+
+TEST(Replicator, ALoneCopyDoesNotWaitForTheLastTwoHostsToStart) {
+  constexpr size_t kHosts = 5;
+  for (size_t survivor = 0; survivor < kWantedCopies; ++survivor) {
+    Stores stores(kHosts);
+    ASSERT_TRUE(stores.save(0).saved);
+    std::vector<size_t> living;
+    for (size_t host = 0, holders = 0; host < kHosts; ++host) {
+      const bool is_dead = stores.store(host).find(kKey) && holders++ != survivor;
+      is_dead ? stores.refuse_calls(host, true) : living.push_back(host);
+    }
+    for (const size_t host : living) stores.restart(host, [](const fs::path& /*disk*/) {});
+    EXPECT_EQ(stores.copies(), 4) << survivor;
+  }
 }
 
 }  // namespace
