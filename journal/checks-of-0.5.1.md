@@ -21,9 +21,5 @@ The machine was busy, so none of this shows that a run keeps time. The later fix
 - After a restart of every host with two of them dead, a result may have one copy for five minutes. A takeover may pass on no tombstones. Both are from reading.
 - One damaged tombstone blocked `runs` and `run`. `rm A unknown B` removed A only. Each was seen once.
 - Of 80 `exec`s at once on three cores, up to 23 had no answer in time.
-- Under `capacity`, a satellite's rate gave other routes when an event set it than when the scenario did.
-- Live and planned events on a group gave slightly different synthetic delays, with `burst` or long queues on satellites.
-- One packet overtook another on a delayed antenna after a short `down`.
 - A run on a crowded machine fell 21 s behind, and was not stopped.
-- `--set` of a dish's `up_rate` is accepted where its trace gives that rate throughout.
 - Python's `with` block is silent about a run that is not saved, and `replay()` about one that differs. Both are from reading.

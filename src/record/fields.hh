@@ -96,6 +96,7 @@ inline auto fields(LinkLoad& r) {
   LinkTally& t = r.tally;
   return std::tie(r.from, r.to, r.rate_bps, t.packets, t.bytes, t.drops, t.dropped_bytes, r.queue);
 }
+inline auto fields(FlowLoad& r) { return std::tie(r.from, r.to, r.bytes, r.key.flow, r.key.takes_likeliest); }
 inline auto fields(LinkLoads& r) { return std::tie(r.start, r.end, r.links, r.flows); }
 inline auto fields(Waits& r) {
   return std::tie(r.time, r.span, r.for_workers, r.for_edge, r.for_link_state, r.for_peer, r.behind,

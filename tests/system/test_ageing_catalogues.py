@@ -85,3 +85,17 @@ def test_an_event_may_name_satellites_that_become_partners_later(skein):
     events = [{"at": "0 s", "link": ["s/100", "s/212"], "down": True}]
     skein("check", skein.write(drifting(skein, events=events)), expect=BAD_INPUT)
     skein("check", skein.write(drifting(skein, events=events, time={"dilation": 3600})))
+
+
+def test_a_pair_that_joins_the_grid_after_its_row_has_the_usual_rate(skein):
+    def links(**isl):
+        time = {"dilation": 100_000, "epoch": "10 ms"}
+        settings = drifting(skein, time=time, handover={"slot": "1000 s"}, duration="3 s", isl=isl)
+        settings |= {"record": {"loads": True}, "traffic": [{"from": "u", "to": "u", "rate": "20 Mbit/s"}]}
+        return [row for row in skein.run(settings, "--offline").table("loads") if row["rate_bps"]]
+
+    usual = links()
+    first, last = ({(row["from"], row["to"]) for row in usual if row["time_ns"] == ns} for ns in (0, 2e9))
+    rows = [f"{a},{b},10 ms,1 Mbit/s" for a, b in last - first if b and a < b]
+    (skein.folder / "links.csv").write_text("\n".join(["a,b,until,rate", *rows]))
+    assert {row["rate_bps"] for row in links(links="links.csv")} == {row["rate_bps"] for row in usual}

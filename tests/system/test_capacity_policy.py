@@ -43,6 +43,25 @@ def test_a_crowd_loses_nothing_and_few_move(skein):
     assert capacity["handovers"]["unplaced"] == 0
 
 
+def test_gateways_choose_alike_whether_events_or_the_scenario_set_satellites_rates(skein):
+    def run(**settings):
+        settings = scenario(
+            duration="200 ms",
+            handover={"policy": "capacity"},
+            shells=[{"name": "s", "altitude": "2000 km", "inclination": 0, "planes": 1, "per_plane": 60}],
+            gateway={"antennas": 1},
+            gateways=[{"name": f"g{lon}", "lat": 0, "lon": lon} for lon in range(3)],
+            terminals=[{"name": "u", "count": 60, "lat": 0, "lon": 1, "radius": "200 km"}],
+            endpoints=[],
+            traffic=[{"from": "gateway", "to": "u", "rate": "24 Mbit/s"}],
+            **settings,
+        )
+        return skein.run(settings, "--offline").summary["synthetic"]
+
+    events = [{"at": "0 s", "node": f"s/0/{number}", "rate": "10 Mbit/s"} for number in range(60)]
+    assert run(events=events) == run(satellite={"rate": "10 Mbit/s"})
+
+
 def test_terminals_that_get_no_place_are_counted_and_path_agrees_with_the_run(skein):
     settings = crowded(
         2,

@@ -271,6 +271,21 @@ def test_load_along_a_path_follows_the_next_hops_for_its_server(ring, place, dis
     assert passed[ring[-4]] > 5000 and not passed.get(ring[1])
 
 
+def test_load_along_a_path_takes_the_fibre_that_next_hops_lead_to_and_check_knows(ring):
+    ring.add_pop()
+    ring.settings["gateways"][1]["lon"] = 120
+    ring.settings["pops"][0]["radius"] = "4000 km"
+    ring.settings["traffic"] = [{"along": ["a", "v"], "busy": "1 %", "size": "100 B", "ground_delay": "1 ms"}]
+    ring.settings["isl"] = {"rate": "100 Mbit/s"}
+    ring.route(next_hops=[(0, ring[3], "v", ring[4], 1), (0, ring[4], "v", "h", 1), (0, "h", "v", "v", 1)])
+    result = ring.send([Packet(0, "a", "v", 100)])
+    last_hops = sum(hop["delay_ns"] for hop in result.table("hops")[1:])
+    foreseen = ring.skein("check", ring.skein.write(ring.settings), "--json").json()["traffic"]
+    assert foreseen["no_link"] == 0
+    for delays in (result.summary["synthetic"], foreseen):
+        assert delays["mean_delay_ns"] == pytest.approx(last_hops + 2 * MS, abs=0.3 * MS)
+
+
 def test_load_along_a_path_is_lost_with_its_last_satellites_queue(ring):
     ring.settings["satellite"] = {"rate": "1 Mbit/s", "queue": "1 s"}
     ring.settings["endpoints"].append({"name": "v", "gateway": "g"})
@@ -311,6 +326,23 @@ def test_an_events_delay_at_a_server_adds_to_its_peers_trace_and_reorders_nothin
         assert int(ring.path(*ends)[7]["delay_ns"]) == 90 * MS
 
 
+@pytest.mark.parametrize("is_antenna", [False, True])
+def test_no_packet_overtakes_another_on_a_link_that_was_down_as_its_delay_ended(ring, is_antenna):
+    ring.settings["endpoints"].append({"name": "v", "gateway": "g"})
+    ends = [ring[3], "g" if is_antenna else ring[2]]
+    ring.route(
+        next_hops=[(0, ring[step], "v", ring[step + 1], 1) for step in range(3)] + [(0, ring[3], "v", "g", 1)]
+    )
+    ring.settings["events"] = [
+        {"at": "0 s", "until": "200 ms", "link": ends, "delay": "150 ms"},
+        {"at": "180 ms", "until": "220 ms", "down": True} | ({"node": "g"} if is_antenna else {"link": ends}),
+    ]
+    for hosts in (1, 3):
+        rows = ring.send(stream("a", "v", MS, 300 * MS, bytes=100), hosts).packets
+        due = [row["due_ns"] for row in rows if row["fate"] == "delivered"]
+        assert len(due) > 200 and due == sorted(due)
+
+
 @pytest.mark.parametrize("equal_cost", [False, True])
 @pytest.mark.parametrize("way", [1, -1])
 def test_the_balancer_sees_the_load_where_ties_put_it(ring, way, equal_cost):
@@ -320,6 +352,32 @@ def test_the_balancer_sees_the_load_where_ties_put_it(ring, way, equal_cost):
     pairs = [("e11", "e5"), (f"e{(11 + way) % 12}", f"e{(11 + 2 * way) % 12}")]
     result = ring.send([packet for ends in pairs for packet in stream(*ends, 1_250_000, 800 * MS)])
     assert {row["fate"] for row in result.packets if row["sent_ns"] > 500 * MS} == {"delivered"}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_balancer_parts_large_flows_that_drew_one_way(ring, seed):
+    ring.settings |= {"duration": "800 ms", "isl": {"rate": "10 Mbit/s"}, "record": {}, "seed": seed}
+    ring.settings["endpoints"] = [{"name": f"e{at}", "satellite": f"r/0/{at}"} for at in range(12)]
+    ring.route(metric="hops", equal_cost=True, balance=True, period="100 ms")
+    pairs = [("e0", "e6"), ("e1", "e7")]
+    result = ring.send([packet for ends in pairs for packet in stream(*ends, 1_400_000, 800 * MS)], hosts=2)
+    assert {row["fate"] for row in result.packets if row["sent_ns"] > 500 * MS} == {"delivered"}
+
+
+@pytest.mark.parametrize("split", ["flow", "packet"])
+@pytest.mark.parametrize("busy", [60, 120])
+def test_ties_do_not_thin_load_along_a_balanced_path(ring, split, busy):
+    ring.settings |= {"duration": "1 s", "isl": {"rate": "10 Mbit/s"}, "record": {"loads": True}}
+    ring.settings["traffic"] = [{"along": ["a", "far"], "busy": f"{busy} %", "size": "100 B", "flows": 200}]
+    ring.route(metric="hops", equal_cost=True, split=split, balance=True, period="200 ms")
+    loads = ring.skein.run(ring.settings, "--offline", expect=VALID).table("loads")
+
+    def fullest(ms):
+        links = [row for row in loads if row["time_ns"] == ms * MS and row["from"] != row["to"] and row["to"]]
+        return max(row["packets"] + row["drops"] for row in links) / 25
+
+    assert fullest(0) == pytest.approx(busy, rel=0.1)
+    assert fullest(800) == pytest.approx(busy if split == "packet" else 60, rel=0.2)
 
 
 def test_ping_feels_a_detour_and_a_live_failure_on_three_hosts_and_the_run_replays(skein, ring):

@@ -8,11 +8,22 @@
 #include "cluster/capacity/link_gaps.hh"
 #include "cluster/capacity/phases.hh"
 #include "model/placement/load_forecast.hh"
+#include "model/routing/ground_routes.hh"
 #include "model/topology/cells.hh"
 #include "model/topology/link_rates.hh"
 #include "model/traffic/user_forecast.hh"
 
 namespace skein {
+namespace {
+
+// For a router that sends a packet for `to` on no link.
+bool ends_at(const Network& network, const Slot& slot, NodeId to, NodeId router) {
+  if (network.pop_of(to) == nullptr) return router == router_of(network, slot, to);
+  return !network.is_satellite(router) && !is_relayed(network, slot, router, to) &&
+         fibre_delay(network, slot, to, router);
+}
+
+}  // namespace
 
 // Finds the share of its load that each bucket passes, given that buckets upstream have thinned that load.
 class FlowModel::Solver {
@@ -257,9 +268,12 @@ class FlowModel::Solver {
   }
 
   void follow(uint32_t sample, const Placement& placement, EpochLoad& load) const {
-    const Flow& flow = samples_[sample].flow;
+    Flow flow = samples_[sample].flow;
     const double offered = samples_[sample].packets_per_s;
     const std::span<const uint32_t> buckets = buckets_of(routes_[sample]);
+    // One for a server at a PoP takes the fibre of the gateway that its route has come to.
+    if (network_.pop_of(flow.to) != nullptr && routes_[sample].arrives && !buckets.empty())
+      flow.to = slot_.links[buckets.back() - network_.satellites()].to;
     FlowTotals& totals = load.totals;
     totals.offered += offered;
     Stream stream{offered};
@@ -384,7 +398,7 @@ void FlowModel::trace(const Slot& slot, ColumnRange columns, Routes& routes) con
     const auto take_step = [&](const FlowStep& step) {
       Routes::Route& route = routes.of_sample[step.sample];
       const bool goes_on = step.link != kNoSuchLink;
-      if (!goes_on) route.arrives = step.at == router_of(network_, slot, samples[step.sample].flow.to);
+      if (!goes_on) route.arrives = ends_at(network_, slot, samples[step.sample].flow.to, step.at);
       if (network_.is_satellite(step.at) && (goes_on || route.arrives)) visit(route, index_of(step.at));
       if (goes_on) visit(route, network_.satellites() + step.link);
     };

@@ -51,13 +51,15 @@ void LocalWork::report_loads(std::span<const LinkLoads> shares) {
     if (plan_.hosts.size() > 1) peers_.broadcast(report);
     report.loads = {report.loads.start, report.loads.end};
   };
+  const auto add = [&](auto& loads, const auto& load) {
+    loads.push_back(load);
+    if (loads.size() == kMostInMessage) send();
+  };
   for (const LinkLoads& share : shares) {
-    for (const auto kind : {&LinkLoads::links, &LinkLoads::flows}) {
-      for (const LinkLoad& load : share.*kind) {
-        if (!load.is_idle()) (report.loads.*kind).push_back(load);
-        if ((report.loads.*kind).size() == kMostInMessage) send();
-      }
+    for (const LinkLoad& load : share.links) {
+      if (!load.is_idle()) add(report.loads.links, load);
     }
+    for (const FlowLoad& load : share.flows) add(report.loads.flows, load);
   }
   report.is_last = true;
   send();

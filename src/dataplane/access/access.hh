@@ -34,9 +34,12 @@ class Access final : private LinkObserver {
   // come in order of that.
   void offer(RealHandle packet);
   // These two are for the way to a server, whose packets may otherwise come in any order. It must be shown
-  // each epoch before that one's packets.
-  void foresee(const Epoch& epoch) {
-    if (spec_.is_server()) to_server_.note_delay(epoch.start, fixed_delay(epoch));
+  // each epoch before that one's packets. A traced packet that an event delays between routers in that epoch
+  // has made up its trace's delay by `traced_until`.
+  void foresee(const Epoch& epoch, std::optional<RunTime> traced_until = {}) {
+    if (!spec_.is_server()) return;
+    to_server_.note_delay(epoch.start, fixed_delay(epoch));
+    if (traced_until) to_server_.add_spell(epoch.start, *traced_until);
   }
   RunTime needs_order_from(RunTime time) const { return to_server_.next_spell(time); }
   // Sends each waiting packet whose turn comes by `now`. All that have reached the link by then must have

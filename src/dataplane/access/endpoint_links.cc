@@ -5,6 +5,7 @@
 #include "dataplane/access/packet_entry.hh"
 #include "dataplane/scheduler/uplink_trail.hh"
 #include "model/routing/ground_routes.hh"
+#include "model/timeline/longest_wait.hh"
 #include "model/topology/cells.hh"
 #include "model/topology/fleets.hh"
 
@@ -19,6 +20,7 @@ bool reached_later(const RealHandle& a, const RealHandle& b) {
 
 EndpointLinks::EndpointLinks(Setup setup)
     : setup_(std::move(setup)),
+      longest_traced_(longest_traced_delay(setup_.network.scenario())),
       cursor_(setup_.timeline, EpochCursor::Needs::kLinks),
       up_turns_(setup_.endpoints.size()),
       arrivals_(setup_.pool),
@@ -271,9 +273,12 @@ bool EndpointLinks::measure_until(RunTime time) {
 }
 
 void EndpointLinks::measure(const Epoch& epoch) {
+  std::optional<RunTime> traced_until;
+  if (longest_traced_ > Nanos{0} && !epoch.added_delays.empty())
+    traced_until = epoch.end + std::ranges::max(epoch.added_delays) + longest_traced_;
   for (Attachment& attachment : attachments_) {
     if (epoch.endpoints[index_of(attachment.endpoint)].propagation == Nanos{0}) continue;
-    attachment.down.foresee(epoch);
+    attachment.down.foresee(epoch, traced_until);
     const bool has_gateway = setup_.network.is_wired(setup_.network.endpoint_node(attachment.endpoint));
     Nanos& least = has_gateway ? to_gateways_ : to_satellites_;
     least = std::min(least, attachment.up.fixed_delay(epoch));

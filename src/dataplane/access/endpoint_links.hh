@@ -81,6 +81,7 @@ class EndpointLinks {
   void narrow(EdgeMarks& marks, RunTime entered);
 
   const Setup setup_;
+  const Nanos longest_traced_;
   EpochCursor cursor_;
   std::vector<RealHandle> at_routers_, at_endpoints_;  // Those that have crossed an uplink, or a downlink.
   std::deque<RealHandle> before_their_epochs_;

@@ -18,7 +18,12 @@ class WireOrder {
     const Nanos before = std::exchange(delay_, delay);
     if (before <= delay) return;
     clear_at_ = std::max(clear_at_, from + before);
-    const RunTime end = clear_at_ - delay + kWindow;  // Those that were kept back arrive 1 ns apart.
+    add_spell(from, clear_at_ - delay);
+  }
+
+  // Likewise, if packets that enter from then `until` may owe a trace less delay than those before them.
+  void add_spell(RunTime from, RunTime until) {
+    const RunTime end = until + kWindow;  // Those that were kept back arrive 1 ns apart.
     if (spells_.empty() || spells_.back().end < from) spells_.push_back({from});
     spells_.back().end = std::max(spells_.back().end, end);
   }

@@ -263,7 +263,7 @@ std::optional<TickTime> Buckets::pass_router(NodeId router, RunTime reached, uin
 Buckets::Outcome Buckets::pass_link(uint32_t link, TickTime enters, uint32_t bytes) {
   LinkState& state = links_[link];
   const Way way{epoch_->slot->links[link], state.queue, Nanos{state.far_end.delay_ns},
-                epoch_->link_loss(link)};
+                epoch_->added_delay(link), epoch_->link_loss(link)};
   if (TickTime busy_until = state.queue.busy_until; enters >= epoch_->start && enters <= state.until &&
                                                     bytes <= Packet::kMaxPlainBytes &&
                                                     busy_until - enters <= state.longest_wait) {
@@ -284,7 +284,7 @@ Buckets::Outcome Buckets::pass_ended_link(const Link& link, LinkQueue& queue, Ti
   const BucketChanges::Settings settings = isl_settings(known, epoch, link.from, link.to);
   const Vec3 span = epoch_->positions[index_of(link.from)] - epoch_->positions[index_of(link.to)];
   const Nanos delay = link_delay(std::sqrt(dot(span, span))) + settings.added_delay;
-  return pass_with_care({link, queue, delay, settings.loss.value_or(0)},
+  return pass_with_care({link, queue, delay, settings.added_delay, settings.loss.value_or(0)},
                         isl_limiter(known, epoch, link.from, link.to), enters, bytes);
 }
 
@@ -317,7 +317,7 @@ Buckets::Outcome Buckets::send_over(const Way& way, RunTime leaves) const {
   if (way.loss > 0 && link_loses(network_.scenario().seed, way.link.from, way.link.to, arrival, way.loss))
       [[unlikely]]
     return {{Fate::kNoLink, leaves, Detail::kLoss}, false, leaves};
-  return {{Fate::kDelivered, arrival}, false, leaves, way.delay};
+  return {{Fate::kDelivered, arrival}, false, leaves, way.delay, way.by_event};
 }
 
 void Buckets::count(uint32_t router) {

@@ -141,7 +141,7 @@ class Buckets {
   struct Outcome : Booking {
     bool stays = false;  // It is not sent, but looks up its route again at `arrival`.
     RunTime leaves{};
-    Nanos delay{0};
+    Nanos delay{0}, by_event{0};  // The second is part of the first.
     bool is_unsure =
         false;  // It holds only if the link lasts until `leaves`, which orders have yet to decide.
   };
@@ -178,7 +178,7 @@ class Buckets {
   struct Way {
     const Link& link;
     LinkQueue& queue;
-    Nanos delay;
+    Nanos delay, by_event;
     double loss;
   };
 

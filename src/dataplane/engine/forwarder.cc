@@ -1,6 +1,7 @@
 #include "dataplane/engine/forwarder.hh"
 
 #include "dataplane/peers/peer_lookahead.hh"
+#include "dataplane/queue/endpoint_hop.hh"
 #include "model/link/antenna.hh"
 #include "model/routing/ground_routes.hh"
 #include "model/routing/route_walk.hh"
@@ -54,7 +55,7 @@ void Forwarder::fetch_real_packets(std::span<const Packet> due) {
 void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers routers) {
   fetch_real_packets(due);
   if (meter_ && my_.setup.network.scenario().control.balances)
-    meter_->count_flows(due, my_.setup.demand, my_.pools, my_.fates);
+    meter_->count_flows(due, my_.setup.demand, my_.pools, my_.fates, keys_);
   plain_hops_.run(due, window_start, slot_->routes, my_.dispatcher.present_until(),
                   slot_->routes.forks == nullptr ? nullptr : fork_chooser_.choose(slot_->routes, due, keys_));
   if (queues_.is_busy()) [[unlikely]] {
@@ -336,6 +337,10 @@ void Forwarder::note_real_hop(const TimedHop& hop) {
   const Nanos delay = hop.booking.delay;
   const bool relays = is_relayed(network, *slot_, to, packet.to());
   real.propagation += delay + (relays ? network.scenario().gateway.delay : Nanos{0});
+  if (hop.booking.by_event > Nanos{0} && has_traced_delay(network, real)) {
+    real.traced_arrival = std::max(real.traced_arrival, real.entry.sent) + hop.booking.by_event;
+    real.has_routers_delay = true;
+  }
   if (!network.scenario().record_hops) return;
   my_.setup.recorder.write(Hop{real.entry.id, static_cast<uint8_t>(packet.course.hops() + 1),
                                packet.course.node(), to, hop.epoch, hop.reached, hop.booking.arrival - delay,

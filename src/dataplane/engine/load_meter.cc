@@ -43,11 +43,12 @@ LinkTally& LoadMeter::between(const Slot& slot, NodeId from, NodeId to) {
 }
 
 void LoadMeter::count_flows(std::span<const Packet> due, const Demand& demand, Pools& pools,
-                            const Fates& fates) {
+                            const Fates& fates, const SplitKeys& keys) {
+  const bool needs_keys = network_.scenario().routing.flows_draw_ties();
   // Each step misses the cache, so it is taken for a batch of packets at once.
   constexpr size_t kBatch = 32;
   std::array<const Packet*, kBatch> young{};
-  std::array<std::pair<NodeId, NodeId>, kBatch> ends;
+  std::array<FlowName, kBatch> ends;
   for (auto next = due.begin(); next != due.end();) {
     size_t count = 0;
     for (; next != due.end() && count < kBatch; ++next) {
@@ -62,14 +63,15 @@ void LoadMeter::count_flows(std::span<const Packet> due, const Demand& demand, P
     }
     for (size_t at = 0; at < count; ++at) {
       const uint32_t buffer = young[at]->buffer();
+      const SplitKey key = needs_keys ? keys.of(*young[at])() : SplitKey{};
       ends[at] = {
           young[at]->is_real() ? pools.real[buffer].entry.from : demand.flow(pools.buffers[buffer].flow).from,
-          young[at]->to()};
+          young[at]->to(), key.takes_likeliest ? 0 : key.flow, key.takes_likeliest};
       flow_bytes_.prefetch_slot(ends[at]);
     }
     for (size_t at = 0; at < count; ++at) flow_bytes_.prefetch_item(ends[at]);
     for (size_t at = 0; at < count; ++at) {
-      if (young[at]->course.hops() == 0 || !network_.is_router(ends[at].first))
+      if (young[at]->course.hops() == 0 || !network_.is_router(std::get<0>(ends[at])))
         flow_bytes_.at(ends[at]) += fates.bytes_of(*young[at]);
     }
   }
@@ -82,8 +84,10 @@ void LoadMeter::finish(const Epoch& epoch) {
   for (OwnBucket& bucket : own_) period_.links.push_back(read(bucket, epoch));
   for (const auto& [ends, tally] : std::exchange(ended_links_, {}))
     period_.links.push_back({ends.first, ends.second, tally});
-  for (const auto& [ends, bytes] : flow_bytes_)
-    period_.flows.push_back({ends.first, ends.second, {.bytes = bytes}});
+  for (const auto& [name, bytes] : flow_bytes_) {
+    const auto [from, to, flow, takes_likeliest] = name;
+    period_.flows.push_back({from, to, bytes, {flow, 0, takes_likeliest}});
+  }
   flow_bytes_.clear();
   buckets_.loads().add(std::exchange(period_, {.start = epoch.end}));
 }

@@ -7,6 +7,7 @@
 #include "dataplane/engine/fates.hh"
 #include "dataplane/engine/pools.hh"
 #include "dataplane/engine/router_queue.hh"
+#include "dataplane/packet/split_keys.hh"
 
 namespace skein {
 
@@ -19,7 +20,8 @@ class LoadMeter {
   // After Buckets::adopt().
   void adopt(const Epoch& epoch);
   // For routing.balance: counts those that have come to their first router.
-  void count_flows(std::span<const Packet> due, const Demand& demand, Pools& pools, const Fates& fates);
+  void count_flows(std::span<const Packet> due, const Demand& demand, Pools& pools, const Fates& fates,
+                   const SplitKeys& keys);
   // After the last window of the epoch that it has adopted.
   void finish(const Epoch& epoch);
 
@@ -49,7 +51,9 @@ class LoadMeter {
   std::vector<OwnBucket> own_;
   std::map<std::pair<NodeId, NodeId>, LinkTally> ended_links_;
   LinkLoads period_;
-  TallyMap<std::pair<NodeId, NodeId>, uint64_t> flow_bytes_;
+  // Its ends, and its SplitKey's `flow` and `takes_likeliest`.
+  using FlowName = std::tuple<NodeId, NodeId, uint64_t, bool>;
+  TallyMap<FlowName, uint64_t> flow_bytes_;
 };
 
 }  // namespace skein

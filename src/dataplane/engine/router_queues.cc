@@ -213,7 +213,10 @@ bool RouterQueues::outlasts_link(std::unique_ptr<RouterQueue>& kept, RouterQueue
   } else if (const QueueFate fate = fate_of_queue(network_, *slot.version.calendar, from, to, epoch, epoch);
              fate != QueueFate::kSent) {
     empty_out(*kept, fate);
-    if (!ended.is_spared) return false;
+    if (!ended.is_spared) {
+      if (!keeps_order_when_cut(network_, from, to)) return false;
+      ended.queue.busy_until = Limiter::kIdle;
+    }
   }
   if (!kept->has_packets()) {
     if (link != kNoSuchLink || !matters_from(ended.queue, epoch_->end)) return false;

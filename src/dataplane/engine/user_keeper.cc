@@ -191,7 +191,8 @@ void UserKeeper::send_landings(const Slot& slot) {
       my_.deliveries.add_for_good(std::move(one.packet), one.time);
       continue;
     }
-    const Connections::Part part = connections_.part_of(flow);
+    const Connections::Part part =
+        connections_.as_landed(connections_.part_of(flow), one.packet.to(), one.packet.course.node());
     const UserConnection& connection = connections_.all()[part.connection];
     send_to_keeper(std::move(one.packet), one.time + connections_.ground_delay(part),
                    part.is_ack ? connection.senders_keeper : connection.receivers_keeper, soonest);

@@ -8,6 +8,19 @@
 #include "model/topology/sight_line.hh"
 
 namespace skein {
+namespace {
+
+bool has_delays(const Network& network, NodeId node, Direction direction) {
+  const LinkTrace* const trace =
+      network.is_router(node) ? nullptr : network.trace(network.terminal_of(node), direction);
+  return trace != nullptr && !trace->delay_ns.empty();
+}
+
+}  // namespace
+
+bool has_traced_delay(const Network& network, const RealPacket& packet) {
+  return packet.traced_arrival > RunTime{} || has_delays(network, packet.entry.to, Direction::kDown);
+}
 
 uint64_t EndpointHop::key_for(const Entry& entry) {
   const uint64_t key = key_of(network_.draw_key(entry.from), network_.draw_key(entry.to), to_ns(entry.sent));
@@ -28,16 +41,11 @@ void EndpointHop::leave(Waiting& waiting, RunTime leaves, Nanos jitter, RunTime 
 }
 
 bool EndpointHop::is_traced(const RealPacket& packet) const {
-  const auto has_delays = [&](NodeId node, Direction direction) {
-    const LinkTrace* const trace =
-        network_.is_router(node) ? nullptr : network_.trace(network_.terminal_of(node), direction);
-    return trace != nullptr && !trace->delay_ns.empty();
-  };
-  return packet.traced_arrival > RunTime{} || has_delays(network_.terminal_node(endpoint_), direction_) ||
-         has_delays(packet.entry.to, Direction::kDown);
+  return has_traced_delay(network_, packet) ||
+         has_delays(network_, network_.terminal_node(endpoint_), direction_);
 }
 
-// A trace's delay is the whole path's, besides the time in this queue. What events add at either end comes on
+// A trace's delay is the whole path's, besides the time in this queue. What events add on its way comes on
 // top, and so does another traced endpoint's delay. Each sender's packets keep their order, but wait for no
 // other's.
 void EndpointHop::add_traced_delay(RealPacket& packet, Nanos in_queue, Nanos by_event, bool is_in_order) {
@@ -47,7 +55,7 @@ void EndpointHop::add_traced_delay(RealPacket& packet, Nanos in_queue, Nanos by_
   if (!delays.empty()) {
     arrival += in_queue;
     arrival += Nanos{std::llround(delays.at(arrival).value)};
-  } else if (by_event == Nanos{0} && arrival >= last) {
+  } else if (by_event == Nanos{0} && !packet.has_routers_delay && arrival >= last) {
     return;
   }
   packet.traced_arrival = std::max(arrival + by_event, is_in_order ? last + Nanos{1} : RunTime{});

@@ -43,6 +43,9 @@ class EndpointHop {
   std::unordered_map<NodeId, RunTime> last_traced_arrival_;  // By sender.
 };
 
+// Whether a trace gives the delay of a packet that has left its sender's link.
+bool has_traced_delay(const Network& network, const RealPacket& packet);
+
 // What a packet meets on an endpoint's link in this epoch, besides queueing and jitter.
 Nanos fixed_delay(const Network& network, const Epoch& epoch, uint32_t endpoint);
 

@@ -1,22 +1,9 @@
 #include "model/handover/capacity_seating.hh"
 
+#include "model/topology/antenna_demand.hh"
 #include "model/topology/cells.hh"
 
 namespace skein {
-namespace {
-
-std::vector<std::pair<NodeId, double>> unusual_rates_in(const Network& network, const Calendar& calendar,
-                                                        uint64_t epoch) {
-  std::vector<std::pair<NodeId, double>> rates;
-  for (const BucketChanges::Subject& subject : calendar.changes().subjects()) {
-    if (!network.is_satellite(subject.first) || subject.second != kNoNode) continue;
-    rates.emplace_back(subject.first,
-                       calendar.changes().in(epoch, network.scenario().satellite, subject).bucket.rate_bps);
-  }
-  return rates;
-}
-
-}  // namespace
 
 void CapacitySeating::seat_all(const Network& network, const Sky& sky, uint64_t epoch, Slot& slot,
                                std::span<const NodeId> before, std::span<const uint32_t> held,

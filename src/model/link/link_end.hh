@@ -43,6 +43,13 @@ inline NodeId bound_satellite(const Network& network, const Slot& slot, NodeId t
   return is_bound_to_satellite(network, to) ? slot.satellite_of[network.terminal_of(to)] : kNoNode;
 }
 
+// Whether a link that has lost its queue still knows when its last packet arrives, so that none overtakes
+// that one if the link comes back. One that a controller may cut has booked the arrivals of lost packets too.
+inline bool keeps_order_when_cut(const Network& network, NodeId from, NodeId to) {
+  return network.scenario().control.command.empty() || !any_end_loses_queue(network) ||
+         !network.is_satellite(std::max(from, to));
+}
+
 // The first time after `now` at which a controller may take a link between satellites with its queue, or
 // kNever.
 inline RunTime next_cut_by_order(const Network& network, RunTime now) {

@@ -19,7 +19,7 @@ struct NetworkView {
   StandingOrders ordered;       // The links of all earlier answers that hold, or will.
   // Only for routing.balance: LinkLoads::flows, and the epoch that starts at `holds_from`, as it is known
   // now.
-  std::vector<LinkLoad> flows;
+  std::vector<FlowLoad> flows;
   Epoch ahead;
 
   LinkLoad load_of(NodeId from, NodeId to) const {

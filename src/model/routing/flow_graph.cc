@@ -179,9 +179,16 @@ Spread FlowGraph::follow(const Commodity& commodity, const Slot& routed) {
   std::map<NodeId, double> starts;
   for (const Commodity::Source& source : commodity.sources) starts[NodeId{source.router}] = source.bps;
   Spread spread;
-  for (const auto& [router, link, bps] :
-       spread_over_routes(network_, routed, std::move(starts), commodity.destination))
-    spread.push_back({link == kNoSuchLink ? links_ + index_of(router) : link, std::ceil(bps)});
+  const auto add = [&](std::map<NodeId, double> from, const Spreading& how) {
+    for (const auto& [router, link, bps] :
+         spread_over_routes(network_, routed, std::move(from), commodity.destination, how))
+      spread.push_back({link == kNoSuchLink ? links_ + index_of(router) : link, std::ceil(bps)});
+  };
+  for (const auto& [source, key] : commodity.large_flows) {
+    add({{NodeId{source.router}, source.bps}}, {key});
+    if ((starts[NodeId{source.router}] -= source.bps) < 1) starts.erase(NodeId{source.router});
+  }
+  add(std::move(starts), {});
   work_ += spread.size();
   return spread;
 }

@@ -14,6 +14,11 @@ struct Commodity {
     uint32_t router = 0;
     double bps = 0;
   };
+  // A part of a source's that is too large for its draws among ties to even out.
+  struct LargeFlow {
+    Source source;
+    SplitKey key;
+  };
   struct Exit {
     uint32_t router = 0;
     double cost = 0;
@@ -23,6 +28,7 @@ struct Commodity {
   std::vector<Source> sources;
   std::vector<Exit> exits;  // That router, or the PoP's gateways.
   double bps = 0;
+  std::vector<LargeFlow> large_flows;
 };
 
 // Some of a commodity's traffic, as it lies on the arcs. An arc may come more than once.

@@ -39,21 +39,32 @@ std::vector<Commodity::Exit> exits_to(const Network& network, const Slot& slot, 
 // With terminals where they will be when the answer holds. The largest come first.
 std::vector<Commodity> commodities_of(const Network& network, const NetworkView& view) {
   const Slot& slot = *view.ahead.slot;
-  std::vector<LinkLoad> pairs;  // From the destination to the source.
-  for (const LinkLoad& flow : view.flows) {
-    const NodeId source = first_router(network, slot, flow.from, flow.to);
-    const NodeId destination =
-        network.pop_of(flow.to) != nullptr ? flow.to : last_router(network, slot, flow.to);
-    if (source != kNoNode && destination != kNoNode) pairs.push_back({destination, source, flow.tally});
+  std::vector<FlowLoad> flows;  // Between routers.
+  for (FlowLoad flow : view.flows) {
+    flow.from = first_router(network, slot, flow.from, flow.to);
+    if (network.pop_of(flow.to) == nullptr) flow.to = last_router(network, slot, flow.to);
+    if (flow.from != kNoNode && flow.to != kNoNode) flows.push_back(flow);
   }
-  add_up(pairs);
+  const auto identity = [](const FlowLoad& flow) { return std::tie(flow.to, flow.from, flow.key); };
+  std::ranges::sort(flows, {}, identity);
+  const Scenario& scenario = network.scenario();
+  const double large_bps = kSlice * std::min({scenario.satellite.rate_bps, scenario.isl.rate_bps,
+                                              scenario.gateway.bucket.rate_bps});
   std::vector<Commodity> all;
-  for (const LinkLoad& pair : pairs) {
-    if (all.empty() || all.back().destination != pair.from)
-      all.push_back({.destination = pair.from, .exits = exits_to(network, slot, pair.from)});
-    const double bps = 8 * static_cast<double>(pair.tally.bytes) / to_seconds(view.span);
-    all.back().sources.push_back({index_of(pair.to), bps});
-    all.back().bps += bps;
+  for (auto next = flows.begin(); next != flows.end();) {
+    const FlowLoad& flow = *next;
+    uint64_t bytes = 0;
+    for (; next != flows.end() && identity(*next) == identity(flow); ++next) bytes += next->bytes;
+    const double bps = 8 * static_cast<double>(bytes) / to_seconds(view.span);
+    if (all.empty() || all.back().destination != flow.to)
+      all.push_back({.destination = flow.to, .exits = exits_to(network, slot, flow.to)});
+    Commodity& own = all.back();
+    const uint32_t router = index_of(flow.from);
+    if (own.sources.empty() || own.sources.back().router != router) own.sources.push_back({router});
+    own.sources.back().bps += bps;
+    own.bps += bps;
+    if (scenario.routing.flows_draw_ties() && (bps >= large_bps || flow.key.takes_likeliest))
+      own.large_flows.push_back({{router, bps}, flow.key});
   }
   std::ranges::stable_sort(all, std::greater{}, &Commodity::bps);
   return all;
@@ -115,9 +126,18 @@ class Rerouter {
   }
 
  private:
+  // But for less than a slice. Shares would leave its way to chance.
+  bool is_one_flow(const Commodity& commodity) const {
+    return std::ranges::any_of(commodity.large_flows, [&](const Commodity::LargeFlow& flow) {
+      return !flow.key.takes_likeliest && flow.source.bps + slice_bps_ > commodity.bps;
+    });
+  }
+
   void reroute(size_t at) {
     std::vector<Spread>& slices = slices_[at];
-    const double count = std::min(std::ceil(commodities_[at].bps / slice_bps_), kMostSlices);
+    const double count = is_one_flow(commodities_[at])
+                             ? 1
+                             : std::min(std::ceil(commodities_[at].bps / slice_bps_), kMostSlices);
     if (slices.empty() && graph_.is_crowded(shortest_[at])) {
       slices.assign(static_cast<size_t>(count), graph_.route(commodities_[at], 1 / count, false));
       graph_.lay(shortest_[at], -1);

@@ -86,17 +86,21 @@ Nanos add_access(const Network& network, const Epoch& epoch, NodeId node, Direct
   return Nanos{std::llround(trace->delay_ns.mean(epoch.start, epoch.end))} + by_event;
 }
 
-void add_route(const Network& network, const Epoch& epoch, NodeId first, NodeId to, Path& path) {
+// Returns what events add to its delay.
+Nanos add_route(const Network& network, const Epoch& epoch, NodeId first, NodeId to, Path& path) {
   const RouteWalk walk = walk_route(network, *epoch.slot, first, to);
+  Nanos by_events{0};
   for (size_t hop = 0; hop < walk.routers.size(); ++hop) {
     const NodeId router = path.nodes.emplace_back(walk.routers[hop]);
     if (network.is_satellite(router)) pass(path, epoch.satellite_limiter(router));
-    if (hop == walk.links.size()) return;
+    if (hop == walk.links.size()) break;
     if (!network.is_satellite(router) && hop > 0) path.delay += network.scenario().gateway.delay;
     pass(path, epoch.link_limiter(walk.links[hop]));
     path.is_silent |= epoch.link_loss(walk.links[hop]) >= 1;
     path.delay += Nanos{epoch.delay_ns[walk.links[hop]]};
+    by_events += epoch.added_delay(walk.links[hop]);
   }
+  return by_events;
 }
 
 }  // namespace
@@ -121,7 +125,7 @@ Path trace_path(const Network& network, const Epoch& epoch, NodeId from, NodeId 
     path.delay += fibre_between(network, from, to);
   } else {
     const NodeId first = first_router(network, slot, from, to);
-    add_route(network, epoch, first, to, path);
+    traced += add_route(network, epoch, first, to, path);
     if (network.pop_of(from) != nullptr) path.delay += fibre_delay(network, slot, from, first).value();
     if (network.pop_of(to) != nullptr)
       path.delay += fibre_delay(network, slot, to, path.nodes.back()).value();

@@ -136,7 +136,7 @@ void prepare_forks(const Network& network, const Slot& slot, size_t columns, For
       routers[router].tie_rows = static_cast<uint8_t>((ways + 7) / 8);
   }
   forks.reset({key_of(scenario.seed, Purpose::kSplit), scenario.routing.splits_by_packet,
-               scenario.routing.equal_cost},
+               scenario.routing.equal_cost, scenario.control.balances},
               std::move(routers), slot.routes.stride, columns);
 }
 

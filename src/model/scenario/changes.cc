@@ -233,8 +233,11 @@ ChangeReader::ChangeReader(const Scenario& scenario) : context_(std::make_unique
   Reading& reading = context_->reading;
   reading.scenario = scenario;
   reading.scenario.terminal_groups = {};
-  for (Event& event : std::exchange(reading.scenario.events, {}))
+  for (Event& event : std::exchange(reading.scenario.events, {})) {
+    event.at -= event.at_rounding;
+    event.until -= event.until_rounding;
     context_->written[subject_of(event)].push_back(std::move(event));
+  }
   for (const Gateway& gateway : scenario.gateways) reading.gateways.add(gateway.name, "");
   for (uint32_t number = 0; number < scenario.endpoints.size(); ++number) {
     const Endpoint& endpoint = scenario.endpoints[number];

@@ -219,7 +219,10 @@ void hold_event(const EpochTrial& trial, Nanos epoch, const WrittenEvent& writte
     event.known = known;
     written.section->resolve("known", exact_toml(known.time_since_epoch()));
   }
+  const RunTime at = event.at, until = event.until;
   move_event(written, span.at, span.until);
+  event.at_rounding = event.at - at;
+  event.until_rounding = event.until - until;
 }
 
 void hold_slots(const EpochTrial& trial, Reading& reading) {
@@ -251,6 +254,7 @@ void move_event(const WrittenEvent& written, RunTime at, RunTime until) {
   }
   event.at = at;
   event.until = until;
+  event.at_rounding = event.until_rounding = 0ns;
 }
 
 void hold_times(Reading& reading, std::span<const WrittenEvent> events) {

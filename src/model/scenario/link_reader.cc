@@ -137,18 +137,23 @@ void LinkReader::add_later_links() {
 // Dishes may replace a default in the file, but nothing there may undo what --set gave.
 void LinkReader::require_heir(std::string_view key) const {
   std::string_view problem = "this is for the endpoint's dishes, and it has none; give it to a link";
+  Flaw flaw = Flaw::kIdleSetting;
   for (size_t rank = 0; rank < links_.size(); ++rank) {
     const Endpoint& endpoint = reading_.scenario.endpoints[positions_[rank]];
     if (endpoint.link.is_ground) continue;
     if (!endpoint.up_trace.delay_ns.empty() && std::ranges::count(keys_of_access_delay(), key) > 0) {
       problem = "the dish's trace gives the delay; remove this";
+    } else if (section_.is_typed(key) && trace_hides_rate(endpoint, key) &&
+               !links_[rank]->is_typed("trace")) {
+      flaw = Flaw::kUndoneSetting;
+      problem = "the dish's trace gives this rate throughout; use an event to replace or scale it";
     } else if (section_.is_typed(key) && key != "handover" && links_[rank]->hides(key)) {
       problem = "every dish has its own; set it on a link";
     } else {
       return;
     }
   }
-  reading_.reject(Flaw::kIdleSetting, section_, key, problem);
+  reading_.reject(flaw, section_, key, problem);
 }
 
 void LinkReader::require_heirs_of_handover() const {

@@ -27,6 +27,7 @@ class StepSeries {
   void start_at(Nanos offset) { offset_ = offset; }
 
   bool empty() const { return !steps_; }
+  bool has_stand_in() const { return measured_from_ > Nanos{0}; }
   RunTime measured_from() const { return RunTime{measured_from_ - offset_}; }
   bool is_measured(RunTime time) const { return !empty() && std::max(time, RunTime{}) >= measured_from(); }
   Step at(RunTime time) const;

@@ -4,6 +4,7 @@
 
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/scenario/event_rounding.hh"
 #include "model/scenario/layers.hh"
 #include "model/scenario/limits.hh"
 #include "model/scenario/migration.hh"
@@ -59,7 +60,7 @@ void read_record(Section& section, Scenario& scenario) {
 }
 
 LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, Inputs inputs,
-                    const Overrides& overrides) {
+                    const Overrides& overrides, const std::string& rounding = {}) {
   if (!(overrides.scale >= 1e-9 && overrides.scale <= 1e9)) {
     throw InputError(
         fmt::format("--scale {} will not do; write a positive number, like 0.25", overrides.scale));
@@ -91,12 +92,15 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
                    "beside the other settings this has no effect; remove it");
   });
 
+  restore_rounding(rounding, reading.scenario);
   reading.scenario.reading_bytes = inputs.reading_bytes();
   LoadedScenario loaded{std::move(reading.scenario), inputs.take_copies()};
   std::string& resolved = loaded.bundle[kScenarioEntry];
   if (overrides.scale != 1)
     resolved = fmt::format("# The rates below include --scale {}.\n", overrides.scale);
   resolved += top.resolved();
+  if (std::string text = rounding_text(loaded.scenario.events); !text.empty())
+    loaded.bundle[kRoundingEntry] = std::move(text);
   return loaded;
 }
 
@@ -135,7 +139,9 @@ LoadedScenario load_scenario(const std::filesystem::path& file, const Overrides&
 LoadedScenario resolve_bundle(const ScenarioBundle& bundle, const Overrides& overrides) {
   const auto text = bundle.find(kScenarioEntry);
   if (text == bundle.end()) throw InputError("the saved scenario has no scenario.toml");
-  return load(text->second, kScenarioEntry, Inputs{bundle}, overrides);
+  const auto rounding = bundle.find(kRoundingEntry);
+  return load(text->second, kScenarioEntry, Inputs{bundle}, overrides,
+              rounding == bundle.end() ? "" : rounding->second);
 }
 
 Scenario load_bundle(const ScenarioBundle& bundle) { return resolve_bundle(bundle).scenario; }

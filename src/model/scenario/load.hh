@@ -13,6 +13,8 @@ namespace skein {
 // A scenario that needs nothing else: "scenario.toml" with every setting resolved, and "inputs/NAME" for each
 // file it names. This is what is stored, sent to hosts and put in the result.
 using ScenarioBundle = std::map<std::string, std::string>;
+// Also an entry, if any event was rounded. See event_rounding.hh. A result leaves it out.
+inline constexpr const char* kRoundingEntry = "event_rounding";
 
 struct Overrides {
   std::vector<std::string> sets;  // Each KEY=VALUE of --set.

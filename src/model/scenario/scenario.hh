@@ -361,6 +361,7 @@ struct Event {
   Nanos ramp{0};  // How long its rates, rain, loss and delay take to come.
   // For a change that a run has made: the more runs had added to the log before that one, the greater.
   uint32_t generation = 0;
+  Nanos at_rounding{0}, until_rounding{0};  // How much later than written those are, to fit the epochs.
 
   // Which of a bucket's settings it gives.
   static constexpr size_t kBucketSettings = 8;

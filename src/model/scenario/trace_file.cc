@@ -128,9 +128,11 @@ void check_holes(Reading& reading, const BothWays& trace, const DrawnTime& offse
   const Nanos from = is_drawn ? Nanos{0} : offset.time, to = offset.most + reading.scenario.duration;
   const Hole* longest = nullptr;
   size_t count = 0;
+  Nanos missing{0};
   for (const Hole& hole : *trace.holes) {
     if (hole.end <= from || hole.start >= to) continue;
     ++count;
+    missing += std::min(hole.end, to) - std::max(hole.start, from);
     if (longest == nullptr || hole.end - hole.start > longest->end - longest->start) longest = &hole;
   }
   if (longest == nullptr) return;
@@ -143,6 +145,8 @@ void check_holes(Reading& reading, const BothWays& trace, const DrawnTime& offse
       to_seconds(longest->end - longest->start), longest->line);
   if (longest->is_long()) {
     file.reject(trace.dates ? Flaw::kLongHole : Flaw::kLongHoleWithoutDates, problem);
+  } else if (longest->is_in_steady_log && missing >= std::max(3 * longest->usual_step, (to - from) / 1000)) {
+    file.reject(Flaw::kShortHole, problem);
   } else {
     file.warn(problem);
   }
@@ -231,6 +235,11 @@ void follow_trace(Reading& reading, const Section& place, Section& section, Both
   }
   endpoint.up_trace = std::move(up);
   endpoint.down_trace = std::move(down);
+  for (const std::string_view key : {"rate", "up_rate", "down_rate", "up_rate_max", "down_rate_max"}) {
+    if (section.is_typed(key) && !section.is_typed("trace") && trace_hides_rate(endpoint, key))
+      reading.reject(Flaw::kUndoneSetting, section, key,
+                     "the trace gives this rate throughout; use an event to replace or scale it");
+  }
 }
 
 void read_notice_gaps(Section& section, Endpoint& endpoint) {
@@ -273,6 +282,16 @@ void start_on_track(const Reading& reading, const Section& section, const DrawnT
 }
 
 }  // namespace
+
+// A trace that starts with no rate is judged whole, so that no seed of a sweep is refused alone.
+bool trace_hides_rate(const Endpoint& endpoint, std::string_view key) {
+  const auto hides = [](const LinkTrace& trace) {
+    return trace.replaces_rate() && !trace.rate_bps.has_stand_in();
+  };
+  const bool up = hides(endpoint.up_trace), down = hides(endpoint.down_trace);
+  return (up && key.starts_with("up_rate")) || (down && key.starts_with("down_rate")) ||
+         (up && down && key == "rate");
+}
 
 void read_place_and_link(Reading& reading, Section& place, Section& section,
                          const TerminalSettings& inherited, const SharedStart& shared, Endpoint& endpoint) {

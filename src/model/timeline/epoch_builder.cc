@@ -26,6 +26,10 @@ void impair(Epoch& epoch, uint32_t link, const BucketChanges::Settings& settings
   const Link& ends = epoch.slot->links[link];
   for (const uint32_t way : {link, epoch.slot->find_link(ends.to, ends.from)}) {
     epoch.delay_ns[way] += static_cast<uint32_t>(settings.added_delay.count());
+    if (settings.added_delay > Nanos{0}) {
+      epoch.added_delays.resize(epoch.delay_ns.size());
+      epoch.added_delays[way] += settings.added_delay;
+    }
     if (settings.loss.value_or(0) == 0) continue;
     epoch.losses.resize(epoch.delay_ns.size());
     epoch.losses[way] = *settings.loss;
@@ -153,6 +157,7 @@ void EpochBuilder::measure_links(Epoch& epoch) const {
   epoch.limiter_of_link.reserve(links.capacity());
   epoch.delay_ns.resize(links.size());
   epoch.losses.clear();
+  epoch.added_delays.clear();
   epoch.limiters = {Limiter::of(scenario.satellite), Limiter::of(scenario.isl)};
   epoch.limiter_of_satellite.assign(network_.satellites(), kUsualSatellite);
   epoch.limiter_of_link.assign(links.size(), kUsualIsl);

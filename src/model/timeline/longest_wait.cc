@@ -144,6 +144,14 @@ Nanos longest_outlook(const Network& network) {
          std::min(from_seconds(waits.at_link_that_reads_sky_s), kLongestQueueWait);
 }
 
+Nanos longest_traced_delay(const Scenario& scenario) {
+  double most_ns = 0;
+  for (const Endpoint& endpoint : scenario.endpoints)
+    most_ns =
+        std::max({most_ns, endpoint.up_trace.delay_ns.greatest(), endpoint.down_trace.delay_ns.greatest()});
+  return from_seconds(most_ns / 1e9);
+}
+
 Nanos longest_hop(const Network& network, std::span<const Event> changes) {
   constexpr Nanos kLongestFlight = std::chrono::seconds{5};  // More than Epoch::delay_ns can hold.
   const Scenario& scenario = network.scenario();
@@ -153,19 +161,16 @@ Nanos longest_hop(const Network& network, std::span<const Event> changes) {
                                 std::max(settings.up_noise.jitter, settings.down_noise.jitter));
   };
   for (const TerminalGroup& group : scenario.terminal_groups) include(group.settings);
-  double traced_ns = 0;
   for (const Endpoint& endpoint : scenario.endpoints) {
     include(endpoint.settings);
     added = std::max(added, endpoint.ground_delay +
                                 (endpoint.pop ? scenario.pops[*endpoint.pop].fibres.back().delay : Nanos{0}));
-    traced_ns =
-        std::max({traced_ns, endpoint.up_trace.delay_ns.greatest(), endpoint.down_trace.delay_ns.greatest()});
   }
   Nanos by_event{0};
   for (const std::span<const Event> events : {std::span{scenario.events}, changes}) {
     for (const Event& event : events) by_event = std::max(by_event, event.delay.value_or(by_event));
   }
-  added += by_event + from_seconds(2 * traced_ns / 1e9);
+  added += by_event + 2 * longest_traced_delay(scenario);
   const Waits waits = longest_waits(network, changes);
   // A packet waits for its turn in a cell and takes it, and may then find one more ahead of it on its link.
   double in_cell_s = 0;

@@ -2,6 +2,31 @@
 
 namespace skein {
 
+std::vector<std::pair<NodeId, double>> unusual_rates_in(const Network& network, const Calendar& calendar,
+                                                        uint64_t epoch) {
+  std::vector<std::pair<NodeId, double>> rates;
+  for (const BucketChanges::Subject& subject : calendar.changes().subjects()) {
+    if (!network.is_satellite(subject.first) || subject.second != kNoNode) continue;
+    rates.emplace_back(subject.first,
+                       calendar.changes().in(epoch, network.scenario().satellite, subject).bucket.rate_bps);
+  }
+  return rates;
+}
+
+// As for seats, the rates are those at the stretch's start.
+AntennaDemand::AntennaDemand(const Network& network, const Sky& sky, uint64_t epoch, const Slot* before)
+    : network_(network),
+      sky_(sky),
+      before_(before),
+      taken_(network.satellites()),
+      rates_bps_(network.satellites(), network.scenario().satellite.rate_bps) {
+  const uint64_t start = sky.calendar->stretch_start(epoch);
+  for (const auto& [satellite, bps] : before != nullptr && epoch != start
+                                          ? before->unusual_rates
+                                          : unusual_rates_in(network, *sky.calendar, start))
+    rates_bps_[index_of(satellite)] = bps;
+}
+
 void AntennaDemand::rank(uint32_t gateway, std::span<AntennaChoice> choices) const {
   constexpr double kLeastRoom = 0.05, kStays = 1e12;
   std::vector<double> reached(choices.size());
@@ -29,10 +54,11 @@ void AntennaDemand::rank(uint32_t gateway, std::span<AntennaChoice> choices) con
 void AntennaDemand::take(uint32_t gateway, std::span<const AntennaChoice> chosen) {
   const Scenario& scenario = network_.scenario();
   const TerminalLoads::Crowd& crowd = sky_.loads->of_gateway[gateway];
-  const double satellites =
-      std::max(crowd.bps / scenario.satellite.rate_bps, crowd.terminals / scenario.handover.max_terminals);
-  for (const AntennaChoice& one : chosen)
+  for (const AntennaChoice& one : chosen) {
+    const double satellites =
+        std::max(crowd.bps / rates_bps_[one.satellite], crowd.terminals / scenario.handover.max_terminals);
     taken_[one.satellite] += satellites / static_cast<double>(chosen.size());
+  }
 }
 
 }  // namespace skein

@@ -12,13 +12,16 @@ struct AntennaChoice {
   bool leads_shell = false;
 };
 
+// Of the satellites that events name.
+std::vector<std::pair<NodeId, double>> unusual_rates_in(const Network& network, const Calendar& calendar,
+                                                        uint64_t epoch);
+
 // Under the policy `capacity`, ranks satellites by what they can do for a gateway's terminals. For one slot,
 // in which gateways choose in turn.
 class AntennaDemand {
  public:
-  // `before` is null for the first slot.
-  AntennaDemand(const Network& network, const Sky& sky, const Slot* before)
-      : network_(network), sky_(sky), before_(before), taken_(network.satellites()) {}
+  // The slot starts with `epoch`. `before` is null for the first slot.
+  AntennaDemand(const Network& network, const Sky& sky, uint64_t epoch, const Slot* before);
 
   // Raises those that its terminals can use above the rest.
   void rank(uint32_t gateway, std::span<AntennaChoice> choices) const;
@@ -30,6 +33,7 @@ class AntennaDemand {
   const Sky& sky_;
   const Slot* before_;
   std::vector<double> taken_;  // A share of each satellite.
+  std::vector<double> rates_bps_;
 };
 
 }  // namespace skein

@@ -54,7 +54,8 @@ struct Epoch {
   std::vector<Vec3> positions;  // Of satellites, at `start`.
   // For each of the slot's links: propagation, rounded up and at least kMinLinkDelay, and what events add.
   std::vector<uint32_t> delay_ns;
-  std::vector<double> losses;  // For each of them too. Empty if none has any.
+  std::vector<double> losses;       // For each of them too. Empty if none has any.
+  std::vector<Nanos> added_delays;  // Likewise: the events' part of `delay_ns`.
   std::vector<EndpointLink> endpoints;
 
   // Each costs a few nanoseconds, and has events applied.
@@ -63,6 +64,7 @@ struct Epoch {
   }
   Limiter link_limiter(uint32_t link) const { return limiters[limiter_of_link[link]]; }
   double link_loss(uint32_t link) const { return losses.empty() ? 0 : losses[link]; }
+  Nanos added_delay(uint32_t link) const { return added_delays.empty() ? Nanos{0} : added_delays[link]; }
 
   std::vector<Limiter> limiters;  // Most satellites share one, and most links another.
   std::vector<uint32_t> limiter_of_satellite, limiter_of_link;

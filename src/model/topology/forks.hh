@@ -14,6 +14,8 @@ namespace skein {
 struct SplitKey {
   uint64_t flow = 0, packet = 0;
   bool takes_likeliest = false;  // Then it draws nothing.
+
+  auto operator<=>(const SplitKey&) const = default;
 };
 
 // The routes that one byte cannot give: those with several next hops, or with a dead one. For such a route
@@ -42,6 +44,8 @@ class Forks {
     uint64_t seed = 0;
     bool by_packet = false;
     bool splits_ties = false;  // Or else the lowest port wins.
+    bool rows_split_all =
+        false;  // Even what would take the likeliest. The balancer's are to take load off a path.
   };
 
   // Tells most routes' entries from one byte: a router's ties if it has only a row of those, or the table's
@@ -108,13 +112,13 @@ class Forks {
   [[gnu::always_inline]] uint32_t choose(NodeId at, uint32_t column, const Key& key) const {
     if (const Branch* branch = find(at, column)) {
       const SplitKey own = key();
-      if (own.takes_likeliest) return branch[-1].port;
+      if (own.takes_likeliest && !settings_.rows_split_all) return branch[-1].port;
       for (const uint32_t drawn = draw(at, own); drawn > branch->greatest_draw;) ++branch;
       return branch->port;
     }
     const uint64_t count = count_ties(at, column);
     if (count == 0) return kAsInTable;
-    uint64_t chosen = count > 1 && settings_.splits_ties ? draw(at, key()) * count >> 32 : 0;
+    uint64_t chosen = count > 1 && settings_.splits_ties ? draw_for_tie(at, key()) * count >> 32 : 0;
     for (uint32_t row = 0;; ++row) {
       const Bits& bits = kBits[ties(index_of(at), row)[column]];
       if (chosen < bits.count) {
@@ -143,8 +147,8 @@ class Forks {
   size_t first_place(uint32_t at, uint32_t column) const {
     return ((uint64_t{at} << 18 | column) * kGoldenStep) >> place_shift_;
   }
+  uint32_t draw_for_tie(NodeId at, SplitKey key) const { return key.takes_likeliest ? 0 : draw(at, key); }
   uint32_t draw(NodeId at, SplitKey key) const {
-    if (key.takes_likeliest) return 0;
     const uint64_t own =
         mix((settings_.seed + key.flow) * kGoldenStep + (settings_.by_packet ? key.packet : 0));
     return static_cast<uint32_t>(mix(own + index_of(at) * kGoldenStep) >> 32);

@@ -4,6 +4,7 @@
 
 #include "base/ids.hh"
 #include "base/time.hh"
+#include "model/topology/forks.hh"
 
 namespace skein {
 
@@ -30,12 +31,19 @@ struct LinkLoad {
   bool operator==(const LinkLoad&) const = default;
 };
 
+// What has reached its first router, of one sender's packets for one receiver. They are told apart by their
+// key only where flows draw among ties.
+struct FlowLoad {
+  NodeId from{}, to{};
+  uint64_t bytes = 0;
+  SplitKey key;
+};
+
 // Some of one period's loads. A link that changed hands in it has several, which add up.
 struct LinkLoads {
   RunTime start{}, end{};
   std::vector<LinkLoad> links;
-  // Only for routing.balance: what reached its first router, by sender and receiver.
-  std::vector<LinkLoad> flows;
+  std::vector<FlowLoad> flows;  // Only for routing.balance. They are never stored.
 };
 
 // Leaves one for each link, in the order of their ends.

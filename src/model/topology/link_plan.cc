@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <tuple>
 
 #include "base/errors.hh"
@@ -69,7 +70,31 @@ LinkPlan::LinkPlan(const Network& network)
     if (const Listed* const listed = find(std::minmax({NodeId{pair.a}, NodeId{pair.b}})))
       pairs_[static_cast<size_t>(listed - pairs_.data())].is_in_grid = true;
   }
+  follow_grid(network);
   count_links(network);
+}
+
+// A catalogue's satellites choose their partners each hour, and keep the old ones until the slot ends.
+void LinkPlan::follow_grid(const Network& network) {
+  if (unusual_pairs_.empty()) return;
+  const Scenario& scenario = network.scenario();
+  const Constellation& constellation = network.constellation();
+  const auto time_at = [&](uint64_t epoch) {
+    return scenario.time.orbit_time(RunTime{scenario.time.epoch * static_cast<int64_t>(epoch)});
+  };
+  const auto pairing_at = [&](uint64_t epoch) { return constellation.last_pairing(time_at(epoch)); };
+  const uint64_t last = first_epoch_from(RunTime{scenario.duration + scenario.grace}, scenario.time.epoch);
+  for (uint64_t first = 0, end = 0; first < last; first = end) {
+    end = *std::ranges::upper_bound(std::views::iota(first, last), pairing_at(first), {}, pairing_at);
+    for (const LinkPair& pair : constellation.link_pairs_at(time_at(first))) {
+      const Listed* const listed = find(std::minmax({NodeId{pair.a}, NodeId{pair.b}}));
+      if (listed == nullptr) continue;
+      for (Spell& spell : pairs_[static_cast<size_t>(listed - pairs_.data())].spells) {
+        if (time_at(std::min(spell.end_epoch, last)) < time_at(end) + scenario.handover.slot)
+          spell.grid_epoch = std::min(spell.grid_epoch, first);
+      }
+    }
+  }
 }
 
 void LinkPlan::gather(const Network& network) {
@@ -165,11 +190,12 @@ LinkPlan::Settings LinkPlan::settings(SatellitePair ends, uint64_t epoch,
   const uint64_t next_epoch = spell == &listed->spells.back() ? UINT64_MAX : next->first_epoch;
   if (spell != nullptr && epoch < spell->end_epoch) return {spell->rate_bps, spell->loss, spell->end_epoch};
   const StandingOrders::Link* const order = orders.find(ends);
-  if (spell == nullptr || listed->is_in_grid ||
+  if (spell == nullptr || epoch >= spell->grid_epoch ||
       (order != nullptr && (order->is_ready(epoch) || order->last_ended > spell->end_epoch)))
     return {.end_epoch = next_epoch};
   return {spell->rate_bps, spell->loss,
-          order != nullptr && order->is_on ? std::min(next_epoch, order->ready_epoch) : next_epoch};
+          std::min({next_epoch, spell->grid_epoch,
+                    order != nullptr && order->is_on ? order->ready_epoch : UINT64_MAX})};
 }
 
 std::vector<std::string> doubtful_links(const Network& network) {

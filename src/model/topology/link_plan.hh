@@ -27,10 +27,11 @@ class LinkPlan {
     uint64_t ready_epoch = 0;  // When the link is set up. Rows that follow on without a gap share it.
     double rate_bps = 0, loss = 0;
     uint32_t table = 0, row = 0;
+    uint64_t grid_epoch = UINT64_MAX;  // From when, after its end, the grid may give the link.
   };
   struct Listed {
     SatellitePair ends;
-    bool is_in_grid = false;
+    bool is_in_grid = false;    // As the run starts.
     std::vector<Spell> spells;  // In order. No two overlap.
 
     // The last to have started, or null.
@@ -62,6 +63,7 @@ class LinkPlan {
  private:
   void gather(const Network& network);
   void join_spells(const Network& network, Listed& listed);
+  void follow_grid(const Network& network);
   void count_links(const Network& network);
 
   uint64_t setup_epochs_ = 0;

@@ -60,7 +60,7 @@ void RouterLinks::connect(const Sky& sky, uint64_t epoch, const Slot* before, Sl
 
 void RouterLinks::add_antennas(const Sky& sky, uint64_t epoch, const Slot* before, const RouteRules& rules) {
   std::optional<AntennaDemand> demand;
-  if (sky.loads) demand.emplace(network_, sky, before);
+  if (sky.loads) demand.emplace(network_, sky, epoch, before);
   const SiteTree& tree = network_.gateway_tree();
   const auto visit = [&](const Patch& patch, std::span<const uint32_t> near) {
     for (const uint32_t gateway : tree.members(patch)) point_antennas(gateway, sky, epoch, near, demand);

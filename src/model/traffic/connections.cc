@@ -90,8 +90,7 @@ void Connections::add_along_pair(uint16_t entry) {
   one.from = end_at(users.along->front());
   one.to = end_at(users.along->back());
   all_.insert(all_.end(), users.flows, one);
-  // The balancer is there to take load off a path.
-  if (scenario.routing.splits_by_packet || scenario.control.balances) return;
+  if (scenario.routing.splits_by_packet) return;
   const auto [low, high] = std::ranges::minmax(*users.along);
   kept_pairs_.emplace_back(network_->terminal_node(low), network_->terminal_node(high));
 }
@@ -132,6 +131,14 @@ void Connections::choose_keepers() {
     one.receivers_keeper = keeper_at(one.to, one.from);
     if (one.senders_keeper == kNoKeeper) one.senders_keeper = one.receivers_keeper = next_keeper();
   }
+}
+
+Connections::Part Connections::as_landed(Part part, NodeId to, NodeId router) const {
+  const Pop* const pop = network_->pop_of(to);
+  for (uint32_t way = 0; pop != nullptr && way < pop->fibres.size(); ++way) {
+    if (network_->gateway_node(pop->fibres[way].gateway) == router) part.way = way;
+  }
+  return part;
 }
 
 Flow Connections::flow(Part part) const {

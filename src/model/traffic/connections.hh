@@ -59,6 +59,8 @@ class Connections {
   }
   // Without its rate.
   Flow flow(Part part) const;
+  // With the way of the router at which a packet for `to` left the sky, which next hops may have chosen.
+  Part as_landed(Part part, NodeId to, NodeId router) const;
   // Between a router and an end that is no synthetic terminal.
   Nanos ground_delay(Part part) const {
     const UserConnection& one = all_[part.connection];

@@ -142,7 +142,7 @@ std::vector<Flow> forecast_flows(const Network& network, const Connections& conn
 
 Flow with_best_gateway(const Network& network, const Slot& slot, Flow flow) {
   flow.to = destination_in(network, slot, flow);
-  if (flow.pop == Flow::kNoPop) return flow;
+  if (flow.pop == Flow::kNoPop || network.pop_of(flow.to) != nullptr) return flow;
   const Scenario& scenario = network.scenario();
   const bool is_from_pop = network.is_router(flow.from);
   const UserSettings& users = *scenario.traffic[flow.entry].users;

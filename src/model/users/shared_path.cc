@@ -9,8 +9,10 @@ double narrowest_shared_bps(const Network& network, const Epoch& epoch, NodeId f
   std::vector<NodeId> routers = trace_path(network, epoch, from, to).nodes;
   std::erase_if(routers, [&](NodeId node) { return !network.is_router(node); });
   const Scenario& scenario = network.scenario();
-  if (!routers.empty() && scenario.routing.splits_by_packet && !scenario.control.balances)
-    return filling_bps(network, epoch, routers.front(), to);
+  // It does not grow to fill the ways that the balancer adds.
+  const bool balances = scenario.control.balances;
+  if (!routers.empty() && scenario.routing.splits_by_packet && (!balances || scenario.routing.equal_cost))
+    return filling_bps(network, epoch, routers.front(), to, {.heeds_rows = !balances});
   double least = 0;
   const auto pass = [&](const Limiter& bucket) {
     if (least == 0 || bucket.rate_bps() < least) least = bucket.rate_bps();

@@ -111,6 +111,7 @@ Summary merge_result(const ResultSources& sources, const fs::path& folder, Selec
   if (selection.is_whole()) write_loads(header, parts, summary, folder);
   if (selection.has_all_packets() || selection.has_hops()) write_answers(header, parts, summary, folder);
   for (const auto& [name, bytes] : sources.scenario) {
+    if (name == kRoundingEntry) continue;
     OutputFile(inside(folder, name))
         .write(name == "scenario.toml" ? bytes + merge_changes(parts, summary) : bytes);
   }

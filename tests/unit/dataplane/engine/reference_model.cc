@@ -16,7 +16,9 @@
 #include "dataplane/peers/handoff.hh"
 #include "model/link/access_link.hh"
 #include "model/link/antenna.hh"
+#include "model/link/link_end.hh"
 #include "model/routing/ground_routes.hh"
+#include "model/timeline/longest_wait.hh"
 #include "model/topology/sight_line.hh"
 #include "model/traffic/sources.hh"
 #include "model/users/users.hh"
@@ -56,6 +58,7 @@ struct Event {
   RunTime reached{};
   Nanos jitter{0}, propagation{0};
   RunTime traced_arrival{};
+  bool has_routers_delay = false;
   uint64_t key = 0;
   bool takes_fibre = false;  // It was sent down to a gateway for that, whatever a later slot would choose.
   reference::Header header;
@@ -201,7 +204,8 @@ class Model {
     if (event.entry != nullptr || !connections_.has_flow(event.packet.flow))
       return end(event, Fate::kDelivered);
     if (!is_synthetic_terminal(network_, event.packet.to))
-      event.time += connections_.ground_delay(connections_.part_of(event.packet.flow));
+      event.time += connections_.ground_delay(
+          connections_.as_landed(connections_.part_of(event.packet.flow), event.packet.to, event.node));
     event.kind = Event::Kind::kUser;
     event.reached = event.time;
     events_.push(event);
@@ -364,7 +368,8 @@ class Model {
                       lost_with_host(from, to, seen - Nanos{1}) != seen;
         if (!is_spared && (is_antenna || network_.scenario().handover.drop_in_flight ||
                            calendar.is_severed(from, to, epoch, epoch)))
-          bucket = {};
+          bucket = {.last_arrival =
+                        keeps_order_when_cut(network_, from, to) ? bucket.last_arrival : RunTime::min()};
       } else if (!existed && bucket.busy_until < seen) {
         bucket.busy_until = is_antenna ? TickTime{seen} : Limiter::kIdle;
       }
@@ -384,19 +389,20 @@ class Model {
     return first;
   }
 
-  // Its delay and its loss. It may have ended.
-  std::pair<Nanos, double> link_in(const Epoch& epoch, NodeId from, NodeId to) {
+  // Its delay, the events' part of that, and its loss. It may have ended.
+  std::tuple<Nanos, Nanos, double> link_in(const Epoch& epoch, NodeId from, NodeId to) {
     if (const uint32_t link = epoch.slot->find_link(from, to); link != kNoSuchLink)
-      return {Nanos{epoch.delay_ns[link]}, epoch.link_loss(link)};
+      return {Nanos{epoch.delay_ns[link]}, epoch.added_delay(link), epoch.link_loss(link)};
     const BucketChanges::Settings settings = isl_settings(sky_->network(), index_of(epoch.id), from, to);
     const Vec3 span = epoch.positions[index_of(from)] - epoch.positions[index_of(to)];
-    return {link_delay(std::sqrt(dot(span, span))) + settings.added_delay, settings.loss.value_or(0)};
+    return {link_delay(std::sqrt(dot(span, span))) + settings.added_delay, settings.added_delay,
+            settings.loss.value_or(0)};
   }
 
   void take_link(Event event, const Epoch& epoch, NodeId next, TickTime time) {
     const Slot& slot = *epoch.slot;
     const uint32_t bytes = bytes_of(event);
-    const auto [delay, loss] = link_in(epoch, event.node, next);
+    const auto [delay, by_event, loss] = link_in(epoch, event.node, next);
     Bucket& bucket = link_bucket(slot, event.node, next);
     const bool is_antenna = !network_.is_satellite(std::max(event.node, next));
     const RunTime turn = from_ticks(std::max(time, bucket.busy_until));
@@ -422,6 +428,11 @@ class Model {
       return end(event, Fate::kNoLink, Detail::kLoss);
     }
     event.propagation += delay;
+    event.has_routers_delay |= by_event > Nanos{0};
+    if (event.entry != nullptr && by_event > Nanos{0} &&
+        (traced_delays(event.entry->from, Direction::kUp) != nullptr ||
+         traced_delays(event.entry->to, Direction::kDown) != nullptr))
+      event.traced_arrival = std::max(event.traced_arrival, event.entry->sent) + by_event;
     arrive(event, bucket, next, from_ticks(*leaves) + delay);
     if (is_antenna)
       by_antennas_.push_back(
@@ -658,7 +669,8 @@ class Model {
     arrive(event, queue_of(event).bucket, network_.gateway_of_server(event.node), event.time + delay);
   }
 
-  // Packets to a server are moved apart only just after its delay has fallen.
+  // Packets to a server are moved apart only just after its delay has fallen, or if a router's adds to a
+  // trace's.
   bool wire_keeps_order(const Event& event, RunTime reached) {
     const auto added_at = [&](RunTime time) {
       return sky_->at(time).endpoints[endpoint_of(event)].added_delay;
@@ -670,6 +682,11 @@ class Model {
       if (added_at(start - epoch) <= added_at(start)) continue;
       clear_at = std::max(clear_at, start + added_at(start - epoch));
       keeps_order |= reached + added_at(start) < clear_at + kWindow;
+    }
+    for (RunTime start{}; longest_traced_ > Nanos{0} && start <= reached; start += epoch) {
+      const std::vector<Nanos>& added = sky_->at(start).added_delays;
+      keeps_order = keeps_order || (!added.empty() && reached < start + epoch + std::ranges::max(added) +
+                                                                    longest_traced_ + kWindow);
     }
     return keeps_order;
   }
@@ -1012,7 +1029,8 @@ class Model {
     if (own != nullptr) {
       event.traced_arrival = last =
           std::max(begins + Nanos{std::llround(own->at(begins).value)} + by_event, last + Nanos{1});
-    } else if ((up != nullptr || down != nullptr) && (by_event > Nanos{0} || so_far < last)) {
+    } else if ((up != nullptr || down != nullptr) &&
+               (by_event > Nanos{0} || event.has_routers_delay || so_far < last)) {
       event.traced_arrival = keeps_order ? std::max(so_far + by_event, last + Nanos{1}) : so_far + by_event;
       last = std::max(last, event.traced_arrival);
     }
@@ -1130,6 +1148,7 @@ class Model {
   }
 
   const Network& network_;
+  Nanos longest_traced_ = longest_traced_delay(network_.scenario());
   Nanos handoff_time_ = handoff_time(network_);
   Demand demand_;
   const Connections& connections_ = demand_.connections();

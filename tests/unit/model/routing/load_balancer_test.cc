@@ -32,7 +32,7 @@ TEST(LoadBalancer, ItsRowsFormNoLoopAndNoDeadEndOnAnySky) {
     for (int flow = 0; flow < 40; ++flow) {
       const NodeId from = network.terminal_node(random.below(network.terminals()));
       const NodeId to = network.terminal_node(random.below(8));
-      view.flows.push_back({from, to, {.bytes = uint64_t{random.below(10'000)} << 20}});
+      view.flows.push_back({from, to, uint64_t{random.below(10'000)} << 20});
     }
     RouteRules rules;
     rules.add(LoadBalancer{network}.answer(view).value().routes, network.routers());

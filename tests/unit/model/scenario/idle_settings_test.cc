@@ -53,6 +53,19 @@ TEST(IdleSettings, TheFilesLinksCannotUndoWhatIsSet) {
   EXPECT_EQ(half.endpoints[0].settings.down_noise.loss, 0.5);
 }
 
+TEST(IdleSettings, ATraceCannotUndoARateThatIsSet) {
+  const auto load = [](const std::string& keys, const std::string& rows, const std::string& set) {
+    const std::string text = "presets = ['iridium']\n[[endpoints]]\nname = 'a'\nlat = 1\nlon = 2\n" + keys;
+    load_bundle(resolve_bundle({{"scenario.toml", text}, {"f", "time_s,up_rate\n" + rows}}, {{set}}).bundle);
+  };
+  for (const std::string& keys : {std::string{"trace = 'f'"}, fmt::format("links = [{}]", kTracedDish)}) {
+    EXPECT_THAT(refusal_of([&] { load(keys, "0,1 Mbit/s", "endpoints.a.up_rate=5Mbit/s"); }),
+                HasSubstr("gives this rate throughout"));
+    EXPECT_NO_THROW(load(keys, "0,1 Mbit/s", "endpoints.a.down_rate=5Mbit/s"));
+    EXPECT_NO_THROW(load(keys, "0,\n1,1 Mbit/s", "endpoints.a.up_rate=5Mbit/s"));
+  }
+}
+
 TEST(IdleSettings, ATracedDishKeepsItsEndpointsOutages) {
   EXPECT_EQ(with_links("handover.outage = '1 s'", kTracedDish).endpoints[0].settings.outages.outage,
             std::chrono::seconds{1});

@@ -88,6 +88,17 @@ TEST(RecordedTrace, ALongLogWithoutDatesMustSayWhatItsHoleMeans) {
   EXPECT_THAT(scenario_with(kTraced, text, {{"format=7"}}).warnings, ElementsAre(HasSubstr("a hole")));
 }
 
+TEST(RecordedTrace, ALogMustSayWhatItsShortHolesMeanIfTheyAddUp) {
+  const auto lacking = [](int rows) {
+    std::string text = "time_ms,rtt_ms\n";
+    for (int row = 0; row < 200; row += row == 50 ? 1 + rows : 1) text += fmt::format("{},40\n", 10 * row);
+    return text;
+  };
+  EXPECT_THAT(refusal_of([&] { traced(lacking(90)); }), HasSubstr("a hole, of 0.9 s"));
+  EXPECT_THAT(scenario_with(kTraced, lacking(90), {{"format=8"}}).warnings, ElementsAre(HasSubstr("a hole")));
+  EXPECT_THAT(scenario_with(kTraced, lacking(2)).warnings, ElementsAre(HasSubstr("a hole")));
+}
+
 TEST(RecordedTrace, AnOutageKeepsTheLossAroundIt) {
   const StepSeries loss = endpoint_with(kTraced + "trace_holes = 'outage'\ntrace_offset = '11 s'",
                                         "time_s,loss\n0,0.1\n1,0.2\n2,0.3\n9,0.4\n10,0.5\n11,0.5\n")
