@@ -27,21 +27,26 @@ SectorList::Sector read_sector(Section& section) {
   return sector;
 }
 
-SkyMap::Picture read_sky_map(Reading& reading, Section& section, std::string_view key) {
-  MapFile map = reading.read_file(section, key, parse_obstruction_map);
-  const bool is_aimed = section.has("boresight_azimuth") || section.has("boresight_elevation");
-  if (map.is_in_dish_frame.value_or(is_aimed) != is_aimed) {
-    section.refuse(
-        key, is_aimed ? "this map is in the Earth's frame, wherever the dish points; remove the boresight"
-                      : "this map is in the dish's own frame, so say where that points, as its status "
-                        R"(does: obstructions = { map = "FILE", boresight_azimuth = 5, )"
-                        "boresight_elevation = 70 }");
-  }
-  if (is_aimed) {
-    map.picture.boresight = {section.quantity("boresight_azimuth", kCompass),
-                             section.quantity("boresight_elevation", kAboveHorizon)};
-  }
-  return std::move(map.picture);
+// Endpoints that name one file, and point one way, share its map.
+std::shared_ptr<const Obstructions> read_sky_map(Reading& reading, Section& section, std::string_view key) {
+  std::optional<std::pair<double, double>> aim;
+  if (section.has("boresight_azimuth") || section.has("boresight_elevation"))
+    aim = {section.quantity("boresight_azimuth", kCompass),
+           section.quantity("boresight_elevation", kAboveHorizon)};
+  return reading.read_file(section, key, [&](InputFile& file) {
+    std::shared_ptr<const Obstructions>& known = reading.sky_maps[{file.name, aim}];
+    if (known) return known;
+    MapFile map = parse_obstruction_map(file);
+    if (map.is_in_dish_frame.value_or(aim.has_value()) != aim.has_value()) {
+      section.refuse(key,
+                     aim ? "this map is in the Earth's frame, wherever the dish points; remove the boresight"
+                         : "this map is in the dish's own frame, so say where that points, as its status "
+                           R"(does: obstructions = { map = "FILE", boresight_azimuth = 5, )"
+                           "boresight_elevation = 70 }");
+    }
+    if (aim) map.picture.boresight = {aim->first, aim->second};
+    return known = std::make_shared<SkyMap>(std::move(map.picture));
+  });
 }
 
 }  // namespace
@@ -50,7 +55,7 @@ void read_obstructions(Reading& reading, Section& section, TerminalSettings& set
   constexpr std::string_view kKey = "obstructions";
   constexpr size_t kMostSectors = 360;
   if (section.has_text(kKey)) {
-    settings.obstructions = std::make_shared<SkyMap>(read_sky_map(reading, section, kKey));
+    settings.obstructions = read_sky_map(reading, section, kKey);
   } else if (section.is_list(kKey)) {
     std::vector<SectorList::Sector> sectors;
     for (Section* entry : section.tables(kKey, {"azimuth", "elevation"}, kMostSectors))
@@ -59,7 +64,7 @@ void read_obstructions(Reading& reading, Section& section, TerminalSettings& set
     settings.obstructions = sectors.empty() ? nullptr : std::make_shared<SectorList>(std::move(sectors));
   } else if (section.has(kKey)) {
     Section& table = section.table(kKey, {"map", "boresight_azimuth", "boresight_elevation"});
-    settings.obstructions = std::make_shared<SkyMap>(read_sky_map(reading, table, "map"));
+    settings.obstructions = read_sky_map(reading, table, "map");
   }
 }
 

@@ -49,6 +49,10 @@ struct Reading {
   std::vector<LinkTable> link_tables;
   size_t routers = 0;
   std::map<std::pair<std::string, std::string>, BothWays> traces;  // By file, and how it was read.
+  // By file and boresight.
+  std::map<std::pair<std::string, std::optional<std::pair<double, double>>>,
+           std::shared_ptr<const Obstructions>>
+      sky_maps;
   std::optional<DatedFile> first_dated;  // Of any endpoint. Its dates start where the run does.
 
   // Returns what `parse` makes of the file that `key` names, and keeps its warnings.

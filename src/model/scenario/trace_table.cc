@@ -47,12 +47,11 @@ TimedTable open_trace_table(InputFile& file) {
           kLinks};
 }
 
-// One quantity in one direction. It follows the column for both ways until its own has a value.
+// One quantity in one direction. In each row, its own cell wins over that for both ways.
 struct TraceLane {
   StepSeries* series = nullptr;
   size_t both_ways = 0, one_way = 0;
   double untraced = 0;
-  bool has_own = false;
   std::optional<double> latest;
   bool has_shares = false;  // In place of rates.
 
@@ -110,8 +109,7 @@ class TraceRows {
   }
 
   std::optional<double> value_for(TraceLane& lane) {
-    lane.has_own = lane.has_own || !table_.text(lane.one_way).empty();
-    if (lane.has_own) return table_.value(lane.one_way);
+    if (!table_.text(lane.one_way).empty()) return table_.value(lane.one_way);
     if (!follows_both_ways_ && table_.has(lane.one_way)) {
       hides_column_ = hides_column_ || !table_.text(lane.both_ways).empty();
       return std::nullopt;

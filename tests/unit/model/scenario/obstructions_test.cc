@@ -68,6 +68,13 @@ TEST(Obstructions, AnEmptyListUndoesTheInheritedOne) {
             nullptr);
 }
 
+TEST(Obstructions, EndpointsThatNameOneMapShareIt) {
+  const std::string keys = "city = 'Rome'\nobstructions = 'f'\n";
+  const Scenario scenario = scenario_with(keys + "[[endpoints]]\nname = 'other'\n" + keys, tree_as_json());
+  ASSERT_NE(scenario.endpoints[0].settings.obstructions, nullptr);
+  EXPECT_EQ(scenario.endpoints[0].settings.obstructions, scenario.endpoints[1].settings.obstructions);
+}
+
 TEST(Obstructions, EveryFormOfAMapHasNorthUpAndEastRight) {
   for (const std::string& file :
        {tree_as_json(), "\xef\xbb\xbf" + tree_as_json(R"("mapReferenceFrame": "FRAME_EARTH")"),

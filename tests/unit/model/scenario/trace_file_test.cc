@@ -64,6 +64,14 @@ TEST(TraceFile, AHeadingThatMayMeanSomethingElseIsNamed) {
   }
 }
 
+TEST(TraceFile, ACellForBothWaysChangesBothWhateverCameBefore) {
+  const Endpoint traced = endpoint_with(kTraced, "time_s,rate_mbps,up_mbps\n0,9,2\n1,,3\n2,5,\n");
+  for (const auto& [second, up, down] : {std::tuple{0s, 2e6, 9e6}, {1s, 3e6, 9e6}, {2s, 5e6, 5e6}}) {
+    EXPECT_EQ(traced.up_trace.rate_bps.at(RunTime{second}).value, up);
+    EXPECT_EQ(traced.down_trace.rate_bps.at(RunTime{second}).value, down);
+  }
+}
+
 const std::string kLateCells = "time_s,up_mbps,delay_ms,loss\n0,,,\n30,1,20,1\n40,,,\n";
 
 TEST(TraceFile, EmptyCellsAboveAColumnsFirstValueLeaveTheLinkAsItIs) {
