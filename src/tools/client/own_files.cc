@@ -94,19 +94,34 @@ OwnFiles::OwnFiles(fs::path folder) : folder_(std::move(folder)) {
 std::set<std::string> OwnFiles::entries() const {
   std::set<std::string> entries;
   for (const auto& [path, digest] : lines_) entries.insert(path.substr(0, path.find('/')));
+  if (entries.empty()) return entries;
+  const fs::file_time_type listed_at = fs::last_write_time(folder_ / kListFile);
+  const auto is_own = [&](const std::string& path) {
+    std::error_code dangling;
+    return is_listed(path) && (fs::last_write_time(ShortPath(folder_ / path).get(), dangling) <= listed_at ||
+                               is_as_written(path));
+  };
+  std::erase_if(entries, [&](const std::string& entry) {
+    return !std::ranges::all_of(paths_under(folder_, {&entry, 1}), is_own);
+  });
   return entries;
+}
+
+bool OwnFiles::is_listed(const std::string& path) const {
+  const auto line = lines_.lower_bound({path, ""});
+  return line != lines_.end() && line->first == path;
+}
+
+bool OwnFiles::is_as_written(const std::string& path) const {
+  return lines_.contains({path, digest_of(folder_ / path)}) || is_report_as_written(folder_ / path);
 }
 
 void OwnFiles::check(std::span<const std::string> entries, std::string_view remedy) const {
   for (const std::string& path : paths_under(folder_, entries)) {
-    const auto line = lines_.lower_bound({path, ""});
-    const bool is_listed = line != lines_.end() && line->first == path;
-    if (is_listed &&
-        (lines_.contains({path, digest_of(folder_ / path)}) || is_report_as_written(folder_ / path)))
-      continue;
+    if (is_listed(path) && is_as_written(path)) continue;
     throw InputError(fmt::format(
         "{} would be lost, and {}; {}", (folder_ / path).string(),
-        is_listed ? "has changed since skein wrote it" : "skein has no record of writing it", remedy));
+        is_listed(path) ? "has changed since skein wrote it" : "skein has no record of writing it", remedy));
   }
 }
 

@@ -21,7 +21,7 @@ class OwnFiles {
 
   explicit OwnFiles(std::filesystem::path folder);
 
-  // Those that it lists, whatever they hold now.
+  // Those that it lists, and that hold only what skein wrote. A file older than the list is not read.
   std::set<std::string> entries() const;
 
   // Throws InputError, ending in `remedy`, unless all that there is of these entries is as skein wrote it.
@@ -32,6 +32,8 @@ class OwnFiles {
                std::string_view remedy, Lines sealed = {});
 
  private:
+  bool is_listed(const std::string& path) const;
+  bool is_as_written(const std::string& path) const;
   void write_list() const;
 
   std::filesystem::path folder_;

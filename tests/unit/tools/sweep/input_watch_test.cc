@@ -301,6 +301,18 @@ TEST_F(WatchedSweep, AWholeResultIsWatchedIfItIsAnInput) {
   EXPECT_THAT(refusal(), testing::HasSubstr(R"("result/apps/first", "result/apps/second")"));
 }
 
+TEST_F(WatchedSweep, AnOldResultsListHidesNoFileOfTheUsers) {
+  write_result_folder(work_, [&](const fs::path& draft) {
+    write_file(draft / "summary.json", "{}");
+    fs::create_directory(draft / "apps");
+  });
+  let_file_clock_tick();
+  for (const char* name : {"apps/probe", "summary.json"}) put(name, "gain = 1");
+  sweep().run(0);
+  for (const char* name : {"apps/probe", "summary.json"}) put(name, "gain = 2");
+  EXPECT_THAT(refusal(), testing::StartsWith(R"("apps/probe", "summary.json", which)"));
+}
+
 TEST_F(WatchedSweep, ItsOwnResultsAreNoInputs) {
   put(out_ / "notes", "a");
   write_scenario("inputs = '.'");
