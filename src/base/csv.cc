@@ -173,6 +173,7 @@ bool CsvReader::find_header(std::span<const CsvColumn> columns, std::vector<std:
       if (!repeated.empty()) fail(fmt::format("two columns are named {}; remove one", repeated.front()));
       header_ = std::move(headings);
       header_width_ = header_.size();
+      written_header_width_ = field_count_;
       for (size_t column = 0; column < places_.size(); ++column) {
         if (const auto place = places_[column]) column_names_[column] = header_[*place];
       }
@@ -252,6 +253,7 @@ bool CsvReader::next() {
     }
     if (file_ != nullptr) {
       check_width(separator_ == ' ' ? field_count_ : written, !rest_.empty() || last == '\n' || last == '\r');
+      if (separator_ != ' ' && !header_.empty()) check_for_shift(written);
       check_for_total();
     }
     const auto past_row = std::ranges::lower_bound(blank_places_, field_count_);
@@ -279,6 +281,23 @@ void CsvReader::check_width(size_t width, bool has_line_end) {
   } else if (lacks_column) {
     short_lines_.push_back(fmt::to_string(row_line_));
   }
+}
+
+// A separator too many may only end its row. But if it stands within a value, it pushes an empty last cell
+// out. That is likely if other rows have such a cell, or if a space follows this separator alone.
+void CsvReader::check_for_shift(size_t width) {
+  if (width <= written_header_width_) {
+    may_be_shifted_ |= width >= header_width_ && field_count_ < width;
+    return;
+  }
+  if (wide_line_ == 0) wide_line_ = row_line_;
+  bool has_spaced_word = false, has_unspaced = false;
+  for (size_t place = 1; place < field_count_; ++place) {
+    const bool is_spaced = unquoted_[place].starts_with(' ');
+    has_spaced_word |= is_spaced && !fields_[place].empty() && !parse_number(fields_[place]);
+    has_unspaced |= !is_spaced && !unquoted_[place].empty();
+  }
+  may_be_shifted_ |= has_spaced_word && has_unspaced;
 }
 
 void CsvReader::check_for_total() {
@@ -331,6 +350,13 @@ void CsvReader::report_doubts() {
                   fmt::format("line {} is a total of the rows above; remove it", line));
   }
   if (!short_row_.empty()) file_->reject(Flaw::kShortRow, short_row_);
+  if (wide_line_ != 0 && may_be_shifted_) {
+    file_->reject(
+        Flaw::kShiftedRow,
+        fmt::format("line {0} has more values than the header; put quotes round a value that holds '{1}', "
+                    "or remove the last '{1}'",
+                    wide_line_, separator_));
+  }
   if (!short_lines_.empty()) {
     file_->warn(fmt::format("rows that have too few values are read as if their last cells were empty ({})",
                             first_few(short_lines_)));

@@ -111,6 +111,7 @@ class CsvReader {
   bool is_at_comment() const;
   bool skip_comment();
   void check_width(size_t width, bool has_line_end);
+  void check_for_shift(size_t width);
   void check_for_total();
   void report_doubts();
   void remove_thousands_separators(std::string& digits) const;
@@ -131,6 +132,7 @@ class CsvReader {
   std::vector<std::string> fields_;         // Only the first field_count_ belong to this row.
   std::vector<std::string_view> unquoted_;  // Those as they were written, or empty if they were quoted.
   size_t field_count_ = 0, header_width_ = 0;
+  size_t written_header_width_ = 0;  // With any empty cells that end it.
   size_t row_line_ = 0, next_line_ = 1;
   char separator_ = ',';
   bool quote_left_open_ = false;
@@ -150,6 +152,8 @@ class CsvReader {
   size_t total_line_ = 0;                 // The latest row's, if that is labelled as a spreadsheet's total.
   size_t sure_total_line_ = 0;            // Of any row whose label can mean nothing else.
   bool has_row_above_ = false;
+  size_t wide_line_ = 0;  // Of the first row with more cells than the header, all of them empty.
+  bool may_be_shifted_ = false;
   std::string short_row_;  // The message about the first row whose cells may be cut or shifted.
   size_t short_line_ = 0;  // That row's.
   std::vector<std::string> short_lines_;  // Of rows that end before a column that is read.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -124,12 +125,15 @@ void read_app_json(std::string_view text, FileMeans& means) {
                           [](const FileMeans::Asked& asked) { return !asked.entry->skip.empty(); }))
     read_json_values(text,
                      {[&](JsonPath path, const nlohmann::json&) { values += path.empty() ? 1 : 0; }, refuse});
+  std::filesystem::path name = means.file;
+  if (name.extension() == ".gz") name = name.stem();
+  const bool is_lines = values > 1 || name.extension() == ".jsonl" || name.extension() == ".ndjson";
   const auto add = [&](JsonPath path, const nlohmann::json& value) {
     if (!path.empty()) return;
     survey.add(value);
     for (size_t at = 0; at < pointers.size(); ++at) {
       FileMeans::Asked& asked = means.asked[at];
-      pointers[at].follow(value, values > 1, asked.entry->skip,
+      pointers[at].follow(value, is_lines, asked.entry->skip,
                           [&](const nlohmann::json* found) { add_value(found, asked.series); });
     }
   };

@@ -126,7 +126,8 @@ LineNames names_in(std::string_view text) {
   return names;
 }
 
-// A line that is no field may say that a sample is missing, and so may one named as JSON's failures are.
+// A line that is no field may say that a sample is missing. So may one named as JSON's failures are, and
+// a name that comes again with no number.
 void survey_lines(std::string_view text, FileMeans& means) {
   const LineNames names = names_in(text);
   if (names.size() > kMostMeasuresInFile) {
@@ -139,11 +140,12 @@ void survey_lines(std::string_view text, FileMeans& means) {
   for_each_line(text, [&](std::string_view line) {
     ++lines;
     const std::optional<Field> field = field_in(line, names);
+    const bool is_log = field && !names.contains(field->name) && by_name.contains(field->name);
     if (field && (names.contains(field->name) || by_name.size() < 2 * kMostMeasuresInFile))
       field->add_to(by_name[field->name]);
     const bool is_error =
         field && field->name == "error" && !names.contains("error") && is_set_field(field->text);
-    if (remark.empty() && (!field || is_error)) remark = line;
+    if (remark.empty() && (!field || is_error || is_log)) remark = line;
   });
   if (by_name.contains("")) add_blank_lines(text, by_name[""]);
   for (const auto& [name, series] : by_name) {

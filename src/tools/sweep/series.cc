@@ -30,7 +30,7 @@ bool is_missing_value(std::string_view text) {
 
 bool is_set_field(std::string_view text) {
   return !is_missing_value(text) && parse_number(text) != 0.0 && text != "false" && text != "False" &&
-         text != "FALSE";
+         text != "FALSE" && text != "[]";
 }
 
 bool is_measurement(std::string_view text) {

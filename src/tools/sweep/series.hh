@@ -17,7 +17,7 @@ std::optional<double> plain_number(std::string_view text);
 // As "", "nan" and "null" are.
 bool is_missing_value(std::string_view text);
 
-// Whether a field that would report a failure does: it is not missing, 0 or false.
+// Whether a field that would report a failure does: it is not missing, 0, false or an empty list.
 bool is_set_field(std::string_view text);
 
 // Whether it is a number, alone or with a unit that is known.

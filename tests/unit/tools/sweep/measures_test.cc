@@ -288,6 +288,45 @@ TEST_F(Measures, ALineIsNotSkippedForTheTotalsThatItHolds) {
   EXPECT_EQ(mean_of(told("t.json", text, "pointer = '/n/*', skip = 'total'"), "n"), 2);
 }
 
+TEST_F(Measures, SkipTakesALineAlikeWhateverElseItsFileHas) {
+  for (const std::string label :
+       {R"("phase": "aborted")", R"("aborted": true)", R"("aborted": 1)", R"("meta": {"aborted": "timeout"})",
+        R"("meta": {"aborted": 3})", R"("events": [{"kind": "aborted"}])"}) {
+    const std::string line = "{" + label + R"(, "rtt": [900]})" + "\n";
+    const std::string keys = "pointer = '/rtt/*', skip = 'aborted'";
+    for (const char* name : {"t.jsonl", "t.json"}) {
+      EXPECT_EQ(mean_of(told(name, line + R"({"rtt": [10]})", keys), "rtt"), 10) << line;
+      EXPECT_FALSE(mean_of(told(name, line, keys), "rtt")) << line;
+    }
+  }
+  const std::string keys = "pointer = '/f/*/n', skip = 'aborted'";
+  EXPECT_FALSE(mean_of(told("t.jsonl", R"({"meta": {"aborted": "timeout"}, "f": [{"n": 9}]})", keys), "f.n"));
+}
+
+TEST_F(Measures, OneAnswerAmongTimeoutsIsNoMean) {
+  for (const std::string rest :
+       {"probe: timeout\n", "probe: timeout\nprobe: timeout\n", "waited 5\nwaited 5\n"})
+    EXPECT_FALSE(mean_of(told("t.txt", "rtt: 10\n" + rest, "line = 'rtt'"), "rtt")) << rest;
+  expect_no_mean("t.txt", "rtt: 10\nprobe: timeout\nprobe: timeout\n", "rtt");
+  EXPECT_EQ(mean_of(told("t.txt", "rtt: 10\nstalls: 2\n", "line = 'rtt'"), "rtt"), 10);
+}
+
+TEST_F(Measures, AnEmptyListOfErrorsIsNoFailure) {
+  const std::string keys = "column = 'ms', failure = 'errors'";
+  EXPECT_THAT(told("t.csv", "ms,errors\n1,[]\n", keys).failures, testing::IsEmpty());
+  EXPECT_THAT(told("t.csv", "ms,errors\n1,['reset']\n", keys).failures, testing::SizeIs(1));
+}
+
+TEST_F(Measures, AnUnquotedSeparatorShiftsNoMean) {
+  const auto mean = [&](const std::string& rows) {
+    return mean_of(told("t.csv", "gateway,ms,bytes,error,note\n" + rows, "column = 'bytes'"), "bytes");
+  };
+  EXPECT_FALSE(mean("Usingen,30,1500,,\nAerzen,Germany,31,1500,,\n"));
+  EXPECT_FALSE(mean("Aerzen, Germany,31,1500,,\n"));
+  EXPECT_EQ(mean("Usingen,30,1500,,,\nAerzen,31,1500,,,\n"), 1500);
+  EXPECT_EQ(mean("Usingen, 30, 1500, no, a,\nAerzen, 31, 1500, no, b\n"), 1500);
+}
+
 TEST_F(Measures, ANamedFileThatCannotBeReadFailsItsRun) {
   for (const std::string keys : {"failure = 'gone'", "line = 'rtt'"}) {
     EXPECT_THAT(of_file("t.txt", "1\n", "measures = [{ file = 'other.txt', " + keys + " }]").failures,
