@@ -7,10 +7,10 @@ Verdicts are from reading, unless a run is mentioned. Each run was made once, wi
 
 | test | verdict |
 |---|---|
-| `test_in_loose_order_a_host_waits_for_a_peer_once_much_has_piled_up_for_it` | Added and deleted since 0.5.0. It asked for a lower limit that was itself a bug, so it had to change. But its successor, `ChokedPeer`, marks the peer as choked itself. It does not show that a full backlog chokes a peer and drops nothing |
+| `test_in_loose_order_a_host_waits_for_a_peer_once_much_has_piled_up_for_it` | Added and deleted since 0.5.0. It asked for a lower limit that was itself a bug, so it had to change. But its successor, `ChokedPeer`, marks the peer as choked itself. It does not show that a full backlog chokes a peer and drops nothing. A second test now does |
 | `test_the_users_of_a_lost_host_start_anew_on_the_others` (loosened before 0.5.0) | Judging one second was wrong on a machine that stalls. But the median of seconds 7 to 11 passes if users stop for good in the last two. Also asking `objects[10] + objects[11] > 300` closes that. Runs gave 503 and 505, and met the old limit too. That has since been added |
-| `test_a_burst_of_skeins_own_work_is_not_put_down_to_other_work` (before 0.5.0) | The shorter run is justified. Doubling the burst from 20 to 40 ms makes the case easier. With 20 ms and the short run, both cases passed |
-| `test_a_paused_host_is_named_and_not_those_that_waited_for_it` (before 0.5.0) | The old test was wrong, since nobody waits for a host that has been relieved. The assertions are the same, but blame for a host with only satellites is no longer tested |
+| `test_a_burst_of_skeins_own_work_is_not_put_down_to_other_work` (before 0.5.0) | The shorter run is justified. Doubling the burst from 20 to 40 ms makes the case easier. With 20 ms and the short run, both cases passed. It has 20 ms again |
+| `test_a_paused_host_is_named_and_not_those_that_waited_for_it` (before 0.5.0) | The old test was wrong, since nobody waits for a host that has been relieved. The assertions are the same, but blame for a host with only satellites was no longer tested. It has since got a test of its own |
 | `test_four_hundred_endpoints_reach_each_other` (before 0.5.0) | As strict on delivery. Its limit in time went from 8 s to the 60 s of a wait, not to 10 min. It would no longer show the stall of 8 s that it once found |
 
 ## Weakened, and mended after this check

@@ -80,7 +80,7 @@ def test_a_burst_of_skeins_own_work_is_not_put_down_to_other_work(skein, cores):
     mine = ",".join(map(str, sorted(os.sched_getaffinity(0))[-cores:]))
     skein.prefix = [*skein.prefix, "taskset", "--cpu-list", mine]
     load = background_load(30_000_000)
-    load["traffic"][0].update(start="100 ms", stop="140 ms")
+    load["traffic"][0].update(start="100 ms", stop="120 ms")
     blame = skein.run(scenario(duration="1 s", endpoints=[], **load), expect=LATE).summary["blame"]
     assert blame["cause"] == "load" and "Stop other work" not in blame["text"]
 
