@@ -241,6 +241,9 @@ describes the code as it was when the decision was made, and a later one may ove
 ## Decisions behind the fixes of 0.5.1
 
 - [A change meets a queue](a-change-meets-a-queue.md)
+- [Leads on real packets](admitted-edge.md)
+- [What the documents admitted about faults](admitted-faults.md)
+- [What was admitted of routes, traces and live events](admitted-routes.md)
 - [Changed tests, checked independently](changed-tests-of-0.5.1.md)
 - [Independent checks on the way to 0.5.1](checks-of-0.5.1.md)
 - [Copies by disk](copies-by-disk.md)

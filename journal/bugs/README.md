@@ -76,10 +76,12 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 ## Fixed in 0.5.1
 
 - [Load along a path ignored the next hops for its server](along-ignores-its-servers-next-hops.md)
+- [Load for a server at a PoP kept the fibre that next hops had led it away from](along-ignores-next-hops-to-a-pop.md)
 - [Load along a path outlived its satellite](along-outlives-its-satellite.md)
 - [Load along a path scattered where routes split](along-scatters-over-equal-routes.md)
 - [Load along a path stayed on a cut fibre](along-stays-on-cut-fibre.md)
 - [The log and `answers.bin` came from different sides](answers-and-log-from-different-sides.md)
+- [Under `capacity`, gateways ignored the rate that an event gave a satellite](antennas-ignore-an-events-rate.md)
 - [An arm dropped an empty table, and could not set a whole one](arm-drops-empty-table.md)
 - [The order of `--arm` turned a difference round](arm-order-flips-difference-check.md)
 - [A tap that a virtual machine had used carried nothing](attach-dead-on-a-used-tap.md)
@@ -87,23 +89,28 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [`attach --interface` ended when its interface went down](attach-ends-when-interface-goes-down.md)
 - [Tunnelled TCP from an attached interface vanished](attach-loses-tunnelled-tcp.md)
 - [An attached interface lost its frames' VLAN tags](attach-strips-vlan-tags.md)
+- [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
 - [Under `routing.balance`, a live event differed from a planned one](balancer-foresees-planned-events.md)
 - [The balancer missed an overload on tied routes](balancer-misses-overload-on-tied-routes.md)
+- [The balancer took large flows to split evenly among ties](balancer-takes-ties-as-even.md)
 - [A changed `isl.queue` reused the old run](changed-queue-reuses-run.md)
 - [`skein check` gave figures that it could not foresee](check-ignores-managed-queues.md)
 - [`skein check` ignored obstructions](check-ignores-obstructions.md)
 - [`skein check` left out some delays, and guessed at splits](check-leaves-out-delays-and-splits.md)
 - [`skein check` missed events within a slot](check-misses-events-within-a-slot.md)
 - [`check` passed an arm that a run refuses](check-misses-mistakes-in-arms.md)
+- [The client gave up on hosts that stalled in the set-up](client-gives-up-in-a-stalled-set-up.md)
 - [A table's comment with commas was read as a failure](comment-with-commas-fails-every-run.md)
 - [A link that a controller ended kept its queue under `in_flight = "drop"`](controller-ended-link-keeps-queue-under-drop.md)
 - [A controller's handover was announced with no lead](controller-handover-has-no-lead.md)
 - [A controller's handover sent the old queue beside the new one](controller-handover-keeps-synthetic-queue.md)
 - [A controller's handover made the host abort](controller-handover-kills-run.md)
 - [A grid's link that a controller restored stayed up over the poles](controller-undo-lifts-polar-cutoff.md)
+- [CUBIC users overshot in slow start on slow links](cubic-users-overshoot-on-slow-links.md)
 - [CUBIC users overshot in slow start](cubic-users-overshoot-slow-start.md)
 - [A damaged copy counted in a takeover](damaged-copy-passes-takeover.md)
 - [A dated routing table was moved to start at 0 s](dated-route-table-starts-at-zero.md)
+- [A dead host that an endpoint named read as bad input](dead-named-host-reads-as-bad-input.md)
 - [Packets for a LAN that did not exist were `delivered`](delivered-to-a-lan-that-does-not-exist.md)
 - [A device could not reach an endpoint with several links](device-cannot-reach-own-endpoint.md)
 - [A device's routes did not return with its `eth0`](device-loses-routes-after-down-up.md)
@@ -116,6 +123,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A dropped host was stopped with the only copy of some output](dropped-host-keeps-unsaved-output.md)
 - [An edit of `listen` had no effect](edited-listen-is-ignored.md)
 - [An edit of `port` left the host running out of reach](edited-port-strands-the-host.md)
+- [A cell of `()` failed its run](empty-list-cell-is-a-failure.md)
 - [A stopped run counted handovers through its grace](end-with-counts-handovers-in-grace.md)
 - [A managed queue escaped its contact's loss once that had ended](ended-contact-spares-managed-queue-its-loss.md)
 - [A link that ended lost its managed queue](ended-link-loses-managed-queue.md)
@@ -133,6 +141,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A failure in a `#` line was missed](failure-in-a-comment-line.md)
 - [A failure in an unended last line was missed](failure-in-an-unended-last-line.md)
 - [A cut fibre was routed round at once](fibre-cut-skips-convergence.md)
+- [One firewalled stream lost a host](firewalled-stream-loses-a-host.md)
 - [Packets that found no endpoint of a fleet were in no measure](fleet-losses-hidden-from-explain-and-checks.md)
 - [`paths.csv` lacked pairs with a fleet after a pause](fleet-samples-missing-after-pause.md)
 - [A frame's padding counted as part of its packet](frame-padding-becomes-payload.md)
@@ -157,15 +166,22 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A result's folder in `inputs` was not watched](input-that-is-a-result-unwatched.md)
 - [A killed host's keeper could outlive `skein run`](keeper-outlives-its-run.md)
 - [A killed host's last packets had no row](killed-host-last-packets-have-no-row.md)
+- [A LAN lost IPv6 for good after some changes](lan-loses-ipv6-after-new-address.md)
 - [One large weight rounded all the others](large-weight-rounds-others.md)
+- [A catalogue's pair that joined the grid later kept its ended row's rate](later-partners-keep-a-rows-rate.md)
 - [A column `to (s)` was read as a satellite](link-table-takes-times-for-satellites.md)
 - [A cell `0,1` multiplied another column by 1,000](list-cell-multiplies-by-1000.md)
 - [Rounding could merge a live change with another](live-change-rounded-into-another.md)
+- [A live fade of a group differs from a planned one if it makes a queue last over 60 s](live-fade-past-a-minutes-queue.md)
+- [The live count of handovers ran on through a stop's grace](live-handovers-count-through-grace.md)
 - [A logged change missed a queue that a live one had lengthened](live-queue-outlasts-logged-change.md)
 - [A live change of rate under `capacity` made the host abort](live-rate-under-capacity-kills-run.md)
 - [The live view showed a terminal with no satellite as healthy](live-view-hides-no-satellite.md)
+- [The live view lacked a fleet's lost packets](live-view-lacks-fleets-losses.md)
 - [Hosts on loopback started without their runs](local-hosts-start-without-their-runs.md)
+- [After a restart with two hosts dead, a result kept one copy for five minutes](lone-copy-waits-for-dead-hosts.md)
 - [A long cut in loose order stopped the run as it healed](long-cut-in-loose-order-stops-the-run.md)
+- [A host that took 10 s to list its runs passed for a silent one](long-listing-passes-for-silence.md)
 - [A long pause in loose order made skein drop packets](long-pause-in-loose-order-drops-packets.md)
 - [A queue on the way to a server put off unrelated changes](long-queue-to-server-puts-off-changes.md)
 - [A pause in loose order held up the other hosts](loose-pause-holds-other-hosts.md)
@@ -173,6 +189,8 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A lost endpoint's last notice had several rows](lost-endpoint-notice-has-extra-rows.md)
 - [A lost host took all its users' counts with it](lost-host-loses-all-user-counts.md)
 - [A controller's link took the rate of a row that had ended](made-link-takes-ended-rows-rate.md)
+- [Many `exec`s at once had no answer in time](many-execs-have-no-answer.md)
+- [The report's map clipped long names](map-clips-long-names.md)
 - [The smaller side of a partition saved a result without a confirmed event](minority-result-lacks-confirmed-event.md)
 - [A mirror's copy of a busy database was corrupt](mirror-of-busy-database-is-corrupt.md)
 - [The mirror of a recording stopped at a few MB](mirror-of-growing-file-freezes.md)
@@ -190,10 +208,15 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Numbered links went to the wrong satellites in joined element files](numbers-miss-satellites-that-share-one.md)
 - [An offline run with a controller hung behind a gateway's queue](offline-controller-hangs-behind-gateway-queue.md)
 - [A drawn `time.offset` had forwarding state refused](offset-refuses-hypatia-seeds.md)
+- [An old result's list hid the user's files from a sweep](old-list-hides-users-files.md)
 - [A run on one host of a cluster had no mirror](one-host-run-has-no-mirrors.md)
+- [One obstruction map was read again for each endpoint](one-map-is-read-for-each-endpoint.md)
+- [One answer among timeouts had a mean](one-sample-hides-timeouts.md)
+- [Beside a host of another version, `fetch` called saved results `not saved`](other-version-unsaves-results.md)
 - [An `--out` with the user's own `runs/` was not watched](out-with-runs-folder-unwatched.md)
 - [Without root, a program with a capability lost output](output-cut-if-program-has-capability.md)
 - [An oversized packet with a TTL of 1 was blamed on `eth0`](oversize-ttl-1-blames-eth0.md)
+- [Packets overtook others on a link that was down as its delay ended](overtaking-after-a-short-down.md)
 - [With two links, a program's own default route was ignored](own-default-route-ignored-with-links.md)
 - [A table of packets refused `1000000.0`](packet-table-refuses-whole-floats.md)
 - [Long names and narrow screens cut off the pages' figures](pages-cut-off-figures.md)
@@ -208,10 +231,14 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A 16-bit obstruction map was partly read as clear](png-16-bit-map-misread.md)
 - [A LAN port's lower MTU made a run `degraded`](ports-mtu-blamed-on-emulator.md)
 - [Printed output took the room of the last records](printed-output-takes-the-reserve.md)
+- [Leaving Python's `with` block hid a bad end](python-block-hides-a-bad-end.md)
 - [`Endpoint()` asked through the application's proxy](python-endpoint-asks-through-proxy.md)
 - [One Ctrl-C in Python could leave `out` empty](python-one-ctrl-c-counts-as-two.md)
+- [Python's `replay()` gave no warning of a difference](python-replay-is-silent.md)
+- [A sweep's table could not be read in chunks](python-sweep-table-chunksize.md)
 - [`table(name, chunksize=5)` raised AttributeError](python-table-chunksize.md)
 - [A row that gave a grid's link a rate kept it up over the poles](rate-row-undoes-polar-cutoff.md)
+- [`--set` of a dish's rate did nothing under a trace](rate-that-is-set-under-a-trace.md)
 - [A real Reno flow lost to background users](real-reno-loses-to-users.md)
 - [A container that was attached again could not be reached](reattached-container-unreachable.md)
 - [A removed run in a backup was skipped with no word](removed-run-in-backup-gets-no-warning.md)
@@ -229,6 +256,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A resumed sweep compared arms of two releases](resumed-sweep-mixes-releases.md)
 - [Each retry of a failed `rm last` removed one more run](retried-rm-last-removes-earlier-runs.md)
 - [A link that came back had twice its rate](returning-link-doubles-its-rate.md)
+- [`rm` stopped at an unknown id, and `rm ID last` could take two runs](rm-stops-at-an-unknown-id.md)
 - [Routers had names only over an endpoint's first link](routers-unnamed-on-later-links.md)
 - [A short row in one arm changed its outages](row-in-one-arm-unpairs-outages.md)
 - [Samples above a table's header were dropped as titles](rows-above-named-header-dropped.md)
@@ -245,10 +273,13 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Routers learned of a failure as its `down` ended](setup-cuts-convergence-short.md)
 - [A short cut lost one of eight hosts](short-cut-loses-a-host-of-eight.md)
 - [Rounding to epochs changed the rows of tables](short-gap-between-contacts-vanishes.md)
+- [Holes of under a second hid a log's outages](short-holes-hide-outages.md)
 - [`skip` dropped a JSON line for a total that it only held](skip-drops-whole-json-lines.md)
 - [`skip = ""` dropped `1,234` and `>5000`](skip-gaps-drops-largest-samples.md)
+- [`skip` did not apply to a file's only JSON line](skip-ignored-in-one-json-line.md)
 - [`skip` ignored an outer row's own key](skip-ignores-key-of-outer-row.md)
 - [In JSON Lines, `skip` kept a total if the pointer had `*`](skip-keeps-total-line.md)
+- [`skip` missed an inner key of a line that has rows](skip-misses-nested-key-in-line.md)
 - [`skip` never saw strings in JSON lists](skip-misses-strings-in-lists.md)
 - [Small objects overstated goodput](small-objects-overstate-goodput.md)
 - [After a crash, one sparse file kept all output out of the result](sparse-file-keeps-output-from-result.md)
@@ -265,14 +296,19 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A sweep's run could not walk a folder with the store in it](sweep-folder-loops-at-the-store.md)
 - [A sweep lost the files in `$TMPDIR` if that was `/dev/shm`](sweep-loses-files-in-tmpdir-dev-shm.md)
 - [A sweep's run missed its own change through a mapping or a hard link](sweep-reads-stale-mapping.md)
+- [A takeover passed on no removals if any host had moved on](takeover-drops-tombstones.md)
 - [All three copies of a result could be on one disk](three-copies-on-one-disk.md)
+- [Under `routing.balance`, ties thinned the load along a path](ties-thin-balanced-along-load.md)
 - [A server whose gateway was down lost its ICMP answers](too-big-answer-lost-when-gateway-down.md)
+- [A trace's cell for both ways changed only one](trace-both-ways-column-goes-one-way.md)
 - [A traced dish lost its endpoint's `handover` table](traced-dish-ignores-endpoints-handover.md)
 - [A ground link's own delay was a floor to its trace](traced-ground-link-keeps-its-delay.md)
 - [A traced link's rate in a cell was wrong in short epochs](traced-rate-in-short-epochs.md)
 - [Of two `cluster up` at once over ssh, one failed](two-ups-over-ssh-collide.md)
 - [A number in a typed table became the whole table's text](typed-table-becomes-text.md)
 - [A mistyped variable in a table was taken](unknown-variable-not-refused.md)
+- [An unquoted comma moved a row's values by one column](unquoted-comma-shifts-measure.md)
+- [One tombstone that could not be read blocked `runs` and `run`](unreadable-tombstone-blocks-the-store.md)
 - [An unrelated change altered a cell's packets](unrelated-change-alters-a-cell.md)
 - [32 logins at once were too many for a jump host](up-fails-through-a-jump-host.md)
 - [`cluster up` stopped halfway when hosts traded ports](up-fails-when-hosts-trade-ports.md)
