@@ -164,3 +164,17 @@ def test_hosts_trade_ports_only_by_way_of_down(skein):
     estate.down()
     estate.up()
     estate.assert_nothing_is_lost()
+
+
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_up_names_saved_runs_for_as_long_as_no_disk_has_them(skein, has_crashed):
+    estate = Estate(skein, 1).edit(a=Place("m0"))
+    estate.up()
+    estate.save_a_run()
+    if not has_crashed:
+        estate.down()
+    estate.lose_disk("m0")
+    for _ in range(2):
+        assert estate.saved[0].summary["run"] in estate.up(INCOMPLETE).stderr
+    (skein.folder / "lab/cluster.keys/cluster.toml.hosts").unlink()
+    estate.up()

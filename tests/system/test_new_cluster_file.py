@@ -230,3 +230,36 @@ def test_over_ssh_results_carry_over_to_new_keys_in_a_folder_that_was_renamed(sk
     remove_file_and_keys(skein, "study/cluster.toml")
     lab.start("study/cluster.toml", ["m0"])
     lab.assert_has("study/cluster.toml", result)
+
+
+@pytest.mark.parametrize("case", ["copied folder", "keys in a subfolder", "keys moved since"])
+def test_over_ssh_a_second_cluster_is_told_from_the_first_wherever_its_keys_are(skein, case):
+    lab, folder = Lab(skein, False), skein.folder / "lab"
+    first, second = folder / "cluster.toml", folder / "second.toml"
+    lab.start(first, ["m0"])
+    result = lab.save_a_run(first)
+    skein("cluster", "down", first)
+    if case == "copied folder":
+        second = shutil.copytree(folder, skein.folder / "copy") / first.name
+        remove_file_and_keys(skein, second)
+        first = folder.rename(skein.folder / "study") / first.name
+    else:
+        (folder / "secrets").mkdir()
+        shutil.move(folder / "cluster.keys", folder / "secrets")
+        first.write_text(first.read_text().replace("cluster.keys", "secrets/cluster.keys"))
+    if case == "keys in a subfolder":
+        skein("cluster", "down", first)
+    assert "starts empty" in lab.start(second, ["m0"], 7500).stderr
+    lab.up(first)
+    lab.assert_has(first, result)
+
+
+def test_over_ssh_new_keys_with_data_elsewhere_start_no_empty_twin(skein):
+    lab, file = Lab(skein, False), skein.folder / "lab/cluster.toml"
+    lab.start(file, ["m0"])
+    lab.save_a_run(file)
+    skein("cluster", "down", file)
+    remove_file_and_keys(skein, file)
+    skein("cluster", "init", file, f"{lab.network.address('m0')}:7420")
+    file.write_text(file.read_text().replace('data = "', f'data = "{skein.folder}/ssd/'))
+    assert "h0 has its runs in" in lab.up(file, expect=1).stderr

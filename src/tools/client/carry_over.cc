@@ -9,6 +9,7 @@
 #include "base/files.hh"
 #include "base/remark.hh"
 #include "cluster/archive/folders.hh"
+#include "cluster/host/whereabouts.hh"
 #include "cluster/store/layout.hh"
 #include "tools/client/cluster_origin.hh"
 #include "tools/client/host_process.hh"
@@ -140,7 +141,8 @@ std::vector<EarlierFolder> earlier_folders(const Cluster& cluster, const HostSpe
 }  // namespace
 
 void carry_data_over(const Cluster& cluster, const HostSpec& host) {
-  if (!has_data_within(cluster, host) || fs::exists(host.data)) return;
+  const bool is_elsewhere = !has_data_within(cluster, host);
+  if (fs::exists(is_elsewhere ? host.data / "store" : host.data)) return;
   const std::vector<EarlierFolder> folders = earlier_folders(cluster, host);
   if (folders.empty()) return;
   const EarlierFolder& from = folders.front();
@@ -151,6 +153,7 @@ void carry_data_over(const Cluster& cluster, const HostSpec& host) {
         "data is in {}, copy that store's runs into its own\n",
         host.name, from.path.string());
   }
+  if (is_elsewhere) return refuse_first_start(host, has_runs(from.path) ? from.path : "");
   if (from.kinship != Kinship::kAddressAndPort && folders.size() > 1 && folders[1].rank() == from.rank()) {
     throw InputError(
         fmt::format("{} may replace the host whose data is in {}, or that in {}. Move the right "

@@ -6,7 +6,7 @@ namespace skein {
 
 // Over ssh each cluster file gets a folder of its own, and all those folders lie side by side. If the host
 // has no data folder yet, this moves in the one that it had under a file whose keys this one's have replaced.
-// Throws if that one is in use, or if two are as likely.
+// Throws if that one is in use, if two are as likely, or if the file now puts the host's data elsewhere.
 void carry_data_over(const Cluster& cluster, const HostSpec& host);
 
 // Throws InputError if an edit of the file has sent the host to the machine of another, whose runs would be

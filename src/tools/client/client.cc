@@ -10,6 +10,7 @@
 #include "cluster/archive/app_folder.hh"
 #include "results/report/report.hh"
 #include "tools/client/follow.hh"
+#include "tools/client/known_hosts.hh"
 #include "tools/client/private_cluster.hh"
 
 namespace skein {
@@ -164,8 +165,11 @@ StoredRun Client::conclude(const std::string& run, bool shows_progress) {
   for (std::vector<size_t> named;; std::this_thread::sleep_for(ClusterResults::kAskAgainAfter)) {
     cluster_results_.reset();
     if (Listing listing = cluster_results().draft_of_up_side(run); !listing.runs.empty()) {
-      if (!is_better_left_a_draft(listing))
-        return only_run_of(cluster_results().commit(run, std::move(listing)));
+      if (!is_better_left_a_draft(listing)) {
+        StoredRun stored = only_run_of(cluster_results().commit(run, std::move(listing)));
+        if (stored.saved) note_saved_run(directory_->cluster(), run);
+        return stored;
+      }
       cluster_results().leave_to_hosts(run);
       return only_run_of(std::move(listing));
     }

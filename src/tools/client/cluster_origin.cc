@@ -1,7 +1,9 @@
 #include "tools/client/cluster_origin.hh"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 #include <xxhash.h>
@@ -9,6 +11,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/errors.hh"
 #include "base/files.hh"
 
 namespace skein {
@@ -17,10 +20,28 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The name for some keys follows. The file has their path.
+// The name for some keys follows. The file has the identity of its folder, and then their path from there.
 constexpr std::string_view kKeysNote = ".keys-";
 
 bool has_keys(const fs::path& folder) { return ::access((folder / "authority.pem").c_str(), R_OK) == 0; }
+
+// It stays the same if the folder is renamed, and no copy has it.
+std::string identity_of_folder(const fs::path& folder) {
+  struct statx facts {};
+  check_call(::statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME | STATX_INO, &facts),
+             "examine " + folder.string());
+  if ((facts.stx_mask & STATX_BTIME) == 0) facts.stx_btime = {};
+  return fmt::format("{} {}.{}", facts.stx_ino, facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec);
+}
+
+// The folder itself, or the one that a cluster file names.
+fs::path keys_meant_by(const fs::path& entry) try {
+  std::error_code hidden;
+  return entry.extension() == ".toml" && fs::is_regular_file(entry, hidden) ? load_cluster(entry).credentials
+                                                                            : entry;
+} catch (const std::runtime_error&) {  // Such as a scenario.
+  return entry;
+}
 
 }  // namespace
 
@@ -30,8 +51,9 @@ std::string name_for_keys(const fs::path& credentials) {
 }
 
 void note_keys(const Cluster& cluster) try {
-  replace_file(cluster.file.parent_path() / (std::string(kKeysNote) + name_for_keys(cluster.credentials)),
-               cluster.credentials.string());
+  const fs::path folder = cluster.file.parent_path();
+  replace_file(folder / (std::string(kKeysNote) + name_for_keys(cluster.credentials)),
+               identity_of_folder(folder) + '\n' + cluster.credentials.lexically_relative(folder).string());
 } catch (const std::system_error& error) {
   spdlog::debug("the cluster's keys are not noted: {}", error.what());
 }
@@ -42,11 +64,16 @@ ClusterOrigin origin_here(const Cluster& cluster) {
   const fs::path folder = cluster.file.parent_path();
   ClusterOrigin origin{fs::canonical(folder), fmt::format("on {}", machine.nodename)};
   for (const fs::path& entry : fs::directory_iterator(folder)) {
-    if (has_keys(entry)) origin.push_back(name_for_keys(entry));
+    if (const fs::path meant = keys_meant_by(entry); has_keys(meant)) origin.push_back(name_for_keys(meant));
     const std::string name = entry.filename();
-    if (!name.starts_with(kKeysNote) || ::access(entry.c_str(), R_OK) != 0) continue;
-    const std::string keys = name.substr(kKeysNote.size()), place = read_file(entry);
-    if (!has_keys(place) || name_for_keys(place) != keys) origin.push_back("replaces " + keys);
+    const std::vector<std::string> note = name.starts_with(kKeysNote) ? read_origin(entry) : ClusterOrigin{};
+    if (note.size() != 2) continue;
+    const std::string keys = name.substr(kKeysNote.size());
+    if (has_keys(folder / note[1]) && name_for_keys(folder / note[1]) == keys) {
+      origin.push_back(keys);
+    } else if (note[0] == identity_of_folder(folder)) {
+      origin.push_back("replaces " + keys);
+    }
   }
   return origin;
 }

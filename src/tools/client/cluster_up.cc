@@ -59,7 +59,8 @@ void forget_former_hosts(const Cluster& cluster, const HostCensus& census, const
   write_known_hosts(cluster, known);
 }
 
-// Hosts that have left the file while they were down may have had runs of which the others know nothing.
+// Hosts that have left the file while they were down may have had runs of which the others know nothing. So
+// may disks that are not mounted.
 std::vector<std::string> runs_left_behind(const Cluster& cluster, const HostCensus& census,
                                           const Listing& listing) {
   std::vector<std::string> away, missing(census.known().saved_runs.begin(), census.known().saved_runs.end());
@@ -67,7 +68,6 @@ std::vector<std::string> runs_left_behind(const Cluster& cluster, const HostCens
     if (!host.setup && host.state == KnownHost::State::kMet)
       away.push_back(fmt::format("{} ({} port {})", host.spec.name, host.spec.address, host.spec.port));
   }
-  if (away.empty()) return {};
   std::erase_if(missing, [&](const std::string& run) {
     return std::ranges::count(listing.runs, run, &StoredRun::run) + std::ranges::count(listing.removed, run) >
            0;
@@ -75,11 +75,13 @@ std::vector<std::string> runs_left_behind(const Cluster& cluster, const HostCens
   const std::string remedy = fmt::format(
       "{} did not hand over: bring the cluster up with its former file, and then again with this one",
       fmt::join(away, ", "));
-  if (missing.empty())
-    return broken_results(listing).empty() ? std::vector<std::string>{} : std::vector{remedy};
-  return {fmt::format("no host has the saved runs {}; to do without them, remove {}", first_few(missing),
-                      known_hosts_note(cluster).string()),
-          remedy};
+  std::vector<std::string> trouble;
+  if (!missing.empty()) {
+    trouble.push_back(fmt::format("no host has the saved runs {}; to do without them, remove {}",
+                                  first_few(missing), known_hosts_note(cluster).string()));
+  }
+  if (!away.empty() && !(missing.empty() && broken_results(listing).empty())) trouble.push_back(remedy);
+  return trouble;
 }
 
 // No host is stopped for a restart while one that has left the file still has something to hand over.

@@ -3,11 +3,20 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/files.hh"
 
 namespace skein {
+namespace {
+
+// A line for each run that was saved since the note was written.
+std::filesystem::path later_runs_note(const Cluster& cluster) {
+  return known_hosts_note(cluster) += ".since";
+}
+
+}  // namespace
 
 NLOHMANN_JSON_SERIALIZE_ENUM(KnownHost::State, {{KnownHost::State::kNamed, "named"},
                                                 {KnownHost::State::kMet, "met"},
@@ -29,6 +38,8 @@ KnownHosts read_known_hosts(const Cluster& cluster) try {
   std::error_code hidden;
   if (std::filesystem::exists(file, hidden) && !std::filesystem::equivalent(file, cluster.file)) return {};
   KnownHosts known{.saved_runs = note.at("saved_runs")};
+  std::ifstream later(later_runs_note(cluster));
+  for (std::string run; later >> run;) known.saved_runs.insert(run);
   for (const nlohmann::json& host : note.at("hosts")) {
     known.hosts.push_back({{.name = host.at("name"),
                             .address = host.at("address"),
@@ -54,8 +65,15 @@ void write_known_hosts(const Cluster& cluster, const KnownHosts& known) try {
   const nlohmann::json note{
       {"file", cluster.file.string()}, {"hosts", hosts}, {"saved_runs", known.saved_runs}};
   replace_file(known_hosts_note(cluster), note.dump(1, ' ', false, nlohmann::json::error_handler_t::replace));
+  std::filesystem::remove(later_runs_note(cluster));
 } catch (const std::runtime_error& error) {
   spdlog::debug("the cluster's hosts are not noted: {}", error.what());
+}
+
+void note_saved_run(const Cluster& cluster, const std::string& run) {
+  std::error_code hidden;
+  if (std::filesystem::exists(known_hosts_note(cluster), hidden))
+    std::ofstream(later_runs_note(cluster), std::ios::app) << run + '\n';
 }
 
 }  // namespace skein

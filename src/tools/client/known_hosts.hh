@@ -23,7 +23,7 @@ struct KnownHost {
 
 struct KnownHosts {
   std::vector<KnownHost> hosts;
-  std::set<std::string> saved_runs;  // As of the last `up` or `down`.
+  std::set<std::string> saved_runs;  // As the last `up` or `down` saw them, and as clients have added since.
 
   // It is added if need be.
   KnownHost& at(const HostSpec& spec);
@@ -33,6 +33,8 @@ struct KnownHosts {
 KnownHosts read_known_hosts(const Cluster& cluster);
 // Does nothing if the note cannot be written.
 void write_known_hosts(const Cluster& cluster, const KnownHosts& known);
+// Adds to the note, if there is one. Many clients may do so at once.
+void note_saved_run(const Cluster& cluster, const std::string& run);
 std::filesystem::path known_hosts_note(const Cluster& cluster);
 
 }  // namespace skein
