@@ -8,7 +8,7 @@
 
 **Fix.** Where flows draw among ties, each is measured with the key that it draws by. One of at least 2% of the slowest usual rate is laid on the way that it takes. If a destination's traffic is one such flow, it is moved whole.
 
-**Cost.** Under `balance`, each counted pair takes 8 bytes more for the key and a flag. With `equal_cost` too, there is a count for each flow.
+**Cost.** Under `balance`, each counted pair takes 16 bytes more. With `equal_cost` too, there is a count for each flow.
 
 **What is left.** Several flows for one destination draw among the balancer's shares, as they do without ties, so a few large ones can fall unevenly.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A steady table of over 20 rows counts as a log too, so it must set `trace_holes`. The file cannot say whether the link or the logger was down. Formats before 8 warn.
 
-**What is left.** A hole of under a second or three steps, or in a shorter table without dates, still holds the row before, with a warning.
+**What is left.** See [shorter holes](short-holes-hide-outages.md).
 
 **Test.** `RecordedTrace.ALongLogWithoutDatesMustSayWhatItsHoleMeans`.

@@ -4,6 +4,7 @@
 
 #include "base/errors.hh"
 #include "base/text.hh"
+#include "model/scenario/default_heirs.hh"
 #include "model/scenario/event_rounding.hh"
 #include "model/scenario/layers.hh"
 #include "model/scenario/limits.hh"
@@ -86,6 +87,7 @@ LoadedScenario load(std::string_view bytes, const std::filesystem::path& file, I
     step(reading);
   read_record(top.table("record", {"hops", "buckets", "loads", "pcap"}), reading.scenario);
   read_study(reading);
+  require_heirs_of_defaults(reading, table);
   warn_of_late_starts(reading);
   top.for_unread_keys([&](const Section& section, std::string_view key) {
     reading.reject(Flaw::kIdleSetting, section, key,

@@ -1,30 +1,63 @@
 #include "model/scenario/trace_holes.hh"
 
 #include <algorithm>
+#include <map>
 
 namespace skein {
+namespace {
+
+// A short table without dates may have been typed, with a row for each change.
+constexpr size_t kMostTypedRows = 20;
+
+Nanos step_at_percentile(std::span<const Nanos> sorted, size_t percent) {
+  return sorted[(sorted.size() - 1) * percent / 100];
+}
+
+bool are_steady(std::span<const Nanos> sorted) {
+  const Nanos median = step_at_percentile(sorted, 50);
+  const auto near_median = std::ranges::count_if(
+      sorted, [&](Nanos step) { return std::chrono::abs(step - median) <= median / 2; });
+  return sorted.size() > 2 && 3 * near_median >= 2 * std::ssize(sorted);
+}
+
+}  // namespace
 
 bool Hole::is_long() const {
   return is_in_steady_log && end - start >= std::max<Nanos>(std::chrono::seconds{1}, 3 * usual_step);
 }
 
-std::vector<Hole> HoleFinder::holes(bool is_dated) const {
-  if (rows_.size() < 3) return {};
+std::vector<Nanos> HoleFinder::sorted_steps() const {
   std::vector<Nanos> steps;
   for (size_t row = 1; row < rows_.size(); ++row) steps.push_back(rows_[row].time - rows_[row - 1].time);
-  const auto percentile = [&](ptrdiff_t percent) {
-    const auto step = steps.begin() + (std::ssize(steps) - 1) * percent / 100;
-    std::ranges::nth_element(steps, step);
-    return *step;
-  };
-  const Nanos median = percentile(50);
-  const auto near_median =
-      std::ranges::count_if(steps, [&](Nanos step) { return std::chrono::abs(step - median) <= median / 2; });
-  const bool is_steady = steps.size() > 2 && 3 * near_median >= 2 * std::ssize(steps);
+  std::ranges::sort(steps);
+  return steps;
+}
+
+std::optional<Nanos> HoleFinder::hidden_pace() const {
+  if (rows_.size() <= kMostTypedRows) return std::nullopt;
+  const std::vector<Nanos> steps = sorted_steps();
+  const Nanos short_step = step_at_percentile(steps, 5);
+  const Nanos pace =
+      step_at_percentile({steps.begin(), std::ranges::upper_bound(steps, short_step + short_step / 2)}, 50);
+  if (pace <= Nanos{0} || (are_steady(steps) && step_at_percentile(steps, 50) - pace < pace / 2))
+    return std::nullopt;
+  std::map<int64_t, size_t> of_multiple;
+  size_t in_pace = 0, most = 0;
+  for (const Nanos step : steps) {
+    const Nanos over = step % pace;
+    if (std::min(over, pace - over) > pace / 4) continue;
+    ++in_pace;
+    most = std::max(most, ++of_multiple[step / pace + (over > pace / 2 ? 1 : 0)]);
+  }
+  return 10 * in_pace >= 9 * steps.size() && 2 * of_multiple[1] >= most ? std::optional{pace} : std::nullopt;
+}
+
+std::vector<Hole> HoleFinder::holes(bool is_dated, std::optional<Nanos> pace) const {
+  if (rows_.size() < 3) return {};
+  const std::vector<Nanos> steps = sorted_steps();
+  const bool is_steady = pace || are_steady(steps);
   if (!is_steady && !is_dated) return {};
-  const Nanos usual = is_steady ? median : percentile(90);
-  // A short table without dates may have been typed, with a row for each change.
-  constexpr size_t kMostTypedRows = 20;
+  const Nanos usual = pace.value_or(step_at_percentile(steps, is_steady ? 50 : 90));
   const bool is_log = is_steady && (is_dated || rows_.size() > kMostTypedRows);
   // In a steady log one row is missing, though its neighbours may be a little off their times.
   const double least_s = to_seconds(usual) * (is_steady ? 1.75 : 10);

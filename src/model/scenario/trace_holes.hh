@@ -28,7 +28,10 @@ class HoleFinder {
   void add(Nanos time, size_t line, Row kind) { rows_.push_back({time, line, kind}); }
   // In order. There is none after a row that says that the link is down. Among uneven steps only a dated log
   // has any, and they are far longer than its other steps.
-  std::vector<Hole> holes(bool is_dated) const;
+  std::vector<Hole> holes(bool is_dated, std::optional<Nanos> pace = {}) const;
+  // For that, if so many rows are missing that the median step does not show it. Nearly every step is then a
+  // multiple of the shortest, which is still about the most common.
+  std::optional<Nanos> hidden_pace() const;
 
  private:
   struct Entry {
@@ -36,6 +39,8 @@ class HoleFinder {
     size_t line = 0;
     Row kind = Row::kEmpty;
   };
+
+  std::vector<Nanos> sorted_steps() const;
 
   std::vector<Entry> rows_;
 };

@@ -62,7 +62,7 @@ class TraceRows {
  public:
   explicit TraceRows(InputFile& file) : file_(file), table_(open_trace_table(file)) {}
 
-  BothWays read(Untraced up, Untraced down) {
+  BothWays read(Untraced up, Untraced down, bool holes_are_outages) {
     BothWays trace;
     const size_t delay = delay_column();
     std::array<TraceLane, 6> lanes{{{&trace.up.rate_bps, kRates, kRates + 1, up.rate_bps},
@@ -92,7 +92,12 @@ class TraceRows {
         longest > 0 && longest < 1e6)
       file_.warn("every delay is under 1 ms, which no path is; check their unit");
     trace.dates = table_.dates();
-    trace.holes = std::make_shared<const std::vector<Hole>>(holes.holes(trace.dates.has_value()));
+    // Any other table may have a row only where something changes.
+    std::optional<Nanos> pace = holes_are_outages || (delay == kRoundTrip && !trace.up.delay_ns.empty())
+                                    ? holes.hidden_pace()
+                                    : std::nullopt;
+    if (pace && !file_.applies(Rule::kPaceOfLossyLogs)) pace.reset();
+    trace.holes = std::make_shared<const std::vector<Hole>>(holes.holes(trace.dates.has_value(), pace));
     for (const ColumnSurvey& column : table_.survey()) trace.headings.push_back(column.heading);
     return trace;
   }
@@ -178,7 +183,7 @@ class TraceRows {
 }  // namespace
 
 BothWays parse_csv_trace(InputFile& file, Untraced up, Untraced down, bool holes_are_outages) {
-  BothWays trace = TraceRows{file}.read(up, down);
+  BothWays trace = TraceRows{file}.read(up, down, holes_are_outages);
   if (holes_are_outages) {
     trace.up.loss = with_outages(trace.up.loss, up.loss, *trace.holes);
     trace.down.loss = with_outages(trace.down.loss, down.loss, *trace.holes);

@@ -66,6 +66,21 @@ TEST(IdleSettings, ATraceCannotUndoARateThatIsSet) {
   }
 }
 
+TEST(IdleSettings, TheFileCannotUndoADefaultThatIsSetForAll) {
+  const std::string dish = "{ name = 'dish' }";
+  for (const auto& sample : std::vector<std::array<std::string, 3>>{
+           {"loss = '1 %'", dish, "terminal.loss=5%"},
+           {"", "{ name = 'dish', loss = 0 }, " + kCellular, "terminal.up_loss=5%"},
+           {"", kTracedDish, "terminal.access_delay=5ms"},
+           {"handover.outage = '1 s'", dish, "handover.outage=5ms"},
+           {"mtu = 1400", dish, "endpoint.mtu=1280"}}) {
+    EXPECT_THAT(refusal_of([&] { with_links(sample[0], sample[1], {sample[2]}); }),
+                HasSubstr("have their own"));
+    EXPECT_NO_THROW(with_links(sample[0], sample[1], {sample[2], "format=8"}));
+    EXPECT_NO_THROW(with_links("", dish, {sample[2]}));
+  }
+}
+
 TEST(IdleSettings, ATracedDishKeepsItsEndpointsOutages) {
   EXPECT_EQ(with_links("handover.outage = '1 s'", kTracedDish).endpoints[0].settings.outages.outage,
             std::chrono::seconds{1});

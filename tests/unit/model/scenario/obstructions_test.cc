@@ -64,8 +64,11 @@ TEST(Obstructions, ASectorRunsClockwiseAndMayCrossNorth) {
 TEST(Obstructions, AnEmptyListUndoesTheInheritedOne) {
   const Overrides all{{"terminal.obstructions=[{ elevation = 40 }]"}};
   EXPECT_NE(scenario_with("city = 'Rome'", "", all).endpoints[0].settings.obstructions, nullptr);
-  EXPECT_EQ(scenario_with("city = 'Rome'\nobstructions = []", "", all).endpoints[0].settings.obstructions,
-            nullptr);
+  EXPECT_EQ(
+      scenario_with("city = 'Rome'\nobstructions = []\n[[endpoints]]\nname = 'heir'\ncity = 'Rome'", "", all)
+          .endpoints[0]
+          .settings.obstructions,
+      nullptr);
 }
 
 TEST(Obstructions, EndpointsThatNameOneMapShareIt) {

@@ -1,3 +1,4 @@
+#include "base/random.hh"
 #include "model/scenario/endpoint_track.hh"
 #include "model/scenario/followed_file.hh"
 
@@ -97,6 +98,26 @@ TEST(RecordedTrace, ALogMustSayWhatItsShortHolesMeanIfTheyAddUp) {
   EXPECT_THAT(refusal_of([&] { traced(lacking(90)); }), HasSubstr("a hole, of 0.9 s"));
   EXPECT_THAT(scenario_with(kTraced, lacking(90), {{"format=8"}}).warnings, ElementsAre(HasSubstr("a hole")));
   EXPECT_THAT(scenario_with(kTraced, lacking(2)).warnings, ElementsAre(HasSubstr("a hole")));
+}
+
+TEST(RecordedTrace, ALogOfPingsLosesAsMuchAsItLacks) {
+  for (const uint32_t percent : {25, 40, 60, 80}) {
+    for (const uint32_t jitter_us : {1, 3000}) {
+      Random random{percent};
+      std::string text = "time_us,rtt_ms\n";
+      for (uint32_t row = 0; row < 3000; ++row) {
+        if (row == 0 || random.below(100) >= percent)
+          text += fmt::format("{},40\n", 20'000 * row + random.below(jitter_us));
+      }
+      const std::string keys = kTraced + "trace_holes = 'outage'";
+      EXPECT_NEAR(endpoint_with(keys, text).up_trace.loss.mean(), percent / 100.0, 0.03) << jitter_us;
+      EXPECT_THAT(refusal_of([&] { traced(text); }), HasSubstr("set trace_holes"));
+      if (percent > 25) {
+        EXPECT_THAT(scenario_with(keys, text, {{"format=8"}}).warnings,
+                    Contains(HasSubstr("set format = 9")));
+      }
+    }
+  }
 }
 
 TEST(RecordedTrace, AnOutageKeepsTheLossAroundIt) {
