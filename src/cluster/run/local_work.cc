@@ -72,7 +72,7 @@ bool LocalWork::record_seconds(RunTime end) {
   bool recorded = false;
   for (const Checkpoint& checkpoint : shard_->engine().take_checkpoints()) {
     if (plan_.offline && checkpoint.time >= end) break;
-    part_.writer().append(Checkpoint{checkpoint.time, shard_->with_edge(checkpoint.totals)});
+    part_.writer().append(Checkpoint{checkpoint.time, shard_->with_edge(checkpoint.totals, checkpoint.time)});
     if (checkpoint.time.time_since_epoch() % kNodeTableInterval == 0s) {
       part_.writer().append(NodeTable{shard_->engine().node_totals()});
     }

@@ -201,8 +201,8 @@ void Shard::finish() {
   if (replay_edge_) replay_edge_->finish();
 }
 
-Totals Shard::with_edge(Totals engine) const {
-  if (replay_edge_) return engine += replay_edge_->totals();
+Totals Shard::with_edge(Totals engine, RunTime second) const {
+  if (replay_edge_) return engine += replay_edge_->totals(second);
   return edge_ ? engine += edge_->totals() : engine;
 }
 

@@ -85,8 +85,8 @@ class Shard {
   // Stops every thread that moves packets. Calling it again does nothing.
   void finish();
 
-  // Adds the edge's totals to the engine's.
-  Totals with_edge(Totals engine) const;
+  // Adds the edge's totals to the engine's, which may be those of a whole `second`.
+  Totals with_edge(Totals engine, RunTime second = kNever) const;
 
   // One for each whole second that the engine has passed since the last call. Those seconds' routes go to
   // `paths`.

@@ -47,9 +47,27 @@ RealHandle ReplayEdge::expire(RealHandle packet, RunTime /*answered*/) noexcept 
   return nullptr;
 }
 
+Totals ReplayEdge::totals(RunTime second) const {
+  const std::scoped_lock lock{mutex_};
+  const auto kept = seconds_.find(second);
+  return kept == seconds_.end() ? accounts_.totals() : seconds_.erase(seconds_.begin(), kept)->second;
+}
+
 RunTime ReplayEdge::turn(RunTime now) {
-  entered_ = std::max(entered_, now + kAhead);
   if (is_closed_) feed_.close();
+  for (RunTime second = std::chrono::floor<std::chrono::seconds>(entered_) + 1s; second <= now + kAhead;
+       second += 1s) {
+    advance_to(second);
+    const std::scoped_lock lock{mutex_};
+    seconds_.emplace(second, accounts_.totals());
+  }
+  advance_to(std::max(entered_, now + kAhead));
+  is_spent_ = record_handovers(now) && feed_.is_spent();
+  return kNever;
+}
+
+void ReplayEdge::advance_to(RunTime time) {
+  entered_ = time;
   while (const std::optional<Entry> entry = feed_.take_before(entered_)) enter(*entry);
   answers_.advance({entered_});
   for (RealHandle& due : links_.advance(entered_)) {
@@ -60,8 +78,6 @@ RunTime ReplayEdge::turn(RunTime now) {
       accounts_.deliver(*packet, packet->time);
     }
   }
-  is_spent_ = record_handovers(now) && feed_.is_spent();
-  return kNever;
 }
 
 void ReplayEdge::enter(Entry entry) {

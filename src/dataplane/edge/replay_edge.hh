@@ -1,6 +1,8 @@
 #pragma once
 
 #include <atomic>
+#include <map>
+#include <mutex>
 #include <optional>
 
 #include "apps/api/notice_publisher.hh"
@@ -35,7 +37,8 @@ class ReplayEdge final : public EdgePort, public Task {
   bool is_spent() const { return is_spent_; }
   // Call once the workers have stopped. Packets still held are recorded as host_lost.
   void finish() { links_.abandon(); }
-  Totals totals() const { return accounts_.totals(); }
+  // As they stood at that whole second, or now if it has not come. It forgets earlier seconds.
+  Totals totals(RunTime second) const;
 
   void arrive(RealHandle packet) noexcept override { links_.arrive(std::move(packet)); }
   void drop(RealHandle packet, Fate fate, Detail detail) noexcept override {
@@ -55,6 +58,7 @@ class ReplayEdge final : public EdgePort, public Task {
   RunTime turn(RunTime now) override;
 
   bool enters_here(const Entry& entry) const;
+  void advance_to(RunTime time);
   void enter(Entry entry);
   bool record_handovers(RunTime until);
 
@@ -62,6 +66,8 @@ class ReplayEdge final : public EdgePort, public Task {
   const StationMap stations_;
   const StationShare share_;
   Accounts accounts_;
+  mutable std::mutex mutex_;
+  mutable std::map<RunTime, Totals> seconds_;  // Under mutex_.
   std::atomic<bool> is_closed_ = false, is_spent_ = false;
 
   EntryFeed feed_;

@@ -21,9 +21,9 @@ class ReplayShares final : public EdgePort {
   void close_entry() { std::ranges::for_each(shares_, &ReplayEdge::close_entry); }
   bool is_spent() const { return std::ranges::all_of(shares_, &ReplayEdge::is_spent); }
   void finish() { std::ranges::for_each(shares_, &ReplayEdge::finish); }
-  Totals totals() const {
+  Totals totals(RunTime second) const {
     Totals sum;
-    for (const ReplayEdge& share : shares_) sum += share.totals();
+    for (const ReplayEdge& share : shares_) sum += share.totals(second);
     return sum;
   }
 
