@@ -55,6 +55,6 @@ Starting the engine beside the survey would hide some, but the survey times link
 
 For Mainsail the estimate alone said 0.03, where 99.6% of releases were late.
 
-**Missed.** The last two keep pace at the scale that is named, but are `late` even at 0.8 of it. The limit goes by how busy a host usually is, and so does not see short peaks. Memory is 10 to 17% low in every row, and the cause was not found: a tiny sky is within 10%, so it is not the edge's ring.
+**Missed.** The last two keep pace at the scale that is named, but are `late` even at 0.8 of it. The limit goes by how busy a host usually is, and so does not see short peaks. Memory is 10 to 17% low in every row, for [a cause that was found later](bugs/check-memory-lacks-the-recorder.md).
 
 **Not measured:** 16 cores, several hosts, and users that back off.

@@ -68,3 +68,17 @@ def test_a_slow_cell_needs_little_memory(skein):
     )
     assert skein("check", skein.write(settings), "--json").json()["needs"][0]["memory_bytes"] < 500e6
     assert_foreseen(skein, settings)
+
+
+def test_measured_memory_has_the_queue_of_records(skein):
+    """That takes 32 MiB, and a rehearsal has none."""
+    settings = scenario(
+        duration="200 ms",
+        endpoints=[],
+        terminals=[{"name": "u", "count": 1_000_000, "lat_range": [-50, 50]}],
+        traffic=[{"from": "u", "to": "u", "rate": "10 Mbit/s"}],
+    )
+    options = "--offline", "--workers", 2
+    [needs] = skein("check", skein.write(settings), "--json", *options).json()["needs"]
+    taken = skein.run(settings, *options).summary["hosts"][0]["peak_rss_bytes"]
+    assert needs["memory_measured"] and taken < needs["memory_bytes"] + 10e6

@@ -12,6 +12,7 @@
 #include "model/traffic/access_links.hh"
 #include "model/traffic/birth_bins.hh"
 #include "model/traffic/birth_chunks.hh"
+#include "record/part_writer.hh"
 
 namespace skein {
 namespace {
@@ -230,9 +231,9 @@ std::vector<HostNeeds> estimate_needs(const Network& network, const Demand& dema
     };
     Need& memory = needs.memory_bytes = memory_after(scenario.duration, has_edge(network, room));
     if (!room.weighed) continue;
-    // A rehearsal has no edge, and ends before later slots are built and long queues fill.
-    const double total =
-        room.weighed->bytes + memory.total() - memory_after(room.weighed->after, false).total();
+    // A rehearsal has no edge or recorder, and ends before later slots are built and long queues fill.
+    const double total = room.weighed->bytes + static_cast<double>(PartOptions{}.queue_bytes) +
+                         memory.total() - memory_after(room.weighed->after, false).total();
     memory = {memory.fixed * total / memory.total(), memory.scaled * total / memory.total()};
   }
   return all;
