@@ -45,7 +45,9 @@ std::vector<Commodity> commodities_of(const Network& network, const NetworkView&
     if (network.pop_of(flow.to) == nullptr) flow.to = last_router(network, slot, flow.to);
     if (flow.from != kNoNode && flow.to != kNoNode) flows.push_back(flow);
   }
-  const auto identity = [](const FlowLoad& flow) { return std::tie(flow.to, flow.from, flow.key); };
+  const auto identity = [](const FlowLoad& flow) {
+    return std::tie(flow.to, flow.from, flow.key.flow, flow.key.takes_likeliest);
+  };
   std::ranges::sort(flows, {}, identity);
   const Scenario& scenario = network.scenario();
   const double large_bps = kSlice * std::min({scenario.satellite.rate_bps, scenario.isl.rate_bps,

@@ -14,8 +14,6 @@ namespace skein {
 struct SplitKey {
   uint64_t flow = 0, packet = 0;
   bool takes_likeliest = false;  // Then it draws nothing.
-
-  auto operator<=>(const SplitKey&) const = default;
 };
 
 // The routes that one byte cannot give: those with several next hops, or with a dead one. For such a route

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 #include <tuple>
 
 #include "base/errors.hh"
@@ -85,7 +84,11 @@ void LinkPlan::follow_grid(const Network& network) {
   const auto pairing_at = [&](uint64_t epoch) { return constellation.last_pairing(time_at(epoch)); };
   const uint64_t last = first_epoch_from(RunTime{scenario.duration + scenario.grace}, scenario.time.epoch);
   for (uint64_t first = 0, end = 0; first < last; first = end) {
-    end = *std::ranges::upper_bound(std::views::iota(first, last), pairing_at(first), {}, pairing_at);
+    end = last;
+    for (uint64_t alike = first; alike + 1 < end;) {
+      const uint64_t middle = (alike + end) / 2;
+      (pairing_at(middle) == pairing_at(first) ? alike : end) = middle;
+    }
     for (const LinkPair& pair : constellation.link_pairs_at(time_at(first))) {
       const Listed* const listed = find(std::minmax({NodeId{pair.a}, NodeId{pair.b}}));
       if (listed == nullptr) continue;
