@@ -90,3 +90,19 @@ def test_a_runs_only_host_keeps_its_mirrors_through_a_long_stall(skein, local_cl
         time.sleep(11)
     answer.write_bytes(written)
     wait_until(lambda: has_mirrored(cluster.folder / "h1", 0, written), "the later output", timeout=30)
+
+
+def test_containers_on_one_disk_are_one_disk(skein, machines):
+    cluster = machines(2)
+    cluster.network.shell(f"mkdir {skein.folder}/layers; mount -t tmpfs none {skein.folder}/layers")
+    for disk in cluster.disks.values():
+        layers = {
+            kind: f"{skein.folder}/layers/{disk.folder.name}-{kind}"
+            for kind in ("lowerdir", "upperdir", "workdir")
+        }
+        options = ",".join(f"{kind}={folder}" for kind, folder in layers.items())
+        cluster.network.shell(
+            f"mkdir {' '.join(layers.values())}; mount -t overlay -o {options} none {disk.folder}"
+        )
+    cluster.start()
+    assert "2 copies on 1 disk" in skein.start_run(scenario(), "--offline", *cluster.options).wait(0).stdout

@@ -150,3 +150,28 @@ def test_a_removal_is_taken_over_though_another_host_has_moved_on(skein, local_c
     cluster.file.write_text(staying)
     cluster.up()
     assert skein("runs", "--json", *cluster.options).json() == []
+
+
+def test_a_full_disk_holds_up_no_takeover_that_three_others_have_room_for(skein, machines):
+    cluster = machines(5)
+    cluster.use_small_disk("h1")
+    cluster.start()
+    cluster.fill_disk("h1")
+    for _ in range(8):
+        skein.run(scenario(duration="100 ms"), "--offline", "--hosts", 1, *cluster.options)
+    fewer = file_with(cluster, *cluster.names[1:])
+    assert "h0 is no longer" in skein("cluster", "up", fewer, expect=None).stderr
+    assert [row["copies"] for row in skein("runs", "--json", *cluster.options).json()] == [3] * 8
+
+
+def test_down_notes_the_runs_of_hosts_that_have_not_handed_over(skein, local_cluster):
+    cluster = local_cluster(2)
+    cluster.down()
+    old, new = (file_with(cluster, name).read_text() for name in cluster.names)
+    cluster.file.write_text(old)
+    cluster.up()
+    run = skein.run(scenario(duration="100 ms"), "--offline", "--cluster", cluster.folder / "h0.toml")
+    cluster.file.write_text(new)
+    skein("cluster", "up", cluster.file, "--here", "h1")
+    cluster.down()
+    assert run.summary["run"] in skein("cluster", "up", cluster.file, expect=INCOMPLETE).stderr

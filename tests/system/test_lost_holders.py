@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 from promises.result import Result
@@ -86,3 +87,52 @@ def test_a_new_mirror_goes_once_the_part_is_saved(skein, local_cluster):
     assert "\nsaved: " in run.client.wait().stdout
     wait_until(lambda: not run.holders(), "the mirror's end")
     assert not run.files("h1", "runs/*/*-on-*")
+
+
+def hosts_with_records(cluster):
+    def has_some(name):
+        disk = Path(f"/proc/{cluster.hosts[name].process.pid}/root{cluster.disks[name].folder}")
+        return any(map(whole_blocks, disk.glob("store/open/*.mirror-*")))
+
+    return set(filter(has_some, cluster.names))
+
+
+def test_mirrors_pass_over_disks_that_are_full(skein, machines):
+    cluster = machines(7)
+    for name in cluster.names[1:]:
+        cluster.use_small_disk(name)
+    cluster.start()
+    for name in cluster.names[1:4]:
+        cluster.fill_disk(name)
+    skein.start_run(scenario(duration="600 s"), "--hosts", 1, *cluster.options)
+    wait_until(lambda: len(hosts_with_records(cluster)) == 2, "two mirrors")
+    cluster.fill_disk(min(hosts_with_records(cluster)))
+    wait_until(lambda: len(hosts_with_records(cluster)) == 3, "one for the disk that has filled", timeout=60)
+
+
+def test_a_runs_only_host_that_loses_its_disk_leaves_a_result(skein, local_cluster):
+    cluster = local_cluster(3)
+    run = MirroredRun(skein, cluster, 1)
+    run.wait_for_mirror_on("h1")
+    run.client.signal(signal.SIGKILL)
+    kill(cluster.pid("h0"))
+    shutil.rmtree(cluster.folder / "h0/store")
+    cluster.up()
+    assert "\nsaved: " in skein("fetch", run.id, "--out", "after", *cluster.options).stdout
+    assert Result(skein.folder / "after").summary["verdict"] == "incomplete"
+    assert (skein.folder / "after/apps/w/answer").read_bytes() == run.written
+
+
+def test_holders_that_leave_the_file_hand_over_the_mirrors_of_a_silent_host(skein, local_cluster):
+    cluster = local_cluster(3)
+    head, *hosts = cluster.file.read_text().split("[[hosts]]")
+    cluster.file.write_text("[[hosts]]".join([head, *hosts[:2]]))
+    cluster.up()
+    run = MirroredRun(skein, cluster, 1)
+    run.wait_for_mirror_on("h1")
+    run.client.signal(signal.SIGKILL)
+    os.kill(cluster.pid("h0"), signal.SIGSTOP)
+    cluster.file.write_text("[[hosts]]".join([head, hosts[2]]))
+    cluster.up()
+    skein("fetch", run.id, "--revision", "latest", "--out", "after", *cluster.options, expect=None)
+    assert [path.read_bytes() for path in skein.folder.glob("after/apps/w/answer")] == [run.written]

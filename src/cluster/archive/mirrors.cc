@@ -53,6 +53,8 @@ void Mirrors::append_output(HostId from, std::string_view bytes) {
 }
 
 bool Mirrors::takes_output(HostId from) const {
+  if (const auto spool = spools_.find(from); spool != spools_.end() && spool->second.is_refused())
+    return false;
   const auto found = outputs_.find(from);
   return found == outputs_.end() || !found->second.is_behind();
 }

@@ -19,7 +19,7 @@ class Mirrors {
 
   void append(HostId from, std::string_view bytes);
   void append_output(HostId from, std::string_view bytes);
-  // False while that host's output waits for the disk.
+  // False while that host's output waits for the disk, or the disk refuses its records.
   bool takes_output(HostId from) const;
   void sync_soon();
   void discard(HostId from);

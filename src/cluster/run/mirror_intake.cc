@@ -11,7 +11,7 @@ bool MirrorIntake::take(HostId from, std::string_view message) {
   } else if (std::holds_alternative<OutputSaved>(body)) {
     mirrors_.discard_output(from);
   } else if (const auto* const output = std::get_if<OutputBytes>(&body)) {
-    mirrors_.append_output(from, output->bytes);
+    if (!output->bytes.empty()) mirrors_.append_output(from, output->bytes);
     unacknowledged_ |= only(from);
   } else {
     mirrors_.append(from, std::get<PartBytes>(body).bytes);

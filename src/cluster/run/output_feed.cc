@@ -12,6 +12,7 @@ constexpr Nanos kOutputInterval = std::chrono::milliseconds{100};
 constexpr std::ptrdiff_t kLeastSpread = 128 << 10;
 // However many files there are, it rests this many times as long as it works.
 constexpr int kRestPerWork = 4;
+constexpr uint64_t kTurnsPerCall = 10;
 
 template <typename Work>
 std::jthread output_thread(Work work) {
@@ -74,6 +75,8 @@ void OutputFeed::feed(HostId holder, FileTail tail, const std::stop_token& stop)
         tail.catch_up(*look, is_last ? OutputPace::kGreatestTurn : pace.turn(kOutputInterval));
     const auto taken = std::chrono::steady_clock::now();
     send_evenly(holder, changes, pace, stop);
+    // Only its answers show that a holder is there, and has room.
+    if (changes.empty() && !is_last && turns % kTurnsPerCall == 0) mirrors_.send_output(holder, {}, stop);
     rest_for(taken + kRestPerWork * (taken - began) - std::chrono::steady_clock::now(), stop);
   }
 }

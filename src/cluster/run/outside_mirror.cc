@@ -116,6 +116,7 @@ void OutsideMirror::receive_all(Connection& connection) try {
 }
 
 void keep_mirror(Caller& caller, Archive& archive) {
+  if (const std::string why = archive.store().why_unwritable(); !why.empty()) return caller.refuse(why);
   const std::shared_ptr<Connection> connection = caller.accept();
   const auto terms = decode_fields<MirrorTerms>(connection->receive(after(kNoHurry)));
   if (!is_valid({terms.run, kScenarioObject}) || index_of(terms.from) >= kMaxHosts)
@@ -123,6 +124,8 @@ void keep_mirror(Caller& caller, Archive& archive) {
   MirrorIntake intake(archive, terms.run, terms.holder);
   std::shared_ptr<void> open =
       archive.replicator()->attendance().open_mirrors().add(terms.run, [&] { connection->shut_down(); });
+  // Aside, since the sender must not wait for a sync. Without the note, the disk is only no witness.
+  const auto noting = std::async(std::launch::async, [&] { archive.store().note_mirroring(terms.run); });
   try {
     for (std::string message; (message = connection->receive(after(kLongestStall))) != kMirrorGoodbye;) {
       if (message != kSignOfLife && intake.take(terms.from, message))

@@ -9,7 +9,8 @@
 namespace skein {
 namespace {
 
-constexpr Nanos kBetweenRenewals = std::chrono::seconds{1};
+// The first looks come sooner, since a holder may refuse.
+constexpr Nanos kFirstRenewal = std::chrono::milliseconds{50}, kBetweenRenewals = std::chrono::seconds{1};
 // The end of a run may have to wait this long.
 constexpr Nanos kHolderAnswersWithin = std::chrono::milliseconds{500};
 // A new mirror is sent twice what the part grows by, and a slice more in each turn, which is 3 MiB a second.
@@ -82,11 +83,13 @@ std::optional<HostId> OwnMirrors::next_holder(HostSet tried) const {
   return further.empty() ? std::nullopt : std::optional(further.front());
 }
 
-// A mirror that has only just ended waits for the next look, since a takeover may be under way.
+// After a host's loss a new mirror waits for the next look, since a takeover may be under way.
 void OwnMirrors::renew(const std::stop_token& stop) {
   name_and_pin_thread("skein-renewal", {});
-  for (bool was_short = false; !stop.stop_requested(); rest_for(kBetweenRenewals, stop)) {
-    if (!std::exchange(was_short, next_holder(0).has_value())) continue;
+  bool was_short = false;
+  for (Nanos rest = kFirstRenewal; !stop.stop_requested(); rest = std::min(2 * rest, kBetweenRenewals)) {
+    rest_for(rest, stop);
+    if (!std::exchange(was_short, next_holder(0).has_value()) && peers_.mesh().lost() != 0) continue;
     HostSet tried = 0;
     while (const std::optional<HostId> holder = next_holder(tried)) {
       if (stop.stop_requested() || index_of(next_terms_.holder) == UINT16_MAX) return;

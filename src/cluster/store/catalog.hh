@@ -32,6 +32,7 @@ struct Catalog {
   // In a catalog of one run: the hosts that were in it and certainly have the same disk, and their number.
   std::set<std::string> attendees;
   size_t witnesses = 0;
+  bool has_mirror_witness = false;  // Some host has the very disk that mirrored it from outside.
   bool all_caught_up = true, any_caught_up = false;
 
   bool has_every_host() const { return unreachable.empty(); }

@@ -15,6 +15,7 @@ inline constexpr const char* kDamagedFolder = "damaged";
 inline constexpr const char* kRemovedFolder = "removed";
 // Holds a file RUN, with its own identity in it, for each run that this disk's host has been in.
 inline constexpr const char* kAttendedFolder = "attended";
+inline constexpr const char* kMirroredFolder = "mirrored";
 inline constexpr const char* kIndexesFolder = "indexes";
 // Holds a folder RUN.N of applications' output for each host that has yet to make an object of it.
 inline constexpr const char* kUnsavedFolder = "unsaved";

@@ -23,13 +23,13 @@ class OpenMirrors {
             }};
   }
 
-  // Returns once all of the run's are sealed.
+  // Returns once all of the run's are sealed. With no run: those of all runs.
   void close(const std::string& run) {
     std::unique_lock lock(mutex_);
     for (const auto& [each, hang_up] : open_) {
-      if (each == run) hang_up();
+      if (run.empty() || each == run) hang_up();
     }
-    changed_.wait(lock, [&] { return !open_.contains(run); });
+    changed_.wait(lock, [&] { return run.empty() ? open_.empty() : !open_.contains(run); });
   }
 
  private:

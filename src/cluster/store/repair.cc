@@ -17,7 +17,8 @@ std::string describe_unrestored(Store& store, const ObjectInfo& info) {
   std::string problem = info.key.text() + " could not be restored";
   try {
     store.reserve_room(info, 0);
-    return problem;
+    const std::string why = store.why_unwritable();
+    return why.empty() ? problem : problem + ": " + why;
   } catch (const std::system_error&) {
     return fmt::format("{}: this disk has no room for its {} kB; make room, or `skein rm {}`", problem,
                        info.bytes / 1000, info.key.run);
@@ -142,6 +143,7 @@ size_t Replicator::mend(const Holding& holding, const std::vector<HostId>& reach
 
 // Every host that stays does this at once, and all come to the same holders.
 std::vector<std::string> Replicator::take_over(size_t staying, bool with_removals) {
+  close_mirrors({});  // A machine that dies closes no connection.
   const Catalog all = catalog();
   if (!all.has_every_host()) return {fmt::format("cannot reach {}", fmt::join(all.unreachable, ", "))};
   const StoreSites known = sites();

@@ -85,7 +85,8 @@ class Replicator {
   // Who should mirror this host in a run. Of hosts that are as far apart from it, the run's `others` come
   // first, in their order.
   std::vector<HostId> mirror_holders(const std::string& run, std::vector<HostId> others) const;
-  // For a run that has ended: has every host that has been answering seal what it mirrors from outside.
+  // For a run that has ended, or with none for all: has every host that has been answering seal what it
+  // mirrors from outside.
   void close_mirrors(const std::string& run);
   // Makes the next repair survey the peers.
   void survey_soon() { amiss_ = true; }

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <regex>
 #include <set>
 #include <sstream>
 
@@ -15,34 +16,60 @@
 namespace skein {
 namespace {
 
-// Empty unless what is mounted as that device is SERVER:/PATH or //SERVER/PATH.
-std::string file_server_of(const std::string& device) {
+namespace fs = std::filesystem;
+
+// Stands for all of a machine's file systems that do not say which disk they are on, and may share one.
+constexpr const char* kPooledDisk = "pooled";
+
+struct MountFacts {
+  std::string type, source, options;
+};
+
+// Empty for a subvolume of btrfs.
+MountFacts mount_of_device(const std::string& device) {
   std::ifstream mounts("/proc/self/mountinfo");
-  for (std::string line, skipped, number, source; std::getline(mounts, line);) {
+  MountFacts mount;
+  for (std::string line, skipped, number; mount.type.empty() && std::getline(mounts, line);) {
     std::istringstream(line) >> skipped >> skipped >> number;
-    if (number != device) continue;
-    std::istringstream(line.substr(line.find(" - ") + 1)) >> skipped >> skipped >> source;
-    if (source.starts_with("//")) return source.substr(0, source.find('/', 2));
-    if (const size_t end = source.find(":/"); end != std::string::npos) return source.substr(0, end);
+    if (number == device)
+      std::istringstream(line.substr(line.find(" - ") + 1)) >> skipped >> mount.type >> mount.source >>
+          mount.options;
   }
-  return {};
+  return mount;
 }
 
-std::string whole_disk_of(const std::string& device) {
-  const std::filesystem::path about = "/sys/dev/block/" + device;
+// A volume of several disks counts as the first.
+std::string whole_disk_of(const fs::path& about) {
   std::error_code hidden;
-  return std::filesystem::exists(about / "partition", hidden) ? read_file(about / "../dev") : device;
+  if (fs::exists(about / "partition", hidden)) return whole_disk_of(about / "..");
+  const std::set<fs::path> below(fs::directory_iterator(about / "slaves", hidden), fs::directory_iterator{});
+  return below.empty() ? read_file(about / "dev") : whole_disk_of(*below.begin());
+}
+
+std::string disk_of_folder(const fs::path& folder, const std::string& machine, bool is_upper_layer) {
+  struct stat facts {};
+  check_call(::stat(folder.c_str(), &facts), "look at " + folder.string());
+  const std::string device = fmt::format("{}:{}", major(facts.st_dev), minor(facts.st_dev));
+  const auto [type, source, options] = mount_of_device(device);
+  if (source.starts_with("//")) return source.substr(0, source.find('/', 2));
+  if (const size_t end = source.find(":/"); end != std::string::npos) return source.substr(0, end);
+  std::error_code hidden;
+  if (const fs::path about = "/sys/dev/block/" + device; fs::exists(about / "dev", hidden))
+    return machine + whole_disk_of(about);
+  std::smatch upper;
+  if (type == "overlay" && !is_upper_layer &&
+      std::regex_search(options, upper, std::regex("upperdir=(/[^,]*)")) && fs::exists(upper.str(1), hidden))
+    return disk_of_folder(upper.str(1), machine, true);
+  const bool is_pooled =
+      major(facts.st_dev) == 0 && (type.empty() || type == "overlay" || type == "btrfs" || type == "zfs");
+  return machine + (is_pooled ? kPooledDisk : device);
 }
 
 }  // namespace
 
 StoreSite site_of_folder(const std::filesystem::path& folder, std::string address) {
-  struct stat facts {};
-  check_call(::stat(folder.c_str(), &facts), "look at " + folder.string());
-  const std::string device = fmt::format("{}:{}", major(facts.st_dev), minor(facts.st_dev));
   const std::string machine = read_file("/proc/sys/kernel/random/boot_id");
-  const std::string server = file_server_of(device);
-  return {server.empty() ? machine + whole_disk_of(device) : server, machine, std::move(address)};
+  return {disk_of_folder(folder, machine, false), machine, std::move(address)};
 }
 
 unsigned StoreSites::distinct(std::span<const HostId> hosts, std::string StoreSite::*trait) const {

@@ -85,6 +85,11 @@ class Store {
   std::unique_ptr<ObjectWriter> enrol(const ObjectKey& key);
   // False for a store that has been copied or restored since.
   bool was_enrolled(const std::string& run);
+  // The same for a disk that mirrors a run from outside.
+  void note_mirroring(const std::string& run);
+  bool has_mirrored(const std::string& run);
+  // Empty unless the disk is all but full, or refuses a new file.
+  std::string why_unwritable();
   // Putting the same bytes again does no harm.
   ObjectInfo put(const ObjectKey& key, std::string_view bytes);
 
@@ -153,6 +158,8 @@ class Store {
 
   // store_writing.cc
   std::unique_ptr<DiskFile> create_open(const ObjectKey& key);
+  void leave_note(const std::string& folder, const ObjectKey& key);
+  bool has_own_note(const std::string& folder, const std::string& run);
   void recover_file(const std::string& leftover);
   void publish_readable_start(const DiskFile& stream);
   void publish(const std::string& written, const ObjectInfo& info);

@@ -132,7 +132,8 @@ void Store::purge(const std::string& run) {
   // The tombstone must outlast what it replaces.
   disk_->sync_folder(kRemovedFolder);
   disk_->sync_folder("");
-  for (const char* const folder : {kAttendedFolder, kDamagedFolder, kIndexesFolder, kRunsFolder})
+  for (const char* const folder :
+       {kAttendedFolder, kMirroredFolder, kDamagedFolder, kIndexesFolder, kRunsFolder})
     disk_->remove(path_in(folder, run));
 }
 

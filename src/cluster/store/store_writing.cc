@@ -152,24 +152,41 @@ std::unique_ptr<ObjectWriter> Store::stream(const ObjectKey& key) {
   return std::make_unique<Writer>(*this, key, true);
 }
 
-std::unique_ptr<ObjectWriter> Store::enrol(const ObjectKey& key) {
+void Store::leave_note(const std::string& folder, const ObjectKey& key) {
   const std::unique_ptr<DiskFile> note = create_open(key);
   note->append(identity_of(*note));
   note->sync();
-  disk_->make_folder(kAttendedFolder);
-  disk_->rename(note->path(), path_in(kAttendedFolder, key.run));
-  disk_->sync_folder(kAttendedFolder);
+  disk_->make_folder(folder);
+  disk_->rename(note->path(), path_in(folder, key.run));
+  disk_->sync_folder(folder);
   disk_->sync_folder("");
+}
 
+std::unique_ptr<ObjectWriter> Store::enrol(const ObjectKey& key) {
+  leave_note(kAttendedFolder, key);
   auto cut = std::make_unique<Writer>(*this, key, true);
   cut->append(identity_of(cut->file()));
   cut->sync();
   return cut;
 }
 
-bool Store::was_enrolled(const std::string& run) {
+bool Store::was_enrolled(const std::string& run) { return has_own_note(kAttendedFolder, run); }
+
+void Store::note_mirroring(const std::string& run) { leave_note(kMirroredFolder, {run, "note"}); }
+
+bool Store::has_mirrored(const std::string& run) { return has_own_note(kMirroredFolder, run); }
+
+std::string Store::why_unwritable() try {
+  if (room() < kLargeOutput) return "the disk is full";
+  create({"trial", "trial"})->discard();
+  return {};
+} catch (const std::system_error& error) {
+  return error.what();
+}
+
+bool Store::has_own_note(const std::string& folder, const std::string& run) {
   try {
-    const auto note = is_run_name(run) ? disk_->open(path_in(kAttendedFolder, run)) : nullptr;
+    const auto note = is_run_name(run) ? disk_->open(path_in(folder, run)) : nullptr;
     if (!note) return false;
     const std::string identity = identity_of(*note);
     std::string noted(identity.size(), ' ');

@@ -35,7 +35,7 @@ std::string encode(const StoreMessage& message) {
 StoreMessage decode_store_message(std::string_view bytes) {
   FieldReader fields{bytes};
   StoreMessage message{.kind = fields.number<Kind>()};
-  if (message.kind > Kind::kCloseMirrors) throw WireError("an unknown kind of store message");
+  if (message.kind > Kind::kMirrorWitness) throw WireError("an unknown kind of store message");
   if (ObjectInfo& info = message.info; has_info(message.kind)) {
     info.key.run = fields.text();
     info.key.name = fields.text();
@@ -53,6 +53,7 @@ void Inventory::add(Store& store, std::string_view run, const Store::WillRead& w
   damaged = store.take_in_nested(run, will_read);
   StoreContents contents = store.contents(run, will_read);
   witness = attended || store.was_enrolled(std::string{run});
+  has_mirrored = store.has_mirrored(std::string{run});
   objects = std::move(contents.objects);
   for (const auto& [key, why] : contents.damaged) damaged.push_back(key);
 }
@@ -115,6 +116,9 @@ Inventory Transfer::list(std::string_view run, Kind request) {
       case Kind::kAttended:
         inventory.attended = true;
         break;
+      case Kind::kMirrorWitness:
+        inventory.has_mirrored = true;
+        break;
       case Kind::kWitness:
         inventory.witness = true;
         break;
@@ -131,6 +135,7 @@ void Transfer::send_inventory(const Inventory& inventory) {
   for (const std::string& run : inventory.running) send({.kind = Kind::kRunning, .text = run});
   if (inventory.caught_up) send({.kind = Kind::kCaughtUp});
   if (inventory.attended) send({.kind = Kind::kAttended});
+  if (inventory.has_mirrored) send({.kind = Kind::kMirrorWitness});
   if (inventory.witness) send({.kind = Kind::kWitness});
 }
 

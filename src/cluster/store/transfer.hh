@@ -30,6 +30,7 @@ struct StoreMessage {
     kYieldToAttendee,  // As kYield, from a host that has attended the run.
     kBusy,          // Before an Inventory's items: the host will first read a file of a backup, of that size.
     kCloseMirrors,  // `text` is a run. Answered with kDone after OpenMirrors::close.
+    kMirrorWitness,
   };
 
   Kind kind = Kind::kDone;
@@ -52,6 +53,7 @@ struct Inventory {
   bool caught_up = false;            // See Attendance.
   bool attended = false;             // The one run that was asked about.
   bool witness = false;              // It was in that run, and certainly has the disk that it had then.
+  bool has_mirrored = false;         // This very disk has mirrored that run from outside.
 
   // With no run: of all runs.
   void add(Store& store, std::string_view run, const Store::WillRead& will_read = {});

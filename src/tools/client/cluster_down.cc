@@ -240,6 +240,12 @@ std::vector<std::string> bring_down(const HostDirectory& present) {
   const Listing listing = list_stored_runs(directory, trouble);
   KnownHosts known = census.with_those_met();
   known.saved_runs.merge(saved_runs_in(listing));
+  // Hosts that have yet to hand over go by another file, so the others do not list their runs.
+  std::vector<FormerHost> leaving = census.leaving();
+  std::erase_if(leaving, std::mem_fn(&FormerHost::has_moved_on));
+  if (!leaving.empty())
+    known.saved_runs.merge(
+        saved_runs_in(list_stored_runs(directory_of(present.cluster(), leaving), trouble)));
   for (const std::string& run : listing.removed) known.saved_runs.erase(run);
   write_known_hosts(present.cluster(), known);
   std::set<std::string> unsettled = runs_that_wait(listing);

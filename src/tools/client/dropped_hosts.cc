@@ -47,6 +47,24 @@ std::vector<std::string> output_left_behind(const HostDirectory& staying, const 
   return trouble;
 }
 
+// Hosts that fail, as on a full disk, are done without if enough others are left.
+std::vector<std::string> take_over(const HostDirectory& staying, std::vector<HostSpec> givers,
+                                   bool with_removals) {
+  const AskTakeOver request{staying.cluster().hosts, givers, with_removals};
+  const auto troubles = in_parallel(staying.size(), [&](size_t host) {
+    const Cluster& all = staying.cluster();
+    return trouble_from_each(HostDirectory(Cluster{all.file, all.credentials, {all.hosts[host]}}), request);
+  });
+  Cluster able{staying.cluster().file, staying.cluster().credentials};
+  std::vector<std::string> trouble;
+  for (size_t host = 0; host < staying.size(); ++host) {
+    (troubles[host].empty() ? able.hosts : givers).push_back(staying.cluster().hosts[host]);
+    trouble.insert(trouble.end(), troubles[host].begin(), troubles[host].end());
+  }
+  if (trouble.empty() || able.hosts.size() < kWantedCopies) return trouble;
+  return take_over(HostDirectory(std::move(able)), std::move(givers), with_removals);
+}
+
 // A repair reads every object, so no damaged copy counts afterwards, and it stores what output it can. Its
 // trouble says nothing yet, since the hosts go by different files.
 std::vector<std::string> hand_over(const HostDirectory& staying, std::vector<FormerHost> former) {
@@ -55,15 +73,12 @@ std::vector<std::string> hand_over(const HostDirectory& staying, std::vector<For
     in_parallel(hosts->size(),
                 [&](size_t host) { return hosts->ask_patiently<Done>(*hosts->connect(host), AskRepair{}); });
   }
-  const auto take_over = [&](const HostDirectory& from, bool with_removals) {
-    return trouble_from_each(staying,
-                             AskTakeOver{staying.cluster().hosts, from.cluster().hosts, with_removals});
-  };
   // What a host has removed since it moved on was removed from another cluster.
   const bool have_some_moved_on = std::erase_if(former, std::mem_fn(&FormerHost::has_moved_on)) > 0;
   std::vector<std::string> trouble;
-  if (!former.empty()) trouble = take_over(directory_of(staying.cluster(), former), true);
-  if (trouble.empty() && have_some_moved_on) trouble = take_over(leaving, false);
+  if (!former.empty())
+    trouble = take_over(staying, directory_of(staying.cluster(), former).cluster().hosts, true);
+  if (trouble.empty() && have_some_moved_on) trouble = take_over(staying, leaving.cluster().hosts, false);
   if (trouble.empty()) trouble = output_left_behind(staying, leaving);
   if (trouble.empty()) trouble = broken_results(ClusterResults(staying, staying.survey()).list({}));
   return trouble;
