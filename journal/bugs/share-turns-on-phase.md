@@ -20,8 +20,10 @@ The error of the real flows' share, in runs of 50 s at 5, 10 and 28 Mbit/s with 
 
 | rivals | runs | mean | root mean square | worst |
 |---|---|---|---|---|
-| Users now | 11 | -4% | 5% | 8% |
-| Other real flows | 11 | +2% | 4% | 7% |
+| Users before, with 3% of packets late | 11 | +13% | 17% | 33% |
+| Users now, with under 0.5% late | 11 | -4% | 5% | 8% |
+| Users now, with 6 to 10% late | 11 | +7% | 7% | 12% |
+| Other real flows, with under 2% late | 11 | +2% | 4% | 7% |
 
 Phase still matters, as it does in any real tail-drop queue. Two real flows with 0.6 ms less of a round trip than two others got up to 33% under their share. And a run that is late has slow real flows: with 3 to 48% of packets late, the error was up to 23%.
 
