@@ -153,3 +153,8 @@ def test_a_mistake_is_refused_before_any_run(skein, text, cause):
     assert cause in sweep(skein, file, expect=BAD_INPUT).stderr
     assert cause in skein("check", file, expect=BAD_INPUT).stderr
     assert not (skein.folder / "study").exists()
+
+
+def test_an_arm_keeps_any_text_within_a_list(skein):
+    apps = [{"on": "a", "command": "echo '''a\nb'''"}]
+    skein("check", skein.write(world(arms=[{"name": "one", "set": {"apps": apps}}])))

@@ -216,7 +216,10 @@ std::vector<std::string> numbered_satellites(std::span<const ShellSpec> shells, 
 
 LinkTable parse_link_table(InputFile& file, std::span<const std::string> numbered) {
   const std::string_view word = first_word(file);
-  if (word.empty()) return {file.name};
+  if (word.empty()) {
+    file.warn("it is empty, so it changes no link");
+    return {file.name};
+  }
   const bool names_a_satellite =
       std::ranges::all_of(word, is_digit) || (word.find('/') != std::string::npos && is_digit(word.back()));
   return LinkTableReader{file, numbered, !names_a_satellite}.read();

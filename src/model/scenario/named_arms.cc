@@ -18,7 +18,15 @@ constexpr size_t kMostArms = 1000;
 std::string as_typed(const toml::node& value) {
   if (const auto* text = value.as_string()) return toml_string(text->get());
   if (value.is_number()) return variable_text(value);
-  if (value.is_table() && value.as_table()->empty()) return "{}";
+  std::vector<std::string> parts;
+  if (const toml::array* list = value.as_array()) {
+    for (const toml::node& entry : *list) parts.push_back(as_typed(entry));
+    return fmt::format("[{}]", fmt::join(parts, ", "));
+  }
+  if (const toml::table* table = value.as_table()) {
+    for (const auto& [key, entry] : *table) parts.push_back(toml_string(key.str()) + " = " + as_typed(entry));
+    return fmt::format("{{{}}}", fmt::join(parts, ", "));
+  }
   std::ostringstream text;
   text << toml::node_view{value};
   return text.str();

@@ -27,6 +27,7 @@ void look_in_column(std::string_view text, const std::string& column, FileMeans&
   const auto place = static_cast<size_t>(std::ranges::find(names, column) - names.begin());
   if (place == names.size())
     means.refuse(fmt::format("it has no column {}, which `failure` names", excerpt(column)));
+  check_quotes(text, means);
   bool is_below_header = false;
   CsvReader::for_rows(text, separator_of(text, means.file), [&](auto cells, std::string_view /*written*/) {
     const bool is_header = std::ranges::equal(cells, header);

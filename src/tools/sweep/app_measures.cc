@@ -96,8 +96,13 @@ void measure_file(const fs::path& result, FileMeans& means, AppMeasurements& fou
   const auto [bytes, is_whole] = is_packed ? unpacked(open_data_file(result, file), most_read, means)
                                            : Unpacked{read_data_file(result, file, most_read)};
   check_size(bytes.size(), most_read);
+  if (is_searched) {
+    // A file that was truncated under its writer begins with zero bytes.
+    std::string searched = bytes;
+    std::erase(searched, '\0');
+    look_for_failure(plain_text(searched, means.file), form, means);
+  }
   const std::string_view text = plain_text(bytes, means.file);
-  look_for_failure(text, form, means);
   if (!is_whole) means.refuse("it is damaged, or was cut short");
 
   means.is_needed =

@@ -38,7 +38,8 @@ class TableRows {
         file_{means.file, text},
         columns_(every_column(header)),
         rows_(file_, columns_),
-        has_failed_(header.size()) {}
+        has_failed_(header.size()),
+        marks_(header.size()) {}
 
   bool next() {
     if (rows_.next()) return ++count_ > 0;
@@ -50,14 +51,25 @@ class TableRows {
   std::string_view text(size_t column) const { return rows_.text(column); }
   void add_to(Series& series, size_t column) {
     series.add_text(text(column), [this, column](std::string_view cell) { return number(cell, column); });
+    if (const Marks& marks = marks_[column]; marks.has_whole && !marks.with_comma.empty())
+      series.add_word(marks.with_comma);
   }
 
  private:
+  // Beside whole numbers, "92,64" may be a list of two.
+  struct Marks {
+    bool has_whole = false;
+    std::string with_comma;
+  };
+
   std::optional<double> number(std::string_view cell, size_t column) {
     if (std::ranges::none_of(cell, is_digit)) return plain_number(cell);
     if (has_failed_[column] || cell.find_first_not_of("0123456789.,+-eE\u2212") != std::string_view::npos ||
         std::ranges::count(cell, '.') > 1 || (rows_.separator() != ';' && may_group_thousands(cell)))
       return std::nullopt;
+    marks_[column].has_whole |= cell != "0" && std::ranges::all_of(cell, is_digit);
+    if (rows_.separator() != ';' && cell.find(',') != std::string_view::npos)
+      marks_[column].with_comma = cell;
     try {
       const double read = rows_.number_in(cell, column);
       // A comma elsewhere may be a list's, so it cannot show that this point groups thousands.
@@ -73,6 +85,7 @@ class TableRows {
   std::vector<CsvColumn> columns_;
   CsvReader rows_;
   std::vector<bool> has_failed_;  // A refusal is too slow to have in every row.
+  std::vector<Marks> marks_;
   size_t count_ = 0;
 };
 
@@ -180,6 +193,7 @@ void read_app_table(std::string_view text, FileMeans& means) {
   const RowCells header = header_of(text, means);
   if (header.size() > kMostMeasuresInFile)
     means.refuse(fmt::format("it has over {} columns", kMostMeasuresInFile));
+  check_quotes(text, means);
   const bool has_passed_rows = has_rows_passed_over(text, header, means.file);
   for (FileMeans::Asked& asked : means.asked) {
     if (asked.entry->form == NamedMeasure::Form::kNone) continue;

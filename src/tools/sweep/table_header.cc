@@ -91,4 +91,22 @@ RowCells names_of(RowCells header) {
   return names;
 }
 
+void check_quotes(std::string_view text, const FileMeans& means) {
+  if (text.find('"') == std::string_view::npos) return;
+  const char separator = separator_of(text, means.file);
+  const size_t width = header_of(text, means).size();
+  const auto is_open = [](std::string_view part) { return std::ranges::count(part, '"') % 2 != 0; };
+  const auto is_whole_row = [&](std::string_view line) {
+    const RowCells cells = is_open(line) ? RowCells{} : CsvReader::cells_of(line, separator, means.file);
+    return cells.size() == width && std::ranges::any_of(cells, is_measurement);
+  };
+  CsvReader::for_rows(text, separator, [&](auto /*cells*/, std::string_view row) {
+    const bool is_cut = is_open(row);
+    for (const std::string_view first = take_line(row); !row.empty();) {
+      if (is_cut || is_whole_row(take_line(row)))
+        means.refuse(fmt::format("a quote in the row {} takes in the rows below it", excerpt(first)));
+    }
+  });
+}
+
 }  // namespace skein

@@ -15,4 +15,7 @@ RowCells header_of(std::string_view text, const FileMeans& means);
 // Columns that share a heading keep apart.
 RowCells names_of(RowCells header);
 
+// Refuses a table in which a cell that was cut within its quotes has swallowed rows.
+void check_quotes(std::string_view text, const FileMeans& means);
+
 }  // namespace skein

@@ -327,6 +327,27 @@ TEST_F(Measures, AnUnquotedSeparatorShiftsNoMean) {
   EXPECT_EQ(mean("Usingen, 30, 1500, no, a,\nAerzen, 31, 1500, no, b\n"), 1500);
 }
 
+TEST_F(Measures, ACutQuoteHidesNoRow) {
+  for (const std::string rest :
+       {"900,Oslo,timeout\n20,\"Aerzen\",\n", "900,Oslo,timeout\n20,\"\n", ",Oslo,timeout\n"}) {
+    for (const char* keys : {"failure = 'error'", "column = 'rtt'"})
+      EXPECT_THAT(told("t.csv", "rtt,via,error\n10,\"Aer\n" + rest, keys).failures, testing::SizeIs(1))
+          << rest;
+  }
+  EXPECT_EQ(mean_of(told("t.csv", "rtt,via,error\n10,\"a\nb, 2\",\n", "column = 'rtt'"), "rtt"), 10);
+}
+
+TEST_F(Measures, ZeroBytesHideNoError) {
+  EXPECT_THAT(of_file("t.jsonl", std::string(9, '\0') + R"({"error": "gone"})").failures,
+              ElementsAre(HasSubstr("gone")));
+}
+
+TEST_F(Measures, ACommaBesideWholeNumbersMayPartAList) {
+  for (const std::string rows : {"64\t1\n92,64\t2\n", "92,64\t2\n64\t1\n"})
+    EXPECT_FALSE(mean_of(told("t.tsv", "len\tttl\n" + rows, "column = 'len'"), "len")) << rows;
+  EXPECT_EQ(mean_of(told("t.tsv", "ms\tn\n0\t1\n2,5\t2\n", "column = 'ms'"), "ms"), 1.25);
+}
+
 TEST_F(Measures, ANamedFileThatCannotBeReadFailsItsRun) {
   for (const std::string keys : {"failure = 'gone'", "line = 'rtt'"}) {
     EXPECT_THAT(of_file("t.txt", "1\n", "measures = [{ file = 'other.txt', " + keys + " }]").failures,
