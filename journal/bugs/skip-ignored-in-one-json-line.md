@@ -6,6 +6,6 @@
 
 **Cause.** A file was JSON Lines only if it had several values.
 
-**Fix.** A file named `.jsonl` or `.ndjson` is always lines. Any other lone value is a row too, unless its own rows have the text, as a document's that tells of its labels would.
+**Fix.** A file named `.jsonl` or `.ndjson` is always lines. Any other lone value is skipped only for a plain label of its own: a text, or a key that is true.
 
 **Test.** `Measures.SkipTakesALineAlikeWhateverElseItsFileHas`, in `tests/unit/tools/sweep/measures_test.cc`.

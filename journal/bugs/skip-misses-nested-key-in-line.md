@@ -4,8 +4,8 @@
 
 **How it showed.** `{"meta": {"aborted": "timeout"}, "rtt": [900]}` was averaged in: 455 for 10.
 
-**Cause.** [Three](skip-keeps-total-line.md) [earlier](skip-drops-whole-json-lines.md) [rules](skip-ignores-key-of-outer-row.md) went by how deep the key was. Depth was the wrong guess.
+**Cause.** Below such a line's own keys, [the rule](skip-ignores-key-of-outer-row.md) counted only keys that are true.
 
-**Fix.** A row is searched whole, but for what is like its own rows. A key with a number is passed over only if those rows have that text too, and records in lists only if those rows are records or have that key.
+**Fix.** A key with a text counts too. One with a number does not, since it may be a total or a setting, and the manual says so. [A wider rule](skip-drops-the-healthy-lines.md) was tried, and was worse.
 
 **Test.** `Measures.SkipTakesALineAlikeWhateverElseItsFileHas`, in `tests/unit/tools/sweep/measures_test.cc`.

@@ -13,35 +13,29 @@ bool is_listed_text(std::string_view text, std::span<const std::string> texts) {
   return !text.empty() && std::ranges::count(texts, text) > 0;
 }
 
-// What is not searched of a row that has rows within it. Beside those it may have others like them, whose
-// labels and totals say nothing of the row itself.
-struct Unsearched {
-  const nlohmann::json* rows = nullptr;
-  bool rows_in_lists = false, keys_of_totals = false;
-};
-
-bool holds_any(const nlohmann::json& row, std::span<const std::string> texts, const Unsearched& but = {}) {
+// A row that has the rows `inner` may have other such rows, with their totals. So below its own keys only
+// labels count: texts, and keys that are true or have a text.
+bool holds_any(const nlohmann::json& row, const nlohmann::json* inner, std::span<const std::string> texts,
+               bool only_labels = false) {
   if (row.is_string()) return is_listed_text(row.get_ref<const std::string&>(), texts);
-  if (texts.empty() || !row.is_structured() || &row == but.rows) return false;
+  if (texts.empty() || !row.is_structured() || &row == inner) return false;
   for (auto entry = row.begin(); entry != row.end(); ++entry) {
-    if (but.rows_in_lists && row.is_array() && entry->is_structured()) continue;
-    const bool is_total = but.keys_of_totals && (entry->is_number() || entry->is_structured());
-    if (row.is_object() && is_listed_text(entry.key(), texts) && is_set_value(*entry) && !is_total)
+    if (only_labels && row.is_array() && entry->is_structured()) continue;
+    if (row.is_object() && is_listed_text(entry.key(), texts) && is_set_value(*entry) &&
+        (!only_labels || entry->is_boolean() || entry->is_string()))
       return true;
-    if (holds_any(*entry, texts, but)) return true;
+    if (holds_any(*entry, inner, texts, inner != nullptr)) return true;
   }
   return false;
 }
 
-bool is_skipped(const nlohmann::json& row, const nlohmann::json* rows, std::span<const std::string> texts) {
-  if (rows == nullptr || texts.empty()) return holds_any(row, texts);
-  const bool has_records =
-      std::any_of(rows->begin(), rows->end(), std::mem_fn(&nlohmann::json::is_structured));
-  return std::ranges::any_of(texts, [&](const std::string& text) {
-    return holds_any(
-        row, {&text, 1},
-        {rows, has_records || rows->contains(text), holds_any(*rows, {&text, 1}) || rows->contains(text)});
-  });
+// A lone value may be a line, or a document with settings such as "timeout": 5. Only a plain label tells.
+bool is_labelled(const nlohmann::json& value, std::span<const std::string> texts) {
+  return value.is_object() && std::ranges::any_of(texts, [&](const std::string& text) {
+           const auto key = value.find(text);
+           return !text.empty() &&
+                  ((key != value.end() && *key == true) || std::count(value.begin(), value.end(), text) > 0);
+         });
 }
 
 const nlohmann::json* value_at(const nlohmann::json& value, const std::string& step) {
@@ -62,8 +56,7 @@ void follow_steps(const nlohmann::json& start, bool is_row, std::span<const std:
     if (steps.front() == "*" && value->is_structured() && !value->contains("*")) rows = value;
     value = value_at(*value, steps.front());
   }
-  // A lone value may be a line, or a document that tells which labels its rows have.
-  if ((is_row || rows == nullptr || !holds_any(*rows, skip)) && is_skipped(start, rows, skip)) return;
+  if (is_row && holds_any(start, rows, skip)) return;
   if (rows == nullptr) return take(value);
   for (auto entry = rows->begin(); entry != rows->end(); ++entry) {
     if (!rows->is_object() || !is_listed_text(entry.key(), skip))
@@ -113,7 +106,9 @@ bool RowPointer::leads_to(std::span<const std::string> path) const {
 
 void RowPointer::follow(const nlohmann::json& start, bool is_line, std::span<const std::string> skip,
                         const Take& take) const {
-  follow_steps(start, is_line, steps_, skip, take);
+  const auto star = std::ranges::find(steps_, "*");
+  const bool is_row = is_line || star == steps_.end() || (star != steps_.begin() && is_labelled(start, skip));
+  follow_steps(start, is_row, steps_, skip, take);
 }
 
 }  // namespace skein

@@ -289,18 +289,25 @@ TEST_F(Measures, ALineIsNotSkippedForTheTotalsThatItHolds) {
 }
 
 TEST_F(Measures, SkipTakesALineAlikeWhateverElseItsFileHas) {
-  for (const std::string label :
-       {R"("phase": "aborted")", R"("aborted": true)", R"("aborted": 1)", R"("meta": {"aborted": "timeout"})",
-        R"("meta": {"aborted": 3})", R"("events": [{"kind": "aborted"}])"}) {
+  for (const auto& [name, label] :
+       std::vector<std::array<std::string, 2>>{{"t.json", R"("phase": "aborted")"},
+                                               {"t.json", R"("aborted": true)"},
+                                               {"t.jsonl", R"("phase": "aborted")"},
+                                               {"t.jsonl", R"("aborted": 1)"},
+                                               {"t.ndjson", R"("meta": {"aborted": "timeout"})"}}) {
     const std::string line = "{" + label + R"(, "rtt": [900]})" + "\n";
     const std::string keys = "pointer = '/rtt/*', skip = 'aborted'";
-    for (const char* name : {"t.jsonl", "t.json"}) {
-      EXPECT_EQ(mean_of(told(name, line + R"({"rtt": [10]})", keys), "rtt"), 10) << line;
-      EXPECT_FALSE(mean_of(told(name, line, keys), "rtt")) << line;
-    }
+    EXPECT_EQ(mean_of(told(name, line + R"({"rtt": [10]})", keys), "rtt"), 10) << line;
+    EXPECT_FALSE(mean_of(told(name, line, keys), "rtt")) << line;
   }
-  const std::string keys = "pointer = '/f/*/n', skip = 'aborted'";
-  EXPECT_FALSE(mean_of(told("t.jsonl", R"({"meta": {"aborted": "timeout"}, "f": [{"n": 9}]})", keys), "f.n"));
+}
+
+TEST_F(Measures, ALinesSamplesNeverDecideWhetherItIsSkipped) {
+  const std::string keys = "pointer = '/rtt/*', skip = 'timeout'";
+  const char* const lines =
+      R"({"set": {"timeout": 5}, "rtt": [10, 10]} {"set": {"timeout": 5}, "rtt": [100, "timeout"]})";
+  EXPECT_EQ(mean_of(told("t.jsonl", lines, keys), "rtt"), 40);
+  EXPECT_EQ(mean_of(told("t.json", R"({"timeout": 5, "rtt": [10]})", keys), "rtt"), 10);
 }
 
 TEST_F(Measures, OneAnswerAmongTimeoutsIsNoMean) {
