@@ -93,10 +93,10 @@ class FirstHops {
     return {router, Birth::Kind::kForRouter, host_of_[index_of(satellite)] == host_,
             worker_of_[index_of(satellite)]};
   }
-  // Such packets are dropped at once, which any host can do.
+  // Such packets are dropped at once, which any host can do. They go by a satellite, so as to be taken over.
   Start without_satellite(const Flow& flow, NodeId router, Birth::Kind kind) const {
     const uint32_t sender = index_of(flow.from);
-    return {router, kind, sender % share_.hosts == index_of(host_), sender / share_.hosts % share_.workers};
+    return {router, kind, host_of_[sender % network_.satellites()] == host_, sender % share_.workers};
   }
 
   const Network& network_;
