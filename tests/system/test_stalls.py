@@ -126,6 +126,23 @@ def test_a_death_in_a_stall_of_every_host_costs_only_that_host(machines):
     assert result.lost_hosts == {"h0"} and result.summary["stopped"] is None
 
 
+def test_a_host_that_wakes_too_late_is_not_lost_while_the_others_stand_still(skein, local_cluster):
+    cluster = local_cluster(3)
+    run = skein.start_run(scenario(duration="600 s"), *cluster.options, "--hosts", 3)
+    skein.wait_for_run_time(run, 0.2, *cluster.options)
+    with cluster.paused("h2"):
+        with cluster.paused("h0"), cluster.paused("h1"):
+            time.sleep(4)
+        wait_until(lambda: "h2 down" in run.stderr, "the loss")
+    time.sleep(1)  # For h2 to record its pause.
+    run.signal(signal.SIGINT)
+    summary = run.result(DEGRADED).summary
+    stall = max(
+        (each for each in summary["stalls"] if each["host"] == "h0"), key=lambda each: each["length_ns"]
+    )
+    assert summary["hosts"][2]["down_at_ns"] > stall["time_ns"] + stall["length_ns"]
+
+
 def test_a_long_timeout_rides_out_one_hosts_stall(machines):
     trial = Trial(machines(3), 11, "--sync", "exact", host_timeout="30 s").wait_for_traffic()
     trial.pause(["h0"], 7)

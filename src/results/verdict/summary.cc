@@ -134,18 +134,20 @@ void mark_taken_down(Summary& summary, std::span<const HostFacts> hosts, const H
   }
 }
 
-// A pause after a host's work is no fault, unless a peer that it had kept was still waiting, and gave it up.
-void settle_late_pause(HostFacts& paused, std::span<const HostFacts> hosts) {
+// A paused host can only guess when it was given up. A pause after its work is no fault, unless a peer that
+// it had kept was still waiting, and gave it up.
+void settle_pause(HostFacts& paused, std::span<const HostFacts> hosts) {
   RunTime given_up = kNever;
   for (const HostFacts& peer : hosts) {
     const auto loss = std::ranges::find(peer.losses, paused.host, &PeerLoss::peer);
     if (loss != peer.losses.end() && std::ranges::count(paused.losses, peer.host, &PeerLoss::peer) == 0)
       given_up = std::min(given_up, loss->time);
   }
-  const auto pause = std::ranges::find_if(paused.stops, &Stop::is_after_work);
+  const auto pause = std::ranges::find_if(
+      paused.stops, [](const Stop& stop) { return stop.reason == Stop::Reason::kFenced; });
   if (pause == paused.stops.end()) return;
-  pause->time = std::min(pause->time, given_up);
-  if (given_up == kNever) paused.stops.erase(pause);
+  if (given_up != kNever) pause->time = given_up;
+  if (given_up == kNever && pause->is_after_work) paused.stops.erase(pause);
 }
 
 const HostFacts* facts_of(std::span<const HostFacts> hosts, HostId host) {
@@ -321,7 +323,7 @@ Summary summary_so_far(const RunHeader& header, std::span<const HostFacts> hosts
 
 Summary final_summary(const RunHeader& header, std::span<const HostFacts> hosts, const Evidence& evidence) {
   std::vector<HostFacts> facts(hosts.begin(), hosts.end());
-  for (HostFacts& host : facts) settle_late_pause(host, hosts);
+  for (HostFacts& host : facts) settle_pause(host, hosts);
   return summarize(header, facts, find_sides(facts, evidence.absent), &evidence);
 }
 
