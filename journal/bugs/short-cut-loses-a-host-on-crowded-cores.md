@@ -8,4 +8,6 @@
 
 **Fix.** None yet. [Fewer handshakes and resting workers](short-cut-loses-a-host-of-eight.md) halved the losses. A sign of life that needs no handshake is the next thing to try.
 
+**Failed try.** A peer got 0.3 s more once its machine took a call again after a cut. On a busy machine 3 of 6 runs still lost the host, against 4 of 4 without. That only moves the limit, and puts off the loss of a host that is both cut and paused, so it was not kept.
+
 **Test.** `test_a_cut_of_nearly_the_timeout_loses_none_of_twelve_hosts_on_two_cores`, which is expected to fail.
