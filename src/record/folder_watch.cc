@@ -1,5 +1,7 @@
 #include "record/folder_watch.hh"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -10,8 +12,14 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::map<std::string, FileVersion> versions_under(const fs::path& folder) {
+std::map<std::string, FileVersion> versions_under(const fs::path& folder, const FolderLook& last) {
   std::map<std::string, FileVersion> found;
+  const auto keep_what_was_in = [&](const fs::path& closed) {
+    const std::string start = closed.lexically_relative(folder) / "";
+    for (auto each = last.files.lower_bound(start);
+         each != last.files.end() && each->first.starts_with(start); ++each)
+      found[each->first] = {each->second.inode, each->second.size};
+  };
   for (std::vector<fs::path> unvisited{folder}; !unvisited.empty();) {
     const fs::path path = std::move(unvisited.back());
     unvisited.pop_back();
@@ -19,6 +27,9 @@ std::map<std::string, FileVersion> versions_under(const fs::path& folder) {
     if (::lstat(ShortPath(path).c_str(), &facts) < 0) continue;
     if (S_ISREG(facts.st_mode)) {
       found[path.lexically_relative(folder)] = version_of(facts);
+    } else if (S_ISDIR(facts.st_mode) && ::access(ShortPath(path).c_str(), R_OK | X_OK) < 0 &&
+               errno == EACCES) {
+      keep_what_was_in(path);
     } else if (S_ISDIR(facts.st_mode)) {
       std::error_code error;
       std::ranges::move(paths_in(path, error), std::back_inserter(unvisited));
@@ -35,7 +46,8 @@ FileVersion version_of(const struct stat& facts) {
 }
 
 std::shared_ptr<const FolderLook> FolderWatch::look(RunTime now) {
-  return std::make_shared<FolderLook>(FolderLook{++looks_, now, versions_under(folder_)});
+  return last_ = std::make_shared<FolderLook>(
+             FolderLook{last_->number + 1, now, versions_under(folder_, *last_)});
 }
 
 }  // namespace skein

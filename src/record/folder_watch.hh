@@ -32,12 +32,12 @@ class FolderWatch {
  public:
   explicit FolderWatch(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
-  // What cannot be read is passed over.
+  // The files of a folder that can no longer be entered stay, with no time.
   std::shared_ptr<const FolderLook> look(RunTime now);
 
  private:
   const std::filesystem::path folder_;
-  uint64_t looks_ = 0;
+  std::shared_ptr<const FolderLook> last_ = std::make_shared<FolderLook>();
 };
 
 }  // namespace skein

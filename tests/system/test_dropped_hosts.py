@@ -1,12 +1,14 @@
 """`cluster up` with a file that lacks hosts which are running: no result and no run is lost by it."""
 
 import shutil
+import signal
 
 import pytest
-from promises.result import file_digests
+from promises.result import Result, file_digests
 from support.processes import kill
 from support.program import INCOMPLETE
 from support.scenario import endpoint, scenario
+from support.waiting import wait_until
 
 
 def save_a_run(skein, cluster):
@@ -175,3 +177,37 @@ def test_down_notes_the_runs_of_hosts_that_have_not_handed_over(skein, local_clu
     skein("cluster", "up", cluster.file, "--here", "h1")
     cluster.down()
     assert run.summary["run"] in skein("cluster", "up", cluster.file, expect=INCOMPLETE).stderr
+
+
+def test_a_host_whose_store_has_gone_can_be_dropped(skein, local_cluster):
+    cluster = local_cluster(2)
+    save_a_run(skein, cluster)
+    shutil.rmtree(cluster.folder / "h1/store")
+    assert "h1 is no longer" in skein("cluster", "up", file_with(cluster, "h0")).stderr
+
+
+def test_a_host_that_returns_on_a_full_disk_hands_over_its_last_packets(skein, machines):
+    cluster = machines(4)
+    cluster.use_small_disk("h3")
+    cluster.start()
+    began, go, done = (skein.folder / name for name in ("began", "go", "done"))
+    send = "for _ in $(seq 20); do echo; done > /dev/udp/10.0.0.2/9"
+    script = f"touch {began}; until [ -e {go} ]; do sleep 0.01; done; bash -c '{send}'; touch {done}"
+    endpoints = [endpoint("london", host="h3"), endpoint("new-york", host="h0")]
+    apps = [{"on": "london", "command": script}]
+    settings = scenario(duration="600 s", on_host_loss="stop", endpoints=endpoints, apps=apps)
+    client = skein.start_run(settings, "--hosts", 4, "--sync", "loose", *cluster.options)
+    run = skein.wait_for_run_time(client, 0.5, *cluster.options)["run"]
+    wait_until(began.exists, "the application")
+    cluster.signal(["h3"], signal.SIGSTOP)
+    go.touch()
+    wait_until(done.exists, "the packets")
+    cluster.kill(["h3"])
+    client.wait()
+    cluster.keep_disk_full("h3")
+    cluster._start("h3")
+    wait_until(lambda: "listening" in cluster.hosts["h3"].stderr, "h3")
+    fewer = file_with(cluster, *cluster.names[:3])
+    assert "h3 is no longer" in skein("cluster", "up", fewer, expect=None).stderr
+    skein("fetch", run, "--revision", "latest", "--out", "fetched", *cluster.options, expect=None)
+    assert sum(row["dst_port"] == 9 for row in Result(skein.folder / "fetched").packets) == 20

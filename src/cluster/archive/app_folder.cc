@@ -140,7 +140,7 @@ void rescue(Store& store, Replicator* replicator, const std::string& run, HostId
       if (replicator == nullptr || !give_rescued_files(store, *replicator, run, host, content)) throw;
     }
   }
-  if (!store.is_removed(run)) rescue_last_entries(store, run, holder);
+  if (!store.is_removed(run)) rescue_last_entries(store, replicator, run, holder);
   remove_holder(holder);
   if (waiting != nullptr) waiting->forget(holder);
 }

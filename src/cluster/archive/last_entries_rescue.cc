@@ -10,7 +10,8 @@
 
 namespace skein {
 
-void rescue_last_entries(Store& store, const std::string& run, const std::filesystem::path& folder) {
+void rescue_last_entries(Store& store, Replicator* replicator, const std::string& run,
+                         const std::filesystem::path& folder) {
   constexpr std::chrono::seconds kLongestWriting{30};
   std::error_code is_gone;
   for (const std::filesystem::path& path : std::filesystem::directory_iterator(folder, is_gone)) {
@@ -21,7 +22,16 @@ void rescue_last_entries(Store& store, const std::string& run, const std::filesy
       return ::flock(file.get(), LOCK_SH | LOCK_NB) == 0 || errno != EWOULDBLOCK;
     };
     if (!poll_until(kLongestWriting, is_written)) throw StoreError(path.string() + " is still being written");
-    if (const std::string entries = read_file(path); !entries.empty()) store.put(key, entries);
+    const std::string entries = read_file(path);
+    try {
+      if (!entries.empty()) store.put(key, entries);
+    } catch (const std::system_error&) {
+      const ContentSource content = [&](const auto& take) {
+        for (size_t at = 0; at < entries.size(); at += kMaxBlock)
+          take(std::string_view(entries).substr(at, kMaxBlock));
+      };
+      if (replicator == nullptr || replicator->save_elsewhere(key, content, 0).copies < 2) throw;
+    }
   }
 }
 

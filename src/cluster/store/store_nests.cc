@@ -12,7 +12,8 @@
 namespace skein {
 namespace {
 
-constexpr int kDeepestNest = 3;
+// `tar` and `cp --parents` keep a store's whole path. A link may lead in a circle.
+constexpr int kDeepestNest = 12;
 
 // A backup may be named for its date and time too, so the suffix counts.
 bool looks_like_run(const std::string& name) {

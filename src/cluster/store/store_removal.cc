@@ -132,9 +132,14 @@ void Store::purge(const std::string& run) {
   // The tombstone must outlast what it replaces.
   disk_->sync_folder(kRemovedFolder);
   disk_->sync_folder("");
-  for (const char* const folder :
-       {kAttendedFolder, kMirroredFolder, kDamagedFolder, kIndexesFolder, kRunsFolder})
-    disk_->remove(path_in(folder, run));
+  try {
+    for (const char* const folder :
+         {kAttendedFolder, kMirroredFolder, kDamagedFolder, kIndexesFolder, kRunsFolder})
+      disk_->remove(path_in(folder, run));
+  } catch (const std::system_error& error) {
+    // The removal has not failed, and to give it again as `rm last` would take another run.
+    spdlog::warn("run {} is removed, but its files remain: {}", run, error.what());
+  }
 }
 
 }  // namespace skein

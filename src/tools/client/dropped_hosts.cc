@@ -28,6 +28,13 @@ std::vector<Holdings> holdings_of(const HostDirectory& hosts) {
   });
 }
 
+bool has_lost_its_store(const HostDirectory& host) try {
+  holdings_of(host);
+  return false;
+} catch (const std::runtime_error& error) {
+  return std::string_view(error.what()).find("has gone; restart its host") != std::string_view::npos;
+}
+
 std::vector<std::string> output_left_behind(const HostDirectory& staying, const HostDirectory& leaving) {
   std::set<ObjectKey> kept;
   for (const Holdings& held : holdings_of(staying)) {
@@ -68,6 +75,9 @@ std::vector<std::string> take_over(const HostDirectory& staying, std::vector<Hos
 // A repair reads every object, so no damaged copy counts afterwards, and it stores what output it can. Its
 // trouble says nothing yet, since the hosts go by different files.
 std::vector<std::string> hand_over(const HostDirectory& staying, std::vector<FormerHost> former) {
+  std::erase_if(former, [&](const FormerHost& host) {
+    return has_lost_its_store(directory_of(staying.cluster(), {host}));
+  });
   const HostDirectory leaving = directory_of(staying.cluster(), former);
   for (const HostDirectory* const hosts : {&leaving, &staying}) {
     in_parallel(hosts->size(),

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -31,7 +32,10 @@ std::string option_of(const fs::path& process, const std::string& option) {
 }  // namespace
 
 fs::path beside_data(const HostSpec& host, const char* suffix) {
-  return (host.data / "").parent_path() += suffix;
+  fs::path data = (host.data / "").parent_path();
+  // The folder above may be root's, as at a mount point.
+  if (::access(data.parent_path().c_str(), W_OK) < 0 && errno == EACCES) data /= "host";
+  return data += suffix;
 }
 
 fs::path log_of(const HostSpec& host) { return beside_data(host, ".log"); }

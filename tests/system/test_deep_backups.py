@@ -1,0 +1,12 @@
+"""A backup that has kept a store's whole path."""
+
+from support.scenario import scenario
+
+
+def test_its_runs_are_taken_in(skein):
+    run = skein.run(scenario(duration="100 ms"), "--offline").summary["run"]
+    runs = skein.folder / "data/skein/store/runs"
+    deep = runs / "backup/home/me/.local/share/skein/clusters/0123/h0/store/runs"
+    deep.mkdir(parents=True)
+    (runs / run).rename(deep / run)
+    assert [row["run"] for row in skein("runs", "--json").json()] == [run]
