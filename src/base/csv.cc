@@ -291,13 +291,13 @@ void CsvReader::check_for_shift(size_t width) {
     return;
   }
   if (wide_line_ == 0) wide_line_ = row_line_;
-  bool has_spaced_word = false, has_unspaced = false;
+  bool has_spaced = false, has_unspaced = false;
   for (size_t place = 1; place < field_count_; ++place) {
     const bool is_spaced = unquoted_[place].starts_with(' ');
-    has_spaced_word |= is_spaced && !fields_[place].empty() && !parse_number(fields_[place]);
+    has_spaced |= is_spaced && !fields_[place].empty();
     has_unspaced |= !is_spaced && !unquoted_[place].empty();
   }
-  may_be_shifted_ |= has_spaced_word && has_unspaced;
+  may_be_shifted_ |= has_spaced && has_unspaced;
 }
 
 void CsvReader::check_for_total() {

@@ -65,7 +65,8 @@ enum class Rule : uint8_t {
   kPlaceholders,     // A nameless place at 0, 0 is left out.
 
   kEmptyFirstCells,   // They leave the link alone.
-  kBothWaysColumn,    // It serves a direction until that has a value of its own.
+  kBothWaysColumn,    // It serves a direction whose own cell is empty.
+  kRowsByThemselves,  // It does so even after that has had a value of its own.
   kUnansweredPings,   // A round trip of 0 is an empty cell.
   kXmlTracks,         // A track may be GPX or KML.
   kXmlTrackModes,     // Those are obeyed, and a point has only its own time.

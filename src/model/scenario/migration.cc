@@ -113,7 +113,9 @@ std::vector<FormatStep> format_steps(int own) {
         kLongHoleWithoutDates}},
       {9,
        {kShiftedRow, kShortHole, kUndoneSetting},
-       {{kPaceOfLossyLogs, "so many rows are missing that they make no holes" + kept}}},
+       {{kPaceOfLossyLogs, "so many rows are missing that they make no holes" + kept},
+        {kRowsByThemselves,
+         "a cell for both ways does not change a direction that has had its own (line {})" + kept}}},
   };
 }
 

@@ -52,6 +52,7 @@ struct TraceLane {
   StepSeries* series = nullptr;
   size_t both_ways = 0, one_way = 0;
   double untraced = 0;
+  bool has_had_own = false;
   std::optional<double> latest;
   bool has_shares = false;  // In place of rates.
 
@@ -114,7 +115,15 @@ class TraceRows {
   }
 
   std::optional<double> value_for(TraceLane& lane) {
-    if (!table_.text(lane.one_way).empty()) return table_.value(lane.one_way);
+    if (!table_.text(lane.one_way).empty()) {
+      lane.has_had_own = true;
+      return table_.value(lane.one_way);
+    }
+    if (lane.has_had_own && !table_.text(lane.both_ways).empty()) {
+      if (!reads_rows_alone_)
+        reads_rows_alone_ = file_.applies(Rule::kRowsByThemselves, fmt::to_string(table_.line()));
+      if (reads_rows_alone_ == false) return std::nullopt;
+    }
     if (!follows_both_ways_ && table_.has(lane.one_way)) {
       hides_column_ = hides_column_ || !table_.text(lane.both_ways).empty();
       return std::nullopt;
@@ -175,6 +184,7 @@ class TraceRows {
   InputFile& file_;
   TimedTable table_;
   bool follows_both_ways_ = file_.follows(Rule::kBothWaysColumn), hides_column_ = false;
+  std::optional<bool> reads_rows_alone_;  // Known once that makes a difference.
   // The lines whose round trip is 0, and those that have other values but none.
   std::vector<std::string> no_replies_, unanswered_;
   size_t answered_ = 0;

@@ -70,10 +70,11 @@ std::set<std::string> give_asked(FileMeans& means, AppMeasurements& all) {
       name = fmt::format("{} ({})", name_or_default(asked.name), twin);
     if (!asked.problem.empty()) continue;
     // To name what has a mean already takes nothing from it, unless other lines may stand for its samples.
-    const bool may_lack_samples = asked.entry->form == NamedMeasure::Form::kLine &&
-                                  std::ranges::any_of(means.found, [](const FileMeans::Found& found) {
-                                    return found.series.numbers() != 1;
-                                  });
+    const bool may_lack_samples =
+        asked.entry->form == NamedMeasure::Form::kLine &&
+        std::ranges::any_of(means.found, [](const FileMeans::Found& found) {
+          return found.series.numbers() + found.series.words() + found.series.gaps() > 1;
+        });
     const auto sure = std::ranges::find_if(means.found, [&](const FileMeans::Found& found) {
       return found.doubt.empty() && found.entry.name == asked.entry->name && asked.entry->skip.empty() &&
              asked.series.words() == 0 && !may_lack_samples;

@@ -72,6 +72,12 @@ TEST(TraceFile, ACellForBothWaysChangesBothWhateverCameBefore) {
   }
 }
 
+TEST(TraceFile, InAStoredScenarioADirectionKeepsItsOwnValue) {
+  const Scenario stored = scenario_with(kTraced, "time_s,rate_mbps,up_mbps\n0,9,2\n1,5,\n", {{"format=8"}});
+  EXPECT_EQ(stored.endpoints[0].up_trace.rate_bps.at(RunTime{1s}).value, 2e6);
+  EXPECT_THAT(stored.warnings, Contains(HasSubstr("has had its own (line 3)")));
+}
+
 const std::string kLateCells = "time_s,up_mbps,delay_ms,loss\n0,,,\n30,1,20,1\n40,,,\n";
 
 TEST(TraceFile, EmptyCellsAboveAColumnsFirstValueLeaveTheLinkAsItIs) {

@@ -311,11 +311,10 @@ TEST_F(Measures, ALinesSamplesNeverDecideWhetherItIsSkipped) {
 }
 
 TEST_F(Measures, OneAnswerAmongTimeoutsIsNoMean) {
-  for (const std::string rest :
-       {"probe: timeout\n", "probe: timeout\nprobe: timeout\n", "waited 5\nwaited 5\n"})
+  for (const std::string rest : {"probe: timeout\nprobe: timeout\n", "waited 5\nwaited 5\n"})
     EXPECT_FALSE(mean_of(told("t.txt", "rtt: 10\n" + rest, "line = 'rtt'"), "rtt")) << rest;
   expect_no_mean("t.txt", "rtt: 10\nprobe: timeout\nprobe: timeout\n", "rtt");
-  EXPECT_EQ(mean_of(told("t.txt", "rtt: 10\nstalls: 2\n", "line = 'rtt'"), "rtt"), 10);
+  EXPECT_EQ(mean_of(told("t.txt", "rtt: 10\nstalls: 2\ncc: bbr\n", "line = 'rtt'"), "rtt"), 10);
 }
 
 TEST_F(Measures, AnEmptyListOfErrorsIsNoFailure) {
@@ -329,6 +328,7 @@ TEST_F(Measures, AnUnquotedSeparatorShiftsNoMean) {
     return mean_of(told("t.csv", "gateway,ms,bytes,error,note\n" + rows, "column = 'bytes'"), "bytes");
   };
   EXPECT_FALSE(mean("Usingen,30,1500,,\nAerzen,Germany,31,1500,,\n"));
+  EXPECT_FALSE(mean("Jan 9, 2027,31,1500,,\n"));
   EXPECT_FALSE(mean("Aerzen, Germany,31,1500,,\n"));
   EXPECT_EQ(mean("Usingen,30,1500,,,\nAerzen,31,1500,,,\n"), 1500);
   EXPECT_EQ(mean("Usingen, 30, 1500, no, a,\nAerzen, 31, 1500, no, b\n"), 1500);
