@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <linux/if_ether.h>
 #include <netdb.h>
 #include <poll.h>
 #include <sys/eventfd.h>
@@ -29,6 +30,7 @@ struct CableNote {
     kLosses,  // The outer end has lost `count` more frames.
     kLast,    // Its sender has passed on all that was waiting.
     kFirst,   // The outer end has taken its place.
+    kMtu,     // The LAN's port is to have an MTU of `count`.
   };
   uint64_t kind : 8, count : 56;
 };
@@ -113,23 +115,36 @@ class CableEnd {
     is_unplugging = true;
   }
 
-  // An interface that is down takes nothing, and that is its owner's choice.
+  // An interface may also refuse a frame for being down or for its MTU, and those are its owner's choice.
+  bool put_finds_no_room(std::string_view frame) {
+    return !plug_.put(frame) && errno != EMSGSIZE && plug_.is_running();
+  }
+
+  // A bridge has the least MTU of its ports, so the endpoint then treats a longer packet as any router does.
+  void set_ports_mtu(uint32_t mtu) const try {
+    Netlink{}.set_mtu(plug_.interface(), mtu);
+  } catch (const std::runtime_error&) {
+    return;  // The port has gone, which the next look at it reports.
+  }
+
   void carry_to_plug() {
     std::string frame;
     for (CableNote note{}; !has_heard_last_ && std::fread(&note, sizeof note, 1, in_) == 1;) {
       has_heard_last_ = note.kind == CableNote::kLast;
       if (note.kind == CableNote::kFirst) eventfd_write(counter_, kCableLaid);
       if (note.kind == CableNote::kLosses) losses_ += note.count;
+      if (note.kind == CableNote::kMtu) set_ports_mtu(static_cast<uint32_t>(note.count));
       if (note.kind != CableNote::kFrame) continue;
       frame.resize(std::min<size_t>(note.count, kLongestFrame));
       if (std::fread(frame.data(), 1, frame.size(), in_) != note.count) break;
       // It may have come up since the first try, or gone down before the second.
-      if (!plug_.put(frame) && plug_.is_running() && !plug_.put(frame) && plug_.is_running()) ++losses_;
+      if (put_finds_no_room(frame) && put_finds_no_room(frame)) ++losses_;
     }
     is_unplugging = true;
   }
 
   void carry_from_plug() {
+    report_mtu();
     while (!is_unplugging) {
       const auto next_count = std::chrono::steady_clock::now() + kCountEvery;
       pollfd frames{.fd = plug_.file(), .events = POLLIN};
@@ -166,6 +181,13 @@ class CableEnd {
       name_ = plug_.name();
     });
     report_losses();
+    report_mtu();
+  }
+
+  // With less than IPv6 needs, the whole LAN would lose that.
+  void report_mtu() {
+    const uint32_t mtu = std::clamp<uint32_t>(plug_.mtu(), kLeastIpv6Mtu, ETH_DATA_LEN);
+    if (std::exchange(mtu_, mtu) != mtu) outbox_.add(bytes_of(CableNote{CableNote::kMtu, mtu}));
   }
 
   void report_losses() {
@@ -183,6 +205,7 @@ class CableEnd {
   CableOutbox outbox_;
   std::atomic<uint64_t> losses_ = 0;  // Not yet reported.
   int failure_ = 0;                   // The plug's errno.
+  uint32_t mtu_ = ETH_DATA_LEN;       // As last reported.
   bool has_heard_last_ = false;
 };
 

@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 
 #include <cstring>
+#include <functional>
 #include <map>
 
 #include "apps/sandbox/interface_news.hh"
@@ -18,19 +19,24 @@
 namespace skein {
 namespace {
 
-constexpr uint32_t kLeastIpv6Mtu = 1280;
-
 uint32_t link_attribute(nlmsghdr* message, int type) {
   nlattr* const attribute = nlmsg_find_attr(message, sizeof(ifinfomsg), type);
   return attribute == nullptr ? 0 : nla_get_u32(attribute);
 }
 
 template <typename Repair>
-void mend(const Station& station, Repair repair) try {
-  enter_network(station.network);
+void attempt_repair(Repair repair) try {
   repair();
 } catch (const std::runtime_error&) {
   return;  // An application has changed the interface again, so another netlink event will follow.
+}
+
+template <typename Repair>
+void mend(const Station& station, Repair repair) {
+  attempt_repair([&] {
+    enter_network(station.network);
+    repair();
+  });
 }
 
 std::string request_about(const Station& station) {
@@ -75,6 +81,39 @@ uint32_t namespace_id_in(const msghdr& received) {
   return id;
 }
 
+struct KnownInterface {
+  bool carries_ipv4 = true, carries_ipv6 = true;
+
+  // Returns what the interface has lost, and can now have again.
+  InterfaceParts update(nlmsghdr* message) {
+    const unsigned flags = static_cast<const ifinfomsg*>(nlmsg_data(message))->ifi_flags;
+    const bool is_up = (flags & IFF_UP) != 0;
+    const KnownInterface before =
+        std::exchange(*this, {is_up, is_up && link_attribute(message, IFLA_MTU) >= kLeastIpv6Mtu});
+    return {.ipv4 = carries_ipv4 && !before.carries_ipv4,
+            .ipv6 = carries_ipv6 && !before.carries_ipv6,
+            .neighbours = is_up && (flags & IFF_NOARP) == 0};
+  }
+};
+
+// `catch_up` is called when some has been lost.
+template <typename Hear, typename CatchUp>
+[[noreturn]] void follow_news(const FileDescriptor& news, Hear hear, CatchUp catch_up) {
+  std::vector<nlmsghdr> buffer(4096);
+  while (true) {
+    iovec room{buffer.data(), buffer.size() * sizeof(nlmsghdr)};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> notes{};
+    msghdr received{
+        .msg_iov = &room, .msg_iovlen = 1, .msg_control = notes.data(), .msg_controllen = notes.size()};
+    const ssize_t bytes = recvmsg(news.get(), &received, 0);
+    if (bytes < 0 && errno == ENOBUFS) catch_up();
+    auto left = static_cast<int>(bytes);
+    for (nlmsghdr* next = buffer.data(); nlmsg_ok(next, left) != 0; next = nlmsg_next(next, &left)) {
+      if (next->nlmsg_type == RTM_NEWLINK) hear(next, namespace_id_in(received));
+    }
+  }
+}
+
 class InterfaceKeeper {
  public:
   explicit InterfaceKeeper(const std::vector<Station>& stations)
@@ -90,38 +129,13 @@ class InterfaceKeeper {
   }
 
   void operator()() {
-    std::vector<nlmsghdr> buffer(4096);
-    while (true) {
-      iovec room{buffer.data(), buffer.size() * sizeof(nlmsghdr)};
-      alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> notes{};
-      msghdr received{
-          .msg_iov = &room, .msg_iovlen = 1, .msg_control = notes.data(), .msg_controllen = notes.size()};
-      const ssize_t bytes = recvmsg(news_.get(), &received, 0);
-      if (bytes < 0 && errno == ENOBUFS) catch_up();
-      auto left = static_cast<int>(bytes);
-      for (nlmsghdr* next = buffer.data(); nlmsg_ok(next, left) != 0; next = nlmsg_next(next, &left))
-        hear(next, namespace_id_in(received));
-    }
+    follow_news(news_, std::bind_front(&InterfaceKeeper::hear, this), [this] { catch_up(); });
   }
 
  private:
-  struct Known {
-    bool carries_ipv4 = true, carries_ipv6 = true;
-
-    // Returns what the interface has lost, and can now have again.
-    InterfaceParts update(nlmsghdr* message) {
-      const unsigned flags = static_cast<const ifinfomsg*>(nlmsg_data(message))->ifi_flags;
-      const bool is_up = (flags & IFF_UP) != 0;
-      const Known before =
-          std::exchange(*this, {is_up, is_up && link_attribute(message, IFLA_MTU) >= kLeastIpv6Mtu});
-      return {.ipv4 = carries_ipv4 && !before.carries_ipv4,
-              .ipv6 = carries_ipv6 && !before.carries_ipv6,
-              .neighbours = is_up && (flags & IFF_NOARP) == 0};
-    }
-  };
   struct Kept {
     const Station& station;
-    Known known;
+    KnownInterface known;
   };
 
   Kept* subject_of(nlmsghdr* message, uint32_t namespace_id) {
@@ -132,7 +146,6 @@ class InterfaceKeeper {
   }
 
   void hear(nlmsghdr* message, uint32_t namespace_id) {
-    if (message->nlmsg_type != RTM_NEWLINK) return;
     const auto& link = *static_cast<const ifinfomsg*>(nlmsg_data(message));
     hear_of_lan(message, {namespace_id, link.ifi_index});
     Kept* const kept = subject_of(message, namespace_id);
@@ -188,5 +201,24 @@ class InterfaceKeeper {
 }  // namespace
 
 void keep_interfaces(const std::vector<Station>& stations) { start_quiet_thread(InterfaceKeeper{stations}); }
+
+void keep_on_lan(int interface, LanPlace place) {
+  FileDescriptor news = listen_for_own_link_changes();
+  join_lan(interface, place);
+  start_quiet_thread([interface, place, news = std::move(news)] {
+    KnownInterface known;
+    const auto restore = [&](InterfaceParts lost) {
+      attempt_repair([&] { join_lan(interface, place, lost); });
+    };
+    const auto hear = [&](nlmsghdr* message, uint32_t) {
+      if (static_cast<const ifinfomsg*>(nlmsg_data(message))->ifi_index == interface)
+        restore(known.update(message));
+    };
+    follow_news(news, hear, [&] {
+      known = {false, false};
+      restore({.ipv4 = true, .ipv6 = true});
+    });
+  });
+}
 
 }  // namespace skein

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "apps/sandbox/lan.hh"
 #include "apps/sandbox/stations.hh"
 
 namespace skein {
@@ -13,5 +14,8 @@ namespace skein {
 // Call it in the hub. It starts a thread that takes no signals and lasts as long as the process, and so must
 // `stations`.
 void keep_interfaces(const std::vector<Station>& stations);
+
+// As join_lan(), and such a thread then keeps that interface's addresses and routes.
+void keep_on_lan(int interface, LanPlace place);
 
 }  // namespace skein

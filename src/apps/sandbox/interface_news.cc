@@ -10,14 +10,20 @@
 
 namespace skein {
 
-// The hub knows every station's namespace by its veth, so one socket hears of them all.
-FileDescriptor listen_for_link_changes() {
-  constexpr std::string_view kAttempt = "watch the endpoints' interfaces";
+FileDescriptor listen_for_own_link_changes() {
+  constexpr std::string_view kAttempt = "watch interfaces";
   FileDescriptor news{socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), kAttempt};
-  const int on = 1;
-  check_call(setsockopt(news.get(), SOL_NETLINK, NETLINK_LISTEN_ALL_NSID, &on, sizeof on), kAttempt);
   const sockaddr_nl links{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK};
   check_call(bind(news.get(), reinterpret_cast<const sockaddr*>(&links), sizeof links), kAttempt);
+  return news;
+}
+
+// The hub knows every station's namespace by its veth, so one socket hears of them all.
+FileDescriptor listen_for_link_changes() {
+  FileDescriptor news = listen_for_own_link_changes();
+  const int on = 1;
+  check_call(setsockopt(news.get(), SOL_NETLINK, NETLINK_LISTEN_ALL_NSID, &on, sizeof on),
+             "watch the endpoints' interfaces");
   return news;
 }
 

@@ -12,17 +12,24 @@
 namespace skein {
 namespace {
 
-bool has_usual_mtu(int socket, const std::string& interface) {
+int number_of_interface(int socket, const std::string& interface) {
   ifreq request{};
   interface.copy(request.ifr_name, IFNAMSIZ - 1);
-  return ioctl(socket, SIOCGIFMTU, &request) == 0 && request.ifr_mtu == ETH_DATA_LEN;
+  check_call(ioctl(socket, SIOCGIFINDEX, &request), "find a LAN's port");
+  return request.ifr_ifindex;
+}
+
+bool carries_any_frame(const InterfaceReport& end) {
+  return end.has_carrier && end.is_ready && end.mtu == ETH_DATA_LEN;
 }
 
 }  // namespace
 
 void LanLosses::add_device(FileDescriptor probe, int interface) {
   const LanPlace place{.number = LanPlace::kFirstDevice + static_cast<uint32_t>(devices_.size())};
-  devices_[place.port()] = {.probe = std::move(probe), .interface = interface};
+  devices_[place.port()] = {.probe = std::move(probe),
+                            .interface = interface,
+                            .port = number_of_interface(routers_socket_, place.port())};
 }
 
 void LanLosses::begin() { look_at_devices(true); }
@@ -52,7 +59,8 @@ uint64_t LanLosses::count(uint64_t interfaces_version) {
 }
 
 // A port also counts what it receives for no protocol, which the device does not. Both ends count what is
-// lost because a program has taken one down or changed its MTU, and that is the program's own doing.
+// lost because a program has taken one down or changed its MTU, and that is the program's own doing. So drops
+// count only between two reports that show the port ready, with no change of carrier.
 uint64_t LanLosses::look_at_devices(bool has_news) {
   uint64_t lost = 0;
   for (const InterfaceCounts& port : read_interface_counts(counts_)) {
@@ -60,15 +68,16 @@ uint64_t LanLosses::look_at_devices(bool has_news) {
     if (found == devices_.end()) continue;
     Device& device = found->second;
     const uint64_t ports_drops = port.dropped_in + port.dropped_out;
-    if (std::exchange(device.ports_drops, ports_drops) == ports_drops && !has_news) continue;
-    const std::optional<InterfaceReport> far = report_on_interface(device.probe, device.interface);
-    if (!far) continue;
-    const uint64_t drops = std::min(port.dropped_in, far->dropped_out) + port.dropped_out;
-    if (far->has_carrier && far->carrier_changes == device.carrier_changes && far->mtu == ETH_DATA_LEN &&
-        has_usual_mtu(routers_socket_, port.name))
-      lost += drops - device.veths_drops;
+    if (std::exchange(device.ports_drops, ports_drops) == ports_drops && !has_news && device.carrier_changes)
+      continue;
+    const std::optional<InterfaceReport> near = report_on_interface(routers_socket_, device.port),
+                                         far = report_on_interface(device.probe.get(), device.interface);
+    if (!near || !far) continue;
+    const uint64_t drops = std::min(near->dropped_in, far->dropped_out) + near->dropped_out;
+    const bool is_ready = carries_any_frame(*near) && carries_any_frame(*far);
+    if (is_ready && device.carrier_changes == near->carrier_changes) lost += drops - device.veths_drops;
     device.veths_drops = drops;
-    device.carrier_changes = far->carrier_changes;
+    device.carrier_changes = is_ready ? std::optional{near->carrier_changes} : std::nullopt;
   }
   return lost;
 }

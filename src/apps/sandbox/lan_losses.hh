@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/file_descriptor.hh"
@@ -19,7 +20,7 @@ class LanLosses {
 
   // The next, by a netlink socket in its namespace and the number of its interface there.
   void add_device(FileDescriptor probe, int interface);
-  // Call it after the last. A port drops the bridge's multicast until its device is up, and that is no loss.
+  // Call it after the last. A port drops the bridge's multicast until it is ready, and that is no loss.
   void begin();
   // The eventfd that cables add their losses to.
   int counter_for_cables();
@@ -32,10 +33,10 @@ class LanLosses {
  private:
   struct Device {
     FileDescriptor probe;
-    int interface = 0;
+    int interface = 0, port = 0;
     // As of the last look.
     uint64_t ports_drops = 0, veths_drops = 0;
-    uint32_t carrier_changes = 0;
+    std::optional<uint32_t> carrier_changes;  // Nothing if it was not ready for frames of full size.
   };
 
   void hear_cables();

@@ -66,12 +66,15 @@ auto neighbour_at(int interface, const std::string& address) {
 }
 
 std::optional<InterfaceReport> ask_for_report(nl_sock* socket, int interface) {
+  constexpr uint8_t kOperationalUp = 6;  // IF_OPER_UP, whose header clashes with libc's.
   rtnl_link* found = nullptr;
   if (rtnl_link_get_kernel(socket, interface, nullptr, &found) < 0) return std::nullopt;
   const auto link = own(found, rtnl_link_put);
   InterfaceReport report{
       .has_carrier = (rtnl_link_get_flags(found) & IFF_UP) != 0 && rtnl_link_get_carrier(found) != 0,
+      .is_ready = rtnl_link_get_operstate(found) == kOperationalUp,
       .mtu = rtnl_link_get_mtu(found),
+      .dropped_in = rtnl_link_get_stat(found, RTNL_LINK_RX_DROPPED),
       .dropped_out = rtnl_link_get_stat(found, RTNL_LINK_TX_DROPPED)};
   rtnl_link_get_carrier_changes(found, &report.carrier_changes);
   return report;
@@ -137,6 +140,12 @@ void Netlink::set_hardware_address(int interface, const HardwareAddress& address
   const auto link = link_numbered(interface);
   rtnl_link_set_addr(link.get(), hardware_address(address).get());
   check(rtnl_link_add(socket_.get(), link.get(), 0), "set a hardware address");
+}
+
+void Netlink::set_mtu(int interface, uint32_t mtu) {
+  const auto link = link_numbered(interface);
+  rtnl_link_set_mtu(link.get(), mtu);
+  check(rtnl_link_add(socket_.get(), link.get(), 0), "set an MTU");
 }
 
 void Netlink::set_queue_length(int interface, uint32_t frames) {
@@ -218,9 +227,9 @@ void hold_for_neighbours(int interface, bool of_ipv6, uint32_t bytes) {
                    "make room for packets that wait for a neighbour");
 }
 
-std::optional<InterfaceReport> report_on_interface(const FileDescriptor& socket, int interface) {
+std::optional<InterfaceReport> report_on_interface(int socket, int interface) {
   const sockaddr_nl any_port{.nl_family = AF_NETLINK};
-  FileDescriptor copy{fcntl(socket.get(), F_DUPFD_CLOEXEC, 0), "copy a netlink socket"};
+  FileDescriptor copy{fcntl(socket, F_DUPFD_CLOEXEC, 0), "copy a netlink socket"};
   // libnl takes only a bound socket. This fails if an earlier call has bound it.
   [[maybe_unused]] const int bound =
       bind(copy.get(), reinterpret_cast<const sockaddr*>(&any_port), sizeof any_port);

@@ -12,6 +12,8 @@ struct nl_sock;
 
 namespace skein {
 
+inline constexpr uint32_t kLeastIpv6Mtu = 1280;
+
 struct KernelRoute {
   std::string prefix = "default";
   std::string source;  // That packets take, unless it is empty.
@@ -28,8 +30,9 @@ struct InterfaceParts {
 
 struct InterfaceReport {
   bool has_carrier = false;  // So it is up, and so is a veth's other end.
+  bool is_ready = false;     // The kernel has acted on the carrier, and started its queue.
   uint32_t mtu = 0, carrier_changes = 0;
-  uint64_t dropped_out = 0;  // Frames that it could not send.
+  uint64_t dropped_in = 0, dropped_out = 0;  // Frames.
 };
 
 // Configures the network namespace in which it was made. Every call throws std::runtime_error on failure.
@@ -49,6 +52,7 @@ class Netlink {
   void add_to_bridge(int interface, int bridge);
   void bring_up(int interface);
   void set_hardware_address(int interface, const HardwareAddress& address);
+  void set_mtu(int interface, uint32_t mtu);
   void set_queue_length(int interface, uint32_t frames);
   // The machine's default queue may drop frames, or pace them, and no count of the interface's shows that.
   void remove_queue(int interface);
@@ -67,7 +71,7 @@ class Netlink {
 };
 
 // The same as Netlink::report_on(), through a NETLINK_ROUTE socket of another namespace.
-std::optional<InterfaceReport> report_on_interface(const FileDescriptor& socket, int interface);
+std::optional<InterfaceReport> report_on_interface(int socket, int interface);
 
 // How much may wait for each neighbour's hardware address, on an interface of the calling thread's namespace.
 void hold_for_neighbours(int interface, bool of_ipv6, uint32_t bytes);

@@ -23,8 +23,10 @@ class Plug {
   virtual bool take(const Sink& sink) = 0;
   // How many frames take() will never give, since the last call.
   virtual uint64_t count_losses() = 0;
-  // False if the interface refuses it.
+  // False, with errno, if the interface refuses it.
   virtual bool put(std::string_view frame) = 0;
+  // The longest packet that put() takes.
+  virtual uint32_t mtu() const = 0;
 
   // Readable when take() has work.
   int file() const { return file_.get(); }
@@ -51,6 +53,7 @@ class TapPlug final : public Plug {
   bool take(const Sink& sink) override;
   uint64_t count_losses() override;
   bool put(std::string_view frame) override;
+  uint32_t mtu() const override { return UINT16_MAX; }  // A tap's own limits only what it sends.
 
  private:
   uint64_t dropped() const;

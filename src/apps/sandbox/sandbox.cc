@@ -181,7 +181,7 @@ std::vector<uint64_t> Sandbox::frames_refused() const {
   for (size_t station = 0; station < counts.size(); ++station) {
     if (counts[station] == 0) continue;
     const Probe& probe = probes_[station];
-    if (const std::optional<InterfaceReport> own = report_on_interface(probe.socket, probe.interface))
+    if (const std::optional<InterfaceReport> own = report_on_interface(probe.socket.get(), probe.interface))
       counts[station] = std::min(counts[station], own->dropped_out);
   }
   const uint64_t version = lans_.empty() ? 0 : interfaces_version();

@@ -8,6 +8,7 @@
 #include <array>
 #include <cstring>
 
+#include "apps/sandbox/netlink.hh"
 #include "base/bytes.hh"
 #include "dataplane/io/socket_option.hh"
 #include "dataplane/io/wire_frames.hh"
@@ -74,6 +75,10 @@ uint64_t WirePlug::count_losses() {
   check_call(getsockopt(file(), SOL_PACKET, PACKET_STATISTICS, &counts, &size),
              "count an interface's frames");
   return counts.tp_drops + std::exchange(unusable_, 0);
+}
+
+uint32_t WirePlug::mtu() const {
+  return Netlink{}.report_on(interface_).value_or(InterfaceReport{.mtu = ETH_DATA_LEN}).mtu;
 }
 
 bool WirePlug::put(std::string_view frame) {

@@ -13,6 +13,7 @@ class WirePlug final : public Plug {
   bool take(const Sink& sink) override;
   uint64_t count_losses() override;
   bool put(std::string_view frame) override;
+  uint32_t mtu() const override;
 
  private:
   std::string frame_;

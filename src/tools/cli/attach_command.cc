@@ -10,6 +10,7 @@
 
 #include "apps/sandbox/cable.hh"
 #include "apps/sandbox/channel.hh"
+#include "apps/sandbox/interface_keeper.hh"
 #include "apps/sandbox/lan.hh"
 #include "apps/sandbox/quiet_thread.hh"
 #include "base/process.hh"
@@ -141,7 +142,7 @@ class AttachCommand final : public Command {
       Netlink{}.set_hardware_address(plug.interface(), place.hardware_address());
     if (network_.empty()) return;
     Netlink{}.bring_up(plug.interface());
-    join_lan(plug.interface(), place);
+    keep_on_lan(plug.interface(), place);
   }
 
   ExitStatus hold_outer_end(int stream) const {
