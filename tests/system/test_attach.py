@@ -264,6 +264,25 @@ def test_an_interface_may_go_down_and_up_but_not_away(lab):
     lab.rows()
 
 
+@pytest.mark.parametrize("changes", [("down", "up"), ("mtu 1200", "mtu 1500")])
+def test_a_container_gets_its_addresses_and_routes_back(lab, changes):
+    container = lab.container()
+    lab.attach("--netns", container.pid)
+    container(";".join(f"ip link set skein0 {change}" for change in changes))
+    wait_until(lambda: container("ip route; ip -6 route").count("default") == 2, "the routes")
+    assert container(f"{ASK} 10.0.0.2; {ASK} fd00::2").split() == ["10.16.0.100", "fd00::10:64"]
+    lab.rows()
+
+
+def test_a_sender_learns_the_mtu_of_an_attached_wire(skein, lab):
+    lab.wired()("ip link set wire mtu 1400")
+    lab.machine("ip link set spare mtu 1400")
+    wait_until(lambda: "mtu 1400" in on(skein, "a", "ip", "link", "show", "lan"), "the LAN's MTU")
+    assert "mtu = 1400" in on(skein, "v", "sh", "-c", "ping -c 1 -W 60 -M do -s 1450 10.16.0.100; true")
+    on(skein, "v", "ping", "-c", 1, "-W", 60, "-s", 1450, "10.16.0.100")
+    assert {row["fate"] for row in lab.rows()} == {"delivered"}
+
+
 def test_what_is_sent_as_a_wire_is_unplugged_is_no_loss_of_skeins(skein, lab):
     broadcasts = """
 import socket, time

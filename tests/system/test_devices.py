@@ -174,10 +174,82 @@ def test_nat_lets_the_endpoints_own_server_be_reached_and_no_private_address_out
 import socket, struct
 fin = struct.pack("!HHIIBBHHH", 7, 7, 1, 1, 0x50, 0x11, 100, 0, 0)
 socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP).sendto(fin, ("v", 0))
+socket.socket(socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_TCP).sendto(fin, ("v", 0))
 """
     on(skein, "tv", "python3", "-Sc", stray_fin)
     on(skein, "tv", *PROBE, "ask", "v")
-    assert not [row for row in finish(skein, run).packets if row["dst_port"] == 7]
+    result = finish(skein, run)
+    rows = [(row["from"], row["detail"]) for row in result.packets if row["dst_port"] == 7]
+    assert rows == [("a", "no_route")] * 2
+    assert skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
+
+
+def send(skein, where, ports, addresses, size):
+    script = f"""
+import socket
+for to in {addresses}:
+    with socket.socket(socket.AF_INET6 if ":" in to else socket.AF_INET, socket.SOCK_DGRAM) as own:
+        own.bind(("", {ports[0]}))
+        own.sendto(bytes({size}), (to, {ports[1]}))
+"""
+    on(skein, where, "python3", "-Sc", script)
+    on(skein, where, "ping", "-c", 1, "-W", 60, "a" if where == "v" else "v")
+
+
+@pytest.mark.parametrize("nat", [False, True])
+@pytest.mark.parametrize("change, detail", [("mtu 1280", "eth0_mtu"), ("down", "eth0_down")])
+def test_what_a_devices_interface_refuses_is_not_delivered(any_user, change, detail, nat):
+    skein = any_user
+    run = start(skein, {"a": {"devices": ["phone", "tv"], "nat": nat}})
+    places = {"phone": 2, "tv": 3}
+    for device, place in places.items():
+        send(skein, device, (7000 + place, 7), ["10.0.0.2", "fd00::2"], 1)
+    for state in change, "mtu 1500 up":
+        on(skein, "tv", "sh", "-c", f"ip link set eth0 {state}")
+        for place in places.values():
+            addresses = ["10.0.0.1", "fd00::1"] if nat else [f"10.16.0.{place}", f"fd00::10:{place}"]
+            send(skein, "v", (7, 7000 + place), addresses, 1400)
+    result = finish(skein, run)
+
+    def ends(port):
+        return [row["detail"] or row["fate"] for row in result.packets if row["dst_port"] == port]
+
+    assert ends(7002) == ["delivered"] * 4
+    assert ends(7003) == [detail] * 2 + ["delivered"] * 2
+    assert skein("replay", result.folder, "--json", expect=FINISHED).json()["identical"]
+
+
+def test_an_echo_through_nat_is_refused_by_its_own_device(skein):
+    """The server joins the request's fragments, and answers in one packet."""
+    run = start(skein, {"a": {"devices": ["tv"], "nat": True}}, hosts=1)
+    script = "ip link set eth0 mtu 1280; for to in 10.0.0.2 fd00::2; do ping -c 1 -W 0.1 -s 1400 $to;"
+    on(skein, "tv", "sh", "-c", f"{script} ping -c 1 -W 60 $to; done")
+    assert [row["detail"] for row in finish(skein, run).packets if row["bytes"] > 1400] == ["eth0_mtu"] * 2
+
+
+def test_an_endpoint_still_answers_what_is_too_long_for_its_whole_lan(skein):
+    run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
+    for where, interface in ("tv", "eth0"), ("a", "lan"):
+        on(skein, where, "ip", "link", "set", interface, "mtu", 1300)
+    assert "1300" in on(skein, "v", "sh", "-c", "ping -4 -c 1 -W 60 -M do -s 1400 tv; true")
+    finish(skein, run)
+
+
+@pytest.mark.parametrize("kind", ["SOCK_STREAM", "SOCK_DGRAM"])
+def test_a_proxy_at_a_devices_address_gets_what_the_device_would_refuse(skein, kind):
+    run = start(skein, {"a": {"devices": ["tv"]}}, hosts=1)
+    on(skein, "tv", "ip", "link", "set", "eth0", "down")
+    on(skein, "a", "ip", "route", "add", "local", "10.16.0.2", "dev", "lo")
+    opening = f"import socket; own = socket.socket(type=socket.{kind}); at = '10.16.0.2', 7;"
+    waiting = "print(flush=True)"
+    if kind == "SOCK_STREAM":
+        waiting = f"own.listen(); {waiting}; own = own.accept()[0]"
+    script = f"{opening} own.bind(at); {waiting}; print(own.recv(9))"
+    proxy = skein.start("exec", "a", "--", "python3", "-Sc", script)
+    wait_until(lambda: proxy.stdout, "the proxy")
+    on(skein, "v", "python3", "-Sc", f"{opening} own.connect(at); own.send(b'hello')")
+    assert "hello" in proxy.wait(0).stdout
+    finish(skein, run)
 
 
 def test_what_a_devices_veth_drops_has_rows(skein):
@@ -215,6 +287,14 @@ def test_what_a_lan_drops_while_a_device_is_not_up_is_no_loss_of_skeins(skein):
     wait_until(lambda: flood.stdout, "the pings")
     on(skein, "d0", "sh", "-c", "for _ in $(seq 30); do ip link set eth0 down; ip link set eth0 up; done")
     assert not finish(skein, run).packets
+
+
+def test_idle_devices_lose_nothing_as_their_ports_start(skein):
+    """The kernel starts a port some time after it is made, and later if many hosts are making theirs."""
+    endpoints = [{"name": f"e{number}", "lat": 47, "lon": 7, "devices": ["d"]} for number in range(60)]
+    for attempt in range(8):
+        settings = world(duration="0.1 s", record={}, host_timeout="60 s") | {"endpoints": endpoints}
+        assert not skein.run(settings, "--hosts", 4).packets, attempt
 
 
 def test_a_lan_does_not_share_the_queue_of_the_core_that_its_endpoint_is_steered_to(skein):

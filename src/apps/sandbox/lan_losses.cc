@@ -25,11 +25,10 @@ bool carries_any_frame(const InterfaceReport& end) {
 
 }  // namespace
 
-void LanLosses::add_device(FileDescriptor probe, int interface) {
+void LanLosses::add_device(int probe, int interface) {
   const LanPlace place{.number = LanPlace::kFirstDevice + static_cast<uint32_t>(devices_.size())};
-  devices_[place.port()] = {.probe = std::move(probe),
-                            .interface = interface,
-                            .port = number_of_interface(routers_socket_, place.port())};
+  devices_[place.port()] = {
+      .probe = probe, .interface = interface, .port = number_of_interface(routers_socket_, place.port())};
 }
 
 void LanLosses::begin() { look_at_devices(true); }
@@ -71,7 +70,7 @@ uint64_t LanLosses::look_at_devices(bool has_news) {
     if (std::exchange(device.ports_drops, ports_drops) == ports_drops && !has_news && device.carrier_changes)
       continue;
     const std::optional<InterfaceReport> near = report_on_interface(routers_socket_, device.port),
-                                         far = report_on_interface(device.probe.get(), device.interface);
+                                         far = report_on_interface(device.probe, device.interface);
     if (!near || !far) continue;
     const uint64_t drops = std::min(near->dropped_in, far->dropped_out) + near->dropped_out;
     const bool is_ready = carries_any_frame(*near) && carries_any_frame(*far);

@@ -18,8 +18,8 @@ class LanLosses {
   // For one with devices: its open_interface_counts(), and a socket of its namespace that outlasts this.
   LanLosses(FileDescriptor counts, int socket) : counts_(std::move(counts)), routers_socket_(socket) {}
 
-  // The next, by a netlink socket in its namespace and the number of its interface there.
-  void add_device(FileDescriptor probe, int interface);
+  // The next, by a netlink socket in its namespace that outlasts this, and the number of its interface there.
+  void add_device(int probe, int interface);
   // Call it after the last. A port drops the bridge's multicast until it is ready, and that is no loss.
   void begin();
   // The eventfd that cables add their losses to.
@@ -32,8 +32,7 @@ class LanLosses {
 
  private:
   struct Device {
-    FileDescriptor probe;
-    int interface = 0, port = 0;
+    int probe = -1, interface = 0, port = 0;
     // As of the last look.
     uint64_t ports_drops = 0, veths_drops = 0;
     std::optional<uint32_t> carrier_changes;  // Nothing if it was not ready for frames of full size.

@@ -88,11 +88,10 @@ std::string verdict(uint32_t code) {
 }
 
 // nat:      iif lan oif != lan masquerade
-// forward:  iif lan oif != lan ct state invalid drop
 // filter:   iif != lan iif != lo udp ct state new, accept if a socket wants it, or else drop
 //
-// The kernel translates nothing that is invalid, such as a stray FIN. And it would remember a peer's packet
-// that comes before a device's own, and so give the device another port. No hole could then be punched.
+// The kernel would remember a peer's packet that comes before a device's own, and so give the device another
+// port. No hole could then be punched.
 //
 // A new rule goes before those that are there.
 std::string nat_rules(int lan) {
@@ -103,9 +102,7 @@ std::string nat_rules(int lan) {
       meta(NFT_META_L4PROTO, NFT_CMP_EQ, uint8_t{IPPROTO_UDP}) + has_state(NF_CT_STATE_BIT(IP_CT_NEW));
   return add(NFT_MSG_NEWTABLE, text(NFTA_TABLE_NAME, kTable)) +
          chain("nat", "nat", NF_INET_POST_ROUTING, kSourceNatPriority) +
-         chain("forward", "filter", NF_INET_FORWARD, 0) + chain("filter", "filter", NF_INET_LOCAL_IN, 0) +
-         rule("nat", is_leaving + step("masq", "")) +
-         rule("forward", is_leaving + has_state(NF_CT_STATE_INVALID_BIT) + verdict(NF_DROP)) +
+         chain("filter", "filter", NF_INET_LOCAL_IN, 0) + rule("nat", is_leaving + step("masq", "")) +
          rule("filter", is_unasked_udp + verdict(NF_DROP)) +
          rule("filter", is_unasked_udp + has_socket() + verdict(NF_ACCEPT), NLM_F_ACK);
 }

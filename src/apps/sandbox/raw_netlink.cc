@@ -5,7 +5,6 @@
 #include <sys/socket.h>
 
 #include <cstring>
-#include <system_error>
 
 #include "base/file_descriptor.hh"
 
@@ -31,16 +30,25 @@ std::string request(uint16_t type, uint16_t flags, std::string_view body) {
 
 std::string ask(int protocol, std::string_view requests, std::string_view attempt) {
   const FileDescriptor kernel{socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, protocol), attempt};
-  check_call(send(kernel.get(), requests.data(), requests.size(), 0), attempt);
+  std::optional<std::string> answer = ask_through(kernel.get(), requests);
+  if (!answer) throw_system_error(attempt);
+  return std::move(*answer);
+}
+
+std::optional<std::string> ask_through(int socket, std::string_view requests) {
+  if (send(socket, requests.data(), requests.size(), 0) < 0) return std::nullopt;
   std::string answer(8192, '\0');
-  const ssize_t bytes = check_call(recv(kernel.get(), answer.data(), answer.size(), 0), attempt);
+  const ssize_t bytes = recv(socket, answer.data(), answer.size(), 0);
+  if (bytes < 0) return std::nullopt;
   struct {
     nlmsghdr header;
     int error;
   } start{};
   std::memcpy(&start, answer.data(), sizeof start);
-  if (start.header.nlmsg_type == NLMSG_ERROR && start.error != 0)
-    throw std::system_error(-start.error, std::generic_category(), std::string{attempt});
+  if (start.header.nlmsg_type == NLMSG_ERROR && start.error != 0) {
+    errno = -start.error;
+    return std::nullopt;
+  }
   return answer.substr(sizeof(nlmsghdr), static_cast<size_t>(bytes) - sizeof(nlmsghdr));
 }
 

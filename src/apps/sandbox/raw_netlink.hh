@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -25,6 +26,8 @@ std::string request(uint16_t type, uint16_t flags, std::string_view body);
 // Sends requests in the calling thread's namespace, and returns the body of the first answer. Throws
 // std::system_error if that is a refusal. One of them must ask for an answer.
 std::string ask(int protocol, std::string_view requests, std::string_view attempt);
+// The same through a socket of any namespace. A failure gives nothing, and sets errno.
+std::optional<std::string> ask_through(int socket, std::string_view requests);
 
 // Its payload, or an empty one.
 std::string_view find(std::string_view attributes, uint16_t type);

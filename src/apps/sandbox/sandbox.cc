@@ -13,6 +13,7 @@
 #include "apps/sandbox/interface_counts.hh"
 #include "apps/sandbox/mounts.hh"
 #include "apps/sandbox/netlink.hh"
+#include "apps/sandbox/raw_netlink.hh"
 #include "apps/sandbox/stations.hh"
 #include "apps/sandbox/steering.hh"
 #include "base/polling.hh"
@@ -36,6 +37,19 @@ Channel::Message receive_step(Channel& channel) {
 }
 
 FileDescriptor receive_file(Channel& channel) { return std::move(receive_step(channel).files.at(0)); }
+
+// An application may have renamed the interface, or deleted it.
+InterfaceState state_of_interface(const FileDescriptor& socket, int interface) noexcept {
+  ifreq request{};
+  const auto ask = [&](unsigned long question) { return ioctl(socket.get(), question, &request) == 0; };
+  request.ifr_ifindex = interface;
+  if (!ask(SIOCGIFNAME) || !ask(SIOCGIFFLAGS) || (request.ifr_flags & IFF_UP) == 0 || !ask(SIOCGIFMTU))
+    return {};
+  InterfaceState state{.is_up = true, .mtu = static_cast<uint32_t>(request.ifr_mtu)};
+  if (!ask(SIOCGIFHWADDR)) return {};
+  std::memcpy(state.hardware_address.data(), request.ifr_hwaddr.sa_data, state.hardware_address.size());
+  return state;
+}
 
 }  // namespace
 
@@ -78,7 +92,7 @@ void Sandbox::receive_sockets(const SandboxSpec& spec) {
     probes_.push_back({take(), station.body.at("interface").get<int>(), first_link});
     listeners_.push_back(asked.rank == 0 ? take() : FileDescriptor{});
     if (station.files.size() > taken) probes_.back().tap = take();
-    receive_devices(asked.devices.size());
+    receive_devices(asked);
     is_steered_ = is_steered_ || probes_.back().tap;
     const auto control = station.body.at("congestion_control").get<std::string>();
     congestion_controls_.insert(control);
@@ -95,15 +109,21 @@ void Sandbox::receive_sockets(const SandboxSpec& spec) {
 }
 
 // Those of the last station.
-void Sandbox::receive_devices(size_t count) {
+void Sandbox::receive_devices(const StationSpec& asked) {
   const auto station = static_cast<uint32_t>(devices_listeners_.size());
   std::vector<FileDescriptor>& listeners = devices_listeners_.emplace_back();
-  if (count == 0) return;
+  Router& router = routers_.emplace_back();
+  if (asked.devices.empty()) return;
   has_lan_[station] = true;
-  LanLosses& lan = lans_[station] = LanLosses{receive_file(*channel_), probes_.back().socket.get()};
-  while (listeners.size() < count) {
+  Channel::Message own = receive_step(*channel_);
+  LanLosses& lan = lans_[station] = LanLosses{std::move(own.files.at(0)), probes_.back().socket.get()};
+  router.bridge = own.body.at("bridge").get<int>();
+  router.sockets = std::move(own.files.at(1));
+  if (asked.has_nat) router.connections = receive_file(*channel_);
+  while (listeners.size() < asked.devices.size()) {
     Channel::Message device = receive_step(*channel_);
-    lan.add_device(std::move(device.files.at(0)), device.body.at("interface").get<int>());
+    router.devices.push_back({std::move(device.files.at(0)), device.body.at("interface").get<int>()});
+    lan.add_device(router.devices.back().socket.get(), router.devices.back().interface);
     listeners.push_back(std::move(device.files.at(1)));
   }
   lan.begin();
@@ -140,6 +160,7 @@ void Sandbox::end_helper() noexcept {
   sending_sockets_.clear();  // The helper must be the last to close them: see Removal.
   probes_.clear();
   lans_.clear();
+  routers_.clear();
   channel_->hang_up();
   TEMP_FAILURE_RETRY(waitpid(helper_, nullptr, 0));
 }
@@ -153,18 +174,31 @@ void Sandbox::append_to_hosts_file(uint32_t station, std::string_view lines) con
   close(file);
 }
 
-// An application may have renamed the interface, or deleted it.
 InterfaceState Sandbox::interface_of(uint32_t station) const noexcept {
-  const Probe& probe = probes_[station];
-  ifreq request{};
-  const auto ask = [&](unsigned long question) { return ioctl(probe.socket.get(), question, &request) == 0; };
-  request.ifr_ifindex = probe.interface;
-  if (!ask(SIOCGIFNAME) || !ask(SIOCGIFFLAGS) || (request.ifr_flags & IFF_UP) == 0 || !ask(SIOCGIFMTU))
-    return {};
-  InterfaceState state{.is_up = true, .mtu = static_cast<uint32_t>(request.ifr_mtu)};
-  if (!ask(SIOCGIFHWADDR)) return {};
-  std::memcpy(state.hardware_address.data(), request.ifr_hwaddr.sa_data, state.hardware_address.size());
-  return state;
+  return state_of_interface(probes_[station].socket, probes_[station].interface);
+}
+
+InterfaceState Sandbox::interface_of_device(uint32_t station, size_t device) const noexcept {
+  const Probe& probe = routers_[station].devices[device];
+  return state_of_interface(probe.socket, probe.interface);
+}
+
+InterfaceState Sandbox::bridge_of(uint32_t station) const noexcept {
+  return state_of_interface(probes_[station].socket, routers_[station].bridge);
+}
+
+std::string Sandbox::ask_of_sockets(uint32_t station, std::string_view request) const {
+  return ask_router(routers_[station].sockets, request);
+}
+
+std::string Sandbox::ask_of_connections(uint32_t station, std::string_view request) const {
+  return ask_router(routers_[station].connections, request);
+}
+
+std::string Sandbox::ask_router(const FileDescriptor& socket, std::string_view request) const {
+  if (!socket) return {};
+  const std::lock_guard lock{asking_router_};
+  return raw_netlink::ask_through(socket.get(), request).value_or("");
 }
 
 uint32_t Sandbox::frames_taken(uint32_t station) const noexcept {

@@ -49,7 +49,7 @@ class SandboxProcess {
 // A station's eth0, as its applications have left it.
 struct InterfaceState {
   bool is_up = false;
-  uint32_t mtu = 0;
+  uint32_t mtu = 0;  // 0 while it is down.
   HardwareAddress hardware_address{};
 };
 
@@ -90,7 +90,15 @@ class Sandbox {
   void append_to_hosts_file(uint32_t station, std::string_view lines) const noexcept;
   // Asks the kernel, which takes about a microsecond.
   InterfaceState interface_of(uint32_t station) const noexcept;
-  // What interface_of() says after this holds until this gives another number.
+  // These five are for an endpoint's first link, and the last four require that it has devices.
+  size_t count_devices(uint32_t station) const noexcept { return routers_[station].devices.size(); }
+  InterfaceState interface_of_device(uint32_t station, size_t device) const noexcept;
+  InterfaceState bridge_of(uint32_t station) const noexcept;
+  // Its kernel's answer to a request of NETLINK_SOCK_DIAG, or its NAT's to one of NETLINK_NETFILTER. Empty if
+  // there is none.
+  std::string ask_of_sockets(uint32_t station, std::string_view request) const;
+  std::string ask_of_connections(uint32_t station, std::string_view request) const;
+  // What is said of an interface after this holds until this gives another number.
   uint64_t interfaces_version() const noexcept { return interface_news_->version(); }
   // Whether stations take packets in on cores of their own, and so some time after they are sent.
   bool is_steered() const { return is_steered_; }
@@ -125,8 +133,15 @@ class Sandbox {
     FileDescriptor tap;
   };
 
+  struct Router {
+    std::vector<Probe> devices;
+    int bridge = 0;
+    FileDescriptor sockets, connections;
+  };
+
+  std::string ask_router(const FileDescriptor& socket, std::string_view request) const;
   void receive_sockets(const SandboxSpec& spec);
-  void receive_devices(size_t count);
+  void receive_devices(const StationSpec& asked);
   void empty_cables(Nanos longest);
   void end_helper() noexcept;
   std::vector<uint64_t> hub_counts(uint64_t InterfaceCounts::*column) const;
@@ -140,6 +155,8 @@ class Sandbox {
   std::vector<FileDescriptor> receiving_sockets_, sending_sockets_, listeners_, lent_layers_;
   std::vector<std::vector<FileDescriptor>> devices_listeners_;
   std::vector<Probe> probes_;
+  std::vector<Router> routers_;  // By station.
+  mutable std::mutex asking_router_;
   mutable std::optional<InterfaceNews> interface_news_;
   mutable std::mutex counting_;                 // Two reads of the hub's counters at once could tear a row.
   mutable std::mutex asking_;                   // From a request on a probe until its answer.

@@ -75,8 +75,8 @@ FileDescriptor listen_on_service_port() {
   return listener;
 }
 
-FileDescriptor open_probe() {
-  return {socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "open a socket"};
+FileDescriptor open_probe(int protocol = NETLINK_ROUTE) {
+  return {socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, protocol), "open a socket"};
 }
 
 // Adds the next. The calling thread is in the router's network namespace before and after.
@@ -145,7 +145,11 @@ std::pair<Station, StationSockets> make_station(const StationSpec& spec, uint32_
   StationSockets sockets{owner == nullptr ? listen_on_service_port() : FileDescriptor{}, open_probe()};
   if (station.is_steered) sockets.tap = open_tap(station.interface);
   sockets.devices = make_devices(station);
-  if (!sockets.devices.empty()) sockets.counts = open_interface_counts();
+  if (!sockets.devices.empty()) {
+    sockets.counts = open_interface_counts();
+    sockets.sockets = open_probe(NETLINK_SOCK_DIAG);
+    if (station.has_nat) sockets.connections = open_probe(NETLINK_NETFILTER);
+  }
   if (owner != nullptr ? owner->has_nat : station.has_nat) {
     for (const StationAlias& alias : station.aliases)
       translate_to_alias(static_cast<int>(if_nametoindex(kLanInterface)), station.interface, alias);

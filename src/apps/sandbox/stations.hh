@@ -26,10 +26,12 @@ struct Station : StationSpec {
 
 // What the host keeps of a station.
 struct StationSockets {
-  FileDescriptor listener;  // On kServicePort, if it owns its namespace.
-  FileDescriptor probe;     // Of netlink, for asking about its interface.
-  FileDescriptor tap;       // If it is steered.
-  FileDescriptor counts;    // Of its namespace's interfaces, if it has devices.
+  FileDescriptor listener;     // On kServicePort, if it owns its namespace.
+  FileDescriptor probe;        // Of netlink, for asking about its interface.
+  FileDescriptor tap;          // If it is steered.
+  FileDescriptor counts;       // Of its namespace's interfaces, if it has devices.
+  FileDescriptor sockets;      // Of NETLINK_SOCK_DIAG, if it has devices.
+  FileDescriptor connections;  // Of NETLINK_NETFILTER, if they are behind NAT.
   std::vector<StationSockets> devices;
 };
 

@@ -89,6 +89,19 @@ NodeId endpoint_at(const Network& network, const IpAddress& address) {
   return network.endpoint_node(EndpointId{endpoint});
 }
 
+std::optional<LanPlace> lan_place_at(const IpAddress& address) {
+  const uint32_t number = number_in(address);
+  if (number < kFirstLanNumber || number >= kEndOfLans || address != numbered(number, address.version))
+    return std::nullopt;
+  return LanPlace{(number - kFirstLanNumber) / kLanSize, number % kLanSize};
+}
+
+bool is_behind_nat(const Network& network, const IpAddress& address) {
+  const std::optional<LanPlace> place = lan_place_at(address);
+  return place && place->endpoint < network.endpoints() &&
+         network.scenario().endpoints[place->endpoint].has_nat;
+}
+
 uint32_t owner_of(const IpAddress& address) {
   const uint32_t number = number_in(address);
   return address == numbered(number, address.version) ? number - kFirstEndpoint : UINT32_MAX;

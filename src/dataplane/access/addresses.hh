@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "apps/sandbox/lan.hh"
 #include "apps/sandbox/spec.hh"
 #include "dataplane/packet/ip_packet.hh"
 #include "model/topology/network.hh"
@@ -20,6 +21,10 @@ IpAddress address_of(const Network& network, NodeId node, IpVersion version);
 // kNoNode unless the address is an endpoint's, or a fleet's: see fleet_node(). An endpoint without NAT has
 // its LAN's too.
 NodeId endpoint_at(const Network& network, const IpAddress& address);
+// Nothing unless it is in the range of LANs. Its endpoint may not exist.
+std::optional<LanPlace> lan_place_at(const IpAddress& address);
+// Whether it is on a LAN behind NAT, and so has no place in the network.
+bool is_behind_nat(const Network& network, const IpAddress& address);
 // The number of the endpoint whose own address this would be. If there is none, one that no endpoint has.
 uint32_t owner_of(const IpAddress& address);
 

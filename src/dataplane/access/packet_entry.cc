@@ -19,6 +19,11 @@ size_t path_mtu(const Network& network, NodeId from, NodeId to) {
   return std::min(mtu_of(from), mtu_of(to));
 }
 
+// A NAT sends on what it cannot translate, such as a stray FIN, with its private source.
+NodeId receiver_of(const Network& network, const IpSummary& ip) {
+  return is_behind_nat(network, ip.source) ? kNoNode : endpoint_at(network, ip.destination);
+}
+
 }  // namespace
 
 Entry describe_entry(const IpSummary& ip, NodeId from, NodeId to, size_t size, RunTime sent) {
@@ -37,7 +42,7 @@ Entry describe_entry(const IpSummary& ip, NodeId from, NodeId to, size_t size, R
 
 Entry describe_entry(const Network& network, NodeId from, std::string_view bytes, size_t size, RunTime sent) {
   const IpSummary ip = summarise(bytes).value_or(IpSummary{});
-  Entry entry = describe_entry(ip, from, endpoint_at(network, ip.destination), size, sent);
+  Entry entry = describe_entry(ip, from, receiver_of(network, ip), size, sent);
   entry.too_big = is_too_big(network, entry);
   return entry;
 }
@@ -57,7 +62,7 @@ std::vector<std::string> fragments_for_path(const Network& network, NodeId from,
                                             size_t size) {
   if (size <= kLeastMtu || size > kMtu) return {};
   const IpSummary ip = summarise(bytes).value_or(IpSummary{});
-  const size_t mtu = path_mtu(network, from, endpoint_at(network, ip.destination));
+  const size_t mtu = path_mtu(network, from, receiver_of(network, ip));
   return ip.may_be_cut && size > mtu ? cut_into_fragments(bytes, mtu) : std::vector<std::string>{};
 }
 

@@ -47,7 +47,7 @@ Transmitter::Transmitter(const Setup& setup, StationShare share, Sandbox& sandbo
       posted_(setup.pool),
       timers_(share.size_among(setup.stations.size())) {
   for (size_t place = 0; place < share.size_among(setup.stations.size()); ++place) {
-    destinations_.emplace_back(sandbox.take_sending_socket(share.station_at(place)));
+    destinations_.emplace_back(sandbox, share.station_at(place));
     if (!sandbox.is_steered()) destinations_.back().sender.stamp_sends();
   }
 }
@@ -132,10 +132,7 @@ bool Transmitter::release_to(size_t place, RunTime due_by) {
   Destination& destination = destinations_[place];
   std::deque<RealHandle>& ready = destination.queue.ready(due_by, SegmentRun::kMostSegments);
   SegmentRun run = first_run_of(ready, due_by - tick_.length());
-  // Only this host knows whether anything has been attached.
-  const bool lacks_lan = is_for_lan(run.first()) && !setup_.sandbox.has_lan(share_.station_at(place));
-  const Detail refusal =
-      lacks_lan ? Detail::kNoRoute : refusal_by_interface(place, run.first().size(), due_by);
+  const Detail refusal = refusal_on_arrival(place, run.first(), due_by);
   const auto system_now = std::chrono::system_clock::now();  // First, so that any error is toward later.
   const RunTime now = setup_.clock.now();
   if (!setup_.fence.is_open(now)) return false;
@@ -154,15 +151,19 @@ bool Transmitter::release_to(size_t place, RunTime due_by) {
   return true;
 }
 
+Detail Transmitter::refusal_on_arrival(size_t place, std::string_view packet, RunTime now) {
+  // Only this host knows whether anything has been attached.
+  if (is_for_lan(packet) && !setup_.sandbox.has_lan(share_.station_at(place))) return Detail::kNoRoute;
+  const Detail own = refusal_by_interface(place, packet.size(), now);
+  return own != Detail::kNone ? own : destinations_[place].devices.refusal_of(packet, interfaces_version_);
+}
+
 // Applications may change their interface at any time. News of a change comes a little after it, so a kernel
 // that would drop a packet in silence is asked before every send.
 Detail Transmitter::refusal_by_interface(size_t place, size_t bytes, RunTime now) {
   Destination& destination = destinations_[place];
-  const auto refusal = [&] {
-    if (!destination.interface.is_up) return Detail::kEth0Down;
-    return bytes > destination.interface.mtu ? Detail::kEth0Mtu : Detail::kNone;
-  };
-  if (hears_of_drops_ && now >= next_news_) {
+  const auto refusal = [&] { return refusal_by(destination.interface, bytes); };
+  if (now >= next_news_) {
     interfaces_version_ = setup_.sandbox.interfaces_version();
     next_news_ = tick_.last_by(now + kLookEvery);
   }

@@ -7,6 +7,7 @@
 #include "base/task.hh"
 #include "dataplane/access/accounts.hh"
 #include "dataplane/access/timer_tree.hh"
+#include "dataplane/edge/device_gate.hh"
 #include "dataplane/edge/release_queue.hh"
 #include "dataplane/edge/send_tick.hh"
 #include "dataplane/edge/station_map.hh"
@@ -55,9 +56,11 @@ class Transmitter final : public Task {
   };
 
   struct Destination {
-    explicit Destination(FileDescriptor socket) : sender(std::move(socket)) {}
+    Destination(Sandbox& sandbox, uint32_t station)
+        : sender(sandbox.take_sending_socket(station)), devices(sandbox, sandbox.first_link_of(station)) {}
 
     PacketSender sender;
+    DeviceGate devices;
     ReleaseQueue queue;
     RunTime served{};  // Its next send is no sooner.
     RunTime refusing_since = kNever;
@@ -74,6 +77,7 @@ class Transmitter final : public Task {
   void keep(RealHandle packet);
   void send_answers();
   bool release_to(size_t place, RunTime due_by);
+  Detail refusal_on_arrival(size_t place, std::string_view packet, RunTime now);
   Detail refusal_by_interface(size_t place, size_t bytes, RunTime now);
   RunTime time_handed_over(const PacketSender& sender, RunTime began,
                            std::chrono::system_clock::time_point system_began) const;

@@ -1,0 +1,91 @@
+#include "dataplane/edge/router_questions.hh"
+
+#include <arpa/inet.h>
+#include <linux/inet_diag.h>
+#include <linux/netfilter/nfnetlink.h>
+#include <linux/netfilter/nfnetlink_conntrack.h>
+#include <linux/sock_diag.h>
+
+#include <algorithm>
+
+#include "apps/sandbox/raw_netlink.hh"
+
+namespace skein {
+namespace {
+
+uint8_t family_of(const IpSummary& ip) { return ip.source.version == IpVersion::k4 ? AF_INET : AF_INET6; }
+
+uint16_t source_attribute(const IpSummary& ip) {
+  return family_of(ip) == AF_INET ? CTA_IP_V4_SRC : CTA_IP_V6_SRC;
+}
+
+// An echo has its type, code and id where others have their ports.
+std::string tracked_ports(const IpSummary& ip, std::string_view packet) {
+  using raw_netlink::attribute;
+  using raw_netlink::number;
+  constexpr size_t kIpv6HeaderBytes = 40, kEchoBytes = 8;
+  if (ip.protocol != IPPROTO_ICMP && ip.protocol != IPPROTO_ICMPV6)
+    return number(CTA_PROTO_SRC_PORT, htons(ip.src_port)) + number(CTA_PROTO_DST_PORT, htons(ip.dst_port));
+  const bool is_ipv4 = family_of(ip) == AF_INET;
+  const size_t echo_at = is_ipv4 ? size_t{4} * (packet[0] & 0xf) : kIpv6HeaderBytes;
+  if (packet.size() < echo_at + kEchoBytes) return {};
+  return attribute(is_ipv4 ? CTA_PROTO_ICMP_TYPE : CTA_PROTO_ICMPV6_TYPE, packet.substr(echo_at, 1)) +
+         attribute(is_ipv4 ? CTA_PROTO_ICMP_CODE : CTA_PROTO_ICMPV6_CODE, packet.substr(echo_at + 1, 1)) +
+         attribute(is_ipv4 ? CTA_PROTO_ICMP_ID : CTA_PROTO_ICMPV6_ID, packet.substr(echo_at + 4, 2));
+}
+
+std::string tracked_tuple(const IpSummary& ip, std::string_view packet) {
+  const bool is_ipv4 = family_of(ip) == AF_INET;
+  const auto address = [&](uint16_t type, const IpAddress& value) {
+    return raw_netlink::attribute(
+        type, bytes_of(value.bytes).substr(0, is_ipv4 ? sizeof(in_addr) : sizeof(in6_addr)));
+  };
+  return raw_netlink::nest(CTA_TUPLE_IP,
+                           address(source_attribute(ip), ip.source) +
+                               address(is_ipv4 ? CTA_IP_V4_DST : CTA_IP_V6_DST, ip.destination)) +
+         raw_netlink::nest(CTA_TUPLE_PROTO,
+                           raw_netlink::number(CTA_PROTO_NUM, ip.protocol) + tracked_ports(ip, packet));
+}
+
+}  // namespace
+
+// It goes to whoever sends the connection's other direction.
+IpAddress destination_after_nat(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
+                                std::string_view packet) {
+  const nfgenmsg header{family_of(ip), NFNETLINK_V0, 0};
+  const std::string body =
+      std::string{bytes_of(header)} + raw_netlink::nest(CTA_TUPLE_REPLY, tracked_tuple(ip, packet));
+  const std::string answer = sandbox.ask_of_connections(
+      station, raw_netlink::request(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET, 0, body));
+  if (answer.size() < sizeof header) return ip.destination;
+  for (const uint16_t direction : std::array<uint16_t, 2>{CTA_TUPLE_ORIG, CTA_TUPLE_REPLY}) {
+    using raw_netlink::find;
+    IpAddress sender{ip.source.version};
+    const std::string_view tuple = find(std::string_view{answer}.substr(sizeof header), direction);
+    std::ranges::copy(find(find(tuple, CTA_TUPLE_IP), source_attribute(ip)), sender.bytes.begin());
+    if (sender != ip.source) return sender;
+  }
+  return ip.destination;
+}
+
+bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const IpSummary& ip) {
+  if (ip.protocol != IPPROTO_TCP && ip.protocol != IPPROTO_UDP) return false;
+  inet_diag_sockid id{.idiag_sport = htons(ip.src_port),
+                      .idiag_dport = htons(ip.dst_port),
+                      .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}};
+  std::memcpy(id.idiag_src, ip.source.bytes.data(), sizeof id.idiag_src);
+  std::memcpy(id.idiag_dst, ip.destination.bytes.data(), sizeof id.idiag_dst);
+  // The kernel takes UDP's ends as the packet has them, and TCP's as the socket does.
+  if (ip.protocol == IPPROTO_TCP) {
+    std::swap(id.idiag_sport, id.idiag_dport);
+    std::swap(id.idiag_src, id.idiag_dst);
+  }
+  const inet_diag_req_v2 question{.sdiag_family = family_of(ip), .sdiag_protocol = ip.protocol, .id = id};
+  const std::string answer =
+      sandbox.ask_of_sockets(station, raw_netlink::request(SOCK_DIAG_BY_FAMILY, 0, bytes_of(question)));
+  if (answer.size() < sizeof(inet_diag_msg)) return false;
+  const auto found = header_at<inet_diag_msg>(answer);
+  return std::ranges::any_of(found.id.idiag_src, [](uint32_t word) { return word != 0; });
+}
+
+}  // namespace skein

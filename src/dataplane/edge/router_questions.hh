@@ -1,0 +1,16 @@
+#pragma once
+
+#include "apps/sandbox/sandbox.hh"
+#include "dataplane/packet/ip_packet.hh"
+
+// What the kernel of a station with devices would do with a packet that is about to arrive.
+namespace skein {
+
+// Its own destination, if it is of no connection that the kernel tracks.
+IpAddress destination_after_nat(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
+                                std::string_view packet);
+
+// Whether a socket waits for it at that very address, as a transparent proxy's does at a device's.
+bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const IpSummary& ip);
+
+}  // namespace skein
