@@ -6,6 +6,6 @@
 
 **Cause.** Linux translates no packet that connection tracking calls invalid, but forwards it.
 
-**Fix.** The NAT drops those, as a home router does.
+**Fix.** Those are dropped, as by a home router, and [each has a row](nat-drops-without-a-row.md).
 
 **Test.** `test_nat_lets_the_endpoints_own_server_be_reached_and_no_private_address_out` in `tests/system/test_devices.py`.
