@@ -84,6 +84,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Under `capacity`, gateways ignored the rate that an event gave a satellite](antennas-ignore-an-events-rate.md)
 - [An arm dropped an empty table, and could not set a whole one](arm-drops-empty-table.md)
 - [The order of `--arm` turned a difference round](arm-order-flips-difference-check.md)
+- [An arm refused a list whose text had three apostrophes](arm-refuses-text-with-three-quotes.md)
 - [A tap that a virtual machine had used carried nothing](attach-dead-on-a-used-tap.md)
 - [An attached container's bursts vanished](attach-drops-packets-unrecorded.md)
 - [`attach --interface` ended when its interface went down](attach-ends-when-interface-goes-down.md)
@@ -97,10 +98,13 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [`skein check` gave figures that it could not foresee](check-ignores-managed-queues.md)
 - [`skein check` ignored obstructions](check-ignores-obstructions.md)
 - [`skein check` left out some delays, and guessed at splits](check-leaves-out-delays-and-splits.md)
+- [`check` measured too little memory](check-memory-lacks-the-recorder.md)
 - [`skein check` missed events within a slot](check-misses-events-within-a-slot.md)
 - [`check` passed an arm that a run refuses](check-misses-mistakes-in-arms.md)
 - [The client gave up on hosts that stalled in the set-up](client-gives-up-in-a-stalled-set-up.md)
+- [An unquoted date still moved a row's values](comma-in-every-row-still-shifts.md)
 - [A table's comment with commas was read as a failure](comment-with-commas-fails-every-run.md)
+- [Overlay mounts of one disk counted as different disks](containers-on-one-disk-count-as-two.md)
 - [A link that a controller ended kept its queue under `in_flight = "drop"`](controller-ended-link-keeps-queue-under-drop.md)
 - [A controller's handover was announced with no lead](controller-handover-has-no-lead.md)
 - [A controller's handover sent the old queue beside the new one](controller-handover-keeps-synthetic-queue.md)
@@ -108,8 +112,11 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A grid's link that a controller restored stayed up over the poles](controller-undo-lifts-polar-cutoff.md)
 - [CUBIC users overshot in slow start on slow links](cubic-users-overshoot-on-slow-links.md)
 - [CUBIC users overshot in slow start](cubic-users-overshoot-slow-start.md)
+- [A row that was cut within quotes swallowed the next rows](cut-quote-hides-failure-row.md)
 - [A damaged copy counted in a takeover](damaged-copy-passes-takeover.md)
+- [A host's `data` could not be the user's own folder in one of root's](data-at-a-mount-point-needs-root.md)
 - [A dated routing table was moved to start at 0 s](dated-route-table-starts-at-zero.md)
+- [A dead host's queue goes on sending](dead-hosts-queue-goes-on-sending.md)
 - [A dead host that an endpoint named read as bad input](dead-named-host-reads-as-bad-input.md)
 - [Packets for a LAN that did not exist were `delivered`](delivered-to-a-lan-that-does-not-exist.md)
 - [A device could not reach an endpoint with several links](device-cannot-reach-own-endpoint.md)
@@ -118,11 +125,14 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Devices could fill the machine's table of neighbours](devices-fill-the-neighbour-table.md)
 - [A new discipline shortly before an outage made the host abort](discipline-event-before-outage-kills-run.md)
 - [The plot of a delay's distribution could end at 3%](distribution-cut-short.md)
+- [`cluster down` forgot the runs of hosts that had not handed over](down-forgets-a-failed-hand-over.md)
 - [One host with other keys kept `cluster down` from stopping any](down-gives-up-at-one-wrong-key.md)
 - [Packets from a link that was down left by another](down-link-sends-by-another.md)
+- [A host with a full disk left the file without handing over its last packets](dropped-full-host-keeps-last-packets.md)
 - [A dropped host was stopped with the only copy of some output](dropped-host-keeps-unsaved-output.md)
 - [An edit of `listen` had no effect](edited-listen-is-ignored.md)
 - [An edit of `port` left the host running out of reach](edited-port-strands-the-host.md)
+- [An empty table of links gave no warning](empty-link-table-accepted.md)
 - [A cell of `()` failed its run](empty-list-cell-is-a-failure.md)
 - [A stopped run counted handovers through its grace](end-with-counts-handovers-in-grace.md)
 - [A managed queue escaped its contact's loss once that had ended](ended-contact-spares-managed-queue-its-loss.md)
@@ -135,6 +145,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [`exec` outlived the run of a host that hung](exec-outlives-a-hung-hosts-run.md)
 - [`skein explain` took strangers for a fleet's members](explain-name-takes-strangers.md)
 - [`skein explain` gave the wrong cause while the receiver was down](explain-wrong-cause-while-receiver-down.md)
+- [`rm last` failed after it had removed the run](failed-rm-last-retried-removes-earlier-run.md)
 - [An `error` after a damaged value in its own object was missed](failure-after-damage-in-json-missed.md)
 - [A failure was missed in a skipped row, or beside an unquoted comma](failure-column-not-seen.md)
 - [A `failure` entry whose file was missing was silently off](failure-file-missing.md)
@@ -159,6 +170,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A lost host's viewers lost their stalls](host-loss-forgets-video-stalls.md)
 - [A host's loss left more unfinished objects than users](host-loss-inflates-unfinished-objects.md)
 - [A host was lost though a relay reached it](host-lost-though-a-relay-reaches-it.md)
+- [A running host whose store had gone could not be taken out of the file](host-whose-store-is-gone-cannot-be-dropped.md)
 - [Each host chose its own default congestion control](hosts-choose-their-own-congestion-control.md)
 - [A folder of forwarding state that lacked a file gave other routes](hypatia-folder-lacks-a-file.md)
 - [With dilation or an offset, Hypatia's routes applied to another sky](hypatia-state-ignores-dilation.md)
@@ -185,6 +197,8 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A long pause in loose order made skein drop packets](long-pause-in-loose-order-drops-packets.md)
 - [A queue on the way to a server put off unrelated changes](long-queue-to-server-puts-off-changes.md)
 - [A pause in loose order held up the other hosts](loose-pause-holds-other-hosts.md)
+- [A loss was dated inside a stall of every host](loss-dated-inside-common-stall.md)
+- [A log of pings that lacked 40% of its rows lost nothing](lossy-ping-log-loses-nothing.md)
 - [Lost acknowledgements counted as lost data](lost-acks-count-as-lost-data.md)
 - [A lost endpoint's last notice had several rows](lost-endpoint-notice-has-extra-rows.md)
 - [A lost host took all its users' counts with it](lost-host-loses-all-user-counts.md)
@@ -192,9 +206,12 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Many `exec`s at once had no answer in time](many-execs-have-no-answer.md)
 - [The report's map clipped long names](map-clips-long-names.md)
 - [The smaller side of a partition saved a result without a confirmed event](minority-result-lacks-confirmed-event.md)
+- [A mirror deleted the files of a folder that could no longer be entered](mirror-forgets-an-unreadable-folder.md)
 - [A mirror's copy of a busy database was corrupt](mirror-of-busy-database-is-corrupt.md)
 - [The mirror of a recording stopped at a few MB](mirror-of-growing-file-freezes.md)
+- [Mirrors were given to full disks, though others had room](mirrors-go-to-full-disks.md)
 - [Both of a host's mirrors could be on its own machine](mirrors-on-the-same-machine.md)
+- [A named line had no mean beside a label](named-line-lost-beside-a-label.md)
 - [A new hardware address on a LAN lost packets](new-hardware-address-on-lan-loses-packets.md)
 - [New keys from a renamed machine or folder started every host empty](new-keys-from-renamed-client-start-empty.md)
 - [With new keys, names and ports, every host started empty](new-names-and-ports-start-empty.md)
@@ -205,18 +222,23 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Nothing was taken over from hosts that were started by hand](no-takeover-for-hosts-started-by-hand.md)
 - [Nothing was taken over if the host that stayed was down](no-takeover-if-staying-host-was-down.md)
 - [A lost endpoint's notices went on](notices-of-a-lost-endpoint-go-on.md)
+- [A zero byte hid a JSON file's `error`](nul-byte-hides-json-error.md)
 - [Numbered links went to the wrong satellites in joined element files](numbers-miss-satellites-that-share-one.md)
 - [An offline run with a controller hung behind a gateway's queue](offline-controller-hangs-behind-gateway-queue.md)
 - [A drawn `time.offset` had forwarding state refused](offset-refuses-hypatia-seeds.md)
 - [An old result's list hid the user's files from a sweep](old-list-hides-users-files.md)
+- [One full disk blocked every takeover](one-full-disk-blocks-every-hand-over.md)
 - [A run on one host of a cluster had no mirror](one-host-run-has-no-mirrors.md)
+- [A one-host run whose disk failed never got a result](one-host-run-with-failed-disk-has-no-result.md)
 - [One obstruction map was read again for each endpoint](one-map-is-read-for-each-endpoint.md)
 - [One answer among timeouts had a mean](one-sample-hides-timeouts.md)
+- [Hosts that left the file did not hand over their open mirrors](open-mirrors-are-not-handed-over.md)
 - [Beside a host of another version, `fetch` called saved results `not saved`](other-version-unsaves-results.md)
 - [An `--out` with the user's own `runs/` was not watched](out-with-runs-folder-unwatched.md)
 - [Without root, a program with a capability lost output](output-cut-if-program-has-capability.md)
 - [An oversized packet with a TTL of 1 was blamed on `eth0`](oversize-ttl-1-blames-eth0.md)
 - [Packets overtook others on a link that was down as its delay ended](overtaking-after-a-short-down.md)
+- [A link that a controller may cut forgets its order in a short `down`](overtaking-on-a-link-that-orders-may-cut.md)
 - [With two links, a program's own default route was ignored](own-default-route-ignored-with-links.md)
 - [A table of packets refused `1000000.0`](packet-table-refuses-whole-floats.md)
 - [Long names and narrow screens cut off the pages' figures](pages-cut-off-figures.md)
@@ -257,6 +279,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Each retry of a failed `rm last` removed one more run](retried-rm-last-removes-earlier-runs.md)
 - [A link that came back had twice its rate](returning-link-doubles-its-rate.md)
 - [`rm` stopped at an unknown id, and `rm ID last` could take two runs](rm-stops-at-an-unknown-id.md)
+- [Two times that round alike ran as two arms](rounded-values-make-twin-arms.md)
 - [Routers had names only over an endpoint's first link](routers-unnamed-on-later-links.md)
 - [A short row in one arm changed its outages](row-in-one-arm-unpairs-outages.md)
 - [Samples above a table's header were dropped as titles](rows-above-named-header-dropped.md)
@@ -264,6 +287,8 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Satellites' traffic chose its gateway without `(routing)`](satellite-traffic-ignores-routing.md)
 - [A container's second attachment had no routes](second-attach-gives-no-routes.md)
 - [A second cluster took the first one's data folders](second-cluster-takes-first-ones-folders.md)
+- [A second cluster still took the first one's data folders](second-cluster-takes-folders-by-stale-note.md)
+- [Offline, `seconds.csv` put real packets in the wrong seconds](seconds-table-misdates-real-packets.md)
 - [A server's `/link` left out an event's `delay`](server-link-omits-event-delay.md)
 - [Packets to a server still overtook others if its delay fell twice](server-link-reorders-after-two-falls.md)
 - [Packets to a server overtook others when a delay ended](server-link-reorders.md)
@@ -274,6 +299,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A short cut lost one of eight hosts](short-cut-loses-a-host-of-eight.md)
 - [Rounding to epochs changed the rows of tables](short-gap-between-contacts-vanishes.md)
 - [Holes of under a second hid a log's outages](short-holes-hide-outages.md)
+- [`skip` left out the lines that had no timeout](skip-drops-the-healthy-lines.md)
 - [`skip` dropped a JSON line for a total that it only held](skip-drops-whole-json-lines.md)
 - [`skip = ""` dropped `1,234` and `>5000`](skip-gaps-drops-largest-samples.md)
 - [`skip` did not apply to a file's only JSON line](skip-ignored-in-one-json-line.md)
@@ -290,6 +316,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A stall that the run rode out ended `exec` and `attach`](stall-within-timeout-ends-exec.md)
 - [Nothing ended a long drain](stop-waits-for-long-queues.md)
 - [A stored scenario's dated routes moved with no warning](stored-routes-move-without-warning.md)
+- [A stored scenario's trace changed its meaning](stored-trace-changes-its-meaning.md)
 - [A stray FIN passed `nat` with its private address](stray-fin-leaves-with-private-address.md)
 - [Without root, a sweep's run could not change another user's temporary file](sweep-cannot-change-others-temporary-file.md)
 - [A sweep's result lacked some changed scratch files](sweep-drops-changed-file.md)
@@ -304,9 +331,11 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A traced dish lost its endpoint's `handover` table](traced-dish-ignores-endpoints-handover.md)
 - [A ground link's own delay was a floor to its trace](traced-ground-link-keeps-its-delay.md)
 - [A traced link's rate in a cell was wrong in short epochs](traced-rate-in-short-epochs.md)
+- [A list of two numbers was read as one with decimals](tshark-lists-read-as-decimals.md)
 - [Of two `cluster up` at once over ssh, one failed](two-ups-over-ssh-collide.md)
 - [A number in a typed table became the whole table's text](typed-table-becomes-text.md)
 - [A mistyped variable in a table was taken](unknown-variable-not-refused.md)
+- [Traffic with no satellite vanished after a host's loss](unlinked-traffic-vanishes-after-loss.md)
 - [An unquoted comma moved a row's values by one column](unquoted-comma-shifts-measure.md)
 - [One tombstone that could not be read blocked `runs` and `run`](unreadable-tombstone-blocks-the-store.md)
 - [An unrelated change altered a cell's packets](unrelated-change-alters-a-cell.md)
@@ -314,11 +343,14 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [`cluster up` stopped halfway when hosts traded ports](up-fails-when-hosts-trade-ports.md)
 - [Hosts that were only ever started by hand got empty twins](up-forgets-hosts-started-here.md)
 - [`cluster up` waited for ever for a hung machine](up-hangs-on-a-hung-machine.md)
+- [`cluster up` exited 0 while every saved result was missing](up-is-content-with-every-result-gone.md)
 - [`cluster up` exited 0 with saved results missing](up-is-content-with-results-missing.md)
 - [`cluster up` stopped hosts that it could not start again](up-names-one-unreachable-host.md)
 - [Background users collapsed when their packets were reordered](users-collapse-when-reordered.md)
 - [A user's file was taken for skein's by its name](users-file-taken-for-skeins-unwatched.md)
+- [Users' loss under 0.1% seemed twofold off](users-loss-twofold-off.md)
 - [A variable that only a comment named could be varied](variable-in-a-comment-can-be-varied.md)
 - [A variable could not name a preset](variable-in-presets-refused.md)
 - [A variable's value was run as code in `routing.controller`](variable-runs-as-code-in-controller.md)
+- [Varying a default did nothing if every endpoint had its own](varied-default-that-nothing-takes.md)
 - [Varying an endpoint's `handover.outage` did nothing beside its dish's own](varied-handover-reaches-no-dish.md)

@@ -490,6 +490,11 @@ def test_a_mistake_is_refused_before_anything_starts(skein, options, words):
     assert not (skein.folder / "study").exists()
 
 
+def test_times_that_are_rounded_alike_make_no_two_arms(skein):
+    file = skein.write(loaded(duration="10 s", events=[{"at": "5 s", "node": "london", "loss": "1 %"}]))
+    assert "same scenario" in sweep(skein, file, "--vary", "events.0.at=5.01s,5.09s", expect=BAD_INPUT).stderr
+
+
 def test_groups_that_cannot_be_formed_are_refused(skein, local_cluster):
     options = local_cluster(2).options
     assert "too few" in sweep(skein, skein.write(loaded()), *options, "--hosts", 3, expect=BAD_INPUT).stderr

@@ -62,6 +62,7 @@ std::string run_name(const LoadedScenario& loaded, bool offline) {
     digest = XXH3_64bits_withSeed(text.data(), text.size(), digest);
   };
   for (const auto& [path, text] : loaded.bundle) {
+    if (path == kRoundingEntry) continue;
     fold(path);
     fold(path == "scenario.toml" ? what_runs(text) : text);
   }
