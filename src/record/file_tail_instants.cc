@@ -83,6 +83,9 @@ std::optional<uint64_t> FileTail::send_folder(const std::string& folder, uint64_
     const std::shared_ptr<const FolderLook> look = FolderWatch(folder_ / folder).look({});
     Paths paths;
     for (const auto& [name, version] : look->files) paths.push_back(folder + name);
+    for (const std::string& path : known_under(folder)) {  // Which may only be out of reach.
+      if (!look->files.contains(path.substr(folder.size()))) paths.push_back(path);
+    }
     return paths;
   };
   const Reading reading = read_one_instant(list, most);
@@ -136,9 +139,11 @@ FileTail::Reading FileTail::read_changes(const Paths& paths, uint64_t most) cons
   Reading too_much{.is_whole = false};
   for (const std::string& path : paths) {
     const FileDescriptor file = open_to_follow(folder_ / path);
+    const bool is_refused = !file && errno == EACCES;
+    const Followed& known = files_.contains(path) ? files_.at(path) : kUnknown;
+    if (is_refused && known.sent > 0) return {.is_whole = false};  // To leave it out would remove its copy.
     const std::optional<FileVersion> now = version_now(file);
     if (!now) continue;
-    const Followed& known = files_.contains(path) ? files_.at(path) : kUnknown;
     Change& change = reading.files[path] = known.change_to(file, *now, most - bytes);
     const uint64_t kept = change.is_anew ? 0 : known.sent, rest = now->size - kept;
     const uint64_t own = rest + change.pages.size() * kPageBytes;

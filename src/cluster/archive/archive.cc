@@ -78,6 +78,12 @@ Listing Archive::list(const std::vector<std::string>& running) {
     const bool is_left_out = is_running && !view.has_revision();
     if (!view.is_empty() && !is_left_out) views.push_back(std::move(view));
   }
+  // A store without a cluster has warned the user itself.
+  for (const ObjectKey& key : all.damaged) {
+    if (key.name != kTombstone || !is_replicated()) continue;
+    listing.notes.push_back(
+        fmt::format("run {} was removed from this cluster for good, so it is not restored", key.run));
+  }
   put_in_order(views);
   for (const RunView& view : views) {
     StoredRun stored{.run = view.run, .standing = Standing::kLost};

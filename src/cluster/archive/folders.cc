@@ -25,10 +25,19 @@ FileDescriptor claim_data_folder(const std::filesystem::path& folder) {
   std::filesystem::create_directories(folder);
   living_owner(folder);
   const std::filesystem::path path = folder / kLockFile;
-  FileDescriptor file{::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "open " + path.string()};
-  struct flock lock = whole_file();
-  if (::fcntl(file.get(), F_SETLK, &lock) == 0) return file;
-  if (errno != EAGAIN && errno != EACCES) throw_system_error("lock " + path.string());
+  const std::string attempt = "open " + path.string();
+  const int opened = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  const bool is_read_only = opened < 0 && errno == EROFS;
+  FileDescriptor file{is_read_only ? ::open(path.c_str(), O_RDONLY | O_CLOEXEC) : opened, attempt};
+  struct flock lock = whole_file(), other = whole_file();
+  // A read-only disk allows only a shared lock, which is a claim if no other process has one.
+  if (is_read_only) lock.l_type = F_RDLCK;
+  if (::fcntl(file.get(), F_SETLK, &lock) == 0) {
+    check_call(::fcntl(file.get(), F_GETLK, &other), "test the lock on " + path.string());
+    if (other.l_type == F_UNLCK) return file;
+  } else if (errno != EAGAIN && errno != EACCES) {
+    throw_system_error("lock " + path.string());
+  }
   throw InputError(fmt::format("a host is already running in {}, as process {}; stop that one first",
                                folder.string(), data_folder_owner(folder).value_or(0)));
 }

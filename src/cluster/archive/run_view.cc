@@ -73,6 +73,7 @@ std::map<std::string, RunView> views_of(const Catalog& catalog, const std::vecto
     if (!view.removed) view.holdings.push_back(holding);
   }
   for (const ObjectKey& key : catalog.damaged) {
+    if (key.name == kTombstone) continue;
     RunView& view = views[key.run];
     if (std::ranges::none_of(view.holdings, [&](const Holding& holding) { return holding.info.key == key; }))
       view.lost.push_back(key.name);

@@ -27,7 +27,9 @@ Catalog combine(const std::vector<std::pair<HostId, Inventory>>& inventories) {
   for (const auto& [key, holding] : holdings) {
     if (key.name == kTombstone || !is_removed(key)) catalog.objects.push_back(holding);
   }
-  std::erase_if(catalog.damaged, is_removed);
+  // A tombstone among them says that a backup has the run. See Store::take_in_nested().
+  std::erase_if(catalog.damaged,
+                [&](const ObjectKey& key) { return key.name != kTombstone && is_removed(key); });
   return catalog;
 }
 

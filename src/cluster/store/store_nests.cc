@@ -12,8 +12,9 @@
 namespace skein {
 namespace {
 
-// `tar` and `cp --parents` keep a store's whole path. A link may lead in a circle.
-constexpr int kDeepestNest = 12;
+// `tar` and `cp --parents` keep a store's whole path, so folders are searched at any depth. But a link may
+// lead in a circle.
+constexpr int kDeepestLink = 3;
 
 // A backup may be named for its date and time too, so the suffix counts.
 bool looks_like_run(const std::string& name) {
@@ -39,7 +40,10 @@ std::multimap<ObjectKey, std::string> nested_objects(Disk& disk, std::string_vie
     for (const std::string& entry : readable_names_in(disk, folder)) {
       const std::string path = path_in(folder, entry);
       if (!looks_like_run(entry)) {
-        if (depth < kDeepestNest) unvisited.emplace_back(path, depth + 1);
+        std::error_code unknown;
+        if (depth < kDeepestLink ||
+            is_directory(std::filesystem::symlink_status(disk.describe(path), unknown)))
+          unvisited.emplace_back(path, depth + 1);
       } else if (depth > 0 && (run.empty() || entry == run)) {
         for (const std::string& name : readable_names_in(disk, path))
           objects.emplace(ObjectKey{entry, name}, path_in(path, name));
@@ -89,6 +93,8 @@ std::vector<ObjectKey> Store::take_in_nested(std::string_view run, const WillRea
     if (is_removed(key.run)) {
       if (note_doubt(path_in(kRemovedFolder, key.run), {}))
         spdlog::warn("run {} was removed from this store for good, so it is not restored", key.run);
+      // Its tombstone stands for its objects.
+      if (failed.empty() || failed.back().run != key.run) failed.push_back({key.run, kTombstone});
       continue;
     }
     try {
@@ -102,7 +108,8 @@ std::vector<ObjectKey> Store::take_in_nested(std::string_view run, const WillRea
       failed.push_back(key);
     }
   }
-  std::erase_if(failed, [&](const ObjectKey& key) { return find(key).has_value(); });
+  std::erase_if(failed,
+                [&](const ObjectKey& key) { return key.name != kTombstone && find(key).has_value(); });
   return failed;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -29,6 +30,13 @@ std::string option_of(const fs::path& process, const std::string& option) {
   return {};
 }
 
+// A host on a read-only disk can still give its results. Its log is then only in memory.
+FileDescriptor open_host_log(const fs::path& log) {
+  const std::string attempt = "open " + log.string();
+  const int opened = ::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666);
+  return FileDescriptor{opened < 0 && errno == EROFS ? ::memfd_create("log", MFD_CLOEXEC) : opened, attempt};
+}
+
 }  // namespace
 
 fs::path beside_data(const HostSpec& host, const char* suffix) {
@@ -47,9 +55,9 @@ bool start_host_here(const Cluster& cluster, const HostSpec& host, bool is_by_cl
   fs::create_directories(log.parent_path());
   mark_data_folder(cluster, host);
   const FileDescriptor nothing{::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"};
-  const FileDescriptor output{::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666),
-                              "open " + log.string()};
-  const size_t earlier = fs::file_size(log);
+  const FileDescriptor output = open_host_log(log);
+  const fs::path written = fmt::format("/proc/self/fd/{}", output.get());
+  const size_t earlier = fs::file_size(written);
   std::vector<std::string> command{own_program(), "host", "--cluster", cluster.file, "--name", host.name};
   if (is_by_cluster_up) command.emplace_back("--by-cluster-up");
   const pid_t process =
@@ -57,7 +65,7 @@ bool start_host_here(const Cluster& cluster, const HostSpec& host, bool is_by_cl
   Nanos patience = 60s;
   bool exited = false;
   const auto has_exited = [&] { return exited = exited || poll_child(process).has_value(); };
-  const auto said = [&] { return read_file(log).substr(earlier); };
+  const auto said = [&] { return read_file(written).substr(earlier); };
   // Another command may be starting the same host. The one that gets the data folder is the host.
   poll_until(patience, [&] { return has_exited() || data_folder_owner(host.data) == process; });
   if (exited && data_folder_owner(host.data)) return false;
@@ -80,6 +88,9 @@ bool is_process_of(pid_t process, const Cluster& cluster, const HostSpec& host) 
          fs::equivalent(about / "cwd" / option_of(about, "--cluster"), cluster.file, unknown);
 }
 
-void remove_pid_file(const HostSpec& host) { fs::remove(beside_data(host, ".pid")); }
+void remove_pid_file(const HostSpec& host) {
+  std::error_code ignored;  // The disk may be read-only, and the host has stopped all the same.
+  fs::remove(beside_data(host, ".pid"), ignored);
+}
 
 }  // namespace skein
