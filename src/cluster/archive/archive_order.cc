@@ -92,6 +92,8 @@ bool Archive::is_replay(RunView view) {
 bool Archive::may_have_followed(RunView view, const RunStart& last) {
   if (view.is_under_way()) return false;
   if (const std::optional<RunStart> start = view.start()) {
+    // A disk that has failed cannot seal them.
+    if (start->order > last.order && !has_begun(view) && store_.has_unfinished(view.run)) return true;
     return is_replicated() && start->order > last.order && !has_begun(view) && view.cut_hosts() == 0 &&
            catalog(view.run).witnesses == 0;
   }

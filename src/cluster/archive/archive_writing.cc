@@ -48,8 +48,8 @@ void Archive::require_records(const RunView& view, const Revision& first) const 
     missing |= view.unfinished_hosts();
   // Hosts conclude a run within seconds, so copies that lack its result were probably made too soon. A single
   // store may hold a deserted run for ever.
-  const bool are_copies =
-      view.start() && view.witnesses + stand_ins == 0 && (is_replicated() || view.unfinished_hosts() != 0);
+  const bool are_copies = view.start() && view.witnesses == 0 && !view.has_mirror_witness &&
+                          (is_replicated() || view.unfinished_hosts() != 0);
   const bool lacks_files =
       std::ranges::any_of(view.lost, is_app_files_name) || has_files_out_of_reach(first.summary);
   if (hosts > 0 && missing == 0 && !lacks_files) {

@@ -7,6 +7,7 @@
 #include "cluster/host/host.hh"
 #include "cluster/host/result_requests.hh"
 #include "cluster/protocol/received_plan.hh"
+#include "cluster/store/layout.hh"
 #include "model/scenario/devices.hh"
 
 namespace skein {
@@ -258,7 +259,14 @@ void Host::answer_from_archive(ControlChannel& client, const ControlMessage& req
 }
 
 void Host::answer(ControlChannel& client, const AskHoldings& request) {
-  client.send(Holdings{store_.list(request.run), store_.unsaved_files()});
+  std::vector<ObjectKey> unsaved = store_.unsaved_files();
+  // A disk that has turned read-only keeps even an empty folder.
+  std::erase_if(unsaved, [&](const ObjectKey& key) {
+    const std::string holder = key.run + '.' + key.name.substr(kAppFilesPrefix.size());
+    std::error_code unknown;
+    return std::filesystem::is_empty(store_.folder() / kUnsavedFolder / holder / "apps", unknown);
+  });
+  client.send(Holdings{store_.list(request.run), std::move(unsaved)});
 }
 
 }  // namespace skein

@@ -129,9 +129,8 @@ std::vector<EarlierFolder> earlier_folders(const Cluster& cluster, const HostSpe
       const fs::path path = earlier.file.parent_path() / data_within(earlier, old);
       // A file that was renamed lies there under both its names.
       if (!kin || std::ranges::count(folders, path, &EarlierFolder::path) > 0) continue;
-      const bool is_sure = kin == Kinship::kAddressAndPort;
-      folders.push_back({path, *kin, !is_sure && earlier.file.filename() != cluster.file.filename(),
-                         !replaces(cluster, earlier)});
+      folders.push_back(
+          {path, *kin, earlier.file.filename() != cluster.file.filename(), !replaces(cluster, earlier)});
     }
   }
   std::ranges::stable_sort(folders, {}, &EarlierFolder::rank);
@@ -154,7 +153,7 @@ void carry_data_over(const Cluster& cluster, const HostSpec& host) {
         host.name, from.path.string());
   }
   if (is_elsewhere) return refuse_first_start(host, has_runs(from.path) ? from.path : "");
-  if (from.kinship != Kinship::kAddressAndPort && folders.size() > 1 && folders[1].rank() == from.rank()) {
+  if (folders.size() > 1 && folders[1].rank() == from.rank()) {
     throw InputError(
         fmt::format("{} may replace the host whose data is in {}, or that in {}. Move the right "
                     "one to {}, or make an empty folder there",

@@ -6,6 +6,7 @@
 
 #include "base/remark.hh"
 #include "cluster/archive/revisions.hh"
+#include "cluster/store/site.hh"
 #include "cluster/store/store.hh"
 #include "tools/client/cluster_down.hh"
 #include "tools/client/cluster_results.hh"

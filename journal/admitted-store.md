@@ -1,0 +1,23 @@
+# What the store admitted, and its leads
+
+A model found each of these by reading the project's documents, or in [an independent check](checks-of-0.5.1.md).
+
+| what | outcome |
+|---|---|
+| One copy for five minutes after a restart | [Fixed](bugs/lone-copy-waits-for-dead-hosts.md), for up to two dead hosts |
+| A takeover passes on no tombstones | [Fixed](bugs/takeover-drops-tombstones.md) |
+| A damaged tombstone | [Fixed](bugs/unreadable-tombstone-blocks-the-store.md) |
+| `rm A unknown B` | [Fixed](bugs/rm-stops-at-an-unknown-id.md) |
+| `runs` and `fetch` differ beside another version | [Fixed](bugs/other-version-unsaves-results.md). By the code they can still differ beside a stalled disk or other keys, which was not tried |
+| Thousands of runs | [Fixed](bugs/long-listing-passes-for-silence.md), from reading |
+| A frozen shared disk over a run's end | [Had been fixed](bugs/file-systems.md#a-frozen-disk-that-all-hosts-shared-put-every-host-down). Its test passes |
+| One wrong key and `cluster down` | [Had been fixed](bugs/down-gives-up-at-one-wrong-key.md). Its test passes |
+| `up` and `down` give 1 on a dead disk | Had been fixed: see `test_a_disk_that_hangs_between_runs_is_named_and_left_out` |
+| `not saved` after a client's signal | Not seen. 64 clients got SIGINT, SIGTERM, SIGHUP or SIGKILL within 1.2 s of their start, half of them on a cluster. Every run that was listed 15 s later was `saved` |
+| All disks put back to mid-run | Cannot be fixed. The disks are then bit for bit what a power cut leaves, and the rest of the run is on none |
+| Removed runs served from old disks | Cannot be fixed while a lone host must serve its results: its disk is the same whether or not the run was removed since. It says that it cannot tell, as `test_removals.py` shows |
+| A mirror's file over 1 MiB may miss a change in place | Not tried again. A store through `mmap` shows only by reading the file, so the last ones before a host's death can be missed. `mirrored.csv` has such a file as `unchecked` |
+| [A file that never rests](bugs/file-that-never-rests-has-no-sound-mirror.md) | Still open, and not tried again |
+| A sync of 20 s counts as a failed disk on NFS, FUSE, btrfs and ZFS | Not tried, and has no test. On FUSE nothing tells such a sync from a hung one. The others have counters of their own that might serve |
+| A dropped host that is out of reach, and `last` with the old file | Not tried, and has no test. That host cannot tell a silent peer from one that has become a cluster of one, so a fix would make `last` refuse whenever one of two hosts is down |
+| A named host that has died gives 2 | [Fixed](bugs/dead-named-host-reads-as-bad-input.md) |
