@@ -47,6 +47,7 @@ std::optional<LoggedAnswer> AnswerGate::take(LoggedAnswer answer, uint64_t epoch
     timeline_.hold(first);
   if (epoch > due && !is_offline_ && !answer.is_last) answer = {.holds_from = awaited_, .is_late = true};
   if (answer.is_late) late_.push_back(awaited_);
+  if (!answer.is_late) late_listed_ = late_.size();
   if (!answer.rows.empty()) {
     answer.known = is_offline_ ? known_from_ : std::max(known_from_, network_.epoch_start(epoch));
     answer.put_off_until = changes.first_handover(answer.known);

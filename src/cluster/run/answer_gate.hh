@@ -28,6 +28,8 @@ class AnswerGate {
   RunTime awaited() const { return awaited_; }
   // When those that were late would have held.
   const std::vector<RunTime>& late() const { return late_; }
+  // How many of them came before a view that has been answered, and so were listed by then.
+  size_t late_listed() const { return late_listed_; }
   // The links that the answers so far have ordered. A replay keeps none.
   const StandingOrders& ordered() const { return ordered_; }
 
@@ -50,6 +52,7 @@ class AnswerGate {
   const Nanos lead_;
   RunTime awaited_ = kNever, known_from_ = kNever;
   std::vector<RunTime> late_;
+  size_t late_listed_ = 0;
   StandingOrders ordered_;
 
   std::optional<PartFile> recording_;

@@ -1,5 +1,7 @@
 #include "cluster/run/control_loop.hh"
 
+#include <algorithm>
+
 namespace skein {
 
 ControlLoop::ControlLoop(Parts parts)
@@ -71,6 +73,7 @@ void ControlLoop::ask(OpenView& open) {
   if (!thread_) thread_.emplace(my_.controller, my_.cores, my_.recorder, my_.wake);
   open.view.holds_from = my_.gate.awaited();
   open.view.ordered = my_.gate.ordered();
+  late_told_ = std::max(late_told_, my_.gate.late_listed());
   for (; late_told_ < my_.gate.late().size(); ++late_told_)
     open.view.late.push_back(my_.gate.late()[late_told_] - settings_.lag);
   thread_->ask(std::move(open.view));
