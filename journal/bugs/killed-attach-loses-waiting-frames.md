@@ -13,6 +13,6 @@ The LAN's end also tells its host when frames begin to flow, and when it has pas
 **What no fix can give.** If those processes are killed too, or their machine dies, the count dies with them. Rows for such frames would be guesses, so the result only says that some may be missing.
 We weighed having the command keep the tap open, to count what is left in it if the outer end alone dies. But a running outer end keeps the tap empty, and what it holds in memory would still be lost.
 
-**Cost.** One more process. Ctrl-Z no longer pauses the cable. With a `grace` under 2 s, applications get their SIGINT only once the cables are empty.
+**Cost.** One more process. Ctrl-Z no longer pauses the cable.
 
 **Tests.** In `tests/system/test_attach.py`: `test_what_waits_in_the_cable_outlasts_a_kill_of_the_command` and the three after it. They replace a test that killed the outer end itself, not the command, and asked for 800 rows.

@@ -3,6 +3,7 @@
 import os
 import shlex
 import signal
+import time
 
 import pytest
 from support.program import BAD_INPUT, DEGRADED
@@ -203,6 +204,21 @@ def test_a_cable_that_cannot_pass_on_what_waits_makes_the_run_degraded(skein, la
 def test_a_cable_is_emptied_even_with_no_grace(lab):
     lab.wired()(f"{BURST} 10.0.0.2 800 100")
     assert sum(row["dst_port"] == 9 for row in lab.rows()) == 800
+
+
+@pytest.mark.parametrize("lab", [{"grace": "0 s", "hosts": 1}], indirect=True)
+def test_applications_do_not_run_on_while_a_cable_is_awaited(skein, lab):
+    cable = lab.attach("--netns", lab.container().pid)
+    ticks = skein.start("exec", "v", "--", "sh", "-c", "while date +%s.%N; do sleep 0.02; done")
+    wait_until(lambda: ticks.stdout, "the application")
+
+    def stop():
+        skein("stop", expect=None)
+        lab.run.result(DEGRADED)
+        assert time.time() - float(ticks.wait().stdout.split()[-1]) > 1.5, "the cable's 2 s come afterwards"
+
+    while_paused(cable, stop)
+    cable.wait()
 
 
 def test_what_the_cable_has_no_room_for_has_rows(skein, lab):

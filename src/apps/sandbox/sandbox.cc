@@ -16,7 +16,6 @@
 #include "apps/sandbox/raw_netlink.hh"
 #include "apps/sandbox/stations.hh"
 #include "apps/sandbox/steering.hh"
-#include "base/polling.hh"
 #include "base/process.hh"
 
 namespace skein {
@@ -136,7 +135,8 @@ SandboxProcess Sandbox::launch_cable(const LaunchSpec& spec, int in, int out, in
   lock.unlock();
   SandboxProcess cable = launch(spec, in, out, err, counter);
   lock.lock();
-  return cables_.emplace_back(std::move(cable));
+  cables_.insert(cable.number());
+  return cable;
 }
 
 std::vector<uint32_t> Sandbox::stations_with_unemptied_cables() const {
@@ -146,14 +146,6 @@ std::vector<uint32_t> Sandbox::stations_with_unemptied_cables() const {
     if (lan.has_unemptied_cable()) stations.push_back(station);
   }
   return stations;
-}
-
-void Sandbox::empty_cables(Nanos longest) {
-  std::unique_lock lock{asking_};
-  const std::vector<SandboxProcess> cables = std::exchange(cables_, {});
-  lock.unlock();
-  for (const SandboxProcess& cable : cables) cable.signal(SIGINT);
-  poll_until(longest, [this] { return stations_with_unemptied_cables().empty(); });
 }
 
 void Sandbox::end_helper() noexcept {
@@ -248,10 +240,11 @@ SandboxProcess Sandbox::launch(const LaunchSpec& spec, int in, int out, int err,
 void Sandbox::keep_mounts() { channel_->send({{"keep_mounts", true}}); }
 
 Harms Sandbox::stop(Nanos grace) {
-  constexpr Nanos kLeastGraceOfCables = std::chrono::seconds{2};
-  if (grace < kLeastGraceOfCables) empty_cables(kLeastGraceOfCables - grace);
+  std::unique_lock lock{asking_};
+  const std::set<uint64_t> cables = cables_;
+  lock.unlock();
   SocketPair gone = make_socket_pair();
-  channel_->send({{"stop_within_ns", grace.count()}}, {gone.given.get()});
+  channel_->send({{"stop_within_ns", grace.count()}, {"cables", cables}}, {gone.given.get()});
   gone.given = {};
   const std::optional<Channel::Message> answer = Channel{std::move(gone.kept)}.receive();
   return answer ? answer->body.get<Harms>() : Harms{};

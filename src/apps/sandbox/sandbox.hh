@@ -142,7 +142,6 @@ class Sandbox {
   std::string ask_router(const FileDescriptor& socket, std::string_view request) const;
   void receive_sockets(const SandboxSpec& spec);
   void receive_devices(const StationSpec& asked);
-  void empty_cables(Nanos longest);
   void end_helper() noexcept;
   std::vector<uint64_t> hub_counts(uint64_t InterfaceCounts::*column) const;
 
@@ -161,7 +160,7 @@ class Sandbox {
   mutable std::mutex counting_;                 // Two reads of the hub's counters at once could tear a row.
   mutable std::mutex asking_;                   // From a request on a probe until its answer.
   mutable std::map<uint32_t, LanLosses> lans_;  // By station. Under `asking_`.
-  std::vector<SandboxProcess> cables_;          // Under `asking_`.
+  std::set<uint64_t> cables_;                   // Their launches. Under `asking_`.
   std::vector<std::atomic<bool>> has_lan_;
   std::set<std::string> congestion_controls_;
   std::string stand_in_control_;

@@ -100,7 +100,7 @@ class Supervisor {
     } else if (body.contains("keep_mounts")) {
       keep_mounts();
     } else {
-      stop(Nanos{body["stop_within_ns"].get<int64_t>()});
+      stop(Nanos{body["stop_within_ns"].get<int64_t>()}, body["cables"].get<std::set<uint64_t>>());
       stop_waiters_.push_back(std::move(request.files.back()));
     }
   }
@@ -150,9 +150,9 @@ class Supervisor {
 
   // Everyone gets SIGINT, since a shell passes none on and a daemon leaves its group. An interactive shell
   // ignores it, and ends on a hang-up.
-  void stop(Nanos grace) {
+  void stop(Nanos grace, std::set<uint64_t> cables = {}) {
     reap();  // These have ended unasked.
-    wind_down_.emplace(grace, hosts_pipes_, lineages_);
+    wind_down_.emplace(grace, hosts_pipes_, lineages_, std::move(cables));
     for (const auto& [process, child] : children_) {
       if (child.has_terminal) kill(process, SIGHUP);
     }

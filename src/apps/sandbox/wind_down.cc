@@ -20,6 +20,7 @@ namespace {
 constexpr std::chrono::milliseconds kLookInterval{50};
 // For a reader whose writer had to be killed.
 constexpr std::chrono::milliseconds kTimeToFlush{500};
+constexpr std::chrono::seconds kLeastGraceOfCables{2};
 
 struct Process {
   pid_t id = 0, group = 0;
@@ -103,13 +104,15 @@ void signal_all_but_readers(const std::vector<Process>& processes, int number) {
 
 }  // namespace
 
-WindDown::WindDown(Nanos grace, std::set<std::string> hosts_pipes, const Lineages& lineages)
-    : hosts_pipes_(std::move(hosts_pipes)), lineages_(lineages) {
+WindDown::WindDown(Nanos grace, std::set<std::string> hosts_pipes, const Lineages& lineages,
+                   std::set<uint64_t> cables)
+    : hosts_pipes_(std::move(hosts_pipes)), lineages_(lineages), cables_(std::move(cables)) {
   ensure(getpid() == 1, "the sandbox has its own PID namespace");
   const std::vector<Process> processes = other_processes(hosts_pipes_, true);
   const Plumbing plumbing = plumbing_of(processes);
   signal_all_but_readers(processes, SIGINT);
   kill_time_ = Clock::now() + grace;
+  cables_kill_time_ = Clock::now() + kLeastGraceOfCables;
   half_time_ = kill_time_ - grace / 2;
   for (const Process& process : processes) {
     if (!process.is_reader()) continue;
@@ -167,8 +170,10 @@ void WindDown::kill_processes(bool readers_too) {
   std::vector<Process> processes = other_processes(hosts_pipes_, has_named_pipes_);
   for (Process& process : processes) {
     if (readers_too) process = {process.id, process.group};
-    if (process.is_reader()) continue;
-    if (const std::optional<uint64_t> launch = lineages_.launch_of(process.id)) killed_.insert(*launch);
+    const std::optional<uint64_t> launch = lineages_.launch_of(process.id);
+    if (!launch) continue;
+    if (cables_.contains(*launch) && Clock::now() < cables_kill_time_) process.is_fed = true;
+    if (!process.is_reader()) killed_.insert(*launch);
   }
   signal_all_but_readers(processes, SIGKILL);
 }

@@ -25,7 +25,9 @@ class WindDown {
  public:
   // Sends SIGINT. What is left after `grace` is killed, and a pipe's reader a little after its writer.
   // `hosts_pipes` are written from outside the namespace, so their readers are not spared.
-  WindDown(Nanos grace, std::set<std::string> hosts_pipes, const Lineages& lineages);
+  // The launches in `cables` have at least 2 s to pass on their frames.
+  WindDown(Nanos grace, std::set<std::string> hosts_pipes, const Lineages& lineages,
+           std::set<uint64_t> cables);
 
   // To be called every few milliseconds, until no process is left.
   void advance();
@@ -40,7 +42,8 @@ class WindDown {
 
   const std::set<std::string> hosts_pipes_;
   const Lineages& lineages_;
-  Clock::time_point kill_time_, half_time_, next_look_;
+  const std::set<uint64_t> cables_;
+  Clock::time_point kill_time_, cables_kill_time_, half_time_, next_look_;
   bool has_killed_writers_ = false, has_named_pipes_ = false;
   std::map<pid_t, Clock::time_point> readers_;  // With when each gets SIGINT.
   std::set<pid_t> terminated_;
