@@ -23,3 +23,23 @@ The machine was busy, so none of this shows that a run keeps time. The later fix
 - Of 80 `exec`s at once on three cores, up to 23 had no answer in time.
 - A run on a crowded machine fell 21 s behind, and was not stopped.
 - Python's `with` block is silent about a run that is not saved, and `replay()` about one that differs. Both are from reading.
+
+## The second checks
+
+Three more models checked 7c64d223, and two tried to break the fixes that followed. The leads above are settled in [the store's](admitted-store.md), [the faults'](admitted-faults.md), [the edge's](admitted-edge.md) and [the routes'](admitted-routes.md) pages.
+
+| build | what held |
+|---|---|
+| 7c64d223 | 171 runs with 347 faults, 33 of them on 8 to 10 hosts, had no crash or hang. 652,000 probe packets and 1,804 confirmed events were checked |
+| 7c64d223 | About 400 random steps of an operator. 1,138 runs stayed saved through a restore, two lost disks and new machines |
+| 7c64d223 | 320 means of sweeps agreed with a separate calculation |
+| 7c64d223 | 130 of the 131 scripts that showed 0.5.0's bugs passed. The other is [the cut on crowded cores](bugs/short-cut-loses-a-host-on-crowded-cores.md) |
+
+Again, most finds in the fixes were caused by them. The repairs of those, and the later fixes to hand-overs and devices, have had no independent check. Nobody followed these leads:
+
+- `buckets.csv` has rows twice after a partition, and loses rows at a move. `nodes.csv` seems to count rerouted packets twice.
+- `hops.csv` shows packets leaving a gateway that is down, after a `delay` ends.
+- `synthetic.skipped` lacks a lost host's share, and `apps` its unfinished applications. A server's notice was missing after a cut.
+- One overloaded run in loose order had 39 `delivered` packets that its probe never got. Three runs differed from their replays after a takeover.
+- With `split = "packet"`, users' goodput changed by a factor of 0.5 to 6, and was not compared with Linux again.
+- 20,000 overlapping ramps on one satellite take 28 s for a run of 400 s, and 8,000 take 4 s for 160 s.

@@ -17,3 +17,18 @@ No difference passes the spread.
 Real packets were tried with `bench/run real-load --cores 0-15 --scenario tcp-64 --scale 3 --duration 5 --seeds 1`. Both carried 378,000 to 387,000 packets a second. All six runs were `late`, with 0.7 to 8.4% of packets before and 0.3 to 8.4% after, so this shows only that no cost is large.
 
 Not timed: several hosts, `attach`, the mirrors that a one-host run now has, a balancer under overload, and routes that are solved in 64 bits. A sweep's run starts up to 1.1 s later, timed once, since it first copies the scenario's folder.
+
+## The later fixes
+
+These add acknowledgements for users, a look-up for each careful hop, a wider key in the balancer's count, and checks of a device's addresses. 7c64d223 and 54bad94a ran in turns, three times each, as above. The guest's cores waited for its host's for 28 to 465 s in a turn, which swamps any cost. So each turn is given, in seconds.
+
+| load | 7c64d223 | 54bad94a |
+|---|---|---|
+| Time that the cores waited | 320, 28, 141 | 31, 371, 465 |
+| Halyard at scale 2.5 | 30.7, 9.1, 15.8 | 9.2, 21.8, 23.5 |
+| With `balance` | 8.8, 6.4, 7.3 | 6.0, 10.6, 12.4 |
+| With `balance` and `equal_cost` under `hops` | 8.0, 6.9, 6.5 | 6.0, 10.8, 10.3 |
+| 400,000 web users | 7.3, 6.4, 11.6 | 5.2, 18.4, 23.7 |
+| Real packets, in thousands a second, all `late` | 132, 348, 256 | 306, 279, 323 |
+
+The medians are higher with the fixes, and so is the waiting. The quietest turn of each shows no cost, but one pair proves little.

@@ -86,10 +86,13 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [The order of `--arm` turned a difference round](arm-order-flips-difference-check.md)
 - [An arm refused a list whose text had three apostrophes](arm-refuses-text-with-three-quotes.md)
 - [A tap that a virtual machine had used carried nothing](attach-dead-on-a-used-tap.md)
+- [Applications ran on while a cable was emptied](attach-delays-the-end-of-applications.md)
 - [An attached container's bursts vanished](attach-drops-packets-unrecorded.md)
 - [`attach --interface` ended when its interface went down](attach-ends-when-interface-goes-down.md)
 - [Tunnelled TCP from an attached interface vanished](attach-loses-tunnelled-tcp.md)
 - [An attached interface lost its frames' VLAN tags](attach-strips-vlan-tags.md)
+- [An attached container lost its routes for good](attached-container-loses-routes.md)
+- [An attached wire's low MTU made the run `degraded`](attached-wire-mtu-degrades-run.md)
 - [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
 - [Under `routing.balance`, a live event differed from a planned one](balancer-foresees-planned-events.md)
 - [The balancer missed an overload on tied routes](balancer-misses-overload-on-tied-routes.md)
@@ -118,7 +121,9 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A dated routing table was moved to start at 0 s](dated-route-table-starts-at-zero.md)
 - [A dead host's queue goes on sending](dead-hosts-queue-goes-on-sending.md)
 - [A dead host that an endpoint named read as bad input](dead-named-host-reads-as-bad-input.md)
+- [Packets that a device's `eth0` refused were `delivered`](delivered-to-a-device-that-is-down.md)
 - [Packets for a LAN that did not exist were `delivered`](delivered-to-a-lan-that-does-not-exist.md)
+- [Packets for an attached machine that is down are `delivered`](delivered-to-an-attached-machine-that-is-down.md)
 - [A device could not reach an endpoint with several links](device-cannot-reach-own-endpoint.md)
 - [A device's routes did not return with its `eth0`](device-loses-routes-after-down-up.md)
 - [A flood on a LAN made another device's packets vanish](device-packets-vanish-on-lan.md)
@@ -156,6 +161,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Packets that found no endpoint of a fleet were in no measure](fleet-losses-hidden-from-explain-and-checks.md)
 - [`paths.csv` lacked pairs with a fleet after a pause](fleet-samples-missing-after-pause.md)
 - [A frame's padding counted as part of its packet](frame-padding-becomes-payload.md)
+- [Frames in a cable's killed process have no row](frames-die-with-a-cables-end.md)
 - [A host with a full disk could not be started over ssh](full-disk-host-cannot-be-started.md)
 - [A gateway's queue made prompt answers late](gateway-queue-drops-prompt-answers.md)
 - [A click on the globe reached only an endpoint's first link](globe-click-misses-later-links.md)
@@ -171,15 +177,19 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A host's loss left more unfinished objects than users](host-loss-inflates-unfinished-objects.md)
 - [A host was lost though a relay reached it](host-lost-though-a-relay-reaches-it.md)
 - [A running host whose store had gone could not be taken out of the file](host-whose-store-is-gone-cannot-be-dropped.md)
+- [A host whose disk had turned read-only could not be taken out of the file](host-with-failed-disk-cannot-be-dropped.md)
 - [Each host chose its own default congestion control](hosts-choose-their-own-congestion-control.md)
 - [A folder of forwarding state that lacked a file gave other routes](hypatia-folder-lacks-a-file.md)
 - [With dilation or an offset, Hypatia's routes applied to another sky](hypatia-state-ignores-dilation.md)
+- [A run with idle devices was now and then `degraded`](idle-devices-degrade-the-run.md)
 - [An idle server unpaired a sweep's arms](idle-server-unpairs-the-arms.md)
 - [A result's folder in `inputs` was not watched](input-that-is-a-result-unwatched.md)
 - [A killed host's keeper could outlive `skein run`](keeper-outlives-its-run.md)
 - [A killed host's last packets had no row](killed-host-last-packets-have-no-row.md)
 - [A LAN lost IPv6 for good after some changes](lan-loses-ipv6-after-new-address.md)
 - [One large weight rounded all the others](large-weight-rounds-others.md)
+- [`last` passed over a run whose disk had turned read-only](last-skips-run-on-read-only-disk.md)
+- [A late view was listed again after a host's loss](late-view-listed-again-after-loss.md)
 - [A catalogue's pair that joined the grid later kept its ended row's rate](later-partners-keep-a-rows-rate.md)
 - [A column `to (s)` was read as a satellite](link-table-takes-times-for-satellites.md)
 - [A cell `0,1` multiplied another column by 1,000](list-cell-multiplies-by-1000.md)
@@ -202,6 +212,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Lost acknowledgements counted as lost data](lost-acks-count-as-lost-data.md)
 - [A lost endpoint's last notice had several rows](lost-endpoint-notice-has-extra-rows.md)
 - [A lost host took all its users' counts with it](lost-host-loses-all-user-counts.md)
+- [A joined frame that `attach --interface` has no room for gets one row](lost-joined-frame-has-one-row.md)
 - [A controller's link took the rate of a row that had ended](made-link-takes-ended-rows-rate.md)
 - [Many `exec`s at once had no answer in time](many-execs-have-no-answer.md)
 - [The report's map clipped long names](map-clips-long-names.md)
@@ -212,11 +223,14 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Mirrors were given to full disks, though others had room](mirrors-go-to-full-disks.md)
 - [Both of a host's mirrors could be on its own machine](mirrors-on-the-same-machine.md)
 - [A named line had no mean beside a label](named-line-lost-beside-a-label.md)
+- [What `nat` could not translate had no row](nat-drops-without-a-row.md)
 - [A new hardware address on a LAN lost packets](new-hardware-address-on-lan-loses-packets.md)
 - [New keys from a renamed machine or folder started every host empty](new-keys-from-renamed-client-start-empty.md)
+- [New keys got the data folders of another cluster that had been deleted](new-keys-take-a-deleted-clusters-folders.md)
 - [With new keys, names and ports, every host started empty](new-names-and-ports-start-empty.md)
 - [A disk that had turned read-only gave no result](no-fetch-from-disk-gone-read-only.md)
 - [Hole punching failed below port 32768](no-hole-punching-below-32768.md)
+- [No host could be started on a read-only disk](no-host-starts-on-read-only-disk.md)
 - [Behind `nat`, IPv6 fragments were joined again](no-ipv6-path-mtu-behind-nat.md)
 - [With several links, a socket with no address never learned a path's MTU](no-path-mtu-with-several-links.md)
 - [Nothing was taken over from hosts that were started by hand](no-takeover-for-hosts-started-by-hand.md)
@@ -263,6 +277,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [`--set` of a dish's rate did nothing under a trace](rate-that-is-set-under-a-trace.md)
 - [A real Reno flow lost to background users](real-reno-loses-to-users.md)
 - [A container that was attached again could not be reached](reattached-container-unreachable.md)
+- [A deserted run got no result once its last host had been replaced](rebuilt-cluster-strands-a-deserted-run.md)
 - [A removed run in a backup was skipped with no word](removed-run-in-backup-gets-no-warning.md)
 - [A repeated JSON key gave its last value](repeated-json-key-takes-last.md)
 - [Replacing machines under their old names lost results](replaced-machine-loses-results.md)
@@ -273,6 +288,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A rerun sent the queues that a lost host had taken with it](rerun-keeps-a-lost-hosts-queues.md)
 - [Each restart of a cluster added copies](restart-fills-disks-with-copies.md)
 - [A restore lost a later revision's files with no word](restore-drops-a-revision-in-silence.md)
+- [`skein runs` skipped restored runs with no word](restore-skips-runs-in-silence.md)
 - [A result was saved without a hung host's mirrors](result-saved-while-outside-mirrors-open.md)
 - [Runs that an edit had broken were not done again](resume-keeps-runs-of-broken-file.md)
 - [A resumed sweep compared arms of two releases](resumed-sweep-mixes-releases.md)

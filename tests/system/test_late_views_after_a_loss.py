@@ -33,7 +33,12 @@ def test_a_late_answer_is_listed_once_though_the_controllers_host_is_lost(skein,
     command = shlex.join([sys.executable, "-c", CONTROLLER, str(log)])
     settings = scenario(duration="600 s", routing={"controller": command})
     run = skein.start_run(settings, *cluster.options, "--hosts", 3)
-    wait_until(lambda: any(time >= 6e9 for time, *_ in views()), "answers in time")
+
+    def has_answered_in_time():
+        seen = views()
+        return len(seen) > 4 and seen[-1][0] >= 6e9 and not any(late for _, *late in seen[-4:])
+
+    wait_until(has_answered_in_time, "answers in time")
     os.kill(cluster.pid("h0"), signal.SIGKILL)
     before = len(views())
     wait_until(lambda: len(views()) > before + 1, "the next controller")
