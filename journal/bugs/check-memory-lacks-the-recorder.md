@@ -9,3 +9,5 @@
 **Fix.** It is added to the measurement. At scales 0.05 and 0.2, `check` now says 590 and 653 MB, and the runs take 605 and 667. Offline at 0.1 it says 521, for 528. Mainsail was not run again.
 
 **Test.** `test_measured_memory_has_the_queue_of_records` in `tests/system/test_memory_as_checked.py`.
+
+`Fit.AddsToAWeighedHostOnlyWhatItsRehearsalEndedTooSoonFor` asked for the old sum. It now asks for the new one, with the same limits.

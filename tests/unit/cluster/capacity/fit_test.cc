@@ -102,8 +102,9 @@ TEST(Fit, AddsToAWeighedHostOnlyWhatItsRehearsalEndedTooSoonFor) {
     room.weighed = {1e9, std::chrono::seconds{1}};
     return preview_of({{"duration=1 min", dilation}}, {room}).needs[0].memory_bytes.total();
   };
-  EXPECT_NEAR(bytes_with("time.dilation=0"), 1e9, 1);
-  EXPECT_NEAR(bytes_with("time.dilation=1"), 1e9 + 400 * 400, 1e5);
+  constexpr double kWithRecorder = 1e9 + (32 << 20);
+  EXPECT_NEAR(bytes_with("time.dilation=0"), kWithRecorder, 1);
+  EXPECT_NEAR(bytes_with("time.dilation=1"), kWithRecorder + 400 * 400, 1e5);
 }
 
 TEST(Fit, SuggestsMoreWorkersWhereThereAreCoresForThem) {
