@@ -21,7 +21,10 @@ bool adds_to(const MirroredEntry& best, const MirroredEntry& other) {
   return std::ranges::any_of(other.files, [&](const auto& each) {
     const auto own = best.files.find(each.first);
     if (own == best.files.end()) return best.mirror->index.look().untold > 0;
-    return is_lacking(*own->second) && each.second->bytes > own->second->bytes;
+    // A shorter one may be the last whole version. Only its bytes can tell.
+    const MirroredFile& file = *each.second;
+    return is_lacking(*own->second) && file.bytes > 0 &&
+           (file.bytes != own->second->bytes || !is_lacking(file));
   });
 }
 

@@ -77,7 +77,7 @@ class MirrorMerge {
   void add(const std::string& name, const MirroredEntry& entry, bool is_best) {
     const fs::path mirrored = unpacked(*entry.mirror), place = inside(apps_, name);
     if (is_best && !has_disk_ && !fs::exists(place)) return put(name, entry, "", "stands_in");
-    if (!has_something_else(entry)) return;
+    if (!has_something_else(entry, is_best)) return;
     if (is_log_path(name) && fs::is_regular_file(mirrored / name) && !fs::is_directory(place) &&
         compare_overlap(place, mirrored / name) != Overlap::kDifferent) {
       copy_over(mirrored / name, place);
@@ -110,14 +110,14 @@ class MirrorMerge {
     return folder;
   }
 
-  // Whether it has, or was told of, more than the beginnings of the result's files.
-  bool has_something_else(const MirroredEntry& entry) {
+  // Whether it has, or as the best copy was told of, more than the beginnings of the result's files.
+  bool has_something_else(const MirroredEntry& entry, bool is_best) {
     return std::ranges::any_of(entry.files, [&](const auto& each) {
       const auto& [path, file] = each;
       const fs::path own = inside(apps_, path);
       std::error_code missing;
       return !fs::is_regular_file(ShortPath(own).get(), missing) ||
-             length_of(own) < std::max(file->bytes, file->host_bytes) ||
+             length_of(own) < std::max(file->bytes, is_best ? file->host_bytes : 0) ||
              compare_overlap(own, unpacked(*entry.mirror) / path) != Overlap::kSame;
     });
   }

@@ -120,6 +120,15 @@ TEST_F(MirroredFiles, WhatTheLatestLacksIsNamedAndAnOlderOneThatHasItGoesBeside)
   EXPECT_THAT(warnings_, Contains(AllOf(HasSubstr("apps/a/=unsent"), HasSubstr("apps/a/big"))));
 }
 
+TEST_F(MirroredFiles, AShorterVersionGoesBesideAHalfMadeMirrorButAMereBeginningDoesNot) {
+  in_mirror(6000, {{"a/whole", "old"}, {"b/replaced", "old"}, {"c/as-long", "old!"}, {"d/grows", "12"}},
+            {{"b/replaced", 9}, {"d/grows", 9}});
+  Files files{{"a/whole", "1234"}, {"b/replaced", "1234"}, {"c/as-long", "1234"}, {"d/grows", "1234"}};
+  in_mirror(12000, files, {{"a/whole", 9}, {"b/replaced", 9}, {"c/as-long", 9}, {"d/grows", 9}});
+  files.insert({{"a+mirror/whole", "old"}, {"b+mirror/replaced", "old"}, {"c+mirror/as-long", "old!"}});
+  EXPECT_EQ(merged(), files);
+}
+
 TEST_F(MirroredFiles, OfTwoThatKeptGoingTheOneThatLacksLessStandsIn) {
   in_mirror(11900, {{"a/big", "12345"}});
   in_mirror(12000, {{"a/big", "12"}}, {{"a/big", 5}});
