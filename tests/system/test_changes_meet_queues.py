@@ -240,6 +240,26 @@ def test_a_live_rate_moves_a_synthetic_terminal_under_capacity(skein, direction,
     assert live.summary["handovers"]["total"] == 1 or change["known"] == "1800 ms"
 
 
+def test_a_live_rate_of_a_satellite_turns_a_queued_antenna_under_capacity(skein):
+    settings = scenario(
+        seed=2,
+        duration="6 s",
+        time={"epoch": "100 ms"},
+        handover={"policy": "capacity", "slot": "3 s"},
+        shells=[{"name": "s", "altitude": "2000 km", "inclination": 0, "planes": 1, "per_plane": 12}],
+        satellite={"rate": "10 Mbit/s"},
+        gateway={"min_elevation": 5, "antennas": 1, "rate": "4 Mbit/s", "queue": "1 s"},
+        gateways=[{"name": "g0", "lat": 0, "lon": 27}, {"name": "g1", "lat": 0, "lon": 27.1}],
+        terminal={"min_elevation": 30},
+        terminals=[{"name": "u", "count": 60, "lat": 0, "lon": 27, "radius": "1500 km"}],
+        endpoints=[],
+        traffic=[{"from": "gateway", "to": "u", "rate": "24 Mbit/s"}],
+        changes=[{"known": "2600 ms", "at": "3 s", "node": "s/0/1", "rate": "1 Gbit/s"}],
+    )
+    live = skein.run(settings, "--offline")
+    assert counts_of(live) == counts_of(skein.run(as_planned(settings, live), "--offline"))
+
+
 @pytest.mark.parametrize("lag_ms, lead_ms", [(3000, 1000), (500, 400)])
 def test_a_handover_that_a_controller_orders_is_announced_once_it_is_known(skein, lag_ms, lead_ms):
     routing = controller(skein, {3000: {"terminals": [{"terminal": "a", "satellite": "s/0/1"}]}}, lag_ms)

@@ -205,7 +205,9 @@ RunTime QueueHorizon::concerned(const Event& change, const Query& query) {
   // Gateways then also choose by the room that the others leave.
   if (gateway != change.names.end())
     include(at_antennas(chooses_by_capacity_ && change.down ? "" : *gateway, query));
-  if (ends_satellite && !gateways_.empty()) include(at_antennas("", query));
+  const bool alters_room = chooses_by_capacity_ && sets_rates(change) && !change.cell && satellites == 1 &&
+                           change.names.size() == 1;
+  if ((ends_satellite || alters_room) && !gateways_.empty()) include(at_antennas("", query));
   if (satellites == 2 || ends_satellite) include(at_laser_links(name, query));
   if (satellites == 1 && change.names.size() == 1) include(at_satellites(name, query));
   return horizon;
