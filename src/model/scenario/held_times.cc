@@ -200,13 +200,16 @@ RowSpans rows_to_keep(Reading& reading) {
   return {};
 }
 
+constexpr const char* kGiveMultiple = "give a multiple of that";
+
 template <typename Judge>
-[[noreturn]] void refuse_in_run(const EpochTrial::Misfit& misfit, Nanos epoch, const Judge& misfit_at) {
+[[noreturn]] void refuse_in_run(const EpochTrial::Misfit& misfit, Nanos epoch, const Judge& misfit_at,
+                                const std::string& remedy = kGiveMultiple) {
   const std::optional<Nanos> fitting = longest_epoch_that_fits(misfit_at);
   refuse_misfit(misfit, epoch,
-                fitting ? fmt::format("give a multiple of that, or start the run with time.epoch = \"{}\"",
-                                      in_ms(*fitting))
-                        : "give a multiple of that");
+                fitting
+                    ? fmt::format("{}, or start the run with time.epoch = \"{}\"", remedy, in_ms(*fitting))
+                    : remedy);
 }
 
 constexpr std::string_view kNoEpochFits = "no epoch is shorter than 1 ms, so make it a whole number of those";
@@ -332,7 +335,9 @@ void check_beside(const Scenario& scenario, const WrittenEvent& change, std::vec
     }
     return {};
   };
-  if (const EpochTrial::Verdict misfit = misfit_at(epoch)) refuse_in_run(*misfit, epoch, misfit_at);
+  const bool is_on_epochs = rounded_up(event, epoch) == HeldSpan{event.at, event.until};
+  if (const EpochTrial::Verdict misfit = misfit_at(epoch))
+    refuse_in_run(*misfit, epoch, misfit_at, is_on_epochs ? "leave more time between them" : kGiveMultiple);
 }
 
 void hold_times_in_run(const Scenario& scenario, const WrittenEvent& change, bool has_length) {

@@ -138,6 +138,15 @@ TEST(HeldTimes, ALiveChangeHoldsAsWrittenOrIsRefusedAndItsLogSaysWhen) {
               AllOf(HasSubstr("of 20 ms would last 100 ms"), HasSubstr(R"(time.epoch = "20 ms")")));
 }
 
+TEST(HeldTimes, ALiveChangeOnWholeEpochsIsToldToKeepItsDistance) {
+  ChangeReader reader{timed_world(one_event("node = 'a'\nrate = '1 Mbit/s'", 2000, 6010)).scenario};
+  const auto make = [&](const std::string& at) {
+    reader.note(reader.read({"a test", {"node=a", "rate=2Mbit/s", at}}, RunTime{1s}));
+  };
+  EXPECT_THAT(refusal_of([&] { make("at=6100ms"); }), HasSubstr("leave more time between them"));
+  EXPECT_NO_THROW(make("at=6200ms"));
+}
+
 TEST(HeldTimes, RoundingMergesALiveChangeWithNoOtherOnItsSubject) {
   ChangeReader reader{timed_world(one_event("node = 'a'\ndown = true", 5000, 6000)).scenario};
   const auto make = [&](std::vector<std::string> keys) {
