@@ -48,6 +48,9 @@ def test_exec_ends_once_the_run_has_lost_its_hung_host(skein, local_cluster):
     wait_until(lambda: "first" in command.stdout, "the command")
     with cluster.paused("h2"):
         assert "h2" in command.wait(1).stderr
+        asked = time.monotonic()
+        assert "h2" in skein("exec", *cluster.options, "london", "--", "true", expect=1).stderr
+        assert time.monotonic() - asked < 30, "it waited as for a host that is only busy"
     skein("stop", *cluster.options)
     run.wait(DEGRADED)
 

@@ -99,22 +99,43 @@ std::vector<std::string> environment_to_send(const HostSpec& host) {
   return environment;
 }
 
+// Whether another of the run's hosts has that one down, or is done with the run.
+bool goes_on_without(const HostDirectory& directory, const Status& run, const std::string& name) {
+  const auto hosts_of = [](const Status& status) {
+    return nlohmann::json::parse(status.summary).at("hosts");
+  };
+  if (!run.is_running()) return true;
+  const std::vector<Reply> replies = directory.survey();
+  return std::ranges::any_of(hosts_of(run), [&](const nlohmann::json& other) {
+    const std::optional<Status>& status =
+        replies[index_of(directory.cluster().find(other.at("name").get<std::string>()))].status;
+    if (!status || other.at("name") == name) return false;
+    return status->run != run.run || !status->is_running() ||
+           std::ranges::any_of(hosts_of(*status), [&](const nlohmann::json& host) {
+             return host.at("name") == name && host.at("state") == "down";
+           });
+  });
+}
+
 // Earlier commands may be keeping all of the host's cores busy.
-std::unique_ptr<ControlChannel> connect_when_free(const HostDirectory& directory, size_t host) {
+std::unique_ptr<ControlChannel> connect_when_free(const HostDirectory& directory, size_t host,
+                                                  const Status* run = nullptr) {
   for (const Deadline end = after(ControlChannel::kPatience);; std::this_thread::sleep_for(kLookUp)) {
     try {
       return directory.connect(host);
     } catch (const Unanswered&) {
       if (after(Nanos{0}) >= end) throw;
+      if (run != nullptr && goes_on_without(directory, *run, directory.cluster().hosts[host].name)) throw;
     }
   }
 }
 
-std::unique_ptr<ControlChannel> start_command(const HostDirectory& directory, size_t host, AskExec request) {
+std::unique_ptr<ControlChannel> start_command(const HostDirectory& directory, size_t host, const Status& run,
+                                              AskExec request) {
   std::unique_ptr<ControlChannel> channel;
   const auto ask = [&](size_t at) {
     request.environment = environment_to_send(directory.cluster().hosts[at]);
-    channel = connect_when_free(directory, at);
+    channel = connect_when_free(directory, at, &run);
     channel->send(request);
     return channel->receive();
   };
@@ -164,24 +185,6 @@ void send_signals(const std::stop_token& stop, ControlChannel& host, SignalQueue
     const ControlMessage message = *number == SIGWINCH ? ControlMessage{window_size()} : Signal{*number};
     sending = std::async(std::launch::async, [&host, message] { host.send(message, kNoHurry); });
   }
-}
-
-// Whether another of the run's hosts has that one down, or is done with the run.
-bool goes_on_without(const HostDirectory& directory, const Status& run, const std::string& name) {
-  const auto hosts_of = [](const Status& status) {
-    return nlohmann::json::parse(status.summary).at("hosts");
-  };
-  if (!run.is_running()) return true;
-  const std::vector<Reply> replies = directory.survey();
-  return std::ranges::any_of(hosts_of(run), [&](const nlohmann::json& other) {
-    const std::optional<Status>& status =
-        replies[index_of(directory.cluster().find(other.at("name").get<std::string>()))].status;
-    if (!status || other.at("name") == name) return false;
-    return status->run != run.run || !status->is_running() ||
-           std::ranges::any_of(hosts_of(*status), [&](const nlohmann::json& host) {
-             return host.at("name") == name && host.at("state") == "down";
-           });
-  });
 }
 
 // It rides out whatever the run would, unless the user has sent a signal that nothing has come of.
@@ -243,7 +246,7 @@ int exec_on_endpoint(const HostDirectory& directory, size_t host, const std::str
   AskExec request = request_for(endpoint, command);
   request.run = run;
   const Status at_start = connect_when_free(directory, host)->ask<Status>(AskStatus{});
-  const std::unique_ptr<ControlChannel> channel = start_command(directory, host, request);
+  const std::unique_ptr<ControlChannel> channel = start_command(directory, host, at_start, request);
   SignalQueue signals{SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGWINCH};
   std::optional<RawTerminal> raw;
   if (request.terminal) raw.emplace();
