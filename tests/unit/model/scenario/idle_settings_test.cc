@@ -81,6 +81,16 @@ TEST(IdleSettings, TheFileCannotUndoADefaultThatIsSetForAll) {
   }
 }
 
+TEST(IdleSettings, ATraceOfRatesCannotUndoADefaultRate) {
+  const std::string text =
+      "presets = ['iridium']\nendpoints = [{ name = 'a', lat = 1, lon = 2, trace = 'f' }]";
+  const std::vector<std::string> sets{"terminal.up_rate=1Mbit/s"};
+  EXPECT_THAT(refusal_of([&] {
+                resolve_bundle({{"scenario.toml", text}, {"f", "time_s,rate_mbps\n0,10\n"}}, {sets});
+              }),
+              HasSubstr("or a trace's"));
+}
+
 TEST(IdleSettings, ATracedDishKeepsItsEndpointsOutages) {
   EXPECT_EQ(with_links("handover.outage = '1 s'", kTracedDish).endpoints[0].settings.outages.outage,
             std::chrono::seconds{1});
