@@ -31,4 +31,13 @@ These add acknowledgements for users, a look-up for each careful hop, a wider ke
 | 400,000 web users | 7.3, 6.4, 11.6 | 5.2, 18.4, 23.7 |
 | Real packets, in thousands a second, all `late` | 132, 348, 256 | 306, 279, 323 |
 
-The medians are higher with the fixes, and so is the waiting. The quietest turn of each shows no cost, but one pair proves little.
+The medians are higher with the fixes, and so is the waiting. So the offline loads were timed again with 87dad0c4, on a guest that waited for under 0.1 s.
+
+| load | 7c64d223 | 87dad0c4 |
+|---|---|---|
+| Halyard at scale 2.5 | 5.88 (5.85 to 6.83) | 6.44 (5.99 to 6.72) |
+| With `balance` | 4.69 (4.36 to 4.89) | 4.08 (3.98 to 4.49) |
+| With `balance` and `equal_cost` under `hops` | 4.81 (4.73 to 4.82) | 4.37 (4.21 to 4.39) |
+| 400,000 web users | 3.96 (3.78 to 4.11) | 3.77 (3.76 to 4.13) |
+
+Halyard's median is 10% higher, which is within the spread. Real packets were not timed again.

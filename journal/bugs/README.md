@@ -121,6 +121,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A dated routing table was moved to start at 0 s](dated-route-table-starts-at-zero.md)
 - [A dead host's queue goes on sending](dead-hosts-queue-goes-on-sending.md)
 - [A dead host that an endpoint named read as bad input](dead-named-host-reads-as-bad-input.md)
+- [Varying the default rate did nothing under a trace of rates](default-rate-under-a-trace.md)
 - [Packets that a device's `eth0` refused were `delivered`](delivered-to-a-device-that-is-down.md)
 - [Packets for a LAN that did not exist were `delivered`](delivered-to-a-lan-that-does-not-exist.md)
 - [Packets for an attached machine that is down are `delivered`](delivered-to-an-attached-machine-that-is-down.md)
@@ -148,6 +149,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [An `error` that was appended to a cut line was missed](error-after-unclosed-bracket-missed.md)
 - [A run that `skein event` changed counted in its sweep](event-by-hand-counts-in-sweep.md)
 - [`exec` outlived the run of a host that hung](exec-outlives-a-hung-hosts-run.md)
+- [`exec` waited for a host that the run had lost](exec-waits-for-a-lost-host.md)
 - [`skein explain` took strangers for a fleet's members](explain-name-takes-strangers.md)
 - [`skein explain` gave the wrong cause while the receiver was down](explain-wrong-cause-while-receiver-down.md)
 - [`rm last` failed after it had removed the run](failed-rm-last-retried-removes-earlier-run.md)
@@ -170,6 +172,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A grey obstruction map that was saved as RGB read as clear](grey-map-saved-as-rgb-is-clear.md)
 - [Varying a link's `rate` did nothing beside `up_rate`](ground-link-rate-ignored-in-sweep.md)
 - [A traced ground link was warned about handovers](ground-link-warned-of-handovers.md)
+- [A half-made mirror kept the only whole checkpoint out of the result](half-made-mirror-outranks-a-whole-one.md)
 - [A change that was asked for in a stall held in the past](handover-in-stall-holds-in-the-past.md)
 - [A hole in a log without dates hid an outage](hole-in-undated-log-hides-outage.md)
 - [The loss of a host made the others abort](host-loss-crashes-survivors-long-uplink.md)
@@ -194,9 +197,11 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A column `to (s)` was read as a satellite](link-table-takes-times-for-satellites.md)
 - [A cell `0,1` multiplied another column by 1,000](list-cell-multiplies-by-1000.md)
 - [Rounding could merge a live change with another](live-change-rounded-into-another.md)
+- [A live event on a whole epoch was told to give a multiple of the epoch](live-event-at-a-held-end.md)
 - [A live fade of a group differs from a planned one if it makes a queue last over 60 s](live-fade-past-a-minutes-queue.md)
 - [The live count of handovers ran on through a stop's grace](live-handovers-count-through-grace.md)
 - [A logged change missed a queue that a live one had lengthened](live-queue-outlasts-logged-change.md)
+- [A live change of a satellite's rate turned an antenna that had a queue](live-rate-turns-a-queued-antenna.md)
 - [A live change of rate under `capacity` made the host abort](live-rate-under-capacity-kills-run.md)
 - [The live view showed a terminal with no satellite as healthy](live-view-hides-no-satellite.md)
 - [The live view lacked a fleet's lost packets](live-view-lacks-fleets-losses.md)
@@ -227,6 +232,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A new hardware address on a LAN lost packets](new-hardware-address-on-lan-loses-packets.md)
 - [New keys from a renamed machine or folder started every host empty](new-keys-from-renamed-client-start-empty.md)
 - [New keys got the data folders of another cluster that had been deleted](new-keys-take-a-deleted-clusters-folders.md)
+- [A mirror that is made again holds up real packets on a slow network](new-mirror-holds-up-real-packets.md)
 - [With new keys, names and ports, every host started empty](new-names-and-ports-start-empty.md)
 - [A disk that had turned read-only gave no result](no-fetch-from-disk-gone-read-only.md)
 - [Hole punching failed below port 32768](no-hole-punching-below-32768.md)
@@ -287,6 +293,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [The report's queues were wrong with long epochs](report-plots-wrong-with-long-epochs.md)
 - [A rerun sent the queues that a lost host had taken with it](rerun-keeps-a-lost-hosts-queues.md)
 - [Each restart of a cluster added copies](restart-fills-disks-with-copies.md)
+- [A holder that keeps restarting fills the disk of a run's host](restarting-holder-fills-the-runs-disk.md)
 - [A restore lost a later revision's files with no word](restore-drops-a-revision-in-silence.md)
 - [`skein runs` skipped restored runs with no word](restore-skips-runs-in-silence.md)
 - [A result was saved without a hung host's mirrors](result-saved-while-outside-mirrors-open.md)
