@@ -189,6 +189,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A result's folder in `inputs` was not watched](input-that-is-a-result-unwatched.md)
 - [A killed host's keeper could outlive `skein run`](keeper-outlives-its-run.md)
 - [A killed host's last packets had no row](killed-host-last-packets-have-no-row.md)
+- [Hosts that were killed with unread bytes left only a draft](killed-hosts-leave-a-draft.md)
 - [A LAN lost IPv6 for good after some changes](lan-loses-ipv6-after-new-address.md)
 - [One large weight rounded all the others](large-weight-rounds-others.md)
 - [`last` passed over a run whose disk had turned read-only](last-skips-run-on-read-only-disk.md)

@@ -123,6 +123,17 @@ def test_a_host_that_restarts_at_once_is_still_lost(machines):
     assert_fresh_run_works(cluster)
 
 
+def test_a_host_that_dies_with_unread_bytes_leaves_no_draft(machines):
+    """Its kernel resets its connections, and the two that are left are no majority."""
+    cluster = machines(5)
+    trial = Trial(cluster, 8).wait_for_traffic()
+    victims = ["h0", "h2", "h4"]
+    cluster.signal(victims, signal.SIGSTOP)
+    time.sleep(0.5)
+    trial.kill(victims)
+    trial.finish(DEGRADED)
+
+
 def test_hosts_die_one_after_another(machines):
     cluster = machines(5)
     trial = Trial(cluster, 11).wait_for_traffic()

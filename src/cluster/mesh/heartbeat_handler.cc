@@ -112,6 +112,9 @@ void HeartbeatHandler::note_stuck_stream(HostId peer, Nanos now) {
 void HeartbeatHandler::watch_peers(Nanos now) {
   const Membership::Actions actions = membership_.tick(now);
   const HostTimeout timeout = membership_.timeout();
+  // A client takes a silent peer for one that may have gone on, and any other for dead once it is off.
+  for (const HostId peer : hosts_in(actions.silent))
+    if (roster_.has_reset_stream(peer)) roster_.cut(peer, "the connection was reset");
   if (actions.silent != 0)
     roster_.cut(actions.silent, fmt::format("silent for {:g} s", to_seconds(timeout.length)));
   if (actions.blocked != 0) {
