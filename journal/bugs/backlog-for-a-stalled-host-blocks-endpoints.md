@@ -17,3 +17,5 @@
 The first, with a clock for each endpoint's uplink, is the next thing to try.
 
 **Test.** `test_a_backlog_for_a_stalled_host_holds_up_no_other_endpoint`, which is expected to fail.
+
+The test uses the clock, and passed once with no fix, for a cause that was not traced. So it is marked as unsteady.

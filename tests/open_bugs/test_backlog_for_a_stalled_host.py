@@ -22,7 +22,7 @@ open("done", "w").close()
 """
 
 
-@open_bug("backlog-for-a-stalled-host-blocks-endpoints")
+@open_bug("backlog-for-a-stalled-host-blocks-endpoints", is_steady=False)
 def test_a_backlog_for_a_stalled_host_holds_up_no_other_endpoint(skein, local_cluster):
     cluster = local_cluster(3)
     hosts = {"a": "h0", "b": "h0", "near": "h0", "far": "h1"}
