@@ -7,17 +7,18 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 ## Open
 
 - [Output can still be dropped past the notifier](output-dropped-past-the-notifier.md)
-- [Frames that wait in a killed `skein attach` have no row](killed-attach-loses-waiting-frames.md)
-- [A real flow's share beside users turns on its phase](share-turns-on-phase.md)
-- [A mirror whose holder restarts is not made again](outside-mirrors-never-come-back.md)
 - [A file that never rests has no sound mirror](file-that-never-rests-has-no-sound-mirror.md)
+- [A holder that keeps restarting fills the disk of a run's host](restarting-holder-fills-the-runs-disk.md)
 - [A sweep's run can miss its own change through a mapping of an old file](sweep-maps-stale-temporary-file.md)
-- [A reset loses a host despite a relay](reset-loses-a-host-despite-a-relay.md)
-- [A traced delay absorbs an event's delay on a gateway or between satellites](trace-absorbs-a-routers-delay.md)
-- [Rounding can merge a live event with a planned one](live-event-merges-with-planned-one.md)
-- [A sweep's run misses what an outside program writes to an old file](sweep-run-misses-outside-writes.md)
-- [`buckets.csv` lacks an epoch that the run ends within](buckets-lack-last-epoch.md)
+- [A dead host's queue goes on sending](dead-hosts-queue-goes-on-sending.md)
+- [A live fade of a group differs from a planned one if it makes a queue last over 60 s](live-fade-past-a-minutes-queue.md)
+- [A link that a controller may cut forgets its order in a short `down`](overtaking-on-a-link-that-orders-may-cut.md)
+- [A mirror that is made again holds up real packets on a slow network](new-mirror-holds-up-real-packets.md)
 - [A cut of nearly the timeout can lose a host on crowded cores](short-cut-loses-a-host-on-crowded-cores.md)
+- [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
+- [Packets for an attached machine that is down are `delivered`](delivered-to-an-attached-machine-that-is-down.md)
+- [Frames in a cable's killed process have no row](frames-die-with-a-cables-end.md)
+- [A joined frame that `attach --interface` has no room for gets one row](lost-joined-frame-has-one-row.md)
 - [Without root, a sweep's run cannot change another user's huge temporary file](sweep-cannot-change-huge-temporary-file.md)
 - [Slow links share one thread](slow-links-share-one-thread.md)
 - [Programs can tell that skein has a seccomp notifier](programs-can-tell-the-notifier.md)
@@ -93,10 +94,10 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [An attached interface lost its frames' VLAN tags](attach-strips-vlan-tags.md)
 - [An attached container lost its routes for good](attached-container-loses-routes.md)
 - [An attached wire's low MTU made the run `degraded`](attached-wire-mtu-degrades-run.md)
-- [A backlog for a stalled host blocks all of a host's endpoints](backlog-for-a-stalled-host-blocks-endpoints.md)
 - [Under `routing.balance`, a live event differed from a planned one](balancer-foresees-planned-events.md)
 - [The balancer missed an overload on tied routes](balancer-misses-overload-on-tied-routes.md)
 - [The balancer took large flows to split evenly among ties](balancer-takes-ties-as-even.md)
+- [`buckets.csv` lacks an epoch that the run ends within](buckets-lack-last-epoch.md)
 - [A changed `isl.queue` reused the old run](changed-queue-reuses-run.md)
 - [`skein check` gave figures that it could not foresee](check-ignores-managed-queues.md)
 - [`skein check` ignored obstructions](check-ignores-obstructions.md)
@@ -119,12 +120,10 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A damaged copy counted in a takeover](damaged-copy-passes-takeover.md)
 - [A host's `data` could not be the user's own folder in one of root's](data-at-a-mount-point-needs-root.md)
 - [A dated routing table was moved to start at 0 s](dated-route-table-starts-at-zero.md)
-- [A dead host's queue goes on sending](dead-hosts-queue-goes-on-sending.md)
 - [A dead host that an endpoint named read as bad input](dead-named-host-reads-as-bad-input.md)
 - [Varying the default rate did nothing under a trace of rates](default-rate-under-a-trace.md)
 - [Packets that a device's `eth0` refused were `delivered`](delivered-to-a-device-that-is-down.md)
 - [Packets for a LAN that did not exist were `delivered`](delivered-to-a-lan-that-does-not-exist.md)
-- [Packets for an attached machine that is down are `delivered`](delivered-to-an-attached-machine-that-is-down.md)
 - [A device could not reach an endpoint with several links](device-cannot-reach-own-endpoint.md)
 - [A device's routes did not return with its `eth0`](device-loses-routes-after-down-up.md)
 - [A flood on a LAN made another device's packets vanish](device-packets-vanish-on-lan.md)
@@ -139,7 +138,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [An edit of `listen` had no effect](edited-listen-is-ignored.md)
 - [An edit of `port` left the host running out of reach](edited-port-strands-the-host.md)
 - [An empty table of links gave no warning](empty-link-table-accepted.md)
-- [A cell of `()` failed its run](empty-list-cell-is-a-failure.md)
+- [A cell of `[]` failed its run](empty-list-cell-is-a-failure.md)
 - [A stopped run counted handovers through its grace](end-with-counts-handovers-in-grace.md)
 - [A managed queue escaped its contact's loss once that had ended](ended-contact-spares-managed-queue-its-loss.md)
 - [A link that ended lost its managed queue](ended-link-loses-managed-queue.md)
@@ -163,7 +162,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Packets that found no endpoint of a fleet were in no measure](fleet-losses-hidden-from-explain-and-checks.md)
 - [`paths.csv` lacked pairs with a fleet after a pause](fleet-samples-missing-after-pause.md)
 - [A frame's padding counted as part of its packet](frame-padding-becomes-payload.md)
-- [Frames in a cable's killed process have no row](frames-die-with-a-cables-end.md)
 - [A host with a full disk could not be started over ssh](full-disk-host-cannot-be-started.md)
 - [A gateway's queue made prompt answers late](gateway-queue-drops-prompt-answers.md)
 - [A click on the globe reached only an endpoint's first link](globe-click-misses-later-links.md)
@@ -172,6 +170,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A grey obstruction map that was saved as RGB read as clear](grey-map-saved-as-rgb-is-clear.md)
 - [Varying a link's `rate` did nothing beside `up_rate`](ground-link-rate-ignored-in-sweep.md)
 - [A traced ground link was warned about handovers](ground-link-warned-of-handovers.md)
+- [A test's guest booted without its modules now and then](guest-boots-without-its-modules.md)
 - [A half-made mirror kept the only whole checkpoint out of the result](half-made-mirror-outranks-a-whole-one.md)
 - [A change that was asked for in a stall held in the past](handover-in-stall-holds-in-the-past.md)
 - [A hole in a log without dates hid an outage](hole-in-undated-log-hides-outage.md)
@@ -188,6 +187,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [An idle server unpaired a sweep's arms](idle-server-unpairs-the-arms.md)
 - [A result's folder in `inputs` was not watched](input-that-is-a-result-unwatched.md)
 - [A killed host's keeper could outlive `skein run`](keeper-outlives-its-run.md)
+- [Frames that wait in a killed `skein attach` have no row](killed-attach-loses-waiting-frames.md)
 - [A killed host's last packets had no row](killed-host-last-packets-have-no-row.md)
 - [Hosts that were killed with unread bytes left only a draft](killed-hosts-leave-a-draft.md)
 - [A LAN lost IPv6 for good after some changes](lan-loses-ipv6-after-new-address.md)
@@ -199,7 +199,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A cell `0,1` multiplied another column by 1,000](list-cell-multiplies-by-1000.md)
 - [Rounding could merge a live change with another](live-change-rounded-into-another.md)
 - [A live event on a whole epoch was told to give a multiple of the epoch](live-event-at-a-held-end.md)
-- [A live fade of a group differs from a planned one if it makes a queue last over 60 s](live-fade-past-a-minutes-queue.md)
+- [Rounding could merge a live event with a planned one](live-event-merges-with-planned-one.md)
 - [The live count of handovers ran on through a stop's grace](live-handovers-count-through-grace.md)
 - [A logged change missed a queue that a live one had lengthened](live-queue-outlasts-logged-change.md)
 - [A live change of a satellite's rate turned an antenna that had a queue](live-rate-turns-a-queued-antenna.md)
@@ -218,7 +218,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Lost acknowledgements counted as lost data](lost-acks-count-as-lost-data.md)
 - [A lost endpoint's last notice had several rows](lost-endpoint-notice-has-extra-rows.md)
 - [A lost host took all its users' counts with it](lost-host-loses-all-user-counts.md)
-- [A joined frame that `attach --interface` has no room for gets one row](lost-joined-frame-has-one-row.md)
 - [A controller's link took the rate of a row that had ended](made-link-takes-ended-rows-rate.md)
 - [Many `exec`s at once had no answer in time](many-execs-have-no-answer.md)
 - [The report's map clipped long names](map-clips-long-names.md)
@@ -233,7 +232,6 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A new hardware address on a LAN lost packets](new-hardware-address-on-lan-loses-packets.md)
 - [New keys from a renamed machine or folder started every host empty](new-keys-from-renamed-client-start-empty.md)
 - [New keys got the data folders of another cluster that had been deleted](new-keys-take-a-deleted-clusters-folders.md)
-- [A mirror that is made again holds up real packets on a slow network](new-mirror-holds-up-real-packets.md)
 - [With new keys, names and ports, every host started empty](new-names-and-ports-start-empty.md)
 - [A disk that had turned read-only gave no result](no-fetch-from-disk-gone-read-only.md)
 - [Hole punching failed below port 32768](no-hole-punching-below-32768.md)
@@ -257,9 +255,9 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Beside a host of another version, `fetch` called saved results `not saved`](other-version-unsaves-results.md)
 - [An `--out` with the user's own `runs/` was not watched](out-with-runs-folder-unwatched.md)
 - [Without root, a program with a capability lost output](output-cut-if-program-has-capability.md)
+- [A mirror whose holder restarted was not made again](outside-mirrors-never-come-back.md)
 - [An oversized packet with a TTL of 1 was blamed on `eth0`](oversize-ttl-1-blames-eth0.md)
 - [Packets overtook others on a link that was down as its delay ended](overtaking-after-a-short-down.md)
-- [A link that a controller may cut forgets its order in a short `down`](overtaking-on-a-link-that-orders-may-cut.md)
 - [With two links, a program's own default route was ignored](own-default-route-ignored-with-links.md)
 - [A table of packets refused `1000000.0`](packet-table-refuses-whole-floats.md)
 - [Long names and narrow screens cut off the pages' figures](pages-cut-off-figures.md)
@@ -293,8 +291,8 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [The report said that users' goodput was over the whole run](report-misnames-users-figures.md)
 - [The report's queues were wrong with long epochs](report-plots-wrong-with-long-epochs.md)
 - [A rerun sent the queues that a lost host had taken with it](rerun-keeps-a-lost-hosts-queues.md)
+- [A reset loses a host despite a relay](reset-loses-a-host-despite-a-relay.md)
 - [Each restart of a cluster added copies](restart-fills-disks-with-copies.md)
-- [A holder that keeps restarting fills the disk of a run's host](restarting-holder-fills-the-runs-disk.md)
 - [A restore lost a later revision's files with no word](restore-drops-a-revision-in-silence.md)
 - [`skein runs` skipped restored runs with no word](restore-skips-runs-in-silence.md)
 - [A result was saved without a hung host's mirrors](result-saved-while-outside-mirrors-open.md)
@@ -308,7 +306,7 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A short row in one arm changed its outages](row-in-one-arm-unpairs-outages.md)
 - [Samples above a table's header were dropped as titles](rows-above-named-header-dropped.md)
 - [A run that outlasted its forwarding state kept the last routes](run-outlasts-hypatia-folder.md)
-- [Satellites' traffic chose its gateway without `(routing)`](satellite-traffic-ignores-routing.md)
+- [Satellites' traffic chose its gateway without `[routing]`](satellite-traffic-ignores-routing.md)
 - [A container's second attachment had no routes](second-attach-gives-no-routes.md)
 - [A second cluster took the first one's data folders](second-cluster-takes-first-ones-folders.md)
 - [A second cluster still took the first one's data folders](second-cluster-takes-folders-by-stale-note.md)
@@ -318,8 +316,9 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [Packets to a server overtook others when a delay ended](server-link-reorders.md)
 - [A server's `/link` said `up` in the last epoch of a `down`](server-link-says-up-while-down.md)
 - [An event's delay at a server vanished behind a trace](servers-delay-vanishes-behind-a-trace.md)
-- [`--set ' presets=(...)'` was ignored](set-presets-after-a-space-ignored.md)
+- [`--set ' presets=[...]'` was ignored](set-presets-after-a-space-ignored.md)
 - [Routers learned of a failure as its `down` ended](setup-cuts-convergence-short.md)
+- [A real flow's share beside users turned on its phase](share-turns-on-phase.md)
 - [A short cut lost one of eight hosts](short-cut-loses-a-host-of-eight.md)
 - [Rounding to epochs changed the rows of tables](short-gap-between-contacts-vanishes.md)
 - [Holes of under a second hid a log's outages](short-holes-hide-outages.md)
@@ -347,10 +346,12 @@ Each bug has a page of its own, and an open one is named as in [its test's mark]
 - [A sweep's run could not walk a folder with the store in it](sweep-folder-loops-at-the-store.md)
 - [A sweep lost the files in `$TMPDIR` if that was `/dev/shm`](sweep-loses-files-in-tmpdir-dev-shm.md)
 - [A sweep's run missed its own change through a mapping or a hard link](sweep-reads-stale-mapping.md)
+- [A sweep's run misses what an outside program writes to an old file](sweep-run-misses-outside-writes.md)
 - [A takeover passed on no removals if any host had moved on](takeover-drops-tombstones.md)
 - [All three copies of a result could be on one disk](three-copies-on-one-disk.md)
 - [Under `routing.balance`, ties thinned the load along a path](ties-thin-balanced-along-load.md)
 - [A server whose gateway was down lost its ICMP answers](too-big-answer-lost-when-gateway-down.md)
+- [A traced delay absorbed an event's delay on a gateway or between satellites](trace-absorbs-a-routers-delay.md)
 - [A trace's cell for both ways changed only one](trace-both-ways-column-goes-one-way.md)
 - [A traced dish lost its endpoint's `handover` table](traced-dish-ignores-endpoints-handover.md)
 - [A ground link's own delay was a floor to its trace](traced-ground-link-keeps-its-delay.md)

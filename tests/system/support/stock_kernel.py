@@ -51,8 +51,13 @@ def _output(*argv, **options):
     return subprocess.run(argv, check=True, stdout=subprocess.PIPE, **options).stdout
 
 
+def _busybox_and_modules(packages):
+    (busybox,), (modules,) = packages.glob("**/bin/busybox"), packages.glob("**/lib/modules/*")
+    return busybox, modules
+
+
 def _unpacked_packages():
-    """A folder that holds the kernel, its modules and a static busybox."""
+    """A folder that holds the kernel, its modules and a static busybox. Tests only read it."""
     needs = _output("apt-cache", "depends", "linux-image-amd64", text=True).split()
     kernel = needs[needs.index("Depends:") + 1]
     folder = PROGRAM.parent / kernel
@@ -73,13 +78,13 @@ def _unpacked_packages():
             )
             for package in Path(scratch).glob("*.deb"):
                 _output("dpkg-deb", "--extract", package, "root", cwd=scratch)
+            busybox, modules = _busybox_and_modules(Path(scratch) / "root")
+            _output(busybox, "depmod", "-b", modules.parents[2], modules.name)
             (Path(scratch) / "root").rename(folder)
     return folder
 
 
-def _copy_modules(packages, busybox, root):
-    (modules,) = packages.glob("**/lib/modules/*")
-    _output(busybox, "depmod", "-b", modules.parents[2], modules.name)
+def _copy_modules(modules, root):
     lines = (modules / "modules.dep").read_text().replace(":", "").splitlines()
     wanted = [line.split() for line in lines if Path(line.split()[0]).name.split(".")[0] in MODULES]
     for name in {"modules.dep"}.union(*wanted):
@@ -91,10 +96,10 @@ def _copy_modules(packages, busybox, root):
 def run_as_ordinary_user(script, folder, apparmor_profiles=()):
     """Runs a bash script in the guest, and returns its output. Its ./result becomes folder/result."""
     packages, root = _unpacked_packages(), folder / "initramfs"
-    (busybox,) = packages.glob("**/bin/busybox")
+    busybox, modules = _busybox_and_modules(packages)
     for name in ("proc", "sys", "dev", "guest", "etc"):
         (root / name).mkdir(parents=True)
-    _copy_modules(packages, busybox, root)
+    _copy_modules(modules, root)
     shutil.copy(busybox, root)
     shutil.copy(PROGRAM, root / "skein")
     shutil.copytree("/etc/alternatives", root / "etc/alternatives", symlinks=True)
