@@ -10,7 +10,9 @@ These lost nothing: Node.js with `2>&1`, `>/dev/stdout` and `>/dev/stderr`, with
 
 **Cause.** [The filter](../output-that-does-not-block.md) sees only a descriptor's number, and reports 1 and 2.
 
-**Fix.** None yet. Redirecting to a file in `$SKEIN_OUT` avoids it.
+**Fix.** None yet for `FIONBIO`, which Python and Node.js use. Redirecting to a file in `$SKEIN_OUT` avoids it.
+
+It is fixed for programs that add the flag to the old ones with `fcntl`. skein's pipes bear `O_NOATIME`, which such a call shows to the filter under any descriptor's number. Opening `/dev/stdout` gives a pipe without that mark.
 
 Reporting every descriptor was built, and taken out again. It kept all of 5 MB that was written through a copy. But the filter cannot tell a pipe from a socket, so each `settimeout` of Python's then waited for init:
 
@@ -24,11 +26,14 @@ The time could be paid, but not the errors. Linux never gives one there, so corr
 
 | weighed, and not built | |
 |---|---|
-| Mark the pipe with a flag, which `F_SETFL` then shows to the filter | Python and Node.js use `FIONBIO`, which shows no flags |
+| `SECCOMP_RET_TRACE` on every descriptor, since no signal ends that wait | Init would trace every process, so no application could use `strace`, `gdb` or LeakSanitizer |
+| A preloaded library that ignores the request | It misses static programs. AddressSanitizer refuses to start behind it, and a 32-bit program prints an error |
+| Report large writes, from which programs expect `EINTR` | The filter cannot see the size of a `writev`, small writes fill a pipe too, and each large send would wait for init |
+| The relay holds the pipe's lock in a `splice`, and clears the flag before it lets a writer in | Nothing tells it that a writer waits, so every write would wait for a timer |
 | Report `dup`, and give a socket with a huge buffer as the copy | It moves `EINTR` to every shell's redirection, `/dev/fd/3` cannot be opened, and the two streams lose their order |
 | Pipes of 1 MiB as well | A user's pipes share `fs.pipe-user-pages-soft`. At 49,152 pages, 192 such pipes used it up, and that user's later pipes had 8 KiB. At the usual 16,384 pages, 32 applications would do that to every program of the user |
 | The relay looks at the flag, and warns | A program may put the flag back as it exits, so the look can come too late |
 
 A plain file and a FUSE file were [both tried](../output-that-does-not-block.md#a-file-in-place-of-the-pipe), and each broke more than it cured.
 
-**Test.** The first in `tests/open_bugs/test_output_notifier.py`.
+**Test.** The first in `tests/open_bugs/test_output_notifier.py`. For `fcntl`, `test_fcntl_on_any_copy_loses_nothing_and_is_never_interrupted` in `tests/system/test_standard_streams.py`.

@@ -47,6 +47,27 @@ def test_a_program_that_writes_without_blocking_and_exits_loses_nothing(any_user
     ] * 2
 
 
+def test_fcntl_on_any_copy_loses_nothing_and_is_never_interrupted(any_user):
+    program = f"""
+import ctypes, fcntl, os, signal
+def stop_blocking(descriptor):
+    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL) | os.O_NONBLOCK
+    assert ctypes.pythonapi.fcntl(descriptor, fcntl.F_SETFL, flags) == 0
+    return descriptor
+assert not os.get_blocking(stop_blocking(os.pipe()[1]))
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+for _ in range(20_000):
+    stop_blocking(1)
+signal.setitimer(signal.ITIMER_REAL, 0)
+for copy in 3, os.dup(1):
+    os.write(stop_blocking(copy), b"o" * {hasty.SIZE})
+"""
+    command = shlex.join([sys.executable, "-Sc", program])
+    result = run_until_ready(any_user, {"app": f"{command} 3>&1; touch app"})
+    assert len(result.app_output("app")) == 2 * hasty.SIZE
+
+
 def test_a_program_that_is_not_dumpable_loses_nothing_and_keeps_its_own_pipes(any_user):
     """As one is whose file has a capability."""
     program = f"""

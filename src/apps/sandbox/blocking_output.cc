@@ -24,8 +24,13 @@ constexpr uint32_t place_of_argument(size_t number) {
          (std::endian::native == std::endian::big ? 4 : 0);
 }
 
-// A filter that gives `action` to each request not to block on descriptor 1 or 2.
-std::array<sock_filter, 20> filter_requests(uint32_t action) {
+// It means nothing to a pipe. A program passes a descriptor's old flags back with the new, so the filter
+// knows a marked pipe under any number. What is opened by name differs, since it has O_LARGEFILE too.
+constexpr int kOutputMark = O_NOATIME;
+
+// A filter that ignores a request not to block that bears the mark, and gives `action` to any other for
+// descriptor 1 or 2.
+std::array<sock_filter, 22> filter_requests(uint32_t action) {
   constexpr uint32_t kIoctl32 = 54, kFcntl32 = 55, kLongFcntl32 = 221;  // The same on x86 and ARM.
   return {{
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, arch)),
@@ -34,18 +39,20 @@ std::array<sock_filter, 20> filter_requests(uint32_t action) {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kIoctl32, 5, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kFcntl32, 6, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kLongFcntl32, 5, 13),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kLongFcntl32, 5, 15),
       // A 64-bit one.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ioctl, 1, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fcntl, 2, 10),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fcntl, 2, 12),
       // ioctl.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(1)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, FIONBIO, 4, 8),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, FIONBIO, 6, 10),
       // fcntl.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(1)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, F_SETFL, 0, 6),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, F_SETFL, 0, 8),
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(2)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, O_WRONLY | kOutputMark | O_NONBLOCK, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO),
       BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, O_NONBLOCK, 0, 4),
       // Either has asked not to block.
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_argument(0)),
@@ -104,7 +111,9 @@ BlockingOutput::BlockingOutput() : listener_(intercept_requests()) {}
 
 void BlockingOutput::keep(const FileDescriptor& output) {
   struct stat status {};
-  if (fstat(output.get(), &status) == 0 && S_ISFIFO(status.st_mode)) pipes_.insert(status.st_ino);
+  if (fstat(output.get(), &status) < 0 || !S_ISFIFO(status.st_mode)) return;
+  pipes_.insert(status.st_ino);
+  fcntl(output.get(), F_SETFL, kOutputMark);
 }
 
 void BlockingOutput::answer() const {
