@@ -227,7 +227,7 @@ size_t Transmitter::count_taken(size_t place) {
   size_t still_waiting = 0, bytes = 0;
   for (auto send = untaken.rbegin(); send != untaken.rend(); ++send, ++still_waiting) {
     bytes += send->least_bytes;
-    if (bytes > waiting || now - send->written > kLongestRefusal) break;
+    if (bytes > waiting) break;
   }
   if (still_waiting > 0 && now - untaken[untaken.size() - still_waiting].written >= kLookEvery)
     still_waiting = count_in_backlog(place, still_waiting);

@@ -328,20 +328,24 @@ class ShapedEdgeTest : public EdgeTest {
     edge_->arrive(next_injected());
     tick_until([&] { return start_on_b("tc -s qdisc show dev lo | grep -q 'backlog .* 1p'")->wait() == 0; });
   }
+
+  void expect_lateness_of_a_stall(Nanos stall) {
+    blind_taps();
+    queue_second();
+    const RunTime still_waiting = clock_.now() + stall;
+    EXPECT_EQ(delivered_by(still_waiting.time_since_epoch()), 1);
+    ASSERT_EQ(start_on_b("tc qdisc del dev lo root")->wait(), 0);
+    tick_until([&] { return edge_->totals().real.delivered == 2; });
+    edge_->finish();
+    const auto second = std::ranges::max_element(records_.endings, {}, &Ending::released);
+    EXPECT_GE(second->released, still_waiting);
+    EXPECT_TRUE(second->is_late());
+  }
 };
 
-TEST_F(ShapedEdgeTest, AWaitForTheReceivingCoreIsLateness) {
-  blind_taps();
-  queue_second();
-  const RunTime still_waiting = clock_.now() + 30ms;
-  EXPECT_EQ(delivered_by(still_waiting.time_since_epoch()), 1);
-  ASSERT_EQ(start_on_b("tc qdisc del dev lo root")->wait(), 0);
-  tick_until([&] { return edge_->totals().real.delivered == 2; });
-  edge_->finish();
-  const auto second = std::ranges::max_element(records_.endings, {}, &Ending::released);
-  EXPECT_GE(second->released, still_waiting);
-  EXPECT_TRUE(second->is_late());
-}
+TEST_F(ShapedEdgeTest, AWaitForTheReceivingCoreIsLateness) { expect_lateness_of_a_stall(30ms); }
+
+TEST_F(ShapedEdgeTest, SoIsAllOfALongOne) { expect_lateness_of_a_stall(900ms); }
 
 TEST_F(ShapedEdgeTest, AWaitInTheEndpointsOwnQueueIsNot) {
   queue_second();
