@@ -150,6 +150,21 @@ def test_a_long_timeout_rides_out_one_hosts_stall(machines):
     finish_late_but_whole(trial, ["h0"], 7)
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("sync", ["exact", "loose"])
+def test_a_death_that_only_one_host_notices_at_once_stops_no_run(skein, machines, sync):
+    cluster = machines(3)
+    cluster.start()
+    settings = scenario(duration="600 s", host_timeout="7 s")
+    run = skein.start_run(settings, *cluster.options, "--hosts", 3, "--sync", sync)
+    skein.wait_for_run_time(run, 0.2, *cluster.options)
+    cluster.network.cut(["h2"], ["h1"])
+    cluster.kill(["h2"])
+    wait_until(lambda: skein("status", "--json", *cluster.options).json().get("takeovers"), "the takeover")
+    run.signal(signal.SIGINT)
+    assert run.result(DEGRADED).summary["stopped"]["reason"] == "asked"
+
+
 def test_a_short_timeout_gives_up_a_silent_host_sooner(machines):
     cluster = machines(3)
     trial = Trial(cluster, 5, host_timeout="1 s").wait_for_traffic()

@@ -50,10 +50,11 @@ struct Progress {
   Sync sync = Sync::kExact;  // While it is ready: what it asks for.
   Stillness still;           // Empty until it drains.
   Effort effort;
+  bool waits = false;  // For a silent peer that it has not lost.
 };
 
 inline auto fields(Progress& m) {
-  return std::tie(m.state, m.lost, m.failing, m.totals, m.facts, m.sync, m.still, m.effort);
+  return std::tie(m.state, m.lost, m.failing, m.totals, m.facts, m.sync, m.still, m.effort, m.waits);
 }
 
 // From the first host, once all are ready. Choosing the start is that host's only special role.

@@ -12,15 +12,30 @@ class LagLimit {
  public:
   static constexpr Nanos kUnexcused = std::chrono::seconds{5};
 
-  void excuse(Nanos span) { excused_ += span; }
-  // Call it often.
-  Nanos given(Nanos lag) {
-    excused_ = std::clamp(lag, Nanos{0}, excused_);
-    return kUnexcused + excused_;
+  // Spans may overlap, as when several hosts tell of one wait. No instant counts twice.
+  void excuse(RunTime from, RunTime until) {
+    if (until <= until_) return;
+    if (from > until_) since_ = from;
+    excused_ += until - std::max(from, until_);
+    longest_ = std::max(longest_, until - since_);
+    until_ = until;
+  }
+
+  // Call it often. A stall may have ended since `now` was read.
+  void note_progress(RunTime now, RunTime progress) {
+    excused_ = std::clamp(std::max(now, until_) - progress, Nanos{0}, excused_);
+    longest_ = std::min(longest_, excused_);
+  }
+
+  // A backlog that has piled up in a standstill gets as long again to be sent and to enter.
+  Nanos limit(bool has_backlogs) const {
+    return kUnexcused + excused_ + (has_backlogs ? longest_ : Nanos{0});
   }
 
  private:
+  RunTime since_{}, until_{};  // Of the latest standstill.
   Nanos excused_{};
+  Nanos longest_{};  // Of the standstills that are still excused.
 };
 
 }  // namespace skein

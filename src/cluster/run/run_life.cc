@@ -19,7 +19,6 @@ constexpr Nanos kLeadAlone = 50ms, kLeadTogether = 300ms;
 constexpr Nanos kLongestWaitForStart = 1s;
 constexpr Nanos kLongestWaitForController = 10s;
 constexpr Nanos kReportInterval = 100ms;
-constexpr Nanos kLongestWaitForRelief = 30s;
 
 // This host stood still for so long that it may release nothing more.
 class Fenced : public std::runtime_error {
@@ -52,6 +51,11 @@ void RunLife::hear(const News& news) {
   }
   losses_.insert(losses_.end(), news.losses.begin(), news.losses.end());
   for (const News::Request& request : news.requests) changes_.request(request.change, request.answer);
+}
+
+void RunLife::hear(HostId from, const Progress& progress) {
+  hosts_[index_of(from)] = progress;
+  peer_waits_ |= progress.waits;
 }
 
 void RunLife::step(Nanos now) {
@@ -151,20 +155,18 @@ void RunLife::agree_on_changes() {
 void RunLife::check_own_health() {
   const RunTime awake = work_.now();
   if (transport_.was_paused() || work_.is_fenced()) throw Fenced(stood_still());
-  // Endpoints keep time, so a move cannot hold from before the clock's reading, however far the run trails.
-  if (work_.awaits_relief() && awake - work_.progress() < kLongestWaitForRelief)
-    lag_limit_.excuse(awake - last_awake_);
-  const Nanos since_last_look = awake - std::exchange(last_awake_, awake);
   note_stalls();
+  // A host that waits for a silent peer holds up the others, though they may hear that peer or have lost it.
+  if (std::exchange(peer_waits_, false) || waits_)
+    lag_limit_.excuse(last_awake_ - rules_.timeout.suspect_after(), awake);
+  last_awake_ = awake;
   if (asked_ == Stop::Reason::kFailed) throw std::runtime_error("it was told to shut down");
   if (is_stopped()) return;
 
   const RunTime progress = work_.progress();
   const RunTime peers_progress = rules_.offline ? kNever : transport_.peers_progress();
-  // In loose order a backlog piles up for a silent peer. It gets as long again to be sent and to enter.
-  if (now_ == waited_until_ && peers_progress < progress) backlog_until_ = now_ + (progress - peers_progress);
-  if (waited_until_ < now_ && now_ < backlog_until_) lag_limit_.excuse(since_last_look);
-  const Nanos limit = lag_limit_.given(awake - std::min(progress, peers_progress));
+  lag_limit_.note_progress(awake, std::min(progress, peers_progress));
+  const Nanos limit = lag_limit_.limit(start_->sync == Sync::kLoose);
   if (progress < end_ && awake - progress > limit) {
     stops_.push_back(
         {Stop::Reason::kBehind, progress, fmt::format("{} fell 5 s behind", name_of(rules_.self))});
@@ -195,7 +197,7 @@ void RunLife::note_stalls() {
   for (const HostStall& stall : work_.record_stalls()) {
     if (stall.is_brief()) continue;
     stalled_ += stall.length;
-    lag_limit_.excuse(stall.length);
+    lag_limit_.excuse(stall.time, stall.end());
   }
 }
 
@@ -206,14 +208,13 @@ std::string RunLife::stood_still() const {
 // True if others should hear of a change.
 bool RunLife::watch_peers() {
   const HostSet out_of_reach = transport_.out_of_reach();
+  waits_ = (out_of_reach & ~lost_) != 0;
   HostSet failing = lost_;
   for (size_t index = 0; index < hosts_.size(); ++index) {
     const auto host = static_cast<HostId>(index);
     if (state_ == RunState::kPreparing || !contains(out_of_reach, host)) last_in_reach_[index] = now_;
     const Nanos silent_since = last_in_reach_[index] - rules_.timeout.suspect_after();
     if (now_ - silent_since >= rules_.timeout.failing_after()) failing |= only(host);
-    if (contains(out_of_reach & ~lost_, host))
-      lag_limit_.excuse(now_ - std::max(silent_since, std::exchange(waited_until_, now_)));
   }
   return std::exchange(failing_, failing) != failing;
 }
@@ -265,7 +266,8 @@ void RunLife::report() {
          .totals = state_ == RunState::kIdle ? look_.totals : work_.totals(),
          .facts = work_.facts(),
          .still = still_,
-         .effort = work_.take_effort()};
+         .effort = work_.take_effort(),
+         .waits = waits_};
   // Every host has these already, and a long run can make many.
   std::vector<Move> moves = std::exchange(own.facts.moves, {});
   transport_.broadcast(own);

@@ -58,7 +58,7 @@ class RunLife {
   };
 
   // run_life.cc
-  void hear(HostId from, const Progress& progress) { hosts_[index_of(from)] = progress; }
+  void hear(HostId from, const Progress& progress);
   void hear(HostId /*from*/, const AgreedStart& start) { start_ = start; }
   void hear(HostId from, const EpochDigest& digest) { digests_.add(from, digest); }
   void hear(HostId /*from*/, const Stop& stop) { stops_.push_back(stop); }
@@ -105,8 +105,7 @@ class RunLife {
   HostSet lost_ = 0, failing_ = 0;
   std::vector<Nanos> last_in_reach_;
   std::vector<Progress> hosts_;
-  Nanos waited_until_{};  // For a silent peer, as far as `lag_limit_` has been told.
-  Nanos backlog_until_{};
+  bool waits_ = false;  // For a silent peer.
   LagLimit lag_limit_;
   DigestCheck digests_;
   ChangeLog changes_;
@@ -119,6 +118,7 @@ class RunLife {
   std::optional<Stop::Reason> asked_;
   std::vector<Stop> stops_;
   std::vector<News::Loss> losses_;
+  bool peer_waits_ = false;
 };
 
 }  // namespace skein
