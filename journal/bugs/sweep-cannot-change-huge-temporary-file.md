@@ -8,4 +8,10 @@
 
 **Fix.** None yet. With no bound, anybody's file could fill the store.
 
+| weighed, and not built | |
+|---|---|
+| [Try the run again](sweep-maps-stale-temporary-file.md) with a copy of the file that it wanted | A refused write leaves nothing in the layer that names the file |
+| A sparse stand-in, and another try if it is opened | A program that only reads would get zeros, and could pass them on to a folder that runs share |
+| A copy of the file's attributes alone, with `metacopy=on` | The kernel refuses that option in a user namespace |
+
 **Tests.** `tests/open_bugs/test_scratch_past_its_copies.py`.

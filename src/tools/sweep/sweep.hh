@@ -53,6 +53,7 @@ class Sweep {
   std::optional<RunFigures> recover(const PlannedRun& run, const Allocation& allocation) const;
   RunFigures collect(const PlannedRun& run, Client& client, const StoredRun& stored,
                      const Release& release) const;
+  std::vector<std::string> files_to_copy() const;
   RunFigures figures_in(const PlannedRun& run) const;
   void count_hosts(size_t job, size_t answering);
   void give_back(size_t job, size_t run, const Unreachable& why);
@@ -67,7 +68,8 @@ class Sweep {
   mutable MeasurePool measures_;
   mutable InputWatch watch_;
 
-  std::mutex mutex_;  // Guards all below.
+  mutable std::mutex mutex_;  // Guards all below.
+  mutable ChangedFiles to_copy_;
   std::optional<RunQueue> queue_;
   std::condition_variable run_ended_;
   std::vector<RunFigures> figures_;
