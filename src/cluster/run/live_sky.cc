@@ -105,6 +105,7 @@ void LiveSky::append_loss(HostId host, uint64_t epoch, uint64_t back, std::span<
   const RunTime end = back_at_[index_of(host)] = spare.empty() ? kNever : network_.epoch_start(back);
   allowance_.open_until(std::max(clock_.now(), network_.epoch_start(back)) + kToSettle);
   engine_.take_down(host, start);
+  taken_down_ |= only(host);
   records_.emplace_back(TakenDown{host, start});
   std::vector<std::string> satellites;
   for (const NodeId satellite : owners_.lose(host, epoch, spare))
@@ -142,7 +143,7 @@ void LiveSky::skip_births(uint64_t first, uint64_t until, uint64_t epoch) {
   skipped_until_ = gap.until;
   spdlog::warn("run {}: to catch up, no synthetic packet is born from {:g} s to {:g} s", plan_.run,
                to_seconds(gap.from.time_since_epoch()), to_seconds(gap.until.time_since_epoch()));
-  engine_.birth_gaps().add(gap);
+  engine_.birth_gaps().add(gap, taken_down_);
   records_.emplace_back(AppliedChange{EpochId{static_cast<uint32_t>(epoch)}, change_text_of(gap)});
 }
 

@@ -101,9 +101,9 @@ struct Engine::Parts {
     return share;
   }
 
-  std::optional<unsigned> keeper_here(uint32_t cell, RunTime time) const {
-    return exchange.keeper_of(cell, time) == setup.host ? std::optional{exchange.cells.worker_of(cell)}
-                                                        : std::nullopt;
+  std::optional<unsigned> keeper_here(uint32_t cell, RunTime time, HostSet lost) const {
+    return exchange.keeper_of(cell, time, lost) == setup.host ? std::optional{exchange.cells.worker_of(cell)}
+                                                              : std::nullopt;
   }
 
   Totals with_border(Totals totals) const {

@@ -19,8 +19,8 @@ void Exchange::take_down(HostId host, RunTime time) {
   down_ |= only(host);
 }
 
-HostId Exchange::keeper_of(uint32_t cell, RunTime time) const {
-  HostSet down = 0;
+HostId Exchange::keeper_of(uint32_t cell, RunTime time, HostSet also_down) const {
+  HostSet down = also_down;
   for (const HostId host : hosts_in(down_)) down |= down_from_[index_of(host)] <= time ? only(host) : 0;
   return cells.host_of(cell, down);
 }

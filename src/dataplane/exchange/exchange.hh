@@ -67,7 +67,7 @@ class Exchange {
   // is the same on all hosts that are still in touch.
   void take_down(HostId host, RunTime time);
   bool is_going_down(HostId host) const { return has(down_, host); }
-  HostId keeper_of(uint32_t cell, RunTime time) const;
+  HostId keeper_of(uint32_t cell, RunTime time, HostSet also_down = 0) const;
   // In loose order, these peers have not taken their frames for so long that many packets wait.
   void set_choked(HostSet peers) { choked_.store(peers, std::memory_order_relaxed); }
   bool is_choked(HostId peer) const { return has(choked_, peer); }

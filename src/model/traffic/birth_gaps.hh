@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/errors.hh"
+#include "base/host_set.hh"
 #include "model/scenario/scenario.hh"
 
 namespace skein {
@@ -26,10 +27,12 @@ class BirthGaps {
     const std::lock_guard lock{mutex_};
     return held_from_ = std::max(up_to_epoch(time), settled_until_.load());
   }
-  void add(BirthGap gap) {
+  // It may begin before the `lost` hosts' satellites are taken over. The others count their births meanwhile.
+  void add(BirthGap gap, HostSet lost = 0) {
     const std::lock_guard lock{mutex_};
     ensure(gap.from >= settled_until_.load(), "a gap touches no birth that is settled");
     gaps_.push_back({up_to_epoch(gap.from), up_to_epoch(gap.until)});
+    lost_.push_back(lost);
     end_ = std::max(end_.load(), gaps_.back().until);
   }
   void release() {
@@ -51,6 +54,14 @@ class BirthGaps {
     const std::lock_guard lock{mutex_};
     return std::ranges::any_of(gaps_, [&](BirthGap gap) { return gap.covers(time); });
   }
+  // Likewise. None outside a gap.
+  HostSet lost_at(RunTime time) const {
+    if (time >= end_.load()) return 0;
+    const std::lock_guard lock{mutex_};
+    HostSet lost = 0;
+    for (size_t at = 0; at < gaps_.size(); ++at) lost |= gaps_[at].covers(time) ? lost_[at] : 0;
+    return lost;
+  }
 
   void count_skipped(uint64_t births) { skipped_.fetch_add(births, std::memory_order_relaxed); }
   uint64_t skipped() const { return skipped_.load(std::memory_order_relaxed); }
@@ -63,6 +74,7 @@ class BirthGaps {
   const Nanos epoch_;
   mutable std::mutex mutex_;
   std::vector<BirthGap> gaps_;
+  std::vector<HostSet> lost_;  // For each gap.
   RunTime held_from_ = kNever;
   std::atomic<RunTime> settled_until_{};
   std::atomic<RunTime> end_{};  // Of them all.

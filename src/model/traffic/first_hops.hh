@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <functional>
 #include <optional>
 
@@ -19,10 +20,9 @@ struct LocalShare {
   // With several hosts, trades uplinks with the others before a block is drawn. Any thread calls it until it
   // returns true, and some may again after that.
   std::function<bool(const Epoch&, const Block&, BusyUplinks&)> move_uplinks;
-  // The worker that takes the births of a cell's members, if it is this host's.
-  std::function<std::optional<unsigned>(uint32_t cell, RunTime time)> keeper_of = [](uint32_t, RunTime) {
-    return 0U;
-  };
+  // The worker that takes the births of a cell's members, if it is this host's. The `lost` count as down.
+  std::function<std::optional<unsigned>(uint32_t cell, RunTime time, HostSet lost)> keeper_of =
+      [](uint32_t, RunTime, HostSet) { return 0U; };
   // Connections::keepers_of_terminals(), or null. Those keepers take their terminals' births as cells do.
   const uint16_t* keepers_of_terminals = nullptr;
 };
@@ -37,12 +37,14 @@ class FirstHops {
     unsigned worker = 0;  // If it is here.
   };
 
-  FirstHops(const Network& network, const Slot& slot, RunTime now, const LocalShare& share)
+  // The flows of the `lost` hosts are shared among the others, which can only count their births.
+  FirstHops(const Network& network, const Slot& slot, RunTime now, const LocalShare& share, HostSet lost = 0)
       : network_(network),
         has_keepers_(!network.scenario().cells.empty() || share.keepers_of_terminals != nullptr),
         share_(share),
         now_(now),
         host_(share.host),
+        lost_(lost),
         routers_(network.routers()),
         routes_(slot.routes),
         first_link_(slot.first_link.data()),
@@ -73,7 +75,7 @@ class FirstHops {
   [[gnu::always_inline]] Start from_terminal(const Flow& flow) const {
     if (const std::optional<uint32_t> number = has_keepers_ ? keeper_of_sender(flow) : std::nullopt)
         [[unlikely]] {
-      const std::optional<unsigned> keeper = share_.keeper_of(*number, now_);
+      const std::optional<unsigned> keeper = share_.keeper_of(*number, now_, lost_);
       return {NodeId{}, Birth::Kind::kForCell, keeper.has_value(), keeper.value_or(0)};
     }
     const NodeId satellite = satellite_of_[terminal(flow)];
@@ -89,14 +91,21 @@ class FirstHops {
       return keepers[terminal(flow)];
     return cell_of(network_, flow.from);
   }
+  bool is_here(uint32_t satellite) const {
+    if (lost_ != 0 && contains(lost_, host_of_[satellite])) [[unlikely]] {
+      const HostSet left = first_hosts(share_.hosts) & ~lost_;
+      return contains(left, host_) &&
+             static_cast<int>(satellite) % std::popcount(left) == std::popcount(left & (only(host_) - 1));
+    }
+    return host_of_[satellite] == host_;
+  }
   Start under(NodeId satellite, NodeId router) const {
-    return {router, Birth::Kind::kForRouter, host_of_[index_of(satellite)] == host_,
-            worker_of_[index_of(satellite)]};
+    return {router, Birth::Kind::kForRouter, is_here(index_of(satellite)), worker_of_[index_of(satellite)]};
   }
   // Such packets are dropped at once, which any host can do. They go by a satellite, so as to be taken over.
   Start without_satellite(const Flow& flow, NodeId router, Birth::Kind kind) const {
     const uint32_t sender = index_of(flow.from);
-    return {router, kind, host_of_[sender % network_.satellites()] == host_, sender % share_.workers};
+    return {router, kind, is_here(sender % network_.satellites()), sender % share_.workers};
   }
 
   const Network& network_;
@@ -104,6 +113,7 @@ class FirstHops {
   const LocalShare& share_;
   RunTime now_;
   HostId host_;
+  HostSet lost_;
   uint32_t routers_;
   const RouteTable& routes_;
   const uint32_t* first_link_;

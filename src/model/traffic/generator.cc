@@ -48,15 +48,17 @@ void Generator::generate(EpochCursor& cursor, const Epoch& epoch, const Block& b
                          uint32_t end, GeneratorScratch& scratch, BirthBins& bins) {
   cursor.stand_at(epoch);
   const Slot& slot = *epoch.slot;
-  if (local_share_.hosts > 1 && block.start == slot.start && slot.start < slot.earlier_plans_end)
-    step_back(epoch, first, end);
+  const HostSet lost = gaps_.lost_at(epoch.start);
+  const bool flows_change_host = (block.start == slot.start && slot.start < slot.earlier_plans_end) ||
+                                 lost != gaps_.lost_at(block.start - Nanos{1});
+  if (local_share_.hosts > 1 && flows_change_host) step_back(epoch, lost, first, end);
   uplinks_.forget_some(slot, local_share_.host, epoch.start);
   const std::span<const uint32_t> ringing = alarms_.ringing(first, end, block.end, scratch.ringing);
   if (scratch.senders.size() < ringing.size()) {
     scratch.senders.resize(ringing.size());
     scratch.terminals.resize(ringing.size());
   }
-  Job job{epoch, block, FlowRecord::ns_of(block.start), FlowRecord::ns_of(block.end), scratch, bins};
+  Job job{epoch, block, FlowRecord::ns_of(block.start), FlowRecord::ns_of(block.end), scratch, bins, lost};
   const bool from_gateways = network_.is_router(demand_.flows()[first].from);
   for (size_t at = 0; at < ringing.size(); at += Rounds::kMostFlows) {
     const std::span<const uint32_t> flows =
@@ -79,8 +81,8 @@ void Generator::generate(EpochCursor& cursor, const Epoch& epoch, const Block& b
 
 // A flow that was another host's may have been passed over to the planned end of a slot, which a change has
 // since cut short.
-void Generator::step_back(const Epoch& epoch, uint32_t first, uint32_t end) {
-  const FirstHops hops{network_, *epoch.slot, epoch.start, local_share_};
+void Generator::step_back(const Epoch& epoch, HostSet lost, uint32_t first, uint32_t end) {
+  const FirstHops hops{network_, *epoch.slot, epoch.start, local_share_, lost};
   for (uint32_t number = first; number < end; ++number) {
     FlowRecord& flow = flows_[number];
     const Flow& ends = demand_.flows()[number];
@@ -97,7 +99,7 @@ void Generator::step_back(const Epoch& epoch, uint32_t first, uint32_t end) {
 // `flows` is followed by Alarms::kPadding more.
 template <bool kFromGateways>
 void Generator::wake(Job& job, std::span<const uint32_t> flows, NodeId sender_before) {
-  const FirstHops hops{network_, *job.epoch.slot, job.epoch.start, local_share_};
+  const FirstHops hops{network_, *job.epoch.slot, job.epoch.start, local_share_, job.lost};
   FlowRecord* const records = flows_.data();
   const Flow* const all = demand_.flows().data();
   const double* const stops_ns = stops_ns_.data();

@@ -63,13 +63,14 @@ class Generator {
     double start_ns = 0, end_ns = 0;  // The same.
     GeneratorScratch& scratch;
     const BirthBins& bins;
+    HostSet lost = 0;                               // BirthGaps::lost_at().
     size_t senders = 0, terminals = 0, births = 0;  // So far.
   };
 
   Rounds::Pace pace_of(const Flow& flow) const {
     return {sources_.peak_packets_per_s(flow), sources_.periods(flow)};
   }
-  void step_back(const Epoch& epoch, uint32_t first, uint32_t end);
+  void step_back(const Epoch& epoch, HostSet lost, uint32_t first, uint32_t end);
   template <bool kFromGateways>
   void wake(Job& job, std::span<const uint32_t> flows, NodeId sender_before);
   // For a ringing flow, by its name in Rounds: one whose packets this host books, and one whose packets it
