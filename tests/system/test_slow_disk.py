@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 from support.scenario import endpoint, scenario
@@ -14,23 +15,28 @@ pytestmark = [
         reason="it needs root, FUSE and a loop device",
     ),
 ]
+MAKERS = {
+    "ext4": ["mkfs.ext4", "-q", "-E", "lazy_itable_init=0,lazy_journal_init=0", "-d"],
+    "btrfs": ["mkfs.btrfs", "-q", "--rootdir"],
+}
 
 
-@pytest.fixture
-def cluster(skein, local_cluster):
-    """h1's data is on ext4, on a device that writes 2 MiB/s."""
+@pytest.fixture(params=MAKERS)
+def cluster(skein, local_cluster, request):
+    """h1's data is on a device that writes 2 MiB/s."""
     cluster = local_cluster(3)
     cluster.down()
     mount, volume, slow = cluster.folder / "h1", skein.folder / "volume", skein.folder / "slow"
     volume.mkdir()
     slow.mkdir()
-    eager = "lazy_itable_init=0,lazy_journal_init=0"
-    subprocess.run(["mkfs.ext4", "-q", "-E", eager, "-d", mount, volume / "image", "1G"], check=True)
+    subprocess.run(["truncate", "-s", "1G", volume / "image"], check=True)
+    subprocess.run([*MAKERS[request.param], mount, volume / "image"], check=True)
     skein.spawn(["bindfs", "-f", "--write-rate=2M", volume, slow], "bindfs")
     wait_until(lambda: os.path.ismount(slow), "the mount")
     try:
         if subprocess.run(["mount", "-o", "loop", slow / "image", mount], check=False).returncode != 0:
-            pytest.skip("no loop device can be mounted")
+            is_known = request.param in Path("/proc/filesystems").read_text()
+            pytest.skip("no loop device can be mounted" if is_known else "the kernel lacks that file system")
         cluster.up()
         yield cluster
     finally:
@@ -43,10 +49,15 @@ def test_a_host_keeps_its_place_while_its_disk_works_through_a_long_queue(skein,
     source, copied = skein.folder / "source", skein.folder / "copied"
     source.write_bytes(os.urandom(110 << 20))
     endpoints = [endpoint("london", host="h1"), endpoint("new-york", host="h0")]
-    app = {"name": "w", "on": "london", "command": f"cp {source} $SKEIN_OUT/copy; touch {copied}; sleep 600"}
+    app = {
+        "name": "w",
+        "on": "london",
+        "command": f"cp {source} $SKEIN_OUT/copy; sync -f $SKEIN_OUT; touch {copied}; sleep 600",
+    }
     settings = scenario(duration="600 s", grace="200 ms", endpoints=endpoints, apps=[app])
     client = skein.start_run(settings, *cluster.options)
     wait_until(copied.exists, "the copy", timeout=240)
     skein("stop", *cluster.options, expect=None, timeout=240)
     told = client.result(timeout=240)
     assert (told.folder / "apps/w/copy").stat().st_size == source.stat().st_size
+    assert "has not answered" not in (cluster.folder / "h1.log").read_text()

@@ -1,49 +1,23 @@
 #include "cluster/store/disk_watch.hh"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <condition_variable>
-#include <fstream>
 #include <mutex>
 #include <utility>
 
 #include "base/cores.hh"
 #include "base/file_descriptor.hh"
+#include "cluster/store/write_progress.hh"
 
 namespace skein {
 namespace {
 
 constexpr std::chrono::milliseconds kLookInterval{250};
 constexpr int kLooksPerProbe = 4;
-
-// Counts the sectors that a folder's block device has finished writing, without a call to that device.
-// With no such device, as on a network's file system, it sees no progress.
-class DeviceProgress {
- public:
-  explicit DeviceProgress(const FileDescriptor& folder) {
-    struct stat status = {};
-    if (::fstat(folder.get(), &status) == 0)
-      counters_ = fmt::format("/sys/dev/block/{}:{}/stat", major(status.st_dev), minor(status.st_dev));
-  }
-
-  // Since the last call.
-  bool has_written() {
-    constexpr int kSectorsWrittenColumn = 7;
-    std::ifstream counters(counters_);
-    uint64_t sectors = 0;
-    for (int column = 0; column < kSectorsWrittenColumn; ++column) counters >> sectors;
-    return counters && std::exchange(sectors_, sectors) != sectors;
-  }
-
- private:
-  std::string counters_;
-  uint64_t sectors_ = 0;
-};
 
 }  // namespace
 
@@ -71,7 +45,7 @@ struct DiskWatch::Probe {
   }
 
   const FileDescriptor folder;
-  DeviceProgress device{folder};  // Only the timing thread uses it.
+  WriteProgress device{folder};  // Only the timing thread uses it.
   std::atomic<State> state = State::kIdle;
 };
 

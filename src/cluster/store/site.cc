@@ -5,13 +5,12 @@
 #include <sys/sysmacros.h>
 
 #include <algorithm>
-#include <fstream>
 #include <regex>
 #include <set>
-#include <sstream>
 
 #include "base/file_descriptor.hh"
 #include "base/files.hh"
+#include "cluster/store/mount_facts.hh"
 
 namespace skein {
 namespace {
@@ -20,23 +19,6 @@ namespace fs = std::filesystem;
 
 // Stands for all of a machine's file systems that do not say which disk they are on, and may share one.
 constexpr const char* kPooledDisk = "pooled";
-
-struct MountFacts {
-  std::string type, source, options;
-};
-
-// Empty for a subvolume of btrfs.
-MountFacts mount_of_device(const std::string& device) {
-  std::ifstream mounts("/proc/self/mountinfo");
-  MountFacts mount;
-  for (std::string line, skipped, number; mount.type.empty() && std::getline(mounts, line);) {
-    std::istringstream(line) >> skipped >> skipped >> number;
-    if (number == device)
-      std::istringstream(line.substr(line.find(" - ") + 1)) >> skipped >> mount.type >> mount.source >>
-          mount.options;
-  }
-  return mount;
-}
 
 // A volume of several disks counts as the first.
 std::string whole_disk_of(const fs::path& about) {
@@ -50,7 +32,8 @@ std::string disk_of_folder(const fs::path& folder, const std::string& machine, b
   struct stat facts {};
   check_call(::stat(folder.c_str(), &facts), "look at " + folder.string());
   const std::string device = fmt::format("{}:{}", major(facts.st_dev), minor(facts.st_dev));
-  const auto [type, source, options] = mount_of_device(device);
+  // A subvolume of btrfs has none.
+  const auto [id, number, type, source, options] = find_mount(&MountFacts::device, device);
   if (source.starts_with("//")) return source.substr(0, source.find('/', 2));
   if (const size_t end = source.find(":/"); end != std::string::npos) return source.substr(0, end);
   std::error_code hidden;
