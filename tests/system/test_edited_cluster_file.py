@@ -178,3 +178,35 @@ def test_up_names_saved_runs_for_as_long_as_no_disk_has_them(skein, has_crashed)
         assert estate.saved[0].summary["run"] in estate.up(INCOMPLETE).stderr
     (skein.folder / "lab/cluster.keys/cluster.toml.hosts").unlink()
     estate.up()
+
+
+@pytest.mark.slow
+def test_a_host_with_a_full_disk_takes_each_changed_file(skein):
+    places = {name: Place(f"m{at}") for at, name in enumerate("abcde")}
+    estate = Estate(skein, 5).edit(**places)
+    estate.network.shell("mkdir m0/.local; mount -t tmpfs -o size=16m small m0/.local")
+    estate.up()
+    estate.save_a_run()
+    for name in "ed":
+        estate.network.shell("cat /dev/zero >> m0/.local/ballast", 1)
+        del places[name]
+        told = estate.edit(**places).up(None).stderr
+        assert "another cluster file" not in told and "could not start" not in told
+        assert estate.listening() == set(places.values())
+    estate.assert_nothing_is_lost()
+
+
+@pytest.mark.slow
+def test_a_host_that_was_dropped_out_of_reach_gives_no_earlier_run_as_the_last(skein):
+    estate = Estate(skein, 2).edit(a=Place("m0"), b=Place("m1"))
+    estate.up()
+    estate.save_a_run()
+    old = shutil.copy(estate.file, estate.file.with_name("old.toml"))
+    estate.network.cut(["m1"], ["m0", "client"])
+    estate.edit(a=Place("m0")).up()
+    estate.save_a_run()
+    estate.network.heal()
+    estate.crash("m0")
+    told = skein("fetch", "last", "--out", "fetched", "--cluster", old, expect=INCOMPLETE)
+    assert "gone on without b" in told.stderr
+    skein("fetch", estate.saved[0].summary["run"], "--out", "fetched", "--cluster", old)

@@ -86,3 +86,13 @@ def test_a_command_has_its_callers_environment(skein):
     for name in "london", "new-york":
         said = skein("exec", name, "--", "sh", "-c", "echo $CODEC $ONLY_THEN $http_proxy $SKEIN_ENDPOINT")
         assert said.stdout == f"new {name}\n"
+
+
+@pytest.mark.slow
+def test_it_says_which_host_it_is_waiting_for(skein, local_cluster):
+    cluster = local_cluster(2)
+    os.kill(cluster.pid("h1"), signal.SIGSTOP)
+    command = skein.start("exec", *cluster.options, "london", "--", "true")
+    wait_until(lambda: "h1" in command.stderr, "its word")
+    os.kill(cluster.pid("h1"), signal.SIGCONT)
+    assert "waiting up to" in command.wait(1).stderr

@@ -111,3 +111,12 @@ def test_hosts_whose_one_disk_hangs_over_a_runs_end_wait_for_it_together(skein, 
     wait_until(is_saved, "the result")
     result = Result(skein.folder / "again")
     assert not result.lost_hosts and result.summary["verdict"] != "degraded"
+
+
+@pytest.mark.slow
+def test_a_saved_result_stays_saved_beside_a_hung_disk(skein, cluster):
+    run = skein.run(scenario(duration="100 ms"), "--offline", *cluster.options).summary["run"]
+    with frozen(cluster):
+        assert "h1: its disk" in skein("cluster", "up", cluster.file, expect=INCOMPLETE, timeout=90).stderr
+        assert skein("runs", "--json", *cluster.options, timeout=60).json()[0]["state"] == "saved"
+        assert "\nsaved: " in skein("fetch", run, "--out", "again", *cluster.options, timeout=60).stdout

@@ -186,6 +186,11 @@ Listing Archive::settle(const std::string& run, bool or_draft, size_t least_host
   RunView view = look_up(seen, run, least_hosts);
   try {
     Listing listing = settle(std::move(view), or_draft);
+    // A host that refuses other stores, as with a stalled disk, may well have its copy. So it goes as in a
+    // list.
+    if (StoredRun& stored = listing.runs.front();
+        !stored.saved && stored.standing == Standing::kFixed && stored.copies > 1 && !seen.has_every_host())
+      stored.saved = std::ranges::any_of(list_one(run).runs, &StoredRun::saved);
     listing.sight = sight_of(seen, hosts());
     listing.sight.has_every_run = true;  // No other was asked for.
     return listing;

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/remark.hh"
 #include "tools/cli/options.hh"
 #include "tools/client/client.hh"
 
@@ -33,8 +34,15 @@ std::string RunningRun::doubt() {
 }
 
 Status RunningRun::require_started(Nanos patience) {
-  const auto may_answer_later = [this, end = after(patience)] {
-    return watcher_ && std::ranges::any_of(watcher_->replies(), &Reply::is_stalled) && after(Nanos{0}) < end;
+  auto may_answer_later = [this, end = after(patience), has_told = false]() mutable {
+    const bool may =
+        watcher_ && std::ranges::any_of(watcher_->replies(), &Reply::is_stalled) && after(Nanos{0}) < end;
+    if (may && !std::exchange(has_told, true)) {
+      remark("skein: waiting up to {:.0f} s for {}, which may be busy with a run\n",
+             to_seconds(end - after(Nanos{0})),
+             watcher_->directory().names_of(unseen_among(watcher_->replies())));
+    }
+    return may;
   };
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds{50})) {
     try {

@@ -27,6 +27,19 @@ StoredRun only_run_of(Listing listing) {
   return std::move(listing.runs.front());
 }
 
+// Such a host still counts on every saved run being on two hosts of its file.
+void refuse_last_of_dropped_hosts(const HostDirectory& directory, const std::vector<Reply>& replies) {
+  if (std::ranges::all_of(replies, [](const Reply& reply) { return reply.status.has_value(); })) return;
+  for (size_t host = 0; host < replies.size(); ++host) {
+    const HostSpec& spec = directory.cluster().hosts[host];
+    if (!replies[host].status || !was_given_up(directory.cluster(), spec)) continue;
+    throw NotSaved(
+        fmt::format("cannot tell which run is the last: the cluster has gone on without {}; use its present "
+                    "file, or give the run's id",
+                    spec.name));
+  }
+}
+
 }  // namespace
 
 Client::Client(const fs::path& cluster_file) {
@@ -109,6 +122,7 @@ std::string Client::resolve(const std::string& run, bool to_remove) {
   if (run != "last") return run;
   // The running ones are found before the store is opened, which seals the parts of hosts that have died.
   const std::vector<std::string> running = running_ids();
+  if (directory_) refuse_last_of_dropped_hosts(*directory_, replies());
   return results().last(running, to_remove);
 }
 

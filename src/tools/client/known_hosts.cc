@@ -22,6 +22,14 @@ NLOHMANN_JSON_SERIALIZE_ENUM(KnownHost::State, {{KnownHost::State::kNamed, "name
                                                 {KnownHost::State::kMet, "met"},
                                                 {KnownHost::State::kGivenUp, "given up"}})
 
+static void from_json(const nlohmann::json& host, KnownHost& known) {
+  known = {{.name = host.at("name"),
+            .address = host.at("address"),
+            .port = host.at("port"),
+            .data_in_file = host.at("data")},
+           host.at("state")};
+}
+
 KnownHost& KnownHosts::at(const HostSpec& spec) {
   const auto found =
       std::ranges::find_if(hosts, [&](const KnownHost& each) { return each.spec.is_at(spec); });
@@ -40,17 +48,28 @@ KnownHosts read_known_hosts(const Cluster& cluster) try {
   KnownHosts known{.saved_runs = note.at("saved_runs")};
   std::ifstream later(later_runs_note(cluster));
   for (std::string run; later >> run;) known.saved_runs.insert(run);
-  for (const nlohmann::json& host : note.at("hosts")) {
-    known.hosts.push_back({{.name = host.at("name"),
-                            .address = host.at("address"),
-                            .port = host.at("port"),
-                            .data_in_file = host.at("data")},
-                           host.at("state")});
-  }
+  known.hosts = note.at("hosts").get<std::vector<KnownHost>>();
   return known;
 } catch (const std::exception& error) {
   spdlog::debug("only the hosts that answer can tell of earlier ones: {}", error.what());
   return {};
+}
+
+bool was_given_up(const Cluster& cluster, const HostSpec& host) {
+  const auto is_it = [&](const KnownHost& known) {
+    return known.state == KnownHost::State::kGivenUp && known.spec.is_at(host);
+  };
+  std::error_code hidden;
+  for (const std::filesystem::path& file : std::filesystem::directory_iterator(cluster.credentials, hidden)) {
+    if (file.extension() != ".hosts") continue;
+    try {
+      const nlohmann::json note = nlohmann::json::parse(read_file(file));
+      if (std::ranges::any_of(note.at("hosts").get<std::vector<KnownHost>>(), is_it)) return true;
+    } catch (const std::exception& error) {
+      spdlog::debug("{} tells of no host: {}", file.string(), error.what());
+    }
+  }
+  return false;
 }
 
 void write_known_hosts(const Cluster& cluster, const KnownHosts& known) try {

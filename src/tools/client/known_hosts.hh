@@ -35,6 +35,8 @@ KnownHosts read_known_hosts(const Cluster& cluster);
 void write_known_hosts(const Cluster& cluster, const KnownHosts& known);
 // Adds to the note, if there is one. Many clients may do so at once.
 void note_saved_run(const Cluster& cluster, const std::string& run);
+// Whether that host was silent when it left some file that has these keys, and so has not heard of it.
+bool was_given_up(const Cluster& cluster, const HostSpec& host);
 std::filesystem::path known_hosts_note(const Cluster& cluster);
 
 }  // namespace skein

@@ -72,7 +72,7 @@ std::string folder_there(const Cluster& cluster) {
 }
 
 // Machines may share the home folder, so no file is written where another host may be reading it. Files that
-// are there already need no room.
+// are there already need no room, and a spare file keeps room for changed ones.
 bool send_and_run(const Cluster& cluster, const HostSpec& host, const RemoteShell& shell,
                   const std::string& then) {
   const fs::path folder = cluster.file.parent_path();
@@ -90,16 +90,17 @@ bool send_and_run(const Cluster& cluster, const HostSpec& host, const RemoteShel
   std::ranges::transform(origin, origin.begin(), shell_word);
   const std::string script = fmt::format(
       "if [ \"$( (cd {there} && {checksum}) 2>/dev/null)\" = \"$0\" ]; then cat >/dev/null; else "
-      "mkdir -p {new} {there}/{keys} && tar -x --no-same-owner -C {new} && "
+      "rm -f {spare}; mkdir -p {new} {there}/{keys} && tar -x --no-same-owner -C {new} && "
       "mv -f {new}/{keys}/*.pem {there}/{keys} && mv -f {new}/{file} {there} && rm -r {new} || {{ rm -rf "
       "{new}; exit 1; }}; fi; "
       "(printf '%s\\n' {origin} >{new}.origin && mv -f {new}.origin {there}/{origin_file} || rm -f "
       "{new}.origin) 2>/dev/null; "
+      "[ -s {spare} ] || (head -c 262144 /dev/urandom >{spare}) 2>/dev/null; "
       "{then}",
       fmt::arg("checksum", checksum), fmt::arg("origin", fmt::format("{}", fmt::join(origin, " "))),
       fmt::arg("origin_file", kOriginFile), fmt::arg("new", there + shell_word("/.new-" + host.name) + ".$$"),
       fmt::arg("there", there), fmt::arg("keys", shell_word(keys)), fmt::arg("file", file),
-      fmt::arg("then", then));
+      fmt::arg("spare", there + shell_word("/.room-" + host.name)), fmt::arg("then", then));
   const std::optional<int> ended =
       log_in(fmt::format("tar -c --dereference -C {} -- {}", shell_word(folder), files),
              fmt::format("{} {} {}\"$(cd {} && {})\"", shell.ssh, shell_word(host.address),
