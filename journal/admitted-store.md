@@ -8,7 +8,7 @@ A model found each of these by reading the project's documents, or in [an indepe
 | A takeover passes on no tombstones | [Fixed](bugs/takeover-drops-tombstones.md) |
 | A damaged tombstone | [Fixed](bugs/unreadable-tombstone-blocks-the-store.md) |
 | `rm A unknown B` | [Fixed](bugs/rm-stops-at-an-unknown-id.md) |
-| `runs` and `fetch` differ beside another version | [Fixed](bugs/other-version-unsaves-results.md). By the code they can still differ beside a stalled disk or other keys, which was not tried |
+| `runs` and `fetch` differ beside another version | [Fixed](bugs/other-version-unsaves-results.md). So was [the same beside a stalled disk](bugs/stalled-disk-unsaves-results.md) |
 | Thousands of runs | [Fixed](bugs/long-listing-passes-for-silence.md), from reading |
 | A frozen shared disk over a run's end | [Had been fixed](bugs/file-systems.md#a-frozen-disk-that-all-hosts-shared-put-every-host-down). Its test passes |
 | One wrong key and `cluster down` | [Had been fixed](bugs/down-gives-up-at-one-wrong-key.md). Its test passes |
@@ -18,6 +18,6 @@ A model found each of these by reading the project's documents, or in [an indepe
 | Removed runs served from old disks | Cannot be fixed while a lone host must serve its results: its disk is the same whether or not the run was removed since. It says that it cannot tell, as `test_removals.py` shows |
 | A mirror's file over 1 MiB may miss a change in place | Not tried again. A store through `mmap` shows only by reading the file, so the last ones before a host's death can be missed. `mirrored.csv` has such a file as `unchecked` |
 | [A file that never rests](bugs/file-that-never-rests-has-no-sound-mirror.md) | Still open, and not tried again |
-| A sync of 20 s counts as a failed disk on NFS, FUSE, btrfs and ZFS | Not tried, and has no test. On FUSE nothing tells such a sync from a hung one. The others have counters of their own that might serve |
-| A dropped host that is out of reach, and `last` with the old file | Not tried, and has no test. That host cannot tell a silent peer from one that has become a cluster of one, so a fix would make `last` refuse whenever one of two hosts is down |
+| A sync of 20 s counts as a failed disk on NFS, FUSE, btrfs and ZFS | [Fixed](bugs/long-sync-fails-a-pooled-disk.md), except on FUSE, where nothing tells such a sync from a hung one |
+| A dropped host that is out of reach, and `last` with the old file | [Fixed](bugs/dropped-host-gives-an-earlier-last.md), for clients that share the keys' folder |
 | A named host that has died gives 2 | [Fixed](bugs/dead-named-host-reads-as-bad-input.md) |

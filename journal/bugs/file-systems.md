@@ -250,7 +250,7 @@ A time limit on each of the store's calls was weighed. It cannot free an applica
 
 **Cost.** Four reads of `/sys` a second while a probe waits. A volume of several devices, of which one hangs, is not named for as long as the others finish writes.
 
-**Not covered.** NFS, FUSE, btrfs and ZFS have no such counter under their device number, so a sync of 20 s still counts as a failure there.
+**Not covered.** NFS, FUSE, btrfs and ZFS have no such counter under their device number, which [a later fix](long-sync-fails-a-pooled-disk.md) sees to.
 
 **A lead, seen once.** A disk that all three hosts shared was frozen for 30 s over a run's end. The result was `degraded`, with every host down. Before there was a watch, that run waited and was `valid`. This fix does not change that, since a frozen disk finishes no write.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The takeover is repeated without the hosts that failed, if three others are left. The message names a disk that is full or takes no file.
 
-A host that was started over ssh still needs a little room for the new cluster file. Until it has that, `up` names it and exits 5, though the host that left has handed over and stopped.
+A host that was started over ssh [keeps room for the new cluster file](full-disk-takes-no-changed-file.md).
 
 **Test.** `test_a_full_disk_holds_up_no_takeover_that_three_others_have_room_for` in `tests/system/test_dropped_hosts.py`.

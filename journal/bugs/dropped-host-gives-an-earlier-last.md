@@ -1,0 +1,13 @@
+# A host that was dropped out of reach gave an earlier run as `last`
+
+**Who found it.** A model, reading the project's documents.
+
+**How it showed.** Of two hosts, one was cut off and taken out of the file. The other saved a run and died. With the old file, `fetch last` then gave the run before, with status 0.
+
+**Cause.** The dropped host still counts on every saved run being on two hosts of its file, so one silent host hides nothing.
+
+**Fix.** `cluster up` already notes beside the keys which hosts it gave up in silence. If one of those answers and another host does not, the client refuses `last`.
+
+**Limit.** A client with its own earlier copy of the keys has no such note. It and the dropped host see bit for bit what they would if the other had only died, and `last` is promised then.
+
+**Test.** `test_a_host_that_was_dropped_out_of_reach_gives_no_earlier_run_as_the_last`.
