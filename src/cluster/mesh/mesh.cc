@@ -374,6 +374,12 @@ bool Mesh::was_paused() const noexcept {
   return wait_out_doubt([this] { return tenure(); }) == Tenure::kLost;
 }
 
+HostSet Mesh::reset_peers() const {
+  HostSet found = 0;
+  for (const HostId peer : state_->peers) found |= state_->roster.has_reset_stream(peer) ? only(peer) : 0;
+  return found;
+}
+
 void Mesh::leave(Deadline deadline) {
   const std::lock_guard lock{state_->lifecycle};
   if (!std::exchange(state_->running, false)) return;

@@ -101,6 +101,8 @@ class Mesh {
   HostSet lost() const noexcept;
   // Peers that are not lost, but may be about to be.
   HostSet suspected() const noexcept;
+  // Peers with a stream that was reset, and has yet to move.
+  HostSet reset_peers() const;
   // In doubt from the first instant after a long stall, before any mesh thread has run. Costs one clock
   // reading.
   Tenure tenure() const noexcept;

@@ -31,6 +31,7 @@ class Peers final : public RunTransport, private MeshEvents {
   void broadcast(const PeerMessage& message) override;
   void cut(HostId peer, std::string_view why) override { mesh_->cut(peer, why); }
   HostSet out_of_reach() const override { return mesh_->suspected() | mesh_->lost(); }
+  HostSet reset_peers() const override { return mesh_->reset_peers(); }
   RunTime peers_progress() const override { return mesh_->peers_progress(); }
   bool was_paused() const override { return mesh_->was_paused(); }
   void leave(Nanos patience) override { mesh_->leave(after(patience)); }

@@ -54,6 +54,8 @@ void RunLife::hear(const News& news) {
 }
 
 void RunLife::hear(HostId from, const Progress& progress) {
+  for (const HostId host : hosts_in(progress.lost & ~hosts_[index_of(from)].lost))
+    lost_elsewhere_[host] = now_;
   hosts_[index_of(from)] = progress;
   peer_waits_ |= progress.waits;
 }
@@ -61,6 +63,7 @@ void RunLife::hear(HostId from, const Progress& progress) {
 void RunLife::step(Nanos now) {
   if (state_ >= RunState::kRunning && state_ <= RunState::kDrained) note_stalls();
   now_ = std::max(now_, now - stalled_);
+  cut_dead_peers();
   if (watch_peers()) next_report_ = now_;
   if (state_ < RunState::kRunning) return wait_for_start();
   if (state_ <= RunState::kDrained) {
@@ -203,6 +206,16 @@ void RunLife::note_stalls() {
 
 std::string RunLife::stood_still() const {
   return fmt::format("it stood still for {:g} s or more", to_seconds(rules_.timeout.length));
+}
+
+// A killed process closes some connections, and resets those with unread bytes. A reset alone may be a
+// firewall's, but not if another host loses that peer at the same moment.
+void RunLife::cut_dead_peers() {
+  std::erase_if(lost_elsewhere_, [this](const auto& loss) {
+    const auto [peer, heard_at] = loss;
+    if (contains(transport_.reset_peers(), peer)) transport_.cut(peer, "the connection was reset");
+    return now_ - heard_at > rules_.timeout.suspect_after();
+  });
 }
 
 // True if others should hear of a change.

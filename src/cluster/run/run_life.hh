@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -73,6 +74,7 @@ class RunLife {
   bool have_ending_apps_ended() const;
   void note_stalls();
   std::string stood_still() const;
+  void cut_dead_peers();
   bool watch_peers();
   void record_losses();
   void check_digests();
@@ -104,6 +106,7 @@ class RunLife {
   RunTime last_awake_{};
   HostSet lost_ = 0, failing_ = 0;
   std::vector<Nanos> last_in_reach_;
+  std::map<HostId, Nanos> lost_elsewhere_;  // Peers that others have just lost, and when that was heard.
   std::vector<Progress> hosts_;
   bool waits_ = false;  // For a silent peer.
   LagLimit lag_limit_;

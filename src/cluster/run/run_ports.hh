@@ -40,6 +40,8 @@ class RunTransport {
   virtual void cut(HostId peer, std::string_view why) = 0;
   // Peers that are lost, or suspected.
   virtual HostSet out_of_reach() const = 0;
+  // Peers whose connections have been reset, as by their death or by a firewall.
+  virtual HostSet reset_peers() const { return 0; }
   // How far the packets from every peer that is not lost have come in.
   virtual RunTime peers_progress() const { return kNever; }
   // This host stood still for so long that the others have given it up. No more News will come. After a

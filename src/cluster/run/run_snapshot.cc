@@ -72,7 +72,7 @@ Summary RunSnapshot::summary(const AskStatus& request, std::vector<Counts>* coun
   // comes, or none does, it is not known which end of that link is down.
   for (HostFacts& witness : facts) {
     std::erase_if(witness.losses, [&](const PeerLoss& loss) {
-      return sides.largest_partition[index_of(loss.peer)] && contains(failing, loss.peer) &&
+      return sides.largest_partition[index_of(loss.peer)] &&
              !contains(words[index_of(loss.peer)]->failing, witness.host);
     });
   }

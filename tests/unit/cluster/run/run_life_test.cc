@@ -106,6 +106,7 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   void broadcast(const PeerMessage& /*message*/) override {}
   void cut(HostId /*peer*/, std::string_view why) override { cut_for_ = why; }
   HostSet out_of_reach() const override { return out_of_reach_; }
+  HostSet reset_peers() const override { return reset_; }
   bool was_paused() const override { return was_paused_; }
   void leave(Nanos /*patience*/) override {}
 
@@ -119,7 +120,7 @@ class FirstHost : public testing::Test, public RunWork, public RunTransport, pub
   std::vector<EpochDigest> digests_;
   std::vector<Stop> stops_;
   std::vector<HostStall> stalls_;
-  HostSet out_of_reach_ = 0;
+  HostSet out_of_reach_ = 0, reset_ = 0;
   std::string cut_for_;
   RunLife life_{{.hosts = {"h0", "h1"}, .duration = 60s}, *this, *this};
 };
@@ -353,6 +354,37 @@ TEST_F(FirstHost, AFailureIsRecordedAndSavedAsItLeaves) {
 TEST_F(FirstHost, ALossBeforeTheStartIsThePeersFailure) {
   life_.hear({.losses = {{kPeer, "closed"}}});
   EXPECT_THROW(step(), KnockOn);
+}
+
+class ThreeHosts : public FirstHost {
+ protected:
+  static constexpr HostId kWitness{2};
+
+  void SetUp() override {
+    hear_from(kPeer, RunState::kReady);
+    hear_from(kWitness, RunState::kReady);
+  }
+  void hear_from(HostId host, RunState state, HostSet lost = 0) {
+    of_three_.hear({.messages = {{host, Progress{.state = state, .lost = lost, .facts = {.host = host}}}}});
+    of_three_.step(time_ += 100ms);
+  }
+
+  RunLife of_three_{{.hosts = {"h0", "h1", "h2"}, .duration = 60s}, *this, *this};
+};
+
+TEST_F(ThreeHosts, AResetIsADeathOnceAnotherHostHasLostThatPeer) {
+  reset_ = only(kPeer);
+  hear_from(kWitness, RunState::kRunning);
+  EXPECT_EQ(cut_for_, "");
+  hear_from(kWitness, RunState::kRunning, only(kPeer));
+  EXPECT_EQ(cut_for_, "the connection was reset");
+}
+
+TEST_F(ThreeHosts, ALinkThatBrokeLongBeforeSaysNothingOfAReset) {
+  for (int tenth = 0; tenth < 20; ++tenth) hear_from(kWitness, RunState::kRunning, only(kPeer));
+  reset_ = only(kPeer);
+  hear_from(kWitness, RunState::kRunning, only(kPeer));
+  EXPECT_EQ(cut_for_, "");
 }
 
 class SlowController : public FirstHost {

@@ -48,6 +48,12 @@ TEST(RunSnapshot, AWordFromBeforeTheFaultDecidesNothing) {
   EXPECT_EQ(hosts_down(hosts, {hosts[0]}), "23");
 }
 
+TEST(RunSnapshot, TheFirstToNoticeADeathIsNotDown) {
+  EXPECT_EQ(hosts_down({having_lost(0, 0), having_lost(1, 0), having_lost(2, 0b1), having_lost(3, 0)}), "");
+  EXPECT_EQ(hosts_down({having_lost(0, 0b100), having_lost(1, 0), having_lost(2, 0b1), having_lost(3, 0)}),
+            "2");
+}
+
 TEST(RunSnapshot, AHostThatIsDownCountsOnlyWhatItCouldTellThoseThatAreUp) {
   RunSnapshot snapshot{
       .run = "run",
