@@ -41,3 +41,7 @@ One seed of 40 differed, and the engine was wrong. Each change dropped the event
 
 Two of the next 60 differed, and the reference was wrong: it lost a waiting packet to a change that came after the packet had joined. All of 200 seeds now agree. Leaving the retiming out of the reference,
 for satellites' links, for endpoints or for synthetic terminals, fails 10, 7 and 4 of ten seeds.
+
+## The mean depends on `duration`
+
+A later check, by a model, reported that a trace which ends on a high rate gets a longer queue in a longer run. That is the first fix above: the last row holds to the run's end, and so counts in the mean. To leave it out would bring that bug back. The manual now says over what time the mean is taken. A queue in bytes or packets does not depend on it.

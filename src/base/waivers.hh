@@ -75,6 +75,9 @@ enum class Rule : uint8_t {
   kStaleFixes,        // A row that repeats the last fix is left out.
   kDatesInStep,       // Of an endpoint's track and trace.
   kPaceOfLossyLogs,   // A log keeps its pace however many of its rows are missing.
+  kOwnUntilMeasured,  // A link keeps its settings until a trace's first row, and its delay until the first
+                      // one.
+  kHolesOfPings,      // Round trips have holes of their own, beside other columns.
 
   kSharedNumbers,  // Objects in different places all fly, though they have one number.
   kTagsInFilter,   // [DTC] is that text, if a name holds it.

@@ -23,3 +23,18 @@ def test_a_routers_delay_adds_to_a_traced_one_and_reorders_nothing(skein, where,
     assert due == sorted(due) == [row["due_ns"] for row in three.packets]
     assert [due[sent] // MS - sent for sent in (100, 300, 500)] == [100, 120, 100]
     assert int(path()["delay_ns"]) == 120 * MS
+
+
+@pytest.mark.parametrize("ends", ["av", "va"])
+@pytest.mark.parametrize("rows", ["0,\n0.4,100\n", "0.4,100\n"])
+def test_a_link_has_its_own_delay_until_a_trace_gives_one(skein, rows, ends):
+    (skein.folder / "trace.csv").write_text("time_s,delay_ms\n" + rows)
+    own = {"access_delay": "20 ms", "access_delay_max": "30 ms", "up_jitter": "4 ms", "down_jitter": "3 ms"}
+    plain, traced = (
+        send(skein, world(keys, terminal=own), stream(*ends, 5 * MS, 600 * MS, bytes=100))
+        for keys in ({}, {"trace": "trace.csv"})
+    )
+    due = [row["due_ns"] for row in traced.packets]
+    assert due[:70] == [row["due_ns"] for row in plain.packets[:70]]
+    assert due == sorted(due) and due[100] // MS == 600
+    assert not any("slower than a trace" in warning for warning in traced.summary["warnings"])

@@ -49,12 +49,14 @@ bool EndpointHop::is_traced(const RealPacket& packet) const {
 // top, and so does another traced endpoint's delay. Each sender's packets keep their order, but wait for no
 // other's.
 void EndpointHop::add_traced_delay(RealPacket& packet, Nanos in_queue, Nanos by_event, bool is_in_order) {
-  const StepSeries& delays = network_.scenario().endpoints[endpoint_].trace(direction_).delay_ns;
+  const LinkTrace& trace = network_.scenario().endpoints[endpoint_].trace(direction_);
+  const StepSeries& delays = trace.delay_ns;
   RunTime arrival = std::max(packet.traced_arrival, packet.entry.sent);
   RunTime& last = last_traced_arrival_[packet.entry.from];
-  if (!delays.empty()) {
+  if (!delays.empty() && !trace.keeps_own_delay(packet.time + in_queue)) {
     arrival += in_queue;
-    arrival += Nanos{std::llround(delays.at(arrival).value)};
+    arrival += Nanos{
+        std::llround(delays.at(trace.own_delay ? std::max(arrival, delays.measured_from()) : arrival).value)};
   } else if (by_event == Nanos{0} && !packet.has_routers_delay && arrival >= last) {
     return;
   }

@@ -144,8 +144,10 @@ Booking AccessLink::cross(LinkQueue& queue, RunTime leaves, uint64_t packet_key)
     return {Fate::kNoLink, {}, Detail::kObstructed};
   if (const double loss = loss_at(leaves); loss > 0 && draw_loss(leaves, packet_key) < loss)
     return {Fate::kNoLink, {}, Detail::kLoss};
+  const bool awaits_trace = trace_ != nullptr && trace_->keeps_own_delay(leaves);
   jitter_ = jitter_at(NoiseDraws{seed_, direction_, network_.draw_key(terminal_)}.jitter_key(),
-                      settings_.noise(direction_).jitter, leaves);
+                      awaits_trace ? trace_->own_delay->jitter : settings_.noise(direction_).jitter, leaves);
+  if (awaits_trace) jitter_ += own_delay_of(network_, network_.epoch_at(leaves), terminal_, *trace_);
   return {Fate::kDelivered, queue.book_arrival(leaves + route_.delay + jitter_)};
 }
 

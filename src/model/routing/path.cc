@@ -83,6 +83,10 @@ Nanos add_access(const Network& network, const Epoch& epoch, NodeId node, Direct
   const LinkTrace* const trace = network.trace(terminal, direction);
   const Nanos by_event = changed.added_delay - drawn_delay(network, index_of(epoch.id), terminal);
   if (trace == nullptr || trace->delay_ns.empty()) return by_event;
+  if (trace->keeps_own_delay(epoch.start)) {
+    path.delay += own_delay_of(network, index_of(epoch.id), terminal, *trace);
+    return by_event;
+  }
   return Nanos{std::llround(trace->delay_ns.mean(epoch.start, epoch.end))} + by_event;
 }
 

@@ -21,8 +21,9 @@ struct Heir {
     };
     if (std::ranges::any_of(own, has_own)) return true;
     return traced != nullptr &&
-           (trace_hides_rate(*traced, key) ||
-            (!traced->up_trace.delay_ns.empty() && std::ranges::count(keys_of_access_delay(), key) > 0));
+           (trace_hides(*traced, key) ||
+            (!traced->up_trace.delay_ns.empty() && !traced->up_trace.own_delay &&
+             !traced->down_trace.own_delay && std::ranges::count(keys_of_access_delay(), key) > 0));
   }
 };
 
@@ -43,11 +44,18 @@ std::map<std::string_view, std::vector<Heir>> heirs_in(const Reading& reading, c
     heirs["terminal"].push_back({{&outer, &own}, traced ? &reading.scenario.endpoints[*traced] : nullptr});
     heirs["handover"].push_back({{outer["handover"].as_table(), own["handover"].as_table()}});
   };
-  for (const toml::table* group : tables_under(whole, "terminals")) add_terminal(*group, *group, "");
+  const std::vector<const toml::table*> groups = tables_under(whole, "terminals");
+  for (const toml::table* group : groups) add_terminal(*group, *group, "");
+  // Any other group is of a cell's neighbours, which have no keys.
+  if (reading.scenario.terminal_groups.size() > groups.size()) {
+    heirs["terminal"].emplace_back();
+    heirs["handover"].emplace_back();
+  }
   for (const toml::table* endpoint : tables_under(whole, "endpoints")) {
     const std::string name = (*endpoint)["name"].value_or("");
     const auto has = [&](std::string_view key) { return endpoint->contains(key); };
     heirs["endpoint"].push_back({{endpoint}});
+    if (has("links")) heirs.try_emplace("terminal");  // Ground links look like heirs, and are none.
     if (std::ranges::none_of(Words{"gateway", "pop", "satellite", "links"}, has))
       add_terminal(*endpoint, *endpoint, name);
     for (const toml::table* link : tables_under(*endpoint, "links")) {

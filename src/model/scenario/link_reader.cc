@@ -143,10 +143,9 @@ void LinkReader::require_heir(std::string_view key) const {
     if (endpoint.link.is_ground) continue;
     if (!endpoint.up_trace.delay_ns.empty() && std::ranges::count(keys_of_access_delay(), key) > 0) {
       problem = "the dish's trace gives the delay; remove this";
-    } else if (section_.is_typed(key) && trace_hides_rate(endpoint, key) &&
-               !links_[rank]->is_typed("trace")) {
+    } else if (section_.is_typed(key) && trace_hides(endpoint, key) && !links_[rank]->is_typed("trace")) {
       flaw = Flaw::kUndoneSetting;
-      problem = "the dish's trace gives this rate throughout; use an event to replace or scale it";
+      problem = "the dish's trace gives this throughout; use an event to replace or scale it";
     } else if (section_.is_typed(key) && key != "handover" && links_[rank]->hides(key)) {
       problem = "every dish has its own; set it on a link";
     } else {

@@ -59,11 +59,19 @@ struct LinkTrace {
   StepSeries rate_bps;
   StepSeries delay_ns;  // Of the whole path.
   StepSeries loss;
+  bool replaces_loss =
+      false;  // Throughout. Otherwise `loss` may only have outages, with the link's own between.
   // The link's rate until one is measured, and the spread of its draws. Its settings have the trace's mean.
   double own_rate_bps = 0, own_spread_bps = 0;
   // If this is set, `rate_bps` holds shares of the link's own rate, which its settings keep.
   std::optional<double> mean_share;
+  // The link's delay until one is measured, if the trace leaves it alone for so long. Its settings have none.
+  struct OwnDelay {
+    Nanos fixed{0}, spread{0}, jitter{0};
+  };
+  std::optional<OwnDelay> own_delay;
 
+  bool keeps_own_delay(RunTime time) const { return own_delay && !delay_ns.is_measured(time); }
   bool replaces_rate() const { return !rate_bps.empty() && !mean_share; }
 
   // A step may begin before run time 0 and never end, so its length need not fit in Nanos.

@@ -115,7 +115,10 @@ std::vector<FormatStep> format_steps(int own) {
        {kShiftedRow, kShortHole, kUndoneSetting},
        {{kPaceOfLossyLogs, "so many rows are missing that they make no holes" + kept},
         {kRowsByThemselves,
-         "a cell for both ways does not change a direction that has had its own (line {})" + kept}}},
+         "a cell for both ways does not change a direction that has had its own (line {})" + kept},
+        {kOwnUntilMeasured, "the link does not keep its own setting until the value on line {}" + kept},
+        {kHolesOfPings, "missing round trips beside other values make no outage" + kept}},
+       {"icmp_seq"}},
   };
 }
 

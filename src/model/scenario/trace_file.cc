@@ -218,6 +218,10 @@ void follow_trace(Reading& reading, const Section& place, Section& section, Both
   TerminalSettings& settings = endpoint.settings;
   if (has_delays) {
     section.forbid(keys_of_access_delay(), "the trace gives the delay; remove this");
+    for (auto [trace, noise] : {std::pair{&up, &settings.up_noise}, std::pair{&down, &settings.down_noise}}) {
+      if (trace->delay_ns.has_stand_in() && reading.scenario.waivers.follows(Rule::kOwnUntilMeasured))
+        trace->own_delay = {settings.access_delay, settings.delay_spread, noise->jitter};
+    }
     settings.access_delay = settings.delay_spread = settings.up_noise.jitter = settings.down_noise.jitter =
         Nanos{0};
   }
@@ -235,10 +239,11 @@ void follow_trace(Reading& reading, const Section& place, Section& section, Both
   }
   endpoint.up_trace = std::move(up);
   endpoint.down_trace = std::move(down);
-  for (const std::string_view key : {"rate", "up_rate", "down_rate", "up_rate_max", "down_rate_max"}) {
-    if (section.is_typed(key) && !section.is_typed("trace") && trace_hides_rate(endpoint, key))
+  for (const std::string_view key :
+       {"rate", "up_rate", "down_rate", "up_rate_max", "down_rate_max", "loss", "up_loss", "down_loss"}) {
+    if (section.is_typed(key) && !section.is_typed("trace") && trace_hides(endpoint, key))
       reading.reject(Flaw::kUndoneSetting, section, key,
-                     "the trace gives this rate throughout; use an event to replace or scale it");
+                     "the trace gives this throughout; use an event to replace or scale it");
   }
 }
 
@@ -284,13 +289,14 @@ void start_on_track(const Reading& reading, const Section& section, const DrawnT
 }  // namespace
 
 // A trace that starts with no rate is judged whole, so that no seed of a sweep is refused alone.
-bool trace_hides_rate(const Endpoint& endpoint, std::string_view key) {
-  const auto hides = [](const LinkTrace& trace) {
-    return trace.replaces_rate() && !trace.rate_bps.has_stand_in();
+bool trace_hides(const Endpoint& endpoint, std::string_view key) {
+  const auto hides = [](const LinkTrace& trace, std::string_view what) {
+    if (what == "loss") return trace.replaces_loss;
+    return (what == "rate" || what == "rate_max") && trace.replaces_rate() && !trace.rate_bps.has_stand_in();
   };
-  const bool up = hides(endpoint.up_trace), down = hides(endpoint.down_trace);
-  return (up && key.starts_with("up_rate")) || (down && key.starts_with("down_rate")) ||
-         (up && down && key == "rate");
+  if (key.starts_with("up_")) return hides(endpoint.up_trace, key.substr(3));
+  if (key.starts_with("down_")) return hides(endpoint.down_trace, key.substr(5));
+  return hides(endpoint.up_trace, key) && hides(endpoint.down_trace, key);
 }
 
 void read_place_and_link(Reading& reading, Section& place, Section& section,

@@ -20,7 +20,7 @@ SharedStart find_shared_start(Reading& reading, Section& place, const std::vecto
 // Once all endpoints are read.
 void warn_of_traced_outages(Reading& reading);
 
-// Whether its trace leaves no effect to that setting of a rate.
-bool trace_hides_rate(const Endpoint& endpoint, std::string_view key);
+// Whether its trace leaves no effect to that setting of a rate or a loss.
+bool trace_hides(const Endpoint& endpoint, std::string_view key);
 
 }  // namespace skein

@@ -68,13 +68,23 @@ std::vector<Hole> HoleFinder::holes(bool is_dated, std::optional<Nanos> pace) co
     if (row.kind == Row::kEmpty) continue;
     if (last == nullptr && &row != &rows_.front())
       found.push_back({rows_.front().time, row.time, usual, rows_.front().line, false, is_log});
-    if (last != nullptr && last->kind == Row::kWorking && to_seconds(row.time - last->time) > least_s)
+    if (last != nullptr && last->kind == Row::kWorking && to_seconds(row.time - last->time) > least_s &&
+        !(last + 1 == &row && last->ping_number && row.ping_number == *last->ping_number + 1))
       found.push_back({last->time + usual, row.time, usual, last->line, false, is_log});
     last = &row;
   }
   if (last != nullptr && last != &rows_.back() && last->kind == Row::kWorking)
     found.push_back({last->time + usual, rows_.back().time + usual, usual, last->line, true, is_log});
   return found;
+}
+
+std::vector<Hole> HoleFinder::holes_of_pings(bool is_dated) const {
+  if (std::ranges::none_of(rows_, &Entry::lacks_ping)) return {};
+  HoleFinder pings;
+  for (const Entry& row : rows_) {
+    if ((!row.lacks_ping && row.kind != Row::kEmpty) || &row == &rows_.back()) pings.add(row);
+  }
+  return pings.holes(is_dated, pings.hidden_pace());
 }
 
 StepSeries with_outages(const StepSeries& loss, double untraced, std::span<const Hole> holes) {

@@ -25,21 +25,25 @@ class HoleFinder {
  public:
   enum class Row : uint8_t { kEmpty, kWorking, kDown };
 
-  void add(Nanos time, size_t line, Row kind) { rows_.push_back({time, line, kind}); }
-  // In order. There is none after a row that says that the link is down. Among uneven steps only a dated log
-  // has any, and they are far longer than its other steps.
-  std::vector<Hole> holes(bool is_dated, std::optional<Nanos> pace = {}) const;
-  // For that, if so many rows are missing that the median step does not show it. Nearly every step is then a
-  // multiple of the shortest, which is still about the most common.
-  std::optional<Nanos> hidden_pace() const;
-
- private:
   struct Entry {
     Nanos time{0};
     size_t line = 0;
     Row kind = Row::kEmpty;
+    bool lacks_ping = false;  // It has other values.
+    std::optional<double> ping_number;
   };
 
+  void add(const Entry& row) { rows_.push_back(row); }
+  // In order. There is none after a row that says that the link is down, or between a ping and the next.
+  // Among uneven steps only a dated log has any, and they are far longer than its other steps.
+  std::vector<Hole> holes(bool is_dated, std::optional<Nanos> pace = {}) const;
+  // For that, if so many rows are missing that the median step does not show it. Nearly every step is then a
+  // multiple of the shortest, which is still about the most common.
+  std::optional<Nanos> hidden_pace() const;
+  // Those of the round trips, at their own pace. None if every row with a value has one.
+  std::vector<Hole> holes_of_pings(bool is_dated) const;
+
+ private:
   std::vector<Nanos> sorted_steps() const;
 
   std::vector<Entry> rows_;

@@ -14,7 +14,7 @@ namespace skein {
 namespace {
 
 // Each quantity has three columns: both ways, up and down.
-enum TraceColumn : uint8_t { kRates = 0, kOneWayDelays = 3, kLosses = 6, kRoundTrip = 9 };
+enum TraceColumn : uint8_t { kRates = 0, kOneWayDelays = 3, kLosses = 6, kRoundTrip = 9, kPingNumber };
 
 const Subjects kLinks{
     "links", {}, {"id",          "name",   "direction", "dir",     "link",   "terminal",  "dish",
@@ -43,7 +43,8 @@ TimedTable open_trace_table(InputFile& file) {
            {{"loss"}, kShares},
            {{"up_loss"}, kShares},
            {{"down_loss"}, kShares},
-           {{"rtt", "round_trip", "ping"}, kDelays}},
+           {{"rtt", "round_trip", "ping"}, kDelays},
+           {.names = {"icmp_seq"}, .range = kShares, .is_spare = true}},
           kLinks};
 }
 
@@ -73,21 +74,34 @@ class TraceRows {
                                     {&trace.up.loss, kLosses, kLosses + 1, up.loss},
                                     {&trace.down.loss, kLosses, kLosses + 2, down.loss}}};
     HoleFinder holes;
+    if (table_.has(kPingNumber)) table_.count_as_used(table_.heading(kPingNumber));
     for (std::optional<Nanos> last; table_.next(); last = table_.time()) {
       if (!last) trace.start = table_.time();
       if (last == table_.time()) table_.fail("this time is not after the row before; give each time once");
-      bool has_value = false;
+      bool has_value = has_round_trip_ = false;
       for (TraceLane& lane : lanes) has_value = add(lane, trace.start) || has_value;
       const bool is_down = std::ranges::any_of(lanes, &TraceLane::is_down);
       using Row = HoleFinder::Row;
-      holes.add(table_.time(), table_.line(),
-                !has_value ? Row::kEmpty
-                : is_down  ? Row::kDown
-                           : Row::kWorking);
+      const bool lacks_ping = has_value && !is_down && delay == kRoundTrip && !has_round_trip_;
+      holes.add({table_.time(), table_.line(),
+                 !has_value ? Row::kEmpty
+                 : is_down  ? Row::kDown
+                            : Row::kWorking,
+                 lacks_ping, parse_number(table_.text(kPingNumber))});
       if (has_value && !is_down && delay == kRoundTrip && !trace.up.delay_ns.empty()) note_round_trip();
     }
+    for (LinkTrace* const way : {&trace.up, &trace.down})
+      way->replaces_loss = way->loss.is_measured(RunTime{});
     if (lanes[0].has_shares) trace.up.mean_share = trace.up.rate_bps.mean();
     if (lanes[1].has_shares) trace.down.mean_share = trace.down.rate_bps.mean();
+    const std::vector<Hole> unanswered =
+        trace.up.delay_ns.empty() ? std::vector<Hole>{} : holes.holes_of_pings(table_.dates().has_value());
+    if (holes_are_outages && !unanswered.empty() && file_.applies(Rule::kHolesOfPings)) {
+      trace.up.loss = with_outages(trace.up.loss, up.loss, unanswered);
+      trace.down.loss = with_outages(trace.down.loss, down.loss, unanswered);
+    } else {
+      warn_of_unanswered(unanswered);
+    }
     report();
     if (const double longest = std::max(trace.up.delay_ns.greatest(), trace.down.delay_ns.greatest());
         longest > 0 && longest < 1e6)
@@ -140,11 +154,14 @@ class TraceRows {
   bool add(TraceLane& lane, Nanos start) {
     const std::optional<double> value = value_for(lane);
     if (!value) return false;
+    has_round_trip_ |= lane.both_ways == kRoundTrip;
     const bool is_share = lane.both_ways == kRates && table_.last_dimension() == Dimension::kFraction;
     if (std::exchange(lane.has_shares, is_share) != is_share && lane.latest)
       table_.fail("one direction has both rates and shares of its own rate; keep to one of the two");
-    // The cells above were empty, and so changed nothing.
-    if (lane.series->empty() && table_.time() > start) {
+    // Nothing has changed the link so far.
+    if (lane.series->empty() &&
+        (table_.time() > start ||
+         (start > Nanos{0} && file_.applies(Rule::kOwnUntilMeasured, fmt::to_string(table_.line()))))) {
       if (is_share) {
         lane.series->add(start, 1);
       } else if (file_.applies(Rule::kEmptyFirstCells, fmt::to_string(table_.line()))) {
@@ -166,14 +183,21 @@ class TraceRows {
     }
   }
 
-  void report() {
-    // If most rows have none, round trips were only measured less often.
-    if (!unanswered_.empty() && unanswered_.size() <= answered_) {
+  void warn_of_unanswered(std::span<const Hole> holes) {
+    // If most rows have none, round trips may have been measured less often, so only their holes tell.
+    if (unanswered_.size() > answered_) {
+      unanswered_.clear();
+      for (const Hole& hole : holes) unanswered_.push_back(fmt::format("from {}", hole.line + 1));
+    }
+    if (!unanswered_.empty()) {
       file_.warn(
           fmt::format("rows that have no round trip keep the one before (lines {}); if the link was down, "
                       "give them a loss of 1",
                       first_few(unanswered_)));
     }
+  }
+
+  void report() {
     if (hides_column_) file_.applies(Rule::kBothWaysColumn);
     if (no_replies_.empty()) return;
     const std::string trips = fmt::format("round trips of 0 (lines {})", first_few(no_replies_));
@@ -188,6 +212,7 @@ class TraceRows {
   // The lines whose round trip is 0, and those that have other values but none.
   std::vector<std::string> no_replies_, unanswered_;
   size_t answered_ = 0;
+  bool has_round_trip_ = false;  // In this row.
 };
 
 }  // namespace

@@ -163,6 +163,9 @@ Nanos longest_hop(const Network& network, std::span<const Event> changes) {
   for (const TerminalGroup& group : scenario.terminal_groups) include(group.settings);
   for (const Endpoint& endpoint : scenario.endpoints) {
     include(endpoint.settings);
+    for (const auto& own : {endpoint.up_trace.own_delay, endpoint.down_trace.own_delay}) {
+      if (own) added = std::max(added, own->fixed + own->spread + own->jitter);
+    }
     added = std::max(added, endpoint.ground_delay +
                                 (endpoint.pop ? scenario.pops[*endpoint.pop].fibres.back().delay : Nanos{0}));
   }

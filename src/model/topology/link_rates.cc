@@ -169,10 +169,19 @@ EventLoss event_loss(const Network& network, const Slot& slot, uint32_t terminal
   return {settings.loss, settings.until};
 }
 
-Nanos drawn_delay(const Network& network, uint64_t epoch, uint32_t terminal) {
+static Nanos drawn_within(Nanos spread, const Network& network, uint64_t epoch, uint32_t terminal) {
   const SlotDraws draws{network.scenario().seed, network.draw_key(terminal),
                         network.grid_of(terminal).regular_slot(epoch)};
-  return Nanos{draws.added_delay_ns(real_of(network.terminal_settings(terminal).delay_spread.count()))};
+  return Nanos{draws.added_delay_ns(real_of(spread.count()))};
+}
+
+Nanos drawn_delay(const Network& network, uint64_t epoch, uint32_t terminal) {
+  return drawn_within(network.terminal_settings(terminal).delay_spread, network, epoch, terminal);
+}
+
+Nanos own_delay_of(const Network& network, uint64_t epoch, uint32_t terminal, const LinkTrace& trace) {
+  const LinkTrace::OwnDelay own = trace.own_delay.value();
+  return own.fixed + drawn_within(own.spread, network, epoch, terminal);
 }
 
 std::optional<TracedRates> traced_rates(const Network& network, uint32_t terminal, Direction direction,

@@ -51,6 +51,8 @@ struct EventLoss {
 EventLoss event_loss(const Network& network, const Slot& slot, uint32_t terminal, RunTime time);
 // The part of its `added_delay` that is the slot's draw, and no event's.
 Nanos drawn_delay(const Network& network, uint64_t epoch, uint32_t terminal);
+// Without its jitter.
+Nanos own_delay_of(const Network& network, uint64_t epoch, uint32_t terminal, const LinkTrace& trace);
 // The rates that an endpoint's link follows in place of its usual one, from when they were measured: none if
 // it has no trace of them, or an event sets the rate.
 std::optional<TracedRates> traced_rates(const Network& network, uint32_t terminal, Direction direction,

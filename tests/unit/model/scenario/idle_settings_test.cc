@@ -60,7 +60,7 @@ TEST(IdleSettings, ATraceCannotUndoARateThatIsSet) {
   };
   for (const std::string& keys : {std::string{"trace = 'f'"}, fmt::format("links = [{}]", kTracedDish)}) {
     EXPECT_THAT(refusal_of([&] { load(keys, "0,1 Mbit/s", "endpoints.a.up_rate=5Mbit/s"); }),
-                HasSubstr("gives this rate throughout"));
+                HasSubstr("gives this throughout"));
     EXPECT_NO_THROW(load(keys, "0,1 Mbit/s", "endpoints.a.down_rate=5Mbit/s"));
     EXPECT_NO_THROW(load(keys, "0,\n1,1 Mbit/s", "endpoints.a.up_rate=5Mbit/s"));
   }
@@ -89,6 +89,21 @@ TEST(IdleSettings, ATraceOfRatesCannotUndoADefaultRate) {
                 resolve_bundle({{"scenario.toml", text}, {"f", "time_s,rate_mbps\n0,10\n"}}, {sets});
               }),
               HasSubstr("or a trace's"));
+}
+
+TEST(IdleSettings, AKeyThatIsSetIsRefusedOnlyIfNothingTakesIt) {
+  const auto load = [](const std::string& keys, const std::string& set) {
+    const std::string text = "presets = ['iridium']\n[[endpoints]]\nname = 'a'\nlat = 1\nlon = 2\n" + keys;
+    resolve_bundle({{"scenario.toml", text}, {"f", "time_s,loss\n0,0.1\n"}}, {{set}});
+  };
+  EXPECT_THROW(load("trace = 'f'", "terminal.loss=5%"), InputError);
+  EXPECT_THROW(load("trace = 'f'", "endpoints.a.up_loss=5%"), InputError);
+  EXPECT_NO_THROW(load("trace = 'f'", "endpoints.a.up_rate=5Mbit/s"));
+  EXPECT_THROW(load(fmt::format("links = [{}]", kCellular), "terminal.loss=5%"), InputError);
+  const std::string cell =
+      "loss = 0\n[[cells]]\nmembers = 'a'\nup_rate = '9 Mbit/s'\ndown_rate = '9 Mbit/s'\n";
+  EXPECT_NO_THROW(load(cell, "terminal.loss=5%"));
+  EXPECT_THROW(load(cell + "neighbours = 0", "terminal.loss=5%"), InputError);
 }
 
 TEST(IdleSettings, ATracedDishKeepsItsEndpointsOutages) {

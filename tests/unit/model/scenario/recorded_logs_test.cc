@@ -25,6 +25,44 @@ void expect_refused_since_format_4(const std::string& keys, const std::string& t
   EXPECT_THAT(as_stored(keys, text).warnings, Contains(HasSubstr(cause))) << text;
 }
 
+TEST(RecordedTrace, TheLinkIsItsOwnUntilTheFirstRow) {
+  const std::string text = "time_s,loss,up_rate,down_rate,delay_ms\n5,1,1 Mbit/s,10 %,80\n7,0,,,\n";
+  const Endpoint late = traced(text);
+  for (const StepSeries& series : {late.up_trace.loss, late.up_trace.rate_bps, late.up_trace.delay_ns})
+    EXPECT_EQ(series.measured_from(), RunTime{5s});
+  EXPECT_EQ(late.down_trace.rate_bps.at(RunTime{4s}).value, 1);
+
+  const Scenario stored = scenario_with(kTraced, text, {{"format=8"}});
+  EXPECT_EQ(stored.endpoints[0].up_trace.loss.at(RunTime{}).value, 1);
+  EXPECT_THAT(stored.warnings, Contains(HasSubstr("until the value on line 2")));
+}
+
+TEST(RecordedTrace, PingsHaveTheirOwnHolesBesideARate) {
+  for (const auto& [every, back_at] : {std::pair{1, 150}, {1, 450}, {10, 300}}) {
+    std::string text = "time_s,rtt_ms,down_mbps\n";
+    for (int row = 0; row < 600; ++row)
+      text += fmt::format("{},{},50\n", row / 10.0,
+                          (row >= 100 && row < back_at) || row % every != 0 ? "" : "40");
+    const std::string keys = kTraced + "trace_holes = 'outage'";
+    const StepSeries loss = endpoint_with(keys, text).down_trace.loss;
+    ASSERT_FALSE(loss.empty());
+    EXPECT_NEAR(loss.mean(RunTime{}, RunTime{60s}), (back_at - 100) / 600.0,
+                1e-3);  // The preset loses a little too.
+    EXPECT_THAT(scenario_with(kTraced, text).warnings, Contains(HasSubstr("no round trip")));
+    EXPECT_TRUE(scenario_with(keys, text, {{"format=8"}}).endpoints[0].down_trace.loss.empty());
+  }
+}
+
+TEST(RecordedTrace, NoHoleLiesBetweenAPingAndTheNext) {
+  std::string text = "timestamp,icmp_seq,rtt_ms\n";
+  for (int ping = 0; ping < 60; ++ping) {
+    if (ping != 51) text += fmt::format("{},{},40\n", 1'769'853'600 + ping * 6 / 5, ping);
+  }
+  const StepSeries loss = endpoint_with(kTraced + "trace_holes = 'outage'", text).up_trace.loss;
+  EXPECT_EQ(loss.at(RunTime{}).end, RunTime{61s});
+  EXPECT_EQ(loss.at(RunTime{62s}).end, kNever);
+}
+
 TEST(RecordedTrace, AnEmptyColumnHidesNoOther) {
   for (const char* text :
        {"time_s,rate_mbps,up_mbps\n0,10,\n1,20,\n", "time_s,rate_mbps,up_mbps\n0,10,\n1,30,20\n",
