@@ -10,7 +10,7 @@ import random
 import sys
 
 import pytest
-from support.offline import MS, satellites_of, send, stream
+from support.offline import MS, event, satellites_of, send, stream
 from support.scenario import scenario
 
 RATE, SPACING = "2 Mbit/s", 5 * MS
@@ -102,6 +102,8 @@ class Case:
         result = self.flood(lost, *pair, hosts=self.hosts)
         assert_one_serial_link(result, is_its)
         assert fates(result) == fates(self.flood(lost, *pair))
+        planned = {**settings, "events": [event(2000 * MS, 2100 * MS, node=satellite, down=True)]}
+        assert fates(result) == fates(self.flood(planned, *pair))
 
 
 def laser_link(case, rows):
@@ -141,6 +143,31 @@ def test_an_antenna_loses_its_satellite(skein, pair, seed):
     case = Case(skein, seed, "antenna", pair)
     settings = still_ring(gateway={**case.bucket, "antennas": 1})
     case.check_failure_of("s/0/5", settings, lambda *ends: "g" in ends and "v" not in ends, *pair)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("pair, satellite", [("av", "s/0/0"), ("va", "s/0/5")])
+def test_a_satellite_with_a_full_bucket_fails(skein, pair, satellite, seed):
+    case = Case(skein, seed, "satellite", pair)
+    settings = still_ring(satellite={**case.bucket, "burst": "0 B"})
+    case.check_failure_of(satellite, settings, lambda sender, _: sender == satellite, *pair)
+
+
+@pytest.mark.parametrize("hosts", [1, 3])
+@pytest.mark.parametrize("rate", [RATE, "1 Gbit/s"])
+def test_a_link_that_orders_may_cut_keeps_its_order_when_it_is_down_as_its_delay_ends(skein, rate, hosts):
+    case = Case(skein, 1, "order")
+    case.bucket.update(rate=rate, discipline="tail_drop")
+    link = ["s/0/0", "s/0/2"]
+    events = [
+        event(0, 2100 * MS, link=link, delay="400 ms"),
+        event(2000 * MS, 2100 * MS, link=link, down=True),
+    ]
+    settings = {**laser_link(case, ["0,"]), "events": events}
+    result = case.flood({**settings, "routing": controller(skein, {}, 100)}, hosts=hosts)
+    due = [row["due_ns"] for row in result.packets if row["fate"] == "delivered"]
+    assert due == sorted(due)
+    assert fates(result) == fates(case.flood(settings))
 
 
 def slow_terminal(case):

@@ -45,23 +45,23 @@ BucketStore::BucketStore(const Network& network, unsigned workers) : loads(worke
   }
 }
 
-Buckets::Buckets(const Network& network, HostId host, unsigned worker, BucketStore& store,
-                 EpochCursor& cursor)
-    : network_(network),
-      host_(host),
+Buckets::Buckets(const EngineSetup& setup, unsigned worker, BucketStore& store, EpochCursor& cursor)
+    : network_(setup.network),
+      host_(setup.host),
+      may_outlive_a_host_(setup.may_outlive_a_host()),
       worker_(worker),
       store_(store),
       cursor_(cursor),
       routers_(store.routers[worker].data()),
-      refreshed_(network.routers() / 64 + 1),
-      last_worker_of_(network.satellites()),
-      usual_satellite_(Limiter::of(network.scenario().satellite)),
-      has_bursts_(network.scenario().isl.burst_bytes != 0 ||
-                  network.scenario().gateway.bucket.burst_bytes != 0) {
+      refreshed_(network_.routers() / 64 + 1),
+      last_worker_of_(network_.satellites()),
+      usual_satellite_(Limiter::of(network_.scenario().satellite)),
+      has_bursts_(network_.scenario().isl.burst_bytes != 0 ||
+                  network_.scenario().gateway.bucket.burst_bytes != 0) {
   border_.reserve(store.most_links);
   coming_.border.reserve(store.most_links);
   coming_.links.reserve(store.most_links);
-  coming_.satellites.reserve(network.satellites());
+  coming_.satellites.reserve(network_.satellites());
 }
 
 void Buckets::adopt(const Epoch& epoch) {
@@ -213,6 +213,13 @@ bool Buckets::is_usual(NodeId satellite) const {
          !has_older_tokens(cursor_, epoch_->start, satellite, kNoNode, own);
 }
 
+// Whether this host can live on while a loss cuts that queue. A long one can outlast its satellite's stay.
+bool Buckets::may_outlive_far_host(const Link& link, const Limiter& limiter) const {
+  if (!may_outlive_a_host_) return false;
+  return (network_.is_satellite(link.to) && epoch_->slot->host_of[index_of(link.to)] != host_) ||
+         limiter.queue + limiter_of(link.from).queue > kSettleAhead;
+}
+
 void Buckets::refresh(NodeId router) {
   const Slot& slot = *epoch_->slot;
   const uint32_t number = index_of(router);
@@ -232,11 +239,13 @@ void Buckets::refresh(NodeId router) {
         longest_pass(router_management(network_, *epoch_, router, slot.links[link].to), limiter);
     state.longest_wait = std::min(limiter.queue, state.longest_pass);
     state.burst = limiter.burst;
-    state.until =
-        suits_plain_hops(limiter) && (has_bursts_ || limiter.burst == Ticks{0}) &&
-                !has_older_tokens(cursor_, epoch_->start, router, slot.links[link].to, limiter)
-            ? std::min<TickTime>(limiter.until, std::min({slot.end, cut_by_order_, cut_by_loss_}) - Nanos{1})
-            : LinkState::kNoPlainHops;
+    RunTime lasts_until = std::min({slot.end, cut_by_order_, cut_by_loss_});
+    if (may_outlive_far_host(slot.links[link], limiter))
+      lasts_until = std::min(lasts_until, cursor_.sure_until(slot));
+    state.until = suits_plain_hops(limiter) && (has_bursts_ || limiter.burst == Ticks{0}) &&
+                          !has_older_tokens(cursor_, epoch_->start, router, slot.links[link].to, limiter)
+                      ? std::min<TickTime>(limiter.until, lasts_until - Nanos{1})
+                      : LinkState::kNoPlainHops;
     state.far_end.delay_ns = epoch_->delay_ns[link];
   }
 }
@@ -299,25 +308,31 @@ Buckets::Outcome Buckets::pass_with_care(const Way& way, const Limiter& limiter,
   const std::optional<RunTime> lost =
       logged_losses_.cut_of(way.link.from, way.link.to, epoch_->start, leaves);
   if (!network_.is_satellite(std::max(way.link.from, way.link.to))) {
-    if (const auto again = misses_antenna(cursor_, slot, way.link, from_ticks(enters), turn, leaves))
-      return {{Fate::kDelivered, *again}, true};
+    const auto again = misses_antenna(cursor_, slot, way.link, from_ticks(enters), turn, leaves);
+    if (again && *again < lost.value_or(kNever))
+      return {{Fate::kDelivered, *again}, true, std::min(*again, leaves)};
   } else if (leaves >= cut_by_order_ && !lost) {
-    Outcome outcome = send_over(way, leaves);
-    outcome.is_unsure = true;
-    return outcome;
+    return send_over(way, leaves);  // UnsureHops will say whether the link has lasted.
   }
+  const auto cut_at = [](RunTime time, Detail why) {
+    return Outcome{{Fate::kNoLink, time, why}, false, time - Nanos{1}};
+  };
   if (const RunTime last = lost.value_or(leaves); outlook.is_cut(slot.end, last))
-    return {{Fate::kNoLink, outlook.time_of_cut(slot.end, leaves), outlook.why_lost(slot.end, leaves)}};
-  if (lost) return {{Fate::kNoLink, std::max(*lost, from_ticks(enters)), Detail::kNoRoute}};
+    return cut_at(outlook.time_of_cut(slot.end, leaves), outlook.why_lost(slot.end, leaves));
+  if (lost) return cut_at(std::max(*lost, from_ticks(enters)), Detail::kNoRoute);
   return send_over(way, leaves);
 }
 
 Buckets::Outcome Buckets::send_over(const Way& way, RunTime leaves) const {
-  const RunTime arrival = way.queue.book_arrival(leaves + way.delay);
-  if (way.loss > 0 && link_loses(network_.scenario().seed, way.link.from, way.link.to, arrival, way.loss))
-      [[unlikely]]
-    return {{Fate::kNoLink, leaves, Detail::kLoss}, false, leaves};
-  return {{Fate::kDelivered, arrival}, false, leaves, way.delay, way.by_event};
+  const RunTime before = way.queue.last_arrival, arrival = way.queue.book_arrival(leaves + way.delay);
+  const bool is_lost =
+      way.loss > 0 && link_loses(network_.scenario().seed, way.link.from, way.link.to, arrival, way.loss);
+  return {is_lost ? Booking{Fate::kNoLink, leaves, Detail::kLoss} : Booking{Fate::kDelivered, arrival},
+          false,
+          leaves,
+          way.delay,
+          way.by_event,
+          before};
 }
 
 void Buckets::count(uint32_t router) {

@@ -6,6 +6,7 @@
 
 #include "dataplane/engine/load_store.hh"
 #include "dataplane/engine/router_counts.hh"
+#include "dataplane/exchange/engine_setup.hh"
 #include "dataplane/packet/packet.hh"
 #include "model/link/access_link.hh"
 #include "model/link/logged_losses.hh"
@@ -105,7 +106,7 @@ struct BucketStore {
 // One worker's buckets.
 class Buckets {
  public:
-  Buckets(const Network& network, HostId host, unsigned worker, BucketStore& store, EpochCursor& cursor);
+  Buckets(const EngineSetup& setup, unsigned worker, BucketStore& store, EpochCursor& cursor);
 
   // Does a little of the work of adopting the next slot, which `first` starts. It must be settled. False once
   // none is left.
@@ -139,11 +140,10 @@ class Buckets {
   std::optional<TickTime> pass_router(NodeId router, RunTime reached, uint32_t bytes);
   // With Fate::kNoLink, `arrival` is when the link's end takes it.
   struct Outcome : Booking {
-    bool stays = false;  // It is not sent, but looks up its route again at `arrival`.
-    RunTime leaves{};
-    Nanos delay{0}, by_event{0};  // The second is part of the first.
-    bool is_unsure =
-        false;  // It holds only if the link lasts until `leaves`, which orders have yet to decide.
+    bool stays = false;                       // It is not sent, but looks up its route again at `arrival`.
+    RunTime leaves{};                         // The last time at which it is in the queue.
+    Nanos delay{0}, by_event{0};              // The second is part of the first.
+    std::optional<RunTime> arrival_before{};  // The link's last, if this one has booked another.
   };
   // Takes it on through one of that router's links.
   Outcome pass_link(uint32_t link, TickTime enters, uint32_t bytes);
@@ -151,6 +151,8 @@ class Buckets {
   // The same for a link between satellites that has ended, and is sending the rest of its `queue`.
   Outcome pass_ended_link(const Link& link, LinkQueue& queue, TickTime enters, uint32_t bytes);
 
+  // The next time at which an order may cut a link between satellites.
+  RunTime cut_by_order() const { return cut_by_order_; }
   const LoggedLosses& logged_losses() const { return logged_losses_; }
   // As a slot starts: how the slot before left one of its links.
   LinkQueue queue_left_by(uint32_t link) const {
@@ -187,6 +189,7 @@ class Buckets {
   void take_over(const Epoch& first);
   void refresh_busy_routers();
   void refresh(NodeId router);
+  bool may_outlive_far_host(const Link& link, const Limiter& limiter) const;
   Outcome pass_with_care(const Way& way, const Limiter& limiter, TickTime enters, uint32_t bytes);
   Outcome send_over(const Way& way, RunTime leaves) const;
   bool is_usual(NodeId satellite) const;
@@ -208,6 +211,7 @@ class Buckets {
 
   const Network& network_;
   HostId host_;
+  bool may_outlive_a_host_;
   unsigned worker_;
   BucketStore& store_;
   EpochCursor& cursor_;

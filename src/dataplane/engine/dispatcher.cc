@@ -121,8 +121,10 @@ void Dispatcher::extend_sight(RunTime now) {
   }
 }
 
+RunTime Dispatcher::urgent_until() const { return wheel_.now() + kLeastSight; }
+
 void Dispatcher::look_up_slots(const Slot& present) {
-  held_.let_go(in_sight_until_, wheel_.now() + kLeastSight, [&](FarPackets::Far& far) {
+  held_.let_go(in_sight_until_, urgent_until(), [&](Far& far) {
     waiting_.append() = {.packet = std::move(far.packet), .time = far.time, .bound_for = far.bound_for};
   });
   const Slot* later = &present;

@@ -40,6 +40,8 @@ class Dispatcher {
 
   // The epochs before this are settled and built.
   RunTime in_sight_until() const { return in_sight_until_; }
+  // No packet that reaches its router by then may be held any longer.
+  RunTime urgent_until() const;
 
   // For a packet that has just made a hop in the present slot.
   [[gnu::always_inline]] void send(Packet packet, RunTime time, const Slot& present) {
@@ -72,7 +74,7 @@ class Dispatcher {
 
   void add_to(Census& census) {
     for (const Waiting& waiting : waiting_) census.add(waiting.packet);
-    held_.show_all([&](const Packet& packet) { census.add(packet); });
+    held_.show_all([&](const Far& far) { census.add(far.packet); });
     for (const Leaving& leaving : leaving_) census.add(leaving.packet);
     for (const Outbox<TimedPacket>& outbox : post_.to_workers()) {
       for (const TimedPacket& unposted : outbox.unposted()) census.add(unposted.packet);
@@ -90,6 +92,12 @@ class Dispatcher {
     const Slot* aimed_in = nullptr;
     const Slot* slot = nullptr;  // In which it reaches its router. Null if it is held.
     NodeId bound_for = kNoNode;  // Without `aimed_in`: the satellite that its terminal had then, if known.
+  };
+
+  struct Far {
+    Packet packet;
+    RunTime time{};
+    NodeId bound_for = kNoNode;
   };
 
   // A synthetic packet for another host. It waits until dispatch(), while its buffer is fetched.
@@ -158,7 +166,7 @@ class Dispatcher {
   Batch<Leaving> leaving_{1024};
   const Epoch* coming_ = nullptr;
   RunTime in_sight_until_{}, present_until_{};
-  FarPackets held_;
+  FarPackets<Far> held_;
 };
 
 }  // namespace skein

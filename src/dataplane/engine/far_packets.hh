@@ -4,7 +4,6 @@
 #include <map>
 #include <vector>
 
-#include "dataplane/packet/packet.hh"
 #include "dataplane/scheduler/window.hh"
 #include "model/topology/network.hh"
 
@@ -12,14 +11,9 @@ namespace skein {
 
 // Packets that reach a router so far ahead that a change may still come before them, by that epoch. A held
 // outage can put all of an epoch's births here, so they are let go a share at a time.
+template <typename Far>  // It has a packet and that `time`.
 class FarPackets {
  public:
-  struct Far {
-    Packet packet;
-    RunTime time{};
-    NodeId bound_for = kNoNode;
-  };
-
   // Memory for `expected` in one epoch is made ready now.
   FarPackets(const Network& network, size_t expected) : network_(network) {
     spares_.emplace_back(expected).clear();
@@ -57,12 +51,19 @@ class FarPackets {
     }
   }
 
+  // `takes` may move from those for which it is true.
+  template <typename Takes>
+  void erase_if(Takes&& takes) {
+    for (auto& [epoch, packets] : by_epoch_) std::erase_if(packets, takes);
+    std::erase_if(by_epoch_, [](const auto& entry) { return entry.second.empty(); });
+  }
+
   bool is_empty() const { return by_epoch_.empty(); }
 
   template <typename Look>
   void show_all(Look&& look) const {
     for (const auto& [epoch, packets] : by_epoch_) {
-      for (const Far& far : packets) look(far.packet);
+      for (const Far& far : packets) look(far);
     }
   }
 

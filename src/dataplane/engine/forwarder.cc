@@ -54,6 +54,7 @@ void Forwarder::fetch_real_packets(std::span<const Packet> due) {
 
 void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers routers) {
   fetch_real_packets(due);
+  unsure_.look_ahead(window_start);
   if (meter_ && my_.setup.network.scenario().control.balances)
     meter_->count_flows(due, my_.setup.demand, my_.pools, my_.fates, keys_);
   plain_hops_.run(due, window_start, slot_->routes, my_.dispatcher.present_until(),
@@ -64,7 +65,7 @@ void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers rou
     for (TimedPacket& one : going_down_) leavers_[Exit::kDown].append() = std::move(one);
     going_down_.clear();
   }
-  unsure_.let_go(my_.dispatcher.in_sight_until(), [this](TimedHop hop) { cross(std::move(hop)); });
+  unsure_.let_go([this](TimedHop hop) { cross(std::move(hop)); });
   send_leavers(window_start);
   if (meter_ && window_start + kWindow == epoch_->end && routers != Routers::kGateways)
     meter_->finish(*epoch_);
@@ -77,25 +78,19 @@ void Forwarder::forward(std::span<Packet> due, RunTime window_start, Routers rou
 }
 
 // Load along a pair's path may be addressed to their server. It ends where it leaves the sky.
-bool Forwarder::ends_beside_server(const Packet& packet) const {
+bool Forwarder::ends_beside_server(const Packet& packet, NodeId gateway) const {
   const Network& network = my_.setup.network;
   return !packet.is_real() && network.is_server(packet.to()) &&
-         !is_relayed(network, *slot_, packet.course.node(), packet.to());
+         !is_relayed(network, *slot_, gateway, packet.to());
 }
 
 std::span<TimedPacket> Forwarder::end_beside_servers(std::span<TimedPacket> landed) {
   if (!addresses_load_to_servers(my_.setup.network.scenario())) return landed;
   size_t others = 0;
   for (TimedPacket& one : landed)
-    (ends_beside_server(one.packet) ? leavers_[Exit::kDestination].append() : landed[others++]) =
-        std::move(one);
+    (ends_beside_server(one.packet, one.packet.course.node()) ? leavers_[Exit::kDestination].append()
+                                                              : landed[others++]) = std::move(one);
   return landed.first(others);
-}
-
-[[gnu::always_inline]] inline void Forwarder::reach_gateway(Packet packet, RunTime arrival) {
-  if (packet.to() == packet.course.node() || ends_beside_server(packet))
-    return end_at_gateway(std::move(packet), arrival);
-  my_.dispatcher.send(std::move(packet), arrival + my_.setup.network.scenario().gateway.delay, *slot_);
 }
 
 void Forwarder::send_leavers(RunTime window_start) {
@@ -158,7 +153,7 @@ bool Forwarder::ends_here(Packet& packet, RunTime reached) {
   const Forks* const forks = slot_->routes.forks;
   const bool is_dead =
       forks != nullptr && forks->choose(course.node(), course.column(), keys_.of(packet)) == Forks::kDead;
-  const Detail why = course.hops() >= kMaxHops ? why_spent(packet)
+  const Detail why = course.hops() >= kMaxHops ? why_spent(packet, course.node())
                      : is_dead                 ? Detail::kDeadNextHop
                                                : why_no_route(packet);
   drop(std::move(packet), reached, Fate::kNoLink, why);
@@ -227,8 +222,11 @@ void Forwarder::lose(Packet packet, RunTime now, std::optional<Detail> detail) {
 
 // A packet that is in a satellite's own bucket as that goes down never comes to a link.
 std::optional<RunTime> Forwarder::time_of_down(NodeId router, RunTime reached, RunTime leaves) const {
-  if (leaves < slot_->end) return std::nullopt;
-  return LinkOutlook{my_.cursor, router, kNoNode, reached}.time_of_down(slot_->end, leaves);
+  if (leaves < epoch_->end) return std::nullopt;
+  const std::optional<RunTime> lost = my_.buckets.logged_losses().cut_of(router, router, reached, leaves);
+  const std::optional<RunTime> down =
+      LinkOutlook{my_.cursor, router, kNoNode, reached}.time_of_down(slot_->end, lost.value_or(leaves));
+  return down ? down : lost;
 }
 
 void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters,
@@ -240,14 +238,11 @@ void Forwarder::take_link(Packet packet, uint32_t link, RunTime reached, TickTim
   TimedHop hop{std::move(packet), slot_->links[link].to, epoch_->id, reached, from_ticks(enters), booking};
   if (booking.fate == Fate::kQueueFull)
     return turn_away(std::move(hop), why_refused(my_.buckets.link_busy_until(link), enters));
-  if (!booking.stays) {
-    if (meter_) meter_->links()[link].pass(bytes);
-    return hold_or_cross(std::move(hop));
-  }
+  if (meter_ && !booking.stays) meter_->links()[link].pass(bytes);
   static_assert(kLeastAntennaChange >= PeerLookahead::kLongest);
-  // It is released here twice for one hop, or for none if it was born here.
-  if (hop.packet.course.hops() != 0 && !waited) my_.lateness.leave_out(reached);
-  my_.dispatcher.add(std::move(hop.packet), booking.arrival, slot_);
+  // One that stays is released here twice for one hop, or for none if it was born here.
+  if (booking.stays && hop.packet.course.hops() != 0 && !waited) my_.lateness.leave_out(reached);
+  hold_or_cross(std::move(hop));
 }
 
 // Only the digest has a synthetic packet's end, and there it is the start of its last hop.
@@ -256,10 +251,35 @@ void Forwarder::turn_away(TimedHop hop, DropRule rule) {
   overflow(std::move(hop.packet), refused_at, hop.to, rule);
 }
 
+void Forwarder::look_past_link(TimedHop& hop) {
+  const Packet& packet = hop.packet;
+  const bool to_gateway = !my_.setup.network.is_satellite(hop.to);
+  if (!packet.is_real()) {
+    hop.relays = to_gateway && packet.to() != hop.to && !ends_beside_server(packet, hop.to);
+    return;
+  }
+  hop.relays = to_gateway && is_relayed(my_.setup.network, *slot_, hop.to, packet.to());
+  if (packet.course.hops() + 1 >= my_.pools.real[packet.buffer()].entry.hop_limit())
+    hop.spent = why_spent(packet, hop.to);
+  // No wheel will release it there.
+  if (hop.spent != Detail::kNone || (to_gateway && !hop.relays)) ++my_.fates.totals.releases.total;
+}
+
+// The loss of a host starts a slot.
+bool Forwarder::is_unsure(const TimedHop& hop) const {
+  if (hop.booking.arrival >= my_.dispatcher.present_until() && my_.setup.may_outlive_a_host()) return true;
+  return hop.booking.leaves >= my_.buckets.cut_by_order() &&
+         my_.setup.network.is_satellite(std::max(hop.packet.course.node(), hop.to));
+}
+
+// A synthetic packet that is lost anyway has the same end if it is cut sooner.
 void Forwarder::hold_or_cross(TimedHop hop) {
-  if (!hop.booking.is_unsure) return cross(std::move(hop));
+  const bool goes_on = hop.booking.fate == Fate::kDelivered;
+  if (goes_on && !hop.booking.stays) look_past_link(hop);
+  if (!is_unsure(hop)) return cross(std::move(hop));
+  queues_.note_unsure(hop.packet.course.node(), hop.to, hop.booking);
   hop.bound_for = bound_satellite(my_.setup.network, *slot_, hop.packet.to());
-  unsure_.add(std::move(hop), *epoch_);
+  goes_on || hop.packet.is_real() ? unsure_.add(std::move(hop)) : cross(std::move(hop));
 }
 
 void Forwarder::overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule) {
@@ -280,31 +300,30 @@ void Forwarder::cross(TimedHop hop) {
     const RunTime lost_at = packet.is_real() ? arrival : hop.reached;
     return drop(std::move(packet), lost_at, hop.booking.fate, hop.booking.detail);
   }
+  const auto send_on = [&](RunTime time) {
+    hop.bound_for ? my_.dispatcher.add_bound_for(*hop.bound_for, std::move(packet), time)
+                  : my_.dispatcher.send(std::move(packet), time, *slot_);
+  };
+  if (hop.booking.stays) return send_on(arrival);
   if (packet.is_real()) note_real_hop(hop);
   packet.course.take(Course::step(packet.course.node(), to));
-  const bool to_satellite = my_.setup.network.is_satellite(to);
-  const bool relays = !to_satellite && is_relayed(my_.setup.network, *slot_, to, packet.to());
-  if (packet.is_real() && packet.course.hops() >= my_.pools.real[packet.buffer()].entry.hop_limit())
-    return expire(std::move(packet), arrival, relays);
-  if (hop.booking.is_unsure) return my_.dispatcher.add_bound_for(hop.bound_for, std::move(packet), arrival);
-  if (to_satellite) return my_.dispatcher.send(std::move(packet), arrival, *slot_);
-  if (!packet.is_real() || relays) return reach_gateway(std::move(packet), arrival);
+  if (hop.spent != Detail::kNone) return expire(std::move(packet), arrival, hop.relays, hop.spent);
+  if (my_.setup.network.is_satellite(to)) return send_on(arrival);
+  if (hop.relays) return send_on(arrival + my_.setup.network.scenario().gateway.delay);
+  if (!packet.is_real()) return end_at_gateway(std::move(packet), arrival);
 
   // No bucket stands between a gateway and its server, so the edge can have the packet a whole link early.
-  ++my_.fates.totals.releases.total;
   my_.buckets.count_landing(to, my_.fates.bytes_of(packet));
   my_.real_exits.hand_to_edge(std::move(packet), arrival, arrival);
 }
 
 // That a TTL ends is known a link ahead, so the answer can take the packet's place without breaking a
 // watermark. A gateway takes as long to answer as to relay.
-void Forwarder::expire(Packet packet, RunTime arrival, bool relays) {
+void Forwarder::expire(Packet packet, RunTime arrival, bool relays, Detail why) {
   const Network& network = my_.setup.network;
   const RunTime answered =
       network.is_satellite(packet.course.node()) ? arrival : arrival + network.scenario().gateway.delay;
-  ++my_.fates.totals.releases.total;
   // Only a packet with a lower limit carries the payload that an answer quotes.
-  const Detail why = why_spent(packet);
   if (packet.course.hops() >= kMaxHops)
     return drop(std::move(packet), relays ? answered : arrival, Fate::kNoLink, why);
   my_.pools.real[packet.buffer()].is_in_loop = why == Detail::kLoop;
@@ -313,10 +332,9 @@ void Forwarder::expire(Packet packet, RunTime arrival, bool relays) {
     my_.dispatcher.add(std::move(*answer), answered, nullptr);
 }
 
-Detail Forwarder::why_spent(const Packet& packet) const {
-  return is_on_loop(my_.setup.network, *slot_, packet.course.node(), packet.to(), keys_.of(packet)())
-             ? Detail::kLoop
-             : Detail::kTtl;
+Detail Forwarder::why_spent(const Packet& packet, NodeId node) const {
+  return is_on_loop(my_.setup.network, *slot_, node, packet.to(), keys_.of(packet)()) ? Detail::kLoop
+                                                                                      : Detail::kTtl;
 }
 
 Detail Forwarder::why_no_route(const Packet& packet) const {
@@ -335,8 +353,7 @@ void Forwarder::note_real_hop(const TimedHop& hop) {
   const Network& network = my_.setup.network;
   const NodeId to = hop.to;
   const Nanos delay = hop.booking.delay;
-  const bool relays = is_relayed(network, *slot_, to, packet.to());
-  real.propagation += delay + (relays ? network.scenario().gateway.delay : Nanos{0});
+  real.propagation += delay + (hop.relays ? network.scenario().gateway.delay : Nanos{0});
   if (hop.booking.by_event > Nanos{0} && has_traced_delay(network, real)) {
     real.traced_arrival = std::max(real.traced_arrival, real.entry.sent) + hop.booking.by_event;
     real.has_routers_delay = true;

@@ -64,7 +64,7 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   uint8_t port_for(const Packet& packet) const {
     return slot_->routes.port(packet.course.node(), packet.course.column(), keys_.of(packet));
   }
-  Detail why_spent(const Packet& packet) const;
+  Detail why_spent(const Packet& packet, NodeId node) const;
   void send_leavers(RunTime window_start);
   void drop_refused();
 
@@ -84,14 +84,15 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   void take_link(Packet packet, uint32_t link, RunTime reached, TickTime enters, std::optional<Nanos> waited);
   void overflow(Packet packet, RunTime time, NodeId bucket_to, DropRule rule);
   void turn_away(TimedHop hop, DropRule rule);
+  void look_past_link(TimedHop& hop);
+  bool is_unsure(const TimedHop& hop) const;
   void hold_or_cross(TimedHop hop);
   void cross(TimedHop hop);
-  void expire(Packet packet, RunTime arrival, bool relays);
+  void expire(Packet packet, RunTime arrival, bool relays, Detail why);
   void end_at_gateway(Packet packet, RunTime arrival);
-  bool ends_beside_server(const Packet& packet) const;
+  bool ends_beside_server(const Packet& packet, NodeId gateway) const;
   // Returns the others.
   std::span<TimedPacket> end_beside_servers(std::span<TimedPacket> landed);
-  void reach_gateway(Packet packet, RunTime arrival);
   void note_real_hop(const TimedHop& hop);
   Detail why_no_route(const Packet& packet) const;
   const Entry* entry_of(const Packet& packet) const {
@@ -108,7 +109,7 @@ class Forwarder final : CarefulHops, RouterQueueExits {
   Leavers leavers_;
   PlainHops plain_hops_;
   RouterQueues queues_;
-  UnsureHops unsure_{my_.cursor};
+  UnsureHops unsure_{my_.cursor, my_.dispatcher};
   // From managed queues. They follow Exit::kDown's, which passed their satellites before those were barred.
   std::vector<TimedPacket> going_down_;
   Downlinks downlinks_;

@@ -6,9 +6,9 @@
 namespace skein {
 namespace {
 
-// A queue is its ends and settings, each of its packets after one of the first two, kEnd, and what its
-// discipline remembers.
-enum class Stand : uint8_t { kWaiting, kComing, kEnd };
+// A queue is its ends and settings, each of its packets and arrivals after one of the first three, kEnd, and
+// what its discipline remembers.
+enum class Stand : uint8_t { kWaiting, kComing, kIfCut, kEnd };
 
 }  // namespace
 
@@ -31,6 +31,7 @@ std::string QueueFreight::pack(RouterQueueStore::Queues& queues) {
       append_values(bytes, Stand::kComing);
       pack_packet(std::move(held), bytes);
     }
+    for (const RouterQueue::ArrivalIfCut& one : queue->if_cut) append_values(bytes, Stand::kIfCut, one);
     append_values(bytes, Stand::kEnd);
     bytes += memory;
   }
@@ -68,6 +69,10 @@ bool QueueFreight::unpack_queue(std::string_view& bytes, RouterQueue& queue,
   queue.waiting.manage(management);
   for (Stand stand{}; take_values(bytes, stand);) {
     if (stand == Stand::kEnd) return queue.waiting.backlog().restore(bytes);
+    if (stand == Stand::kIfCut) {
+      if (!take_values(bytes, queue.if_cut.emplace_back())) return false;
+      continue;
+    }
     Ticket ticket;
     HeldPacket held;
     uint8_t is_real = 0;

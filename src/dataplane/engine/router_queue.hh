@@ -19,11 +19,17 @@ struct HeldPacket {
 };
 
 // The managed queue in front of a satellite's own bucket, or of one link's between routers. It also keeps
-// the bucket of any such link that has ended, for as long as that is busy.
+// the bucket of any such link that has ended, for as long as that is busy, and what a cut would take back.
 struct RouterQueue {
   struct EndedLink {
     LinkQueue queue;
     bool is_spared = false;  // Its packets were timed before its end was known, so none is cut.
+  };
+
+  // What the link's last arrival is, should it lose the packets that are to leave in that epoch or later.
+  struct ArrivalIfCut {
+    uint64_t epoch = 0;
+    RunTime arrival{};
   };
 
   RouterQueue(NodeId router, NodeId far_end) : from(router), to(far_end) {}
@@ -55,6 +61,8 @@ struct RouterQueue {
   ManagedQueue<HeldPacket> waiting;
   std::deque<HeldPacket> coming;  // Still in the satellite's own bucket.
   std::optional<EndedLink> ended;
+  std::vector<ArrivalIfCut>
+      if_cut;  // In order. UnsureHops has those packets, on whichever worker timed them.
 
   // In the epoch that ends then.
   RunTime known_until{};

@@ -11,12 +11,9 @@ bool matters_from(const LinkQueue& queue, RunTime time) {
   return queue.busy_until >= time || queue.last_arrival >= time;
 }
 
-bool begins_with_lost_host(const Epoch& epoch) {
-  const uint64_t number = index_of(epoch.id);
-  return std::ranges::any_of(epoch.slot->version.calendar->events_at(number),
-                             [=](const PlannedEvent* planned) {
-                               return planned->event->is_for_lost_host && planned->first_epoch == number;
-                             });
+void forget_before(uint64_t epoch, std::vector<RouterQueue::ArrivalIfCut>& if_cut) {
+  if_cut.erase(if_cut.begin(),
+               std::ranges::lower_bound(if_cut, epoch, {}, &RouterQueue::ArrivalIfCut::epoch));
 }
 
 }  // namespace
@@ -29,8 +26,19 @@ void RouterQueues::adopt(const Epoch& epoch) {
       if (!starts_slot) bar(*queue);
     }
   }
-  if (starts_slot) keep_ended_links();
-  if (starts_slot && my_.store.is_used.load(std::memory_order_relaxed)) begin_slot();
+  if (!starts_slot) return;
+  const SuddenEnds ends{network_, *epoch.slot};
+  keep_ended_links(ends);
+  if (my_.store.is_used.load(std::memory_order_relaxed)) begin_slot(ends);
+}
+
+void RouterQueues::note_unsure(NodeId from, NodeId to, const Buckets::Outcome& booking) {
+  if (!booking.arrival_before || booking.leaves < epoch_->end) return;
+  std::vector<RouterQueue::ArrivalIfCut>& if_cut = queue_for(from, to).if_cut;
+  const uint64_t epoch = network_.epoch_at(booking.leaves);
+  if (!if_cut.empty() && if_cut.back().epoch >= epoch) return;
+  forget_before(index_of(epoch_->id), if_cut);
+  if_cut.push_back({epoch, *booking.arrival_before});
 }
 
 void RouterQueues::take(Packet packet, NodeId to, RunTime reached, TickTime enters) {
@@ -157,25 +165,33 @@ void RouterQueues::send(RouterQueue& queue, HeldPacket held, TickTime now) {
 }
 
 // None can be back before this epoch has ended.
-void RouterQueues::keep_ended_links() {
+void RouterQueues::keep_ended_links(const SuddenEnds& ends) {
   const Slot& slot = *epoch_->slot;
   for (const Link& link : slot.ended_links) {
     const NodeId satellite = network_.is_satellite(link.from) ? link.from : link.to;
     if (!my_.buckets.runs(slot, satellite)) continue;
     const LinkQueue left = my_.buckets.queue_left_by(link.previous);
-    const bool is_cut =
-        my_.buckets.logged_losses().cut_of(link.from, link.to, slot.start - Nanos{1}, slot.start).has_value();
     const auto is_its = [&](const auto& queue) { return queue->from == link.from && queue->to == link.to; };
     if (matters_from(left, epoch_->end) ||
         std::ranges::any_of(my_.store.of_satellite[index_of(satellite)], is_its))
-      queue_for(link.from, link.to).ended = {left, !is_cut && begins_with_lost_host(*epoch_)};
+      queue_for(link.from, link.to).ended = {left, ends.loses_host()};
   }
 }
 
-void RouterQueues::begin_slot() {
+// No later packet waits for one that is lost, nor overtakes one that has left.
+void RouterQueues::take_back_cut(RouterQueue& queue, const SuddenEnds& ends) const {
+  forget_before(index_of(epoch_->id), queue.if_cut);
+  if (!queue.ended || !ends.cuts(queue.from, queue.to)) return;
+  queue.ended->is_spared = false;
+  if (!queue.if_cut.empty()) queue.ended->queue.last_arrival = queue.if_cut.front().arrival;
+  queue.if_cut.clear();
+}
+
+void RouterQueues::begin_slot(const SuddenEnds& ends) {
   for (uint32_t satellite = 0; satellite < network_.satellites(); ++satellite) {
     if (!my_.buckets.runs(*epoch_->slot, NodeId{satellite})) continue;
     for (std::unique_ptr<RouterQueue>& queue : my_.store.of_satellite[satellite]) {
+      take_back_cut(*queue, ends);
       if (!carry_over(queue)) queue.reset();
     }
     std::erase(my_.store.of_satellite[satellite], nullptr);
@@ -213,14 +229,13 @@ bool RouterQueues::outlasts_link(std::unique_ptr<RouterQueue>& kept, RouterQueue
   } else if (const QueueFate fate = fate_of_queue(network_, *slot.version.calendar, from, to, epoch, epoch);
              fate != QueueFate::kSent) {
     empty_out(*kept, fate);
-    if (!ended.is_spared) {
-      if (!keeps_order_when_cut(network_, from, to)) return false;
-      ended.queue.busy_until = Limiter::kIdle;
-    }
+    if (!ended.is_spared) ended.queue.busy_until = Limiter::kIdle;
   }
   if (!kept->has_packets()) {
-    if (link != kNoSuchLink || !matters_from(ended.queue, epoch_->end)) return false;
+    std::vector<RouterQueue::ArrivalIfCut> if_cut = std::move(kept->if_cut);
+    if (if_cut.empty() && (link != kNoSuchLink || !matters_from(ended.queue, epoch_->end))) return false;
     kept = std::make_unique<RouterQueue>(from, to);
+    kept->if_cut = std::move(if_cut);
   }
   if (link == kNoSuchLink) kept->ended = ended;
   return true;

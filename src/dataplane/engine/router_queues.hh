@@ -45,6 +45,9 @@ class RouterQueues {
   // For a packet that its bucket does not let pass. `to` is its own router for that one's own bucket.
   void take(Packet packet, NodeId to, RunTime reached, TickTime enters);
 
+  // For a hop that may yet be cut.
+  void note_unsure(NodeId from, NodeId to, const Buckets::Outcome& booking);
+
   bool is_busy() const { return !at_satellites_.empty() || !on_links_.empty() || is_busy_at_gateways(); }
   bool is_busy_at_gateways() const { return !at_gateways_.empty(); }
   // Once these routers have had all the packets that reach them before `end`.
@@ -66,8 +69,9 @@ class RouterQueues {
   void give_turn(RouterQueue& queue, RunTime now);
   void send(RouterQueue& queue, HeldPacket held, TickTime now);
 
-  void begin_slot();
-  void keep_ended_links();
+  void begin_slot(const SuddenEnds& ends);
+  void keep_ended_links(const SuddenEnds& ends);
+  void take_back_cut(RouterQueue& queue, const SuddenEnds& ends) const;
   // False if nothing is left of it.
   bool carry_over(std::unique_ptr<RouterQueue>& kept);
   bool outlasts_link(std::unique_ptr<RouterQueue>& kept, RouterQueue::EndedLink ended);

@@ -1,68 +1,69 @@
 #pragma once
 
-#include <map>
+#include <deque>
 
 #include "dataplane/engine/buckets.hh"
-#include "dataplane/engine/census.hh"
+#include "dataplane/engine/dispatcher.hh"
 #include "model/link/link_end.hh"
 
 namespace skein {
 
-// A packet that has been timed over a link between routers.
+// A packet that has been timed over a link between routers, with all that the slot of that hop says of it.
 struct TimedHop {
   Packet packet;
   NodeId to{};
   EpochId epoch{};
   RunTime reached{}, enters{};  // Its router, and the link's queue.
   Buckets::Outcome booking;
-  NodeId bound_for = kNoNode;
+  std::optional<NodeId> bound_for{};  // Only if it is held.
+  bool relays = false;                // Its far end is a gateway that sends it up again.
+  Detail spent = Detail::kNone;       // Why it may go no further from there.
 };
 
-// One worker's hops whose links a controller may yet end, and take their queues with them. Each waits here
-// until the epochs are settled up to the one in which it leaves, and then has the fate that it would have
-// had, had the orders been planned.
+// One worker's hops whose queues may yet be lost without warning: see SuddenEnds. Each waits here until the
+// epochs are settled up to its arrival, and then has the fate that it would have had, had they been planned.
+// So a host that dies takes its queues with it.
 class UnsureHops {
  public:
-  explicit UnsureHops(EpochCursor& cursor) : cursor_(cursor) {}
+  UnsureHops(EpochCursor& cursor, const Dispatcher& dispatcher) : cursor_(cursor), dispatcher_(dispatcher) {}
 
-  // Its link has lasted into that epoch.
-  void add(TimedHop hop, const Epoch& epoch) { by_next_risk_[next_risk(epoch)].push_back(std::move(hop)); }
-
-  // Gives `take` those whose fates are sure. The epochs before that time must be settled.
-  template <typename Take>
-  void let_go(RunTime in_sight_until, Take&& take) {
-    while (!empty() && by_next_risk_.begin()->first < in_sight_until) {
-      auto due = by_next_risk_.extract(by_next_risk_.begin());
-      const Epoch& epoch = cursor_.at(due.key());
-      for (TimedHop& hop : due.mapped()) {
-        const bool is_cut = epoch.slot->find_link(hop.packet.course.node(), hop.to) == kNoSuchLink;
-        if (is_cut) cut(hop, epoch);
-        is_cut || hop.booking.leaves < next_risk(epoch) ? take(std::move(hop)) : add(std::move(hop), epoch);
-      }
-    }
+  // Before each window's hops.
+  void look_ahead(RunTime now) {
+    while (!ends_.empty() && ends_.front().time() <= now) ends_.pop_front();
+    while (checked_until_ < dispatcher_.in_sight_until()) check_next_epoch(now);
   }
 
-  bool empty() const { return by_next_risk_.empty(); }
+  void add(TimedHop hop);
+
+  // Gives `take` those whose fates are sure.
+  template <typename Take>
+  void let_go(Take&& take) {
+    for (TimedHop& hop : cut_) take(std::move(hop));
+    cut_.clear();
+    held_.let_go(checked_until_, dispatcher_.urgent_until(), [&](Held& held) { take(std::move(held.hop)); });
+  }
+
+  bool empty() const { return held_.is_empty(); }
   void add_to(Census& census) const {
-    for (const auto& [time, hops] : by_next_risk_) {
-      for (const TimedHop& hop : hops) census.add(hop.packet);
-    }
+    held_.show_all([&](const Held& held) { census.add(held.hop.packet); });
   }
 
  private:
-  RunTime next_risk(const Epoch& epoch) const {
-    return std::min(epoch.slot->end, next_cut_by_order(cursor_.network(), epoch.start));
-  }
+  struct Held {
+    TimedHop hop;
+    RunTime time{};
+  };
 
-  void cut(TimedHop& hop, const Epoch& epoch) const {
-    const bool is_severed = epoch.slot->version.calendar->is_severed(
-        hop.packet.course.node(), hop.to, index_of(epoch.id), cursor_.network().epoch_at(hop.booking.leaves));
-    hop.booking = {{Fate::kNoLink, std::max(epoch.start, hop.enters),
-                    is_severed ? Detail::kNoRoute : Detail::kHandover}};
-  }
+  void check_next_epoch(RunTime now);
+  // If true, it has taken the hop.
+  bool cuts(const SuddenEnds& ends, TimedHop& hop);
 
   EpochCursor& cursor_;
-  std::map<RunTime, std::vector<TimedHop>> by_next_risk_;
+  const Dispatcher& dispatcher_;
+  RunTime checked_until_{};
+  std::deque<SuddenEnds> ends_;  // Between now and then.
+  FarPackets<Held> held_{cursor_.network(), 0};
+  std::vector<TimedHop> cut_;  // In this window.
 };
 
 }  // namespace skein

@@ -23,7 +23,7 @@ Worker::Worker(const Shared& shared, unsigned number)
       arrivals_{NodeId{setup_.network.satellites()},
                 {2 * shared.pools.expected_per_worker, shared.pools.capacity()},
                 {shared.pools.expected_per_worker / 8, shared.pools.capacity()}},
-      buckets_(setup_.network, setup_.host, number, shared.buckets, cursor_),
+      buckets_(setup_, number, shared.buckets, cursor_),
       fates_(setup_.demand, shared.pools.buffers, shared.exchange, shared.buckets.counts[number].data()),
       deliveries_(shared.pools, fates_),
       post_(setup_, shared.exchange, watermarks_, number),

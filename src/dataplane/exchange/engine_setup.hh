@@ -12,6 +12,7 @@ namespace skein {
 // What one host is to run. It does not change during the run.
 struct EngineSetup {
   bool is_offline() const { return clock == nullptr; }
+  bool may_outlive_a_host() const { return placement.hosts > 1 && !network.scenario().stop_on_host_loss; }
 
   // The host of its destination.
   HostId home_of(const RealPacket& packet) const {

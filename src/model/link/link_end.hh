@@ -1,13 +1,14 @@
 #pragma once
 
+#include "base/fate.hh"
 #include "model/topology/epoch.hh"
 
 // What the end of a link does to the packets that it has queued. The rule is the same for every kind of
 // queue, and whatever has ended the link: the sky, a table, an event, a controller or the loss of a host.
 //
 // Some queues time a packet as it joins, and ask here about the slots to come. Others hold their packets, and
-// ask as each slot starts. A change waits for the packets whose times are fixed. Where one cannot, they keep
-// their times, and whatever link follows theirs is busy until they have left.
+// ask as each slot starts. A change waits for the packets whose times are fixed. One that cannot wait cuts
+// them, if SuddenEnds says so. Otherwise they keep their times, and the link that follows waits for them.
 namespace skein {
 
 enum class QueueFate : uint8_t { kSent, kRoutedAgain, kLost };
@@ -43,22 +44,43 @@ inline NodeId bound_satellite(const Network& network, const Slot& slot, NodeId t
   return is_bound_to_satellite(network, to) ? slot.satellite_of[network.terminal_of(to)] : kNoNode;
 }
 
-// Whether a link that has lost its queue still knows when its last packet arrives, so that none overtakes
-// that one if the link comes back. One that a controller may cut has booked the arrivals of lost packets too.
-inline bool keeps_order_when_cut(const Network& network, NodeId from, NodeId to) {
-  return network.scenario().control.command.empty() || !any_end_loses_queue(network) ||
-         !network.is_satellite(std::max(from, to));
+inline bool orders_cut_queues(const Network& network) {
+  return !network.scenario().control.command.empty() && any_end_loses_queue(network);
 }
+
+// In a format whose queues are never timed again, every packet keeps its time.
+inline bool cuts_queues_at_once(const Event& event) { return event.is_for_lost_host && event.times_again; }
 
 // The first time after `now` at which a controller may take a link between satellites with its queue, or
 // kNever.
 inline RunTime next_cut_by_order(const Network& network, RunTime now) {
   const Scenario& scenario = network.scenario();
   const ControlSettings& control = scenario.control;
-  if (control.command.empty() || !any_end_loses_queue(network)) return kNever;
+  if (!orders_cut_queues(network)) return kNever;
   const RunTime first{control.lag};
   const RunTime next = now < first ? first : now + control.period - (now - first) % control.period;
   return next < RunTime{scenario.duration} ? next : kNever;
 }
+
+// The queues between routers that are lost as a slot starts, though their packets may have been timed before
+// that was known: by the loss of a host, or by a controller's order.
+class SuddenEnds {
+ public:
+  SuddenEnds(const Network& network, const Slot& slot);
+
+  RunTime time() const { return time_; }  // Only this outlasts the slot.
+  bool loses_host() const { return loses_host_; }
+  bool may_cut_any() const { return loss_cuts_ || orders_cut_queues(network_); }
+  bool cuts(NodeId from, NodeId to) const;
+  // For a packet that is cut, and was to leave then.
+  Detail why_lost(NodeId from, NodeId to, RunTime leaves) const;
+
+ private:
+  const Network& network_;
+  const Slot& slot_;
+  RunTime time_;
+  uint64_t epoch_;
+  bool loses_host_ = false, loss_cuts_ = false;
+};
 
 }  // namespace skein

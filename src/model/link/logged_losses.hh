@@ -3,18 +3,17 @@
 #include <optional>
 #include <set>
 
-#include "model/topology/network.hh"
+#include "model/link/link_end.hh"
 
 namespace skein {
 
 // The losses of hosts that a scenario's log has. In the run that wrote it, the packets that a lost
-// satellite's links had queued went with its host. A rerun loses no host, so it must cut those queues itself.
+// satellite had queued went with its host. A rerun loses no host, so it must cut those queues itself.
 class LoggedLosses {
  public:
-  // In a format whose queues are never timed again, every packet keeps its time.
   explicit LoggedLosses(const Network& network) : network_(network) {
     for (const Event& event : network.scenario().events) {
-      if (event.is_for_lost_host && event.times_again) times_.insert(event.at);
+      if (cuts_queues_at_once(event)) times_.insert(event.at);
     }
   }
 
@@ -23,12 +22,12 @@ class LoggedLosses {
     return next == times_.end() ? kNever : *next;
   }
 
-  // When the link's queue is first lost so, after one time and by the other. An uplink's is on the host of
-  // the satellite that it reaches.
+  // When the link's queue is first lost so, after one time and by the other. With `from` as `to`, that of a
+  // satellite's own bucket.
   std::optional<RunTime> cut_of(NodeId from, NodeId to, RunTime after, RunTime latest) const {
     for (RunTime time = next_after(after); time <= latest; time = next_after(time)) {
       const uint64_t epoch = network_.epoch_at(time);
-      if (network_.calendar().is_down(network_.is_satellite(from) ? from : to, epoch, epoch)) return time;
+      if (network_.calendar().is_severed(from, to, epoch, epoch)) return time;
     }
     return std::nullopt;
   }

@@ -180,6 +180,49 @@ TEST_P(ChangeAsEvent, AGroupsChangesHoldSoonHoweverLongItsQueues) {
                           run_reference_model(Network{reference::as_planned(live.scenario())}).totals);
 }
 
+// The hosts learn of it only as it holds. None dies here, so each must cut what it has timed.
+TEST_P(ChangeAsEvent, TheLossOfAHostCutsTheQueuesBetweenRoutersAsAPlannedDownDoes) {
+  Random random{key_of(GetParam(), 60)};
+  const auto queue = [&] { return pick(random, {"60 ms", "300 ms", "900 ms"}); };
+  std::string toml = R"(duration = "1 s"
+time = { dilation = 0, epoch = "50 ms" }
+shells = [{ name = "s", altitude = "2000 km", inclination = 0, planes = 1, per_plane = 40 }]
+gateways = [{ name = "g", lat = 0, lon = 46 }]
+endpoints = [{ name = "a", satellite = "s/0/1" }, { name = "b", satellite = "s/0/8" }, { name = "v", gateway = "g" }]
+terminals = [{ name = "u", count = 2, lat = 0, lon = 1, radius = "1 km" }]
+traffic = [{ from = "u", to = "gateway", rate = "4 Mbit/s" }, { from = "gateway", to = "u", rate = "4 Mbit/s" }]
+)";
+  toml += fmt::format("handover.in_flight = '{}'\n", pick(random, {"forward", "drop"}));
+  toml += fmt::format("isl = {{ rate = '3 Mbit/s', queue = '{}' }}\n", queue());
+  toml += fmt::format("gateway = {{ rate = '{} Mbit/s', antennas = 1, ", pick(random, {2, 4}));
+  toml += fmt::format("queue = '{}' }}\n", queue());
+  const std::string loss = fmt::format(
+      "changes = [{{ known = '500 ms', until = '550 ms', by = 'the loss of h9', satellites = ['s/0/{}'] "
+      "}}]\n",
+      2 + random.below(4));
+  SCOPED_TRACE(toml + loss);
+  const Network live{with_rounded_times(toml)};
+  Scenario logged = with_rounded_times(toml + loss);
+  logged.events.front().times_again = true;  // As the present format would have read it.
+  Scenario ahead = reference::as_planned(logged);
+  ahead.events.front().is_for_lost_host = false;
+  const Network planned{ahead};
+  const std::vector<Entry> entries = random_entries(random, live, {}, 5'000'000);
+
+  TestCluster foreseen{planned, 1, 1}, surprised{live, 2, 2};
+  std::vector<HostId> host_of(live.satellites());
+  for (HostId& host : host_of) host = static_cast<HostId>(random.below(2));
+  for (Engine& engine : surprised.engines) {
+    ASSERT_EQ(engine.timeline().hold(8), 8U);
+    engine.timeline().place_from(8, host_of);
+    engine.timeline().release(logged.events);
+  }
+  const Totals expected = run_with_entries(foreseen, planned, entries);
+  ASSERT_GT(expected.synthetic.no_link, 0U);
+  expect_synthetic_totals(run_with_entries(surprised, live, entries), expected);
+  expect_endings(surprised, foreseen.records.front().endings);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ChangeAsEvent, testing::Range(1, 61));
 
 }  // namespace

@@ -320,9 +320,10 @@ class Model {
       tally(event, event.node, passed.has_value());
       if (!passed) return end(event, Fate::kQueueFull, Detail::kNone, event.node);
       time = *passed;
-      for (RunTime then = slot.end; then <= from_ticks(time); then = sky_->at(then).end) {
+      const RunTime lost = lost_with_host(event.node, event.node, epoch.start);
+      for (RunTime then = std::min(slot.end, lost); then <= from_ticks(time); then = sky_->at(then).end) {
         const uint64_t number = network_.epoch_at(then);
-        if (!sky_->network().calendar().is_down(event.node, number, number)) continue;
+        if (then != lost && !sky_->network().calendar().is_down(event.node, number, number)) continue;
         if (event.entry != nullptr) event.time = then;
         return end(event, Fate::kNoLink, Detail::kNoRoute);
       }
@@ -368,8 +369,7 @@ class Model {
                       lost_with_host(from, to, seen - Nanos{1}) != seen;
         if (!is_spared && (is_antenna || network_.scenario().handover.drop_in_flight ||
                            calendar.is_severed(from, to, epoch, epoch)))
-          bucket = {.last_arrival =
-                        keeps_order_when_cut(network_, from, to) ? bucket.last_arrival : RunTime::min()};
+          bucket = {.last_arrival = bucket.last_arrival};
       } else if (!existed && bucket.busy_until < seen) {
         bucket.busy_until = is_antenna ? TickTime{seen} : Limiter::kIdle;
       }
@@ -382,8 +382,7 @@ class Model {
     RunTime first = kNever;
     for (const PlannedEvent& one : network_.calendar().events()) {
       if (one.event->is_for_lost_host && one.event->times_again && one.event->at > after &&
-          network_.calendar().is_down(network_.is_satellite(from) ? from : to, one.first_epoch,
-                                      one.first_epoch))
+          network_.calendar().is_severed(from, to, one.first_epoch, one.first_epoch))
         first = std::min(first, one.event->at);
     }
     return first;
@@ -552,12 +551,13 @@ class Model {
   bool stays_behind(Event event, const Slot& slot, NodeId next, RunTime enters, RunTime turn,
                     RunTime leaves) {
     const NodeId gateway = std::max(event.node, next);
+    const RunTime lost = lost_with_host(event.node, next, event.time);
     for (RunTime time = slot.end; time <= point_of_no_return(slot, index_of(gateway), turn, leaves);
          time = sky_->at(time).end) {
       if (sky_->at(time).slot->find_link(event.node, next) != kNoSuchLink) continue;
       event.time = event.node == gateway ? std::max(time, enters + std::chrono::milliseconds{10})
                                          : std::max(enters, time_to_pass_on(network_.scenario(), time, turn));
-      if (sky_->is_cut(slot, event.node, next, time) ||
+      if (sky_->is_cut(slot, event.node, next, time) || lost <= std::min(event.time, leaves) ||
           sky_->network().calendar().is_down(event.node, network_.epoch_at(slot.end),
                                              network_.epoch_at(std::min(event.time, leaves))))
         return false;

@@ -1,11 +1,11 @@
-"""What a lost host's satellite had queued should be lost with it."""
+"""What a lost host's satellite had queued is lost with it."""
 
 import os
 import shlex
 import signal
 import sys
 
-from marks import open_bug
+import pytest
 from support.program import DEGRADED
 from support.scenario import scenario
 
@@ -34,11 +34,11 @@ def through_a_full_queue(host):
     )
 
 
-# On a busy machine the victim may have been relieved of its satellites.
-@open_bug("dead-hosts-queue-goes-on-sending", is_steady=False)
-def test_a_link_keeps_its_rate_after_a_takeover(skein, local_cluster):
+@pytest.mark.slow
+@pytest.mark.faults
+def test_a_link_keeps_its_rate_and_order_after_a_takeover(skein, local_cluster):
     cluster = local_cluster(3)
-    options = (*cluster.options, "--hosts", 3)
+    options = (*cluster.options, "--hosts", 3, "--sync", "exact")
     hops = skein.run({**through_a_full_queue("h0"), "duration": "2 s"}, *options).table("hops")
     victim = next(hop["host"] for hop in hops if hop["to"] == "g" and "/" in hop["from"])
     run = skein.start_run(through_a_full_queue("h1" if victim == "h0" else "h0"), *options)
@@ -47,3 +47,8 @@ def test_a_link_keeps_its_rate_after_a_takeover(skein, local_cluster):
     result = run.result(DEGRADED)
     due = [row["due_ns"] for row in result.packets if row["from"] == "a" and row["fate"] == "delivered"]
     assert max(sum(first <= time < first + 2e9 for time in due) for first in due) <= 210
+    assert len(due) > 100
+    landings = [hop for hop in result.table("hops") if hop["to"] == "g"]
+    for sender in {hop["from"] for hop in landings}:
+        left = [hop["left_ns"] for hop in landings if hop["from"] == sender]
+        assert left == sorted(left)
