@@ -8,6 +8,6 @@
 
 **Fix.** It keeps that time until it has passed.
 
-**What is left.** [Links that a controller may cut with their queues](overtaking-on-a-link-that-orders-may-cut.md).
+**Fixed later.** [Links that a controller may cut with their queues](overtaking-on-a-link-that-orders-may-cut.md).
 
 **Test.** `test_no_packet_overtakes_another_on_a_link_that_was_down_as_its_delay_ended` in `tests/system/test_routing.py`.
