@@ -12,6 +12,6 @@
 
 **Cost.** Two comparisons for each packet, and one or two more sockets for an endpoint with devices. While a device is down or has a low MTU, a packet that it would refuse costs a netlink request. Under `nat` that is each of the endpoint's packets of that size.
 
-**What is left.** Under `nat`, later fragments and ICMP errors count as the endpoint's, and so does everything on a kernel without `nf_conntrack_netlink`. A program's own redirection of a device's address, without `nat`, is not followed. [Attached machines](delivered-to-an-attached-machine-that-is-down.md) are not covered.
+**What is left.** A program's own redirection of a device's address, without `nat`, is not followed. Later fixes cover [fragments and errors under `nat`](delivered-through-nat-to-a-device-that-is-down.md), and [attached machines](delivered-to-an-attached-machine-that-is-down.md).
 
 **Tests.** `test_what_a_devices_interface_refuses_is_not_delivered` and the three after it, in `tests/system/test_devices.py`.

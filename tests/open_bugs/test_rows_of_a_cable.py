@@ -7,21 +7,11 @@ from pathlib import Path
 from marks import open_bug
 from support.program import DEGRADED, FINISHED
 from test_attach import ASK, BURST, lab, outer_end_of, pytestmark, python, while_paused  # noqa: F401
-from test_devices import finish, on
 
 
 def count_rows(skein, run):
     skein("stop", expect=None)
     return len(run.result((DEGRADED, *FINISHED)).packets)
-
-
-@open_bug("delivered-to-an-attached-machine-that-is-down")
-def test_what_a_containers_interface_refuses_is_not_delivered(skein, lab):  # noqa: F811
-    container = lab.container()
-    lab.attach("--netns", container.pid)
-    container(f"{ASK} 10.0.0.2; ip link set skein0 down")
-    on(skein, "v", "bash", "-c", "echo >/dev/udp/10.16.0.100/7; ping -c 1 a")
-    assert [row["detail"] for row in finish(skein, lab.run).packets if row["dst_port"] == 7] == ["eth0_down"]
 
 
 @open_bug("lost-joined-frame-has-one-row")

@@ -8,7 +8,7 @@ import time
 import pytest
 from support.program import BAD_INPUT, DEGRADED
 from support.waiting import wait_until
-from test_devices import ASK, PROBE, SERVE, finish, on, start
+from test_devices import ASK, PROBE, SERVE, finish, on, send, start
 
 pytestmark = pytest.mark.skipif(not os.access("/dev/net/tun", os.W_OK), reason="needs /dev/net/tun")
 
@@ -39,12 +39,14 @@ class Namespace:
 
 
 class Lab:
-    def __init__(self, skein, **settings):
+    def __init__(self, skein, nat=False, **settings):
         self.skein, self.cables = skein, []
         self.machine = Namespace(skein, ["unshare", "-Urn"])
         self.namespaces = [self.machine]
         skein.prefix = self.machine.prefix
-        self.run = start(skein, {"a": {"queue": "1 s"}, "b": {}}, [{"on": "v", "command": SERVE}], **settings)
+        self.run = start(
+            skein, {"a": {"queue": "1 s", "nat": nat}, "b": {}}, [{"on": "v", "command": SERVE}], **settings
+        )
 
     def container(self):
         self.namespaces.append(Namespace(self.skein, [*self.machine.prefix, "unshare", "-n"]))
@@ -287,6 +289,45 @@ def test_a_container_gets_its_addresses_and_routes_back(lab, changes):
     container(";".join(f"ip link set skein0 {change}" for change in changes))
     wait_until(lambda: container("ip route; ip -6 route").count("default") == 2, "the routes")
     assert container(f"{ASK} 10.0.0.2; {ASK} fd00::2").split() == ["10.16.0.100", "fd00::10:64"]
+    lab.rows()
+
+
+def wait_for_port(skein, is_down):
+    wait_until(lambda: ("NOARP" in on(skein, "a", "ip", "link", "show", "lan.100")) == is_down, "the news")
+
+
+@pytest.mark.parametrize("lab", [{}, {"nat": True}], indirect=True, ids=["routed", "nat"])
+@pytest.mark.parametrize("interface", ["skein0", "wire"])
+def test_what_an_attached_interface_is_down_for_is_not_delivered(skein, lab, interface):
+    machine = lab.container()
+    if interface == "wire":
+        lab.machine(f"ip link add spare up type veth peer wire netns {machine.pid}")
+        lab.attach("--interface", "spare")
+        machine(configure("wire"))
+    else:
+        lab.attach("--netns", machine.pid)
+    call = "from socket import *; s = socket(type=SOCK_DGRAM); s.bind(('', 7000));"
+    call += "s.sendto(b'', ('10.0.0.2', 7))"
+    address = machine(f"{python(call)}; {ASK} 10.0.0.2")
+    for state in "down", "up":
+        machine(f"ip link set {interface} {state}")
+        wait_for_port(skein, state == "down")
+        send(skein, "v", (7, 7000), [address], 1)
+    ends = [row["detail"] or row["fate"] for row in finish(skein, lab.run).packets if row["dst_port"] == 7000]
+    assert ends == ["eth0_down", "delivered"]
+
+
+def test_a_proxy_gets_what_an_attached_interface_is_down_for(skein, lab):
+    lab.attach("--tap", "never-up")
+    wait_for_port(skein, True)
+    on(skein, "a", "ip", "route", "add", "local", "10.16.0.100", "dev", "lo")
+    script = (
+        "from socket import *; s = socket(type=SOCK_DGRAM); s.bind(('10.16.0.100', 7)); print(); s.recv(9)"
+    )
+    proxy = skein.start("exec", "a", "--", "python3", "-uSc", script)
+    wait_until(lambda: proxy.stdout, "the proxy")
+    send(skein, "v", (7, 7), ["10.16.0.100"], 1)
+    proxy.wait(0)
     lab.rows()
 
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 
 import pytest
 from support import link_probe
@@ -225,6 +226,71 @@ def test_an_echo_through_nat_is_refused_by_its_own_device(skein):
     script = "ip link set eth0 mtu 1280; for to in 10.0.0.2 fd00::2; do ping -c 1 -W 0.1 -s 1400 $to;"
     on(skein, "tv", "sh", "-c", f"{script} ping -c 1 -W 60 $to; done")
     assert [row["detail"] for row in finish(skein, run).packets if row["bytes"] > 1400] == ["eth0_mtu"] * 2
+
+
+REFUSE_FOUR_PACKETS_LATER = """
+import socket, struct, sys
+seen = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
+seen.bind(("eth0", 3))
+print(flush=True)
+quotes = []
+while len(quotes) < 4:
+    packet, (_, _, kind, *_) = seen.recvfrom(999)
+    quotes += [packet] * (kind != socket.PACKET_OUTGOING)
+open(sys.argv[1]).read()
+for quote in quotes:
+    if quote[0] >> 4 == 4:
+        checksum = -(0x300 + int.from_bytes(quote, "big")) % 0xFFFF
+        error = struct.pack("!BBHI", 3, 0, checksum, 0) + quote
+        socket.socket(socket.AF_INET, socket.SOCK_RAW, 1).sendto(error, ("10.0.0.1", 0))
+    else:
+        error = struct.pack("!BBHI", 1, 0, 0, 0) + quote
+        socket.socket(socket.AF_INET6, socket.SOCK_RAW, 58).sendto(error, ("fd00::1", 0))
+"""
+
+
+@pytest.mark.parametrize("down, end", [("tv", "eth0_down"), ("phone", "delivered")])
+def test_fragments_and_errors_through_nat_are_refused_by_their_own_device(skein, down, end):
+    run = start(skein, {"a": {"devices": ["phone", "tv"], "nat": True}}, hosts=1)
+    os.mkfifo(skein.folder / "go")
+    errors = skein.start("exec", "v", "--", "python3", "-Sc", REFUSE_FOUR_PACKETS_LATER, skein.folder / "go")
+    wait_until(lambda: errors.stdout, "the server")
+    send(skein, "tv", (7003, 7), ["10.0.0.2", "fd00::2"], 2)  # And an echo in IPv4.
+    on(skein, "tv", "ping", "-c", 1, "-W", 60, "fd00::2")
+    on(skein, down, "ip", "link", "set", "eth0", "down")
+    (skein.folder / "go").write_text("")
+    errors.wait(0)
+    send(skein, "v", (7, 7003), ["10.0.0.1", "fd00::1"], 4000)
+    rows = sorted(
+        (row for row in finish(skein, run).packets if row["from"] == "v"), key=lambda row: row["sent_ns"]
+    )
+    # After the kernel's own four answers come the four errors, and three fragments in each version.
+    assert [row["detail"] or row["fate"] for row in rows[4:14]] == [end] * 10
+
+
+WITHOUT_CONNTRACK_NETLINK = """
+#include <sys/socket.h>
+#include <linux/netlink.h>
+ssize_t send(int socket, const void *bytes, size_t size, int flags) {
+  int protocol = 0;
+  socklen_t length = sizeof protocol;
+  struct nlmsghdr *header = (struct nlmsghdr *)bytes;
+  getsockopt(socket, SOL_SOCKET, SO_PROTOCOL, &protocol, &length);
+  if (protocol == NETLINK_NETFILTER && header->nlmsg_type >> 8 == 1) header->nlmsg_type |= 0xff;
+  return sendto(socket, bytes, size, flags, 0, 0);
+}
+"""
+
+
+def test_nat_is_refused_where_the_kernel_will_not_say_whose_a_packet_is(skein):
+    """A request of no known type gets the same answer as one for a module that is missing."""
+    library = skein.folder / "shim.so"
+    build = ["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"]
+    subprocess.run(build, input=WITHOUT_CONNTRACK_NETLINK, text=True, check=True)
+    skein.prefix = ["env", f"LD_PRELOAD={library}", "ASAN_OPTIONS=verify_asan_link_order=0"]
+    endpoints = [{"name": "a", "lat": 47, "lon": 7, "devices": ["tv"], "nat": True}]
+    refusal = skein("run", skein.write(world(duration="0.1 s") | {"endpoints": endpoints}), expect=None)
+    assert refusal.status not in FINISHED and "nf_conntrack_netlink" in refusal.stderr
 
 
 def test_an_endpoint_still_answers_what_is_too_long_for_its_whole_lan(skein):

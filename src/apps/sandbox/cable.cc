@@ -3,11 +3,13 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 #include <linux/if_ether.h>
+#include <net/if.h>
 #include <netdb.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/utsname.h>
 
+#include <array>
 #include <atomic>
 #include <chrono>
 #include <condition_variable>
@@ -17,6 +19,7 @@
 #include <mutex>
 #include <thread>
 
+#include "apps/sandbox/interface_news.hh"
 #include "apps/sandbox/lan.hh"
 #include "base/bytes.hh"
 
@@ -26,11 +29,12 @@ namespace {
 // What the stream is made of.
 struct CableNote {
   enum Kind : uint8_t {
-    kFrame,   // `count` bytes follow.
-    kLosses,  // The outer end has lost `count` more frames.
-    kLast,    // Its sender has passed on all that was waiting.
-    kFirst,   // The outer end has taken its place.
-    kMtu,     // The LAN's port is to have an MTU of `count`.
+    kFrame,    // `count` bytes follow.
+    kLosses,   // The outer end has lost `count` more frames.
+    kLast,     // Its sender has passed on all that was waiting.
+    kFirst,    // The outer end has taken its place.
+    kMtu,      // The LAN's port is to have an MTU of `count`.
+    kRunning,  // `count` says whether the outer interface now takes frames.
   };
   uint64_t kind : 8, count : 56;
 };
@@ -87,6 +91,7 @@ class CableEnd {
   CableEnd(Plug& plug, int in, int out, int counter)
       : plug_(plug), name_(plug.name()), in_(fdopen(in, "r")), out_(out), counter_(counter) {
     if (in_ == nullptr) throw_system_error("read a cable");
+    if (counter < 0) news_ = listen_for_own_link_changes();
   }
 
   [[noreturn]] void carry() {
@@ -121,8 +126,9 @@ class CableEnd {
   }
 
   // A bridge has the least MTU of its ports, so the endpoint then treats a longer packet as any router does.
-  void set_ports_mtu(uint32_t mtu) const try {
-    Netlink{}.set_mtu(plug_.interface(), mtu);
+  void change_port(CableNote note) const try {
+    if (note.kind == CableNote::kMtu) Netlink{}.set_mtu(plug_.interface(), static_cast<uint32_t>(note.count));
+    if (note.kind == CableNote::kRunning) Netlink{}.set_flag(plug_.interface(), IFF_NOARP, note.count == 0);
   } catch (const std::runtime_error&) {
     return;  // The port has gone, which the next look at it reports.
   }
@@ -133,7 +139,7 @@ class CableEnd {
       has_heard_last_ = note.kind == CableNote::kLast;
       if (note.kind == CableNote::kFirst) eventfd_write(counter_, kCableLaid);
       if (note.kind == CableNote::kLosses) losses_ += note.count;
-      if (note.kind == CableNote::kMtu) set_ports_mtu(static_cast<uint32_t>(note.count));
+      change_port(note);
       if (note.kind != CableNote::kFrame) continue;
       frame.resize(std::min<size_t>(note.count, kLongestFrame));
       if (std::fread(frame.data(), 1, frame.size(), in_) != note.count) break;
@@ -145,12 +151,16 @@ class CableEnd {
 
   void carry_from_plug() {
     report_mtu();
+    report_running();
     while (!is_unplugging) {
       const auto next_count = std::chrono::steady_clock::now() + kCountEvery;
-      pollfd frames{.fd = plug_.file(), .events = POLLIN};
+      std::array<pollfd, 2> ready{{{plug_.file(), POLLIN, 0}, {news_.get(), POLLIN, 0}}};
       while (failure_ == 0 && std::chrono::steady_clock::now() < next_count &&
-             poll(&frames, 1, kCountEvery.count()) > 0)
+             poll(ready.data(), ready.size(), kCountEvery.count()) > 0) {
+        // News of a carrier can come after its first frames, whose answers must not be refused.
+        if (ready[1].revents != 0 || !is_running_) report_running();
         pass_on_batch();
+      }
       look_at_plug();
     }
     for (size_t passed = 0, more = 1; more > 0 && passed < Plug::kMostWaiting; passed += more)
@@ -170,7 +180,7 @@ class CableEnd {
     use_plug([&] {
       while (batch_.size() < kBatchBytes && plug_.take(add)) ++taken;
     });
-    outbox_.add(batch_);
+    if (!batch_.empty()) outbox_.add(batch_);
     return taken;
   }
 
@@ -182,6 +192,15 @@ class CableEnd {
     });
     report_losses();
     report_mtu();
+    report_running();
+  }
+
+  void report_running() {
+    if (!news_) return;
+    while (recv(news_.get(), nullptr, 0, MSG_DONTWAIT) >= 0) continue;
+    const bool is_running = plug_.is_running();
+    if (std::exchange(is_running_, is_running) != is_running)
+      outbox_.add(bytes_of(CableNote{CableNote::kRunning, is_running ? 1U : 0U}));
   }
 
   // With less than IPv6 needs, the whole LAN would lose that.
@@ -201,11 +220,13 @@ class CableEnd {
   std::string name_;
   std::FILE* const in_;
   const int out_, counter_;
+  FileDescriptor news_;  // Of interfaces, at the outer end.
   std::string batch_;
   CableOutbox outbox_;
   std::atomic<uint64_t> losses_ = 0;  // Not yet reported.
   int failure_ = 0;                   // The plug's errno.
   uint32_t mtu_ = ETH_DATA_LEN;       // As last reported.
+  bool is_running_ = true;            // The same.
   bool has_heard_last_ = false;
 };
 
@@ -241,7 +262,7 @@ uint32_t own_endpoint() {
 std::unique_ptr<Plug> take_free_place(LanPlace& place) {
   for (place.number = LanPlace::kFirstAttached; place.number <= LanPlace::kLastAttached; ++place.number) {
     try {
-      return std::make_unique<TapPlug>(place.port());
+      return std::make_unique<TapPlug>(place.port(), place.cables_port());
     } catch (const std::system_error& error) {
       if (error.code() != std::errc::device_or_resource_busy) throw;
     }

@@ -8,6 +8,9 @@
 //
 // While the stream is full, frames wait in memory, and then at their plug. Those that either end loses are
 // added to an eventfd, which the LAN's end has from its host as descriptor 3.
+//
+// While the outer interface is down, the LAN's port has IFF_NOARP, for the host to see. That means nothing to
+// a bridge, so no frame is lost to it.
 namespace skein {
 
 inline constexpr const char* kLanEndArgument = "--internal-lan-end";

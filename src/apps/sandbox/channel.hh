@@ -43,6 +43,7 @@ SocketPair make_socket_pair(int type = SOCK_STREAM);
 //   host: {launch, process, open_files} with in, out, err and any gate
 //         {signal, process}
 //         {keep_mounts}
+//         {router_probes} with a channel that gets those of that station
 //         {stop_within_ns} with a channel that gets the Harms when all have gone
 class Channel {
  public:

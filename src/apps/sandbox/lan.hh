@@ -31,6 +31,8 @@ struct LanPlace {
   HardwareAddress hardware_address() const;
   // The name of the bridge's port that leads to it.
   std::string port() const;
+  // That port's number, if it is a cable's. It is far past those that the kernel gives out.
+  int cables_port() const { return static_cast<int>(1'000'000 + number); }
 };
 
 // Gives the calling thread's namespace its LAN, unless it has it. Returns the bridge's number.

@@ -6,6 +6,7 @@
 #include <linux/netfilter/nf_conntrack_common.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
+#include <linux/netfilter/nfnetlink_conntrack.h>
 #include <linux/netlink.h>
 #include <net/if.h>
 
@@ -141,10 +142,13 @@ void apply(const std::string& changes) try {
   raw_netlink::ask(NETLINK_NETFILTER,
                    message(NFNL_MSG_BATCH_BEGIN, 0, "") + changes + message(NFNL_MSG_BATCH_END, 0, ""),
                    "set up NAT");
+  // Without such answers, a packet's row could not say that its device refused it.
+  raw_netlink::ask(NETLINK_NETFILTER, message(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET_STATS, 0, ""),
+                   "ask the NAT about its connections");
 } catch (const std::system_error& error) {
   throw std::runtime_error(
-      fmt::format("{}; `nat` needs the kernel's modules nf_tables, nft_chain_nat, nft_nat, nft_masq, nft_ct "
-                  "and nft_socket",
+      fmt::format("{}; `nat` needs the kernel's modules nf_tables, nft_chain_nat, nft_nat, nft_masq, nft_ct, "
+                  "nft_socket and nf_conntrack_netlink",
                   error.what()));
 }
 

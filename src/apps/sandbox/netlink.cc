@@ -136,6 +136,12 @@ void Netlink::bring_up(int interface) {
   check(rtnl_link_add(socket_.get(), link.get(), 0), "bring an interface up");
 }
 
+void Netlink::set_flag(int interface, unsigned flag, bool is_on) {
+  const auto link = link_numbered(interface);
+  (is_on ? rtnl_link_set_flags : rtnl_link_unset_flags)(link.get(), flag);
+  check(rtnl_link_add(socket_.get(), link.get(), 0), "change an interface's flag");
+}
+
 void Netlink::set_hardware_address(int interface, const HardwareAddress& address) {
   const auto link = link_numbered(interface);
   rtnl_link_set_addr(link.get(), hardware_address(address).get());

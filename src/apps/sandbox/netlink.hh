@@ -51,6 +51,7 @@ class Netlink {
   // And brings it up.
   void add_to_bridge(int interface, int bridge);
   void bring_up(int interface);
+  void set_flag(int interface, unsigned flag, bool is_on);
   void set_hardware_address(int interface, const HardwareAddress& address);
   void set_mtu(int interface, uint32_t mtu);
   void set_queue_length(int interface, uint32_t frames);

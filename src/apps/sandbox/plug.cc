@@ -36,13 +36,14 @@ bool Plug::is_running() const {
   return Netlink{}.report_on(interface_).value_or(InterfaceReport{}).has_carrier;
 }
 
-TapPlug::TapPlug(const std::string& tap)
+TapPlug::TapPlug(const std::string& tap, int number)
     : Plug({open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "open /dev/net/tun"}),
       counts_(open_interface_counts()),
       frame_(kLongestTapFrame, '\0') {
   const std::string attempt = "open the tap " + tap;
   ifreq request{.ifr_ifru{.ifru_flags = IFF_TAP | IFF_NO_PI}};
   tap.copy(request.ifr_name, IFNAMSIZ - 1);
+  if (number != 0) check_call(ioctl(file(), TUNSETIFINDEX, &number), attempt);
   check_call(ioctl(file(), TUNSETIFF, &request), attempt);
   check_call(ioctl(file(), TUNGETIFF, &request), attempt);
   is_own_ = (request.ifr_flags & IFF_PERSIST) == 0;

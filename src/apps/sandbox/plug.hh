@@ -44,8 +44,8 @@ class Plug {
 
 class TapPlug final : public Plug {
  public:
-  // Opens or makes the tap. Its name may have %d.
-  explicit TapPlug(const std::string& tap);
+  // Opens or makes the tap. Its name may have %d. A new one gets `number`, unless that is 0.
+  explicit TapPlug(const std::string& tap, int number = 0);
 
   // Whether it was made here, and so lasts as long as the plug.
   bool is_own() const { return is_own_; }

@@ -11,6 +11,7 @@
 
 #include "apps/sandbox/channel.hh"
 #include "apps/sandbox/interface_counts.hh"
+#include "apps/sandbox/lan.hh"
 #include "apps/sandbox/mounts.hh"
 #include "apps/sandbox/netlink.hh"
 #include "apps/sandbox/raw_netlink.hh"
@@ -36,6 +37,13 @@ Channel::Message receive_step(Channel& channel) {
 }
 
 FileDescriptor receive_file(Channel& channel) { return std::move(receive_step(channel).files.at(0)); }
+
+std::optional<Channel::Message> ask_init(Channel& channel, const nlohmann::json& request) {
+  SocketPair answer = make_socket_pair();
+  channel.send(request, {answer.given.get()});
+  answer.given = {};
+  return Channel{std::move(answer.kept)}.receive();
+}
 
 // An application may have renamed the interface, or deleted it.
 InterfaceState state_of_interface(const FileDescriptor& socket, int interface) noexcept {
@@ -63,7 +71,7 @@ bool SandboxProcess::has_ended() const { return ends_->has_ended(number_); }
 ProcessEnd SandboxProcess::wait() const { return ends_->wait_for(number_); }
 
 Sandbox::Sandbox(const SandboxSpec& spec)
-    : users_open_files_(raise_open_file_limit()), has_lan_(spec.stations.size()) {
+    : users_open_files_(raise_open_file_limit()), cables_laid_(spec.stations.size()) {
   SocketPair ends = make_socket_pair();
   channel_ = std::make_shared<Channel>(std::move(ends.kept));
   helper_ = spawn_helper(std::exchange(ends.given, {}));
@@ -113,7 +121,6 @@ void Sandbox::receive_devices(const StationSpec& asked) {
   std::vector<FileDescriptor>& listeners = devices_listeners_.emplace_back();
   Router& router = routers_.emplace_back();
   if (asked.devices.empty()) return;
-  has_lan_[station] = true;
   Channel::Message own = receive_step(*channel_);
   LanLosses& lan = lans_[station] = LanLosses{std::move(own.files.at(0)), probes_.back().socket.get()};
   router.bridge = own.body.at("bridge").get<int>();
@@ -128,8 +135,19 @@ void Sandbox::receive_devices(const StationSpec& asked) {
   lan.begin();
 }
 
+// Few endpoints ever get a cable, so the rest are spared these files.
+void Sandbox::fetch_router_probes(uint32_t station) {
+  std::optional<Channel::Message> answer = ask_init(*channel_, {{"router_probes", station}});
+  if (!answer) return;
+  answer->files.resize(2);
+  const std::lock_guard lock{asking_router_};
+  routers_[station].sockets = std::move(answer->files[0]);
+  routers_[station].connections = std::move(answer->files[1]);
+}
+
 SandboxProcess Sandbox::launch_cable(const LaunchSpec& spec, int in, int out, int err) {
-  has_lan_[spec.station] = true;
+  if (count_devices(spec.station) == 0) fetch_router_probes(spec.station);
+  ++cables_laid_[spec.station];
   std::unique_lock lock{asking_};
   const int counter = lans_[spec.station].counter_for_cables();
   lock.unlock();
@@ -170,6 +188,20 @@ InterfaceState Sandbox::interface_of(uint32_t station) const noexcept {
   return state_of_interface(probes_[station].socket, probes_[station].interface);
 }
 
+uint32_t Sandbox::count_cable_places(uint32_t station) const noexcept {
+  return std::min<uint32_t>(cables_laid_[station], LanPlace::kLastAttached + 1 - LanPlace::kFirstAttached);
+}
+
+// Asking by a name that is not there would have the kernel look for a module.
+bool Sandbox::is_attached_down(uint32_t station, uint32_t place) const noexcept {
+  const int socket = probes_[station].socket.get();
+  ifreq request{};
+  request.ifr_ifindex = LanPlace{.number = place}.cables_port();
+  return place - LanPlace::kFirstAttached < count_cable_places(station) &&
+         ioctl(socket, SIOCGIFNAME, &request) == 0 && ioctl(socket, SIOCGIFFLAGS, &request) == 0 &&
+         (request.ifr_flags & IFF_NOARP) != 0;
+}
+
 InterfaceState Sandbox::interface_of_device(uint32_t station, size_t device) const noexcept {
   const Probe& probe = routers_[station].devices[device];
   return state_of_interface(probe.socket, probe.interface);
@@ -188,8 +220,8 @@ std::string Sandbox::ask_of_connections(uint32_t station, std::string_view reque
 }
 
 std::string Sandbox::ask_router(const FileDescriptor& socket, std::string_view request) const {
-  if (!socket) return {};
   const std::lock_guard lock{asking_router_};
+  if (!socket) return {};
   return raw_netlink::ask_through(socket.get(), request).value_or("");
 }
 
@@ -243,10 +275,8 @@ Harms Sandbox::stop(Nanos grace) {
   std::unique_lock lock{asking_};
   const std::set<uint64_t> cables = cables_;
   lock.unlock();
-  SocketPair gone = make_socket_pair();
-  channel_->send({{"stop_within_ns", grace.count()}, {"cables", cables}}, {gone.given.get()});
-  gone.given = {};
-  const std::optional<Channel::Message> answer = Channel{std::move(gone.kept)}.receive();
+  const std::optional<Channel::Message> answer =
+      ask_init(*channel_, {{"stop_within_ns", grace.count()}, {"cables", cables}});
   return answer ? answer->body.get<Harms>() : Harms{};
 }
 

@@ -80,7 +80,9 @@ class Sandbox {
   // The station of the same endpoint's first link.
   uint32_t first_link_of(uint32_t station) const { return probes_[station].first_link; }
   // Whether it has devices, or has had a cable.
-  bool has_lan(uint32_t station) const noexcept { return has_lan_[station]; }
+  bool has_lan(uint32_t station) const noexcept {
+    return count_devices(station) > 0 || cables_laid_[station] > 0;
+  }
   // As launch(), for the LAN's end of a cable.
   SandboxProcess launch_cable(const LaunchSpec& spec, int in, int out, int err);
   // Those with a cable in which frames may wait. After stop(), such frames are lost, and nobody has their
@@ -90,7 +92,10 @@ class Sandbox {
   void append_to_hosts_file(uint32_t station, std::string_view lines) const noexcept;
   // Asks the kernel, which takes about a microsecond.
   InterfaceState interface_of(uint32_t station) const noexcept;
-  // These five are for an endpoint's first link, and the last four require that it has devices.
+  // These seven are for an endpoint's first link. Its cables have had at most so many places, from the first.
+  uint32_t count_cable_places(uint32_t station) const noexcept;
+  // Whether a cable has that place on its LAN, and has reported that the interface at its far end is down.
+  bool is_attached_down(uint32_t station, uint32_t place) const noexcept;
   size_t count_devices(uint32_t station) const noexcept { return routers_[station].devices.size(); }
   InterfaceState interface_of_device(uint32_t station, size_t device) const noexcept;
   InterfaceState bridge_of(uint32_t station) const noexcept;
@@ -136,12 +141,13 @@ class Sandbox {
   struct Router {
     std::vector<Probe> devices;
     int bridge = 0;
-    FileDescriptor sockets, connections;
+    FileDescriptor sockets, connections;  // Under `asking_router_`.
   };
 
   std::string ask_router(const FileDescriptor& socket, std::string_view request) const;
   void receive_sockets(const SandboxSpec& spec);
   void receive_devices(const StationSpec& asked);
+  void fetch_router_probes(uint32_t station);
   void end_helper() noexcept;
   std::vector<uint64_t> hub_counts(uint64_t InterfaceCounts::*column) const;
 
@@ -161,7 +167,7 @@ class Sandbox {
   mutable std::mutex asking_;                   // From a request on a probe until its answer.
   mutable std::map<uint32_t, LanLosses> lans_;  // By station. Under `asking_`.
   std::set<uint64_t> cables_;                   // Their launches. Under `asking_`.
-  std::vector<std::atomic<bool>> has_lan_;
+  std::vector<std::atomic<uint32_t>> cables_laid_;  // By station.
   std::set<std::string> congestion_controls_;
   std::string stand_in_control_;
   FileDescriptor stations_folder_, layers_, hub_counters_;

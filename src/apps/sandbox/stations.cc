@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <future>
 
 #include "apps/sandbox/congestion_control.hh"
 #include "apps/sandbox/identity.hh"
@@ -177,6 +178,17 @@ std::vector<Station> make_stations(const std::vector<StationSpec>& specs,
   for (auto number = static_cast<uint32_t>(stations.size()); number < specs.size(); ++number)
     keep(make_station(specs[number], number, hub, &stations.at(specs[number].owner)));
   return stations;
+}
+
+std::vector<FileDescriptor> open_router_probes(const Station& station) {
+  const auto open_there = [&] {
+    enter_network(station.network);
+    std::vector<FileDescriptor> probes;
+    probes.push_back(open_probe(NETLINK_SOCK_DIAG));
+    if (station.has_nat) probes.push_back(open_probe(NETLINK_NETFILTER));
+    return probes;
+  };
+  return std::async(std::launch::async, open_there).get();
 }
 
 void configure_interface(const Station& station, InterfaceParts parts) {

@@ -42,6 +42,9 @@ struct StationSockets {
 std::vector<Station> make_stations(const std::vector<StationSpec>& specs,
                                    const std::function<void(const Station&, const StationSockets&)>& made);
 
+// For a station without devices, what it lacks of StationSockets: `sockets`, and `connections` if it has NAT.
+std::vector<FileDescriptor> open_router_probes(const Station& station);
+
 // Adds those parts that are missing. Call it in the station's network namespace, with its interface up.
 void configure_interface(const Station& station, InterfaceParts parts);
 

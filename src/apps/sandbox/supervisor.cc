@@ -6,6 +6,7 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 #include <map>
@@ -99,6 +100,8 @@ class Supervisor {
       signal_group(body["process"].get<uint64_t>(), body["signal"].get<int>());
     } else if (body.contains("keep_mounts")) {
       keep_mounts();
+    } else if (body.contains("router_probes")) {
+      send_router_probes(stations_.at(body["router_probes"].get<size_t>()), std::move(request.files.back()));
     } else {
       stop(Nanos{body["stop_within_ns"].get<int64_t>()}, body["cables"].get<std::set<uint64_t>>());
       stop_waiters_.push_back(std::move(request.files.back()));
@@ -139,6 +142,15 @@ class Supervisor {
       const int space = open(fmt::format("/proc/{}/ns/mnt", process).c_str(), O_RDONLY | O_CLOEXEC);
       if (space >= 0) mounts_.emplace_back(space, "keep a mount namespace");
     }
+  }
+
+  static void send_router_probes(const Station& station, FileDescriptor asker) try {
+    const std::vector<FileDescriptor> probes = open_router_probes(station);
+    std::vector<int> files(probes.size());
+    std::ranges::transform(probes, files.begin(), &FileDescriptor::get);
+    Channel{std::move(asker)}.send({}, files);
+  } catch (const std::system_error&) {
+    return;  // It is out of files or processes, which the cable's launch reports next.
   }
 
   void signal_group(uint64_t child_number, int signal) const {

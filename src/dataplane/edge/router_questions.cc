@@ -5,6 +5,8 @@
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
 #include <linux/sock_diag.h>
+#include <netinet/icmp6.h>
+#include <netinet/ip_icmp.h>
 
 #include <algorithm>
 
@@ -19,22 +21,24 @@ uint16_t source_attribute(const IpSummary& ip) {
   return family_of(ip) == AF_INET ? CTA_IP_V4_SRC : CTA_IP_V6_SRC;
 }
 
+constexpr size_t kIcmpHeaderBytes = 8;
+
+bool is_icmp(const IpSummary& ip) { return ip.protocol == IPPROTO_ICMP || ip.protocol == IPPROTO_ICMPV6; }
+
 // An echo has its type, code and id where others have their ports.
-std::string tracked_ports(const IpSummary& ip, std::string_view packet) {
+std::string tracked_ports(const IpSummary& ip, std::string_view payload) {
   using raw_netlink::attribute;
   using raw_netlink::number;
-  constexpr size_t kIpv6HeaderBytes = 40, kEchoBytes = 8;
-  if (ip.protocol != IPPROTO_ICMP && ip.protocol != IPPROTO_ICMPV6)
+  if (!is_icmp(ip))
     return number(CTA_PROTO_SRC_PORT, htons(ip.src_port)) + number(CTA_PROTO_DST_PORT, htons(ip.dst_port));
   const bool is_ipv4 = family_of(ip) == AF_INET;
-  const size_t echo_at = is_ipv4 ? size_t{4} * (packet[0] & 0xf) : kIpv6HeaderBytes;
-  if (packet.size() < echo_at + kEchoBytes) return {};
-  return attribute(is_ipv4 ? CTA_PROTO_ICMP_TYPE : CTA_PROTO_ICMPV6_TYPE, packet.substr(echo_at, 1)) +
-         attribute(is_ipv4 ? CTA_PROTO_ICMP_CODE : CTA_PROTO_ICMPV6_CODE, packet.substr(echo_at + 1, 1)) +
-         attribute(is_ipv4 ? CTA_PROTO_ICMP_ID : CTA_PROTO_ICMPV6_ID, packet.substr(echo_at + 4, 2));
+  if (payload.size() < kIcmpHeaderBytes) return {};
+  return attribute(is_ipv4 ? CTA_PROTO_ICMP_TYPE : CTA_PROTO_ICMPV6_TYPE, payload.substr(0, 1)) +
+         attribute(is_ipv4 ? CTA_PROTO_ICMP_CODE : CTA_PROTO_ICMPV6_CODE, payload.substr(1, 1)) +
+         attribute(is_ipv4 ? CTA_PROTO_ICMP_ID : CTA_PROTO_ICMPV6_ID, payload.substr(4, 2));
 }
 
-std::string tracked_tuple(const IpSummary& ip, std::string_view packet) {
+std::string tracked_tuple(const IpSummary& ip, std::string_view payload) {
   const bool is_ipv4 = family_of(ip) == AF_INET;
   const auto address = [&](uint16_t type, const IpAddress& value) {
     return raw_netlink::attribute(
@@ -44,17 +48,15 @@ std::string tracked_tuple(const IpSummary& ip, std::string_view packet) {
                            address(source_attribute(ip), ip.source) +
                                address(is_ipv4 ? CTA_IP_V4_DST : CTA_IP_V6_DST, ip.destination)) +
          raw_netlink::nest(CTA_TUPLE_PROTO,
-                           raw_netlink::number(CTA_PROTO_NUM, ip.protocol) + tracked_ports(ip, packet));
+                           raw_netlink::number(CTA_PROTO_NUM, ip.protocol) + tracked_ports(ip, payload));
 }
 
-}  // namespace
-
 // It goes to whoever sends the connection's other direction.
-IpAddress destination_after_nat(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
-                                std::string_view packet) {
+IpAddress tracked_receiver(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
+                           std::string_view payload) {
   const nfgenmsg header{family_of(ip), NFNETLINK_V0, 0};
   const std::string body =
-      std::string{bytes_of(header)} + raw_netlink::nest(CTA_TUPLE_REPLY, tracked_tuple(ip, packet));
+      std::string{bytes_of(header)} + raw_netlink::nest(CTA_TUPLE_REPLY, tracked_tuple(ip, payload));
   const std::string answer = sandbox.ask_of_connections(
       station, raw_netlink::request(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_GET, 0, body));
   if (answer.size() < sizeof header) return ip.destination;
@@ -66,6 +68,25 @@ IpAddress destination_after_nat(const Sandbox& sandbox, uint32_t station, const 
     if (sender != ip.source) return sender;
   }
   return ip.destination;
+}
+
+}  // namespace
+
+// An ICMP error goes where an answer to the packet that it quotes would.
+IpAddress destination_after_nat(const Sandbox& sandbox, uint32_t station, const IpSummary& ip,
+                                std::string_view packet) {
+  const std::string_view payload = packet.substr(ip.payload_at);
+  if (ip.may_be_answered) return tracked_receiver(sandbox, station, ip, payload);
+  const std::string_view quote = payload.substr(std::min(payload.size(), kIcmpHeaderBytes));
+  std::optional<IpSummary> answer = summarise(quote);
+  if (!is_icmp(ip) || !answer || answer->source != ip.destination) return ip.destination;
+  std::swap(answer->source, answer->destination);
+  std::swap(answer->src_port, answer->dst_port);
+  std::string echo{quote.substr(answer->payload_at, kIcmpHeaderBytes)};
+  const int both_types =
+      family_of(ip) == AF_INET ? ICMP_ECHO ^ ICMP_ECHOREPLY : ICMP6_ECHO_REQUEST ^ ICMP6_ECHO_REPLY;
+  if (!echo.empty()) echo[0] = static_cast<char>(echo[0] ^ both_types);
+  return tracked_receiver(sandbox, station, *answer, echo);
 }
 
 bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const IpSummary& ip) {

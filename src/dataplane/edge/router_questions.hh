@@ -3,7 +3,7 @@
 #include "apps/sandbox/sandbox.hh"
 #include "dataplane/packet/ip_packet.hh"
 
-// What the kernel of a station with devices would do with a packet that is about to arrive.
+// What the kernel of a station with a LAN would do with a packet that is about to arrive.
 namespace skein {
 
 // Its own destination, if it is of no connection that the kernel tracks.

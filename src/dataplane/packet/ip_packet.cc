@@ -59,6 +59,8 @@ std::optional<IpSummary> summarise4(std::string_view packet) {
   summary.is_fragment = (ntohs(header.frag_off) & (IP_OFFMASK | IP_MF)) != 0;
   summary.may_be_cut = (ntohs(header.frag_off) & IP_DF) == 0;
   summary.traffic_class = header.tos;
+  summary.datagram_id = header.id;
+  summary.payload_at = static_cast<uint32_t>(header_bytes(header));
   if (summary.may_be_answered) read_transport(packet.substr(header_bytes(header)), summary);
   return summary;
 }
@@ -78,10 +80,15 @@ IpSummary summarise6(std::string_view packet) {
     const auto extension = header_at<ip6_ext>(rest);
     const bool is_fragment = summary.protocol == IPPROTO_FRAGMENT;
     summary.is_fragment = summary.is_fragment || is_fragment;
-    if (is_fragment) summary.may_be_answered = (header_at<ip6_frag>(rest).ip6f_offlg & IP6F_OFF_MASK) == 0;
+    if (is_fragment) {
+      const auto fragment = header_at<ip6_frag>(rest);
+      summary.may_be_answered = (fragment.ip6f_offlg & IP6F_OFF_MASK) == 0;
+      summary.datagram_id = fragment.ip6f_ident;
+    }
     rest.remove_prefix(std::min(rest.size(), kExtensionUnit * (is_fragment ? 1 : 1 + extension.ip6e_len)));
     summary.protocol = extension.ip6e_nxt;
   }
+  summary.payload_at = static_cast<uint32_t>(packet.size() - rest.size());
   if (summary.may_be_answered) read_transport(rest, summary);
   return summary;
 }

@@ -32,6 +32,8 @@ struct IpSummary {
   bool is_fragment = false;   // The first one too.
   bool may_be_cut = false;    // Into fragments, on its way: IPv4 without "don't fragment".
   uint8_t traffic_class = 0;  // Or type of service.
+  uint32_t datagram_id = 0;   // Which its fragments share.
+  uint32_t payload_at = 0;    // Past any options and extension headers.
 };
 
 // Requires that it lies within `bytes`.
