@@ -3,7 +3,7 @@
 import os
 import shutil
 import signal
-import time
+from pathlib import Path
 
 import pytest
 from promises.result import file_digests
@@ -111,29 +111,46 @@ def test_a_sweep_keeps_an_edited_table_and_an_edited_run(skein):
     skein(*sweep, "--redo", expect=(4, 6))
 
 
+# A signal from outside could find a fetch finished, or holding the lock of the whole folder.
+STOP_AT_DRAFT = """
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int fd) {
+  static int times;
+  char link[32], path[4096] = "";
+  sprintf(link, "/proc/self/fd/%d", fd);
+  if (readlink(link, path, 4095) > 0 && strstr(path, "/out/.skein-unfinished-") && !times++) raise(SIGSTOP);
+  return syscall(SYS_fsync, fd);
+}
+"""
+
+
 def test_the_next_fetch_clears_what_a_killed_one_left_but_not_what_another_is_writing(skein):
     app = {"on": "london", "command": "head -c 200M /dev/zero > $SKEIN_OUT/data"}
     whole = skein.run(scenario(duration="2 s", apps=[app])).folder
-    out = skein.folder / "out"
+    out, source, library = (skein.folder / name for name in ("out", "shim.c", "shim.so"))
     append_to(out / ".skein-backup/notes")
+    source.write_text(STOP_AT_DRAFT)
+    skein.spawn(["cc", "-shared", "-fPIC", "-o", library, source], "cc").wait(0)
+    stopping = ["env", f"LD_PRELOAD={library}", "ASAN_OPTIONS=verify_asan_link_order=0"]
 
     def paused_fetch():
         known = set(out.iterdir())
-        fetch = skein.start("fetch", "last", "--out", out)
-        while {entry for entry in out.iterdir() if entry.is_dir()} <= known:
-            assert fetch.status is None
-        time.sleep(0.01)
-        fetch.signal(signal.SIGSTOP)
+        fetch = skein.spawn([*stopping, PROGRAM, "fetch", "last", "--out", out], "fetch")
+        status = Path(f"/proc/{fetch.process.pid}/status")
+        wait_until(lambda: "(stopped)" in status.read_text(), "the draft")
+        assert set(out.iterdir()) > known
         return fetch
 
     killed, slow = paused_fetch(), paused_fetch()
     killed.signal(signal.SIGKILL)
     killed.wait()
-    quick = skein.start("fetch", "last", "--out", out)
-    wait_until(lambda: "saved" in quick.stdout, "the download")
+    skein("fetch", "last", "--out", out)
     slow.signal(signal.SIGCONT)
     slow.wait(0)
-    quick.wait(0)
     assert {entry.name for entry in out.iterdir()} == {".skein-backup", *os.listdir(whole)}
 
 
