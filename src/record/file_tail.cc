@@ -13,8 +13,8 @@ namespace {
 namespace fs = std::filesystem;
 
 // Headers and trailers change most, so the pages at a long file's ends are compared at each change, and the
-// others in turn.
-constexpr size_t kEdgePages = 16, kPagesCheckedPerTurn = 512;
+// others in turn. The long files share a turn's pages. Growth explains a new time, so it gets fewer.
+constexpr size_t kEdgePages = 16, kPagesCheckedPerTurn = 4096, kPagesCheckedIfGrown = 256;
 // Of all files' bytes, in memory.
 constexpr uint64_t kMostHeld = 128 << 20;
 
@@ -60,7 +60,8 @@ void FileTail::Followed::extend(std::string_view bytes) {
   sent += bytes.size();
 }
 
-FileTail::FileTail(HostId host, fs::path folder) : folder_(std::move(folder)) {
+FileTail::FileTail(HostId host, fs::path folder, bool is_remade)
+    : folder_(std::move(folder)), is_remade_(is_remade) {
   encoder_.add(PartStart{.host = host});
 }
 
@@ -128,7 +129,7 @@ uint64_t FileTail::remove_missing(const FolderLook& look, const Renames& renames
 }
 
 std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
-  pages_to_check_ = kPagesCheckedPerTurn;
+  long_files_ = 0;
   turns_most_ = most;
   read_at_once_.clear();
   sent_at_once_.clear();
@@ -145,6 +146,7 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
     if (known.state(version) == FileState::Copy::kWhole &&
         known.told == std::pair{version.size, FileState::Copy::kWhole})
       continue;
+    long_files_ += version.size > kCheapToResend && !is_log_path(path) ? 1 : 0;
     const uint64_t kept = known.was_rewritten ? 0 : std::min(known.sent, version.size);
     lacking.emplace(std::ldexp(static_cast<double>(version.size - kept + 1), -known.turns_waited), path);
   }
@@ -183,7 +185,7 @@ std::string FileTail::catch_up(const FolderLook& look, uint64_t most) {
   }
   if (taken + told == 0 && (!last_block_ || look.time < *last_block_ + kLongestSilence)) return {};
   last_block_ = look.time;
-  encoder_.add(FilesLook{look.number, look.time, untold});
+  encoder_.add(FilesLook{look.number, look.time, untold, is_remade_});
   return encoder_.seal();
 }
 
@@ -193,8 +195,10 @@ uint64_t FileTail::tell(const std::string& path, const FileVersion& version) {
   // A sweep takes many turns over a long file, which may have changed ahead of it or behind it.
   const bool is_in_doubt =
       version.size > kCheapToResend && !is_log_path(path) && known.state(version) == FileState::Copy::kWhole;
-  encoder_.add(
-      FileState{path, version.size, is_in_doubt ? FileState::Copy::kUnchecked : known.state(version)});
+  // A recording whose header is of another instant than its end is just what a crash leaves.
+  const bool is_recording = version.size > kCheapToResend && !known.changes_within && !known.is_journalled;
+  encoder_.add(FileState{path, version.size, is_in_doubt ? FileState::Copy::kUnchecked : known.state(version),
+                         known.is_mixed && !known.is_proven && !is_recording});
   return path.size();
 }
 
@@ -209,7 +213,7 @@ void FileTail::sweep(const FolderLook& look) {
     const auto& [path, version] = *each;
     Followed& known = files_[path];
     const size_t pages = known.digests.size();
-    if (pages == 0 || is_log_path(path) || known.state(version) != FileState::Copy::kWhole) continue;
+    if (pages == 0 || is_log_path(path) || known.state(version) == FileState::Copy::kBehind) continue;
     last_swept_ = path;
     --files_left;
     const FileDescriptor file = open_to_follow(folder_ / path);
@@ -259,6 +263,9 @@ uint64_t FileTail::follow(const std::string& path, const FileVersion& seen, uint
   const FilePiece piece{path, known.sent, read_stretch(file, known.sent, wanted)};
   encoder_.add(piece);
   known.extend(piece.bytes);
+  known.is_proven = known.unchecked == 0 && !known.is_mixed;
+  // Otherwise it has been compared just before.
+  if ((piece.offset == 0 || !has_changed) && !is_log_path(path)) prove(known, file);
   // One that has changed in place since the look is still being written.
   if (known.outruns_copy && !known.is_mixed && (is_replaced || version == seen)) hold_rest(known, file);
   return path.size() + piece.bytes.size();
@@ -271,7 +278,9 @@ void FileTail::hold_rest(Followed& known, const FileDescriptor& file) const {
   for (const auto& [path, other] : files_) all += other.held.size();
   if (all > kMostHeld) return;
   std::string bytes = read_stretch(file, known.sent, rest);
-  if (bytes.size() == rest && version_now(file) == known.version) known.held = std::move(bytes);
+  if (bytes.size() < rest || version_now(file) != known.version) return;
+  known.held = std::move(bytes);
+  known.is_proven = true;
 }
 
 uint64_t FileTail::send_held(const std::string& path, uint64_t most) {
@@ -284,29 +293,35 @@ uint64_t FileTail::send_held(const std::string& path, uint64_t most) {
   return path.size() + piece.bytes.size();
 }
 
-void FileTail::look_for_change_in_place(const std::string& path, const FileDescriptor& file,
-                                        const FileVersion& now) {
-  Followed& known = files_[path];
+// A store through a mapping leaves the file's time as it is, even between two pieces or within one.
+void FileTail::prove(Followed& known, const FileDescriptor& file) const {
+  known.is_proven = false;
+  look_for_change_in_place(known, file, known.version.size, true);
+}
+
+void FileTail::look_for_change_in_place(Followed& known, const FileDescriptor& file, uint64_t size,
+                                        bool afresh) const {
   const size_t pages = known.digests.size();
   const auto check = [&](size_t page) {
-    known.changes_in_place = known.changes_in_place || known.changed_page(file, page);
+    if ((known.is_mixed && known.changes_within) || !known.changed_page(file, page)) return;
+    known.changes_in_place = known.is_mixed = true;
+    known.changes_within |= page > 0 && page + 1 < pages;
   };
-  if (known.version != now) {
-    const bool is_short = now.size <= kCheapToResend;
+  if (afresh) {
+    const bool is_short = size <= kCheapToResend;
     known.unchecked = is_short ? 0 : pages;
     for (size_t at = 0; 2 * at < pages && (is_short || at < kEdgePages); ++at) {
       check(at);
       check(pages - 1 - at);
     }
   }
-  // Half of what is left, so that one file that keeps changing leaves the others a share.
-  for (size_t share = pages_to_check_ / 2; share > 0 && known.unchecked > 0; --share) {
+  const size_t all = size > known.sent ? kPagesCheckedIfGrown : kPagesCheckedPerTurn;
+  for (size_t share = std::max(kEdgePages, all / std::max<size_t>(1, long_files_));
+       share > 0 && known.unchecked > 0; --share, --known.unchecked) {
     known.next_to_check %= pages;
     check(known.next_to_check++);
-    --known.unchecked;
-    --pages_to_check_;
   }
-  known.is_mixed |= known.changes_in_place;
+  known.is_proven |= known.unchecked == 0 && !known.is_mixed;
 }
 
 // A long file that is written anew is sent as its next version, however many turns that takes.
@@ -317,7 +332,8 @@ bool FileTail::needs_one_instant(const std::string& path) {
   const FileDescriptor file = open_to_follow(folder_ / path);
   const std::optional<FileVersion> now = version_now(file);
   if (!now || now->inode != known.version.inode) return known.changes_in_place = false;
-  if (!known.changes_in_place) look_for_change_in_place(path, file, *now);
+  if (!known.changes_in_place || (known.is_mixed && !known.changes_within))
+    look_for_change_in_place(known, file, now->size, known.version != *now || known.is_mixed);
   return known.changes_in_place && (now->size <= kCheapToResend || !known.is_rewritten(file, *now));
 }
 

@@ -23,7 +23,7 @@ namespace skein {
 // so the mirror has them as a crash at that instant would have left them.
 class FileTail {
  public:
-  FileTail(HostId host, std::filesystem::path folder);
+  FileTail(HostId host, std::filesystem::path folder, bool is_remade = false);
 
   // Returns the block of what has changed, if anything has or a second has passed: about `most` bytes at
   // most, or more for what must go in one block. The files that lack least go first, and one that is
@@ -60,7 +60,8 @@ class FileTail {
     bool changes_in_place = false;
     bool changes_within = false;  // Not only in its first and last pages.
     bool is_journalled = false;   // It has had a journal, or is one.
-    bool is_mixed = false;        // What was sent may be of several instants.
+    bool is_mixed = false;        // It has changed in place since some of it was sent.
+    bool is_proven = false;       // All that was sent has been seen in the file at one time.
 
     // The page as the file has it now, if that is not what was sent.
     std::optional<std::string> changed_page(const FileDescriptor& file, size_t page) const;
@@ -95,7 +96,10 @@ class FileTail {
   // These return how many bytes they took: none if the file has to wait.
   uint64_t follow(const std::string& path, const FileVersion& seen, uint64_t most, bool is_first);
   uint64_t send_held(const std::string& path, uint64_t most);
-  void look_for_change_in_place(const std::string& path, const FileDescriptor& file, const FileVersion& now);
+  void prove(Followed& known, const FileDescriptor& file) const;
+  // With `afresh`, the file's ends are compared, and all its other pages become due.
+  void look_for_change_in_place(Followed& known, const FileDescriptor& file, uint64_t size,
+                                bool afresh) const;
   bool needs_one_instant(const std::string& path);
 
   // file_tail_instants.cc
@@ -111,10 +115,11 @@ class FileTail {
   Paths known_under(const std::string& folder) const;
 
   const std::filesystem::path folder_;
+  const bool is_remade_;
   BlockEncoder encoder_;
   std::map<std::string, Followed> files_;
   // Of this turn.
-  size_t pages_to_check_ = 0;
+  size_t long_files_ = 0;  // That are not known to be whole.
   uint64_t turns_most_ = 0;
   std::set<std::string> read_at_once_;  // The folders and files that have been tried.
   std::set<std::string> sent_at_once_;

@@ -1,15 +1,13 @@
-#include <array>
 #include <chrono>
 
 #include "record/file_pages.hh"
 #include "record/file_tail.hh"
+#include "record/mirror_index.hh"
 
 // The functions of FileTail that send files as they were at one instant.
 namespace skein {
 namespace {
 
-// Those of SQLite and DuckDB. A database that is not of its journal's instant is damaged by it.
-constexpr std::array<std::string_view, 3> kJournalEndings{"-journal", "-wal", ".wal"};
 // One block may take this many turns' bytes.
 constexpr uint64_t kTurnsAtOnce = 16;
 constexpr std::chrono::milliseconds kLongestSearch{20};
@@ -139,7 +137,7 @@ FileTail::Reading FileTail::read_changes(const Paths& paths, uint64_t most) cons
   Reading too_much{.is_whole = false};
   for (const std::string& path : paths) {
     const FileDescriptor file = open_to_follow(folder_ / path);
-    const bool is_refused = !file && errno == EACCES;
+    const bool is_refused = !file && !means_no_file(errno);
     const Followed& known = files_.contains(path) ? files_.at(path) : kUnknown;
     if (is_refused && known.sent > 0) return {.is_whole = false};  // To leave it out would remove its copy.
     const std::optional<FileVersion> now = version_now(file);
@@ -156,6 +154,7 @@ FileTail::Reading FileTail::read_changes(const Paths& paths, uint64_t most) cons
     change.rest = read_stretch(file, kept, rest);
     if (change.rest.size() < rest || version_now(file) != now) return {.is_whole = false};
   }
+  reading.is_whole = ::access(folder_.c_str(), F_OK) == 0;  // It goes only with its disk.
   return reading;
 }
 
@@ -205,8 +204,10 @@ uint64_t FileTail::send(const std::string& path, const Change& change) {
   }
   if (change.is_anew || change.is_compared) {
     known.unchecked = 0;
+    known.is_proven = true;
   } else if (known.version != change.version) {
     known.unchecked = known.digests.size();
+    known.is_proven = false;
   }
   known.version = change.version;
   known.changes_in_place |= is_in_place;

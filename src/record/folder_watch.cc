@@ -14,26 +14,29 @@ namespace fs = std::filesystem;
 
 std::map<std::string, FileVersion> versions_under(const fs::path& folder, const FolderLook& last) {
   std::map<std::string, FileVersion> found;
-  const auto keep_what_was_in = [&](const fs::path& closed) {
-    const std::string start = closed.lexically_relative(folder) / "";
-    for (auto each = last.files.lower_bound(start);
-         each != last.files.end() && each->first.starts_with(start); ++each)
-      found[each->first] = {each->second.inode, each->second.size};
+  const auto keep_what_was_at = [&](const fs::path& closed) {
+    const std::string name = closed == folder ? "" : closed.lexically_relative(folder);
+    for (auto each = last.files.lower_bound(name); each != last.files.end() && each->first.starts_with(name);
+         ++each) {
+      if (name.empty() || each->first == name || each->first[name.size()] == '/')
+        found[each->first] = {each->second.inode, each->second.size};
+    }
   };
   for (std::vector<fs::path> unvisited{folder}; !unvisited.empty();) {
     const fs::path path = std::move(unvisited.back());
     unvisited.pop_back();
     struct stat facts {};
-    if (::lstat(ShortPath(path).c_str(), &facts) < 0) continue;
-    if (S_ISREG(facts.st_mode)) {
+    std::error_code error;
+    if (const ShortPath name(path); ::lstat(name.c_str(), &facts) < 0 ||
+                                    (S_ISDIR(facts.st_mode) && ::access(name.c_str(), R_OK | X_OK) < 0)) {
+      error.assign(errno, std::generic_category());
+    } else if (S_ISREG(facts.st_mode)) {
       found[path.lexically_relative(folder)] = version_of(facts);
-    } else if (S_ISDIR(facts.st_mode) && ::access(ShortPath(path).c_str(), R_OK | X_OK) < 0 &&
-               errno == EACCES) {
-      keep_what_was_in(path);
     } else if (S_ISDIR(facts.st_mode)) {
-      std::error_code error;
       std::ranges::move(paths_in(path, error), std::back_inserter(unvisited));
     }
+    // The folder itself goes only with its disk.
+    if (error && (path == folder || !means_no_file(error.value()))) keep_what_was_at(path);
   }
   return found;
 }

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <cerrno>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -20,6 +21,11 @@ struct FileVersion {
 
 FileVersion version_of(const struct stat& facts);
 
+// After any other error, a regular file may be there and only out of reach.
+constexpr bool means_no_file(int error) {
+  return error == ENOENT || error == ENOTDIR || error == ELOOP || error == ENXIO || error == ENAMETOOLONG;
+}
+
 // The regular files under a folder at one time.
 struct FolderLook {
   uint64_t number = 0;  // From 1.
@@ -32,7 +38,7 @@ class FolderWatch {
  public:
   explicit FolderWatch(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
-  // The files of a folder that can no longer be entered stay, with no time.
+  // Files that are out of reach, in a closed folder or on a failed disk, stay, with no time.
   std::shared_ptr<const FolderLook> look(RunTime now);
 
  private:

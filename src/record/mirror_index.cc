@@ -1,5 +1,8 @@
 #include "record/mirror_index.hh"
 
+#include <algorithm>
+#include <vector>
+
 #include "record/overloaded.hh"
 
 namespace skein {
@@ -8,6 +11,21 @@ namespace {
 constexpr uint64_t kRecordWeight = 16;
 // Before the path of a version that is set aside. No file's path begins so.
 constexpr char kAside = '/';
+// Those of a file's first 4 KiB, and of its first MiB.
+constexpr size_t kHeadersSamples = 306, kShortFilesSamples = 663;
+
+void add_samples(MirroredFile& file, std::string_view bytes) {
+  for (; file.next_sample < file.bytes + bytes.size(); file.next_sample += 1 + file.next_sample / 64)
+    file.samples += bytes[file.next_sample - file.bytes];
+}
+
+// A long recording's header may differ.
+bool goes_on_from(const MirroredFile& file, const MirroredFile& other) {
+  const size_t header = other.samples.size() > kShortFilesSamples ? kHeadersSamples : 0;
+  return file.bytes >= other.bytes && file.samples.substr(header).starts_with(other.samples.substr(header));
+}
+
+bool is_a_version(const MirroredFile& file) { return file.has_arrived && !file.is_mixed; }
 
 }  // namespace
 
@@ -17,6 +35,11 @@ bool is_log_path(std::string_view path) {
 
 bool is_lacking(const MirroredFile& file) {
   return file.copy == FileState::Copy::kBehind || file.copy == FileState::Copy::kNoRoom;
+}
+
+bool lacks_version(const MirroredFile& file, const MirroredFile& other) {
+  return is_a_version(other) && is_lacking(file) && !is_a_version(file) &&
+         (file.is_mixed || !goes_on_from(file, other));
 }
 
 void MirrorIndex::take(const Record& record) {
@@ -31,6 +54,7 @@ void MirrorIndex::take(const Record& record) {
     if (piece.offset == 0) set_aside(piece.path);
     MirroredFile& file = entry(piece.path);
     if (piece.offset == 0) file.version = records_;
+    add_samples(file, piece.bytes);
     file.bytes += piece.bytes.size();
     weigh(piece.path, file, kRecordWeight + piece.path.size() + piece.bytes.size());
   };
@@ -54,7 +78,11 @@ void MirrorIndex::take(const Record& record) {
     weight_ += state.path.size();
     MirroredFile& file = entry(state.path);
     file.host_bytes = state.size;
-    if (file.copy != FileState::Copy::kNoRoom) file.copy = state.copy;
+    if (file.copy != FileState::Copy::kNoRoom) {
+      file.copy = state.copy;
+      file.is_mixed = state.is_mixed || (file.is_mixed && state.copy == FileState::Copy::kNoRoom);
+    }
+    file.has_arrived |= state.has_arrived || (file.bytes > 0 && !is_lacking(file));
     forget_replaced(state.path);
   };
   std::visit(Overloaded{take_piece, take_patch, take_move, take_state,
@@ -72,6 +100,32 @@ void MirrorIndex::finish() {
     aside.mapped().copy = latest->second.copy;
     latest->second = std::move(aside.mapped());
   }
+  for (const auto& [path, file] : files_) spread_mixture(path);
+}
+
+// A database and its journals are of use only together.
+void MirrorIndex::spread_mixture(const std::string& database) {
+  std::vector<MirroredFile*> together{&files_.at(database)};
+  for (const std::string_view ending : kJournalEndings) {
+    if (const auto journal = files_.find(database + std::string(ending)); journal != files_.end())
+      together.push_back(&journal->second);
+  }
+  const bool is_mixed = std::ranges::any_of(together, &MirroredFile::is_mixed);
+  for (MirroredFile* const file : together) file->is_mixed = is_mixed;
+}
+
+bool MirrorIndex::supersedes(const MirrorIndex& earlier) const {
+  if (look_.number == 0 || look_.number < earlier.look_.number) return false;
+  return std::ranges::all_of(earlier.files_, [&](const auto& each) {
+    const auto& [path, other] = each;
+    const auto found = files_.find(path);
+    if (found == files_.end()) return look_.untold == 0 || other.bytes == 0;
+    const MirroredFile& file = found->second;
+    if (!is_lacking(file) || is_a_version(file)) return true;
+    // Otherwise each beginning that was kept would leave less room for the next.
+    const bool is_crowded_out = file.copy == FileState::Copy::kNoRoom && !is_log_path(path);
+    return !lacks_version(file, other) && (file.bytes >= other.bytes || is_crowded_out);
+  });
 }
 
 MirroredFile& MirrorIndex::entry(const std::string& path) {
@@ -139,7 +193,8 @@ void MirrorIndex::visit_latest(const Source& source, const RecordVisitor& visit)
         visit(FilePatch{*name, patch->offset, patch->bytes});
     }
   });
-  for (const auto& [path, file] : files_) visit(FileState{path, file.host_bytes, file.copy});
+  for (const auto& [path, file] : files_)
+    visit(FileState{path, file.host_bytes, file.copy, file.is_mixed, file.has_arrived});
   visit(look_);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <string>
@@ -12,6 +13,9 @@ namespace skein {
 // Whether a path under apps/ is an application's standard output or error, which only ever grow.
 bool is_log_path(std::string_view path);
 
+// Those of SQLite and DuckDB. A database that is not of its journal's instant is damaged by it.
+inline constexpr std::array<std::string_view, 3> kJournalEndings{"-journal", "-wal", ".wal"};
+
 struct MirroredFile {
   uint64_t version = 0;  // The number of the record that began its bytes; 0 if the mirror has none.
   uint64_t bytes = 0;
@@ -19,10 +23,18 @@ struct MirroredFile {
   FileState::Copy copy = FileState::Copy::kBehind;
   std::map<uint64_t, uint64_t> patches;  // By offset, the number of the latest.
   uint64_t weight = 0;                   // Of its records that still count.
+  bool is_mixed = false;                 // See FileState.
+  bool has_arrived = false;  // The mirror has had all of this version, which may have changed since.
+  // Some of the bytes that its pieces had, ever further apart, and the offset of the next.
+  std::string samples;
+  uint64_t next_sample = 0;
 };
 
 // Whether it is known to lack bytes that its host had, or to have older ones.
 bool is_lacking(const MirroredFile& file);
+// Whether `other`, a copy of the same path in another mirror, is a whole version, and `file` has nothing to
+// put in its place.
+bool lacks_version(const MirroredFile& file, const MirroredFile& other);
 
 // What a FileTail's part comes to: its files, without their bytes. A new version may take many turns to
 // arrive, so the one that it replaces is set aside, under a name of its own, until it has.
@@ -45,6 +57,9 @@ class MirrorIndex {
   // Of the versions that are set aside, which live_weight() leaves out.
   uint64_t aside_weight() const { return aside_weight_; }
 
+  // Whether this mirror makes that one needless. Both must be finished.
+  bool supersedes(const MirrorIndex& earlier) const;
+
   // Visits the shortest part that comes to the same: it has only each file's latest version, under its latest
   // name. `source` must have just the records that were taken.
   void visit_latest(const Source& source, const RecordVisitor& visit) const;
@@ -52,6 +67,7 @@ class MirrorIndex {
  private:
   MirroredFile& entry(const std::string& path);
   void forget(const std::string& path);
+  void spread_mixture(const std::string& database);
   void set_aside(const std::string& path);
   void forget_replaced(const std::string& path);
   void weigh(const std::string& path, MirroredFile& file, uint64_t weight);

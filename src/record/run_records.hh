@@ -206,7 +206,8 @@ struct FilePatch {
 struct FilesLook {
   uint64_t number = 0;
   RunTime time{};
-  uint64_t untold = 0;  // Files that have changed, and for whose FileState there was no room.
+  uint64_t untold = 0;     // Files that have changed, and for whose FileState there was no room.
+  bool is_remade = false;  // The mirror was begun in mid-run, in another's place.
 };
 
 // In a FileTail's part: how long a file is on its host, and how far the copy has got.
@@ -220,6 +221,8 @@ struct FileState {
   std::string path;
   uint64_t size = 0;
   Copy copy = Copy::kBehind;
+  bool is_mixed = false;     // The file has changed in place, and the copy is not known to be of one instant.
+  bool has_arrived = false;  // An earlier edition of the mirror had all of this version.
 };
 
 // Only up to format 4. Among files that were rescued from a host's disk: a mirror's copy of this one, or with

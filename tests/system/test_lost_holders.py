@@ -89,6 +89,25 @@ def test_a_new_mirror_goes_once_the_part_is_saved(skein, local_cluster):
     assert not run.files("h1", "runs/*/*-on-*")
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("hosts", [1, 3], ids=["outside the run", "in the run"])
+def test_superseded_mirrors_do_not_pile_up(skein, local_cluster, hosts):
+    cluster = local_cluster(3)
+    run = MirroredRun(skein, cluster, hosts)
+    run.wait_for_mirror_on("h1")
+    for _ in range(3):
+        kill(cluster.pid("h1"))
+        skein("cluster", "up", cluster.file, "--here", "h1")
+        run.wait_for_mirror_on("h1")
+
+    def kept():
+        return [len(run.files(host, "runs/*/*-0-on-*")) for host in cluster.names]
+
+    wait_until(lambda: kept() == [0, 2, 0], "only the last mirrors of the records and the output")
+    skein("stop", *cluster.options, expect=None)
+    assert "\nsaved: " in run.client.wait().stdout
+
+
 def hosts_with_records(cluster):
     def has_some(name):
         disk = Path(f"/proc/{cluster.hosts[name].process.pid}/root{cluster.disks[name].folder}")

@@ -1,5 +1,6 @@
 """What applications write outlives their host's disk."""
 
+import csv
 import os
 import shutil
 import signal
@@ -190,3 +191,35 @@ def test_a_recording_that_never_rests_is_mirrored_as_it_grows(skein, local_clust
     os.kill(cluster.pid("h1"), signal.SIGKILL)
     with wave.open(str(run.result(DEGRADED).folder / "apps/w/sound.wav")) as mirrored:
         assert mirrored.readframes(8_900_000) == sound[:8_900_000]
+
+
+# At any instant the pages have two counts at most. The mark at the end shows how far a mirror is.
+COUNTER = """import itertools, mmap, os, sys
+os.chdir(os.environ["SKEIN_OUT"])
+with open("pages", "w+b") as file:
+    file.write(bytes(8 << 20) + open(sys.argv[1], "rb").read())
+    file.flush()
+    words = memoryview(mmap.mmap(file.fileno(), 8 << 20)).cast("q")
+for count in itertools.count():
+    for at in range(0, len(words), 512):
+        words[at] = count
+"""
+
+
+def test_a_file_that_never_rests_keeps_its_name_only_if_it_is_of_one_instant(skein, local_cluster):
+    cluster, program, mark = local_cluster(3), skein.folder / "count.py", skein.folder / "mark"
+    program.write_text(COUNTER)
+    mark.write_bytes(os.urandom(4096))
+    app = {"name": "w", "on": "london", "command": f"python3 {program} {mark}"}
+    settings = scenario(
+        duration="600 s", on_host_loss="stop", endpoints=[endpoint("london", host="h1")], apps=[app]
+    )
+    run = skein.start_run(settings, *cluster.options)
+    wait_until(lambda: mirrors_with(cluster, mark.read_bytes()) == 2, "the file's end")
+    os.kill(cluster.pid("h1"), signal.SIGKILL)
+    folder = run.result(DEGRADED).folder
+    rows = csv.DictReader((folder / "mirrored.csv").read_text().splitlines())
+    (path,) = (row["path"] for row in rows if row["path"].endswith("/pages"))
+    pages = (folder / path).read_bytes()[: 8 << 20]
+    assert len(pages) == 8 << 20
+    assert path == "apps/w+mirror-mixed/pages" or len(set(memoryview(pages).cast("q")[::512])) <= 2

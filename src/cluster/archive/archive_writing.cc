@@ -112,6 +112,10 @@ bool Archive::put_first(const std::string& run, const Revision& revision) {
   for (const ObjectInfo& held : store_.list(run)) {
     if (is_revision_name(held.key.name)) return held.key.name == revision_name(revision);
   }
+  for (const PartPrefix& part : revision.parts) {
+    if (is_mirror_name(part.name) && !store_.find({run, part.name}))
+      throw NotSaved(fmt::format("a mirror of run {} has just been replaced; try again", run));
+  }
   store_.put({run, revision_name(revision)}, encode_revision(revision));
   return true;
 }

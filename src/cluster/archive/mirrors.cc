@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/archive/revisions.hh"
+#include "cluster/archive/superseded_mirrors.hh"
 
 namespace skein {
 namespace {
@@ -28,15 +29,17 @@ void seal_all(Archive& archive, std::map<HostId, Stream>& spools, std::vector<Ob
 // The caller's thread also sends this host's own records, so it must not wait for a disk that does not
 // answer.
 template <typename Stream>
-void discard_soon(std::map<HostId, Stream>& spools, HostId from, std::vector<std::future<void>>& discarding) {
+void discard_soon(Store& store, std::map<HostId, Stream>& spools, HostId from,
+                  std::vector<std::future<void>>& discarding) {
   auto mirror = spools.extract(from);
   if (!mirror) return;
-  const auto discard = [mirror = std::make_shared<decltype(mirror)>(std::move(mirror))] {
+  const auto discard = [&store, mirror = std::make_shared<decltype(mirror)>(std::move(mirror))] {
     try {
       mirror->mapped().discard();
     } catch (const std::exception& error) {
       spdlog::warn("cannot delete {}: {}", mirror->mapped().key().name, error.what());
     }
+    drop_mirrors_like(store, mirror->mapped().key());
   };
   discarding.push_back(std::async(std::launch::async | std::launch::deferred, discard));
 }
@@ -64,15 +67,16 @@ void Mirrors::sync_soon() {
   for (auto& [from, spool] : outputs_) spool.sync_soon();
 }
 
-void Mirrors::discard(HostId from) { discard_soon(spools_, from, discarding_); }
+void Mirrors::discard(HostId from) { discard_soon(archive_.store(), spools_, from, discarding_); }
 
-void Mirrors::discard_output(HostId from) { discard_soon(outputs_, from, discarding_); }
+void Mirrors::discard_output(HostId from) { discard_soon(archive_.store(), outputs_, from, discarding_); }
 
-void Mirrors::seal() {
+bool Mirrors::seal() {
   for (const std::future<void>& each : discarding_) each.wait();
   discarding_.clear();
   seal_all(archive_, spools_, sealed_parts_);
   seal_all(archive_, outputs_, sealed_outputs_);
+  return !sealed_parts_.empty() || !sealed_outputs_.empty();
 }
 
 // Apart, so that a host with no room for the output still takes the records.

@@ -24,8 +24,9 @@ class Mirrors {
   void sync_soon();
   void discard(HostId from);
   void discard_output(HostId from);
-  // Seals those that were not discarded: they may be all that is left of their hosts.
-  void seal();
+  // Seals those that were not discarded: they may be all that is left of their hosts. Returns whether there
+  // are any.
+  bool seal();
   // The same, and then copies them to other hosts.
   void save();
 

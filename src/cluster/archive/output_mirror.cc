@@ -114,16 +114,17 @@ void OutputMirror::take(const Record& record) {
   const auto* const piece = std::get_if<FilePiece>(&record);
   const auto* const patch = std::get_if<FilePatch>(&record);
   if (piece != nullptr && piece->offset != FilePiece::kRemoved &&
-      !admits(piece->path, piece->offset == 0, piece->bytes.size()))
+      !admits(piece->path, piece->offset == 0 ? Step::kNewVersion : Step::kPiece, piece->bytes.size()))
     return;
-  if (patch != nullptr && !admits(patch->path, false, patch->bytes.size())) return;
+  if (patch != nullptr && !admits(patch->path, Step::kPatch, patch->bytes.size())) return;
   edition_.add(record);
   if (std::holds_alternative<FilesLook>(record)) end_turn();
 }
 
 // A file that is refused keeps what it has, until a new version fits. The sender's next FileState has its
 // size.
-bool OutputMirror::admits(const std::string& path, bool is_new_version, uint64_t bytes) {
+bool OutputMirror::admits(const std::string& path, Step step, uint64_t bytes) {
+  const bool is_new_version = step == Step::kNewVersion;
   const auto found = edition_.index.files().find(path);
   const bool is_known = found != edition_.index.files().end();
   if (is_known && !is_new_version && found->second.copy == FileState::Copy::kNoRoom) return false;
@@ -132,7 +133,8 @@ bool OutputMirror::admits(const std::string& path, bool is_new_version, uint64_t
   const uint64_t used = edition_.stored(edition_.index.live_weight() - own) + size;
   const uint64_t share = (room_ + edition_.length) / kRoomPerShare * (is_log_path(path) ? 2 : 1);
   if (used <= share && size <= kSizePerSpare * (share - used)) return true;
-  edition_.add(FileState{path, 0, FileState::Copy::kNoRoom});
+  // It may have taken some of that instant's patches.
+  edition_.add(FileState{.path = path, .copy = FileState::Copy::kNoRoom, .is_mixed = step == Step::kPatch});
   return false;
 }
 

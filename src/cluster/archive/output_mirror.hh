@@ -46,10 +46,12 @@ class OutputMirror {
     uint64_t stored(uint64_t weight) const;
   };
 
+  enum class Step : uint8_t { kNewVersion, kPiece, kPatch };
+
   ObjectKey next_key();
   void write_until_closed();
   void take(const Record& record);
-  bool admits(const std::string& path, bool is_new_version, uint64_t bytes);
+  bool admits(const std::string& path, Step step, uint64_t bytes);
   void end_turn();
   void renew();
   // False if it is closed instead.

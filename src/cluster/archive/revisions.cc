@@ -14,7 +14,7 @@ namespace skein {
 namespace {
 
 constexpr std::string_view kFault = "fault-", kFromCopy = "-copy";
-constexpr std::string_view kPart = "part-", kMirror = "mirror-";
+constexpr std::string_view kPart = "part-";
 
 bool is_before(const PartPrefix& a, const PartPrefix& b) {
   return std::tie(a.name, a.bytes) < std::tie(b.name, b.bytes);
@@ -46,7 +46,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartPrefix, name, bytes)
 std::string part_name(HostId host) { return fmt::format("{}{}", kPart, index_of(host)); }
 
 std::string mirror_name(HostId host, HostId holder) {
-  return fmt::format("{}{}-on-{}", kMirror, index_of(host), index_of(holder));
+  return fmt::format("{}{}-on-{}", kMirrorPrefix, index_of(host), index_of(holder));
 }
 
 std::string app_files_name(HostId host) { return fmt::format("{}{}", kAppFilesPrefix, index_of(host)); }
@@ -74,11 +74,13 @@ bool has_length_of(const PartPrefix& counted, uint64_t bytes) {
 std::string original_of(const std::string& name) {
   if (is_output_name(name)) return name.substr(0, name.find("-on-"));
   if (is_app_files_name(name)) return name.substr(0, name.find('-', kAppFilesPrefix.size()));
-  if (!name.starts_with(kMirror)) return name;
-  return std::string(kPart) + name.substr(kMirror.size(), name.find("-on-") - kMirror.size());
+  if (!name.starts_with(kMirrorPrefix)) return name;
+  return std::string(kPart) + name.substr(kMirrorPrefix.size(), name.find("-on-") - kMirrorPrefix.size());
 }
 
-bool is_records_name(std::string_view name) { return name.starts_with(kPart) || name.starts_with(kMirror); }
+bool is_records_name(std::string_view name) {
+  return name.starts_with(kPart) || name.starts_with(kMirrorPrefix);
+}
 
 bool is_whole_part(const ObjectInfo& object) { return object.key.name.starts_with(kPart) && !object.torn; }
 
@@ -202,7 +204,7 @@ std::optional<std::vector<PartPrefix>> parts_for_new_revision(std::span<const Ob
     const auto best = best_files.find(original);
     const bool is_outranked =
         (best != best_files.end() && best->second != name) ||
-        (name.starts_with(kMirror) && whole.contains(original)) ||
+        (name.starts_with(kMirrorPrefix) && whole.contains(original)) ||
         (is_output_name(name) &&
          longest.contains(std::string(kAppFilesPrefix) + original.substr(kOutputPrefix.size())));
     if (!is_outranked) parts.push_back({name, bytes});

@@ -35,6 +35,10 @@ class MirrorFeed {
   void part_with_outsiders();
 
   void send(HostId holder, std::string_view bytes);
+  // OutsideMirror::round_trip, for an outsider.
+  std::optional<Nanos> round_trip(HostId holder, const std::stop_token& stop) {
+    return about(holder).outsider->round_trip(stop);
+  }
   // Applications' output may be sent only while the holder is keeping up.
   bool is_keeping_up(HostId holder) const;
   // It is lost, or has been given up.

@@ -35,9 +35,10 @@ OutputFeed::OutputFeed(HostId host, const std::filesystem::path& folder, MirrorF
       watch_(folder),
       watcher_(output_thread([this](const std::stop_token& stop) { watch(stop); })) {}
 
-void OutputFeed::add(HostId holder) {
-  feeders_.push_back(output_thread(
-      [this, holder](const std::stop_token& stop) { feed(holder, FileTail(host_, folder_), stop); }));
+void OutputFeed::add(HostId holder, bool is_remade) {
+  feeders_.push_back(output_thread([this, holder, is_remade](const std::stop_token& stop) {
+    feed(holder, FileTail(host_, folder_, is_remade), stop);
+  }));
 }
 
 // The watcher ends first, so that the last turn has its last look.

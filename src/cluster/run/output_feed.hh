@@ -22,7 +22,7 @@ class OutputFeed {
   ~OutputFeed();
 
   // It is sent every file from its start. For one thread at a time.
-  void add(HostId holder);
+  void add(HostId holder, bool is_remade);
 
  private:
   void watch(const std::stop_token& stop);

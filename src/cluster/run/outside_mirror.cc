@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/cores.hh"
+#include "cluster/archive/superseded_mirrors.hh"
 #include "cluster/protocol/control_channel.hh"
 #include "cluster/protocol/tagged.hh"
 #include "cluster/run/mirror_intake.hh"
@@ -11,8 +12,8 @@
 namespace skein {
 namespace {
 
-// No PeerMessage begins with either.
-constexpr std::string_view kSignOfLife = "\xfe", kMirrorGoodbye = "\xff";
+// No PeerMessage begins with any of these. The holder sends an echo back.
+constexpr std::string_view kMirrorEcho = "\xfd", kSignOfLife = "\xfe", kMirrorGoodbye = "\xff";
 constexpr std::chrono::seconds kBetweenSignsOfLife{1};
 // A run's only host may stall for any time. Whoever needs the mirror sooner has it closed.
 constexpr std::chrono::hours kLongestStall{24};
@@ -45,6 +46,20 @@ void OutsideMirror::post(std::string message) {
   bytes_waiting_ += message.size();
   waiting_.push_back(std::move(message));
   changed_.notify_all();
+}
+
+std::optional<Nanos> OutsideMirror::round_trip(const std::stop_token& stop) {
+  const auto sent_at = std::chrono::steady_clock::now();
+  post(std::string(kMirrorEcho));
+  std::unique_lock lock(mutex_);
+  const auto is_over = [&] { return has_ended_ || echoed_at_ >= sent_at; };
+  // In steps, so that a pause of this host is not blamed on the holder.
+  for (Nanos waited{}; waited < terms_.patience && !is_over(); waited += kBetweenSignsOfLife)
+    changed_.wait_for(lock, stop, kBetweenSignsOfLife, is_over);
+  if (echoed_at_ >= sent_at) return echoed_at_ - sent_at;
+  lock.unlock();
+  if (!stop.stop_requested()) end();
+  return std::nullopt;
 }
 
 size_t OutsideMirror::backlog() const {
@@ -108,8 +123,13 @@ void OutsideMirror::send_all(const HostSpec& holder, std::shared_ptr<Connection>
 
 void OutsideMirror::receive_all(Connection& connection) try {
   for (;;) {
-    connection.receive(after(kNoHurry));
-    hear_output_taken_();
+    if (connection.receive(after(kNoHurry)) != kMirrorEcho) {
+      hear_output_taken_();
+      continue;
+    }
+    const std::lock_guard lock(mutex_);
+    echoed_at_ = std::chrono::steady_clock::now();
+    changed_.notify_all();
   }
 } catch (const WireError&) {
   end();  // The holder hangs up once it has read the goodbye.
@@ -122,23 +142,29 @@ void keep_mirror(Caller& caller, Archive& archive) {
   if (!is_valid({terms.run, kScenarioObject}) || index_of(terms.from) >= kMaxHosts)
     throw WireError("a mirror is asked for an impossible run");
   MirrorIntake intake(archive, terms.run, terms.holder);
-  std::shared_ptr<void> open =
-      archive.replicator()->attendance().open_mirrors().add(terms.run, [&] { connection->shut_down(); });
+  std::shared_ptr<void> open = archive.replicator()->attendance().open_mirrors().add(
+      terms.run, terms.from, [&] { connection->shut_down(); });
   // Aside, since the sender must not wait for a sync. Without the note, the disk is only no witness.
   const auto noting = std::async(std::launch::async, [&] { archive.store().note_mirroring(terms.run); });
+  const auto dropping = std::async(std::launch::async,
+                                   [&] { drop_superseded_mirrors(archive.store(), terms.run, terms.from); });
   try {
     for (std::string message; (message = connection->receive(after(kLongestStall))) != kMirrorGoodbye;) {
-      if (message != kSignOfLife && intake.take(terms.from, message))
+      if (message == kMirrorEcho) {
+        connection->send(kMirrorEcho, after(terms.patience));
+      } else if (message != kSignOfLife && intake.take(terms.from, message)) {
         connection->send(encode_peer_message(OutputTaken{}), after(terms.patience));
+      }
     }
   } catch (const std::exception& error) {
     spdlog::warn("run {}: the mirror of {} ends here: {}", terms.run, connection->peer(), error.what());
-    archive.replicator()->survey_soon();
   }
   connection->shut_down();
-  intake.mirrors().seal();
+  const bool has_some = intake.mirrors().seal();
   open.reset();
-  intake.mirrors().save();
+  // Otherwise the result or repair will copy them, if they are still needed then.
+  if (has_some && archive.replicator()->catalog(terms.run).running.empty()) intake.mirrors().save();
+  archive.replicator()->survey_soon();
 }
 
 }  // namespace skein

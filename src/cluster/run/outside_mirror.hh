@@ -27,8 +27,11 @@ class OutsideMirror {
                 std::shared_ptr<Connection> connection, std::function<void()> hear_output_taken);
   ~OutsideMirror() { close(); }
 
-  // Gives what has been posted a moment to arrive. No other call waits.
+  // Gives what has been posted a moment to arrive.
   void close();
+  // For one thread. Waits until the holder has read all that has been posted, and returns how long that took.
+  // One that is silent for the terms' patience is lost. No other call waits.
+  std::optional<Nanos> round_trip(const std::stop_token& stop);
   void post(std::string message);
   size_t backlog() const;
   void drop_backlog();
@@ -46,7 +49,8 @@ class OutsideMirror {
   const std::function<void()> hear_output_taken_;
 
   mutable std::mutex mutex_;  // Guards those below.
-  std::condition_variable changed_;
+  std::condition_variable_any changed_;
+  std::chrono::steady_clock::time_point echoed_at_;
   std::deque<std::string> waiting_;
   size_t bytes_waiting_ = 0;
   bool is_closing_ = false, has_ended_ = false;
@@ -55,7 +59,7 @@ class OutsideMirror {
   std::jthread thread_;
 };
 
-// The holder's end. Returns once the caller has gone, and what it did not dismiss is saved.
+// The holder's end. Returns once the caller has gone, and what it did not dismiss is sealed.
 void keep_mirror(Caller& caller, Archive& archive);
 
 }  // namespace skein

@@ -13,10 +13,8 @@ namespace {
 constexpr Nanos kFirstRenewal = std::chrono::milliseconds{50}, kBetweenRenewals = std::chrono::seconds{1};
 // The end of a run may have to wait this long.
 constexpr Nanos kHolderAnswersWithin = std::chrono::milliseconds{500};
-// A new mirror is sent twice what the part grows by, and a slice more in each turn, which is 3 MiB a second.
-// So it catches up in less time than it has missed, and leaves the network to the packets.
-constexpr size_t kResentSlice = 32 << 10;
-constexpr Nanos kResendingTurn = std::chrono::milliseconds{10};
+// However fast the network, a new mirror gains on the part by 32 MiB a second at most.
+constexpr Nanos kBetweenResentSlices = std::chrono::microseconds{250};
 
 }  // namespace
 
@@ -57,7 +55,7 @@ void OwnMirrors::append(std::string_view bytes) {
 
 void OwnMirrors::start(const std::filesystem::path& output) {
   output_.emplace(next_terms_.from, output, peers_.mirror_feed(), peers_.mesh().clock());
-  for (const Mirror& mirror : mirrors_) output_->add(mirror.number);
+  for (const Mirror& mirror : mirrors_) output_->add(mirror.number, false);
   renewing_ = std::jthread([this](const std::stop_token& stop) { guarded([&] { renew(stop); }); });
 }
 
@@ -69,10 +67,10 @@ void OwnMirrors::stop() {
 // A holder that has long been silent keeps its mirror, but is not counted on.
 std::optional<HostId> OwnMirrors::next_holder(HostSet tried) const {
   std::vector<HostId> holders{replicator_.self()};
-  for (const auto& [holder, number] : mirrors_) {
-    if (peers_.mirror_feed().has_ended(number)) continue;
-    tried |= only(holder);
-    if (!peers_.mirror_feed().is_silent(number)) holders.push_back(holder);
+  for (const Mirror& mirror : mirrors_) {
+    if (peers_.mirror_feed().has_ended(mirror.number)) continue;
+    tried |= only(mirror.holder);
+    if (!peers_.mirror_feed().is_silent(mirror.number)) holders.push_back(mirror.holder);
   }
   std::vector<HostId> untried;
   for (size_t step = 1; step < replicator_.hosts(); ++step) {
@@ -89,6 +87,7 @@ void OwnMirrors::renew(const std::stop_token& stop) {
   bool was_short = false;
   for (Nanos rest = kFirstRenewal; !stop.stop_requested(); rest = std::min(2 * rest, kBetweenRenewals)) {
     rest_for(rest, stop);
+    for (Mirror& mirror : mirrors_) send_what_was_missed(mirror, stop);
     if (!std::exchange(was_short, next_holder(0).has_value()) && peers_.mesh().lost() != 0) continue;
     HostSet tried = 0;
     while (const std::optional<HostId> holder = next_holder(tried)) {
@@ -103,42 +102,54 @@ void OwnMirrors::make_mirror(HostId holder, const std::stop_token& stop) try {
   mirrors_.push_back(add_outsider(
       holder, dial(credentials_, cluster_[holder], {Service::kMirror}, after(kHolderAnswersWithin))));
   spdlog::info("run {}: {} is sent a new mirror of this host", next_terms_.run, cluster_[holder].name);
-  output_->add(mirrors_.back().number);
-  send_from_the_start(mirrors_.back().number, stop);
+  output_->add(mirrors_.back().number, true);
+  mirrors_.back().sent = 0;
+  send_what_was_missed(mirrors_.back(), stop);
 } catch (const std::runtime_error& error) {
-  spdlog::debug("no whole mirror on {}: {}", cluster_[holder].name, error.what());
+  spdlog::debug("no mirror on {}: {}", cluster_[holder].name, error.what());
 }
 
-void OwnMirrors::send_from_the_start(HostId number, const std::stop_token& stop) {
-  if (join(number, 0)) return;
+// As much as the part grows by goes at once, as to any mirror. The rest yields to the packets.
+void OwnMirrors::send_what_was_missed(Mirror& mirror, const std::stop_token& stop) {
   MirrorFeed& feed = peers_.mirror_feed();
-  const uint64_t missed = appended_;
-  uint64_t sent = 0, turns = 0;
-  spool_.read_back([&](std::string_view block) {
-    while (!stop.stop_requested() && !feed.has_ended(number)) {
-      if (block.empty()) return !join(number, sent);
-      if (!feed.is_keeping_up(number)) {
-        rest_for(kResendingTurn / 10, stop);
-      } else if (sent >= 2 * (appended_ - missed) + turns * kResentSlice) {
-        rest_for(kResendingTurn, stop);
-        ++turns;
-      } else {
-        const std::string_view slice = block.substr(0, kResentSlice);
-        feed.send(number, slice);
-        sent += slice.size();
-        block.remove_prefix(slice.size());
-      }
+  if (!mirror.sent || feed.has_ended(mirror.number) || std::chrono::steady_clock::now() < mirror.next_try ||
+      join(mirror))
+    return;
+  OutputPace pace;
+  uint64_t to_skip = *mirror.sent, matched = appended_, allowed = pace.slice();
+  const auto send = [&](std::string_view block) {
+    const size_t skipped = std::min<uint64_t>(to_skip, block.size());
+    to_skip -= skipped;
+    for (block.remove_prefix(skipped); !block.empty();) {
+      const std::string_view slice = block.substr(0, allowed);
+      feed.send(mirror.number, slice);
+      *mirror.sent += slice.size();
+      block.remove_prefix(slice.size());
+      if ((allowed -= slice.size()) > 0) continue;
+      const std::optional<Nanos> trip = feed.round_trip(mirror.number, stop);
+      if (!trip) return false;
+      rest_for(std::max(pace.rest_after(*trip), kBetweenResentSlices - *trip), stop);
+      const uint64_t before = std::exchange(matched, appended_);
+      allowed = pace.slice() + (matched - before);
     }
-    return false;
-  });
+    return !stop.stop_requested() && !join(mirror);
+  };
+  const auto began = std::chrono::steady_clock::now();
+  try {
+    spool_.read_back(send);
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("no whole mirror on {} yet: {}", cluster_[mirror.holder].name, error.what());
+  }
+  mirror.next_try = after(std::chrono::steady_clock::now() - began);
 }
 
-bool OwnMirrors::join(HostId number, uint64_t sent) {
+bool OwnMirrors::join(Mirror& mirror) {
   const std::lock_guard lock(appending_);
-  const std::optional<std::string> rest = spool_.rest_from(sent);
+  const std::optional<std::string> rest = spool_.rest_from(mirror.sent.value());
   if (!rest) return false;
-  peers_.send_to_mirror(number, *rest);
-  up_to_date_.push_back(number);
+  peers_.send_to_mirror(mirror.number, *rest);
+  up_to_date_.push_back(mirror.number);
+  mirror.sent.reset();
   return true;
 }
 

@@ -32,6 +32,9 @@ class OwnMirrors {
   struct Mirror {
     HostId holder;  // A position in the cluster file.
     HostId number;  // As the MirrorFeed knows it.
+    // Of the part, until a new mirror has caught up. If the disk does not give the rest, it is asked again.
+    std::optional<uint64_t> sent;
+    Deadline next_try{};
   };
 
   Mirror add_outsider(HostId holder, std::shared_ptr<Connection> connection);
@@ -39,9 +42,9 @@ class OwnMirrors {
   std::optional<HostId> next_holder(HostSet tried) const;
   void renew(const std::stop_token& stop);
   void make_mirror(HostId holder, const std::stop_token& stop);
-  void send_from_the_start(HostId number, const std::stop_token& stop);
-  // Has append() go on from there, if the spool still has the rest in memory.
-  bool join(HostId number, uint64_t sent);
+  void send_what_was_missed(Mirror& mirror, const std::stop_token& stop);
+  // Has append() go on from what was sent, if the spool still has the rest in memory.
+  bool join(Mirror& mirror);
 
   const Cluster& cluster_;
   const Credentials& credentials_;

@@ -14,6 +14,12 @@ inline constexpr std::string_view kRevisionPrefix = "revision-";
 inline constexpr std::string_view kCutPrefix = "cut-";
 // Applications' output, which can be of any size.
 inline constexpr std::string_view kAppFilesPrefix = "files-", kOutputPrefix = "output-";
+inline constexpr std::string_view kMirrorPrefix = "mirror-";
+
+// What a host was sent of another's records or output during a run.
+constexpr bool is_mirror_name(std::string_view name) {
+  return name.starts_with(kMirrorPrefix) || name.starts_with(kOutputPrefix);
+}
 
 // An append of up to this size is one block: it survives whole or not at all, and is read back as one piece.
 inline constexpr size_t kMaxBlock = size_t{4} << 20;

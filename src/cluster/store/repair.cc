@@ -25,6 +25,16 @@ std::string describe_unrestored(Store& store, const ObjectInfo& info) {
   }
 }
 
+// A mirror has other mirrors and its original beside it, and may yet be superseded. It gets copies only once
+// its run is over or has a result.
+std::set<std::string> runs_still_mirrored(const Catalog& all) {
+  std::set<std::string> runs = all.running;
+  for (const Holding& holding : all.objects) {
+    if (holding.info.key.name.starts_with(kRevisionPrefix)) runs.erase(holding.info.key.run);
+  }
+  return runs;
+}
+
 }  // namespace
 
 RepairReport Replicator::repair(bool scrub) {
@@ -64,7 +74,12 @@ RepairReport Replicator::try_repair() {
   awaits_peers_ =
       awaits_peers_ && !all.has_every_host() && scheduler_.now() < *first_survey_ + kPeersStartWithin;
   bool is_behind = false;
+  const std::set<std::string> mirrored = runs_still_mirrored(all);
   for (const Holding& holding : all.objects) {
+    if (is_mirror_name(holding.info.key.name) && mirrored.contains(holding.info.key.run)) {
+      amiss_ = true;
+      continue;
+    }
     if (mend(holding, all.reachable, known, report) < std::min<size_t>(2, hosts())) is_behind = true;
     if (holding.info.key.name == kTombstone && !store_.is_removed(holding.info.key.run)) is_behind = true;
   }

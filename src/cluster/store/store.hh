@@ -137,6 +137,8 @@ class Store {
   // Leaves a tombstone and deletes the rest, on a full disk too. The run takes no more objects.
   void remove(const std::string& run);
   bool is_removed(const std::string& run);
+  // Deletes this store's copy of a mirror, unless it has a revision of the run, which may count on that.
+  void drop_mirror(const ObjectKey& key);
 
  private:
   class Writer;

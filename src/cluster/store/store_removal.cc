@@ -115,6 +115,15 @@ bool Store::is_removed(const std::string& run) try {
   return std::ranges::count(disk_->names_in(kRemovedFolder), run) > 0;
 }
 
+void Store::drop_mirror(const ObjectKey& key) {
+  const std::unique_ptr<DiskLock> exclusive = lock_revisions();
+  const auto is_revision = [](const std::string& name) { return name.starts_with(kRevisionPrefix); };
+  for (const char* const folder : {kRunsFolder, kDamagedFolder}) {
+    if (std::ranges::any_of(disk_->names_in(path_in(folder, key.run)), is_revision)) return;
+  }
+  disk_->remove(path_of(key));
+}
+
 void Store::finish_removals() {
   for (const std::string& run : disk_->names_in(kRunsFolder)) {
     if (!is_removed(run)) continue;

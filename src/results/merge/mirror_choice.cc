@@ -12,7 +12,8 @@ constexpr Nanos kAsRecent = std::chrono::seconds{2};
 uint64_t bytes_lacking(const MirroredEntry& entry) {
   uint64_t bytes = 0;
   for (const auto& [path, file] : entry.files) {
-    if (is_lacking(*file)) bytes += 1 + file->host_bytes - std::min(file->host_bytes, file->bytes);
+    const uint64_t sound = file->is_mixed ? 0 : std::min(file->host_bytes, file->bytes);
+    if (is_lacking(*file)) bytes += 1 + file->host_bytes - sound;
   }
   return bytes;
 }
@@ -26,6 +27,19 @@ bool adds_to(const MirroredEntry& best, const MirroredEntry& other) {
     return is_lacking(*own->second) && file.bytes > 0 &&
            (file.bytes != own->second->bytes || !is_lacking(file));
   });
+}
+
+bool lacks_a_version(const MirroredEntry& entry, const MirroredEntry& other) {
+  return std::ranges::any_of(other.files, [&](const auto& each) {
+    const auto own = entry.files.find(each.first);
+    if (own != entry.files.end()) return lacks_version(*own->second, *each.second);
+    return entry.mirror->index.look().untold > 0 && lacks_version({}, *each.second);
+  });
+}
+
+// A mirror that is made again takes another's place only once it has caught up with it.
+bool yields_to(const MirroredEntry& best, const MirroredEntry& other) {
+  return best.mirror->index.look().is_remade && lacks_a_version(best, other) && !lacks_a_version(other, best);
 }
 
 }  // namespace
@@ -51,8 +65,14 @@ std::map<std::string, std::vector<MirroredEntry>> choose_mirrors(std::span<const
       return std::tuple(is_log ? copy.files.begin()->second->bytes : 0, is_recent,
                         is_recent ? UINT64_MAX - bytes_lacking(copy) : 0, look.number);
     });
+    auto others = copies.begin() + 1;
+    for (auto next = others; next != copies.end() && !is_log; ++next) {
+      if (!yields_to(copies.front(), *next)) continue;
+      std::rotate(copies.begin(), next, next + 1);
+      ++others;
+    }
     const auto adds_nothing = [&best = copies.front()](const auto& other) { return !adds_to(best, other); };
-    copies.erase(std::remove_if(copies.begin() + 1, copies.end(), adds_nothing), copies.end());
+    copies.erase(std::remove_if(others, copies.end(), adds_nothing), copies.end());
   }
   return entries;
 }

@@ -23,7 +23,8 @@ struct MirroredEntry {
 };
 
 // By name, each entry that any mirror of `host` has. Its best copy comes first: the longest of a log, and of
-// a folder the latest. Another follows only if it adds to a file that the best one is behind with.
+// a folder the latest that has caught up. Another follows only if it is later, or adds to a file that the
+// best one is behind with.
 std::map<std::string, std::vector<MirroredEntry>> choose_mirrors(std::span<const MirrorSource> mirrors,
                                                                  HostId host);
 

@@ -83,13 +83,17 @@ class MirrorMerge {
       copy_over(mirrored / name, place);
       return list(name, entry, "", "lengthens");
     }
-    std::string suffix = "+mirror";
-    for (int count = 2; names_.contains(name + suffix) || fs::exists(apps_ / (name + suffix)); ++count)
-      suffix = fmt::format("+mirror{}", count);
-    put(name, entry, suffix, "beside");
+    put(name, entry, free_suffix(name, ""), "beside");
   }
 
  private:
+  std::string free_suffix(const std::string& name, const std::string& ending) const {
+    std::string suffix = "+mirror" + ending;
+    for (int count = 2; names_.contains(name + suffix) || fs::exists(apps_ / (name + suffix)); ++count)
+      suffix = fmt::format("+mirror{}{}", count, ending);
+    return suffix;
+  }
+
   // The folder that has its files.
   fs::path unpacked(const MirrorSource& mirror) {
     const auto [found, is_new] =
@@ -122,10 +126,22 @@ class MirrorMerge {
     });
   }
 
-  void put(const std::string& name, const MirroredEntry& entry, const std::string& suffix, const char* use) {
-    if (const fs::path mirrored = unpacked(*entry.mirror) / name; fs::exists(mirrored))
-      fs::rename(mirrored, apps_ / (name + suffix));
+  // A file that is of no one instant goes into a folder of its own, where nobody takes it for whole.
+  void put(const std::string& name, MirroredEntry entry, const std::string& suffix, const char* use) {
+    const fs::path mirrored = unpacked(*entry.mirror);
+    const std::string apart = free_suffix(name, "-mixed");
+    MirroredEntry mixed{entry.mirror};
+    for (const auto& [path, file] : entry.files) {
+      if (!file->is_mixed || file->version == 0) continue;
+      const fs::path place = inside(apps_, name + apart + path.substr(name.size()));
+      const OutputFile with_its_folders(place, 0);
+      fs::rename(ShortPath(mirrored / path).get(), ShortPath(place).get());
+      mixed.files[path] = file;
+    }
+    for (const auto& [path, file] : mixed.files) entry.files.erase(path);
+    if (fs::exists(mirrored / name)) fs::rename(mirrored / name, apps_ / (name + suffix));
     list(name, entry, suffix, use);
+    list(name, mixed, apart, "beside");
   }
 
   void list(const std::string& name, const MirroredEntry& entry, const std::string& suffix, const char* use) {

@@ -123,6 +123,51 @@ TEST_F(FileTailTest, AChangeInTheMiddleOfALongFileIsFound) {
   EXPECT_TRUE(is_mirrored("table"));
 }
 
+TEST_F(FileTailTest, AChangeThatGrowthDoesNotExplainIsFoundAtOnce) {
+  append("table", std::string(12 * kTurn, '.'));
+  for (int count = 0; count < 20; ++count) turn();
+  write("table", 7 * kTurn + 5, "changed");
+  turn();
+  EXPECT_TRUE(is_mirrored("table"));
+}
+
+TEST_F(FileTailTest, EachOfManyLongFilesThatGrowIsCompared) {
+  const auto name = [](size_t file) { return std::to_string(file); };
+  constexpr size_t kFiles = 12;
+  for (size_t file = 1; file <= kFiles; ++file) append(name(file), std::string(kTurn + 1, '.'));
+  for (int count = 0; count < 60; ++count) {
+    if (count == 20) write(name(kFiles), kTurn / 3, "changed");
+    for (size_t file = 1; file <= kFiles; ++file) append(name(file), std::string(file, 'n'));
+    turn();
+  }
+  EXPECT_TRUE(is_mirrored(name(kFiles)));
+}
+
+TEST_F(FileTailTest, AFileThatChangesUnseenBetweenItsPiecesIsCalledMixedUntilItRests) {
+  for (const uint64_t piece : {kSmallTurn, kTurn}) {
+    const std::string name = std::to_string(piece);
+    append(name, std::string(2 * piece, '.'));
+    turn(piece);
+    for (const uint64_t offset : {piece - 1, piece + 1}) write_unseen(name, offset, "n");
+    turn(piece);
+    ASSERT_FALSE(is_mirrored(name));
+    EXPECT_EQ(index_.files().at(name).copy, FileState::Copy::kBehind);
+    EXPECT_TRUE(index_.files().at(name).is_mixed);
+    turn();
+    EXPECT_TRUE(is_mirrored(name));
+    EXPECT_FALSE(index_.files().at(name).is_mixed);
+  }
+}
+
+TEST_F(FileTailTest, AFolderThatGoesWithItsDiskStaysInTheMirror) {
+  append("answer", "42");
+  turn();
+  std::filesystem::rename(files_, folder_.path() / "unmounted");
+  for (int count = 0; count < 20; ++count) turn();
+  ASSERT_TRUE(index_.files().contains("answer"));
+  EXPECT_EQ(index_.files().at("answer").bytes, 2);
+}
+
 TEST_F(FileTailTest, FilesThatChangeInPlaceAreSentAsOfOneInstant) {
   std::filesystem::create_directories(files_ / "w");
   for (const char* const name : {"w/rows", "w/index"}) append(name, std::string(3 * kTurn, '.'));

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "record/part_stream.hh"
 #include "support/fake_run.hh"
 
@@ -41,13 +43,15 @@ class MirroredFiles : public testing::Test {
   // `longer` has the lengths on the host of the files that it is behind with.
   void in_mirror(uint32_t ms, const Files& files, const std::map<std::string, uint64_t>& longer = {}) {
     std::vector<Record> states;
-    for (const auto& [path, bytes] : files)
-      states.emplace_back(FileState{path, bytes.size(), FileState::Copy::kWhole});
+    for (const auto& [path, bytes] : files) {
+      if (!longer.contains(path)) states.emplace_back(FileState{path, bytes.size(), FileState::Copy::kWhole});
+    }
     for (const auto& [path, size] : longer)
-      states.emplace_back(FileState{path, size, FileState::Copy::kBehind});
-    if (ms > 0) states.emplace_back(FilesLook{ms / 100, at_ms(ms)});
+      states.emplace_back(FileState{path, size, FileState::Copy::kBehind, mixed_.contains(path)});
+    if (ms > 0) states.emplace_back(FilesLook{ms / 100, at_ms(ms), 0, is_remade_});
     MirrorSource& mirror = sources_.mirrors.emplace_back(MirrorSource{.part = part_of(files, states)});
     PartStream().take(read_file(mirror.part), [&](const Record& record) { mirror.index.take(record); });
+    mirror.index.finish();
   }
 
   Files merged() {
@@ -61,6 +65,9 @@ class MirroredFiles : public testing::Test {
   ResultSources sources_;
   std::vector<std::string> warnings_;
   int parts_ = 0;
+  // For the next mirrors.
+  bool is_remade_ = false;
+  std::set<std::string> mixed_;
 };
 
 TEST_F(MirroredFiles, ADisksFolderIsLeftAsItIsAndTheMirrorsGoesBesideIt) {
@@ -127,6 +134,38 @@ TEST_F(MirroredFiles, AShorterVersionGoesBesideAHalfMadeMirrorButAMereBeginningD
   in_mirror(12000, files, {{"a/whole", 9}, {"b/replaced", 9}, {"c/as-long", 9}, {"d/grows", 9}});
   files.insert({{"a+mirror/whole", "old"}, {"b+mirror/replaced", "old"}, {"c+mirror/as-long", "old!"}});
   EXPECT_EQ(merged(), files);
+}
+
+TEST_F(MirroredFiles, AMirrorThatIsMadeAgainStandsInOnlyWhereItHasCaughtUp) {
+  in_mirror(
+      6000,
+      {{"a/same", "12345"}, {"b/replaced", "old"}, {"c/grows", "12"}, {"d/arrived", "old"}, {"e/db", "12"}});
+  is_remade_ = true;
+  mixed_ = {"e/db"};
+  in_mirror(
+      12000,
+      {{"a/same", "12"}, {"b/replaced", "1234"}, {"c/grows", "1234"}, {"d/arrived", "new"}, {"e/db", "123"}},
+      {{"a/same", 5}, {"b/replaced", 9}, {"c/grows", 9}, {"e/db", 9}});
+  EXPECT_EQ(merged(), (Files{{"a/same", "12345"},
+                             {"b/replaced", "old"},
+                             {"b+mirror/replaced", "1234"},
+                             {"c/grows", "1234"},
+                             {"d/arrived", "new"},
+                             {"e/db", "12"},
+                             {"e+mirror-mixed/db", "123"}}));
+  EXPECT_THAT(warnings_, Contains(HasSubstr("they date from 6.0 s")));
+}
+
+TEST_F(MirroredFiles, AFileOfNoOneInstantIsKeptApartWithItsDatabase) {
+  mixed_ = {"a/deep/pages", "a/db-wal"};
+  in_mirror(1000, {{"a/deep/pages", "12"}, {"a/db", "d"}, {"a/db-wal", "w"}, {"a/sound", "s"}},
+            {{"a/deep/pages", 2}, {"a/db-wal", 1}});
+  EXPECT_EQ(merged(), (Files{{"a+mirror-mixed/deep/pages", "12"},
+                             {"a+mirror-mixed/db", "d"},
+                             {"a+mirror-mixed/db-wal", "w"},
+                             {"a/sound", "s"}}));
+  EXPECT_THAT(run_.rows("mirrored.csv"),
+              Contains("apps/a+mirror-mixed/deep/pages,h1,beside,1000000000,behind,2,2"));
 }
 
 TEST_F(MirroredFiles, OfTwoThatKeptGoingTheOneThatLacksLessStandsIn) {
