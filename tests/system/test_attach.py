@@ -8,7 +8,7 @@ import time
 import pytest
 from support.program import BAD_INPUT, DEGRADED
 from support.waiting import wait_until
-from test_devices import ASK, PROBE, SERVE, finish, on, send, start
+from test_devices import ASK, NEW_ADDRESS, PROBE, SERVE, finish, on, send, start, wait_for_new_address
 
 pytestmark = pytest.mark.skipif(not os.access("/dev/net/tun", os.W_OK), reason="needs /dev/net/tun")
 
@@ -328,6 +328,25 @@ def test_a_proxy_gets_what_an_attached_interface_is_down_for(skein, lab):
     wait_until(lambda: proxy.stdout, "the proxy")
     send(skein, "v", (7, 7), ["10.16.0.100"], 1)
     proxy.wait(0)
+    lab.rows()
+
+
+def test_an_attached_machine_may_take_over_the_address_of_one_that_is_down(skein, lab):
+    lab.attach("--tap", "never-up")
+    wait_for_port(skein, True)
+    lab.attach("--tap", "heir")
+    assert lab.machine(f"{configure('heir', 100)}; {ASK} 10.0.0.2") == "10.16.0.100"
+    lab.rows()
+
+
+def test_the_endpoint_learns_a_containers_new_hardware_address(skein, lab):
+    container = lab.container()
+    lab.attach("--netns", container.pid)
+    pings = "ping -c 1 -W 30 10.16.0.100; ping -c 1 -W 30 fd00::10:64"
+    on(skein, "v", "sh", "-ec", pings)
+    container(f"ip link set skein0 address {NEW_ADDRESS}")
+    wait_for_new_address(skein, "a")
+    on(skein, "v", "sh", "-ec", pings)
     lab.rows()
 
 

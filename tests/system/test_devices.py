@@ -346,6 +346,38 @@ def test_a_new_hardware_address_on_the_lan_loses_nothing(skein, where, interface
     finish(skein, run)
 
 
+NEW_ADDRESS = "02:11:22:33:44:55"
+
+
+def wait_for_new_address(skein, where):
+    """With no traffic, the kernel would keep the old one for good."""
+    wait_until(lambda: on(skein, where, "ip", "neighbour").count(NEW_ADDRESS) >= 2, f"the news at {where}")
+
+
+@pytest.mark.parametrize("where, interface, other", [("tv", "eth0", "a"), ("a", "lan", "tv")])
+def test_the_lan_learns_a_new_hardware_address_of_one_that_it_knows(skein, where, interface, other):
+    run = start(skein, {"a": {"devices": ["tv", "phone"]}}, hosts=1)
+    pings = "for to in tv v; do ping -4 -c 1 -W 30 $to; ping -6 -c 1 -W 30 $to; done"
+    for sender in "v", "phone":
+        on(skein, sender, "sh", "-ec", pings)
+    on(skein, where, "ip", "link", "set", interface, "address", NEW_ADDRESS)
+    for member in other, "phone":
+        wait_for_new_address(skein, member)
+    on(skein, "v", "sh", "-ec", pings)
+    assert on(skein, other, "ip", "-4", "neighbour").count(f"{NEW_ADDRESS} extern_learn") == 1
+    finish(skein, run)
+
+
+@pytest.mark.parametrize("heir, interface", [("phone", "eth0"), ("a", "lan")])
+def test_an_address_may_be_taken_over_from_a_device_that_is_down(skein, heir, interface):
+    run = start(skein, {"a": {"devices": ["tv", "phone"]}}, hosts=1)
+    on(skein, "tv", "ip", "link", "set", "eth0", "down")
+    for address, options in ("10.16.0.2", []), ("fd00::10:2", ["nodad"]):
+        on(skein, heir, "ip", "address", "add", address, "dev", interface, *options)
+        on(skein, "v", "ping", "-c", 1, "-W", 30, address)
+    finish(skein, run)
+
+
 def test_what_a_lan_drops_while_a_device_is_not_up_is_no_loss_of_skeins(skein):
     """A bridge floods multicast to a port as soon as it is made, and until it has heard of a down."""
     run = start(skein, {"a": {"devices": [f"d{number}" for number in range(40)]}}, hosts=1)

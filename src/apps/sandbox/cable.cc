@@ -35,9 +35,22 @@ struct CableNote {
     kFirst,    // The outer end has taken its place.
     kMtu,      // The LAN's port is to have an MTU of `count`.
     kRunning,  // `count` says whether the outer interface now takes frames.
+    kAddress,  // `count` is its new hardware address.
   };
   uint64_t kind : 8, count : 56;
 };
+
+uint64_t packed_address(const HardwareAddress& address) {
+  uint64_t number = 0;
+  for (size_t at = 0; at < address.size(); ++at) number |= uint64_t{address[at]} << (8 * at);
+  return number;
+}
+
+HardwareAddress unpacked_address(uint64_t number) {
+  HardwareAddress address{};
+  for (size_t at = 0; at < address.size(); ++at) address[at] = static_cast<uint8_t>(number >> (8 * at));
+  return address;
+}
 
 // Set by a signal too. Each end then passes on what is waiting, since that was sent while the cable held.
 std::atomic<bool> is_unplugging = false;
@@ -126,7 +139,11 @@ class CableEnd {
   }
 
   // A bridge has the least MTU of its ports, so the endpoint then treats a longer packet as any router does.
-  void change_port(CableNote note) const try {
+  void change_port(CableNote note) try {
+    if (note.kind == CableNote::kAddress) {
+      const HardwareAddress old = std::exchange(outer_address_, unpacked_address(note.count));
+      Netlink{}.readdress_neighbours(old, outer_address_);
+    }
     if (note.kind == CableNote::kMtu) Netlink{}.set_mtu(plug_.interface(), static_cast<uint32_t>(note.count));
     if (note.kind == CableNote::kRunning) Netlink{}.set_flag(plug_.interface(), IFF_NOARP, note.count == 0);
   } catch (const std::runtime_error&) {
@@ -151,14 +168,14 @@ class CableEnd {
 
   void carry_from_plug() {
     report_mtu();
-    report_running();
+    report_outer_state();
     while (!is_unplugging) {
       const auto next_count = std::chrono::steady_clock::now() + kCountEvery;
       std::array<pollfd, 2> ready{{{plug_.file(), POLLIN, 0}, {news_.get(), POLLIN, 0}}};
       while (failure_ == 0 && std::chrono::steady_clock::now() < next_count &&
              poll(ready.data(), ready.size(), kCountEvery.count()) > 0) {
         // News of a carrier can come after its first frames, whose answers must not be refused.
-        if (ready[1].revents != 0 || !is_running_) report_running();
+        if (ready[1].revents != 0 || !is_running_) report_outer_state();
         pass_on_batch();
       }
       look_at_plug();
@@ -192,15 +209,19 @@ class CableEnd {
     });
     report_losses();
     report_mtu();
-    report_running();
+    report_outer_state();
   }
 
-  void report_running() {
+  void report_outer_state() {
     if (!news_) return;
     while (recv(news_.get(), nullptr, 0, MSG_DONTWAIT) >= 0) continue;
-    const bool is_running = plug_.is_running();
-    if (std::exchange(is_running_, is_running) != is_running)
-      outbox_.add(bytes_of(CableNote{CableNote::kRunning, is_running ? 1U : 0U}));
+    const InterfaceReport now =
+        Netlink{}.report_on(plug_.interface()).value_or(InterfaceReport{.hardware_address = outer_address_});
+    if (std::exchange(outer_address_, now.hardware_address) != now.hardware_address)
+      outbox_.add(
+          bytes_of(CableNote{CableNote::kAddress, packed_address(outer_address_) & 0xffff'ffff'ffff}));
+    if (std::exchange(is_running_, now.has_carrier) != now.has_carrier)
+      outbox_.add(bytes_of(CableNote{CableNote::kRunning, is_running_ ? 1U : 0U}));
   }
 
   // With less than IPv6 needs, the whole LAN would lose that.
@@ -227,6 +248,7 @@ class CableEnd {
   int failure_ = 0;                   // The plug's errno.
   uint32_t mtu_ = ETH_DATA_LEN;       // As last reported.
   bool is_running_ = true;            // The same.
+  HardwareAddress outer_address_{};   // As last reported, or heard.
   bool has_heard_last_ = false;
 };
 

@@ -24,6 +24,13 @@ uint32_t link_attribute(nlmsghdr* message, int type) {
   return attribute == nullptr ? 0 : nla_get_u32(attribute);
 }
 
+// Zeros for none.
+HardwareAddress hardware_address_in(nlmsghdr* message) {
+  HardwareAddress address{};
+  nla_memcpy(address.data(), nlmsg_find_attr(message, sizeof(ifinfomsg), IFLA_ADDRESS), address.size());
+  return address;
+}
+
 template <typename Repair>
 void attempt_repair(Repair repair) try {
   repair();
@@ -65,11 +72,9 @@ uint32_t namespace_id_of(const Station& station) {
 // interface.
 const Station* router_of_new_lan(nlmsghdr* message, const std::vector<Station>& stations) {
   const nlattr* const name = nlmsg_find_attr(message, sizeof(ifinfomsg), IFLA_IFNAME);
-  const nlattr* const address = nlmsg_find_attr(message, sizeof(ifinfomsg), IFLA_ADDRESS);
-  if (name == nullptr || address == nullptr || nla_strcmp(name, kLanInterface) != 0) return nullptr;
+  if (name == nullptr || nla_strcmp(name, kLanInterface) != 0) return nullptr;
   for (const Station& station : stations) {
-    const HardwareAddress own = LanPlace{station.endpoint}.hardware_address();
-    if (nla_memcmp(address, own.data(), own.size()) == 0) return &station;
+    if (hardware_address_in(message) == LanPlace{station.endpoint}.hardware_address()) return &station;
   }
   return nullptr;
 }
@@ -136,6 +141,8 @@ class InterfaceKeeper {
   struct Kept {
     const Station& station;
     KnownInterface known;
+    HardwareAddress on_lan =
+        LanPlace{station.endpoint, station.is_device ? station.place : LanPlace::kRouter}.hardware_address();
   };
 
   Kept* subject_of(nlmsghdr* message, uint32_t namespace_id) {
@@ -151,7 +158,17 @@ class InterfaceKeeper {
     Kept* const kept = subject_of(message, namespace_id);
     if (kept == nullptr || link.ifi_index != kept->station.interface) return;
     if (link_attribute(message, IFLA_EVENT) == IFLA_EVENT_FEATURES) keep_packets_single(kept->station);
+    if (kept->station.is_device) tell_lan(stations_.at(kept->station.owner), *kept, message);
     restore(kept->station, kept->known.update(message));
+  }
+
+  // Its members would otherwise send to an old hardware address for half a minute.
+  static void tell_lan(const Station& router, Kept& member, nlmsghdr* message) {
+    const HardwareAddress old = std::exchange(member.on_lan, hardware_address_in(message));
+    if (old == member.on_lan) return;
+    const auto readdress = [&] { Netlink{}.readdress_neighbours(old, member.on_lan); };
+    mend(router, readdress);
+    for (const Station& device : router.on_lan) mend(device, readdress);
   }
 
   // Some netlink events were lost, so every station is configured again.
@@ -188,6 +205,7 @@ class InterfaceKeeper {
       lans_.emplace(place, Kept{*router});
     }
     Kept& lan = lans_.at(place);
+    tell_lan(lan.station, lan, message);
     if (const InterfaceParts lost = lan.known.update(message); lost.ipv4 || lost.ipv6)
       restore_lan(lan.station, place.second);
   }

@@ -10,6 +10,7 @@
 #include <netlink/route/qdisc.h>
 #include <netlink/route/route.h>
 
+#include <cstring>
 #include <stdexcept>
 
 #include "apps/sandbox/raw_netlink.hh"
@@ -31,6 +32,14 @@ void check_added(int result, std::string_view attempt) { check(result == -NLE_EX
 
 auto hardware_address(const HardwareAddress& bytes) {
   return own(nl_addr_build(AF_LLC, bytes.data(), bytes.size()), nl_addr_put);
+}
+
+// Zeros for none.
+HardwareAddress bytes_in(const nl_addr* address) {
+  HardwareAddress bytes{};
+  if (address != nullptr && nl_addr_get_len(address) == bytes.size())
+    std::memcpy(bytes.data(), nl_addr_get_binary_addr(address), bytes.size());
+  return bytes;
 }
 
 auto parse_address(const std::string& text, int family = AF_UNSPEC) {
@@ -75,7 +84,8 @@ std::optional<InterfaceReport> ask_for_report(nl_sock* socket, int interface) {
       .is_ready = rtnl_link_get_operstate(found) == kOperationalUp,
       .mtu = rtnl_link_get_mtu(found),
       .dropped_in = rtnl_link_get_stat(found, RTNL_LINK_RX_DROPPED),
-      .dropped_out = rtnl_link_get_stat(found, RTNL_LINK_TX_DROPPED)};
+      .dropped_out = rtnl_link_get_stat(found, RTNL_LINK_TX_DROPPED),
+      .hardware_address = bytes_in(rtnl_link_get_addr(found))};
   rtnl_link_get_carrier_changes(found, &report.carrier_changes);
   return report;
 }
@@ -220,6 +230,24 @@ void Netlink::expect_neighbour(int interface, const std::string& address) {
 void Netlink::forget_neighbour(int interface, const std::string& address) {
   const int result = rtnl_neigh_delete(socket_.get(), neighbour_at(interface, address).get(), 0);
   check(result == -NLE_OBJ_NOTFOUND ? 0 : result, "forget the neighbour " + address);
+}
+
+void Netlink::readdress_neighbours(const HardwareAddress& old, const HardwareAddress& now) {
+  nl_cache* listed = nullptr;
+  check(rtnl_neigh_alloc_cache(socket_.get(), &listed), "list the neighbours");
+  const auto all = own(listed, nl_cache_free);
+  for (nl_object* next = nl_cache_get_first(listed); next != nullptr; next = nl_cache_get_next(next)) {
+    auto* const entry = reinterpret_cast<rtnl_neigh*>(next);
+    const bool is_learned =
+        (rtnl_neigh_get_state(entry) & (NUD_REACHABLE | NUD_STALE | NUD_DELAY | NUD_PROBE)) != 0;
+    if (!is_learned || rtnl_neigh_get_family(entry) == AF_BRIDGE ||
+        bytes_in(rtnl_neigh_get_lladdr(entry)) != old)
+      continue;
+    rtnl_neigh_set_lladdr(entry, hardware_address(now).get());
+    rtnl_neigh_unset_state(entry, ~0);
+    rtnl_neigh_set_state(entry, NUD_STALE);
+    check(rtnl_neigh_add(socket_.get(), entry, NLM_F_CREATE | NLM_F_REPLACE), "change a neighbour");
+  }
 }
 
 // libnl knows only the older limit, in packets.

@@ -33,6 +33,7 @@ struct InterfaceReport {
   bool is_ready = false;     // The kernel has acted on the carrier, and started its queue.
   uint32_t mtu = 0, carrier_changes = 0;
   uint64_t dropped_in = 0, dropped_out = 0;  // Frames.
+  HardwareAddress hardware_address{};
 };
 
 // Configures the network namespace in which it was made. Every call throws std::runtime_error on failure.
@@ -66,6 +67,8 @@ class Netlink {
   // An empty entry that takes no room there either. ARP or neighbour discovery fills it in.
   void expect_neighbour(int interface, const std::string& address);
   void forget_neighbour(int interface, const std::string& address);
+  // Every entry that was learned with the old hardware address gets the new.
+  void readdress_neighbours(const HardwareAddress& old, const HardwareAddress& now);
 
  private:
   std::unique_ptr<nl_sock, void (*)(nl_sock*)> socket_;

@@ -211,12 +211,26 @@ InterfaceState Sandbox::bridge_of(uint32_t station) const noexcept {
   return state_of_interface(probes_[station].socket, routers_[station].bridge);
 }
 
+int Sandbox::number_of_bridge(uint32_t station) const noexcept {
+  if (routers_[station].bridge != 0) return routers_[station].bridge;
+  ifreq request{};
+  std::string_view{kLanInterface}.copy(request.ifr_name, IFNAMSIZ - 1);
+  return ioctl(probes_[station].socket.get(), SIOCGIFINDEX, &request) == 0 ? request.ifr_ifindex : 0;
+}
+
 std::string Sandbox::ask_of_sockets(uint32_t station, std::string_view request) const {
   return ask_router(routers_[station].sockets, request);
 }
 
 std::string Sandbox::ask_of_connections(uint32_t station, std::string_view request) const {
   return ask_router(routers_[station].connections, request);
+}
+
+std::string Sandbox::ask_of_routes(uint32_t station, std::optional<size_t> device,
+                                   std::string_view request) const {
+  const Probe& probe = device ? routers_[station].devices[*device] : probes_[station];
+  const std::lock_guard lock{asking_};
+  return raw_netlink::ask_through(probe.socket.get(), request).value_or("");
 }
 
 std::string Sandbox::ask_router(const FileDescriptor& socket, std::string_view request) const {

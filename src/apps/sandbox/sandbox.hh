@@ -92,17 +92,20 @@ class Sandbox {
   void append_to_hosts_file(uint32_t station, std::string_view lines) const noexcept;
   // Asks the kernel, which takes about a microsecond.
   InterfaceState interface_of(uint32_t station) const noexcept;
-  // These seven are for an endpoint's first link. Its cables have had at most so many places, from the first.
+  // These nine are for an endpoint's first link. Its cables have had at most so many places, from the first.
   uint32_t count_cable_places(uint32_t station) const noexcept;
   // Whether a cable has that place on its LAN, and has reported that the interface at its far end is down.
   bool is_attached_down(uint32_t station, uint32_t place) const noexcept;
   size_t count_devices(uint32_t station) const noexcept { return routers_[station].devices.size(); }
   InterfaceState interface_of_device(uint32_t station, size_t device) const noexcept;
   InterfaceState bridge_of(uint32_t station) const noexcept;
+  int number_of_bridge(uint32_t station) const noexcept;  // Even of one that a cable has made.
   // Its kernel's answer to a request of NETLINK_SOCK_DIAG, or its NAT's to one of NETLINK_NETFILTER. Empty if
   // there is none.
   std::string ask_of_sockets(uint32_t station, std::string_view request) const;
   std::string ask_of_connections(uint32_t station, std::string_view request) const;
+  // The same of NETLINK_ROUTE, from its own kernel or from a device's.
+  std::string ask_of_routes(uint32_t station, std::optional<size_t> device, std::string_view request) const;
   // What is said of an interface after this holds until this gives another number.
   uint64_t interfaces_version() const noexcept { return interface_news_->version(); }
   // Whether stations take packets in on cores of their own, and so some time after they are sent.

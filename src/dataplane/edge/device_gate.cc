@@ -35,6 +35,24 @@ IpAddress DeviceGate::receiver_behind_nat(const IpSummary& ip, std::string_view 
   return receiver;
 }
 
+// The member that has taken over that place's address, or else the place itself. An attached machine cannot
+// be asked, so it must have announced itself.
+uint32_t DeviceGate::successor_of(uint32_t place, const IpAddress& address) const {
+  if (holds_address(sandbox_, station_, {}, address)) return LanPlace::kRouter;
+  for (uint32_t device = 0; device < sandbox_.count_devices(station_); ++device) {
+    const uint32_t other = LanPlace::kFirstDevice + device;
+    if (other != place && holds_address(sandbox_, station_, device, address) &&
+        sandbox_.interface_of_device(station_, device).is_up)
+      return other;
+  }
+  const uint32_t cables = sandbox_.count_cable_places(station_);
+  const int port = cables == 0 ? 0 : port_that_answers(sandbox_, station_, address);
+  for (uint32_t other = LanPlace::kFirstAttached; other < LanPlace::kFirstAttached + cables; ++other) {
+    if (LanPlace{.number = other}.cables_port() == port) return other;
+  }
+  return place;
+}
+
 Detail DeviceGate::refusal_at(uint32_t place, size_t bytes) const {
   if (const uint32_t device = place - LanPlace::kFirstDevice; device < sandbox_.count_devices(station_))
     return refusal_by(sandbox_.interface_of_device(station_, device), bytes);
@@ -45,9 +63,10 @@ Detail DeviceGate::refusal_by_receiver(std::string_view packet) {
   const std::optional<IpSummary> ip = summarise(packet);
   if (!ip) return Detail::kNone;
   const bool names_device = is_for_lan(packet);
-  const std::optional<LanPlace> place =
-      lan_place_at(names_device ? ip->destination : receiver_behind_nat(*ip, packet));
-  const Detail refusal = place ? refusal_at(place->number, packet.size()) : Detail::kNone;
+  const IpAddress receiver = names_device ? ip->destination : receiver_behind_nat(*ip, packet);
+  const std::optional<LanPlace> place = lan_place_at(receiver);
+  if (!place || refusal_at(place->number, packet.size()) == Detail::kNone) return Detail::kNone;
+  const Detail refusal = refusal_at(successor_of(place->number, receiver), packet.size());
   if (refusal == Detail::kNone) return refusal;
   // The endpoint cuts or answers what is too long for its own side of the LAN.
   if (refusal == Detail::kEth0Mtu && packet.size() > sandbox_.bridge_of(station_).mtu) return Detail::kNone;

@@ -27,6 +27,7 @@ class DeviceGate {
 
   void look_at_devices();
   IpAddress receiver_behind_nat(const IpSummary& ip, std::string_view packet);
+  uint32_t successor_of(uint32_t place, const IpAddress& address) const;
   Detail refusal_at(uint32_t place, size_t bytes) const;
   Detail refusal_by_receiver(std::string_view packet);
 

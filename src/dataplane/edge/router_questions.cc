@@ -4,6 +4,7 @@
 #include <linux/inet_diag.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
+#include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
 #include <netinet/icmp6.h>
 #include <netinet/ip_icmp.h>
@@ -15,7 +16,13 @@
 namespace skein {
 namespace {
 
-uint8_t family_of(const IpSummary& ip) { return ip.source.version == IpVersion::k4 ? AF_INET : AF_INET6; }
+uint8_t family_of(const IpAddress& address) { return address.version == IpVersion::k4 ? AF_INET : AF_INET6; }
+uint8_t family_of(const IpSummary& ip) { return family_of(ip.source); }
+
+std::string address_attribute(uint16_t type, const IpAddress& address) {
+  const size_t size = family_of(address) == AF_INET ? sizeof(in_addr) : sizeof(in6_addr);
+  return raw_netlink::attribute(type, bytes_of(address.bytes).substr(0, size));
+}
 
 uint16_t source_attribute(const IpSummary& ip) {
   return family_of(ip) == AF_INET ? CTA_IP_V4_SRC : CTA_IP_V6_SRC;
@@ -40,13 +47,9 @@ std::string tracked_ports(const IpSummary& ip, std::string_view payload) {
 
 std::string tracked_tuple(const IpSummary& ip, std::string_view payload) {
   const bool is_ipv4 = family_of(ip) == AF_INET;
-  const auto address = [&](uint16_t type, const IpAddress& value) {
-    return raw_netlink::attribute(
-        type, bytes_of(value.bytes).substr(0, is_ipv4 ? sizeof(in_addr) : sizeof(in6_addr)));
-  };
   return raw_netlink::nest(CTA_TUPLE_IP,
-                           address(source_attribute(ip), ip.source) +
-                               address(is_ipv4 ? CTA_IP_V4_DST : CTA_IP_V6_DST, ip.destination)) +
+                           address_attribute(source_attribute(ip), ip.source) +
+                               address_attribute(is_ipv4 ? CTA_IP_V4_DST : CTA_IP_V6_DST, ip.destination)) +
          raw_netlink::nest(CTA_TUPLE_PROTO,
                            raw_netlink::number(CTA_PROTO_NUM, ip.protocol) + tracked_ports(ip, payload));
 }
@@ -107,6 +110,31 @@ bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const I
   if (answer.size() < sizeof(inet_diag_msg)) return false;
   const auto found = header_at<inet_diag_msg>(answer);
   return std::ranges::any_of(found.id.idiag_src, [](uint32_t word) { return word != 0; });
+}
+
+bool holds_address(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,
+                   const IpAddress& address) {
+  const std::string body =
+      std::string{bytes_of(rtmsg{.rtm_family = family_of(address)})} + address_attribute(RTA_DST, address);
+  const std::string route =
+      sandbox.ask_of_routes(station, device, raw_netlink::request(RTM_GETROUTE, 0, body));
+  return route.size() >= sizeof(rtmsg) && header_at<rtmsg>(route).rtm_type == RTN_LOCAL;
+}
+
+int port_that_answers(const Sandbox& sandbox, uint32_t station, const IpAddress& address) {
+  const int bridge = sandbox.number_of_bridge(station);
+  const auto ask = [&](ndmsg header, const std::string& key) {
+    return sandbox.ask_of_routes(station, {},
+                                 raw_netlink::request(RTM_GETNEIGH, 0, std::string{bytes_of(header)} + key));
+  };
+  const std::string neighbour =
+      ask({.ndm_family = family_of(address), .ndm_ifindex = bridge}, address_attribute(NDA_DST, address));
+  if (neighbour.size() < sizeof(ndmsg)) return 0;
+  const std::string_view hardware =
+      raw_netlink::find(std::string_view{neighbour}.substr(sizeof(ndmsg)), NDA_LLADDR);
+  const std::string entry = ask({.ndm_family = AF_BRIDGE}, raw_netlink::attribute(NDA_LLADDR, hardware) +
+                                                               raw_netlink::number(NDA_MASTER, bridge));
+  return entry.size() < sizeof(ndmsg) ? 0 : header_at<ndmsg>(entry).ndm_ifindex;
 }
 
 }  // namespace skein

@@ -13,4 +13,11 @@ IpAddress destination_after_nat(const Sandbox& sandbox, uint32_t station, const 
 // Whether a socket waits for it at that very address, as a transparent proxy's does at a device's.
 bool has_socket_at_destination(const Sandbox& sandbox, uint32_t station, const IpSummary& ip);
 
+// Whether that device, or else the station itself, now takes the address for its own.
+bool holds_address(const Sandbox& sandbox, uint32_t station, std::optional<size_t> device,
+                   const IpAddress& address);
+
+// The number of the LAN's port on which the address last answered, or 0.
+int port_that_answers(const Sandbox& sandbox, uint32_t station, const IpAddress& address);
+
 }  // namespace skein
