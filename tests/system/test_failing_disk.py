@@ -3,6 +3,7 @@
 import contextlib
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 from promises.result import file_digests
@@ -174,6 +175,25 @@ def test_removing_a_run_frees_the_output_that_did_not_fit(skein):
         skein.run(scenario(duration="2 s", apps=[writer]), expect=DEGRADED)
         skein("rm", "last")
         assert not list(data.rglob("apps"))
+
+
+@pytest.mark.slow
+def test_runs_are_removed_from_a_btrfs_with_no_room_for_a_name(skein):
+    if "btrfs" not in Path("/proc/filesystems").read_text():
+        pytest.skip("the kernel lacks that file system")
+    subprocess.run(["truncate", "-s", "120M", skein.folder / "disk"], check=True)
+    subprocess.run(["mkfs.btrfs", "-q", skein.folder / "disk"], check=True)
+    with mounted(skein.folder / "disk", skein.folder / "data", "-o", "loop") as data:
+        for _ in range(2):
+            skein.run(scenario(duration="100 ms"), "--offline")
+        fill(data / "large")
+        subprocess.run(["sync", "-f", data], check=True)
+        with pytest.raises(OSError):
+            for count in range(200_000):
+                (data / str(count)).write_bytes(bytes(1500))
+        for left in 1, 0:
+            skein("rm", "last")
+            assert [run["state"] for run in skein("runs", "--json").json()] == ["saved"] * left
 
 
 def test_a_disk_that_has_turned_read_only_still_gives_its_results(skein):

@@ -17,6 +17,8 @@ inline constexpr const char* kRemovedFolder = "removed";
 inline constexpr const char* kAttendedFolder = "attended";
 inline constexpr const char* kMirroredFolder = "mirrored";
 inline constexpr const char* kIndexesFolder = "indexes";
+// Holds small files that make room for a tombstone by going.
+inline constexpr const char* kSpareFolder = "spare";
 // Holds a folder RUN.N of applications' output for each host that has yet to make an object of it.
 inline constexpr const char* kUnsavedFolder = "unsaved";
 

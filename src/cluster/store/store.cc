@@ -1,8 +1,12 @@
 #include "cluster/store/store.hh"
 
 #include <fmt/format.h>
+#include <linux/magic.h>
+#include <spdlog/spdlog.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
+#include <random>
 #include <set>
 
 #include "cluster/store/layout.hh"
@@ -24,9 +28,27 @@ std::set<std::string> names_under(Disk& disk, const std::string& run) {
   return names;
 }
 
+// On btrfs names and small files share a space of their own, which deleting a few large ones does not free.
+void keep_spare_files(const std::filesystem::path& folder, Disk& disk) try {
+  constexpr size_t kFiles = 128, kInlineBytes = 2000;
+  struct statfs facts {};
+  if (::statfs(folder.c_str(), &facts) < 0 || facts.f_type != BTRFS_SUPER_MAGIC) return;
+  disk.make_folder(kSpareFolder);
+  std::string noise(kInlineBytes, '\0');  // The file system may compress.
+  std::ranges::generate(noise, [random = std::mt19937{std::random_device{}()}]() mutable {
+    return static_cast<char>(random());
+  });
+  for (size_t count = disk.names_in(kSpareFolder).size(); count < kFiles; ++count)
+    disk.create_locked(path_in(kSpareFolder, "spare"))->append(noise);
+} catch (const std::system_error& error) {
+  spdlog::debug("{} has few spare files: {}", folder.string(), error.what());
+}
+
 std::unique_ptr<Disk> private_disk(const std::filesystem::path& folder) {
   make_private_folder(folder);
-  return open_disk(folder);
+  std::unique_ptr<Disk> disk = open_disk(folder);
+  keep_spare_files(folder, *disk);
+  return disk;
 }
 
 class PeekingReader final : public ObjectReader {

@@ -90,10 +90,18 @@ void Store::remove(const std::string& run) {
         if (!was_removed) throw;
       }
     };
-    try {
-      leave_tombstone();
-    } catch (const std::system_error& error) {
-      if (!is_disk_full(error)) throw;
+    const auto fits = [&] {
+      try {
+        leave_tombstone();
+        return true;
+      } catch (const std::system_error& error) {
+        if (!is_disk_full(error)) throw;
+        return false;
+      }
+    };
+    const bool was_full = !fits();
+    if (was_full) disk_->remove(kSpareFolder);
+    if (was_full && !fits()) {
       // The disk is too full even for an empty tombstone, so some objects must go first. The revisions stay,
       // so that no crash can leave parts that pass for a new result.
       for (const std::string& name : disk_->names_in(path_in(kRunsFolder, run))) {
