@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -140,6 +141,39 @@ def test_a_runs_only_host_that_loses_its_disk_leaves_a_result(skein, local_clust
     assert "\nsaved: " in skein("fetch", run.id, "--out", "after", *cluster.options).stdout
     assert Result(skein.folder / "after").summary["verdict"] == "incomplete"
     assert (skein.folder / "after/apps/w/answer").read_bytes() == run.written
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_a_disk_that_is_lost_while_its_output_is_copied_leaves_a_result(skein, machines, hosts):
+    lab, source = machines(3), skein.folder / "source"
+    lab.start()
+    source.write_bytes(written := os.urandom(8_000_000))
+    endpoints = [endpoint("london", host="h0")]
+    app = {"name": "w", "on": "london", "command": f"cp {source} $SKEIN_OUT/data; sleep 600"}
+    settings = scenario(duration="600 s", endpoints=endpoints, apps=[app])
+    client = skein.start_run(settings, "--hosts", hosts, *lab.options)
+    run = skein.wait_for_run_time(client, 0, *lab.options)["run"]
+    own, *others = (lab.disks[name].folder for name in lab.names)
+    wait_until(lambda: all(has_mirrored(folder, 0, written) for folder in others), "the output")
+    shaping = "tc qdisc add dev eth0 root tbf rate 4mbit burst 20k latency 100ms"
+    subprocess.run([*map(str, lab.network.on("h0")), *shaping.split()], check=True)
+    client.signal(signal.SIGKILL)
+    stop = skein.start("stop", *lab.options)
+    wait_until(lambda: [*others[0].glob("store/open/*.files-0.*")], "the copy")
+    part = whole_blocks(next(own.glob("store/open/*.part-0.*")))
+    mirror = next(others[0].glob("store/open/*.mirror-0-*"))
+    wait_until(lambda: whole_blocks(mirror).startswith(part), "the last records")
+    stop.signal(signal.SIGKILL)
+    lab.kill(["h0"])
+    lab.disks["h0"].wipe()
+    lab.start()
+
+    def is_saved():
+        return "\nsaved: " in skein("fetch", run, "--out", "after", *lab.options, expect=None).stdout
+
+    wait_until(is_saved, "the result")
+    assert (skein.folder / "after/apps/w/data").read_bytes() == written
 
 
 def test_holders_that_leave_the_file_hand_over_the_mirrors_of_a_silent_host(skein, local_cluster):

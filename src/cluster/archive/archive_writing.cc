@@ -50,8 +50,10 @@ void Archive::require_records(const RunView& view, const Revision& first) const 
   // store may hold a deserted run for ever.
   const bool are_copies = view.start() && view.witnesses == 0 && !view.has_mirror_witness &&
                           (is_replicated() || view.unfinished_hosts() != 0);
-  const bool lacks_files =
-      std::ranges::any_of(view.lost, is_app_files_name) || has_files_out_of_reach(first.summary);
+  bool lacks_files = std::ranges::any_of(view.lost, is_app_files_name);
+  // If the rules above can do without a host's disk, they can do without the files on it.
+  for (const HostId host : hosts_in(first_hosts(listed.size()) & ~view.unfinished_hosts()))
+    lacks_files |= has_files_out_of_reach(first.summary, listed[index_of(host)].value("name", ""));
   if (hosts > 0 && missing == 0 && !lacks_files) {
     if (!are_copies) return;
     throw RecordsMissing(

@@ -47,8 +47,8 @@ Summary final_summary(const RunHeader& header, std::span<const HostFacts> hosts,
 void judge(Summary& summary, const RunHeader& header, std::span<const HostFacts> hosts,
            const Evidence* evidence);
 
-// Whether a summary.json was made with any host in Evidence::without_files.
-bool has_files_out_of_reach(std::string_view summary);
+// Whether a summary.json was made with that host in Evidence::without_files.
+bool has_files_out_of_reach(std::string_view summary, std::string_view host);
 // Whether one of a summary's `reasons` is only that something came late, by as much as the result shows.
 bool is_about_timing_alone(std::string_view reason);
 

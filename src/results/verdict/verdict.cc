@@ -373,10 +373,10 @@ class Judge {
 
 }  // namespace
 
-bool has_files_out_of_reach(std::string_view summary) {
+bool has_files_out_of_reach(std::string_view summary, std::string_view host) {
   const auto reasons = nlohmann::json::parse(summary).value("reasons", std::vector<std::string>{});
-  return std::ranges::any_of(reasons,
-                             [](const std::string& reason) { return reason.starts_with(kFilesOutOfReach); });
+  const std::string start = fmt::format("{} {}:", kFilesOutOfReach, host);
+  return std::ranges::any_of(reasons, [&](const std::string& reason) { return reason.starts_with(start); });
 }
 
 bool is_about_timing_alone(std::string_view reason) {
