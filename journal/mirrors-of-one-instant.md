@@ -19,4 +19,4 @@ The whole folder is tried first. A log that never rests would then freeze the da
 
 ## The limit
 
-A file must rest for as long as it takes to read it twice. If it never does, the mirror keeps the last instant that it got, or if there was none, pieces of several. Either way the file is `behind`, and the result's warning names it.
+A file must rest for as long as it takes to read it twice. If it never does, the mirror keeps the last instant that it got, or if there was none, pieces of several, which a result [keeps apart](bugs/file-that-never-rests-has-no-sound-mirror.md). Either way the file is `behind`, and the result's warning names it.

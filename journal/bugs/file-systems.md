@@ -252,7 +252,7 @@ A time limit on each of the store's calls was weighed. It cannot free an applica
 
 **Not covered.** NFS, FUSE, btrfs and ZFS have no such counter under their device number, which [a later fix](long-sync-fails-a-pooled-disk.md) sees to.
 
-**A lead, seen once.** A disk that all three hosts shared was frozen for 30 s over a run's end. The result was `degraded`, with every host down. Before there was a watch, that run waited and was `valid`. This fix does not change that, since a frozen disk finishes no write.
+A frozen disk that all hosts share is [another bug](#a-frozen-disk-that-all-hosts-shared-put-every-host-down).
 
 ## A new install in the middle of a sweep failed its later runs
 

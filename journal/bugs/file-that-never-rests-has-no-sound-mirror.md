@@ -2,10 +2,15 @@
 
 **Found by** a model, while fixing [the mirrors of databases](mirror-of-busy-database-is-corrupt.md).
 
-**How it showed.** After its host's disk is lost, the result has only a beginning of it, or pieces of several instants. `mirrored.csv` and a warning say that it is not whole.
+**How it showed.** After its host's disk was lost, the result had only a beginning of it, or pieces of several instants. `mirrored.csv` and a warning said that it was not whole.
 
-**Cause.** An instant is found by reading a file until two readings agree.
+**Cause.** An instant is found by reading a file until two readings agree. Without one, a mixture had the file's own name and length, and the same `behind` as a sound earlier version.
 
-**Fix.** None yet. [Every other way](../mirrors-of-one-instant.md) stops the application, or needs a file system with snapshots.
+**Fix.** A mirror gives a file as it was at one instant, or does not give it as whole. The first cannot be had here: [every other way](../mirrors-of-one-instant.md) stops the application, or needs a file system with snapshots.
+So the sender notes whether it has seen all that it sent in the file at one time, and compares again right after a piece. A copy that fails this goes to `apps/NAME+mirror-mixed/`, with its database or journals. A program that reads `apps/NAME/` finds no file, and not a wrong one.
 
-**Test.** `tests/open_bugs/test_restless_files.py`.
+A recording that changes only in its first or last page keeps its name, since a crash too leaves such a header behind or ahead.
+
+**Cost.** A file that is sent from its start is read twice. A sound copy that was never confirmed can be set apart too.
+
+**Test.** `test_a_file_that_never_rests_keeps_its_name_only_if_it_is_of_one_instant` in `tests/system/test_mirrored_output.py`, `FileTailTest.AFileThatChangesUnseenBetweenItsPiecesIsCalledMixedUntilItRests` and `MirroredFiles.AFileOfNoOneInstantIsKeptApartWithItsDatabase`.

@@ -6,8 +6,8 @@
 
 **Cause.** An older mirror went beside the latest only if it had more bytes of a file that the latest lacked.
 
-**Fix.** It now goes beside it, as `apps/NAME+mirror/`, with a shorter version too, unless it has only beginnings of the result's files.
+**Fix.** A mirror that was made again stands in for a folder only once it has [caught up](../superseded-mirrors.md) with the earlier one. Until then it goes beside it, as `apps/NAME+mirror/`. Its looks say that it was made again, so results of earlier releases read as they did.
 
-The latest mirror still stands in, so `apps/NAME/` can have a file cut short, named in the warning, whose whole version is beside it. Preferring the older mirror was rejected: lengths do not tell a replaced checkpoint from a file that has grown, and a mirror that ended long ago would displace one that is a moment behind.
+**Failed try.** The first fix only put the older mirror beside the latest. `apps/NAME/` still had the cut file.
 
-**Test.** `AShorterVersionGoesBesideAHalfMadeMirrorButAMereBeginningDoesNot`, in `tests/unit/results/merge/mirrored_files_test.cc`.
+**Test.** `AMirrorThatIsMadeAgainStandsInOnlyWhereItHasCaughtUp` and `AShorterVersionGoesBesideAHalfMadeMirrorButAMereBeginningDoesNot`, in `tests/unit/results/merge/mirrored_files_test.cc`.

@@ -6,6 +6,8 @@
 
 **Cause.** Each restart brings a whole new mirror. The holder seals the torn one, and repair copies that to three hosts, the run's own included. Nothing deletes it until the run is removed.
 
-**Fix.** None yet. Two were considered, and neither was built. Repair could pass over a running run's mirrors, but those of a dead host need their copies, and the rest would still be copied after the run. Deleting a superseded mirror needs proof that another has all that it had, and a way to remove one object from every host.
+**Fix.** A mirror gets no copies while its run goes on. A holder that is sent a new mirror deletes each sealed one that another on its own disk supersedes, and all of them once the original is saved. [Superseded mirrors](../superseded-mirrors.md) has the options.
 
-**Test.** `tests/open_bugs/test_superseded_mirrors.py`.
+**Cost.** Until the run ends, a dead host's records are on its own disk and its two holders', and no further ones. A holder reads its sealed mirrors of a host once for each new one.
+
+**Test.** `test_superseded_mirrors_do_not_pile_up` in `tests/system/test_lost_holders.py`, and `SupersededMirrors.*`.
