@@ -217,7 +217,7 @@ std::vector<std::string> numbered_satellites(std::span<const ShellSpec> shells, 
 LinkTable parse_link_table(InputFile& file, std::span<const std::string> numbered) {
   const std::string_view word = first_word(file);
   if (word.empty()) {
-    file.warn("it is empty, so it changes no link");
+    file.warn("it is empty, so it gives no links");
     return {file.name};
   }
   const bool names_a_satellite =
