@@ -107,6 +107,7 @@ def test_a_run_that_never_began_is_not_named(skein, local_cluster):
     for path in cluster.folder.glob(f"h*/store/runs/{run_id}/*"):
         if not path.name.startswith(("scenario", "start-")):
             path.unlink()
+    (cluster.folder / "cluster.keys/cluster.toml.hosts").unlink()  # No client would have noted it as saved.
     cluster.up()
     assert "not saved" in skein("runs", *cluster.options, expect=None).stdout
     cluster.down()

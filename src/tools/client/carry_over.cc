@@ -189,6 +189,14 @@ bool is_other_clusters(const fs::path& data, const Cluster& cluster) {
   return !within.empty() && *within.begin() != ".." && *within.begin() != own.filename();
 }
 
+void forget_removals(const HostSpec& host) {
+  const fs::path removed = host.data / "store" / kRemovedFolder;
+  if (!fs::exists(removed) || living_owner(host.data)) return;
+  const FileDescriptor claim = claim_data_folder(host.data);
+  for (const fs::directory_entry& tombstone : fs::directory_iterator(removed)) fs::remove(tombstone);
+  sync_path(removed);
+}
+
 // The mark is the cluster's origin, and then the name for its keys.
 void mark_data_folder(const Cluster& cluster, const HostSpec& host) {
   const fs::path mark = beside_data(host, ".cluster");

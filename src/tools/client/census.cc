@@ -45,7 +45,11 @@ void HostCensus::ask_after(const std::vector<KnownHost>& hosts) {
     if (host.reply.status) host.setup = setup_if_it_answers(directory, at);
     if (!host.setup) return false;
     const std::vector<std::string> theirs = host_names(host.setup->hosts);
-    host.has_moved_on = host.setup->file != cluster_.file.filename() &&
+    // This file, as it was, would have every host that the note has met.
+    const bool lacks_some = std::ranges::any_of(known_.hosts, [&](const KnownHost& each) {
+      return each.state == KnownHost::State::kMet && !std::ranges::binary_search(theirs, each.spec.name);
+    });
+    host.has_moved_on = (host.setup->file != cluster_.file.filename() || lacks_some) &&
                         std::ranges::find_first_of(theirs, own) == theirs.end();
     return true;
   });
@@ -82,10 +86,33 @@ std::vector<std::string> HostCensus::accounted() const {
   return names;
 }
 
+bool HostCensus::is_joining(size_t position) const {
+  using State = KnownHost::State;
+  const HostSpec& host = cluster_.hosts[position];
+  const auto has = [](const auto& hosts, const HostSpec& spec) {
+    return std::ranges::count(hosts, spec.name, &HostSpec::name) > 0;
+  };
+  const std::vector<HostSpec> givers = directory_of(cluster_, leaving()).cluster().hosts;
+  const std::optional<Setup>& setup = setups_[position];
+  bool has_others = false;
+  for (const auto& [spec, state] : known_.hosts) {
+    if (state == State::kJoining || state == State::kGivenUp) continue;
+    const bool is_renamed =
+        spec.address == host.address && (spec.port == host.port || spec.data_in_file == host.data_in_file);
+    if (spec.name == host.name || is_renamed || (setup && has(setup->hosts, spec))) return false;
+    has_others |= state == State::kMet && (has(cluster_.hosts, spec) || has(givers, spec));
+  }
+  return has_others;
+}
+
 KnownHosts HostCensus::with_those_met() const {
   KnownHosts known = known_;
   for (size_t host = 0; host < setups_.size(); ++host) {
-    if (setups_[host]) known.at(cluster_.hosts[host]).state = KnownHost::State::kMet;
+    if (is_joining(host)) {
+      known.at(cluster_.hosts[host]).state = KnownHost::State::kJoining;
+    } else if (setups_[host]) {
+      known.at(cluster_.hosts[host]).state = KnownHost::State::kMet;
+    }
   }
   return known;
 }

@@ -9,7 +9,7 @@ namespace skein {
 struct FormerHost : KnownHost {
   Reply reply;
   std::optional<Setup> setup;  // If it answers.
-  bool has_moved_on = false;   // It goes by a file of another name, with none of this one's hosts.
+  bool has_moved_on = false;   // It goes by another file, with none of this one's hosts.
 };
 
 // Who is running: the hosts of the cluster file, and those that its note or any of them still has.
@@ -26,6 +26,8 @@ class HostCensus {
   std::vector<FormerHost> leaving() const;
   // The names of the hosts that are known to have left no runs behind at an earlier place.
   std::vector<std::string> accounted() const;
+  // Whether the host is new to a cluster that has others, and has yet to be started for it.
+  bool is_joining(size_t position) const;
   // The note with those that answer added, for write_known_hosts.
   KnownHosts with_those_met() const;
 

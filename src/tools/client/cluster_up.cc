@@ -59,8 +59,8 @@ void forget_former_hosts(const Cluster& cluster, const HostCensus& census, const
   write_known_hosts(cluster, known);
 }
 
-// Hosts that have left the file while they were down may have had runs of which the others know nothing. So
-// may disks that are not mounted.
+// Hosts that have left the file while they were down may have had runs of which the others have only a piece,
+// or nothing. So may disks that are not mounted.
 std::vector<std::string> runs_left_behind(const Cluster& cluster, const HostCensus& census,
                                           const Listing& listing) {
   std::vector<std::string> away, missing(census.known().saved_runs.begin(), census.known().saved_runs.end());
@@ -69,8 +69,9 @@ std::vector<std::string> runs_left_behind(const Cluster& cluster, const HostCens
       away.push_back(fmt::format("{} ({} port {})", host.spec.name, host.spec.address, host.spec.port));
   }
   std::erase_if(missing, [&](const std::string& run) {
-    return std::ranges::count(listing.runs, run, &StoredRun::run) + std::ranges::count(listing.removed, run) >
-           0;
+    const auto stored = std::ranges::find(listing.runs, run, &StoredRun::run);
+    return (stored != listing.runs.end() && stored->standing != Standing::kDraft) ||
+           std::ranges::count(listing.removed, run) > 0;
   });
   const std::string remedy = fmt::format(
       "{} did not hand over: bring the cluster up with its former file, and then again with this one",
@@ -88,7 +89,10 @@ std::vector<std::string> runs_left_behind(const Cluster& cluster, const HostCens
 std::vector<std::string> follow_the_file(const HostDirectory& directory, const HostCensus& census,
                                          const RemoteShell& shell) {
   std::vector<std::string> trouble = step_each_host(
-      directory.size(), [&](size_t host) { start_host_if_off(directory, host, census, shell); });
+      directory.size(), [&](size_t host) { stop_host_if_joining(directory, host, census, shell); });
+  if (!trouble.empty()) return trouble;
+  trouble = step_each_host(directory.size(),
+                           [&](size_t host) { start_host_if_off(directory, host, census, shell); });
   std::vector<FormerHost> leaving = census.leaving();
   // Some have only moved.
   std::erase_if(leaving, [&](const FormerHost& host) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/host/whereabouts.hh"
+#include "tools/client/carry_over.hh"
 #include "tools/client/cluster_down.hh"
 #include "tools/client/host_process.hh"
 #include "tools/client/other_version.hh"
@@ -59,10 +60,24 @@ void end_for_restart(const HostDirectory& directory, size_t position, const Setu
     throw std::runtime_error(trouble);
 }
 
-bool start_process(const Cluster& cluster, const HostSpec& host, const HostCensus& census,
+bool stop_if_outdated(const HostDirectory& directory, size_t position, const Setup& theirs,
+                      const HostCensus& census, const RemoteShell& shell) {
+  const Cluster& cluster = directory.cluster();
+  const HostSpec& host = cluster.hosts[position];
+  if (!is_outdated(theirs, cluster, host, census)) return false;
+  end_for_restart(directory, position, theirs, [&] {
+    if (!host.is_loopback()) send_cluster_file(cluster, host, shell);
+  });
+  return true;
+}
+
+bool start_process(const Cluster& cluster, size_t position, const HostCensus& census,
                    const RemoteShell& shell) {
-  if (!host.is_loopback()) return start_host_there(cluster, host, shell, census.accounted());
+  const HostSpec& host = cluster.hosts[position];
+  const bool is_joining = census.is_joining(position);
+  if (!host.is_loopback()) return start_host_there(cluster, host, shell, census.accounted(), is_joining);
   refuse_twin(host, noted_whereabouts(cluster, host.name));
+  if (is_joining) forget_removals(host);
   return start_host_here(cluster, host, true);
 }
 
@@ -73,8 +88,8 @@ void start_and_wait(const HostDirectory& directory, size_t position, const HostC
   const HostSpec& host = directory.cluster().hosts[position];
   Reply reply;
   for (int tries = 0; tries == 0 || (tries < 3 && reply.is_off); ++tries) {
-    if (!start_process(directory.cluster(), host, census, shell) && tries == 0 && free_folder())
-      start_process(directory.cluster(), host, census, shell);
+    if (!start_process(directory.cluster(), position, census, shell) && tries == 0 && free_folder())
+      start_process(directory.cluster(), position, census, shell);
     if (!poll_until(10s, [&] { return (reply = directory.ask(position)).status.has_value(); })) continue;
     learn_setup(directory, position);
     return;
@@ -116,6 +131,12 @@ void refuse_taken_port(const HostSpec& host, const HostCensus& census) {
   }
 }
 
+void stop_host_if_joining(const HostDirectory& directory, size_t position, const HostCensus& census,
+                          const RemoteShell& shell) {
+  const std::optional<Setup>& theirs = census.setup(position);
+  if (theirs && census.is_joining(position)) stop_if_outdated(directory, position, *theirs, census, shell);
+}
+
 void start_host_if_off(const HostDirectory& directory, size_t position, const HostCensus& census,
                        const RemoteShell& shell) {
   const Cluster& cluster = directory.cluster();
@@ -141,13 +162,7 @@ void start_host_if_off(const HostDirectory& directory, size_t position, const Ho
 
 void restart_host_if_outdated(const HostDirectory& directory, size_t position, const HostCensus& census,
                               const RemoteShell& shell) {
-  const Cluster& cluster = directory.cluster();
-  const HostSpec& host = cluster.hosts[position];
-  const Setup theirs = learn_setup(directory, position);
-  if (!is_outdated(theirs, cluster, host, census)) return;
-  end_for_restart(directory, position, theirs, [&] {
-    if (!host.is_loopback()) send_cluster_file(cluster, host, shell);
-  });
+  if (!stop_if_outdated(directory, position, learn_setup(directory, position), census, shell)) return;
   if (!directory.ask(position).status)
     start_and_wait(directory, position, census, shell, [] { return false; });
 }

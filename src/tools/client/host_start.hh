@@ -13,6 +13,10 @@ void refuse_moved_data(const Cluster& cluster, size_t position, const HostCensus
 // Likewise if another of the cluster's hosts is still running at its address and port.
 void refuse_taken_port(const HostSpec& host, const HostCensus& census);
 
+// No host may hear from one that joins until it has forgotten what it removed from another cluster.
+void stop_host_if_joining(const HostDirectory& directory, size_t position, const HostCensus& census,
+                          const RemoteShell& shell);
+
 // If the host runs at an address or port that the file no longer has, it is stopped there first.
 void start_host_if_off(const HostDirectory& directory, size_t position, const HostCensus& census,
                        const RemoteShell& shell);

@@ -19,6 +19,7 @@ std::filesystem::path later_runs_note(const Cluster& cluster) {
 }  // namespace
 
 NLOHMANN_JSON_SERIALIZE_ENUM(KnownHost::State, {{KnownHost::State::kNamed, "named"},
+                                                {KnownHost::State::kJoining, "joining"},
                                                 {KnownHost::State::kMet, "met"},
                                                 {KnownHost::State::kGivenUp, "given up"}})
 

@@ -13,6 +13,7 @@ namespace skein {
 struct KnownHost {
   enum class State : uint8_t {
     kNamed,    // No command has met it, but it may have been started by hand.
+    kJoining,  // As in HostCensus::is_joining.
     kMet,      // It has been running, and has not handed over.
     kGivenUp,  // It was silent when it left the file, and the others had every result.
   };

@@ -26,6 +26,6 @@ class StartRefused : public std::runtime_error {
 void send_cluster_file(const Cluster& cluster, const HostSpec& host, const RemoteShell& shell);
 // The same, and then start_host_here there. `accounted` is for refuse_anothers_machine.
 bool start_host_there(const Cluster& cluster, const HostSpec& host, const RemoteShell& shell,
-                      const std::vector<std::string>& accounted);
+                      const std::vector<std::string>& accounted, bool is_joining);
 
 }  // namespace skein

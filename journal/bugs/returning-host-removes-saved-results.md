@@ -1,0 +1,13 @@
+# A host that came back removed the cluster's saved results
+
+**Who found it.** A model, in an independent check of the operator's tools on the way to 0.5.1.
+
+**How it showed.** Three hosts left the cluster file and served under another, where their leftover copy of a run was removed. Once they were put back, the run was gone from every disk, and `up` exited 0.
+
+**Cause.** A tombstone does not say which cluster made it, and repair spreads every one.
+
+**Fix.** A host that `up` adds to a cluster forgets its tombstones before it starts, and gets the cluster's from the others. If it is running under another file, it is stopped before any host is started. The note of hosts has it as `joining` until an `up` succeeds, so a failed try changes nothing.
+
+Naming the cluster in a tombstone was rejected: a cluster has no identity but its keys, which both files share. A host cannot tell by itself either, since joining another cluster looks like its own growing. So a host that is started by hand brings its removals with it.
+
+**Test.** `test_what_lent_hosts_removed_is_not_removed_when_they_return`.
