@@ -31,6 +31,7 @@ Host::Host(HostOptions options)
     : cluster_(std::move(options.cluster)),
       spec_(cluster_[cluster_.find(options.name)]),
       is_by_cluster_up_(options.is_by_cluster_up),
+      users_file_(users_file(cluster_)),
       process_(read_file("/proc/sys/kernel/random/uuid")),
       credentials_(cluster_.credentials, spec_.name),
       claim_(claim_data_folder(spec_.data)),
@@ -121,7 +122,7 @@ void Host::hear_of_disk(bool is_stalled) {
 }
 
 void Host::answer(ControlChannel& client, const AskSetup& /*request*/) {
-  client.send(Setup{cluster_.hosts, cluster_.file.filename(), spec_.data, is_by_cluster_up_, process_});
+  client.send(Setup{cluster_.hosts, users_file_, spec_.data, is_by_cluster_up_, process_});
 }
 
 void Host::serve(Caller& caller) {

@@ -80,6 +80,7 @@ class Host {
   const Cluster cluster_;
   const HostSpec spec_;
   const bool is_by_cluster_up_;
+  const std::string users_file_;
   const std::string process_;  // As in Setup.
   const Credentials credentials_;
   FileDescriptor claim_;

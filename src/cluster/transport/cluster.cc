@@ -5,6 +5,7 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <fstream>
 #include <random>
 #include <regex>
 #include <sstream>
@@ -211,6 +212,12 @@ std::vector<HostSpec> local_hosts(unsigned count) {
     hosts.push_back({.name = name, .address = "127.0.0.1", .port = port, .data = name});
   }
   return hosts;
+}
+
+std::filesystem::path users_file(const Cluster& cluster) {
+  std::string folder;
+  std::getline(std::ifstream(cluster.file.parent_path() / kOriginFile), folder);
+  return folder.empty() ? std::filesystem::absolute(cluster.file) : folder / cluster.file.filename();
 }
 
 }  // namespace skein

@@ -54,4 +54,9 @@ Cluster create_cluster(const std::filesystem::path& file, const std::vector<Host
 // h0, h1... on 127.0.0.1, at ports below 16384 that are free now, with data in h0/, h1/... beside the file.
 std::vector<HostSpec> local_hosts(unsigned count);
 
+// Beside a cluster file that was sent over ssh: its origin, a line for each entry.
+inline constexpr const char* kOriginFile = ".origin";
+// Where the user has the file, if it was sent over ssh. Otherwise the file itself.
+std::filesystem::path users_file(const Cluster& cluster);
+
 }  // namespace skein

@@ -45,11 +45,9 @@ void HostCensus::ask_after(const std::vector<KnownHost>& hosts) {
     if (host.reply.status) host.setup = setup_if_it_answers(directory, at);
     if (!host.setup) return false;
     const std::vector<std::string> theirs = host_names(host.setup->hosts);
-    // This file, as it was, would have every host that the note has met.
-    const bool lacks_some = std::ranges::any_of(known_.hosts, [&](const KnownHost& each) {
-      return each.state == KnownHost::State::kMet && !std::ranges::binary_search(theirs, each.spec.name);
-    });
-    host.has_moved_on = (host.setup->file != cluster_.file.filename() || lacks_some) &&
+    const std::filesystem::path file = host.setup->file;
+    host.has_moved_on = (file.filename() != cluster_.file.filename() ||
+                         (host.setup->is_by_cluster_up && is_second_file(file, cluster_))) &&
                         std::ranges::find_first_of(theirs, own) == theirs.end();
     return true;
   });

@@ -8,9 +8,6 @@
 // Tells a cluster whose keys were made anew from a second one on the same machines.
 namespace skein {
 
-// Beside a cluster file that was sent over ssh: its origin, a line for each entry.
-inline constexpr const char* kOriginFile = ".origin";
-
 // The user's folder that has the file, then "on " and that machine's name, the name_for_keys of each cluster
 // whose keys are in that folder, and "replaces " and that of each whose keys have been removed from it.
 // Releases up to 0.5.0 gave only the first and third, and 0.3.0 nothing.

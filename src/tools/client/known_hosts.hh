@@ -30,6 +30,9 @@ struct KnownHosts {
   KnownHost& at(const HostSpec& spec);
 };
 
+// Whether `file` is there, and is not the cluster's. One that has gone may have been moved.
+bool is_second_file(const std::filesystem::path& file, const Cluster& cluster);
+
 // Empty if there is no note, or if it has been copied from that of a file which is still there.
 KnownHosts read_known_hosts(const Cluster& cluster);
 // Does nothing if the note cannot be written.

@@ -33,10 +33,13 @@ void look_in_column(std::string_view text, const std::string& column, FileMeans&
     const bool is_header = std::ranges::equal(cells, header);
     is_below_header |= is_header;
     if (is_header || place >= cells.size()) return;
+    const auto is_other_number = [&](const std::string& cell) {
+      return &cell != &cells[place] &&
+             is_measurement(cell.substr(std::min(cell.find_first_not_of("# "), cell.size())));
+    };
     // A title or a comment may have commas. It is a row only if it has every column, and a number.
     if ((!is_below_header || cells.front().starts_with('#')) &&
-        (cells.size() != header.size() ||
-         std::ranges::count_if(cells, is_measurement) == (is_measurement(cells[place]) ? 1 : 0)))
+        (cells.size() != header.size() || std::ranges::none_of(cells, is_other_number)))
       return;
     const size_t extra = cells.size() - std::min(cells.size(), header.size());
     for (const std::string& cell : cells.subspan(place, 1 + extra))

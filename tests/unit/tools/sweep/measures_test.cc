@@ -233,7 +233,7 @@ TEST_F(Measures, AFailureIsSeenInWhatTheNumbersLeaveOut) {
   }
   const std::string in_table = "column = 'ms', skip = 'Total', failure = 'error'";
   for (const char* last : {"3,0,gone, for good\n", "Total,30,gone\n", "3,0,gone", "#3,0,gone\n",
-                           "\"a\nb\",0,gone\n", "a, b,0,gone\n"})
+                           "# 3,,gone\n", "\"a\nb\",0,gone\n", "a, b,0,gone\n"})
     EXPECT_THAT(told("t.csv", rows + last, in_table).failures, ElementsAre(HasSubstr("gone"))) << last;
   EXPECT_THAT(told("t.csv", rows + "\"a\nb,c,d\",2,\n" + rows, in_table).failures, testing::IsEmpty());
   for (const char* last : {"# gone\n", "gone"})
