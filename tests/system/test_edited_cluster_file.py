@@ -7,7 +7,7 @@ from support.cluster import claim_port
 from support.estate import Estate, Place
 from support.processes import kill
 from support.program import BAD_INPUT, INCOMPLETE, PROGRAM
-from support.scenario import scenario
+from support.scenario import endpoint, scenario
 
 
 def with_a_saved_run(skein, machines, **places):
@@ -210,3 +210,19 @@ def test_a_host_that_was_dropped_out_of_reach_gives_no_earlier_run_as_the_last(s
     told = skein("fetch", "last", "--out", "fetched", "--cluster", old, expect=INCOMPLETE)
     assert "gone on without b" in told.stderr
     skein("fetch", estate.saved[0].summary["run"], "--out", "fetched", "--cluster", old)
+
+
+@pytest.mark.slow
+def test_a_results_second_machine_stays_until_the_new_one_has_room(skein):
+    together = {name: Place("m0", 7420 + at) for at, name in enumerate("abc")}
+    estate = Estate(skein, 3).edit(**together, d=Place("m1"))
+    estate.network.shell("mkdir m2/.local; mount -t tmpfs -o size=8m small m2/.local")
+    estate.up()
+    app = {"name": "w", "on": "london", "command": "head -c 10M /dev/urandom > $SKEIN_OUT/large"}
+    settings = scenario(duration="600 s", endpoints=[endpoint("london")], apps=[app], end_with=["w"])
+    skein.run(settings, "--hosts", 1, *estate.options)
+    assert "no room" in estate.edit(**together, d=Place("m2")).up(INCOMPLETE).stderr
+    assert Place("m1") in estate.listening()
+    estate.network.shell("mount -o remount,size=64m m2/.local")
+    estate.up()
+    assert skein("runs", "--json", *estate.options).json()[0]["state"] == "saved"

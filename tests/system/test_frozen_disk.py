@@ -120,3 +120,22 @@ def test_a_saved_result_stays_saved_beside_a_hung_disk(skein, cluster):
         assert "h1: its disk" in skein("cluster", "up", cluster.file, expect=INCOMPLETE, timeout=90).stderr
         assert skein("runs", "--json", *cluster.options, timeout=60).json()[0]["state"] == "saved"
         assert "\nsaved: " in skein("fetch", run, "--out", "again", *cluster.options, timeout=60).stdout
+
+
+def test_volumes_that_hide_their_disk_count_as_one(skein, local_cluster):
+    cluster = local_cluster(2)
+    cluster.down()
+    mounts = [cluster.folder / name for name in cluster.names]
+    try:
+        for mount in mounts:
+            volume = mount.rename(mount.with_suffix(".volume"))
+            mount.mkdir()
+            skein.spawn(["bindfs", "-f", volume, mount], "bindfs")
+            wait_until(lambda: os.path.ismount(mount), "the mount")
+        cluster.up()
+        assert (
+            "2 copies on 1 disk" in skein.start_run(scenario(), "--offline", *cluster.options).wait(0).stdout
+        )
+    finally:
+        skein.kill_leftovers()
+        subprocess.run(["umount", "--lazy", *mounts], check=False)

@@ -1,12 +1,15 @@
 """Results stay in sight when disks fail, hosts are replaced or keys are made anew."""
 
+import fcntl
 import os
 import shutil
 import signal
+import struct
 import subprocess
 
 import pytest
-from support.program import BAD_INPUT
+from support.processes import kill
+from support.program import BAD_INPUT, INCOMPLETE
 from support.scenario import scenario
 from support.waiting import wait_until
 from test_dropped_hosts import file_with
@@ -48,6 +51,43 @@ def test_a_host_whose_disk_turned_read_only_can_be_dropped(skein, local_cluster)
         cluster.up()
         fail_during_a_run(skein, disk, "--hosts", 4, *cluster.options)
         assert "h3 is no longer" in skein("cluster", "up", file_with(cluster, *cluster.names[:3])).stderr
+
+
+@pytest.mark.slow
+@needs_loop_device
+def test_a_host_that_was_not_in_an_unsealed_run_does_not_pass_over_it(skein, local_cluster):
+    cluster = local_cluster(3)
+    cluster.down()
+    with disk_that_can_fail(skein, skein.folder / "shared") as disk:
+        for name in "h1", "h2":
+            (cluster.folder / name).symlink_to(shutil.move(cluster.folder / name, disk))
+        cluster.up()
+        skein.run(scenario(duration="100 ms"), "--offline", *cluster.options)
+        kill(cluster.pid("h0"))
+        fail_during_a_run(skein, disk, *cluster.options)
+        skein("cluster", "up", cluster.file, expect=None)
+        assert (
+            "may mean" in skein("fetch", "last", "--out", "again", *cluster.options, expect=BAD_INPUT).stderr
+        )
+        told = skein("cluster", "up", file_with(cluster, "h0"), expect=INCOMPLETE).stderr
+        assert "h1 cannot seal its records" in told
+
+
+@pytest.mark.slow
+@needs_loop_device
+def test_a_host_whose_disk_gives_errors_can_be_dropped(skein, local_cluster):
+    shut_down, without_flush = 0x8004587D, struct.pack("I", 2)
+    cluster = local_cluster(4)
+    cluster.down()
+    with disk_that_can_fail(skein, cluster.folder / "h3") as disk:
+        cluster.up()
+        run = skein.run(scenario(duration="100 ms"), "--offline", *cluster.options).summary["run"]
+        root = os.open(disk, os.O_RDONLY)
+        fcntl.ioctl(root, shut_down, without_flush)
+        os.close(root)
+        fewer = file_with(cluster, *cluster.names[:3])
+        assert "h3 is no longer" in skein("cluster", "up", fewer).stderr
+        skein("rm", run, "--cluster", fewer)
 
 
 def test_a_deserted_run_gets_its_result_after_its_last_host_has_handed_over(skein, local_cluster):

@@ -92,10 +92,10 @@ bool Archive::is_replay(RunView view) {
 bool Archive::may_have_followed(RunView view, const RunStart& last) {
   if (view.is_under_way()) return false;
   if (const std::optional<RunStart> start = view.start()) {
+    if (start->order <= last.order || has_begun(view)) return false;
+    const Catalog seen = catalog(view.run);
     // A disk that has failed cannot seal them.
-    if (start->order > last.order && !has_begun(view) && store_.has_unfinished(view.run)) return true;
-    return is_replicated() && start->order > last.order && !has_begun(view) && view.cut_hosts() == 0 &&
-           catalog(view.run).witnesses == 0;
+    return seen.has_unsealed || (is_replicated() && view.cut_hosts() == 0 && seen.witnesses == 0);
   }
   try {
     const Nanos start = start_by_hosts(read_revisions(view));

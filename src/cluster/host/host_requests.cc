@@ -266,7 +266,12 @@ void Host::answer(ControlChannel& client, const AskHoldings& request) {
     std::error_code unknown;
     return std::filesystem::is_empty(store_.folder() / kUnsavedFolder / holder / "apps", unknown);
   });
-  client.send(Holdings{store_.list(request.run), std::move(unsaved)});
+  Holdings held{store_.list(request.run), std::move(unsaved)};
+  for (std::string_view run; const ObjectInfo& object : held.objects) {
+    if (std::exchange(run, object.key.run) != object.key.run && store_.has_unfinished(object.key.run))
+      held.unsealed.push_back(object.key.run);
+  }
+  client.send(held);
 }
 
 }  // namespace skein

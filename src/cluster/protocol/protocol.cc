@@ -81,7 +81,7 @@ inline auto fields(AskRemove& m) { return std::tie(m.run); }
 inline auto fields(AskHoldings& m) { return std::tie(m.run); }
 inline auto fields(ObjectInfo& m) { return std::tie(m.key.run, m.key.name, m.bytes, m.digest, m.torn); }
 inline auto fields(ObjectKey& m) { return std::tie(m.run, m.name); }
-inline auto fields(Holdings& m) { return std::tie(m.objects, m.unsaved); }
+inline auto fields(Holdings& m) { return std::tie(m.objects, m.unsaved, m.unsealed); }
 inline auto fields(Piece& m) { return std::tie(m.stream, m.bytes); }
 inline auto fields(WindowSize& m) { return std::tie(m.rows, m.columns); }
 inline auto fields(AskExec& m) {

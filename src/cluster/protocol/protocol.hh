@@ -225,7 +225,8 @@ struct AskHoldings {
 };
 struct Holdings {
   std::vector<ObjectInfo> objects;
-  std::vector<ObjectKey> unsaved;  // Applications' files that are not yet objects, of any run.
+  std::vector<ObjectKey> unsaved;     // Applications' files that are not yet objects, of any run.
+  std::vector<std::string> unsealed;  // The runs among the objects' that have streams still open.
 };
 
 // Bytes of an object, or of a command's standard stream. An empty piece ends a command's input.

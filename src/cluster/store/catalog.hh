@@ -33,6 +33,7 @@ struct Catalog {
   std::set<std::string> attendees;
   size_t witnesses = 0;
   bool has_mirror_witness = false;  // Some host has the very disk that mirrored it from outside.
+  bool has_unsealed = false;        // Some host has a stream of it that is not yet an object.
   bool all_caught_up = true, any_caught_up = false;
 
   bool has_every_host() const { return unreachable.empty(); }

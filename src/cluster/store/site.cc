@@ -43,8 +43,7 @@ std::string disk_of_folder(const fs::path& folder, const std::string& machine, b
   if (type == "overlay" && !is_upper_layer &&
       std::regex_search(options, upper, std::regex("upperdir=(/[^,]*)")) && fs::exists(upper.str(1), hidden))
     return disk_of_folder(upper.str(1), machine, true);
-  const bool is_pooled =
-      major(facts.st_dev) == 0 && (type.empty() || type == "overlay" || type == "btrfs" || type == "zfs");
+  const bool is_pooled = major(facts.st_dev) == 0 && type != "tmpfs";
   return machine + (is_pooled ? kPooledDisk : device);
 }
 

@@ -35,7 +35,7 @@ std::string encode(const StoreMessage& message) {
 StoreMessage decode_store_message(std::string_view bytes) {
   FieldReader fields{bytes};
   StoreMessage message{.kind = fields.number<Kind>()};
-  if (message.kind > Kind::kMirrorWitness) throw WireError("an unknown kind of store message");
+  if (message.kind > Kind::kUnsealed) throw WireError("an unknown kind of store message");
   if (ObjectInfo& info = message.info; has_info(message.kind)) {
     info.key.run = fields.text();
     info.key.name = fields.text();
@@ -54,6 +54,7 @@ void Inventory::add(Store& store, std::string_view run, const Store::WillRead& w
   StoreContents contents = store.contents(run, will_read);
   witness = attended || store.was_enrolled(std::string{run});
   has_mirrored = store.has_mirrored(std::string{run});
+  has_unsealed = !run.empty() && store.has_unfinished(std::string{run});
   objects = std::move(contents.objects);
   for (const auto& [key, why] : contents.damaged) damaged.push_back(key);
 }
@@ -119,6 +120,9 @@ Inventory Transfer::list(std::string_view run, Kind request) {
       case Kind::kMirrorWitness:
         inventory.has_mirrored = true;
         break;
+      case Kind::kUnsealed:
+        inventory.has_unsealed = true;
+        break;
       case Kind::kWitness:
         inventory.witness = true;
         break;
@@ -136,6 +140,7 @@ void Transfer::send_inventory(const Inventory& inventory) {
   if (inventory.caught_up) send({.kind = Kind::kCaughtUp});
   if (inventory.attended) send({.kind = Kind::kAttended});
   if (inventory.has_mirrored) send({.kind = Kind::kMirrorWitness});
+  if (inventory.has_unsealed) send({.kind = Kind::kUnsealed});
   if (inventory.witness) send({.kind = Kind::kWitness});
 }
 

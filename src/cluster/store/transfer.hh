@@ -31,6 +31,7 @@ struct StoreMessage {
     kBusy,          // Before an Inventory's items: the host will first read a file of a backup, of that size.
     kCloseMirrors,  // `text` is a run. Answered with kDone after OpenMirrors::close.
     kMirrorWitness,
+    kUnsealed,
   };
 
   Kind kind = Kind::kDone;
@@ -54,6 +55,7 @@ struct Inventory {
   bool attended = false;             // The one run that was asked about.
   bool witness = false;              // It was in that run, and certainly has the disk that it had then.
   bool has_mirrored = false;         // This very disk has mirrored that run from outside.
+  bool has_unsealed = false;         // Some stream of that run, as on a disk that has turned read-only.
 
   // With no run: of all runs.
   void add(Store& store, std::string_view run, const Store::WillRead& will_read = {});

@@ -145,7 +145,14 @@ enum class Answer : uint8_t { kAgreed, kNobodyListens, kSilence };
 
 // Only a process that is known to be this very host, and that has stalled, is killed.
 std::string see_off_here(const Cluster& cluster, const HostSpec& host, Answer answer) {
-  const auto has_gone = [&] { return !data_folder_owner(host.data); };
+  const auto has_gone = [&] {
+    try {
+      return !data_folder_owner(host.data);
+    } catch (const std::system_error&) {
+      if (answer != Answer::kAgreed) throw;
+      return true;  // Its disk has failed, so its silence must do.
+    }
+  };
   if (!poll_until(answer == Answer::kAgreed ? 30s : answer == Answer::kSilence ? 1s : 2s, has_gone)) {
     const pid_t owner = living_owner(host.data).value_or(0);
     if (answer != Answer::kNobodyListens && owner > 0 && is_process_of(owner, cluster, host)) {

@@ -29,11 +29,13 @@ std::vector<Holdings> holdings_of(const HostDirectory& hosts) {
   });
 }
 
+// It answers, but cannot list its store: that has gone, or its disk gives errors.
 bool has_lost_its_store(const HostDirectory& host) try {
   holdings_of(host);
   return false;
-} catch (const std::runtime_error& error) {
-  return std::string_view(error.what()).find("has gone; restart its host") != std::string_view::npos;
+} catch (const HostDeclined& error) {
+  remark("skein: {} can hand nothing over: {}\n", host.cluster().hosts.front().name, error.what());
+  return true;
 }
 
 std::vector<std::string> output_left_behind(const HostDirectory& staying, const HostDirectory& leaving) {
@@ -41,9 +43,21 @@ std::vector<std::string> output_left_behind(const HostDirectory& staying, const 
   for (const Holdings& held : holdings_of(staying)) {
     for (const ObjectInfo& object : held.objects) kept.insert({object.key.run, original_of(object.key.name)});
   }
+  const auto is_settled = [&](const std::string& run) {
+    const auto next = kept.lower_bound({run, std::string{kRevisionPrefix}});
+    return kept.contains({run, kTombstone}) ||
+           (next != kept.end() && next->run == run && is_revision_name(next->name));
+  };
   std::vector<std::string> trouble;
   const std::vector<Holdings> theirs = holdings_of(leaving);
   for (size_t host = 0; host < theirs.size(); ++host) {
+    for (const std::string& run : theirs[host].unsealed) {
+      if (is_settled(run)) continue;
+      trouble.push_back(
+          fmt::format("{0} cannot seal its records of run {1}, which has no result yet; make its disk "
+                      "writable, or `skein rm {1}`",
+                      leaving.cluster().hosts[host].name, run));
+    }
     for (const ObjectKey& key : theirs[host].unsaved) {
       if (kept.contains(key) || kept.contains({key.run, kTombstone})) continue;
       trouble.push_back(
@@ -55,7 +69,12 @@ std::vector<std::string> output_left_behind(const HostDirectory& staying, const 
   return trouble;
 }
 
-// Hosts that fail, as on a full disk, are done without if enough others are left.
+bool is_one_machine(const std::vector<HostSpec>& hosts) {
+  return std::ranges::all_of(
+      hosts, [&](const HostSpec& host) { return machine_of(host) == machine_of(hosts.front()); });
+}
+
+// Hosts that fail, as on a full disk, are done without if the others' copies count as saved.
 std::vector<std::string> take_over(const HostDirectory& staying, std::vector<HostSpec> givers,
                                    bool with_removals) {
   const AskTakeOver request{staying.cluster().hosts, givers, with_removals};
@@ -70,6 +89,7 @@ std::vector<std::string> take_over(const HostDirectory& staying, std::vector<Hos
     trouble.insert(trouble.end(), troubles[host].begin(), troubles[host].end());
   }
   if (trouble.empty() || able.hosts.size() < kWantedCopies) return trouble;
+  if (is_one_machine(able.hosts) && !is_one_machine(staying.cluster().hosts)) return trouble;
   return take_over(HostDirectory(std::move(able)), std::move(givers), with_removals);
 }
 
